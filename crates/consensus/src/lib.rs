@@ -1,0 +1,1 @@
+//! A replicated log that stays right when a disk goes back in time.

@@ -1,0 +1,1 @@
+//! Ticks, generations and placement.

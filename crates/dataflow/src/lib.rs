@@ -1,0 +1,1 @@
+//! The plan, its operators, and one worker's step.

@@ -1,0 +1,1 @@
+//! Links between nodes, the shape of an all-to-all, and credits.

@@ -1,0 +1,1 @@
+//! The Postgres, Flight and HTTP ports.

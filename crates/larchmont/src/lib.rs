@@ -1,0 +1,1 @@
+//! Larchmont Freight: the workload, its oracle and the load generator.

@@ -1,0 +1,1 @@
+//! A running node: its threads, and the wiring between its parts.

@@ -1,0 +1,1 @@
+//! Column-packed trie batches, and the spines that merge them.
