@@ -1,0 +1,179 @@
+//! Ranges and sets of places. A row's *place* is a 64-bit hash of its key, and a shard is a range of them.
+//!
+//! A [`PlaceSet`]'s ranges are sorted and neither overlap nor touch, also after deserialising, so equal sets are `==`.
+
+use serde::{Deserialize, Serialize};
+use std::fmt;
+
+/// The places from `first` to `last`, both included.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct PlaceRange {
+    pub first: u64,
+    pub last: u64,
+}
+
+impl PlaceRange {
+    /// Every place.
+    pub const ALL: Self = Self { first: 0, last: u64::MAX };
+
+    /// The places from `first` to `last`, both included.
+    pub const fn new(first: u64, last: u64) -> Self {
+        Self { first, last }
+    }
+
+    /// Whether `place` is in this range.
+    pub fn contains(self, place: u64) -> bool {
+        self.first <= place && place <= self.last
+    }
+
+    /// Whether all of `other` is in this range.
+    pub fn covers(self, other: Self) -> bool {
+        self.first <= other.first && other.last <= self.last
+    }
+
+    /// Whether some place is in both ranges.
+    pub fn overlaps(self, other: Self) -> bool {
+        self.intersection(other).is_some()
+    }
+
+    /// The places in both ranges, if there are any.
+    pub fn intersection(self, other: Self) -> Option<Self> {
+        let both = Self::new(self.first.max(other.first), self.last.min(other.last));
+        (both.first <= both.last).then_some(both)
+    }
+
+    /// How many places the range holds.
+    pub fn width(self) -> u128 {
+        (u128::from(self.last) + 1).saturating_sub(u128::from(self.first))
+    }
+
+    /// Cuts the range into `parts` of nearly equal width, or into single places if it has fewer.
+    pub fn split(self, parts: usize) -> impl Iterator<Item = Self> {
+        let parts = (parts as u128).min(self.width());
+        let edge = move |part: u128| u128::from(self.first) + self.width() * part / parts;
+        (0..parts).map(move |part| Self::new(edge(part) as u64, (edge(part + 1) - 1) as u64))
+    }
+}
+
+impl fmt::Display for PlaceRange {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:016x}-{:016x}", self.first, self.last)
+    }
+}
+
+impl fmt::Debug for PlaceRange {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, f)
+    }
+}
+
+/// Any set of places.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(from = "Vec<PlaceRange>", into = "Vec<PlaceRange>")]
+pub struct PlaceSet(Vec<PlaceRange>);
+
+impl PlaceSet {
+    /// No place.
+    pub const fn empty() -> Self {
+        Self(Vec::new())
+    }
+
+    /// Every place.
+    pub fn all() -> Self {
+        PlaceRange::ALL.into()
+    }
+
+    /// Whether the set holds no place.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// The set as the fewest ranges, in order.
+    pub fn ranges(&self) -> &[PlaceRange] {
+        &self.0
+    }
+
+    /// Whether `place` is in the set.
+    pub fn contains(&self, place: u64) -> bool {
+        self.covers(PlaceRange::new(place, place))
+    }
+
+    /// Whether all of `range` is in the set.
+    pub fn covers(&self, range: PlaceRange) -> bool {
+        self.first_reaching(range.first).is_some_and(|own| own.covers(range))
+    }
+
+    /// Whether any of `range` is in the set.
+    pub fn overlaps(&self, range: PlaceRange) -> bool {
+        self.first_reaching(range.first).is_some_and(|own| own.overlaps(range))
+    }
+
+    /// Adds `range` to the set.
+    pub fn insert(&mut self, range: PlaceRange) {
+        *self = self.0.iter().copied().chain([range]).collect();
+    }
+
+    /// The places in either set.
+    pub fn union(&self, other: &Self) -> Self {
+        self.0.iter().chain(&other.0).copied().collect()
+    }
+
+    /// The places in both sets.
+    pub fn intersection(&self, other: &Self) -> Self {
+        self.difference(&other.complement())
+    }
+
+    /// The places in this set and not in `other`.
+    pub fn difference(&self, other: &Self) -> Self {
+        self.complement().union(other).complement()
+    }
+
+    /// The places that are not in this set.
+    pub fn complement(&self) -> Self {
+        let mut gaps = Vec::new();
+        let mut next = Some(0);
+        for range in &self.0 {
+            gaps.extend(next.filter(|&first| first < range.first).map(|first| PlaceRange::new(first, range.first - 1)));
+            next = range.last.checked_add(1);
+        }
+        gaps.extend(next.map(|first| PlaceRange::new(first, u64::MAX)));
+        Self(gaps)
+    }
+
+    fn first_reaching(&self, place: u64) -> Option<&PlaceRange> {
+        self.0.get(self.0.partition_point(|range| range.last < place))
+    }
+}
+
+impl From<Vec<PlaceRange>> for PlaceSet {
+    fn from(mut ranges: Vec<PlaceRange>) -> Self {
+        ranges.retain(|range| range.first <= range.last);
+        ranges.sort();
+        ranges.dedup_by(|next, kept| {
+            let joins = next.first <= kept.last.saturating_add(1);
+            if joins {
+                kept.last = kept.last.max(next.last);
+            }
+            joins
+        });
+        Self(ranges)
+    }
+}
+
+impl From<PlaceSet> for Vec<PlaceRange> {
+    fn from(set: PlaceSet) -> Self {
+        set.0
+    }
+}
+
+impl From<PlaceRange> for PlaceSet {
+    fn from(range: PlaceRange) -> Self {
+        vec![range].into()
+    }
+}
+
+impl FromIterator<PlaceRange> for PlaceSet {
+    fn from_iter<I: IntoIterator<Item = PlaceRange>>(ranges: I) -> Self {
+        Vec::from_iter(ranges).into()
+    }
+}

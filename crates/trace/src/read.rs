@@ -1,0 +1,57 @@
+//! What a reader asks for: which times, which places and which columns.
+
+use crate::{PlaceSet, Time};
+
+/// Selects updates by time and place, moves their times forward, and picks their columns.
+///
+/// The answer is exact as long as the spine's `since` is no later than the earliest time that the read tells apart:
+/// the time of [`Read::contents`], the `after` of changes, the `since` of [`Read::history`].
+#[derive(Clone, Debug, PartialEq)]
+pub struct Read {
+    /// Updates at or before this time are left out.
+    pub after: Option<Time>,
+    /// Updates later than this are left out.
+    pub through: Time,
+    /// Earlier times are given as this one.
+    pub floor: Time,
+    pub places: PlaceSet,
+    /// The columns to give, or all. Rows are consolidated before columns are dropped.
+    pub columns: Option<Vec<usize>>,
+}
+
+impl Read {
+    /// The rows as of `time`, each once, all at that time.
+    pub fn contents(time: Time) -> Self {
+        Self::history(time, time)
+    }
+
+    /// All updates up to `through`, with times before `since` moved up to it.
+    pub fn history(since: Time, through: Time) -> Self {
+        Self { after: None, through, floor: since, places: PlaceSet::all(), columns: None }
+    }
+
+    /// The updates in `(after, through]`, at their own times.
+    pub fn changes(after: Time, through: Time) -> Self {
+        Self { after: Some(after), ..Self::history(Time::MIN, through) }
+    }
+
+    /// The sum of the updates in `(after, through]`, all at `through`.
+    pub fn net_changes(after: Time, through: Time) -> Self {
+        Self { after: Some(after), ..Self::contents(through) }
+    }
+
+    /// Every update, at its own time.
+    pub fn all() -> Self {
+        Self::history(Time::MIN, Time::MAX)
+    }
+
+    /// The same read, of `places` only.
+    pub fn within(self, places: impl Into<PlaceSet>) -> Self {
+        Self { places: places.into(), ..self }
+    }
+
+    /// The same read, giving only `columns` (counted over key then value), in that order.
+    pub fn project(self, columns: impl Into<Vec<usize>>) -> Self {
+        Self { columns: Some(columns.into()), ..self }
+    }
+}

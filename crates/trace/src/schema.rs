@@ -1,0 +1,176 @@
+//! The columns of an arrangement, and the lanes that hold them.
+//!
+//! Inside this crate every column is one or more *lanes* of 64-bit words, so that one set of kernels sorts, merges and
+//! packs all types. Two values are equal exactly when their words are. The lanes of a row are its key's, then its
+//! value's, then its time, then its count.
+
+use crate::{Error, Result};
+use arrow::array::ArrayRef;
+use arrow::datatypes::{DataType, IntervalUnit, TimeUnit};
+use std::fmt;
+use std::ops::Range;
+use std::sync::Arc;
+
+/// One column's type.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Column {
+    pub data_type: DataType,
+    pub nullable: bool,
+}
+
+impl Column {
+    /// A column of `data_type`, which may hold NULLs if `nullable`.
+    pub fn new(data_type: DataType, nullable: bool) -> Self {
+        Self { data_type, nullable }
+    }
+
+    /// Whether chunks can hold a column of `data_type`.
+    pub fn supports(data_type: &DataType) -> bool {
+        lanes_of(data_type).is_some()
+    }
+}
+
+/// What a lane's words mean.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Lane {
+    /// 1 where the column is NULL. Its other lanes then hold the type's zero.
+    Null,
+    /// A number, or part of a value.
+    Word,
+    /// A string's bytes after the first sixteen, which lie in a heap.
+    Tail,
+}
+
+/// A code for the type that is part of the stored format, and its lanes.
+fn lanes_of(data_type: &DataType) -> Option<(u8, &'static [Lane])> {
+    use Lane::{Tail, Word};
+    Some(match data_type {
+        DataType::Boolean => (1, &[Word]),
+        DataType::Int16 => (2, &[Word]),
+        DataType::Int32 => (3, &[Word]),
+        DataType::Int64 => (4, &[Word]),
+        DataType::UInt64 => (5, &[Word]),
+        DataType::Float64 => (6, &[Word]),
+        DataType::Date32 => (7, &[Word]),
+        DataType::Timestamp(TimeUnit::Microsecond, _) => (8, &[Word]),
+        DataType::Interval(IntervalUnit::MonthDayNano) => (9, &[Word; 3]),
+        DataType::Decimal128(..) => (10, &[Word; 2]),
+        DataType::Decimal256(..) => (11, &[Word; 4]),
+        DataType::Utf8 => (12, &[Word, Word, Word, Tail]),
+        DataType::Binary => (13, &[Word, Word, Word, Tail]),
+        _ => return None,
+    })
+}
+
+/// The key's columns and the value's. Either list may be empty. Cheap to clone.
+#[derive(Clone, PartialEq, Eq)]
+pub struct Schema(Arc<Layout>);
+
+#[derive(Clone, PartialEq, Eq)]
+struct Layout {
+    columns: Vec<Column>,
+    key_columns: usize,
+    has_piece: bool,
+    lanes: Vec<Lane>,
+    /// Each column's first lane, and then the time's.
+    first_lanes: Vec<usize>,
+    fingerprint: u32,
+}
+
+impl Schema {
+    /// A schema whose rows are placed by a hash of all of `key`.
+    pub fn new(key: Vec<Column>, value: Vec<Column>) -> Result<Self> {
+        Self::lay_out(key, value, false)
+    }
+
+    /// A schema in which a hot key can be spread. After `key` it has one more key column, the *piece*: an Int32 that
+    /// is never NULL. Piece 0 has the place that `key` alone would have, and pieces `0..2^k` of one key are evenly
+    /// spaced over all places. While every piece is 0 the column takes no space.
+    pub fn with_piece(mut key: Vec<Column>, value: Vec<Column>) -> Result<Self> {
+        key.push(Column::new(DataType::Int32, false));
+        Self::lay_out(key, value, true)
+    }
+
+    fn lay_out(key: Vec<Column>, value: Vec<Column>, has_piece: bool) -> Result<Self> {
+        let key_columns = key.len();
+        let columns = [key, value].concat();
+        let (mut lanes, mut first_lanes) = (Vec::new(), vec![0]);
+        let mut codes = vec![u8::from(has_piece)];
+        for (index, Column { data_type, nullable }) in columns.iter().enumerate() {
+            let (code, own) = lanes_of(data_type).ok_or_else(|| Error::UnsupportedType(data_type.clone()))?;
+            codes.extend([code, u8::from(*nullable), u8::from(index < key_columns)]);
+            lanes.extend(nullable.then_some(Lane::Null));
+            lanes.extend(own);
+            first_lanes.push(lanes.len());
+        }
+        lanes.extend([Lane::Word; 2]);
+        let fingerprint = xxhash_rust::xxh3::xxh3_64(&codes) as u32;
+        Ok(Self(Arc::new(Layout { columns, key_columns, has_piece, lanes, first_lanes, fingerprint })))
+    }
+
+    /// The key's columns, then the value's.
+    pub fn columns(&self) -> &[Column] {
+        &self.0.columns
+    }
+
+    /// The key's columns, with the piece if there is one.
+    pub fn key(&self) -> &[Column] {
+        &self.0.columns[..self.0.key_columns]
+    }
+
+    /// The value's columns.
+    pub fn value(&self) -> &[Column] {
+        &self.0.columns[self.0.key_columns..]
+    }
+
+    /// Whether the last key column is a piece; see [`Schema::with_piece`].
+    pub fn has_piece(&self) -> bool {
+        self.0.has_piece
+    }
+
+    /// The place of each of `rows` keys. It depends only on their values and types, and is part of the stored format.
+    pub fn places(&self, keys: &[ArrayRef], rows: usize) -> Result<Vec<u64>> {
+        crate::rows::places_of(self, keys, rows)
+    }
+
+    pub(crate) fn lanes(&self) -> &[Lane] {
+        &self.0.lanes
+    }
+
+    pub(crate) fn column_lanes(&self, column: usize) -> Range<usize> {
+        self.0.first_lanes[column]..self.0.first_lanes[column + 1]
+    }
+
+    pub(crate) fn key_lanes(&self) -> Range<usize> {
+        0..self.0.first_lanes[self.0.key_columns]
+    }
+
+    pub(crate) fn value_lanes(&self) -> Range<usize> {
+        self.key_lanes().end..self.time_lane()
+    }
+
+    pub(crate) fn time_lane(&self) -> usize {
+        self.0.lanes.len() - 2
+    }
+
+    pub(crate) fn diff_lane(&self) -> usize {
+        self.0.lanes.len() - 1
+    }
+
+    /// Tells apart schemas whose chunks can't be read as each other's.
+    pub(crate) fn fingerprint(&self) -> u32 {
+        self.0.fingerprint
+    }
+}
+
+impl std::hash::Hash for Schema {
+    fn hash<H: std::hash::Hasher>(&self, state: &mut H) {
+        (self.key(), self.value(), self.has_piece()).hash(state);
+    }
+}
+
+impl fmt::Debug for Schema {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Schema").field("key", &self.key()).field("value", &self.value()).finish()
+    }
+}
