@@ -1,3 +1,60 @@
-//! The command line.
+//! The command line. Each command is a module with an `Arguments` and a `run`.
 
-fn main() {}
+mod local_cluster;
+mod process;
+mod serve;
+mod size;
+mod status;
+mod up;
+
+use std::process::ExitCode;
+
+use clap::{Parser, Subcommand};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Keeps SQL views exactly up to date over a durable stream of signed updates.
+#[derive(Parser)]
+#[command(name = "deltrie", version)]
+struct CommandLine {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Start a cluster on this machine, each node a process of its own
+    Up(up::Arguments),
+    /// Run one node of a cluster
+    Node(serve::Arguments),
+    /// Show a cluster's state
+    Status(status::Arguments),
+}
+
+impl Command {
+    async fn run(self) -> anyhow::Result<()> {
+        match self {
+            Self::Up(arguments) => up::run(arguments).await,
+            Self::Node(arguments) => serve::run(arguments).await,
+            Self::Status(arguments) => status::run(arguments).await,
+        }
+    }
+}
+
+fn main() -> ExitCode {
+    let command = CommandLine::parse().command;
+    let outcome = process::runtime().and_then(|runtime| {
+        let outcome = runtime.block_on(command.run());
+        // Everything that was acknowledged is already synced, so nothing is worth waiting for.
+        runtime.shutdown_background();
+        outcome
+    });
+    match outcome {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}

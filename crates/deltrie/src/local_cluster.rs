@@ -1,0 +1,178 @@
+//! A cluster on this machine, each node a child process with its own folder, ports and log.
+//!
+//! No node outlives its [`LocalCluster`]: dropping it kills them, and each exits by itself if this process is killed.
+
+use std::fs::{self, File};
+use std::net::{Ipv4Addr, TcpListener};
+use std::path::{Path, PathBuf};
+use std::process::{ExitStatus, Stdio};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, bail, ensure};
+use tokio::process::{Child, ChildStdin, Command};
+
+use crate::size::Size;
+use crate::{process, status};
+
+const PORTS_PER_NODE: usize = 4;
+/// Only seeds are asked for the way into the cluster, so a few are enough.
+const MOST_SEEDS: usize = 5;
+const POLL: Duration = Duration::from_millis(25);
+const PATIENCE: Duration = Duration::from_secs(600);
+
+/// What to start.
+#[derive(Clone, Debug)]
+pub struct Layout {
+    /// Node `i` keeps its data in `node-i` and its log in `node-i.log` under this folder.
+    pub dir: PathBuf,
+    pub nodes: usize,
+    /// Workers on each node.
+    pub workers: usize,
+    /// How many stand-in machines the nodes are labelled as.
+    pub machines: usize,
+    /// The first node's first port; the others follow it. `None` finds free ones.
+    pub port: Option<u16>,
+    pub copies: Option<usize>,
+    /// Each node's limit.
+    pub memory: Option<Size>,
+    /// Cores to divide among the nodes in order, each node pinned to its share. Empty pins nothing.
+    pub cores: Vec<usize>,
+}
+
+pub struct LocalCluster {
+    pub nodes: Vec<LocalNode>,
+}
+
+pub struct LocalNode {
+    /// `H:P`. Postgres is on P, Flight on P+1 and HTTP on P+2.
+    pub address: String,
+    pub machine: String,
+    pub pid: u32,
+    pub log: PathBuf,
+    child: Child,
+    /// Held apart from `child`, which would close it when waited for.
+    _lifeline: Option<ChildStdin>,
+}
+
+impl LocalCluster {
+    /// Starts the nodes and waits until all are ready. Fails, with its last words, if one exits.
+    pub async fn start(layout: &Layout) -> anyhow::Result<Self> {
+        ensure!((1..=layout.nodes).contains(&layout.machines), "machines must be between 1 and the number of nodes");
+        let ports = layout.nodes * PORTS_PER_NODE;
+        let first_port = match layout.port {
+            Some(port) => check_ports(port, ports).map(|()| port)?,
+            None => find_ports(ports)?,
+        };
+        fs::create_dir_all(&layout.dir).with_context(|| format!("cannot create {}", layout.dir.display()))?;
+        let nodes = (0..layout.nodes).map(|index| LocalNode::spawn(layout, first_port, index));
+        let mut cluster = Self { nodes: nodes.collect::<anyhow::Result<_>>()? };
+        cluster.wait_until_ready().await?;
+        Ok(cluster)
+    }
+
+    async fn wait_until_ready(&mut self) -> anyhow::Result<()> {
+        let deadline = Instant::now() + PATIENCE;
+        let mut ready = 0;
+        while let Some(node) = self.nodes.get(ready) {
+            if status::fetch(&node.address).await.is_ok_and(|status| status["ready"] == true) {
+                ready += 1;
+                continue;
+            }
+            ensure!(Instant::now() < deadline, "node {} is still not ready; see {}", node.address, node.log.display());
+            for node in &mut self.nodes {
+                if let Some(exit) = node.child.try_wait()? {
+                    bail!(node.obituary(exit));
+                }
+            }
+            tokio::time::sleep(POLL).await;
+        }
+        Ok(())
+    }
+
+    /// Waits for a node to exit, removes it from `nodes`, and says what happened. Safe to cancel.
+    pub async fn next_exit(&mut self) -> String {
+        loop {
+            for index in 0..self.nodes.len() {
+                if let Ok(Some(exit)) = self.nodes[index].child.try_wait() {
+                    return self.nodes.remove(index).obituary(exit);
+                }
+            }
+            tokio::time::sleep(10 * POLL).await;
+        }
+    }
+
+    /// Kills the nodes and waits until their ports and folders are free. Nothing acknowledged needs a gentler end.
+    pub async fn stop(mut self) {
+        for node in &mut self.nodes {
+            node.child.start_kill().ok();
+        }
+        for node in &mut self.nodes {
+            node.child.wait().await.ok();
+        }
+    }
+}
+
+impl LocalNode {
+    fn spawn(layout: &Layout, first_port: u16, index: usize) -> anyhow::Result<Self> {
+        let port = |index| usize::from(first_port) + index * PORTS_PER_NODE;
+        let address = |index| format!("{}:{}", Ipv4Addr::LOCALHOST, port(index));
+        let seeds: Vec<String> = (0..layout.nodes.min(MOST_SEEDS)).map(address).collect();
+        let machine = format!("stand-in-{}", index % layout.machines);
+        let log = layout.dir.join(format!("node-{index}.log"));
+        let output = File::options().create(true).append(true).open(&log);
+        let output = output.with_context(|| format!("cannot write {}", log.display()))?;
+
+        let mut command = pinned(&std::env::current_exe()?, share_of_cores(layout, index));
+        command.arg("node").arg("--dir").arg(layout.dir.join(format!("node-{index}")));
+        command.args(["--host", &Ipv4Addr::LOCALHOST.to_string(), "--port", &port(index).to_string()]);
+        command.args(["--seeds", &seeds.join(","), "--expect", &layout.nodes.to_string()]);
+        command.args(["--machine", &machine, "--workers", &layout.workers.to_string()]);
+        command.args(layout.copies.map(|copies| format!("--copies={copies}")));
+        command.args(layout.memory.map(|memory| format!("--memory={}", memory.bytes)));
+        command.env(process::SUPERVISED, "1").stdin(Stdio::piped()).stdout(output.try_clone()?).stderr(output);
+        let mut child = command.kill_on_drop(true).spawn().context("cannot start a node")?;
+        let pid = child.id().context("a node exited at once")?;
+        Ok(Self { address: address(index), machine, pid, log, _lifeline: child.stdin.take(), child })
+    }
+
+    fn obituary(&self, exit: ExitStatus) -> String {
+        let log = fs::read_to_string(&self.log).unwrap_or_default();
+        let last_words = log.lines().last().unwrap_or_default();
+        format!("node {} stopped ({exit}). {} ends with:\n{last_words}", self.address, self.log.display())
+    }
+}
+
+/// With fewer cores than nodes, neighbours share one.
+fn share_of_cores(layout: &Layout, index: usize) -> &[usize] {
+    let start = index * layout.cores.len() / layout.nodes;
+    let end = (index + 1) * layout.cores.len() / layout.nodes;
+    layout.cores.get(start..end.max(start + 1)).unwrap_or_default()
+}
+
+/// `taskset` becomes the program, so the process is the node's and is pinned before its first thread starts.
+fn pinned(program: &Path, cores: &[usize]) -> Command {
+    if cores.is_empty() {
+        return Command::new(program);
+    }
+    let cores: Vec<String> = cores.iter().map(usize::to_string).collect();
+    let mut command = Command::new("taskset");
+    command.arg("-c").arg(cores.join(",")).arg(program);
+    command
+}
+
+fn check_ports(first: u16, count: usize) -> anyhow::Result<()> {
+    for port in usize::from(first)..usize::from(first) + count {
+        let port = u16::try_from(port).ok().context("the nodes' ports would pass 65535; choose a lower --port")?;
+        if let Err(error) = TcpListener::bind((Ipv4Addr::LOCALHOST, port)) {
+            bail!("cannot listen on port {port}: {error}. The nodes need {count} ports; choose others with --port");
+        }
+    }
+    Ok(())
+}
+
+/// Looks below the range that the system hands to outgoing connections, from a place that differs between processes.
+fn find_ports(count: usize) -> anyhow::Result<u16> {
+    let starts = (0..200).map(|attempt| 10_000 + (std::process::id() as usize * 97 + attempt * 1_009) % 10_000);
+    let mut starts = starts.map(|start| start as u16);
+    starts.find(|&start| check_ports(start, count).is_ok()).with_context(|| format!("no {count} free ports in a row"))
+}

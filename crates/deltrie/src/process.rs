@@ -1,0 +1,61 @@
+//! What the operating system gives this process: cores, open files, signals and a parent.
+
+use std::io::Read;
+use std::num::NonZeroUsize;
+
+use anyhow::Context;
+use tokio::runtime::Runtime;
+use tokio::signal::unix::{SignalKind, signal};
+
+/// Set for a node that must not outlive its parent, which then holds the node's standard input open.
+pub const SUPERVISED: &str = "DELTRIE_SUPERVISED";
+
+/// Planning SQL recurses as deep as the statement nests.
+const STACK_BYTES: usize = 16 << 20;
+
+/// The cores that this process may use, after pinning and container quotas.
+pub fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, NonZeroUsize::get)
+}
+
+/// A runtime with a thread for each core. It has at least two, so that one long poll can't silence heartbeats.
+pub fn runtime() -> anyhow::Result<Runtime> {
+    allow_many_open_files();
+    tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(cores().clamp(2, 16))
+        .thread_name("io")
+        .thread_stack_size(STACK_BYTES)
+        .enable_all()
+        .build()
+        .context("cannot start threads")
+}
+
+/// The usual soft limit of 1,024 is below the number of subscribers that one node can serve.
+fn allow_many_open_files() {
+    if let Err(error) = rlimit::increase_nofile_limit(1 << 16) {
+        eprintln!("warning: cannot raise the limit on open files: {error}");
+    }
+}
+
+/// Resolves on Ctrl-C or a request to terminate. A supervised process also exits when its parent is gone.
+///
+/// Signals are caught from this call on, not from the first poll.
+pub fn told_to_stop() -> anyhow::Result<impl Future<Output = ()>> {
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut terminate = signal(SignalKind::terminate())?;
+    if std::env::var_os(SUPERVISED).is_some() {
+        std::thread::Builder::new().name("parent".into()).spawn(exit_with_parent)?;
+    }
+    Ok(async move {
+        tokio::select! {
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+        }
+    })
+}
+
+/// The pipe closes however the parent ends, even by SIGKILL.
+fn exit_with_parent() {
+    while matches!(std::io::stdin().read(&mut [0; 64]), Ok(1..)) {}
+    std::process::exit(0);
+}

@@ -1,0 +1,120 @@
+//! `deltrie up`: a cluster on this machine that runs until Ctrl-C, and comes back with its data on the same folder.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, bail, ensure};
+use serde::{Deserialize, Serialize};
+
+use crate::local_cluster::{Layout, LocalCluster};
+use crate::process;
+use crate::size::Size;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// How many nodes [default: 3, or as many as the folder had]
+    #[arg(long, env = "DELTRIE_NODES", value_parser = clap::value_parser!(u16).range(1..))]
+    nodes: Option<u16>,
+    /// Workers on each node [default: a share of the cores, up to 4]
+    #[arg(long, env = "DELTRIE_WORKERS", value_parser = clap::value_parser!(u16).range(1..))]
+    workers: Option<u16>,
+    /// How many machines the nodes stand in for [default: one each]
+    #[arg(long, env = "DELTRIE_MACHINES")]
+    machines: Option<u16>,
+    /// Where the nodes keep their data and logs
+    #[arg(long, env = "DELTRIE_DIR", default_value = "deltrie-data")]
+    dir: PathBuf,
+    /// The first port; each node takes the next four [default: 7400, or the one that the folder had]
+    #[arg(long, env = "DELTRIE_PORT", value_parser = clap::value_parser!(u16).range(1..))]
+    port: Option<u16>,
+    /// Copies of each shard [default: 3, or 2 on two machines]
+    #[arg(long, env = "DELTRIE_COPIES")]
+    copies: Option<usize>,
+    /// Each node's memory limit, such as 2GiB
+    #[arg(long, env = "DELTRIE_MEMORY")]
+    memory: Option<Size>,
+}
+
+/// What names the nodes of a folder. It is kept there, so that the same nodes come back.
+#[derive(Serialize, Deserialize, Clone, Copy)]
+struct Roster {
+    nodes: u16,
+    machines: u16,
+    port: u16,
+}
+
+impl Roster {
+    const FILE: &str = "cluster.json";
+
+    fn choose(arguments: &Arguments) -> anyhow::Result<Self> {
+        let saved = std::fs::read(arguments.dir.join(Self::FILE)).ok();
+        let saved = saved.and_then(|bytes| serde_json::from_slice::<Self>(&bytes).ok());
+        let nodes = arguments.nodes.or(saved.map(|saved| saved.nodes)).unwrap_or(3);
+        let port = arguments.port.or(saved.map(|saved| saved.port)).unwrap_or(7400);
+        let same_size = saved.filter(|saved| saved.nodes == nodes);
+        let machines = arguments.machines.or(same_size.map(|saved| saved.machines)).unwrap_or(nodes);
+        if let Some(saved) = saved.filter(|saved| port != saved.port || nodes < saved.nodes) {
+            bail!(
+                "{} holds a cluster of {} nodes from port {}. Start it with those, or give another --dir",
+                arguments.dir.display(),
+                saved.nodes,
+                saved.port
+            );
+        }
+        Ok(Self { nodes, machines, port })
+    }
+
+    fn save(&self, dir: &Path) -> anyhow::Result<()> {
+        let path = dir.join(Self::FILE);
+        std::fs::write(&path, serde_json::to_vec(self)?).with_context(|| format!("cannot write {}", path.display()))
+    }
+}
+
+pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let mut stop = std::pin::pin!(process::told_to_stop()?);
+    let roster = Roster::choose(&arguments)?;
+    let nodes = usize::from(roster.nodes);
+    let layout = Layout {
+        dir: arguments.dir,
+        nodes,
+        workers: arguments.workers.map_or((process::cores() / nodes).clamp(1, 4), usize::from),
+        machines: roster.machines.into(),
+        port: Some(roster.port),
+        copies: arguments.copies,
+        memory: arguments.memory,
+        cores: Vec::new(),
+    };
+    println!("Starting {nodes} nodes in {}", layout.dir.display());
+    if layout.machines == 1 && layout.copies != Some(1) {
+        println!("One machine can't keep two copies, so writes will be refused. To accept one copy, add --copies 1.");
+    }
+    let mut cluster = tokio::select! {
+        biased;
+        () = &mut stop => return Ok(()),
+        cluster = LocalCluster::start(&layout) => cluster?,
+    };
+    roster.save(&layout.dir)?;
+    print_welcome(&cluster, roster.port);
+    loop {
+        tokio::select! {
+            biased;
+            () = &mut stop => break,
+            obituary = cluster.next_exit() => eprintln!("{obituary}"),
+        }
+        ensure!(!cluster.nodes.is_empty(), "every node has stopped");
+    }
+    cluster.stop().await;
+    println!("Stopped. The data stays in {}", layout.dir.display());
+    Ok(())
+}
+
+fn print_welcome(cluster: &LocalCluster, port: u16) {
+    println!();
+    for node in &cluster.nodes {
+        println!("  node {}   machine {}   pid {}   log {}", node.address, node.machine, node.pid, node.log.display());
+    }
+    println!("\nThe machines are stand-ins: every copy is on this computer, and is lost with it.\n");
+    println!("  SQL       psql postgresql://deltrie@127.0.0.1:{port}/deltrie");
+    println!("  Flight    grpc://127.0.0.1:{}", port + 1);
+    println!("  Console   http://127.0.0.1:{}", port + 2);
+    println!("\nThe cluster is ready. Ctrl-C stops it.");
+}
