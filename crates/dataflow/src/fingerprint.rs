@@ -1,0 +1,67 @@
+//! Names a derived arrangement by its definition.
+//!
+//! Equal definitions get equal ids in every process and build, whatever their columns are called.
+//! That is what lets views share an arrangement, and nodes plan on their own.
+
+use std::fmt::Write;
+use std::sync::Arc;
+
+use arrow::datatypes::Schema;
+use datafusion::common::ScalarValue;
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::physical_expr::expressions::{Column, Literal};
+
+use crate::flow::{Expression, Flow, Operator};
+use crate::plan::{ArrangementId, PlanError, Reducer};
+
+/// Set in every derived arrangement's id, and in no table's.
+pub(crate) const DERIVED_BIT: u64 = 1 << 63;
+
+pub(crate) fn of(flow: &Flow, key_columns: usize, reducer: Option<&Reducer>) -> Result<ArrangementId, PlanError> {
+    let text = format!("{} {key_columns} {reducer:?}", describe_flow(flow)?);
+    Ok(ArrangementId(xxhash_rust::xxh3::xxh3_64(text.as_bytes()) | DERIVED_BIT))
+}
+
+fn describe_flow(flow: &Flow) -> Result<String, PlanError> {
+    Ok(match flow.operator() {
+        Operator::Get(id) => format!("get({id})"),
+        Operator::Join(left, right) => format!("join({left} {right})"),
+        Operator::Due(id) => format!("due({id})"),
+        Operator::Constant(rows) => {
+            let cells = rows.columns().iter().flat_map(|column| (0..column.len()).map(move |row| (column, row)));
+            let cells = cells.map(|(column, row)| ScalarValue::try_from_array(column, row));
+            format!("constant({} {:?} {:?})", rows.num_rows(), flow.types(), cells.collect::<Result<Vec<_>, _>>()?)
+        }
+        Operator::Filter(input, predicate) => {
+            format!("filter({} {})", describe_flow(input)?, describe(predicate, input.columns())?)
+        }
+        Operator::Map(input, expressions) => {
+            let expressions = expressions.iter().map(|expression| describe(expression, input.columns()));
+            format!("map({} {:?})", describe_flow(input)?, expressions.collect::<Result<Vec<_>, _>>()?)
+        }
+        Operator::Bucket { input, of, count } => format!("bucket({} {of:?} {count})", describe_flow(input)?),
+        Operator::Negate(input) => format!("negate({})", describe_flow(input)?),
+        Operator::Union(inputs) => {
+            format!("union({:?})", inputs.iter().map(describe_flow).collect::<Result<Vec<_>, _>>()?)
+        }
+    })
+}
+
+/// An expression prints without its types, and prints NULL as it does 'NULL', so each node's type,
+/// arity and literal are added.
+fn describe(expression: &Expression, columns: &Schema) -> Result<String, PlanError> {
+    let mut text = String::new();
+    let nameless = Arc::clone(expression).transform_up(|node| {
+        let _ = write!(text, "{}/{} ", node.data_type(columns)?, node.children().len());
+        if let Some(literal) = node.downcast_ref::<Literal>() {
+            let _ = write!(text, "{:?} ", literal.value());
+        }
+        Ok(match node.downcast_ref::<Column>() {
+            Some(column) => {
+                Transformed::yes(Arc::new(Column::new(columns.field(column.index()).name(), column.index())))
+            }
+            None => Transformed::no(node),
+        })
+    })?;
+    Ok(format!("{text}{}", nameless.data))
+}

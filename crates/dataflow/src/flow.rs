@@ -1,0 +1,160 @@
+//! Flows: the trees of operators that compute an arrangement's input from other arrangements.
+//!
+//! A flow holds no state, and its column types are checked as it is built, so a flow that exists
+//! can be run.
+
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use datafusion::physical_expr::PhysicalExpr;
+
+use crate::plan::{ArrangementId, PlanError};
+
+/// A deterministic expression over a flow's columns, which it names by position.
+pub type Expression = Arc<dyn PhysicalExpr>;
+
+/// A changing bag of rows. Cloning is cheap. Start from [`Plan::get`](crate::Plan::get),
+/// [`Plan::join`](crate::Plan::join) or [`Flow::constant`].
+#[derive(Clone, Debug)]
+pub struct Flow {
+    operator: Arc<Operator>,
+    columns: SchemaRef,
+}
+
+/// The last step of a [`Flow`].
+#[derive(Debug)]
+pub enum Operator {
+    /// An arrangement's key columns, then its value columns.
+    Get(ArrangementId),
+    /// The key, the left values and the right values of each pair of rows with equal keys.
+    Join(ArrangementId, ArrangementId),
+    /// Rows that have always been there, once each.
+    Constant(RecordBatch),
+    /// The rows of a schedule whose time has come.
+    Due(ArrangementId),
+    /// The rows for which the predicate is true.
+    Filter(Flow, Expression),
+    /// One column for each expression.
+    Map(Flow, Vec<Expression>),
+    /// The input's columns, then an `Int32` below `count` that is a hash of the columns `of`.
+    Bucket { input: Flow, of: Vec<usize>, count: u32 },
+    /// Every count with its sign changed.
+    Negate(Flow),
+    /// The sum of the inputs' counts.
+    Union(Vec<Flow>),
+}
+
+impl Flow {
+    pub(crate) fn new(operator: Operator, columns: impl IntoIterator<Item = (DataType, bool)>) -> Flow {
+        let field = |(index, (data_type, nullable))| Field::new(format!("c{index}"), data_type, nullable);
+        let fields: Vec<Field> = columns.into_iter().enumerate().map(field).collect();
+        Flow { operator: Arc::new(operator), columns: Arc::new(Schema::new(fields)) }
+    }
+
+    /// Rows that never change. A batch with no columns still has its row count.
+    pub fn constant(rows: RecordBatch) -> Flow {
+        let columns = types_of(&rows.schema());
+        Flow::new(Operator::Constant(rows), columns)
+    }
+
+    /// Adds up flows whose columns have the same types.
+    pub fn union(inputs: Vec<Flow>) -> Result<Flow, PlanError> {
+        let mut columns = inputs.first().ok_or_else(|| PlanError::new("a union needs an input"))?.types();
+        for other in inputs.iter().map(Flow::types) {
+            if !other.iter().map(|column| &column.0).eq(columns.iter().map(|column| &column.0)) {
+                return Err(PlanError::new(format!("a union's inputs differ: {columns:?} and {other:?}")));
+            }
+            columns.iter_mut().zip(other).for_each(|(column, other)| column.1 |= other.1);
+        }
+        Ok(Flow::new(Operator::Union(inputs), columns))
+    }
+
+    /// Keeps the rows for which `predicate` is true. Directly above a join it runs before the
+    /// join's other columns are built. Later steps never see the rows that it drops.
+    pub fn filter(self, predicate: Expression) -> Result<Flow, PlanError> {
+        match predicate.data_type(&self.columns)? {
+            DataType::Boolean => {
+                let columns = self.types();
+                Ok(Flow::new(Operator::Filter(self, predicate), columns))
+            }
+            other => Err(PlanError::new(format!("the filter {predicate} is {other}, not Boolean"))),
+        }
+    }
+
+    /// Computes new columns. An expression whose column nothing uses is never evaluated. A row on
+    /// which one fails becomes an error row, whose message is the `DataFusionError`'s.
+    pub fn map(self, expressions: Vec<Expression>) -> Result<Flow, PlanError> {
+        let column = |each: &Expression| Ok((each.data_type(&self.columns)?, each.nullable(&self.columns)?));
+        let columns = expressions.iter().map(column).collect::<Result<Vec<_>, PlanError>>()?;
+        Ok(Flow::new(Operator::Map(self, expressions), columns))
+    }
+
+    /// Keeps the given columns, in the given order.
+    pub fn project(self, columns: impl IntoIterator<Item = usize>) -> Result<Flow, PlanError> {
+        let expressions = columns.into_iter().map(|index| self.column(index)).collect::<Result<_, _>>()?;
+        self.map(expressions)
+    }
+
+    /// Appends a column that spreads rows over `count` buckets by a hash of the columns `of`.
+    /// Where one count divides another, the coarser bucket is the finer one modulo its count.
+    pub fn bucket(self, of: Vec<usize>, count: u32) -> Result<Flow, PlanError> {
+        of.iter().try_for_each(|&index| self.column(index).map(drop))?;
+        if count == 0 || count > i32::MAX.unsigned_abs() {
+            return Err(PlanError::new(format!("rows can't be spread over {count} buckets")));
+        }
+        let columns = self.types().into_iter().chain([(DataType::Int32, false)]);
+        Ok(Flow::new(Operator::Bucket { input: self, of, count }, columns))
+    }
+
+    /// Changes the sign of every count.
+    pub fn negate(self) -> Flow {
+        let columns = self.types();
+        Flow::new(Operator::Negate(self), columns)
+    }
+
+    /// The expression that reads one of this flow's columns.
+    pub fn column(&self, index: usize) -> Result<Expression, PlanError> {
+        let field = self.columns.fields().get(index);
+        let field = field.ok_or_else(|| PlanError::new(format!("there is no column {index} in {}", self.columns)))?;
+        Ok(Arc::new(datafusion::physical_expr::expressions::Column::new(field.name(), index)))
+    }
+
+    /// The columns' types and nullability. Their names mean nothing.
+    pub fn columns(&self) -> &SchemaRef {
+        &self.columns
+    }
+
+    pub fn operator(&self) -> &Operator {
+        &self.operator
+    }
+
+    /// The arrangements that this flow reads, each once.
+    pub fn inputs(&self) -> Vec<ArrangementId> {
+        let mut inputs = match self.operator() {
+            Operator::Get(id) | Operator::Due(id) => vec![*id],
+            Operator::Join(left, right) => vec![*left, *right],
+            Operator::Constant(_) => Vec::new(),
+            Operator::Filter(input, _)
+            | Operator::Map(input, _)
+            | Operator::Bucket { input, .. }
+            | Operator::Negate(input) => input.inputs(),
+            Operator::Union(inputs) => inputs.iter().flat_map(Flow::inputs).collect(),
+        };
+        inputs.sort();
+        inputs.dedup();
+        inputs
+    }
+
+    pub(crate) fn types(&self) -> Vec<(DataType, bool)> {
+        types_of(&self.columns)
+    }
+
+    pub(crate) fn stored_columns(&self) -> Vec<trace::Column> {
+        self.types().into_iter().map(|(data_type, nullable)| trace::Column::new(data_type, nullable)).collect()
+    }
+}
+
+fn types_of(columns: &Schema) -> Vec<(DataType, bool)> {
+    columns.fields().iter().map(|field| (field.data_type().clone(), field.is_nullable())).collect()
+}

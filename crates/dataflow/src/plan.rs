@@ -1,0 +1,297 @@
+//! The plan: every arrangement that the cluster keeps, and how each is computed.
+//!
+//! An arrangement can only be derived from ones that the plan already has, so there are no cycles,
+//! and its stage is later than that of everything it reads.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::sync::Arc;
+
+use arrow::datatypes::DataType;
+use datafusion::error::DataFusionError;
+use serde::{Deserialize, Serialize};
+use trace::{Column, Schema};
+
+use crate::fingerprint;
+use crate::flow::{Flow, Operator};
+
+/// A table's catalog id, or a hash of a derived arrangement's definition with the top bit set.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ArrangementId(pub u64);
+
+impl fmt::Display for ArrangementId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "#{:x}", self.0)
+    }
+}
+
+/// Why something can't be added to a plan.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("this can't be maintained: {0}")]
+pub struct PlanError(String);
+
+impl PlanError {
+    pub(crate) fn new(why: impl Into<String>) -> PlanError {
+        PlanError(why.into())
+    }
+}
+
+impl From<DataFusionError> for PlanError {
+    fn from(error: DataFusionError) -> PlanError {
+        PlanError(error.strip_backtrace())
+    }
+}
+
+impl From<trace::Error> for PlanError {
+    fn from(error: trace::Error) -> PlanError {
+        PlanError(error.to_string())
+    }
+}
+
+/// A bag of rows that is sharded and sorted by its key, with its recent history.
+#[derive(Clone, Debug)]
+pub struct Arrangement {
+    pub schema: Schema,
+    pub origin: Origin,
+    /// The stage of a round in which it is brought up to date: zero for tables.
+    pub stage: u16,
+    /// How much history stays readable without a hold.
+    pub retain_ms: u64,
+}
+
+/// Where an arrangement's rows come from.
+#[derive(Clone, Debug)]
+pub enum Origin {
+    /// Input, as it comes.
+    Table,
+    /// Input in which a row replaces the one with its key, and a negative count deletes by key.
+    Upsert,
+    /// A flow's rows, whose first columns are the key, reduced key by key if there is a reducer.
+    Derived { flow: Flow, reducer: Option<Reducer> },
+}
+
+/// Turns each key's rows into other rows under the same key. Positions count value columns from zero.
+///
+/// All but `Accumulate` pass over rows whose count is negative, and read all of a changed key's rows.
+/// For large groups, stack them over [`Flow::bucket`]s.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Reducer {
+    /// Counts a key's rows and sums each value column, exactly, into the type given for it: integers
+    /// into `Int64` or a decimal of scale zero, decimals into a decimal of their scale, `Float64` into
+    /// `Float64`, rounded once. A sum that doesn't fit is an error row.
+    ///
+    /// A key whose count is positive has one row. Its values are the count (`Int64`), then each sum. A
+    /// nullable column's sum is NULL unless its number of non-NULL inputs is positive, and is followed
+    /// by that number (`Int64`).
+    Accumulate(Vec<DataType>),
+    /// Each row whose count is positive, once.
+    Distinct,
+    /// Each row whose count is positive, with that count.
+    Positive,
+    /// One row for a key that has any, with one value for each extreme: NULL if all its inputs are.
+    Extremes(Vec<Extreme>),
+    /// The first rows in an order.
+    Top(Top),
+}
+
+/// The least or greatest value of a column that is not NULL.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Extreme {
+    Min(usize),
+    Max(usize),
+}
+
+/// Keeps the rows whose rank, counted from one, is above `offset` and at most `offset + limit`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Top {
+    /// Ties between row numbers are broken by all value columns, ascending, NULLs last.
+    pub order: Vec<Order>,
+    pub ranking: Ranking,
+    pub offset: u64,
+    pub limit: Option<u64>,
+    /// Whether the rank is appended to the values, as an `Int64`.
+    pub with_rank: bool,
+}
+
+/// One column of an order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Order {
+    pub column: usize,
+    pub descending: bool,
+    pub nulls_first: bool,
+}
+
+/// SQL's ranking functions.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ranking {
+    RowNumber,
+    Rank,
+    DenseRank,
+}
+
+/// All arrangements. Cloning shares their definitions.
+#[derive(Clone, Debug, Default)]
+pub struct Plan {
+    arrangements: BTreeMap<ArrangementId, Arc<Arrangement>>,
+}
+
+impl Plan {
+    /// Adds a table that is a bag of rows. Its id must be new, and below 2^63.
+    pub fn add_table(&mut self, id: ArrangementId, schema: Schema) -> Result<(), PlanError> {
+        self.add_input(id, schema, Origin::Table)
+    }
+
+    /// Adds a table that has at most one row for each key.
+    pub fn add_upsert_table(&mut self, id: ArrangementId, schema: Schema) -> Result<(), PlanError> {
+        self.add_input(id, schema, Origin::Upsert)
+    }
+
+    fn add_input(&mut self, id: ArrangementId, schema: Schema, origin: Origin) -> Result<(), PlanError> {
+        if id.0 & fingerprint::DERIVED_BIT != 0 || self.arrangements.contains_key(&id) {
+            return Err(PlanError(format!("{id} is not a free id for a table")));
+        }
+        self.arrangements.insert(id, Arc::new(Arrangement { schema, origin, stage: 0, retain_ms: 0 }));
+        Ok(())
+    }
+
+    /// Arranges `flow` by its first `key_columns`, and reduces it. An arrangement with the same
+    /// definition is shared, so only what it keeps costs memory: project first.
+    pub fn derive(
+        &mut self,
+        flow: Flow,
+        key_columns: usize,
+        reducer: Option<Reducer>,
+    ) -> Result<ArrangementId, PlanError> {
+        let mut key = flow.stored_columns();
+        if key_columns > key.len() {
+            return Err(PlanError(format!("a key of {key_columns} columns is wider than its rows")));
+        }
+        let values = key.split_off(key_columns);
+        Schema::new(Vec::new(), values.clone())?;
+        let values = match &reducer {
+            Some(reducer) => reducer.output(&values)?,
+            None => values,
+        };
+        let schema = Schema::new(key, values)?;
+        let mut stage = 1;
+        for input in flow.inputs() {
+            let after = self.known(input)?.stage.checked_add(1);
+            stage = stage.max(after.ok_or_else(|| PlanError::new("views are stacked too deep"))?);
+        }
+        let id = fingerprint::of(&flow, key_columns, reducer.as_ref())?;
+        let origin = Origin::Derived { flow, reducer };
+        self.arrangements.entry(id).or_insert_with(|| Arc::new(Arrangement { schema, origin, stage, retain_ms: 0 }));
+        Ok(id)
+    }
+
+    /// Keeps at least `retain_ms` of an arrangement's history, and so of all that it reads.
+    pub fn retain(&mut self, id: ArrangementId, retain_ms: u64) {
+        if let Some(arrangement) = self.arrangements.get_mut(&id).map(Arc::make_mut) {
+            arrangement.retain_ms = arrangement.retain_ms.max(retain_ms);
+        }
+    }
+
+    /// An arrangement's rows: its key columns, then its value columns.
+    pub fn get(&self, id: ArrangementId) -> Result<Flow, PlanError> {
+        Ok(Flow::new(Operator::Get(id), types(self.known(id)?.schema.columns())))
+    }
+
+    /// Pairs the rows of two arrangements whose keys are equal, as the key, the left values and the
+    /// right values. NULL equals NULL, and with no key columns every pair matches.
+    pub fn join(&self, left: ArrangementId, right: ArrangementId) -> Result<Flow, PlanError> {
+        let (first, second) = (&self.known(left)?.schema, &self.known(right)?.schema);
+        if !types(first.key()).map(|column| column.0).eq(types(second.key()).map(|column| column.0)) {
+            return Err(PlanError(format!("a join's keys differ: {:?} and {:?}", first.key(), second.key())));
+        }
+        Ok(Flow::new(Operator::Join(left, right), types(first.columns()).chain(types(second.value()))))
+    }
+
+    /// Each of `flow`'s rows, during the ticks whose time is at least its column `from` and below its
+    /// column `until`. Both are `Int64` milliseconds, and a row with NULL in either is never present.
+    pub fn during(&mut self, flow: Flow, from: Option<usize>, until: Option<usize>) -> Result<Flow, PlanError> {
+        let columns = flow.types();
+        let schedule = self.derive(crate::schedule::of(flow, from, until)?, crate::schedule::KEY_COLUMNS, None)?;
+        Ok(Flow::new(Operator::Due(schedule), columns))
+    }
+
+    pub fn arrangement(&self, id: ArrangementId) -> Option<&Arrangement> {
+        self.arrangements.get(&id).map(Arc::as_ref)
+    }
+
+    /// Every arrangement, in order of id.
+    pub fn arrangements(&self) -> impl Iterator<Item = (ArrangementId, &Arrangement)> {
+        self.arrangements.iter().map(|(id, arrangement)| (*id, arrangement.as_ref()))
+    }
+
+    /// `id` and all that it reads, directly or not, each once.
+    pub fn upstream(&self, id: ArrangementId) -> Vec<ArrangementId> {
+        let mut found = vec![id];
+        let mut visited = 0;
+        while let Some(&next) = found.get(visited) {
+            for input in self.arrangement(next).map(Arrangement::inputs).unwrap_or_default() {
+                if !found.contains(&input) {
+                    found.push(input);
+                }
+            }
+            visited += 1;
+        }
+        found
+    }
+
+    fn known(&self, id: ArrangementId) -> Result<&Arrangement, PlanError> {
+        self.arrangement(id).ok_or_else(|| PlanError(format!("the plan has no arrangement {id}")))
+    }
+}
+
+impl Arrangement {
+    /// The arrangements that this one reads directly.
+    pub fn inputs(&self) -> Vec<ArrangementId> {
+        match &self.origin {
+            Origin::Derived { flow, .. } => flow.inputs(),
+            Origin::Table | Origin::Upsert => Vec::new(),
+        }
+    }
+}
+
+impl Reducer {
+    /// The value columns that this reducer makes of `values`.
+    fn output(&self, values: &[Column]) -> Result<Vec<Column>, PlanError> {
+        let count = Column::new(DataType::Int64, false);
+        let value = |index: usize| {
+            values.get(index).cloned().ok_or_else(|| PlanError(format!("{self:?} names a value that is not there")))
+        };
+        match self {
+            Reducer::Accumulate(sums) if sums.len() == values.len() => {
+                let mut columns = vec![count.clone()];
+                for (input, sum) in values.iter().zip(sums) {
+                    check_sum(&input.data_type, sum)?;
+                    columns.push(Column::new(sum.clone(), input.nullable));
+                    columns.extend(input.nullable.then(|| count.clone()));
+                }
+                Ok(columns)
+            }
+            Reducer::Accumulate(_) => Err(PlanError::new("every value column needs the type of its sum")),
+            Reducer::Distinct | Reducer::Positive => Ok(values.to_vec()),
+            Reducer::Extremes(extremes) => {
+                extremes.iter().map(|&(Extreme::Min(index) | Extreme::Max(index))| value(index)).collect()
+            }
+            Reducer::Top(top) => {
+                top.order.iter().try_for_each(|order| value(order.column).map(drop))?;
+                Ok(values.iter().cloned().chain(top.with_rank.then_some(count)).collect())
+            }
+        }
+    }
+}
+
+fn check_sum(input: &DataType, sum: &DataType) -> Result<(), PlanError> {
+    use DataType::{Decimal128, Decimal256, Float64, Int16, Int32, Int64};
+    match (input, sum) {
+        (Float64, Float64) | (Int16 | Int32 | Int64, Int64 | Decimal128(_, 0) | Decimal256(_, 0)) => Ok(()),
+        (Decimal128(_, from) | Decimal256(_, from), Decimal128(_, to) | Decimal256(_, to)) if from == to => Ok(()),
+        _ => Err(PlanError(format!("{input} can't be summed into {sum}"))),
+    }
+}
+
+fn types(columns: &[Column]) -> impl Iterator<Item = (DataType, bool)> {
+    columns.iter().map(|column| (column.data_type.clone(), column.nullable))
+}

@@ -1,0 +1,58 @@
+//! Which worker owns each place. Every place has exactly one owner.
+
+use serde::{Deserialize, Serialize};
+use trace::{PlaceRange, PlaceSet};
+
+/// A worker's number in one generation. The numbers are dense, from zero.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct WorkerId(pub u32);
+
+/// The placement that all arrangements share during one generation.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Routes {
+    /// In order of place, without gaps, and with no two neighbours of one owner.
+    ranges: Vec<(PlaceRange, WorkerId)>,
+}
+
+impl Routes {
+    /// Routes from shards in any order, or `None` unless they cover every place exactly once.
+    /// Batches are cut wherever the owner changes, so adjacent shards of one owner are cheaper.
+    pub fn new(shards: impl IntoIterator<Item = (PlaceRange, WorkerId)>) -> Option<Routes> {
+        let mut shards: Vec<_> = shards.into_iter().collect();
+        shards.sort_by_key(|(range, _)| range.first);
+        let mut ranges: Vec<(PlaceRange, WorkerId)> = Vec::new();
+        let mut next = Some(0);
+        for (range, owner) in shards {
+            if next != Some(range.first) {
+                return None;
+            }
+            next = range.last.checked_add(1);
+            match ranges.last_mut() {
+                Some((previous, same)) if *same == owner => previous.last = range.last,
+                _ => ranges.push((range, owner)),
+            }
+        }
+        next.is_none().then_some(Routes { ranges })
+    }
+
+    /// One equal range for each of `workers`, which must not be zero.
+    pub fn even(workers: u32) -> Routes {
+        assert!(workers > 0, "places need an owner");
+        let start = |worker: u32| (u128::from(worker) << 64) / u128::from(workers);
+        let range = |worker| PlaceRange { first: start(worker) as u64, last: (start(worker + 1) - 1) as u64 };
+        Routes { ranges: (0..workers).map(|worker| (range(worker), WorkerId(worker))).collect() }
+    }
+
+    pub fn owner(&self, place: u64) -> WorkerId {
+        self.ranges[self.ranges.partition_point(|(range, _)| range.last < place)].1
+    }
+
+    pub fn owned(&self, worker: WorkerId) -> PlaceSet {
+        self.ranges.iter().filter(|(_, owner)| *owner == worker).map(|(range, _)| *range).collect()
+    }
+
+    /// Every place's owner, in order of place.
+    pub fn ranges(&self) -> &[(PlaceRange, WorkerId)] {
+        &self.ranges
+    }
+}
