@@ -1,1 +1,25 @@
 //! SQL in, plan out.
+//!
+//! [`parse`] turns text into [`Statement`]s. Those that define things give a new [`Catalog`], whose
+//! [`Catalog::plan`] is what the workers maintain. The others are prepared by a [`Session`] and run once, over a
+//! [`Source`] that answers [`Scan`]s at one time. Both kinds of query are bound by the same code, so an expression
+//! means the same in a view as in a one-off `SELECT`.
+
+mod catalog;
+mod check;
+mod error;
+mod scan;
+mod session;
+mod statement;
+
+pub use catalog::{Altered, Catalog, Kind, Layout, Relation, RelationId, Rights, User};
+pub use error::{Error, Result, SqlState};
+pub use scan::{Scan, SignedStream, Source};
+pub use session::{Changes, Prepared, RowStream, Session};
+pub use statement::{Alter, CopyFrom, CopyOptions, CopyTo, Moment, Query, Statement, Subscribe, Verb, Write, parse};
+
+/// The syntax tree that statements are made of.
+pub use datafusion::sql::sqlparser::ast;
+
+/// The name of the column that holds a row's signed count.
+pub const DIFF: &str = "_diff";

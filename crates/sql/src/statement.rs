@@ -1,0 +1,309 @@
+//! Parses text into statements: PostgreSQL's syntax, with `AS OF` and `SUBSCRIBE` added.
+//!
+//! Parsing needs no catalog. It sorts statements by who runs them, and refuses any that would touch the server's files.
+
+use datafusion::common::ScalarValue;
+use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
+use datafusion::sql::sqlparser::parser::Parser;
+use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
+use trace::Time;
+
+use crate::{Error, Result, SqlState, ast};
+
+#[derive(Clone, Debug)]
+pub enum Statement {
+    /// For [`Session::prepare`](crate::Session::prepare), then [`Prepared::query`](crate::Prepared::query).
+    Query(Query),
+    /// For [`Session::prepare`](crate::Session::prepare), then [`Prepared::write`](crate::Prepared::write).
+    Write(Write),
+    /// For [`Session::prepare`](crate::Session::prepare), then [`Prepared::subscription`](crate::Prepared::subscription).
+    Subscribe(Subscribe),
+    /// For [`Catalog::alter`](crate::Catalog::alter).
+    Alter(Alter),
+    /// For [`Catalog::explain`](crate::Catalog::explain).
+    Explain(Box<Statement>),
+    CopyFrom(CopyFrom),
+    CopyTo(CopyTo),
+    /// What concerns a connection and not the data (`BEGIN`, `SET`, `SHOW`, users), or is not supported at all.
+    Other(Box<ast::Statement>),
+}
+
+#[derive(Clone, Debug)]
+pub struct Query {
+    pub query: Box<ast::Query>,
+    pub as_of: Option<Moment>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Subscribe {
+    pub query: Box<ast::Query>,
+    pub after: Option<Moment>,
+}
+
+/// An `INSERT`, `UPDATE` or `DELETE`.
+#[derive(Clone, Debug)]
+pub struct Write {
+    pub verb: Verb,
+    pub(crate) ast: Box<ast::Statement>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verb {
+    Insert,
+    Update,
+    Delete,
+}
+
+/// A `CREATE` or `DROP` of a table, a view or an index.
+#[derive(Clone, Debug)]
+pub struct Alter {
+    /// The command's tag in the Postgres protocol, such as `CREATE TABLE`.
+    pub tag: &'static str,
+    pub(crate) ast: Box<ast::Statement>,
+    /// The statement as it was written, which is what the catalog keeps.
+    pub(crate) text: String,
+}
+
+/// `COPY table (columns) FROM STDIN`.
+#[derive(Clone, Debug)]
+pub struct CopyFrom {
+    pub table: String,
+    /// Empty if the statement names none. It may include `_diff`.
+    pub columns: Vec<String>,
+    pub options: CopyOptions,
+}
+
+/// `COPY ... TO STDOUT`.
+#[derive(Clone, Debug)]
+pub struct CopyTo {
+    /// A [`Statement::Query`] or a [`Statement::Subscribe`].
+    pub rows: Box<Statement>,
+    pub options: CopyOptions,
+}
+
+#[derive(Clone, Debug)]
+pub struct CopyOptions {
+    pub options: Vec<ast::CopyOption>,
+    pub legacy_options: Vec<ast::CopyLegacyOption>,
+}
+
+/// The time after `AS OF` or `AFTER`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Moment {
+    At(Time),
+    /// Counting from 0.
+    Parameter(usize),
+}
+
+impl Moment {
+    pub fn time(self, parameters: &[ScalarValue]) -> Result<Time> {
+        match self {
+            Self::At(time) => Ok(time),
+            Self::Parameter(index) => match parameters.get(index).map(|p| p.to_string().parse()) {
+                Some(Ok(millis)) => Ok(Time(millis)),
+                _ => Err(not_a_time(format!("parameter ${}", index + 1))),
+            },
+        }
+    }
+
+    fn from_token(token: &Token) -> Result<Self> {
+        let moment = match token {
+            Token::Number(digits, _) | Token::SingleQuotedString(digits) => digits.parse().ok().map(Time).map(Self::At),
+            Token::Placeholder(name) => parameter_index(name).map(Self::Parameter),
+            _ => None,
+        };
+        moment.ok_or_else(|| not_a_time(token))
+    }
+}
+
+/// 0 for `$1`. The protocol counts parameters in 16 bits.
+pub(crate) fn parameter_index(name: &str) -> Option<usize> {
+    usize::from(name.strip_prefix('$')?.parse::<u16>().ok()?).checked_sub(1)
+}
+
+fn not_a_time(what: impl std::fmt::Display) -> Error {
+    Error::new(SqlState::INVALID_PARAMETER_VALUE, format!("{what} is not a time"))
+        .with_hint("A time is a count of milliseconds since 1970, as current_tick() gives.")
+}
+
+/// Parses statements separated by semicolons. Empty ones are dropped.
+pub fn parse(text: &str) -> Result<Vec<Statement>> {
+    let tokens = Tokenizer::new(&PostgreSqlDialect {}, text)
+        .tokenize_with_location()
+        .map_err(|error| Error::new(SqlState::SYNTAX_ERROR, format!("syntax error: {error}")))?;
+    let tokens: Vec<_> = tokens.into_iter().filter(|token| !matches!(token.token, Token::Whitespace(_))).collect();
+    tokens
+        .split(|token| token.token == Token::SemiColon)
+        .filter(|tokens| !tokens.is_empty())
+        .map(|tokens| parse_one(text, tokens))
+        .collect()
+}
+
+fn parse_one(text: &str, tokens: &[TokenWithSpan]) -> Result<Statement> {
+    match tokens {
+        [first, rest @ ..] if is_word(first, "subscribe") => parse_subscribe(text, rest),
+        [first, rest @ ..] if is_word(first, "explain") => parse_explain(text, rest),
+        [first, open, rest @ ..] if is_word(first, "copy") && open.token == Token::LParen => parse_copy_to(text, rest),
+        [query @ .., r#as, of, time] if is_word(r#as, "as") && is_word(of, "of") => match parse_one(text, query)? {
+            Statement::Query(Query { query, as_of: None }) => {
+                Ok(Statement::Query(Query { query, as_of: Some(Moment::from_token(&time.token)?) }))
+            }
+            _ => Err(Error::new(SqlState::SYNTAX_ERROR, "AS OF can only end a SELECT")),
+        },
+        _ => Statement::classify(parse_standard(tokens.to_vec())?, || source_text(text, tokens)),
+    }
+}
+
+fn parse_standard(tokens: Vec<TokenWithSpan>) -> Result<ast::Statement> {
+    let mut parser = Parser::new(&PostgreSqlDialect {}).with_tokens_with_locations(tokens);
+    let statement = parser.parse_statement()?;
+    parser.expect_token(&Token::EOF)?;
+    Ok(statement)
+}
+
+/// Parses a query that this crate wrote.
+pub(crate) fn parse_query(text: &str) -> Result<Box<ast::Query>> {
+    Ok(Parser::new(&PostgreSqlDialect {}).try_with_sql(text)?.parse_query()?)
+}
+
+fn parse_subscribe(text: &str, tokens: &[TokenWithSpan]) -> Result<Statement> {
+    let (tokens, after) = match tokens {
+        [rest @ .., word, time] if is_word(word, "after") => (rest, Some(Moment::from_token(&time.token)?)),
+        _ => (tokens, None),
+    };
+    let query = match tokens {
+        [to, name @ ..] if is_word(to, "to") => select_all(text, name)?,
+        [first, ..] if first.token == Token::LParen || is_word(first, "select") => {
+            match parse_standard(tokens.to_vec())? {
+                ast::Statement::Query(query) => query,
+                _ => return Err(Error::new(SqlState::SYNTAX_ERROR, "SUBSCRIBE takes a name or a SELECT")),
+            }
+        }
+        name => select_all(text, name)?,
+    };
+    Ok(Statement::Subscribe(Subscribe { query, after }))
+}
+
+fn select_all(text: &str, name: &[TokenWithSpan]) -> Result<Box<ast::Query>> {
+    let mut parser = Parser::new(&PostgreSqlDialect {}).with_tokens_with_locations(name.to_vec());
+    parser.parse_object_name(false)?;
+    parser.expect_token(&Token::EOF)?;
+    parse_query(&format!("SELECT * FROM {}", source_text(text, name)))
+}
+
+/// `EXPLAIN [MATERIALIZED] VIEW v` asks what `EXPLAIN SUBSCRIBE v` does: how `v` is kept up to date.
+fn parse_explain(text: &str, tokens: &[TokenWithSpan]) -> Result<Statement> {
+    let starts_with = |words: &[&str]| tokens.first().is_some_and(|first| words.iter().any(|w| is_word(first, w)));
+    if starts_with(&["analyze", "analyse", "explain"]) {
+        return Err(Error::unsupported(format!("EXPLAIN {}", tokens[0].token.to_string().to_uppercase())));
+    }
+    let noise = ["verbose", "materialized", "view", "index"];
+    let tokens = &tokens[tokens.iter().take_while(|token| noise.iter().any(|word| is_word(token, word))).count()..];
+    let subject = if tokens.len() == 1 { parse_subscribe(text, tokens) } else { parse_one(text, tokens) };
+    Ok(Statement::Explain(Box::new(subject?)))
+}
+
+/// Parses what follows `COPY (`. The standard parser is given a stand-in for the query, whose syntax may be ours.
+fn parse_copy_to(text: &str, tokens: &[TokenWithSpan]) -> Result<Statement> {
+    let mut depth = 1;
+    let close = tokens.iter().position(|token| {
+        depth += i32::from(token.token == Token::LParen) - i32::from(token.token == Token::RParen);
+        depth == 0
+    });
+    let close = close.ok_or_else(|| Error::new(SqlState::SYNTAX_ERROR, "syntax error: COPY ( is never closed"))?;
+    let not_rows = || Error::new(SqlState::SYNTAX_ERROR, "COPY (...) takes a SELECT or a SUBSCRIBE, then TO STDOUT");
+    if tokens.first().is_some_and(|first| is_word(first, "copy") || is_word(first, "explain")) {
+        return Err(not_rows());
+    }
+    let rows = parse_one(text, &tokens[..close])?;
+    let stand_in = [Token::make_keyword("COPY"), Token::make_word("t", None)].map(TokenWithSpan::wrap);
+    let copy = parse_standard(stand_in.into_iter().chain(tokens[close + 1..].iter().cloned()).collect())?;
+    match (Statement::from_ast(copy)?, &rows) {
+        (Statement::CopyTo(copy), Statement::Query(_) | Statement::Subscribe(_)) => {
+            Ok(Statement::CopyTo(CopyTo { rows: Box::new(rows), ..copy }))
+        }
+        _ => Err(not_rows()),
+    }
+}
+
+impl Statement {
+    /// Sorts a statement that another parser made.
+    pub fn from_ast(statement: ast::Statement) -> Result<Self> {
+        let text = statement.to_string();
+        Self::classify(statement, || text)
+    }
+
+    fn classify(statement: ast::Statement, text: impl FnOnce() -> String) -> Result<Self> {
+        use ast::{ObjectType, Statement as Ast};
+        let tag = match statement {
+            Ast::Query(query) => return Ok(Self::Query(Query { query, as_of: None })),
+            Ast::Insert(_) => return Ok(Self::Write(Write { verb: Verb::Insert, ast: Box::new(statement) })),
+            Ast::Update(_) => return Ok(Self::Write(Write { verb: Verb::Update, ast: Box::new(statement) })),
+            Ast::Delete(_) => return Ok(Self::Write(Write { verb: Verb::Delete, ast: Box::new(statement) })),
+            Ast::Copy { source, target, options, legacy_options, .. } => {
+                return Self::copy(source, &target, CopyOptions { options, legacy_options });
+            }
+            Ast::CreateTable(_) => "CREATE TABLE",
+            Ast::CreateView(ref view) if view.materialized => "CREATE MATERIALIZED VIEW",
+            Ast::CreateView(_) => "CREATE VIEW",
+            Ast::CreateIndex(_) => "CREATE INDEX",
+            Ast::Drop { object_type: ObjectType::Table, .. } => "DROP TABLE",
+            Ast::Drop { object_type: ObjectType::MaterializedView, .. } => "DROP MATERIALIZED VIEW",
+            Ast::Drop { object_type: ObjectType::View, .. } => "DROP VIEW",
+            Ast::Drop { object_type: ObjectType::Index, .. } => "DROP INDEX",
+            _ => return Ok(Self::Other(Box::new(statement))),
+        };
+        Ok(Self::Alter(Alter { tag, ast: Box::new(statement), text: text() }))
+    }
+
+    fn copy(source: ast::CopySource, target: &ast::CopyTarget, options: CopyOptions) -> Result<Self> {
+        let query = match (source, target) {
+            (ast::CopySource::Table { table_name, columns }, ast::CopyTarget::Stdin) => {
+                let columns = columns.iter().map(identifier).collect();
+                return Ok(Self::CopyFrom(CopyFrom { table: relation_name(&table_name)?, columns, options }));
+            }
+            (ast::CopySource::Table { table_name, columns }, ast::CopyTarget::Stdout) => {
+                let columns: Vec<_> = columns.iter().map(ToString::to_string).collect();
+                let columns = if columns.is_empty() { "*".to_owned() } else { columns.join(", ") };
+                parse_query(&format!("SELECT {columns} FROM {table_name}"))?
+            }
+            (ast::CopySource::Query(query), ast::CopyTarget::Stdout) => query,
+            _ => {
+                return Err(Error::unsupported("COPY with a file or a program on the server")
+                    .with_hint("Use FROM STDIN or TO STDOUT, as psql's \\copy does."));
+            }
+        };
+        Ok(Self::CopyTo(CopyTo { rows: Box::new(Self::Query(Query { query, as_of: None })), options }))
+    }
+}
+
+fn is_word(token: &TokenWithSpan, word: &str) -> bool {
+    matches!(&token.token, Token::Word(found) if found.quote_style.is_none() && found.value.eq_ignore_ascii_case(word))
+}
+
+/// The stretch of `text` that `tokens` came from.
+fn source_text(text: &str, tokens: &[TokenWithSpan]) -> String {
+    let (Some(first), Some(last)) = (tokens.first(), tokens.last()) else { return String::new() };
+    let (start, end) = (first.span.start, last.span.end);
+    let mut position = (1, 1);
+    let within = |character: &char| {
+        let here = position;
+        position = if *character == '\n' { (here.0 + 1, 1) } else { (here.0, here.1 + 1) };
+        ((start.line, start.column)..(end.line, end.column)).contains(&here)
+    };
+    text.chars().filter(within).collect()
+}
+
+/// The name that `ident` stands for: in lower case, unless it is quoted.
+pub(crate) fn identifier(ident: &ast::Ident) -> String {
+    if ident.quote_style.is_some() { ident.value.clone() } else { ident.value.to_ascii_lowercase() }
+}
+
+/// The name of a relation, which may be qualified by the only schema that holds any.
+pub(crate) fn relation_name(name: &ast::ObjectName) -> Result<String> {
+    let parts: Vec<_> = name.0.iter().filter_map(|part| part.as_ident()).map(identifier).collect();
+    match parts.iter().map(String::as_str).collect::<Vec<_>>()[..] {
+        [name] | ["public", name] | ["deltrie", "public", name] => Ok(name.to_owned()),
+        _ => Err(Error::unsupported(format!("a schema other than public, as in {name},"))),
+    }
+}
