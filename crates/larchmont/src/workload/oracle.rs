@@ -1,6 +1,7 @@
 //! The views, computed from scratch, one parcel at a time.
 
-use std::ops::{AddAssign, Index, IndexMut};
+use std::iter::Sum;
+use std::ops::{Index, IndexMut};
 
 use anyhow::{Context, Result};
 
@@ -47,9 +48,12 @@ impl IndexMut<Relation> for Answers {
     }
 }
 
-impl AddAssign for Answers {
-    fn add_assign(&mut self, other: Self) {
-        self.0.iter_mut().zip(other.0).for_each(|(digest, other)| *digest += other);
+impl Sum for Answers {
+    fn sum<I: Iterator<Item = Self>>(parts: I) -> Self {
+        parts.fold(Self::default(), |mut sum, part| {
+            sum.0.iter_mut().zip(part.0).for_each(|(digest, part)| *digest += part);
+            sum
+        })
     }
 }
 
