@@ -1,1 +1,33 @@
 //! Links between nodes, the shape of an all-to-all, and credits.
+//!
+//! A [`Network`] carries typed requests between any two nodes:
+//!
+//! ```
+//! # use std::time::Duration;
+//! use exchange::{Call, Network, NetworkConfig};
+//!
+//! const DOUBLE: Call<u32, u32> = Call::new("example.double");
+//!
+//! # #[tokio::main] async fn main() -> Result<(), exchange::Error> {
+//! let here = Network::bind(NetworkConfig::loopback()).await?;
+//! let there = Network::bind(NetworkConfig::loopback()).await?;
+//! there.serve(DOUBLE, |_from, number| async move { number * 2 });
+//! assert_eq!(here.call(there.address(), DOUBLE, &21, Duration::from_secs(30)).await?, 42);
+//! # Ok(()) }
+//! ```
+
+mod address;
+mod connection;
+mod error;
+mod lobby;
+mod network;
+mod outbox;
+mod request;
+mod wire;
+
+pub use address::Address;
+pub use connection::{ClusterId, Tls};
+pub use error::Error;
+pub use network::{Network, NetworkConfig, Traffic};
+pub use request::{Call, Items, Notice, Payload, Streaming};
+pub use wire::MAX_MESSAGE_BYTES;

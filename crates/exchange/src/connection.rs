@@ -1,0 +1,203 @@
+//! Opens connections, and decides whom to talk to.
+//!
+//! No message passes until both ends have shown the same protocol version, clusters that don't
+//! differ, and, with TLS, a certificate that the other trusts. A node that has not yet learned its
+//! cluster may talk to anyone, since that is how it learns it.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustls::pki_types::ServerName;
+use serde::{Deserialize, Serialize};
+use socket2::{SockRef, TcpKeepalive};
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
+use tokio::time::timeout;
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+use trace::Generation;
+
+use crate::address::PEER_PORT_OFFSET;
+use crate::outbox::Writer;
+use crate::wire::{Message, Reader};
+use crate::{Address, Error};
+
+const PROTOCOL_VERSION: u32 = 1;
+const MAX_HELLO_BYTES: usize = 4 << 10;
+const LISTEN_BACKLOG: u32 = 4096;
+const PIPE_BYTES: usize = 256 << 10;
+const CONNECT_TIMEOUT: Duration = Duration::from_millis(2500);
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A connection whose packets go unanswered for this long is given up. TCP's own retries back off
+/// so far that it would stay silent long after a partition had healed.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(6);
+const KEEPALIVE_AFTER: Duration = Duration::from_secs(3);
+
+/// Tells one cluster from another. It is drawn at random when the cluster is founded.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ClusterId(pub u128);
+
+impl ClusterId {
+    pub fn random() -> Self {
+        Self(rand::random())
+    }
+}
+
+impl std::fmt::Display for ClusterId {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{:032x}", self.0)
+    }
+}
+
+/// Mutual TLS for all links. `server` must demand a client certificate.
+#[derive(Clone)]
+pub struct Tls {
+    pub server: Arc<rustls::ServerConfig>,
+    pub client: Arc<rustls::ClientConfig>,
+    /// The name that every node's certificate bears.
+    pub name: ServerName<'static>,
+}
+
+/// What a connection is for. Each use has its own, so none waits behind another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Purpose {
+    Requests,
+    Mesh(Generation),
+    Post(Generation),
+}
+
+/// Each end's first message, after its protocol version.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Hello {
+    pub address: Address,
+    pub cluster: Option<ClusterId>,
+    pub purpose: Purpose,
+}
+
+pub(crate) struct Connection {
+    pub peer: Hello,
+    pub reader: Reader,
+    pub writer: Writer,
+}
+
+pub(crate) fn clusters_differ(ours: Option<ClusterId>, theirs: Option<ClusterId>) -> bool {
+    ours.zip(theirs).is_some_and(|(ours, theirs)| ours != theirs)
+}
+
+/// Listens for peers, and returns the node's name, which differs from `address` only if that has port 0.
+pub(crate) async fn listen(address: &Address, on_every_interface: bool) -> Result<(TcpListener, Address), Error> {
+    let host = match (on_every_interface, address.host().contains(':')) {
+        (false, _) => address.host(),
+        (true, false) => "0.0.0.0",
+        (true, true) => "::",
+    };
+    let port = if address.port() == 0 { 0 } else { address.peer_port() };
+    let bound = async {
+        let local = resolve(host, port).await?[0];
+        let socket = if local.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(local)?;
+        let port = socket.local_addr()?.port();
+        Ok((socket.listen(LISTEN_BACKLOG)?, Address::new(address.host(), port - PEER_PORT_OFFSET)))
+    };
+    bound.await.map_err(|error: io::Error| match error.kind() {
+        io::ErrorKind::AddrInUse => Error::PortInUse { host: host.to_owned(), port },
+        _ => Error::Listen { host: host.to_owned(), port, reason: error.to_string() },
+    })
+}
+
+/// At least one socket address, IPv4 first.
+async fn resolve(host: &str, port: u16) -> io::Result<Vec<SocketAddr>> {
+    let mut found: Vec<_> = lookup_host((host, port)).await?.collect();
+    found.sort_by_key(SocketAddr::is_ipv6);
+    if found.is_empty() { Err(io::Error::other("the host's name has no address")) } else { Ok(found) }
+}
+
+pub(crate) async fn dial(peer: &Address, hello: &Hello, tls: Option<&Tls>) -> Result<Connection, Error> {
+    let connect = async { TcpStream::connect(&resolve(peer.host(), peer.peer_port()).await?[..]).await };
+    let open = async {
+        let stream = timeout(CONNECT_TIMEOUT, connect).await??;
+        tune(&stream)?;
+        let halves = match tls {
+            None => split_tcp(stream),
+            Some(tls) => split(TlsConnector::from(tls.client.clone()).connect(tls.name.clone(), stream).await?),
+        };
+        greet(halves, hello).await
+    };
+    let opened = timeout(HANDSHAKE_TIMEOUT, open).await.unwrap_or_else(|elapsed| Err(elapsed.into()));
+    let connection = opened.map_err(|error| match (error.kind(), peer.clone(), error.to_string()) {
+        (io::ErrorKind::InvalidData, peer, reason) => Error::Rejected { peer, reason },
+        (kind, peer, reason) => Error::Unreachable { peer, refused: kind == io::ErrorKind::ConnectionRefused, reason },
+    })?;
+    if clusters_differ(hello.cluster, connection.peer.cluster) {
+        return Err(Error::OtherCluster { peer: peer.clone() });
+    }
+    Ok(connection)
+}
+
+pub(crate) async fn accept(stream: TcpStream, hello: &Hello, tls: Option<&Tls>) -> io::Result<Connection> {
+    let open = async {
+        tune(&stream)?;
+        let Some(tls) = tls else { return greet(split_tcp(stream), hello).await };
+        let stream = TlsAcceptor::from(tls.server.clone()).accept(stream).await?;
+        if stream.get_ref().1.peer_certificates().is_none() {
+            return Err(rejected("it showed no certificate"));
+        }
+        greet(split(stream), hello).await
+    };
+    let connection = timeout(HANDSHAKE_TIMEOUT, open).await??;
+    if clusters_differ(hello.cluster, connection.peer.cluster) {
+        return Err(rejected("it belongs to another cluster"));
+    }
+    Ok(connection)
+}
+
+/// The two ends of a node's connection to itself, in memory.
+pub(crate) fn pipe(hello: &Hello) -> [Connection; 2] {
+    <[_; 2]>::from(tokio::io::duplex(PIPE_BYTES)).map(|end| {
+        let (reader, writer) = split(end);
+        Connection { peer: hello.clone(), reader, writer }
+    })
+}
+
+fn tune(stream: &TcpStream) -> io::Result<()> {
+    stream.set_nodelay(true)?;
+    let socket = SockRef::from(stream);
+    #[cfg(target_os = "linux")]
+    socket.set_tcp_user_timeout(Some(SILENCE_TIMEOUT))?;
+    let interval = (SILENCE_TIMEOUT - KEEPALIVE_AFTER) / 3;
+    socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE_AFTER).with_interval(interval).with_retries(3))
+}
+
+fn split_tcp(stream: TcpStream) -> (Reader, Writer) {
+    let (reader, writer) = stream.into_split();
+    (Reader::new(reader), Box::pin(writer))
+}
+
+fn split(stream: impl AsyncRead + AsyncWrite + Send + 'static) -> (Reader, Writer) {
+    let (reader, writer) = tokio::io::split(stream);
+    (Reader::new(reader), Box::pin(writer))
+}
+
+fn rejected(reason: impl ToString) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, reason.to_string())
+}
+
+/// Both ends speak first and apply the same checks, so each can say why it hung up.
+async fn greet((mut reader, mut writer): (Reader, Writer), hello: &Hello) -> io::Result<Connection> {
+    let greeting = [Message::new(&PROTOCOL_VERSION, Vec::new()).head, Message::new(hello, Vec::new()).head];
+    writer.write_all(&greeting.concat()).await?;
+    writer.flush().await?;
+    let (version, _) = reader.next_within::<u32>(MAX_HELLO_BYTES).await.map_err(|error| match error.kind() {
+        io::ErrorKind::InvalidData => rejected(format!("{error}; are both Deltrie nodes, with the same credentials?")),
+        _ => error,
+    })?;
+    if version != PROTOCOL_VERSION {
+        return Err(rejected(format!(
+            "it speaks protocol {version} and this node speaks {PROTOCOL_VERSION}; run the same release on both"
+        )));
+    }
+    let (peer, _) = reader.next_within::<Hello>(MAX_HELLO_BYTES).await?;
+    Ok(Connection { peer, reader, writer })
+}

@@ -1,0 +1,351 @@
+//! A node's one door to its peers.
+//!
+//! Links are made when first needed, made again by the next request after a failure, and closed
+//! when idle. A node reaches itself in the same way as any peer, but through memory.
+
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use futures::{FutureExt, Stream, StreamExt};
+use parking_lot::{Mutex, RwLock};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Handle;
+use tokio::sync::{Semaphore, watch};
+use tokio::task::JoinHandle;
+
+use crate::connection::{self, ClusterId, Connection, Hello, Purpose, Tls, clusters_differ};
+use crate::lobby::Lobby;
+use crate::outbox::Counters;
+use crate::request::{self, Call, Handler, Items, Lane, Link, Notice, Payload, Streaming, decode, encode};
+use crate::{Address, Error};
+
+/// A link is closed after one to two such periods without a request.
+const IDLE_PERIOD: Duration = Duration::from_secs(30);
+const MAX_HANDSHAKES: usize = 1024;
+const ACCEPT_RETRY: Duration = Duration::from_millis(50);
+
+#[derive(Clone)]
+pub struct NetworkConfig {
+    /// This node's name. With port 0 a free port is chosen.
+    pub address: Address,
+    /// Listen on every interface, instead of only on the address's host.
+    pub listen_everywhere: bool,
+    pub tls: Option<Tls>,
+}
+
+impl NetworkConfig {
+    /// Listens only on `address`, without TLS.
+    pub fn new(address: Address) -> Self {
+        Self { address, listen_everywhere: false, tls: None }
+    }
+
+    /// Listens on a free port of the loopback interface.
+    pub fn loopback() -> Self {
+        Self::new(Address::new("127.0.0.1", 0))
+    }
+}
+
+/// What a node has sent to its peers since it started.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Traffic {
+    /// Frames, ends of stages, credits, letters, requests and answers.
+    pub messages: u64,
+    pub bytes: u64,
+    /// Writes to sockets, each of one or more messages.
+    pub writes: u64,
+    /// Connections that are open now.
+    pub links: usize,
+}
+
+/// Cheap to clone, and usable from any thread. It runs until [`Network::close`].
+#[derive(Clone)]
+pub struct Network(Arc<Shared>);
+
+struct Shared {
+    address: Address,
+    tls: Option<Tls>,
+    runtime: Handle,
+    /// Every open connection holds a receiver, and ends when its peer is no longer welcome.
+    policy: watch::Sender<Policy>,
+    handlers: RwLock<HashMap<&'static str, Handler>>,
+    links: Mutex<HashMap<(Address, Lane), Arc<Link>>>,
+    lobby: Lobby,
+    counters: Arc<Counters>,
+    listener: Mutex<Option<JoinHandle<()>>>,
+}
+
+#[derive(Default)]
+struct Policy {
+    cluster: Option<ClusterId>,
+    cut: HashSet<Address>,
+    closed: bool,
+}
+
+impl Policy {
+    fn objection(&self, peer: &Address, cluster: Option<ClusterId>) -> Option<&'static str> {
+        if self.closed {
+            Some("this node is stopping")
+        } else if self.cut.contains(peer) {
+            Some("the link is cut")
+        } else {
+            clusters_differ(self.cluster, cluster).then_some("it belongs to another cluster")
+        }
+    }
+}
+
+impl Network {
+    /// Starts listening. All of the network's tasks run on the current runtime.
+    pub async fn bind(config: NetworkConfig) -> Result<Self, Error> {
+        let (listener, address) = connection::listen(&config.address, config.listen_everywhere).await?;
+        let network = Self(Arc::new(Shared {
+            address,
+            tls: config.tls,
+            runtime: Handle::current(),
+            policy: watch::Sender::default(),
+            handlers: RwLock::default(),
+            links: Mutex::default(),
+            lobby: Lobby::default(),
+            counters: Arc::default(),
+            listener: Mutex::default(),
+        }));
+        *network.0.listener.lock() = Some(tokio::spawn(network.clone().accept_all(listener)));
+        Ok(network)
+    }
+
+    pub fn address(&self) -> &Address {
+        &self.0.address
+    }
+
+    pub fn cluster(&self) -> Option<ClusterId> {
+        self.0.policy.borrow().cluster
+    }
+
+    /// From now on, refuses nodes of any other cluster.
+    pub fn set_cluster(&self, cluster: ClusterId) {
+        self.0.policy.send_modify(|policy| policy.cluster = Some(cluster));
+    }
+
+    /// Answers `call`, in place of any earlier handler. The handler is given the caller's address.
+    /// Its future runs as a task, to its end, even if the caller gives up.
+    pub fn serve<Request: Payload, Reply: Payload, F: Future<Output = Reply> + Send + 'static>(
+        &self,
+        Call { name, .. }: Call<Request, Reply>,
+        handler: impl Fn(Address, Request) -> F + Send + Sync + 'static,
+    ) {
+        let start = move |from, body: bytes::Bytes| {
+            Ok(handler(from, decode(name, &body)?).map(move |reply| encode(name, &reply)).boxed())
+        };
+        self.register(name, Handler::Call(Arc::new(start)));
+    }
+
+    /// Hears `notice`. The handler runs on the link's own task, in the order of sending, and must not block.
+    pub fn serve_notice<Message: Payload>(
+        &self,
+        Notice { name, .. }: Notice<Message>,
+        handler: impl Fn(Address, Message) + Send + Sync + 'static,
+    ) {
+        let hear = move |from, body: bytes::Bytes| decode(name, &body).map(|message| handler(from, message));
+        self.register(name, Handler::Notice(Arc::new(hear)));
+    }
+
+    /// Answers `streaming`. The stream is polled only while the caller has room, and dropped when the caller goes.
+    pub fn serve_stream<Request: Payload, Item: Payload, S: Stream<Item = Item> + Send + 'static>(
+        &self,
+        Streaming { name, .. }: Streaming<Request, Item>,
+        handler: impl Fn(Address, Request) -> S + Send + Sync + 'static,
+    ) {
+        let start = move |from, body: bytes::Bytes| {
+            Ok(handler(from, decode(name, &body)?).map(move |item| encode(name, &item)).boxed())
+        };
+        self.register(name, Handler::Stream(Arc::new(start)));
+    }
+
+    /// Sends a request now, once, and returns its reply. The timeout includes making the link.
+    pub fn call<Request: Payload, Reply: Payload>(
+        &self,
+        to: &Address,
+        Call { name, lane, .. }: Call<Request, Reply>,
+        request: &Request,
+        timeout: Duration,
+    ) -> impl Future<Output = Result<Reply, Error>> + Send + use<Request, Reply> {
+        let reply = encode(name, request).and_then(|body| self.link(to, lane).call(name, body, timeout));
+        async move { decode(name, &reply?.await?) }
+    }
+
+    /// Sends a message without waiting. Notices to one peer arrive in order and at most once. When a
+    /// link fails, those on it are lost or overtaken, without a word: repeat whatever matters.
+    pub fn notify<Message: Payload>(&self, to: &Address, Notice { name, .. }: Notice<Message>, message: &Message) {
+        if let Err(error) = encode(name, message).and_then(|body| self.link(to, Lane::Control).notify(name, body)) {
+            tracing::debug!(%error, name, "dropped a notice");
+        }
+    }
+
+    /// Sends a request now, and returns its items. The timeout applies to each wait for an item.
+    pub fn stream<Request: Payload, Item: Payload>(
+        &self,
+        to: &Address,
+        Streaming { name, .. }: Streaming<Request, Item>,
+        request: &Request,
+        timeout: Duration,
+    ) -> Result<Items<Item>, Error> {
+        self.link(to, Lane::Bulk).stream(name, encode(name, request)?, timeout)
+    }
+
+    /// Breaks every link with `peer`, in both directions, and refuses new ones until [`Network::mend`].
+    pub fn cut(&self, peer: &Address) {
+        self.0.policy.send_modify(|policy| drop(policy.cut.replace(peer.clone())));
+    }
+
+    pub fn mend(&self, peer: &Address) {
+        self.0.policy.send_if_modified(|policy| policy.cut.remove(peer));
+    }
+
+    pub fn traffic(&self) -> Traffic {
+        let Counters { messages, bytes, writes } = &*self.0.counters;
+        let [messages, bytes, writes] = [messages, bytes, writes].map(|counter| counter.load(Ordering::Relaxed));
+        Traffic { messages, bytes, writes, links: self.0.policy.receiver_count() }
+    }
+
+    /// Breaks every link and drops every handler. The port is free when this returns.
+    pub async fn close(&self) {
+        self.0.policy.send_modify(|policy| policy.closed = true);
+        let handlers = std::mem::take(&mut *self.0.handlers.write());
+        drop(handlers);
+        let listener = self.0.listener.lock().take();
+        if let Some(listener) = listener {
+            listener.abort();
+            let _ = listener.await;
+        }
+    }
+
+    pub(crate) fn runtime(&self) -> &Handle {
+        &self.0.runtime
+    }
+
+    pub(crate) fn lobby(&self) -> &Lobby {
+        &self.0.lobby
+    }
+
+    pub(crate) fn counters(&self) -> Arc<Counters> {
+        self.0.counters.clone()
+    }
+
+    pub(crate) async fn dial(&self, peer: &Address, purpose: Purpose) -> Result<Connection, Error> {
+        if let Some(reason) = self.0.policy.borrow().objection(peer, None) {
+            return Err(Error::Unreachable { peer: peer.clone(), refused: false, reason: reason.to_owned() });
+        }
+        if peer != self.address() {
+            return connection::dial(peer, &self.hello(purpose), self.0.tls.as_ref()).await;
+        }
+        let [near, far] = connection::pipe(&self.hello(purpose));
+        self.0.runtime.spawn(self.clone().receive(far));
+        Ok(near)
+    }
+
+    /// Runs `work` until it fails, or until `peer`, which claimed `cluster`, is no longer welcome.
+    pub(crate) async fn while_welcome(
+        &self,
+        peer: &Address,
+        cluster: Option<ClusterId>,
+        work: impl Future<Output = Error>,
+    ) -> Error {
+        let mut policy = self.0.policy.subscribe();
+        let objection = async {
+            loop {
+                if let Some(reason) = policy.borrow_and_update().objection(peer, cluster) {
+                    return reason;
+                }
+                let _ = policy.changed().await;
+            }
+        };
+        tokio::select! {
+            biased;
+            reason = objection => Error::broken(peer, reason),
+            error = work => error,
+        }
+    }
+
+    fn register(&self, name: &'static str, handler: Handler) {
+        let replaced = self.0.handlers.write().insert(name, handler);
+        drop(replaced);
+    }
+
+    fn hello(&self, purpose: Purpose) -> Hello {
+        Hello { address: self.address().clone(), cluster: self.cluster(), purpose }
+    }
+
+    fn link(&self, peer: &Address, lane: Lane) -> Arc<Link> {
+        let mut links = self.0.links.lock();
+        let link = links.entry((peer.clone(), lane)).or_insert_with(|| {
+            let link = Arc::new(Link::new(peer.clone(), self.counters()));
+            self.0.runtime.spawn(self.clone().keep_link((peer.clone(), lane), link.clone()));
+            link
+        });
+        link.clone()
+    }
+
+    /// The whole life of an outgoing link. Only this task takes it out of the map.
+    async fn keep_link(self, key: (Address, Lane), link: Arc<Link>) {
+        let peer = &key.0;
+        let carry = async {
+            match self.dial(peer, Purpose::Requests).await {
+                Ok(connection) => self.while_welcome(peer, connection.peer.cluster, link.run(connection)).await,
+                Err(error) => error,
+            }
+        };
+        let retire = async {
+            loop {
+                tokio::time::sleep(IDLE_PERIOD).await;
+                let mut links = self.0.links.lock();
+                // Every request holds a reference, besides the map's and this task's.
+                if link.was_idle() && Arc::strong_count(&link) == 2 {
+                    return links.remove(&key);
+                }
+            }
+        };
+        tokio::select! {
+            error = carry => {
+                tracing::debug!(%error, "a link ended");
+                self.0.links.lock().remove(&key);
+                link.fail(error);
+            }
+            _ = retire => {}
+        }
+    }
+
+    async fn accept_all(self, listener: TcpListener) {
+        let handshakes = Arc::new(Semaphore::new(MAX_HANDSHAKES));
+        while let Ok(slot) = handshakes.clone().acquire_owned().await {
+            match listener.accept().await {
+                Ok((stream, _)) => drop(tokio::spawn(self.clone().accept(stream, slot))),
+                Err(error) => {
+                    tracing::warn!(%error, "can't accept a peer's connection");
+                    tokio::time::sleep(ACCEPT_RETRY).await;
+                }
+            }
+        }
+    }
+
+    async fn accept(self, stream: TcpStream, slot: tokio::sync::OwnedSemaphorePermit) {
+        let accepted = connection::accept(stream, &self.hello(Purpose::Requests), self.0.tls.as_ref()).await;
+        drop(slot);
+        match accepted {
+            Ok(connection) => self.receive(connection).await,
+            Err(error) => tracing::debug!(%error, "turned a connection away"),
+        }
+    }
+
+    async fn receive(self, connection: Connection) {
+        let Hello { address, cluster, purpose } = connection.peer.clone();
+        match purpose {
+            Purpose::Mesh(generation) | Purpose::Post(generation) => self.0.lobby.arrive(generation, connection),
+            Purpose::Requests => {
+                let handler = |name: &str| self.0.handlers.read().get(name).cloned();
+                let answer = request::answer(connection, self.counters(), handler);
+                self.while_welcome(&address, cluster, answer.map(|error| Error::broken(&address, error))).await;
+            }
+        }
+    }
+}

@@ -1,0 +1,230 @@
+//! The calling end of a link.
+//!
+//! Every request ends: with its answer, with the link's failure, or at its timeout. A stream ends
+//! without an error only if its server said that it was complete.
+
+use std::collections::HashMap;
+use std::marker::PhantomData;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::Stream;
+use parking_lot::Mutex;
+use tokio::sync::mpsc;
+use tokio::time::{Sleep, sleep};
+
+use super::{Failure, Payload, STREAM_CREDIT_BYTES, ToCaller, ToServer, charge_bytes, decode};
+use crate::connection::Connection;
+use crate::outbox::{Counters, Outbox};
+use crate::wire::{Message, Reader};
+use crate::{Address, Error};
+
+/// New requests are refused while this much waits to be written.
+const MAX_QUEUED_BYTES: usize = 64 << 20;
+
+/// A reply or an item; `None` at the end of a stream.
+type Answer = Result<Option<Bytes>, Error>;
+
+pub(crate) struct Link {
+    peer: Address,
+    outbox: Outbox,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    next_id: u64,
+    /// Each channel is bounded by its stream's credit.
+    waiting: HashMap<u64, (&'static str, mpsc::UnboundedSender<Answer>)>,
+    failure: Option<Error>,
+    used: bool,
+}
+
+/// A request that has been sent. Dropping it discards what is yet to come.
+struct Sent {
+    link: Arc<Link>,
+    id: u64,
+    answers: mpsc::UnboundedReceiver<Answer>,
+}
+
+impl Link {
+    pub fn new(peer: Address, counters: Arc<Counters>) -> Self {
+        Self { peer, outbox: Outbox::new(counters), state: Mutex::default() }
+    }
+
+    pub fn notify(&self, name: &'static str, body: Bytes) -> Result<(), Error> {
+        self.admit(&mut self.state.lock())?;
+        self.outbox.send(Message::new(&ToServer::Notice { name: name.to_owned() }, vec![body]));
+        Ok(())
+    }
+
+    pub fn call(
+        self: Arc<Self>,
+        name: &'static str,
+        body: Bytes,
+        timeout: Duration,
+    ) -> Result<impl Future<Output = Result<Bytes, Error>>, Error> {
+        let mut sent = self.request(name, |id| ToServer::Call { id, name: name.to_owned() }, body)?;
+        Ok(async move {
+            let answer = tokio::time::timeout(timeout, sent.answers.recv()).await;
+            let peer = &sent.link.peer;
+            match answer {
+                Ok(Some(Ok(Some(reply)))) => Ok(reply),
+                Ok(Some(Err(error))) => Err(error),
+                Ok(_) => Err(Error::broken(peer, "a call ended without a reply")),
+                Err(_) => Err(Error::TimedOut { peer: peer.clone(), name, timeout }),
+            }
+        })
+    }
+
+    pub fn stream<T>(self: Arc<Self>, name: &'static str, body: Bytes, timeout: Duration) -> Result<Items<T>, Error> {
+        let sent = self.request(name, |id| ToServer::Stream { id, name: name.to_owned() }, body)?;
+        Ok(Items { sent, name, timeout, deadline: None, consumed_bytes: 0, ended: false, item: PhantomData })
+    }
+
+    fn request(
+        self: &Arc<Self>,
+        name: &'static str,
+        head: impl FnOnce(u64) -> ToServer,
+        body: Bytes,
+    ) -> Result<Sent, Error> {
+        let (sender, answers) = mpsc::unbounded_channel();
+        let mut state = self.state.lock();
+        self.admit(&mut state)?;
+        let id = state.next_id;
+        state.next_id += 1;
+        state.waiting.insert(id, (name, sender));
+        drop(state);
+        self.outbox.send(Message::new(&head(id), vec![body]));
+        Ok(Sent { link: self.clone(), id, answers })
+    }
+
+    fn admit(&self, state: &mut State) -> Result<(), Error> {
+        state.used = true;
+        match &state.failure {
+            Some(failure) => Err(failure.clone()),
+            None if self.outbox.queued_bytes() > MAX_QUEUED_BYTES => Err(Error::Busy { peer: self.peer.clone() }),
+            None => Ok(()),
+        }
+    }
+
+    /// Whether nothing has been asked since this was last called, and nothing waits to be written.
+    pub fn was_idle(&self) -> bool {
+        !std::mem::take(&mut self.state.lock().used) && self.outbox.queued_bytes() == 0
+    }
+
+    /// Carries requests and answers until the connection fails.
+    pub async fn run(&self, connection: Connection) -> Error {
+        let error = tokio::select! {
+            error = self.outbox.drive(connection.writer) => error,
+            error = self.read(connection.reader) => error,
+        };
+        Error::broken(&self.peer, error)
+    }
+
+    async fn read(&self, mut reader: Reader) -> std::io::Error {
+        loop {
+            match reader.next().await {
+                Ok((head, mut parts)) => self.deliver(head, parts.pop().unwrap_or_default()),
+                Err(error) => return error,
+            }
+        }
+    }
+
+    fn deliver(&self, head: ToCaller, body: Bytes) {
+        let (ToCaller::Reply { id } | ToCaller::Item { id } | ToCaller::End { id } | ToCaller::Fail { id, .. }) = head;
+        let state = self.state.lock();
+        let Some(&(name, ref sender)) = state.waiting.get(&id) else { return };
+        let peer = || self.peer.clone();
+        let _ = sender.send(match head {
+            ToCaller::Reply { .. } | ToCaller::Item { .. } => Ok(Some(body)),
+            ToCaller::End { .. } => Ok(None),
+            ToCaller::Fail { failure: Failure::Unserved, .. } => Err(Error::Unserved { peer: peer(), name }),
+            ToCaller::Fail { failure: Failure::Busy, .. } => Err(Error::Busy { peer: peer() }),
+            ToCaller::Fail { failure: Failure::Handler(reason), .. } => Err(Error::BadMessage { name, reason }),
+        });
+    }
+
+    /// Ends every request, present and future, with `error`.
+    pub fn fail(&self, error: Error) {
+        let mut state = self.state.lock();
+        for (_, (_, sender)) in state.waiting.drain() {
+            let _ = sender.send(Err(error.clone()));
+        }
+        state.failure = Some(error);
+    }
+}
+
+impl Drop for Sent {
+    fn drop(&mut self) {
+        self.link.state.lock().waiting.remove(&self.id);
+    }
+}
+
+/// The items of a streaming call. An error is the last of them. Dropping this cancels the call.
+pub struct Items<T> {
+    sent: Sent,
+    name: &'static str,
+    timeout: Duration,
+    /// Runs only while the consumer is waiting.
+    deadline: Option<Pin<Box<Sleep>>>,
+    consumed_bytes: usize,
+    ended: bool,
+    item: PhantomData<fn() -> T>,
+}
+
+impl<T> Items<T> {
+    fn poll_answer(&mut self, context: &mut Context<'_>) -> Poll<Answer> {
+        let peer = &self.sent.link.peer;
+        if let Poll::Ready(answer) = self.sent.answers.poll_recv(context) {
+            self.deadline = None;
+            return Poll::Ready(answer.unwrap_or_else(|| Err(Error::broken(peer, "a stream was cut short"))));
+        }
+        ready!(self.deadline.get_or_insert_with(|| Box::pin(sleep(self.timeout))).as_mut().poll(context));
+        Poll::Ready(Err(Error::TimedOut { peer: peer.clone(), name: self.name, timeout: self.timeout }))
+    }
+
+    fn return_credit(&mut self, item: &Bytes) {
+        self.consumed_bytes += charge_bytes(item);
+        if self.consumed_bytes >= STREAM_CREDIT_BYTES / 4 {
+            let bytes = std::mem::take(&mut self.consumed_bytes) as u32;
+            self.sent.link.outbox.send(Message::new(&ToServer::Credit { id: self.sent.id, bytes }, Vec::new()));
+        }
+    }
+
+    fn cancel(&mut self) {
+        if !std::mem::replace(&mut self.ended, true) {
+            self.sent.link.outbox.send(Message::new(&ToServer::Cancel { id: self.sent.id }, Vec::new()));
+        }
+    }
+}
+
+impl<T: Payload> Stream for Items<T> {
+    type Item = Result<T, Error>;
+
+    fn poll_next(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Self::Item>> {
+        if self.ended {
+            return Poll::Ready(None);
+        }
+        let item = ready!(self.poll_answer(context)).transpose().map(|body| {
+            let body = body?;
+            self.return_credit(&body);
+            decode(self.name, &body)
+        });
+        match item {
+            Some(Ok(_)) => {}
+            Some(Err(_)) => self.cancel(),
+            None => self.ended = true,
+        }
+        Poll::Ready(item)
+    }
+}
+
+impl<T> Drop for Items<T> {
+    fn drop(&mut self) {
+        self.cancel();
+    }
+}

@@ -1,0 +1,124 @@
+//! Typed calls, notices and streams between nodes.
+//!
+//! A node opens at most one link to a peer for each [`Lane`], and all its requests share it. A
+//! link's reader never waits for a handler or a consumer: each stream has credit of its own, so a
+//! slow one holds up nothing else. No request is ever sent twice.
+
+mod caller;
+mod server;
+
+use std::marker::PhantomData;
+
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+pub use caller::Items;
+pub(crate) use caller::Link;
+pub(crate) use server::{Handler, answer};
+
+use crate::Error;
+use crate::wire::MAX_MESSAGE_BYTES;
+
+/// How far a stream's server may run ahead of its consumer, give or take one item.
+const STREAM_CREDIT_BYTES: usize = 1 << 20;
+/// Charged for each item, so that empty ones are bounded too.
+const ITEM_OVERHEAD_BYTES: usize = 64;
+
+/// Anything that can be sent to a peer.
+pub trait Payload: Serialize + DeserializeOwned + Send + 'static {}
+impl<T: Serialize + DeserializeOwned + Send + 'static> Payload for T {}
+
+/// Which of the two links to a peer a request takes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) enum Lane {
+    Control,
+    Bulk,
+}
+
+/// Names a request with one reply. Declare it once as a constant, for both ends.
+pub struct Call<Request, Reply> {
+    pub(crate) name: &'static str,
+    pub(crate) lane: Lane,
+    types: PhantomData<fn(Request) -> Reply>,
+}
+
+impl<Request, Reply> Call<Request, Reply> {
+    /// A call with small messages, which never waits behind data.
+    pub const fn new(name: &'static str) -> Self {
+        Self { name, lane: Lane::Control, types: PhantomData }
+    }
+
+    /// A call that may carry megabytes.
+    pub const fn bulk(name: &'static str) -> Self {
+        Self { name, lane: Lane::Bulk, types: PhantomData }
+    }
+}
+
+/// Names a small message with no reply, which never waits behind data.
+pub struct Notice<Message> {
+    pub(crate) name: &'static str,
+    types: PhantomData<fn(Message)>,
+}
+
+impl<Message> Notice<Message> {
+    pub const fn new(name: &'static str) -> Self {
+        Self { name, types: PhantomData }
+    }
+}
+
+/// Names a request that is answered by a stream of items.
+pub struct Streaming<Request, Item> {
+    pub(crate) name: &'static str,
+    types: PhantomData<fn(Request) -> Item>,
+}
+
+impl<Request, Item> Streaming<Request, Item> {
+    pub const fn new(name: &'static str) -> Self {
+        Self { name, types: PhantomData }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+enum ToServer {
+    Notice { name: String },
+    Call { id: u64, name: String },
+    Stream { id: u64, name: String },
+    Credit { id: u64, bytes: u32 },
+    Cancel { id: u64 },
+}
+
+#[derive(Serialize, Deserialize)]
+enum ToCaller {
+    Reply { id: u64 },
+    Item { id: u64 },
+    End { id: u64 },
+    Fail { id: u64, failure: Failure },
+}
+
+#[derive(Serialize, Deserialize)]
+enum Failure {
+    Unserved,
+    Busy,
+    Handler(String),
+}
+
+pub(crate) fn encode(name: &'static str, payload: &impl Serialize) -> Result<Bytes, Error> {
+    let bad = |reason: String| Error::BadMessage { name, reason };
+    // Measuring first costs little, and saves copying a large payload as its buffer grows.
+    let bytes = postcard::serialize_with_flavor(payload, postcard::ser_flavors::Size::default())
+        .map_err(|error| bad(error.to_string()))?;
+    if bytes > MAX_MESSAGE_BYTES {
+        return Err(bad(format!("it takes {bytes} bytes, and the limit is {MAX_MESSAGE_BYTES}")));
+    }
+    postcard::to_extend(payload, Vec::with_capacity(bytes)).map(Bytes::from).map_err(|error| bad(error.to_string()))
+}
+
+pub(crate) fn decode<T: DeserializeOwned>(name: &'static str, body: &[u8]) -> Result<T, Error> {
+    postcard::from_bytes(body).map_err(|error| Error::BadMessage { name, reason: error.to_string() })
+}
+
+/// The credit that an item uses.
+fn charge_bytes(item: &Bytes) -> usize {
+    item.len() + ITEM_OVERHEAD_BYTES
+}
