@@ -1,0 +1,182 @@
+//! What is true throughout one generation: who takes part, and who holds which shard.
+//!
+//! The shards of an era are sorted, and cover every place exactly once. Within a generation only two things
+//! change, and each change raises [`Era::revision`]: whether a copy is whole, and whether former holders are
+//! still remembered.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use exchange::Address;
+use serde::{Deserialize, Serialize};
+use trace::{Generation, PlaceRange, Time};
+
+/// A position in [`Era::members`]. It means nothing in another generation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct NodeId(pub u32);
+
+impl NodeId {
+    /// The position, for indexing.
+    pub fn index(self) -> usize {
+        self.0 as usize
+    }
+}
+
+/// One run of a node's process. A restart draws a new one, so that nothing meant for the old process is believed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Incarnation(pub u64);
+
+/// A node, as it introduced itself.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    pub address: Address,
+    /// The failure domain.
+    pub machine: Arc<str>,
+    pub workers: u32,
+    pub incarnation: Incarnation,
+}
+
+/// One worker of one member.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Owner {
+    pub node: NodeId,
+    /// Counted from 0 within the node.
+    pub worker: u32,
+}
+
+/// A member that logs every tick of a shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardCopy {
+    pub node: NodeId,
+    /// False while the copy is filling: it logs new ticks, but lacks older data.
+    pub whole: bool,
+}
+
+/// Where a shard is moving. Its `copies` are filled first, and a later generation makes the switch.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Goal {
+    pub owner: Owner,
+    pub copies: Vec<NodeId>,
+}
+
+/// A range of places, with the nodes that hold it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Shard {
+    pub range: PlaceRange,
+    pub owner: Owner,
+    /// Every node that logs this shard, the owner's included. The owner's own copy may be filling.
+    pub copies: Vec<ShardCopy>,
+    /// Nodes that held a copy earlier, and must keep it until the shard has all its whole copies again. They need
+    /// not be members.
+    pub former: Vec<Address>,
+    pub goal: Option<Goal>,
+}
+
+impl Shard {
+    /// The copy on `node`, if it has one.
+    pub fn copy_on(&self, node: NodeId) -> Option<ShardCopy> {
+        self.copies.iter().copied().find(|copy| copy.node == node)
+    }
+}
+
+/// The catalog, which this crate never looks into.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Catalog {
+    /// The number of changes so far. At 0 the bytes are empty.
+    pub version: u64,
+    pub bytes: Bytes,
+}
+
+/// For each thing held, such as an arrangement, the oldest time that some node still reads.
+pub type Holds = BTreeMap<u64, Time>;
+
+/// The last committed time of every generation that is over.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ends(Vec<(Generation, Time)>);
+
+impl Ends {
+    /// Records that `generation`, later than any recorded so far, ended at `time`.
+    pub(crate) fn push(&mut self, generation: Generation, time: Time) {
+        if self.of(generation) != time {
+            self.0.push((generation, time));
+        }
+    }
+
+    /// A generation that committed nothing has no entry: it ended where the one before it did.
+    fn of(&self, generation: Generation) -> Time {
+        let entries = self.0.partition_point(|(earlier, _)| *earlier <= generation);
+        self.0[..entries].last().map_or(Time(0), |(_, time)| *time)
+    }
+}
+
+/// One generation of the cluster.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Era {
+    /// Counted from 1.
+    pub generation: Generation,
+    /// The number of times that copies have changed within this generation.
+    pub revision: u64,
+    /// The last time committed before this generation, or 0 in a new cluster.
+    pub start: Time,
+    /// As committed at `start`.
+    pub since: Time,
+    /// As committed at `start`.
+    pub holds: Holds,
+    /// As committed at `start`.
+    pub catalog: Catalog,
+    pub ends: Ends,
+    /// The node that runs this generation's ticks. It need not be a member.
+    pub coordinator: Address,
+    /// Sorted by machine, then by address.
+    pub members: Vec<Member>,
+    /// Nodes that were evicted and have not come back.
+    pub absent: Vec<Member>,
+    /// Members whose shards are moving away, so that they can leave.
+    pub draining: BTreeSet<Address>,
+    pub shards: Vec<Shard>,
+    /// How many whole copies a shard should have. With too few machines it has fewer.
+    pub copies: u32,
+    /// False if there are too few machines to save anything. Ticks go on, but writes must be refused.
+    pub writable: bool,
+}
+
+impl Era {
+    /// The last time committed in `generation`, which must be earlier than this one. A tick that was opened in it
+    /// took effect if and only if its time is at most this.
+    pub fn ended_at(&self, generation: Generation) -> Time {
+        self.ends.of(generation)
+    }
+
+    /// The member at `address`, if there is one.
+    pub fn node_at(&self, address: &Address) -> Option<NodeId> {
+        self.nodes().find(|node| self.member(*node).address == *address)
+    }
+
+    /// The member with an id from this era.
+    pub fn member(&self, node: NodeId) -> &Member {
+        &self.members[node.index()]
+    }
+
+    /// The id of every member, in order.
+    pub fn nodes(&self) -> impl Iterator<Item = NodeId> + use<> {
+        (0..self.members.len() as u32).map(NodeId)
+    }
+
+    /// The shards of which `node` must keep what it has, as a copy or as a former holder. It may forget the rest.
+    pub fn kept_by(&self, node: NodeId) -> impl Iterator<Item = &Shard> {
+        let address = &self.member(node).address;
+        self.shards.iter().filter(move |shard| shard.copy_on(node).is_some() || shard.former.contains(address))
+    }
+
+    /// Whether `shard` has whole copies on fewer machines than it should.
+    pub fn is_short_of_copies(&self, shard: &Shard) -> bool {
+        let whole = shard.copies.iter().filter(|copy| copy.whole);
+        whole.map(|copy| &self.member(copy.node).machine).collect::<BTreeSet<_>>().len() < self.copies as usize
+    }
+
+    /// How many shards have whole copies on fewer machines than they should.
+    pub fn shards_short_of_copies(&self) -> usize {
+        self.shards.iter().filter(|shard| self.is_short_of_copies(shard)).count()
+    }
+}

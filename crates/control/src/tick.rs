@@ -1,0 +1,106 @@
+//! What a node is told to do, and what it answers.
+//!
+//! After [`Directive::Enter`] a node gets every tick of that generation once, in order: first its `Open`, and later,
+//! unless the generation ends first, its `Commit`. At most two ticks are open at once.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use exchange::Address;
+use serde::{Deserialize, Serialize};
+use trace::{PlaceRange, Time};
+
+use crate::{Catalog, Era, Holds, NodeId};
+
+/// An instruction to the node, to be carried out in order.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Directive {
+    /// A generation begins. Ticks that are still open committed if [`Era::ended_at`] says so; discard the others.
+    /// Say which copies differ from what the era believes, load and rebuild, and then say `ready`.
+    Enter(Arc<Era>),
+    /// The same generation, with copies that became whole or were lost, or former holders that may forget.
+    Revise(Arc<Era>),
+    /// Run this tick, sync it, and vote. The first one says that every member is ready.
+    Open(Open),
+    /// The oldest open tick is saved, and may be acknowledged and shown.
+    Commit(Commit),
+    /// The cluster goes on without this node. Stop work, refuse requests, and wait for the next `Enter`, which says
+    /// what became of the open ticks.
+    Excluded { reason: String },
+}
+
+/// The start of a tick.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Open {
+    pub time: Time,
+    /// The tick before this one, or the era's start.
+    pub previous: Time,
+    /// The same on every node. One node's orders keep the order in which it gave them.
+    pub orders: Vec<Order>,
+}
+
+/// Bytes that a member asked every member to see.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Order {
+    pub from: NodeId,
+    pub bytes: Bytes,
+}
+
+/// The end of a tick.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Commit {
+    pub time: Time,
+    /// The oldest time that must stay readable whatever the holds are. It never goes back.
+    pub since: Time,
+    /// The least of every member's holds, in this tick's votes or a neighbouring tick's.
+    pub holds: Holds,
+    /// What any member is short of.
+    pub pressure: Pressure,
+    /// The new catalog, if it changed with this tick. No later tick is open then.
+    pub catalog: Option<Catalog>,
+}
+
+/// What a node is short of.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pressure {
+    pub memory_full: bool,
+    pub disk_full: bool,
+}
+
+/// A member's word that a tick's round is done and its record is synced.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Vote {
+    pub holds: Holds,
+    pub pressure: Pressure,
+    /// How many updates this node admitted to the tick. The higher the cluster's rate, the longer its ticks.
+    pub updates: u64,
+    /// Whether input was left waiting because the tick was full. The next tick then opens without a pause.
+    pub backlog: bool,
+}
+
+impl Vote {
+    /// Makes this the vote of both.
+    pub(crate) fn merge(&mut self, other: &Vote) {
+        for (held, time) in &other.holds {
+            self.holds.entry(*held).and_modify(|least| *least = (*least).min(*time)).or_insert(*time);
+        }
+        self.pressure.memory_full |= other.pressure.memory_full;
+        self.pressure.disk_full |= other.pressure.disk_full;
+        self.updates = self.updates.saturating_add(other.updates);
+        self.backlog |= other.backlog;
+    }
+}
+
+/// Something that keeps a node from doing its part in a generation. Each need be reported only once.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Trouble {
+    /// Data to or from `peer` was lost, so the generation can't go on. If the peer is alive, a new generation starts
+    /// with both. If the same link breaks again, one of the two is left out until it can reach the other.
+    Link { peer: Address },
+    /// This node can't go on: a write failed, say, or a worker is stuck. It is left out for a while, which grows
+    /// each time.
+    Unfit { reason: String },
+    /// No node within reach has all of these shards. Keep trying, and say `ready` on success. Until then the
+    /// cluster waits, and starts a new generation whenever a node arrives.
+    Missing { ranges: Vec<PlaceRange> },
+}
