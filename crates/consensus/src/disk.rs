@@ -1,0 +1,187 @@
+//! Raft's log store: the contents in memory, and a thread that makes each change durable in order.
+//!
+//! Changes that arrive together share one write and one sync. The first failure ends the thread and fails everything
+//! after it. Only a new [`Disk`], which starts by writing a new file, can report success again.
+
+use std::{
+    fmt::Debug,
+    io,
+    ops::{Bound, RangeBounds},
+    sync::Arc,
+};
+
+use openraft::{
+    LogState, RaftLogReader,
+    storage::{IOFlushed, RaftLogStorage},
+};
+use parking_lot::Mutex;
+use tokio::sync::{mpsc, oneshot};
+
+use crate::{
+    folder::{Contents, Edit, Folder, Snapshot},
+    frames::Writer,
+    raft::{Entry, Position, Types, Vote},
+};
+
+/// A disk this far behind counts as failed.
+const QUEUED_JOBS: usize = 4096;
+
+type Done = Box<dyn FnOnce(io::Result<()>) + Send>;
+
+enum Work {
+    Edit(Edit),
+    Rewrite(Box<Contents>),
+    /// Only waits for what came before.
+    Flush,
+    Close,
+}
+
+#[derive(Clone)]
+pub(crate) struct Disk {
+    pub contents: Arc<Mutex<Contents>>,
+    jobs: mpsc::Sender<(Work, Done)>,
+}
+
+impl Disk {
+    /// Writes the contents to a new file. What was read from the old one may never have been synced.
+    pub(crate) async fn create(folder: Folder, contents: Arc<Mutex<Contents>>) -> io::Result<Self> {
+        let (jobs, queue) = mpsc::channel(QUEUED_JOBS);
+        let first = contents.lock().clone();
+        std::thread::Builder::new().name("consensus-log".into()).spawn(move || write(&folder, &first, queue))?;
+        let disk = Self { contents, jobs };
+        disk.flush().await?;
+        Ok(disk)
+    }
+
+    pub(crate) async fn flush(&self) -> io::Result<()> {
+        synced(|done| self.submit(Work::Flush, done)).await
+    }
+
+    pub(crate) async fn edit(&self, edit: Edit) -> io::Result<()> {
+        synced(|done| self.start_edit(edit, done)).await
+    }
+
+    /// Keeps the snapshot unless a later one is kept already. This is when trimmed entries leave the file.
+    pub(crate) async fn keep(&self, snapshot: Snapshot) -> io::Result<()> {
+        synced(|done| {
+            let mut contents = self.contents.lock();
+            if contents.snapshot.as_ref().is_some_and(|kept| kept.last >= snapshot.last) {
+                return self.submit(Work::Flush, done);
+            }
+            let next = Contents { snapshot: Some(snapshot), ..contents.clone() };
+            self.submit(Work::Rewrite(Box::new(next.clone())), done)?;
+            *contents = next;
+            Ok(())
+        })
+        .await
+    }
+
+    /// Returns once nothing more will be written, through any clone.
+    pub(crate) async fn close(self) {
+        let _ = self.jobs.send((Work::Close, Box::new(drop))).await;
+        self.jobs.closed().await;
+    }
+
+    fn start_edit(&self, edit: Edit, done: Done) -> io::Result<()> {
+        let mut contents = self.contents.lock();
+        self.submit(Work::Edit(edit.clone()), done)?;
+        contents.apply(edit);
+        Ok(())
+    }
+
+    fn submit(&self, work: Work, done: Done) -> io::Result<()> {
+        self.jobs.try_send((work, done)).map_err(|_| failed())
+    }
+}
+
+fn failed() -> io::Error {
+    io::Error::other("the consensus log cannot be written")
+}
+
+async fn synced(start: impl FnOnce(Done) -> io::Result<()>) -> io::Result<()> {
+    let (done, result) = oneshot::channel();
+    start(Box::new(move |outcome| drop(done.send(outcome))))?;
+    result.await.map_err(|_| failed())?
+}
+
+fn write(folder: &Folder, first: &Contents, mut queue: mpsc::Receiver<(Work, Done)>) {
+    let mut writer = folder.write_log(first);
+    let (mut jobs, mut closing) = (Vec::new(), false);
+    while !closing && queue.blocking_recv_many(&mut jobs, QUEUED_JOBS) > 0 {
+        let (works, dones): (Vec<_>, Vec<_>) = jobs.drain(..).unzip();
+        closing = works.iter().any(|work| matches!(work, Work::Close));
+        writer = writer.and_then(|writer| perform(folder, writer, works));
+        if let Err(error) = &writer {
+            tracing::error!(%error, "cannot write the consensus log");
+            queue.close();
+            closing = true;
+            while let Some((_, done)) = queue.blocking_recv() {
+                done(Err(failed()));
+            }
+        }
+        dones.into_iter().for_each(|done| done(writer.as_ref().map(drop).map_err(|_| failed())));
+    }
+}
+
+fn perform(folder: &Folder, mut writer: Writer, works: Vec<Work>) -> io::Result<Writer> {
+    let mut edits = Vec::new();
+    for work in works {
+        match work {
+            Work::Edit(edit) => edits.push(edit),
+            Work::Rewrite(contents) => {
+                edits.clear();
+                writer = folder.write_log(&contents)?;
+            }
+            Work::Flush | Work::Close => {}
+        }
+    }
+    if edits.is_empty() {
+        return Ok(writer);
+    }
+    writer.append(&postcard::to_stdvec(&edits).map_err(io::Error::other)?)
+}
+
+impl RaftLogReader<Types> for Disk {
+    async fn try_get_log_entries<R: RangeBounds<u64> + Debug + Send>(&mut self, range: R) -> io::Result<Vec<Entry>> {
+        let entries = &self.contents.lock().entries;
+        let first = match range.start_bound() {
+            Bound::Included(start) | Bound::Excluded(start) => entries.partition_point(|e| e.log_id.index < *start),
+            Bound::Unbounded => 0,
+        };
+        Ok(entries.range(first..).filter(|entry| range.contains(&entry.log_id.index)).cloned().collect())
+    }
+
+    async fn read_vote(&mut self) -> io::Result<Option<Vote>> {
+        Ok(self.contents.lock().vote.clone())
+    }
+}
+
+impl RaftLogStorage<Types> for Disk {
+    type LogReader = Self;
+
+    async fn get_log_state(&mut self) -> io::Result<LogState<Types>> {
+        let contents = self.contents.lock();
+        Ok(LogState { last_purged_log_id: contents.trimmed.clone(), last_log_id: contents.last().cloned() })
+    }
+
+    async fn get_log_reader(&mut self) -> Self {
+        self.clone()
+    }
+
+    async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
+        self.edit(Edit::Vote(vote.clone())).await
+    }
+
+    async fn append<I: IntoIterator<Item = Entry>>(&mut self, entries: I, done: IOFlushed<Types>) -> io::Result<()> {
+        self.start_edit(Edit::Append(entries.into_iter().collect()), Box::new(|outcome| done.io_completed(outcome)))
+    }
+
+    // Neither of these waits for its sync, which comes no later than that of the next entry or vote.
+    async fn truncate_after(&mut self, last: Option<Position>) -> io::Result<()> {
+        self.start_edit(Edit::DropAfter(last), Box::new(drop))
+    }
+
+    async fn purge(&mut self, last: Position) -> io::Result<()> {
+        self.start_edit(Edit::TrimThrough(last), Box::new(drop))
+    }
+}

@@ -1,0 +1,58 @@
+//! When a node with an empty folder may found a cluster. No I/O and no clocks.
+//!
+//! Only the first seed in sorted order ever founds, so two nodes cannot do it at once. It needs `expect` nodes, the
+//! seeds among them, to say that their folders are empty, and it must have listened for a while without any sign of a
+//! cluster. Leaders, and members that know no leader, greet the seeds several times a second for just this reason: a
+//! cluster is not founded again even if it has outgrown `expect` and all its seeds come back empty.
+
+use std::collections::BTreeMap;
+
+use exchange::Address;
+
+use crate::Node;
+
+/// A node that has lately said that its folder is empty.
+#[derive(Clone, Debug)]
+pub struct Applicant {
+    pub machine: String,
+    /// The seed that it takes for the founder.
+    pub first_seed: Address,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Wait {
+    #[error("the seed {0}")]
+    Seed(Address),
+    #[error("{0} more nodes to join")]
+    Nodes(usize),
+    #[error("the cluster that holds data to answer")]
+    Cluster,
+}
+
+/// The nodes to found a cluster with. `seeds` is sorted, and `applicants` includes `me`.
+pub fn founders(
+    me: &Address,
+    seeds: &[Address],
+    expect: usize,
+    applicants: &BTreeMap<Address, Applicant>,
+    cluster_may_exist: bool,
+) -> Result<Vec<Node>, Wait> {
+    if let Some(seed) = seeds.iter().take(expect).find(|seed| !applicants.contains_key(seed)) {
+        return Err(Wait::Seed(seed.clone()));
+    }
+    let founder = applicants.values().map(|applicant| &applicant.first_seed).min().unwrap_or(me);
+    if founder != me {
+        return Err(Wait::Seed(founder.clone()));
+    }
+    if applicants.len() < expect {
+        return Err(Wait::Nodes(expect - applicants.len()));
+    }
+    if cluster_may_exist {
+        return Err(Wait::Cluster);
+    }
+    let node = |(address, applicant): (&Address, &Applicant)| Node {
+        address: address.clone(),
+        machine: applicant.machine.clone(),
+    };
+    Ok(applicants.iter().map(node).collect())
+}

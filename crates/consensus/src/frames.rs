@@ -1,0 +1,112 @@
+//! Files of checksummed frames, in which a torn tail can be told from damage.
+//!
+//! A file appears whole, by renaming, with its first frame. After that each frame is synced before the next is
+//! written, so a crash can tear only the last. A bad frame with a good one anywhere after it is therefore damage.
+//! Damage to the last frame looks like a tear, and leaves what amounts to a slightly old disk.
+
+use std::{
+    fs::{self, File},
+    io::{self, Write},
+    path::Path,
+};
+
+/// The payload's length, its checksum, and a checksum of both and of the frame's offset, so that a payload that
+/// happens to contain a frame is not taken for one.
+const HEADER_BYTES: usize = 12;
+
+fn checksum(bytes: &[u8]) -> [u8; 4] {
+    (crc_fast::checksum(crc_fast::CrcAlgorithm::Crc32Iscsi, bytes) as u32).to_le_bytes()
+}
+
+fn seal(offset: usize, length_and_checksum: &[u8]) -> [u8; 4] {
+    checksum(&[length_and_checksum, &(offset as u64).to_le_bytes()].concat())
+}
+
+fn payload_at(file: &[u8], offset: usize) -> Option<&[u8]> {
+    let (header, rest) = file.get(offset..)?.split_first_chunk::<HEADER_BYTES>()?;
+    let payload = rest.get(..u32::from_le_bytes(*header.first_chunk()?) as usize)?;
+    (!payload.is_empty() && header[8..] == seal(offset, &header[..8]) && header[4..8] == checksum(payload))
+        .then_some(payload)
+}
+
+/// The good frames at the start of a file, and whether what follows them is damage.
+pub(crate) fn parse(file: &[u8]) -> (Vec<&[u8]>, bool) {
+    let (mut payloads, mut offset) = (Vec::new(), 0);
+    while let Some(payload) = payload_at(file, offset) {
+        payloads.push(payload);
+        offset += HEADER_BYTES + payload.len();
+    }
+    let damaged = payloads.is_empty() || (offset..file.len()).any(|later| payload_at(file, later).is_some());
+    (payloads, damaged)
+}
+
+/// An open file. An error consumes it, so that a failed sync cannot be tried again.
+pub(crate) struct Writer {
+    file: File,
+    offset: usize,
+}
+
+impl Writer {
+    /// Replaces the file, atomically and durably, with one of a single frame.
+    pub(crate) fn create(path: &Path, payload: &[u8]) -> io::Result<Self> {
+        let draft = path.with_extension("draft");
+        let writer = Self { file: File::create(&draft)?, offset: 0 }.append(payload)?;
+        fs::rename(&draft, path)?;
+        sync_entry(path)?;
+        Ok(writer)
+    }
+
+    pub(crate) fn append(mut self, payload: &[u8]) -> io::Result<Self> {
+        let length = u32::try_from(payload.len()).map_err(io::Error::other)?;
+        let header = [length.to_le_bytes(), checksum(payload)].concat();
+        let frame = [&header[..], &seal(self.offset, &header), payload].concat();
+        self.file.write_all(&frame)?;
+        self.file.sync_data()?;
+        self.offset += frame.len();
+        Ok(self)
+    }
+}
+
+/// Makes the path's entry in its folder durable.
+pub(crate) fn sync_entry(path: &Path) -> io::Result<()> {
+    let parent = path.parent().filter(|parent| !parent.as_os_str().is_empty());
+    File::open(parent.unwrap_or(Path::new(".")))?.sync_all()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const PAYLOADS: [&[u8]; 3] = [b"first", b"second", b"third"];
+    const LAST_FRAME_BYTES: usize = HEADER_BYTES + 5;
+
+    fn written() -> Vec<u8> {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("log");
+        Writer::create(&path, PAYLOADS[0]).unwrap().append(PAYLOADS[1]).unwrap().append(PAYLOADS[2]).unwrap();
+        fs::read(path).unwrap()
+    }
+
+    #[test]
+    fn a_last_frame_that_is_cut_short_or_zeroed_is_a_torn_tail() {
+        let file = written();
+        assert_eq!(parse(&file), (PAYLOADS.to_vec(), false));
+        for kept in file.len() - LAST_FRAME_BYTES..file.len() {
+            let mut torn = file[..kept].to_vec();
+            assert_eq!(parse(&torn), (PAYLOADS[..2].to_vec(), false));
+            torn.resize(4096, 0);
+            assert_eq!(parse(&torn), (PAYLOADS[..2].to_vec(), false));
+        }
+    }
+
+    #[test]
+    fn any_flipped_bit_before_the_last_frame_is_damage() {
+        let file = written();
+        for bit in 0..(file.len() - LAST_FRAME_BYTES) * 8 {
+            let mut flipped = file.clone();
+            flipped[bit / 8] ^= 1 << (bit % 8);
+            let (payloads, damaged) = parse(&flipped);
+            assert!(damaged && payloads.len() < 2 && PAYLOADS.starts_with(&payloads), "bit {bit}");
+        }
+    }
+}

@@ -1,0 +1,279 @@
+//! How nodes find their cluster and its leader: they exchange greetings.
+//!
+//! A node joins the first cluster whose charter it is shown, and never another. A cluster has a charter only once it
+//! has confirmed an entry, so a founding that fails half-way binds nobody. While there is a leader, each node sends one
+//! greeting a second, and the leader greets only the seats and a few seeds.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use exchange::{Address, Call, ClusterId};
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+
+use crate::{
+    Error, Leader, Node,
+    folder::Charter,
+    founding::{self, Applicant},
+    log::Shared,
+    roll_call::Testimony,
+    seats::Seating,
+};
+
+pub(crate) const GREET: Call<Greeting, Greeting> = Call::new("consensus.greet");
+pub(crate) const ROUND: Duration = Duration::from_millis(150);
+const GREETING_TIMEOUT: Duration = Duration::from_secs(1);
+/// A node asks after a leader that it has not heard of for this long, searches after twice, and forgets it after thrice.
+const LEADER_FRESH: Duration = Duration::from_secs(1);
+/// How long a new node listens before it founds a cluster, or decides that its folder is another's.
+const LISTEN: Duration = Duration::from_secs(1);
+/// How long an application, an invitation or a sign of a cluster counts.
+const MEMORY: Duration = Duration::from_secs(5);
+pub(crate) const SEEDS_GREETED: usize = 5;
+/// Greetings a round, when all of a cluster's nodes are searching at once. Each sends at least one.
+const SEARCH_GREETINGS: usize = 200;
+const MAX_APPLICANTS: usize = 100_000;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Greeting {
+    from: Node,
+    /// Perhaps one that is still being founded.
+    pub cluster: Option<ClusterId>,
+    /// Present only if the sender's folder is empty.
+    first_seed: Option<Address>,
+    confirmed: Option<Seating>,
+    /// With the time since it last vouched for itself.
+    leader: Option<(Leader, Duration)>,
+    pub log: Testimony,
+}
+
+/// What this node has heard.
+pub(crate) struct Heard {
+    started: Instant,
+    /// Sorted, and named as they name themselves once they have answered.
+    pub seeds: Vec<Address>,
+    /// The folder has been a member's, even if it no longer says of what.
+    used: bool,
+    pub cluster: Option<ClusterId>,
+    pub confirmed: Option<Seating>,
+    leader: Option<(Leader, Instant)>,
+    applicants: BTreeMap<Address, (Applicant, Instant)>,
+    /// The seats of a cluster that has no charter yet, if they include this node.
+    invitation: Option<(ClusterId, Seating, Instant)>,
+    sign_of_cluster: Option<Instant>,
+    met_own_cluster: bool,
+    seeds_of_other_clusters: BTreeSet<Address>,
+}
+
+impl Heard {
+    pub(crate) fn new(
+        mut seeds: Vec<Address>,
+        used: bool,
+        cluster: Option<ClusterId>,
+        seating: Option<Seating>,
+    ) -> Self {
+        seeds.sort();
+        seeds.dedup();
+        Self {
+            started: Instant::now(),
+            seeds,
+            used,
+            cluster,
+            confirmed: seating,
+            leader: None,
+            applicants: BTreeMap::new(),
+            invitation: None,
+            sign_of_cluster: None,
+            met_own_cluster: false,
+            seeds_of_other_clusters: BTreeSet::new(),
+        }
+    }
+
+    pub(crate) fn charter(&self) -> Option<Charter> {
+        Some(Charter { cluster: self.cluster?, seating: self.confirmed.clone()? })
+    }
+
+    pub(crate) fn invitation(&self) -> Option<(ClusterId, &Seating)> {
+        let (cluster, seating, _) = self.invitation.as_ref().filter(|(.., at)| at.elapsed() < MEMORY)?;
+        Some((*cluster, seating))
+    }
+
+    pub(crate) fn note_charter(&mut self, cluster: ClusterId, seating: Seating) {
+        self.cluster = Some(cluster);
+        self.applicants.clear();
+        if self.confirmed.as_ref().is_none_or(|known| known.at < seating.at) {
+            self.confirmed = Some(seating);
+        }
+    }
+
+    pub(crate) fn note_leader(&mut self, leader: Leader, age: Duration) {
+        let Some(at) = Instant::now().checked_sub(age) else { return };
+        if self.leader.as_ref().is_none_or(|(known, since)| (known.term, *since) < (leader.term, at)) {
+            self.leader = Some((leader, at));
+        }
+    }
+
+    pub(crate) fn last_leader(&self) -> Option<&Address> {
+        self.leader.as_ref().map(|(leader, _)| &leader.address)
+    }
+
+    fn leader(&self) -> Option<(Leader, Duration)> {
+        let (leader, at) = self.leader.as_ref()?;
+        (at.elapsed() < 3 * LEADER_FRESH).then(|| (leader.clone(), at.elapsed()))
+    }
+
+    /// The nodes to found a cluster with, or nothing if this node's folder is not empty.
+    pub(crate) fn founders(&mut self, me: &Node, expect: usize) -> Option<Result<Vec<Node>, founding::Wait>> {
+        let first_seed = self.seeds.first().filter(|_| !self.used && self.cluster.is_none())?.clone();
+        self.applicants.retain(|_, (_, at)| at.elapsed() < MEMORY);
+        let others = self.applicants.iter().map(|(address, (applicant, _))| (address.clone(), applicant.clone()));
+        let myself = (me.address.clone(), Applicant { machine: me.machine.clone(), first_seed });
+        let may_exist = self.started.elapsed() < LISTEN || self.sign_of_cluster.is_some_and(|at| at.elapsed() < MEMORY);
+        Some(founding::founders(&me.address, &self.seeds, expect, &others.chain([myself]).collect(), may_exist))
+    }
+
+    /// A seed of another cluster, if most of the other seeds are and no node of this one has answered. A cluster is
+    /// thus not brought down by one node that was started on the wrong folder.
+    fn outvoted_by(&self, me: &Address) -> Option<&Address> {
+        let other_seeds = self.seeds.iter().filter(|seed| *seed != me).count();
+        let outvoted = !self.met_own_cluster && 2 * self.seeds_of_other_clusters.len() > other_seeds;
+        self.seeds_of_other_clusters.first().filter(|_| outvoted && self.started.elapsed() > LISTEN)
+    }
+}
+
+impl Shared {
+    /// The cluster that this node belongs to, or whose first entries it holds.
+    pub(crate) fn cluster(&self) -> Option<ClusterId> {
+        let joined = self.heard.lock().cluster;
+        let contents = self.contents.lock();
+        joined.or(contents.last().and(contents.cluster))
+    }
+
+    pub(crate) fn greeting(&self) -> Greeting {
+        let cluster = self.cluster();
+        let log = self.contents.lock().testimony();
+        let heard = self.heard.lock();
+        Greeting {
+            from: self.config.me.clone(),
+            cluster,
+            first_seed: heard.seeds.first().filter(|_| cluster.is_none() && !heard.used).cloned(),
+            confirmed: heard.confirmed.clone(),
+            leader: heard.leader(),
+            log,
+        }
+    }
+
+    pub(crate) fn hear(&self, greeting: &Greeting) {
+        let (mine, from, now) = (self.cluster(), &greeting.from.address, Instant::now());
+        let mut heard = self.heard.lock();
+        heard.applicants.remove(from);
+        let Some(cluster) = greeting.cluster else {
+            match greeting.first_seed.clone() {
+                Some(first_seed) if mine.is_none() && heard.applicants.len() < MAX_APPLICANTS => {
+                    let applicant = Applicant { machine: greeting.from.machine.clone(), first_seed };
+                    heard.applicants.insert(from.clone(), (applicant, now));
+                }
+                Some(_) => {}
+                None => heard.sign_of_cluster = Some(now),
+            }
+            return;
+        };
+        if heard.cluster.or(mine).is_some_and(|mine| mine != cluster) {
+            return;
+        }
+        heard.sign_of_cluster = Some(now);
+        heard.met_own_cluster |= from != self.me();
+        if let Some(seating) = &greeting.confirmed {
+            heard.note_charter(cluster, seating.clone());
+        } else if let Some(seating) = greeting.log.seating.as_ref().filter(|it| it.seats.role(self.me()).is_some()) {
+            heard.invitation = Some((cluster, seating.clone(), now));
+        }
+        if let Some((leader, age)) = &greeting.leader {
+            heard.note_leader(leader.clone(), *age);
+        }
+        drop(heard);
+        self.publish();
+    }
+
+    /// Greets one node, and returns its answer, whichever cluster that is from.
+    pub(crate) async fn greet(self: Arc<Self>, to: Address) -> Option<Greeting> {
+        let answer = self.network.call(&to, GREET, &self.greeting(), GREETING_TIMEOUT).await;
+        let foreign = match &answer {
+            Ok(answer) => answer.cluster.zip(self.cluster()).is_some_and(|(theirs, mine)| theirs != mine),
+            Err(error) => matches!(error, exchange::Error::OtherCluster { .. }),
+        };
+        let answer = answer.ok();
+        let mut heard = self.heard.lock();
+        if let Ok(position) = heard.seeds.binary_search(&to) {
+            heard.seeds_of_other_clusters.remove(&to);
+            if foreign {
+                heard.seeds_of_other_clusters.insert(to);
+            } else if let Some(answer) = answer.as_ref().filter(|answer| answer.from.address != to) {
+                heard.seeds[position] = answer.from.address.clone();
+                heard.seeds.sort();
+                heard.seeds.dedup();
+            }
+        }
+        drop(heard);
+        answer.inspect(|answer| self.hear(answer))
+    }
+
+    /// Copies what has been heard to the status.
+    pub(crate) fn publish(&self) {
+        let heard = self.heard.lock();
+        let outvoted_by = heard.outvoted_by(self.me()).cloned();
+        self.update_status(|status| {
+            if status.cluster.is_none() {
+                status.cluster = heard.cluster.inspect(|cluster| self.network.set_cluster(*cluster));
+            }
+            status.leader = heard.leader().map(|(leader, _)| leader);
+            status.seats = heard.confirmed.as_ref().map(|seating| seating.seats.clone()).unwrap_or_default();
+            if let Some(seed) = outvoted_by {
+                status.failure = Some(Error::OtherCluster { dir: self.config.dir.clone(), seed });
+            }
+        });
+    }
+
+    /// Whom to greet in this round.
+    fn targets(&self, round: usize) -> BTreeSet<Address> {
+        let logged = self.contents.lock().testimony().seating;
+        let leading = self.status.borrow().leading.is_some();
+        let heard = self.heard.lock();
+        let seated = heard.confirmed.iter().chain(&logged).flat_map(|seating| seating.seats.0.keys());
+        let seated: BTreeSet<_> = seated.filter(|address| *address != self.me()).cloned().collect();
+        let in_turn = |from: Vec<&Address>, count: usize| -> BTreeSet<Address> {
+            let first = round.wrapping_mul(count).checked_rem(from.len()).unwrap_or(0);
+            from.into_iter().cycle().skip(first).take(count).cloned().collect()
+        };
+        let mut targets = match heard.leader().map(|(_, age)| age) {
+            _ if leading => heard.seeds.iter().take(SEEDS_GREETED).chain(&seated).cloned().collect(),
+            Some(age) if age < LEADER_FRESH => BTreeSet::new(),
+            Some(age) if age < 2 * LEADER_FRESH => in_turn(seated.iter().collect(), 1),
+            _ => {
+                let count = (SEARCH_GREETINGS / self.config.expect.max(1)).clamp(1, 2 * SEEDS_GREETED);
+                let mut targets = in_turn(seated.iter().chain(&heard.seeds).collect(), count);
+                targets.extend(heard.seeds.first().filter(|_| heard.cluster.is_none()).cloned());
+                targets.extend(seated.iter().filter(|_| logged.is_some()).cloned());
+                targets
+            }
+        };
+        targets.remove(self.me());
+        targets
+    }
+}
+
+/// Greets for as long as the node runs. Greetings time out, which bounds how many are under way.
+pub(crate) async fn run(shared: Arc<Shared>) {
+    let mut round = usize::from(rand::random::<u16>());
+    loop {
+        for target in shared.targets(round) {
+            tokio::spawn(shared.clone().greet(target));
+        }
+        shared.publish();
+        round += 1;
+        let _ = tokio::time::timeout(ROUND, shared.news.notified()).await;
+    }
+}

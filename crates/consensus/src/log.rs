@@ -1,0 +1,279 @@
+//! The handle that the rest of the node holds, and what its tasks share.
+
+use std::{any::Any, marker::PhantomData, sync::Arc, time::Duration};
+
+use exchange::{Address, ClusterId, Network};
+use openraft::ReadPolicy;
+use parking_lot::Mutex;
+use tokio::{
+    sync::{Notify, oneshot, watch},
+    task::JoinHandle,
+};
+
+use crate::{
+    Config, Error, Machine, Node, Standing, Status, Term,
+    folder::{Charter, Contents, Folder},
+    gossip::{self, GREET, Heard},
+    leader::Office,
+    raft::{Command, Position},
+    replica::State,
+    voter::{self, Voter},
+    wire::RAFT,
+};
+
+const READ_RETRY: Duration = Duration::from_millis(20);
+
+/// No lock here is taken while another is held, except that `heard` and `contents` may come before the rest.
+pub(crate) struct Shared {
+    pub config: Config,
+    pub network: Network,
+    pub folder: Folder,
+    pub new_state: fn() -> Box<dyn State>,
+    pub status: watch::Sender<Status>,
+    pub heard: Mutex<Heard>,
+    /// Starts a round of greetings at once.
+    pub news: Notify,
+    /// Empty on a node without a seat.
+    pub contents: Arc<Mutex<Contents>>,
+    pub voter: Mutex<Option<Arc<Voter>>>,
+    /// The nodes that may be seated, and how many times the list has changed.
+    pub nodes: Mutex<(u64, Vec<(Node, Standing)>)>,
+    office: Mutex<Option<Office>>,
+    stopping: watch::Sender<bool>,
+}
+
+impl Shared {
+    pub(crate) fn me(&self) -> &Address {
+        &self.config.me.address
+    }
+
+    pub(crate) fn is_stopping(&self) -> bool {
+        *self.stopping.borrow() || self.status.borrow().failure.is_some()
+    }
+
+    async fn until_stopped(&self, work: impl Future<Output = ()>) {
+        let mut stopping = self.stopping.subscribe();
+        tokio::select! {
+            () = work => {}
+            _ = stopping.wait_for(|stopping| *stopping) => {}
+        }
+    }
+
+    pub(crate) fn update_status(&self, update: impl FnOnce(&mut Status)) {
+        self.status.send_if_modified(|status| {
+            let before = status.clone();
+            update(status);
+            *status != before
+        });
+    }
+
+    pub(crate) fn wait_for(&self, what: Option<String>) {
+        self.update_status(|status| {
+            if let Some(what) = what.as_ref().filter(|_| status.waiting_for != what) {
+                tracing::info!("waiting for {what}");
+            }
+            status.waiting_for = what;
+        });
+    }
+
+    pub(crate) fn begin_term(&self, office: Office) {
+        let term = office.term;
+        *self.office.lock() = Some(office);
+        self.update_status(|status| status.leading = Some(term));
+    }
+
+    /// Also forgets the list of nodes, which would be stale by this node's next term.
+    pub(crate) fn end_term(&self) {
+        *self.office.lock() = None;
+        *self.nodes.lock() = Default::default();
+        self.update_status(|status| status.leading = None);
+    }
+
+    /// Does blocking work. There is no result only if the runtime is shutting down.
+    pub(crate) async fn in_folder<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Folder) -> T + Send + 'static,
+    ) -> Option<T> {
+        let folder = self.folder.clone();
+        tokio::task::spawn_blocking(move || work(&folder)).await.ok()
+    }
+}
+
+/// Keeps the folder's charter up to date, so that the node can find its cluster even if the seeds are gone.
+async fn save_charters(shared: Arc<Shared>, mut saved: Option<Charter>) {
+    while !*shared.stopping.borrow() {
+        let charter = shared.heard.lock().charter();
+        if let Some(charter) = charter.filter(|charter| Some(charter) != saved.as_ref()) {
+            match shared.in_folder(move |folder| folder.write_charter(&charter).map(|()| charter)).await {
+                Some(Ok(charter)) => saved = Some(charter),
+                failure => tracing::debug!(?failure, "could not save the charter"),
+            }
+        }
+        shared.until_stopped(tokio::time::sleep(gossip::ROUND)).await;
+    }
+}
+
+/// A cloneable handle to this node's part in the log, which runs until [`Log::stop`].
+pub struct Log<M> {
+    shared: Arc<Shared>,
+    tasks: Arc<Mutex<Vec<JoinHandle<()>>>>,
+    machine: PhantomData<M>,
+}
+
+impl<M> Clone for Log<M> {
+    fn clone(&self) -> Self {
+        Self { shared: self.shared.clone(), tasks: self.tasks.clone(), machine: PhantomData }
+    }
+}
+
+fn read_folder(config: &Config) -> Result<(Folder, Option<Charter>, Contents, Heard), Error> {
+    let folder = Folder::open(&config.dir, &config.me.address)?;
+    let (charter, contents) = (folder.read_charter()?, folder.read_log()?);
+    let cluster = charter.as_ref().map(|charter| charter.cluster).or(config.cluster);
+    let claims = [config.cluster, contents.last().and(contents.cluster)];
+    if cluster.is_some() && claims.iter().any(|claim| claim.is_some() && *claim != cluster) {
+        let problem = "it holds files of two clusters; restore the whole folder from one, or empty it".to_owned();
+        return Err(Error::Folder { path: config.dir.clone(), problem });
+    }
+    let seeds = if config.seeds.is_empty() { vec![config.me.address.clone()] } else { config.seeds.clone() };
+    let heard = Heard::new(seeds, folder.is_used(), cluster, charter.clone().map(|charter| charter.seating));
+    Ok((folder, charter, contents, heard))
+}
+
+impl<M: Machine> Log<M> {
+    /// Reads the folder and returns at once. Founding, joining and recovery go on in the background.
+    pub async fn start(config: Config, network: Network) -> Result<Self, Error> {
+        let reading = config.clone();
+        let read = tokio::task::spawn_blocking(move || read_folder(&reading)).await;
+        let (folder, charter, contents, heard) =
+            read.map_err(|error| Error::Folder { path: config.dir.clone(), problem: error.to_string() })??;
+        let shared = Arc::new(Shared {
+            config,
+            network,
+            folder,
+            new_state: || Box::new(M::default()),
+            status: watch::Sender::default(),
+            heard: Mutex::new(heard),
+            news: Notify::new(),
+            contents: Arc::new(Mutex::new(contents)),
+            voter: Mutex::default(),
+            nodes: Mutex::default(),
+            office: Mutex::default(),
+            stopping: watch::Sender::default(),
+        });
+        shared.publish();
+        serve(&shared);
+        let greeter = shared.clone();
+        let tasks = vec![
+            tokio::spawn(async move { greeter.until_stopped(gossip::run(greeter.clone())).await }),
+            tokio::spawn(save_charters(shared.clone(), charter)),
+            tokio::spawn(voter::run(shared.clone())),
+        ];
+        Ok(Self { shared, tasks: Arc::new(Mutex::new(tasks)), machine: PhantomData })
+    }
+
+    /// Waits until the node belongs to a cluster.
+    pub async fn cluster(&self) -> Result<ClusterId, Error> {
+        let mut status = self.status();
+        loop {
+            let Status { cluster, failure, .. } = status.borrow_and_update().clone();
+            if let Some(outcome) = failure.map(Err).or(cluster.map(Ok)) {
+                return outcome;
+            }
+            let _ = status.changed().await;
+        }
+    }
+
+    pub fn status(&self) -> watch::Receiver<Status> {
+        self.shared.status.subscribe()
+    }
+
+    /// Queues the command at once, so that commands are logged in the order of the calls, and resolves when it is
+    /// confirmed. None takes effect unless all earlier ones of its term do. A dead voter costs about a second.
+    pub fn propose(
+        &self,
+        term: Term,
+        command: &M::Command,
+    ) -> impl Future<Output = Result<M::Reply, Error>> + Send + use<M> {
+        let (caller, logged) = oneshot::channel();
+        let command = Command(postcard::to_stdvec(command).expect("a command can be encoded").into());
+        let mut office = self.shared.office.lock();
+        let confirmed = office.as_ref().filter(|office| office.term == term).map(|office| office.confirmed.clone());
+        let is_refused =
+            |office: &mut Office| office.term == term && office.proposals.try_send((command, caller)).is_err();
+        if let Some(office) = office.take_if(is_refused) {
+            office.resign.notify_one();
+        }
+        async move {
+            let (position, reply) = logged.await.map_err(|_| Error::TermEnded)?;
+            await_confirmation(confirmed.ok_or(Error::TermEnded)?, Some(position)).await?;
+            Ok(postcard::from_bytes(&reply).expect("a reply decodes as it was encoded"))
+        }
+    }
+
+    /// Looks at a confirmed state that includes every command confirmed before the call. Costs one round trip to a
+    /// majority and no write.
+    pub async fn read<T>(&self, term: Term, look: impl FnOnce(&M) -> T) -> Result<T, Error> {
+        let Office { voter, confirmed, proposals, .. } = self.office(term)?;
+        let still_leading = async {
+            while voter.raft.ensure_linearizable(ReadPolicy::ReadIndex).await.is_err() {
+                tokio::time::sleep(READ_RETRY).await;
+            }
+        };
+        tokio::select! {
+            () = still_leading => {}
+            () = proposals.closed() => return Err(Error::TermEnded),
+        }
+        let (seen, last) = {
+            let applied = voter.applied.read();
+            let state: &dyn Any = &*applied.state;
+            (look(state.downcast_ref().expect("the replica was made from this machine")), applied.last.clone())
+        };
+        await_confirmation(confirmed, last).await?;
+        Ok(seen)
+    }
+
+    /// Ends the term, and hands over to another voter if one is fit.
+    pub fn resign(&self, term: Term) {
+        if let Ok(office) = self.office(term) {
+            office.resign.notify_one();
+        }
+    }
+
+    /// Tells a leader which nodes it may seat, until its term ends. A seated node that is not listed counts as up.
+    pub fn set_nodes(&self, nodes: Vec<(Node, Standing)>) {
+        let mut listed = self.shared.nodes.lock();
+        *listed = (listed.0 + 1, nodes);
+    }
+
+    /// Stops taking part, and returns once the folder is no longer in use.
+    pub async fn stop(&self) {
+        self.shared.stopping.send_replace(true);
+        let tasks = std::mem::take(&mut *self.tasks.lock());
+        futures::future::join_all(tasks).await;
+    }
+
+    fn office(&self, term: Term) -> Result<Office, Error> {
+        self.shared.office.lock().clone().filter(|office| office.term == term).ok_or(Error::TermEnded)
+    }
+}
+
+async fn await_confirmation(
+    mut confirmed: watch::Receiver<Option<Position>>,
+    position: Option<Position>,
+) -> Result<(), Error> {
+    confirmed.wait_for(|confirmed| *confirmed >= position).await.map(drop).map_err(|_| Error::TermEnded)
+}
+
+fn serve(shared: &Arc<Shared>) {
+    let greeted = shared.clone();
+    shared.network.serve(GREET, move |_, greeting| {
+        greeted.hear(&greeting);
+        std::future::ready(greeted.greeting())
+    });
+    let asked = shared.clone();
+    shared.network.serve(RAFT, move |_, (cluster, request)| {
+        let voter = asked.voter.lock().clone().filter(|voter| voter.cluster == cluster);
+        async move { voter?.answer(request).await }
+    });
+}

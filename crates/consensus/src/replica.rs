@@ -1,0 +1,173 @@
+//! The machine as Raft sees it: applied in memory, and saved only in snapshots.
+//!
+//! Raft commits on a majority, which an old disk can undo, so a leader's replica may run ahead of what is confirmed.
+//! Such a state is never saved or sent: a snapshot waits until its last entry is confirmed.
+
+use std::{any::Any, io, sync::Arc};
+
+use bytes::Bytes;
+use futures::{Stream, TryStreamExt};
+use openraft::{
+    EntryPayload, RaftSnapshotBuilder,
+    storage::{EntryResponder, RaftStateMachine},
+    type_config::alias,
+};
+use parking_lot::RwLock;
+use tokio::sync::watch;
+
+use crate::{
+    Machine,
+    disk::Disk,
+    folder::Snapshot,
+    raft::{Position, StoredMembership, Types},
+};
+
+/// A [`Machine`] behind its encoding, so that the rest of the crate need not be generic.
+pub(crate) trait State: Any + Send + Sync {
+    fn apply_encoded(&mut self, command: &[u8]) -> postcard::Result<Vec<u8>>;
+    fn encode(&self) -> postcard::Result<Vec<u8>>;
+    fn restore(&mut self, encoded: &[u8]) -> postcard::Result<()>;
+}
+
+impl<M: Machine> State for M {
+    fn apply_encoded(&mut self, command: &[u8]) -> postcard::Result<Vec<u8>> {
+        postcard::to_stdvec(&self.apply(postcard::from_bytes(command)?))
+    }
+
+    fn encode(&self) -> postcard::Result<Vec<u8>> {
+        postcard::to_stdvec(self)
+    }
+
+    fn restore(&mut self, encoded: &[u8]) -> postcard::Result<()> {
+        postcard::from_bytes(encoded).map(|state| *self = state)
+    }
+}
+
+pub(crate) struct Applied {
+    pub last: Option<Position>,
+    pub membership: StoredMembership,
+    pub state: Box<dyn State>,
+}
+
+impl Applied {
+    fn restore(&mut self, snapshot: &Snapshot) -> io::Result<()> {
+        self.state.restore(&snapshot.state).map_err(io::Error::other)?;
+        self.last.clone_from(&snapshot.last);
+        self.membership.clone_from(&snapshot.membership);
+        Ok(())
+    }
+}
+
+/// How much of what a replica has applied is confirmed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Confirmed {
+    /// A follower is told of no other commits.
+    All,
+    /// It leads or has led. There is no way back to `All`, short of a new replica.
+    Through(Option<Position>),
+}
+
+impl Confirmed {
+    pub(crate) fn covers(&self, position: Option<&Position>) -> bool {
+        match self {
+            Self::All => true,
+            Self::Through(last) => position <= last.as_ref(),
+        }
+    }
+}
+
+#[derive(Clone)]
+pub(crate) struct Replica {
+    pub applied: Arc<RwLock<Applied>>,
+    disk: Disk,
+    confirmed: watch::Receiver<Confirmed>,
+}
+
+impl Replica {
+    pub(crate) fn new(state: Box<dyn State>, disk: Disk, confirmed: watch::Receiver<Confirmed>) -> io::Result<Self> {
+        let mut applied = Applied { last: None, membership: StoredMembership::default(), state };
+        if let Some(snapshot) = &disk.contents.lock().snapshot {
+            applied.restore(snapshot)?;
+        }
+        Ok(Self { applied: Arc::new(RwLock::new(applied)), disk, confirmed })
+    }
+}
+
+pub(crate) type RaftSnapshot = alias::SnapshotOf<Types, Bytes>;
+type Meta = alias::SnapshotMetaOf<Types>;
+
+impl Snapshot {
+    pub(crate) fn into_raft(self) -> RaftSnapshot {
+        RaftSnapshot { meta: Meta { last_log_id: self.last, last_membership: self.membership }, snapshot: self.state }
+    }
+
+    pub(crate) fn from_raft(meta: Meta, state: Bytes) -> Self {
+        Self { last: meta.last_log_id, membership: meta.last_membership, state }
+    }
+}
+
+impl RaftSnapshotBuilder<Types> for Replica {
+    type SnapshotData = Bytes;
+
+    async fn build_snapshot(&mut self) -> io::Result<RaftSnapshot> {
+        let snapshot = {
+            let applied = self.applied.read();
+            let state = applied.state.encode().map_err(io::Error::other)?.into();
+            Snapshot { last: applied.last.clone(), membership: applied.membership.clone(), state }
+        };
+        self.confirmed
+            .wait_for(|confirmed| confirmed.covers(snapshot.last.as_ref()))
+            .await
+            .map_err(io::Error::other)?;
+        self.disk.keep(snapshot.clone()).await?;
+        Ok(snapshot.into_raft())
+    }
+}
+
+impl RaftStateMachine<Types> for Replica {
+    type SnapshotData = Bytes;
+    type SnapshotBuilder = Self;
+
+    async fn applied_state(&mut self) -> io::Result<(Option<Position>, StoredMembership)> {
+        let applied = self.applied.read();
+        Ok((applied.last.clone(), applied.membership.clone()))
+    }
+
+    async fn apply<S>(&mut self, mut entries: S) -> io::Result<()>
+    where
+        S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
+    {
+        while let Some((entry, responder)) = entries.try_next().await? {
+            let mut applied = self.applied.write();
+            let mut reply = Vec::new();
+            match entry.payload {
+                EntryPayload::Blank => {}
+                EntryPayload::Normal(command) => {
+                    reply = applied.state.apply_encoded(&command.0).map_err(io::Error::other)?;
+                }
+                EntryPayload::Membership(membership) => {
+                    applied.membership = StoredMembership::new(Some(entry.log_id.clone()), membership);
+                }
+            }
+            applied.last = Some(entry.log_id);
+            if let Some(responder) = responder {
+                responder.send(reply.into());
+            }
+        }
+        Ok(())
+    }
+
+    async fn get_snapshot_builder(&mut self) -> Self {
+        self.clone()
+    }
+
+    async fn install_snapshot(&mut self, meta: &Meta, state: Bytes) -> io::Result<()> {
+        let snapshot = Snapshot::from_raft(meta.clone(), state);
+        self.applied.write().restore(&snapshot)?;
+        self.disk.keep(snapshot).await
+    }
+
+    async fn get_current_snapshot(&mut self) -> io::Result<Option<RaftSnapshot>> {
+        Ok(self.disk.contents.lock().snapshot.clone().map(Snapshot::into_raft))
+    }
+}

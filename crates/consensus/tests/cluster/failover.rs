@@ -1,0 +1,91 @@
+use std::thread::sleep;
+
+use consensus::Error;
+
+use crate::harness::{A_WHILE, Cluster};
+
+#[test]
+fn writes_go_on_through_a_rolling_restart_and_a_crash_of_all() {
+    let mut cluster = Cluster::running("abc");
+    for node in 0..3 {
+        cluster.kill([node]);
+        cluster.write(5);
+        cluster.start([node]);
+    }
+    cluster.kill(0..3);
+    cluster.start(0..3);
+    cluster.write(5);
+}
+
+#[test]
+fn a_paused_leader_neither_commits_nor_reads_when_it_wakes() {
+    let mut cluster = Cluster::running("abc");
+    let ([old, b, c], term) = (cluster.roles(), cluster.leader().1);
+    let paused = cluster.pause(old);
+    cluster.write_among(&[b, c], 1);
+    let log = cluster.log(old).clone();
+    let outcomes = futures::future::join3(log.propose(term, &u64::MAX), log.read(term, |_| ()), async { drop(paused) });
+    assert_eq!(cluster.block_on(old, outcomes), Some((Err(Error::TermEnded), Err(Error::TermEnded), ())));
+    cluster.settle();
+}
+
+#[test]
+fn a_follower_that_is_half_cut_off_and_then_returns_ends_no_term() {
+    let mut cluster = Cluster::running("abc");
+    let ([leader, follower, _], before) = (cluster.roles(), cluster.leader());
+    cluster.cut(follower, [leader]);
+    sleep(A_WHILE);
+    cluster.write(1);
+    cluster.mend();
+    cluster.settle();
+    assert_eq!(cluster.leader(), before);
+}
+
+#[test]
+fn a_leader_that_is_cut_off_resigns() {
+    let mut cluster = Cluster::running("abc");
+    let ([old, b, c], term) = (cluster.roles(), cluster.leader().1);
+    cluster.cut(old, [b, c]);
+    assert_eq!(cluster.block_on(old, cluster.log(old).propose(term, &u64::MAX)), Some(Err(Error::TermEnded)));
+    cluster.write_among(&[b, c], 1);
+    cluster.mend();
+    cluster.settle();
+}
+
+#[test]
+fn a_lost_seat_is_refilled_so_that_a_second_machine_can_be_lost() {
+    let mut cluster = Cluster::running("abcd");
+    cluster.kill([cluster.leader().0]);
+    cluster.settle();
+    assert_eq!(cluster.witnesses(), cluster.up());
+    cluster.kill([cluster.leader().0]);
+    cluster.write(1);
+}
+
+#[test]
+fn two_machines_go_on_when_any_one_of_their_nodes_dies() {
+    let mut cluster = Cluster::running("aabb");
+    cluster.kill([cluster.leader().0]);
+    cluster.write(1);
+}
+
+#[test]
+fn a_leader_that_leaves_hands_over_and_gives_up_its_log() {
+    let mut cluster = Cluster::running("abcd");
+    let leaver = cluster.leader().0;
+    cluster.leaving = Some(leaver);
+    cluster.until("empty seat", || (!cluster.dir(leaver).join("log").exists()).then_some(()));
+    cluster.write(1);
+    assert_eq!(cluster.witnesses().len(), 3);
+}
+
+#[test]
+fn resigning_starts_a_later_term() {
+    for machines in ["a", "ab", "abc"] {
+        let mut cluster = Cluster::running(machines);
+        let (leader, term) = cluster.leader();
+        cluster.log(leader).resign(term);
+        cluster.until("new term", || (cluster.leader().1 > term).then_some(()));
+        cluster.write(1);
+    }
+}

@@ -1,0 +1,125 @@
+use std::thread::sleep;
+
+use consensus::Error;
+
+use crate::harness::{A_WHILE, Cluster};
+
+#[test]
+fn a_single_node_founds_a_cluster_and_comes_back_with_it() {
+    let mut cluster = Cluster::running("a");
+    let identity = cluster.status(0).cluster;
+    cluster.kill([0]);
+    cluster.start([0]);
+    cluster.write(1);
+    assert_eq!(cluster.status(0).cluster, identity);
+}
+
+#[test]
+fn a_cluster_forms_only_once_the_expected_nodes_have_joined() {
+    let mut cluster = Cluster::new("abcd");
+    cluster.start(0..3);
+    cluster.assert_nobody_leads_for_a_while();
+    assert_eq!(cluster.status(0).waiting_for.unwrap(), "1 more nodes to join");
+    cluster.start([3]);
+    cluster.write(1);
+}
+
+#[test]
+fn many_nodes_on_six_machines_seat_five_apart_and_all_learn_the_leader() {
+    let cluster = Cluster::running("aaaabbbbccccddddeeeeffff");
+    let mut machines: Vec<_> = cluster.witnesses().into_iter().map(|node| &cluster.nodes[node].machine).collect();
+    machines.dedup();
+    assert_eq!(machines.len(), 5);
+    cluster.until("agreement on the leader", || {
+        let leader = &cluster.nodes[cluster.leader().0].address;
+        cluster.all().all(|node| cluster.status(node).leader.is_some_and(|it| it.address == *leader)).then_some(())
+    });
+}
+
+#[test]
+fn a_cluster_that_grows_from_one_node_fills_five_seats_and_outlives_its_founder() {
+    let mut cluster = Cluster::new("abcde");
+    (cluster.seeds, cluster.expect) = (1, 1);
+    cluster.start(cluster.all());
+    cluster.write(1);
+    cluster.until("five witnesses", || (cluster.witnesses().len() == 5).then_some(()));
+    cluster.settle();
+    cluster.kill([0]);
+    cluster.write(1);
+}
+
+#[test]
+fn seeds_that_all_come_back_empty_join_the_cluster_that_outgrew_them() {
+    let mut cluster = Cluster::new("abcdef");
+    cluster.expect = 3;
+    cluster.start(cluster.all());
+    cluster.write(1);
+    for seed in 0..3 {
+        cluster.settle();
+        cluster.kill([seed]);
+        cluster.empty(seed);
+        cluster.until("new seats", || (!cluster.witnesses().contains(&seed)).then_some(()));
+    }
+    cluster.settle();
+    cluster.start(0..3);
+    let identity = cluster.status(3).cluster;
+    (0..3).for_each(|seed| assert_eq!(cluster.block_on(seed, cluster.log(seed).cluster()).unwrap().ok(), identity));
+    cluster.write(1);
+}
+
+#[test]
+fn empty_seeds_found_nothing_while_a_leaderless_node_holds_data() {
+    let mut cluster = Cluster::new("abcd");
+    cluster.expect = 3;
+    cluster.start(0..3);
+    cluster.write(1);
+    cluster.start([3]);
+    cluster.settle();
+    cluster.kill(0..3);
+    (0..3).for_each(|seed| cluster.empty(seed));
+    cluster.start(0..3);
+    cluster.assert_nobody_leads_for_a_while();
+}
+
+#[test]
+fn a_founding_survives_the_loss_of_the_founder_half_way() {
+    for keeps_disk in [true, false] {
+        let mut cluster = Cluster::new("abc");
+        cluster.start(0..3);
+        cluster.until("first log", || cluster.dir(0).join("log").exists().then_some(()));
+        cluster.kill([0]);
+        if !keeps_disk {
+            cluster.empty(0);
+        }
+        cluster.start([0]);
+        cluster.write(1);
+        cluster.settle();
+    }
+}
+
+#[test]
+fn a_folder_of_another_cluster_is_refused_and_harms_nobody() {
+    let mut cluster = Cluster::running("abc");
+    cluster.kill(0..3);
+    let foreign = cluster.back_up(2);
+    (0..3).for_each(|node| cluster.empty(node));
+    let mut second = Cluster::new("abc");
+    second.nodes = cluster.nodes.clone();
+    second.start(0..3);
+    second.settle();
+    second.kill([2]);
+    second.restore(2, &foreign);
+    second.start([2]);
+    assert!(matches!(second.until("failure", || second.status(2).failure), Error::OtherCluster { .. }));
+    sleep(A_WHILE / 2);
+    second.write(1);
+    assert_eq!([second.status(0).failure, second.status(1).failure], [None, None]);
+}
+
+#[test]
+fn a_folder_of_another_node_is_refused() {
+    let mut cluster = Cluster::running("ab");
+    cluster.kill(0..2);
+    cluster.restore(1, &cluster.back_up(0));
+    assert!(matches!(cluster.try_start(1), Err(Error::OtherNode { .. })));
+}

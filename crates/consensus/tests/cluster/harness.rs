@@ -1,0 +1,285 @@
+//! A cluster of real logs, on real files and sockets. Each node has one thread, so that it can be paused.
+
+use std::{
+    collections::BTreeMap,
+    fs,
+    path::PathBuf,
+    sync::mpsc,
+    thread::sleep,
+    time::{Duration, Instant},
+};
+
+use consensus::{Config, Error, Log, Machine, Node, Standing, Status, Term, seats::Role};
+use exchange::{Address, Network, NetworkConfig};
+use serde::{Deserialize, Serialize};
+use tokio::runtime::Runtime;
+
+/// Long enough for a loaded machine. Only a failing test waits this long.
+const PATIENCE: Duration = Duration::from_secs(30);
+/// Long enough for a roll call's grace and an election, for showing that neither leads anywhere.
+pub const A_WHILE: Duration = Duration::from_secs(5);
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Numbers(pub Vec<u64>);
+
+impl Machine for Numbers {
+    type Command = u64;
+    type Reply = usize;
+
+    fn apply(&mut self, number: u64) -> usize {
+        self.0.push(number);
+        self.0.len() - 1
+    }
+}
+
+struct Process {
+    log: Log<Numbers>,
+    network: Network,
+    runtime: Runtime,
+}
+
+pub type Backup = BTreeMap<PathBuf, Vec<u8>>;
+
+pub struct Cluster {
+    root: tempfile::TempDir,
+    pub nodes: Vec<Node>,
+    pub seeds: usize,
+    pub expect: usize,
+    processes: BTreeMap<usize, Process>,
+    pub leaving: Option<usize>,
+    /// The number confirmed at each place in the machine.
+    confirmed: BTreeMap<usize, u64>,
+    proposed: u64,
+    last_term: Option<Term>,
+}
+
+impl Cluster {
+    /// One node for each letter, on the machine of that name. None is started.
+    pub fn new(machines: &str) -> Self {
+        // A loopback address of its own lets each cluster keep its ports through restarts.
+        let [a, b, c] = [(); 3].map(|()| rand::random_range(2..250u8));
+        let node = |(machine, port): (char, u16)| Node {
+            address: Address::new(&format!("127.{a}.{b}.{c}"), port),
+            machine: machine.into(),
+        };
+        let _ = tracing_subscriber::fmt().with_env_filter(tracing_subscriber::EnvFilter::from_default_env()).try_init();
+        Self {
+            root: tempfile::tempdir().unwrap(),
+            nodes: machines.chars().zip(3100..).map(node).collect(),
+            seeds: machines.len().min(3),
+            expect: machines.len(),
+            processes: BTreeMap::new(),
+            leaving: None,
+            confirmed: BTreeMap::new(),
+            proposed: 0,
+            last_term: None,
+        }
+    }
+
+    /// Started, with a few numbers confirmed.
+    pub fn running(machines: &str) -> Self {
+        let mut cluster = Self::new(machines);
+        cluster.start(cluster.all());
+        cluster.write(3);
+        cluster.settle();
+        cluster
+    }
+
+    pub fn all(&self) -> std::ops::Range<usize> {
+        0..self.nodes.len()
+    }
+
+    pub fn up(&self) -> Vec<usize> {
+        self.processes.keys().copied().collect()
+    }
+
+    pub fn dir(&self, node: usize) -> PathBuf {
+        self.root.path().join(node.to_string())
+    }
+
+    pub fn try_start(&mut self, node: usize) -> Result<(), Error> {
+        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+        let config = Config {
+            dir: self.dir(node),
+            me: self.nodes[node].clone(),
+            seeds: self.nodes[..self.seeds].iter().map(|seed| seed.address.clone()).collect(),
+            expect: self.expect,
+            cluster: None,
+        };
+        let network = runtime.block_on(Network::bind(NetworkConfig::new(config.me.address.clone()))).unwrap();
+        let log = runtime.block_on(Log::start(config, network.clone()))?;
+        self.processes.insert(node, Process { log, network, runtime });
+        Ok(())
+    }
+
+    pub fn start(&mut self, nodes: impl IntoIterator<Item = usize>) {
+        nodes.into_iter().for_each(|node| self.try_start(node).unwrap());
+    }
+
+    /// The network goes first, and all at once, so that the others see a crash.
+    pub fn kill(&mut self, nodes: impl IntoIterator<Item = usize>) {
+        let killed: Vec<_> = nodes.into_iter().filter_map(|node| self.processes.remove(&node)).collect();
+        killed.iter().for_each(|process| process.runtime.block_on(process.network.close()));
+        killed.iter().for_each(|process| process.runtime.block_on(process.log.stop()));
+    }
+
+    /// Until the result is dropped.
+    pub fn pause(&self, node: usize) -> mpsc::Sender<()> {
+        let ((resume, resumed), (paused, is_paused)) = (mpsc::channel(), mpsc::channel());
+        self.processes[&node].runtime.spawn(async move { paused.send(()).map(|()| resumed.recv()) });
+        is_paused.recv().unwrap();
+        resume
+    }
+
+    pub fn cut(&self, node: usize, from: impl IntoIterator<Item = usize>) {
+        let others = from.into_iter().filter(|other| *other != node);
+        others.for_each(|other| self.processes[&node].network.cut(&self.nodes[other].address));
+    }
+
+    pub fn mend(&self) {
+        for process in self.processes.values() {
+            self.nodes.iter().for_each(|node| process.network.mend(&node.address));
+        }
+    }
+
+    pub fn back_up(&self, node: usize) -> Backup {
+        let read = |name: &str| Some((name.into(), fs::read(self.dir(node).join(name)).ok()?));
+        ["charter", "log"].into_iter().filter_map(read).collect()
+    }
+
+    pub fn restore(&self, node: usize, backup: &Backup) {
+        let _ = fs::remove_dir_all(self.dir(node));
+        fs::create_dir(self.dir(node)).unwrap();
+        backup.iter().for_each(|(name, bytes)| fs::write(self.dir(node).join(name), bytes).unwrap());
+    }
+
+    pub fn empty(&self, node: usize) {
+        self.restore(node, &Backup::new());
+    }
+
+    /// Flips a byte this far through each of the node's files.
+    pub fn damage(&self, node: usize, fraction: f64) {
+        let mut files = self.back_up(node);
+        for bytes in files.values_mut() {
+            let at = (bytes.len() as f64 * fraction) as usize;
+            bytes[at] ^= 0x5a;
+        }
+        self.restore(node, &files);
+    }
+
+    pub fn log(&self, node: usize) -> &Log<Numbers> {
+        &self.processes[&node].log
+    }
+
+    pub fn status(&self, node: usize) -> Status {
+        self.log(node).status().borrow().clone()
+    }
+
+    pub fn block_on<T>(&self, node: usize, work: impl Future<Output = T>) -> Option<T> {
+        self.processes[&node].runtime.block_on(async { tokio::time::timeout(PATIENCE, work).await.ok() })
+    }
+
+    /// Polls, and meanwhile tells leaders which nodes are up, as the coordinator would.
+    pub fn until<T>(&self, what: &str, mut found: impl FnMut() -> Option<T>) -> T {
+        let standing = |node| match self.processes.contains_key(&node) {
+            _ if self.leaving == Some(node) => Standing::Leaving,
+            true => Standing::Up,
+            false => Standing::Evicted,
+        };
+        let started = Instant::now();
+        loop {
+            for process in self.processes.values() {
+                process.log.set_nodes(self.all().map(|node| (self.nodes[node].clone(), standing(node))).collect());
+            }
+            if let Some(found) = found() {
+                return found;
+            }
+            let statuses = || self.up().into_iter().map(|node| format!("\n{node}: {:?}", self.status(node)));
+            assert!(started.elapsed() < PATIENCE, "no {what}:{}", statuses().collect::<String>());
+            sleep(Duration::from_millis(5));
+        }
+    }
+
+    pub fn leader_among(&self, nodes: &[usize]) -> (usize, Term) {
+        let leaders = || nodes.iter().filter_map(|&node| Some((node, self.status(node).leading?)));
+        self.until("leader", || leaders().max_by_key(|(_, term)| *term))
+    }
+
+    pub fn leader(&self) -> (usize, Term) {
+        self.leader_among(&self.up())
+    }
+
+    /// The leader, and then the other nodes that are up.
+    pub fn roles<const N: usize>(&self) -> [usize; N] {
+        let (leader, mut nodes) = (self.leader().0, self.up());
+        nodes.sort_by_key(|node| *node != leader);
+        nodes.try_into().unwrap()
+    }
+
+    pub fn witnesses(&self) -> Vec<usize> {
+        let seats = self.status(self.leader().0).seats;
+        self.all().filter(|&node| matches!(seats.role(&self.nodes[node].address), Some(Role::Witness { .. }))).collect()
+    }
+
+    /// Waits until every seat is a witness's, every node knows it, and a write has reached them all.
+    pub fn settle(&mut self) {
+        for _ in 0..2 {
+            self.until("settled seats", || {
+                let seats = self.status(self.leader().0).seats;
+                let agreed = self.up().into_iter().all(|node| self.status(node).seats == seats);
+                (agreed && seats.witnesses().count() == seats.0.len()).then_some(())
+            });
+            self.write(1);
+        }
+        // A node that has caught up takes a moment to note it, and to save its charter.
+        sleep(Duration::from_millis(300));
+    }
+
+    pub fn write(&mut self, count: usize) {
+        self.write_among(&self.up(), count);
+    }
+
+    /// Confirms more numbers, proposed all at once, and checks that every number ever confirmed is in its place.
+    pub fn write_among(&mut self, nodes: &[usize], count: usize) {
+        let (goal, started) = (self.confirmed.len() + count, Instant::now());
+        loop {
+            assert!(started.elapsed() < PATIENCE, "no term lasts");
+            let (leader, term) = self.leader_among(nodes);
+            let log = self.log(leader).clone();
+            let numbers = self.proposed..self.proposed + (goal - self.confirmed.len()) as u64;
+            self.proposed = numbers.end;
+            let proposals = futures::future::join_all(numbers.clone().map(|number| log.propose(term, &number)));
+            let places = self.block_on(leader, proposals).expect("a proposal hangs");
+            assert!(places.iter().flatten().is_sorted(), "proposals were reordered");
+            for (number, place) in numbers.zip(places).filter_map(|(number, place)| Some((number, place.ok()?))) {
+                assert_eq!(self.confirmed.insert(place, number), None, "two numbers were confirmed at {place}");
+            }
+            if let Ok(state) = self.block_on(leader, log.read(term, |it| it.0.clone())).expect("a read hangs") {
+                assert!(self.last_term.replace(term) <= Some(term), "terms went back");
+                for (place, number) in &self.confirmed {
+                    assert_eq!(state.get(*place), Some(number), "a confirmed number is lost");
+                }
+                // What has been read is as binding as what has been confirmed.
+                let done = self.confirmed.len() >= goal;
+                self.confirmed = state.into_iter().enumerate().collect();
+                if done || self.confirmed.len() >= goal {
+                    return;
+                }
+            }
+        }
+    }
+
+    pub fn assert_nobody_leads_for_a_while(&self) {
+        let started = Instant::now();
+        while started.elapsed() < A_WHILE {
+            self.up().into_iter().for_each(|node| assert_eq!(self.status(node).leading, None, "node {node} leads"));
+            sleep(Duration::from_millis(5));
+        }
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        self.kill(self.all());
+    }
+}

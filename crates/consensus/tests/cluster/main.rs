@@ -1,0 +1,7 @@
+//! Whole clusters under faults. Every write checks that nothing confirmed or read before it has been lost.
+
+mod disks;
+mod failover;
+mod formation;
+mod harness;
+mod random_faults;

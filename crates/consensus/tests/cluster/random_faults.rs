@@ -1,0 +1,82 @@
+//! Seeded series of faults, with writes in flight. A seed fixes the faults, but not the timing of real sockets.
+//!
+//! `CONSENSUS_SEEDS=100..200` runs other seeds.
+
+use std::{thread::sleep, time::Duration};
+
+use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
+
+use crate::harness::{Backup, Cluster};
+
+const FAULTS_A_SEED: usize = 5;
+
+fn spoil(cluster: &Cluster, rng: &mut StdRng, node: usize, backups: &[Backup]) {
+    match rng.random_range(0..4) {
+        0 => cluster.empty(node),
+        1 => cluster.damage(node, rng.random()),
+        _ => cluster.restore(node, backups.choose(rng).unwrap()),
+    }
+}
+
+/// Leaves proposals in flight, whose fate only later reads tell.
+fn fire_and_forget(cluster: &Cluster, rng: &mut StdRng) {
+    let (leader, term) = cluster.leader();
+    (0..20).for_each(|_| drop(cluster.log(leader).propose(term, &rng.random_range(1 << 40..u64::MAX))));
+    sleep(Duration::from_micros(rng.random_range(0..3000)));
+}
+
+fn run(seed: u64) {
+    let rng = &mut StdRng::seed_from_u64(seed);
+    let mut cluster = Cluster::running(["abc", "abc", "abcd", "abcde", "aabbcc"].choose(rng).unwrap());
+    let mut backups = vec![Vec::new(); cluster.nodes.len()];
+    for _ in 0..FAULTS_A_SEED {
+        cluster.all().for_each(|node| backups[node].push(cluster.back_up(node)));
+        cluster.write(*[1, 30, 900].choose(rng).unwrap());
+        let (anyone, other) = (rng.random_range(cluster.all()), rng.random_range(cluster.all()));
+        let victim = if rng.random() { cluster.leader().0 } else { anyone };
+        let without = |absent| Vec::from_iter(cluster.all().filter(|node| *node != absent));
+        let (rest, all_but_other) = (without(victim), without(other));
+        fire_and_forget(&cluster, rng);
+        match rng.random_range(0..5) {
+            0 => {
+                cluster.kill([victim]);
+                cluster.write(rng.random_range(0..3));
+                spoil(&cluster, rng, victim, &backups[victim]);
+                cluster.start([victim]);
+            }
+            1 => {
+                cluster.kill([victim]);
+                spoil(&cluster, rng, victim, &backups[victim]);
+                cluster.start([victim]);
+            }
+            2 => {
+                cluster.kill(cluster.all());
+                spoil(&cluster, rng, victim, &backups[victim]);
+                cluster.start(all_but_other);
+                sleep(Duration::from_millis(rng.random_range(0..4500)));
+                cluster.start([other]);
+            }
+            3 => {
+                cluster.cut(victim, cluster.all());
+                cluster.write_among(&rest, 3);
+                cluster.mend();
+            }
+            _ => {
+                let _paused = cluster.pause(victim);
+                cluster.write_among(&rest, 3);
+            }
+        }
+        cluster.settle();
+    }
+}
+
+#[test]
+fn nothing_confirmed_is_lost_and_writes_resume_after_any_series_of_faults() {
+    let seeds = std::env::var("CONSENSUS_SEEDS").unwrap_or("0..12".into());
+    let (first, end) = seeds.split_once("..").unwrap();
+    std::thread::scope(|scope| {
+        for seed in first.parse().unwrap()..end.parse().unwrap() {
+            std::thread::Builder::new().name(format!("seed {seed}")).spawn_scoped(scope, move || run(seed)).unwrap();
+        }
+    });
+}
