@@ -46,8 +46,10 @@ pub struct LocalCluster {
 pub struct LocalNode {
     /// `H:P`. Postgres is on P, Flight on P+1 and HTTP on P+2.
     pub address: String,
+    pub port: usize,
     pub machine: String,
     pub pid: u32,
+    pub dir: PathBuf,
     pub log: PathBuf,
     child: Child,
     /// Held apart from `child`, which would close it when waited for.
@@ -118,12 +120,13 @@ impl LocalNode {
         let address = |index| format!("{}:{}", Ipv4Addr::LOCALHOST, port(index));
         let seeds: Vec<String> = (0..layout.nodes.min(MOST_SEEDS)).map(address).collect();
         let machine = format!("stand-in-{}", index % layout.machines);
+        let dir = layout.dir.join(format!("node-{index}"));
         let log = layout.dir.join(format!("node-{index}.log"));
         let output = File::options().create(true).append(true).open(&log);
         let output = output.with_context(|| format!("cannot write {}", log.display()))?;
 
         let mut command = pinned(&std::env::current_exe()?, share_of_cores(layout, index));
-        command.arg("node").arg("--dir").arg(layout.dir.join(format!("node-{index}")));
+        command.arg("node").arg("--dir").arg(&dir);
         command.args(["--host", &Ipv4Addr::LOCALHOST.to_string(), "--port", &port(index).to_string()]);
         command.args(["--seeds", &seeds.join(","), "--expect", &layout.nodes.to_string()]);
         command.args(["--machine", &machine, "--workers", &layout.workers.to_string()]);
@@ -132,7 +135,16 @@ impl LocalNode {
         command.env(process::SUPERVISED, "1").stdin(Stdio::piped()).stdout(output.try_clone()?).stderr(output);
         let mut child = command.kill_on_drop(true).spawn().context("cannot start a node")?;
         let pid = child.id().context("a node exited at once")?;
-        Ok(Self { address: address(index), machine, pid, log, _lifeline: child.stdin.take(), child })
+        Ok(Self {
+            address: address(index),
+            port: port(index),
+            machine,
+            pid,
+            dir,
+            log,
+            _lifeline: child.stdin.take(),
+            child,
+        })
     }
 
     fn obituary(&self, exit: ExitStatus) -> String {

@@ -1,5 +1,7 @@
 //! The command line. Each command is a module with an `Arguments` and a `run`.
 
+mod bench;
+mod demo;
 mod local_cluster;
 mod process;
 mod serve;
@@ -24,20 +26,26 @@ struct CommandLine {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Watch three views stay fresh on a local cluster under load
+    Demo(demo::Arguments),
     /// Start a cluster on this machine, each node a process of its own
     Up(up::Arguments),
     /// Run one node of a cluster
     Node(serve::Arguments),
     /// Show a cluster's state
     Status(status::Arguments),
+    /// Measure rate, freshness and size, and check every answer
+    Bench(bench::Arguments),
 }
 
 impl Command {
     async fn run(self) -> anyhow::Result<()> {
         match self {
+            Self::Demo(arguments) => demo::run(arguments).await,
             Self::Up(arguments) => up::run(arguments).await,
             Self::Node(arguments) => serve::run(arguments).await,
             Self::Status(arguments) => status::run(arguments).await,
+            Self::Bench(arguments) => bench::run(arguments).await,
         }
     }
 }

@@ -4,6 +4,7 @@
 //! not been consolidated, and the digests of each producer's parcels add up to that of a whole view.
 
 use std::collections::HashMap;
+use std::iter::Sum;
 use std::ops::AddAssign;
 
 use anyhow::{Result, bail, ensure};
@@ -42,6 +43,14 @@ impl AddAssign for Digest {
     }
 }
 
+impl Sum for Digest {
+    fn sum<I: Iterator<Item = Self>>(parts: I) -> Self {
+        let mut sum = Self::default();
+        parts.for_each(|part| sum += part);
+        sum
+    }
+}
+
 /// Odd, so that no multiple of it by a count vanishes.
 #[inline]
 fn hash(row: &[i64]) -> u64 {
@@ -49,7 +58,7 @@ fn hash(row: &[i64]) -> u64 {
 }
 
 /// Checks what a digest can't see: that a group's totals are on one row, and an empty group has none.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct GroupCounts {
     rows: HashMap<u64, i64>,
     changed: Vec<u64>,

@@ -4,13 +4,14 @@ use std::iter::Sum;
 use std::ops::{Index, IndexMut};
 
 use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
 
 use super::relation::region;
 use super::{DELIVERED, Digest, Format, Generator, NULL, Parcel, Relation, WAITING};
 
 /// A digest of each relation, with its columns in their SQL order.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Answers([Digest; 6]);
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Answers([Digest; Relation::ALL.len()]);
 
 impl Answers {
     /// What the relations hold once all that `generators` have made is in.

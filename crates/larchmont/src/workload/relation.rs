@@ -1,13 +1,10 @@
 //! Larchmont's tables and views, and the SQL that creates them.
 
-use serde::{Deserialize, Serialize};
-
 use super::{DELIVERED, DEPOTS, Format, WAITING};
 
 const REGIONS: i64 = 12;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Relation {
     Parcels,
     Routes,
@@ -19,6 +16,9 @@ pub enum Relation {
 }
 
 impl Relation {
+    pub const ALL: [Self; 6] =
+        [Self::Parcels, Self::Routes, Self::DepotInventory, Self::LateParcels, Self::CustomerTotals, Self::Worklist];
+
     pub fn name(self) -> &'static str {
         match self {
             Self::Parcels => "parcels",

@@ -1,0 +1,187 @@
+//! `deltrie demo`: a cluster on this machine under Larchmont's load, with its views changing on the screen.
+//!
+//! It is a small benchmark run: the same producers, subscribers and oracle. Nothing is left behind.
+
+use std::convert::Infallible;
+use std::io::IsTerminal;
+use std::time::Duration;
+
+use anyhow::{Result, bail, ensure};
+use arrow::util::pretty::pretty_format_batches;
+use larchmont::bench::{Monitor, Phase, Rate, Report, Run, Settings, Stage, count, grouped};
+use larchmont::client::{Client, Cluster};
+use larchmont::workload::{Format, Mix, Workload};
+
+use crate::local_cluster::{Layout, LocalCluster};
+use crate::process;
+
+const NODES: u32 = 3;
+const USUAL_PORT: u16 = 7400;
+const GIVE_UP_MS: u64 = 60_000;
+const TO_TOP: &str = "\x1b[H";
+const CLEAR_REST_OF_LINE: &str = "\x1b[K";
+const CLEAR_REST_OF_SCREEN: &str = "\x1b[J";
+
+/// Each view, what it is, and which of its rows are shown.
+const PANELS: [(&str, &str, &str); 3] = [
+    ("depot_inventory", "undelivered parcels by depot and status", "parcels DESC, depot_id, status"),
+    ("late_parcels", "parcels joined with routes that will arrive too late", "parcel_id DESC"),
+    ("customer_totals", "parcels and charges by customer", "parcels DESC, customer_id"),
+];
+/// With this many rows of each, the screen has 24 lines.
+const PANEL_ROWS: usize = 3;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Stop after this long, and check every answer
+    #[arg(long, default_value_t = 3_600, value_parser = clap::value_parser!(u32).range(1..))]
+    seconds: u32,
+    /// Updates a second
+    #[arg(long, default_value = "100k")]
+    rate: Rate,
+    /// Parcels in the table
+    #[arg(long, default_value = "1M", value_parser = count)]
+    parcels: u64,
+    /// The first port; each node takes the next four [default: 7400 if it is free]
+    #[arg(long)]
+    port: Option<u16>,
+}
+
+pub async fn run(arguments: Arguments) -> Result<()> {
+    let stop = process::told_to_stop()?;
+    let dir = tempfile::Builder::new().prefix("deltrie-demo-").tempdir()?;
+    let usual_port = std::net::TcpListener::bind(("127.0.0.1", USUAL_PORT)).is_ok().then_some(USUAL_PORT);
+    let layout = Layout {
+        dir: dir.path().to_owned(),
+        nodes: NODES as usize,
+        workers: 1,
+        machines: NODES as usize,
+        port: arguments.port.or(usual_port),
+        copies: None,
+        memory: None,
+        cores: Vec::new(),
+    };
+    println!("Starting {NODES} nodes on this machine");
+    let mut nodes = LocalCluster::start(&layout).await?;
+    let outcome = tokio::select! {
+        () = stop => Ok(()),
+        outcome = perform(&arguments, &mut nodes) => outcome,
+    };
+    nodes.stop().await;
+    outcome
+}
+
+async fn perform(arguments: &Arguments, nodes: &mut LocalCluster) -> Result<()> {
+    let addresses: Vec<_> = nodes.nodes.iter().map(|node| node.address.clone()).collect();
+    let cluster = Cluster::new(&addresses)?;
+    let monitor = Monitor::new(settings(arguments.parcels))?;
+    let screen = Screen { footer: footer(nodes), client: cluster.client(0), monitor: monitor.clone() };
+    let drive = async {
+        let mut run = Run::prepare(cluster, &monitor, Vec::new()).await?;
+        run.phase(Phase { mix: Mix::Steady, seconds: arguments.seconds.into(), rate: arguments.rate }, GIVE_UP_MS)
+            .await?;
+        run.finish().await
+    };
+    let record = tokio::select! {
+        record = drive => record?,
+        never = screen.keep_drawing() => match never {},
+        obituary = second_exit(nodes) => bail!("{obituary}\nA cluster of {NODES} can't go on without two of them"),
+    };
+    let report = Report::of(&[record])?;
+    println!("\n{report}");
+    ensure!(report.answers.right, "an answer was wrong");
+    Ok(())
+}
+
+async fn second_exit(nodes: &mut LocalCluster) -> String {
+    nodes.next_exit().await;
+    nodes.next_exit().await
+}
+
+fn settings(parcels: u64) -> Settings {
+    Settings {
+        workload: Workload { seed: 1, parcels, shares: NODES, even_depots: false },
+        format: Format::Integers,
+        hot: false,
+        subscribers: 9,
+        workers: NODES,
+        cores: NODES,
+        machine: 0,
+        machines: 1,
+        batch_ms: 50,
+        check_every_s: 30,
+        check_one_in: 1,
+        lookups_per_s: 0,
+    }
+}
+
+fn footer(nodes: &LocalCluster) -> String {
+    let (first, last) = (&nodes.nodes[0], &nodes.nodes[NODES as usize - 1]);
+    format!(
+        "Connect   psql postgresql://deltrie@{}/deltrie\n\
+         Follow    COPY (SUBSCRIBE depot_inventory) TO STDOUT;\n\
+         Watch     http://127.0.0.1:{}      Break a node: kill -9 {}",
+        first.address,
+        first.port + 2,
+        last.pid,
+    )
+}
+
+struct Screen {
+    footer: String,
+    client: Client,
+    monitor: Monitor,
+}
+
+impl Screen {
+    /// Redraws in place on a terminal, and otherwise prints a frame every few seconds.
+    async fn keep_drawing(mut self) -> Infallible {
+        let terminal = std::io::stdout().is_terminal();
+        let mut panels = String::new();
+        loop {
+            let running = matches!(self.monitor.progress().stage, Stage::Running(_));
+            // While a failure is being handled the last rows stay, and the heading shows their age.
+            match tokio::time::timeout(Duration::from_secs(1), self.panels(running)).await {
+                Ok(Ok(fresh)) => panels = fresh,
+                _ => self.client.move_on().await,
+            }
+            let frame = format!("{}\n{panels}\n{}\n", self.heading(), self.footer);
+            if terminal {
+                print!("{TO_TOP}{}{CLEAR_REST_OF_SCREEN}", frame.replace('\n', &format!("{CLEAR_REST_OF_LINE}\n")));
+                std::io::Write::flush(&mut std::io::stdout()).ok();
+            } else if running {
+                println!("{frame}");
+            }
+            tokio::time::sleep(Duration::from_millis(if running && !terminal { 2_000 } else { 250 })).await;
+        }
+    }
+
+    fn heading(&self) -> String {
+        let progress = self.monitor.progress();
+        match (progress.stage, progress.freshness_ms) {
+            (Stage::Running(_), Some(freshness_ms)) => format!(
+                "Larchmont Freight: {} updates/s saved, views {freshness_ms} ms behind. Ctrl-C stops.",
+                grouped(progress.updates_per_s)
+            ),
+            _ => format!("Larchmont Freight: {progress}"),
+        }
+    }
+
+    async fn panels(&mut self, running: bool) -> Result<String> {
+        let mut panels = String::new();
+        for (view, meaning, order) in PANELS.into_iter().filter(|_| running) {
+            let mut batches = Vec::new();
+            let sql = format!("SELECT * FROM {view} ORDER BY {order} LIMIT {PANEL_ROWS}");
+            let keep = |batch| {
+                batches.push(batch);
+                Ok(())
+            };
+            self.client.query(&sql, None, keep).await?;
+            panels += &format!("\n{view}: {meaning}\n");
+            let table = pretty_format_batches(&batches)?.to_string();
+            panels
+                .extend(table.lines().filter(|line| !line.starts_with('+')).map(|line| line.replace('|', " ") + "\n"));
+        }
+        Ok(panels)
+    }
+}

@@ -1,0 +1,266 @@
+//! Checks of the cluster's answers against the oracle, under load and at rest.
+//!
+//! The oracle has a twin of each generator. To check a time, it gives each twin the orders whose
+//! batches were acknowledged up to that time, and computes the views from the twin's parcels.
+//! The join needs the routes of every load machine, so it reads them from the cluster; that is
+//! sound because the same check compares those routes with what was sent.
+//!
+//! Load machines agree on the times without talking: they are the start plus whole intervals.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use arrow::array::RecordBatch;
+use futures::future::try_join_all;
+use tokio::sync::Mutex;
+
+use super::ledger::{Ledger, until};
+use super::load::AllReceipts;
+use super::record::Sample;
+use super::tally::{Tally, for_each_row};
+use super::watch::{Interest, Watcher};
+use super::{Settings, Stage};
+use crate::client::{Cluster, Failure};
+use crate::workload::{Answers, DEPOTS, Digest, Etas, Generator, Oracle, Order, Relation};
+
+const NODES_TRIED: usize = 10;
+const ATTEMPTS_AT_REST: usize = 30;
+
+/// Which parcels a check reads of the relations that have a row for each: those whose id, divided
+/// by the number of load machines, leaves `residue` modulo `one_in`.
+#[derive(Clone, Copy)]
+struct Slice {
+    one_in: u32,
+    residue: u32,
+}
+
+impl Slice {
+    const ALL: Self = Self { one_in: 1, residue: 0 };
+
+    fn of(self, relation: Relation) -> Self {
+        if matches!(relation, Relation::Parcels | Relation::Worklist) { self } else { Self::ALL }
+    }
+
+    fn contains(self, parcel_id: i64, machines: u32) -> bool {
+        self.one_in == 1 || parcel_id / i64::from(machines) % i64::from(self.one_in) == i64::from(self.residue)
+    }
+
+    /// The query for this load machine's part of the slice, if it has one.
+    fn query(self, relation: Relation, settings: &Settings) -> Option<String> {
+        let Settings { machine, machines, .. } = *settings;
+        let all = format!("SELECT * FROM {}", relation.name());
+        let Self { one_in, residue } = self.of(relation);
+        match relation {
+            Relation::Worklist if !settings.hot => None,
+            Relation::Routes | Relation::DepotInventory | Relation::CustomerTotals => (machine == 0).then_some(all),
+            _ if one_in * machines == 1 => Some(all),
+            _ => {
+                let (id, modulus) = (settings.format.parcel_number(), one_in * machines);
+                Some(format!("{all} WHERE {id} % {modulus} = {}", residue * machines + machine))
+            }
+        }
+    }
+}
+
+pub struct Checker {
+    cluster: Cluster,
+    ledger: Arc<Ledger>,
+    receipts: AllReceipts,
+    watchers: Vec<Watcher>,
+    /// One for each of `receipts.parcels`.
+    twins: Vec<Generator>,
+    routes: Digest,
+}
+
+/// Checks at every interval, until the load ends.
+pub async fn at_intervals(checker: Arc<Mutex<Checker>>, ledger: Arc<Ledger>, start_ms: u64) -> Result<()> {
+    let Settings { check_every_s, check_one_in: one_in, .. } = ledger.settings;
+    for turn in (1..u32::MAX).take_while(|_| check_every_s > 0) {
+        let time = start_ms + u64::from(turn) * check_every_s * 1_000;
+        until(|| ledger.latest_time() >= time).await?;
+        let mut checker = checker.lock().await;
+        if ledger.stage() == Stage::Checking {
+            break;
+        }
+        // Half the cores stay free for the load.
+        match checker.sample(time, Some(time), Slice { one_in, residue: turn % one_in }, cores().div_ceil(2)).await {
+            Ok(sample) => ledger.write(|record| record.samples.push(sample)),
+            Err(Failure::Fatal(error)) => return Err(error.context(format!("cannot check time {time}"))),
+            Err(failure) => ledger.write(|record| record.missed_samples.push(failure.to_string())),
+        }
+    }
+    Ok(())
+}
+
+impl Checker {
+    pub fn new(cluster: Cluster, ledger: Arc<Ledger>, receipts: AllReceipts, watchers: Vec<Watcher>) -> Self {
+        let twins =
+            receipts.parcels.iter().map(|&(share, _)| Generator::new(ledger.settings.workload, share)).collect();
+        Self { cluster, ledger, receipts, watchers, twins, routes: Digest::default() }
+    }
+
+    /// Checks everything. Nothing may have been written after `time`.
+    pub async fn at_rest(&mut self, time: u64) -> Result<Sample> {
+        let mut attempts = 1;
+        loop {
+            match self.sample(time, None, Slice::ALL, cores()).await {
+                Err(Failure::Refused(_) | Failure::Broken(_)) if attempts < ATTEMPTS_AT_REST => attempts += 1,
+                outcome => return outcome.context("cannot make the last check"),
+            }
+        }
+    }
+
+    async fn sample(&mut self, time: u64, as_of: Option<u64>, slice: Slice, threads: usize) -> Result<Sample, Failure> {
+        let mut sample = Sample { time, ..Sample::default() };
+        let subscribers = async {
+            until(|| self.ledger.held_time() >= time).await?;
+            let held = self.watchers.iter().filter_map(|watcher| Some((watcher.subscriber, watcher.held_at(time)?)));
+            Ok(held.collect())
+        };
+        // A time stays readable for only a few seconds unless a reader holds it, so all start at once.
+        let answers = try_join_all(Relation::ALL.map(|relation| self.digest(relation, as_of, slice)));
+        let (digests, etas, found_by_subscriber) = tokio::try_join!(answers, self.etas(as_of), subscribers)?;
+        sample.found_by_subscriber = found_by_subscriber;
+        for (relation, digest) in Relation::ALL.into_iter().zip(digests) {
+            sample.found[relation] = digest;
+        }
+
+        let AllReceipts { parcels, routes } = &self.receipts;
+        until(|| parcels.iter().all(|(_, receipts)| receipts.open().are_known_through(time))).await?;
+        until(|| routes.open().are_known_through(time)).await?;
+        routes.open().take_through(time).into_iter().for_each(|digest| self.routes += digest);
+        let orders: Vec<_> = parcels.iter().map(|(_, receipts)| receipts.open().take_through(time)).collect();
+        let (settings, mut twins) = (self.ledger.settings, std::mem::take(&mut self.twins));
+        let recomputation = tokio::task::spawn_blocking(move || {
+            let job = Recomputation { settings, slice, oracle: Oracle { format: settings.format, etas } };
+            let parts = job.in_parallel(&mut twins, &orders, threads);
+            (twins, parts)
+        });
+        let parts;
+        (self.twins, parts) = recomputation.await.context("the oracle failed")?;
+        sample.expected = parts.iter().map(|part| part.answers).sum();
+        sample.expected[Relation::Routes] = self.routes;
+        let expected = |subscriber| parts.iter().map(|part| part.of(Interest::of(subscriber, &settings))).sum();
+        sample.expected_by_subscriber = (0..settings.subscribers).map(expected).collect();
+        Ok(sample)
+    }
+
+    async fn digest(&self, relation: Relation, as_of: Option<u64>, slice: Slice) -> Result<Digest, Failure> {
+        let Some(sql) = slice.query(relation, &self.ledger.settings) else { return Ok(Digest::default()) };
+        let mut tally = Tally::new(relation);
+        self.read(relation, &sql, as_of, |batch| tally.add(&batch)).await?;
+        Ok(tally.complete()?)
+    }
+
+    async fn etas(&self, as_of: Option<u64>) -> Result<Etas, Failure> {
+        let mut etas = Etas::default();
+        let insert =
+            |batch| for_each_row(&batch, |row, _| row.chunks_exact(2).try_for_each(|r| etas.insert(r[0], r[1])));
+        self.read(Relation::Routes, "SELECT route_id, eta FROM routes", as_of, insert).await?;
+        Ok(etas)
+    }
+
+    /// Tries other nodes until one begins to answer.
+    async fn read(
+        &self,
+        relation: Relation,
+        sql: &str,
+        as_of: Option<u64>,
+        mut each: impl FnMut(RecordBatch) -> Result<()>,
+    ) -> Result<(), Failure> {
+        let mut client =
+            self.cluster.client(self.ledger.settings.machine as usize * Relation::ALL.len() + relation as usize);
+        let (mut begun, mut attempts) = (false, 0);
+        loop {
+            let each = |batch| {
+                begun = true;
+                each(batch)
+            };
+            match client.query(sql, as_of, each).await {
+                Err(Failure::Refused(_) | Failure::Broken(_)) if !begun && attempts < NODES_TRIED => attempts += 1,
+                outcome => return outcome.map(drop),
+            }
+            client.move_on().await;
+        }
+    }
+}
+
+/// What some of the parcels add to the relations, and to what subscribers follow.
+struct Expected {
+    answers: Answers,
+    late_by_depot: Vec<Digest>,
+    /// As far as the last customer that has a subscriber.
+    totals_by_customer: Vec<Digest>,
+}
+
+impl Expected {
+    fn new(settings: &Settings) -> Self {
+        let followed = (0..settings.subscribers).map(|subscriber| match Interest::of(subscriber, settings) {
+            Interest::CustomerTotals(customer) => customer as usize + 1,
+            _ => 0,
+        });
+        Self {
+            answers: Answers::default(),
+            late_by_depot: vec![Digest::default(); DEPOTS as usize],
+            totals_by_customer: vec![Digest::default(); followed.max().unwrap_or(0)],
+        }
+    }
+
+    #[inline]
+    fn add(&mut self, relation: Relation, row: &[i64]) {
+        let mut digest = Digest::default();
+        digest.add(relation, row, 1);
+        self.answers[relation] += digest;
+        let followed = match relation {
+            Relation::LateParcels => self.late_by_depot.get_mut(row[2] as usize),
+            Relation::CustomerTotals => self.totals_by_customer.get_mut(row[0] as usize),
+            _ => None,
+        };
+        followed.into_iter().for_each(|followed| *followed += digest);
+    }
+
+    fn of(&self, interest: Interest) -> Digest {
+        match interest {
+            Interest::Inventory => self.answers[Relation::DepotInventory],
+            Interest::CustomerTotals(customer) => self.totals_by_customer[customer as usize],
+            Interest::LateAtDepot(depot) => self.late_by_depot[depot as usize],
+        }
+    }
+}
+
+struct Recomputation {
+    settings: Settings,
+    slice: Slice,
+    oracle: Oracle,
+}
+
+impl Recomputation {
+    fn in_parallel(&self, twins: &mut [Generator], orders: &[Vec<Order>], threads: usize) -> Vec<Expected> {
+        let each = twins.len().div_ceil(threads);
+        std::thread::scope(|scope| {
+            let parts = twins.chunks_mut(each).zip(orders.chunks(each));
+            let threads: Vec<_> = parts.map(|(twins, orders)| scope.spawn(|| self.run(twins, orders))).collect();
+            threads.into_iter().map(|thread| thread.join().expect("the oracle does not panic")).collect()
+        })
+    }
+
+    fn run(&self, twins: &mut [Generator], orders: &[Vec<Order>]) -> Expected {
+        let mut expected = Expected::new(&self.settings);
+        for (twin, orders) in twins.iter_mut().zip(orders) {
+            orders.iter().for_each(|&order| drop(twin.batch(order)));
+            twin.parcels().for_each(|parcel| {
+                self.oracle.rows(&parcel, |relation, row| {
+                    let exists = relation != Relation::Worklist || self.settings.hot;
+                    if exists && self.slice.of(relation).contains(parcel.parcel_id, self.settings.machines) {
+                        expected.add(relation, row);
+                    }
+                });
+            });
+        }
+        expected
+    }
+}
+
+fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}

@@ -1,0 +1,127 @@
+//! A cluster as any client sees it: Postgres for statements, and Arrow Flight for everything else.
+
+mod failure;
+mod producer;
+mod subscriber;
+
+pub use failure::Failure;
+pub use producer::{Acknowledgements, Producer};
+pub use subscriber::{Changes, subscribe};
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use arrow::array::RecordBatch;
+use arrow_flight::Ticket;
+use arrow_flight::decode::{DecodedPayload, FlightDataDecoder};
+use arrow_flight::flight_service_client::FlightServiceClient;
+use futures::TryStreamExt;
+use serde_json::{Value, json};
+use tokio::net::TcpStream;
+use tonic::transport::{Channel, Endpoint};
+
+/// How long a node may leave a connection attempt or a ping unanswered before it is taken for dead.
+const DEAD_AFTER: Duration = Duration::from_secs(3);
+/// How long a node that answers pings may say nothing else.
+const SILENCE: Duration = Duration::from_secs(60);
+/// How long producers and subscribers go on trying other nodes without any progress.
+const PATIENCE: Duration = Duration::from_secs(300);
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+const WINDOW_BYTES: u32 = 4 << 20;
+
+/// The nodes that requests may go to.
+#[derive(Clone, Debug)]
+pub struct Cluster {
+    nodes: Arc<[(String, u16)]>,
+}
+
+impl Cluster {
+    /// Each address is `H:P`, with Postgres on P and Flight on P + 1.
+    pub fn new(addresses: &[String]) -> Result<Self> {
+        ensure!(!addresses.is_empty(), "a cluster needs at least one node");
+        let node = |address: &String| {
+            let (host, port) = address.rsplit_once(':')?;
+            Some((host.to_owned(), port.parse().ok().filter(|&port| port < u16::MAX)?))
+        };
+        let nodes =
+            addresses.iter().map(|address| node(address).with_context(|| format!("{address} is not HOST:PORT")));
+        Ok(Self { nodes: nodes.collect::<Result<_>>()? })
+    }
+
+    /// Client number `client` starts at its own node, so that clients are spread evenly.
+    pub fn client(&self, client: usize) -> Client {
+        Client { cluster: self.clone(), node: client % self.nodes.len(), turn: client / self.nodes.len(), flight: None }
+    }
+}
+
+/// One client's connection to one node at a time.
+pub struct Client {
+    cluster: Cluster,
+    node: usize,
+    turn: usize,
+    flight: Option<FlightServiceClient<Channel>>,
+}
+
+impl Client {
+    /// Leaves this node for another. The clients of one node go to different ones.
+    pub async fn move_on(&mut self) {
+        let nodes = self.cluster.nodes.len();
+        self.node = (self.node + 1 + self.turn % (nodes - 1).max(1)) % nodes;
+        self.turn += 1;
+        self.flight = None;
+        tokio::time::sleep(RETRY_PAUSE).await;
+    }
+
+    /// Runs one statement over the Postgres protocol.
+    pub async fn execute(&self, statement: &str) -> Result<()> {
+        let (host, port) = &self.cluster.nodes[self.node];
+        let socket = tokio::time::timeout(DEAD_AFTER, TcpStream::connect(format!("{host}:{port}"))).await;
+        let socket = socket?.with_context(|| format!("cannot reach {host}:{port}"))?;
+        let mut config = tokio_postgres::Config::new();
+        let (session, connection) =
+            config.user("deltrie").dbname("deltrie").connect_raw(socket, tokio_postgres::NoTls).await?;
+        tokio::spawn(connection);
+        Ok(session.batch_execute(statement).await?)
+    }
+
+    /// Gives `each` the answer to `sql`, at the time `as_of` or else the latest, and returns the time that was read.
+    pub async fn query(
+        &mut self,
+        sql: &str,
+        as_of: Option<u64>,
+        mut each: impl FnMut(RecordBatch) -> Result<()>,
+    ) -> Result<u64, Failure> {
+        let ticket = as_of.map_or_else(|| json!({"sql": sql}), |time| json!({"sql": sql, "as_of": time}));
+        let mut answer = self.get(ticket).await?;
+        while let Some(message) = answer.try_next().await? {
+            if let DecodedPayload::RecordBatch(batch) = message.payload {
+                each(batch)?;
+            }
+        }
+        let time = answer.schema().and_then(|schema| schema.metadata().get("time")?.parse().ok());
+        Ok(time.ok_or_else(|| anyhow!("the answer to `{sql}` does not say its time"))?)
+    }
+
+    async fn get(&mut self, ticket: Value) -> Result<FlightDataDecoder, Failure> {
+        let request = Ticket::new(ticket.to_string());
+        let messages = tokio::time::timeout(SILENCE, self.flight().await?.do_get(request)).await??.into_inner();
+        Ok(FlightDataDecoder::new(messages.map_err(Into::into)))
+    }
+
+    async fn flight(&mut self) -> Result<FlightServiceClient<Channel>, Failure> {
+        if let Some(flight) = &self.flight {
+            return Ok(flight.clone());
+        }
+        let (host, port) = &self.cluster.nodes[self.node];
+        let endpoint = Endpoint::from_shared(format!("http://{host}:{}", port + 1))
+            .with_context(|| format!("{host} is not a host's name"))?
+            .connect_timeout(DEAD_AFTER)
+            .http2_keep_alive_interval(DEAD_AFTER / 3)
+            .keep_alive_timeout(DEAD_AFTER)
+            .initial_stream_window_size(WINDOW_BYTES)
+            .initial_connection_window_size(WINDOW_BYTES);
+        let channel = endpoint.connect().await.map_err(|_| Failure::Broken(format!("cannot reach {host}:{port}")))?;
+        Ok(self.flight.insert(FlightServiceClient::new(channel).max_decoding_message_size(usize::MAX)).clone())
+    }
+}

@@ -1,0 +1,82 @@
+//! A subscription that outlives any node.
+//!
+//! Only complete times count. When a stream fails, whatever came after the last one is dropped,
+//! and the subscription resumes from that time on another node.
+
+use std::convert::Infallible;
+
+use anyhow::{Context, Result, anyhow};
+use arrow::array::RecordBatch;
+use arrow_flight::decode::DecodedPayload;
+use futures::TryStreamExt;
+use serde::Deserialize;
+use serde_json::json;
+use tokio::time::{Instant, timeout};
+
+use super::{Client, Failure, PATIENCE, SILENCE};
+
+/// Accumulates a subscription's changes.
+pub trait Changes {
+    /// Adds rows, with their `_diff`, to the time that is under way.
+    fn add(&mut self, rows: &RecordBatch) -> Result<()>;
+
+    fn complete(&mut self, time: u64) -> Result<()>;
+
+    /// Forgets the time that was under way. After [`Failure::Expired`], forgets all: a snapshot follows.
+    fn interrupted(&mut self, failure: &Failure);
+}
+
+#[derive(Deserialize)]
+struct Label {
+    time: u64,
+    complete: bool,
+}
+
+struct Subscription<C> {
+    client: Client,
+    query: String,
+    changes: C,
+    /// The last complete time.
+    held: u64,
+    needs_snapshot: bool,
+    progress: Instant,
+}
+
+/// Follows `query`, from a snapshot on. Returns only if that proves impossible, or the stream is wrong.
+pub async fn subscribe(client: Client, query: String, changes: impl Changes) -> Result<Infallible> {
+    let mut subscription =
+        Subscription { client, query, changes, held: 0, needs_snapshot: true, progress: Instant::now() };
+    loop {
+        let Err(failure) = subscription.stream().await;
+        if matches!(failure, Failure::Fatal(_)) || subscription.progress.elapsed() > PATIENCE {
+            return Err(failure).context(format!("the subscriber to `{}` gave up", subscription.query));
+        }
+        subscription.needs_snapshot |= matches!(failure, Failure::Expired(_));
+        subscription.changes.interrupted(&failure);
+        subscription.client.move_on().await;
+    }
+}
+
+impl<C: Changes> Subscription<C> {
+    async fn stream(&mut self) -> Result<Infallible, Failure> {
+        let mut ticket = json!({"subscribe": self.query});
+        if !self.needs_snapshot {
+            ticket["after"] = self.held.into();
+        }
+        let mut messages = self.client.get(ticket).await?;
+        while let Some(message) = timeout(SILENCE, messages.try_next()).await?? {
+            let DecodedPayload::RecordBatch(rows) = &message.payload else { continue };
+            let Label { time, complete } =
+                serde_json::from_slice(&message.app_metadata()).context("cannot read a batch's time")?;
+            if time < self.held || (time == self.held && !self.needs_snapshot) {
+                return Err(anyhow!("time {time} came after time {} was complete", self.held).into());
+            }
+            self.changes.add(rows)?;
+            if complete {
+                self.changes.complete(time)?;
+                (self.held, self.needs_snapshot, self.progress) = (time, false, Instant::now());
+            }
+        }
+        Err(Failure::Broken("a node ended a subscription".to_owned()))
+    }
+}
