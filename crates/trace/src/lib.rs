@@ -1,19 +1,59 @@
 //! Column-packed trie batches, and the spines that merge them.
-#![allow(unused, clippy::len_without_is_empty)]
+//!
+//! An *update* is a row, a time and a signed count. [`Updates`] holds some as Arrow arrays. [`Batch::sort`] orders and
+//! consolidates them into [`Chunk`]s, whose bytes are the same in memory, on the wire and on disk. A [`Spine`] keeps an
+//! arrangement's batches and merges them in bounded steps. A [`Snapshot`] of it gives updates back: all that a [`Read`]
+//! asks for, or those under some keys.
+//!
+//! Underneath there is one path for every type and every operation:
+//!
+//! ```text
+//! Arrow arrays ── convert ──▶┐                               ┌── convert ──▶ Arrow arrays
+//!                            ├─▶ rows ─▶ window: order, sum ─┤
+//! chunks ── sweep or probe ─▶┘                               └── builder ──▶ chunks
+//! ```
 
-mod api;
+/// Compiles each function for several vector units, and picks among them when the program runs.
+macro_rules! vectorised {
+    ($($function:item)*) => {$(
+        #[multiversion::multiversion(targets("x86_64+avx512f+avx512dq+avx512vl+avx512bw+bmi2", "x86_64+avx2+bmi2"))]
+        $function
+    )*};
+}
+
+mod batch;
+mod builder;
+mod chunk;
+mod convert;
 mod error;
+mod hash;
+mod merge;
+mod order;
+mod packing;
 mod place;
+mod probe;
 mod read;
 mod rows;
+mod run;
 mod schema;
+mod scratch;
+mod snapshot;
+mod spine;
+mod sweep;
 mod time;
 mod updates;
+mod window;
 
-pub use api::*;
+pub use batch::Batch;
+pub use chunk::Chunk;
+pub use convert::hash_rows;
 pub use error::{Error, Result};
+pub use merge::{Fuel, Merge};
 pub use place::{PlaceRange, PlaceSet};
+pub use probe::{Matches, Probe};
 pub use read::Read;
 pub use schema::{Column, Schema};
+pub use snapshot::{ChunkCursor, Cursor, Snapshot};
+pub use spine::{Spine, SpineStats};
 pub use time::{Generation, Time};
 pub use updates::{Times, Updates};

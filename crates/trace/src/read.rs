@@ -1,6 +1,6 @@
 //! What a reader asks for: which times, which places and which columns.
 
-use crate::{PlaceSet, Time};
+use crate::{Chunk, PlaceSet, Time};
 
 /// Selects updates by time and place, moves their times forward, and picks their columns.
 ///
@@ -53,5 +53,15 @@ impl Read {
     /// The same read, giving only `columns` (counted over key then value), in that order.
     pub fn project(self, columns: impl Into<Vec<usize>>) -> Self {
         Self { columns: Some(columns.into()), ..self }
+    }
+
+    /// Whether any time from `min` to `max` is asked for.
+    pub(crate) fn overlaps(&self, min: Time, max: Time) -> bool {
+        self.after < Some(max) && min <= self.through
+    }
+
+    /// Whether all of `chunk`'s updates are asked for, at the times that they have.
+    pub(crate) fn keeps(&self, chunk: &Chunk) -> bool {
+        self.after < Some(chunk.min_time()) && self.floor <= chunk.min_time() && chunk.max_time() <= self.through
     }
 }

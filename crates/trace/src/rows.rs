@@ -1,4 +1,186 @@
-use crate::*;
-pub fn places_of(schema: &Schema, keys: &[arrow::array::ArrayRef], rows: usize) -> Result<Vec<u64>> {
-    todo!()
+//! Rows unpacked into lanes of words: the working form between Arrow arrays and chunks.
+//!
+//! A tail lane's word locates bytes in the heap, and is 0 for none. Buffers only grow, so reuse costs nothing.
+
+use crate::Schema;
+use crate::hash::Row;
+use crate::packing::GROUP;
+use crate::schema::Lane;
+use std::ops::Range;
+
+#[derive(Default)]
+pub(crate) struct Rows {
+    /// The first `width` are in use, and are at least `len + GROUP` long.
+    lanes: Vec<Vec<u64>>,
+    width: usize,
+    len: usize,
+    heap: Heap,
+}
+
+/// The bytes that tail lanes refer to. Callers keep it under 4 GiB by working on bounded pieces.
+#[derive(Default)]
+pub(crate) struct Heap(Vec<u8>);
+
+impl Heap {
+    /// Keeps `tail`, and returns the word that refers to it.
+    #[inline]
+    pub fn push(&mut self, tail: &[u8]) -> u64 {
+        if tail.is_empty() {
+            return 0;
+        }
+        let word = (self.0.len() as u64) << 32 | tail.len() as u64;
+        self.0.extend_from_slice(tail);
+        word
+    }
+}
+
+/// The length of the tail that `word` refers to.
+#[inline]
+pub(crate) fn tail_bytes(word: u64) -> usize {
+    word as u32 as usize
+}
+
+impl Rows {
+    /// Leaves no rows, of `width` lanes.
+    pub fn reset(&mut self, width: usize) {
+        if self.lanes.len() < width {
+            self.lanes.resize_with(width, Vec::new);
+        }
+        (self.width, self.len) = (width, 0);
+        self.heap.0.clear();
+    }
+
+    /// Adds `rows` rows, whose words the caller must then write, and returns where they are.
+    pub fn grow(&mut self, rows: usize) -> Range<usize> {
+        self.len += rows;
+        for lane in &mut self.lanes[..self.width] {
+            if lane.len() < self.len + GROUP {
+                lane.resize(self.len + GROUP, 0);
+            }
+        }
+        self.len - rows..self.len
+    }
+
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    pub fn has_tails(&self) -> bool {
+        !self.heap.0.is_empty()
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        self.heap.0.len()
+    }
+
+    pub fn capacity_bytes(&self) -> usize {
+        self.lanes.iter().map(|lane| lane.capacity() * 8).sum::<usize>() + self.heap.0.capacity()
+    }
+
+    #[inline]
+    pub fn lane(&self, lane: usize) -> &[u64] {
+        &self.lanes[lane][..self.len]
+    }
+
+    #[inline]
+    pub fn lane_mut(&mut self, lane: usize) -> &mut [u64] {
+        &mut self.lanes[lane][..self.len]
+    }
+
+    /// One lane for reading and a later one for writing.
+    pub fn two_lanes(&mut self, read: usize, write: usize) -> (&[u64], &mut [u64]) {
+        let (before, after) = self.lanes.split_at_mut(write);
+        (&before[read][..self.len], &mut after[0][..self.len])
+    }
+
+    /// A lane from row `start` on, with [`GROUP`] spare words past the last row, and the heap.
+    #[inline]
+    pub fn writer(&mut self, lane: usize, start: usize) -> (&mut [u64], &mut Heap) {
+        (&mut self.lanes[lane][start..self.len + GROUP], &mut self.heap)
+    }
+
+    #[inline]
+    pub fn tail(&self, word: u64) -> &[u8] {
+        &self.heap.0[(word >> 32) as usize..][..tail_bytes(word)]
+    }
+
+    #[inline]
+    pub fn row(&self, index: usize) -> impl Row + '_ {
+        RowAt { rows: self, index }
+    }
+
+    /// Whether the words of `lane` are not all the same.
+    pub fn varies(&self, lane: usize) -> bool {
+        varies(self.lane(lane))
+    }
+
+    /// Appends the rows of `from` at `order`. The lanes that `varying` doesn't mark must be constant in `from`.
+    pub fn gather(&mut self, schema: &Schema, from: &Rows, varying: &[bool], order: &[u32]) {
+        let start = self.grow(order.len()).start;
+        for (lane, kind) in schema.lanes().iter().enumerate() {
+            let (source, (out, heap)) = (from.lane(lane), self.writer(lane, start));
+            let pairs = out.iter_mut().zip(order);
+            if *kind == Lane::Tail && from.has_tails() {
+                pairs.for_each(|(word, &row)| *word = heap.push(from.tail(source[row as usize])));
+            } else if varying[lane] {
+                pairs.for_each(|(word, &row)| *word = source[row as usize]);
+            } else if let Some(&constant) = source.first() {
+                out[..order.len()].fill(constant);
+            }
+        }
+    }
+
+    /// Sets `changes[i]` to something other than 0 where row `i + 1` differs from row `i` in `lanes`.
+    pub fn mark_changes(&self, schema: &Schema, lanes: Range<usize>, changes: &mut [u64]) {
+        for lane in lanes {
+            let words = self.lane(lane);
+            if schema.lanes()[lane] != Lane::Tail {
+                mark_changes(words, changes);
+            } else if self.has_tails() {
+                for (change, pair) in changes.iter_mut().zip(words.windows(2)).filter(|(change, _)| **change == 0) {
+                    *change = u64::from(self.tail(pair[0]) != self.tail(pair[1]));
+                }
+            }
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+struct RowAt<'a> {
+    rows: &'a Rows,
+    index: usize,
+}
+
+impl Row for RowAt<'_> {
+    #[inline]
+    fn word(&self, lane: usize) -> u64 {
+        self.rows.lanes[lane][self.index]
+    }
+
+    #[inline]
+    fn tail(&self, lane: usize) -> &[u8] {
+        self.rows.tail(self.word(lane))
+    }
+}
+
+vectorised! {
+    fn varies(words: &[u64]) -> bool {
+        let first = words.first().copied().unwrap_or(0);
+        for stretch in words.chunks(128) {
+            if stretch.iter().fold(0, |differing, word| differing | (word ^ first)) != 0 {
+                return true;
+            }
+        }
+        false
+    }
+
+    fn mark_changes(words: &[u64], changes: &mut [u64]) {
+        let next = words.get(1..).unwrap_or_default();
+        changes.iter_mut().zip(words.iter().zip(next)).for_each(|(change, (word, next))| *change |= word ^ next);
+    }
+
+    /// How many of `words` are not 0.
+    pub(crate) fn count_nonzero(words: &[u64]) -> usize {
+        words.iter().map(|&word| usize::from(word != 0)).fold(0, usize::wrapping_add)
+    }
 }

@@ -5,7 +5,6 @@
 //! value's, then its time, then its count.
 
 use crate::{Error, Result};
-use arrow::array::ArrayRef;
 use arrow::datatypes::{DataType, IntervalUnit, TimeUnit};
 use std::fmt;
 use std::ops::Range;
@@ -126,11 +125,6 @@ impl Schema {
     /// Whether the last key column is a piece; see [`Schema::with_piece`].
     pub fn has_piece(&self) -> bool {
         self.0.has_piece
-    }
-
-    /// The place of each of `rows` keys. It depends only on their values and types, and is part of the stored format.
-    pub fn places(&self, keys: &[ArrayRef], rows: usize) -> Result<Vec<u64>> {
-        crate::rows::places_of(self, keys, rows)
     }
 
     pub(crate) fn lanes(&self) -> &[Lane] {

@@ -1,0 +1,194 @@
+//! A batch: an immutable list of chunks whose updates are sorted and consolidated.
+//!
+//! The order is (place, key, hash of the value, value, time). So a range of places is a slice, a key's updates are
+//! together, and so are a row's, by rising time. Values are *not* in SQL's order. A row appears once at each time and
+//! never with count zero, except that a count too large for 64 bits stays spread over several updates: nothing is
+//! lost, and reading that row fails with [`Error::Overflow`] until enough of it is retracted.
+
+use crate::hash::Row;
+use crate::run::Run;
+use crate::scratch::Scratch;
+use crate::{Chunk, Cursor, Error, Merge, PlaceRange, Read, Result, Schema, Snapshot, Time, Updates, convert};
+use bytes::Bytes;
+
+/// Larger input is sorted in pieces that are then merged, since gathering from all of it would miss the cache.
+const SORT_ROWS: usize = 1 << 17;
+const SORT_BYTES: usize = 16 << 20;
+
+/// Sorted, consolidated updates. Cheap to clone.
+#[derive(Clone, Debug)]
+pub struct Batch {
+    schema: Schema,
+    run: Run,
+}
+
+impl Batch {
+    /// No updates.
+    pub fn empty(schema: &Schema) -> Self {
+        Self::of(schema, Vec::new())
+    }
+
+    pub(crate) fn of(schema: &Schema, chunks: Vec<Chunk>) -> Self {
+        Self { schema: schema.clone(), run: Run::new(chunks) }
+    }
+
+    /// Sorts and consolidates `updates`.
+    pub fn sort(schema: &Schema, updates: &[Updates]) -> Result<Self> {
+        updates.iter().try_for_each(convert::check_lengths)?;
+        let mut pieces = Vec::new();
+        Scratch::with(schema, |scratch| {
+            let mut left: usize = updates.iter().map(Updates::len).sum();
+            let piece_rows = left.div_ceil(left.div_ceil(SORT_ROWS).max(1));
+            for part in updates {
+                for start in (0..part.len()).step_by(SORT_ROWS / 16) {
+                    let len = (part.len() - start).min(SORT_ROWS / 16);
+                    let rows = &mut scratch.window.rows;
+                    convert::import(schema, &part.slice(start, len), rows)?;
+                    left -= len;
+                    if left == 0 || rows.len() >= piece_rows || rows.heap_bytes() >= SORT_BYTES {
+                        pieces.push(Self::sort_piece(schema, scratch));
+                    }
+                }
+            }
+            Ok::<_, Error>(())
+        })?;
+        Self::merge(schema, &pieces)
+    }
+
+    fn sort_piece(schema: &Schema, Scratch { window, builder }: &mut Scratch) -> Self {
+        let mut chunks = Vec::new();
+        window.sort(schema);
+        builder.push(schema, window, &window.order, &mut chunks);
+        builder.flush(schema, &mut chunks);
+        window.reset(schema);
+        Self::of(schema, chunks)
+    }
+
+    /// Merges any number of batches of `schema` in one go. For bounded steps use [`Merge`].
+    pub fn merge(schema: &Schema, batches: &[Batch]) -> Result<Self> {
+        let batches = Vec::from_iter(batches.iter().filter(|batch| !batch.is_empty()).cloned());
+        match &batches[..] {
+            [] => Ok(Self::empty(schema)),
+            [only] => Ok(only.clone()),
+            _ => Merge::new(schema, batches).finish(),
+        }
+    }
+
+    /// Checks that the chunks are of `schema`, and follow one another in order.
+    pub fn from_chunks(schema: &Schema, chunks: Vec<Chunk>) -> Result<Self> {
+        if chunks.iter().any(|chunk| chunk.schema().fingerprint() != schema.fingerprint()) {
+            return Err(Error::Damaged("it has other columns than expected"));
+        }
+        let in_order = |before: &Chunk, after: &Chunk| {
+            let (last, first, time) = (before.row(before.len() - 1), after.row(0), schema.time_lane());
+            last.compare(&first, schema).then(last.word(time).cmp(&first.word(time))).is_le()
+        };
+        if chunks.iter().any(|chunk| chunk.places().width() == 0) || !chunks.is_sorted_by(in_order) {
+            return Err(Error::Damaged("it is out of order"));
+        }
+        Ok(Self::of(schema, chunks))
+    }
+
+    /// Reads and checks what [`Batch::to_bytes`] gave.
+    pub fn decode(schema: &Schema, chunks: impl IntoIterator<Item = Bytes>) -> Result<Self> {
+        Self::from_chunks(schema, chunks.into_iter().map(|bytes| Chunk::decode(schema, bytes)).collect::<Result<_>>()?)
+    }
+
+    /// Each chunk's bytes, without copying.
+    pub fn to_bytes(&self) -> Vec<Bytes> {
+        self.chunks().iter().map(Chunk::as_bytes).collect()
+    }
+
+    /// The columns of its updates.
+    pub fn schema(&self) -> &Schema {
+        &self.schema
+    }
+
+    /// The chunks, in order.
+    pub fn chunks(&self) -> &[Chunk] {
+        // A batch's run is made from a vector and never changed, so it is in one piece.
+        self.run.chunks().as_slices().0
+    }
+
+    /// The number of updates.
+    pub fn len(&self) -> usize {
+        self.run.len()
+    }
+
+    /// Whether there are no updates.
+    pub fn is_empty(&self) -> bool {
+        self.run.is_empty()
+    }
+
+    /// The memory that its chunks take.
+    pub fn size_bytes(&self) -> usize {
+        self.run.tally.bytes
+    }
+
+    /// The earliest update's time, or [`Time::MAX`] if there is none.
+    pub fn min_time(&self) -> Time {
+        self.run.min_time
+    }
+
+    /// The latest update's time, or [`Time::MIN`] if there is none.
+    pub fn max_time(&self) -> Time {
+        self.run.max_time
+    }
+
+    /// The updates in `range`. Only the chunks that it cuts are packed anew.
+    pub fn slice(&self, range: PlaceRange) -> Self {
+        Self::of(&self.schema, self.run.within(range, &Read::all()).to_chunks())
+    }
+
+    /// One batch for each of `parts` destinations. `routes` are sorted, disjoint ranges, each with its part.
+    pub fn split(&self, routes: impl IntoIterator<Item = (PlaceRange, usize)>, parts: usize) -> Vec<Self> {
+        let mut routes = Vec::from_iter(routes);
+        routes.dedup_by(|(next, next_part), (kept, part)| {
+            let joins = part == next_part && kept.last.checked_add(1) == Some(next.first);
+            kept.last = if joins { next.last } else { kept.last };
+            joins
+        });
+        let (mut slices, all) = (vec![Vec::new(); parts], Read::all());
+        routes.iter().for_each(|&(range, part)| slices[part].push(self.run.within(range, &all)));
+        slices.iter().map(|runs| Self::of(&self.schema, Run::concatenate(&self.schema, runs))).collect()
+    }
+
+    /// The updates that `read` asks for.
+    pub fn read(&self, read: Read) -> Cursor {
+        Snapshot::of(&self.schema, [self.clone()]).read(read)
+    }
+
+    /// The keys with at least `min_updates` updates, which is taken as 64 or more. The result has the key's columns
+    /// only, and each key's number of updates as its count. It costs a look at one update in every `min_updates / 2`.
+    pub fn heavy_keys(&self, min_updates: usize) -> Result<Updates> {
+        let (min_updates, all) = (min_updates.max(64), Read::all());
+        let mut samples = Vec::new();
+        let mut row = 0;
+        for chunk in self.chunks() {
+            while row < chunk.len() {
+                samples.push((chunk.row(row).place(&self.schema), chunk, row));
+                row = row.saturating_add(min_updates / 2);
+            }
+            row -= chunk.len();
+        }
+        let candidates = samples.chunk_by(|a, b| a.0 == b.0).filter(|same| same.len() > 1).map(|same| same[0]);
+        Scratch::with(&self.schema, |scratch| {
+            let mut counts = Vec::new();
+            for (place, chunk, row) in candidates {
+                let count = self.run.within(PlaceRange::new(place, place), &all).len();
+                if count >= min_updates {
+                    chunk.unpack(row..row + 1, &mut scratch.window.rows);
+                    counts.push(count as i64);
+                }
+            }
+            let (order, key) = (Vec::from_iter(0..counts.len() as u32), Vec::from_iter(0..self.schema.key().len()));
+            let keys = convert::export(&self.schema, &scratch.window.rows, &order, Some(&key))?;
+            Ok(Updates::new(keys.columns, self.max_time(), counts))
+        })
+    }
+
+    pub(crate) fn into_run(self, schema: &Schema) -> Run {
+        assert_eq!(self.schema.fingerprint(), schema.fingerprint(), "{:?} is not {schema:?}", self.schema);
+        self.run
+    }
+}

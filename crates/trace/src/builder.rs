@@ -1,0 +1,72 @@
+//! Collects consolidated rows into full chunks: [`MAX_ROWS`] updates, or fewer if they hold long strings.
+
+use crate::chunk::{self, MAX_ROWS};
+use crate::rows::{Rows, tail_bytes};
+use crate::schema::Lane;
+use crate::window::Window;
+use crate::{Chunk, Schema};
+use std::ops::Range;
+
+/// A chunk ends with the row that takes its strings to this size.
+pub(crate) const CHUNK_BYTES: usize = 256 << 10;
+
+#[derive(Default)]
+pub(crate) struct Builder {
+    rows: Rows,
+    changes: Vec<u64>,
+}
+
+impl Builder {
+    pub fn reset(&mut self, schema: &Schema) {
+        self.rows.reset(schema.lanes().len());
+    }
+
+    pub fn capacity_bytes(&self) -> usize {
+        self.rows.capacity_bytes()
+    }
+
+    /// Takes the rows of `window` at `order`, and adds any chunks that they fill to `chunks`.
+    pub fn push(&mut self, schema: &Schema, window: &Window, mut order: &[u32], chunks: &mut Vec<Chunk>) {
+        while !order.is_empty() {
+            let (now, later) = order.split_at(self.room_for(schema, &window.rows, order));
+            self.rows.gather(schema, &window.rows, &window.varying, now);
+            if self.rows.len() == MAX_ROWS || self.rows.heap_bytes() >= CHUNK_BYTES {
+                self.flush(schema, chunks);
+            }
+            order = later;
+        }
+    }
+
+    /// Takes `rows` of `chunk`, which is passed on as it is if they are all of it.
+    pub fn copy(&mut self, chunk: &Chunk, rows: Range<usize>, chunks: &mut Vec<Chunk>) {
+        let is_whole = rows.len() == chunk.len();
+        if is_whole || self.rows.len() + rows.len() > MAX_ROWS || self.rows.heap_bytes() >= CHUNK_BYTES {
+            self.flush(chunk.schema(), chunks);
+        }
+        if is_whole { chunks.push(chunk.clone()) } else { chunk.unpack(rows, &mut self.rows) }
+    }
+
+    /// Makes a chunk of the rows that are waiting, if any are.
+    pub fn flush(&mut self, schema: &Schema, chunks: &mut Vec<Chunk>) {
+        if self.rows.len() > 0 {
+            chunks.push(chunk::encode(schema, &mut self.rows, &mut self.changes));
+            self.reset(schema);
+        }
+    }
+
+    /// How many of `order` go into the current chunk: at least one.
+    fn room_for(&self, schema: &Schema, from: &Rows, order: &[u32]) -> usize {
+        let order = &order[..order.len().min(MAX_ROWS - self.rows.len())];
+        if !from.has_tails() {
+            return order.len();
+        }
+        let tail_lanes = (0..schema.time_lane()).filter(|&lane| schema.lanes()[lane] == Lane::Tail);
+        let tails = Vec::from_iter(tail_lanes.map(|lane| from.lane(lane)));
+        let mut bytes = self.rows.heap_bytes();
+        let last = order.iter().position(|&row| {
+            bytes += tails.iter().map(|words| tail_bytes(words[row as usize])).sum::<usize>();
+            bytes >= CHUNK_BYTES
+        });
+        last.map_or(order.len(), |last| last + 1)
+    }
+}

@@ -1,0 +1,213 @@
+//! A chunk's bytes. All numbers are little-endian.
+//!
+//! ```text
+//! u32   CRC-32C of all that follows
+//! u16   version
+//! u16   entries of the key layer, of the value layer, and updates      (three numbers)
+//! u16   updates that repeat the row before them
+//! u32   fingerprint of the schema
+//!       for each lane, then for the offsets of keys and of values: base u64, bits u8, shift u8
+//!       for each of the same: its packed words, and after a tail lane's words its bytes
+//! ```
+//!
+//! Bounds of place and time are worked out from the lanes, so they can't disagree with them.
+
+use super::{Chunk, Layer, PackedLane, Trie};
+use crate::packing::{GROUP, Packing};
+use crate::rows::{Rows, count_nonzero, tail_bytes};
+use crate::schema::Lane;
+use crate::{Error, PlaceRange, Result, Schema, Time};
+use bytes::{Buf, BufMut, Bytes};
+use std::sync::Arc;
+
+/// The most updates in a chunk.
+pub(crate) const MAX_ROWS: usize = 4096;
+const VERSION: u16 = 1;
+const CHECKSUM_BYTES: usize = 4;
+const HEADER_BYTES: usize = 18;
+const PACKING_BYTES: usize = 10;
+const CUT_SHORT: Error = Error::Damaged("it is cut short");
+
+fn checksum(bytes: &[u8]) -> [u8; CHECKSUM_BYTES] {
+    crc_fast::crc32_iscsi(bytes).to_le_bytes()
+}
+
+/// Packs `rows`, which are in order, between 1 and [`MAX_ROWS`] of them, and left spoilt. `changes` is a buffer.
+pub(crate) fn encode(schema: &Schema, rows: &mut Rows, changes: &mut Vec<u64>) -> Chunk {
+    let len = rows.len();
+    changes.clear();
+    changes.resize(len - 1, 0);
+    rows.mark_changes(schema, schema.key_lanes(), changes);
+    let key_offsets = offsets_if_few(changes);
+    let (mut value_offsets, mut repeats) = (Vec::new(), 0);
+    if rows.varies(schema.time_lane()) {
+        rows.mark_changes(schema, schema.value_lanes(), changes);
+        (value_offsets, repeats) = (offsets_if_few(changes), changes.len() - count_nonzero(changes));
+    }
+    let entries =
+        [&key_offsets, &value_offsets, &Vec::new()].map(|offsets| if offsets.is_empty() { len } else { offsets.len() });
+    for (layer, offsets) in [(Layer::Keys, &key_offsets), (Layer::Values, &value_offsets)] {
+        for lane in layer.lanes(schema) {
+            let words = rows.lane_mut(lane);
+            offsets.iter().enumerate().for_each(|(entry, &row)| words[entry] = words[row as usize]);
+        }
+    }
+
+    let layered = Layer::ALL.into_iter().flat_map(|layer| layer.lanes(schema).map(move |lane| (layer, lane)));
+    let mut lanes = Vec::with_capacity(schema.lanes().len() + 2);
+    lanes.extend(layered.map(|(layer, lane)| {
+        let words = &rows.lane(lane)[..entries[layer as usize]];
+        if schema.lanes()[lane] == Lane::Tail && rows.has_tails() {
+            Unpacked::tails(words)
+        } else {
+            Unpacked::new(words)
+        }
+    }));
+    lanes.extend([Unpacked::new(&key_offsets), Unpacked::new(&value_offsets)]);
+
+    let mut bytes = Vec::with_capacity(HEADER_BYTES + lanes.iter().map(Unpacked::size_bytes).sum::<usize>());
+    bytes.put_bytes(0, CHECKSUM_BYTES);
+    [VERSION.into(), entries[0], entries[1], len, repeats].iter().for_each(|&count| bytes.put_u16_le(count as u16));
+    bytes.put_u32_le(schema.fingerprint());
+    for Unpacked { packing, .. } in &lanes {
+        bytes.put_u64_le(packing.base);
+        bytes.put_slice(&[packing.bits, packing.shift]);
+    }
+    for lane in &lanes {
+        lane.packing.pack(&lane.words, &mut bytes);
+        lane.tails.iter().for_each(|&tail| bytes.put_slice(rows.tail(tail)));
+    }
+    let sum = checksum(&bytes[CHECKSUM_BYTES..]);
+    bytes[..CHECKSUM_BYTES].copy_from_slice(&sum);
+    parse(schema, bytes.into()).expect("a chunk that was just encoded is whole")
+}
+
+/// The rows that start an entry, or nothing unless that saves three entries in four. Less would not pay for the
+/// offsets and for spreading the entries out again.
+fn offsets_if_few(changes: &[u64]) -> Vec<u64> {
+    let entries = 1 + count_nonzero(changes);
+    if entries * 4 > changes.len() {
+        return Vec::new();
+    }
+    let (mut offsets, mut entry) = (vec![0; entries + 1], 1);
+    for (row, &change) in (1..).zip(changes) {
+        offsets[entry] = row;
+        entry += usize::from(change != 0);
+    }
+    offsets.truncate(entries);
+    offsets
+}
+
+/// A lane that is ready to be written.
+struct Unpacked<'a> {
+    packing: Packing,
+    words: std::borrow::Cow<'a, [u64]>,
+    tails: &'a [u64],
+}
+
+impl<'a> Unpacked<'a> {
+    fn new(words: &'a [u64]) -> Self {
+        Self { packing: Packing::fitting(words), words: words.into(), tails: &[] }
+    }
+
+    fn tails(tails: &'a [u64]) -> Self {
+        let mut end = 0;
+        let ends = Vec::from_iter(tails.iter().map(|&tail| {
+            end += tail_bytes(tail) as u64;
+            end
+        }));
+        Self { packing: Packing::fitting(&ends), words: ends.into(), tails }
+    }
+
+    fn size_bytes(&self) -> usize {
+        let tail_bytes = self.tails.last().and(self.words.last()).map_or(0, |&end| end as usize);
+        PACKING_BYTES + self.packing.size_bytes(self.words.len()) + tail_bytes
+    }
+}
+
+/// Checks the checksum.
+pub(super) fn verify(bytes: &[u8]) -> Result<()> {
+    let (sum, rest) = bytes.split_first_chunk().ok_or(CUT_SHORT)?;
+    if *sum == checksum(rest) { Ok(()) } else { Err(Error::Damaged("its checksum is wrong")) }
+}
+
+/// Checks everything that reads rely on to stay in bounds.
+pub(super) fn parse(schema: &Schema, bytes: Bytes) -> Result<Chunk> {
+    let mut header = bytes.get(CHECKSUM_BYTES..HEADER_BYTES).ok_or(CUT_SHORT)?;
+    let [version, keys, values, len, repeats] = std::array::from_fn(|_| usize::from(header.get_u16_le()));
+    if version != usize::from(VERSION) {
+        return Err(Error::Damaged("its version is unknown"));
+    }
+    if header.get_u32_le() != schema.fingerprint() {
+        return Err(Error::Damaged("it has other columns than expected"));
+    }
+    if len > MAX_ROWS || repeats >= len || [keys, values].iter().any(|entries| !(1..=len).contains(entries)) {
+        return Err(Error::Damaged("its sizes are impossible"));
+    }
+    let entries = [keys, values, len];
+    let lanes = parse_lanes(schema, &bytes, entries)?;
+    let words = |lane: usize| (lanes[lane].packing, &bytes[lanes[lane].start as usize..lanes[lane].end as usize]);
+    let (min_time, max_time) = fold(words(schema.time_lane()), len, (Time::MAX, Time::MIN), widen_times);
+    let negatives = fold(words(schema.diff_lane()), len, 0, add_negatives);
+    let trie = Trie { schema: schema.clone(), bytes, lanes, entries, min_time, max_time, negatives, repeats };
+    let mut chunk = Chunk { places: PlaceRange::ALL, trie: Arc::new(trie) };
+    chunk.places = PlaceRange::new(chunk.key_place(0), chunk.key_place(keys - 1));
+    Ok(chunk)
+}
+
+fn parse_lanes(schema: &Schema, bytes: &[u8], entries: [usize; 3]) -> Result<Box<[PackedLane]>> {
+    let (own_lanes, len) = (schema.lanes().len(), entries[Layer::Updates as usize]);
+    let mut at = HEADER_BYTES + (own_lanes + 2) * PACKING_BYTES;
+    let mut packings = bytes.get(HEADER_BYTES..at).ok_or(CUT_SHORT)?;
+    let layers = Layer::ALL.into_iter().flat_map(|layer| layer.lanes(schema).map(move |_| layer));
+    let mut lanes = Vec::with_capacity(own_lanes + 2);
+    for (lane, layer) in layers.chain([Layer::Keys, Layer::Values]).enumerate() {
+        let packing = Packing { base: packings.get_u64_le(), bits: packings.get_u8(), shift: packings.get_u8() };
+        if packing.bits > 64 || packing.shift > 63 {
+            return Err(Error::Damaged("a lane's width is impossible"));
+        }
+        let (kind, words) = (schema.lanes().get(lane), entries[layer as usize]);
+        let packed = bytes[at..].get(..packing.size_bytes(words)).ok_or(CUT_SHORT)?;
+        lanes.push(PackedLane { packing, layer, start: at as u32, end: (at + packed.len()) as u32 });
+        at += packed.len();
+        if kind == Some(&Lane::Tail) {
+            let end = last_if_rising((packing, packed), words).filter(|&end| end <= (bytes.len() - at) as u64);
+            at += end.ok_or(Error::Damaged("its strings are out of bounds"))? as usize;
+        } else if kind.is_none() && words < len {
+            let last = last_if_rising((packing, packed), words).filter(|_| packing.get(packed, 0) == 0);
+            last.filter(|&last| last < len as u64).ok_or(Error::Damaged("its offsets are out of bounds"))?;
+        }
+    }
+    if at != bytes.len() || u32::try_from(at).is_err() {
+        return Err(Error::Damaged("it is too long"));
+    }
+    Ok(lanes.into())
+}
+
+/// The last of `len` words, unless one is less than the one before it.
+fn last_if_rising(lane: (Packing, &[u8]), len: usize) -> Option<u64> {
+    let len = if lane.0.bits == 0 { 1 } else { len };
+    fold(lane, len, Some(0), |last, words| (last? <= words[0] && words.is_sorted()).then_some(words[words.len() - 1]))
+}
+
+/// Passes the first `len` words of a lane to `step`, some at a time.
+fn fold<T>((packing, packed): (Packing, &[u8]), len: usize, first: T, step: impl Fn(T, &[u64]) -> T) -> T {
+    const STRETCH: usize = 256;
+    let mut words = [0; STRETCH + GROUP];
+    (0..len).step_by(STRETCH).fold(first, |state, start| {
+        let range = start..len.min(start + STRETCH);
+        packing.unpack(packed, range.clone(), &mut words);
+        step(state, &words[..range.len()])
+    })
+}
+
+vectorised! {
+    fn widen_times(bounds: (Time, Time), times: &[u64]) -> (Time, Time) {
+        let (min, max) = times.iter().fold((bounds.0.0, bounds.1.0), |(min, max), &time| (min.min(time), max.max(time)));
+        (Time(min), Time(max))
+    }
+
+    fn add_negatives(negatives: usize, diffs: &[u64]) -> usize {
+        diffs.iter().fold(negatives, |negatives, diff| negatives.wrapping_add((diff >> 63) as usize))
+    }
+}

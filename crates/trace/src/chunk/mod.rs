@@ -1,0 +1,293 @@
+//! A chunk: some thousands of sorted updates as a column-packed trie, the same bytes in memory, on the wire and on disk.
+//!
+//! The trie has three layers: keys, the values under them, and the (time, count) updates under those. Each lane belongs
+//! to one layer, and has one word for each of the layer's entries. An offsets lane gives each entry's first update.
+//! Where few entries would be saved a layer has one entry an update, and its offsets, which count up, take no space.
+//!
+//! A `Chunk` exists only once its bytes have been checked, so that no read of it can go out of bounds.
+
+mod format;
+mod unpack;
+
+pub(crate) use format::{MAX_ROWS, encode};
+
+use crate::hash::Row;
+use crate::packing::Packing;
+use crate::scratch::Scratch;
+use crate::{PlaceRange, Result, Schema, Time, Updates, convert};
+use bytes::Bytes;
+use std::fmt;
+use std::ops::Range;
+use std::sync::Arc;
+
+/// Some thousands of sorted updates, never none. Immutable, and cheap to clone.
+#[derive(Clone)]
+pub struct Chunk {
+    // Kept outside the pointer, so that a search through a batch's chunks touches nothing else.
+    places: PlaceRange,
+    trie: Arc<Trie>,
+}
+
+struct Trie {
+    schema: Schema,
+    bytes: Bytes,
+    /// The schema's lanes, then the offsets of keys and of values.
+    lanes: Box<[PackedLane]>,
+    /// The number of entries in each [`Layer`].
+    entries: [usize; 3],
+    min_time: Time,
+    max_time: Time,
+    negatives: usize,
+    repeats: usize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Layer {
+    Keys,
+    Values,
+    Updates,
+}
+
+impl Layer {
+    const ALL: [Self; 3] = [Self::Keys, Self::Values, Self::Updates];
+
+    fn lanes(self, schema: &Schema) -> Range<usize> {
+        match self {
+            Self::Keys => schema.key_lanes(),
+            Self::Values => schema.value_lanes(),
+            Self::Updates => schema.time_lane()..schema.lanes().len(),
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+struct PackedLane {
+    packing: Packing,
+    layer: Layer,
+    /// Where the packed words are in the chunk's bytes. A tail lane's bytes follow them.
+    start: u32,
+    end: u32,
+}
+
+impl Chunk {
+    /// Reads what [`Chunk::as_bytes`] gave, checking its checksum and all its bounds.
+    pub fn decode(schema: &Schema, bytes: Bytes) -> Result<Self> {
+        format::verify(&bytes)?;
+        // A long-lived chunk must not keep alive the larger buffer that it may have arrived in.
+        format::parse(schema, Bytes::copy_from_slice(&bytes))
+    }
+
+    /// The chunk's bytes, without copying.
+    pub fn as_bytes(&self) -> Bytes {
+        self.trie.bytes.clone()
+    }
+
+    /// The columns of its updates.
+    pub fn schema(&self) -> &Schema {
+        &self.trie.schema
+    }
+
+    /// The number of updates.
+    #[expect(clippy::len_without_is_empty, reason = "a chunk is never empty")]
+    pub fn len(&self) -> usize {
+        self.entries(Layer::Updates)
+    }
+
+    /// The memory that it takes.
+    pub fn size_bytes(&self) -> usize {
+        size_of::<Self>() + size_of::<Trie>() + size_of_val(&*self.trie.lanes) + self.trie.bytes.len()
+    }
+
+    /// The places of the first and the last update.
+    pub fn places(&self) -> PlaceRange {
+        self.places
+    }
+
+    /// The earliest update's time.
+    pub fn min_time(&self) -> Time {
+        self.trie.min_time
+    }
+
+    /// The latest update's time.
+    pub fn max_time(&self) -> Time {
+        self.trie.max_time
+    }
+
+    /// The updates in `range`, if there are any.
+    pub fn slice(&self, range: PlaceRange) -> Option<Self> {
+        Scratch::with(self.schema(), |Scratch { builder, .. }| {
+            let mut chunks = Vec::new();
+            builder.copy(self, self.rows_in(range), &mut chunks);
+            builder.flush(self.schema(), &mut chunks);
+            chunks.pop()
+        })
+    }
+
+    /// All updates, with the given columns or all of them.
+    pub fn updates(&self, columns: Option<&[usize]>) -> Result<Updates> {
+        Scratch::with(self.schema(), |scratch| {
+            self.unpack(0..self.len(), &mut scratch.window.rows);
+            convert::export(self.schema(), &scratch.window.rows, &Vec::from_iter(0..self.len() as u32), columns)
+        })
+    }
+
+    /// The updates with a negative count.
+    pub(crate) fn negatives(&self) -> usize {
+        self.trie.negatives
+    }
+
+    /// The updates that differ from the one before only in time and count.
+    pub(crate) fn repeats(&self) -> usize {
+        self.trie.repeats
+    }
+
+    /// The updates whose places are in `range`.
+    pub(crate) fn rows_in(&self, range: PlaceRange) -> Range<usize> {
+        self.key_rows(self.keys_in(range))
+    }
+
+    /// The entries of the key layer whose places are in `range`.
+    pub(crate) fn keys_in(&self, range: PlaceRange) -> Range<usize> {
+        let start = self.first_key_from(range.first);
+        let end = match range.last.checked_add(1) {
+            Some(beyond) if beyond <= self.places.last => {
+                gallop(start..self.keys(), start, |key| self.key_place(key) < beyond)
+            }
+            _ => self.keys(),
+        };
+        start..end
+    }
+
+    /// The number of entries in the key layer. Neighbours may be the same key.
+    pub(crate) fn keys(&self) -> usize {
+        self.entries(Layer::Keys)
+    }
+
+    /// The updates under some entries of the key layer.
+    #[inline]
+    pub(crate) fn key_rows(&self, keys: Range<usize>) -> Range<usize> {
+        self.first_row(Layer::Keys, keys.start)..self.first_row(Layer::Keys, keys.end)
+    }
+
+    #[inline]
+    pub(crate) fn row(&self, row: usize) -> impl Row + '_ {
+        let entries = Layer::ALL.map(|layer| self.entry_of(layer, row, row * self.entries(layer) / self.len()));
+        Entries { chunk: self, entries }
+    }
+
+    #[inline]
+    fn key_place(&self, key: usize) -> u64 {
+        Entries { chunk: self, entries: [key, 0, 0] }.place(self.schema())
+    }
+
+    /// The first entry of the key layer whose place is at least `place`.
+    fn first_key_from(&self, place: u64) -> usize {
+        let PlaceRange { first, last } = self.places;
+        if place <= first || place > last {
+            return if place <= first { 0 } else { self.keys() };
+        }
+        // Places are uniform, so their spacing says where to look, and then by how much that was off.
+        let keys_per_place = self.keys() as f64 / (last - first) as f64;
+        let guess = (((place - first) as f64 * keys_per_place) as usize).min(self.keys() - 1);
+        let off_by = place.wrapping_sub(self.key_place(guess)) as i64 as f64 * keys_per_place;
+        gallop(0..self.keys(), guess.saturating_add_signed(off_by as isize), |key| self.key_place(key) < place)
+    }
+
+    #[inline]
+    fn entries(&self, layer: Layer) -> usize {
+        self.trie.entries[layer as usize]
+    }
+
+    /// Whether `layer` has one entry for each update.
+    #[inline]
+    fn is_flat(&self, layer: Layer) -> bool {
+        self.entries(layer) == self.len()
+    }
+
+    /// The first update under `entry`, or the chunk's end for the entry after the last.
+    #[inline]
+    fn first_row(&self, layer: Layer, entry: usize) -> usize {
+        if self.is_flat(layer) {
+            entry
+        } else if entry == self.entries(layer) {
+            self.len()
+        } else {
+            self.word(self.schema().lanes().len() + layer as usize, entry) as usize
+        }
+    }
+
+    /// The entry that `row` is under, which is expected to be near `guess`.
+    #[inline]
+    fn entry_of(&self, layer: Layer, row: usize, guess: usize) -> usize {
+        if self.is_flat(layer) {
+            return row;
+        }
+        gallop(1..self.entries(layer), guess + 1, |entry| self.first_row(layer, entry) <= row) - 1
+    }
+
+    #[inline(always)]
+    fn packed(&self, lane: usize) -> (Packing, &[u8]) {
+        let PackedLane { packing, start, end, .. } = self.trie.lanes[lane];
+        (packing, &self.trie.bytes[start as usize..end as usize])
+    }
+
+    #[inline(always)]
+    fn word(&self, lane: usize, entry: usize) -> u64 {
+        let (packing, packed) = self.packed(lane);
+        packing.get(packed, entry)
+    }
+
+    /// A tail lane's words are where each entry's bytes end.
+    fn tail(&self, lane: usize, entry: usize) -> &[u8] {
+        let start = entry.checked_sub(1).map_or(0, |before| self.word(lane, before));
+        &self.tails(lane)[start as usize..self.word(lane, entry) as usize]
+    }
+
+    fn tails(&self, lane: usize) -> &[u8] {
+        &self.trie.bytes[self.trie.lanes[lane].end as usize..]
+    }
+}
+
+impl fmt::Debug for Chunk {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Chunk({} updates in {}, times {} to {})", self.len(), self.places, self.min_time(), self.max_time())
+    }
+}
+
+/// One update, as its entry in each layer.
+#[derive(Clone, Copy)]
+struct Entries<'a> {
+    chunk: &'a Chunk,
+    entries: [usize; 3],
+}
+
+impl Row for Entries<'_> {
+    #[inline(always)]
+    fn word(&self, lane: usize) -> u64 {
+        self.chunk.word(lane, self.entries[self.chunk.trie.lanes[lane].layer as usize])
+    }
+
+    fn tail(&self, lane: usize) -> &[u8] {
+        self.chunk.tail(lane, self.entries[self.chunk.trie.lanes[lane].layer as usize])
+    }
+}
+
+/// The first index in `range` for which `is_before` is false, or its end, found in few steps if it is near `guess`.
+#[inline]
+pub(crate) fn gallop(range: Range<usize>, guess: usize, is_before: impl Fn(usize) -> bool) -> usize {
+    let (mut low, mut high) = (range.start, range.end);
+    let (mut at, mut stride) = (guess.min(high.saturating_sub(1)).max(low), 1);
+    // Stride away from the guess until a step lands beyond what is known, and then bisect.
+    while low < high {
+        if !(low..high).contains(&at) {
+            (at, stride) = (low.midpoint(high), 0);
+        }
+        if is_before(at) {
+            (low, at) = (at + 1, at + stride);
+        } else {
+            (high, at) = (at, at.wrapping_sub(stride));
+        }
+        stride *= 2;
+    }
+    low
+}

@@ -1,0 +1,120 @@
+//! Unpacks parts of a chunk into rows, a lane at a time, at a cost that follows the size of the part.
+
+use super::{Chunk, Layer};
+use crate::packing::GROUP;
+use crate::rows::Rows;
+use crate::schema::Lane;
+use std::ops::Range;
+
+impl Chunk {
+    /// Appends the updates in `range` to `rows`.
+    pub(crate) fn unpack(&self, range: Range<usize>, rows: &mut Rows) {
+        if range.is_empty() {
+            return;
+        }
+        let start = rows.grow(range.len()).start;
+        for layer in Layer::ALL {
+            if self.is_flat(layer) {
+                layer.lanes(self.schema()).for_each(|lane| self.unpack_lane(lane, range.clone(), rows, start));
+            } else {
+                self.spread_layer(layer, range.clone(), rows, start);
+            }
+        }
+    }
+
+    /// Appends the entries of the key layer to `rows`, which has only the key's lanes.
+    pub(crate) fn unpack_keys(&self, rows: &mut Rows) {
+        let start = rows.grow(self.keys()).start;
+        self.schema().key_lanes().for_each(|lane| self.unpack_lane(lane, 0..self.keys(), rows, start));
+    }
+
+    /// Appends the updates at `picked`, which rise, to `rows`.
+    pub(crate) fn pick(&self, picked: &[u32], rows: &mut Rows) {
+        let start = rows.grow(picked.len()).start;
+        let mut entries = Vec::new();
+        for layer in Layer::ALL {
+            if !self.is_flat(layer) {
+                let mut entry = 0;
+                entries.clear();
+                entries.extend(picked.iter().map(|&row| {
+                    entry = self.entry_of(layer, row as usize, entry);
+                    entry as u32
+                }));
+            }
+            let entries = if self.is_flat(layer) { picked } else { &entries };
+            for lane in layer.lanes(self.schema()) {
+                let ((packing, packed), (out, heap)) = (self.packed(lane), rows.writer(lane, start));
+                let pairs = out.iter_mut().zip(entries);
+                if self.has_tails(lane) {
+                    pairs.for_each(|(word, &entry)| *word = heap.push(self.tail(lane, entry as usize)));
+                } else {
+                    pairs.for_each(|(word, &entry)| *word = packing.get(packed, entry as usize));
+                }
+            }
+        }
+    }
+
+    fn has_tails(&self, lane: usize) -> bool {
+        let packing = self.trie.lanes[lane].packing;
+        self.schema().lanes()[lane] == Lane::Tail && (packing.bits, packing.base) != (0, 0)
+    }
+
+    /// Writes one word for each of `entries` to `lane` of `rows`, from row `start` on.
+    fn unpack_lane(&self, lane: usize, entries: Range<usize>, rows: &mut Rows, start: usize) {
+        let ((packing, packed), (out, heap)) = (self.packed(lane), rows.writer(lane, start));
+        packing.unpack(packed, entries.clone(), out);
+        if self.has_tails(lane) {
+            let tails = self.tails(lane);
+            let mut from = entries.start.checked_sub(1).map_or(0, |before| packing.get(packed, before)) as usize;
+            for word in &mut out[..entries.len()] {
+                let to = *word as usize;
+                *word = heap.push(&tails[from..to]);
+                from = to;
+            }
+        }
+    }
+
+    /// Writes each entry of `layer` once for each of its updates in `range`.
+    fn spread_layer(&self, layer: Layer, range: Range<usize>, rows: &mut Rows, start: usize) {
+        let first = self.entry_of(layer, range.start, range.start * self.entries(layer) / self.len());
+        let last = self.entry_of(layer, range.end - 1, first + range.len() * self.entries(layer) / self.len());
+        let mut ends = vec![0; last - first + 1 + GROUP];
+        let (packing, packed) = self.packed(self.schema().lanes().len() + layer as usize);
+        packing.unpack(packed, first + 1..last + 1, &mut ends);
+        ends.truncate(last - first);
+        ends.push(range.end as u64);
+        let mut entries = Vec::new();
+        for lane in layer.lanes(self.schema()) {
+            if self.trie.lanes[lane].packing.bits == 0 && !self.has_tails(lane) {
+                self.unpack_lane(lane, range.clone(), rows, start);
+                continue;
+            }
+            entries.resize(ends.len() + GROUP, 0);
+            let ((packing, packed), (out, heap)) = (self.packed(lane), rows.writer(lane, start));
+            if self.has_tails(lane) {
+                entries
+                    .iter_mut()
+                    .zip(first..=last)
+                    .for_each(|(word, entry)| *word = heap.push(self.tail(lane, entry)));
+            } else {
+                packing.unpack(packed, first..last + 1, &mut entries);
+            }
+            spread(&entries, &ends, range.start, out);
+        }
+    }
+}
+
+vectorised! {
+    /// Repeats each entry up to its end. `out` starts at row `first_row`, and has room for a group more.
+    fn spread(entries: &[u64], ends: &[u64], first_row: usize, out: &mut [u64]) {
+        let mut at = 0;
+        for (&entry, &end) in entries.iter().zip(ends) {
+            let end = end as usize - first_row;
+            while at < end {
+                out[at..at + GROUP].copy_from_slice(&[entry; GROUP]);
+                at += GROUP;
+            }
+            at = end;
+        }
+    }
+}

@@ -1,0 +1,295 @@
+//! Turns Arrow arrays into lanes and back. This is the only place that knows the column types.
+//!
+//! Equal values give equal words: there is one NaN and one zero, and a NULL's other lanes are 0. Wide numbers are cut
+//! into signed 64-bit digits, so that small ones of either sign leave the upper lanes constant. A string is two words
+//! with its first sixteen bytes, their number, and a tail, so that short strings are handled as numbers are.
+
+use crate::rows::Rows;
+use crate::{Column, Error, Result, Schema, Times, Updates, hash};
+use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, GenericByteArray, PrimitiveArray};
+use arrow::buffer::{BooleanBuffer, NullBuffer, OffsetBuffer};
+use arrow::datatypes::*;
+use std::borrow::Cow;
+use std::sync::Arc;
+
+const INLINE_BYTES: usize = 16;
+
+/// Appends `updates` to `rows`.
+pub(crate) fn import(schema: &Schema, updates: &Updates, rows: &mut Rows) -> Result<()> {
+    let start = import_columns(schema, schema.columns(), &updates.columns, updates.len(), rows)?;
+    let times = &mut rows.lane_mut(schema.time_lane())[start..];
+    match &updates.times {
+        Times::One(time) => times.fill(time.0),
+        Times::Each(each) => times.copy_from_slice(each),
+    }
+    rows.lane_mut(schema.diff_lane())[start..].copy_from_slice(bytemuck::cast_slice(&updates.diffs));
+    Ok(())
+}
+
+/// Checks that the parts of `updates` are equally long.
+pub(crate) fn check_lengths(updates: &Updates) -> Result<()> {
+    let times_fit = !matches!(&updates.times, Times::Each(times) if times.len() != updates.len());
+    if times_fit && updates.columns.iter().all(|column| column.len() == updates.len()) {
+        return Ok(());
+    }
+    Err(Error::Mismatch(format!("not every column has {} rows, as the counts do", updates.len())))
+}
+
+/// `len` keys as rows that have only the key's lanes.
+pub(crate) fn import_keys(schema: &Schema, keys: &[ArrayRef], len: usize) -> Result<Rows> {
+    let mut rows = Rows::default();
+    rows.reset(schema.key_lanes().len());
+    import_columns(schema, schema.key(), keys, len, &mut rows)?;
+    Ok(rows)
+}
+
+/// A hash of each of `rows` rows of any columns: the place that they would have as a key.
+pub fn hash_rows(columns: &[ArrayRef], rows: usize) -> Result<Vec<u64>> {
+    let key = columns.iter().map(|array| Column::new(stored_type(array.data_type()), array.is_nullable()));
+    Schema::new(key.collect(), Vec::new())?.places(columns, rows)
+}
+
+impl Schema {
+    /// The place of each of `rows` keys. It depends only on their values and types, and is part of the stored format.
+    pub fn places(&self, keys: &[ArrayRef], rows: usize) -> Result<Vec<u64>> {
+        let mut places = Vec::new();
+        hash::places(self, &import_keys(self, keys, rows)?, 0..rows, &mut places);
+        Ok(places)
+    }
+}
+
+/// Appends `len` rows, fills the lanes of the leading `columns`, and returns the first new row.
+fn import_columns(
+    schema: &Schema,
+    columns: &[Column],
+    arrays: &[ArrayRef],
+    len: usize,
+    rows: &mut Rows,
+) -> Result<usize> {
+    if arrays.len() != columns.len() {
+        return Err(Error::Mismatch(format!("there are {} columns, not {}", arrays.len(), columns.len())));
+    }
+    let start = rows.grow(len).start;
+    for (index, (column, array)) in columns.iter().zip(arrays).enumerate() {
+        let array = conform(column, array, len).map_err(|fault| Error::Mismatch(format!("column {index} {fault}")))?;
+        let lanes = schema.column_lanes(index);
+        let first = lanes.start + usize::from(column.nullable);
+        import_values(array.as_ref(), Writer { rows, first, start });
+        if column.nullable {
+            rows.lane_mut(lanes.start)[start..].fill(0);
+        }
+        if let Some(nulls) = array.nulls().filter(|nulls| nulls.null_count() > 0) {
+            let null_rows = Vec::from_iter((!nulls.inner()).set_indices());
+            for lane in lanes {
+                let words = &mut rows.lane_mut(lane)[start..];
+                null_rows.iter().for_each(|&row| words[row] = u64::from(lane < first));
+            }
+        }
+    }
+    Ok(start)
+}
+
+/// The type that holds the values of arrays of `data_type`, whatever their encoding.
+fn stored_type(data_type: &DataType) -> DataType {
+    match data_type {
+        DataType::Utf8View | DataType::LargeUtf8 => DataType::Utf8,
+        DataType::BinaryView | DataType::LargeBinary => DataType::Binary,
+        DataType::Dictionary(_, values) => stored_type(values),
+        other => other.clone(),
+    }
+}
+
+/// `array` in the encoding that `column` has, or what is wrong with it.
+fn conform<'a>(column: &Column, array: &'a ArrayRef, len: usize) -> Result<Cow<'a, ArrayRef>, String> {
+    use DataType::{Decimal128, Decimal256, Null, Timestamp};
+    let array = match (array.data_type(), &column.data_type) {
+        (given, wanted) if given == wanted => Cow::Borrowed(array),
+        (Timestamp(given, _), Timestamp(wanted, _)) if given == wanted => Cow::Borrowed(array),
+        (Decimal128(_, given), Decimal128(_, wanted)) | (Decimal256(_, given), Decimal256(_, wanted))
+            if given == wanted =>
+        {
+            Cow::Borrowed(array)
+        }
+        (given, wanted) if *given == Null || stored_type(given) == *wanted => {
+            Cow::Owned(arrow::compute::cast(array, wanted).map_err(|error| format!("can't be read: {error}"))?)
+        }
+        (given, wanted) => return Err(format!("is {given}, not {wanted}")),
+    };
+    if array.len() != len {
+        return Err(format!("has {} rows, not {len}", array.len()));
+    }
+    if !column.nullable && array.null_count() > 0 {
+        return Err("holds a NULL, but is not nullable".into());
+    }
+    Ok(array)
+}
+
+/// The new rows of one column's lanes.
+struct Writer<'a> {
+    rows: &'a mut Rows,
+    first: usize,
+    start: usize,
+}
+
+impl Writer<'_> {
+    fn fill(&mut self, lane: usize, words: impl Iterator<Item = u64>) {
+        self.rows.lane_mut(self.first + lane)[self.start..].iter_mut().zip(words).for_each(|(out, word)| *out = word);
+    }
+
+    fn primitive<T: ArrowPrimitiveType>(&mut self, array: &dyn Array, lane: usize, word: impl Fn(T::Native) -> u64) {
+        self.fill(lane, array.as_primitive::<T>().values().iter().map(|&value| word(value)));
+    }
+
+    fn bytes<T: ByteArrayType<Offset = i32>>(&mut self, array: &GenericByteArray<T>) {
+        let data = array.value_data();
+        let spans = || array.value_offsets().windows(2).map(|ends| (ends[0] as usize, (ends[1] - ends[0]) as usize));
+        self.fill(0, spans().map(|(start, len)| leading_word(data, start, len)));
+        self.fill(1, spans().map(|(start, len)| leading_word(data, start + 8, len.saturating_sub(8))));
+        self.fill(2, spans().map(|(_, len)| len.min(INLINE_BYTES) as u64));
+        let (tails, heap) = self.rows.writer(self.first + 3, self.start);
+        for (word, (start, len)) in tails.iter_mut().zip(spans()) {
+            *word = if len > INLINE_BYTES { heap.push(&data[start + INLINE_BYTES..start + len]) } else { 0 };
+        }
+    }
+}
+
+/// Up to eight of the `len` bytes at `start`, the first uppermost, padded with zeros.
+#[inline]
+fn leading_word(data: &[u8], start: usize, len: usize) -> u64 {
+    let rest = data.get(start..).unwrap_or_default();
+    let bytes = rest.first_chunk().copied().unwrap_or_else(|| std::array::from_fn(|i| *rest.get(i).unwrap_or(&0)));
+    u64::from_be_bytes(bytes) & !u64::MAX.unbounded_shr(8 * len.min(8) as u32)
+}
+
+fn import_values(array: &dyn Array, mut out: Writer) {
+    match array.data_type() {
+        DataType::Boolean => out.fill(0, array.as_boolean().values().iter().map(u64::from)),
+        DataType::Int16 => out.primitive::<Int16Type>(array, 0, |value| value as u64),
+        DataType::Int32 => out.primitive::<Int32Type>(array, 0, |value| value as u64),
+        DataType::Int64 => out.primitive::<Int64Type>(array, 0, |value| value as u64),
+        DataType::UInt64 => out.primitive::<UInt64Type>(array, 0, |value| value),
+        DataType::Date32 => out.primitive::<Date32Type>(array, 0, |value| value as u64),
+        DataType::Timestamp(..) => out.primitive::<TimestampMicrosecondType>(array, 0, |value| value as u64),
+        DataType::Float64 => {
+            out.primitive::<Float64Type>(
+                array,
+                0,
+                |value| {
+                    if value.is_nan() { 0x7ff8 << 48 } else { (value + 0.0).to_bits() }
+                },
+            )
+        }
+        DataType::Interval(_) => {
+            out.primitive::<IntervalMonthDayNanoType>(array, 0, |value| value.months as u64);
+            out.primitive::<IntervalMonthDayNanoType>(array, 1, |value| value.days as u64);
+            out.primitive::<IntervalMonthDayNanoType>(array, 2, |value| value.nanoseconds as u64);
+        }
+        DataType::Decimal128(..) => {
+            out.primitive::<Decimal128Type>(array, 0, |value| value as u64);
+            out.primitive::<Decimal128Type>(array, 1, |value| (value.wrapping_sub((value as i64).into()) >> 64) as u64);
+        }
+        DataType::Decimal256(..) => {
+            let upper = |value: i256, _| value.wrapping_sub((value.as_i128() as i64).into()) >> 64;
+            for digit in 0..4 {
+                out.primitive::<Decimal256Type>(array, digit, |value| (0..digit).fold(value, upper).as_i128() as u64);
+            }
+        }
+        DataType::Utf8 => out.bytes(array.as_string::<i32>()),
+        DataType::Binary => out.bytes(array.as_binary::<i32>()),
+        other => unreachable!("a schema has no column of type {other}"),
+    }
+}
+
+/// The rows at `order` as updates, with `columns` or all of them.
+pub(crate) fn export(schema: &Schema, rows: &Rows, order: &[u32], columns: Option<&[usize]>) -> Result<Updates> {
+    let column = |index: usize| export_column(schema, rows, order, index);
+    let columns = match columns {
+        Some(columns) => columns.iter().copied().map(column).collect::<Result<_>>()?,
+        None => (0..schema.columns().len()).map(column).collect::<Result<_>>()?,
+    };
+    let reader = Reader { rows, order, first: schema.time_lane(), nulls: None };
+    let times = match rows.lane(schema.time_lane()).first() {
+        Some(&time) if !rows.varies(schema.time_lane()) => Times::One(crate::Time(time)),
+        _ => Times::Each(reader.words(0).collect()),
+    };
+    Ok(Updates { columns, times, diffs: reader.words(1).map(|diff| diff as i64).collect() })
+}
+
+/// Some rows of one column's lanes.
+struct Reader<'a> {
+    rows: &'a Rows,
+    order: &'a [u32],
+    first: usize,
+    nulls: Option<NullBuffer>,
+}
+
+impl Reader<'_> {
+    fn words(&self, lane: usize) -> impl Iterator<Item = u64> {
+        let words = self.rows.lane(self.first + lane);
+        self.order.iter().map(move |&row| words[row as usize])
+    }
+
+    fn bits(&self, set_if_zero: bool) -> BooleanBuffer {
+        let words = self.rows.lane(self.first);
+        BooleanBuffer::collect_bool(self.order.len(), |i| (words[self.order[i] as usize] == 0) == set_if_zero)
+    }
+
+    fn primitive<T: ArrowPrimitiveType, const LANES: usize>(
+        self,
+        data_type: &DataType,
+        value: impl Fn([u64; LANES]) -> T::Native,
+    ) -> ArrayRef {
+        let lanes: [&[u64]; LANES] = std::array::from_fn(|lane| self.rows.lane(self.first + lane));
+        let values = Vec::from_iter(self.order.iter().map(|&row| value(lanes.map(|words| words[row as usize]))));
+        Arc::new(PrimitiveArray::<T>::new(values.into(), self.nulls).with_data_type(data_type.clone()))
+    }
+
+    fn bytes<T: ByteArrayType<Offset = i32>>(self) -> Result<ArrayRef> {
+        let mut data = Vec::with_capacity((self.order.len() + 1) * INLINE_BYTES);
+        let mut ends = Vec::with_capacity(self.order.len() + 1);
+        ends.push(0);
+        for ((first, second), (len, tail)) in self.words(0).zip(self.words(1)).zip(self.words(2).zip(self.words(3))) {
+            let inline_end = data.len() + len.min(INLINE_BYTES as u64) as usize;
+            data.extend_from_slice([first.to_be_bytes(), second.to_be_bytes()].as_flattened());
+            data.truncate(inline_end);
+            if tail != 0 {
+                data.extend_from_slice(self.rows.tail(tail));
+            }
+            ends.push(i32::try_from(data.len()).map_err(|_| Error::Damaged("its strings are too long"))?);
+        }
+        let array = GenericByteArray::<T>::try_new(OffsetBuffer::new(ends.into()), data.into(), self.nulls);
+        Ok(Arc::new(array.map_err(|_| Error::Damaged("its text is not UTF-8"))?))
+    }
+}
+
+fn export_column(schema: &Schema, rows: &Rows, order: &[u32], index: usize) -> Result<ArrayRef> {
+    let Column { data_type, nullable } =
+        schema.columns().get(index).ok_or_else(|| Error::Mismatch(format!("there is no column {index}")))?;
+    let mut from = Reader { rows, order, first: schema.column_lanes(index).start, nulls: None };
+    if *nullable {
+        from.nulls = Some(NullBuffer::new(from.bits(true))).filter(|nulls| nulls.null_count() > 0);
+        from.first += 1;
+    }
+    Ok(match data_type {
+        DataType::Boolean => Arc::new(BooleanArray::new(from.bits(false), from.nulls)),
+        DataType::Int16 => from.primitive::<Int16Type, 1>(data_type, |[word]| word as i16),
+        DataType::Int32 => from.primitive::<Int32Type, 1>(data_type, |[word]| word as i32),
+        DataType::Int64 => from.primitive::<Int64Type, 1>(data_type, |[word]| word as i64),
+        DataType::UInt64 => from.primitive::<UInt64Type, 1>(data_type, |[word]| word),
+        DataType::Date32 => from.primitive::<Date32Type, 1>(data_type, |[word]| word as i32),
+        DataType::Timestamp(..) => from.primitive::<TimestampMicrosecondType, 1>(data_type, |[word]| word as i64),
+        DataType::Float64 => from.primitive::<Float64Type, 1>(data_type, |[word]| f64::from_bits(word)),
+        DataType::Interval(_) => from.primitive::<IntervalMonthDayNanoType, 3>(data_type, |[months, days, nanos]| {
+            IntervalMonthDayNano::new(months as i32, days as i32, nanos as i64)
+        }),
+        DataType::Decimal128(..) => from.primitive::<Decimal128Type, 2>(data_type, |[low, high]| {
+            (i128::from(high) << 64).wrapping_add((low as i64).into())
+        }),
+        DataType::Decimal256(..) => from.primitive::<Decimal256Type, 4>(data_type, |digits| {
+            digits.iter().rfold(i256::ZERO, |upper, &digit| (upper << 64u8).wrapping_add((digit as i64).into()))
+        }),
+        DataType::Utf8 => from.bytes::<Utf8Type>()?,
+        DataType::Binary => from.bytes::<BinaryType>()?,
+        other => unreachable!("a schema has no column of type {other}"),
+    })
+}

@@ -1,0 +1,121 @@
+//! The hashes that place and order rows. They are part of the stored format.
+//!
+//! Rows are ordered by (place, key, hash of the value, value, time). Two numbers then settle almost every comparison,
+//! whatever the columns are, and the lanes are consulted only to tell equal rows from colliding ones.
+//!
+//! Each step is one-to-one in the state and in the word. So keys that differ in just one word never share a place.
+
+use crate::Schema;
+use crate::rows::Rows;
+use crate::schema::Lane;
+use std::cmp::Ordering;
+use std::ops::Range;
+
+const SEED: u64 = 0x243f_6a88_85a3_08d3;
+
+#[inline(always)]
+fn step(state: u64, word: u64) -> u64 {
+    let mixed = (state ^ word).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    mixed ^ mixed >> 32
+}
+
+/// Leaves the state alone unless the column is NULL, so that a place doesn't depend on nullability.
+#[inline(always)]
+fn step_null(state: u64, is_null: u64) -> u64 {
+    state ^ is_null.wrapping_neg() & 0xa409_3822_299f_31d1
+}
+
+#[inline(always)]
+fn step_tail(state: u64, tail: &[u8]) -> u64 {
+    if tail.is_empty() { state } else { step(state, xxhash_rust::xxh3::xxh3_64(tail)) }
+}
+
+#[inline(always)]
+fn finish(state: u64) -> u64 {
+    let mixed = state.wrapping_mul(0xd6e8_feb8_6659_fd93);
+    mixed ^ mixed >> 32
+}
+
+/// Moves a place so that pieces `0..2^k` are evenly spaced.
+#[inline(always)]
+fn offset_by_piece(place: u64, piece: u64) -> u64 {
+    place.wrapping_add(piece.reverse_bits())
+}
+
+/// The key's lanes that are hashed, and the piece's lane if there is one.
+fn place_lanes(schema: &Schema) -> (Range<usize>, Option<usize>) {
+    let hashed = schema.key_lanes().end - usize::from(schema.has_piece());
+    (0..hashed, schema.has_piece().then_some(hashed))
+}
+
+/// One row, wherever it is kept.
+pub(crate) trait Row: Copy {
+    fn word(&self, lane: usize) -> u64;
+    fn tail(&self, lane: usize) -> &[u8];
+
+    #[inline(always)]
+    fn hash(&self, schema: &Schema, lanes: Range<usize>) -> u64 {
+        finish(lanes.fold(SEED, |state, lane| match schema.lanes()[lane] {
+            Lane::Null => step_null(state, self.word(lane)),
+            Lane::Word => step(state, self.word(lane)),
+            Lane::Tail => step_tail(state, self.tail(lane)),
+        }))
+    }
+
+    #[inline(always)]
+    fn place(&self, schema: &Schema) -> u64 {
+        let (hashed, piece) = place_lanes(schema);
+        offset_by_piece(self.hash(schema, hashed), piece.map_or(0, |lane| self.word(lane)))
+    }
+
+    #[inline]
+    fn compare_lanes(&self, other: &impl Row, schema: &Schema, lanes: Range<usize>) -> Ordering {
+        let mut orders = lanes.map(|lane| match schema.lanes()[lane] {
+            Lane::Tail => self.tail(lane).cmp(other.tail(lane)),
+            Lane::Null | Lane::Word => self.word(lane).cmp(&other.word(lane)),
+        });
+        orders.find(|order| order.is_ne()).unwrap_or(Ordering::Equal)
+    }
+
+    /// The order of two rows in a batch, times aside.
+    fn compare(&self, other: &impl Row, schema: &Schema) -> Ordering {
+        let values = schema.value_lanes();
+        (self.place(schema).cmp(&other.place(schema)))
+            .then_with(|| self.compare_lanes(other, schema, schema.key_lanes()))
+            .then_with(|| (self.hash(schema, values.clone()) >> 32).cmp(&(other.hash(schema, values.clone()) >> 32)))
+            .then_with(|| self.compare_lanes(other, schema, values))
+    }
+}
+
+/// Sets `places` to [`Row::place`] of each of the rows in `range`.
+pub(crate) fn places(schema: &Schema, rows: &Rows, range: Range<usize>, places: &mut Vec<u64>) {
+    let (hashed, piece) = place_lanes(schema);
+    hashes(schema, hashed, rows, range.clone(), places);
+    if let Some(lane) = piece {
+        offset_by_pieces(places, &rows.lane(lane)[range]);
+    }
+}
+
+vectorised! {
+    /// Sets `states` to [`Row::hash`] of each of the rows in `range`.
+    pub(crate) fn hashes(schema: &Schema, lanes: Range<usize>, rows: &Rows, range: Range<usize>, states: &mut Vec<u64>) {
+        states.clear();
+        states.resize(range.len(), SEED);
+        for lane in lanes {
+            let pairs = states.iter_mut().zip(&rows.lane(lane)[range.clone()]);
+            match schema.lanes()[lane] {
+                Lane::Null => pairs.for_each(|(state, &word)| *state = step_null(*state, word)),
+                Lane::Word => pairs.for_each(|(state, &word)| *state = step(*state, word)),
+                Lane::Tail if rows.has_tails() => {
+                    pairs.for_each(|(state, &word)| *state = step_tail(*state, rows.tail(word)));
+                }
+                Lane::Tail => {}
+            }
+        }
+        states.iter_mut().for_each(|state| *state = finish(*state));
+    }
+
+    fn offset_by_pieces(places: &mut [u64], pieces: &[u64]) {
+        places.iter_mut().zip(pieces).for_each(|(place, &piece)| *place = offset_by_piece(*place, piece));
+    }
+}

@@ -1,0 +1,63 @@
+//! Merges sorted batches a bounded amount at a time.
+//!
+//! Between steps, `merged` holds exactly the updates before some row, and the sweep holds the rest. A reader therefore
+//! sees each update once, and consumed chunks are freed at once. Fuel counts input, and a step may end inside a key.
+
+use crate::run::Run;
+use crate::sweep::Sweep;
+use crate::{Batch, Read, Result, Schema, Time};
+
+/// An amount of merging, in input updates. 50,000 is about a millisecond.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Fuel(pub usize);
+
+/// A merge in bounded steps, which frees its inputs as it goes.
+#[derive(Debug)]
+pub struct Merge {
+    schema: Schema,
+    read: Read,
+    sweep: Sweep,
+    merged: Run,
+}
+
+impl Merge {
+    /// A merge of `batches`, which must all be of `schema`.
+    pub fn new(schema: &Schema, batches: Vec<Batch>) -> Self {
+        Self::of_runs(schema, batches.into_iter().map(|batch| batch.into_run(schema)), Time::MIN)
+    }
+
+    /// A merge that moves earlier times up to `floor`.
+    pub(crate) fn of_runs(schema: &Schema, runs: impl IntoIterator<Item = Run>, floor: Time) -> Self {
+        let (sweep, merged) = (Sweep::new(runs), Run::new(Vec::new()));
+        Self { schema: schema.clone(), read: Read::history(floor, Time::MAX), sweep, merged }
+    }
+
+    /// Does one step, and returns whether there is more to do.
+    pub fn work(&mut self, fuel: Fuel) -> Result<bool> {
+        Ok(self.step(fuel))
+    }
+
+    /// Does whatever work is left.
+    pub fn finish(mut self) -> Result<Batch> {
+        self.step(Fuel(usize::MAX));
+        Ok(Batch::of(&self.schema, self.merged.to_chunks()))
+    }
+
+    pub(crate) fn step(&mut self, fuel: Fuel) -> bool {
+        self.sweep.build(&self.schema, &self.read, fuel).into_iter().for_each(|chunk| self.merged.push(chunk));
+        !self.sweep.is_done()
+    }
+
+    pub(crate) fn updates_left(&self) -> usize {
+        self.sweep.runs().iter().map(Run::len).sum()
+    }
+
+    /// Runs that hold each of the merge's updates once.
+    pub(crate) fn runs(&self) -> impl Iterator<Item = &Run> {
+        [&self.merged].into_iter().chain(self.sweep.runs())
+    }
+
+    pub(crate) fn merged(&self) -> &Run {
+        &self.merged
+    }
+}

@@ -1,0 +1,171 @@
+//! Packs one lane's words into as few bits as their spread needs.
+//!
+//! A word is stored as `(word - base) >> shift`, in `bits` bits, so a constant lane takes no space. Word `i` goes to
+//! stream `i % 8`, and a 64-byte block holds the next 64 bits of each of the eight streams. All eight then shift by the
+//! same amounts, which any vector unit can do, and a single word can still be read alone.
+
+use std::ops::Range;
+
+/// Words that are packed and unpacked together. Unpacking may write up to this many words past its end.
+pub(crate) const GROUP: usize = 8;
+const BLOCK_BYTES: usize = GROUP * 8;
+type Block = [u8; BLOCK_BYTES];
+
+/// How a lane is packed. `bits` is at most 64 and `shift` at most 63.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Packing {
+    pub base: u64,
+    pub bits: u8,
+    pub shift: u8,
+}
+
+impl Packing {
+    /// The narrowest packing for `words`, which are taken as signed.
+    pub fn fitting(words: &[u64]) -> Self {
+        let Some(&first) = words.first() else { return Self::default() };
+        let (min, max, differing) = spread(words, first);
+        if differing == 0 {
+            return Self { base: first, bits: 0, shift: 0 };
+        }
+        let shift = differing.trailing_zeros();
+        let bits = 64 - (max.wrapping_sub(min) as u64 >> shift).leading_zeros();
+        Self { base: min as u64, bits: bits as u8, shift: shift as u8 }
+    }
+
+    /// The bytes that `words` words take.
+    pub fn size_bytes(self, words: usize) -> usize {
+        (words.div_ceil(GROUP) * usize::from(self.bits)).div_ceil(64) * BLOCK_BYTES
+    }
+
+    /// Appends `words`, which must fit, to `bytes`.
+    pub fn pack(self, words: &[u64], bytes: &mut Vec<u8>) {
+        if self.bits > 0 {
+            pack(self, words, bytes);
+        }
+    }
+
+    /// Word `index` of `packed`.
+    #[inline(always)]
+    pub fn get(self, packed: &[u8], index: usize) -> u64 {
+        if self.bits == 0 {
+            return self.base;
+        }
+        let (low, high, skip) = self.locate(packed.as_chunks().0, index / GROUP);
+        self.word(stream(low, index % GROUP), stream(high, index % GROUP), skip)
+    }
+
+    /// Writes the words in `range` to the start of `out`, which needs room for [`GROUP`] more.
+    pub fn unpack(self, packed: &[u8], range: Range<usize>, out: &mut [u64]) {
+        if self.bits == 0 {
+            out[..range.len()].fill(self.base);
+        } else {
+            unpack(self, packed.as_chunks().0, range, out);
+        }
+    }
+
+    /// The two blocks that hold a group's bits, and how many bits of the first precede them.
+    #[inline(always)]
+    fn locate(self, blocks: &[Block], group: usize) -> (&Block, &Block, usize) {
+        let first_bit = group * usize::from(self.bits);
+        let last_bit = first_bit + usize::from(self.bits) - 1;
+        (&blocks[first_bit / 64], &blocks[last_bit / 64], first_bit % 64)
+    }
+
+    #[inline(always)]
+    fn word(self, low: u64, high: u64, skip: usize) -> u64 {
+        let stored = (low >> skip | high << 1 << (63 - skip)) & u64::MAX >> (64 - self.bits);
+        (stored << self.shift).wrapping_add(self.base)
+    }
+}
+
+#[inline(always)]
+fn stream(block: &Block, index: usize) -> u64 {
+    u64::from_le_bytes(block.as_chunks().0[index])
+}
+
+vectorised! {
+    /// The least and the greatest word, and the bits in which any differs from `first`.
+    fn spread(words: &[u64], first: u64) -> (i64, i64, u64) {
+        let (mut min, mut max, mut differing) = (i64::MAX, i64::MIN, 0);
+        for &word in words {
+            (min, max, differing) = (min.min(word as i64), max.max(word as i64), differing | (word ^ first));
+        }
+        (min, max, differing)
+    }
+
+    fn pack(packing: Packing, words: &[u64], bytes: &mut Vec<u8>) {
+        let (groups, rest) = words.as_chunks::<GROUP>();
+        let mut padded = [packing.base; GROUP];
+        padded[..rest.len()].copy_from_slice(rest);
+        let (bits, mut filled) = (u32::from(packing.bits), 0);
+        let mut block = [0u64; GROUP];
+        let mut emit = |block: [u64; GROUP]| bytes.extend_from_slice(block.map(u64::to_le_bytes).as_flattened());
+        for index in 0..words.len().div_ceil(GROUP) {
+            let group = groups.get(index).unwrap_or(&padded);
+            let mut stored = [0; GROUP];
+            for i in 0..GROUP {
+                stored[i] = group[i].wrapping_sub(packing.base) >> packing.shift;
+                block[i] |= stored[i] << filled;
+            }
+            filled += bits;
+            if filled >= 64 {
+                emit(block);
+                filled -= 64;
+                for i in 0..GROUP {
+                    block[i] = stored[i] >> 1 >> (bits - filled - 1);
+                }
+            }
+        }
+        if filled > 0 {
+            emit(block);
+        }
+    }
+
+    fn unpack(packing: Packing, blocks: &[Block], range: Range<usize>, out: &mut [u64]) {
+        let aligned = range.start.next_multiple_of(GROUP).min(range.end);
+        let (head, out) = out.split_at_mut(aligned - range.start);
+        for (word, index) in head.iter_mut().zip(range.start..) {
+            *word = packing.get(blocks.as_flattened(), index);
+        }
+        let out = &mut out.as_chunks_mut::<GROUP>().0[..(range.end - aligned).div_ceil(GROUP)];
+        for (words, group) in out.iter_mut().zip(aligned / GROUP..) {
+            let (low, high, skip) = packing.locate(blocks, group);
+            let mut unpacked = [0; GROUP];
+            for (i, word) in unpacked.iter_mut().enumerate() {
+                *word = packing.word(stream(low, i), stream(high, i), skip);
+            }
+            *words = unpacked;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use rand::prelude::*;
+
+    #[test]
+    fn words_of_every_width_read_back_alone_and_in_ranges() {
+        let mut rng = StdRng::seed_from_u64(1);
+        for (bits, len) in (1..=64).flat_map(|bits| [1, 7, 8, 9, 64, 513].map(|len| (bits, len))) {
+            let (base, shift) = (rng.random::<u64>(), rng.random_range(0..=64 - bits));
+            let words =
+                Vec::from_iter((0..len).map(|_| base.wrapping_add(rng.random::<u64>() >> (64 - bits) << shift)));
+            let (packing, mut packed) = (Packing::fitting(&words), Vec::new());
+            packing.pack(&words, &mut packed);
+            assert_eq!(packed.len(), packing.size_bytes(len));
+            assert_eq!(Vec::from_iter((0..len).map(|index| packing.get(&packed, index))), words);
+            let start = rng.random_range(0..len);
+            let range = start..rng.random_range(start..=len);
+            let mut out = vec![0; range.len() + GROUP];
+            packing.unpack(&packed, range.clone(), &mut out);
+            assert_eq!(out[..range.len()], words[range]);
+        }
+    }
+
+    #[test]
+    fn a_constant_takes_no_bits_and_a_sign_takes_one() {
+        assert_eq!(Packing::fitting(&[7; 100]).size_bytes(100), 0);
+        assert_eq!(Packing::fitting(&[1, -1i64 as u64, 1]).bits, 1);
+    }
+}

@@ -1,0 +1,173 @@
+//! A run: the part of a batch that is still to be read, or what a merge has written so far.
+//!
+//! Clones share the list of chunks until one of them moves on. A run lets go of each chunk as it leaves it.
+
+use crate::chunk::gallop;
+use crate::hash::Row;
+use crate::rows::Rows;
+use crate::scratch::Scratch;
+use crate::{Chunk, PlaceRange, Read, Schema, Time};
+use std::collections::VecDeque;
+use std::ops::{Add, Range};
+use std::sync::Arc;
+
+/// Sums over chunks.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Tally {
+    pub updates: usize,
+    pub bytes: usize,
+    pub negatives: usize,
+    pub repeats: usize,
+}
+
+impl Tally {
+    fn of(chunk: &Chunk) -> Self {
+        Self { updates: chunk.len(), bytes: chunk.size_bytes(), negatives: chunk.negatives(), repeats: chunk.repeats() }
+    }
+
+    fn combine(self, other: Self, with: impl Fn(usize, usize) -> usize) -> Self {
+        Self {
+            updates: with(self.updates, other.updates),
+            bytes: with(self.bytes, other.bytes),
+            negatives: with(self.negatives, other.negatives),
+            repeats: with(self.repeats, other.repeats),
+        }
+    }
+}
+
+impl std::iter::Sum for Tally {
+    fn sum<I: Iterator<Item = Self>>(tallies: I) -> Self {
+        tallies.fold(Self::default(), |sum, tally| sum.combine(tally, usize::add))
+    }
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Run {
+    chunks: Arc<VecDeque<Chunk>>,
+    /// Updates at the start of the first chunk, and at the end of the last, that are not part of the run.
+    skipped: usize,
+    trimmed: usize,
+    /// Of the whole chunks.
+    pub tally: Tally,
+    /// Bounds on the times, which may be wider than they are.
+    pub min_time: Time,
+    pub max_time: Time,
+}
+
+impl Run {
+    pub fn new(chunks: Vec<Chunk>) -> Self {
+        Self {
+            skipped: 0,
+            trimmed: 0,
+            tally: chunks.iter().map(Tally::of).sum(),
+            min_time: chunks.iter().map(Chunk::min_time).min().unwrap_or(Time::MAX),
+            max_time: chunks.iter().map(Chunk::max_time).max().unwrap_or(Time::MIN),
+            chunks: Arc::new(chunks.into()),
+        }
+    }
+
+    pub fn chunks(&self) -> &VecDeque<Chunk> {
+        &self.chunks
+    }
+
+    pub fn len(&self) -> usize {
+        self.tally.updates - self.skipped - self.trimmed
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.chunks.is_empty()
+    }
+
+    /// Whether the run may hold times that `read` asks for.
+    pub fn concerns(&self, read: &Read) -> bool {
+        !self.is_empty() && read.overlaps(self.min_time, self.max_time)
+    }
+
+    /// The updates of chunk `index` that are part of the run.
+    pub fn rows_of(&self, index: usize) -> Range<usize> {
+        let trimmed = if index + 1 == self.chunks.len() { self.trimmed } else { 0 };
+        let skipped = if index == 0 { self.skipped } else { 0 };
+        skipped..self.chunks[index].len() - trimmed
+    }
+
+    /// Adds a chunk at the end, which must not have been trimmed.
+    pub fn push(&mut self, chunk: Chunk) {
+        self.tally = self.tally.combine(Tally::of(&chunk), usize::add);
+        (self.min_time, self.max_time) = (self.min_time.min(chunk.min_time()), self.max_time.max(chunk.max_time()));
+        Arc::make_mut(&mut self.chunks).push_back(chunk);
+    }
+
+    /// The part of the run in `range`, less any chunks that hold no time of `read`.
+    pub fn within(&self, range: PlaceRange, read: &Read) -> Self {
+        let first = self.chunks.partition_point(|chunk| chunk.places().last < range.first);
+        let (mut chunks, mut skipped, mut trimmed) = (Vec::new(), 0, 0);
+        for (index, chunk) in (first..).zip(self.chunks.range(first..)) {
+            if chunk.places().first > range.last {
+                break;
+            }
+            let (own, asked) = (self.rows_of(index), chunk.rows_in(range));
+            let rows = own.start.max(asked.start)..own.end.min(asked.end);
+            if !rows.is_empty() && read.overlaps(chunk.min_time(), chunk.max_time()) {
+                skipped = if chunks.is_empty() { rows.start } else { skipped };
+                trimmed = chunk.len() - rows.end;
+                chunks.push(chunk.clone());
+            }
+        }
+        Self { skipped, trimmed, ..Self::new(chunks) }
+    }
+
+    /// The run as whole chunks. Those at its ends are packed anew if only part of them belongs to it.
+    pub fn to_chunks(&self) -> Vec<Chunk> {
+        self.chunks.front().map_or_else(Vec::new, |first| Self::concatenate(first.schema(), std::slice::from_ref(self)))
+    }
+
+    /// The updates of `runs`, which follow one another, as whole chunks. Neighbouring parts of chunks are joined.
+    pub fn concatenate(schema: &Schema, runs: &[Self]) -> Vec<Chunk> {
+        Scratch::with(schema, |Scratch { builder, .. }| {
+            let mut chunks = Vec::new();
+            for run in runs {
+                for (index, chunk) in run.chunks.iter().enumerate() {
+                    builder.copy(chunk, run.rows_of(index), &mut chunks);
+                }
+            }
+            builder.flush(schema, &mut chunks);
+            chunks
+        })
+    }
+
+    /// The update that is `offset` from the start, which must be less than the length.
+    pub fn row(&self, offset: usize) -> impl Row + '_ {
+        let (mut index, mut row) = (0, self.skipped + offset);
+        while row >= self.chunks[index].len() {
+            (index, row) = (index + 1, row - self.chunks[index].len());
+        }
+        self.chunks[index].row(row)
+    }
+
+    /// The number of updates up to and including those equal to `last`, which is expected to be near `guess`.
+    pub fn count_through(&self, last: &impl Row, guess: usize) -> usize {
+        let schema = self.chunks[0].schema();
+        gallop(0..self.len(), guess, |offset| self.row(offset).compare(last, schema).is_le())
+    }
+
+    /// Moves the first `count` updates to `rows`.
+    pub fn take(&mut self, mut count: usize, rows: &mut Rows) {
+        while count > 0 {
+            let left = self.rows_of(0);
+            let taken = count.min(left.len());
+            self.chunks[0].unpack(left.start..left.start + taken, rows);
+            (self.skipped, count) = (self.skipped + taken, count - taken);
+            if taken == left.len() {
+                self.pop();
+            }
+        }
+    }
+
+    /// Removes the first chunk.
+    pub fn pop(&mut self) -> Option<Chunk> {
+        let chunk = Arc::make_mut(&mut self.chunks).pop_front()?;
+        self.tally = self.tally.combine(Tally::of(&chunk), |all, popped| all - popped);
+        (self.skipped, self.trimmed) = (0, if self.is_empty() { 0 } else { self.trimmed });
+        Some(chunk)
+    }
+}

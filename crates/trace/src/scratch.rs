@@ -1,0 +1,32 @@
+//! The buffers that a thread reuses from one call to the next, so that they stay in its cache and cost no page faults.
+//!
+//! They carry nothing between calls, and a thread keeps at most [`KEPT_BYTES`] of them.
+
+use crate::Schema;
+use crate::builder::Builder;
+use crate::window::Window;
+use std::cell::Cell;
+
+const KEPT_BYTES: usize = 48 << 20;
+
+#[derive(Default)]
+pub(crate) struct Scratch {
+    pub window: Window,
+    pub builder: Builder,
+}
+
+thread_local!(static KEPT: Cell<Option<Box<Scratch>>> = const { Cell::new(None) });
+
+impl Scratch {
+    /// Lends `work` empty buffers for rows of `schema`.
+    pub fn with<T>(schema: &Schema, work: impl FnOnce(&mut Self) -> T) -> T {
+        let mut scratch = KEPT.take().unwrap_or_default();
+        scratch.window.reset(schema);
+        scratch.builder.reset(schema);
+        let result = work(&mut scratch);
+        if scratch.window.capacity_bytes() + scratch.builder.capacity_bytes() <= KEPT_BYTES {
+            KEPT.set(Some(scratch));
+        }
+        result
+    }
+}

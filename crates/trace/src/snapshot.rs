@@ -1,0 +1,127 @@
+//! Reading a spine as it was at one moment, on any thread, while the spine moves on.
+//!
+//! A snapshot shares the spine's chunks and keeps them alive. Its cursors own what they have still to read and let go
+//! of it as they pass, so a long read should drop the snapshot once it has its cursor.
+
+use crate::run::Run;
+use crate::scratch::Scratch;
+use crate::sweep::Sweep;
+use crate::{Batch, Chunk, Fuel, PlaceRange, Probe, Read, Result, Schema, Time, Updates};
+use arrow::array::ArrayRef;
+use std::collections::VecDeque;
+
+/// The input for one item of a [`ChunkCursor`].
+const CHUNKS_FUEL: Fuel = Fuel(1 << 16);
+
+/// A spine's updates at one moment. Cheap to take and to clone.
+#[derive(Clone, Debug)]
+pub struct Snapshot {
+    pub(crate) schema: Schema,
+    pub(crate) since: Time,
+    pub(crate) runs: Vec<Run>,
+}
+
+impl Snapshot {
+    /// A snapshot of batches of `schema` that are in no spine.
+    pub fn of(schema: &Schema, batches: impl IntoIterator<Item = Batch>) -> Self {
+        let runs = batches.into_iter().map(|batch| batch.into_run(schema)).collect();
+        Self { schema: schema.clone(), since: Time::MIN, runs }
+    }
+
+    /// The columns of its updates.
+    pub fn schema(&self) -> &Schema {
+        &self.schema
+    }
+
+    /// Earlier times than this can't be told from it.
+    pub fn since(&self) -> Time {
+        self.since
+    }
+
+    /// The stored batches, not consolidated with each other, cut to `range` and to times up to `through`.
+    pub fn batches(&self, range: PlaceRange, through: Time) -> Vec<Batch> {
+        let read = Read::history(Time::MIN, through);
+        let batches = self.runs_for(&read).into_iter().map(|run| {
+            let run = run.within(range, &read);
+            Batch::of(&self.schema, chunks_through(&self.schema, run, through))
+        });
+        batches.filter(|batch| !batch.is_empty()).collect()
+    }
+
+    /// Whether any stored update may be later than `after` and at most `through`.
+    pub fn may_change(&self, after: Time, through: Time) -> bool {
+        let read = Read::changes(after, through);
+        after < through && self.runs.iter().any(|run| run.concerns(&read))
+    }
+
+    /// The updates that `read` asks for.
+    pub fn read(&self, read: Read) -> Cursor {
+        let runs = self.runs_for(&read);
+        let sweeps = read.places.ranges().iter().map(|&range| Sweep::within(&runs, range, &read));
+        Cursor { schema: self.schema.clone(), sweeps: sweeps.filter(|sweep| !sweep.is_done()).collect(), read }
+    }
+
+    /// The same updates as [`Snapshot::read`] gives, with all columns, as the chunks of one batch.
+    pub fn read_chunks(&self, read: Read) -> ChunkCursor {
+        ChunkCursor(self.read(read))
+    }
+
+    /// Pairs each of `rows` keys with each update under it. They may be in any order, and repeat. NULL equals NULL.
+    pub fn probe(&self, keys: &[ArrayRef], rows: usize, read: Read) -> Result<Probe> {
+        Probe::new(&self.schema, self.runs_for(&read), keys, rows, read)
+    }
+
+    fn runs_for(&self, read: &Read) -> Vec<Run> {
+        self.runs.iter().filter(|run| run.concerns(read)).cloned().collect()
+    }
+}
+
+/// The updates of `run` at times up to `through`.
+pub(crate) fn chunks_through(schema: &Schema, run: Run, through: Time) -> Vec<Chunk> {
+    if run.max_time <= through {
+        return run.to_chunks();
+    }
+    Sweep::new([run]).build(schema, &Read::history(Time::MIN, through), Fuel(usize::MAX))
+}
+
+/// Consolidated updates in batch order, some thousands at a time. An item is empty where its input cancelled.
+#[derive(Debug)]
+pub struct Cursor {
+    schema: Schema,
+    read: Read,
+    /// One for each range of places, and none is done.
+    sweeps: VecDeque<Sweep>,
+}
+
+impl Cursor {
+    fn advance<T>(&mut self, step: impl FnOnce(&mut Sweep, &Schema, &Read) -> T) -> Option<T> {
+        let item = step(self.sweeps.front_mut()?, &self.schema, &self.read);
+        self.sweeps.pop_front_if(|sweep| sweep.is_done());
+        Some(item)
+    }
+}
+
+impl Iterator for Cursor {
+    type Item = Result<Updates>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        self.advance(|sweep, schema, read| {
+            Scratch::with(schema, |Scratch { window, .. }| {
+                sweep.fill(schema, read, window);
+                window.export(schema, read.columns.as_deref())
+            })
+        })
+    }
+}
+
+/// The chunks of one batch, a millisecond's work at a time. An item is empty where its input cancelled.
+#[derive(Debug)]
+pub struct ChunkCursor(Cursor);
+
+impl Iterator for ChunkCursor {
+    type Item = Result<Vec<Chunk>>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        self.0.advance(|sweep, schema, read| Ok(sweep.build(schema, read, CHUNKS_FUEL)))
+    }
+}

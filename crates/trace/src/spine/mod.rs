@@ -1,0 +1,211 @@
+//! A spine: the batches of one arrangement on one worker, and the merges that keep them few and small.
+//!
+//! The spine's updates are the sum of its batches and of its merges' runs, at every moment. Merging changes nothing
+//! that can be read at `since` or later. Uncommitted batches never merge, so discarding them costs nothing.
+
+mod policy;
+
+use crate::run::{Run, Tally};
+use crate::snapshot::chunks_through;
+use crate::{Batch, Fuel, Merge, PlaceSet, Read, Schema, Snapshot, Time};
+use policy::{Choice, Thrift};
+
+/// What a spine holds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct SpineStats {
+    /// The sorted runs that a read goes through.
+    pub batches: usize,
+    pub stored_bytes: usize,
+    pub stored_updates: usize,
+    /// An estimate of `stored_bytes` once everything is consolidated.
+    pub live_bytes: usize,
+    /// Stored updates with a negative count, most of which are about to cancel.
+    pub negative_updates: usize,
+    /// The rows that were left with a negative count by the last merge of everything up to `since`.
+    pub negative_rows: usize,
+    /// Updates that merges have read so far.
+    pub merged_updates: u64,
+}
+
+/// A batch that is in no merge.
+#[derive(Debug)]
+struct Stored {
+    run: Run,
+    /// Whether it came from merging everything up to `since`, so that its negative counts have nothing to cancel.
+    is_settled: bool,
+}
+
+#[derive(Debug)]
+struct Merging {
+    merge: Merge,
+    settles: bool,
+}
+
+/// The updates of one arrangement on one worker. Batches may hold any times, and arrive in any order.
+#[derive(Debug)]
+pub struct Spine {
+    schema: Schema,
+    batches: Vec<Stored>,
+    merges: Vec<Merging>,
+    committed: Option<Time>,
+    since: Time,
+    /// The latest time that was ever pushed.
+    last_input: Time,
+    negative_rows: usize,
+    merged_updates: u64,
+}
+
+impl Spine {
+    /// A spine with no updates, and nothing committed.
+    pub fn new(schema: &Schema) -> Self {
+        Self {
+            schema: schema.clone(),
+            batches: Vec::new(),
+            merges: Vec::new(),
+            committed: None,
+            since: Time::MIN,
+            last_input: Time::MIN,
+            negative_rows: 0,
+            merged_updates: 0,
+        }
+    }
+
+    /// The columns of its updates.
+    pub fn schema(&self) -> &Schema {
+        &self.schema
+    }
+
+    /// Adds a batch of the spine's schema, which can be read at once. It merges once all its times are committed.
+    pub fn push(&mut self, batch: Batch) {
+        self.last_input = self.last_input.max(batch.max_time());
+        self.store(batch.into_run(&self.schema), false);
+    }
+
+    /// Promises that times up to `through` won't be popped.
+    pub fn commit(&mut self, through: Time) {
+        self.committed = self.committed.max(Some(through));
+    }
+
+    /// Discards all updates later than `after`.
+    pub fn pop(&mut self, after: Time) {
+        if self.committed > Some(after) {
+            self.committed = Some(after);
+            self.abandon_merges();
+        }
+        for Stored { run, .. } in Vec::from_iter(self.batches.extract_if(.., |batch| batch.run.max_time > after)) {
+            if run.min_time <= after {
+                self.store(Run::new(chunks_through(&self.schema, run, after)), false);
+            }
+        }
+    }
+
+    /// Lets merges move earlier times up to `since`. It never goes back.
+    pub fn set_since(&mut self, since: Time) {
+        self.since = self.since.max(since);
+    }
+
+    /// Earlier times than this can't be told from it.
+    pub fn since(&self) -> Time {
+        self.since
+    }
+
+    /// Does the merging that keeps batches few and garbage bounded, and returns whether there is more. Once input has
+    /// stopped for a few seconds of `since`, that is everything that can be gained.
+    pub fn work(&mut self, fuel: Fuel) -> bool {
+        self.merge(fuel, Thrift::Time)
+    }
+
+    /// Like [`Spine::work`], but spends several times the work to leave little garbage: for when memory is short.
+    pub fn tidy(&mut self, fuel: Fuel) -> bool {
+        self.merge(fuel, Thrift::Memory)
+    }
+
+    /// Whether merging is so far behind that it should come before new input.
+    pub fn is_behind(&self) -> bool {
+        policy::is_behind(self) && self.has_work(Thrift::Time)
+    }
+
+    /// Discards all updates outside `places`.
+    pub fn retain(&mut self, places: &PlaceSet) {
+        let (outside, all) = (places.complement(), Read::all());
+        let is_cut = |run: &Run| outside.ranges().iter().any(|&range| !run.within(range, &all).is_empty());
+        if !self.runs().any(is_cut) {
+            return;
+        }
+        self.abandon_merges();
+        self.negative_rows = 0;
+        for Stored { run, .. } in std::mem::take(&mut self.batches) {
+            let kept = Vec::from_iter(places.ranges().iter().map(|&range| run.within(range, &all)));
+            self.store(Run::new(Run::concatenate(&self.schema, &kept)), false);
+        }
+    }
+
+    /// The updates as they are now, uncommitted ones included.
+    pub fn snapshot(&self) -> Snapshot {
+        Snapshot { schema: self.schema.clone(), since: self.since, runs: self.runs().cloned().collect() }
+    }
+
+    /// Sizes, at a cost that follows the number of batches.
+    pub fn stats(&self) -> SpineStats {
+        let stored: Tally = self.runs().map(|run| run.tally).sum();
+        let live_updates = stored.updates - policy::garbage(stored, self.negative_rows);
+        SpineStats {
+            batches: self.runs().count(),
+            stored_bytes: stored.bytes,
+            stored_updates: self.runs().map(Run::len).sum(),
+            live_bytes: (stored.bytes as u128 * live_updates as u128 / stored.updates.max(1) as u128) as usize,
+            negative_updates: stored.negatives,
+            negative_rows: self.negative_rows,
+            merged_updates: self.merged_updates,
+        }
+    }
+
+    fn runs(&self) -> impl Iterator<Item = &Run> {
+        let merging = self.merges.iter().flat_map(|merging| merging.merge.runs());
+        self.batches.iter().map(|batch| &batch.run).chain(merging).filter(|run| !run.is_empty())
+    }
+
+    /// The time that merges move earlier ones up to.
+    fn floor(&self) -> Time {
+        self.since.min(self.committed.unwrap_or(Time::MIN))
+    }
+
+    fn store(&mut self, run: Run, is_settled: bool) {
+        if !run.is_empty() {
+            self.batches.push(Stored { run, is_settled });
+        }
+    }
+
+    fn abandon_merges(&mut self) {
+        for Merging { merge, .. } in std::mem::take(&mut self.merges) {
+            merge.runs().for_each(|run| self.store(run.clone(), false));
+        }
+    }
+
+    fn has_work(&self, thrift: Thrift) -> bool {
+        !self.merges.is_empty() || policy::choose(self, thrift).is_some()
+    }
+
+    /// One step of the merge that is nearest its end, so that small batches don't pile up behind a large merge.
+    fn merge(&mut self, fuel: Fuel, thrift: Thrift) -> bool {
+        while let Some(Choice { mut batches, settles }) = policy::choose(self, thrift) {
+            batches.sort_unstable();
+            let runs = Vec::from_iter(batches.iter().rev().map(|&index| self.batches.swap_remove(index).run));
+            self.merges.push(Merging { merge: Merge::of_runs(&self.schema, runs, self.floor()), settles });
+        }
+        let Some(index) = (0..self.merges.len()).min_by_key(|&index| self.merges[index].merge.updates_left()) else {
+            return false;
+        };
+        let merge = &mut self.merges[index].merge;
+        let (before, has_more) = (merge.updates_left(), merge.step(fuel));
+        self.merged_updates += (before - merge.updates_left()) as u64;
+        if !has_more {
+            let Merging { merge, settles } = self.merges.swap_remove(index);
+            if settles {
+                self.negative_rows = merge.merged().tally.negatives;
+            }
+            self.store(merge.merged().clone(), settles);
+        }
+        self.has_work(thrift)
+    }
+}

@@ -1,0 +1,142 @@
+//! Sorting, merging and cutting batches, and the values that they hold.
+
+use crate::reference::*;
+use crate::spines::{numbers, numbers_schema};
+use arrow::array::*;
+use arrow::datatypes::{DataType, Int64Type};
+use proptest::proptest;
+use proptest::test_runner::{Config, RngSeed};
+use rand::prelude::*;
+use std::sync::Arc;
+use trace::*;
+
+fn stored(batch: &Batch) -> Map {
+    observed(batch.schema(), batch.chunks().iter().map(|chunk| chunk.updates(None)))
+}
+
+fn map_of(schema: &Schema, parts: &[Updates]) -> Map {
+    let mut map = Map::new();
+    add(&mut map, parts.iter().flat_map(|part| list(schema, part)));
+    map
+}
+
+proptest! {
+    #![proptest_config(Config { cases: 48, rng_seed: RngSeed::Fixed(1), failure_persistence: None, max_shrink_iters: 0, ..Config::default() })]
+
+    #[test]
+    fn sorting_merging_and_splitting_keep_every_update(seed: u64) {
+        let mut source = Source::new(seed);
+        let (schema, last) = (source.schema.clone(), seed % 3 * 10);
+        let parts = [0, 1, 300, 5000, 12_000].map(|len| source.updates(len, 0, last));
+        let (map, sorted) = (map_of(&schema, &parts), Batch::sort(&schema, &parts).unwrap());
+        assert!(stored(&sorted) == map);
+
+        let batches = parts.map(|part| Batch::sort(&schema, &[part]).unwrap());
+        assert!(stored(&Batch::merge(&schema, &batches).unwrap()) == map);
+
+        let routes = Vec::from_iter(PlaceRange::ALL.split(20).map(|range| (range, source.rng.random_range(0..3))));
+        for (part, batch) in sorted.split(routes.iter().copied(), 3).iter().enumerate() {
+            let places = PlaceSet::from_iter(routes.iter().filter(|route| route.1 == part).map(|route| route.0));
+            assert!(stored(batch) == expected(&map, &Read::all().within(places)));
+        }
+        let in_range = expected(&map, &Read::all().within(routes[7].0));
+        let slices = sorted.chunks().iter().filter_map(|chunk| chunk.slice(routes[7].0)).collect();
+        assert!(stored(&sorted.slice(routes[7].0)) == in_range && stored(&Batch::from_chunks(&schema, slices).unwrap()) == in_range);
+    }
+}
+
+#[test]
+fn input_larger_than_one_sort_is_still_one_batch() {
+    let mut source = Source::of(numbers_schema(), StdRng::seed_from_u64(3), 200_000);
+    let parts = [source.updates(300_000, 1, 2)];
+    assert!(stored(&Batch::sort(&source.schema, &parts).unwrap()) == map_of(&source.schema, &parts));
+}
+
+#[test]
+fn keys_and_values_whose_hashes_collide_stay_apart() {
+    // A pair's hash is that of the second word xor a function of the first, so any first word has a colliding second.
+    let state = |word: u64| {
+        let mixed = (0x243f_6a88_85a3_08d3 ^ word).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        mixed ^ mixed >> 32
+    };
+    let pair = vec![Column::new(DataType::UInt64, false); 2];
+    let schema = Schema::new(pair.clone(), pair).unwrap();
+    let mut rng = StdRng::seed_from_u64(5);
+    let mut colliding = |len: usize, firsts: u64| -> Vec<ArrayRef> {
+        let first = UInt64Array::from_iter_values((0..len).map(|_| rng.random_range(0..firsts)));
+        let second =
+            UInt64Array::from_iter_values(first.values().iter().map(|&word| state(word) ^ rng.random_range(0..2)));
+        vec![Arc::new(first), Arc::new(second)]
+    };
+    let parts = [1, -1, 1]
+        .map(|diff| Updates::new([colliding(9000, 40), colliding(9000, 90)].concat(), Time(1), vec![diff; 9000]));
+    let map = map_of(&schema, &parts);
+    assert_eq!(std::collections::BTreeSet::from_iter(map.keys().map(|(row, _)| row.0)).len(), 2);
+
+    let snapshot = Snapshot::of(&schema, parts.map(|part| Batch::sort(&schema, &[part]).unwrap()));
+    assert!(observed(&schema, snapshot.read(Read::all())) == map);
+    let keys = colliding(6, 40);
+    let mut found = vec![Map::new(); 6];
+    for Matches { probes, updates } in snapshot.probe(&keys, 6, Read::all()).unwrap().map(Result::unwrap) {
+        probes
+            .values()
+            .iter()
+            .zip(list(&schema, &updates))
+            .for_each(|(&probe, update)| add(&mut found[probe as usize], [update]));
+    }
+    for (key, found) in encode(&keys, 6).iter().zip(found) {
+        assert!(found.iter().eq(map.iter().filter(|((row, _), _)| row.1 == *key)));
+    }
+}
+
+#[test]
+fn there_is_one_nan_and_one_zero() {
+    let schema = Schema::new(vec![Column::new(DataType::Float64, false)], vec![]).unwrap();
+    let floats = Float64Array::from(vec![0.0, -0.0, f64::NAN, -f64::NAN, f64::from_bits(u64::MAX)]);
+    let batch = Batch::sort(&schema, &[Updates::new(vec![Arc::new(floats)], Time(1), vec![1, -1, 1, 1, 1])]).unwrap();
+    assert_eq!(batch.chunks()[0].updates(None).unwrap().diffs[..], [3]);
+}
+
+#[test]
+fn updates_that_do_not_fit_the_schema_are_refused() {
+    let whole: ArrayRef = Arc::new(Int64Array::from(vec![1, 2]));
+    let wrong: [ArrayRef; 3] =
+        [Arc::new(Int32Array::from(vec![1, 2])), Arc::new(Int64Array::from(vec![Some(1), None])), whole.slice(0, 1)];
+    for columns in wrong.map(|column| vec![whole.clone(), column]).into_iter().chain([vec![whole.clone()]]) {
+        let sorted = Batch::sort(&numbers_schema(), &[Updates::new(columns, Time(1), vec![1, 1])]);
+        assert!(matches!(sorted, Err(Error::Mismatch(_))), "{sorted:?}");
+    }
+}
+
+#[test]
+fn what_does_not_vary_takes_no_space() {
+    let batch = numbers(1 << 40..(1 << 40) + (1 << 16), |_| 7, 1_800_000_000_000, 1);
+    assert!(batch.size_bytes() < (2 << 16) * 11 / 10, "{} bytes", batch.size_bytes());
+}
+
+#[test]
+fn long_strings_make_short_chunks_and_short_items() {
+    let schema = Schema::new(vec![], vec![Column::new(DataType::Utf8, false)]).unwrap();
+    let texts = StringArray::from_iter_values((0..300).map(|id| format!("{id:>60000}")));
+    let batch = Batch::sort(&schema, &[Updates::new(vec![Arc::new(texts)], Time(1), vec![1; 300])]).unwrap();
+    assert!(batch.chunks().iter().all(|chunk| chunk.size_bytes() < 400_000));
+    assert!(batch.read(Read::all()).all(|updates| updates.unwrap().len() < 10));
+    let sizes =
+        Snapshot::of(&schema, [batch]).probe(&[], 100, Read::all()).unwrap().map(|item| item.unwrap().probes.len());
+    assert_eq!(sizes.inspect(|&size| assert!(size < 100)).sum::<usize>(), 30_000);
+}
+
+#[test]
+fn heavy_keys_are_found_with_their_sizes() {
+    let batch = numbers(0..50_000, |id| if id < 15_000 { id / 10_000 } else { 2 + id / 999 }, 1, 1);
+    let heavy = batch.heavy_keys(1000).unwrap();
+    let mut found = Vec::from_iter(heavy.columns[0].as_primitive::<Int64Type>().values().iter().zip(&heavy.diffs));
+    found.sort();
+    assert_eq!(found, [(&0, &10_000), (&1, &5000)]);
+}
+
+#[test]
+fn a_projection_picks_columns_after_consolidating() {
+    let items = numbers(0..3, |_| 7, 1, 1).read(Read::all().project([0])).collect::<Result<Vec<_>>>();
+    assert_eq!(items, Ok(vec![Updates::new(vec![Arc::new(Int64Array::from(vec![7; 3]))], Time(1), vec![1; 3])]));
+}

@@ -1,0 +1,240 @@
+//! A spine reads like a map whatever is done to it, and its merges keep it small and come to an end.
+
+use crate::reference::*;
+use arrow::array::{ArrayRef, Int64Array};
+use arrow::datatypes::DataType;
+use proptest::proptest;
+use proptest::test_runner::{Config, RngSeed};
+use rand::prelude::*;
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+use trace::*;
+
+/// A spine, and what it must hold.
+struct Pair {
+    source: Source,
+    spine: Spine,
+    map: Map,
+    since: u64,
+    committed: u64,
+    now: u64,
+}
+
+impl Pair {
+    fn act(&mut self) {
+        let rng = &mut self.source.rng;
+        match rng.random_range(0..20) {
+            0..7 => {
+                self.now += 1;
+                let first = if rng.random_ratio(1, 4) { rng.random_range(0..=self.now) } else { self.now };
+                self.push(first, self.now);
+            }
+            7 => self.push(0, self.committed),
+            8..10 => {
+                self.committed = rng.random_range(self.committed..=self.now);
+                self.spine.commit(Time(self.committed));
+            }
+            10..12 => {
+                self.since = rng.random_range(self.since..=self.committed);
+                self.spine.set_since(Time(self.since));
+            }
+            12..15 => drop(self.spine.work(Fuel(rng.random_range(0..6000)))),
+            15..18 => drop(self.spine.tidy(Fuel(rng.random_range(0..6000)))),
+            18 => {
+                self.now = rng.random_range(self.since..=self.now);
+                self.committed = self.committed.min(self.now);
+                self.spine.pop(Time(self.now));
+                self.map.retain(|(_, time), _| time.0 <= self.now);
+            }
+            _ => {
+                let kept = some_places(rng).complement();
+                self.spine.retain(&kept);
+                self.map.retain(|(row, _), _| kept.contains(row.0));
+            }
+        }
+    }
+
+    fn push(&mut self, first: u64, last: u64) {
+        let len = *[0, 1, 10, 700, 9000].choose(&mut self.source.rng).unwrap();
+        let updates = self.source.updates(len, first, last);
+        add(&mut self.map, list(&self.source.schema, &updates));
+        self.spine.push(Batch::sort(&self.source.schema, &[updates]).unwrap());
+    }
+
+    fn some_read(&mut self) -> Read {
+        let rng = &mut self.source.rng;
+        let early = rng.random_range(self.since..=self.now);
+        let (early, late) = (Time(early), Time(rng.random_range(early..=self.now)));
+        let reads = [
+            Read::contents(late),
+            Read::history(early, late),
+            Read::changes(early, late),
+            Read::net_changes(early, late),
+        ];
+        let read = reads.choose(rng).unwrap().clone();
+        if rng.random() { read } else { read.within(some_places(rng)) }
+    }
+
+    fn check(&mut self) {
+        let (read, snapshot, schema) = (self.some_read(), self.spine.snapshot(), self.source.schema.clone());
+        let answer = expected(&self.map, &read);
+        assert!(observed(&schema, snapshot.read(read.clone())) == answer, "{read:?} of {schema:?}");
+
+        let chunks = snapshot.read_chunks(read.clone()).flat_map(Result::unwrap).collect();
+        let batch = Batch::from_chunks(&schema, chunks).unwrap();
+        assert!(observed(&schema, batch.chunks().iter().map(|chunk| chunk.updates(None))) == answer);
+
+        let saved = read.places.ranges().iter().flat_map(|&range| snapshot.batches(range, read.through));
+        let loaded = Snapshot::of(&schema, saved.map(|batch| Batch::decode(&schema, batch.to_bytes()).unwrap()));
+        assert!(
+            observed(&schema, loaded.read(Read { through: Time::MAX, places: PlaceSet::all(), ..read.clone() }))
+                == answer
+        );
+
+        self.check_probe(&snapshot, read, &answer);
+    }
+
+    fn check_probe(&mut self, snapshot: &Snapshot, read: Read, answer: &Map) {
+        let mut under_key = BTreeMap::<_, Vec<_>>::new();
+        answer.iter().for_each(|(at, diff)| under_key.entry(at.0.1.clone()).or_default().push((at.clone(), *diff)));
+        let most = 20_000 / under_key.values().map(Vec::len).max().unwrap_or(1) + 2;
+        let len = most.min(*[0, 1, 20, 5000].choose(&mut self.source.rng).unwrap());
+        let keys = &self.source.updates(len, 0, 0).columns[..snapshot.schema().key().len()];
+        let mut pairs = Vec::new();
+        for (probe, key) in (0u32..).zip(encode(keys, len)) {
+            pairs.extend(under_key.get(&key).into_iter().flatten().map(|update| (probe, update.clone())));
+        }
+        let mut found = Vec::new();
+        for Matches { probes, updates } in snapshot.probe(keys, len, read).unwrap().map(Result::unwrap) {
+            found.extend(probes.values().iter().copied().zip(list(snapshot.schema(), &updates)));
+        }
+        found.sort();
+        assert!(found == pairs, "{} pairs, not {}", found.len(), pairs.len());
+    }
+}
+
+fn some_places(rng: &mut StdRng) -> PlaceSet {
+    PlaceRange::ALL.split(rng.random_range(1..12)).filter(|_| rng.random_ratio(1, 3)).collect()
+}
+
+proptest! {
+    #![proptest_config(Config { cases: 64, rng_seed: RngSeed::Fixed(1), failure_persistence: None, max_shrink_iters: 0, ..Config::default() })]
+
+    #[test]
+    fn a_spine_reads_like_a_map_after_any_pushes_merges_pops_and_cuts(seed: u64) {
+        let source = Source::new(seed);
+        let mut pair = Pair { spine: Spine::new(&source.schema), source, map: Map::new(), since: 0, committed: 0, now: 0 };
+        for step in 0..80 {
+            pair.act();
+            if step % 8 == 7 {
+                pair.check();
+            }
+        }
+    }
+}
+
+pub fn numbers_schema() -> Schema {
+    Schema::new(vec![Column::new(DataType::Int64, false)], vec![Column::new(DataType::Int64, false)]).unwrap()
+}
+
+/// The rows `(key(id), id)`, each with count `diff`.
+pub fn numbers(ids: Range<i64>, key: fn(i64) -> i64, time: u64, diff: i64) -> Batch {
+    let column = |of: fn(i64) -> i64| Arc::new(Int64Array::from_iter_values(ids.clone().map(of))) as ArrayRef;
+    let updates = Updates::new(vec![column(key), column(|id| id)], Time(time), vec![diff; ids.clone().count()]);
+    Batch::sort(&numbers_schema(), &[updates]).unwrap()
+}
+
+/// Commits `time`, lets go of everything before it, and returns how many steps of merging follow.
+fn settle(spine: &mut Spine, time: u64) -> usize {
+    spine.commit(Time(time));
+    spine.set_since(Time(time));
+    (0..10_000).find(|_| !spine.work(Fuel(10_000))).expect("merging comes to an end")
+}
+
+#[test]
+fn a_merge_paused_inside_a_hot_key_reads_the_same_as_its_inputs() {
+    let (schema, mut map) = (numbers_schema(), Map::new());
+    let mut spine = Spine::new(&schema);
+    for batch in [numbers(0..20_000, |_| 7, 1, 1), numbers(5000..30_000, |_| 7, 2, -1)] {
+        batch.chunks().iter().for_each(|chunk| add(&mut map, list(&schema, &chunk.updates(None).unwrap())));
+        spine.push(batch);
+    }
+    spine.commit(Time(2));
+    spine.set_since(Time(2));
+    let (read, mut merged) = (Read::contents(Time(2)), 0);
+    while spine.work(Fuel(1)) {
+        let step = spine.stats().merged_updates - merged;
+        assert!(step < 5000, "one step read {step} updates");
+        merged += step;
+        assert!(observed(&schema, spine.snapshot().read(read.clone())) == expected(&map, &read));
+    }
+    assert_eq!((spine.stats().stored_updates, spine.stats().negative_rows), (15_000, 10_000));
+}
+
+#[test]
+fn a_merge_frees_its_inputs_as_it_goes() {
+    let mut spine = Spine::new(&numbers_schema());
+    (0..8).for_each(|part| spine.push(numbers(part * 100_000..(part + 1) * 100_000, |id| id, 1, 1)));
+    spine.commit(Time(1));
+    let before = spine.stats().stored_bytes;
+    while spine.work(Fuel(10_000)) {
+        assert!(spine.stats().stored_bytes < before * 13 / 10);
+    }
+    assert_eq!(spine.stats().batches, 1);
+}
+
+#[test]
+fn under_steady_churn_a_spine_stays_within_twice_its_live_rows_and_rewrites_little() {
+    let mut spine = Spine::new(&numbers_schema());
+    spine.push(numbers(0..200_000, |id| id, 1, 1));
+    for tick in 0..1000 {
+        let (first, time) = (tick * 500, tick as u64 + 2);
+        spine.push(numbers(first..first + 500, |id| id, time, -1));
+        spine.push(numbers(first + 200_000..first + 200_500, |id| id, time, 1));
+        settle(&mut spine, time);
+        assert!(spine.stats().stored_updates <= 400_000 && spine.stats().batches <= 32, "{:?}", spine.stats());
+    }
+    assert!(spine.stats().merged_updates < 6 * 1_000_000, "{:?}", spine.stats());
+}
+
+#[test]
+fn a_quiet_spine_ends_with_its_live_rows_only_and_then_rests() {
+    let mut spine = Spine::new(&numbers_schema());
+    spine.push(numbers(0..100_000, |id| id, 1, 1));
+    spine.push(numbers(0..90_000, |id| id, 2, -1));
+    settle(&mut spine, 2);
+    assert_eq!(spine.stats().stored_updates, 10_000);
+
+    spine.push(numbers(89_997..90_005, |id| id, 3, -1));
+    settle(&mut spine, 5000);
+    let stats = spine.stats();
+    assert_eq!((stats.batches, stats.stored_updates, stats.negative_rows), (1, 9998, 3));
+    assert_eq!((settle(&mut spine, 100_000), spine.tidy(Fuel(1)), spine.stats()), (0, false, stats));
+}
+
+#[test]
+fn rows_that_stay_negative_do_not_make_each_tick_merge_everything() {
+    let mut spine = Spine::new(&numbers_schema());
+    spine.push(numbers(0..100_000, |id| id, 1, -1));
+    for time in 1..100 {
+        spine.push(numbers(-time..1 - time, |id| id, time as u64, -1));
+        settle(&mut spine, time as u64);
+    }
+    assert!(spine.stats().merged_updates < 150_000, "{:?}", spine.stats());
+}
+
+#[test]
+fn a_count_that_overflows_fails_reads_until_it_is_retracted() {
+    let mut spine = Spine::new(&numbers_schema());
+    let counts = |spine: &Spine, time| -> Result<Vec<i64>> {
+        let items = spine.snapshot().read(Read::contents(Time(time))).collect::<Result<Vec<_>>>()?;
+        Ok(items.iter().flat_map(|updates| updates.diffs.to_vec()).collect())
+    };
+    (1..=3).for_each(|time| spine.push(numbers(0..1, |id| id, time, i64::MAX)));
+    assert_eq!((counts(&spine, 1), counts(&spine, 2)), (Ok(vec![i64::MAX]), Err(Error::Overflow)));
+    settle(&mut spine, 5000);
+    assert_eq!((spine.stats().batches, counts(&spine, 5000)), (1, Err(Error::Overflow)));
+    [-i64::MAX, -i64::MAX, -1].into_iter().for_each(|diff| spine.push(numbers(0..1, |id| id, 5001, diff)));
+    assert_eq!(counts(&spine, 5001), Ok(vec![i64::MAX - 1]));
+}
