@@ -1,1 +1,32 @@
 //! One node's log and snapshots.
+//!
+//! A [`Store`] keeps the tables' batches for the shards that its node copies: a log with one record
+//! a tick, and snapshots that let the log be trimmed. It never looks inside a chunk. Its promise is
+//! to be exact about its *holdings*: what it claims was synced, what it returns was verified, and
+//! damage only makes the claim smaller. A shard is put together again from the holdings of any
+//! nodes, as [`cover`] directs.
+//!
+//! All I/O blocks. A store may be shared by threads, and appending waits for none of the others.
+
+mod cover;
+mod disk;
+mod due;
+mod error;
+mod folder;
+mod index;
+mod log;
+mod read;
+mod record;
+mod snapshot;
+mod span;
+mod store;
+#[cfg(test)]
+mod tests;
+
+pub use cover::{Gap, Holding, Piece, cover};
+pub use error::{Damage, Error, Harm, Result};
+pub use folder::Folder;
+pub use log::{Part, TickRecord};
+pub use read::{Entries, Entry};
+pub use snapshot::SnapshotWriter;
+pub use store::{Store, Usage};

@@ -1,0 +1,144 @@
+//! Plans how to put a shard together from what several disks hold.
+//!
+//! The pieces of a cover contain each place at each time exactly once, and each can be read from its
+//! source. If any such set of pieces exists, one is found.
+
+use serde::{Deserialize, Serialize};
+use trace::{PlaceRange, Time};
+
+/// A store has every update in `range` with a time in (`after`, `through`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holding {
+    pub range: PlaceRange,
+    /// [`Time::MIN`] means from the beginning.
+    pub after: Time,
+    pub through: Time,
+    /// The times up to this one are in a snapshot, and can be read only all together. [`Time::MIN`] if none are.
+    pub snapshot: Time,
+}
+
+impl Holding {
+    /// Whether a read may start or end at `time`.
+    pub(crate) fn can_cut_at(&self, time: Time) -> bool {
+        time == self.after || (self.after.max(self.snapshot)..=self.through).contains(&time)
+    }
+}
+
+/// One read from one store.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Piece {
+    /// The position of that store's holdings among those given to [`cover`].
+    pub source: usize,
+    pub range: PlaceRange,
+    pub after: Time,
+    pub through: Time,
+}
+
+/// The first stretch of data that nobody holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("no copy at hand has places {range} after time {after} through time {through}")]
+pub struct Gap {
+    pub range: PlaceRange,
+    pub after: Time,
+    pub through: Time,
+}
+
+/// Covers `range` from the beginning through `through`, preferring earlier sources.
+pub fn cover(range: PlaceRange, through: Time, sources: &[impl AsRef<[Holding]>]) -> Result<Vec<Piece>, Gap> {
+    let numbered = sources.iter().enumerate();
+    let holdings: Vec<_> = numbered.flat_map(|(source, all)| all.as_ref().iter().map(move |h| (source, h))).collect();
+    let mut pieces: Vec<Piece> = Vec::new();
+    for range in cut(range, holdings.iter().map(|(_, holding)| holding.range)) {
+        let useful = holdings.iter().filter(|(_, holding)| holding.range.covers(range) && holding.snapshot <= through);
+        let useful: Vec<_> = useful.copied().collect();
+        for piece in chain(range, through, &useful)? {
+            let continued = pieces.iter_mut().rev().find(|earlier| {
+                (earlier.source, earlier.after, earlier.through) == (piece.source, piece.after, piece.through)
+                    && earlier.range.last + 1 == range.first
+            });
+            match continued {
+                Some(earlier) => earlier.range.last = range.last,
+                None => pieces.push(piece),
+            }
+        }
+    }
+    Ok(pieces)
+}
+
+/// Chains holdings that all cover `range`, from the first base that leads to `through`.
+fn chain(range: PlaceRange, through: Time, holdings: &[(usize, &Holding)]) -> Result<Vec<Piece>, Gap> {
+    if through == Time::MIN {
+        return Ok(Vec::new());
+    }
+    let mut reached = Time::MIN;
+    for &base in holdings.iter().filter(|(_, holding)| holding.after == Time::MIN) {
+        let (mut pieces, mut after, mut next) = (Vec::new(), Time::MIN, Some(base));
+        while let Some((source, holding)) = next {
+            pieces.push(Piece { source, range, after, through: holding.through.min(through) });
+            after = holding.through;
+            if after >= through {
+                return Ok(pieces);
+            }
+            next = holdings.iter().copied().find(|(_, holding)| holding.can_cut_at(after) && holding.through > after);
+        }
+        reached = reached.max(after);
+    }
+    let resumes = holdings.iter().map(|(_, holding)| holding.after).filter(|&after| after > reached);
+    Err(Gap { range, after: reached, through: resumes.fold(through, Time::min) })
+}
+
+/// Cuts `range` so that no part crosses an edge of any of `others`.
+pub(crate) fn cut(range: PlaceRange, others: impl Iterator<Item = PlaceRange>) -> Vec<PlaceRange> {
+    let edges = others.flat_map(|other| [other.first, other.last.wrapping_add(1)]);
+    let mut firsts: Vec<_> = edges.chain([range.first]).filter(|&first| range.contains(first)).collect();
+    firsts.sort_unstable();
+    firsts.dedup();
+    let lasts = firsts.iter().skip(1).map(|next| next - 1).chain([range.last]);
+    firsts.iter().zip(lasts).map(|(&first, last)| PlaceRange::new(first, last)).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn holding() -> impl Strategy<Value = Holding> {
+        (0..3u64, 0..4u64, prop_oneof![Just(0), 0..8u64], 1..8u64, 0..8u64).prop_map(
+            |(first, wide, after, long, at)| {
+                let snapshot = Time(if after == 0 { at.min(long) } else { 0 });
+                let range = PlaceRange::new(first, first + wide);
+                Holding { range, after: Time(after), through: Time(after + long), snapshot }
+            },
+        )
+    }
+
+    fn can_read(holdings: &[Holding], place: u64, after: u64, through: u64) -> bool {
+        holdings.iter().any(|h| {
+            let inside = h.range.contains(place) && h.after.0 <= after && through <= h.through.0;
+            inside && (after == 0 || after >= h.snapshot.0) && through >= h.snapshot.0
+        })
+    }
+
+    fn can_reach(holdings: &[Holding], place: u64, through: u64) -> bool {
+        through == 0 || (0..through).any(|a| can_read(holdings, place, a, through) && can_reach(holdings, place, a))
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(3000))]
+        #[test]
+        fn a_cover_is_found_whenever_one_exists_and_has_everything_once(
+            sources in prop::collection::vec(prop::collection::vec(holding(), 0..6), 1..4), through in 0..9u64,
+        ) {
+            let found = cover(PlaceRange::new(1, 3), Time(through), &sources);
+            prop_assert_eq!(found.is_ok(), (1..=3).all(|place| can_reach(&sources.concat(), place, through)));
+            let Ok(pieces) = found else { return Ok(()) };
+            for (place, time) in (0..5).flat_map(|place| (1..12).map(move |time| (place, time))) {
+                let having = pieces.iter().filter(|p| p.range.contains(place) && p.after.0 < time && time <= p.through.0);
+                let having: Vec<_> = having.collect();
+                prop_assert_eq!(having.len(), usize::from((1..=3).contains(&place) && time <= through));
+                prop_assert!(having.iter().all(|p| can_read(&sources[p.source], place, p.after.0, p.through.0)));
+            }
+        }
+    }
+}

@@ -1,0 +1,62 @@
+//! Decides which shards to snapshot, and how large a log segment may grow.
+//!
+//! The aim is a disk within three times the live data plus 32 MiB. Snapshots fall due at twice the
+//! live data plus 16 MiB, which leaves room for the one being written and for the log meanwhile.
+//! At that point the log is about as large as the snapshots, so each byte is written about twice.
+
+use trace::{PlaceRange, PlaceSet, Time};
+
+use crate::index::{Index, Kind, Listing};
+
+const SLACK_BYTES: u64 = 16 << 20;
+/// A tiny tick costs more to replay than its bytes suggest.
+const MIN_TICK_BYTES: u64 = 512;
+/// However low the estimates, a snapshot is not rewritten for its own size more often than this.
+const MIN_SNAPSHOT_LIFE_MS: u64 = 20_000;
+const MIN_SEGMENT_BYTES: u64 = 2 << 20;
+const MAX_SEGMENT_BYTES: u64 = 128 << 20;
+
+/// The log is freed a segment at a time, so a segment is a small share of the whole.
+pub(crate) fn segment_is_full(index: &Index, segment: &Listing) -> bool {
+    let bytes = index.bytes(Kind::Segment) + index.bytes(Kind::Snapshot);
+    weight_bytes(segment) >= (bytes / 16).clamp(MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES)
+}
+
+fn weight_bytes(listing: &Listing) -> u64 {
+    listing.bytes.max(listing.ticks * MIN_TICK_BYTES)
+}
+
+/// The ranges of `live` whose snapshots would free the most.
+pub(crate) fn due(index: &Index, live: &[(PlaceRange, u64)]) -> Vec<PlaceRange> {
+    let places: PlaceSet = live.iter().map(|(range, _)| *range).collect();
+    // A file that is kept only for other places can't be freed by any of these snapshots.
+    let [segments, snapshots] = [Kind::Segment, Kind::Snapshot].map(|kind| {
+        Vec::from_iter(index.of_kind(kind).filter(|listing| !listing.spans.places().intersection(&places).is_empty()))
+    });
+    let [log_bytes, snapshot_bytes] =
+        [&segments, &snapshots].map(|files| files.iter().map(|listing| weight_bytes(listing)).sum::<u64>());
+    let live_bytes = share_bytes(live, &places);
+    if log_bytes + snapshot_bytes <= live_bytes.saturating_mul(2).saturating_add(SLACK_BYTES) {
+        return Vec::new();
+    }
+    let pinned = if log_bytes > (live_bytes + SLACK_BYTES) / 2 {
+        segments[0].spans.places()
+    } else {
+        let now = segments.iter().map(|segment| segment.spans.through()).max().unwrap_or(Time::MIN);
+        let bloated = snapshots.iter().filter(|snapshot| {
+            let age_ms = now.0.saturating_sub(snapshot.spans.through().0);
+            age_ms >= MIN_SNAPSHOT_LIFE_MS && snapshot.bytes / 3 * 2 > share_bytes(live, &snapshot.spans.places())
+        });
+        bloated.flat_map(|snapshot| Vec::from(snapshot.spans.places())).collect()
+    };
+    live.iter().map(|(range, _)| *range).filter(|range| pinned.overlaps(*range)).collect()
+}
+
+/// The live bytes in `places`, taking each range's to be evenly spread.
+fn share_bytes(live: &[(PlaceRange, u64)], places: &PlaceSet) -> u64 {
+    let shares = live.iter().map(|&(range, bytes)| {
+        let common = places.ranges().iter().filter_map(|other| other.intersection(range));
+        (u128::from(bytes) * common.map(PlaceRange::width).sum::<u128>() / range.width().max(1)) as u64
+    });
+    shares.fold(0, u64::saturating_add)
+}

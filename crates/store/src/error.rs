@@ -1,0 +1,76 @@
+//! What can go wrong on a disk.
+
+use std::path::{Path, PathBuf};
+use std::{fmt, io};
+
+use trace::{Generation, PlaceSet, Time};
+
+use crate::Gap;
+
+pub type Result<T> = std::result::Result<T, Error>;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("can't {action} {path}: {source}")]
+    Io { action: &'static str, path: PathBuf, source: io::Error },
+    #[error("{0} is open in another process; stop that one, or give this node a folder of its own")]
+    Locked(PathBuf),
+    #[error("{path} is in format {found} and this release reads format {supported}; use the release that wrote it")]
+    Format { path: PathBuf, found: u32, supported: u32 },
+    #[error("{0} belongs to another cluster; check the seeds, or give this node an empty folder")]
+    OtherCluster(PathBuf),
+    #[error("this disk has not yet entered generation {0}, so it can't tell what was committed; ask again shortly")]
+    Behind(Generation),
+    #[error("generation {generation}, starting at time {start}, is behind what this disk knows to be committed")]
+    Ahead { generation: Generation, start: Time },
+    #[error("tick {time} of generation {generation} can't be logged: {reason}")]
+    Refused { generation: Generation, time: Time, reason: &'static str },
+    #[error("an earlier write to {0} failed, so the snapshot must be started again")]
+    Abandoned(PathBuf),
+    #[error(transparent)]
+    Missing(#[from] Gap),
+    #[error("{0}; another copy must supply it")]
+    Damaged(Damage),
+}
+
+impl Error {
+    pub fn is_disk_full(&self) -> bool {
+        use io::ErrorKind::{QuotaExceeded, StorageFull};
+        matches!(self, Self::Io { source, .. } if matches!(source.kind(), StorageFull | QuotaExceeded))
+    }
+}
+
+/// Says what was being done to which file.
+pub(crate) fn during<'a>(action: &'static str, path: &'a Path) -> impl FnOnce(io::Error) -> Error + 'a {
+    move |source| Error::Io { action, path: path.to_owned(), source }
+}
+
+/// Something that a file should hold and doesn't: at most `places`, at the times in (`after`, `through`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Damage {
+    pub path: PathBuf,
+    pub harm: Harm,
+    pub places: PlaceSet,
+    pub after: Time,
+    pub through: Time,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Harm {
+    /// The last record of a log segment is incomplete, as a crash leaves it. It matters only if that tick committed.
+    TornTail,
+    /// Bytes that had been synced are changed, unreadable or gone.
+    Corrupt,
+}
+
+impl fmt::Display for Damage {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { path, places, after, through, .. } = self;
+        match self.harm {
+            Harm::TornTail => write!(f, "{} ends in an incomplete record, after time {after}", path.display()),
+            Harm::Corrupt => {
+                write!(f, "{} is damaged in places {:?}, times {after} to {through}", path.display(), places.ranges())
+            }
+        }
+    }
+}

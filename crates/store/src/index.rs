@@ -1,0 +1,198 @@
+//! What each file is good for, in memory. No I/O happens here.
+//!
+//! The readable spans of different files never overlap: a snapshot takes over its places' past from
+//! every older file. A file goes when nothing is left of its spans. Damage does not take from those
+//! spans, so what is left of a damaged file stays until its data is safe elsewhere.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use trace::{Generation, PlaceRange, PlaceSet, Time};
+
+use crate::cover::{Holding, cut};
+use crate::error::{Damage, Error, Harm, Result};
+use crate::record::RecordFile;
+use crate::span::{Span, Spans};
+
+/// Beyond this, damage is still taken out of the holdings but no longer listed.
+const MAX_REPORTS: usize = 1024;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Kind {
+    Segment,
+    Snapshot,
+}
+
+/// One file, as far as it is known.
+pub(crate) struct Listing {
+    pub file: Arc<RecordFile>,
+    pub kind: Kind,
+    /// In which the file was written. A segment holds ticks of only that one.
+    pub generation: Generation,
+    pub bytes: u64,
+    pub ticks: u64,
+    /// What the file is kept for.
+    pub spans: Spans,
+    /// Those spans, less what is known to be damaged.
+    pub readable: Spans,
+}
+
+impl Listing {
+    pub fn empty(file: Arc<RecordFile>, kind: Kind, generation: Generation) -> Self {
+        Self { file, kind, generation, bytes: 0, ticks: 0, spans: Spans::default(), readable: Spans::default() }
+    }
+
+    pub fn add(&mut self, span: Span) {
+        self.spans.add(span.clone());
+        self.readable.add(span);
+    }
+
+    pub fn release(&mut self, span: &Span) {
+        self.spans.remove(span);
+        self.readable.remove(span);
+    }
+
+    pub fn damage(&self, harm: Harm, Span { places, after, through }: Span) -> Damage {
+        Damage { path: self.file.path.clone(), harm, places, after, through }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Index {
+    /// By their numbers, which is oldest first.
+    pub files: BTreeMap<u64, Listing>,
+    /// Until one is entered, the log's tail may hold ticks that never committed.
+    pub entered: Option<Generation>,
+    /// The segment that is being appended to.
+    pub active: Option<u64>,
+    pub next_number: u64,
+    pub reports: Vec<Damage>,
+}
+
+impl Index {
+    pub fn take_number(&mut self) -> u64 {
+        self.next_number += 1;
+        self.next_number - 1
+    }
+
+    pub fn of_kind(&self, kind: Kind) -> impl Iterator<Item = &Listing> {
+        self.files.values().filter(move |listing| listing.kind == kind)
+    }
+
+    pub fn bytes(&self, kind: Kind) -> u64 {
+        self.of_kind(kind).map(|listing| listing.bytes).sum()
+    }
+
+    pub fn require(&self, generation: Generation) -> Result<()> {
+        if self.entered >= Some(generation) { Ok(()) } else { Err(Error::Behind(generation)) }
+    }
+
+    /// Whether a generation with this start would undo something that the disk knows to be committed.
+    pub fn is_ahead_of(&self, generation: Generation, start: Time) -> bool {
+        let mut earlier = self.of_kind(Kind::Snapshot).filter(|snapshot| snapshot.generation < generation);
+        self.entered > Some(generation)
+            || self.files.values().any(|listing| listing.generation > generation)
+            || earlier.any(|snapshot| snapshot.readable.through() > start)
+    }
+
+    /// Lists the files found at a start, oldest first.
+    pub fn add_surveyed(&mut self, listings: Vec<Listing>) {
+        let newest = listings.iter().map(|listing| listing.spans.through()).fold(Time(1), Time::max);
+        for mut listing in listings {
+            if listing.kind == Kind::Segment {
+                self.add_segment(listing);
+                continue;
+            }
+            if listing.spans.is_empty() {
+                // It no longer says what it is of, so it stays until everything has been saved afresh.
+                listing.spans.add(Span::new(PlaceRange::ALL, Time::MIN, newest));
+            }
+            self.add_snapshot(listing);
+        }
+    }
+
+    /// Notes that a segment was cut to `bytes`.
+    pub fn shorten(&mut self, number: u64, bytes: u64) {
+        self.files.entry(number).and_modify(|listing| listing.bytes = bytes);
+    }
+
+    /// Lists a synced snapshot, which takes over from all that it makes needless.
+    pub fn add_snapshot(&mut self, mut snapshot: Listing) {
+        let through = snapshot.spans.through();
+        for later in self.of_kind(Kind::Snapshot).filter(|other| other.readable.through() > through) {
+            snapshot.release(&Span::new(later.readable.places(), Time::MIN, through));
+        }
+        let taken = Span::new(snapshot.readable.places(), Time::MIN, through);
+        for other in self.files.values_mut() {
+            other.release(&taken);
+        }
+        self.files.insert(snapshot.file.number, snapshot);
+    }
+
+    /// Lists a segment, less what snapshots already hold.
+    pub fn add_segment(&mut self, mut segment: Listing) {
+        for snapshot in self.of_kind(Kind::Snapshot) {
+            snapshot.readable.iter().for_each(|span| segment.release(span));
+        }
+        self.files.insert(segment.file.number, segment);
+    }
+
+    /// Adds a synced record to the active segment, which is now `bytes` long.
+    pub fn add_tick(&mut self, span: Span, bytes: u64) {
+        let Some(mut segment) = self.active.and_then(|number| self.files.remove(&number)) else { return };
+        segment.bytes = bytes;
+        segment.ticks += 1;
+        segment.add(span);
+        self.add_segment(segment);
+    }
+
+    /// Takes damage out of the holdings, and reports it unless that is no news.
+    pub fn lose(&mut self, number: u64, lost: Span) {
+        let Some(listing) = self.files.get_mut(&number) else { return };
+        if !listing.readable.within(&lost).is_empty() {
+            listing.readable.remove(&lost);
+            let damage = listing.damage(Harm::Corrupt, lost);
+            self.report(damage);
+        }
+    }
+
+    pub fn report(&mut self, damage: Damage) {
+        match damage.harm {
+            Harm::TornTail => tracing::info!("{damage}"),
+            Harm::Corrupt => tracing::warn!("{damage}"),
+        }
+        if self.reports.len() < MAX_REPORTS {
+            self.reports.push(damage);
+        }
+    }
+
+    /// Unlists the files that are no longer needed. Dropping the result deletes them, so unlock first.
+    #[must_use]
+    pub fn collect(&mut self) -> Vec<Listing> {
+        let needless = self.files.extract_if(.., |&n, listing| listing.spans.is_empty() && Some(n) != self.active);
+        needless.map(|(_, listing)| listing).inspect(|listing| listing.file.set_discarded(true)).collect()
+    }
+
+    /// Joins the files' spans into as few holdings as possible.
+    pub fn holdings(&self) -> Vec<Holding> {
+        let mut spans: Vec<_> =
+            self.files.values().flat_map(|listing| listing.readable.iter().map(|span| (listing.kind, span))).collect();
+        spans.sort_by_key(|(_, span)| span.after);
+        let mut alike: BTreeMap<_, Vec<PlaceRange>> = BTreeMap::new();
+        for range in cut(PlaceRange::ALL, spans.iter().flat_map(|(_, span)| span.places.ranges()).copied()) {
+            let mut runs: Vec<(Time, Time, Time)> = Vec::new();
+            for (kind, span) in spans.iter().filter(|(_, span)| span.places.covers(range)) {
+                match (runs.last_mut(), kind) {
+                    (_, Kind::Snapshot) => runs.push((span.after, span.through, span.through)),
+                    (Some((_, through, _)), _) if *through == span.after => *through = span.through,
+                    _ => runs.push((span.after, span.through, Time::MIN)),
+                }
+            }
+            runs.into_iter().for_each(|run| alike.entry(run).or_default().push(range));
+        }
+        let holdings = alike.into_iter().flat_map(|((after, through, snapshot), ranges)| {
+            Vec::from(PlaceSet::from(ranges)).into_iter().map(move |range| Holding { range, after, through, snapshot })
+        });
+        holdings.collect()
+    }
+}

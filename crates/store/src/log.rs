@@ -1,0 +1,156 @@
+//! The log: one record and one sync a tick, in segments.
+//!
+//! A segment is appended to by one run of the process, in one generation, and never after a failure.
+//! So only its last record can be torn, and ticks that never committed can only be at its end. Each
+//! record names the tick before it, so a reader notices any that is missing.
+
+use std::fs::File;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use trace::{Generation, PlaceRange, PlaceSet, Time};
+
+use crate::disk::{self, Hint};
+use crate::error::{Damage, Harm, Result};
+use crate::index::{Kind, Listing};
+use crate::record::{Extent, Record, RecordFile};
+use crate::span::Span;
+
+pub(crate) const EXTENSION: &str = "log";
+/// Synced bytes leave the page cache in steps of this size.
+const EVICT_BYTES: u64 = 2 << 20;
+
+/// All that one node saves of one tick.
+#[derive(Clone, Debug)]
+pub struct TickRecord {
+    pub generation: Generation,
+    /// The tick before this one, or the generation's start.
+    pub previous: Time,
+    pub time: Time,
+    /// The places for which `parts` are all of this tick's updates.
+    pub held: PlaceSet,
+    pub parts: Vec<Part>,
+}
+
+/// One sorted batch of one table, all within `range`. Damage to its bytes costs only that range.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Part {
+    pub range: PlaceRange,
+    pub table: u64,
+    pub batch: Vec<Bytes>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct TickHead {
+    generation: Generation,
+    pub previous: Time,
+    pub time: Time,
+    held: PlaceSet,
+    parts: Vec<PartHead>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct PartHead {
+    pub range: PlaceRange,
+    pub table: u64,
+    chunks: usize,
+}
+
+impl Record<TickHead> {
+    pub fn parts(&self) -> impl Iterator<Item = (&PartHead, &[Extent])> {
+        let mut rest = &self.chunks[..];
+        self.head.parts.iter().map_while(move |part| Some((part, rest.split_off(..part.chunks)?)))
+    }
+}
+
+/// The segment that is being appended to.
+pub(crate) struct Segment {
+    pub file: Arc<RecordFile>,
+    handle: File,
+    /// All of which are synced.
+    pub bytes: u64,
+}
+
+impl Segment {
+    pub fn create(file: RecordFile) -> Result<Self> {
+        file.set_discarded(true);
+        let handle = disk::create(&file.path)?;
+        disk::sync_entry(&file.path)?;
+        file.set_discarded(false);
+        Ok(Self { file: Arc::new(file), handle, bytes: 0 })
+    }
+
+    /// Writes and syncs. A failure consumes the segment, so it can't be tried again.
+    pub fn append(mut self, record: &TickRecord) -> Result<Self> {
+        let &TickRecord { generation, previous, time, ref held, ref parts } = record;
+        let chunks: Vec<_> = parts.iter().flat_map(|part| &part.batch).collect();
+        let parts =
+            parts.iter().map(|part| PartHead { range: part.range, table: part.table, chunks: part.batch.len() });
+        let head = TickHead { generation, previous, time, held: held.clone(), parts: parts.collect() };
+        let written = self.file.append(&self.handle, self.bytes, &head, &chunks);
+        let end =
+            written.and_then(|end| disk::sync(&self.handle, &self.file.path).map(|()| end)).inspect_err(|_| {
+                // The page cache may hold what the disk does not, and a restart must not find it there.
+                let _ = self.handle.set_len(self.bytes);
+            })?;
+        let [from, to] = [self.bytes, end].map(|offset| offset - offset % EVICT_BYTES);
+        let _ = disk::hint(&self.handle, Hint::Evict, from..to);
+        self.bytes = end;
+        Ok(self)
+    }
+}
+
+/// Lists a segment from its heads. Only the last record's chunks are verified, as only they can be torn.
+pub(crate) fn survey(file: Arc<RecordFile>, reports: &mut Vec<Damage>) -> Result<Listing> {
+    let mut source = file.open()?;
+    let mut listing = Listing::empty(file, Kind::Segment, Generation::default());
+    listing.bytes = source.bytes;
+    let (mut offset, mut last) = (0, None::<Record<TickHead>>);
+    let time_of = |last: &Option<Record<TickHead>>| last.as_ref().map_or(Time::MIN, |record| record.head.time);
+    while let Some((start, record)) = source.find_record::<TickHead>(offset) {
+        let TickHead { generation, previous, time, ref held, .. } = record.head;
+        if start > offset {
+            reports.push(listing.damage(Harm::Corrupt, Span::new(held.clone(), time_of(&last), previous)));
+        }
+        listing.generation = generation;
+        listing.ticks += 1;
+        listing.add(Span::new(held.clone(), previous, time));
+        offset = record.end;
+        last = Some(record);
+    }
+    if offset < source.bytes {
+        reports.push(listing.damage(Harm::TornTail, Span::new(PlaceSet::all(), time_of(&last), Time::MAX)));
+    } else if let Some(record) = last {
+        let torn = record.parts().filter(|(_, chunks)| chunks.iter().any(|&chunk| source.chunk(chunk).is_none()));
+        let torn: PlaceSet = torn.map(|(part, _)| part.range).collect();
+        if !torn.is_empty() {
+            let lost = Span::new(torn, record.head.previous, record.head.time);
+            listing.readable.remove(&lost);
+            reports.push(listing.damage(Harm::TornTail, lost));
+        }
+    }
+    Ok(listing)
+}
+
+/// Cuts off the ticks later than `end`, and returns the segment's new length.
+pub(crate) fn void_after(file: &RecordFile, end: Time) -> Result<u64> {
+    let (mut source, mut offset) = (file.open()?, 0);
+    while let Some((start, record)) = source.find_record::<TickHead>(offset) {
+        if record.head.time > end {
+            return disk::truncate(&file.path, start).map(|()| start);
+        }
+        offset = record.end;
+    }
+    Ok(source.bytes)
+}
+
+/// The times of a segment's ticks, as far as they can be read.
+pub(crate) fn tick_times(file: &RecordFile) -> Result<Vec<Time>> {
+    let (mut source, mut offset, mut times) = (file.open()?, 0, Vec::new());
+    while let Some((_, record)) = source.find_record::<TickHead>(offset) {
+        times.push(record.head.time);
+        offset = record.end;
+    }
+    Ok(times)
+}

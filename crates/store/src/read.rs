@@ -1,0 +1,234 @@
+//! Reads files back, for those who load a shard and for the scrub.
+//!
+//! A read that ends without an error has given all that was asked for, once, and verified. Whatever
+//! it finds damaged leaves the holdings before the error is returned.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use trace::{PlaceRange, PlaceSet, Time};
+
+use crate::Store;
+use crate::disk::Hint;
+use crate::error::{Damage, Error, Harm, Result};
+use crate::index::{Kind, Listing};
+use crate::log::TickHead;
+use crate::record::{Extent, RecordFile, Source};
+use crate::snapshot::{Description, SnapshotHead};
+use crate::span::{Span, Spans};
+
+/// An entry holds about this much.
+const ENTRY_BYTES: u64 = 1 << 20;
+/// A snapshot is fetched this far ahead of its reader.
+const PREFETCH_BYTES: u64 = 16 << 20;
+
+/// One step of a read. Snapshots come first, then ticks in order.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Entry {
+    /// The chunks that follow are a snapshot of `places`, and these are what it was written with.
+    Snapshot { places: PlaceSet, since: Time, through: Time, ticks: Vec<Time> },
+    /// The chunks that follow, if any, are this tick's.
+    Tick(Time),
+    /// The next chunks of a sorted batch, which goes on until an entry says `last`. The chunks may
+    /// reach beyond `places`, and **only the updates within `places` belong to the read**.
+    Chunks { table: u64, places: PlaceSet, chunks: Vec<Bytes>, last: bool },
+}
+
+/// How far a scan has come. It is always between records.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Position {
+    pub offset: u64,
+    /// Every tick through this time has been accounted for.
+    time: Time,
+}
+
+/// Chunks whose head has been read.
+struct Run {
+    table: u64,
+    places: PlaceSet,
+    chunks: VecDeque<Extent>,
+    last: bool,
+    /// What is lost if one of them is damaged.
+    stake: Span,
+}
+
+/// A pass over what is wanted of one file.
+pub(crate) struct Scan {
+    pub file: Arc<RecordFile>,
+    kind: Kind,
+    wanted: Spans,
+    /// All that the file should hold, in one span.
+    whole: Span,
+    pub position: Position,
+    runs: VecDeque<Run>,
+    prefetched_bytes: u64,
+    ended: bool,
+}
+
+/// An entry, the end of the file, or what turned out to be lost.
+pub(crate) type Step = std::result::Result<Option<Entry>, Span>;
+
+impl Scan {
+    pub fn new(listing: &Listing, wanted: Spans, position: Position) -> Self {
+        Self {
+            file: listing.file.clone(),
+            kind: listing.kind,
+            wanted,
+            whole: Span::new(listing.spans.places(), Time::MIN, listing.spans.through()),
+            position,
+            runs: VecDeque::new(),
+            prefetched_bytes: position.offset,
+            ended: false,
+        }
+    }
+
+    pub fn is_between_records(&self) -> bool {
+        self.runs.is_empty()
+    }
+
+    /// After a loss, the scan can go on to find more.
+    pub fn step(&mut self, source: &mut Source) -> Step {
+        loop {
+            if let Some(run) = self.runs.pop_front() {
+                return self.read_run(source, run);
+            }
+            if self.ended {
+                return Ok(None);
+            }
+            let entry = match self.kind {
+                Kind::Segment => self.next_tick(source)?,
+                Kind::Snapshot => self.next_of_snapshot(source)?,
+            };
+            if entry.is_some() {
+                return Ok(entry);
+            }
+        }
+    }
+
+    fn read_run(&mut self, source: &mut Source, mut run: Run) -> Step {
+        let (mut chunks, mut bytes) = (Vec::new(), 0);
+        while bytes < ENTRY_BYTES
+            && let Some(extent) = run.chunks.pop_front()
+        {
+            chunks.push(source.chunk(extent).ok_or_else(|| run.stake.clone())?);
+            bytes += extent.bytes;
+        }
+        let last = run.last && run.chunks.is_empty();
+        let entry = Entry::Chunks { table: run.table, places: run.places.clone(), chunks, last };
+        if !run.chunks.is_empty() {
+            self.runs.push_front(run);
+        }
+        Ok(Some(entry))
+    }
+
+    fn next_tick(&mut self, source: &mut Source) -> Step {
+        let Some((_, record)) = source.find_record::<TickHead>(self.position.offset) else {
+            self.ended = true;
+            return self.skip_to(self.whole.through).map(|()| None);
+        };
+        let TickHead { previous, time, .. } = record.head;
+        self.skip_to(previous)?;
+        self.position = Position { offset: record.end, time };
+        self.ended = time >= self.wanted.through();
+        let wanted = self.wanted.places_at(time);
+        for (part, chunks) in record.parts().filter(|(part, _)| wanted.overlaps(part.range)) {
+            if let Some((first, last)) = chunks.first().zip(chunks.last()) {
+                source.hint(Hint::Prefetch, first.offset..last.offset + last.bytes);
+            }
+            self.runs.push_back(Run {
+                table: part.table,
+                places: wanted.intersection(&part.range.into()),
+                chunks: chunks.iter().copied().collect(),
+                last: true,
+                stake: Span::new(part.range, previous, time),
+            });
+        }
+        Ok((!wanted.is_empty()).then_some(Entry::Tick(time)))
+    }
+
+    /// Passes over times for which the file has no record, which is a loss if any are wanted.
+    fn skip_to(&mut self, time: Time) -> std::result::Result<(), Span> {
+        let after = std::mem::replace(&mut self.position.time, time);
+        if after >= time {
+            return Ok(());
+        }
+        let skipped = Span::new(PlaceRange::ALL, after, time);
+        if self.wanted.within(&skipped).is_empty() { Ok(()) } else { Err(skipped) }
+    }
+
+    fn next_of_snapshot(&mut self, source: &mut Source) -> Step {
+        while self.prefetched_bytes < self.position.offset + PREFETCH_BYTES {
+            source.hint(Hint::Prefetch, self.prefetched_bytes..self.prefetched_bytes + ENTRY_BYTES);
+            self.prefetched_bytes += ENTRY_BYTES;
+        }
+        let behind = self.position.offset - self.position.offset % PREFETCH_BYTES;
+        source.hint(Hint::Evict, behind.saturating_sub(PREFETCH_BYTES)..behind);
+        let Some(record) = source.record(self.position.offset) else {
+            self.ended = true;
+            return Err(self.whole.clone());
+        };
+        self.position.offset = record.end;
+        let places = self.wanted.places();
+        match record.head {
+            SnapshotHead::Begin(Description { since, through, ticks, .. }) => {
+                return Ok(Some(Entry::Snapshot { places, since, through, ticks }));
+            }
+            SnapshotHead::Chunks { table, last } => {
+                self.runs.push_back(Run {
+                    table,
+                    places,
+                    chunks: record.chunks.into(),
+                    last,
+                    stake: self.whole.clone(),
+                });
+            }
+            SnapshotHead::End => self.ended = true,
+        }
+        Ok(None)
+    }
+}
+
+/// The entries of one read. An error is the last of them. Its files stay on the disk until it is done with them.
+pub struct Entries {
+    store: Store,
+    scans: VecDeque<Scan>,
+    /// Of the first scan.
+    source: Option<Source>,
+}
+
+impl Entries {
+    pub(crate) fn new(store: Store, scans: VecDeque<Scan>) -> Self {
+        Self { store, scans, source: None }
+    }
+
+    fn advance(&mut self) -> Result<Option<Entry>> {
+        while let Some(scan) = self.scans.front_mut() {
+            let source = match &mut self.source {
+                Some(source) => source,
+                closed => closed.insert(scan.file.open()?),
+            };
+            match scan.step(source) {
+                Ok(Some(entry)) => return Ok(Some(entry)),
+                Ok(None) => source.hint(Hint::Evict, 0..source.bytes),
+                Err(lost) => {
+                    self.store.change(|index| index.lose(scan.file.number, lost.clone()));
+                    let (path, Span { places, after, through }) = (scan.file.path.clone(), lost);
+                    return Err(Error::Damaged(Damage { path, harm: Harm::Corrupt, places, after, through }));
+                }
+            }
+            self.source = None;
+            self.scans.pop_front();
+        }
+        Ok(None)
+    }
+}
+
+impl Iterator for Entries {
+    type Item = Result<Entry>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        self.advance().inspect_err(|_| self.scans.clear()).transpose()
+    }
+}

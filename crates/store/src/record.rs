@@ -1,0 +1,186 @@
+//! The one layout of log segments and snapshots: a file is a row of records.
+//!
+//! ```text
+//! marker: u64 | head length: u32 | head checksum: u32 | head, with each chunk's length and checksum | chunks
+//! ```
+//!
+//! A reader can hop from head to head without touching the chunks, and verifies each chunk by itself.
+//! The marker is drawn at random for each file and kept in its name, and a head's checksum covers its
+//! offset. So after damage the next record can be found again, and neither a user's data nor a block
+//! that landed in the wrong place can pass for one.
+
+use std::fs::{self, File};
+use std::hash::{BuildHasher, RandomState};
+use std::io::{self, IoSlice};
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use bytes::{Buf, BufMut, Bytes};
+use crc_fast::crc32_iscsi as checksum;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::disk::{self, Hint};
+use crate::error::{Result, during};
+
+const PREFIX_BYTES: usize = 16;
+/// Small reads are served from a buffer of this size.
+const WINDOW_BYTES: usize = 8 << 10;
+
+/// A file of records. Once discarded, it is deleted when its last reader lets go.
+pub(crate) struct RecordFile {
+    pub path: PathBuf,
+    /// Rises with each file that a store makes.
+    pub number: u64,
+    marker: u64,
+    discarded: AtomicBool,
+}
+
+impl RecordFile {
+    /// Names a file that is yet to be created.
+    pub fn name(directory: &Path, number: u64, extension: &str) -> Self {
+        let marker = RandomState::new().hash_one(number);
+        let path = directory.join(format!("{number:010}-{marker:016x}.{extension}"));
+        Self { path, number, marker, discarded: AtomicBool::new(false) }
+    }
+
+    /// `None` if the name is not one of ours.
+    pub fn existing(path: PathBuf) -> Option<Self> {
+        let (number, marker) = path.file_stem()?.to_str()?.split_once('-')?;
+        let (number, marker) = (number.parse().ok()?, u64::from_str_radix(marker, 16).ok()?);
+        Some(Self { path, number, marker, discarded: AtomicBool::new(false) })
+    }
+
+    pub fn set_discarded(&self, discarded: bool) {
+        self.discarded.store(discarded, Ordering::Release);
+    }
+
+    /// Writes a record to `file`, which is `offset` bytes long, and returns its new length.
+    pub fn append(&self, file: &File, offset: u64, head: &impl Serialize, chunks: &[&Bytes]) -> Result<u64> {
+        let sums: Vec<_> = chunks.iter().map(|chunk| (chunk.len() as u64, checksum(chunk))).collect();
+        let head = postcard::to_stdvec(&(head, sums)).expect("heads are plain data");
+        let mut prefix = Vec::with_capacity(PREFIX_BYTES);
+        prefix.put_u64_le(self.marker);
+        prefix.put_u32_le(head.len() as u32);
+        prefix.put_u32_le(head_checksum(&head, offset));
+        let pieces = [&prefix[..], &head].into_iter().chain(chunks.iter().map(|chunk| &chunk[..]));
+        let mut slices: Vec<_> = pieces.map(IoSlice::new).collect();
+        let bytes: usize = slices.iter().map(|slice| slice.len()).sum();
+        disk::write_all(file, &mut slices).map_err(during("write", &self.path))?;
+        Ok(offset + bytes as u64)
+    }
+
+    /// A file that has vanished reads as an empty one.
+    pub fn open(&self) -> Result<Source> {
+        let (file, bytes) = match File::open(&self.path).and_then(|file| Ok((file.metadata()?.len(), file))) {
+            Ok((bytes, file)) => (Some(file), bytes),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => (None, 0),
+            Err(error) => return Err(during("open", &self.path)(error)),
+        };
+        Ok(Source { file, bytes, marker: self.marker, window: Vec::new(), window_offset: 0 })
+    }
+}
+
+impl Drop for RecordFile {
+    fn drop(&mut self) {
+        if *self.discarded.get_mut() {
+            // A file that stays holds only what is true, and is discarded again at the next start.
+            let _ = fs::remove_file(&self.path);
+        }
+    }
+}
+
+fn head_checksum(head: &[u8], offset: u64) -> u32 {
+    checksum(head) ^ checksum(&offset.to_le_bytes())
+}
+
+/// Where a chunk is, and what it must sum to.
+#[derive(Clone, Copy)]
+pub(crate) struct Extent {
+    pub offset: u64,
+    pub bytes: u64,
+    checksum: u32,
+}
+
+pub(crate) struct Record<H> {
+    pub head: H,
+    pub chunks: Vec<Extent>,
+    /// Where the next record starts. It is beyond the file's end if this one is cut short.
+    pub end: u64,
+}
+
+/// An open file. Whatever can't be read, for any reason, is `None`.
+pub(crate) struct Source {
+    file: Option<File>,
+    /// The length when it was opened.
+    pub bytes: u64,
+    marker: u64,
+    window: Vec<u8>,
+    window_offset: u64,
+}
+
+impl Source {
+    pub fn record<H: DeserializeOwned>(&mut self, offset: u64) -> Option<Record<H>> {
+        let prefix = self.read(offset, PREFIX_BYTES as u64)?;
+        let mut prefix = &prefix[..];
+        let (marker, head_bytes, sum) = (prefix.get_u64_le(), u64::from(prefix.get_u32_le()), prefix.get_u32_le());
+        if marker != self.marker {
+            return None;
+        }
+        let mut end = offset + PREFIX_BYTES as u64;
+        let head = self.read(end, head_bytes).filter(|head| head_checksum(head, offset) == sum)?;
+        let (head, sums): (H, Vec<(u64, u32)>) = postcard::from_bytes(&head).ok()?;
+        end += head_bytes;
+        let mut chunks = Vec::with_capacity(sums.len());
+        for (bytes, checksum) in sums {
+            chunks.push(Extent { offset: end, bytes, checksum });
+            end = end.checked_add(bytes)?;
+        }
+        Some(Record { head, chunks, end })
+    }
+
+    /// The first record with a sound head at or after `offset`, and where it starts.
+    pub fn find_record<H: DeserializeOwned>(&mut self, mut offset: u64) -> Option<(u64, Record<H>)> {
+        let marker = self.marker.to_le_bytes();
+        while offset.saturating_add(PREFIX_BYTES as u64) <= self.bytes {
+            if let Some(record) = self.record(offset) {
+                return Some((offset, record));
+            }
+            offset += 1;
+            let stretch_bytes = (self.bytes - offset).min(WINDOW_BYTES as u64);
+            let stretch = self.read(offset, stretch_bytes).unwrap_or_default();
+            let found = stretch.windows(marker.len()).position(|bytes| bytes == marker);
+            offset += found.map_or(stretch_bytes - marker.len() as u64, |position| position as u64);
+        }
+        None
+    }
+
+    /// Each chunk gets an allocation of its own, so that it can be freed by itself.
+    pub fn chunk(&mut self, extent: Extent) -> Option<Bytes> {
+        self.read(extent.offset, extent.bytes).filter(|chunk| checksum(chunk) == extent.checksum).map(Bytes::from)
+    }
+
+    pub fn hint(&self, hint: Hint, bytes: Range<u64>) {
+        if let Some(file) = &self.file {
+            let _ = disk::hint(file, hint, bytes.start..bytes.end.min(self.bytes));
+        }
+    }
+
+    fn read(&mut self, offset: u64, bytes: u64) -> Option<Vec<u8>> {
+        let end = offset.checked_add(bytes).filter(|&end| end <= self.bytes)?;
+        let read_exactly = |bytes: u64| {
+            let mut buffer = vec![0; bytes as usize];
+            self.file.as_ref()?.read_exact_at(&mut buffer, offset).ok().map(|()| buffer)
+        };
+        if offset < self.window_offset || end > self.window_offset + self.window.len() as u64 {
+            let window_bytes = (self.bytes - offset).min(WINDOW_BYTES as u64);
+            let Some(window) = (bytes < window_bytes).then(|| read_exactly(window_bytes)).flatten() else {
+                return read_exactly(bytes);
+            };
+            (self.window, self.window_offset) = (window, offset);
+        }
+        Some(self.window[(offset - self.window_offset) as usize..][..bytes as usize].to_vec())
+    }
+}

@@ -1,0 +1,286 @@
+//! The store itself: the order in which disk and index change.
+//!
+//! The index claims data only after its sync, and a file is deleted only after the index has let go
+//! of it. No I/O is done while the index is locked.
+//!
+//! The log's tail may hold ticks that never committed, and only the next generation can say. So the
+//! store answers nobody who is in a later generation than the one it has entered.
+
+use std::fs::{self, File};
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use trace::{Generation, PlaceRange, PlaceSet, Time};
+
+use crate::cover::{Gap, Holding};
+use crate::disk::{self, Hint};
+use crate::due;
+use crate::error::{Damage, Error, Result, during};
+use crate::index::{Index, Kind, Listing};
+use crate::log::{self, Segment, TickRecord};
+use crate::read::{Entries, Position, Scan};
+use crate::record::RecordFile;
+use crate::snapshot::{self, Description, SnapshotWriter};
+use crate::span::Span;
+
+/// Cheap to clone.
+#[derive(Clone)]
+pub struct Store(Arc<Shared>);
+
+struct Shared {
+    directory: PathBuf,
+    /// Locked before the index, and throughout an append.
+    tail: Mutex<Tail>,
+    index: Mutex<Index>,
+    /// The number of the file that the scrub is in, and how far.
+    scrubbed: Mutex<(u64, Position)>,
+}
+
+#[derive(Default)]
+struct Tail {
+    segment: Option<Segment>,
+    /// Of the last append that was tried, whether or not it succeeded.
+    time: Time,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Usage {
+    pub log_bytes: u64,
+    pub snapshot_bytes: u64,
+    /// Of the file system.
+    pub free_bytes: u64,
+    pub capacity_bytes: u64,
+}
+
+impl Store {
+    /// Learns what `directory` holds from the heads of its records. Chunks are verified when they are
+    /// read or scrubbed. Damage is no error: see [`Store::take_damage`].
+    pub fn open(directory: impl Into<PathBuf>) -> Result<Self> {
+        let directory = directory.into();
+        disk::create_directory(&directory)?;
+        // The last run may have named a snapshot and died before that was durable. It is about to be relied on.
+        disk::sync_directory(&directory)?;
+        let paths = fs::read_dir(&directory).and_then(|all| all.map(|entry| Ok(entry?.path())).collect());
+        let mut paths: Vec<PathBuf> = paths.map_err(during("list", &directory))?;
+        paths.sort();
+        let (mut index, mut reports) = (Index::default(), Vec::new());
+        let mut listings = Vec::new();
+        for file in paths.into_iter().filter_map(RecordFile::existing).map(Arc::new) {
+            index.next_number = index.next_number.max(file.number.saturating_add(1));
+            match file.path.extension().and_then(|extension| extension.to_str()) {
+                Some(log::EXTENSION) => listings.push(log::survey(file, &mut reports)?),
+                Some(snapshot::EXTENSION) => listings.push(snapshot::survey(file, &mut reports)?),
+                Some(snapshot::DRAFT_EXTENSION) => file.set_discarded(true),
+                _ => {}
+            }
+        }
+        if let Some(Listing { file, .. }) = listings.iter().rfind(|listing| listing.kind == Kind::Segment) {
+            // Likewise, it may have died between a write and its sync.
+            disk::sync(&File::open(&file.path).map_err(during("open", &file.path))?, &file.path)?;
+        }
+        index.add_surveyed(listings);
+        reports.into_iter().for_each(|damage| index.report(damage));
+        let index = Mutex::new(index);
+        Ok(Self(Arc::new(Shared { directory, tail: Mutex::default(), index, scrubbed: Mutex::default() })))
+    }
+
+    /// Enters `generation`, which began at the committed time `start`. Each earlier generation's ticks
+    /// later than its `ended_at` are void, and are cut off. Entering the same one again changes nothing.
+    pub fn enter(&self, generation: Generation, start: Time, ended_at: impl Fn(Generation) -> Time) -> Result<()> {
+        let mut tail = self.0.tail.lock();
+        let mut index = self.0.index.lock();
+        if index.entered == Some(generation) {
+            return Ok(());
+        }
+        if index.is_ahead_of(generation, start) {
+            return Err(Error::Ahead { generation, start });
+        }
+        let mut voided = Vec::new();
+        for listing in index.files.values_mut() {
+            if listing.kind == Kind::Segment && listing.generation < generation {
+                let end = ended_at(listing.generation);
+                voided.extend((listing.spans.through() > end).then(|| (listing.file.clone(), end)));
+                listing.release(&Span::new(PlaceRange::ALL, end, Time::MAX));
+            }
+        }
+        let logged = index.of_kind(Kind::Segment).map(|segment| segment.readable.through());
+        *tail = Tail { segment: None, time: logged.fold(start, Time::max) };
+        (index.entered, index.active) = (Some(generation), None);
+        drop(index);
+        for (file, end) in voided {
+            // What stays on the disk is voided again by the first generation after any restart.
+            match log::void_after(&file, end) {
+                Ok(bytes) => self.0.index.lock().shorten(file.number, bytes),
+                Err(error) => tracing::warn!(%error, "void ticks stay in a log segment"),
+            }
+        }
+        Ok(())
+    }
+
+    /// Writes and syncs a tick. If that fails the tick is a hole in the holdings, and can't be appended
+    /// again. Later ticks can.
+    pub fn append(&self, record: &TickRecord) -> Result<()> {
+        let &TickRecord { generation, previous, time, ref held, .. } = record;
+        let refuse = |reason| Err(Error::Refused { generation, time, reason });
+        let mut tail = self.0.tail.lock();
+        if self.0.index.lock().entered != Some(generation) {
+            return refuse("the store is in another generation");
+        }
+        if previous < tail.time || time <= previous {
+            return refuse("it does not follow the last one");
+        }
+        tail.time = time;
+        let appended = self.segment_with_room(tail.segment.take(), generation).and_then(|open| open.append(record));
+        let mut index = self.0.index.lock();
+        let segment = appended.inspect_err(|_| index.active = None)?;
+        index.add_tick(Span::new(held.clone(), previous, time), segment.bytes);
+        tail.segment = Some(segment);
+        Ok(())
+    }
+
+    fn segment_with_room(&self, current: Option<Segment>, generation: Generation) -> Result<Segment> {
+        let mut index = self.0.index.lock();
+        if let Some(segment) = current
+            && index.files.get(&segment.file.number).is_some_and(|listing| !due::segment_is_full(&index, listing))
+        {
+            return Ok(segment);
+        }
+        let number = index.take_number();
+        drop(index);
+        let segment = Segment::create(RecordFile::name(&self.0.directory, number, log::EXTENSION))?;
+        let mut index = self.0.index.lock();
+        index.active = Some(number);
+        index.add_segment(Listing::empty(segment.file.clone(), Kind::Segment, generation));
+        Ok(segment)
+    }
+
+    /// What the store has, for an asker in `generation`. The newest ticks may be yet to commit, so
+    /// rely on this only through a time that is known to have committed by that generation.
+    pub fn holdings(&self, generation: Generation) -> Result<Vec<Holding>> {
+        let index = self.0.index.lock();
+        index.require(generation).map(|()| index.holdings())
+    }
+
+    /// The updates in `range` with times in (`after`, `through`], where `through` had committed by
+    /// `generation`. Snapshots and `forget` don't disturb a read that has begun.
+    pub fn read(&self, generation: Generation, range: PlaceRange, after: Time, through: Time) -> Result<Entries> {
+        let index = self.0.index.lock();
+        index.require(generation)?;
+        let holdings = index.holdings();
+        let enough = holdings.iter().filter(|holding| holding.can_cut_at(after) && holding.can_cut_at(through));
+        let missing = PlaceSet::from(range).difference(&enough.map(|holding| holding.range).collect());
+        if let Some(&range) = missing.ranges().first().filter(|_| after < through) {
+            return Err(Gap { range, after, through }.into());
+        }
+        let asked = Span::new(range, after, through);
+        let files = index.of_kind(Kind::Snapshot).chain(index.of_kind(Kind::Segment));
+        let wanted = files.map(|listing| (listing, listing.readable.within(&asked)));
+        let scans = wanted.filter(|(_, spans)| !spans.is_empty());
+        let scans = scans.map(|(listing, spans)| Scan::new(listing, spans, Position::default()));
+        Ok(Entries::new(self.clone(), scans.collect()))
+    }
+
+    /// Begins a snapshot of all tables in `range`, as committed at `through`. `since` and `ticks` are
+    /// given back to its readers.
+    pub fn snapshot(&self, range: PlaceRange, through: Time, since: Time, ticks: Vec<Time>) -> Result<SnapshotWriter> {
+        let (generation, number) = {
+            let mut index = self.0.index.lock();
+            (index.entered.unwrap_or_default(), index.take_number())
+        };
+        let file = RecordFile::name(&self.0.directory, number, snapshot::EXTENSION);
+        SnapshotWriter::create(self.clone(), file, Description { generation, range, since, through, ticks })
+    }
+
+    /// Which ranges to snapshot now, given about how many bytes a snapshot of each would take.
+    /// Writing them one at a time keeps the disk within three times those bytes plus 32 MiB.
+    pub fn due(&self, live_bytes: &[(PlaceRange, u64)]) -> Vec<PlaceRange> {
+        self.change(|index| due::due(index, live_bytes))
+    }
+
+    /// Gives up all that is held of `places`. What shares a file with other data is back after a restart.
+    pub fn forget(&self, places: &PlaceSet) {
+        let everything = Span::new(places.clone(), Time::MIN, Time::MAX);
+        self.change(|index| index.files.values_mut().for_each(|listing| listing.release(&everything)));
+    }
+
+    /// The times later than `after` of the ticks that are in the log or named by a snapshot, in order.
+    pub fn tick_times(&self, after: Time) -> Result<Vec<Time>> {
+        let files: Vec<_> = {
+            let index = self.0.index.lock();
+            let recent = index.files.values().filter(|listing| listing.readable.through() > after);
+            recent.map(|listing| (listing.kind, listing.file.clone(), listing.readable.through())).collect()
+        };
+        let mut all = Vec::new();
+        for (kind, file, through) in files {
+            let times = match kind {
+                Kind::Segment => log::tick_times(&file)?,
+                Kind::Snapshot => Description::read(&mut file.open()?).map(|found| found.ticks).unwrap_or_default(),
+            };
+            all.extend(times.into_iter().filter(|&time| after < time && time <= through));
+        }
+        all.sort_unstable();
+        all.dedup();
+        Ok(all)
+    }
+
+    /// Verifies about `budget_bytes` more of what is held, and returns whether that ended a pass over
+    /// all of it. Damage leaves the holdings, and is listed by [`Store::take_damage`].
+    pub fn scrub(&self, mut budget_bytes: u64) -> Result<bool> {
+        let mut scrubbed = self.0.scrubbed.lock();
+        while budget_bytes > 0 {
+            let (number, position) = *scrubbed;
+            let next = self.0.index.lock().files.range(number..).find_map(|(&found, listing)| {
+                let position = if found == number { position } else { Position::default() };
+                (!listing.readable.is_empty()).then(|| Scan::new(listing, listing.readable.clone(), position))
+            });
+            let Some(mut scan) = next else {
+                *scrubbed = Default::default();
+                return Ok(true);
+            };
+            let start = scan.position.offset;
+            let ended = self.scrub_file(&mut scan, start.saturating_add(budget_bytes))?;
+            budget_bytes = budget_bytes.saturating_sub(scan.position.offset - start);
+            let number = scan.file.number;
+            *scrubbed = if ended { (number + 1, Position::default()) } else { (number, scan.position) };
+        }
+        Ok(false)
+    }
+
+    /// Verifies records until one ends at `stop` or later, and returns whether the file ended first.
+    fn scrub_file(&self, scan: &mut Scan, stop: u64) -> Result<bool> {
+        let (mut source, start) = (scan.file.open()?, scan.position.offset);
+        let mut ended = false;
+        while !ended && (scan.position.offset < stop || !scan.is_between_records()) {
+            match scan.step(&mut source) {
+                Ok(entry) => ended = entry.is_none(),
+                Err(lost) => self.0.index.lock().lose(scan.file.number, lost),
+            }
+        }
+        // So that the next pass, too, reads the disk and not the cache.
+        source.hint(Hint::Evict, if ended { 0..source.bytes } else { start..scan.position.offset });
+        Ok(ended)
+    }
+
+    /// The damage found since this was last called, by opening, reading or scrubbing.
+    pub fn take_damage(&self) -> Vec<Damage> {
+        std::mem::take(&mut self.0.index.lock().reports)
+    }
+
+    pub fn usage(&self) -> Result<Usage> {
+        let (free_bytes, capacity_bytes) = disk::space_bytes(&self.0.directory)?;
+        let index = self.0.index.lock();
+        let [log_bytes, snapshot_bytes] = [Kind::Segment, Kind::Snapshot].map(|kind| index.bytes(kind));
+        Ok(Usage { log_bytes, snapshot_bytes, free_bytes, capacity_bytes })
+    }
+
+    /// Changes the index, then deletes the files that are no longer needed.
+    pub(crate) fn change<T>(&self, change: impl FnOnce(&mut Index) -> T) -> T {
+        let mut index = self.0.index.lock();
+        let result = change(&mut index);
+        let needless = index.collect();
+        drop(index);
+        drop(needless);
+        result
+    }
+}

@@ -1,0 +1,3 @@
+pub(crate) fn injected_failure() -> std::io::Result<()> {
+    Ok(())
+}
