@@ -15,19 +15,26 @@
 //! assert_eq!(here.call(there.address(), DOUBLE, &21, Duration::from_secs(30)).await?, 42);
 //! # Ok(()) }
 //! ```
+//!
+//! A [`Mesh`] is the links of one generation. It gives each local worker a [`Port`], through which
+//! frames travel in the hops of a [`Shape`], and the node a [`Post`] for batches bound for copies.
 
 mod address;
 mod connection;
 mod error;
 mod lobby;
+mod mesh;
 mod network;
 mod outbox;
 mod request;
+mod shape;
 mod wire;
 
 pub use address::Address;
 pub use connection::{ClusterId, Tls};
 pub use error::Error;
+pub use mesh::{Member, Mesh, Port, Post};
 pub use network::{Network, NetworkConfig, Traffic};
 pub use request::{Call, Items, Notice, Payload, Streaming};
+pub use shape::Shape;
 pub use wire::MAX_MESSAGE_BYTES;

@@ -50,6 +50,10 @@ impl NetworkConfig {
 /// What a node has sent to its peers since it started.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Traffic {
+    /// Of workers, to other nodes.
+    pub frames: u64,
+    /// The chunks in those frames.
+    pub frame_bytes: u64,
     /// Frames, ends of stages, credits, letters, requests and answers.
     pub messages: u64,
     pub bytes: u64,
@@ -203,9 +207,15 @@ impl Network {
     }
 
     pub fn traffic(&self) -> Traffic {
-        let Counters { messages, bytes, writes } = &*self.0.counters;
-        let [messages, bytes, writes] = [messages, bytes, writes].map(|counter| counter.load(Ordering::Relaxed));
-        Traffic { messages, bytes, writes, links: self.0.policy.receiver_count() }
+        let counters = &self.0.counters;
+        Traffic {
+            frames: counters.frames.load(Ordering::Relaxed),
+            frame_bytes: counters.frame_bytes.load(Ordering::Relaxed),
+            messages: counters.messages.load(Ordering::Relaxed),
+            bytes: counters.bytes.load(Ordering::Relaxed),
+            writes: counters.writes.load(Ordering::Relaxed),
+            links: self.0.policy.receiver_count(),
+        }
     }
 
     /// Breaks every link and drops every handler. The port is free when this returns.

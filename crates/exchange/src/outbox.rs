@@ -26,6 +26,8 @@ pub(crate) type Writer = Pin<Box<dyn AsyncWrite + Send>>;
 /// Totals over all of a node's links.
 #[derive(Default)]
 pub(crate) struct Counters {
+    pub frames: AtomicU64,
+    pub frame_bytes: AtomicU64,
     pub messages: AtomicU64,
     pub bytes: AtomicU64,
     pub writes: AtomicU64,

@@ -1,0 +1,90 @@
+//! Letters between any two members of a generation, such as a tick's batches on their way to a copy.
+//!
+//! One node's letters to another arrive in order and once, or the mesh reports a broken link. They
+//! have a connection of their own, made on first use, so they and the workers' frames never wait for
+//! each other. A receiver that stops taking letters stops its senders, through that connection.
+
+use std::collections::HashMap;
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::sync::mpsc;
+
+use super::Shared;
+use crate::Error;
+use crate::connection::{Connection, Purpose};
+use crate::outbox::Outbox;
+use crate::wire::Message;
+
+const MAX_WAITING_LETTERS: usize = 16;
+const CREDIT_BYTES: usize = 16 << 20;
+
+/// The sender's position among the members, and what it sent.
+type Letter = (usize, Vec<Bytes>);
+
+pub(super) struct PostOffice {
+    outboxes: Mutex<HashMap<usize, Arc<Outbox>>>,
+    arrivals: mpsc::Sender<Letter>,
+    inbox: tokio::sync::Mutex<mpsc::Receiver<Letter>>,
+}
+
+impl PostOffice {
+    pub fn new() -> Self {
+        let (arrivals, inbox) = mpsc::channel(MAX_WAITING_LETTERS);
+        Self { outboxes: Mutex::default(), arrivals, inbox: inbox.into() }
+    }
+}
+
+/// Cheap to clone, and usable from any thread. Nodes are named by their positions among the members.
+#[derive(Clone)]
+pub struct Post(pub(super) Arc<Shared>);
+
+impl Post {
+    /// Sends at once, without blocking. A caller with no bound of its own waits for [`Post::room`] first.
+    pub fn send(&self, to: usize, letter: Vec<Bytes>) {
+        self.outbox(to).send(Message::new(&(), letter));
+    }
+
+    /// Waits until little is queued for `to`, or the mesh is closed.
+    pub async fn room(&self, to: usize) {
+        self.0.closed.run_until_cancelled(self.outbox(to).drained_below(CREDIT_BYTES)).await;
+    }
+
+    /// The next letter from any node, or `None` once the mesh is closed. It is safe to cancel.
+    pub async fn receive(&self) -> Option<(usize, Vec<Bytes>)> {
+        self.0.closed.run_until_cancelled(async { self.0.post.inbox.lock().await.recv().await }).await?
+    }
+
+    fn outbox(&self, to: usize) -> Arc<Outbox> {
+        let mut outboxes = self.0.post.outboxes.lock();
+        let outbox = outboxes.entry(to).or_insert_with(|| {
+            let outbox = Arc::new(Outbox::new(self.0.network.counters()));
+            self.0.spawn(to, |shared| dispatch(shared, to, outbox.clone()));
+            outbox
+        });
+        outbox.clone()
+    }
+}
+
+async fn dispatch(shared: Arc<Shared>, to: usize, outbox: Arc<Outbox>) -> Error {
+    let Connection { peer, mut reader, writer } = match shared.dial(to, Purpose::Post(shared.generation)).await {
+        Ok(connection) => connection,
+        Err(error) => return error,
+    };
+    let hang_up = async { reader.next::<()>().await.err().unwrap_or_else(|| io::Error::other("the peer wrote back")) };
+    shared.until_failure(to, &peer, hang_up, outbox.drive(writer)).await
+}
+
+pub(super) async fn collect(shared: Arc<Shared>, from: usize, mut connection: Connection) -> Error {
+    let reading = async {
+        loop {
+            match connection.reader.next().await {
+                Ok(((), letter)) => _ = shared.post.arrivals.send((from, letter)).await,
+                Err(error) => return error,
+            }
+        }
+    };
+    shared.until_failure(from, &connection.peer, reading, std::future::pending()).await
+}

@@ -1,0 +1,266 @@
+//! The links of a generation, over real sockets. Workers sleep until they are woken, so a lost wake-up fails a test.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use dataflow::{ArrangementId, Exchange, Frame, Received, Round, Stream, WorkerId};
+use exchange::{Member, Mesh, Network, NetworkConfig, Port, Shape};
+use futures::future::{join_all, try_join_all};
+use tokio::sync::Notify;
+use tokio::time::timeout;
+use trace::{Generation, Time};
+
+const PATIENCE: Duration = Duration::from_secs(50);
+
+struct Cluster {
+    networks: Vec<Network>,
+    members: Vec<Member>,
+}
+
+struct Worker {
+    port: Port,
+    woken: Arc<Notify>,
+}
+
+impl Cluster {
+    async fn new(workers: &[u32]) -> Self {
+        let networks = try_join_all(workers.iter().map(|_| Network::bind(NetworkConfig::loopback()))).await.unwrap();
+        let member = |(network, &workers): (&Network, _)| Member {
+            address: network.address().clone(),
+            machine: "one".into(),
+            workers,
+        };
+        Self { members: networks.iter().zip(workers).map(member).collect(), networks }
+    }
+
+    fn enter(&self, node: usize, generation: u64, radices: &[u32]) -> (Mesh, Vec<Worker>) {
+        let shape = Shape::new(self.members.iter().map(|member| member.workers).sum(), radices);
+        let bells: Vec<Arc<Notify>> = (0..self.members[node].workers).map(|_| Arc::default()).collect();
+        let rung = bells.clone();
+        let wake = move |worker: usize| rung[worker].notify_one();
+        let (mesh, ports) = Mesh::start_in(&shape, &self.networks[node], Generation(generation), &self.members, wake);
+        (mesh, ports.into_iter().zip(bells).map(|(port, woken)| Worker { port, woken }).collect())
+    }
+
+    fn enter_all(&self, radices: &[u32]) -> (Vec<Mesh>, Vec<Worker>) {
+        let (meshes, workers): (_, Vec<_>) = (0..self.members.len()).map(|node| self.enter(node, 1, radices)).unzip();
+        (meshes, workers.into_iter().flatten().collect())
+    }
+}
+
+impl Worker {
+    async fn receive(&mut self, stream: Stream) -> Received {
+        loop {
+            match self.port.receive(stream) {
+                Received::Pending => timeout(PATIENCE, self.woken.notified()).await.unwrap(),
+                received => return received,
+            }
+        }
+    }
+}
+
+fn tick(time: u64) -> Stream {
+    Stream { round: Round::Tick(Time(time)), stage: 0, hop: 0 }
+}
+
+/// A frame whose arrangement is its destination, and whose bytes all name its source.
+fn frame(from: u32, to: u32, bytes: usize) -> Frame {
+    Frame { arrangement: ArrangementId(to.into()), part: from as u8, chunks: vec![vec![from as u8; bytes].into()] }
+}
+
+/// One worker's part in one all-to-all, whose notes add up to the number of workers.
+struct AllToAll {
+    stream: Stream,
+    unsent: Vec<Frame>,
+    kept: Vec<Frame>,
+    sum: u8,
+    heard: u8,
+    finished: bool,
+    drained: bool,
+}
+
+impl AllToAll {
+    /// Goes as far as it can without waiting, and says whether it is done.
+    fn advance(&mut self, me: WorkerId, port: &mut Port) -> bool {
+        while self.stream.hop < port.hops() {
+            for frame in std::mem::take(&mut self.unsent) {
+                match port.next(self.stream.hop, WorkerId(frame.arrangement.0 as u32)) {
+                    to if to == me => self.kept.push(frame),
+                    to if port.has_credit(self.stream, to) => port.send(self.stream, to, frame),
+                    _ => self.unsent.push(frame),
+                }
+            }
+            if self.unsent.is_empty() && !std::mem::replace(&mut self.finished, true) {
+                port.finish(self.stream, vec![self.sum].into());
+            }
+            while !self.drained {
+                match port.receive(self.stream) {
+                    Received::Frame(frame) => self.kept.push(frame),
+                    Received::Note(note) => self.heard += note[0],
+                    Received::Pending => return false,
+                    Received::Done => self.drained = true,
+                }
+            }
+            if !self.finished {
+                return false;
+            }
+            self.unsent = std::mem::take(&mut self.kept);
+            self.sum += std::mem::take(&mut self.heard);
+            (self.finished, self.drained) = (false, false);
+            self.stream.hop += 1;
+        }
+        true
+    }
+}
+
+/// Runs two ticks and a background round at once, in each of which every worker sends `frames` to every worker.
+async fn shuffle(mut worker: Worker, me: u32, workers: u32, frames: usize, bytes: usize) {
+    for stage in 0..3 {
+        let mut rounds = [Round::Tick(Time(1)), Round::Tick(Time(2)), Round::Background(0)].map(|round| AllToAll {
+            stream: Stream { round, stage, hop: 0 },
+            unsent: (0..workers).flat_map(|to| vec![frame(me, to, bytes); frames]).collect(),
+            kept: Vec::new(),
+            sum: 1,
+            heard: 0,
+            finished: false,
+            drained: false,
+        });
+        while rounds.each_mut().map(|round| round.advance(WorkerId(me), &mut worker.port)).contains(&false) {
+            timeout(PATIENCE, worker.woken.notified()).await.unwrap();
+        }
+        for mut round in rounds {
+            round.unsent.sort_by_key(|frame| frame.part);
+            assert!(round.unsent.into_iter().eq((0..workers).flat_map(|from| vec![frame(from, me, bytes); frames])));
+            assert_eq!(u32::from(round.sum), workers);
+        }
+    }
+}
+
+async fn shuffle_all(cluster: &Cluster, radices: &[u32], frames: usize, bytes: usize) {
+    let (_meshes, workers) = cluster.enter_all(radices);
+    let count = workers.len() as u32;
+    let tasks =
+        workers.into_iter().zip(0..).map(|(worker, me)| tokio::spawn(shuffle(worker, me, count, frames, bytes)));
+    try_join_all(tasks).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn every_frame_and_note_arrives_once_in_any_shape() {
+    let shapes: [(&[u32], &[u32]); 5] =
+        [(&[1], &[]), (&[4], &[2]), (&[1; 13], &[3]), (&[3, 1, 4, 1, 5], &[]), (&[2, 7, 1, 8, 2, 3], &[3, 2])];
+    for (workers, radices) in shapes {
+        shuffle_all(&Cluster::new(workers).await, radices, 2, 100).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn three_rounds_that_all_run_out_of_credit_do_not_deadlock() {
+    for radices in [&[][..], &[2]] {
+        shuffle_all(&Cluster::new(&[2, 1, 2]).await, radices, 12, 200_000).await;
+    }
+}
+
+#[tokio::test]
+async fn a_receiver_that_takes_nothing_stops_one_stream_and_no_other() {
+    let cluster = Cluster::new(&[1, 1]).await;
+    let (_meshes, mut workers) = cluster.enter_all(&[]);
+    let mut sent = 0;
+    while workers[0].port.has_credit(tick(2), WorkerId(1)) {
+        workers[0].port.send(tick(2), WorkerId(1), frame(0, 1, 100_000));
+        sent += 1;
+        assert!(sent < 100);
+    }
+    assert!(workers[0].port.has_credit(tick(1), WorkerId(1)));
+    workers[0].port.finish(tick(1), Bytes::new());
+    assert_eq!(workers[1].receive(tick(1)).await, Received::Done);
+    assert!(!workers[0].port.has_credit(tick(2), WorkerId(1)));
+    for _ in 0..sent {
+        workers[1].receive(tick(2)).await;
+    }
+    timeout(PATIENCE, workers[0].woken.notified()).await.unwrap();
+    assert!(workers[0].port.has_credit(tick(2), WorkerId(1)));
+}
+
+#[tokio::test]
+async fn a_small_stage_costs_one_write_a_link_however_many_workers_send() {
+    let cluster = Cluster::new(&[4, 4]).await;
+    let (_meshes, mut workers) = cluster.enter_all(&[]);
+    for time in 1..=10 {
+        for (worker, from) in workers[..4].iter_mut().zip(0..) {
+            (4..8).for_each(|to| worker.port.send(tick(time), WorkerId(to), frame(from, to, 100)));
+        }
+        workers.iter_mut().for_each(|worker| worker.port.finish(tick(time), Bytes::new()));
+        while workers[7].receive(tick(time)).await != Received::Done {}
+    }
+    let traffic = cluster.networks[0].traffic();
+    assert_eq!((traffic.frames, traffic.frame_bytes, traffic.writes), (160, 16_000, 10));
+}
+
+#[tokio::test]
+async fn frames_of_a_newer_generation_wait_and_those_of_an_older_one_are_dropped() {
+    for (early, late) in [(0, 1), (1, 0)] {
+        let cluster = Cluster::new(&[1, 1]).await;
+        let send = |generation: u64| {
+            let (mesh, mut workers) = cluster.enter(early, generation, &[]);
+            workers[0].port.send(tick(1), WorkerId(late as u32), frame(0, 0, generation as usize));
+            workers[0].port.finish(tick(1), Bytes::new());
+            mesh.post().send(late, vec![generation.to_string().into()]);
+            mesh
+        };
+        let (old, (behind, _)) = (send(1), cluster.enter(late, 1, &[]));
+        assert_eq!(behind.post().receive().await, Some((early, vec!["1".into()])));
+        drop(old);
+        let _new = send(2);
+        behind.broken().await;
+        let (mesh, mut workers) = cluster.enter(late, 2, &[]);
+        assert_eq!(workers[0].receive(tick(1)).await, Received::Frame(frame(0, 0, 2)));
+        assert_eq!(workers[0].receive(tick(1)).await, Received::Done);
+        assert_eq!(mesh.post().receive().await, Some((early, vec!["2".into()])));
+    }
+}
+
+#[tokio::test]
+async fn a_node_that_is_still_in_an_older_generation_is_told_that_its_link_is_broken() {
+    let cluster = Cluster::new(&[1, 1]).await;
+    let (_ahead, (behind, _)) = (cluster.enter(1, 2, &[]), cluster.enter(0, 1, &[]));
+    assert_eq!(timeout(PATIENCE, behind.broken()).await.unwrap().0, cluster.members[1].address);
+}
+
+#[tokio::test]
+async fn a_cut_link_is_reported_by_both_ends_and_never_looks_finished() {
+    let cluster = Cluster::new(&[1, 1]).await;
+    let (meshes, mut workers) = cluster.enter_all(&[]);
+    workers[0].port.finish(tick(1), Bytes::new());
+    assert_eq!(workers[1].receive(tick(1)).await, Received::Done);
+    cluster.networks[0].cut(&cluster.members[1].address);
+    let blamed = join_all(meshes.iter().map(Mesh::broken)).await;
+    assert_eq!([&blamed[0].0, &blamed[1].0], [&cluster.members[1].address, &cluster.members[0].address]);
+    workers[0].port.finish(tick(2), Bytes::new());
+    assert_eq!(workers[1].port.receive(tick(2)), Received::Pending);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn letters_from_each_node_arrive_in_order_until_the_mesh_closes() {
+    let cluster = Cluster::new(&[1, 1, 1]).await;
+    let (meshes, _workers) = cluster.enter_all(&[]);
+    let letter = |number: usize| vec![Bytes::new(), vec![number as u8; number * 3000].into()];
+    for post in meshes.iter().map(Mesh::post) {
+        tokio::spawn(async move {
+            for number in 0..200 {
+                post.room(1).await;
+                post.send(1, letter(number));
+            }
+        });
+    }
+    let (post, mut counts) = (meshes[1].post(), BTreeMap::new());
+    for _ in 0..600 {
+        let (from, parts) = post.receive().await.unwrap();
+        let count = counts.entry(from).or_insert(0);
+        assert_eq!(parts, letter(*count));
+        *count += 1;
+    }
+    drop(meshes);
+    assert_eq!(post.receive().await, None);
+}
