@@ -173,7 +173,8 @@ impl RaftLogStorage<Types> for Disk {
     }
 
     async fn append<I: IntoIterator<Item = Entry>>(&mut self, entries: I, done: IOFlushed<Types>) -> io::Result<()> {
-        self.start_edit(Edit::Append(entries.into_iter().collect()), Box::new(|outcome| done.io_completed(outcome)))
+        let (entries, confirmed) = (entries.into_iter().collect(), self.contents.lock().confirmed.clone());
+        self.start_edit(Edit::Append { entries, confirmed }, Box::new(|outcome| done.io_completed(outcome)))
     }
 
     // Neither of these waits for its sync, which comes no later than that of the next entry or vote.

@@ -44,6 +44,8 @@ pub(crate) struct Contents {
     pub cluster: Option<ClusterId>,
     pub trust: Trust,
     pub vote: Option<Vote>,
+    /// Saved along with the next entries, so on disk it trails a little.
+    pub confirmed: Option<Position>,
     pub snapshot: Option<Snapshot>,
     /// The entry just before `entries`.
     pub trimmed: Option<Position>,
@@ -53,7 +55,7 @@ pub(crate) struct Contents {
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum Edit {
     Vote(Vote),
-    Append(Vec<Entry>),
+    Append { entries: Vec<Entry>, confirmed: Option<Position> },
     DropAfter(Option<Position>),
     TrimThrough(Position),
     CaughtUp,
@@ -76,7 +78,10 @@ impl Contents {
     pub(crate) fn apply(&mut self, edit: Edit) {
         match edit {
             Edit::Vote(vote) => self.vote = Some(vote),
-            Edit::Append(entries) => self.entries.extend(entries),
+            Edit::Append { entries, confirmed } => {
+                self.entries.extend(entries);
+                self.note_confirmed(confirmed);
+            }
             Edit::DropAfter(last) => {
                 self.entries.retain(|entry| last.as_ref().is_some_and(|last| entry.log_id.index <= last.index));
             }
@@ -86,6 +91,10 @@ impl Contents {
             }
             Edit::CaughtUp => self.trust = Trust::Live,
         }
+    }
+
+    pub(crate) fn note_confirmed(&mut self, position: Option<Position>) {
+        self.confirmed = position.max(self.confirmed.take());
     }
 
     pub(crate) fn last(&self) -> Option<&Position> {
@@ -98,7 +107,13 @@ impl Contents {
             _ => None,
         });
         let seating = logged.or_else(|| raft::stored_seating(&self.snapshot.as_ref()?.membership));
-        Testimony { trust: self.trust, vote: self.vote.clone(), last: self.last().cloned(), seating }
+        Testimony {
+            trust: self.trust,
+            vote: self.vote.clone(),
+            last: self.last().cloned(),
+            confirmed: self.confirmed.clone(),
+            seating,
+        }
     }
 
     /// Finishes taking a leader's snapshot, if a crash came before the entries that it replaces were dropped.

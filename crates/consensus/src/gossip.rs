@@ -154,8 +154,9 @@ impl Shared {
 
     pub(crate) fn greeting(&self) -> Greeting {
         let cluster = self.cluster();
-        let log = self.contents.lock().testimony();
+        let mut log = self.contents.lock().testimony();
         let heard = self.heard.lock();
+        log.confirmed = log.confirmed.max(heard.confirmed.as_ref().map(|seating| seating.at.clone()));
         Greeting {
             from: self.config.me.clone(),
             cluster,

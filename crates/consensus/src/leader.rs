@@ -18,7 +18,7 @@ use openraft::{
     raft::WriteOption,
 };
 use tokio::{
-    sync::{mpsc, oneshot, watch},
+    sync::{Notify, mpsc, oneshot, watch},
     time::{sleep, timeout},
 };
 
@@ -52,14 +52,14 @@ pub(crate) struct Office {
     pub voter: Arc<Voter>,
     pub proposals: mpsc::Sender<Proposal>,
     pub confirmed: watch::Receiver<Option<Position>>,
-    pub resign: Arc<tokio::sync::Notify>,
+    pub resign: Arc<Notify>,
 }
 
 /// Returns when the term is over.
 pub(crate) async fn lead(shared: &Shared, voter: &Arc<Voter>, vote: Vote) {
     confirmed_as_leader(&voter.confirmed);
     let (proposals, queue) = mpsc::channel(QUEUED_PROPOSALS);
-    let resign = Arc::new(tokio::sync::Notify::new());
+    let resign = Arc::new(Notify::new());
     let last_leader = shared.heard.lock().last_leader().cloned();
     let mut chair = Chair {
         shared,
@@ -112,7 +112,7 @@ struct Chair<'a> {
     voter: &'a Arc<Voter>,
     vote: Vote,
     proposals: mpsc::Sender<Proposal>,
-    resign: Arc<tokio::sync::Notify>,
+    resign: Arc<Notify>,
     confirmed: watch::Sender<Option<Position>>,
     /// Set with the first confirmation.
     term: Option<Term>,
@@ -140,8 +140,9 @@ impl Chair<'_> {
             let confirmed = self.confirmed.borrow().clone();
             // Raft changes seats only once the last change and an entry of this term are committed.
             let committed = metrics.last_applied.as_ref().filter(|last| last.leader_id == self.vote.leader_id);
-            if committed >= Some(&seating.at) {
-                let next = seating.next(me, &wanted, confirmed.as_ref(), |node| self.paces.pace(&metrics, node));
+            if let Some(committed) = committed.filter(|committed| **committed >= seating.at) {
+                let pace = |node: &Address| self.paces.pace(&metrics, node);
+                let next = seating.next(me, &wanted, committed, confirmed.as_ref(), pace);
                 let should_lead = wanted.contains_key(me) && seating.seats.witnesses().any(|witness| witness == me);
                 match next {
                     Some(seats) if self.change(&seating.seats, &seats).await.is_none() => return false,
@@ -161,6 +162,7 @@ impl Chair<'_> {
         {
             let is_news = self.confirmed.send_replace(Some(last.clone())).as_ref() < Some(&seating.at);
             self.voter.confirmed.send_replace(Confirmed::Through(Some(last.clone())));
+            self.voter.disk.contents.lock().note_confirmed(Some(last.clone()));
             if is_news {
                 self.announce(Term(last.index), seating);
             }

@@ -23,7 +23,7 @@ use crate::{
 
 const READ_RETRY: Duration = Duration::from_millis(20);
 
-/// No lock here is taken while another is held, except that `heard` and `contents` may come before the rest.
+/// Locks are held one at a time, except that `status` may be updated under `heard`.
 pub(crate) struct Shared {
     pub config: Config,
     pub network: Network,

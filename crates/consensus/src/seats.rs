@@ -142,16 +142,18 @@ impl Seating {
     }
 
     /// The next step towards the wanted seats, if there is one to take now. Nothing may be confirmed between this
-    /// call and the step's entry. A leader never unseats itself: it hands over first.
+    /// call and the step's entry, and `committed` must be of the leader's own term, so that it covers all that is
+    /// confirmed. A leader never unseats itself: it hands over first.
     pub fn next(
         &self,
         leader: &Address,
         wanted: &Wanted,
+        committed: &Position,
         confirmed: Option<&Position>,
         pace: impl Fn(&Address) -> Pace,
     ) -> Option<Seats> {
         let seats = &self.seats;
-        let witness = Role::Witness { from_index: confirmed.map_or(self.at.index, |at| at.index) };
+        let witness = Role::Witness { from_index: committed.index };
         let prompt = |role| {
             let pace = &pace;
             seats.0.keys().filter(move |who| seats.role(who) == Some(role) && pace(who) == Pace::Prompt)
@@ -187,3 +189,6 @@ impl Seating {
         spare.map(without).find(Seats::is_sound)
     }
 }
+
+#[cfg(test)]
+mod tests;

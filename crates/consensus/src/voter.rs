@@ -144,7 +144,7 @@ async fn roll_call(shared: &Arc<Shared>, cluster: ClusterId) -> Terms {
     let mut answers = BTreeMap::new();
     loop {
         let waited = started.elapsed() >= GRACE;
-        let mine = shared.contents.lock().testimony();
+        let mine = shared.greeting().log;
         answers.insert(shared.me().clone(), mine.clone());
         let mut called: Vec<_> = {
             let heard = shared.heard.lock();
@@ -159,8 +159,7 @@ async fn roll_call(shared: &Arc<Shared>, cluster: ClusterId) -> Terms {
         let ask = async |address: exchange::Address| (address.clone(), shared.clone().greet(address).await);
         let mut pending: FuturesUnordered<_> = called.into_iter().map(ask).collect();
         loop {
-            let confirmed = shared.heard.lock().confirmed.as_ref().map(|seating| seating.at.clone());
-            match roll_call::verdict(&answers, confirmed.as_ref(), waited && pending.is_empty()) {
+            match roll_call::verdict(&answers, waited && pending.is_empty()) {
                 Ok(terms) => return terms,
                 Err(wait) if pending.is_empty() => break shared.wait_for(waited.then(|| wait.to_string())),
                 Err(_) => {}

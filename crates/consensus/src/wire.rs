@@ -56,6 +56,9 @@ pub(crate) enum Reply {
 impl Voter {
     pub(crate) async fn answer(&self, request: Request) -> Option<Reply> {
         let raft = &self.raft;
+        if let Request::Append(append) = &request {
+            self.disk.contents.lock().note_confirmed(append.leader_commit.clone());
+        }
         match request {
             Request::Append(append) if self.may_hear(&append.vote) => match raft.append_entries(append).await.ok()? {
                 Ok(last) => Some(Reply::Synced(last)),

@@ -27,15 +27,46 @@ fn two_machines_come_back_when_the_destroyed_one_is_replaced() {
 }
 
 #[test]
-fn an_old_disk_misleads_nobody_at_a_cold_start_without_the_leader() {
-    let mut cluster = Cluster::running("abc");
-    let [_, old, true_disk] = cluster.roles();
+fn a_cold_start_of_five_gets_past_an_old_disk_and_an_absent_leader() {
+    let mut cluster = Cluster::running("abcde");
+    let [_, old, c, d, e] = cluster.roles();
     let backup = cluster.back_up(old);
     cluster.write(10);
     cluster.settle();
+    cluster.kill(0..5);
+    cluster.restore(old, &backup);
+    cluster.start([old, c, d, e]);
+    cluster.write(1);
+}
+
+#[test]
+fn an_old_disk_and_a_voter_that_was_excused_since_wait_for_the_third() {
+    let mut cluster = Cluster::running("abc");
+    let [leader, old, excused] = cluster.roles();
+    let backup = cluster.back_up(old);
+    (0..2).for_each(|_| cluster.write(1));
+    cluster.kill([excused]);
+    cluster.write(10);
     cluster.kill(0..3);
     cluster.restore(old, &backup);
-    cluster.start([old, true_disk]);
+    cluster.start([old, excused]);
+    cluster.assert_nobody_leads_for_a_while();
+    cluster.start([leader]);
+    cluster.write(1);
+}
+
+#[test]
+fn an_empty_disk_makes_no_majority_with_a_running_voter_that_was_cut_off() {
+    let mut cluster = Cluster::running("abc");
+    let [leader, emptied, behind] = cluster.roles();
+    cluster.cut(behind, 0..3);
+    cluster.write(10);
+    cluster.kill([leader, emptied]);
+    cluster.empty(emptied);
+    cluster.mend();
+    cluster.start([emptied]);
+    cluster.assert_nobody_leads_for_a_while();
+    cluster.start([leader]);
     cluster.write(1);
 }
 

@@ -4,9 +4,13 @@
 
 use std::{thread::sleep, time::Duration};
 
-use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
+use rand::{
+    Rng, SeedableRng,
+    rngs::StdRng,
+    seq::{IndexedRandom, SliceRandom},
+};
 
-use crate::harness::{Backup, Cluster};
+use crate::harness::{A_WHILE, Backup, Cluster};
 
 const FAULTS_A_SEED: usize = 5;
 
@@ -70,8 +74,34 @@ fn run(seed: u64) {
     }
 }
 
-#[test]
-fn nothing_confirmed_is_lost_and_writes_resume_after_any_series_of_faults() {
+/// The worst case for one bad disk: its only truthful peer is the last to return.
+fn run_with_a_voter_behind(seed: u64) {
+    let rng = &mut StdRng::seed_from_u64(seed);
+    let mut cluster = Cluster::running("abc");
+    let mut nodes = [0, 1, 2];
+    nodes.shuffle(rng);
+    let [behind, spoilt, truthful] = nodes;
+    let mut backups = vec![cluster.back_up(spoilt)];
+    (0..3).for_each(|_| cluster.write(*[1, 900].choose(rng).unwrap()));
+    let crashed = rng.random();
+    if crashed {
+        cluster.kill([behind]);
+    } else {
+        cluster.cut(behind, nodes);
+    }
+    cluster.write_among(&[spoilt, truthful], 3);
+    backups.push(cluster.back_up(spoilt));
+    cluster.write_among(&[spoilt, truthful], *[1, 2500].choose(rng).unwrap());
+    cluster.kill([spoilt, truthful]);
+    spoil(&cluster, rng, spoilt, &backups);
+    cluster.mend();
+    cluster.start([spoilt].into_iter().chain(crashed.then_some(behind)));
+    sleep(A_WHILE);
+    cluster.start([truthful]);
+    cluster.settle();
+}
+
+fn for_each_seed(run: fn(u64)) {
     let seeds = std::env::var("CONSENSUS_SEEDS").unwrap_or("0..12".into());
     let (first, end) = seeds.split_once("..").unwrap();
     std::thread::scope(|scope| {
@@ -79,4 +109,14 @@ fn nothing_confirmed_is_lost_and_writes_resume_after_any_series_of_faults() {
             std::thread::Builder::new().name(format!("seed {seed}")).spawn_scoped(scope, move || run(seed)).unwrap();
         }
     });
+}
+
+#[test]
+fn nothing_confirmed_is_lost_when_a_bad_disk_meets_a_voter_that_is_behind() {
+    for_each_seed(run_with_a_voter_behind);
+}
+
+#[test]
+fn nothing_confirmed_is_lost_and_writes_resume_after_any_series_of_faults() {
+    for_each_seed(run);
 }
