@@ -1,13 +1,12 @@
 //! The Larchmont job on differential dataflow.
 
+mod arrange;
+
+use arrange::Kept;
 use clap::Parser;
 use differential_dataflow::input::{Input as _, InputSession};
 use differential_dataflow::operators::CountTotal;
-use differential_dataflow::operators::arrange::TraceAgent;
-use differential_dataflow::trace::cursor::cursor_list;
-use differential_dataflow::trace::implementations::ValSpine;
-use differential_dataflow::trace::{Cursor, TraceReader};
-use differential_dataflow::{Data, ExchangeData, VecCollection};
+use differential_dataflow::{ExchangeData, VecCollection};
 use harness::{Input, Meter, Params};
 use larchmont::workload::{Answers, Batch, DELIVERED, Parcel, Relation};
 use rustc_hash::FxHashMap;
@@ -16,8 +15,7 @@ use std::process::ExitCode;
 use std::sync::Mutex;
 use timely::dataflow::ProbeHandle;
 use timely::dataflow::channels::pact::Pipeline;
-use timely::dataflow::operators::{Operator, Probe};
-use timely::progress::frontier::AntichainRef;
+use timely::dataflow::operators::Operator;
 use timely::worker::Worker;
 
 #[global_allocator]
@@ -33,6 +31,9 @@ struct Args {
     /// Use the stock `explode` + `count_total`, without a hash combiner before the exchange.
     #[arg(long)]
     no_combiner: bool,
+    /// Keep the large arrangements in the experimental columnar spine.
+    #[arg(long)]
+    columnar: bool,
     /// Park idle workers instead of spinning. Needed with more workers than cores.
     #[arg(long)]
     park: bool,
@@ -40,29 +41,24 @@ struct Args {
 
 type Time = u32;
 type Diff = i32;
-type Trace<K, V> = TraceAgent<ValSpine<K, V, Time, Diff>>;
 /// `count(*)` and one `sum`, carried in the difference.
 type Totals = (i64, i64);
-/// customer, depot, route, status, weight, charge, promised_at.
-type ParcelValue = (i32, i32, i32, i16, i32, i64, i64);
 
 /// One worker's handles on the dataflow.
 struct Job {
     parcels_in: InputSession<Time, Parcel, Diff>,
     routes_in: InputSession<Time, (i32, (i32, i64)), Diff>,
     probe: ProbeHandle<Time>,
-    parcels: Trace<i64, ParcelValue>,
-    depot_inventory: Trace<(i32, i16), Totals>,
-    late_parcels: Trace<i64, (i32, i32, i32, i64)>,
-    customer_totals: Trace<i32, Totals>,
+    /// The table and the three views.
+    kept: Vec<Kept>,
 }
 
 impl Job {
-    fn build(worker: &mut Worker, combiner: bool) -> Self {
+    fn build(worker: &mut Worker, args: &Args) -> Self {
         worker.dataflow(|scope| {
             let (parcels_in, parcels) = scope.new_collection::<Parcel, Diff>();
             let (routes_in, routes) = scope.new_collection::<(i32, (i32, i64)), Diff>();
-            let probe = ProbeHandle::new();
+            let (probe, combiner) = (ProbeHandle::new(), !args.no_combiner);
 
             let table = parcels.clone().map(|p| {
                 let value =
@@ -72,22 +68,17 @@ impl Job {
             let customer_totals = totals(parcels.clone(), combiner, |p| (p.customer_id, p.charge_cents));
             let pending = parcels.filter(|p| p.status != DELIVERED);
             let depot_inventory = totals(pending.clone(), combiner, |p| ((p.depot_id, p.status), p.weight_g.into()));
-            let late_parcels = pending
-                .map(|p| (p.route_id, (p.parcel_id, p.customer_id, p.depot_id, p.promised_at)))
-                .arrange_by_key()
-                .join_core(routes.arrange_by_key(), |&route, &(parcel, customer, depot, promised_at), &(_, eta)| {
-                    (eta > promised_at).then_some((parcel, (customer, depot, route, eta - promised_at)))
-                });
+            let by_route = pending.map(|p| (p.route_id, (p.parcel_id, p.customer_id, p.depot_id, p.promised_at)));
 
-            Self {
-                parcels_in,
-                routes_in,
-                parcels: keep(table, &probe),
-                depot_inventory: keep(depot_inventory, &probe),
-                late_parcels: keep(late_parcels, &probe),
-                customer_totals: keep(customer_totals, &probe),
-                probe,
-            }
+            let large = if args.columnar { arrange::in_columns } else { arrange::in_rows };
+            let mut kept = Vec::from(large(table, by_route, routes, &probe));
+            kept.push(Kept::new(depot_inventory.arrange_by_key(), &probe, |answers, key, totals, diff| {
+                answers.add(Relation::DepotInventory, &[key.0.into(), key.1.into(), totals.0, totals.1], diff)
+            }));
+            kept.push(Kept::new(customer_totals.arrange_by_key(), &probe, |answers, &id, totals, diff| {
+                answers.add(Relation::CustomerTotals, &[id.into(), totals.0, totals.1], diff)
+            }));
+            Self { parcels_in, routes_in, probe, kept }
         })
     }
 
@@ -110,10 +101,7 @@ impl Job {
         self.parcels_in.advance_to(next);
         self.parcels_in.flush();
 
-        allow_compaction(&mut self.parcels, next);
-        allow_compaction(&mut self.depot_inventory, next);
-        allow_compaction(&mut self.late_parcels, next);
-        allow_compaction(&mut self.customer_totals, next);
+        self.kept.iter_mut().for_each(|kept| (kept.allow_compaction)(next));
         while self.probe.less_than(&next) {
             if args.park {
                 worker.step_or_park(None);
@@ -123,25 +111,8 @@ impl Job {
         }
     }
 
-    fn answers(&mut self) -> Answers {
-        let mut answers = Answers::default();
-        digest(&mut self.parcels, &mut answers, Relation::Parcels, |id, value| {
-            let (customer, depot, route, status, weight, charge, promised) = value;
-            [id, customer.into(), depot.into(), route.into(), status.into(), weight.into(), charge, promised]
-        });
-        digest(
-            &mut self.depot_inventory,
-            &mut answers,
-            Relation::DepotInventory,
-            |(depot, status), (count, weight)| [depot.into(), status.into(), count, weight],
-        );
-        digest(&mut self.late_parcels, &mut answers, Relation::LateParcels, |id, (customer, depot, route, late_by)| {
-            [id, customer.into(), depot.into(), route.into(), late_by]
-        });
-        digest(&mut self.customer_totals, &mut answers, Relation::CustomerTotals, |id, (count, charge)| {
-            [id.into(), count, charge]
-        });
-        answers
+    fn answers(self) -> Answers {
+        self.kept.into_iter().map(|kept| (kept.digest)()).sum()
     }
 }
 
@@ -177,41 +148,10 @@ fn totals<'s, K: ExchangeData + Hash>(
     VecCollection::<Time, K, Totals>::new(exploded).count_total_core()
 }
 
-/// Arranges `collection` by key, under `probe`.
-fn keep<K: ExchangeData + Hash, V: ExchangeData>(
-    collection: VecCollection<'_, Time, (K, V), Diff>,
-    probe: &ProbeHandle<Time>,
-) -> Trace<K, V> {
-    let arranged = collection.arrange_by_key();
-    arranged.stream.probe_with(probe);
-    arranged.trace
-}
-
-fn allow_compaction(trace: &mut impl TraceReader<Time = Time>, time: Time) {
-    trace.set_logical_compaction(AntichainRef::new(&[time]));
-    trace.set_physical_compaction(AntichainRef::new(&[time]));
-}
-
-fn digest<K: Data + Copy, V: Data + Copy, const N: usize>(
-    trace: &mut Trace<K, V>,
-    answers: &mut Answers,
-    relation: Relation,
-    row: impl Fn(K, V) -> [i64; N],
-) {
-    let (mut cursor, batches) = cursor_list(trace.batches_through(AntichainRef::new(&[])).expect("whole trace"));
-    while let Some(&key) = cursor.get_key(&batches) {
-        while let Some(&value) = cursor.get_val(&batches) {
-            cursor.map_times(&batches, |_, &diff| answers.add(relation, &row(key, value), diff.into()));
-            cursor.step_val(&batches);
-        }
-        cursor.step_key(&batches);
-    }
-}
-
 fn main() -> ExitCode {
     let args = Args::parse();
     let params = args.params.clone();
-    let engine = if args.no_combiner { "dd-stock" } else { "dd" };
+    let engine = if args.columnar { "dd-columnar" } else { "dd" };
     let input: &Input = Box::leak(Box::new(Input::generate(&params)));
     let meter = Mutex::new(Some(Meter::before_preload(&params)));
     let config = if params.workers == 1 { timely::Config::thread() } else { timely::Config::process(params.workers) };
@@ -220,7 +160,7 @@ fn main() -> ExitCode {
         // The probe is global, so one worker's clock times everybody's ticks.
         let mut meter = if worker.index() == 0 { meter.lock().unwrap().take() } else { None };
         let share = &input.shares[worker.index()];
-        let mut job = Job::build(worker, !args.no_combiner);
+        let mut job = Job::build(worker, &args);
         for tick in &share.preload {
             job.run_tick(worker, tick, &args);
         }

@@ -108,7 +108,8 @@ pub fn report<T>(engine: &str, params: &Params, input: &Input<T>, usage: Usage, 
 }
 
 fn prefault(mib: usize) {
-    const BLOCK_MIB: usize = 256;
+    // Larger blocks leave gaps in the allocator's arenas, which the run then has to touch itself.
+    const BLOCK_MIB: usize = 8;
     let mut blocks: Vec<Vec<u8>> = (0..mib / BLOCK_MIB).map(|_| Vec::with_capacity(BLOCK_MIB << 20)).collect();
     blocks.par_iter_mut().for_each(|block| block.resize(BLOCK_MIB << 20, 1));
     std::hint::black_box(blocks);
