@@ -66,7 +66,11 @@ fn formation(nodes: usize) {
 fn busy() {
     let mut cluster = Cluster::running("abc");
     for _ in 0..8 {
-        spawn(|| std::iter::repeat(()).for_each(|()| std::hint::spin_loop()));
+        spawn(|| {
+            loop {
+                std::hint::spin_loop()
+            }
+        });
     }
     let (mut terms, mut most, started) = (Vec::new(), Duration::ZERO, Instant::now());
     while started.elapsed() < Duration::from_secs(60) {
