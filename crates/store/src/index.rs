@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use serde::{Deserialize, Serialize};
 use trace::{Generation, PlaceRange, PlaceSet, Time};
 
 use crate::cover::{Holding, cut};
@@ -23,12 +24,18 @@ pub(crate) enum Kind {
     Snapshot,
 }
 
+/// What was known when a file was written. A segment holds ticks of only that generation.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct Origin {
+    pub generation: Generation,
+    pub committed: Time,
+}
+
 /// One file, as far as it is known.
 pub(crate) struct Listing {
     pub file: Arc<RecordFile>,
     pub kind: Kind,
-    /// In which the file was written. A segment holds ticks of only that one.
-    pub generation: Generation,
+    pub origin: Origin,
     pub bytes: u64,
     pub ticks: u64,
     /// What the file is kept for.
@@ -38,8 +45,8 @@ pub(crate) struct Listing {
 }
 
 impl Listing {
-    pub fn empty(file: Arc<RecordFile>, kind: Kind, generation: Generation) -> Self {
-        Self { file, kind, generation, bytes: 0, ticks: 0, spans: Spans::default(), readable: Spans::default() }
+    pub fn empty(file: Arc<RecordFile>, kind: Kind, origin: Origin) -> Self {
+        Self { file, kind, origin, bytes: 0, ticks: 0, spans: Spans::default(), readable: Spans::default() }
     }
 
     pub fn add(&mut self, span: Span) {
@@ -62,7 +69,7 @@ pub(crate) struct Index {
     /// By their numbers, which is oldest first.
     pub files: BTreeMap<u64, Listing>,
     /// Until one is entered, the log's tail may hold ticks that never committed.
-    pub entered: Option<Generation>,
+    pub entered: Option<Origin>,
     /// The segment that is being appended to.
     pub active: Option<u64>,
     pub next_number: u64,
@@ -84,15 +91,23 @@ impl Index {
     }
 
     pub fn require(&self, generation: Generation) -> Result<()> {
-        if self.entered >= Some(generation) { Ok(()) } else { Err(Error::Behind(generation)) }
+        if self.entered.is_some_and(|entered| entered.generation >= generation) {
+            Ok(())
+        } else {
+            Err(Error::Behind(generation))
+        }
     }
 
-    /// Whether a generation with this start would undo something that the disk knows to be committed.
-    pub fn is_ahead_of(&self, generation: Generation, start: Time) -> bool {
-        let mut earlier = self.of_kind(Kind::Snapshot).filter(|snapshot| snapshot.generation < generation);
-        self.entered > Some(generation)
-            || self.files.values().any(|listing| listing.generation > generation)
-            || earlier.any(|snapshot| snapshot.readable.through() > start)
+    /// The latest generation, and the latest committed time, of which there is evidence.
+    pub fn witnessed(&self) -> (Generation, Time) {
+        let origins = self.files.values().map(|listing| listing.origin).chain(self.entered);
+        origins.fold(Default::default(), |(generation, time), origin| {
+            (origin.generation.max(generation), origin.committed.max(time))
+        })
+    }
+
+    pub fn is_in(&self, generation: Generation) -> bool {
+        self.entered.is_some_and(|entered| entered.generation == generation)
     }
 
     /// Lists the files found at a start, oldest first.

@@ -13,7 +13,7 @@ use trace::{Generation, PlaceRange, PlaceSet, Time};
 
 use crate::disk::{self, Hint};
 use crate::error::{Damage, Harm, Result};
-use crate::index::{Kind, Listing};
+use crate::index::{Kind, Listing, Origin};
 use crate::record::{Extent, Record, RecordFile};
 use crate::span::Span;
 
@@ -43,7 +43,7 @@ pub struct Part {
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct TickHead {
-    generation: Generation,
+    origin: Origin,
     pub previous: Time,
     pub time: Time,
     held: PlaceSet,
@@ -82,12 +82,12 @@ impl Segment {
     }
 
     /// Writes and syncs. A failure consumes the segment, so it can't be tried again.
-    pub fn append(mut self, record: &TickRecord) -> Result<Self> {
-        let &TickRecord { generation, previous, time, ref held, ref parts } = record;
+    pub fn append(mut self, origin: Origin, record: &TickRecord) -> Result<Self> {
+        let &TickRecord { previous, time, ref held, ref parts, .. } = record;
         let chunks: Vec<_> = parts.iter().flat_map(|part| &part.batch).collect();
         let parts =
             parts.iter().map(|part| PartHead { range: part.range, table: part.table, chunks: part.batch.len() });
-        let head = TickHead { generation, previous, time, held: held.clone(), parts: parts.collect() };
+        let head = TickHead { origin, previous, time, held: held.clone(), parts: parts.collect() };
         let written = self.file.append(&self.handle, self.bytes, &head, &chunks);
         let end =
             written.and_then(|end| disk::sync(&self.handle, &self.file.path).map(|()| end)).inspect_err(|_| {
@@ -104,16 +104,16 @@ impl Segment {
 /// Lists a segment from its heads. Only the last record's chunks are verified, as only they can be torn.
 pub(crate) fn survey(file: Arc<RecordFile>, reports: &mut Vec<Damage>) -> Result<Listing> {
     let mut source = file.open()?;
-    let mut listing = Listing::empty(file, Kind::Segment, Generation::default());
+    let mut listing = Listing::empty(file, Kind::Segment, Origin::default());
     listing.bytes = source.bytes;
     let (mut offset, mut last) = (0, None::<Record<TickHead>>);
     let time_of = |last: &Option<Record<TickHead>>| last.as_ref().map_or(Time::MIN, |record| record.head.time);
     while let Some((start, record)) = source.find_record::<TickHead>(offset) {
-        let TickHead { generation, previous, time, ref held, .. } = record.head;
+        let TickHead { origin, previous, time, ref held, .. } = record.head;
         if start > offset {
             reports.push(listing.damage(Harm::Corrupt, Span::new(held.clone(), time_of(&last), previous)));
         }
-        listing.generation = generation;
+        listing.origin = origin;
         listing.ticks += 1;
         listing.add(Span::new(held.clone(), previous, time));
         offset = record.end;
@@ -143,14 +143,4 @@ pub(crate) fn void_after(file: &RecordFile, end: Time) -> Result<u64> {
         offset = record.end;
     }
     Ok(source.bytes)
-}
-
-/// The times of a segment's ticks, as far as they can be read.
-pub(crate) fn tick_times(file: &RecordFile) -> Result<Vec<Time>> {
-    let (mut source, mut offset, mut times) = (file.open()?, 0, Vec::new());
-    while let Some((_, record)) = source.find_record::<TickHead>(offset) {
-        times.push(record.head.time);
-        offset = record.end;
-    }
-    Ok(times)
 }

@@ -3,7 +3,7 @@
 //! A read that ends without an error has given all that was asked for, once, and verified. Whatever
 //! it finds damaged leaves the holdings before the error is returned.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -27,10 +27,8 @@ const PREFETCH_BYTES: u64 = 16 << 20;
 /// One step of a read. Snapshots come first, then ticks in order.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Entry {
-    /// The chunks that follow are a snapshot of `places`, and these are what it was written with.
-    Snapshot { places: PlaceSet, since: Time, through: Time, ticks: Vec<Time> },
-    /// The chunks that follow, if any, are this tick's.
-    Tick(Time),
+    /// The chunks that follow are a snapshot of `places`, in which each table has its history from `since`.
+    Snapshot { places: PlaceSet, since: BTreeMap<u64, Time>, through: Time },
     /// The next chunks of a sorted batch, which goes on until an entry says `last`. The chunks may
     /// reach beyond `places`, and **only the updates within `places` belong to the read**.
     Chunks { table: u64, places: PlaceSet, chunks: Vec<Bytes>, last: bool },
@@ -98,7 +96,7 @@ impl Scan {
                 return Ok(None);
             }
             let entry = match self.kind {
-                Kind::Segment => self.next_tick(source)?,
+                Kind::Segment => self.next_tick(source).map(|()| None)?,
                 Kind::Snapshot => self.next_of_snapshot(source)?,
             };
             if entry.is_some() {
@@ -123,10 +121,10 @@ impl Scan {
         Ok(Some(entry))
     }
 
-    fn next_tick(&mut self, source: &mut Source) -> Step {
+    fn next_tick(&mut self, source: &mut Source) -> std::result::Result<(), Span> {
         let Some((_, record)) = source.find_record::<TickHead>(self.position.offset) else {
             self.ended = true;
-            return self.skip_to(self.whole.through).map(|()| None);
+            return self.skip_to(self.whole.through);
         };
         let TickHead { previous, time, .. } = record.head;
         self.skip_to(previous)?;
@@ -145,7 +143,7 @@ impl Scan {
                 stake: Span::new(part.range, previous, time),
             });
         }
-        Ok((!wanted.is_empty()).then_some(Entry::Tick(time)))
+        Ok(())
     }
 
     /// Passes over times for which the file has no record, which is a loss if any are wanted.
@@ -172,8 +170,8 @@ impl Scan {
         self.position.offset = record.end;
         let places = self.wanted.places();
         match record.head {
-            SnapshotHead::Begin(Description { since, through, ticks, .. }) => {
-                return Ok(Some(Entry::Snapshot { places, since, through, ticks }));
+            SnapshotHead::Begin(Description { since, through, .. }) => {
+                return Ok(Some(Entry::Snapshot { places, since, through }));
             }
             SnapshotHead::Chunks { table, last } => {
                 self.runs.push_back(Run {

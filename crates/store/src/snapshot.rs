@@ -3,6 +3,7 @@
 //! A snapshot is written under a draft name, and gets its own only once all of it is synced. It
 //! reaches the disk a little at a time, so the log's next sync never finds much queued before it.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -14,7 +15,7 @@ use trace::{Generation, PlaceRange, Time};
 use crate::Store;
 use crate::disk::{self, Hint};
 use crate::error::{Damage, Error, Harm, Result, during};
-use crate::index::{Kind, Listing};
+use crate::index::{Kind, Listing, Origin};
 use crate::record::{RecordFile, Source};
 use crate::span::Span;
 
@@ -40,13 +41,12 @@ pub(crate) enum SnapshotHead {
 pub(crate) struct Description {
     pub generation: Generation,
     pub range: PlaceRange,
-    pub since: Time,
+    pub since: BTreeMap<u64, Time>,
     pub through: Time,
-    pub ticks: Vec<Time>,
 }
 
 impl Description {
-    pub fn read(source: &mut Source) -> Option<Self> {
+    fn read(source: &mut Source) -> Option<Self> {
         match source.record(0)?.head {
             SnapshotHead::Begin(description) => Some(description),
             _ => None,
@@ -54,7 +54,8 @@ impl Description {
     }
 
     fn listing(&self, file: Arc<RecordFile>) -> Listing {
-        let mut listing = Listing::empty(file, Kind::Snapshot, self.generation);
+        let mut listing =
+            Listing::empty(file, Kind::Snapshot, Origin { generation: self.generation, committed: self.through });
         listing.add(Span::new(self.range, Time::MIN, self.through));
         listing
     }
@@ -153,7 +154,7 @@ pub(crate) fn survey(file: Arc<RecordFile>, reports: &mut Vec<Damage>) -> Result
     let mut source = file.open()?;
     let mut listing = match Description::read(&mut source) {
         Some(description) => description.listing(file),
-        None => Listing::empty(file, Kind::Snapshot, Generation::default()),
+        None => Listing::empty(file, Kind::Snapshot, Origin::default()),
     };
     listing.bytes = source.bytes;
     let mut offset = 0;

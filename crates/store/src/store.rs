@@ -6,6 +6,7 @@
 //! The log's tail may hold ticks that never committed, and only the next generation can say. So the
 //! store answers nobody who is in a later generation than the one it has entered.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -17,7 +18,7 @@ use crate::cover::{Gap, Holding};
 use crate::disk::{self, Hint};
 use crate::due;
 use crate::error::{Damage, Error, Result, during};
-use crate::index::{Index, Kind, Listing};
+use crate::index::{Index, Kind, Listing, Origin};
 use crate::log::{self, Segment, TickRecord};
 use crate::read::{Entries, Position, Scan};
 use crate::record::RecordFile;
@@ -90,23 +91,24 @@ impl Store {
     pub fn enter(&self, generation: Generation, start: Time, ended_at: impl Fn(Generation) -> Time) -> Result<()> {
         let mut tail = self.0.tail.lock();
         let mut index = self.0.index.lock();
-        if index.entered == Some(generation) {
+        if index.is_in(generation) {
             return Ok(());
         }
-        if index.is_ahead_of(generation, start) {
+        let (latest, committed) = index.witnessed();
+        if generation < latest || (generation > latest && start < committed) {
             return Err(Error::Ahead { generation, start });
         }
         let mut voided = Vec::new();
         for listing in index.files.values_mut() {
-            if listing.kind == Kind::Segment && listing.generation < generation {
-                let end = ended_at(listing.generation);
+            if listing.kind == Kind::Segment && listing.origin.generation < generation {
+                let end = ended_at(listing.origin.generation);
                 voided.extend((listing.spans.through() > end).then(|| (listing.file.clone(), end)));
                 listing.release(&Span::new(PlaceRange::ALL, end, Time::MAX));
             }
         }
         let logged = index.of_kind(Kind::Segment).map(|segment| segment.readable.through());
         *tail = Tail { segment: None, time: logged.fold(start, Time::max) };
-        (index.entered, index.active) = (Some(generation), None);
+        (index.entered, index.active) = (Some(Origin { generation, committed: start }), None);
         drop(index);
         for (file, end) in voided {
             // What stays on the disk is voided again by the first generation after any restart.
@@ -124,14 +126,14 @@ impl Store {
         let &TickRecord { generation, previous, time, ref held, .. } = record;
         let refuse = |reason| Err(Error::Refused { generation, time, reason });
         let mut tail = self.0.tail.lock();
-        if self.0.index.lock().entered != Some(generation) {
+        let Some(origin) = self.0.index.lock().entered.filter(|entered| entered.generation == generation) else {
             return refuse("the store is in another generation");
-        }
+        };
         if previous < tail.time || time <= previous {
             return refuse("it does not follow the last one");
         }
         tail.time = time;
-        let appended = self.segment_with_room(tail.segment.take(), generation).and_then(|open| open.append(record));
+        let appended = self.segment_with_room(tail.segment.take(), origin).and_then(|open| open.append(origin, record));
         let mut index = self.0.index.lock();
         let segment = appended.inspect_err(|_| index.active = None)?;
         index.add_tick(Span::new(held.clone(), previous, time), segment.bytes);
@@ -139,7 +141,7 @@ impl Store {
         Ok(())
     }
 
-    fn segment_with_room(&self, current: Option<Segment>, generation: Generation) -> Result<Segment> {
+    fn segment_with_room(&self, current: Option<Segment>, origin: Origin) -> Result<Segment> {
         let mut index = self.0.index.lock();
         if let Some(segment) = current
             && index.files.get(&segment.file.number).is_some_and(|listing| !due::segment_is_full(&index, listing))
@@ -151,7 +153,7 @@ impl Store {
         let segment = Segment::create(RecordFile::name(&self.0.directory, number, log::EXTENSION))?;
         let mut index = self.0.index.lock();
         index.active = Some(number);
-        index.add_segment(Listing::empty(segment.file.clone(), Kind::Segment, generation));
+        index.add_segment(Listing::empty(segment.file.clone(), Kind::Segment, origin));
         Ok(segment)
     }
 
@@ -181,15 +183,15 @@ impl Store {
         Ok(Entries::new(self.clone(), scans.collect()))
     }
 
-    /// Begins a snapshot of all tables in `range`, as committed at `through`. `since` and `ticks` are
-    /// given back to its readers.
-    pub fn snapshot(&self, range: PlaceRange, through: Time, since: Time, ticks: Vec<Time>) -> Result<SnapshotWriter> {
+    /// Begins a snapshot of all tables in `range`, as committed at `through`. `since` is the oldest
+    /// time that each table can still be read at, and is given back to the snapshot's readers.
+    pub fn snapshot(&self, range: PlaceRange, through: Time, since: BTreeMap<u64, Time>) -> Result<SnapshotWriter> {
         let (generation, number) = {
             let mut index = self.0.index.lock();
-            (index.entered.unwrap_or_default(), index.take_number())
+            (index.witnessed().0, index.take_number())
         };
         let file = RecordFile::name(&self.0.directory, number, snapshot::EXTENSION);
-        SnapshotWriter::create(self.clone(), file, Description { generation, range, since, through, ticks })
+        SnapshotWriter::create(self.clone(), file, Description { generation, range, since, through })
     }
 
     /// Which ranges to snapshot now, given about how many bytes a snapshot of each would take.
@@ -198,30 +200,20 @@ impl Store {
         self.change(|index| due::due(index, live_bytes))
     }
 
-    /// Gives up all that is held of `places`. What shares a file with other data is back after a restart.
-    pub fn forget(&self, places: &PlaceSet) {
+    /// Gives up all that is held of `places`, unless the store has left `generation`, which made them
+    /// needless. What shares a file with other data is back after a restart.
+    pub fn forget(&self, generation: Generation, places: &PlaceSet) {
         let everything = Span::new(places.clone(), Time::MIN, Time::MAX);
-        self.change(|index| index.files.values_mut().for_each(|listing| listing.release(&everything)));
+        self.change(|index| {
+            if index.is_in(generation) {
+                index.files.values_mut().for_each(|listing| listing.release(&everything));
+            }
+        });
     }
 
-    /// The times later than `after` of the ticks that are in the log or named by a snapshot, in order.
-    pub fn tick_times(&self, after: Time) -> Result<Vec<Time>> {
-        let files: Vec<_> = {
-            let index = self.0.index.lock();
-            let recent = index.files.values().filter(|listing| listing.readable.through() > after);
-            recent.map(|listing| (listing.kind, listing.file.clone(), listing.readable.through())).collect()
-        };
-        let mut all = Vec::new();
-        for (kind, file, through) in files {
-            let times = match kind {
-                Kind::Segment => log::tick_times(&file)?,
-                Kind::Snapshot => Description::read(&mut file.open()?).map(|found| found.ticks).unwrap_or_default(),
-            };
-            all.extend(times.into_iter().filter(|&time| after < time && time <= through));
-        }
-        all.sort_unstable();
-        all.dedup();
-        Ok(all)
+    /// The latest generation that the store has seen, and a time that it knows to have committed.
+    pub fn witnessed(&self) -> (Generation, Time) {
+        self.0.index.lock().witnessed()
     }
 
     /// Verifies about `budget_bytes` more of what is held, and returns whether that ended a pass over
