@@ -128,6 +128,8 @@ pub struct Era {
     pub ends: Ends,
     /// The node that runs this generation's ticks. It need not be a member.
     pub coordinator: Address,
+    /// How many children a node has in the tree that carries ticks and votes.
+    pub fan_out: u32,
     /// Sorted by machine, then by address.
     pub members: Vec<Member>,
     /// Nodes that were evicted and have not come back.
@@ -137,7 +139,8 @@ pub struct Era {
     pub shards: Vec<Shard>,
     /// How many whole copies a shard should have. With too few machines it has fewer.
     pub copies: u32,
-    /// False if there are too few machines to save anything. Ticks go on, but writes must be refused.
+    /// False if the cluster has never had enough machines to save anything. Ticks go on, but writes must be refused.
+    /// A cluster that loses too many machines starts no generation instead.
     pub writable: bool,
 }
 
@@ -179,4 +182,34 @@ impl Era {
     pub fn shards_short_of_copies(&self) -> usize {
         self.shards.iter().filter(|shard| self.is_short_of_copies(shard)).count()
     }
+
+    /// Whether `address` is a member that is not yet draining, or an absent node that is not yet forgotten.
+    pub(crate) fn awaits_drain(&self, address: &Address) -> bool {
+        (self.node_at(address).is_some() && !self.draining.contains(address))
+            || self.absent.iter().any(|member| member.address == *address)
+    }
+
+    /// Whether the shards cover every place once, and name only workers that exist. An era comes from a peer.
+    pub(crate) fn is_well_formed(&self) -> bool {
+        let mut next = Some(0);
+        let fits = |shard: &Shard| {
+            let follows = std::mem::replace(&mut next, shard.range.last.checked_add(1)) == Some(shard.range.first);
+            follows
+                && shard.range.first <= shard.range.last
+                && shard.copies.iter().all(|copy| copy.node.index() < self.members.len())
+                && shard.copy_on(shard.owner.node).is_some()
+                && shard.owner.worker < self.member(shard.owner.node).workers
+        };
+        self.shards.iter().all(fits) && next.is_none() && self.fan_out > 0
+    }
+}
+
+/// On how many machines `members` are.
+pub(crate) fn machines<'a>(members: impl IntoIterator<Item = &'a Member>) -> usize {
+    members.into_iter().map(|member| &member.machine).collect::<BTreeSet<_>>().len()
+}
+
+/// Whether `members` are enough to save a write: it takes two machines, unless one copy is all that is wanted.
+pub(crate) fn can_save<'a>(members: impl IntoIterator<Item = &'a Member>, copies: u32) -> bool {
+    machines(members) >= copies.min(2) as usize
 }

@@ -1,16 +1,25 @@
 //! A node's handle on the cluster.
-#![allow(unused_variables)]
 
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use exchange::{Address, Network};
+use consensus::Log;
+use exchange::{Address, ClusterId, Network};
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
+use tokio_util::task::AbortOnDropHandle;
 use trace::{Generation, PlaceRange, Time};
 
-use crate::{Directive, Era, Trouble, Vote};
+use crate::coordinator::Settings;
+use crate::membership::{Call, Event, Membership, Report};
+use crate::shell::Shell;
+use crate::tree::FAN_OUT;
+use crate::{Directive, Era, Incarnation, Member, Trouble, Vote};
+
+/// Ticks wait for the node, so only one that is stuck for good falls this far behind.
+const MOST_DIRECTIVES: usize = 4096;
+const MOST_COPIES: u32 = 16;
 
 /// How a node takes part.
 #[derive(Clone, Debug)]
@@ -27,21 +36,17 @@ pub struct Config {
     pub copies: Option<u32>,
     /// What this node's disk proves about the cluster's past.
     pub witnessed: Witnessed,
+    /// The cluster that the rest of the node's folder belongs to, if any.
+    pub cluster: Option<ClusterId>,
 }
 
 /// What a node knows to be committed. It refuses a coordinator that knows less.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Witnessed {
     /// The last generation that it entered.
     pub generation: Generation,
     /// A committed time, such as that generation's start or a snapshot's time. Never a tick that was only logged.
     pub time: Time,
-}
-
-impl Default for Witnessed {
-    fn default() -> Self {
-        Self { generation: Generation(0), time: Time(0) }
-    }
 }
 
 /// The cluster as this node sees it.
@@ -76,30 +81,74 @@ pub enum Error {
     Refused(String),
 }
 
+impl From<consensus::Error> for Error {
+    fn from(error: consensus::Error) -> Self {
+        Self::Refused(error.to_string())
+    }
+}
+
 /// A node's handle on the cluster. No call blocks, and those that are not `async` work from any thread. A call that
-/// names a generation which is over does nothing. Everything stops when the last clone is dropped.
+/// names a generation which is over does nothing.
 #[derive(Clone)]
-pub struct Control {}
+pub struct Control {
+    shell: Arc<Shell>,
+    task: Arc<AbortOnDropHandle<()>>,
+}
 
 impl Control {
     /// Starts looking for the cluster, and returns without waiting for it. Read the directives promptly.
     pub async fn start(config: Config, network: Network) -> Result<(Control, mpsc::Receiver<Directive>), Error> {
-        todo!()
+        let me = consensus::Node { address: config.address.clone(), machine: config.machine.clone() };
+        let (dir, seeds, expect, cluster) = (config.dir, config.seeds, config.expect, config.cluster);
+        let log = Log::start(consensus::Config { dir, me, seeds, expect, cluster }, network.clone()).await?;
+        let member = Member {
+            address: config.address.clone(),
+            machine: config.machine.into(),
+            workers: config.workers.max(1),
+            incarnation: Incarnation(rand::random()),
+        };
+        let (directives, received) = mpsc::channel(MOST_DIRECTIVES);
+        let shell = Shell::new(log, network, Membership::new(member, config.witnessed), directives);
+        let copies = config.copies.map(|copies| copies.clamp(1, MOST_COPIES));
+        let task =
+            tokio::spawn(shell.clone().run(Settings { address: config.address, expect, copies, fan_out: FAN_OUT }));
+        Ok((Self { shell, task: Arc::new(AbortOnDropHandle::new(task)) }, received))
+    }
+
+    /// Waits until this node has founded its cluster or found it.
+    pub async fn cluster(&self) -> Result<ClusterId, Error> {
+        Ok(self.shell.log.cluster().await?)
+    }
+
+    /// Waits until something happens after which the node must exit, such as a failed write to the log.
+    pub async fn failure(&self) -> Error {
+        let failure = self.shell.log.status().wait_for(|it| it.failure.is_some()).await.map(|it| it.failure.clone());
+        match failure {
+            Ok(Some(failure)) => failure.into(),
+            _ => std::future::pending().await,
+        }
+    }
+
+    /// Stops taking part, ends the directives, and returns once the folder is no longer in use.
+    pub async fn stop(&self) {
+        self.task.abort();
+        self.shell.stop();
+        self.shell.log.stop().await;
     }
 
     /// Says that this node has loaded and rebuilt its shards. Call [`Self::copy_lost`] first where it applies.
     pub fn ready(&self, generation: Generation) {
-        todo!()
+        self.shell.tell(Event::Report(generation, Report::Ready));
     }
 
     /// Says that the tick's round is done and its record is synced. Vote on every tick, in order.
     pub fn vote(&self, generation: Generation, time: Time, vote: Vote) {
-        todo!()
+        self.shell.tell(Event::Report(generation, Report::Vote(time, vote)));
     }
 
     /// Asks for a tick, because there is input that no `Open` has taken. It is cheap to call for every batch.
     pub fn wake(&self) {
-        todo!()
+        self.shell.tell(Event::Wake);
     }
 
     /// Asks for `bytes` to be shown to every member in an `Open` of `generation`, and for that tick.
@@ -108,45 +157,45 @@ impl Control {
     /// an `Enter` or an `Excluded`, an order that this node has not seen in an `Open` was in no tick that committed.
     /// Fails if the generation is over, or thousands of orders are waiting.
     pub fn order(&self, generation: Generation, bytes: Bytes) -> Result<(), Error> {
-        todo!()
+        self.shell.order(generation, bytes)
     }
 
     /// Replaces the catalog if its version is still `expected_version`, and returns the time of the tick that did
     /// so. By then the directive with the new catalog has been sent. Waits through failures, for under 15 s.
     pub async fn change_catalog(&self, expected_version: u64, bytes: Bytes) -> Result<Time, Error> {
-        todo!()
+        self.shell.call(Call::ChangeCatalog { expected_version, bytes }).await
     }
 
     /// A committed time no earlier than any that a node acknowledged or showed before this call. By then the
     /// directive that commits it has been sent. Waits through failures, for under 15 s.
     pub async fn read_time(&self) -> Result<Time, Error> {
-        todo!()
+        self.shell.call(Call::ReadTime).await
     }
 
     /// Says that this node's disk has all of the shards within `range`, and logs on without a gap. Say so again
     /// after an `Enter` that still shows the copy as filling.
     pub fn copy_whole(&self, generation: Generation, range: PlaceRange) {
-        todo!()
+        self.shell.tell(Event::Report(generation, Report::Copy { range, whole: true }));
     }
 
     /// Says that this node's disk lacks part of the shards that overlap `range`. Check after every `Enter`.
     pub fn copy_lost(&self, generation: Generation, range: PlaceRange) {
-        todo!()
+        self.shell.tell(Event::Report(generation, Report::Copy { range, whole: false }));
     }
 
     /// Says why this node can't do its part in `generation`.
     pub fn report(&self, generation: Generation, trouble: Trouble) {
-        todo!()
+        self.shell.tell(Event::Report(generation, Report::Trouble(trouble)));
     }
 
     /// Starts moving the shards off the node at `address`, which is then left out until its process restarts. An
     /// absent node is just forgotten. Returns once that is decided; the node has left when it is not a member.
     pub async fn drain(&self, address: Address) -> Result<(), Error> {
-        todo!()
+        self.shell.call(Call::Drain(address)).await.map(drop)
     }
 
     /// The cluster as this node sees it now.
     pub fn view(&self) -> View {
-        todo!()
+        self.shell.view()
     }
 }

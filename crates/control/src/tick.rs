@@ -52,7 +52,7 @@ pub struct Commit {
     pub time: Time,
     /// The oldest time that must stay readable whatever the holds are. It never goes back.
     pub since: Time,
-    /// The least of every member's holds, in this tick's votes or a neighbouring tick's.
+    /// The least of every member's holds, in this tick's votes or a later tick's.
     pub holds: Holds,
     /// What any member is short of.
     pub pressure: Pressure,

@@ -1,0 +1,58 @@
+//! The clocks that the state machines are shown, and the waits that they derive from them.
+
+use std::time::Duration;
+
+use trace::Time;
+
+/// How often a state machine is given the chance to notice that time has passed.
+pub(crate) const BEAT: Duration = Duration::from_millis(100);
+/// How often neighbours in the tree repeat themselves. This is also what makes up for a lost message.
+pub(crate) const HEARTBEAT: Duration = Duration::from_millis(200);
+/// A neighbour that is silent for this long is probed. That costs one message, so it may be a false alarm.
+pub(crate) const SILENCE: Duration = Duration::from_millis(600);
+
+/// How long a probed node has to answer before it is taken for dead. Large clusters put many nodes on a core.
+pub(crate) fn patience(nodes: usize) -> Duration {
+    Duration::from_millis(1400 + 2 * nodes as u64)
+}
+
+/// One reading of a node's clocks.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Now {
+    /// Never goes back.
+    pub uptime: Duration,
+    /// May jump either way.
+    pub wall: Time,
+}
+
+/// Counts only the time during which this process was listening, so that it never blames others for its own pause.
+#[derive(Default)]
+pub(crate) struct Awake {
+    last_uptime: Duration,
+    total: Duration,
+}
+
+impl Awake {
+    pub fn advance(&mut self, now: Now) -> Duration {
+        self.total += now.uptime.saturating_sub(self.last_uptime).min(3 * BEAT);
+        self.last_uptime = now.uptime;
+        self.total
+    }
+}
+
+/// Says when something that is done regularly is due.
+#[derive(Default)]
+pub(crate) struct Every {
+    last: Option<Duration>,
+}
+
+impl Every {
+    /// True the first time, and then once a `period`. Beats wander a little, so slightly early counts.
+    pub fn due(&mut self, now: Duration, period: Duration) -> bool {
+        let due = self.last.is_none_or(|last| now + BEAT / 4 >= last + period);
+        if due {
+            self.last = Some(now);
+        }
+        due
+    }
+}

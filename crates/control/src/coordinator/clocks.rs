@@ -1,0 +1,49 @@
+//! The time of day, as the median of the voters' clocks.
+//!
+//! A tick's time can never go back, so one clock that jumps forward must not drag it along. Each reading is carried
+//! forward on the coordinator's monotonic clock, which no jump affects.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use exchange::Address;
+use trace::Time;
+
+use crate::clock::Now;
+
+/// A clock that has not been read for this long may have been corrected since.
+const READING_LIFE: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub(super) struct Clocks {
+    voters: Vec<Address>,
+    readings: BTreeMap<Address, Now>,
+}
+
+impl Clocks {
+    pub fn voters(&self) -> &[Address] {
+        &self.voters
+    }
+
+    pub fn set_voters(&mut self, voters: Vec<Address>) {
+        self.readings.retain(|address, _| voters.contains(address));
+        self.voters = voters;
+    }
+
+    pub fn sample(&mut self, now: Now, address: &Address, wall: Time) {
+        if self.voters.contains(address) {
+            self.readings.insert(address.clone(), Now { wall, ..now });
+        }
+    }
+
+    /// The latest time that a majority of the voters' clocks have reached, or 0 if too few have been read.
+    pub fn median(&self, now: Now) -> Time {
+        let read = |reading: &Now| {
+            let age = now.uptime.saturating_sub(reading.uptime);
+            (age < READING_LIFE).then(|| Time(reading.wall.0.saturating_add(age.as_millis() as u64)))
+        };
+        let mut times: Vec<_> = self.readings.values().filter_map(read).collect();
+        times.sort();
+        times.into_iter().rev().nth(self.voters.len() / 2).unwrap_or(Time::MIN)
+    }
+}

@@ -1,0 +1,303 @@
+//! The coordinator, as a state machine with no I/O or clock of its own. One is made for each term of the log's leader.
+//!
+//! It starts a generation of its own before it opens any tick, and tells members only what the log has confirmed. So
+//! a deposed coordinator can neither commit nor answer a read, and all that it knew and did not log can be lost.
+
+mod clocks;
+mod pace;
+mod review;
+mod roster;
+mod run;
+mod stall;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use consensus::{Node, Standing};
+use exchange::Address;
+use trace::Generation;
+
+use crate::clock::{Awake, Every, HEARTBEAT, Now, SILENCE};
+use crate::ledger::{Command, Ledger};
+use crate::message::{Message, Notice, Request, ToCoordinator, ToMember};
+use crate::{Era, Member, NodeId, Trouble, tree};
+use clocks::Clocks;
+use review::{Concerns, Moves};
+use roster::{Offence, Roster};
+use run::Run;
+
+/// How long `since` stands still once the cluster is ready after a failure, so that subscribers can resume.
+const RESUME_WINDOW: Duration = Duration::from_secs(16);
+/// How often the voters' clocks are read.
+const CLOCK_PERIOD: Duration = Duration::from_millis(500);
+/// News of a failure comes in bursts. This is how long to wait for the rest, before deciding ahead of the next beat.
+const BURST: Duration = Duration::from_millis(10);
+
+#[derive(Clone, Debug)]
+pub(crate) struct Settings {
+    pub address: Address,
+    pub expect: usize,
+    pub copies: Option<u32>,
+    pub fan_out: u32,
+}
+
+#[derive(Debug)]
+pub(crate) enum Event {
+    Beat,
+    /// Asked for with [`Action::Timer`].
+    Timer,
+    Message(ToCoordinator),
+    /// Nothing listens at this address.
+    Refused(Address),
+    Voters(Vec<Address>),
+    /// The log has confirmed a proposal, and this is the state after it. If one fails, drop the coordinator.
+    Decided(Ledger),
+    /// This node still led the log after [`Action::Confirm`] was asked for in this generation.
+    Confirmed(Generation),
+}
+
+#[derive(Debug)]
+pub(crate) enum Action {
+    Send(Address, Message),
+    /// Send [`ToMember::Probe`], and say if the connection is refused.
+    Probe(Address),
+    /// Proposals must be logged in this order.
+    Propose(Command),
+    Confirm(Generation),
+    Timer(Duration),
+    /// The nodes that may hold a seat in the log.
+    Seat(Vec<(Node, Standing)>),
+}
+
+pub(crate) struct Coordinator {
+    settings: Settings,
+    /// As last confirmed.
+    ledger: Ledger,
+    awake: Awake,
+    roster: Roster,
+    clocks: Clocks,
+    phase: Phase,
+    concerns: Concerns,
+    moves: Moves,
+    /// Nodes that have been asked to leave, since the last generation was drafted.
+    drains: BTreeSet<Address>,
+    /// Whether there has been a failure since the cluster was last ready.
+    failed: bool,
+    since_still_until: Duration,
+    heartbeat: Every,
+    read_clocks: Every,
+    review_is_timed: bool,
+}
+
+enum Phase {
+    /// Finding out who is there, before the first generation of this term.
+    Gathering,
+    /// A new generation has been proposed. The last one may still commit ticks, but nobody is told.
+    Beginning,
+    Running(Box<Run>),
+}
+
+impl Coordinator {
+    /// `ledger` must hold everything that earlier leaders logged.
+    pub fn new(settings: Settings, ledger: Ledger) -> Self {
+        Self {
+            settings,
+            roster: Roster::new(ledger.era.as_deref()),
+            failed: ledger.era.is_some(),
+            ledger,
+            awake: Awake::default(),
+            clocks: Clocks::default(),
+            phase: Phase::Gathering,
+            concerns: Concerns::default(),
+            moves: Moves::default(),
+            drains: BTreeSet::new(),
+            since_still_until: Duration::ZERO,
+            heartbeat: Every::default(),
+            read_clocks: Every::default(),
+            review_is_timed: false,
+        }
+    }
+
+    pub fn on(&mut self, now: Now, event: Event) -> Vec<Action> {
+        let awake = self.awake.advance(now);
+        let mut out = Vec::new();
+        let mut heartbeat = false;
+        match event {
+            Event::Beat => {
+                heartbeat = self.heartbeat.due(awake, HEARTBEAT);
+                self.review(awake, &mut out);
+                self.watch(awake, &mut out);
+            }
+            Event::Timer if std::mem::take(&mut self.review_is_timed) => self.review(awake, &mut out),
+            Event::Timer => {}
+            Event::Message(message) => self.receive(now, awake, message, &mut out),
+            Event::Refused(address) => {
+                self.roster.refused(&address);
+                self.review_soon(&mut out);
+            }
+            Event::Voters(voters) => self.clocks.set_voters(voters),
+            Event::Decided(ledger) => self.decided(awake, ledger, &mut out),
+            Event::Confirmed(generation) => {
+                if let Some(run) = self.run_in(generation) {
+                    run.confirmed();
+                }
+            }
+        }
+        if let Phase::Running(run) = &mut self.phase {
+            if let Some(took) = run.became_ready(awake) {
+                self.moves.recovered(awake, took);
+                if std::mem::take(&mut self.failed) {
+                    self.since_still_until = awake + RESUME_WINDOW;
+                }
+            }
+            let hold_since = self.failed || awake < self.since_still_until;
+            run.advance(awake, &self.ledger, || self.clocks.median(now), hold_since, &mut out);
+            run.send(awake, heartbeat, &mut out);
+        }
+        out
+    }
+
+    fn run_in(&mut self, generation: Generation) -> Option<&mut Run> {
+        match &mut self.phase {
+            Phase::Running(run) if run.era().generation == generation => Some(run),
+            _ => None,
+        }
+    }
+
+    fn review_soon(&mut self, out: &mut Vec<Action>) {
+        if !std::mem::replace(&mut self.review_is_timed, true) {
+            out.push(Action::Timer(BURST));
+        }
+    }
+
+    fn watch(&mut self, awake: Duration, out: &mut Vec<Action>) {
+        if self.read_clocks.due(awake, CLOCK_PERIOD) {
+            self.clocks.voters().iter().for_each(|voter| self.roster.probe(awake, voter, out));
+        }
+        if let Phase::Running(run) = &mut self.phase {
+            let era = run.era().clone();
+            for node in run.silent_children(awake, SILENCE) {
+                suspect(&mut self.roster, awake, &era, node, out);
+            }
+            self.concerns.stall.watch(awake, run.awaited(), &era, &mut self.roster, out);
+        }
+        self.roster.beat(awake, out);
+    }
+
+    fn receive(&mut self, now: Now, awake: Duration, message: ToCoordinator, out: &mut Vec<Action>) {
+        match message {
+            ToCoordinator::Up(up) => {
+                if let Some(run) = self.run_in(up.generation) {
+                    run.hear(awake, up);
+                }
+            }
+            ToCoordinator::Hello(member) => {
+                out.push(self.notice_for(&member));
+                self.roster.hello(awake, &member, out);
+            }
+            ToCoordinator::Answer(status) => {
+                self.clocks.sample(now, &status.member.address, status.wall);
+                self.roster.answered(awake, status);
+                if matches!(self.phase, Phase::Gathering) {
+                    self.review_soon(out);
+                }
+            }
+            ToCoordinator::Request { generation, from, request } => self.request(awake, generation, from, request, out),
+        }
+    }
+
+    fn request(
+        &mut self,
+        awake: Duration,
+        generation: Generation,
+        from: NodeId,
+        request: Request,
+        out: &mut Vec<Action>,
+    ) {
+        let Some(run) = self.run_in(generation) else { return };
+        let era = run.era().clone();
+        let Some(sender) = era.members.get(from.index()).map(|member| &member.address) else { return };
+        match request {
+            Request::Orders { first, orders } => run.take_orders(from, first, orders),
+            Request::Catalog { call, catalog } => run.take_change(from, call, catalog),
+            Request::Claims(claims) => run.take_claims(from, claims),
+            Request::Silent(nodes) => {
+                for node in nodes.into_iter().filter(|node| node.index() < era.members.len()) {
+                    suspect(&mut self.roster, awake, &era, node, out);
+                }
+            }
+            Request::Drain(address) if era.awaits_drain(&address) => drop(self.drains.insert(address)),
+            Request::Drain(_) => {}
+            Request::Trouble(Trouble::Link { peer }) => {
+                let Some(peer) = era.node_at(&peer) else { return };
+                if self.concerns.broken_links.insert((from, peer)) {
+                    suspect(&mut self.roster, awake, &era, peer, out);
+                    self.review_soon(out);
+                }
+            }
+            Request::Trouble(Trouble::Unfit { reason }) => {
+                if self.concerns.unfit.insert(from) {
+                    self.roster.ban(awake, sender, Offence::Unfit(reason));
+                }
+            }
+            Request::Trouble(Trouble::Missing { ranges }) => self.concerns.stall.missing(awake, ranges),
+        }
+    }
+
+    fn decided(&mut self, awake: Duration, ledger: Ledger, out: &mut Vec<Action>) {
+        let last = std::mem::replace(&mut self.ledger, ledger);
+        let Some(era) = self.ledger.era.clone() else { return };
+        if era.generation == last.generation() {
+            if let Phase::Running(run) = &mut self.phase {
+                run.decided(awake, &self.ledger);
+            }
+            return;
+        }
+        self.roster.begin(awake, &era);
+        self.concerns.begin();
+        self.phase = Phase::Running(Box::new(Run::new(era.clone(), awake)));
+        let is_gone = |member: &&Member| era.node_at(&member.address).is_none();
+        let last = last.era.as_deref();
+        out.extend(last.iter().flat_map(|last| &last.members).filter(is_gone).map(|member| self.notice_for(member)));
+        out.push(Action::Seat(standings(&era, last)));
+    }
+
+    /// Tells a node why it sees no ticks.
+    fn notice_for(&self, member: &Member) -> Action {
+        let generation = self.ledger.generation();
+        let excluded = self.ledger.era.is_some() && !self.roster.is_member(member);
+        let mut notice = Notice { generation, excluded, ..Notice::default() };
+        if self.ledger.drained.contains(&member.incarnation) {
+            notice.reason = "this node has been drained; stop it, or restart it to join again".into();
+        } else if let Some(blocked) = &self.concerns.blocked {
+            (notice.reason, notice.missing) = (blocked.reason.clone(), blocked.missing.clone());
+        } else if excluded {
+            (notice.reason, notice.must_reach) = self.roster.explain_absence(&member.address);
+        } else if matches!(self.phase, Phase::Running(_)) {
+            (notice.reason, notice.missing) = self.concerns.stall.explain(generation);
+        } else {
+            notice.reason = "a new generation is being formed".into();
+        }
+        Action::Send(member.address.clone(), Message::Member(ToMember::Notice(notice)))
+    }
+}
+
+/// Probes a node, and its children too: a dead relay can't say that they are silent.
+fn suspect(roster: &mut Roster, awake: Duration, era: &Era, node: NodeId, out: &mut Vec<Action>) {
+    for node in tree::children(era, Some(node)).chain([node]) {
+        roster.probe(awake, &era.member(node).address, out);
+    }
+}
+
+/// The log hears once more of the nodes that only the `last` era knew, so that it takes their seats away.
+fn standings(era: &Era, last: Option<&Era>) -> Vec<(Node, Standing)> {
+    let present = |address| if era.draining.contains(address) { Standing::Leaving } else { Standing::Up };
+    let known = last.into_iter().flat_map(|last| last.members.iter().chain(&last.absent));
+    let all = known
+        .map(|member| (member, Standing::Leaving))
+        .chain(era.absent.iter().map(|member| (member, Standing::Evicted)))
+        .chain(era.members.iter().map(|member| (member, present(&member.address))));
+    let latest: BTreeMap<_, _> = all.map(|(member, standing)| (&member.address, (member, standing))).collect();
+    let node = |member: &Member| Node { address: member.address.clone(), machine: member.machine.to_string() };
+    latest.into_values().map(|(member, standing)| (node(member), standing)).collect()
+}

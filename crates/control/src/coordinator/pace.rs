@@ -1,0 +1,64 @@
+//! Decides when the next tick opens.
+//!
+//! Input that finds the cluster idle gets a tick at once. Input that arrives while a tick is open shows that more is
+//! coming, so it waits for company: the higher the rate, the longer. The wait grows as the square root of the rate,
+//! so that a trickle stays fresh and a flood pays each tick's fixed costs only a few times a second.
+
+use std::time::Duration;
+
+/// Subscribers see a new time this often even when nothing is written.
+const IDLE_TICK: Duration = Duration::from_millis(250);
+/// Times are whole milliseconds and rise strictly, so faster ticks would run ahead of the clocks.
+const SHORTEST_TICK: Duration = Duration::from_millis(1);
+/// The rate is averaged over about this long.
+const MEMORY_MS: u64 = 1000;
+
+#[derive(Default)]
+pub(super) struct Pace {
+    last_open: Option<Duration>,
+    /// Set when a tick is wanted: true if the cluster was idle then.
+    wanted_while_idle: Option<bool>,
+    /// From open to commit, for the last tick.
+    latency: Duration,
+    updates_a_second: u64,
+    updates_counted: u64,
+    counted_at: Duration,
+}
+
+impl Pace {
+    pub fn want(&mut self, idle: bool) {
+        self.wanted_while_idle.get_or_insert(idle);
+    }
+
+    pub fn opened(&mut self, now: Duration) {
+        (self.last_open, self.wanted_while_idle) = (Some(now), None);
+    }
+
+    /// `updates` counts from the start of the generation.
+    pub fn committed(&mut self, now: Duration, latency: Duration, updates: u64) {
+        let elapsed_ms = (now - self.counted_at).as_millis() as u64;
+        let recent = self.updates_a_second.saturating_add(updates.saturating_sub(self.updates_counted));
+        self.updates_a_second = recent.saturating_mul(MEMORY_MS) / (MEMORY_MS + elapsed_ms);
+        self.updates_counted = self.updates_counted.max(updates);
+        self.counted_at += Duration::from_millis(elapsed_ms);
+        self.latency = latency;
+    }
+
+    /// When the next tick should open, as things stand. With a `backlog`, waiting would not make it any larger.
+    pub fn next_open(&self, idle: bool, backlog: bool, workers: u64) -> Option<Duration> {
+        let Some(last_open) = self.last_open else { return Some(Duration::ZERO) };
+        let gap = match self.wanted_while_idle {
+            None if idle => IDLE_TICK,
+            None => return None,
+            Some(true) => SHORTEST_TICK,
+            Some(false) if backlog => SHORTEST_TICK,
+            Some(false) => {
+                // 40 ms at 50,000 updates a second a worker, and 195 ms at a million.
+                let for_rate = Duration::from_millis(((self.updates_a_second / workers).isqrt() / 5).saturating_sub(5));
+                // Two open ticks overlap best when they are evenly staggered.
+                for_rate.max(self.latency / 2).clamp(SHORTEST_TICK, IDLE_TICK)
+            }
+        };
+        Some(last_open + gap)
+    }
+}

@@ -1,0 +1,209 @@
+//! Which nodes are alive, and which are being kept out.
+//!
+//! Silence and hearsay only ever cause a probe. A node is taken for dead when the coordinator's own probes go
+//! unanswered for the whole of [`patience`], or its port refuses them. A node that keeps causing trouble is kept out
+//! for twice as long each time, so that no fault can turn into a loop of generations.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use exchange::Address;
+
+use super::Action;
+use crate::clock::{Every, HEARTBEAT, patience};
+use crate::message::Status;
+use crate::{Era, Member};
+
+/// A member that has caused no trouble for this long is forgiven.
+pub(super) const GOOD_STANDING: Duration = Duration::from_secs(30);
+/// A node that is not a member is forgotten after this long without a word.
+const FORGET: Duration = Duration::from_secs(120);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Health {
+    Alive,
+    /// A probe is unanswered, but not for long.
+    Doubtful,
+    Dead,
+}
+
+/// Why a node is left out.
+#[derive(Clone, Debug)]
+pub(super) enum Offence {
+    Died,
+    Unfit(String),
+    Stalled,
+    CutOffFrom(Vec<Address>),
+}
+
+pub(super) struct Roster {
+    contacts: BTreeMap<Address, Contact>,
+    patience: Duration,
+    /// When a process was last heard from for the first time.
+    pub last_arrival: Duration,
+}
+
+#[derive(Default)]
+struct Contact {
+    /// As the current era lists it.
+    member: Option<Member>,
+    admitted: Duration,
+    answer: Option<(Duration, Status)>,
+    unanswered_since: Option<Duration>,
+    refused: bool,
+    probe_again: Every,
+    strikes: u32,
+    ban: Option<(Duration, Offence)>,
+}
+
+impl Roster {
+    /// Every member of `era` is doubtful until it has answered.
+    pub fn new(era: Option<&Era>) -> Self {
+        let members = era.map_or(&[][..], |era| &era.members);
+        let contact = |member: &Member| {
+            let doubtful = Contact { unanswered_since: Some(Duration::ZERO), ..Contact::default() };
+            (member.address.clone(), Contact { member: Some(member.clone()), ..doubtful })
+        };
+        let contacts = members.iter().map(contact).collect();
+        Self { contacts, patience: patience(members.len()), last_arrival: Duration::ZERO }
+    }
+
+    pub fn patience(&self) -> Duration {
+        self.patience
+    }
+
+    pub fn begin(&mut self, now: Duration, era: &Era) {
+        self.patience = patience(era.members.len());
+        let mut members: BTreeMap<_, _> = era.members.iter().map(|member| (&member.address, member)).collect();
+        for (address, contact) in &mut self.contacts {
+            let member = members.remove(address).cloned();
+            if member.is_some() && contact.member.is_none() {
+                contact.admitted = now;
+            }
+            contact.ban.take_if(|_| member.is_some());
+            contact.member = member;
+        }
+    }
+
+    /// Whether the current era lists this very process.
+    pub fn is_member(&self, member: &Member) -> bool {
+        self.contacts.get(&member.address).is_some_and(|contact| contact.member.as_ref() == Some(member))
+    }
+
+    /// Asks a node whether it is there, unless it has just been asked.
+    pub fn probe(&mut self, now: Duration, address: &Address, out: &mut Vec<Action>) {
+        let contact = self.contacts.entry(address.clone()).or_default();
+        if contact.probe_again.due(now, HEARTBEAT) {
+            contact.unanswered_since.get_or_insert(now);
+            out.push(Action::Probe(address.clone()));
+        }
+    }
+
+    /// A greeting shows only that the node can send, so a stranger is probed before it is believed.
+    pub fn hello(&mut self, now: Duration, member: &Member, out: &mut Vec<Action>) {
+        if !self.is_member(member) || self.health(now, &member.address) != Health::Alive {
+            self.probe(now, &member.address, out);
+        }
+    }
+
+    pub fn answered(&mut self, now: Duration, status: Status) {
+        let Some(contact) = self.contacts.get_mut(&status.member.address) else { return };
+        if status.member.workers == 0 {
+            return;
+        }
+        if contact.answer.as_ref().is_none_or(|(_, last)| last.member != status.member) {
+            self.last_arrival = now;
+        }
+        (contact.answer, contact.unanswered_since, contact.refused) = (Some((now, status)), None, false);
+    }
+
+    pub fn refused(&mut self, address: &Address) {
+        if let Some(contact) = self.contacts.get_mut(address).filter(|contact| contact.unanswered_since.is_some()) {
+            contact.refused = true;
+        }
+    }
+
+    pub fn beat(&mut self, now: Duration, out: &mut Vec<Action>) {
+        let last_word = |contact: &Contact| contact.answer.as_ref().map(|(at, _)| *at).max(contact.unanswered_since);
+        self.contacts.retain(|_, it| it.member.is_some() || last_word(it).is_some_and(|at| now < at + FORGET));
+        for (address, contact) in &mut self.contacts {
+            // A member that is taken for dead but could not be evicted may come back without saying so.
+            let period = if contact.health(now, self.patience) == Health::Dead { self.patience } else { HEARTBEAT };
+            if contact.member.is_some() && contact.unanswered_since.is_some() && contact.probe_again.due(now, period) {
+                out.push(Action::Probe(address.clone()));
+            }
+        }
+    }
+
+    pub fn health(&self, now: Duration, address: &Address) -> Health {
+        self.contacts.get(address).map_or(Health::Dead, |contact| contact.health(now, self.patience))
+    }
+
+    /// A node's last answer, and when it came.
+    pub fn answer(&self, address: &Address) -> Option<(Duration, &Status)> {
+        self.contacts.get(address)?.answer.as_ref().map(|(at, status)| (*at, status))
+    }
+
+    /// The last answers of the members that are not dead, and of the other nodes that have just answered.
+    pub fn present(&self, now: Duration) -> impl Iterator<Item = &Status> {
+        self.contacts.values().filter_map(move |contact| {
+            let (at, status) = contact.answer.as_ref()?;
+            let is_recent = contact.member.is_some() || now < *at + self.patience;
+            (is_recent && contact.health(now, self.patience) != Health::Dead).then_some(status)
+        })
+    }
+
+    pub fn ban(&mut self, now: Duration, address: &Address, offence: Offence) {
+        let Some(contact) = self.contacts.get_mut(address) else { return };
+        if contact.ban.as_ref().is_some_and(|(until, _)| now < *until) {
+            return;
+        }
+        if now > contact.admitted + GOOD_STANDING {
+            contact.strikes = 0;
+        }
+        let seconds = match offence {
+            // A restart or two is ordinary, and should cost no more than it must.
+            Offence::Died => (1 << contact.strikes.min(6)) / 4,
+            Offence::CutOffFrom(_) => 2 << contact.strikes.min(5),
+            Offence::Unfit(_) | Offence::Stalled => 8 << contact.strikes.min(3),
+        };
+        contact.strikes += 1;
+        contact.ban = Some((now + Duration::from_secs(seconds), offence));
+    }
+
+    /// A node that was cut off stays banned until it can reach its peers again, or they are gone.
+    pub fn is_banned(&self, now: Duration, status: &Status) -> bool {
+        let Some(contact) = self.contacts.get(&status.member.address) else { return false };
+        let Some((until, offence)) = &contact.ban else { return false };
+        let unreached = |peer: &Address| {
+            self.contacts.get(peer).is_some_and(|peer| peer.member.is_some()) && !status.reached.contains(peer)
+        };
+        let cut_off = matches!(offence, Offence::CutOffFrom(peers) if peers.iter().any(unreached));
+        now < *until || (cut_off && contact.member.is_none())
+    }
+
+    /// Why a node is not a member, and whom it must reach to become one.
+    pub fn explain_absence(&self, address: &Address) -> (String, Vec<Address>) {
+        let reason = match self.contacts.get(address).and_then(|contact| contact.ban.as_ref()) {
+            None => return ("this node is waiting to be let in".into(), Vec::new()),
+            Some((_, Offence::CutOffFrom(peers))) => {
+                let names: Vec<_> = peers.iter().map(Address::to_string).collect();
+                return (format!("this node is left out until it can reach {}", names.join(", ")), peers.clone());
+            }
+            Some((_, Offence::Died)) => "it did not answer",
+            Some((_, Offence::Stalled)) => "it kept the others waiting; check its disk and its load",
+            Some((_, Offence::Unfit(reason))) => reason,
+        };
+        (format!("this node is left out for a while, because {reason}"), Vec::new())
+    }
+}
+
+impl Contact {
+    fn health(&self, now: Duration, patience: Duration) -> Health {
+        match self.unanswered_since {
+            None => Health::Alive,
+            Some(since) if self.refused || now >= since + patience => Health::Dead,
+            Some(_) => Health::Doubtful,
+        }
+    }
+}

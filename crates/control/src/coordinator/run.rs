@@ -1,0 +1,242 @@
+//! Runs the ticks of one generation.
+//!
+//! No tick opens until every member is ready. A tick is proposed once every member has voted on it, and announced
+//! once the log has confirmed it. One proposal is in flight at a time, and it covers every tick that is fully voted.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use trace::Time;
+
+use super::Action;
+use super::pace::Pace;
+use crate::clock::{Every, HEARTBEAT};
+use crate::ledger::{Claim, Command, Ledger};
+use crate::message::{CallId, Change, Message, Tally, Tick, ToMember, Up};
+use crate::tree::{Children, Feed};
+use crate::{Catalog, Commit, Era, NodeId, Open, Order};
+
+const MOST_OPEN_TICKS: usize = 2;
+const MOST_ORDERS_A_TICK: usize = 16_384;
+/// How far `since` trails the commits: a subscriber may be 2 s behind and still resume.
+const SINCE_LAG: Duration = Duration::from_secs(3);
+
+pub(super) struct Run {
+    feed: Feed,
+    children: Children,
+    tally: Tally,
+    workers: u64,
+    began: Duration,
+    ready: bool,
+    pace: Pace,
+    /// When the timer that was last asked for goes off.
+    timer: Option<Duration>,
+    /// When each open tick was opened.
+    opened_at: VecDeque<Duration>,
+    proposing: bool,
+    /// The commits of the last [`SINCE_LAG`], on the monotonic clock: tick times may jump, or barely move.
+    recent: VecDeque<(Duration, Time)>,
+    old_enough: Time,
+    orders: Vec<Order>,
+    /// For each member, the number of its next order.
+    orders_taken: Vec<u64>,
+    change: Option<Change>,
+    claims: BTreeMap<(NodeId, usize), bool>,
+    /// Whether former holders have had the chance to be forgotten. Later revisions give it again anyway.
+    released: bool,
+    revise: Every,
+    confirming: bool,
+}
+
+/// The oldest step that some member has not finished.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct Awaited {
+    /// The tick, or the era's start while members recover.
+    pub time: Time,
+    pub since: Duration,
+}
+
+impl Run {
+    pub fn new(era: Arc<Era>, now: Duration) -> Self {
+        Self {
+            children: Children::new(&era, None, now),
+            tally: Tally::default(),
+            workers: era.members.iter().map(|member| u64::from(member.workers)).sum(),
+            began: now,
+            ready: false,
+            pace: Pace::default(),
+            timer: None,
+            opened_at: VecDeque::new(),
+            proposing: false,
+            recent: VecDeque::new(),
+            old_enough: era.since,
+            orders: Vec::new(),
+            orders_taken: vec![0; era.members.len()],
+            change: None,
+            claims: BTreeMap::new(),
+            released: era.shards.iter().all(|shard| shard.former.is_empty()),
+            revise: Every::default(),
+            confirming: false,
+            feed: Feed::new(era),
+        }
+    }
+
+    pub fn era(&self) -> &Arc<Era> {
+        &self.feed.era
+    }
+
+    pub fn has_committed(&self) -> bool {
+        self.feed.commit.is_some()
+    }
+
+    pub fn silent_children(&self, now: Duration, limit: Duration) -> Vec<NodeId> {
+        self.children.silent(now, limit).collect()
+    }
+
+    pub fn awaited(&self) -> Option<Awaited> {
+        if !self.ready {
+            return Some(Awaited { time: self.era().start, since: self.began });
+        }
+        let mut open = self.feed.ticks.iter().zip(&self.opened_at);
+        let (tick, since) = open.find(|(tick, _)| Some(tick.open.time) > self.tally.voted)?;
+        Some(Awaited { time: tick.open.time, since: *since })
+    }
+
+    /// How long recovery took, the first time that it is seen to be over.
+    pub fn became_ready(&mut self, now: Duration) -> Option<Duration> {
+        (self.tally.voted.is_some() && !std::mem::replace(&mut self.ready, true)).then(|| now - self.began)
+    }
+
+    pub fn hear(&mut self, now: Duration, up: Up) {
+        self.children.hear(now, up);
+        self.tally = self.children.tally(Tally { voted: Some(self.feed.known().opened), ..Tally::default() });
+    }
+
+    pub fn take_orders(&mut self, from: NodeId, first: u64, orders: Vec<Bytes>) {
+        let taken = &mut self.orders_taken[from.index()];
+        let Some(repeated) = taken.checked_sub(first) else { return };
+        for bytes in orders.into_iter().skip(repeated as usize).take(MOST_ORDERS_A_TICK - self.orders.len()) {
+            self.orders.push(Order { from, bytes });
+            *taken += 1;
+        }
+    }
+
+    /// Of several changes to one version, any will do: the members that asked for the others learn that they lost.
+    pub fn take_change(&mut self, from: NodeId, call: CallId, catalog: Catalog) {
+        if self.change.as_ref().is_none_or(|waiting| waiting.catalog.version < catalog.version) {
+            self.change = Some(Change { from, call, catalog });
+        }
+    }
+
+    pub fn take_claims(&mut self, from: NodeId, claims: Vec<Claim>) {
+        for claim in claims {
+            let copy = self.feed.era.shards.get(claim.shard).and_then(|shard| shard.copy_on(from));
+            if copy.is_some_and(|copy| copy.whole != claim.whole) {
+                self.claims.insert((from, claim.shard), claim.whole);
+            }
+        }
+    }
+
+    /// Every time announced so far was announced by this coordinator, or is at most the era's start.
+    pub fn confirmed(&mut self) {
+        self.confirming = false;
+        self.children.answer_reads(self.feed.known().committed);
+    }
+
+    pub fn decided(&mut self, now: Duration, ledger: &Ledger) {
+        self.proposing = false;
+        self.feed.era = ledger.era.clone().unwrap_or_else(|| self.era().clone());
+        self.feed.ticks.retain(|tick| tick.open.time > ledger.committed);
+        let Some(opened_at) = self.opened_at.drain(..self.opened_at.len() - self.feed.ticks.len()).next() else {
+            return;
+        };
+        self.pace.committed(now, now - opened_at, self.tally.vote.updates);
+        self.recent.push_back((now, ledger.committed));
+        let (time, since, holds) = (ledger.committed, ledger.since, ledger.holds.clone());
+        self.feed.commit = Some(Commit { time, since, holds, pressure: self.tally.vote.pressure, catalog: None });
+    }
+
+    /// Proposes, opens and confirms whatever is due.
+    pub fn advance(
+        &mut self,
+        now: Duration,
+        ledger: &Ledger,
+        wall: impl FnOnce() -> Time,
+        hold_since: bool,
+        out: &mut Vec<Action>,
+    ) {
+        if !self.proposing {
+            let command = self.revision(now).or_else(|| self.commit(now, ledger, hold_since));
+            self.proposing = command.is_some();
+            out.extend(command.map(Action::Propose));
+        }
+        self.change.take_if(|change| change.catalog.version != ledger.catalog.version + 1);
+        match self.next_open() {
+            Some(at) if at <= now => self.open(now, wall()),
+            Some(at) if self.timer.is_none_or(|timer| timer <= now || at < timer) => {
+                self.timer = Some(at);
+                out.push(Action::Timer(at - now));
+            }
+            _ => {}
+        }
+        // A read waits for the first commit, since only then can every member serve it.
+        if self.has_committed() && !self.confirming && self.children.want_read() {
+            self.confirming = true;
+            self.children.forward_reads();
+            out.push(Action::Confirm(self.era().generation));
+        }
+    }
+
+    pub fn send(&mut self, now: Duration, heartbeat: bool, out: &mut Vec<Action>) {
+        let send = |to, down| out.push(Action::Send(to, Message::Member(ToMember::Down(down))));
+        self.children.send(now, &self.feed, heartbeat, send);
+    }
+
+    fn revision(&mut self, now: Duration) -> Option<Command> {
+        // Before all are ready, a copy that is thought to be whole may be on a disk that has come back empty.
+        let release = self.has_committed();
+        let wanted = !self.claims.is_empty() || (release && !self.released);
+        if !wanted || !self.revise.due(now, HEARTBEAT) {
+            return None;
+        }
+        self.released |= release;
+        let claims = std::mem::take(&mut self.claims).into_iter();
+        let claims = claims.map(|((node, shard), whole)| (node, Claim { shard, whole })).collect();
+        Some(Command::Revise { generation: self.era().generation, claims, release })
+    }
+
+    fn commit(&mut self, now: Duration, ledger: &Ledger, hold_since: bool) -> Option<Command> {
+        let tick = self.feed.ticks.iter().rfind(|tick| Some(tick.open.time) <= self.tally.voted)?;
+        while let Some((_, time)) = self.recent.pop_front_if(|(at, _)| *at + SINCE_LAG <= now) {
+            self.old_enough = time;
+        }
+        Some(Command::Commit {
+            generation: self.era().generation,
+            previous: ledger.committed,
+            time: tick.open.time,
+            since: if hold_since { ledger.since } else { self.old_enough },
+            holds: self.tally.vote.holds.clone(),
+            catalog: tick.change.as_ref().map(|change| change.catalog.clone()),
+        })
+    }
+
+    fn next_open(&mut self) -> Option<Duration> {
+        let ticks = &self.feed.ticks;
+        let woken = self.tally.wake_after >= Some(self.feed.known().opened);
+        if woken || !self.orders.is_empty() || self.change.is_some() {
+            self.pace.want(ticks.is_empty());
+        }
+        let has_room = ticks.len() < MOST_OPEN_TICKS && ticks.iter().all(|tick| tick.change.is_none());
+        self.pace.next_open(ticks.is_empty(), self.tally.vote.backlog, self.workers).filter(|_| self.ready && has_room)
+    }
+
+    fn open(&mut self, now: Duration, wall: Time) {
+        let previous = self.feed.known().opened;
+        let open = Open { time: wall.max(Time(previous.0 + 1)), previous, orders: std::mem::take(&mut self.orders) };
+        self.feed.ticks.push_back(Tick { open, change: self.change.take() });
+        self.opened_at.push_back(now);
+        self.pace.opened(now);
+    }
+}

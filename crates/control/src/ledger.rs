@@ -1,0 +1,146 @@
+//! The replicated state: the current era, and how far it has committed.
+//!
+//! Applying a command here is the only way for a tick to commit or a generation to end. A tick commits only in the
+//! current generation and directly after the last committed one, and a generation starts from whatever is
+//! committed when its command is applied. So each tick is either within its generation's end, or never commits.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use exchange::Address;
+use serde::{Deserialize, Serialize};
+use trace::{Generation, Time};
+
+use crate::{Catalog, Era, Holds, Incarnation, Member, NodeId, Shard};
+
+/// How many drained processes are remembered, so as not to let them in again.
+const DRAINED_REMEMBERED: usize = 1024;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Ledger {
+    pub era: Option<Arc<Era>>,
+    pub committed: Time,
+    pub since: Time,
+    pub holds: Holds,
+    pub catalog: Catalog,
+    pub drained: Arc<Vec<Incarnation>>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Command {
+    Begin(Box<Draft>),
+    /// Commits every tick after `previous`, through `time`.
+    Commit {
+        generation: Generation,
+        previous: Time,
+        time: Time,
+        since: Time,
+        holds: Holds,
+        catalog: Option<Catalog>,
+    },
+    /// With `release`, shards that have all their whole copies forget their former holders.
+    Revise {
+        generation: Generation,
+        claims: Vec<(NodeId, Claim)>,
+        release: bool,
+    },
+}
+
+/// The part of an era that the coordinator chooses. The rest depends on what has committed when it is applied.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Draft {
+    pub generation: Generation,
+    /// Why it is needed, for the operator.
+    pub cause: String,
+    pub coordinator: Address,
+    pub fan_out: u32,
+    pub members: Vec<Member>,
+    pub absent: Vec<Member>,
+    pub draining: BTreeSet<Address>,
+    /// Members of the last era that have finished draining.
+    pub drained: Vec<Incarnation>,
+    pub shards: Vec<Shard>,
+    pub copies: u32,
+    pub writable: bool,
+}
+
+/// What a node says about its own copy of a shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Claim {
+    /// A position in [`Era::shards`].
+    pub shard: usize,
+    pub whole: bool,
+}
+
+impl Ledger {
+    /// The current generation, or 0 before the first.
+    pub fn generation(&self) -> Generation {
+        self.era.as_ref().map_or(Generation(0), |era| era.generation)
+    }
+
+    fn begin(&mut self, draft: Draft) {
+        let mut ends = self.era.as_ref().map(|era| era.ends.clone()).unwrap_or_default();
+        ends.push(self.generation(), self.committed);
+        let drained = Arc::make_mut(&mut self.drained);
+        drained.extend(draft.drained);
+        drained.drain(..drained.len().saturating_sub(DRAINED_REMEMBERED));
+        self.era = Some(Arc::new(Era {
+            generation: draft.generation,
+            revision: 0,
+            start: self.committed,
+            since: self.since,
+            holds: self.holds.clone(),
+            catalog: self.catalog.clone(),
+            ends,
+            coordinator: draft.coordinator,
+            fan_out: draft.fan_out,
+            members: draft.members,
+            absent: draft.absent,
+            draining: draft.draining,
+            shards: draft.shards,
+            copies: draft.copies,
+            writable: draft.writable,
+        }));
+    }
+}
+
+fn revise(era: &mut Era, claims: &[(NodeId, Claim)], release: bool) {
+    era.revision += 1;
+    for (node, claim) in claims {
+        let copies = era.shards.get_mut(claim.shard).into_iter().flat_map(|shard| &mut shard.copies);
+        copies.filter(|copy| copy.node == *node).for_each(|copy| copy.whole = claim.whole);
+    }
+    for shard in 0..era.shards.len() {
+        if release && !era.is_short_of_copies(&era.shards[shard]) {
+            era.shards[shard].former.clear();
+        }
+    }
+}
+
+impl consensus::Machine for Ledger {
+    type Command = Command;
+    /// The state after the command, or nothing if the command was out of date.
+    type Reply = Option<Ledger>;
+
+    fn apply(&mut self, command: Command) -> Option<Ledger> {
+        let current = self.generation();
+        match command {
+            Command::Begin(draft) if draft.generation == current.next() => self.begin(*draft),
+            Command::Commit { generation, previous, time, since, holds, catalog }
+                if generation == current && previous == self.committed && previous < time =>
+            {
+                self.committed = time;
+                self.since = self.since.max(since);
+                self.holds = holds;
+                if let Some(catalog) = catalog {
+                    self.catalog = catalog;
+                }
+            }
+            Command::Revise { generation, claims, release } if generation == current => {
+                revise(Arc::make_mut(self.era.as_mut()?), &claims, release);
+            }
+            _ => return None,
+        }
+        Some(self.clone())
+    }
+}

@@ -1,0 +1,150 @@
+//! Calls that wait for an answer from the cluster.
+//!
+//! They outlive generations: whatever is known to have taken no effect is asked again in the next one. A read is
+//! answered only from a ticket that was asked for after the read began.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use exchange::Address;
+use trace::{Generation, Time};
+
+use super::Action;
+use crate::message::{CallId, Request};
+use crate::{Catalog, Era, Error};
+
+const MOST_CALLS: usize = 1 << 16;
+
+#[derive(Debug)]
+pub(crate) enum Call {
+    ReadTime,
+    ChangeCatalog { expected_version: u64, bytes: Bytes },
+    Drain(Address),
+}
+
+/// Ids rise with time, so each map is also in the order of its deadlines.
+#[derive(Default)]
+pub(super) struct Calls {
+    reads: BTreeMap<CallId, Duration>,
+    /// The last read that the ticket in flight was asked for.
+    reads_asked: Option<CallId>,
+    changes: BTreeMap<CallId, Change>,
+    catalog_version: u64,
+    drains: BTreeMap<CallId, (Duration, Address)>,
+}
+
+struct Change {
+    deadline: Duration,
+    catalog: Catalog,
+    /// Whether the current generation's coordinator may have it.
+    sent: bool,
+    /// The tick that carries it. No tick commits without this node's vote, so no other tick can.
+    opened: Option<(Generation, Time)>,
+}
+
+impl Calls {
+    pub fn add(&mut self, deadline: Duration, id: CallId, call: Call, era: Option<&Era>, out: &mut Vec<Action>) {
+        if self.reads.len() + self.changes.len() + self.drains.len() >= MOST_CALLS {
+            return out.push(Action::Answer(id, Err(Error::Unavailable("too many requests are waiting".into()))));
+        }
+        match call {
+            Call::ReadTime => drop(self.reads.insert(id, deadline)),
+            Call::ChangeCatalog { expected_version, bytes } => {
+                let catalog = Catalog { version: expected_version.saturating_add(1), bytes };
+                self.changes.insert(id, Change { deadline, catalog, sent: false, opened: None });
+                self.catalog_is(self.catalog_version, out);
+            }
+            Call::Drain(address) => match check_drain(era, &address) {
+                Ok(true) => drop(self.drains.insert(id, (deadline, address))),
+                answer => out.push(Action::Answer(id, answer.map(|_| Time::MIN))),
+            },
+        }
+    }
+
+    pub fn any_overdue(&self, uptime: Duration) -> bool {
+        let read = self.reads.values().next().copied();
+        let change = self.changes.values().next().map(|change| change.deadline);
+        let drain = self.drains.values().next().map(|(deadline, _)| *deadline);
+        [read, change, drain].into_iter().flatten().any(|deadline| deadline <= uptime)
+    }
+
+    pub fn expire(&mut self, uptime: Duration, reason: &str, out: &mut Vec<Action>) {
+        let mut fail = |id, in_doubt| {
+            let error = if in_doubt { Error::Unknown } else { Error::Unavailable };
+            out.push(Action::Answer(id, Err(error(reason.to_owned()))));
+        };
+        self.reads.extract_if(.., |_, deadline| *deadline <= uptime).for_each(|(id, _)| fail(id, false));
+        self.changes.extract_if(.., |_, it| it.deadline <= uptime).for_each(|(id, it)| fail(id, it.sent));
+        self.drains.extract_if(.., |_, (deadline, _)| *deadline <= uptime).for_each(|(id, _)| fail(id, true));
+    }
+
+    /// Answers what a new era settles.
+    pub fn enter(&mut self, era: &Era, out: &mut Vec<Action>) {
+        self.changes.retain(|id, change| {
+            change.sent = false;
+            let committed = change.opened.take().filter(|(generation, time)| *time <= era.ended_at(*generation));
+            out.extend(committed.map(|(_, time)| Action::Answer(*id, Ok(time))));
+            committed.is_none()
+        });
+        self.catalog_is(era.catalog.version, out);
+        let decided = self.drains.extract_if(.., |_, (_, address)| !era.awaits_drain(address));
+        out.extend(decided.map(|(id, _)| Action::Answer(id, Ok(Time::MIN))));
+    }
+
+    pub fn want_read(&self) -> bool {
+        !self.reads.is_empty()
+    }
+
+    pub fn forward_reads(&mut self) {
+        self.reads_asked = self.reads.keys().next_back().copied();
+    }
+
+    pub fn answer_reads(&mut self, time: Time, out: &mut Vec<Action>) {
+        if let Some(last) = self.reads_asked.take() {
+            out.extend(self.reads.extract_if(..=last, |_, _| true).map(|(id, _)| Action::Answer(id, Ok(time))));
+        }
+    }
+
+    pub fn change_opened(&mut self, id: CallId, generation: Generation, time: Time) {
+        if let Some(change) = self.changes.get_mut(&id) {
+            change.opened = Some((generation, time));
+        }
+    }
+
+    /// Answers the change that made `version`, if it is this node's, and those that it has overtaken.
+    pub fn catalog_is(&mut self, version: u64, out: &mut Vec<Action>) {
+        self.catalog_version = version;
+        for (id, change) in self.changes.extract_if(.., |_, change| change.catalog.version <= version) {
+            out.push(Action::Answer(id, change.opened.map(|(_, time)| time).ok_or(Error::Conflict)));
+        }
+    }
+
+    /// What the coordinator has not been asked for, and with `again` also what it has not acted on.
+    pub fn requests(&mut self, again: bool) -> Vec<Request> {
+        let mut requests = Vec::new();
+        for (id, change) in &mut self.changes {
+            if change.opened.is_none() && (again || !change.sent) {
+                change.sent = true;
+                requests.push(Request::Catalog { call: *id, catalog: change.catalog.clone() });
+            }
+        }
+        if again {
+            requests.extend(self.drains.values().map(|(_, address)| Request::Drain(address.clone())));
+        }
+        requests
+    }
+}
+
+/// Whether there is anything to ask the coordinator for.
+fn check_drain(era: Option<&Era>, address: &Address) -> Result<bool, Error> {
+    let era = era.ok_or_else(|| Error::Unavailable("this node has not joined the cluster yet".into()))?;
+    if !era.members.iter().chain(&era.absent).any(|member| member.address == *address) {
+        return Err(Error::Refused(format!("{address} is not a node of this cluster; the status lists them")));
+    }
+    let staying = era.members.iter().filter(|it| it.address != *address && !era.draining.contains(&it.address));
+    if era.node_at(address).is_some() && !crate::era::can_save(staying, era.copies) {
+        return Err(Error::Refused(format!("without {address} there are too few machines; add one first")));
+    }
+    Ok(era.awaits_drain(address))
+}

@@ -1,0 +1,238 @@
+//! One member's part in one generation. Nothing here survives into the next.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use trace::Time;
+
+use super::calls::Calls;
+use super::{Action, Report};
+use crate::clock::{SILENCE, patience};
+use crate::ledger::Claim;
+use crate::message::{Down, Known, Message, Request, Tally, Tick, ToCoordinator, ToMember, Up};
+use crate::tree::{self, Children, Feed};
+use crate::{Commit, Directive, Era, NodeId, Trouble, Vote};
+
+const MOST_ORDERS: usize = 4096;
+
+pub(super) struct Part {
+    me: NodeId,
+    feed: Feed,
+    children: Children,
+    entered: Duration,
+    parent_heard: Duration,
+    /// As the node says. See [`Part::voted`] for what the others are told.
+    voted: Option<Time>,
+    vote: Vote,
+    /// The `voted`, `wake_after` and ticket last sent up. Any other change can wait for a heartbeat.
+    sent_up: Option<(Option<Time>, Option<Time>, u64)>,
+    read_ticket: u64,
+    read_in_flight: bool,
+    /// The orders that no tick has shown yet.
+    orders: VecDeque<Bytes>,
+    orders_shown: u64,
+    /// The node's last word on each of its copies that it has spoken of.
+    claims: BTreeMap<usize, bool>,
+    /// The first trouble of each kind.
+    troubles: Vec<Trouble>,
+}
+
+impl Part {
+    pub fn new(era: Arc<Era>, me: NodeId, now: Duration) -> Self {
+        Self {
+            me,
+            children: Children::new(&era, Some(me), now),
+            feed: Feed::new(era),
+            entered: now,
+            parent_heard: now,
+            voted: None,
+            vote: Vote::default(),
+            sent_up: None,
+            read_ticket: 0,
+            read_in_flight: false,
+            orders: VecDeque::new(),
+            orders_shown: 0,
+            claims: BTreeMap::new(),
+            troubles: Vec::new(),
+        }
+    }
+
+    pub fn era(&self) -> &Arc<Era> {
+        &self.feed.era
+    }
+
+    pub fn known(&self) -> Known {
+        self.feed.known()
+    }
+
+    pub fn age(&self, now: Duration) -> Duration {
+        now - self.entered
+    }
+
+    pub fn orders_are_full(&self) -> bool {
+        self.orders.len() >= MOST_ORDERS
+    }
+
+    /// A node is not ready until the era admits the copies that it came back without. Otherwise their former
+    /// holders could be told to forget.
+    pub fn voted(&self) -> Option<Time> {
+        let starting = self.known().opened == self.era().start;
+        self.voted.filter(|_| !starting || self.unheard_claims().all(|claim| claim.whole))
+    }
+
+    fn unheard_claims(&self) -> impl Iterator<Item = Claim> {
+        let claims = self.claims.iter().map(|(shard, whole)| Claim { shard: *shard, whole: *whole });
+        claims.filter(|claim| self.era().shards[claim.shard].copy_on(self.me).is_some_and(|it| it.whole != claim.whole))
+    }
+
+    pub fn report(&mut self, report: Report, out: &mut Vec<Action>) {
+        match report {
+            Report::Ready => {
+                self.voted = self.voted.or(Some(self.era().start));
+                self.troubles.retain(|trouble| !matches!(trouble, Trouble::Missing { .. }));
+                let claims: Vec<_> = self.unheard_claims().collect();
+                out.extend((!claims.is_empty()).then(|| self.request(Request::Claims(claims))));
+            }
+            Report::Vote(time, vote) if self.voted < Some(time) && time <= self.known().opened => {
+                self.voted = Some(time);
+                self.vote = Vote { updates: self.vote.updates.saturating_add(vote.updates), ..vote };
+            }
+            Report::Vote(..) => {}
+            Report::Order(bytes) => {
+                let first = self.orders_shown + self.orders.len() as u64;
+                self.orders.push_back(bytes.clone());
+                out.push(self.request(Request::Orders { first, orders: vec![bytes] }));
+            }
+            Report::Copy { range, whole } => {
+                let shards = self.feed.era.shards.iter().enumerate().filter(|(_, shard)| {
+                    let meant = if whole { range.covers(shard.range) } else { range.overlaps(shard.range) };
+                    meant && shard.copy_on(self.me).is_some()
+                });
+                self.claims.extend(shards.map(|(shard, _)| (shard, whole)));
+            }
+            Report::Trouble(trouble) => self.complain(trouble, out),
+        }
+    }
+
+    fn complain(&mut self, trouble: Trouble, out: &mut Vec<Action>) {
+        if !self.troubles.iter().any(|known| std::mem::discriminant(known) == std::mem::discriminant(&trouble)) {
+            self.troubles.push(trouble.clone());
+        }
+        out.push(self.request(Request::Trouble(trouble)));
+    }
+
+    fn request(&self, request: Request) -> Action {
+        let message = ToCoordinator::Request { generation: self.era().generation, from: self.me, request };
+        Action::Send(self.era().coordinator.clone(), Message::Coordinator(message))
+    }
+
+    pub fn hear_child(&mut self, now: Duration, up: Up) {
+        self.children.hear(now, up);
+    }
+
+    pub fn hear_parent(&mut self, now: Duration, down: Down, calls: &mut Calls, out: &mut Vec<Action>) {
+        self.parent_heard = now;
+        if let Some(marks) = down.marks.filter(|marks| marks.revision > self.era().revision) {
+            marks.apply(Arc::make_mut(&mut self.feed.era));
+            out.push(Action::Direct(Directive::Revise(self.era().clone())));
+        }
+        if let Some(commit) = down.commit {
+            self.commit(commit, calls, out);
+        }
+        for tick in down.ticks {
+            if tick.open.previous == self.known().opened && tick.open.previous < tick.open.time {
+                self.open(tick, calls, out);
+            }
+        }
+        if self.read_in_flight && down.read.ticket == self.read_ticket && down.read.time <= self.known().committed {
+            self.read_in_flight = false;
+            self.children.answer_reads(down.read.time);
+            calls.answer_reads(down.read.time, out);
+        }
+    }
+
+    fn open(&mut self, tick: Tick, calls: &mut Calls, out: &mut Vec<Action>) {
+        let shown = tick.open.orders.iter().filter(|order| order.from == self.me).count().min(self.orders.len());
+        self.orders.drain(..shown);
+        self.orders_shown += shown as u64;
+        if let Some(change) = tick.change.as_ref().filter(|change| change.from == self.me) {
+            calls.change_opened(change.call, self.era().generation, tick.open.time);
+        }
+        out.push(Action::Direct(Directive::Open(tick.open.clone())));
+        self.feed.ticks.push_back(tick);
+    }
+
+    fn commit(&mut self, commit: Commit, calls: &mut Calls, out: &mut Vec<Action>) {
+        while let Some(tick) = self.feed.ticks.pop_front_if(|tick| tick.open.time <= commit.time) {
+            let commit = Commit { time: tick.open.time, catalog: None, ..commit.clone() };
+            let catalog = tick.change.map(|change| change.catalog);
+            let version = catalog.as_ref().map(|catalog| catalog.version);
+            out.push(Action::Direct(Directive::Commit(Commit { catalog, ..commit.clone() })));
+            if let Some(version) = version {
+                calls.catalog_is(version, out);
+            }
+            self.feed.commit = Some(commit);
+        }
+    }
+
+    /// Tells the neighbours and the coordinator what is new, and on a heartbeat what they may have missed.
+    pub fn send(&mut self, now: Duration, has_input: bool, heartbeat: bool, calls: &mut Calls, out: &mut Vec<Action>) {
+        if !self.read_in_flight && (calls.want_read() || self.children.want_read()) {
+            (self.read_ticket, self.read_in_flight) = (self.read_ticket + 1, true);
+            self.children.forward_reads();
+            calls.forward_reads();
+        }
+        let down = |to, down| out.push(Action::Send(to, Message::Member(ToMember::Down(down))));
+        self.children.send(now, &self.feed, heartbeat, down);
+        self.send_up(has_input, heartbeat, out);
+        out.extend(calls.requests(heartbeat).into_iter().map(|request| self.request(request)));
+        if heartbeat {
+            self.repeat_requests(out);
+            self.watch_neighbours(now, out);
+        }
+    }
+
+    fn send_up(&mut self, has_input: bool, heartbeat: bool, out: &mut Vec<Action>) {
+        let known = self.known();
+        let own = Tally { voted: self.voted(), vote: self.vote.clone(), wake_after: has_input.then_some(known.opened) };
+        let tally = self.children.tally(own);
+        let wake_after = tally.wake_after.max(self.sent_up.and_then(|(_, wake_after, _)| wake_after));
+        let news = Some((tally.voted, wake_after, self.read_ticket));
+        if std::mem::replace(&mut self.sent_up, news) == news && !heartbeat {
+            return;
+        }
+        let era = self.era();
+        let up = Up { generation: era.generation, from: self.me, known, tally, read_ticket: self.read_ticket };
+        out.push(match tree::parent(era, self.me) {
+            Some(parent) => Action::Send(era.member(parent).address.clone(), Message::Member(ToMember::Up(up))),
+            None => Action::Send(era.coordinator.clone(), Message::Coordinator(ToCoordinator::Up(up))),
+        });
+    }
+
+    fn repeat_requests(&self, out: &mut Vec<Action>) {
+        if !self.orders.is_empty() {
+            let orders = self.orders.iter().cloned().collect();
+            out.push(self.request(Request::Orders { first: self.orders_shown, orders }));
+        }
+        let claims: Vec<_> = self.unheard_claims().collect();
+        out.extend((!claims.is_empty()).then(|| self.request(Request::Claims(claims))));
+        out.extend(self.troubles.iter().map(|trouble| self.request(Request::Trouble(trouble.clone()))));
+    }
+
+    /// A silent neighbour is probed by the coordinator. If the generation outlasts that, it is the link that is at
+    /// fault.
+    fn watch_neighbours(&mut self, now: Duration, out: &mut Vec<Action>) {
+        let silent_for = |limit| {
+            let parent = tree::parent(self.era(), self.me).filter(|_| now > self.parent_heard + limit);
+            self.children.silent(now, limit).chain(parent).collect::<Vec<_>>()
+        };
+        let (silent, lost) = (silent_for(SILENCE), silent_for(2 * patience(self.era().members.len())));
+        out.extend((!silent.is_empty()).then(|| self.request(Request::Silent(silent))));
+        for peer in lost {
+            let peer = self.era().member(peer).address.clone();
+            out.push(self.request(Request::Trouble(Trouble::Link { peer })));
+        }
+    }
+}

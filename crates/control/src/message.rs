@@ -1,0 +1,204 @@
+//! What nodes say to each other.
+//!
+//! Every message states how things stand, not what has changed, and is repeated until its effect is seen. So any
+//! of them may be lost, doubled or late. [`Down`] and [`Up`] follow the tree and carry all that happens in every
+//! tick. The others go straight to or from the coordinator, and are sent only when something is asked or amiss.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use exchange::Address;
+use serde::{Deserialize, Serialize};
+use trace::{Generation, PlaceRange, Time};
+
+use crate::ledger::Claim;
+use crate::{Catalog, Commit, Era, Member, NodeId, Open, Trouble, Vote, Witnessed};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Message {
+    Member(ToMember),
+    Coordinator(ToCoordinator),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum ToMember {
+    Down(Down),
+    Up(Up),
+    /// Answered with [`ToCoordinator::Answer`].
+    Probe {
+        coordinator: Address,
+    },
+    Notice(Notice),
+    /// From a node that must show that it can reach this one.
+    Ping {
+        from: Address,
+    },
+    Pong {
+        from: Address,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum ToCoordinator {
+    Up(Up),
+    /// From a node that sees no ticks. Answered with [`ToMember::Notice`].
+    Hello(Member),
+    Answer(Status),
+    Request {
+        generation: Generation,
+        from: NodeId,
+        request: Request,
+    },
+}
+
+/// From a parent to a child: what the child is not yet known to have.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Down {
+    pub generation: Generation,
+    pub era: Option<Arc<Era>>,
+    pub marks: Option<Marks>,
+    /// The latest commit, which implies the earlier ones. Its catalog came with the tick, and is left out.
+    pub commit: Option<Commit>,
+    pub ticks: Vec<Tick>,
+    pub read: Read,
+}
+
+/// From a child to its parent.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Up {
+    pub generation: Generation,
+    pub from: NodeId,
+    pub known: Known,
+    pub tally: Tally,
+    /// Raised to ask for the committed time.
+    pub read_ticket: u64,
+}
+
+/// How much of a generation one node has heard.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Known {
+    pub revision: u64,
+    pub opened: Time,
+    pub committed: Time,
+}
+
+/// The joint word of a node and all below it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Tally {
+    /// Nothing until all are ready. Then the era's start, and later the last tick on which all have voted.
+    pub voted: Option<Time>,
+    /// Each node's latest vote, with `updates` counted from the start of the generation.
+    pub vote: Vote,
+    /// Some node wants a tick later than this one.
+    pub wake_after: Option<Time>,
+}
+
+impl Tally {
+    pub fn merge(&mut self, other: &Tally) {
+        self.voted = self.voted.min(other.voted);
+        self.vote.merge(&other.vote);
+        self.wake_after = self.wake_after.max(other.wake_after);
+    }
+}
+
+/// The committed time, as it stood after `ticket` was asked for.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Read {
+    pub ticket: u64,
+    pub time: Time,
+}
+
+/// An open tick.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Tick {
+    pub open: Open,
+    pub change: Option<Change>,
+}
+
+/// A new catalog, and who asked for it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Change {
+    pub from: NodeId,
+    pub call: CallId,
+    pub catalog: Catalog,
+}
+
+/// Names a call that awaits its answer, within one process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(crate) struct CallId(pub u64);
+
+/// All that can change within a generation, in about a byte a shard, so that a revision spreads cheaply.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Marks {
+    pub revision: u64,
+    /// Bit 0 is set if the shard has former holders, and bit 1 + n if its copy n is whole.
+    shards: Vec<u64>,
+}
+
+impl Marks {
+    pub fn of(era: &Era) -> Self {
+        let shards = era.shards.iter().map(|shard| {
+            let whole = shard.copies.iter().rev().fold(0, |bits, copy| bits << 1 | u64::from(copy.whole));
+            whole << 1 | u64::from(!shard.former.is_empty())
+        });
+        Self { revision: era.revision, shards: shards.collect() }
+    }
+
+    pub fn apply(&self, era: &mut Era) {
+        era.revision = self.revision;
+        for (shard, mut bits) in era.shards.iter_mut().zip(self.shards.iter().copied()) {
+            if bits & 1 == 0 {
+                shard.former.clear();
+            }
+            for copy in &mut shard.copies {
+                bits >>= 1;
+                copy.whole = bits & 1 == 1;
+            }
+        }
+    }
+}
+
+/// How one node stands, in its own words.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Status {
+    pub member: Member,
+    pub wall: Time,
+    pub witnessed: Witnessed,
+    /// The last generation that this process entered.
+    pub entered: Option<Generation>,
+    /// As in [`Tally`], for this node alone.
+    pub voted: Option<Time>,
+    /// Those of [`Notice::must_reach`] that have just answered.
+    pub reached: Vec<Address>,
+}
+
+/// Why a node sees no ticks.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Notice {
+    pub generation: Generation,
+    /// Whether `generation` goes on without the receiver.
+    pub excluded: bool,
+    pub reason: String,
+    pub missing: Vec<PlaceRange>,
+    /// Nodes that the receiver must reach before it is let in again.
+    pub must_reach: Vec<Address>,
+}
+
+/// Something that a member wants of the coordinator.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Request {
+    /// A member's orders are numbered from 0 in each generation.
+    Orders {
+        first: u64,
+        orders: Vec<Bytes>,
+    },
+    Catalog {
+        call: CallId,
+        catalog: Catalog,
+    },
+    Claims(Vec<Claim>),
+    Trouble(Trouble),
+    /// Neighbours in the tree that have not been heard from.
+    Silent(Vec<NodeId>),
+    Drain(Address),
+}

@@ -1,0 +1,121 @@
+//! Evens out how much of the space of places each worker owns, moving few shards.
+//!
+//! Workers give up their most isolated shards first, and the shards that move are dealt out in order. So a worker's
+//! shards tend to be contiguous, and a node that returns gets back the range that it left.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use trace::PlaceRange;
+
+use super::{SHARDS_A_WORKER, Site};
+use crate::{NodeId, Owner};
+
+/// A range's width, coarse enough that ranges which were cut to be equal are.
+fn weight(range: PlaceRange) -> u64 {
+    ((range.width() + (1 << 23)) >> 24) as u64
+}
+
+/// How much each worker owns.
+pub(super) struct Loads {
+    staying: BTreeMap<Owner, u64>,
+    draining: BTreeMap<Owner, u64>,
+}
+
+impl Loads {
+    pub fn new(site: &Site) -> Self {
+        let mut loads = Self { staying: BTreeMap::new(), draining: BTreeMap::new() };
+        for (member, id) in site.members.iter().zip(0..) {
+            let group = if site.draining.contains(&member.address) { &mut loads.draining } else { &mut loads.staying };
+            group.extend((0..member.workers).map(|worker| (Owner { node: NodeId(id), worker }, 0)));
+        }
+        loads
+    }
+
+    /// The workers that are staying, in order.
+    pub fn workers(&self) -> impl Iterator<Item = Owner> {
+        self.staying.keys().copied()
+    }
+
+    pub fn add(&mut self, owner: Owner, range: PlaceRange) {
+        if let Some(load) = self.staying.get_mut(&owner).or(self.draining.get_mut(&owner)) {
+            *load += weight(range);
+        }
+    }
+
+    /// The least loaded worker of `nodes`, preferring those that are staying.
+    pub fn least_loaded_of(&self, nodes: &[NodeId]) -> Owner {
+        let least = |group: &BTreeMap<Owner, u64>| {
+            let workers = |&node: &NodeId| group.range(Owner { node, worker: 0 }..=Owner { node, worker: u32::MAX });
+            nodes.iter().flat_map(workers).min_by_key(|(_, load)| **load).map(|(owner, _)| *owner)
+        };
+        least(&self.staying).or_else(|| least(&self.draining)).unwrap_or(Owner { node: NodeId(0), worker: 0 })
+    }
+
+    fn fair_share(&self) -> u64 {
+        weight(PlaceRange::ALL) / self.staying.len() as u64
+    }
+
+    /// Whether things are uneven enough to be worth moving data for, though nobody has joined or is leaving.
+    pub fn is_lopsided(&self) -> bool {
+        self.staying.values().any(|load| *load == 0 || *load > self.fair_share() * 13 / 10)
+    }
+
+    /// Into how many pieces a shard must be cut for shares to come out nearly equal.
+    pub fn pieces_for(&self, range: PlaceRange) -> usize {
+        let widest = self.fair_share() / SHARDS_A_WORKER as u64 * 21 / 20;
+        weight(range).div_ceil(widest).next_power_of_two() as usize
+    }
+
+    /// The owner that each shard should have, given the one that it has. The loads must be those of `shards`.
+    pub fn balance(mut self, shards: &[(PlaceRange, Owner)]) -> Vec<Owner> {
+        let mut spare = most_isolated_last(shards);
+        let mut moves = Vec::new();
+        for owner in self.draining.keys().copied().collect::<Vec<_>>() {
+            for shard in spare.remove(&owner).unwrap_or_default() {
+                let to = self.extremes().0;
+                self.add(to, shards[shard].0);
+                moves.push((shard, to));
+            }
+        }
+        loop {
+            let (to, from) = self.extremes();
+            let Some(shard) = spare.get_mut(&from).and_then(Vec::pop) else { break };
+            let moved = weight(shards[shard].0);
+            if self.staying[&from] - self.staying[&to] <= moved + moved / 20 {
+                break;
+            }
+            self.staying.entry(from).and_modify(|load| *load -= moved);
+            self.add(to, shards[shard].0);
+            moves.push((shard, to));
+        }
+
+        // Among shards of one width it makes no difference to the loads who gets which.
+        let mut by_place = moves.clone();
+        by_place.sort_by_key(|(shard, _)| (weight(shards[*shard].0), *shard));
+        moves.sort_by_key(|(shard, to)| (weight(shards[*shard].0), *to));
+        let mut owners: Vec<_> = shards.iter().map(|(_, owner)| *owner).collect();
+        by_place.into_iter().zip(moves).for_each(|((shard, _), (_, to))| owners[shard] = to);
+        owners
+    }
+
+    /// The least and the most loaded of the workers that are staying.
+    fn extremes(&self) -> (Owner, Owner) {
+        let least = self.workers().zip(self.staying.values()).min_by_key(|(_, load)| **load);
+        let most = self.workers().zip(self.staying.values()).max_by_key(|(_, load)| **load);
+        least.zip(most).map(|(least, most)| (least.0, most.0)).expect("a site has a member that is staying")
+    }
+}
+
+/// Each worker's shards, with those of its longest contiguous run first.
+fn most_isolated_last(shards: &[(PlaceRange, Owner)]) -> BTreeMap<Owner, Vec<usize>> {
+    let runs = shards.chunk_by(|a, b| a.1 == b.1).flat_map(|run| std::iter::repeat_n(run.len(), run.len()));
+    let mut order: Vec<_> = runs.map(Reverse).zip(0..).collect();
+    order.sort();
+    let mut owned = BTreeMap::<_, Vec<_>>::new();
+    for (_, shard) in order {
+        let (_, owner): (_, Owner) = shards[shard];
+        owned.entry(owner).or_default().push(shard);
+    }
+    owned
+}

@@ -1,0 +1,191 @@
+//! Decides where shards live in the next generation.
+//!
+//! No node that may hold data is ever dropped from a shard: it stays as a copy, or is remembered as a former
+//! holder. An owner changes only when its node is gone, or when all the copies of the shard's goal are whole.
+//! Copies are on different machines, except that a moving shard keeps its old ones until it switches.
+
+mod balance;
+mod neighbours;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use exchange::Address;
+use trace::PlaceRange;
+
+use crate::{Era, Goal, Member, NodeId, Owner, Shard, ShardCopy};
+use balance::Loads;
+use neighbours::Ring;
+
+/// A worker owns from this many shards to twice as many.
+const SHARDS_A_WORKER: usize = 8;
+
+/// The cluster that shards are to be placed on.
+pub(crate) struct Site<'a> {
+    /// Not empty, and sorted by machine.
+    pub members: &'a [Member],
+    /// Leaves at least one member.
+    pub draining: &'a BTreeSet<Address>,
+    pub copies: u32,
+}
+
+/// The shards of a new cluster. With nothing written yet, every copy is whole.
+pub(crate) fn found(site: &Site) -> Vec<Shard> {
+    let ring = Ring::new(site);
+    // A multiple of the number of neighbours, so that they can share a dead node's shards equally.
+    let each = SHARDS_A_WORKER.next_multiple_of(ring.neighbours(NodeId(0)).len().max(1));
+    let owners: Vec<_> = Loads::new(site).workers().flat_map(|owner| std::iter::repeat_n(owner, each)).collect();
+    let mut sets: Vec<_> = owners.iter().map(|owner| vec![owner.node]).collect();
+    ring.complete(&mut sets, ring.copies_now());
+    let shard = |((range, owner), set): ((_, _), Vec<_>)| {
+        let copies = set.into_iter().map(|node| ShardCopy { node, whole: true }).collect();
+        Shard { range, owner, copies, former: Vec::new(), goal: None }
+    };
+    PlaceRange::ALL.split(owners.len()).zip(owners).zip(sets).map(shard).collect()
+}
+
+/// The shards of `old` after a change of members. Each must have a copy or a former holder among them.
+pub(crate) fn repair(old: &Era, site: &Site) -> Vec<Shard> {
+    let ring = Ring::new(site);
+    let ids: BTreeMap<_, _> = site.members.iter().zip(0..).map(|(member, id)| (&member.address, NodeId(id))).collect();
+    let renamed: Vec<_> = old.members.iter().map(|member| ids.get(&member.address).copied()).collect();
+    let holders = |shard: &Shard| Holders {
+        copies: shard
+            .copies
+            .iter()
+            .filter_map(|it| Some(ShardCopy { node: renamed[it.node.index()]?, ..*it }))
+            .collect(),
+        former: shard.former.iter().filter_map(|address| ids.get(address).copied()).collect(),
+    };
+    let holders: Vec<_> = old.shards.iter().map(holders).collect();
+
+    let mut loads = Loads::new(site);
+    let owners = take_over(old, site, &renamed, &holders, &mut loads);
+    let count = ring.copies_now();
+    let mut sets: Vec<_> =
+        owners.iter().zip(&holders).map(|(owner, held)| ring.apart(owner.node, held.best_first(), count)).collect();
+    ring.complete(&mut sets, count);
+
+    let mut shards = Vec::with_capacity(sets.len());
+    for (((was, owner), set), held) in old.shards.iter().zip(owners).zip(sets).zip(&holders) {
+        let mut former = was.former.clone();
+        former.extend(was.copies.iter().map(|copy| old.member(copy.node).address.clone()));
+        let copies = set.into_iter().map(|node| held.copy_on(node)).collect();
+        shards.push((Shard { range: was.range, owner, copies, former, goal: None }, held));
+    }
+    let grown = site.members.iter().zip(0..).any(|(_, id)| !renamed.contains(&Some(NodeId(id))));
+    let moving = old.shards.iter().any(|shard| shard.goal.is_some());
+    if grown || moving || !site.draining.is_empty() || loads.is_lopsided() {
+        shards = set_goals(shards, &ring, loads);
+    }
+    shards.into_iter().map(|(shard, _)| tidy_former(shard, site.members)).collect()
+}
+
+/// Whether some shards are moving, and every copy that they need is whole.
+pub(crate) fn can_switch(era: &Era) -> bool {
+    era.shards.iter().any(|shard| shard.goal.is_some())
+        && era.shards.iter().all(|shard| shard.goal.is_none() || is_filled(shard))
+}
+
+/// Switches filled shards to their goals. Each worker gains at most `step`, since ticks wait while it loads them.
+pub(crate) fn switch(era: &Era, step: usize) -> Vec<Shard> {
+    let mut gained = BTreeMap::<Owner, usize>::new();
+    let mut shards = era.shards.clone();
+    for shard in shards.iter_mut().filter(|shard| is_filled(shard)) {
+        let owner = shard.owner;
+        let has_room = |goal: &mut Goal| {
+            let gained = gained.entry(goal.owner).or_default();
+            *gained += usize::from(goal.owner != owner);
+            goal.owner == owner || *gained <= step
+        };
+        if let Some(goal) = shard.goal.take_if(has_room) {
+            shard.owner = goal.owner;
+            let dropped = shard.copies.extract_if(.., |copy| !goal.copies.contains(&copy.node));
+            shard.former.extend(dropped.map(|copy| era.member(copy.node).address.clone()));
+        }
+    }
+    shards
+}
+
+fn is_filled(shard: &Shard) -> bool {
+    let is_whole = |node: &NodeId| shard.copy_on(*node).is_some_and(|copy| copy.whole);
+    shard.goal.as_ref().is_some_and(|goal| goal.copies.iter().all(is_whole))
+}
+
+/// Who among the new members holds some of a shard.
+struct Holders {
+    copies: Vec<ShardCopy>,
+    former: Vec<NodeId>,
+}
+
+impl Holders {
+    fn with(&self, whole: bool) -> Vec<NodeId> {
+        self.copies.iter().filter(|copy| copy.whole == whole).map(|copy| copy.node).collect()
+    }
+
+    /// For keeping as copies. A filling copy has every recent tick, which a former holder lacks.
+    fn best_first(&self) -> impl Iterator<Item = NodeId> {
+        self.with(true).into_iter().chain(self.with(false)).chain(self.former.iter().copied())
+    }
+
+    /// For becoming the owner. A former holder has the old data, which is most of it.
+    fn heirs(&self) -> Vec<NodeId> {
+        [self.with(true), self.former.clone(), self.with(false)]
+            .into_iter()
+            .find(|it| !it.is_empty())
+            .unwrap_or_default()
+    }
+
+    fn copy_on(&self, node: NodeId) -> ShardCopy {
+        ShardCopy { node, whole: self.copies.contains(&ShardCopy { node, whole: true }) }
+    }
+}
+
+/// Keeps each owner that is still there, and gives the other shards to the least loaded of their heirs.
+fn take_over(old: &Era, site: &Site, renamed: &[Option<NodeId>], holders: &[Holders], loads: &mut Loads) -> Vec<Owner> {
+    let mut survivor = |shard: &Shard| {
+        let node = renamed[shard.owner.node.index()]?;
+        let owner = Owner { node, worker: shard.owner.worker % site.members[node.index()].workers };
+        loads.add(owner, shard.range);
+        Some(owner)
+    };
+    let survivors: Vec<_> = old.shards.iter().map(&mut survivor).collect();
+    let owner = |((shard, survivor), held): ((&Shard, Option<Owner>), &Holders)| {
+        survivor.unwrap_or_else(|| {
+            let heir = loads.least_loaded_of(&held.heirs());
+            loads.add(heir, shard.range);
+            heir
+        })
+    };
+    old.shards.iter().zip(survivors).zip(holders).map(owner).collect()
+}
+
+/// Splits shards that have grown too wide, and gives a goal to each that is not where it should be.
+fn set_goals<'a>(shards: Vec<(Shard, &'a Holders)>, ring: &Ring, loads: Loads) -> Vec<(Shard, &'a Holders)> {
+    let mut split = Vec::with_capacity(shards.len());
+    for (shard, held) in shards {
+        let pieces = shard.range.split(loads.pieces_for(shard.range));
+        split.extend(pieces.map(|range| (Shard { range, ..shard.clone() }, held)));
+    }
+    let owners = loads.balance(&split.iter().map(|(shard, _)| (shard.range, shard.owner)).collect::<Vec<_>>());
+    let holding = |(shard, held): &(Shard, &Holders)| {
+        held.best_first().chain(shard.copies.iter().map(|copy| copy.node)).collect::<Vec<_>>()
+    };
+    let sets = ring.ideal(owners.iter().map(|owner| owner.node).zip(split.iter().map(holding)).collect());
+    for (((shard, held), owner), copies) in split.iter_mut().zip(owners).zip(sets) {
+        let lacking: Vec<_> = copies.iter().copied().filter(|node| shard.copy_on(*node).is_none()).collect();
+        if owner != shard.owner || !lacking.is_empty() || copies.len() != shard.copies.len() {
+            shard.copies.extend(lacking.into_iter().map(|node| held.copy_on(node)));
+            shard.goal = Some(Goal { owner, copies });
+        }
+    }
+    split
+}
+
+fn tidy_former(mut shard: Shard, members: &[Member]) -> Shard {
+    shard.former.retain(|address| !shard.copies.iter().any(|copy| members[copy.node.index()].address == *address));
+    shard.former.sort();
+    shard.former.dedup();
+    shard
+}

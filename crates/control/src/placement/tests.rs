@@ -1,0 +1,144 @@
+use std::sync::Arc;
+
+use consensus::Machine;
+use proptest::prelude::*;
+use trace::Generation;
+
+use super::*;
+use crate::Incarnation;
+use crate::ledger::{Command, Draft, Ledger};
+
+/// Members with these numbers, `a_machine` to a machine.
+fn members(numbers: impl IntoIterator<Item = u16>, a_machine: u16, workers: u32) -> Vec<Member> {
+    let member = |number: u16| Member {
+        address: Address::new("host", number),
+        machine: format!("{:04}", number / a_machine).into(),
+        workers,
+        incarnation: Incarnation(0),
+    };
+    numbers.into_iter().map(member).collect()
+}
+
+fn era(members: Vec<Member>, copies: u32, place: impl FnOnce(&Site) -> Vec<Shard>) -> Era {
+    let draining = BTreeSet::new();
+    let shards = place(&Site { members: &members, draining: &draining, copies });
+    let draft = Draft {
+        generation: Generation(1),
+        cause: String::new(),
+        coordinator: members[0].address.clone(),
+        fan_out: 2,
+        members,
+        absent: Vec::new(),
+        draining,
+        drained: Vec::new(),
+        shards,
+        copies,
+        writable: true,
+    };
+    Arc::unwrap_or_clone(Ledger::default().apply(Command::Begin(Box::new(draft))).unwrap().era.unwrap())
+}
+
+/// The era after a change of members, once every copy has been filled and every move made.
+fn settle(old: &Era, members: Vec<Member>) -> Era {
+    let mut era = era(members, old.copies, |site| repair(old, site));
+    era.shards.iter_mut().flat_map(|shard| &mut shard.copies).for_each(|copy| copy.whole = true);
+    era.shards = switch(&era, usize::MAX);
+    era.shards.iter_mut().for_each(|shard| shard.former.clear());
+    era
+}
+
+/// The most that a worker owns, as a multiple of the mean.
+fn worst_load(era: &Era) -> f64 {
+    let mut widths = BTreeMap::<Owner, u128>::new();
+    era.shards.iter().for_each(|shard| *widths.entry(shard.owner).or_default() += shard.range.width());
+    let workers: u32 = era.members.iter().map(|member| member.workers).sum();
+    *widths.values().max().unwrap() as f64 * f64::from(workers) / PlaceRange::ALL.width() as f64
+}
+
+fn owners(era: &Era) -> Vec<(PlaceRange, u16, u32)> {
+    era.shards.iter().map(|it| (it.range, era.member(it.owner.node).address.port(), it.owner.worker)).collect()
+}
+
+/// The most nodes that back one node.
+fn widest_neighbourhood(era: &Era) -> usize {
+    let mut backers = BTreeMap::<NodeId, BTreeSet<NodeId>>::new();
+    for shard in &era.shards {
+        backers.entry(shard.owner.node).or_default().extend(shard.copies.iter().map(|copy| copy.node));
+    }
+    backers.values().map(|nodes| nodes.len() - 1).max().unwrap()
+}
+
+#[test]
+fn a_dead_nodes_shards_go_in_nearly_equal_shares_to_whole_copies() {
+    for (nodes, copies) in [(3, 3), (4, 2), (4, 3), (8, 2), (8, 3), (128, 2), (128, 3)] {
+        let before = era(members(0..nodes, 1, 1), copies, found);
+        let after = era(members((0..nodes).filter(|node| *node != 1), 1, 1), copies, |site| repair(&before, site));
+        let heirs = f64::from(nodes - 1).min(8.0);
+        let load = worst_load(&after) * f64::from(nodes) / f64::from(nodes - 1);
+        println!("{nodes} nodes, {copies} copies: the busiest heir owns {load:.3} of what it did");
+        assert!(load <= 1.0 + 1.5 / heirs + 1e-6, "{nodes} nodes, {copies} copies: {load}");
+        assert!(after.shards.iter().all(|shard| shard.copy_on(shard.owner.node).unwrap().whole));
+    }
+}
+
+#[test]
+fn a_node_that_returns_gets_back_the_ranges_that_it_left() {
+    for workers in [1, 4] {
+        let before = era(members(0..20, 1, workers), 2, found);
+        let without = settle(&before, members((0..20).filter(|node| *node != 7), 1, workers));
+        let after = settle(&without, members(0..20, 1, workers));
+        let moved = owners(&after).into_iter().zip(owners(&before)).filter(|(now, then)| now != then).count();
+        assert!(worst_load(&after) < 1.001 && moved <= 2 * workers as usize, "{moved} shards are elsewhere");
+    }
+}
+
+#[test]
+fn adding_a_node_moves_only_its_share() {
+    let before = era(members(0..128, 1, 1), 3, found);
+    let moving = era(members(0..129, 1, 1), 3, |site| repair(&before, site));
+    let copied = moving.shards.iter().flat_map(|shard| &shard.copies).filter(|copy| !copy.whole).count();
+    let moved = owners(&settle(&before, members(0..129, 1, 1))).into_iter().zip(owners(&before));
+    let moved = moved.filter(|(now, then)| now != then).count();
+    println!("of {} shards, {moved} change owner and {copied} copies are filled", before.shards.len());
+    assert!(moved <= 8 && copied <= 64);
+}
+
+#[test]
+fn a_step_of_a_move_gives_no_worker_more_than_it_allows() {
+    let before = era(members(0..4, 1, 1), 3, found);
+    let mut moving = era(members(0..8, 1, 1), 3, |site| repair(&before, site));
+    assert!(!can_switch(&moving));
+    moving.shards.iter_mut().flat_map(|shard| &mut shard.copies).for_each(|copy| copy.whole = true);
+    let switched = switch(&moving, 2);
+    assert!((4..8).all(|node| switched.iter().filter(|shard| shard.owner.node == NodeId(node)).count() == 2));
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(200))]
+
+    #[test]
+    fn after_any_growth_and_losses_shards_are_even_and_apart_with_few_backers(
+        founders in 2..30_u16,
+        a_machine in 1..4_u16,
+        workers in 1..4_u32,
+        copies in 2..4_u32,
+        changes in prop::collection::vec((0..40_u16, 1..12_u16), 1..5),
+    ) {
+        let mut nodes: BTreeSet<_> = (0..founders * a_machine).collect();
+        let mut era = era(members(nodes.clone(), a_machine, workers), copies, found);
+        for (lost, added) in changes {
+            nodes.remove(&lost);
+            let next = nodes.last().unwrap() + 2;
+            nodes.extend(next..next + added);
+            era = settle(&era, members(nodes.clone(), a_machine, workers));
+            let machines = crate::era::machines(&era.members).min(copies as usize);
+            for shard in &era.shards {
+                prop_assert_eq!(crate::era::machines(shard.copies.iter().map(|it| era.member(it.node))), machines);
+                prop_assert_eq!(shard.copies.len(), machines);
+            }
+            prop_assert!(era.is_well_formed());
+            prop_assert!(worst_load(&era) < 1.14, "{}", worst_load(&era));
+            prop_assert!(widest_neighbourhood(&era) <= 9);
+        }
+    }
+}

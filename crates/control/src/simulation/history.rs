@@ -1,0 +1,266 @@
+//! Records what was committed, shown and answered, and checks each new fact against the earlier ones.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::time::Duration;
+
+use bytes::Bytes;
+use rand::Rng;
+use store::{Holding, Piece};
+use trace::{Generation, PlaceRange, Time};
+
+use super::{Checked, EPOCH_MS, HostId, World, host_at};
+use crate::ledger::Command;
+use crate::membership::Call;
+use crate::message::CallId;
+use crate::{Directive, Era, Error, Member, Open};
+
+#[derive(Default)]
+pub(super) struct History {
+    /// Differs between runs that differ.
+    pub digest: DefaultHasher,
+    opened: BTreeMap<(Generation, Time), Open>,
+    /// Every tick that the log has ever committed, whatever it remembers now.
+    committed: BTreeMap<Time, Generation>,
+    /// For each generation so far, the last time committed in or before it.
+    ends: Vec<Time>,
+    /// The latest time that any client may have seen.
+    pub shown: Time,
+    /// How many times each host was evicted.
+    pub evictions: BTreeMap<HostId, u32>,
+    /// Hosts whose disk has lost something since the cluster was last whole.
+    pub bad_disks: BTreeSet<HostId>,
+    absent: Vec<Member>,
+    names: u64,
+    /// For each host and generation, the orders that no tick has shown yet.
+    orders: BTreeMap<(HostId, Generation), Vec<Bytes>>,
+    calls: BTreeMap<CallId, Asked>,
+    catalogs: BTreeMap<Bytes, Time>,
+    refused_catalogs: BTreeSet<Bytes>,
+}
+
+struct Asked {
+    host: HostId,
+    at: Duration,
+    expects: Expects,
+}
+
+enum Expects {
+    AtLeast(Time),
+    Catalog(Bytes),
+    Nothing,
+}
+
+fn require(holds: bool, broken: impl FnOnce() -> String) -> Checked {
+    if holds { Ok(()) } else { Err(broken()) }
+}
+
+impl History {
+    pub fn ticks(&self) -> usize {
+        self.committed.len()
+    }
+
+    pub fn new_name(&mut self) -> Bytes {
+        self.names += 1;
+        self.names.to_string().into()
+    }
+
+    pub fn new_order(&mut self, host: HostId, generation: Generation) -> Bytes {
+        let name = self.new_name();
+        self.orders.entry((host, generation)).or_default().push(name.clone());
+        name
+    }
+
+    pub fn new_call(&mut self, host: HostId, at: Duration, call: &Call) -> CallId {
+        let expects = match call {
+            Call::ReadTime => Expects::AtLeast(self.shown),
+            Call::ChangeCatalog { bytes, .. } => Expects::Catalog(bytes.clone()),
+            Call::Drain(_) => Expects::Nothing,
+        };
+        self.names += 1;
+        self.calls.insert(CallId(self.names), Asked { host, at, expects });
+        CallId(self.names)
+    }
+
+    /// A process that is killed answers nothing.
+    pub fn drop_calls(&mut self, host: HostId) {
+        self.calls.retain(|_, asked| asked.host != host);
+    }
+
+    /// The last time that has committed in `generation` or before it.
+    fn end_of(&self, generation: Generation) -> Time {
+        self.ends.get(generation.0 as usize - 1).copied().unwrap_or_default()
+    }
+}
+
+impl World {
+    pub(super) fn check_applied(&mut self, command: &Command) -> Checked {
+        let history = &mut self.history;
+        let last = history.ends.last().copied().unwrap_or_default();
+        match command {
+            Command::Begin(draft) => {
+                let era = self.log.ledger.era.clone().expect("a generation has just begun");
+                let follows = era.generation.0 == history.ends.len() as u64 + 1 && era.start == last;
+                require(follows, || {
+                    format!("generation {} starts at {}, and undoes commits", era.generation, era.start)
+                })?;
+                history.ends.push(last);
+                for member in draft.absent.iter().filter(|it| !history.absent.contains(it)) {
+                    *history.evictions.entry(host_at(&member.address)).or_default() += 1;
+                }
+                history.absent = draft.absent.clone();
+                check_placement(&era)
+            }
+            Command::Commit { generation, time, catalog, .. } => {
+                let mut tick = *time;
+                while tick != last {
+                    let open = history.opened.get(&(*generation, tick)).filter(|_| tick > last);
+                    history.committed.insert(tick, *generation);
+                    tick =
+                        open.ok_or_else(|| format!("{tick} commits out of turn, in generation {generation}"))?.previous;
+                }
+                history.ends[generation.0 as usize - 1] = *time;
+                if let Some(catalog) = catalog {
+                    let is_new = history.catalogs.insert(catalog.bytes.clone(), *time).is_none();
+                    let wanted = is_new && !history.refused_catalogs.contains(&catalog.bytes);
+                    require(wanted, || "a change to the catalog took effect twice, or after it was refused".into())?;
+                }
+                Ok(())
+            }
+            Command::Revise { .. } => Ok(()),
+        }
+    }
+
+    pub(super) fn check_directive(&mut self, host: HostId, directive: &Directive) -> Checked {
+        (self.now, host, std::mem::discriminant(directive)).hash(&mut self.history.digest);
+        let work = self.work(host);
+        let (generation, since, oldest) = (work.generation(), work.since, work.uncommitted.front().copied());
+        match (directive, generation) {
+            (Directive::Enter(era), _) => {
+                let earlier = (1..era.generation.0).map(Generation);
+                require(earlier.clone().all(|it| era.ended_at(it) == self.history.end_of(it)), || "wrong ends".into())?;
+                require(era.since >= since, || "since went back".into())?;
+                self.show(era.start)
+            }
+            (Directive::Open(open), Some(generation)) => {
+                let in_turn = open.previous == work.opened && open.time > open.previous && work.uncommitted.len() < 2;
+                require(in_turn, || format!("tick {} opened out of turn", open.time))?;
+                self.check_open(generation, open)
+            }
+            (Directive::Commit(commit), Some(_)) => {
+                require(oldest == Some(commit.time), || format!("tick {} committed out of turn", commit.time))?;
+                require((since..commit.time).contains(&commit.since), || "since went back, or too far".into())?;
+                require(self.history.committed.get(&commit.time) == generation.as_ref(), || {
+                    format!("tick {} was acknowledged, but has not committed", commit.time)
+                })?;
+                self.show(commit.time)
+            }
+            (_, Some(_)) => Ok(()),
+            (_, None) => Err(format!("{directive:?} came outside a generation")),
+        }
+    }
+
+    fn check_open(&mut self, generation: Generation, open: &Open) -> Checked {
+        if let Some(first) = self.history.opened.get(&(generation, open.time)) {
+            return require(first == open, || format!("nodes saw tick {} differently", open.time));
+        }
+        self.history.opened.insert((generation, open.time), open.clone());
+        let ahead_ms = open.time.0.saturating_sub(EPOCH_MS + self.now.as_millis() as u64);
+        require(ahead_ms < 1000, || format!("one clock dragged the time {ahead_ms} ms ahead"))?;
+        let Some(era) = self.log.ledger.era.as_ref().filter(|era| era.generation == generation) else { return Ok(()) };
+        for order in &open.orders {
+            let waiting =
+                self.history.orders.entry((host_at(&era.member(order.from).address), generation)).or_default();
+            require(waiting.first() == Some(&order.bytes), || "an order was repeated, skipped or late".into())?;
+            waiting.remove(0);
+        }
+        Ok(())
+    }
+
+    /// When a time is first shown, a place drawn at random must survive a power cut and the loss of any one machine.
+    fn show(&mut self, time: Time) -> Checked {
+        if time <= self.history.shown {
+            return Ok(());
+        }
+        self.history.shown = time;
+        let place = self.rng.random();
+        let range = PlaceRange::new(place, place);
+        let saved: Vec<_> = (0..self.hosts.len()).map(|host| self.committed_holdings(host, range)).collect();
+        let mut machines: BTreeSet<_> =
+            self.hosts.iter().zip(&saved).filter(|it| !it.1.is_empty()).map(|it| Some(it.0.machine)).collect();
+        if !self.history.bad_disks.is_empty() || machines.is_empty() {
+            machines = [None].into();
+        }
+        for lost in machines {
+            let left = self.hosts.iter().zip(&saved).filter(|(host, _)| Some(host.machine) != lost);
+            store::cover(range, time, &left.map(|(_, saved)| saved).collect::<Vec<_>>())
+                .map_err(|gap| format!("{time} was acknowledged, but without machine {lost:?}, {gap}"))?;
+        }
+        Ok(())
+    }
+
+    fn committed_holdings(&self, host: HostId, range: PlaceRange) -> Vec<Holding> {
+        let stretches = self.hosts[host].disk.stretches(range);
+        let cut = stretches
+            .map(|it| Holding { through: it.holding.through.min(self.history.end_of(it.generation)), ..it.holding });
+        cut.filter(|holding| holding.after < holding.through).collect()
+    }
+
+    /// What an owner loads must have committed.
+    pub(super) fn check_piece(&self, source: HostId, piece: Piece) -> Checked {
+        let has_it = |it: &Holding| it.after <= piece.after && piece.through <= it.through;
+        require(self.committed_holdings(source, piece.range).iter().any(has_it), || {
+            format!("an owner loaded ticks that never committed, up to {}", piece.through)
+        })
+    }
+
+    pub(super) fn check_answer(&mut self, id: CallId, answer: Result<Time, Error>) -> Checked {
+        let asked = self.history.calls.remove(&id).ok_or("a call was answered twice")?;
+        (id, answer.as_ref().ok()).hash(&mut self.history.digest);
+        match (asked.expects, answer) {
+            (Expects::AtLeast(least), Ok(time)) => {
+                require(time >= least, || format!("a read got {time}, after {least} had been shown"))?;
+                require(time <= self.work(asked.host).committed, || format!("a read got {time} before its commit"))
+            }
+            (Expects::Catalog(bytes), Ok(time)) => {
+                require(self.history.catalogs.get(&bytes) == Some(&time), || "a catalog change was not made".into())
+            }
+            (Expects::Catalog(bytes), Err(Error::Conflict | Error::Unavailable(_))) => {
+                self.history.refused_catalogs.insert(bytes.clone());
+                require(!self.history.catalogs.contains_key(&bytes), || "a refused catalog change was made".into())
+            }
+            _ => Ok(()),
+        }
+    }
+
+    pub(super) fn check_calls_end(&self, host: HostId) -> Checked {
+        let oldest = self.history.calls.values().find(|asked| asked.host == host);
+        require(oldest.is_none_or(|asked| self.now < asked.at + Duration::from_secs(15)), || "a call hangs".into())
+    }
+
+    /// Once the cluster is at rest, a copy that counts as whole must be so.
+    pub(super) fn check_copies(&self, era: &Era) -> Checked {
+        for shard in &era.shards {
+            for address in shard.copies.iter().map(|copy| &era.member(copy.node).address) {
+                let is_whole = self.hosts[host_at(address)].disk.is_whole(shard.range, self.history.shown);
+                require(is_whole, || format!("the copy of {} on {address} counts as whole, but is not", shard.range))?;
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn digest(&self) -> u64 {
+        self.history.digest.finish()
+    }
+}
+
+fn check_placement(era: &Era) -> Checked {
+    require(era.is_well_formed(), || "the shards don't cover every place once".into())?;
+    let wanted = crate::era::machines(era.members.iter().filter(|it| !era.draining.contains(&it.address)));
+    for shard in &era.shards {
+        let machines = crate::era::machines(shard.copies.iter().map(|copy| era.member(copy.node)));
+        require(machines >= wanted.min(era.copies as usize), || format!("{shard:?} has too few copies"))?;
+        require(shard.goal.is_some() || machines == shard.copies.len(), || format!("{shard:?} is twice on a machine"))?;
+    }
+    Ok(())
+}

@@ -1,0 +1,180 @@
+//! A model of the replicated log, which keeps the promises of the real one and no more.
+//!
+//! A deposed leader may go on for seconds without knowing it. Its proposals then take effect or not, at random, and
+//! a confirmation may reach it after the next term has begun. Each voter has a prefix of the log on its disk.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use consensus::Machine;
+use rand::Rng;
+use rand::seq::IndexedRandom;
+use trace::Generation;
+
+use super::{Bug, Checked, Event, HostId, Local, World, ms};
+use crate::coordinator::{self, Coordinator, Settings};
+use crate::ledger::{Command, Ledger};
+
+#[derive(Default)]
+pub(super) struct Log {
+    pub voters: Vec<HostId>,
+    /// Voters whose disk may have lost entries, and that have not caught up since.
+    pub suspect: BTreeSet<HostId>,
+    pub leader: Option<HostId>,
+    pub ledger: Ledger,
+    term: u64,
+    entries: Vec<Command>,
+    /// The current leader's proposals that have not reached a majority.
+    proposed: VecDeque<Command>,
+    /// A proposal of an earlier term that was lost, for [`Bug::UnfencedCommit`].
+    lost: Option<Command>,
+    /// How many attempts at an election in a row have found the leader without a majority.
+    leaderless: u32,
+}
+
+pub(super) enum Step {
+    Elect,
+    Replicate(u64),
+    Confirm(u64, Generation),
+    /// A leader notices that its term is over.
+    Resign(HostId, u64),
+}
+
+impl Log {
+    pub fn new(voters: impl Iterator<Item = HostId>) -> Self {
+        Self { voters: voters.collect(), leaderless: u32::MAX / 2, ..Self::default() }
+    }
+}
+
+impl World {
+    pub(super) fn propose(&mut self, host: HostId, term: u64, command: Command) {
+        if self.has(Bug::EarlyAcknowledgement) && matches!(command, Command::Commit { .. }) {
+            let hoped = self.log.ledger.clone().apply(command.clone()).map(coordinator::Event::Decided);
+            hoped.into_iter().for_each(|event| self.after_on(ms(0), host, Local::Coordinator(term, event)));
+        }
+        if term == self.log.term {
+            self.log.proposed.push_back(command);
+            let delay = self.up_to(ms(4)) + self.hosts[host].sync_takes.min(ms(500));
+            self.after(delay, Event::Log(Step::Replicate(term)));
+        }
+    }
+
+    pub(super) fn confirm(&mut self, host: HostId, term: u64, generation: Generation) {
+        if self.has(Bug::UnconfirmedRead) {
+            return self.after_on(ms(0), host, Local::Coordinator(term, coordinator::Event::Confirmed(generation)));
+        }
+        self.after(ms(1), Event::Log(Step::Confirm(term, generation)));
+    }
+
+    pub(super) fn step_log(&mut self, step: Step) -> Checked {
+        match step {
+            Step::Elect => {
+                self.after(ms(100), Event::Log(Step::Elect));
+                self.catch_up();
+                return self.elect();
+            }
+            Step::Replicate(term) | Step::Confirm(term, _) if term != self.log.term => {}
+            Step::Replicate(term) => return self.replicate(term),
+            Step::Confirm(term, generation) => match self.leader_with_majority() {
+                Some(leader) => {
+                    let delay = self.up_to(ms(2));
+                    self.after_on(delay, leader, Local::Coordinator(term, coordinator::Event::Confirmed(generation)));
+                }
+                None => self.after(ms(100), Event::Log(step)),
+            },
+            Step::Resign(host, term) => {
+                let process = self.hosts[host].process.as_mut();
+                process.and_then(|process| process.coordinator.take_if(|(own, _)| *own == term));
+            }
+        }
+        Ok(())
+    }
+
+    /// The voters that take part and can talk to `host`, if they are a majority.
+    fn majority_around(&self, host: HostId) -> Option<Vec<HostId>> {
+        let takes_part = |voter: &HostId| !self.log.suspect.contains(voter) || self.has(Bug::VoteFromOldDisk);
+        let voters = self.log.voters.iter().copied().filter(takes_part);
+        let around: Vec<_> = voters.filter(|voter| self.linked(host, *voter)).collect();
+        (around.contains(&host) && 2 * around.len() > self.log.voters.len()).then_some(around)
+    }
+
+    fn leader_with_majority(&self) -> Option<HostId> {
+        let leads = |host: &HostId| self.hosts[*host].process.as_ref().is_some_and(|it| it.coordinator.is_some());
+        self.log.leader.filter(leads).filter(|leader| self.majority_around(*leader).is_some())
+    }
+
+    fn catch_up(&mut self) {
+        let length = self.log.entries.len();
+        for voter in self.log.suspect.clone() {
+            if self.log.voters.iter().any(|it| self.hosts[*it].disk.log_length == length && self.linked(voter, *it)) {
+                self.hosts[voter].disk.log_length = length;
+                self.log.suspect.remove(&voter);
+            }
+        }
+    }
+
+    fn replicate(&mut self, term: u64) -> Checked {
+        let Some(leader) = self.leader_with_majority() else {
+            self.after(ms(100), Event::Log(Step::Replicate(term)));
+            return Ok(());
+        };
+        let Some(command) = self.log.proposed.pop_front() else { return Ok(()) };
+        let reply = self.append(leader, command)?.ok_or("the ledger refused a command from its own coordinator")?;
+        self.after_on(ms(1), leader, Local::Coordinator(term, coordinator::Event::Decided(reply)));
+        let current = self.log.ledger.generation();
+        if let Some(Command::Commit { previous, time, since, holds, catalog, .. }) = self.log.lost.take() {
+            self.append(leader, Command::Commit { generation: current, previous, time, since, holds, catalog })?;
+        }
+        Ok(())
+    }
+
+    fn append(&mut self, leader: HostId, command: Command) -> Checked<Option<Ledger>> {
+        let reply = self.log.ledger.apply(command.clone());
+        if reply.is_some() {
+            self.check_applied(&command)?;
+        }
+        self.log.entries.push(command);
+        for voter in self.majority_around(leader).unwrap_or_default() {
+            self.hosts[voter].disk.log_length = self.log.entries.len();
+        }
+        Ok(reply)
+    }
+
+    fn elect(&mut self) -> Checked {
+        self.log.leaderless = if self.leader_with_majority().is_some() { 0 } else { self.log.leaderless + 1 };
+        let Some(&host) = self.log.voters.choose(&mut self.rng).filter(|_| self.log.leaderless >= 8) else {
+            return Ok(());
+        };
+        let Some(majority) = self.majority_around(host) else { return Ok(()) };
+        let longest = majority.iter().map(|voter| self.hosts[*voter].disk.log_length).max().unwrap_or(0);
+        if longest < self.log.entries.len() {
+            self.log.entries.truncate(longest);
+            self.log.ledger = Ledger::default();
+            self.log.entries.iter().for_each(|command| drop(self.log.ledger.apply(command.clone())));
+        }
+        majority.iter().for_each(|voter| self.hosts[*voter].disk.log_length = self.log.entries.len());
+
+        let mut in_doubt = std::mem::take(&mut self.log.proposed);
+        let survivors = self.rng.random_range(0..=in_doubt.len());
+        for command in in_doubt.drain(..survivors) {
+            self.append(host, command)?;
+        }
+        self.log.lost = in_doubt.pop_front().filter(|_| self.has(Bug::UnfencedCommit));
+        if let Some(deposed) = self.log.leader.replace(host) {
+            let unaware = self.up_to(ms(6000));
+            self.after(unaware, Event::Log(Step::Resign(deposed, self.log.term)));
+        }
+        (self.log.term, self.log.leaderless) = (self.log.term + 1, 0);
+        self.lead(host)
+    }
+
+    fn lead(&mut self, host: HostId) -> Checked {
+        let (shape, address) = (self.shape, self.hosts[host].address.clone());
+        let voters = if self.has(Bug::OneClock) { vec![host] } else { self.log.voters.clone() };
+        let voters = voters.into_iter().map(|voter| self.hosts[voter].address.clone()).collect();
+        let settings = Settings { address, expect: shape.nodes, copies: Some(shape.copies), fan_out: shape.fan_out };
+        if let Some(process) = &mut self.hosts[host].process {
+            process.coordinator = Some((self.log.term, Coordinator::new(settings, self.log.ledger.clone())));
+        }
+        self.tell_coordinator(host, None, coordinator::Event::Voters(voters))
+    }
+}

@@ -1,0 +1,290 @@
+//! A model of what a node does with its directives, and of its clients.
+//!
+//! Rounds are all-to-all, as in the engine: one can't finish until every member has reached it, and a broken link
+//! spoils the generation. Shards are put together with the store's real [`store::cover`].
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use rand::Rng;
+use trace::{Generation, PlaceRange, PlaceSet, Time};
+
+use super::{Bug, Checked, HostId, Local, World, host_at, ms};
+use crate::membership::{Call, Event, Report};
+use crate::{Directive, Era, NodeId, Open, Shard, Trouble, Vote};
+
+#[derive(Default)]
+pub(super) struct Work {
+    era: Option<(Arc<Era>, NodeId)>,
+    held: PlaceSet,
+    /// The shards in memory, which are up to date through `opened`.
+    loaded: PlaceSet,
+    /// The generation whose ticks `opened` is among.
+    opened_in: Generation,
+    pub opened: Time,
+    pub committed: Time,
+    pub since: Time,
+    pub uncommitted: VecDeque<Time>,
+    unvoted: VecDeque<Open>,
+    pub catalog_version: u64,
+    has_loaded: bool,
+    is_filling: bool,
+    spoiled: bool,
+}
+
+pub(super) enum Step {
+    Recover,
+    Round,
+    Synced,
+    Fill,
+}
+
+fn places<'a>(shards: impl Iterator<Item = &'a Shard>) -> PlaceSet {
+    shards.map(|shard| shard.range).collect()
+}
+
+impl Work {
+    fn is_in(&self, generation: Generation) -> bool {
+        self.era.as_ref().is_some_and(|(era, _)| era.generation == generation)
+    }
+
+    pub fn is_sound_in(&self, generation: Generation) -> bool {
+        self.is_in(generation) && !self.spoiled
+    }
+
+    pub fn generation(&self) -> Option<Generation> {
+        self.era.as_ref().map(|(era, _)| era.generation)
+    }
+}
+
+impl World {
+    pub(super) fn work(&mut self, host: HostId) -> &mut Work {
+        &mut self.hosts[host].process.as_mut().expect("only a running host has work").work
+    }
+
+    /// The work of `peer`, if it is in `generation` and `host` can talk to it.
+    fn peer(&self, host: HostId, peer: HostId, generation: Generation) -> Option<&Work> {
+        let work = &self.hosts[peer].process.as_ref()?.work;
+        (self.linked(host, peer) && work.is_in(generation)).then_some(work)
+    }
+
+    fn soon(&mut self, most_ms: u64, host: HostId, generation: Generation, step: Step) {
+        let delay = self.up_to(ms(most_ms));
+        self.after_on(delay, host, Local::Work(generation, step));
+    }
+
+    fn report(&mut self, host: HostId, era: &Era, report: Report) -> Checked {
+        self.tell(host, Event::Report(era.generation, report))
+    }
+
+    pub(super) fn follow(&mut self, host: HostId, directive: Directive) -> Checked {
+        self.check_directive(host, &directive)?;
+        let work = self.work(host);
+        match directive {
+            Directive::Enter(era) => self.enter(host, era),
+            Directive::Revise(era) => self.revise(host, era),
+            Directive::Open(open) => {
+                let generation = work.opened_in;
+                work.opened = open.time;
+                work.uncommitted.push_back(open.time);
+                work.unvoted.push_back(open);
+                if work.unvoted.len() == 1 {
+                    self.soon(20, host, generation, Step::Round);
+                }
+            }
+            Directive::Commit(commit) => {
+                (work.committed, work.since) = (commit.time, commit.since);
+                work.uncommitted.pop_front();
+                work.catalog_version = commit.catalog.map_or(work.catalog_version, |catalog| catalog.version);
+            }
+            Directive::Excluded { .. } => work.era = None,
+        }
+        Ok(())
+    }
+
+    fn enter(&mut self, host: HostId, era: Arc<Era>) {
+        let me = era.node_at(&self.hosts[host].address).expect("an era is entered only by its members");
+        let last = std::mem::take(self.work(host));
+        let missed_nothing = era.ended_at(last.opened_in) == era.start;
+        let owned = places(era.shards.iter().filter(|shard| shard.owner.node == me));
+        *self.work(host) = Work {
+            era: Some((era.clone(), me)),
+            held: places(era.shards.iter().filter(|shard| shard.copy_on(me).is_some())),
+            loaded: if missed_nothing { last.loaded.intersection(&owned) } else { PlaceSet::empty() },
+            opened_in: era.generation,
+            opened: era.start,
+            committed: era.start,
+            since: era.since,
+            catalog_version: era.catalog.version,
+            ..Work::default()
+        };
+        if !self.has(Bug::UnfencedRecords) {
+            self.hosts[host].disk.void(&era);
+        }
+        self.hosts[host].disk.witnessed = crate::Witnessed { generation: era.generation, time: era.start };
+        self.soon(300, host, era.generation, Step::Recover);
+        self.revise(host, era);
+    }
+
+    fn revise(&mut self, host: HostId, era: Arc<Era>) {
+        let forgetful = self.has(Bug::ForgetfulFormerHolder);
+        let work = self.work(host);
+        let Some((known, me)) = &mut work.era else { return };
+        *known = era.clone();
+        let kept = if forgetful { work.held.clone() } else { places(era.kept_by(*me)) };
+        if !std::mem::replace(&mut work.is_filling, true) {
+            self.soon(3000, host, era.generation, Step::Fill);
+        }
+        self.hosts[host].disk.retain(&kept);
+    }
+
+    pub(super) fn step_work(&mut self, host: HostId, generation: Generation, step: Step) -> Checked {
+        let Some((era, me)) = self.work(host).era.clone().filter(|(era, _)| era.generation == generation) else {
+            return Ok(());
+        };
+        match step {
+            Step::Recover => self.recover(host, &era, me),
+            Step::Round => self.round(host, &era),
+            Step::Synced => self.synced(host, &era),
+            Step::Fill => self.fill(host, &era, me),
+        }
+    }
+
+    /// Whether every member can be reached and is `far_enough`. Reports a link that has broken.
+    fn meet(&mut self, host: HostId, era: &Era, far_enough: impl Fn(&Work) -> bool) -> Checked<bool> {
+        let peers = || era.members.iter().map(|member| host_at(&member.address));
+        let is_reset = |peer: HostId| self.hosts[peer].process.is_none() && self.hosts[peer].refuses;
+        let broken = peers().find(|peer| is_reset(*peer) || self.cuts.contains(&(host, *peer)));
+        if let Some(peer) = broken.filter(|_| self.rng.random_bool(0.3))
+            && !std::mem::replace(&mut self.work(host).spoiled, true)
+        {
+            self.report(host, era, Report::Trouble(Trouble::Link { peer: self.hosts[peer].address.clone() }))?;
+        }
+        Ok(peers().all(|peer| self.peer(host, peer, era.generation).is_some_and(|it| !it.spoiled && far_enough(it))))
+    }
+
+    fn recover(&mut self, host: HostId, era: &Era, me: NodeId) -> Checked {
+        if !self.work(host).has_loaded {
+            let believed_whole = |shard: &&Shard| shard.copy_on(me).is_some_and(|copy| copy.whole);
+            for shard in era.shards.iter().filter(believed_whole) {
+                if !self.hosts[host].disk.is_whole(shard.range, era.start) && !self.has(Bug::UncheckedDisk) {
+                    self.report(host, era, Report::Copy { range: shard.range, whole: false })?;
+                }
+            }
+            let mut ranges = Vec::new();
+            for shard in era.shards.iter().filter(|shard| shard.owner.node == me) {
+                if !self.work(host).loaded.covers(shard.range) && !self.load(host, era, shard)? {
+                    ranges.push(shard.range);
+                }
+            }
+            self.work(host).has_loaded = ranges.is_empty();
+            if !ranges.is_empty() {
+                self.report(host, era, Report::Trouble(Trouble::Missing { ranges }))?;
+            }
+        }
+        if self.meet(host, era, |peer| peer.has_loaded)? {
+            return self.report(host, era, Report::Ready);
+        }
+        let most_ms = if self.work(host).has_loaded { 200 } else { 1000 };
+        self.soon(most_ms, host, era.generation, Step::Recover);
+        Ok(())
+    }
+
+    fn load(&mut self, host: HostId, era: &Era, shard: &Shard) -> Checked<bool> {
+        let holders = shard.copies.iter().map(|copy| &era.member(copy.node).address).chain(&shard.former).map(host_at);
+        let sources: Vec<_> = holders.filter(|holder| self.peer(host, *holder, era.generation).is_some()).collect();
+        let holdings: Vec<_> = sources.iter().map(|source| self.hosts[*source].disk.holdings(shard.range)).collect();
+        let Ok(pieces) = store::cover(shard.range, era.start, &holdings) else { return Ok(false) };
+        for piece in pieces {
+            self.check_piece(sources[piece.source], piece)?;
+        }
+        self.work(host).loaded.insert(shard.range);
+        Ok(true)
+    }
+
+    fn round(&mut self, host: HostId, era: &Era) -> Checked {
+        let Some(time) = self.work(host).unvoted.front().map(|open| open.time) else { return Ok(()) };
+        if !self.meet(host, era, |peer| peer.opened >= time)? {
+            self.soon(150, host, era.generation, Step::Round);
+            return Ok(());
+        }
+        let delay = self.hosts[host].sync_takes + self.up_to(ms(10));
+        self.after_on(delay, host, Local::Work(era.generation, Step::Synced));
+        if self.has(Bug::VoteBeforeSync) {
+            self.report(host, era, Report::Vote(time, Vote::default()))?;
+        }
+        Ok(())
+    }
+
+    /// Until now a loss of power would have taken the record with it.
+    fn synced(&mut self, host: HostId, era: &Era) -> Checked {
+        let work = self.work(host);
+        let Some(open) = work.unvoted.pop_front() else { return Ok(()) };
+        let (held, more) = (work.held.clone(), !work.unvoted.is_empty());
+        self.hosts[host].disk.append(era.generation, &held, open.previous, open.time);
+        if more {
+            self.soon(5, host, era.generation, Step::Round);
+        }
+        let vote = Vote { updates: self.rng.random_range(0..5000), ..Vote::default() };
+        self.report(host, era, Report::Vote(open.time, vote))
+    }
+
+    /// Pulls snapshots of some filling copies from their owners.
+    fn fill(&mut self, host: HostId, era: &Era, me: NodeId) -> Checked {
+        let filling: Vec<_> = era.shards.iter().filter(|it| it.copy_on(me).is_some_and(|copy| !copy.whole)).collect();
+        self.work(host).is_filling = !filling.is_empty();
+        if !filling.is_empty() {
+            self.soon(2000, host, era.generation, Step::Fill);
+        }
+        let through = self.work(host).committed;
+        for shard in filling {
+            let owner = self.peer(host, host_at(&era.member(shard.owner.node).address), era.generation);
+            if owner.is_some_and(|it| it.loaded.covers(shard.range) && it.committed >= through)
+                && self.rng.random_bool(0.8)
+            {
+                self.hosts[host].disk.snapshot(era.generation, shard.range, through);
+                self.report(host, era, Report::Copy { range: shard.range, whole: true })?;
+            }
+        }
+        Ok(())
+    }
+
+    /// A block goes bad, and the scrub finds it at once.
+    pub(super) fn damage(&mut self, host: HostId, place: u64) -> Checked {
+        let range = PlaceRange::new(place, place.saturating_add(1 << 60));
+        self.hosts[host].disk.retain(&PlaceSet::from(range).complement());
+        let Some(generation) = self.hosts[host].process.as_ref().and_then(|it| it.work.generation()) else {
+            return Ok(());
+        };
+        self.tell(
+            host,
+            Event::Report(generation, Report::Trouble(Trouble::Unfit { reason: "a write failed".into() })),
+        )?;
+        self.work(host).spoiled = true;
+        Ok(())
+    }
+
+    pub(super) fn serve_clients(&mut self, host: HostId) -> Checked {
+        self.check_calls_end(host)?;
+        match self.rng.random_range(0..self.clients_in) {
+            0..15 => self.tell(host, Event::Wake),
+            15..30 => self.call(host, Call::ReadTime),
+            30..35 => {
+                let Some(generation) = self.work(host).generation() else { return Ok(()) };
+                let bytes = self.history.new_order(host, generation);
+                self.tell(host, Event::Report(generation, Report::Order(bytes)))
+            }
+            35..37 => {
+                let expected_version = self.work(host).catalog_version;
+                let bytes = self.history.new_name();
+                self.call(host, Call::ChangeCatalog { expected_version, bytes })
+            }
+            _ => Ok(()),
+        }
+    }
+
+    pub(super) fn call(&mut self, host: HostId, call: Call) -> Checked {
+        let id = self.history.new_call(host, self.now, &call);
+        self.tell(host, Event::Call(id, call))
+    }
+}

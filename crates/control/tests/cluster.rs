@@ -1,0 +1,166 @@
+//! Clusters of real logs and sockets, whose nodes do nothing but say that they are done.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use control::{Config, Control, Directive, Era, Error, Vote, Witnessed};
+use exchange::{Address, Network, NetworkConfig};
+use tokio::sync::{mpsc, watch};
+use trace::Time;
+
+struct Node {
+    control: Control,
+    network: Network,
+    seen: watch::Receiver<Seen>,
+}
+
+#[derive(Default)]
+struct Seen {
+    committed: Time,
+    orders: BTreeMap<Time, Vec<Vec<u8>>>,
+}
+
+async fn follow(control: Control, me: Address, mut directives: mpsc::Receiver<Directive>, seen: watch::Sender<Seen>) {
+    let mut current: Option<Arc<Era>> = None;
+    while let Some(directive) = directives.recv().await {
+        match directive {
+            Directive::Enter(era) => {
+                let me = era.node_at(&me).unwrap();
+                for shard in era.shards.iter().filter(|shard| shard.copy_on(me).is_some_and(|copy| !copy.whole)) {
+                    control.copy_whole(era.generation, shard.range);
+                }
+                control.ready(era.generation);
+                current = Some(era);
+            }
+            Directive::Open(open) => {
+                let orders: Vec<_> = open.orders.iter().map(|order| order.bytes.to_vec()).collect();
+                seen.send_modify(|seen| seen.orders.extend((!orders.is_empty()).then_some((open.time, orders))));
+                control.vote(current.as_ref().unwrap().generation, open.time, Vote::default());
+            }
+            Directive::Commit(commit) => seen.send_modify(|seen| seen.committed = commit.time),
+            Directive::Revise(_) | Directive::Excluded { .. } => {}
+        }
+    }
+}
+
+impl Node {
+    async fn start(folder: &Path, network: Network, seeds: &[Address]) -> Self {
+        let address = network.address().clone();
+        let config = Config {
+            dir: folder.join(address.port().to_string()),
+            address: address.clone(),
+            machine: address.to_string(),
+            workers: 2,
+            seeds: seeds.to_vec(),
+            expect: seeds.len(),
+            copies: None,
+            witnessed: Witnessed::default(),
+            cluster: None,
+        };
+        let (control, directives) = Control::start(config, network.clone()).await.unwrap();
+        let (sender, seen) = watch::channel(Seen::default());
+        tokio::spawn(follow(control.clone(), address, directives, sender));
+        Self { control, network, seen }
+    }
+
+    async fn restart(folder: &Path, address: &Address, seeds: &[Address]) -> Self {
+        Self::start(folder, Network::bind(NetworkConfig::new(address.clone())).await.unwrap(), seeds).await
+    }
+
+    async fn stop(self) {
+        self.network.close().await;
+        self.control.stop().await;
+    }
+
+    /// Waits until the node is ready, in an era that is as `wanted`.
+    async fn until(&self, wanted: impl Fn(&Era) -> bool) -> Arc<Era> {
+        let started = Instant::now();
+        loop {
+            let view = self.control.view();
+            if let Some(era) = view.era.filter(|era| view.ready && wanted(era)) {
+                return era;
+            }
+            assert!(started.elapsed() < Duration::from_secs(60), "still waiting: {:?}", view.waiting);
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    }
+}
+
+async fn cluster(folder: &Path, size: usize) -> (Vec<Node>, Vec<Address>) {
+    let mut networks = Vec::new();
+    for _ in 0..size {
+        networks.push(Network::bind(NetworkConfig::loopback()).await.unwrap());
+    }
+    let seeds: Vec<_> = networks.iter().map(|network| network.address().clone()).collect();
+    let mut nodes = Vec::new();
+    for network in networks {
+        nodes.push(Node::start(folder, network, &seeds).await);
+    }
+    for node in &nodes {
+        node.until(|era| era.members.len() == size).await;
+    }
+    (nodes, seeds)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn every_node_sees_the_same_orders_and_reads_no_earlier_than_any_commit() {
+    let folder = tempfile::tempdir().unwrap();
+    let (mut nodes, _) = cluster(folder.path(), 3).await;
+    let generation = nodes[0].until(|_| true).await.generation;
+    let mut waits = Vec::new();
+    for number in 0..200_u8 {
+        let (asked, node) = (Instant::now(), &mut nodes[usize::from(number) % 3]);
+        node.control.order(generation, vec![number].into()).unwrap();
+        let has_committed = |seen: &Seen| {
+            seen.orders.last_key_value().is_some_and(|(time, orders)| *orders == [[number]] && *time <= seen.committed)
+        };
+        let committed = node.seen.wait_for(has_committed).await.unwrap().committed;
+        waits.push(asked.elapsed());
+        assert!(nodes[usize::from(number + 1) % 3].control.read_time().await.unwrap() >= committed);
+    }
+    waits.sort();
+    println!("from asking to commit: median {:?}, p99 {:?}", waits[100], waits[197]);
+    assert!(nodes.iter().all(|node| node.seen.borrow().orders == nodes[0].seen.borrow().orders));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn one_of_two_changes_to_a_catalog_wins_and_survives_a_cold_start() {
+    let folder = tempfile::tempdir().unwrap();
+    let (nodes, seeds) = cluster(folder.path(), 3).await;
+    let (a, b) = (nodes[0].control.change_catalog(0, "a".into()), nodes[1].control.change_catalog(0, "b".into()));
+    let (winner, time) = match tokio::join!(a, b) {
+        (Ok(time), Err(Error::Conflict)) => ("a", time),
+        (Err(Error::Conflict), Ok(time)) => ("b", time),
+        other => panic!("{other:?}"),
+    };
+    for node in nodes {
+        node.stop().await;
+    }
+    let mut nodes = Vec::new();
+    for address in &seeds {
+        nodes.push(Node::restart(folder.path(), address, &seeds).await);
+    }
+    let era = nodes[2].until(|_| true).await;
+    assert!(era.catalog.bytes == winner && era.catalog.version == 1 && era.start >= time);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn ticks_go_on_without_the_coordinators_node_and_it_gets_its_share_back() {
+    let folder = tempfile::tempdir().unwrap();
+    let (mut nodes, seeds) = cluster(folder.path(), 4).await;
+    let lost = nodes[0].until(|_| true).await.coordinator.clone();
+    nodes.remove(seeds.iter().position(|address| *address == lost).unwrap()).stop().await;
+    let stopped = Instant::now();
+    nodes[0].until(|era| era.members.len() == 3).await;
+    println!("ready without the coordinator's node after {:?}", stopped.elapsed());
+    nodes[0].until(|era| era.shards_short_of_copies() == 0).await;
+
+    let returned = Node::restart(folder.path(), &lost, &seeds).await;
+    let owned = |era: &Era| era.shards.iter().filter(|shard| era.member(shard.owner.node).address == lost).count();
+    returned.until(|era| 4 * owned(era) == era.shards.len() && era.shards_short_of_copies() == 0).await;
+
+    returned.control.drain(lost.clone()).await.unwrap();
+    nodes[0].until(|era| era.members.len() == 3 && era.absent.is_empty() && era.shards_short_of_copies() == 0).await;
+}
