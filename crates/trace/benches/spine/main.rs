@@ -18,6 +18,10 @@ enum Scenario {
     Steps,
     /// The cost of an update to a table and an index under steady churn.
     Churn,
+    /// The cost of sorting one tick's updates.
+    Sort,
+    /// The cost of merging eight batches of four ticks' updates each.
+    Merge,
 }
 
 #[derive(Parser)]
@@ -56,7 +60,9 @@ fn main() {
             steps("one key, 99% cancel", &options, Parcels { routes: 1, ..parcels }, &BY_ROUTE, 99);
         }
         Some(Scenario::Churn) => churn(&options, parcels),
-        None => println!("name a scenario: steps or churn"),
+        Some(Scenario::Sort) => kernel(&options, parcels, 1, 1),
+        Some(Scenario::Merge) => kernel(&options, parcels, 8, 4),
+        None => println!("name a scenario: steps, churn, sort or merge"),
     }
 }
 
@@ -87,6 +93,26 @@ fn steps(name: &str, options: &Options, parcels: Parcels, columns: &[usize], can
         100.0 * (meter::peak_bytes() - bytes_before) as f64 / before.stored_bytes as f64,
         spine.stats().stored_bytes as f64 / spine.stats().stored_updates as f64,
     );
+}
+
+/// Times the making of one batch out of `inputs` with `ticks` ticks each: by sorting if there is one, or by merging.
+fn kernel(options: &Options, parcels: Parcels, inputs: usize, ticks: usize) {
+    let mut stream = Stream::new();
+    (0..options.rows).for_each(|_| _ = stream.insert());
+    let parts = Vec::from_iter((0..inputs).map(|_| parcels.updates(&stream.tick(ticks * options.tick), Time(1))));
+    for columns in [&TABLE[..], &BY_ROUTE] {
+        let schema = parcels.schema(columns);
+        let sort = |part: &Updates| Batch::sort(&schema, &[project(part, columns)]).unwrap();
+        let batches = Vec::from_iter(parts.iter().map(sort));
+        let updates = if inputs == 1 { parts[0].len() } else { batches.iter().map(Batch::len).sum() };
+        let mut runs = vec![Duration::ZERO; options.updates.div_ceil(updates)];
+        for spent in &mut runs {
+            timed(spent, || if inputs == 1 { sort(&parts[0]) } else { Batch::merge(&schema, &batches).unwrap() });
+        }
+        runs.sort();
+        let [best, median] = [0, runs.len() / 2].map(|run| runs[run].as_nanos() as f64 / updates as f64);
+        println!("{} columns: {median:.1} ns an update, at best {best:.1}", columns.len());
+    }
 }
 
 /// One arrangement, and what has been spent on it.

@@ -203,11 +203,18 @@ fn fold<T>((packing, packed): (Packing, &[u8]), len: usize, first: T, step: impl
 
 vectorised! {
     fn widen_times(bounds: (Time, Time), times: &[u64]) -> (Time, Time) {
-        let (min, max) = times.iter().fold((bounds.0.0, bounds.1.0), |(min, max), &time| (min.min(time), max.max(time)));
+        let (Time(mut min), Time(mut max)) = bounds;
+        for &time in times {
+            (min, max) = (min.min(time), max.max(time));
+        }
         (Time(min), Time(max))
     }
 
     fn add_negatives(negatives: usize, diffs: &[u64]) -> usize {
-        diffs.iter().fold(negatives, |negatives, diff| negatives.wrapping_add((diff >> 63) as usize))
+        let mut negatives = negatives;
+        for diff in diffs {
+            negatives = negatives.wrapping_add((diff >> 63) as usize);
+        }
+        negatives
     }
 }
