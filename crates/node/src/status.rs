@@ -1,6 +1,21 @@
 //! What a node says about itself and its cluster. `/status` is [`Status`] as JSON.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use control::Member;
+use exchange::Call;
+use futures::future::join_all;
 use serde::{Deserialize, Serialize};
+use sql::Catalog;
+
+use crate::core::Core;
+use crate::system::{resident_bytes, thread_cpu_time};
+use crate::workers::Desk;
+
+const STATUS: Call<(), NodeStatus> = Call::bulk("node.status");
+const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The cluster, as one node sees it.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -76,4 +91,113 @@ pub struct ArrangementStatus {
     pub batches: usize,
     /// The time through which it is complete. It is `None` while it is being built.
     pub frontier: Option<u64>,
+}
+
+/// Figures that the node's tasks keep up to date.
+#[derive(Default)]
+pub(crate) struct Meters {
+    pub ticks: AtomicU64,
+    pub last_tick_micros: AtomicU64,
+    pub last_sync_micros: AtomicU64,
+    pub subscribers: AtomicUsize,
+}
+
+pub(crate) fn serve(core: &Arc<Core>) {
+    let serving = core.clone();
+    core.network.serve(STATUS, move |_, ()| {
+        let core = serving.clone();
+        async move { core.own_status().await }
+    });
+}
+
+impl Core {
+    pub(crate) fn is_ready(&self) -> bool {
+        self.control.view().ready && self.progress.borrow().ticking
+    }
+
+    pub(crate) async fn own_status(&self) -> NodeStatus {
+        let catalog = self.progress.borrow().catalog.clone();
+        let ask = |worker| {
+            let catalog = catalog.clone();
+            self.workers.ask(worker, move |desk| worker_status(desk, &catalog))
+        };
+        let workers = join_all((0..self.workers.count()).map(ask)).await;
+        let admission = self.admission.lock();
+        NodeStatus {
+            address: self.config.address.to_string(),
+            machine: self.config.machine.clone(),
+            up: true,
+            draining: false,
+            resident_bytes: resident_bytes(),
+            memory_limit_bytes: self.config.memory_bytes,
+            disk_bytes: self.store.usage().map_or(0, |usage| usage.log_bytes + usage.snapshot_bytes),
+            queued_bytes: u64::from(self.room_bytes) - self.room.available_permits() as u64,
+            acknowledged_updates: admission.acknowledged_updates,
+            ticks: self.meters.ticks.load(Relaxed),
+            last_tick_ms: self.meters.last_tick_micros.load(Relaxed) as f64 / 1e3,
+            last_sync_ms: self.meters.last_sync_micros.load(Relaxed) as f64 / 1e3,
+            producers: admission.producers(),
+            subscribers: self.meters.subscribers.load(Relaxed),
+            workers,
+        }
+    }
+
+    pub(crate) async fn status(&self) -> Status {
+        let view = self.control.view();
+        let alone = Status {
+            ready: self.is_ready(),
+            time: self.progress.borrow().committed.0,
+            waiting: view.waiting,
+            missing: view.missing.iter().map(|range| format!("{range:?}")).collect(),
+            ..Status::default()
+        };
+        let Some(era) = view.era else { return Status { nodes: vec![self.own_status().await], ..alone } };
+        let ask = async |member: &Member| {
+            let status = self.network.call(&member.address, STATUS, &(), STATUS_TIMEOUT).await;
+            NodeStatus { draining: era.draining.contains(&member.address), ..status.unwrap_or_else(|_| down(member)) }
+        };
+        let mut nodes = join_all(era.members.iter().map(ask)).await;
+        nodes.extend(era.absent.iter().map(down));
+        let read_only = || (!era.writable).then(|| "too few machines are up to save writes".to_owned());
+        Status {
+            generation: era.generation.0,
+            shards_short_of_copies: era.shards_short_of_copies(),
+            shards: era.shards.len(),
+            copies: era.copies,
+            coordinator: Some(era.coordinator.to_string()),
+            waiting: alone.waiting.clone().or_else(read_only),
+            nodes,
+            ..alone
+        }
+    }
+}
+
+fn down(member: &Member) -> NodeStatus {
+    NodeStatus { address: member.address.to_string(), machine: member.machine.to_string(), ..NodeStatus::default() }
+}
+
+fn worker_status(desk: &Desk, catalog: &Catalog) -> WorkerStatus {
+    let describe = |stats: dataflow::ArrangementStats| {
+        let stores = |layout: &sql::Layout| layout.arrangement == stats.id;
+        let relation = catalog.relations().find(|relation| relation.layout.as_ref().is_some_and(stores));
+        ArrangementStatus {
+            id: stats.id.to_string(),
+            relation: relation.map(|relation| relation.name.clone()),
+            stored_bytes: stats.spines.stored_bytes as u64,
+            stored_updates: stats.spines.stored_updates as u64,
+            live_bytes: stats.spines.live_bytes as u64,
+            negative_updates: stats.spines.negative_updates as u64,
+            batches: stats.spines.batches,
+            frontier: desk.worker.frontier(stats.id).map(|time| time.0),
+        }
+    };
+    let arrangements = Vec::from_iter(desk.worker.stats().into_iter().map(describe));
+    WorkerStatus {
+        stored_bytes: arrangements.iter().map(|arrangement| arrangement.stored_bytes).sum(),
+        stored_updates: arrangements.iter().map(|arrangement| arrangement.stored_updates).sum(),
+        longest_step_ms: desk.longest_step.as_secs_f64() * 1e3,
+        live_bytes: arrangements.iter().map(|arrangement| arrangement.live_bytes).sum(),
+        cpu_seconds: thread_cpu_time().as_secs_f64(),
+        arrangements,
+    }
 }

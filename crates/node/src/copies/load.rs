@@ -1,0 +1,161 @@
+//! Loads the tables of shards that this node has come to own, from whatever disks hold them.
+//!
+//! A shard goes to its worker only when all of it has been read and verified, so a source that fails half-way leaves
+//! nothing behind. Where no disk within reach has all of a shard, loading says so and keeps trying: it never goes on
+//! without the data.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use control::Shard;
+use dataflow::{ArrangementId, Plan};
+use exchange::Address;
+use futures::future::join_all;
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
+use store::{Entry, Piece, cover};
+use trace::{Batch, PlaceRange, PlaceSet, Time};
+
+use super::supply::{self, HOLDINGS, READ, TIMEOUT};
+use crate::core::{Core, Seat, blocking};
+
+const SHARDS_AT_ONCE_A_WORKER: usize = 2;
+/// Other nodes answer only once they too have entered the generation, so a gap is believed only after a while.
+const GRACE: Duration = Duration::from_secs(3);
+const RETRY: Duration = Duration::from_millis(100);
+const HOLDINGS_TIMEOUT: Duration = Duration::from_secs(2);
+/// Chunks are verified and decoded this much at a time.
+const DECODE_BYTES: usize = 4 << 20;
+
+/// Loads each worker's `missing` places. `unreachable` hears of those that can't be had, whenever they change.
+pub async fn load(
+    core: &Core,
+    seat: &Seat,
+    plan: &Arc<Plan>,
+    missing: Vec<PlaceSet>,
+    unreachable: impl Fn(Vec<PlaceRange>) + Sync,
+) {
+    let mut wanted = Vec::new();
+    for shard in seat.era.shards.iter().filter(|shard| shard.owner.node == seat.me && seat.era.start > Time::MIN) {
+        let places = missing[shard.owner.worker as usize].intersection(&shard.range.into());
+        wanted.extend(places.ranges().iter().map(|range| (shard.clone(), *range)));
+    }
+    let (started, mut reported) = (Instant::now(), Vec::new());
+    loop {
+        let attempt = async |(shard, range): (Shard, PlaceRange)| {
+            load_range(core, seat, plan, &shard, range).await.err().map(|why| (shard, range, why))
+        };
+        let attempts = Vec::from_iter(wanted.into_iter().map(attempt));
+        let attempts = stream::iter(attempts).buffer_unordered(SHARDS_AT_ONCE_A_WORKER * core.workers.count());
+        let mut failed = Vec::from_iter(attempts.collect::<Vec<_>>().await.into_iter().flatten());
+        failed.sort_by_key(|(_, range, _)| *range);
+        let Some((_, _, why)) = failed.first() else { return };
+
+        let ranges = Vec::from_iter(failed.iter().map(|(_, range, _)| *range));
+        if started.elapsed() > GRACE && ranges != reported {
+            tracing::error!(shards = ranges.len(), why, "data is missing; waiting for a node that has it");
+            reported = ranges.clone();
+            unreachable(ranges);
+        }
+        wanted = failed.into_iter().map(|(shard, range, _)| (shard, range)).collect();
+        tokio::time::sleep(if reported.is_empty() { RETRY } else { 10 * RETRY }).await;
+    }
+}
+
+async fn load_range(core: &Core, seat: &Seat, plan: &Arc<Plan>, shard: &Shard, range: PlaceRange) -> Result<(), String> {
+    let generation = seat.era.generation;
+    let mut tables = Tables::new(plan.clone());
+    for (source, piece) in find_pieces(core, seat, shard, range).await? {
+        let mut entries: BoxStream<Result<Entry, String>> = if source == core.config.address {
+            supply::read_disk(core.store.clone(), generation, piece).boxed()
+        } else {
+            let items = core.network.stream(&source, READ, &(generation, piece), TIMEOUT);
+            items.map_err(|error| error.to_string())?.map(|item| item.map_err(|error| error.to_string())?).boxed()
+        };
+        while let Some(entry) = entries.try_next().await? {
+            if tables.add(entry) >= DECODE_BYTES {
+                tables = blocking(move || tables.decode()).await?;
+            }
+        }
+    }
+    let Tables { batches, since, .. } = blocking(move || tables.decode()).await?;
+    let loaded = core.workers.ask(shard.owner.worker as usize, move |desk| {
+        for (table, batch) in batches.into_iter().filter(|_| desk.generation == generation) {
+            desk.worker.load(table, batch, since.get(&table.0).copied().unwrap_or(Time::MIN));
+        }
+    });
+    loaded.await;
+    Ok(())
+}
+
+/// What to read from which node. Other nodes are asked only if this node's own disk is not enough.
+async fn find_pieces(core: &Core, seat: &Seat, shard: &Shard, range: PlaceRange) -> Result<Vec<(Address, Piece)>, String> {
+    let (era, me) = (&seat.era, &core.config.address);
+    let mut holdings = vec![core.store.holdings(era.generation).map_err(|error| error.to_string())?];
+    let mut sources = vec![me.clone()];
+    if cover(range, era.start, &holdings).is_err() {
+        let copies = shard.copies.iter().map(|copy| &era.member(copy.node).address);
+        let present = copies.chain(&shard.former).filter(|node| *node != me && era.node_at(node).is_some());
+        sources.extend(BTreeSet::from_iter(present.cloned()));
+        let ask = |source| core.network.call(source, HOLDINGS, &era.generation, HOLDINGS_TIMEOUT);
+        let answers = join_all(sources[1..].iter().map(ask)).await;
+        holdings.extend(answers.into_iter().map(|answer| answer.ok().and_then(Result::ok).unwrap_or_default()));
+    }
+    let pieces = cover(range, era.start, &holdings).map_err(|gap| gap.to_string())?;
+    Ok(pieces.into_iter().map(|piece| (sources[piece.source].clone(), piece)).collect())
+}
+
+/// One shard's tables, as they are read.
+struct Tables {
+    plan: Arc<Plan>,
+    batches: Vec<(ArrangementId, Batch)>,
+    /// For each table, the time before which a snapshot has merged its history.
+    since: BTreeMap<u64, Time>,
+    /// The chunks of a batch that has not ended yet.
+    unfinished: Vec<Bytes>,
+    undecoded: Vec<(ArrangementId, PlaceSet, Vec<Bytes>)>,
+    undecoded_bytes: usize,
+}
+
+impl Tables {
+    fn new(plan: Arc<Plan>) -> Self {
+        let (batches, unfinished, undecoded) = Default::default();
+        Self { plan, batches, since: BTreeMap::new(), unfinished, undecoded, undecoded_bytes: 0 }
+    }
+
+    /// Returns how many bytes wait to be decoded.
+    fn add(&mut self, entry: Entry) -> usize {
+        match entry {
+            Entry::Snapshot { places, since, .. } => {
+                for (table, time) in since {
+                    self.since.entry(table).and_modify(|latest| *latest = time.max(*latest)).or_insert(time);
+                    // Even a table whose rows have all cancelled has lost its history.
+                    self.undecoded.push((ArrangementId(table), places.clone(), Vec::new()));
+                }
+            }
+            Entry::Chunks { table, places, chunks, last } => {
+                self.undecoded_bytes += chunks.iter().map(Bytes::len).sum::<usize>();
+                self.unfinished.extend(chunks);
+                if last {
+                    self.undecoded.push((ArrangementId(table), places, std::mem::take(&mut self.unfinished)));
+                }
+            }
+        }
+        self.undecoded_bytes
+    }
+
+    fn decode(mut self) -> Result<Self, String> {
+        self.undecoded_bytes = 0;
+        for (table, places, chunks) in self.undecoded.drain(..) {
+            // A table that has been dropped stays on the disk until the next snapshot.
+            let Some(arrangement) = self.plan.arrangement(table) else { continue };
+            // Each chunk gets an allocation of its own, so that a merge frees what it consumes.
+            let chunks = chunks.into_iter().map(|chunk| Bytes::copy_from_slice(&chunk));
+            let batch = Batch::decode(&arrangement.schema, chunks).map_err(|error| error.to_string())?;
+            self.batches.extend(places.ranges().iter().map(|range| (table, batch.slice(*range))));
+        }
+        Ok(self)
+    }
+}

@@ -1,0 +1,46 @@
+//! The copies on this node's disk: loading shards from them, and keeping them whole and small.
+//!
+//! Data moves between nodes here in two ways. A new owner reads what other *disks* hold (`load`). A copy that needs
+//! a snapshot pulls it from the owner's *memory* (`keeper`, answered by `supply`).
+
+mod keeper;
+mod load;
+mod supply;
+
+use std::sync::Arc;
+
+use control::Era;
+use store::{Holding, cover};
+use trace::{PlaceRange, Time};
+
+pub use keeper::keep;
+pub use load::load;
+pub use supply::serve;
+
+use crate::core::{Core, Seat, blocking};
+
+/// Voids the ticks that never committed, and tells the coordinator where the disk has less than it believes.
+pub async fn enter(core: &Core, seat: &Seat) -> store::Result<()> {
+    let (store, era): (_, Arc<Era>) = (core.store.clone(), seat.era.clone());
+    blocking(move || store.enter(era.generation, era.start, |generation| era.ended_at(generation))).await?;
+    report_copies(core, seat, seat.era.start).map(drop)
+}
+
+/// Compares each of this node's copies with what the era says of it. Returns those that are not whole through `time`.
+fn report_copies(core: &Core, Seat { era, me }: &Seat, time: Time) -> store::Result<Vec<PlaceRange>> {
+    for damage in core.store.take_damage() {
+        tracing::warn!(%damage, "the disk holds less than was written to it");
+    }
+    let holdings: [Vec<Holding>; 1] = [core.store.holdings(era.generation)?];
+    let mut lacking = Vec::new();
+    for (range, copy) in era.shards.iter().filter_map(|shard| Some((shard.range, shard.copy_on(*me)?))) {
+        let whole = cover(range, time, &holdings).is_ok();
+        match (copy.whole, whole) {
+            (true, false) => core.control.copy_lost(era.generation, range),
+            (false, true) => core.control.copy_whole(era.generation, range),
+            _ => {}
+        }
+        lacking.extend((!whole).then_some(range));
+    }
+    Ok(lacking)
+}

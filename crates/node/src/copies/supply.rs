@@ -1,0 +1,169 @@
+//! Gives other nodes what is on this node's disk, and snapshots of the shards that it owns.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use dataflow::{ArrangementId, Origin, Reader};
+use exchange::{Call, Streaming};
+use futures::{Stream, StreamExt};
+use serde::{Deserialize, Serialize};
+use store::{Entry, Holding, Piece};
+use trace::{Chunk, Generation, PlaceRange, Time};
+
+use crate::core::{Core, blocking};
+use crate::workers::Desk;
+
+pub const HOLDINGS: Call<Generation, Result<Vec<Holding>, String>> = Call::bulk("node.holdings");
+pub const READ: Streaming<(Generation, Piece), Result<Entry, String>> = Streaming::new("node.read-disk");
+pub const SNAPSHOT: Streaming<(Generation, PlaceRange), Result<Page, String>> = Streaming::new("node.snapshot");
+/// About how many bytes a snapshot of each shard would take.
+pub const SIZES: Call<(Generation, Vec<PlaceRange>), Result<Vec<u64>, String>> = Call::new("node.sizes");
+
+pub const TIMEOUT: Duration = Duration::from_secs(10);
+const PAGE_BYTES: usize = 1 << 20;
+
+/// One item of a snapshot. Only a stream that reaches `End` is whole.
+#[derive(Serialize, Deserialize)]
+pub enum Page {
+    Begin { through: Time, since: BTreeMap<u64, Time> },
+    /// `last` ends a sorted batch.
+    Chunks { table: u64, chunks: Vec<Bytes>, last: bool },
+    End,
+}
+
+pub fn serve(core: &Arc<Core>) {
+    let store = core.store.clone();
+    core.network.serve(HOLDINGS, move |_, generation| {
+        std::future::ready(store.holdings(generation).map_err(|error| error.to_string()))
+    });
+    let store = core.store.clone();
+    core.network.serve_stream(READ, move |_, (generation, piece)| read_disk(store.clone(), generation, piece));
+    let owner = core.clone();
+    core.network.serve_stream(SNAPSHOT, move |_, (generation, range)| snapshot(owner.clone(), generation, range));
+    let owner = core.clone();
+    core.network.serve(SIZES, move |_, (generation, ranges)| sizes(owner.clone(), generation, ranges));
+}
+
+pub fn read_disk(store: store::Store, generation: Generation, piece: Piece) -> impl Stream<Item = Result<Entry, String>> {
+    let entries = async_stream::try_stream! {
+        let open = move || store.read(generation, piece.range, piece.after, piece.through);
+        let mut entries = blocking(open).await.map_err(|error| error.to_string())?;
+        loop {
+            let some;
+            (some, entries) = blocking(move || (next_entries(&mut entries), entries)).await;
+            if some.is_empty() {
+                break;
+            }
+            for entry in some {
+                yield entry.map_err(|error| error.to_string())?;
+            }
+        }
+    };
+    entries.boxed()
+}
+
+/// About a page of entries, since a log has many small ones.
+fn next_entries(entries: &mut store::Entries) -> Vec<store::Result<Entry>> {
+    let (mut some, mut bytes) = (Vec::new(), 0);
+    while bytes < PAGE_BYTES
+        && let Some(entry) = entries.next()
+    {
+        bytes += match &entry {
+            Ok(Entry::Chunks { chunks, .. }) => chunks.iter().map(Bytes::len).sum(),
+            _ => PAGE_BYTES,
+        };
+        some.push(entry);
+    }
+    some
+}
+
+/// Every table of one worker, and the last time that is committed in them.
+struct Tables {
+    through: Time,
+    readers: Vec<(ArrangementId, Reader)>,
+    /// The share of the stored bytes that would be left once everything had merged.
+    live_share: f64,
+}
+
+/// The number of the worker that owns the shard at `range`.
+fn owning_worker(core: &Core, generation: Generation, range: PlaceRange) -> Result<usize, String> {
+    let seat = core.progress.borrow().seat.clone().filter(|seat| seat.era.generation == generation);
+    let owner = seat.and_then(|seat| {
+        let shard = seat.era.shards.get(seat.era.shards.partition_point(|shard| shard.range.last < range.first))?;
+        (shard.range.covers(range) && shard.owner.node == seat.me).then_some(shard.owner.worker as usize)
+    });
+    owner.ok_or_else(|| format!("this node doesn't own {range} in generation {generation}"))
+}
+
+/// Runs on the worker's thread, so that the list of tables and the time belong together.
+fn tables(desk: &Desk, generation: Generation) -> Result<Tables, String> {
+    let tables = desk.plan.arrangements().filter(|(_, table)| !matches!(table.origin, Origin::Derived { .. }));
+    let readers = tables.map(|(id, _)| Some((id, desk.worker.reader(id)?))).collect::<Option<Vec<_>>>();
+    let readers = readers.filter(|_| desk.generation == generation && desk.rebuilt).ok_or("the owner is not ready")?;
+    let mut stats = desk.worker.stats();
+    stats.retain(|stats| readers.iter().any(|(id, _)| *id == stats.id));
+    let live = stats.iter().map(|stats| stats.spines.live_bytes).sum::<usize>();
+    let stored = stats.iter().map(|stats| stats.spines.stored_bytes).sum::<usize>();
+    Ok(Tables { through: desk.committed, readers, live_share: (live as f64 / stored.max(1) as f64).min(1.0) })
+}
+
+/// The shard's committed chunks, as they are. Nothing is merged for a snapshot, so it costs only their copying.
+fn snapshot(core: Arc<Core>, generation: Generation, range: PlaceRange) -> impl Stream<Item = Result<Page, String>> {
+    let pages = async_stream::try_stream! {
+        let worker = owning_worker(&core, generation, range)?;
+        let Tables { through, readers, .. } = core.workers.ask(worker, move |desk| tables(desk, generation)).await?;
+        let since = readers.iter().map(|(table, reader)| (table.0, reader.since)).collect();
+        // Cut now, so that the rest of the worker's chunks are not kept alive while the stream is read.
+        let cut = move |(table, reader): (ArrangementId, Reader)| {
+            reader.rows.batches(range, through).into_iter().map(move |batch| (table.0, batch.to_bytes()))
+        };
+        let batches = blocking(move || Vec::from_iter(readers.into_iter().flat_map(cut))).await;
+        yield Page::Begin { through, since };
+        for (table, batch) in batches {
+            let (mut rest, mut chunks, mut bytes) = (batch.into_iter().peekable(), Vec::new(), 0);
+            while let Some(chunk) = rest.next() {
+                bytes += chunk.len();
+                chunks.push(chunk);
+                let last = rest.peek().is_none();
+                if last || bytes >= PAGE_BYTES {
+                    bytes = 0;
+                    yield Page::Chunks { table, chunks: std::mem::take(&mut chunks), last };
+                }
+            }
+        }
+        yield Page::End;
+    };
+    pages.boxed()
+}
+
+async fn sizes(core: Arc<Core>, generation: Generation, ranges: Vec<PlaceRange>) -> Result<Vec<u64>, String> {
+    let mut by_worker = BTreeMap::<usize, Vec<(usize, PlaceRange)>>::new();
+    for (position, range) in ranges.iter().enumerate() {
+        by_worker.entry(owning_worker(&core, generation, *range)?).or_default().push((position, *range));
+    }
+    let mut sizes = vec![0; ranges.len()];
+    for (worker, asked) in by_worker {
+        let tables = core.workers.ask(worker, move |desk| tables(desk, generation)).await?;
+        // Between the live size and the stored: a snapshot takes the one, and the bound is on the other.
+        let scale = (1.0 + tables.live_share) / 2.0;
+        let batches = tables.readers.iter().flat_map(|(_, reader)| reader.rows.batches(PlaceRange::ALL, Time::MAX));
+        for batch in batches {
+            for (position, range) in &asked {
+                sizes[*position] += (bytes_within(batch.chunks(), *range) * scale) as u64;
+            }
+        }
+    }
+    Ok(sizes)
+}
+
+/// The bytes of sorted `chunks` that lie in `range`, taking each chunk's to be evenly spread.
+fn bytes_within(chunks: &[Chunk], range: PlaceRange) -> f64 {
+    let from = &chunks[chunks.partition_point(|chunk| chunk.places().last < range.first)..];
+    let share = |chunk: &Chunk| {
+        let common = chunk.places().intersection(range)?;
+        Some(chunk.size_bytes() as f64 * common.width() as f64 / chunk.places().width() as f64)
+    };
+    from.iter().map_while(share).sum()
+}

@@ -1,0 +1,136 @@
+//! What all of a node's tasks share, and how they wait for the cluster.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use control::{Control, Era, NodeId, Pressure};
+use exchange::Network;
+use parking_lot::Mutex;
+use sql::{Catalog, Result};
+use store::{Folder, Store};
+use tokio::sync::{Semaphore, watch};
+use trace::Time;
+
+use crate::Config;
+use crate::errors::{PATIENCE, from_control, unavailable};
+use crate::read::{Feeds, Holds, Scans};
+use crate::status::Meters;
+use crate::workers::Workers;
+use crate::write::Admission;
+
+/// Between attempts at something that a failure made impossible for now.
+const RETRY_PAUSE: Duration = Duration::from_millis(25);
+
+pub struct Core {
+    pub config: Config,
+    pub network: Network,
+    pub control: Control,
+    pub folder: Folder,
+    pub store: Store,
+    pub workers: Workers,
+    /// Only the tick's driver changes it, and only after the workers have been told.
+    pub progress: watch::Sender<Progress>,
+    pub admission: Mutex<Admission>,
+    /// Bounds the bytes of writes that are not yet answered.
+    pub room: Arc<Semaphore>,
+    pub room_bytes: u32,
+    pub holds: Holds,
+    pub feeds: Feeds,
+    pub scans: Scans,
+    pub meters: Meters,
+}
+
+/// How far this node has come.
+#[derive(Clone)]
+pub struct Progress {
+    /// The generation that this node takes part in, if any.
+    pub seat: Option<Seat>,
+    /// Whether that generation's ticks have begun, which says that every member has rebuilt its shards.
+    pub ticking: bool,
+    pub committed: Time,
+    pub committed_at: Instant,
+    pub catalog: Arc<Catalog>,
+    pub catalog_version: u64,
+    pub pressure: Pressure,
+    /// Why the node can't go on at all.
+    pub failure: Option<sql::Error>,
+}
+
+/// A generation, and this node's place in it.
+#[derive(Clone)]
+pub struct Seat {
+    pub era: Arc<Era>,
+    pub me: NodeId,
+}
+
+impl Default for Progress {
+    fn default() -> Self {
+        Self {
+            seat: None,
+            ticking: false,
+            committed: Time::MIN,
+            committed_at: Instant::now(),
+            catalog: Arc::default(),
+            catalog_version: 0,
+            pressure: Pressure::default(),
+            failure: None,
+        }
+    }
+}
+
+impl Core {
+    /// Waits for `work` for as long as the cluster commits ticks, and through a failure for a bounded time.
+    pub async fn patiently<T>(&self, work: impl Future<Output = T>) -> Result<T> {
+        let mut work = pin!(work);
+        let mut from = Instant::now();
+        loop {
+            if let Ok(outcome) = tokio::time::timeout_at((from + PATIENCE).into(), &mut work).await {
+                return Ok(outcome);
+            }
+            let last_commit = self.progress.borrow().committed_at;
+            if last_commit <= from {
+                return Err(unavailable(self.why_waiting()));
+            }
+            from = last_commit;
+        }
+    }
+
+    pub fn why_waiting(&self) -> String {
+        self.control.view().waiting.unwrap_or_else(|| "no tick has been committed for a while".into())
+    }
+
+    /// Waits, without a bound, until `holds` is true.
+    pub async fn until(&self, holds: impl FnMut(&Progress) -> bool) -> Progress {
+        self.progress.subscribe().wait_for(holds).await.expect("the sender is in this core").clone()
+    }
+
+    /// Waits until this node takes part in a generation whose ticks have begun.
+    pub async fn serving(&self) -> Result<Seat> {
+        let progress = self.patiently(self.until(|progress| progress.ticking)).await?;
+        progress.seat.ok_or_else(|| unavailable(self.why_waiting()))
+    }
+
+    /// This node's progress, once it includes everything that any node had confirmed or shown before the call.
+    pub async fn latest(&self) -> Result<Progress> {
+        let caught_up = async {
+            let time = self.control.read_time().await.map_err(from_control)?;
+            Ok(self.until(|progress| progress.ticking && progress.committed >= time).await)
+        };
+        self.patiently(caught_up).await?
+    }
+
+    pub async fn pause(&self) {
+        tokio::time::sleep(RETRY_PAUSE).await;
+    }
+}
+
+/// Runs computation or disk I/O off the threads that serve the network.
+pub async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    match tokio::task::spawn_blocking(work).await {
+        Ok(outcome) => outcome,
+        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+        // The runtime is shutting down, and will drop this task.
+        Err(_) => std::future::pending().await,
+    }
+}

@@ -1,0 +1,53 @@
+//! The errors that only a running node gives, and how long a request waits before it gives one.
+
+use std::fmt::Display;
+use std::time::Duration;
+
+use sql::{Error, SqlState};
+use trace::Time;
+
+/// A failure is being handled. A statement that fails so took no effect; a producer's batch is in doubt.
+pub const UNAVAILABLE: SqlState = SqlState::CANNOT_CONNECT_NOW;
+/// A newer stream has taken over the producer.
+pub const SUPERSEDED: SqlState = SqlState::new(b"57P01");
+/// A gap in a producer's numbers, a number too old to check, or a used number with other content.
+pub const OUT_OF_SEQUENCE: SqlState = SqlState::new(b"55000");
+/// A time that can't be read: it is too old, or not yet complete.
+pub const OUT_OF_RANGE: SqlState = SqlState::SNAPSHOT_TOO_OLD;
+
+/// How long a request waits for a failure to be handled. Clients are promised 15 s.
+pub(crate) const PATIENCE: Duration = Duration::from_secs(13);
+
+pub(crate) fn unavailable(why: impl Display) -> Error {
+    Error::new(UNAVAILABLE, format!("the cluster is unavailable: {why}")).with_hint("Try again, on any node.")
+}
+
+pub(crate) fn outcome_unknown(why: impl Display) -> Error {
+    Error::new(SqlState::OUTCOME_UNKNOWN, format!("the write may or may not take effect: {why}"))
+        .with_hint("It takes effect wholly or not at all. Read, on any node, to find out which.")
+}
+
+pub(crate) fn too_old(time: Time, since: Time) -> Error {
+    Error::new(OUT_OF_RANGE, format!("time {time} is no longer readable; the oldest that is, is {since}"))
+        .with_hint("Read a later time, or create the table or view WITH (retain = '...') to keep more history.")
+}
+
+pub(crate) fn dropped(name: &str) -> Error {
+    Error::new(SqlState::UNDEFINED_TABLE, format!("relation \"{name}\" has been dropped"))
+}
+
+pub(crate) fn from_control(error: control::Error) -> Error {
+    match error {
+        control::Error::Unavailable(why) => unavailable(why),
+        control::Error::Unknown(why) => outcome_unknown(why),
+        control::Error::Conflict => Error::new(SqlState::SERIALIZATION_FAILURE, error.to_string()),
+        control::Error::Refused(why) => Error::new(SqlState::INVALID_PARAMETER_VALUE, why),
+    }
+}
+
+pub(crate) fn from_trace(error: trace::Error) -> Error {
+    match error {
+        trace::Error::Overflow => Error::new(SqlState::NUMERIC_OUT_OF_RANGE, error.to_string()),
+        _ => Error::internal(error),
+    }
+}

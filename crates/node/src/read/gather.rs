@@ -1,0 +1,187 @@
+//! Gathers one answer from the owners of its places.
+//!
+//! Each place is delivered exactly once. If an owner fails before it has delivered a row, its places are asked of
+//! whoever owns them next. If it fails later the whole answer fails, so a short answer never looks complete.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use control::Era;
+use dataflow::ArrangementId;
+use exchange::Address;
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
+use sql::{Relation, Result, Scan, SignedStream};
+use trace::{Generation, PlaceRange, PlaceSet};
+
+use super::protocol::{FETCH, Fetch, Rows, Span, Target, Want};
+use crate::core::Core;
+use crate::errors::{PATIENCE, UNAVAILABLE, dropped, from_trace, unavailable};
+use crate::write::saved::{self, Saved};
+
+/// An owner speaks every second, even if it has nothing to say.
+pub const OWNER_TIMEOUT: Duration = Duration::from_secs(8);
+/// How many owners stream to one reader at a time.
+const OWNERS_AT_ONCE: usize = 16;
+
+/// What is asked, of whichever nodes own it.
+#[derive(Clone)]
+struct Question {
+    arrangement: ArrangementId,
+    name: String,
+    span: Span,
+    want: Want,
+}
+
+/// `places`, by the node that owns them.
+pub fn by_owner(era: &Era, places: &PlaceSet) -> Vec<(Address, PlaceSet)> {
+    let mut owned = BTreeMap::<_, PlaceSet>::new();
+    for shard in era.shards.iter().filter(|shard| places.overlaps(shard.range)) {
+        owned.entry(shard.owner.node).or_default().insert(shard.range);
+    }
+    owned.into_iter().map(|(node, owned)| (era.member(node).address.clone(), owned.intersection(places))).collect()
+}
+
+pub fn only(place: u64) -> PlaceSet {
+    PlaceRange::new(place, place).into()
+}
+
+impl Core {
+    /// The places at which `scan` can find rows.
+    pub(super) fn places_of(&self, scan: &Scan) -> Result<PlaceSet> {
+        let Some(keys) = scan.keys() else { return Ok(PlaceSet::all()) };
+        let plan = self.progress.borrow().catalog.plan();
+        let arrangement = plan.arrangement(scan.arrangement()).ok_or_else(|| dropped(&scan.relation().name))?;
+        let places = arrangement.schema.places(keys, keys.first().map_or(1, |key| key.len())).map_err(from_trace)?;
+        Ok(places.into_iter().map(|place| PlaceRange::new(place, place)).collect())
+    }
+
+    /// Completes when this node is no longer in `generation`.
+    pub(super) async fn left(&self, generation: Generation) {
+        self.until(|progress| progress.seat.as_ref().is_none_or(|seat| seat.era.generation != generation)).await;
+    }
+
+    /// The rows of `scan`, or the error of a row that makes its view fail.
+    pub(super) fn gather(self: &Arc<Self>, scan: Arc<Scan>, span: Span) -> SignedStream {
+        let core = self.clone();
+        let rows = async_stream::try_stream! {
+            let (arrangement, name) = (scan.arrangement(), scan.relation().name.clone());
+            let question = |span, want| Question { arrangement, name: name.clone(), span, want };
+            if !scan.fallible().is_empty() {
+                let errors = question(Span::contents(span.through), Want::NoErrors);
+                core.clone().ask_owners(errors, only(dataflow::error_place())).try_collect::<Vec<_>>().await?;
+            }
+            let (question, places) = (question(span, Want::Scan(scan.encode()?.into())), core.places_of(&scan)?);
+            for await rows in core.ask_owners(question, places) {
+                if let Rows::Scanned(rows) = rows? {
+                    yield rows.unpack()?;
+                }
+            }
+        };
+        rows.boxed()
+    }
+
+    /// Waits until every worker has built its part of `relation`.
+    pub(crate) async fn built(self: &Arc<Self>, relation: &Relation) -> Result<()> {
+        let Some(layout) = &relation.layout else { return Ok(()) };
+        let span = Span::contents(self.latest().await?.committed);
+        let (arrangement, name) = (layout.arrangement, relation.name.clone());
+        let question = Question { arrangement, name, span, want: Want::Complete };
+        self.clone().ask_owners(question, PlaceSet::all()).try_collect::<Vec<_>>().await.map(drop)
+    }
+
+    /// A producer's saved batches, in order, as of the last time that this node knows to be committed.
+    pub(crate) async fn saved_batches(self: &Arc<Self>, producer: &str) -> Result<Vec<Saved>> {
+        let span = Span::contents(self.latest().await?.committed);
+        let _hold = self.holds.hold(Some(saved::TABLE), span.through);
+        let want = Want::Saved(producer.to_owned());
+        let question = Question { arrangement: saved::TABLE, name: "producers".into(), span, want };
+        let answers = self.clone().ask_owners(question, only(saved::place(producer))).try_collect::<Vec<_>>().await?;
+        Ok(answers.into_iter().flat_map(|rows| if let Rows::Saved(saved) = rows { saved } else { Vec::new() }).collect())
+    }
+
+    fn ask_owners(self: Arc<Self>, question: Question, mut places: PlaceSet) -> BoxStream<'static, Result<Rows>> {
+        let answers = async_stream::try_stream! {
+            let mut failing_since = None;
+            while !places.is_empty() {
+                let era = match failing_since {
+                    Some(since) => self.serving_again(since).await?.era,
+                    None => self.serving().await?.era,
+                };
+                let owners = by_owner(&era, &std::mem::take(&mut places));
+                let ask = |(owner, places)| self.clone().ask_owner(era.generation, owner, places, question.clone());
+                let mut answers = stream::iter(owners).flat_map_unordered(OWNERS_AT_ONCE, ask);
+                while let Some(answer) = answers.next().await {
+                    match answer? {
+                        Answer::Rows(rows) => yield rows,
+                        Answer::AskAgain { places: unanswered, last_heard, heard } => {
+                            places = places.union(&unanswered);
+                            failing_since = failing_since.filter(|_| !heard).or(Some(last_heard));
+                        }
+                    }
+                }
+            }
+        };
+        answers.boxed()
+    }
+
+    /// Waits before another attempt at something that has been failing since `since`.
+    pub(super) async fn serving_again(&self, since: Instant) -> Result<crate::core::Seat> {
+        self.pause().await;
+        let deadline = since + PATIENCE;
+        match tokio::time::timeout_at(deadline.into(), self.serving()).await {
+            Ok(seat) if Instant::now() < deadline => seat,
+            Ok(_) => Err(unavailable("a node that owns part of the answer can't be reached")),
+            Err(_) => Err(unavailable(self.why_waiting())),
+        }
+    }
+
+    fn ask_owner(
+        self: Arc<Self>,
+        generation: Generation,
+        owner: Address,
+        places: PlaceSet,
+        Question { arrangement, name, span, want }: Question,
+    ) -> BoxStream<'static, Result<Answer>> {
+        let answers = async_stream::stream! {
+            let catalog_version = self.progress.borrow().catalog_version;
+            let target = Target { generation, catalog_version, arrangement, name, places: places.clone() };
+            let (mut delivered, mut heard, mut last_heard) = (false, false, Instant::now());
+            let mut items = self.network.stream(&owner, FETCH, &Fetch { target, span, want }, OWNER_TIMEOUT);
+            let failure = loop {
+                let items = match &mut items {
+                    Ok(items) => items,
+                    Err(error) => break unavailable(error),
+                };
+                let item = tokio::select! {
+                    item = items.next() => item,
+                    () = self.left(generation), if !delivered => break unavailable("nodes have joined or left"),
+                };
+                match item.map(|item| item.map_err(unavailable).flatten()).transpose() {
+                    Ok(None) => return,
+                    Ok(Some(rows)) => {
+                        (delivered, heard, last_heard) = (delivered || rows.is_some(), true, Instant::now());
+                        if let Some(rows) = rows {
+                            yield Ok(Answer::Rows(rows));
+                        }
+                    }
+                    Err(error) => break error,
+                }
+                if !delivered && self.progress.borrow().committed_at.elapsed() > PATIENCE {
+                    yield Err(unavailable(self.why_waiting()));
+                    return;
+                }
+            };
+            let may_ask_again = !delivered && failure.sqlstate == UNAVAILABLE;
+            yield if may_ask_again { Ok(Answer::AskAgain { places, last_heard, heard }) } else { Err(failure) };
+        };
+        answers.boxed()
+    }
+}
+
+enum Answer {
+    Rows(Rows),
+    /// The owner failed before it gave a row. `heard` says whether it spoke at all.
+    AskAgain { places: PlaceSet, last_heard: Instant, heard: bool },
+}

@@ -1,0 +1,278 @@
+//! Answers reads of the places that this node owns.
+//!
+//! A worker only hands over an immutable picture of its spine. Rows are read and filtered on other threads, a few
+//! milliseconds at a time and only as fast as the asker takes them.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use arrow::array::RecordBatch;
+use bytes::Bytes;
+use dataflow::Reader;
+use futures::{Stream, StreamExt};
+use parking_lot::Mutex;
+use sql::{Error, Result, Scan};
+use tokio::time::timeout;
+use trace::{PlaceSet, Read, Time, Updates};
+
+use super::holds::LEASE;
+use super::protocol::{FETCH, Fetch, POLL, Packed, Poll, Polled, Rows, Span, Target, Want};
+use crate::core::{Core, blocking};
+use crate::errors::{OUT_OF_RANGE, dropped, from_trace, too_old, unavailable};
+use crate::write::saved;
+
+/// How long an asker goes without a word.
+const SILENCE: Duration = Duration::from_secs(1);
+const STEP_TIME: Duration = Duration::from_millis(5);
+const STEP_BYTES: usize = 1 << 20;
+/// The most that one answer to a poll carries, for all its scans together.
+const POLL_BYTES: usize = 16 << 20;
+const REMEMBERED_SCANS: usize = 4096;
+
+pub fn serve(core: &Arc<Core>) {
+    let (fetching, polling) = (core.clone(), core.clone());
+    core.network.serve_stream(FETCH, move |_, fetch| fetching.clone().answer_fetch(fetch));
+    core.network.serve(POLL, move |_, poll| polling.clone().answer_poll(poll));
+}
+
+/// Decoded scans, since a subscriber asks for the same one every tick. They last as long as their catalog.
+#[derive(Default)]
+pub struct Scans(Mutex<(u64, HashMap<Bytes, Arc<Scan>>)>);
+
+impl Core {
+    fn decode_scan(&self, bytes: &Bytes) -> Result<Arc<Scan>> {
+        let (catalog, version) = {
+            let progress = self.progress.borrow();
+            (progress.catalog.clone(), progress.catalog_version)
+        };
+        let (known_version, known) = &mut *self.scans.0.lock();
+        if *known_version != version || known.len() >= REMEMBERED_SCANS {
+            (*known_version, *known) = (version, HashMap::new());
+        }
+        if let Some(scan) = known.get(bytes) {
+            return Ok(scan.clone());
+        }
+        let scan = Arc::new(Scan::decode(&catalog, bytes)?);
+        known.insert(Bytes::copy_from_slice(bytes), scan.clone());
+        Ok(scan)
+    }
+
+    /// Each worker's part of the target, once it is complete through `through`.
+    async fn readers(&self, target: &Target, through: Time) -> Result<Vec<(Reader, PlaceSet)>> {
+        let moved = || unavailable("the shard has moved");
+        let caught_up = self.until(|progress| {
+            let behind = |seat: &crate::core::Seat| seat.era.generation < target.generation;
+            progress.seat.as_ref().is_none_or(|seat| !behind(seat) && progress.catalog_version >= target.catalog_version)
+        });
+        let seat = caught_up.await.seat.ok_or_else(moved)?;
+
+        let mut places = BTreeMap::<usize, PlaceSet>::new();
+        for shard in seat.era.shards.iter().filter(|shard| target.places.overlaps(shard.range)) {
+            if shard.owner.node != seat.me {
+                return Err(moved());
+            }
+            places.entry(shard.owner.worker as usize).or_default().insert(shard.range);
+        }
+        let reader = |(worker, owned): (usize, PlaceSet)| {
+            let reader = self.workers.reader(worker, seat.era.generation, target.arrangement, through);
+            async move { Ok((reader.await.ok_or_else(moved)?, owned.intersection(&target.places))) }
+        };
+        let gone = self.until(|progress| {
+            target.arrangement != saved::TABLE && progress.catalog.plan().arrangement(target.arrangement).is_none()
+        });
+        tokio::select! {
+            readers = futures::future::try_join_all(places.into_iter().map(reader)) => readers,
+            _ = gone => Err(dropped(&target.name)),
+        }
+    }
+
+    fn answer_fetch(self: Arc<Self>, fetch: Fetch) -> impl Stream<Item = Result<Option<Rows>>> {
+        let Fetch { target, span, want } = fetch;
+        let answer = async_stream::try_stream! {
+            let mut readers = pin!(self.readers(&target, span.through));
+            let readers = loop {
+                match timeout(SILENCE, &mut readers).await {
+                    Ok(readers) => break readers?,
+                    Err(_) => yield None,
+                }
+            };
+            if !matches!(want, Want::Complete) {
+                check_history(&readers, span.oldest())?;
+            }
+            match want {
+                Want::Complete => {}
+                Want::NoErrors => check_errors(&readers, &target.name, span.through)?,
+                Want::Saved(producer) => {
+                    for (reader, _) in &readers {
+                        yield Some(Rows::Saved(saved::read(reader, &producer, span.through).map_err(from_trace)?));
+                    }
+                }
+                Want::Scan(scan) => {
+                    for await rows in stream_scan(self.decode_scan(&scan)?, span, readers) {
+                        yield rows?.map(Rows::Scanned);
+                    }
+                }
+            }
+        };
+        answer.boxed()
+    }
+
+    async fn answer_poll(self: Arc<Self>, poll: Poll) -> Result<Option<Vec<Polled>>> {
+        let Ok(readers) = timeout(SILENCE, self.readers(&poll.target, poll.through)).await else { return Ok(None) };
+        let readers = readers?;
+        let scans = poll.scans.iter().map(|(scan, after)| Ok((self.decode_scan(scan)?, *after)));
+        let scans = scans.collect::<Result<Vec<_>>>()?;
+        blocking(move || {
+            check_history(&readers, poll.through)?;
+            check_errors(&readers, &poll.target.name, poll.through)?;
+            changes_for_all(&readers, &scans, poll.through).map(Some)
+        })
+        .await
+    }
+}
+
+fn check_history(readers: &[(Reader, PlaceSet)], oldest: Time) -> Result<()> {
+    let since = readers.iter().map(|(reader, _)| reader.since).max().unwrap_or(Time::MIN);
+    if oldest < since { Err(too_old(oldest, since)) } else { Ok(()) }
+}
+
+fn check_errors(readers: &[(Reader, PlaceSet)], view: &str, time: Time) -> Result<()> {
+    let error = readers.iter().find_map(|(reader, _)| reader.error_at(time));
+    error.map_or(Ok(()), |text| Err(Error::from_error_row(view, &text)))
+}
+
+type Cursor = Box<dyn Iterator<Item = trace::Result<Updates>> + Send>;
+
+/// The updates that `scan` may select, in the columns that it needs.
+fn cursor(readers: &[(Reader, PlaceSet)], scan: &Scan, span: Span) -> Result<Cursor> {
+    let mut cursors = Vec::<Cursor>::new();
+    for (reader, places) in readers {
+        let read = span.read().within(places.clone()).project(scan.columns());
+        cursors.push(match scan.keys() {
+            Some(keys) => {
+                let probe = reader.rows.probe(keys, keys.first().map_or(1, |key| key.len()), read);
+                Box::new(probe.map_err(from_trace)?.map(|matches| Ok(matches?.updates)))
+            }
+            None => Box::new(reader.rows.read(read)),
+        });
+    }
+    Ok(Box::new(cursors.into_iter().flatten()))
+}
+
+/// A scan's rows. The cursor keeps chunks alive that merges have replaced, so an asker that stalls loses it.
+fn stream_scan(
+    scan: Arc<Scan>,
+    span: Span,
+    readers: Vec<(Reader, PlaceSet)>,
+) -> impl Stream<Item = Result<Option<Packed>>> {
+    let (sender, mut steps) = tokio::sync::mpsc::channel(1);
+    let produce = tokio::spawn(async move {
+        let mut remaining = Some(cursor(&readers, &scan, span)?);
+        drop(readers);
+        while let Some(mut cursor) = remaining {
+            let scan = scan.clone();
+            let step = blocking(move || step(&mut cursor, &scan).map(|(rows, more)| (rows, more.then_some(cursor))));
+            let rows;
+            (rows, remaining) = step.await?;
+            sender.send_timeout(rows, 3 * LEASE).await.map_err(|_| {
+                Error::new(OUT_OF_RANGE, "the answer was not read for a minute, so the rest of it was let go")
+            })?;
+        }
+        Ok::<_, Error>(())
+    });
+    async_stream::try_stream! {
+        while let Some(rows) = steps.recv().await {
+            yield rows;
+        }
+        produce.await.map_err(Error::internal)??;
+    }
+}
+
+/// The next few rows, and whether there may be more.
+fn step(cursor: &mut Cursor, scan: &Scan) -> Result<(Option<Packed>, bool)> {
+    let (started, mut selected, mut bytes) = (Instant::now(), Vec::new(), 0);
+    let more = loop {
+        let Some(updates) = cursor.next().transpose().map_err(from_trace)? else { break false };
+        let rows = scan.apply(&updates.columns, &updates.diffs)?;
+        if rows.num_rows() > 0 {
+            bytes += rows.get_array_memory_size();
+            selected.push(rows);
+        }
+        if bytes >= STEP_BYTES || started.elapsed() >= STEP_TIME {
+            break true;
+        }
+    };
+    Ok(((!selected.is_empty()).then(|| Packed::of(&selected)).transpose()?, more))
+}
+
+/// One scan's part of an answer to a poll, as it grows.
+struct Selection<'a> {
+    scan: &'a Scan,
+    after: Time,
+    /// Its rows, until it fails or has too many.
+    rows: Result<Vec<RecordBatch>, Polled>,
+    room_bytes: usize,
+}
+
+impl Selection<'_> {
+    /// Adds what the scan selects of `updates`, which hold the arrangement's `columns`.
+    fn add(&mut self, updates: &Updates, columns: &[usize]) {
+        let Ok(selected) = &mut self.rows else { return };
+        let column = |wanted: &usize| updates.columns[columns.partition_point(|column| column < wanted)].clone();
+        match self.scan.apply(&Vec::from_iter(self.scan.columns().iter().map(column)), &updates.diffs) {
+            Ok(rows) if rows.num_rows() == 0 => {}
+            Ok(rows) if rows.get_array_memory_size() > self.room_bytes => self.rows = Err(Polled::Many),
+            Ok(rows) => {
+                self.room_bytes -= rows.get_array_memory_size();
+                selected.push(rows);
+            }
+            Err(error) => self.rows = Err(Polled::Failed(error)),
+        }
+    }
+
+    fn finish(self) -> Polled {
+        match self.rows {
+            Ok(rows) if rows.is_empty() => Polled::Unchanged,
+            Ok(rows) => Packed::of(&rows).map_or_else(Polled::Failed, Polled::Changed),
+            Err(ended) => ended,
+        }
+    }
+}
+
+/// Answers each scan, decoding the changes once for all that stand at the same time.
+fn changes_for_all(readers: &[(Reader, PlaceSet)], scans: &[(Arc<Scan>, Time)], through: Time) -> Result<Vec<Polled>> {
+    let mut selections = Vec::from_iter(scans.iter().map(|(scan, after)| Selection {
+        scan,
+        after: *after,
+        rows: check_history(readers, *after).map(|()| Vec::new()).map_err(Polled::Failed),
+        room_bytes: POLL_BYTES / scans.len(),
+    }));
+    let mut sharing = BTreeMap::<Time, Vec<&mut Selection>>::new();
+    for selection in selections.iter_mut().filter(|selection| selection.rows.is_ok()) {
+        if selection.scan.keys().is_none() {
+            sharing.entry(selection.after).or_default().push(selection);
+            continue;
+        }
+        let mut cursor = cursor(readers, selection.scan, Span::changes(selection.after, through))?;
+        while selection.rows.is_ok()
+            && let Some(updates) = cursor.next()
+        {
+            selection.add(&updates.map_err(from_trace)?, selection.scan.columns());
+        }
+    }
+    for (after, mut group) in sharing {
+        let columns = BTreeSet::from_iter(group.iter().flat_map(|selection| selection.scan.columns()).copied());
+        let columns = Vec::from_iter(columns);
+        let read = Read::net_changes(after, through).project(columns.clone());
+        let mut cursor = readers.iter().flat_map(|(reader, places)| reader.rows.read(read.clone().within(places.clone())));
+        while group.iter().any(|selection| selection.rows.is_ok())
+            && let Some(updates) = cursor.next()
+        {
+            let updates = updates.map_err(from_trace)?;
+            group.iter_mut().for_each(|selection| selection.add(&updates, &columns));
+        }
+    }
+    Ok(selections.into_iter().map(Selection::finish).collect())
+}

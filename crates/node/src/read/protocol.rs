@@ -1,0 +1,119 @@
+//! What a reader's node asks of the owners, and what they answer.
+
+use arrow::array::RecordBatch;
+use arrow::buffer::Buffer;
+use arrow::ipc::reader::StreamDecoder;
+use arrow::ipc::writer::StreamWriter;
+use bytes::Bytes;
+use dataflow::ArrangementId;
+use exchange::{Call, Streaming};
+use serde::{Deserialize, Serialize};
+use sql::{Error, Result};
+use trace::{Generation, PlaceSet, Read, Time};
+
+use crate::write::saved::Saved;
+
+pub const FETCH: Streaming<Fetch, Result<Option<Rows>>> = Streaming::new("node.fetch");
+pub const POLL: Call<Poll, Result<Option<Vec<Polled>>>> = Call::new("node.poll");
+
+/// An arrangement's contents at `through`, or its net changes since `after`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Span {
+    pub after: Option<Time>,
+    pub through: Time,
+}
+
+impl Span {
+    pub fn contents(time: Time) -> Self {
+        Self { after: None, through: time }
+    }
+
+    pub fn changes(after: Time, through: Time) -> Self {
+        Self { after: Some(after), through }
+    }
+
+    /// The oldest time that must still be readable.
+    pub fn oldest(self) -> Time {
+        self.after.unwrap_or(self.through)
+    }
+
+    pub fn read(self) -> Read {
+        Read { after: self.after, ..Read::contents(self.through) }
+    }
+}
+
+/// Some places of one arrangement, which the asker believes the other node to own.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Target {
+    /// The owner must have come at least this far.
+    pub generation: Generation,
+    pub catalog_version: u64,
+    pub arrangement: ArrangementId,
+    /// The relation's name, for errors.
+    pub name: String,
+    pub places: PlaceSet,
+}
+
+/// Answered by a stream. An item without rows only says that the owner is alive.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Fetch {
+    pub target: Target,
+    pub span: Span,
+    pub want: Want,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Want {
+    /// Only that the arrangement is complete.
+    Complete,
+    /// That, and that it has no error rows.
+    NoErrors,
+    /// The rows of an encoded scan.
+    Scan(Bytes),
+    /// A producer's saved batches.
+    Saved(String),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Rows {
+    Scanned(Packed),
+    Saved(Vec<Saved>),
+}
+
+/// The changes for many subscribers at once, so that an owner reads them once. It is answered with `None` while the
+/// arrangement is not yet complete through `through`.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Poll {
+    pub target: Target,
+    pub through: Time,
+    /// Encoded scans, each with the time after which it wants changes.
+    pub scans: Vec<(Bytes, Time)>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Polled {
+    Unchanged,
+    Changed(Packed),
+    /// Too much for one answer: fetch it as a stream.
+    Many,
+    Failed(Error),
+}
+
+/// A record batch as bytes.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Packed(Bytes);
+
+impl Packed {
+    /// `batches` have one schema, and there is at least one.
+    pub fn of(batches: &[RecordBatch]) -> Result<Self> {
+        let rows = arrow::compute::concat_batches(batches[0].schema_ref(), batches)?;
+        let mut writer = StreamWriter::try_new(Vec::new(), rows.schema_ref())?;
+        writer.write(&rows)?;
+        Ok(Self(writer.into_inner()?.into()))
+    }
+
+    pub fn unpack(self) -> Result<RecordBatch> {
+        let rows = StreamDecoder::new().decode(&mut Buffer::from(self.0))?;
+        rows.ok_or_else(|| Error::internal("a peer's answer holds no rows"))
+    }
+}

@@ -1,0 +1,288 @@
+//! Carries out the coordinator's directives: one task, through which every tick passes in order.
+//!
+//! An opened tick goes to admission, which seals its input, and then to the workers. Their table batches go to
+//! `save`. The node votes once every worker is done and its own record is synced, and on the commit it tells the
+//! workers, then readers, then writers. A new generation drops whatever was open and starts `recover`.
+
+mod intake;
+mod pressure;
+mod recover;
+mod save;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use control::{Commit, Directive, Era, Open, Trouble, Vote};
+use dataflow::{ArrangementId, Event, Plan};
+use sql::{Catalog, Result};
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+use trace::{Batch, Generation, Time};
+
+use crate::core::{Core, Seat, blocking};
+use crate::read::EVERYTHING;
+use crate::write::{self, Sealed, saved};
+use intake::Intake;
+use pressure::Gauge;
+
+const WATCH_PERIOD: Duration = Duration::from_millis(100);
+
+/// What the driver hears from its own node. Each worker and task sends a bounded number for each open tick.
+pub enum Report {
+    Worker(Event),
+    Synced(Time),
+    Trouble(Trouble),
+}
+
+pub type Reports = mpsc::UnboundedSender<(Generation, Report)>;
+
+/// The part of the driver's state that ends with a generation.
+struct Run {
+    seat: Seat,
+    rebuilt_workers: usize,
+    open: VecDeque<OpenTick>,
+    /// When the last round ended, before which the next can't have begun.
+    round_ended: Instant,
+    saver: save::Saver,
+    /// Dropping them ends the generation's tasks and links.
+    _tasks: JoinSet<()>,
+}
+
+struct OpenTick {
+    time: Time,
+    previous: Time,
+    opened: Instant,
+    updates: usize,
+    backlog: bool,
+    tables: Vec<(ArrangementId, Batch)>,
+    workers_with_tables: usize,
+    workers_done: usize,
+    synced: bool,
+    voted: bool,
+}
+
+pub struct Driver {
+    core: Arc<Core>,
+    reports: Reports,
+    run: Option<Run>,
+    /// The last generation entered, to which the workers' state and the sealed writes belong.
+    generation: Option<Generation>,
+    catalog: Arc<Catalog>,
+    catalog_version: u64,
+    plan: Arc<Plan>,
+    intake: Intake,
+    gauge: Gauge,
+}
+
+impl Driver {
+    pub fn new(core: Arc<Core>, reports: Reports) -> Self {
+        let catalog = Arc::<Catalog>::default();
+        Self {
+            intake: Intake::new(core.workers.count()),
+            gauge: Gauge::default(),
+            plan: saved::added_to(&catalog.plan()),
+            catalog,
+            catalog_version: 0,
+            generation: None,
+            run: None,
+            reports,
+            core,
+        }
+    }
+
+    /// Runs until the node can't go on, and says why.
+    pub async fn drive(
+        mut self,
+        mut directives: mpsc::Receiver<Directive>,
+        mut reports: mpsc::UnboundedReceiver<(Generation, Report)>,
+    ) -> sql::Error {
+        let mut watch = tokio::time::interval(WATCH_PERIOD);
+        watch.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+        loop {
+            tokio::select! {
+                biased;
+                directive = directives.recv() => {
+                    let Some(directive) = directive else { return sql::Error::internal(self.core.why_waiting()) };
+                    if let Err(failure) = self.follow(directive).await {
+                        return failure;
+                    }
+                }
+                Some((generation, report)) = reports.recv() => self.hear(generation, report),
+                _ = watch.tick() => self.watch(),
+            }
+        }
+    }
+
+    async fn follow(&mut self, directive: Directive) -> Result<()> {
+        match directive {
+            Directive::Enter(era) => self.enter(era).await?,
+            Directive::Revise(era) => self.core.progress.send_modify(|progress| {
+                progress.seat.iter_mut().for_each(|seat| seat.era = era.clone());
+            }),
+            Directive::Open(tick) => self.open(&tick),
+            Directive::Commit(commit) => self.commit(commit).await?,
+            Directive::Excluded { reason } => {
+                tracing::warn!(reason, "the cluster goes on without this node");
+                self.leave();
+            }
+        }
+        Ok(())
+    }
+
+    fn leave(&mut self) {
+        self.run = None;
+        self.core.progress.send_modify(|progress| (progress.seat, progress.ticking) = (None, false));
+    }
+
+    async fn enter(&mut self, era: Arc<Era>) -> Result<()> {
+        self.leave();
+        let core = self.core.clone();
+        let me = era.node_at(&core.config.address).ok_or_else(|| sql::Error::internal("told to enter as no member"))?;
+        tracing::info!(generation = %era.generation, start = %era.start, members = era.members.len(), "entering");
+        self.adopt(&era.catalog).await?;
+
+        let ended = self.generation.replace(era.generation).map(|last| era.ended_at(last));
+        let missed_ticks = ended != Some(era.start);
+        let seat = Seat { era, me };
+        let mut tasks = JoinSet::new();
+        let post = recover::begin(&core, &seat, &self.plan, missed_ticks, &self.reports, &mut tasks)?;
+        let saver = save::Saver::start(&core, &seat, post, &self.reports, &mut tasks);
+
+        core.progress.send_modify(|progress| {
+            (progress.seat, progress.committed) = (Some(seat.clone()), seat.era.start);
+            (progress.catalog, progress.catalog_version) = (self.catalog.clone(), self.catalog_version);
+        });
+        let mut admission = core.admission.lock();
+        admission.commit(ended.unwrap_or(Time::MIN));
+        admission.enter(seat.era.generation, me, missed_ticks);
+        let (open, round_ended) = (VecDeque::new(), Instant::now());
+        self.run = Some(Run { seat, rebuilt_workers: 0, open, round_ended, saver, _tasks: tasks });
+        Ok(())
+    }
+
+    async fn adopt(&mut self, catalog: &control::Catalog) -> Result<()> {
+        if catalog.version != self.catalog_version {
+            let bytes = catalog.bytes.clone();
+            self.catalog = Arc::new(blocking(move || Catalog::decode(&bytes)).await?);
+            self.catalog_version = catalog.version;
+            self.plan = saved::added_to(&self.catalog.plan());
+        }
+        Ok(())
+    }
+
+    fn open(&mut self, tick: &Open) {
+        let Some(run) = &mut self.run else { return };
+        let refusal = |table: &sql::Relation| write::refusal(&self.catalog, run.seat.era.writable, table);
+        let limit = self.gauge.throttle(self.intake.limit());
+        let Sealed { inputs, updates, backlog } = self.core.admission.lock().open(tick, limit, refusal);
+        let Open { time, previous, .. } = *tick;
+        for (worker, inputs) in self.intake.share(inputs).into_iter().enumerate() {
+            self.core.workers.tell(worker, move |desk| desk.worker.open(time, inputs));
+        }
+        run.open.push_back(OpenTick {
+            time,
+            previous,
+            opened: Instant::now(),
+            updates,
+            backlog,
+            tables: Vec::new(),
+            workers_with_tables: 0,
+            workers_done: 0,
+            synced: false,
+            voted: false,
+        });
+        self.core.progress.send_if_modified(|progress| !std::mem::replace(&mut progress.ticking, true));
+    }
+
+    async fn commit(&mut self, commit: Commit) -> Result<()> {
+        let Commit { time, since, holds, pressure, catalog } = commit;
+        let Some(tick) = self.run.as_mut().and_then(|run| run.open.pop_front()) else { return Ok(()) };
+        assert!(tick.time == time && tick.voted, "tick {time} was committed without this node's vote");
+        let since = oldest_readable(since, &holds);
+        let holds = Arc::new(holds.into_iter().map(|(id, time)| (ArrangementId(id), time)).collect());
+        self.core.workers.tell_all(move |desk| {
+ desk.worker.commit(time, since, &holds);
+ desk.committed = time;
+});
+        if let Some(catalog) = catalog {
+            self.adopt(&catalog).await?;
+            let plan = self.plan.clone();
+            self.core.workers.tell_all(move |desk| {
+desk.worker.set_plan(plan.clone());
+desk.plan = plan;
+});
+        }
+        self.core.progress.send_modify(|progress| {
+            (progress.committed, progress.committed_at, progress.pressure) = (time, Instant::now(), pressure);
+            (progress.catalog, progress.catalog_version) = (self.catalog.clone(), self.catalog_version);
+        });
+        self.core.admission.lock().commit(time);
+        self.core.meters.ticks.fetch_add(1, Relaxed);
+        self.core.meters.last_tick_micros.store(tick.opened.elapsed().as_micros() as u64, Relaxed);
+        Ok(())
+    }
+
+    fn hear(&mut self, generation: Generation, report: Report) {
+        let Some(run) = self.run.as_mut().filter(|run| run.seat.era.generation == generation) else { return };
+        let (control, workers) = (&self.core.control, self.core.workers.count());
+        match report {
+            Report::Trouble(trouble) => {
+                tracing::warn!(?trouble, %generation, "this node can't do its part");
+                control.report(generation, trouble);
+            }
+            Report::Worker(Event::Failed { why }) => {
+                return self.hear(generation, Report::Trouble(Trouble::Unfit { reason: why }));
+            }
+            Report::Worker(Event::Rebuilt) => {
+                run.rebuilt_workers += 1;
+                if run.rebuilt_workers == workers {
+                    tracing::info!(%generation, took = ?run.round_ended.elapsed(), "loaded and rebuilt");
+                    control.ready(generation);
+                    if self.core.admission.lock().has_waiting() {
+                        control.wake();
+                    }
+                }
+            }
+            Report::Worker(Event::Tables { time, batches }) => {
+                let tick = tick_at(&mut run.open, time);
+                tick.tables.extend(batches);
+                tick.workers_with_tables += 1;
+                if tick.workers_with_tables == workers {
+                    run.saver.save(tick.previous, time, std::mem::take(&mut tick.tables));
+                }
+            }
+            Report::Worker(Event::Done { time }) => {
+                let tick = tick_at(&mut run.open, time);
+                tick.workers_done += 1;
+                if tick.workers_done == workers {
+                    self.intake.observe(tick.updates, tick.opened.max(run.round_ended).elapsed());
+                    run.round_ended = Instant::now();
+                }
+            }
+            Report::Synced(time) => tick_at(&mut run.open, time).synced = true,
+        }
+        let unvoted = run.open.iter_mut().filter(|tick| !tick.voted);
+        for tick in unvoted.take_while(|tick| tick.synced && tick.workers_done == workers) {
+            tick.voted = true;
+            let (holds, pressure) = (self.core.holds.oldest(Instant::now()), self.gauge.pressure());
+            control.vote(generation, tick.time, Vote { holds, pressure, updates: tick.updates as u64, backlog: tick.backlog });
+        }
+    }
+
+    fn watch(&mut self) {
+        self.gauge.read(&self.core);
+        let last_commit = self.core.progress.borrow().committed_at;
+        self.core.admission.lock().give_up_if_stalled(Instant::now(), last_commit, || self.core.why_waiting());
+    }
+}
+
+/// The committed `since`, or an earlier time at which some reader holds everything.
+fn oldest_readable(since: Time, holds: &control::Holds) -> Time {
+    holds.get(&EVERYTHING).map_or(since, |held| since.min(*held))
+}
+
+fn tick_at(open: &mut VecDeque<OpenTick>, time: Time) -> &mut OpenTick {
+    open.iter_mut().find(|tick| tick.time == time).expect("a tick is open until this node has voted on it")
+}

@@ -1,0 +1,153 @@
+//! The worker threads. Each owns one [`dataflow::Worker`], and between steps runs whatever it has been sent.
+//!
+//! A step is short, so no call waits long. Everything that a worker reports names its generation, so that what was
+//! on its way when a generation ended is recognised.
+
+use std::sync::{Arc, mpsc};
+use std::thread::{self, Thread};
+use std::time::Duration;
+
+use dataflow::{ArrangementId, Event, Plan, Reader, Step, Worker};
+use tokio::sync::oneshot;
+use trace::{Generation, Time};
+
+use crate::system::thread_cpu_time;
+
+/// What a worker's thread owns.
+#[derive(Default)]
+pub struct Desk {
+    pub worker: Worker,
+    pub generation: Generation,
+    /// Whether this generation's rebuild is over. Until then some of the worker's places are missing.
+    pub rebuilt: bool,
+    /// The last time that the worker was told is committed, and the plan at that time.
+    pub committed: Time,
+    pub plan: Arc<Plan>,
+    pub longest_step: Duration,
+    readers: Vec<WaitingReader>,
+}
+
+struct WaitingReader {
+    generation: Generation,
+    arrangement: ArrangementId,
+    through: Time,
+    reply: oneshot::Sender<Reader>,
+}
+
+type Job = Box<dyn FnOnce(&mut Desk) + Send>;
+
+/// The node's workers. Their queues are bounded by their senders, each of which waits for an answer or for a tick.
+pub struct Workers(Vec<(mpsc::Sender<Job>, Thread)>);
+
+impl Workers {
+    /// `report` is called on a worker's own thread.
+    pub fn start(
+        count: usize,
+        report: impl Fn(Generation, Event) + Clone + Send + 'static,
+    ) -> std::io::Result<Self> {
+        let start = |index: usize| {
+            let (jobs, queue) = mpsc::channel();
+            let report = report.clone();
+            let work = move || run(&queue, report);
+            Ok((jobs, thread::Builder::new().name(format!("worker {index}")).spawn(work)?.thread().clone()))
+        };
+        (0..count).map(start).collect::<Result<_, _>>().map(Self)
+    }
+
+    pub fn count(&self) -> usize {
+        self.0.len()
+    }
+
+    /// Has the worker with a given number look for work again.
+    pub fn waker(&self) -> impl Fn(usize) + Send + Sync + 'static + use<> {
+        let threads = Vec::from_iter(self.0.iter().map(|(_, thread)| thread.clone()));
+        move |worker| threads[worker].unpark()
+    }
+
+    /// Runs `job` on a worker's thread, after all that was sent before it.
+    pub fn tell(&self, worker: usize, job: impl FnOnce(&mut Desk) + Send + 'static) {
+        let (jobs, thread) = &self.0[worker];
+        jobs.send(Box::new(job)).expect("a worker's thread lives as long as the process");
+        thread.unpark();
+    }
+
+    pub fn tell_all(&self, job: impl FnOnce(&mut Desk) + Clone + Send + 'static) {
+        (0..self.count()).for_each(|worker| self.tell(worker, job.clone()));
+    }
+
+    /// Sends `job` now, and returns its answer.
+    pub fn ask<T: Send + 'static, J: FnOnce(&mut Desk) -> T + Send + 'static>(
+        &self,
+        worker: usize,
+        job: J,
+    ) -> impl Future<Output = T> + use<T, J> {
+        let (reply, answer) = oneshot::channel();
+        self.tell(worker, move |desk| _ = reply.send(job(desk)));
+        async { answer.await.expect("a worker runs every job") }
+    }
+
+    /// A worker's part of an arrangement, once that is complete through `through`. `None` if `generation` ends first.
+    pub fn reader(
+        &self,
+        worker: usize,
+        generation: Generation,
+        arrangement: ArrangementId,
+        through: Time,
+    ) -> impl Future<Output = Option<Reader>> + use<> {
+        let (reply, answer) = oneshot::channel();
+        self.tell(worker, move |desk| desk.readers.push(WaitingReader { generation, arrangement, through, reply }));
+        async { answer.await.ok() }
+    }
+}
+
+impl Desk {
+    fn answer_readers(&mut self) {
+        for waiting in std::mem::take(&mut self.readers) {
+            if waiting.generation != self.generation || waiting.reply.is_closed() {
+                continue;
+            }
+            let complete = self.rebuilt && self.worker.frontier(waiting.arrangement) >= Some(waiting.through);
+            match complete.then(|| self.worker.reader(waiting.arrangement)).flatten() {
+                Some(reader) => _ = waiting.reply.send(reader),
+                None => self.readers.push(waiting),
+            }
+        }
+    }
+}
+
+/// A node with a dead worker would stall the cluster until it was noticed. A dead process is noticed at once.
+struct AbortOnPanic;
+
+impl Drop for AbortOnPanic {
+    fn drop(&mut self) {
+        if thread::panicking() {
+            std::process::abort();
+        }
+    }
+}
+
+fn run(queue: &mpsc::Receiver<Job>, report: impl Fn(Generation, Event)) {
+    let _guard = AbortOnPanic;
+    let mut desk = Desk::default();
+    loop {
+        let before = thread_cpu_time();
+        loop {
+            match queue.try_recv() {
+                Ok(job) => job(&mut desk),
+                Err(mpsc::TryRecvError::Empty) => break,
+                Err(mpsc::TryRecvError::Disconnected) => return,
+            }
+        }
+        desk.answer_readers();
+        let step = desk.worker.step();
+        while let Some(event) = desk.worker.poll() {
+            desk.rebuilt |= matches!(event, Event::Rebuilt);
+            report(desk.generation, event);
+        }
+        desk.answer_readers();
+        desk.longest_step = desk.longest_step.max(thread_cpu_time().saturating_sub(before));
+        if step == Step::Idle {
+            thread::park();
+        }
+    }
+}

@@ -1,0 +1,326 @@
+//! Decides which writes go into which tick, and answers each once its fate is known.
+//!
+//! A write waits, is sealed into a tick, and is acknowledged when that tick commits. If the tick is discarded the
+//! write waits again, ahead of all that came later, so a new generation costs a producer time and nothing else.
+//!
+//! A producer's batches take effect in order, and once: only the node with the latest claim seals them, they leave
+//! the queue in order, and when one fails its claim ends, which fails all that follow it.
+
+use std::collections::{HashMap, VecDeque};
+use std::sync::{Arc, Weak};
+use std::time::Instant;
+
+use bytes::Bytes;
+use control::{NodeId, Open};
+use dataflow::{ArrangementId, Input};
+use serde::{Deserialize, Serialize};
+use sql::{Error, Relation, RelationId, Result, SqlState};
+use tokio::sync::{OwnedSemaphorePermit, oneshot, watch};
+use trace::{Generation, Time, Updates};
+
+use super::locks::{Locks, Ticket};
+use super::saved::{self, Saved};
+use crate::errors::{PATIENCE, SUPERSEDED, dropped, outcome_unknown, unavailable};
+
+/// The right of one stream to write as a producer.
+pub struct Claim {
+    pub producer: Arc<str>,
+    /// Why the stream is over, once it is.
+    pub ended: watch::Sender<Option<Error>>,
+}
+
+impl Claim {
+    pub fn new(producer: &str) -> Arc<Self> {
+        Arc::new(Self { producer: producer.into(), ended: watch::Sender::new(None) })
+    }
+
+    pub fn check(&self) -> Result<()> {
+        self.ended.borrow().clone().map_or(Ok(()), Err)
+    }
+
+    fn end(&self, why: Error) {
+        self.ended.send_modify(|ended| _ = ended.get_or_insert(why));
+    }
+}
+
+/// Names something that this node asked for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Number {
+    pub generation: Generation,
+    pub number: u64,
+}
+
+/// What every member sees at the start of a tick.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Order {
+    Claim { number: u64, producer: String },
+    Lock { number: u64, tables: Vec<RelationId> },
+    Unlock { number: u64 },
+}
+
+impl Order {
+    pub fn encode(&self) -> Bytes {
+        postcard::to_stdvec(self).expect("an order is plain data").into()
+    }
+}
+
+pub enum Asked {
+    Claim(Arc<Claim>),
+    Lock,
+}
+
+pub enum Author {
+    Statement { lock: Option<Number> },
+    /// `forgets` is the batch that this one pushes out of the producer's record.
+    Producer { claim: Arc<Claim>, seq: u64, hash: u64, forgets: Option<Saved> },
+}
+
+/// Updates that take effect at one time, or not at all.
+pub struct Write {
+    pub parts: Vec<(Arc<Relation>, Updates)>,
+    pub author: Author,
+    pub arrived: Instant,
+    pub reply: oneshot::Sender<Result<Time>>,
+    pub _room: OwnedSemaphorePermit,
+}
+
+impl Write {
+    fn updates(&self) -> usize {
+        self.parts.iter().map(|(_, updates)| updates.len()).sum()
+    }
+
+    fn fail(self, why: Error) {
+        if let Author::Producer { claim, .. } = &self.author {
+            claim.end(why.clone());
+        }
+        _ = self.reply.send(Err(why));
+    }
+}
+
+/// This node's input to one tick.
+#[derive(Default)]
+pub struct Sealed {
+    pub inputs: Vec<Input>,
+    pub updates: usize,
+    /// Whether writes were left waiting because the tick was full.
+    pub backlog: bool,
+}
+
+struct OpenTick {
+    time: Time,
+    writes: Vec<Write>,
+    granted: Vec<oneshot::Sender<()>>,
+}
+
+pub struct Admission {
+    /// The name under which this node's statements take their turn among producers. No producer has it.
+    statement_author: Arc<str>,
+    /// The generation that the open ticks belong to, and this node's place in it.
+    seat: Option<(Generation, NodeId)>,
+    waiting: VecDeque<Write>,
+    open: VecDeque<OpenTick>,
+    claims: HashMap<Arc<str>, Weak<Claim>>,
+    locks: Locks,
+    asked: HashMap<u64, (Asked, oneshot::Sender<()>)>,
+    next_number: u64,
+    pub acknowledged_updates: u64,
+}
+
+impl Admission {
+    pub fn new(node: &str) -> Self {
+        Self {
+            statement_author: format!("\0{node}").into(),
+            seat: None,
+            waiting: VecDeque::new(),
+            open: VecDeque::new(),
+            claims: HashMap::new(),
+            locks: Locks::default(),
+            asked: HashMap::new(),
+            next_number: 0,
+            acknowledged_updates: 0,
+        }
+    }
+
+    pub fn submit(&mut self, write: Write) {
+        self.waiting.push_back(write);
+    }
+
+    pub fn has_waiting(&self) -> bool {
+        !self.waiting.is_empty()
+    }
+
+    pub fn producers(&self) -> usize {
+        self.claims.values().filter(|claim| claim.strong_count() > 0).count()
+    }
+
+    /// Prepares for an order. The receiver hears once it is granted in a tick that commits, and fails if the
+    /// generation ends first.
+    pub fn ask(&mut self, asked: Asked) -> Option<(Number, oneshot::Receiver<()>)> {
+        let (generation, _) = self.seat?;
+        let (grant, granted) = oneshot::channel();
+        self.next_number += 1;
+        self.asked.insert(self.next_number, (asked, grant));
+        Some((Number { generation, number: self.next_number }, granted))
+    }
+
+    pub fn forget(&mut self, number: Number) {
+        self.asked.remove(&number.number);
+    }
+
+    /// Starts a generation, once [`Self::commit`] has been told where the last one ended. If the cluster has committed
+    /// ticks without this node, others may have taken over its producers unseen.
+    pub fn enter(&mut self, generation: Generation, me: NodeId, missed_ticks: bool) {
+        for write in self.open.drain(..).flat_map(|tick| tick.writes).rev() {
+            self.waiting.push_front(write);
+        }
+        self.seat = Some((generation, me));
+        self.locks = Locks::default();
+        self.asked.clear();
+        if missed_ticks {
+            for claim in self.claims.drain().filter_map(|(_, claim)| claim.upgrade()) {
+                claim.end(unavailable("this node was left out for a while"));
+            }
+        }
+    }
+
+    /// Follows a tick's orders, and seals writes into it until they hold `limit` updates. `refusal` says why a table
+    /// can't be written, if it can't.
+    pub fn open(&mut self, tick: &Open, limit: usize, refusal: impl Fn(&Relation) -> Option<Error>) -> Sealed {
+        let Some((_, me)) = self.seat else { return Sealed::default() };
+        self.locks.expire(tick.time);
+        let mut granted = self.follow(&tick.orders, me);
+
+        let (mut sealed, mut writes, mut held_back) = (Sealed::default(), Vec::new(), Vec::new());
+        while sealed.updates < limit
+            && let Some(write) = self.waiting.pop_front()
+        {
+            match self.may_seal(&write, &refusal) {
+                Ok(true) => {
+                    self.seal(&write, &mut sealed);
+                    writes.push(write);
+                }
+                Ok(false) => held_back.push(write),
+                Err(why) => write.fail(why),
+            }
+        }
+        sealed.backlog = !self.waiting.is_empty();
+        held_back.into_iter().rev().for_each(|write| self.waiting.push_front(write));
+        sealed.inputs.extend(record(tick.time, &writes));
+
+        let own_locks = self.locks.grant(tick.time).into_iter().filter(|ticket| ticket.node == me);
+        granted.extend(own_locks.filter_map(|ticket| self.asked.remove(&ticket.number)).map(|(_, grant)| grant));
+        self.open.push_back(OpenTick { time: tick.time, writes, granted });
+        sealed
+    }
+
+    /// Acknowledges every open tick up to `through`.
+    pub fn commit(&mut self, through: Time) {
+        while let Some(tick) = self.open.pop_front_if(|tick| tick.time <= through) {
+            for write in tick.writes {
+                self.acknowledged_updates += write.updates() as u64;
+                _ = write.reply.send(Ok(tick.time));
+            }
+            tick.granted.into_iter().for_each(|grant| _ = grant.send(()));
+        }
+    }
+
+    /// Answers every write with an error, if one of them has waited too long for a commit.
+    pub fn give_up_if_stalled(&mut self, now: Instant, last_commit: Instant, why: impl Fn() -> String) {
+        self.claims.retain(|_, claim| claim.strong_count() > 0);
+        let writes = self.open.iter().flat_map(|tick| &tick.writes).chain(&self.waiting);
+        if writes.map(|write| write.arrived).min().is_none_or(|oldest| now < oldest.max(last_commit) + PATIENCE) {
+            return;
+        }
+        let why = why();
+        for write in self.open.iter_mut().flat_map(|tick| tick.writes.drain(..)) {
+            match write.author {
+                Author::Statement { .. } => write.fail(outcome_unknown(&why)),
+                Author::Producer { .. } => write.fail(unavailable(&why)),
+            }
+        }
+        self.waiting.drain(..).for_each(|write| write.fail(unavailable(&why)));
+    }
+
+    /// Returns the grants of this node's claims.
+    fn follow(&mut self, orders: &[control::Order], me: NodeId) -> Vec<oneshot::Sender<()>> {
+        let mut granted = Vec::new();
+        for control::Order { from, bytes } in orders {
+            match postcard::from_bytes(bytes) {
+                Ok(Order::Claim { number, producer }) => {
+                    if let Some(older) = self.claims.remove(producer.as_str()).and_then(|claim| claim.upgrade()) {
+                        older.end(Error::new(SUPERSEDED, format!("a newer stream has taken over \"{producer}\"")));
+                    }
+                    if *from == me
+                        && let Some((Asked::Claim(claim), grant)) = self.asked.remove(&number)
+                    {
+                        self.claims.insert(claim.producer.clone(), Arc::downgrade(&claim));
+                        granted.push(grant);
+                    }
+                }
+                Ok(Order::Lock { number, tables }) => self.locks.request(Ticket { node: *from, number }, tables),
+                Ok(Order::Unlock { number }) => {
+                    self.locks.release(Ticket { node: *from, number });
+                    if *from == me {
+                        self.asked.remove(&number);
+                    }
+                }
+                Err(error) => tracing::error!(%error, "an order can't be read, by any member"),
+            }
+        }
+        granted
+    }
+
+    /// Whether a write can go now, or must wait for another's lock.
+    fn may_seal(&self, write: &Write, refusal: impl Fn(&Relation) -> Option<Error>) -> Result<bool> {
+        let own = match &write.author {
+            Author::Producer { claim, .. } => claim.check().map(|()| None)?,
+            Author::Statement { lock } => lock.map(|lock| self.ticket_if_held(lock)).transpose()?,
+        };
+        if let Some(why) = write.parts.iter().find_map(|(table, _)| refusal(table)) {
+            return Err(why);
+        }
+        Ok(!write.parts.iter().any(|(table, _)| self.locks.closes(table.id, own)))
+    }
+
+    fn ticket_if_held(&self, lock: Number) -> Result<Ticket> {
+        let seat = self.seat.filter(|(generation, _)| *generation == lock.generation);
+        let ticket = seat.map(|(_, node)| Ticket { node, number: lock.number });
+        ticket.filter(|ticket| self.locks.is_held(*ticket)).ok_or_else(|| {
+            Error::new(SqlState::SERIALIZATION_FAILURE, "the lock on the tables was lost, so nothing was applied")
+                .with_detail("A lock lasts for 20 s, and ends when nodes join or leave.")
+                .with_hint("Run the transaction again.")
+        })
+    }
+
+    fn seal(&self, write: &Write, sealed: &mut Sealed) {
+        let producer = match &write.author {
+            Author::Statement { .. } => &self.statement_author,
+            Author::Producer { claim, .. } => &claim.producer,
+        };
+        for (table, updates) in &write.parts {
+            let (table, ordinal) = (ArrangementId(table.id.0), sealed.updates as u64);
+            sealed.inputs.push(Input { table, updates: updates.clone(), producer: producer.clone(), ordinal });
+            sealed.updates += updates.len();
+        }
+    }
+}
+
+/// The changes to the record of saved batches, which commit with the batches themselves.
+fn record(time: Time, writes: &[Write]) -> Option<Input> {
+    let mut changes = Vec::new();
+    for write in writes {
+        if let Author::Producer { claim, seq, hash, forgets } = &write.author {
+            changes.push((&*claim.producer, Saved { seq: *seq, time, hash: *hash }, 1));
+            changes.extend(forgets.map(|old| (&*claim.producer, old, -1)));
+        }
+    }
+    (!changes.is_empty()).then(|| saved::input(&changes))
+}
+
+/// Why `table` can't be written under this catalog and this many machines, if it can't.
+pub fn refusal(catalog: &sql::Catalog, writable: bool, table: &Relation) -> Option<Error> {
+    if !writable {
+        return Some(unavailable("too few machines are up to save a write on two of them"));
+    }
+    catalog.by_id(table.id).is_none().then(|| dropped(&table.name))
+}

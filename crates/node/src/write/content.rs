@@ -1,0 +1,86 @@
+//! A hash of a batch's rows, by which a resent batch is told from another with the same number.
+//!
+//! It depends on the table's name, and on the values and their order. It does not depend on how Arrow holds them:
+//! offsets, padding, or what lies under a NULL. Hashes are saved, so this is part of the stored format.
+
+use arrow::array::{Array, ArrayData, AsArray, RecordBatch};
+use arrow::datatypes::DataType;
+use xxhash_rust::xxh3::Xxh3Default;
+
+/// Hashes a signed batch, whose columns already have their table's types.
+pub fn hash(table: &str, signed: &RecordBatch) -> u64 {
+    let mut hasher = Xxh3Default::new();
+    hasher.update(table.as_bytes());
+    hasher.update(&(signed.num_rows() as u64).to_le_bytes());
+    for column in signed.columns() {
+        match column.nulls().filter(|nulls| nulls.null_count() > 0) {
+            None => hash_values(&mut hasher, column.as_ref()),
+            Some(nulls) => {
+                let present = arrow::array::BooleanArray::new(nulls.inner().clone(), None);
+                hash_values(&mut hasher, &present);
+                let values = arrow::compute::filter(column, &present).expect("the mask is the column's own");
+                hash_values(&mut hasher, values.as_ref());
+            }
+        }
+    }
+    hasher.digest()
+}
+
+/// Hashes a column that has no NULLs.
+fn hash_values(hasher: &mut Xxh3Default, column: &dyn Array) {
+    match column.data_type() {
+        DataType::Boolean => {
+            let words = column.as_boolean().values().bit_chunks();
+            words.iter_padded().for_each(|word| hasher.update(&word.to_le_bytes()));
+        }
+        DataType::Utf8 => hash_strings(hasher, column.as_string::<i32>().offsets(), column.as_string::<i32>().values()),
+        DataType::Binary => {
+            hash_strings(hasher, column.as_binary::<i32>().offsets(), column.as_binary::<i32>().values());
+        }
+        _ => hasher.update(fixed_width_bytes(&column.to_data())),
+    }
+}
+
+fn hash_strings(hasher: &mut Xxh3Default, offsets: &[i32], bytes: &[u8]) {
+    let lengths = Vec::from_iter(offsets.windows(2).flat_map(|pair| (pair[1] - pair[0]).to_le_bytes()));
+    hasher.update(&lengths);
+    hasher.update(&bytes[offsets[0] as usize..offsets[offsets.len() - 1] as usize]);
+}
+
+fn fixed_width_bytes(data: &ArrayData) -> &[u8] {
+    let width = data.data_type().primitive_width().expect("a table's other types have a fixed width");
+    &data.buffers()[0][data.offset() * width..][..data.len() * width]
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use arrow::array::{ArrayRef, BooleanArray, Int64Array, StringArray};
+    use std::sync::Arc;
+
+    fn batch(numbers: Int64Array, texts: &[Option<&str>], flags: &[bool]) -> RecordBatch {
+        let columns: [(&str, ArrayRef); 3] = [
+            ("n", Arc::new(numbers)),
+            ("t", Arc::new(StringArray::from(texts.to_vec()))),
+            ("f", Arc::new(BooleanArray::from(flags.to_vec()))),
+        ];
+        RecordBatch::try_from_iter(columns).unwrap()
+    }
+
+    #[test]
+    fn equal_rows_hash_alike_however_arrow_holds_them() {
+        let plain = batch(vec![Some(1), None].into(), &[Some("a"), Some("b")], &[true, false]);
+        let numbers = Int64Array::new(vec![7, 1, 99].into(), Some(vec![true, true, false].into()));
+        let sliced = batch(numbers, &[None, Some("a"), Some("b")], &[true, true, false]).slice(1, 2);
+        assert_eq!(hash("t", &plain), hash("t", &sliced));
+    }
+
+    #[test]
+    fn moving_a_null_or_the_end_of_a_string_changes_the_hash() {
+        let of = |numbers: [Option<i64>; 2], texts: [&str; 2]| {
+            hash("t", &batch(numbers.to_vec().into(), &texts.map(Some), &[true, true]))
+        };
+        assert_ne!(of([Some(1), None], ["a", "b"]), of([None, Some(1)], ["a", "b"]));
+        assert_ne!(of([Some(1), None], ["ab", ""]), of([Some(1), None], ["a", "b"]));
+    }
+}

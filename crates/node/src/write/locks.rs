@@ -1,0 +1,106 @@
+//! Which tables are closed to writes while a statement reads them and works out its changes.
+//!
+//! Every node gets the same requests in the same ticks, and leases run on the ticks' times, so every node has the
+//! same table without a word between them. A lock is granted *after* its tick is sealed. Its holder therefore reads
+//! all that came before, and writes that were held back get a tick between any two locks.
+
+use control::NodeId;
+use sql::RelationId;
+use trace::Time;
+
+/// How long a lock lasts, so that an idle transaction can't stop a table's producers for ever.
+const LEASE_MS: u64 = 20_000;
+
+/// Names a request. The number is never reused by its node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Ticket {
+    pub node: NodeId,
+    pub number: u64,
+}
+
+struct Request {
+    ticket: Ticket,
+    tables: Vec<RelationId>,
+    granted: Option<Time>,
+}
+
+/// One generation's locks, in the order in which they were asked for.
+#[derive(Default)]
+pub struct Locks(Vec<Request>);
+
+impl Locks {
+    pub fn request(&mut self, ticket: Ticket, tables: Vec<RelationId>) {
+        self.0.push(Request { ticket, tables, granted: None });
+    }
+
+    pub fn release(&mut self, ticket: Ticket) {
+        self.0.retain(|request| request.ticket != ticket);
+    }
+
+    pub fn expire(&mut self, now: Time) {
+        self.0.retain(|request| request.granted.is_none_or(|granted| now.0 < granted.0 + LEASE_MS));
+    }
+
+    /// Grants each request that shares no table with an earlier one, and returns those that are new.
+    pub fn grant(&mut self, now: Time) -> Vec<Ticket> {
+        let mut granted = Vec::new();
+        for index in 0..self.0.len() {
+            let (earlier, request) = (&self.0[..index], &self.0[index]);
+            let conflicts = |other: &Request| other.tables.iter().any(|table| request.tables.contains(table));
+            if request.granted.is_none() && !earlier.iter().any(conflicts) {
+                granted.push(request.ticket);
+                self.0[index].granted = Some(now);
+            }
+        }
+        granted
+    }
+
+    pub fn is_held(&self, ticket: Ticket) -> bool {
+        self.held().any(|request| request.ticket == ticket)
+    }
+
+    /// Whether a lock other than `own` holds `table`.
+    pub fn closes(&self, table: RelationId, own: Option<Ticket>) -> bool {
+        self.held().any(|request| Some(request.ticket) != own && request.tables.contains(&table))
+    }
+
+    fn held(&self) -> impl Iterator<Item = &Request> {
+        self.0.iter().filter(|request| request.granted.is_some())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const A: RelationId = RelationId(16);
+    const B: RelationId = RelationId(17);
+
+    fn ticket(number: u64) -> Ticket {
+        Ticket { node: NodeId(0), number }
+    }
+
+    #[test]
+    fn a_later_request_never_overtakes_one_that_shares_a_table() {
+        let mut locks = Locks::default();
+        locks.request(ticket(1), vec![A]);
+        locks.request(ticket(2), vec![A, B]);
+        locks.request(ticket(3), vec![B]);
+        assert_eq!(locks.grant(Time(1)), [ticket(1)]);
+        assert!(locks.closes(A, None) && !locks.closes(A, Some(ticket(1))) && !locks.closes(B, None));
+        locks.release(ticket(1));
+        assert_eq!(locks.grant(Time(2)), [ticket(2)]);
+    }
+
+    #[test]
+    fn a_lease_runs_from_the_grant() {
+        let mut locks = Locks::default();
+        locks.request(ticket(1), vec![A]);
+        locks.request(ticket(2), vec![A]);
+        locks.grant(Time(5));
+        locks.expire(Time(4 + LEASE_MS));
+        assert!(locks.is_held(ticket(1)));
+        locks.expire(Time(5 + LEASE_MS));
+        assert_eq!(locks.grant(Time(5 + LEASE_MS)), [ticket(2)]);
+    }
+}

@@ -1,0 +1,128 @@
+//! One stream of a producer's numbered batches, each of which takes effect exactly once.
+//!
+//! A stream begins with a claim that every member sees in one tick, and that stops older streams from sealing
+//! anything in that tick or later. Once the tick commits, the record of saved batches is therefore final but for what
+//! this stream adds, and the stream keeps its own view of it from there.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use futures::future::{BoxFuture, Shared};
+use futures::{FutureExt, TryFutureExt};
+use sql::{Error, Relation, Result, SqlState};
+use trace::Time;
+
+use super::admission::{Asked, Author, Claim, Order};
+use super::content;
+use super::saved::{REMEMBERED, Saved};
+use crate::core::Core;
+use crate::errors::{OUT_OF_SEQUENCE, unavailable};
+
+const LONGEST_NAME_BYTES: usize = 1024;
+
+/// The answer to a batch that has been queued.
+pub type Receipt = BoxFuture<'static, Result<Ack>>;
+
+/// Says that batch `seq` is saved, and took effect at `time`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Ack {
+    pub seq: u64,
+    pub time: Time,
+    pub duplicate: bool,
+}
+
+/// A batch that is saved, or on its way.
+struct Sent {
+    hash: u64,
+    time: Shared<BoxFuture<'static, Result<Time>>>,
+}
+
+/// One stream of a producer's batches. After any error the stream is over.
+pub struct Producer {
+    core: Arc<Core>,
+    claim: Arc<Claim>,
+    /// The batches just before `next`.
+    recent: VecDeque<Sent>,
+    next: u64,
+}
+
+impl Producer {
+    pub(crate) async fn claim(core: Arc<Core>, name: &str) -> Result<Self> {
+        if name.is_empty() || name.len() > LONGEST_NAME_BYTES || name.contains('\0') {
+            let rule = format!("a producer's name has 1 to {LONGEST_NAME_BYTES} bytes, none of them zero");
+            return Err(Error::new(SqlState::INVALID_PARAMETER_VALUE, rule));
+        }
+        let claimed = async {
+            let claim = loop {
+                let claim = Claim::new(name);
+                let order = |number: super::admission::Number| Order::Claim { number: number.number, producer: name.into() };
+                if core.ask(Asked::Claim(claim.clone()), order).await?.is_some() {
+                    break claim;
+                }
+            };
+            Ok::<_, Error>((claim, core.saved_batches(name).await?))
+        };
+        let (claim, saved) = core.patiently(claimed).await??;
+        let next = saved.last().map_or(1, |last| last.seq + 1);
+        let sent = |saved: Saved| Sent { hash: saved.hash, time: std::future::ready(Ok(saved.time)).boxed().shared() };
+        Ok(Self { core, claim, recent: saved.into_iter().map(sent).collect(), next })
+    }
+
+    /// Queues signed batch number `seq`, waiting while the cluster is busy. Await the receipts in order.
+    pub async fn send(&mut self, seq: u64, table: &Arc<Relation>, signed: RecordBatch) -> Result<Receipt> {
+        let hash = content::hash(&table.name, &signed);
+        if seq != self.next {
+            return self.recognise(seq, hash).await;
+        }
+        self.claim.check()?;
+        let forgets = match self.recent.front().filter(|_| self.recent.len() >= REMEMBERED) {
+            Some(oldest) => Some(Saved { seq: self.oldest(), time: oldest.time.clone().await?, hash: oldest.hash }),
+            None => None,
+        };
+        let author = Author::Producer { claim: self.claim.clone(), seq, hash, forgets };
+        let batches = [(table.clone(), signed)];
+        let outcome = tokio::select! {
+            outcome = self.core.submit(&batches, author) => outcome?,
+            why = self.ended() => return Err(why),
+        };
+
+        let time = outcome.unwrap_or_else(|_| Err(unavailable("the node is stopping"))).boxed().shared();
+        if forgets.is_some() {
+            self.recent.pop_front();
+        }
+        self.recent.push_back(Sent { hash, time: time.clone() });
+        self.next += 1;
+        Ok(time.map_ok(move |time| Ack { seq, time, duplicate: false }).boxed())
+    }
+
+    /// Completes, with the reason, when something else ends the stream: a newer stream, or a failure.
+    pub fn ended(&self) -> BoxFuture<'static, Error> {
+        let mut ended = self.claim.ended.subscribe();
+        Box::pin(async move {
+            let why = ended.wait_for(Option::is_some).await.ok().and_then(|why| why.clone());
+            why.unwrap_or_else(|| unavailable("the stream is closed"))
+        })
+    }
+
+    fn oldest(&self) -> u64 {
+        self.next - self.recent.len() as u64
+    }
+
+    /// Answers a batch whose number is not the next. It is a duplicate only once the first has been committed.
+    async fn recognise(&self, seq: u64, hash: u64) -> Result<Receipt> {
+        let first = seq.checked_sub(self.oldest()).and_then(|index| self.recent.get(usize::try_from(index).ok()?));
+        let problem = match first {
+            Some(first) if first.hash == hash => {
+                return Ok(first.time.clone().map_ok(move |time| Ack { seq, time, duplicate: true }).boxed());
+            }
+            Some(first) => format!("number {seq} was saved at time {} with other content", first.time.clone().await?),
+            None if seq == 0 => "numbers count from 1".to_owned(),
+            None if seq < self.next => format!("number {seq} is too old to check"),
+            None => format!("number {seq} leaves a gap"),
+        };
+        self.claim.check()?;
+        let message = format!("expected number {} from \"{}\": {problem}", self.next, self.claim.producer);
+        Err(Error::new(OUT_OF_SEQUENCE, message).with_hint("Nothing in this batch was applied."))
+    }
+}

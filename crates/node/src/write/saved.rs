@@ -1,0 +1,68 @@
+//! The record of each producer's last saved batches.
+//!
+//! It is a table like any other, keyed by the producer's name. A batch's row commits in the batch's own tick and is
+//! kept on the same copies, so the record and the data can never disagree.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray, StringArray, UInt64Array};
+use arrow::datatypes::{DataType, UInt64Type};
+use dataflow::{ArrangementId, Input, Plan, Reader};
+use serde::{Deserialize, Serialize};
+use trace::{Column, Read, Schema, Time, Updates};
+
+pub const TABLE: ArrangementId = ArrangementId(1);
+/// How many of a producer's batches are remembered, and how many it may have unanswered.
+pub const REMEMBERED: usize = 1024;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Saved {
+    pub seq: u64,
+    pub time: Time,
+    pub hash: u64,
+}
+
+fn schema() -> Schema {
+    let number = Column::new(DataType::UInt64, false);
+    Schema::new(vec![Column::new(DataType::Utf8, false)], vec![number; 3]).expect("these types are supported")
+}
+
+/// The catalog's plan, with this table added.
+pub fn added_to(plan: &Plan) -> Arc<Plan> {
+    let mut plan = plan.clone();
+    plan.add_table(TABLE, schema()).expect("catalogs leave the lowest ids free");
+    Arc::new(plan)
+}
+
+/// Signed rows of this table.
+pub fn input(changes: &[(&str, Saved, i64)]) -> Input {
+    let numbers = |of: fn(&Saved) -> u64| -> ArrayRef {
+        Arc::new(UInt64Array::from_iter_values(changes.iter().map(|(_, saved, _)| of(saved))))
+    };
+    let producers: ArrayRef = Arc::new(StringArray::from_iter_values(changes.iter().map(|(producer, ..)| producer)));
+    let columns = vec![producers, numbers(|s| s.seq), numbers(|s| s.time.0), numbers(|s| s.hash)];
+    let diffs = Vec::from_iter(changes.iter().map(|(.., diff)| *diff));
+    Input { table: TABLE, updates: Updates::new(columns, Time::MIN, diffs), producer: "".into(), ordinal: 0 }
+}
+
+fn key(producer: &str) -> [ArrayRef; 1] {
+    [Arc::new(StringArray::from(vec![producer]))]
+}
+
+/// Where a producer's rows are.
+pub fn place(producer: &str) -> u64 {
+    schema().places(&key(producer), 1).expect("the key fits the schema")[0]
+}
+
+/// A producer's saved batches as of `time`, in order.
+pub fn read(table: &Reader, producer: &str, time: Time) -> trace::Result<Vec<Saved>> {
+    let mut saved = Vec::new();
+    for matches in table.rows.probe(&key(producer), 1, Read::contents(time))? {
+        let updates = matches?.updates;
+        let number = |column: usize, row| updates.columns[column].as_primitive::<UInt64Type>().value(row);
+        let rows = 0..updates.len();
+        saved.extend(rows.map(|row| Saved { seq: number(1, row), time: Time(number(2, row)), hash: number(3, row) }));
+    }
+    saved.sort_by_key(|saved| saved.seq);
+    Ok(saved)
+}

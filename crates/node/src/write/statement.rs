@@ -1,0 +1,63 @@
+//! Writes that come from SQL statements, and the locks that make reading and then writing serializable.
+
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use sql::{Catalog, Relation, RelationId, Result};
+use trace::Time;
+
+use super::admission::{Asked, Author, Number, Order};
+use crate::core::Core;
+use crate::errors::outcome_unknown;
+
+/// Keeps other writers out of some tables, until it is dropped or its lease ends.
+pub struct Lock {
+    core: Arc<Core>,
+    number: Number,
+}
+
+impl Drop for Lock {
+    fn drop(&mut self) {
+        // If this fails, the generation is over and its locks with it; at worst the lease runs out.
+        _ = self.core.control.order(self.number.generation, Order::Unlock { number: self.number.number }.encode());
+    }
+}
+
+impl Core {
+    pub(crate) async fn write(&self, batches: &[(Arc<Relation>, RecordBatch)], lock: Option<&Lock>) -> Result<Time> {
+        let outcome = self.submit(batches, Author::Statement { lock: lock.map(|lock| lock.number) }).await?;
+        outcome.await.unwrap_or_else(|_| Err(outcome_unknown("the node is stopping")))
+    }
+
+    pub(crate) async fn lock(self: &Arc<Self>, relations: &[Arc<Relation>]) -> Result<Lock> {
+        let tables = tables_under(&self.progress.borrow().catalog, relations);
+        let locked = async {
+            loop {
+                // Made before the wait, so that a caller who gives up also withdraws the request.
+                let mut lock = None;
+                let order = |number: Number| {
+                    lock = Some(Lock { core: self.clone(), number });
+                    Order::Lock { number: number.number, tables: tables.clone() }
+                };
+                if let Some(((), lock)) = self.ask(Asked::Lock, order).await?.zip(lock) {
+                    return Ok(lock);
+                }
+            }
+        };
+        self.patiently(locked).await?
+    }
+}
+
+/// The tables that `relations` are, or are made from.
+fn tables_under(catalog: &Catalog, relations: &[Arc<Relation>]) -> Vec<RelationId> {
+    let mut pending = relations.to_vec();
+    let mut seen = std::collections::BTreeSet::new();
+    let mut tables = Vec::new();
+    while let Some(relation) = pending.pop() {
+        if seen.insert(relation.id) {
+            tables.extend(relation.is_table().then_some(relation.id));
+            pending.extend(relation.depends_on.iter().filter_map(|id| catalog.by_id(*id).cloned()));
+        }
+    }
+    tables
+}
