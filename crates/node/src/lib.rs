@@ -47,6 +47,10 @@ pub struct Config {
     pub copies: Option<u32>,
     /// A bound on the whole process.
     pub memory_bytes: Option<u64>,
+    /// Whether to listen for peers on every interface, and not only on the address's host.
+    pub listen_everywhere: bool,
+    /// With which nodes prove to each other that they belong.
+    pub tls: Option<Tls>,
 }
 
 /// A handle on the node. Clones share it, and the node runs as long as its process.
@@ -100,8 +104,8 @@ impl Node {
     }
 
     /// Applies signed batches (see `Relation::check`) to their tables, all at one time, which it returns.
-    pub async fn write(&self, batches: Vec<(Arc<Relation>, RecordBatch)>, lock: Option<&Lock>) -> Result<Time> {
-        self.0.write(&batches, lock).await
+    pub async fn write(&self, batches: Vec<(Arc<Relation>, RecordBatch)>, locks: &[Lock]) -> Result<Time> {
+        self.0.write(&batches, locks).await
     }
 
     /// Holds back all other writes to the tables that `relations` are made from, until the lock is dropped or 20 s

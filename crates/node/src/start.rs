@@ -29,7 +29,8 @@ pub async fn start(config: Config) -> Result<Arc<Core>> {
     })
     .await
     .map_err(fatal)?;
-    let network = Network::bind(NetworkConfig::new(config.address.clone())).await.map_err(fatal)?;
+    let Config { address, listen_everywhere, tls, .. } = config.clone();
+    let network = Network::bind(NetworkConfig { address, listen_everywhere, tls }).await.map_err(fatal)?;
     let joining = control_config(&config, &folder, &store).map_err(fatal)?;
     let (control, directives) = Control::start(joining, network.clone()).await.map_err(fatal)?;
 

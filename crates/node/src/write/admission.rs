@@ -70,7 +70,7 @@ pub enum Asked {
 }
 
 pub enum Author {
-    Statement { lock: Option<Number> },
+    Statement { locks: Vec<Number> },
     /// `forgets` is the batch that this one pushes out of the producer's record.
     Producer { claim: Arc<Claim>, seq: u64, hash: u64, forgets: Option<Saved> },
 }
@@ -273,13 +273,13 @@ impl Admission {
     /// Whether a write can go now, or must wait for another's lock.
     fn may_seal(&self, write: &Write, refusal: impl Fn(&Relation) -> Option<Error>) -> Result<bool> {
         let own = match &write.author {
-            Author::Producer { claim, .. } => claim.check().map(|()| None)?,
-            Author::Statement { lock } => lock.map(|lock| self.ticket_if_held(lock)).transpose()?,
+            Author::Producer { claim, .. } => claim.check().map(|()| Vec::new())?,
+            Author::Statement { locks } => locks.iter().map(|lock| self.ticket_if_held(*lock)).collect::<Result<_>>()?,
         };
         if let Some(why) = write.parts.iter().find_map(|(table, _)| refusal(table)) {
             return Err(why);
         }
-        Ok(!write.parts.iter().any(|(table, _)| self.locks.closes(table.id, own)))
+        Ok(!write.parts.iter().any(|(table, _)| self.locks.closes(table.id, &own)))
     }
 
     fn ticket_if_held(&self, lock: Number) -> Result<Ticket> {

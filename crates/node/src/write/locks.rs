@@ -60,8 +60,8 @@ impl Locks {
     }
 
     /// Whether a lock other than `own` holds `table`.
-    pub fn closes(&self, table: RelationId, own: Option<Ticket>) -> bool {
-        self.held().any(|request| Some(request.ticket) != own && request.tables.contains(&table))
+    pub fn closes(&self, table: RelationId, own: &[Ticket]) -> bool {
+        self.held().any(|request| !own.contains(&request.ticket) && request.tables.contains(&table))
     }
 
     fn held(&self) -> impl Iterator<Item = &Request> {
@@ -87,7 +87,7 @@ mod tests {
         locks.request(ticket(2), vec![A, B]);
         locks.request(ticket(3), vec![B]);
         assert_eq!(locks.grant(Time(1)), [ticket(1)]);
-        assert!(locks.closes(A, None) && !locks.closes(A, Some(ticket(1))) && !locks.closes(B, None));
+        assert!(locks.closes(A, &[]) && !locks.closes(A, &[ticket(1)]) && !locks.closes(B, &[]));
         locks.release(ticket(1));
         assert_eq!(locks.grant(Time(2)), [ticket(2)]);
     }
