@@ -99,7 +99,7 @@ async fn log_ticks(
                 if let Some(letter) = early.get_mut(owner).and_then(VecDeque::pop_front) {
                     break letter;
                 }
-                let (sender, letter) = post.receive().await;
+                let Some((sender, letter)) = post.receive().await else { return Ok(()) };
                 early.entry(sender).or_default().push_back(letter);
             };
             parts.extend(unfold(time, letter).ok_or_else(|| format!("a letter for tick {time} can't be read"))?);
