@@ -41,10 +41,7 @@ pub struct Workers(Vec<(mpsc::Sender<Job>, Thread)>);
 
 impl Workers {
     /// `report` is called on a worker's own thread.
-    pub fn start(
-        count: usize,
-        report: impl Fn(Generation, Event) + Clone + Send + 'static,
-    ) -> std::io::Result<Self> {
+    pub fn start(count: usize, report: impl Fn(Generation, Event) + Clone + Send + 'static) -> std::io::Result<Self> {
         let start = |index: usize| {
             let (jobs, queue) = mpsc::channel();
             let report = report.clone();

@@ -40,7 +40,8 @@ async fn tend(core: &Core, generation: Generation) {
 
 async fn tend_once(core: &Core, generation: Generation) -> Result<()> {
     // Ticks have begun only if every shard has been loaded. Until then, what looks spare may be the only copy.
-    let progress = core.until(|progress| progress.seat.as_ref().is_some_and(|seat| progress.committed > seat.era.start)).await;
+    let progress =
+        core.until(|progress| progress.seat.as_ref().is_some_and(|seat| progress.committed > seat.era.start)).await;
     let Some(seat) = progress.seat.filter(|seat| seat.era.generation == generation) else { return Ok(()) };
     let (store, kept) = (core.store.clone(), PlaceSet::from_iter(seat.era.kept_by(seat.me).map(|shard| shard.range)));
     blocking(move || store.forget(generation, &kept.complement())).await;

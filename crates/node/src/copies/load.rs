@@ -64,7 +64,13 @@ pub async fn load(
     }
 }
 
-async fn load_range(core: &Core, seat: &Seat, plan: &Arc<Plan>, shard: &Shard, range: PlaceRange) -> Result<(), String> {
+async fn load_range(
+    core: &Core,
+    seat: &Seat,
+    plan: &Arc<Plan>,
+    shard: &Shard,
+    range: PlaceRange,
+) -> Result<(), String> {
     let generation = seat.era.generation;
     let mut tables = Tables::new(plan.clone());
     for (source, piece) in find_pieces(core, seat, shard, range).await? {
@@ -91,7 +97,12 @@ async fn load_range(core: &Core, seat: &Seat, plan: &Arc<Plan>, shard: &Shard, r
 }
 
 /// What to read from which node. Other nodes are asked only if this node's own disk is not enough.
-async fn find_pieces(core: &Core, seat: &Seat, shard: &Shard, range: PlaceRange) -> Result<Vec<(Address, Piece)>, String> {
+async fn find_pieces(
+    core: &Core,
+    seat: &Seat,
+    shard: &Shard,
+    range: PlaceRange,
+) -> Result<Vec<(Address, Piece)>, String> {
     let (era, me) = (&seat.era, &core.config.address);
     let mut holdings = vec![core.store.holdings(era.generation).map_err(|error| error.to_string())?];
     let mut sources = vec![me.clone()];

@@ -27,9 +27,16 @@ const PAGE_BYTES: usize = 1 << 20;
 /// One item of a snapshot. Only a stream that reaches `End` is whole.
 #[derive(Serialize, Deserialize)]
 pub enum Page {
-    Begin { through: Time, since: BTreeMap<u64, Time> },
+    Begin {
+        through: Time,
+        since: BTreeMap<u64, Time>,
+    },
     /// `last` ends a sorted batch.
-    Chunks { table: u64, chunks: Vec<Bytes>, last: bool },
+    Chunks {
+        table: u64,
+        chunks: Vec<Bytes>,
+        last: bool,
+    },
     End,
 }
 
@@ -46,7 +53,11 @@ pub fn serve(core: &Arc<Core>) {
     core.network.serve(SIZES, move |_, (generation, ranges)| sizes(owner.clone(), generation, ranges));
 }
 
-pub fn read_disk(store: store::Store, generation: Generation, piece: Piece) -> impl Stream<Item = Result<Entry, String>> {
+pub fn read_disk(
+    store: store::Store,
+    generation: Generation,
+    piece: Piece,
+) -> impl Stream<Item = Result<Entry, String>> {
     let entries = async_stream::try_stream! {
         let open = move || store.read(generation, piece.range, piece.after, piece.through);
         let mut entries = blocking(open).await.map_err(|error| error.to_string())?;

@@ -41,8 +41,11 @@ fn add(mut spine: Spine, rows: &RecordBatch) -> Result<Spine> {
     spine.commit(Time::MIN);
     while spine.work(Fuel(rows.num_rows().max(1))) {}
     if spine.stats().stored_bytes > LIMIT_BYTES {
-        return Err(Error::new(SqlState::OUT_OF_MEMORY, "too many rows of this subscription have to be added up at once")
-            .with_hint("Select all the columns, or make the projection a materialized view and subscribe to that."));
+        return Err(Error::new(
+            SqlState::OUT_OF_MEMORY,
+            "too many rows of this subscription have to be added up at once",
+        )
+        .with_hint("Select all the columns, or make the projection a materialized view and subscribe to that."));
     }
     Ok(spine)
 }

@@ -136,9 +136,13 @@ impl Core {
         let poll = Poll { target, through, scans };
         loop {
             match self.network.call(&owner, POLL, &poll, OWNER_TIMEOUT).await.map_err(unavailable)?? {
-                Some(answers) if answers.len() == positions.len() => return Ok(positions.into_iter().zip(answers).collect()),
+                Some(answers) if answers.len() == positions.len() => {
+                    return Ok(positions.into_iter().zip(answers).collect());
+                }
                 Some(_) => return Err(Error::internal(format!("{owner} answered a poll only in part"))),
-                None if tickets.iter().all(|ticket| ticket.reply.is_closed()) => return Err(Error::internal("nobody waits")),
+                None if tickets.iter().all(|ticket| ticket.reply.is_closed()) => {
+                    return Err(Error::internal("nobody waits"));
+                }
                 None => {}
             }
         }

@@ -98,7 +98,10 @@ impl Core {
         let want = Want::Saved(producer.to_owned());
         let question = Question { arrangement: saved::TABLE, name: "producers".into(), span, want };
         let answers = self.clone().ask_owners(question, only(saved::place(producer))).try_collect::<Vec<_>>().await?;
-        Ok(answers.into_iter().flat_map(|rows| if let Rows::Saved(saved) = rows { saved } else { Vec::new() }).collect())
+        Ok(answers
+            .into_iter()
+            .flat_map(|rows| if let Rows::Saved(saved) = rows { saved } else { Vec::new() })
+            .collect())
     }
 
     fn ask_owners(self: Arc<Self>, question: Question, mut places: PlaceSet) -> BoxStream<'static, Result<Rows>> {
@@ -183,5 +186,9 @@ impl Core {
 enum Answer {
     Rows(Rows),
     /// The owner failed before it gave a row. `heard` says whether it spoke at all.
-    AskAgain { places: PlaceSet, last_heard: Instant, heard: bool },
+    AskAgain {
+        places: PlaceSet,
+        last_heard: Instant,
+        heard: bool,
+    },
 }

@@ -64,7 +64,10 @@ impl Core {
         let moved = || unavailable("the shard has moved");
         let caught_up = self.until(|progress| {
             let behind = |seat: &crate::core::Seat| seat.era.generation < target.generation;
-            progress.seat.as_ref().is_none_or(|seat| !behind(seat) && progress.catalog_version >= target.catalog_version)
+            progress
+                .seat
+                .as_ref()
+                .is_none_or(|seat| !behind(seat) && progress.catalog_version >= target.catalog_version)
         });
         let seat = caught_up.await.seat.ok_or_else(moved)?;
 
@@ -266,7 +269,8 @@ fn changes_for_all(readers: &[(Reader, PlaceSet)], scans: &[(Arc<Scan>, Time)], 
         let columns = BTreeSet::from_iter(group.iter().flat_map(|selection| selection.scan.columns()).copied());
         let columns = Vec::from_iter(columns);
         let read = Read::net_changes(after, through).project(columns.clone());
-        let mut cursor = readers.iter().flat_map(|(reader, places)| reader.rows.read(read.clone().within(places.clone())));
+        let mut cursor =
+            readers.iter().flat_map(|(reader, places)| reader.rows.read(read.clone().within(places.clone())));
         while group.iter().any(|selection| selection.rows.is_ok())
             && let Some(updates) = cursor.next()
         {

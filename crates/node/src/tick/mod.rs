@@ -203,16 +203,16 @@ impl Driver {
         let since = oldest_readable(since, &holds);
         let holds = Arc::new(holds.into_iter().map(|(id, time)| (ArrangementId(id), time)).collect());
         self.core.workers.tell_all(move |desk| {
- desk.worker.commit(time, since, &holds);
- desk.committed = time;
-});
+            desk.worker.commit(time, since, &holds);
+            desk.committed = time;
+        });
         if let Some(catalog) = catalog {
             self.adopt(&catalog).await?;
             let plan = self.plan.clone();
             self.core.workers.tell_all(move |desk| {
-desk.worker.set_plan(plan.clone());
-desk.plan = plan;
-});
+                desk.worker.set_plan(plan.clone());
+                desk.plan = plan;
+            });
         }
         self.core.progress.send_modify(|progress| {
             (progress.committed, progress.committed_at, progress.pressure) = (time, Instant::now(), pressure);
@@ -267,7 +267,11 @@ desk.plan = plan;
         for tick in unvoted.take_while(|tick| tick.synced && tick.workers_done == workers) {
             tick.voted = true;
             let (holds, pressure) = (self.core.holds.oldest(Instant::now()), self.gauge.pressure());
-            control.vote(generation, tick.time, Vote { holds, pressure, updates: tick.updates as u64, backlog: tick.backlog });
+            control.vote(
+                generation,
+                tick.time,
+                Vote { holds, pressure, updates: tick.updates as u64, backlog: tick.backlog },
+            );
         }
     }
 

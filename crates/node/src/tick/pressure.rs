@@ -26,7 +26,8 @@ impl Gauge {
             core.workers.tell_all(move |desk| desk.worker.set_pressure(pressed));
         }
         self.memory = memory;
-        self.disk_full = core.store.usage().is_ok_and(|disk| disk.free_bytes < DISK_RESERVE_BYTES.min(disk.capacity_bytes / 4));
+        self.disk_full =
+            core.store.usage().is_ok_and(|disk| disk.free_bytes < DISK_RESERVE_BYTES.min(disk.capacity_bytes / 4));
     }
 
     /// How much of a tick's `limit` may be used.

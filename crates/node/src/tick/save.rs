@@ -122,7 +122,8 @@ struct Contents {
 }
 
 fn fold(time: Time, parts: Vec<Part>) -> Vec<Bytes> {
-    let contents = Contents { time, parts: parts.iter().map(|part| (part.range, part.table, part.batch.len())).collect() };
+    let contents =
+        Contents { time, parts: parts.iter().map(|part| (part.range, part.table, part.batch.len())).collect() };
     let contents = postcard::to_stdvec(&contents).expect("contents are plain data");
     std::iter::once(contents.into()).chain(parts.into_iter().flat_map(|part| part.batch)).collect()
 }

@@ -70,9 +70,16 @@ pub enum Asked {
 }
 
 pub enum Author {
-    Statement { locks: Vec<Number> },
+    Statement {
+        locks: Vec<Number>,
+    },
     /// `forgets` is the batch that this one pushes out of the producer's record.
-    Producer { claim: Arc<Claim>, seq: u64, hash: u64, forgets: Option<Saved> },
+    Producer {
+        claim: Arc<Claim>,
+        seq: u64,
+        hash: u64,
+        forgets: Option<Saved>,
+    },
 }
 
 /// Updates that take effect at one time, or not at all.
@@ -274,7 +281,9 @@ impl Admission {
     fn may_seal(&self, write: &Write, refusal: impl Fn(&Relation) -> Option<Error>) -> Result<bool> {
         let own = match &write.author {
             Author::Producer { claim, .. } => claim.check().map(|()| Vec::new())?,
-            Author::Statement { locks } => locks.iter().map(|lock| self.ticket_if_held(*lock)).collect::<Result<_>>()?,
+            Author::Statement { locks } => {
+                locks.iter().map(|lock| self.ticket_if_held(*lock)).collect::<Result<_>>()?
+            }
         };
         if let Some(why) = write.parts.iter().find_map(|(table, _)| refusal(table)) {
             return Err(why);

@@ -56,7 +56,8 @@ impl Producer {
         let claimed = async {
             let claim = loop {
                 let claim = Claim::new(name);
-                let order = |number: super::admission::Number| Order::Claim { number: number.number, producer: name.into() };
+                let order =
+                    |number: super::admission::Number| Order::Claim { number: number.number, producer: name.into() };
                 if core.ask(Asked::Claim(claim.clone()), order).await?.is_some() {
                     break claim;
                 }

@@ -25,7 +25,8 @@ impl Drop for Lock {
 
 impl Core {
     pub(crate) async fn write(&self, batches: &[(Arc<Relation>, RecordBatch)], locks: &[Lock]) -> Result<Time> {
-        let outcome = self.submit(batches, Author::Statement { locks: locks.iter().map(|lock| lock.number).collect() }).await?;
+        let outcome =
+            self.submit(batches, Author::Statement { locks: locks.iter().map(|lock| lock.number).collect() }).await?;
         outcome.await.unwrap_or_else(|_| Err(outcome_unknown("the node is stopping")))
     }
 
