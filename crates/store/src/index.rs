@@ -126,6 +126,17 @@ impl Index {
         }
     }
 
+    /// Within a generation each segment goes on where the last ended. If not, one was lost or cut short.
+    pub fn breaks_between_segments(&self) -> Vec<Damage> {
+        let segments = || self.of_kind(Kind::Segment).filter(|segment| !segment.readable.is_empty());
+        let pairs = segments().zip(segments().skip(1)).filter(|(a, b)| a.origin.generation == b.origin.generation);
+        let breaks = pairs.filter_map(|(earlier, later)| {
+            let (after, through) = (earlier.spans.through(), later.spans.iter().map(|span| span.after).min()?);
+            (after < through).then(|| earlier.damage(Harm::Corrupt, Span::new(earlier.spans.places(), after, through)))
+        });
+        breaks.collect()
+    }
+
     /// Notes that a segment was cut to `bytes`.
     pub fn shorten(&mut self, number: u64, bytes: u64) {
         self.files.entry(number).and_modify(|listing| listing.bytes = bytes);

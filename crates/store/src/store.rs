@@ -81,6 +81,7 @@ impl Store {
             disk::sync(&File::open(&file.path).map_err(during("open", &file.path))?, &file.path)?;
         }
         index.add_surveyed(listings);
+        reports.extend(index.breaks_between_segments());
         reports.into_iter().for_each(|damage| index.report(damage));
         let index = Mutex::new(index);
         Ok(Self(Arc::new(Shared { directory, tail: Mutex::default(), index, scrubbed: Mutex::default() })))

@@ -1,3 +1,0 @@
-pub(crate) fn injected_failure() -> std::io::Result<()> {
-    Ok(())
-}

@@ -1,0 +1,39 @@
+//! The store against real files, with failures injected into the calls that change them.
+
+mod cases;
+mod model;
+
+use std::cell::Cell;
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+thread_local! {
+    /// How many calls this thread has made, and the number of the one that is to fail.
+    static CALLS: Cell<(u32, Option<u32>)> = const { Cell::new((0, None)) };
+}
+
+pub(crate) fn injected_failure() -> io::Result<()> {
+    let (made, failing) = CALLS.get();
+    CALLS.set((made + 1, failing));
+    if failing == Some(made) { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
+}
+
+/// Runs `work` with its call numbered `failing` made to fail, and also returns how many calls it made.
+fn with_failure<T>(failing: Option<u32>, work: impl FnOnce() -> T) -> (T, u32) {
+    CALLS.set((0, failing));
+    let result = work();
+    (result, CALLS.replace((0, None)).0)
+}
+
+/// Oldest first.
+fn files(directory: &Path) -> Vec<PathBuf> {
+    let mut paths: Vec<_> = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path()).collect();
+    paths.sort();
+    paths
+}
+
+fn edit(path: &Path, change: impl FnOnce(&mut Vec<u8>)) {
+    let mut bytes = fs::read(path).unwrap();
+    change(&mut bytes);
+    fs::write(path, bytes).unwrap();
+}

@@ -1,0 +1,317 @@
+//! Any history of ticks, generations, snapshots, failures, crashes and damage, against a plain map.
+//!
+//! Whatever happens, what the store claims reads back as exactly what was committed, or fails and is
+//! no longer claimed. And until its files are harmed, it claims everything that it said it had saved.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+use std::ops::Range;
+use std::path::PathBuf;
+
+use bytes::Bytes;
+use proptest::prelude::*;
+use proptest::sample::Index;
+use trace::{Generation, PlaceRange, PlaceSet, Time};
+
+use super::{edit, files, with_failure};
+use crate::{Entry, Error, Part, Store, TickRecord, cover};
+
+/// The places are cut into this many. A chunk's first byte says which of them it is in.
+const UNITS: u8 = 4;
+
+fn range(units: Range<u8>) -> PlaceRange {
+    let all: Vec<_> = PlaceRange::ALL.split(UNITS.into()).collect();
+    PlaceRange::new(all[usize::from(units.start)].first, all[usize::from(units.end) - 1].last)
+}
+
+fn unit(unit: u8) -> PlaceRange {
+    range(unit..unit + 1)
+}
+
+#[derive(Clone, Debug)]
+enum Step {
+    Tick { parts: Vec<(Range<u8>, usize)>, failing: Option<u32> },
+    Commit { leaving: usize },
+    Generation { missed_ticks: u8, held: Range<u8>, failing: Option<u32> },
+    Snapshot { units: Range<u8>, lag: usize, failing: Option<u32> },
+    Forget(Range<u8>),
+    Crash { torn_bytes: usize },
+    Backup,
+    Restore { over_newer_files: bool },
+    Flip { file: Index, at: Index, bit: u8 },
+    Truncate { file: Index, at: Index },
+    Delete(Index),
+    Scrub { budget_bytes: u64 },
+}
+
+fn step(harmful: bool) -> impl Strategy<Value = Step> {
+    let units = || prop_oneof![Just(0..UNITS), (0..UNITS, 0..UNITS).prop_map(|(a, b)| a.min(b)..a.max(b) + 1)];
+    let failing = |calls: u32| prop::option::weighted(0.15, 0..calls);
+    let bytes = prop_oneof![30 => 0..40usize, 5 => 5000..20_000usize, 1 => Just(400_000)];
+    let harm = prop_oneof![
+        any::<bool>().prop_map(|over_newer_files| Step::Restore { over_newer_files }),
+        (any::<Index>(), any::<Index>(), 0..8u8).prop_map(|(file, at, bit)| Step::Flip { file, at, bit }),
+        (any::<Index>(), any::<Index>()).prop_map(|(file, at)| Step::Truncate { file, at }),
+        any::<Index>().prop_map(Step::Delete),
+    ];
+    prop_oneof![
+        14 => (prop::collection::vec((units(), bytes), 0..3), failing(4))
+            .prop_map(|(parts, failing)| Step::Tick { parts, failing }),
+        6 => (0..3usize).prop_map(|leaving| Step::Commit { leaving }),
+        2 => (prop_oneof![3 => Just(0), 1 => 0..3u8], units(), failing(2))
+            .prop_map(|(missed_ticks, held, failing)| Step::Generation { missed_ticks, held, failing }),
+        3 => (units(), 0..3usize, failing(9)).prop_map(|(units, lag, failing)| Step::Snapshot { units, lag, failing }),
+        1 => units().prop_map(Step::Forget),
+        2 => (0..60usize).prop_map(|torn_bytes| Step::Crash { torn_bytes }),
+        1 => Just(Step::Backup),
+        1 => (1..30_000u64).prop_map(|budget_bytes| Step::Scrub { budget_bytes }),
+        3 => if harmful { harm.boxed() } else { Just(Step::Commit { leaving: 0 }).boxed() },
+    ]
+}
+
+struct World {
+    directory: tempfile::TempDir,
+    store: Store,
+    /// Of each generation that is over, from generation 0.
+    ends: Vec<Time>,
+    held: Range<u8>,
+    /// Every tick that is committed, or may yet be. Times are used again after a tick is voided.
+    ticks: BTreeMap<Time, Vec<Bytes>>,
+    committed: Time,
+    /// The units and ticks that the store has said are saved.
+    saved: BTreeSet<(u8, Time)>,
+    /// The bytes appended to the newest segment by a last tick that has not committed.
+    tail_bytes: usize,
+    backup: Vec<(PathBuf, Vec<u8>)>,
+    /// Whether there may be damage that the store has not seen.
+    harmed: bool,
+    chunks_made: u32,
+}
+
+impl World {
+    fn new() -> Self {
+        let directory = tempfile::tempdir().unwrap();
+        let store = Store::open(directory.path()).unwrap();
+        let mut world = Self {
+            directory,
+            store,
+            ends: Vec::new(),
+            held: 0..UNITS,
+            ticks: BTreeMap::new(),
+            committed: Time::MIN,
+            saved: BTreeSet::new(),
+            tail_bytes: 0,
+            backup: Vec::new(),
+            harmed: false,
+            chunks_made: 0,
+        };
+        world.end_generation();
+        world.enter();
+        world
+    }
+
+    fn generation(&self) -> Generation {
+        Generation(self.ends.len() as u64)
+    }
+
+    fn last_time(&self) -> Time {
+        self.ticks.last_key_value().map_or(Time::MIN, |(time, _)| *time)
+    }
+
+    fn end_generation(&mut self) {
+        self.ends.push(self.committed);
+        self.ticks.retain(|&time, _| time <= self.committed);
+        self.saved.retain(|&(_, time)| time <= self.committed);
+        self.tail_bytes = 0;
+    }
+
+    fn enter(&self) {
+        assert!(matches!(self.store.holdings(self.generation()), Err(Error::Behind(_))));
+        self.store.enter(self.generation(), self.committed, |generation| self.ends[generation.0 as usize]).unwrap();
+    }
+
+    fn restart(&mut self) {
+        self.store = Store::open(self.directory.path()).unwrap();
+        self.end_generation();
+        self.enter();
+    }
+
+    fn make_tick(&mut self, parts: &[(Range<u8>, usize)]) -> TickRecord {
+        let (previous, mut all) = (self.last_time(), Vec::new());
+        let time = Time(previous.0 + 1 + u64::from(self.chunks_made % 3));
+        for (units, bytes) in parts {
+            let batch = units.clone().map(|unit| {
+                self.chunks_made += 1;
+                Bytes::from([&[unit][..], &self.chunks_made.to_le_bytes(), &vec![unit; *bytes]].concat())
+            });
+            all.push(Part { range: range(units.clone()), table: 1, batch: batch.collect() });
+        }
+        self.ticks.insert(time, all.iter().flat_map(|part| part.batch.clone()).collect());
+        TickRecord { generation: self.generation(), previous, time, held: range(self.held.clone()).into(), parts: all }
+    }
+
+    fn tick(&mut self, parts: &[(Range<u8>, usize)], failing: Option<u32>) {
+        let record = self.make_tick(parts);
+        let log_bytes = |world: &Self| world.store.usage().unwrap().log_bytes as usize;
+        let before = log_bytes(self);
+        let (result, calls) = with_failure(failing, || self.store.append(&record));
+        assert_eq!(result.is_err(), failing.is_some_and(|failing| failing < calls));
+        self.tail_bytes = log_bytes(self) - before;
+        match result {
+            Ok(()) => self.saved.extend(self.held.clone().map(|unit| (unit, record.time))),
+            Err(_) => assert!(self.store.append(&record).is_err()),
+        }
+    }
+
+    fn snapshot(&mut self, units: Range<u8>, lag: usize, failing: Option<u32>) {
+        let Some((&through, _)) = self.ticks.range(..=self.committed).nth_back(lag) else { return };
+        let batch = self.truth(range(units.clone()), Time::MIN, through);
+        let (result, calls) = with_failure(failing, || {
+            let mut writer = self.store.snapshot(range(units.clone()), through, BTreeMap::new())?;
+            // A caller that overlooks a failure must still not be able to finish.
+            let _ = writer.write(1, &batch);
+            writer.finish()
+        });
+        assert_eq!(result.is_err(), failing.is_some_and(|failing| failing < calls));
+        if result.is_ok() {
+            let times = self.ticks.range(..=through);
+            self.saved.extend(times.flat_map(|(&time, _)| units.clone().map(move |unit| (unit, time))));
+        }
+    }
+
+    fn harm(&mut self, file: Index, change: impl FnOnce(&PathBuf)) {
+        let mut files = files(self.directory.path());
+        files.retain(|path| fs::metadata(path).unwrap().len() > 0);
+        if !files.is_empty() {
+            change(file.get(&files));
+            self.saved.clear();
+            self.harmed = true;
+            // Half of the time a running store meets the damage.
+            if file.index(2) == 0 {
+                self.restart();
+            } else {
+                self.end_generation();
+                self.enter();
+            }
+        }
+    }
+
+    fn take(&mut self, step: Step) {
+        match step {
+            Step::Tick { parts, failing } => self.tick(&parts, failing),
+            Step::Commit { leaving } => {
+                self.committed = self.committed.max(self.ticks.keys().nth_back(leaving).copied().unwrap_or_default());
+            }
+            Step::Generation { missed_ticks, held, failing } => {
+                self.end_generation();
+                for _ in 0..missed_ticks {
+                    self.committed = self.make_tick(&[(0..UNITS, 1)]).time;
+                    self.end_generation();
+                }
+                self.held = held;
+                with_failure(failing, || self.enter());
+            }
+            Step::Snapshot { units, lag, failing } => self.snapshot(units, lag, failing),
+            Step::Forget(units) => {
+                self.store.forget(self.generation(), &range(units.clone()).into());
+                self.saved.retain(|(unit, _)| !units.contains(unit));
+            }
+            Step::Crash { torn_bytes } => {
+                let newest = files(self.directory.path()).into_iter().rfind(|path| path.extension().unwrap() == "log");
+                if let Some(path) = newest.filter(|_| self.last_time() > self.committed) {
+                    edit(&path, |bytes| bytes.truncate(bytes.len() - torn_bytes.min(self.tail_bytes)));
+                }
+                self.restart();
+            }
+            Step::Backup => {
+                let files = files(self.directory.path()).into_iter();
+                self.backup = files.map(|path| (path.clone(), fs::read(path).unwrap())).collect();
+            }
+            Step::Restore { over_newer_files } => {
+                let removed = if over_newer_files { Vec::new() } else { files(self.directory.path()) };
+                removed.iter().for_each(|path| fs::remove_file(path).unwrap());
+                self.backup.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+                self.saved.clear();
+                self.harmed = true;
+                self.restart();
+            }
+            Step::Flip { file, at, bit } => self.harm(file, |path| edit(path, |bytes| *at.get_mut(bytes) ^= 1 << bit)),
+            Step::Truncate { file, at } => self.harm(file, |path| edit(path, |all| all.truncate(at.index(all.len())))),
+            Step::Delete(file) => self.harm(file, |path| fs::remove_file(path).unwrap()),
+            Step::Scrub { budget_bytes } => {
+                // The second pass is the first that is sure to start at the beginning.
+                (0..2).for_each(|_| while !self.store.scrub(budget_bytes).unwrap() {});
+                self.harmed = false;
+            }
+        }
+    }
+
+    fn truth(&self, range: PlaceRange, after: Time, through: Time) -> Vec<Bytes> {
+        let ticks = self.ticks.iter().filter(|&(&time, _)| after < time && time <= through);
+        let chunks = ticks.flat_map(|(_, chunks)| chunks).filter(|chunk| range.covers(unit(chunk[0])));
+        BTreeSet::from_iter(chunks.cloned()).into_iter().collect()
+    }
+
+    fn check_read(&self, range: PlaceRange, after: Time, through: Time) -> crate::Result<()> {
+        let (mut found, mut in_batch) = (Vec::new(), false);
+        for entry in self.store.read(self.generation(), range, after, through)? {
+            if let Entry::Chunks { places, chunks, last, .. } = entry? {
+                assert!(places.difference(&PlaceSet::from(range)).is_empty());
+                found.extend(chunks.into_iter().filter(|chunk| places.covers(unit(chunk[0]))));
+                in_batch = !last;
+            }
+        }
+        found.sort();
+        assert!(!in_batch && found == self.truth(range, after, through), "{range} after {after} through {through}");
+        Ok(())
+    }
+
+    fn check(&self) {
+        let holdings = self.store.holdings(self.generation()).unwrap();
+        for &(saved, time) in &self.saved {
+            assert!(holdings.iter().any(|h| h.range.covers(unit(saved)) && h.after < time && time <= h.through));
+        }
+        let whole = holdings.iter().map(|h| (h.range, h.after, h.through.min(self.committed)));
+        let logs =
+            holdings.iter().map(|h| (h.range, Time(h.after.max(h.snapshot).0 + 1), h.through.min(self.committed)));
+        let covered = cover(PlaceRange::ALL, self.committed, &[&holdings]).unwrap_or_default();
+        let reads = whole.chain(logs).chain(covered.iter().map(|piece| (piece.range, piece.after, piece.through)));
+        for (range, after, through) in reads {
+            if let Err(error) = self.check_read(range, after, through) {
+                assert!(self.harmed && matches!(error, Error::Damaged(_)), "{error}");
+                assert_ne!(self.store.holdings(self.generation()).unwrap(), holdings);
+                assert!(!self.store.take_damage().is_empty());
+                return self.check();
+            }
+        }
+    }
+}
+
+fn run(steps: Vec<(Step, bool)>) {
+    let mut world = World::new();
+    for (step, is_checked) in steps {
+        world.take(step);
+        if is_checked {
+            world.check();
+        }
+    }
+    world.check();
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(100))]
+
+    #[test]
+    fn all_that_was_saved_survives_crashes_and_failed_writes(
+        steps in prop::collection::vec((step(false), prop::bool::weighted(0.3)), 0..70),
+    ) {
+        run(steps);
+    }
+
+    #[test]
+    fn damage_and_old_disks_never_give_a_wrong_answer(
+        steps in prop::collection::vec((step(true), prop::bool::weighted(0.3)), 0..70),
+    ) {
+        run(steps);
+    }
+}
