@@ -15,6 +15,7 @@ pub struct Meter {
     created: Instant,
     preload: Duration,
     cpu_at_start: f64,
+    faults_at_start: u64,
     last_tick: Instant,
     ticks: Vec<Duration>,
 }
@@ -23,6 +24,7 @@ pub struct Meter {
 pub struct Usage {
     meter: Meter,
     cpu_seconds: f64,
+    page_faults: u64,
     peak_bytes: u64,
     final_bytes: u64,
 }
@@ -38,6 +40,7 @@ impl Meter {
             created: now,
             preload: Duration::ZERO,
             cpu_at_start: 0.0,
+            faults_at_start: 0,
             last_tick: now,
             ticks: Vec::new(),
         }
@@ -46,6 +49,7 @@ impl Meter {
     pub fn preload_done(&mut self) {
         self.preload = self.created.elapsed();
         self.cpu_at_start = cpu_seconds();
+        self.faults_at_start = page_faults();
         self.last_tick = Instant::now();
     }
 
@@ -58,6 +62,7 @@ impl Meter {
     pub fn finish(self) -> Usage {
         Usage {
             cpu_seconds: cpu_seconds() - self.cpu_at_start,
+            page_faults: page_faults() - self.faults_at_start,
             peak_bytes: status_bytes("VmHWM:").saturating_sub(self.input_bytes),
             final_bytes: status_bytes("VmRSS:").saturating_sub(self.input_bytes),
             meter: self,
@@ -94,6 +99,7 @@ pub fn report<T>(engine: &str, params: &Params, input: &Input<T>, usage: Usage, 
         "tick_p50_ms": tick_ms(50),
         "tick_p99_ms": tick_ms(99),
         "tick_max_ms": tick_ms(100),
+        "page_faults": usage.page_faults,
         "preload_ms": usage.meter.preload.as_millis() as u64,
         "input_rss_mib": usage.meter.input_bytes >> 20,
         "peak_rss_mib": usage.peak_bytes >> 20,
@@ -108,7 +114,6 @@ pub fn report<T>(engine: &str, params: &Params, input: &Input<T>, usage: Usage, 
 }
 
 fn prefault(mib: usize) {
-    // Larger blocks leave gaps in the allocator's arenas, which the run then has to touch itself.
     const BLOCK_MIB: usize = 8;
     let mut blocks: Vec<Vec<u8>> = (0..mib / BLOCK_MIB).map(|_| Vec::with_capacity(BLOCK_MIB << 20)).collect();
     blocks.par_iter_mut().for_each(|block| block.resize(BLOCK_MIB << 20, 1));
@@ -124,8 +129,16 @@ fn status_bytes(field: &str) -> u64 {
 /// User plus system time of all threads.
 fn cpu_seconds() -> f64 {
     const CLOCK_TICKS_PER_SECOND: f64 = 100.0;
+    (stat_field(14) + stat_field(15)) as f64 / CLOCK_TICKS_PER_SECOND
+}
+
+fn page_faults() -> u64 {
+    stat_field(10)
+}
+
+/// Numbered as in proc(5), where the command's name is the second.
+fn stat_field(number: usize) -> u64 {
     let stat = fs::read_to_string("/proc/self/stat").expect("procfs");
     let (_, fields) = stat.rsplit_once(')').expect("command name");
-    let utime_and_stime = fields.split_whitespace().skip(11).take(2);
-    utime_and_stime.map(|ticks| ticks.parse::<f64>().expect("clock ticks")).sum::<f64>() / CLOCK_TICKS_PER_SECOND
+    fields.split_whitespace().nth(number - 3).and_then(|field| field.parse().ok()).expect("a count")
 }

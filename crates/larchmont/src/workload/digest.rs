@@ -54,7 +54,7 @@ impl Sum for Digest {
 /// Odd, so that no multiple of it by a count vanishes.
 #[inline]
 fn hash(row: &[i64]) -> u64 {
-    row.iter().fold(0, |hash, &column| nth(hash ^ column as u64, 0)) | 1
+    scramble((0..).zip(row).fold(0, |sum, (index, &column)| nth(column as u64, index).wrapping_add(sum))) | 1
 }
 
 /// Checks what a digest can't see: that a group's totals are on one row, and an empty group has none.

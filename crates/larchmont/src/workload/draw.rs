@@ -29,6 +29,7 @@ impl Dice {
         Self { seed, thrown: 0 }
     }
 
+    #[inline]
     pub fn below(&mut self, bound: u64) -> u64 {
         self.thrown += 1;
         below(nth(self.seed, self.thrown), bound)
@@ -54,6 +55,7 @@ impl Zipf {
         Self { quantiles, ranks }
     }
 
+    #[inline]
     pub fn rank(&self, draw: u32) -> u32 {
         let index = (draw >> 24) as usize;
         let fraction = f64::from(draw & 0xff_ffff) / f64::from(1 << 24);

@@ -19,8 +19,8 @@ const YOUNG_RETRACTION_PERCENT: u64 = 80;
 const DETOUR_EIGHTHS: u64 = 3;
 const DETOUR_MS: u64 = 3_000;
 const HOT_DEPOT_MS: u64 = 60_000;
-/// Draws before an event is given up for want of a live parcel.
-const DRAWS: usize = 256;
+/// Slots that are drawn ahead at one go.
+const DRAWS: usize = 64;
 
 /// What the next batch is to be.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -67,6 +67,9 @@ pub struct Generator {
     /// The newest tenth of the live parcels, `young` in number, is in this slot and those after it.
     first_young: u64,
     young: u64,
+    /// Drawn ahead, and live when they were.
+    young_slots: Vec<u64>,
+    any_slots: Vec<u64>,
     route_versions: Vec<u8>,
     detours: VecDeque<Detour>,
 }
@@ -86,6 +89,8 @@ impl Generator {
             live,
             first_young: live - live / 10,
             young: live / 10,
+            young_slots: Vec::new(),
+            any_slots: Vec::new(),
             route_versions: vec![0; routes as usize],
             detours: VecDeque::new(),
         }
@@ -210,14 +215,23 @@ impl Generator {
         batch.routes.push((self.rows.route(slot, *version), 1));
     }
 
-    /// A live parcel: usually one of the newest tenth, and otherwise any.
+    /// A live parcel: usually one of the newest tenth, and otherwise any. If the draw fails, the event is skipped.
     fn pick(&mut self) -> Option<(u64, u8)> {
         let young = self.dice.below(100) < YOUNG_RETRACTION_PERCENT && self.young > 0;
-        let first = if young { self.first_young } else { 0 };
-        (0..DRAWS).take_while(|_| self.live > 0).find_map(|_| {
-            let slot = first + self.dice.below(self.parcels.slots() - first);
-            Some((slot, self.parcels.get(slot)?))
-        })
+        let (first, candidates) =
+            if young { (self.first_young, &mut self.young_slots) } else { (0, &mut self.any_slots) };
+        if candidates.is_empty() && self.live > 0 {
+            // Many at once and with no branch on the outcome, so that the cache misses overlap.
+            candidates.resize(DRAWS, 0);
+            let mut found = 0;
+            for _ in 0..DRAWS {
+                candidates[found] = first + self.dice.below(self.parcels.slots() - first);
+                found += usize::from(self.parcels.get(candidates[found]).is_some());
+            }
+            candidates.truncate(found);
+        }
+        let slot = candidates.pop()?;
+        Some((slot, self.parcels.get(slot)?))
     }
 
     fn count_in(&mut self, slot: u64) {

@@ -37,7 +37,7 @@ impl Rows {
     }
 
     /// Consecutive versions draw one of the depot, the route and the status afresh, in turn.
-    #[inline]
+    #[inline(always)]
     pub fn parcel(&self, slot: u64, version: u8, origin: Origin) -> Parcel {
         let id = self.id(slot);
         let seed = nth(self.parcel_seed, id);
@@ -68,6 +68,7 @@ impl Rows {
         slot * u64::from(self.workload.shares) + u64::from(self.share)
     }
 
+    #[inline]
     fn depot(&self, word: u64, hot_depot: u32) -> i32 {
         if self.workload.even_depots {
             return below(word, DEPOTS.into()) as i32;

@@ -4,6 +4,7 @@
 pub const VERSIONS: u8 = 15;
 const ABSENT: u8 = VERSIONS;
 const PAGE_SLOTS: u64 = 1024;
+const PAGE_BYTES: usize = PAGE_SLOTS as usize / 2;
 
 /// The state of the world when a parcel was created, which its row depends on.
 #[derive(Clone, Copy, Debug)]
@@ -13,24 +14,20 @@ pub struct Origin {
     pub hot_depot: u32,
 }
 
-#[derive(Clone)]
-struct Page {
-    origin: Origin,
-    nibbles: [u8; PAGE_SLOTS as usize / 2],
-}
-
 /// The version of the parcel in each slot, if there is one. Slots are never used twice.
 #[derive(Clone)]
 pub struct Versions {
-    pages: Vec<Page>,
+    nibbles: Vec<u8>,
+    /// One for each page of slots.
+    origins: Vec<Origin>,
     slots: u64,
 }
 
 impl Versions {
     /// `slots` parcels, each in its first version.
     pub fn new(slots: u64, origin: Origin) -> Self {
-        let page = Page { origin, nibbles: [0; _] };
-        Self { pages: vec![page; slots.div_ceil(PAGE_SLOTS) as usize], slots }
+        let pages = slots.div_ceil(PAGE_SLOTS) as usize;
+        Self { nibbles: vec![0; pages * PAGE_BYTES], origins: vec![origin; pages], slots }
     }
 
     pub fn slots(&self) -> u64 {
@@ -40,28 +37,25 @@ impl Versions {
     /// Adds a parcel in its first version. It shares the origin of the first parcel on its page.
     pub fn push(&mut self, origin: Origin) -> u64 {
         if self.slots.is_multiple_of(PAGE_SLOTS) {
-            self.pages.push(Page { origin, nibbles: [0; _] });
+            self.nibbles.extend([0; PAGE_BYTES]);
+            self.origins.push(origin);
         }
         self.slots += 1;
         self.slots - 1
     }
 
+    #[inline]
     pub fn origin(&self, slot: u64) -> Origin {
-        self.pages[(slot / PAGE_SLOTS) as usize].origin
+        self.origins[(slot / PAGE_SLOTS) as usize]
     }
 
+    #[inline]
     pub fn get(&self, slot: u64) -> Option<u8> {
-        let (page, byte, shift) = locate(slot);
-        Some((self.pages[page].nibbles[byte] >> shift) & 0xf).filter(|&version| version != ABSENT)
+        Some((self.nibbles[slot as usize / 2] >> (slot % 2 * 4)) & 0xf).filter(|&version| version != ABSENT)
     }
 
     pub fn set(&mut self, slot: u64, version: Option<u8>) {
-        let (page, byte, shift) = locate(slot);
-        let byte = &mut self.pages[page].nibbles[byte];
+        let (byte, shift) = (&mut self.nibbles[slot as usize / 2], slot % 2 * 4);
         *byte = (*byte & !(0xf << shift)) | (version.unwrap_or(ABSENT) << shift);
     }
-}
-
-fn locate(slot: u64) -> (usize, usize, u64) {
-    ((slot / PAGE_SLOTS) as usize, (slot % PAGE_SLOTS / 2) as usize, slot % 2 * 4)
 }
