@@ -5,9 +5,10 @@
 
 use std::sync::{Arc, mpsc};
 use std::thread::{self, Thread};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use dataflow::{ArrangementId, Event, Plan, Reader, Step, Worker};
+use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use trace::{Generation, Time};
 
@@ -37,7 +38,14 @@ struct WaitingReader {
 type Job = Box<dyn FnOnce(&mut Desk) + Send>;
 
 /// The node's workers. Their queues are bounded by their senders, each of which waits for an answer or for a tick.
-pub struct Workers(Vec<(mpsc::Sender<Job>, Thread)>);
+pub struct Workers(Vec<Handle>);
+
+struct Handle {
+    jobs: mpsc::Sender<Job>,
+    thread: Thread,
+    /// When the step that is under way began.
+    step_began: Arc<Mutex<Option<Instant>>>,
+}
 
 impl Workers {
     /// `report` is called on a worker's own thread.
@@ -45,8 +53,11 @@ impl Workers {
         let start = |index: usize| {
             let (jobs, queue) = mpsc::channel();
             let report = report.clone();
-            let work = move || run(&queue, report);
-            Ok((jobs, thread::Builder::new().name(format!("worker {index}")).spawn(work)?.thread().clone()))
+            let step_began = Arc::<Mutex<_>>::default();
+            let began = step_began.clone();
+            let work = move || run(&queue, &began, report);
+            let thread = thread::Builder::new().name(format!("worker {index}")).spawn(work)?.thread().clone();
+            Ok(Handle { jobs, thread, step_began })
         };
         (0..count).map(start).collect::<Result<_, _>>().map(Self)
     }
@@ -57,13 +68,18 @@ impl Workers {
 
     /// Has the worker with a given number look for work again.
     pub fn waker(&self) -> impl Fn(usize) + Send + Sync + 'static + use<> {
-        let threads = Vec::from_iter(self.0.iter().map(|(_, thread)| thread.clone()));
+        let threads = Vec::from_iter(self.0.iter().map(|handle| handle.thread.clone()));
         move |worker| threads[worker].unpark()
+    }
+
+    /// When the oldest step that is still under way began.
+    pub fn oldest_step(&self) -> Option<Instant> {
+        self.0.iter().filter_map(|handle| *handle.step_began.lock()).min()
     }
 
     /// Runs `job` on a worker's thread, after all that was sent before it.
     pub fn tell(&self, worker: usize, job: impl FnOnce(&mut Desk) + Send + 'static) {
-        let (jobs, thread) = &self.0[worker];
+        let Handle { jobs, thread, .. } = &self.0[worker];
         jobs.send(Box::new(job)).expect("a worker's thread lives as long as the process");
         thread.unpark();
     }
@@ -123,11 +139,12 @@ impl Drop for AbortOnPanic {
     }
 }
 
-fn run(queue: &mpsc::Receiver<Job>, report: impl Fn(Generation, Event)) {
+fn run(queue: &mpsc::Receiver<Job>, step_began: &Mutex<Option<Instant>>, report: impl Fn(Generation, Event)) {
     let _guard = AbortOnPanic;
     let mut desk = Desk::default();
     loop {
         let before = thread_cpu_time();
+        *step_began.lock() = Some(Instant::now());
         loop {
             match queue.try_recv() {
                 Ok(job) => job(&mut desk),
@@ -144,6 +161,7 @@ fn run(queue: &mpsc::Receiver<Job>, report: impl Fn(Generation, Event)) {
         desk.answer_readers();
         desk.longest_step = desk.longest_step.max(thread_cpu_time().saturating_sub(before));
         if step == Step::Idle {
+            *step_began.lock() = None;
             thread::park();
         }
     }

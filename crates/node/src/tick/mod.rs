@@ -28,6 +28,8 @@ use intake::Intake;
 use pressure::Gauge;
 
 const WATCH_PERIOD: Duration = Duration::from_millis(100);
+/// A stuck worker stalls every node's round, so only its own node can tell where the fault is.
+const LOOKS_UNTIL_STUCK: u32 = 100;
 
 /// What the driver hears from its own node. Each worker and task sends a bounded number for each open tick.
 pub enum Report {
@@ -74,6 +76,8 @@ pub struct Driver {
     plan: Arc<Plan>,
     intake: Intake,
     gauge: Gauge,
+    /// When the oldest step under way began, and how many times it has been seen.
+    oldest_step: (Option<Instant>, u32),
 }
 
 impl Driver {
@@ -82,6 +86,7 @@ impl Driver {
         Self {
             intake: Intake::new(core.workers.count()),
             gauge: Gauge::default(),
+            oldest_step: (None, 0),
             plan: saved::added_to(&catalog.plan()),
             catalog,
             catalog_version: 0,
@@ -277,6 +282,15 @@ impl Driver {
 
     fn watch(&mut self) {
         self.gauge.read(&self.core);
+        // Counted in looks, not in seconds, so that a pause of the whole process is not blamed on a worker.
+        let step = self.core.workers.oldest_step();
+        self.oldest_step =
+            (step, if step.is_some() && step == self.oldest_step.0 { self.oldest_step.1 + 1 } else { 0 });
+        if let Some(generation) =
+            self.generation.filter(|_| self.oldest_step.1 % LOOKS_UNTIL_STUCK == LOOKS_UNTIL_STUCK - 1)
+        {
+            self.hear(generation, Report::Trouble(Trouble::Unfit { reason: "a worker is stuck".into() }));
+        }
         let last_commit = self.core.progress.borrow().committed_at;
         self.core.admission.lock().give_up_if_stalled(Instant::now(), last_commit, || self.core.why_waiting());
     }
