@@ -8,12 +8,8 @@
 use crate::hash::Row;
 use crate::run::Run;
 use crate::scratch::Scratch;
-use crate::{Chunk, Cursor, Error, Merge, PlaceRange, Read, Result, Schema, Snapshot, Time, Updates, convert};
+use crate::{Chunk, Cursor, Error, Merge, PlaceRange, Read, Result, Schema, Snapshot, Time, Updates, convert, sort};
 use bytes::Bytes;
-
-/// Larger input is sorted in pieces that are then merged, since gathering from all of it would miss the cache.
-const SORT_ROWS: usize = 1 << 17;
-const SORT_BYTES: usize = 16 << 20;
 
 /// Sorted, consolidated updates. Cheap to clone.
 #[derive(Clone, Debug)]
@@ -34,34 +30,8 @@ impl Batch {
 
     /// Sorts and consolidates `updates`.
     pub fn sort(schema: &Schema, updates: &[Updates]) -> Result<Self> {
-        updates.iter().try_for_each(convert::check_lengths)?;
-        let mut pieces = Vec::new();
-        Scratch::with(schema, |scratch| {
-            let mut left: usize = updates.iter().map(Updates::len).sum();
-            let piece_rows = left.div_ceil(left.div_ceil(SORT_ROWS).max(1));
-            for part in updates {
-                for start in (0..part.len()).step_by(SORT_ROWS / 16) {
-                    let len = (part.len() - start).min(SORT_ROWS / 16);
-                    let rows = &mut scratch.window.rows;
-                    convert::import(schema, &part.slice(start, len), rows)?;
-                    left -= len;
-                    if left == 0 || rows.len() >= piece_rows || rows.heap_bytes() >= SORT_BYTES {
-                        pieces.push(Self::sort_piece(schema, scratch));
-                    }
-                }
-            }
-            Ok::<_, Error>(())
-        })?;
-        Self::merge(schema, &pieces)
-    }
-
-    fn sort_piece(schema: &Schema, Scratch { window, builder }: &mut Scratch) -> Self {
-        let mut chunks = Vec::new();
-        window.sort(schema);
-        builder.push(schema, window, &window.order, &mut chunks);
-        builder.flush(schema, &mut chunks);
-        window.reset(schema);
-        Self::of(schema, chunks)
+        let pieces = sort::sort(schema, updates)?.into_iter().map(|chunks| Self::of(schema, chunks));
+        Self::merge(schema, &Vec::from_iter(pieces))
     }
 
     /// Merges any number of batches of `schema` in one go. For bounded steps use [`Merge`].
@@ -166,7 +136,7 @@ impl Batch {
         let mut row = 0;
         for chunk in self.chunks() {
             while row < chunk.len() {
-                samples.push((chunk.row(row).place(&self.schema), chunk, row));
+                samples.push((chunk.place_at(row), chunk, row));
                 row = row.saturating_add(min_updates / 2);
             }
             row -= chunk.len();

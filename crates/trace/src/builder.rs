@@ -46,11 +46,22 @@ impl Builder {
         if is_whole { chunks.push(chunk.clone()) } else { chunk.unpack(rows, &mut self.rows) }
     }
 
+    /// Packs the ordered rows of `window`, at most [`MAX_ROWS`], as one chunk. No rows may be waiting.
+    pub fn pack_alone(&mut self, schema: &Schema, window: &Window) -> Chunk {
+        self.rows.gather(schema, &window.rows, &window.varying, &window.order);
+        self.pack(schema)
+    }
+
+    fn pack(&mut self, schema: &Schema) -> Chunk {
+        let chunk = chunk::encode(schema, &mut self.rows, &mut self.changes);
+        self.reset(schema);
+        chunk
+    }
+
     /// Makes a chunk of the rows that are waiting, if any are.
     pub fn flush(&mut self, schema: &Schema, chunks: &mut Vec<Chunk>) {
         if self.rows.len() > 0 {
-            chunks.push(chunk::encode(schema, &mut self.rows, &mut self.changes));
-            self.reset(schema);
+            chunks.push(self.pack(schema));
         }
     }
 

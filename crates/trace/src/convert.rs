@@ -4,10 +4,10 @@
 //! into signed 64-bit digits, so that small ones of either sign leave the upper lanes constant. A string is two words
 //! with its first sixteen bytes, their number, and a tail, so that short strings are handled as numbers are.
 
-use crate::rows::Rows;
+use crate::rows::{Rows, gather};
 use crate::{Column, Error, Result, Schema, Times, Updates, hash};
 use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, GenericByteArray, PrimitiveArray};
-use arrow::buffer::{BooleanBuffer, NullBuffer, OffsetBuffer};
+use arrow::buffer::{BooleanBuffer, NullBuffer, OffsetBuffer, ScalarBuffer};
 use arrow::datatypes::*;
 use std::borrow::Cow;
 use std::sync::Arc;
@@ -53,7 +53,7 @@ impl Schema {
     /// The place of each of `rows` keys. It depends only on their values and types, and is part of the stored format.
     pub fn places(&self, keys: &[ArrayRef], rows: usize) -> Result<Vec<u64>> {
         let mut places = Vec::new();
-        hash::places(self, &import_keys(self, keys, rows)?, 0..rows, &mut places);
+        hash::places(self, &import_keys(self, keys, rows)?, &mut places);
         Ok(places)
     }
 }
@@ -210,9 +210,9 @@ pub(crate) fn export(schema: &Schema, rows: &Rows, order: &[u32], columns: Optio
     let reader = Reader { rows, order, first: schema.time_lane(), nulls: None };
     let times = match rows.lane(schema.time_lane()).first() {
         Some(&time) if !rows.varies(schema.time_lane()) => Times::One(crate::Time(time)),
-        _ => Times::Each(reader.words(0).collect()),
+        _ => Times::Each(reader.values(0, |[time]| time)),
     };
-    Ok(Updates { columns, times, diffs: reader.words(1).map(|diff| diff as i64).collect() })
+    Ok(Updates { columns, times, diffs: reader.values(1, |[diff]| diff as i64) })
 }
 
 /// Some rows of one column's lanes.
@@ -239,9 +239,18 @@ impl Reader<'_> {
         data_type: &DataType,
         value: impl Fn([u64; LANES]) -> T::Native,
     ) -> ArrayRef {
-        let lanes: [&[u64]; LANES] = std::array::from_fn(|lane| self.rows.lane(self.first + lane));
-        let values = Vec::from_iter(self.order.iter().map(|&row| value(lanes.map(|words| words[row as usize]))));
-        Arc::new(PrimitiveArray::<T>::new(values.into(), self.nulls).with_data_type(data_type.clone()))
+        Arc::new(PrimitiveArray::<T>::new(self.values(0, value), self.nulls).with_data_type(data_type.clone()))
+    }
+
+    fn values<T: ArrowNativeType, const LANES: usize>(
+        &self,
+        first: usize,
+        value: impl Fn([u64; LANES]) -> T,
+    ) -> ScalarBuffer<T> {
+        let lanes: [&[u64]; LANES] = std::array::from_fn(|lane| self.rows.lane(self.first + first + lane));
+        let mut values = vec![T::default(); self.order.len()];
+        gather(self.order, &mut values, |row| value(std::array::from_fn(|lane| lanes[lane][row])));
+        values.into()
     }
 
     fn bytes<T: ByteArrayType<Offset = i32>>(self) -> Result<ArrayRef> {

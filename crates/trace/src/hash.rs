@@ -87,35 +87,51 @@ pub(crate) trait Row: Copy {
     }
 }
 
-/// Sets `places` to [`Row::place`] of each of the rows in `range`.
-pub(crate) fn places(schema: &Schema, rows: &Rows, range: Range<usize>, places: &mut Vec<u64>) {
+/// Sets `places` to [`Row::place`] of each row.
+pub(crate) fn places(schema: &Schema, rows: &Rows, places: &mut Vec<u64>) {
     let (hashed, piece) = place_lanes(schema);
-    hashes(schema, hashed, rows, range.clone(), places);
+    hashes(schema, hashed, rows, places);
     if let Some(lane) = piece {
-        offset_by_pieces(places, &rows.lane(lane)[range]);
+        offset_by_pieces(places, rows.lane(lane));
     }
 }
 
+/// Sets `states` to [`Row::hash`] of each row.
+pub(crate) fn hashes(schema: &Schema, lanes: Range<usize>, rows: &Rows, states: &mut Vec<u64>) {
+    states.resize(rows.len(), 0);
+    hash_stretches(schema, lanes, rows, states);
+}
+
 vectorised! {
-    /// Sets `states` to [`Row::hash`] of each of the rows in `range`.
-    pub(crate) fn hashes(schema: &Schema, lanes: Range<usize>, rows: &Rows, range: Range<usize>, states: &mut Vec<u64>) {
-        states.clear();
-        states.resize(range.len(), SEED);
-        for lane in lanes {
-            let pairs = states.iter_mut().zip(&rows.lane(lane)[range.clone()]);
-            match schema.lanes()[lane] {
-                Lane::Null => pairs.for_each(|(state, &word)| *state = step_null(*state, word)),
-                Lane::Word => pairs.for_each(|(state, &word)| *state = step(*state, word)),
-                Lane::Tail if rows.has_tails() => {
-                    pairs.for_each(|(state, &word)| *state = step_tail(*state, rows.tail(word)));
+    fn hash_stretches(schema: &Schema, lanes: Range<usize>, rows: &Rows, states: &mut [u64]) {
+        // A stretch's states stay in the first-level cache while the lanes pass.
+        const STRETCH: usize = 512;
+        for (start, states) in (0..).step_by(STRETCH).zip(states.chunks_mut(STRETCH)) {
+            states.fill(SEED);
+            for lane in lanes.clone() {
+                let pairs = states.iter_mut().zip(&rows.lane(lane)[start..]);
+                match schema.lanes()[lane] {
+                    Lane::Null => for (state, &word) in pairs {
+                        *state = step_null(*state, word);
+                    },
+                    Lane::Word => for (state, &word) in pairs {
+                        *state = step(*state, word);
+                    },
+                    Lane::Tail if rows.has_tails() => for (state, &word) in pairs {
+                        *state = step_tail(*state, rows.tail(word));
+                    },
+                    Lane::Tail => {}
                 }
-                Lane::Tail => {}
+            }
+            for state in states {
+                *state = finish(*state);
             }
         }
-        states.iter_mut().for_each(|state| *state = finish(*state));
     }
 
     fn offset_by_pieces(places: &mut [u64], pieces: &[u64]) {
-        places.iter_mut().zip(pieces).for_each(|(place, &piece)| *place = offset_by_piece(*place, piece));
+        for (place, &piece) in places.iter_mut().zip(pieces) {
+            *place = offset_by_piece(*place, piece);
+        }
     }
 }

@@ -13,7 +13,8 @@
 //! chunks ── sweep or probe ─▶┘                               └── builder ──▶ chunks
 //! ```
 
-/// Compiles each function for several vector units, and picks among them when the program runs.
+/// Compiles each function for several vector units, and picks among them when the program runs. They use plain
+/// loops, since a closure in such a function can't be inlined into an iterator's method.
 macro_rules! vectorised {
     ($($function:item)*) => {$(
         #[multiversion::multiversion(targets("x86_64+avx512f+avx512dq+avx512vl+avx512bw+bmi2", "x86_64+avx2+bmi2"))]
@@ -38,6 +39,7 @@ mod run;
 mod schema;
 mod scratch;
 mod snapshot;
+mod sort;
 mod spine;
 mod sweep;
 mod time;

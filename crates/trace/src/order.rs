@@ -1,106 +1,139 @@
-//! Puts rows in order by sorting or merging one packed word for each, without touching their lanes.
+//! Puts rows nearly in order by sorting or merging one packed word for each, without touching their lanes.
 //!
-//! A [`SortWord`] is a row's place, the hash of its value, and its index. Whatever the input, the result is a
-//! permutation of it.
+//! A word holds the leading bits of a row's place (counted from the least place present), the leading bits of its
+//! value's hash, and its index. Rows whose words agree in the first part, or in the first two, may still be out of
+//! order among themselves; the caller checks for that, and it is rare. Whatever the input, the result is a permutation.
 
 use std::hint::select_unpredictable;
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct SortWord(u128);
-
-impl SortWord {
-    #[inline(always)]
-    pub fn new(place: u64, value_hash: u64, row: usize) -> Self {
-        Self(u128::from(place) << 64 | u128::from(value_hash >> 32 << 32 | row as u64))
-    }
-
-    #[inline(always)]
-    pub fn place(self) -> u64 {
-        (self.0 >> 64) as u64
-    }
-
-    #[inline(always)]
-    pub fn value_hash(self) -> u32 {
-        (self.0 >> 32) as u32
-    }
-
-    #[inline(always)]
-    pub fn row(self) -> u32 {
-        self.0 as u32
-    }
-
-    /// Whether the two rows may be equal, times aside.
-    #[inline(always)]
-    pub fn ties_with(self, other: Self) -> bool {
-        (self.place() ^ other.place()) | u64::from(self.value_hash() ^ other.value_hash()) == 0
-    }
-}
-
-/// Sorts `words`, using `spare`, which is as long.
-///
-/// Places and hashes are uniform, so three counting passes over their leading bits leave almost nothing out of order.
-pub(crate) fn sort(words: &mut Vec<SortWord>, spare: &mut Vec<SortWord>) {
-    if words.len() < 512 || words.is_sorted() {
-        return words.sort_unstable();
-    }
-    let differing = words.iter().fold(0, |bits, word| bits | (word.place() ^ words[0].place()));
-    let digit_bits = (words.len().ilog2() + 6).div_ceil(2).min(DIGIT_BITS);
-    let skip = (64 - differing.leading_zeros()).saturating_sub(2 * digit_bits);
-    let mask = (1 << digit_bits) - 1;
-    let digits = |word: SortWord| {
-        let leading = (word.place() >> skip) as usize;
-        [word.value_hash() as usize >> (32 - digit_bits), leading & mask, leading >> digit_bits & mask]
-    };
-    let mut counts = [[0u32; 1 << DIGIT_BITS]; 3];
-    for &word in words.iter() {
-        counts.iter_mut().zip(digits(word)).for_each(|(counts, digit)| counts[digit % (1 << DIGIT_BITS)] += 1);
-    }
-    let [by_hash, by_low, by_high] = &mut counts;
-    distribute(words, spare, &mut by_hash[..=mask], |word| digits(word)[0]);
-    distribute(words, spare, &mut by_low[..=mask], |word| digits(word)[1]);
-    distribute(words, spare, &mut by_high[..=mask], |word| digits(word)[2]);
-
-    let mut at = 1;
-    while let Some(ahead) = words[at - 1..].windows(2).position(|pair| pair[0] > pair[1]) {
-        at += ahead;
-        let leading = words[at].place() >> skip;
-        let is_alike = |word: &&SortWord| word.place() >> skip == leading;
-        let start = at - words[..at].iter().rev().take_while(is_alike).count();
-        at += words[at..].iter().take_while(is_alike).count();
-        words[start..at].sort_unstable();
-    }
-}
-
 const DIGIT_BITS: u32 = 11;
 
-/// One stable counting pass.
+#[derive(Default)]
+pub(crate) struct Order {
+    pub words: Vec<u64>,
+    spare: Vec<u64>,
+    pub fields: Fields,
+}
+
+/// Where the parts of a word start. The index starts at bit 0.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Fields {
+    hash: u32,
+    place: u32,
+    end: u32,
+}
+
+impl Fields {
+    #[inline(always)]
+    pub fn row(self, word: u64) -> u32 {
+        (word & ((1 << self.hash) - 1)) as u32
+    }
+
+    /// Whether two rows may have the same key.
+    #[inline(always)]
+    pub fn share_place(self, a: u64, b: u64) -> bool {
+        (a ^ b) >> self.place == 0
+    }
+
+    /// Whether two rows may be equal, times aside.
+    #[inline(always)]
+    pub fn tie(self, a: u64, b: u64) -> bool {
+        (a ^ b) >> self.hash == 0
+    }
+}
+
+impl Order {
+    /// Makes a word for each row, from its place and the upper half of its hash. Without hashes, places get all the bits.
+    pub fn pack(&mut self, places: &[u64], hashes: Option<&[u64]>) {
+        let (least, greatest) = bounds(places);
+        let spread_bits = 64 - greatest.wrapping_sub(least).leading_zeros();
+        let row_bits = usize::BITS - places.len().leading_zeros();
+        let free_bits = 63 - row_bits;
+        let place_bits = spread_bits.min(if hashes.is_some() { free_bits / 2 + 3 } else { free_bits });
+        let hash_bits = if hashes.is_some() { (free_bits - place_bits).min(32) } else { 0 };
+        self.fields = Fields { hash: row_bits, place: row_bits + hash_bits, end: row_bits + hash_bits + place_bits };
+        self.words.resize(places.len(), 0);
+        self.spare.resize(places.len(), 0);
+        pack(self.fields, (least, spread_bits - place_bits), places, hashes.unwrap_or(places), &mut self.words);
+    }
+
+    /// Sorts the words. Places and hashes are uniform, so three counting passes over their leading bits leave almost
+    /// nothing out of order.
+    pub fn sort(&mut self) {
+        let Self { words, spare, fields } = self;
+        if words.len() < 256 || words.is_sorted() {
+            return words.sort_unstable();
+        }
+        let digit_bits = (words.len().ilog2() + 6).div_ceil(2).min(DIGIT_BITS);
+        let leading = fields.end.saturating_sub(2 * digit_bits).max(fields.hash);
+        let of_hash = fields.place.min(leading).saturating_sub(digit_bits).max(fields.hash);
+        let (shifts, mask) = ([of_hash, leading, leading + digit_bits], (1 << digit_bits) - 1);
+        let mut counts = [[0u32; 1 << DIGIT_BITS]; 3];
+        for &word in words.iter() {
+            for (counts, shift) in counts.iter_mut().zip(shifts) {
+                counts[(word >> shift) as usize & mask & ((1 << DIGIT_BITS) - 1)] += 1;
+            }
+        }
+        for (counts, shift) in counts.iter_mut().zip(shifts) {
+            if distribute(words, spare, &mut counts[..=mask], shift) {
+                std::mem::swap(words, spare);
+            }
+        }
+        let mut at = 1;
+        while let Some(ahead) = words[at - 1..].windows(2).position(|pair| pair[0] > pair[1]) {
+            at += ahead;
+            let is_alike = |word: &&u64| (**word ^ words[at]) >> leading == 0;
+            let (before, after) =
+                (words[..at].iter().rev().take_while(is_alike), words[at..].iter().take_while(is_alike));
+            let alike = at - before.count()..at + after.count();
+            at = alike.end;
+            words[alike].sort_unstable();
+        }
+    }
+
+    /// Merges the words, which are in sorted runs of the given lengths.
+    pub fn merge(&mut self, runs: &[usize]) {
+        merge_tree(&mut self.words, &mut self.spare, runs, false);
+    }
+}
+
+vectorised! {
+    /// The least and the greatest of `words`.
+    pub(crate) fn bounds(words: &[u64]) -> (u64, u64) {
+        let (mut least, mut greatest) = (u64::MAX, 0);
+        for &word in words {
+            (least, greatest) = (least.min(word), greatest.max(word));
+        }
+        (least, greatest)
+    }
+
+    fn pack(fields: Fields, scale: (u64, u32), places: &[u64], hashes: &[u64], words: &mut [u64]) {
+        let ((least, dropped_bits), hash_bits) = (scale, fields.place - fields.hash);
+        for (row, (word, (place, hash))) in words.iter_mut().zip(places.iter().zip(hashes)).enumerate() {
+            let (place, hash) = (place.wrapping_sub(least) >> dropped_bits, hash >> 32 >> (32 - hash_bits));
+            *word = place << fields.place | hash << fields.hash | row as u64;
+        }
+    }
+}
+
+/// One stable counting pass, unless all words have the same digit. `counts` has one entry for each digit.
 #[inline(always)]
-fn distribute(
-    words: &mut Vec<SortWord>,
-    spare: &mut Vec<SortWord>,
-    counts: &mut [u32],
-    digit: impl Fn(SortWord) -> usize,
-) {
-    if counts[digit(words[0])] as usize == words.len() {
-        return;
+fn distribute(words: &[u64], out: &mut [u64], counts: &mut [u32], shift: u32) -> bool {
+    let mask = counts.len() - 1;
+    if counts[(words[0] >> shift) as usize & mask] as usize == words.len() {
+        return false;
     }
     counts.iter_mut().fold(0, |start, count| start + std::mem::replace(count, start));
-    let out = &mut spare[..];
-    for &word in words.iter() {
-        let next = &mut counts[digit(word)];
+    for &word in words {
+        let next = &mut counts[(word >> shift) as usize & mask];
         out[*next as usize] = word;
         *next += 1;
     }
-    std::mem::swap(words, spare);
-}
-
-/// Merges the sorted runs of `words` that have the given lengths, using `spare`, which is as long.
-pub(crate) fn merge(words: &mut [SortWord], spare: &mut [SortWord], runs: &[usize]) {
-    merge_tree(words, spare, runs, false);
+    true
 }
 
 /// Leaves the result in `spare` if `to_spare`, and otherwise in `words`.
-fn merge_tree(words: &mut [SortWord], spare: &mut [SortWord], runs: &[usize], to_spare: bool) {
+fn merge_tree(words: &mut [u64], spare: &mut [u64], runs: &[usize], to_spare: bool) {
     if runs.len() <= 1 {
         if to_spare {
             spare.copy_from_slice(words);
@@ -119,7 +152,7 @@ fn merge_tree(words: &mut [SortWord], spare: &mut [SortWord], runs: &[usize], to
 }
 
 /// Works from both ends at once and without branches, since each step waits for the comparison before it.
-fn merge_two<'a>(mut left: &'a [SortWord], mut right: &'a [SortWord], mut out: &mut [SortWord]) {
+fn merge_two<'a>(mut left: &'a [u64], mut right: &'a [u64], mut out: &mut [u64]) {
     loop {
         // With this few steps neither end can run out, or meet the other.
         let steps = left.len().min(right.len()) / 2;
@@ -130,12 +163,19 @@ fn merge_two<'a>(mut left: &'a [SortWord], mut right: &'a [SortWord], mut out: &
         let (rest, back) = rest.split_at_mut(rest.len() - steps);
         let (mut left_front, mut right_front, mut left_back, mut right_back) = (0, 0, left.len() - 1, right.len() - 1);
         for (first, last) in front.iter_mut().zip(back.iter_mut().rev()) {
-            let (a, b) = (left[left_front], right[right_front]);
+            // SAFETY: each index has moved fewer than `steps` times from its end, and `steps` is within both lengths.
+            let [a, b, y, z] = unsafe {
+                [
+                    *left.get_unchecked(left_front),
+                    *right.get_unchecked(right_front),
+                    *left.get_unchecked(left_back),
+                    *right.get_unchecked(right_back),
+                ]
+            };
             *first = select_unpredictable(a < b, a, b);
             (left_front, right_front) = (left_front + usize::from(a < b), right_front + usize::from(a >= b));
-            let (a, b) = (left[left_back], right[right_back]);
-            *last = select_unpredictable(a < b, b, a);
-            (left_back, right_back) = (left_back - usize::from(a >= b), right_back - usize::from(a < b));
+            *last = select_unpredictable(y < z, z, y);
+            (left_back, right_back) = (left_back - usize::from(y >= z), right_back - usize::from(y < z));
         }
         (left, right, out) = (&left[left_front..=left_back], &right[right_front..=right_back], rest);
     }
@@ -147,4 +187,26 @@ fn merge_two<'a>(mut left: &'a [SortWord], mut right: &'a [SortWord], mut out: &
         (many, out) = (&many[before..], &mut out[before + 1..]);
     }
     out.copy_from_slice(many);
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::vec;
+
+    proptest::proptest! {
+        #[test]
+        fn merging_gives_what_sorting_does_and_loses_nothing_of_unsorted_runs(
+            mut runs in vec(vec(0..1000u64, 0..80), 1..10),
+            is_sorted: bool,
+        ) {
+            runs.iter_mut().filter(|_| is_sorted).for_each(|run| run.sort());
+            let (mut merged, mut sorted) = (runs.concat(), runs.concat());
+            super::merge_tree(&mut merged, &mut sorted.clone(), &Vec::from_iter(runs.iter().map(Vec::len)), false);
+            sorted.sort();
+            if !is_sorted {
+                merged.sort();
+            }
+            assert_eq!(merged, sorted);
+        }
+    }
 }

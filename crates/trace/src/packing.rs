@@ -58,9 +58,19 @@ impl Packing {
     pub fn unpack(self, packed: &[u8], range: Range<usize>, out: &mut [u64]) {
         if self.bits == 0 {
             out[..range.len()].fill(self.base);
-        } else {
+        } else if !range.is_empty() {
             unpack(self, packed.as_chunks().0, range, out);
         }
+    }
+
+    #[inline(always)]
+    fn group(self, blocks: &[Block], group: usize) -> [u64; GROUP] {
+        let (low, high, skip) = self.locate(blocks, group);
+        let mut words = [0; GROUP];
+        for (i, word) in words.iter_mut().enumerate() {
+            *word = self.word(stream(low, i), stream(high, i), skip);
+        }
+        words
     }
 
     /// The two blocks that hold a group's bits, and how many bits of the first precede them.
@@ -122,20 +132,26 @@ vectorised! {
     }
 
     fn unpack(packing: Packing, blocks: &[Block], range: Range<usize>, out: &mut [u64]) {
-        let aligned = range.start.next_multiple_of(GROUP).min(range.end);
-        let (head, out) = out.split_at_mut(aligned - range.start);
-        for (word, index) in head.iter_mut().zip(range.start..) {
-            *word = packing.get(blocks.as_flattened(), index);
+        let (first, unwanted) = (range.start / GROUP, range.start % GROUP);
+        let mut head = [0; 2 * GROUP];
+        head[..GROUP].copy_from_slice(&packing.group(blocks, first));
+        out[..GROUP].copy_from_slice(&head[unwanted..][..GROUP]);
+        // Readers go on to the next range of the same length, and its blocks are in too many places to be guessed.
+        let ahead = (range.len() * usize::from(packing.bits)).div_ceil(64 * GROUP);
+        let out = &mut out[GROUP - unwanted..].as_chunks_mut::<GROUP>().0[..range.end.div_ceil(GROUP) - first - 1];
+        for (words, group) in out.iter_mut().zip(first + 1..) {
+            prefetch(blocks.as_ptr().wrapping_add(group * usize::from(packing.bits) / 64 + ahead));
+            *words = packing.group(blocks, group);
         }
-        let out = &mut out.as_chunks_mut::<GROUP>().0[..(range.end - aligned).div_ceil(GROUP)];
-        for (words, group) in out.iter_mut().zip(aligned / GROUP..) {
-            let (low, high, skip) = packing.locate(blocks, group);
-            let mut unpacked = [0; GROUP];
-            for (i, word) in unpacked.iter_mut().enumerate() {
-                *word = packing.word(stream(low, i), stream(high, i), skip);
-            }
-            *words = unpacked;
-        }
+    }
+}
+
+#[inline(always)]
+fn prefetch(_block: *const Block) {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: every x86-64 processor has this instruction, which reads nothing and takes any address.
+    unsafe {
+        std::arch::x86_64::_mm_prefetch(_block.cast(), std::arch::x86_64::_MM_HINT_T1);
     }
 }
 

@@ -119,11 +119,10 @@ impl Rows {
         let start = self.grow(order.len()).start;
         for (lane, kind) in schema.lanes().iter().enumerate() {
             let (source, (out, heap)) = (from.lane(lane), self.writer(lane, start));
-            let pairs = out.iter_mut().zip(order);
             if *kind == Lane::Tail && from.has_tails() {
-                pairs.for_each(|(word, &row)| *word = heap.push(from.tail(source[row as usize])));
+                out.iter_mut().zip(order).for_each(|(word, &row)| *word = heap.push(from.tail(source[row as usize])));
             } else if varying[lane] {
-                pairs.for_each(|(word, &row)| *word = source[row as usize]);
+                gather(order, out, |row| source[row]);
             } else if let Some(&constant) = source.first() {
                 out[..order.len()].fill(constant);
             }
@@ -143,6 +142,19 @@ impl Rows {
             }
         }
     }
+}
+
+/// Writes `value` of each row of `order` to the start of `out`. Unrolled, it takes little over half the time.
+#[inline(always)]
+pub(crate) fn gather<T>(order: &[u32], out: &mut [T], value: impl Fn(usize) -> T) {
+    let ((groups, rest), (out_groups, out_rest)) =
+        (order.as_chunks::<GROUP>(), out[..order.len()].as_chunks_mut::<GROUP>());
+    for (out, rows) in out_groups.iter_mut().zip(groups) {
+        for i in 0..GROUP {
+            out[i] = value(rows[i] as usize);
+        }
+    }
+    out_rest.iter_mut().zip(rest).for_each(|(out, &row)| *out = value(row as usize));
 }
 
 #[derive(Clone, Copy)]
@@ -165,9 +177,12 @@ impl Row for RowAt<'_> {
 
 vectorised! {
     fn varies(words: &[u64]) -> bool {
-        let first = words.first().copied().unwrap_or(0);
+        let mut differing = 0;
         for stretch in words.chunks(128) {
-            if stretch.iter().fold(0, |differing, word| differing | (word ^ first)) != 0 {
+            for word in stretch {
+                differing |= word ^ words[0];
+            }
+            if differing != 0 {
                 return true;
             }
         }
@@ -175,12 +190,17 @@ vectorised! {
     }
 
     fn mark_changes(words: &[u64], changes: &mut [u64]) {
-        let next = words.get(1..).unwrap_or_default();
-        changes.iter_mut().zip(words.iter().zip(next)).for_each(|(change, (word, next))| *change |= word ^ next);
+        for (change, (word, next)) in changes.iter_mut().zip(words.iter().zip(words.get(1..).unwrap_or_default())) {
+            *change |= word ^ next;
+        }
     }
 
     /// How many of `words` are not 0.
     pub(crate) fn count_nonzero(words: &[u64]) -> usize {
-        words.iter().map(|&word| usize::from(word != 0)).fold(0, usize::wrapping_add)
+        let mut count = 0usize;
+        for &word in words {
+            count = count.wrapping_add(usize::from(word != 0));
+        }
+        count
     }
 }

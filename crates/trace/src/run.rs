@@ -137,11 +137,35 @@ impl Run {
 
     /// The update that is `offset` from the start, which must be less than the length.
     pub fn row(&self, offset: usize) -> impl Row + '_ {
+        let (chunk, row) = self.locate(offset);
+        chunk.row(row)
+    }
+
+    /// The place of [`Run::row`].
+    pub fn place_at(&self, offset: usize) -> u64 {
+        let (chunk, row) = self.locate(offset);
+        chunk.place_at(row)
+    }
+
+    fn locate(&self, offset: usize) -> (&Chunk, usize) {
         let (mut index, mut row) = (0, self.skipped + offset);
         while row >= self.chunks[index].len() {
             (index, row) = (index + 1, row - self.chunks[index].len());
         }
-        self.chunks[index].row(row)
+        (&self.chunks[index], row)
+    }
+
+    /// The number of updates at places up to `place`. It stops counting once that is more than `most`.
+    pub fn count_through_place(&self, place: u64, most: usize) -> usize {
+        let mut count = 0;
+        for (index, chunk) in self.chunks.iter().enumerate() {
+            let own = self.rows_of(index);
+            count += chunk.rows_through(place).clamp(own.start, own.end) - own.start;
+            if chunk.places().last > place || count > most {
+                break;
+            }
+        }
+        count
     }
 
     /// The number of updates up to and including those equal to `last`, which is expected to be near `guess`.

@@ -88,13 +88,18 @@ impl Sweep {
             // Stopping at the chunk's end lets the ones after it pass whole.
             quotas[index] = self.runs[index].rows_of(0).len();
         }
-        let cut_short = self.runs.iter().zip(&quotas).enumerate().filter(|(_, (run, quota))| **quota < run.len());
-        let ends = cut_short.map(|(index, (run, quota))| (index, run.row(quota - 1)));
-        let Some((limiting, last)) = ends.min_by(|(_, a), (_, b)| a.compare(b, schema)) else {
-            return self.runs.iter().map(Run::len).collect();
-        };
-        let mut counts =
-            Vec::from_iter(self.runs.iter().zip(&quotas).map(|(run, quota)| run.count_through(&last, *quota)));
+        let cut_short = || (0..self.runs.len()).filter(|&index| quotas[index] < self.runs[index].len());
+        let ends = cut_short().map(|index| (self.runs[index].place_at(quotas[index] - 1), index));
+        let Some((place, mut limiting)) = ends.min() else { return self.runs.iter().map(Run::len).collect() };
+        // Ending with a whole key needs only places, which are cheap. Rows are compared if that would take too much.
+        let most = quotas.iter().sum::<usize>() * 5 / 4;
+        let mut counts = Vec::from_iter(self.runs.iter().map(|run| run.count_through_place(place, most)));
+        if counts.iter().sum::<usize>() > most {
+            let ends = cut_short().map(|index| (index, self.runs[index].row(quotas[index] - 1)));
+            let (index, last) = ends.min_by(|(_, a), (_, b)| a.compare(b, schema)).expect("one run is cut short");
+            counts = self.runs.iter().zip(&quotas).map(|(run, &quota)| run.count_through(&last, quota)).collect();
+            limiting = index;
+        }
         // This holds anyway unless a chunk is out of order within itself, which must not stop the sweep.
         counts[limiting] = counts[limiting].max(quotas[limiting]);
         counts

@@ -7,8 +7,8 @@
 //! Hashes only propose which rows are equal. Their lanes decide, so a collision costs time and nothing else.
 
 use crate::hash::{self, Row};
-use crate::order::{self, SortWord};
-use crate::rows::{Rows, tail_bytes};
+use crate::order::{Fields, Order};
+use crate::rows::{Rows, count_nonzero, gather, tail_bytes};
 use crate::schema::Lane;
 use crate::{Error, Read, Result, Schema, Updates, convert};
 use std::ops::Range;
@@ -22,10 +22,11 @@ pub(crate) struct Window {
     /// For each lane, whether its words differ.
     pub varying: Vec<bool>,
     overflowed: bool,
-    words: Vec<SortWord>,
-    spare: Vec<SortWord>,
+    words: Order,
     places: Vec<u64>,
     hashes: Vec<u64>,
+    /// For each pair of neighbours in `order`, 0 if they are alike in the way that is being looked at.
+    changes: Vec<u64>,
     /// Neighbours in `order` that differ at most in time and count.
     ties: Vec<[u32; 2]>,
 }
@@ -37,7 +38,7 @@ impl Window {
     }
 
     pub fn capacity_bytes(&self) -> usize {
-        self.rows.capacity_bytes() + 2 * self.words.capacity() * size_of::<SortWord>()
+        self.rows.capacity_bytes() + 7 * self.places.capacity() * size_of::<u64>()
     }
 
     /// Notes that the rows added since the last call are in order.
@@ -50,7 +51,7 @@ impl Window {
     pub fn sort(&mut self, schema: &Schema) {
         self.survey(schema);
         self.pack_words(schema);
-        order::sort(&mut self.words, &mut self.spare);
+        self.words.sort();
         self.find_ties(schema);
         self.add_up(schema);
     }
@@ -63,7 +64,7 @@ impl Window {
         self.survey(schema);
         if self.runs.len() > 1 {
             self.pack_words(schema);
-            order::merge(&mut self.words, &mut self.spare, &self.runs);
+            self.words.merge(&self.runs);
             self.find_ties(schema);
         } else {
             self.find_ties_in_one_run(schema);
@@ -88,45 +89,54 @@ impl Window {
         (0..schema.lanes().len()).filter_map(longest).sum()
     }
 
-    fn survey(&mut self, schema: &Schema) {
+    /// Works out `varying`.
+    pub fn survey(&mut self, schema: &Schema) {
         self.varying.clear();
         self.varying.extend((0..schema.diff_lane()).map(|lane| self.rows.varies(lane)).chain([true]));
     }
 
     fn pack_words(&mut self, schema: &Schema) {
-        const STRETCH: usize = 1024;
-        self.words.clear();
-        for start in (0..self.rows.len()).step_by(STRETCH) {
-            let range = start..self.rows.len().min(start + STRETCH);
-            hash::places(schema, &self.rows, range.clone(), &mut self.places);
-            hash::hashes(schema, schema.value_lanes(), &self.rows, range.clone(), &mut self.hashes);
-            let hashed = self.places.iter().zip(&self.hashes).zip(range);
-            self.words.extend(hashed.map(|((&place, &hash), row)| SortWord::new(place, hash, row)));
-        }
-        self.spare.resize(self.words.len(), SortWord::default());
+        hash::places(schema, &self.rows, &mut self.places);
+        hash::hashes(schema, schema.value_lanes(), &self.rows, &mut self.hashes);
+        self.words.pack(&self.places, Some(&self.hashes));
     }
 
-    /// Takes `words`, which are sorted, to `order` and `ties`.
+    /// Takes the sorted words to `order` and `ties`.
     fn find_ties(&mut self, schema: &Schema) {
-        let keys_collide = self.keys_collide(schema);
-        neighbours(&self.words, &mut self.ties, SortWord::ties_with);
+        self.take_order();
+        let keys_mingle = self.keys_mingle(schema);
+        self.list_hash_ties();
         let times = self.rows.lane(schema.time_lane());
         let times_fall = self.varying[schema.time_lane()]
             && self.ties.iter().fold(false, |fall, &[a, b]| fall | (times[a as usize] > times[b as usize]));
-        if keys_collide || times_fall || self.any_tie_differs(schema, schema.value_lanes()) {
-            self.settle_by_lanes(schema, keys_collide);
+        if keys_mingle || times_fall || self.any_tie_differs(schema, schema.value_lanes()) {
+            self.settle_by_lanes(schema, keys_mingle);
         }
-        self.order.clear();
-        self.order.extend(self.words.iter().map(|word| word.row()));
     }
 
-    fn keys_collide(&mut self, schema: &Schema) -> bool {
-        let mut varying = schema.key_lanes().filter(|&lane| self.varying[lane]).map(|lane| schema.lanes()[lane]);
-        if matches!((varying.next(), varying.next()), (None | Some(Lane::Word), None)) {
-            return false;
-        }
-        neighbours(&self.words, &mut self.ties, |a, b| a.place() == b.place());
-        self.any_tie_differs(schema, schema.key_lanes())
+    fn take_order(&mut self) {
+        self.order.resize(self.rows.len(), 0);
+        take_rows(self.words.fields, &self.words.words, &mut self.order);
+    }
+
+    fn list_hash_ties(&mut self) {
+        self.changes.resize(self.rows.len().saturating_sub(1), 0);
+        mark_untied(self.words.fields, &self.words.words, &mut self.changes);
+        list_unchanged(&self.changes, &self.order, &mut self.ties);
+    }
+
+    /// Whether the words show the same place for neighbours whose keys differ.
+    fn keys_mingle(&mut self, schema: &Schema) -> bool {
+        schema.key_lanes().filter(|&lane| self.varying[lane]).any(|lane| {
+            let (keys, Order { words, fields, .. }) = (self.rows.lane(lane), &self.words);
+            if schema.lanes()[lane] == Lane::Tail {
+                let tail = |word: u64| self.rows.tail(keys[fields.row(word) as usize]);
+                return words.array_windows().any(|&[a, b]| fields.share_place(a, b) && tail(a) != tail(b));
+            }
+            self.changes.resize(keys.len(), 0);
+            gather(&self.order, &mut self.changes, |row| keys[row]);
+            differ_within_a_place(*fields, words, &self.changes)
+        })
     }
 
     fn any_tie_differs(&self, schema: &Schema, lanes: Range<usize>) -> bool {
@@ -140,34 +150,35 @@ impl Window {
         })
     }
 
-    /// Orders by their lanes the rows that hashes left tied, and keeps only true ties.
+    /// Orders by their lanes the rows that the words left tied, and keeps only true ties.
     #[cold]
-    fn settle_by_lanes(&mut self, schema: &Schema, keys_collide: bool) {
-        let compare =
-            |a: u32, b: u32, lanes| self.rows.row(a as usize).compare_lanes(&self.rows.row(b as usize), schema, lanes);
-        for tied in self.words.chunk_by_mut(|a, b| if keys_collide { a.place() == b.place() } else { a.ties_with(*b) })
-        {
-            tied.sort_by(|a, b| {
-                compare(a.row(), b.row(), schema.key_lanes())
-                    .then(a.value_hash().cmp(&b.value_hash()))
-                    .then_with(|| compare(a.row(), b.row(), schema.value_lanes().start..schema.diff_lane()))
+    fn settle_by_lanes(&mut self, schema: &Schema, keys_mingle: bool) {
+        let compare = |rows: &Rows, [a, b]: [usize; 2], lanes| rows.row(a).compare_lanes(&rows.row(b), schema, lanes);
+        let fields = self.words.fields;
+        let alike = |&a: &u64, &b: &u64| if keys_mingle { fields.share_place(a, b) } else { fields.tie(a, b) };
+        for tied in self.words.words.chunk_by_mut(alike).filter(|tied| tied.len() > 1) {
+            tied.sort_by(|&a, &b| {
+                let [a, b] = [a, b].map(|word| fields.row(word) as usize);
+                (self.places[a].cmp(&self.places[b]))
+                    .then_with(|| compare(&self.rows, [a, b], schema.key_lanes()))
+                    .then((self.hashes[a] >> 32).cmp(&(self.hashes[b] >> 32)))
+                    .then_with(|| compare(&self.rows, [a, b], schema.value_lanes().start..schema.diff_lane()))
             });
         }
-        neighbours(&self.words, &mut self.ties, SortWord::ties_with);
-        self.ties.retain(|&[a, b]| compare(a, b, 0..schema.time_lane()).is_eq());
+        self.take_order();
+        self.list_hash_ties();
+        self.ties.retain(|&[a, b]| compare(&self.rows, [a as usize, b as usize], 0..schema.time_lane()).is_eq());
     }
 
     fn find_ties_in_one_run(&mut self, schema: &Schema) {
-        let changes = &mut self.hashes;
-        changes.clear();
-        changes.resize(self.rows.len().saturating_sub(1), 0);
+        self.changes.clear();
+        self.changes.resize(self.rows.len().saturating_sub(1), 0);
         for lane in (0..schema.time_lane()).filter(|&lane| self.varying[lane]) {
-            self.rows.mark_changes(schema, lane..lane + 1, changes);
+            self.rows.mark_changes(schema, lane..lane + 1, &mut self.changes);
         }
-        self.ties.clear();
-        self.ties.extend((0..).zip(changes.iter()).filter(|(_, change)| **change == 0).map(|(row, _)| [row, row + 1]));
         self.order.clear();
         self.order.extend(0..self.rows.len() as u32);
+        list_unchanged(&self.changes, &self.order, &mut self.ties);
     }
 
     /// Passes each count on to the next row if that is equal and at the same time, and drops the zeros.
@@ -183,6 +194,9 @@ impl Window {
             }
         }
         self.overflowed = held_back && add_up_exactly(&self.ties, times, diffs);
+        if count_nonzero(bytemuck::cast_slice(diffs)) == diffs.len() {
+            return;
+        }
         let (order, mut kept) = (&mut self.order[..], 0);
         for at in 0..order.len() {
             let row = order[at];
@@ -191,18 +205,6 @@ impl Window {
         }
         self.order.truncate(kept);
     }
-}
-
-/// Sets `pairs` to the rows of the neighbouring words that are `alike`.
-#[inline(always)]
-fn neighbours(words: &[SortWord], pairs: &mut Vec<[u32; 2]>, alike: impl Fn(SortWord, SortWord) -> bool) {
-    pairs.resize(words.len(), [0; 2]);
-    let (out, mut found) = (&mut pairs[..], 0);
-    for pair in words.windows(2) {
-        out[found] = [pair[0].row(), pair[1].row()];
-        found += usize::from(alike(pair[0], pair[1]));
-    }
-    pairs.truncate(found);
 }
 
 /// Spreads each sum of tied rows over as few of them as it fits in. Returns whether any needs more than one.
@@ -223,16 +225,55 @@ fn add_up_exactly(ties: &[[u32; 2]], times: &[u64], diffs: &mut [i64]) -> bool {
 }
 
 vectorised! {
+    fn take_rows(fields: Fields, words: &[u64], rows: &mut [u32]) {
+        for (row, &word) in rows.iter_mut().zip(words) {
+            *row = fields.row(word);
+        }
+    }
+
+    fn mark_untied(fields: Fields, words: &[u64], changes: &mut [u64]) {
+        for (change, (&a, &b)) in changes.iter_mut().zip(words.iter().zip(words.get(1..).unwrap_or_default())) {
+            *change = u64::from(!fields.tie(a, b));
+        }
+    }
+
+    /// Whether neighbours whose `words` show the same place have different `keys`.
+    fn differ_within_a_place(fields: Fields, words: &[u64], keys: &[u64]) -> bool {
+        let (mut differing, keys) = (0, &keys[..words.len()]);
+        for at in 1..words.len() {
+            differing |= (keys[at - 1] ^ keys[at]) & u64::from(fields.share_place(words[at - 1], words[at])).wrapping_neg();
+        }
+        differing != 0
+    }
+
+    /// Sets `pairs` to the neighbours in `order` whose entry in `changes` is 0.
+    fn list_unchanged(changes: &[u64], order: &[u32], pairs: &mut Vec<[u32; 2]>) {
+        pairs.clear();
+        for (start, changes) in (0..).step_by(64).zip(changes.chunks(64)) {
+            let mut unchanged = 0u64;
+            for (bit, &change) in changes.iter().enumerate() {
+                unchanged |= u64::from(change == 0) << bit;
+            }
+            while unchanged != 0 {
+                let at = start + unchanged.trailing_zeros() as usize;
+                pairs.push([order[at], order[at + 1]]);
+                unchanged &= unchanged - 1;
+            }
+        }
+    }
+
     fn drop_other_times(times: &[u64], diffs: &mut [u64], read: &Read) {
-        let (after, through) = (read.after.map(|after| after.0), read.through.0);
-        if after.is_some() || through < u64::MAX {
+        let (is_bounded, after, through) = (read.after.is_some(), read.after.unwrap_or_default().0, read.through.0);
+        if is_bounded || through < u64::MAX {
             for (&time, diff) in times.iter().zip(diffs) {
-                *diff = if after < Some(time) && time <= through { *diff } else { 0 };
+                *diff &= u64::from((!is_bounded | (after < time)) & (time <= through)).wrapping_neg();
             }
         }
     }
 
     fn advance_times(times: &mut [u64], floor: u64) {
-        times.iter_mut().for_each(|time| *time = floor.max(*time));
+        for time in times {
+            *time = floor.max(*time);
+        }
     }
 }

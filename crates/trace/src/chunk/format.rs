@@ -147,7 +147,7 @@ pub(super) fn parse(schema: &Schema, bytes: Bytes) -> Result<Chunk> {
     let entries = [keys, values, len];
     let lanes = parse_lanes(schema, &bytes, entries)?;
     let words = |lane: usize| (lanes[lane].packing, &bytes[lanes[lane].start as usize..lanes[lane].end as usize]);
-    let (min_time, max_time) = fold(words(schema.time_lane()), len, (Time::MAX, Time::MIN), widen_times);
+    let (min_time, max_time) = time_bounds(words(schema.time_lane()), len);
     let negatives = fold(words(schema.diff_lane()), len, 0, add_negatives);
     let trie = Trie { schema: schema.clone(), bytes, lanes, entries, min_time, max_time, negatives, repeats };
     let mut chunk = Chunk { places: PlaceRange::ALL, trie: Arc::new(trie) };
@@ -184,6 +184,13 @@ fn parse_lanes(schema: &Schema, bytes: &[u8], entries: [usize; 3]) -> Result<Box
     Ok(lanes.into())
 }
 
+fn time_bounds(lane: (Packing, &[u8]), len: usize) -> (Time, Time) {
+    fold(lane, if lane.0.bits == 0 { 1 } else { len }, (Time::MAX, Time::MIN), |(min, max), times| {
+        let (least, greatest) = crate::order::bounds(times);
+        (min.min(Time(least)), max.max(Time(greatest)))
+    })
+}
+
 /// The last of `len` words, unless one is less than the one before it.
 fn last_if_rising(lane: (Packing, &[u8]), len: usize) -> Option<u64> {
     let len = if lane.0.bits == 0 { 1 } else { len };
@@ -202,14 +209,6 @@ fn fold<T>((packing, packed): (Packing, &[u8]), len: usize, first: T, step: impl
 }
 
 vectorised! {
-    fn widen_times(bounds: (Time, Time), times: &[u64]) -> (Time, Time) {
-        let (Time(mut min), Time(mut max)) = bounds;
-        for &time in times {
-            (min, max) = (min.min(time), max.max(time));
-        }
-        (Time(min), Time(max))
-    }
-
     fn add_negatives(negatives: usize, diffs: &[u64]) -> usize {
         let mut negatives = negatives;
         for diff in diffs {

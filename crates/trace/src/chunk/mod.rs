@@ -146,6 +146,15 @@ impl Chunk {
         self.key_rows(self.keys_in(range))
     }
 
+    /// The number of updates at places up to `place`.
+    pub(crate) fn rows_through(&self, place: u64) -> usize {
+        place.checked_add(1).map_or(self.len(), |beyond| self.first_row(Layer::Keys, self.first_key_from(beyond)))
+    }
+
+    pub(crate) fn place_at(&self, row: usize) -> u64 {
+        self.key_place(self.entry_of(Layer::Keys, row, row * self.keys() / self.len()))
+    }
+
     /// The entries of the key layer whose places are in `range`.
     pub(crate) fn keys_in(&self, range: PlaceRange) -> Range<usize> {
         let start = self.first_key_from(range.first);

@@ -6,7 +6,7 @@
 mod search;
 
 use crate::hash::{self, Row};
-use crate::order::{self, SortWord};
+use crate::order::Order;
 use crate::rows::Rows;
 use crate::run::Run;
 use crate::schema::Lane;
@@ -107,35 +107,39 @@ fn places_are_keys(schema: &Schema) -> bool {
 impl Keys {
     fn new(schema: &Schema, rows: Rows) -> Self {
         let mut places = Vec::new();
-        hash::places(schema, &rows, 0..rows.len(), &mut places);
-        let mut words = Vec::from_iter(places.iter().enumerate().map(|(row, &place)| SortWord::new(place, 0, row)));
+        hash::places(schema, &rows, &mut places);
+        let mut probes = Vec::from_iter(0..rows.len() as u32);
         if !places.is_sorted() {
-            order::sort(&mut words, &mut vec![SortWord::default(); rows.len()]);
+            let mut order = Order::default();
+            order.pack(&places, None);
+            order.sort();
+            probes = order.words.iter().map(|&word| order.fields.row(word)).collect();
         }
-        let compare = |a: &SortWord, b: &SortWord| {
-            rows.row(a.row() as usize).compare_lanes(&rows.row(b.row() as usize), schema, schema.key_lanes())
-        };
-        let mut is_new = Vec::from_iter(words.windows(2).map(|pair| pair[0].place() != pair[1].place()));
-        let collides = |(pair, is_new): (&[SortWord], &bool)| !is_new && compare(&pair[0], &pair[1]).is_ne();
-        if !places_are_keys(schema) && words.windows(2).zip(&is_new).any(collides) {
-            words.sort_by(|a, b| a.place().cmp(&b.place()).then_with(|| compare(a, b)));
-            is_new = words.windows(2).map(|pair| compare(&pair[0], &pair[1]).is_ne()).collect();
+        let place = |probe: u32| places[probe as usize];
+        let compare =
+            |a: u32, b: u32| rows.row(a as usize).compare_lanes(&rows.row(b as usize), schema, schema.key_lanes());
+        let is_exact = places_are_keys(schema);
+        let is_misplaced =
+            |&[a, b]: &[u32; 2]| place(a) > place(b) || (!is_exact && place(a) == place(b) && compare(a, b).is_ne());
+        let collides = probes.array_windows().any(is_misplaced);
+        if collides {
+            probes.sort_by(|&a, &b| place(a).cmp(&place(b)).then_with(|| compare(a, b)));
         }
-        let (mut starts, mut keys) = (vec![0; words.len() + 1], words.len().min(1));
-        for (at, is_new) in (1..).zip(is_new) {
+        let (mut starts, mut keys) = (vec![0; probes.len() + 1], probes.len().min(1));
+        for (at, &[a, b]) in (1..).zip(probes.array_windows()) {
             starts[keys] = at;
-            keys += usize::from(is_new);
+            keys += usize::from(if collides { compare(a, b).is_ne() } else { place(a) != place(b) });
         }
         starts.truncate(keys);
-        let places = starts.iter().map(|&start| words[start as usize].place()).collect();
-        starts.push(words.len() as u32);
-        Self { probes: words.iter().map(|word| word.row()).collect(), rows, places, starts, next: 0 }
+        let places = starts.iter().map(|&start| place(probes[start as usize])).collect();
+        starts.push(probes.len() as u32);
+        Self { probes, rows, places, starts, next: 0 }
     }
 
     /// For each consolidated row of `window`, its key's part of `probes`. It is empty if only the place was asked for.
     fn probes_of(&mut self, schema: &Schema, window: &Window) -> Vec<Range<u32>> {
         let mut places = Vec::new();
-        hash::places(schema, &window.rows, 0..window.rows.len(), &mut places);
+        hash::places(schema, &window.rows, &mut places);
         let is_exact = places_are_keys(schema);
         let probes = window.order.iter().map(|&row| {
             let (place, row) = (places[row as usize], window.rows.row(row as usize));

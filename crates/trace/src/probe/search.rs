@@ -127,7 +127,7 @@ fn find(
     }
     keys.reset(schema.key_lanes().len());
     chunk.unpack_keys(keys);
-    hash::places(schema, keys, 0..keys.len(), places);
+    hash::places(schema, keys, places);
     let (mut key, mut at) = (0, 0);
     while key < places.len() && at < wanted.len() {
         key += count_below(&places[key..], wanted[at]);
