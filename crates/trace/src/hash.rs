@@ -82,6 +82,7 @@ pub(crate) trait Row: Copy {
         let values = schema.value_lanes();
         (self.place(schema).cmp(&other.place(schema)))
             .then_with(|| self.compare_lanes(other, schema, schema.key_lanes()))
+            .then_with(|| (self.hash(schema, values.clone()) >> 32).cmp(&(other.hash(schema, values.clone()) >> 32)))
             .then_with(|| self.compare_lanes(other, schema, values))
     }
 }

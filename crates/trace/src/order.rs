@@ -29,6 +29,12 @@ impl Fields {
         (word & ((1 << self.hash) - 1)) as u32
     }
 
+    /// Whether two rows may have the same key.
+    #[inline(always)]
+    pub fn share_place(self, a: u64, b: u64) -> bool {
+        (a ^ b) >> self.place == 0
+    }
+
     /// Whether two rows may be equal, times aside.
     #[inline(always)]
     pub fn tie(self, a: u64, b: u64) -> bool {

@@ -6,9 +6,9 @@
 //!
 //! Hashes only propose which rows are equal. Their lanes decide, so a collision costs time and nothing else.
 
-use crate::hash::{self};
+use crate::hash::{self, Row};
 use crate::order::{Fields, Order};
-use crate::rows::{Rows, count_nonzero, tail_bytes};
+use crate::rows::{Rows, count_nonzero, gather, tail_bytes};
 use crate::schema::Lane;
 use crate::{Error, Read, Result, Schema, Updates, convert};
 use std::ops::Range;
@@ -24,6 +24,7 @@ pub(crate) struct Window {
     overflowed: bool,
     words: Order,
     places: Vec<u64>,
+    hashes: Vec<u64>,
     /// For each pair of neighbours in `order`, 0 if they are alike in the way that is being looked at.
     changes: Vec<u64>,
     /// Neighbours in `order` that differ at most in time and count.
@@ -96,32 +97,77 @@ impl Window {
 
     fn pack_words(&mut self, schema: &Schema) {
         hash::places(schema, &self.rows, &mut self.places);
-        self.words.pack(&self.places, None);
+        hash::hashes(schema, schema.value_lanes(), &self.rows, &mut self.hashes);
+        self.words.pack(&self.places, Some(&self.hashes));
     }
 
-    /// Refines the order by place one lane at a time, within the stretches that are still tied.
+    /// Takes the sorted words to `order` and `ties`.
     fn find_ties(&mut self, schema: &Schema) {
+        self.take_order();
+        let keys_mingle = self.keys_mingle(schema);
+        self.list_hash_ties();
+        let times = self.rows.lane(schema.time_lane());
+        let times_fall = self.varying[schema.time_lane()]
+            && self.ties.iter().fold(false, |fall, &[a, b]| fall | (times[a as usize] > times[b as usize]));
+        if keys_mingle || times_fall || self.any_tie_differs(schema, schema.value_lanes()) {
+            self.settle_by_lanes(schema, keys_mingle);
+        }
+    }
+
+    fn take_order(&mut self) {
         self.order.resize(self.rows.len(), 0);
         take_rows(self.words.fields, &self.words.words, &mut self.order);
-        let (mut tied, mut start) = (Vec::new(), 0);
-        for same in self.words.words.chunk_by(|&a, &b| self.words.fields.tie(a, b)) {
-            tied.extend((same.len() > 1).then_some(start..start + same.len()));
-            start += same.len();
-        }
-        tied = refine(&mut self.order, &tied, |row| self.places[row]);
-        for lane in (0..schema.time_lane()).filter(|&lane| self.varying[lane]) {
+    }
+
+    fn list_hash_ties(&mut self) {
+        self.changes.resize(self.rows.len().saturating_sub(1), 0);
+        mark_untied(self.words.fields, &self.words.words, &mut self.changes);
+        list_unchanged(&self.changes, &self.order, &mut self.ties);
+    }
+
+    /// Whether the words show the same place for neighbours whose keys differ.
+    fn keys_mingle(&mut self, schema: &Schema) -> bool {
+        schema.key_lanes().filter(|&lane| self.varying[lane]).any(|lane| {
+            let (keys, Order { words, fields, .. }) = (self.rows.lane(lane), &self.words);
+            if schema.lanes()[lane] == Lane::Tail {
+                let tail = |word: u64| self.rows.tail(keys[fields.row(word) as usize]);
+                return words.array_windows().any(|&[a, b]| fields.share_place(a, b) && tail(a) != tail(b));
+            }
+            self.changes.resize(keys.len(), 0);
+            gather(&self.order, &mut self.changes, |row| keys[row]);
+            differ_within_a_place(*fields, words, &self.changes)
+        })
+    }
+
+    fn any_tie_differs(&self, schema: &Schema, lanes: Range<usize>) -> bool {
+        lanes.filter(|&lane| self.varying[lane]).any(|lane| {
             let words = self.rows.lane(lane);
-            tied = match schema.lanes()[lane] {
-                Lane::Tail => refine(&mut self.order, &tied, |row| self.rows.tail(words[row])),
-                _ => refine(&mut self.order, &tied, |row| words[row]),
-            };
+            let mut pairs = self.ties.iter().map(|&[a, b]| (words[a as usize], words[b as usize]));
+            match schema.lanes()[lane] {
+                Lane::Tail => pairs.any(|(a, b)| a != b && self.rows.tail(a) != self.rows.tail(b)),
+                Lane::Null | Lane::Word => pairs.fold(0, |differing, (a, b)| differing | (a ^ b)) != 0,
+            }
+        })
+    }
+
+    /// Orders by their lanes the rows that the words left tied, and keeps only true ties.
+    #[cold]
+    fn settle_by_lanes(&mut self, schema: &Schema, keys_mingle: bool) {
+        let compare = |rows: &Rows, [a, b]: [usize; 2], lanes| rows.row(a).compare_lanes(&rows.row(b), schema, lanes);
+        let fields = self.words.fields;
+        let alike = |&a: &u64, &b: &u64| if keys_mingle { fields.share_place(a, b) } else { fields.tie(a, b) };
+        for tied in self.words.words.chunk_by_mut(alike).filter(|tied| tied.len() > 1) {
+            tied.sort_by(|&a, &b| {
+                let [a, b] = [a, b].map(|word| fields.row(word) as usize);
+                (self.places[a].cmp(&self.places[b]))
+                    .then_with(|| compare(&self.rows, [a, b], schema.key_lanes()))
+                    .then((self.hashes[a] >> 32).cmp(&(self.hashes[b] >> 32)))
+                    .then_with(|| compare(&self.rows, [a, b], schema.value_lanes().start..schema.diff_lane()))
+            });
         }
-        if self.varying[schema.time_lane()] {
-            let times = self.rows.lane(schema.time_lane());
-            refine(&mut self.order, &tied, |row| times[row]);
-        }
-        self.ties.clear();
-        tied.into_iter().for_each(|same| self.ties.extend(self.order[same].array_windows()));
+        self.take_order();
+        self.list_hash_ties();
+        self.ties.retain(|&[a, b]| compare(&self.rows, [a as usize, b as usize], 0..schema.time_lane()).is_eq());
     }
 
     fn find_ties_in_one_run(&mut self, schema: &Schema) {
@@ -161,31 +207,6 @@ impl Window {
     }
 }
 
-/// Sorts each of the `tied` stretches of `order` by `key`, and returns those that are still tied.
-fn refine<K: Ord + Copy>(order: &mut [u32], tied: &[Range<usize>], key: impl Fn(usize) -> K) -> Vec<Range<usize>> {
-    let (mut still_tied, mut keyed) = (Vec::with_capacity(tied.len()), Vec::new());
-    for stretch in tied {
-        if let [a, b] = &mut order[stretch.clone()] {
-            match key(*a as usize).cmp(&key(*b as usize)) {
-                std::cmp::Ordering::Less => {}
-                std::cmp::Ordering::Equal => still_tied.push(stretch.clone()),
-                std::cmp::Ordering::Greater => std::mem::swap(a, b),
-            }
-            continue;
-        }
-        keyed.clear();
-        keyed.extend(order[stretch.clone()].iter().map(|&row| (key(row as usize), row)));
-        keyed.sort_by_key(|pair| pair.0);
-        order[stretch.clone()].iter_mut().zip(&keyed).for_each(|(row, pair)| *row = pair.1);
-        let mut start = stretch.start;
-        for same in keyed.chunk_by(|a, b| a.0 == b.0) {
-            still_tied.extend((same.len() > 1).then_some(start..start + same.len()));
-            start += same.len();
-        }
-    }
-    still_tied
-}
-
 /// Spreads each sum of tied rows over as few of them as it fits in. Returns whether any needs more than one.
 #[cold]
 fn add_up_exactly(ties: &[[u32; 2]], times: &[u64], diffs: &mut [i64]) -> bool {
@@ -208,6 +229,21 @@ vectorised! {
         for (row, &word) in rows.iter_mut().zip(words) {
             *row = fields.row(word);
         }
+    }
+
+    fn mark_untied(fields: Fields, words: &[u64], changes: &mut [u64]) {
+        for (change, (&a, &b)) in changes.iter_mut().zip(words.iter().zip(words.get(1..).unwrap_or_default())) {
+            *change = u64::from(!fields.tie(a, b));
+        }
+    }
+
+    /// Whether neighbours whose `words` show the same place have different `keys`.
+    fn differ_within_a_place(fields: Fields, words: &[u64], keys: &[u64]) -> bool {
+        let (mut differing, keys) = (0, &keys[..words.len()]);
+        for at in 1..words.len() {
+            differing |= (keys[at - 1] ^ keys[at]) & u64::from(fields.share_place(words[at - 1], words[at])).wrapping_neg();
+        }
+        differing != 0
     }
 
     /// Sets `pairs` to the neighbours in `order` whose entry in `changes` is 0.
