@@ -183,6 +183,14 @@ impl Era {
         self.shards.iter().filter(|shard| self.is_short_of_copies(shard)).count()
     }
 
+    /// Whether the former holders of `shard` are of no more use. When there are too few machines for all its copies,
+    /// those that are away are still remembered, since they are the best start for the copies that it lacks.
+    pub(crate) fn may_release(&self, shard: &Shard) -> bool {
+        let is_back = |address| self.node_at(address).is_some();
+        !self.is_short_of_copies(shard)
+            || (shard.copies.iter().all(|copy| copy.whole) && shard.former.iter().all(is_back))
+    }
+
     /// Whether `address` is a member that is not yet draining, or an absent node that is not yet forgotten.
     pub(crate) fn awaits_drain(&self, address: &Address) -> bool {
         (self.node_at(address).is_some() && !self.draining.contains(address))

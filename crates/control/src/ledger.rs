@@ -111,7 +111,7 @@ fn revise(era: &mut Era, claims: &[(NodeId, Claim)], release: bool) {
         copies.filter(|copy| copy.node == *node).for_each(|copy| copy.whole = claim.whole);
     }
     for shard in 0..era.shards.len() {
-        if release && !era.is_short_of_copies(&era.shards[shard]) {
+        if release && era.may_release(&era.shards[shard]) {
             era.shards[shard].former.clear();
         }
     }

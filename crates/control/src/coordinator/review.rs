@@ -331,9 +331,11 @@ fn sorted<'a>(nodes: impl Iterator<Item = &'a Status>) -> Vec<Member> {
     members
 }
 
-/// Whether a draining member holds nothing any more.
+/// Whether a draining member holds nothing that is still needed.
 fn has_drained(era: &Era, address: &Address) -> bool {
-    era.draining.contains(address) && era.node_at(address).is_some_and(|node| era.kept_by(node).next().is_none())
+    let can_spare =
+        |node| era.kept_by(node).all(|it| it.copy_on(node).is_none() && it.copies.iter().all(|copy| copy.whole));
+    era.draining.contains(address) && era.node_at(address).is_some_and(can_spare)
 }
 
 fn has_whole_copy(era: &Era, shard: &Shard, present: &BTreeSet<&Address>) -> bool {

@@ -20,6 +20,12 @@ pub(super) struct Stretch {
     pub holding: Holding,
 }
 
+impl std::fmt::Debug for Disk {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "a disk from generation {}", self.witnessed.generation)
+    }
+}
+
 impl Disk {
     pub fn stretches(&self, range: PlaceRange) -> impl Iterator<Item = &Stretch> {
         self.stretches.iter().filter(move |stretch| stretch.holding.range.overlaps(range))
@@ -55,7 +61,7 @@ impl Disk {
 
     pub fn snapshot(&mut self, generation: Generation, range: PlaceRange, through: Time) {
         let holding = Holding { range, after: Time::MIN, through, snapshot: through };
-        self.stretches.push(Stretch { generation, holding });
+        self.stretches.extend((through > Time::MIN).then_some(Stretch { generation, holding }));
     }
 
     pub fn retain(&mut self, kept: &PlaceSet) {

@@ -16,6 +16,7 @@ const FAULTS_LAST: Duration = Duration::from_secs(40);
 /// A node that kept failing may be left out for over a minute, and then has shards to fill.
 const REPAIR_LIMIT: Duration = Duration::from_secs(120);
 
+#[derive(Debug)]
 pub(super) enum Fault {
     /// With `refuses`, only the process dies. Otherwise the machine loses power.
     Kill {
@@ -33,8 +34,8 @@ pub(super) enum Fault {
     Noise(f64),
 }
 
-/// Runs one seed to its end, and returns the cluster as it is then.
-pub(super) fn run(seed: u64, bug: Option<Bug>) -> Checked<World> {
+/// Runs one seed to its end or its first broken promise, and returns the cluster as it is then.
+pub(super) fn run(seed: u64, bug: Option<Bug>) -> (World, Checked) {
     let mut rng = SmallRng::seed_from_u64(!seed);
     let (nodes, nodes_a_machine) = [(2, 1), (3, 1), (3, 1), (4, 1), (5, 1), (7, 1), (6, 2), (8, 2)][seed as usize % 8];
     let shape = Shape {
@@ -48,17 +49,22 @@ pub(super) fn run(seed: u64, bug: Option<Bug>) -> Checked<World> {
     let mut world = World::new(seed, shape, bug);
     let mean_gap = ms([400, 1500, 5000][rng.random_range(0..3)]);
     let bad_clock = rng.random_range(0..nodes);
-    while world.now < FAULTS_LAST {
-        let gap = world.up_to(2 * mean_gap);
-        world.run_for(gap)?;
-        world.draw_fault(bad_clock)?;
-    }
-    world.heal();
-    world.await_repair(REPAIR_LIMIT)?;
-    Ok(world)
+    world.note(format_args!("{shape:?}"));
+    let outcome = world.suffer(mean_gap, bad_clock);
+    (world, outcome)
 }
 
 impl World {
+    fn suffer(&mut self, mean_gap: Duration, bad_clock: HostId) -> Checked {
+        while self.now < FAULTS_LAST {
+            let gap = self.up_to(2 * mean_gap);
+            self.run_for(gap)?;
+            self.draw_fault(bad_clock)?;
+        }
+        self.heal();
+        self.await_repair(REPAIR_LIMIT)
+    }
+
     fn fault(&mut self, after: Duration, fault: Fault) {
         self.after(after, Event::Fault(fault));
     }
@@ -121,6 +127,7 @@ impl World {
     }
 
     pub(super) fn inflict(&mut self, fault: Fault) -> Checked {
+        self.note(format_args!("{fault:?}"));
         match fault {
             Fault::Kill { host, refuses } => {
                 self.history.drop_calls(host);
@@ -158,6 +165,7 @@ impl World {
         }
         let may = self.history.bad_disks.is_empty();
         self.history.bad_disks.extend(may.then_some(host));
+        self.note(format_args!("  within the budget: {may}"));
         may
     }
 
@@ -191,7 +199,7 @@ impl World {
         }
         let unsettled = |shard: &&crate::Shard| {
             let has_all = shard.copies.iter().all(|copy| copy.whole);
-            shard.goal.is_some() || !has_all || (!shard.former.is_empty() && !era.is_short_of_copies(shard))
+            shard.goal.is_some() || !has_all || (!shard.former.is_empty() && era.may_release(shard))
         };
         let absent = era.absent.iter().find(|member| self.history.bad_disks.contains(&host_at(&member.address)));
         (era.shards.iter().find(unsettled).map(|shard| format!("{shard:?} has not settled")))

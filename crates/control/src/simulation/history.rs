@@ -109,6 +109,11 @@ impl World {
                     *history.evictions.entry(host_at(&member.address)).or_default() += 1;
                 }
                 history.absent = draft.absent.clone();
+                let members: Vec<_> = era.members.iter().map(|member| host_at(&member.address)).collect();
+                self.note(format_args!(
+                    "generation {} of {members:?} under {}: {}",
+                    era.generation, era.coordinator, draft.cause
+                ));
                 check_placement(&era)
             }
             Command::Commit { generation, time, catalog, .. } => {

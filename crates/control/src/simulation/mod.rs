@@ -124,6 +124,8 @@ struct World {
     clients_in: u32,
     log: Log,
     history: History,
+    /// The faults and generations so far, to explain a failure.
+    story: Vec<String>,
 }
 
 fn ms(count: u64) -> Duration {
@@ -160,10 +162,15 @@ impl World {
             clients_in: 100,
             log: Log::new((0..shape.nodes).step_by(shape.nodes_a_machine).take(3)),
             history: History::default(),
+            story: Vec::new(),
         };
         (0..shape.nodes).for_each(|host| world.start(host));
         world.after(ms(0), Event::Log(log::Step::Elect));
         world
+    }
+
+    fn note(&mut self, what: std::fmt::Arguments) {
+        self.story.push(format!("{:9.3?} {what}", self.now));
     }
 
     fn has(&self, bug: Bug) -> bool {

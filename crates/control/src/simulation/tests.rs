@@ -17,7 +17,7 @@ fn first_failure(seeds: Range<u64>, bug: Option<Bug>) -> Option<(u64, String)> {
     let search = || {
         let seeds = std::iter::from_fn(|| Some(next.fetch_add(1, Ordering::Relaxed)));
         let mut seeds = seeds.take_while(|seed| *seed < end.load(Ordering::Relaxed));
-        let failure = seeds.find_map(|seed| Some((seed, run(seed, bug).err()?)))?;
+        let failure = seeds.find_map(|seed| Some((seed, run(seed, bug).1.err()?)))?;
         end.fetch_min(failure.0, Ordering::Relaxed);
         Some(failure)
     };
@@ -33,12 +33,14 @@ fn first_failure(seeds: Range<u64>, bug: Option<Bug>) -> Option<(u64, String)> {
 fn every_promise_holds_and_the_cluster_mends_itself_whatever_the_faults() {
     let seeds = std::env::var("DELTRIE_SEEDS").unwrap_or("0..1000".into());
     let (start, end) = seeds.split_once("..").expect("seeds are given as FIRST..END");
-    assert_eq!(first_failure(start.parse().unwrap()..end.parse().unwrap(), None), None);
+    if let Some((seed, broken)) = first_failure(start.parse().unwrap()..end.parse().unwrap(), None) {
+        panic!("{}\nseed {seed} {broken}", run(seed, None).0.story.join("\n"));
+    }
 }
 
 #[test]
 fn a_seed_replays_exactly() {
-    let digest = |seed| run(seed, None).unwrap().digest();
+    let digest = |seed| run(seed, None).0.digest();
     assert_eq!(digest(5), digest(5));
     assert_ne!(digest(5), digest(13));
 }
