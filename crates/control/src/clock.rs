@@ -11,6 +11,9 @@ pub(crate) const HEARTBEAT: Duration = Duration::from_millis(200);
 /// A neighbour that is silent for this long is probed. That costs one message, so it may be a false alarm.
 pub(crate) const SILENCE: Duration = Duration::from_millis(600);
 
+/// A disk that takes longer than this to sync one block can't keep up with ticks.
+pub(crate) const SLOW_SYNC: Duration = Duration::from_secs(1);
+
 /// How long a probed node has to answer before it is taken for dead. Large clusters put many nodes on a core.
 pub(crate) fn patience(nodes: usize) -> Duration {
     Duration::from_millis(1400 + 2 * nodes as u64)
@@ -28,14 +31,14 @@ pub(crate) struct Now {
 /// Counts only the time during which this process was listening, so that it never blames others for its own pause.
 #[derive(Default)]
 pub(crate) struct Awake {
-    last_uptime: Duration,
+    last_uptime: Option<Duration>,
     total: Duration,
 }
 
 impl Awake {
     pub fn advance(&mut self, now: Now) -> Duration {
-        self.total += now.uptime.saturating_sub(self.last_uptime).min(3 * BEAT);
-        self.last_uptime = now.uptime;
+        let last = self.last_uptime.replace(now.uptime).unwrap_or(now.uptime);
+        self.total += now.uptime.saturating_sub(last).min(3 * BEAT);
         self.total
     }
 }

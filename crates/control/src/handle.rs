@@ -24,7 +24,7 @@ const MOST_COPIES: u32 = 16;
 /// How a node takes part.
 #[derive(Clone, Debug)]
 pub struct Config {
-    /// A folder for the replicated log alone.
+    /// A folder for this crate alone, on the same disk as the node's data.
     pub dir: PathBuf,
     pub address: Address,
     pub machine: String,
@@ -99,6 +99,7 @@ impl Control {
     /// Starts looking for the cluster, and returns without waiting for it. Read the directives promptly.
     pub async fn start(config: Config, network: Network) -> Result<(Control, mpsc::Receiver<Directive>), Error> {
         let me = consensus::Node { address: config.address.clone(), machine: config.machine.clone() };
+        let scratch = config.dir.join("sync-test");
         let (dir, seeds, expect, cluster) = (config.dir, config.seeds, config.expect, config.cluster);
         let log = Log::start(consensus::Config { dir, me, seeds, expect, cluster }, network.clone()).await?;
         let member = Member {
@@ -110,8 +111,8 @@ impl Control {
         let (directives, received) = mpsc::channel(MOST_DIRECTIVES);
         let shell = Shell::new(log, network, Membership::new(member, config.witnessed), directives);
         let copies = config.copies.map(|copies| copies.clamp(1, MOST_COPIES));
-        let task =
-            tokio::spawn(shell.clone().run(Settings { address: config.address, expect, copies, fan_out: FAN_OUT }));
+        let settings = Settings { address: config.address, expect, copies, fan_out: FAN_OUT };
+        let task = tokio::spawn(shell.clone().run(settings, scratch));
         Ok((Self { shell, task: Arc::new(AbortOnDropHandle::new(task)) }, received))
     }
 

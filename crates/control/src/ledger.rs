@@ -111,7 +111,7 @@ fn revise(era: &mut Era, claims: &[(NodeId, Claim)], release: bool) {
         copies.filter(|copy| copy.node == *node).for_each(|copy| copy.whole = claim.whole);
     }
     for shard in 0..era.shards.len() {
-        if release && era.may_release(&era.shards[shard]) {
+        if release && !era.shards[shard].former.is_empty() && era.may_release(&era.shards[shard]) {
             era.shards[shard].former.clear();
         }
     }

@@ -168,6 +168,8 @@ pub(crate) struct Status {
     pub entered: Option<Generation>,
     /// As in [`Tally`], for this node alone.
     pub voted: Option<Time>,
+    /// Tested only while the node sees no ticks.
+    pub slow_disk: bool,
     /// Those of [`Notice::must_reach`] that have just answered.
     pub reached: Vec<Address>,
 }

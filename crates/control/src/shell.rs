@@ -4,6 +4,9 @@
 //! released. So messages, proposals and directives leave in the order in which they were decided.
 
 use std::collections::{HashMap, VecDeque};
+use std::fs::File;
+use std::io::Write;
+use std::path::PathBuf;
 use std::pin::Pin;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant, SystemTime};
@@ -16,7 +19,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::MissedTickBehavior;
 use trace::{Generation, Time};
 
-use crate::clock::{BEAT, Now};
+use crate::clock::{BEAT, Now, SLOW_SYNC};
 use crate::coordinator::{self, Coordinator, Settings};
 use crate::ledger::{Command, Ledger};
 use crate::membership::{self, Membership, Report};
@@ -89,9 +92,9 @@ impl Shell {
         shell
     }
 
-    /// Keeps time, and runs a coordinator whenever this node leads the log. It never returns.
-    pub async fn run(self: Arc<Self>, settings: Settings) {
-        tokio::join!(self.beat(), self.follow_log(settings));
+    /// Keeps time, tests the disk through the file `scratch`, and runs a coordinator whenever this node leads the log. It never returns.
+    pub async fn run(self: Arc<Self>, settings: Settings, scratch: PathBuf) {
+        tokio::join!(self.beat(), self.follow_log(settings), self.test_disk(scratch));
     }
 
     pub fn stop(&self) {
@@ -150,6 +153,28 @@ impl Shell {
             self.handle(&mut state, Event::Member(membership::Event::Beat));
             self.handle(&mut state, Event::Coordinator(coordinator::Event::Voters(voters)));
             self.handle(&mut state, Event::Coordinator(coordinator::Event::Beat));
+        }
+    }
+
+    /// When a round is stuck on every node, this is how the coordinator can tell whose disk is the cause.
+    async fn test_disk(self: &Arc<Self>, scratch: PathBuf) {
+        loop {
+            tokio::time::sleep(SLOW_SYNC).await;
+            if self.view().ready {
+                self.tell(membership::Event::DiskTested { slow: false });
+                continue;
+            }
+            let path = scratch.clone();
+            // Only the time matters. The store reports a disk that fails, or is full.
+            let mut test = tokio::task::spawn_blocking(move || {
+                let mut file = File::create(path)?;
+                file.write_all(b"This file is synced to time the disk.\n").and_then(|()| file.sync_data())
+            });
+            let slow = tokio::time::timeout(SLOW_SYNC, &mut test).await.is_err();
+            self.tell(membership::Event::DiskTested { slow });
+            if slow {
+                let _ = test.await;
+            }
         }
     }
 
@@ -267,6 +292,7 @@ impl Shell {
                 Some(coordinator::Event::Timer)
             }),
             coordinator::Action::Seat(nodes) => self.log.set_nodes(nodes),
+            coordinator::Action::Resign => self.log.resign(lead.term),
         }
     }
 

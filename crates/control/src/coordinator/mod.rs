@@ -67,6 +67,8 @@ pub(crate) enum Action {
     Timer(Duration),
     /// The nodes that may hold a seat in the log.
     Seat(Vec<(Node, Standing)>),
+    /// Hand the lead to another voter.
+    Resign,
 }
 
 pub(crate) struct Coordinator {
@@ -260,6 +262,11 @@ impl Coordinator {
         let last = last.era.as_deref();
         out.extend(last.iter().flat_map(|last| &last.members).filter(is_gone).map(|member| self.notice_for(member)));
         out.push(Action::Seat(standings(&era, last)));
+        // What made this node a bad member, a slow disk for one, makes it a bad leader too.
+        let me = &self.settings.address;
+        if era.node_at(me).is_none() && last.is_some_and(|last| last.node_at(me).is_some() && last.coordinator == *me) {
+            out.push(Action::Resign);
+        }
     }
 
     /// Tells a node why it sees no ticks.
@@ -272,7 +279,9 @@ impl Coordinator {
         } else if let Some(blocked) = &self.concerns.blocked {
             (notice.reason, notice.missing) = (blocked.reason.clone(), blocked.missing.clone());
         } else if excluded {
-            (notice.reason, notice.must_reach) = self.roster.explain_absence(&member.address);
+            let (because, must_reach) = self.roster.explain_absence(&member.address);
+            (notice.reason, notice.must_reach) =
+                (format!("this node is left out for now, because {because}"), must_reach);
         } else if matches!(self.phase, Phase::Running(_)) {
             (notice.reason, notice.missing) = self.concerns.stall.explain(generation);
         } else {

@@ -140,7 +140,10 @@ impl Coordinator {
         let stays = |member: &Member| {
             members.binary_search_by(|it| order(it).cmp(&order(member))).is_ok_and(|at| members[at] == *member)
         };
-        let lost = era.members.iter().any(|member| !stays(member) && !has_drained(era, &member.address));
+        let is_sound = |member: &Member| {
+            self.roster.present(now).any(|it| it.member == *member && !self.roster.is_banned(now, it))
+        };
+        let lost = era.members.iter().any(|it| !(stays(it) || (has_drained(era, &it.address) && is_sound(it))));
         let gathering = matches!(self.phase, Phase::Gathering);
         let concerns = &self.concerns;
         let broken = !concerns.broken_links.is_empty() || !concerns.unfit.is_empty() || concerns.stall.is_hopeless();
@@ -200,9 +203,12 @@ impl Coordinator {
 
     /// The nodes that are present and welcome, and those unwelcome ones that the cluster can't do without.
     fn choose_members(&self, now: Duration, era: &Era) -> Vec<Member> {
-        let present = self.roster.present(now).filter(|it| !self.ledger.drained.contains(&it.member.incarnation));
-        let (mut welcome, unwelcome): (Vec<_>, Vec<_>) =
-            present.partition(|it| !self.roster.is_banned(now, it) && !has_drained(era, &it.member.address));
+        let (mut welcome, mut unwelcome): (Vec<_>, Vec<_>) =
+            self.roster.present(now).partition(|it| !self.roster.is_banned(now, it) && !self.has_left(era, &it.member));
+        let intact = welcome.iter().filter(|it| self.roster.is_member(&it.member)).count() == era.members.len();
+        if intact && !self.concerns.stall.lacks_data() {
+            unwelcome.clear();
+        }
         let worth = |nodes: &[&Status]| {
             let present = nodes.iter().map(|it| &it.member.address).collect();
             let whole = era.shards.iter().filter(|shard| has_whole_copy(era, shard, &present)).count();
@@ -220,6 +226,11 @@ impl Coordinator {
             }
         }
         sorted(welcome.into_iter())
+    }
+
+    /// A drained process may have been called back since, because the cluster could not do without it.
+    fn has_left(&self, era: &Era, node: &Member) -> bool {
+        self.ledger.drained.contains(&node.incarnation) || has_drained(era, &node.address)
     }
 
     /// Bans the fewest nodes that will do away with the links that keep breaking. True if there were any.
@@ -267,7 +278,7 @@ impl Coordinator {
                 old.absent.iter().filter(|it| !is_member(&it.address) && !self.drains.contains(&it.address)).cloned(),
             );
             for member in old.members.iter().filter(|member| !is_member(&member.address)) {
-                match has_drained(old, &member.address) {
+                match self.has_left(old, member) {
                     true => drained.push(member.incarnation),
                     false => absent.push(member.clone()),
                 }
@@ -305,8 +316,9 @@ impl Coordinator {
         let name = |node: &NodeId| &era.member(*node).address;
         match (gone, new, self.concerns.broken_links.first(), self.concerns.unfit.first()) {
             (Some(gone), ..) => {
-                format!("{} is evicted: {}", gone.address, self.roster.explain_absence(&gone.address).0)
+                format!("{} is evicted, because {}", gone.address, self.roster.explain_absence(&gone.address).0)
             }
+            (_, Some(new), ..) if era.node_at(&new.address).is_some() => format!("{} has restarted", new.address),
             (_, Some(new), ..) => format!("{} has joined", new.address),
             (_, _, Some((from, peer)), _) => format!("the link from {} to {} broke", name(from), name(peer)),
             (.., Some(unfit)) => format!("{} is unfit, but can't be spared", name(unfit)),

@@ -90,9 +90,12 @@ impl Roster {
         self.contacts.get(&member.address).is_some_and(|contact| contact.member.as_ref() == Some(member))
     }
 
-    /// Asks a node whether it is there, unless it has just been asked.
+    /// Asks a node whether it is there, unless it has just been asked and has yet to answer.
     pub fn probe(&mut self, now: Duration, address: &Address, out: &mut Vec<Action>) {
         let contact = self.contacts.entry(address.clone()).or_default();
+        if contact.unanswered_since.is_none() {
+            contact.probe_again = Every::default();
+        }
         if contact.probe_again.due(now, HEARTBEAT) {
             contact.unanswered_since.get_or_insert(now);
             out.push(Action::Probe(address.clone()));
@@ -139,9 +142,9 @@ impl Roster {
         self.contacts.get(address).map_or(Health::Dead, |contact| contact.health(now, self.patience))
     }
 
-    /// A node's last answer, and when it came.
-    pub fn answer(&self, address: &Address) -> Option<(Duration, &Status)> {
-        self.contacts.get(address)?.answer.as_ref().map(|(at, status)| (*at, status))
+    /// A node's last answer.
+    pub fn answer(&self, address: &Address) -> Option<&Status> {
+        self.contacts.get(address)?.answer.as_ref().map(|(_, status)| status)
     }
 
     /// The last answers of the members that are not dead, and of the other nodes that have just answered.
@@ -171,9 +174,12 @@ impl Roster {
         contact.ban = Some((now + Duration::from_secs(seconds), offence));
     }
 
-    /// A node that was cut off stays banned until it can reach its peers again, or they are gone.
+    /// A node stays out while its disk is slow, or it can't reach the members that it was cut off from.
     pub fn is_banned(&self, now: Duration, status: &Status) -> bool {
         let Some(contact) = self.contacts.get(&status.member.address) else { return false };
+        if status.slow_disk && contact.member.is_none() {
+            return true;
+        }
         let Some((until, offence)) = &contact.ban else { return false };
         let unreached = |peer: &Address| {
             self.contacts.get(peer).is_some_and(|peer| peer.member.is_some()) && !status.reached.contains(peer)
@@ -182,19 +188,20 @@ impl Roster {
         now < *until || (cut_off && contact.member.is_none())
     }
 
-    /// Why a node is not a member, and whom it must reach to become one.
+    /// Why a node is not a member, as a clause, and whom it must reach to become one.
     pub fn explain_absence(&self, address: &Address) -> (String, Vec<Address>) {
         let reason = match self.contacts.get(address).and_then(|contact| contact.ban.as_ref()) {
-            None => return ("this node is waiting to be let in".into(), Vec::new()),
             Some((_, Offence::CutOffFrom(peers))) => {
                 let names: Vec<_> = peers.iter().map(Address::to_string).collect();
-                return (format!("this node is left out until it can reach {}", names.join(", ")), peers.clone());
+                return (format!("it can't reach {}", names.join(", ")), peers.clone());
             }
+            _ if self.answer(address).is_some_and(|status| status.slow_disk) => "its disk is too slow",
+            None => "it has only just arrived",
             Some((_, Offence::Died)) => "it did not answer",
-            Some((_, Offence::Stalled)) => "it kept the others waiting; check its disk and its load",
+            Some((_, Offence::Stalled)) => "it kept the others waiting",
             Some((_, Offence::Unfit(reason))) => reason,
         };
-        (format!("this node is left out for a while, because {reason}"), Vec::new())
+        (reason.into(), Vec::new())
     }
 }
 

@@ -1,37 +1,47 @@
 //! Deals with nodes that are alive, and yet keep a tick or a recovery waiting.
 //!
 //! The tree says only that somebody is late. Once a step is overdue, every member is asked how far it is. If a
-//! minority stays behind the rest for long, it is at fault. If most are behind, nobody can be blamed: the work may
-//! just be large, so the generation is started afresh only after a much longer wait, which doubles each time.
+//! minority stays behind the rest for long, it is at fault. But one node can hold up a round for all, so if most
+//! are behind, those with a slow disk are at fault. Failing that, the work may just be large, and
+//! the generation is started afresh only after a much longer wait, which doubles each time.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use exchange::Address;
-use trace::{Generation, PlaceRange, PlaceSet};
+use trace::{Generation, PlaceRange, PlaceSet, Time};
 
 use super::Action;
 use super::roster::{Offence, Roster};
 use super::run::Awaited;
 use crate::Era;
 use crate::clock::Every;
+use crate::message::Status;
 
 struct Limits {
     minority: Duration,
     everybody: Duration,
 }
 
-const TICK: Limits = Limits { minority: Duration::from_secs(8), everybody: Duration::from_secs(30) };
-const RECOVERY: Limits = Limits { minority: Duration::from_secs(30), everybody: Duration::from_secs(120) };
+/// The limits for the step at `time`, which is recovery if that is the era's start.
+fn limits(time: Time, era: &Era) -> Limits {
+    let [minority, everybody] = if time == era.start { [20, 120] } else { [6, 30] }.map(Duration::from_secs);
+    Limits { minority, everybody }
+}
+
+const OVERDUE: Duration = Duration::from_millis(1500);
 /// Nodes repeat that data is missing for as long as it is.
 const MISSING_LIFE: Duration = Duration::from_secs(2);
 const MOST_NAMED: usize = 4;
 
 #[derive(Default)]
 pub(super) struct Stall {
-    awaited: Option<Awaited>,
     roll_call: Every,
+    /// The step that was overdue at the last roll call.
+    asked_about: Option<Time>,
     laggards: Vec<Address>,
-    minority_since: Option<Duration>,
+    /// Since when each node has been blamed at every roll call, be it for one step or for several.
+    blamed: BTreeMap<Address, Duration>,
     hopeless: bool,
     /// How many generations in a row were given up with nobody to blame.
     given_up: u32,
@@ -67,35 +77,45 @@ impl Stall {
         roster: &mut Roster,
         out: &mut Vec<Action>,
     ) {
-        if now >= self.missing_until {
+        if now >= self.missing_until || awaited.is_none_or(|awaited| awaited.time > era.start) {
             self.missing = PlaceSet::empty();
         }
-        if std::mem::replace(&mut self.awaited, awaited) != awaited {
-            (self.laggards, self.minority_since) = (Vec::new(), None);
+        if awaited.is_none() {
+            self.given_up = 0;
         }
-        let Some(awaited) = awaited else { return self.given_up = 0 };
-        if now < awaited.since + roster.patience() || !self.roll_call.due(now, roster.patience()) {
+        if !self.roll_call.due(now, roster.patience() / 2) {
             return;
         }
-        let is_behind = |address: &&Address| {
-            roster
-                .answer(address)
-                .is_none_or(|(_, it)| it.entered != Some(era.generation) || it.voted < Some(awaited.time))
-        };
-        self.laggards = era.members.iter().map(|member| &member.address).filter(is_behind).cloned().collect();
+        match self.asked_about.take() {
+            Some(time) => self.judge(now, time, era, roster),
+            None => (self.laggards, self.blamed) = Default::default(),
+        }
+        let Some(overdue) = awaited.filter(|awaited| now >= awaited.since + OVERDUE) else { return };
+        self.asked_about = Some(overdue.time);
         era.members.iter().for_each(|member| roster.probe(now, &member.address, out));
-        if self.lacks_data() {
-            return self.minority_since = None;
-        }
+        let limit = limits(overdue.time, era).everybody * (1 << self.given_up.min(5));
+        self.hopeless = now >= overdue.since + limit && !self.lacks_data();
+    }
 
-        let limits = if awaited.time == era.start { RECOVERY } else { TICK };
-        let is_minority = (1..=era.members.len() / 2).contains(&self.laggards.len());
-        self.minority_since = self.minority_since.or(Some(now)).filter(|_| is_minority);
-        // The answers judged here were asked for one roll call ago, and the first roll call was as late again.
-        if self.minority_since.is_some_and(|since| now + 2 * roster.patience() >= since + limits.minority) {
-            self.laggards.iter().for_each(|address| roster.ban(now, address, Offence::Stalled));
+    /// Weighs the answers to the last roll call, which asked who had finished the step at `time`.
+    fn judge(&mut self, now: Duration, time: Time, era: &Era, roster: &mut Roster) {
+        let addresses = era.members.iter().map(|member| &member.address);
+        let is_behind = |it: &Status| it.entered != Some(era.generation) || it.voted < Some(time);
+        self.laggards = addresses.filter(|it| roster.answer(it).is_none_or(is_behind)).cloned().collect();
+
+        let is_minority = |nodes: &[&Address]| nodes.len() <= era.members.len() / 2;
+        let mut suspects: Vec<_> = self.laggards.iter().collect();
+        if !is_minority(&suspects) {
+            suspects.retain(|address| roster.answer(address).is_some_and(|status| status.slow_disk));
         }
-        self.hopeless = now >= awaited.since + limits.everybody * (1 << self.given_up.min(5));
+        if !is_minority(&suspects) || self.lacks_data() {
+            suspects.clear();
+        }
+        let since = |address: &Address| (address.clone(), self.blamed.get(address).copied().unwrap_or(now));
+        self.blamed = suspects.into_iter().map(since).collect();
+        for (address, _) in self.blamed.iter().filter(|(_, since)| now >= **since + limits(time, era).minority) {
+            roster.ban(now, address, Offence::Stalled);
+        }
     }
 
     /// What the generation is waiting for, and which shards are missing.

@@ -31,6 +31,10 @@ pub(crate) enum Event {
     Beat,
     Message(ToMember),
     Wake,
+    /// Whether the last test of the disk took longer than [`crate::clock::SLOW_SYNC`].
+    DiskTested {
+        slow: bool,
+    },
     Call(CallId, Call),
     /// The node's word about a generation, which counts only while that generation lasts.
     Report(Generation, Report),
@@ -69,6 +73,7 @@ pub(crate) struct Membership {
     committed_at: Option<Duration>,
     /// Whether the node has input that no tick has taken. It carries over into the next generation.
     has_input: bool,
+    slow_disk: bool,
     calls: Calls,
     notice: Option<(Duration, Notice)>,
     reached: Vec<Address>,
@@ -86,6 +91,7 @@ impl Membership {
             part: None,
             committed_at: None,
             has_input: false,
+            slow_disk: false,
             calls: Calls::default(),
             notice: None,
             reached: Vec::new(),
@@ -105,6 +111,7 @@ impl Membership {
             }
             Event::Message(message) => self.receive(now, awake, message, &mut out),
             Event::Wake => self.has_input = true,
+            Event::DiskTested { slow } => self.slow_disk = slow,
             Event::Call(id, call) => self.calls.add(now.uptime + CALL_LIMIT, id, call, self.era.as_deref(), &mut out),
             Event::Report(generation, report) => {
                 if let Some(part) = self.part_in(generation) {
@@ -168,6 +175,7 @@ impl Membership {
             witnessed: self.witnessed,
             entered: self.era.as_ref().map(|era| era.generation),
             voted: self.part.as_ref().and_then(Part::voted),
+            slow_disk: self.slow_disk,
             reached: self.reached.clone(),
         }
     }

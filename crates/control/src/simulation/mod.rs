@@ -19,7 +19,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use trace::{Generation, Time};
 
-use crate::clock::{BEAT, Now};
+use crate::clock::{BEAT, Now, SLOW_SYNC};
 use crate::coordinator::{self, Coordinator};
 use crate::membership::{self, Membership};
 use crate::message::{Message, ToCoordinator, ToMember};
@@ -257,6 +257,7 @@ impl World {
             Local::Beat => {
                 let jitter = self.up_to(ms(2));
                 self.after_on(BEAT + jitter, host, Local::Beat);
+                self.tell(host, membership::Event::DiskTested { slow: self.hosts[host].sync_takes > SLOW_SYNC })?;
                 self.tell(host, membership::Event::Beat)?;
                 self.tell_coordinator(host, None, coordinator::Event::Beat)?;
                 self.serve_clients(host)
@@ -318,6 +319,7 @@ impl World {
                     self.after_on(delay, host, Local::Coordinator(term, coordinator::Event::Timer));
                 }
                 coordinator::Action::Seat(_) => {}
+                coordinator::Action::Resign => self.after(ms(1), Event::Log(log::Step::Resign(host, term))),
             }
         }
         Ok(())

@@ -122,7 +122,8 @@ impl World {
             self.hosts[host].disk.void(&era);
         }
         self.hosts[host].disk.witnessed = crate::Witnessed { generation: era.generation, time: era.start };
-        self.soon(300, host, era.generation, Step::Recover);
+        let delay = self.hosts[host].sync_takes + self.up_to(ms(300));
+        self.after_on(delay, host, Local::Work(era.generation, Step::Recover));
         self.revise(host, era);
     }
 

@@ -11,13 +11,13 @@ use crate::{Era, View};
 
 const FOR_EVER: Duration = Duration::from_secs(100_000);
 
-/// The lowest seed that breaks a promise, and how.
-fn first_failure(seeds: Range<u64>, bug: Option<Bug>) -> Option<(u64, String)> {
+/// The lowest seed that breaks a promise with this `symptom`, and how.
+fn first_failure(seeds: Range<u64>, bug: Option<Bug>, symptom: &str) -> Option<(u64, String)> {
     let (next, end) = (AtomicU64::new(seeds.start), AtomicU64::new(seeds.end));
     let search = || {
         let seeds = std::iter::from_fn(|| Some(next.fetch_add(1, Ordering::Relaxed)));
         let mut seeds = seeds.take_while(|seed| *seed < end.load(Ordering::Relaxed));
-        let failure = seeds.find_map(|seed| Some((seed, run(seed, bug).1.err()?)))?;
+        let failure = seeds.find_map(|seed| Some((seed, run(seed, bug).1.err().filter(|it| it.contains(symptom))?)))?;
         end.fetch_min(failure.0, Ordering::Relaxed);
         Some(failure)
     };
@@ -33,7 +33,7 @@ fn first_failure(seeds: Range<u64>, bug: Option<Bug>) -> Option<(u64, String)> {
 fn every_promise_holds_and_the_cluster_mends_itself_whatever_the_faults() {
     let seeds = std::env::var("DELTRIE_SEEDS").unwrap_or("0..1000".into());
     let (start, end) = seeds.split_once("..").expect("seeds are given as FIRST..END");
-    if let Some((seed, broken)) = first_failure(start.parse().unwrap()..end.parse().unwrap(), None) {
+    if let Some((seed, broken)) = first_failure(start.parse().unwrap()..end.parse().unwrap(), None, "") {
         panic!("{}\nseed {seed} {broken}", run(seed, None).0.story.join("\n"));
     }
 }
@@ -52,16 +52,16 @@ fn each_planted_bug_is_caught() {
         (Bug::VoteBeforeSync, "was acknowledged, but without machine"),
         (Bug::UnfencedCommit, "commits out of turn"),
         (Bug::UnfencedRecords, "ticks that never committed"),
-        (Bug::VoteFromOldDisk, ""),
+        (Bug::VoteFromOldDisk, "but the coordinator's log ends at"),
         (Bug::UnconfirmedRead, "had been shown"),
         (Bug::ForgetfulFormerHolder, "was acknowledged, but without machine"),
-        (Bug::UncheckedDisk, ""),
+        (Bug::UncheckedDisk, "counts as whole, but is not"),
         (Bug::OneClock, "dragged the time"),
     ];
     for (bug, symptom) in symptoms {
-        let (seed, broken) = first_failure(0..1000, Some(bug)).unwrap_or_else(|| panic!("{bug:?} went unnoticed"));
+        let (seed, broken) =
+            first_failure(0..1000, Some(bug), symptom).unwrap_or_else(|| panic!("{bug:?} went unnoticed"));
         println!("{bug:?}: seed {seed} {broken}");
-        assert!(broken.contains(symptom), "{bug:?} should show as {symptom:?}");
     }
 }
 
@@ -149,6 +149,27 @@ fn a_node_whose_disk_hangs_is_evicted_and_tried_less_and_less_often() {
     assert!(world.time_until(|world| !world.is_member(4)) < ms(12_000));
     world.run_for(ms(300_000)).unwrap();
     assert!(world.history.evictions[&4] <= 7 && world.history.evictions.len() == 1, "{:?}", world.history.evictions);
+}
+
+#[test]
+fn a_node_whose_disk_is_very_slow_stays_out_until_it_is_mended() {
+    for sync_ms in [3000, 5000, 20_000] {
+        let mut world = settled(shape(5));
+        world.inflict(Fault::SlowDisk(4, ms(sync_ms))).unwrap();
+        assert!(world.time_until(|world| !world.is_member(4)) < ms(15_000));
+        world.run_for(ms(100_000)).unwrap();
+        assert_eq!(world.history.evictions, [(4, 1)].into());
+        world.heal();
+        world.await_repair(ms(30_000)).unwrap();
+    }
+}
+
+#[test]
+fn a_node_whose_disk_holds_up_everybodys_recovery_is_singled_out() {
+    let mut world = settled(shape(5));
+    world.inflict(Fault::SlowDisk(4, FOR_EVER)).unwrap();
+    world.crash(|host| host == 3, true, FOR_EVER);
+    assert!(world.time_until(|world| world.era().members.len() == 3 && world.view(0).ready) < ms(30_000));
 }
 
 #[test]
