@@ -120,7 +120,7 @@ impl Cluster {
     pub fn kill(&mut self, nodes: impl IntoIterator<Item = usize>) {
         let killed: Vec<_> = nodes.into_iter().filter_map(|node| self.processes.remove(&node)).collect();
         killed.iter().for_each(|process| process.runtime.block_on(process.network.close()));
-        killed.iter().for_each(|process| process.runtime.block_on(process.log.stop()));
+        futures::executor::block_on(futures::future::join_all(killed.iter().map(|process| process.log.stop())));
     }
 
     /// Until the result is dropped.
