@@ -8,6 +8,7 @@ use std::{
     io,
     ops::{Bound, RangeBounds},
     sync::Arc,
+    time::{Duration, Instant},
 };
 
 use openraft::{
@@ -26,6 +27,10 @@ use crate::{
 /// A disk this far behind counts as failed.
 const QUEUED_JOBS: usize = 4096;
 
+/// After a vote, an election takes this many more syncs, one after another, before its winner is heard.
+const SYNCS_AN_ELECTION: u32 = 3;
+const LONGEST_ELECTION: Duration = Duration::from_secs(5);
+
 type Done = Box<dyn FnOnce(io::Result<()>) + Send>;
 
 enum Work {
@@ -40,6 +45,7 @@ enum Work {
 pub(crate) struct Disk {
     pub contents: Arc<Mutex<Contents>>,
     jobs: mpsc::Sender<(Work, Done)>,
+    election_ends: Arc<Mutex<Instant>>,
 }
 
 impl Disk {
@@ -48,7 +54,7 @@ impl Disk {
         let (jobs, queue) = mpsc::channel(QUEUED_JOBS);
         let first = contents.lock().clone();
         std::thread::Builder::new().name("consensus-log".into()).spawn(move || write(&folder, &first, queue))?;
-        let disk = Self { contents, jobs };
+        let disk = Self { contents, jobs, election_ends: Arc::new(Mutex::new(Instant::now())) };
         disk.flush().await?;
         Ok(disk)
     }
@@ -74,6 +80,12 @@ impl Disk {
             Ok(())
         })
         .await
+    }
+
+    /// Whether the election last voted in may still be under way, if other disks are as slow as this one. Raft's
+    /// timeouts are fixed, so on slow disks each election would be cut short by the next.
+    pub(crate) fn election_needs_time(&self) -> bool {
+        Instant::now() < *self.election_ends.lock()
     }
 
     /// Returns once nothing more will be written, through any clone.
@@ -169,7 +181,10 @@ impl RaftLogStorage<Types> for Disk {
     }
 
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
-        self.edit(Edit::Vote(vote.clone())).await
+        let started = Instant::now();
+        self.edit(Edit::Vote(vote.clone())).await?;
+        *self.election_ends.lock() = Instant::now() + LONGEST_ELECTION.min(started.elapsed() * SYNCS_AN_ELECTION);
+        Ok(())
     }
 
     async fn append<I: IntoIterator<Item = Entry>>(&mut self, entries: I, done: IOFlushed<Types>) -> io::Result<()> {

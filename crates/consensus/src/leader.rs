@@ -130,7 +130,7 @@ impl Chair<'_> {
             let Some(seating) = raft::stored_seating(&metrics.membership_config) else { return false };
             let heard = seating.seats.voters().filter(|voter| self.paces.silence(&metrics, voter) < CUT_OFF).count();
             let deposed = metrics.running_state.is_err() || !metrics.state.is_leader() || metrics.vote != self.vote;
-            if deposed || heard < seating.seats.majority() {
+            if deposed || (heard < seating.seats.majority() && !self.voter.disk.election_needs_time()) {
                 return false;
             }
             self.paces.observe(&metrics);

@@ -186,7 +186,7 @@ async fn run_raft(
     let confirmed = Arc::new(watch::Sender::new(Confirmed::All));
     let replica = Replica::new((shared.new_state)(), disk.clone(), confirmed.subscribe())?;
     let applied = replica.applied.clone();
-    let peers = Peers { network: shared.network.clone(), cluster, confirmed: confirmed.clone() };
+    let peers = Peers { network: shared.network.clone(), cluster, disk: disk.clone(), confirmed: confirmed.clone() };
     let raft = Raft::new(shared.me().clone(), raft::config(), peers, disk.clone(), replica);
     let raft = raft.await.map_err(io::Error::other)?;
     let (disk, floor) = (disk.clone(), floor.clone());

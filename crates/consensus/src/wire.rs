@@ -1,7 +1,8 @@
-//! Raft's messages between nodes, and the three places where they are not simply passed on.
+//! Raft's messages between nodes, and the places where they are not simply passed on.
 //!
 //! - A leader tells its followers only of confirmed commits.
 //! - A voter ignores candidates whose log is below its floor.
+//! - A voter on a slow disk gives an election time to end before it starts another.
 //! - A replica that has led may have applied entries that a later leader overwrites, so it follows nobody. It asks to
 //!   be replaced by one rebuilt from the log.
 
@@ -22,6 +23,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 use crate::{
+    disk::Disk,
     folder::Snapshot,
     raft::{Position, Types, Vote},
     replica::{Confirmed, RaftSnapshot},
@@ -111,6 +113,7 @@ pub(crate) fn confirmed_as_leader(confirmed: &watch::Sender<Confirmed>) -> Optio
 pub(crate) struct Peers {
     pub network: Network,
     pub cluster: ClusterId,
+    pub disk: Disk,
     pub confirmed: Arc<watch::Sender<Confirmed>>,
 }
 
@@ -165,6 +168,9 @@ impl RaftNetworkV2<Types> for Peer {
         ask: VoteRequest<Types>,
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        if self.peers.disk.election_needs_time() {
+            return Err(Unreachable::from_string("the last election may not be over").into());
+        }
         self.ask(Request::PreVote(ask)).await
     }
 
