@@ -55,6 +55,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         dir: dir.path().to_owned(),
         nodes: NODES as usize,
         workers: 1,
+        credentials: None,
         machines: NODES as usize,
         port: arguments.port.or(usual_port),
         copies: None,

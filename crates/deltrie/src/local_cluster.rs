@@ -12,6 +12,7 @@ use anyhow::{Context, bail, ensure};
 use tokio::process::{Child, ChildStdin, Command};
 
 use crate::size::Size;
+use crate::status::Login;
 use crate::{process, status};
 
 const PORTS_PER_NODE: usize = 4;
@@ -37,6 +38,8 @@ pub struct Layout {
     pub memory: Option<Size>,
     /// Cores to divide among the nodes in order, each node pinned to its share. Empty pins nothing.
     pub cores: Vec<usize>,
+    /// The folder of credentials, for a secure cluster.
+    pub credentials: Option<PathBuf>,
 }
 
 pub struct LocalCluster {
@@ -60,6 +63,7 @@ impl LocalCluster {
     /// Starts the nodes and waits until all are ready. Fails, with its last words, if one exits.
     pub async fn start(layout: &Layout) -> anyhow::Result<Self> {
         ensure!((1..=layout.nodes).contains(&layout.machines), "machines must be between 1 and the number of nodes");
+        let login = layout.credentials.as_ref().map(|dir| Login::load(dir, gateway::ADMINISTRATOR)).transpose()?;
         let ports = layout.nodes * PORTS_PER_NODE;
         let first_port = match layout.port {
             Some(port) => check_ports(port, ports).map(|()| port)?,
@@ -68,15 +72,15 @@ impl LocalCluster {
         fs::create_dir_all(&layout.dir).with_context(|| format!("cannot create {}", layout.dir.display()))?;
         let nodes = (0..layout.nodes).map(|index| LocalNode::spawn(layout, first_port, index));
         let mut cluster = Self { nodes: nodes.collect::<anyhow::Result<_>>()? };
-        cluster.wait_until_ready().await?;
+        cluster.wait_until_ready(login.as_ref()).await?;
         Ok(cluster)
     }
 
-    async fn wait_until_ready(&mut self) -> anyhow::Result<()> {
+    async fn wait_until_ready(&mut self, login: Option<&Login>) -> anyhow::Result<()> {
         let deadline = Instant::now() + PATIENCE;
         let mut ready = 0;
         while let Some(node) = self.nodes.get(ready) {
-            if status::fetch(&node.address).await.is_ok_and(|status| status["ready"] == true) {
+            if status::fetch(&node.address, login).await.is_ok_and(|status| status["ready"] == true) {
                 ready += 1;
                 continue;
             }
@@ -132,6 +136,8 @@ impl LocalNode {
         command.args(["--machine", &machine, "--workers", &layout.workers.to_string()]);
         command.args(layout.copies.map(|copies| format!("--copies={copies}")));
         command.args(layout.memory.map(|memory| format!("--memory={}", memory.bytes)));
+        command.env_remove("DELTRIE_CREDENTIALS");
+        command.envs(layout.credentials.iter().map(|dir| ("DELTRIE_CREDENTIALS", dir)));
         command.env(process::SUPERVISED, "1").stdin(Stdio::piped()).stdout(output.try_clone()?).stderr(output);
         let mut child = command.kill_on_drop(true).spawn().context("cannot start a node")?;
         let pid = child.id().context("a node exited at once")?;

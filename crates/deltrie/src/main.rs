@@ -1,6 +1,7 @@
 //! The command line. Each command is a module with an `Arguments` and a `run`.
 
 mod bench;
+mod credentials;
 mod demo;
 mod local_cluster;
 mod process;
@@ -34,6 +35,8 @@ enum Command {
     Node(serve::Arguments),
     /// Show a cluster's state
     Status(status::Arguments),
+    /// Make the certificates and the first password for a secure cluster
+    Credentials(credentials::Arguments),
     /// Measure rate, freshness and size, and check every answer
     Bench(bench::Arguments),
 }
@@ -45,6 +48,7 @@ impl Command {
             Self::Up(arguments) => up::run(arguments).await,
             Self::Node(arguments) => serve::run(arguments).await,
             Self::Status(arguments) => status::run(arguments).await,
+            Self::Credentials(arguments) => credentials::run(&arguments),
             Self::Bench(arguments) => bench::run(arguments).await,
         }
     }

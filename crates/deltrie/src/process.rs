@@ -4,12 +4,14 @@ use std::io::Read;
 use std::num::NonZeroUsize;
 
 use anyhow::Context;
-use tokio::runtime::Runtime;
+use tokio::runtime::{Handle, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 
 /// Set for a node that must not outlive its parent, which then holds the node's standard input open.
 pub const SUPERVISED: &str = "DELTRIE_SUPERVISED";
 
+const IO_THREAD: &str = "io";
+const SQL_THREAD: &str = "sql";
 /// Planning SQL recurses as deep as the statement nests.
 const STACK_BYTES: usize = 16 << 20;
 
@@ -18,16 +20,38 @@ pub fn cores() -> usize {
     std::thread::available_parallelism().map_or(1, NonZeroUsize::get)
 }
 
-/// A runtime with a thread for each core. It has at least two, so that one long poll can't silence heartbeats.
 pub fn runtime() -> anyhow::Result<Runtime> {
     allow_many_open_files();
+    runtime_named(IO_THREAD)
+}
+
+/// A second runtime, which lasts as long as the process.
+pub fn sql_runtime() -> anyhow::Result<Handle> {
+    Ok(Box::leak(Box::new(runtime_named(SQL_THREAD)?)).handle().clone())
+}
+
+/// It has a thread for each core, and at least two, so that one long poll can't silence all other tasks.
+fn runtime_named(name: &str) -> anyhow::Result<Runtime> {
     tokio::runtime::Builder::new_multi_thread()
         .worker_threads(cores().clamp(2, 16))
-        .thread_name("io")
+        .thread_name(name)
         .thread_stack_size(STACK_BYTES)
         .enable_all()
         .build()
         .context("cannot start threads")
+}
+
+/// A node that has lost a worker or its disk's thread must die, so that the cluster goes on without it. A panic in a
+/// task ends only that request.
+pub fn abort_on_panic() {
+    std::panic::set_hook(Box::new(|panic| {
+        let thread = std::thread::current();
+        let backtrace = std::backtrace::Backtrace::capture();
+        tracing::error!(thread = thread.name(), %backtrace, "{panic}");
+        if !matches!(thread.name(), Some(IO_THREAD | SQL_THREAD)) {
+            std::process::abort();
+        }
+    }));
 }
 
 /// The usual soft limit of 1,024 is below the number of subscribers that one node can serve.

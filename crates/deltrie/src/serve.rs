@@ -1,8 +1,133 @@
 //! `deltrie node`: one node and its four ports.
+//!
+//! Beyond loopback a node starts only with credentials, or when told in so many words to go without.
+
+use std::io::IsTerminal;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, anyhow, ensure};
+use gateway::{Credentials, Limits, Ports};
+use node::{Address, Node};
+use tracing_subscriber::EnvFilter;
+
+use crate::process;
+use crate::size::Size;
+
+/// What queries and open transactions may hold when the node has no limit. Otherwise they get a quarter of it.
+const QUERY_MEMORY_BYTES: u64 = 4 << 30;
 
 #[derive(clap::Args)]
-pub struct Arguments {}
+pub struct Arguments {
+    /// Where this node keeps its data
+    #[arg(long, env = "DELTRIE_DIR")]
+    dir: PathBuf,
+    /// The name or address by which others reach this node
+    #[arg(long, env = "DELTRIE_HOST", default_value = "127.0.0.1")]
+    host: String,
+    /// The port for Postgres. The next three are for Flight, HTTP and peers
+    #[arg(long, env = "DELTRIE_PORT", default_value_t = 7400, value_parser = clap::value_parser!(u16).range(1..=65_532))]
+    port: u16,
+    /// Nodes through which to find the cluster; the same on every node
+    #[arg(long, env = "DELTRIE_SEEDS", value_name = "H:P,...", value_delimiter = ',', required = true)]
+    seeds: Vec<Address>,
+    /// How many nodes must have joined before a new cluster forms
+    #[arg(long, env = "DELTRIE_EXPECT", value_parser = clap::value_parser!(u16).range(1..))]
+    expect: u16,
+    /// The failure domain; copies go on different machines [default: the host's name]
+    #[arg(long, env = "DELTRIE_MACHINE")]
+    machine: Option<String>,
+    /// Threads that keep tables and views [default: one for each core]
+    #[arg(long, env = "DELTRIE_WORKERS", value_parser = clap::value_parser!(u16).range(1..))]
+    workers: Option<u16>,
+    /// Copies of each shard [default: 3, or 2 on two machines]
+    #[arg(long, env = "DELTRIE_COPIES", value_parser = clap::value_parser!(u32).range(1..))]
+    copies: Option<u32>,
+    /// The limit on the whole process's memory, such as 2GiB
+    #[arg(long, env = "DELTRIE_MEMORY")]
+    memory: Option<Size>,
+    /// The folder made by `deltrie credentials`. Turns on TLS and passwords
+    #[arg(long, env = "DELTRIE_CREDENTIALS", value_name = "DIR")]
+    credentials: Option<PathBuf>,
+    /// Serve beyond loopback without credentials: anyone who can connect may do anything
+    #[arg(long, env = "DELTRIE_INSECURE", value_parser = clap::builder::BoolishValueParser::new())]
+    insecure: bool,
+    /// Listen on every interface, as behind a proxy or in a container, and not only on --host
+    #[arg(long, env = "DELTRIE_LISTEN_EVERYWHERE", value_parser = clap::builder::BoolishValueParser::new())]
+    listen_everywhere: bool,
+    /// Clients' connections to each port
+    #[arg(long, env = "DELTRIE_MAX_CONNECTIONS", default_value_t = 4096)]
+    max_connections: u32,
+    /// Seconds that one query or write may take
+    #[arg(long, env = "DELTRIE_MAX_QUERY_SECONDS", default_value_t = 3600)]
+    max_query_seconds: u32,
+    /// Write the log as lines of JSON. DELTRIE_LOG chooses what is logged
+    #[arg(long, env = "DELTRIE_LOG_JSON", value_parser = clap::builder::BoolishValueParser::new())]
+    log_json: bool,
+}
 
-pub async fn run(_: Arguments) -> anyhow::Result<()> {
-    todo!()
+pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let stop = process::told_to_stop()?;
+    start_log(arguments.log_json);
+    process::abort_on_panic();
+    let credentials = credentials(&arguments).await?;
+    let config = node_config(&arguments, credentials.as_ref());
+    let address = config.address.clone();
+    let limits = Limits {
+        connections: arguments.max_connections as usize,
+        query_time: Duration::from_secs(arguments.max_query_seconds.into()),
+        query_memory_bytes: arguments.memory.map_or(QUERY_MEMORY_BYTES, |memory| memory.bytes / 4) as usize,
+    };
+    let (secure, sql_runtime) = (credentials.is_some(), process::sql_runtime()?);
+    let interface = if arguments.listen_everywhere { "0.0.0.0" } else { &arguments.host };
+    let ports = Ports::bind(interface, &address, gateway::Config { credentials, limits, sql_runtime }).await?;
+    let node = Node::start(config).await.map_err(in_full)?;
+    tracing::info!(%address, secure, version = env!("CARGO_PKG_VERSION"), "listening");
+    tokio::select! {
+        outcome = ports.serve(node.clone()) => outcome.context("a port has failed"),
+        error = node.failed() => Err(in_full(error)),
+        () = stop => Ok(()),
+    }
+}
+
+async fn credentials(arguments: &Arguments) -> anyhow::Result<Option<Credentials>> {
+    if let Some(dir) = &arguments.credentials {
+        return Credentials::load(dir).map(Some).context("cannot load the credentials");
+    }
+    let host = &arguments.host;
+    let addresses = tokio::net::lookup_host((host.trim_matches(['[', ']']), arguments.port)).await;
+    let mut addresses = addresses.with_context(|| format!("cannot find the host \"{host}\""))?;
+    ensure!(
+        arguments.insecure || !arguments.listen_everywhere && addresses.all(|address| address.ip().is_loopback()),
+        "other machines could reach this node, so it needs --credentials (make them with `deltrie credentials`). \
+         On a network that you trust, --insecure goes without"
+    );
+    Ok(None)
+}
+
+fn node_config(arguments: &Arguments, credentials: Option<&Credentials>) -> node::Config {
+    let host_name = || whoami::hostname().unwrap_or_else(|_| arguments.host.clone());
+    node::Config {
+        dir: arguments.dir.clone(),
+        address: Address::new(&arguments.host, arguments.port),
+        seeds: arguments.seeds.clone(),
+        expect: arguments.expect.into(),
+        machine: arguments.machine.clone().unwrap_or_else(host_name),
+        workers: arguments.workers.map_or_else(process::cores, usize::from),
+        copies: arguments.copies,
+        memory_bytes: arguments.memory.map(|memory| memory.bytes),
+        listen_everywhere: arguments.listen_everywhere,
+        tls: credentials.map(Credentials::for_peers),
+    }
+}
+
+fn start_log(json: bool) {
+    let filter = EnvFilter::try_from_env("DELTRIE_LOG").unwrap_or_else(|_| "info,openraft=off".into());
+    let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
+    if json { log.json().init() } else { log.with_ansi(std::io::stderr().is_terminal()).init() }
+}
+
+fn in_full(error: sql::Error) -> anyhow::Error {
+    let sentences = [Some(error.message), error.detail, error.hint].into_iter().flatten();
+    anyhow!(sentences.map(|sentence| sentence.trim_end_matches('.').to_owned()).collect::<Vec<_>>().join(". "))
 }

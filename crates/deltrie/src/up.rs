@@ -32,6 +32,9 @@ pub struct Arguments {
     /// Each node's memory limit, such as 2GiB
     #[arg(long, env = "DELTRIE_MEMORY")]
     memory: Option<Size>,
+    /// The folder made by `deltrie credentials`. Turns on TLS and passwords
+    #[arg(long, env = "DELTRIE_CREDENTIALS", value_name = "DIR")]
+    credentials: Option<PathBuf>,
 }
 
 /// What names the nodes of a folder. It is kept there, so that the same nodes come back.
@@ -82,6 +85,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         copies: arguments.copies,
         memory: arguments.memory,
         cores: Vec::new(),
+        credentials: arguments.credentials,
     };
     println!("Starting {nodes} nodes in {}", layout.dir.display());
     if layout.machines == 1 && layout.copies != Some(1) {
@@ -93,7 +97,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         cluster = LocalCluster::start(&layout) => cluster?,
     };
     roster.save(&layout.dir)?;
-    print_welcome(&cluster, roster.port);
+    print_welcome(&cluster, roster.port, layout.credentials.is_some());
     loop {
         tokio::select! {
             biased;
@@ -107,14 +111,15 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn print_welcome(cluster: &LocalCluster, port: u16) {
+fn print_welcome(cluster: &LocalCluster, port: u16, secure: bool) {
+    let (grpc, http) = if secure { ("grpc+tls", "https") } else { ("grpc", "http") };
     println!();
     for node in &cluster.nodes {
         println!("  node {}   machine {}   pid {}   log {}", node.address, node.machine, node.pid, node.log.display());
     }
     println!("\nThe machines are stand-ins: every copy is on this computer, and is lost with it.\n");
     println!("  SQL       psql postgresql://deltrie@127.0.0.1:{port}/deltrie");
-    println!("  Flight    grpc://127.0.0.1:{}", port + 1);
-    println!("  Console   http://127.0.0.1:{}", port + 2);
+    println!("  Flight    {grpc}://127.0.0.1:{}", port + 1);
+    println!("  Console   {http}://127.0.0.1:{}", port + 2);
     println!("\nThe cluster is ready. Ctrl-C stops it.");
 }

@@ -1,1 +1,97 @@
-//! The Postgres, Flight and HTTP ports.
+//! A node's three ports for clients: Postgres, Arrow Flight and HTTP.
+//!
+//! All three check rights through [`access`], so a user may do the same on each. Nothing here keeps data: a request is
+//! turned into calls on the [`Node`], and every answer is streamed at the pace that its client reads.
+
+mod access;
+mod credentials;
+mod flight;
+mod http;
+mod introspection;
+mod listener;
+mod postgres;
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+pub use access::{ADMINISTRATOR, basic_authorization};
+pub use credentials::{ClientCredentials, Credentials};
+use datafusion::execution::memory_pool::{GreedyMemoryPool, MemoryPool};
+use listener::Listener;
+use node::{Address, Node};
+use tokio::runtime::Handle;
+
+/// Flight listens this far above a node's own port.
+pub const FLIGHT_PORT_OFFSET: u16 = 1;
+pub const HTTP_PORT_OFFSET: u16 = 2;
+
+pub struct Config {
+    /// Without them there is no TLS, and every client may do everything.
+    pub credentials: Option<Credentials>,
+    pub limits: Limits,
+    /// Where SQL is planned and run, so that a heavy query can't delay the node's heartbeats or its producers.
+    pub sql_runtime: Handle,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// On each port.
+    pub connections: usize,
+    /// For one query or write. Subscriptions and the building of views have no limit.
+    pub query_time: Duration,
+    /// For all queries' sorts, joins and groups, and all open transactions' writes.
+    pub query_memory_bytes: usize,
+}
+
+/// The ports, bound and not yet served. Binding comes first, so that a node that can't listen touches nothing.
+pub struct Ports {
+    postgres: Listener,
+    flight: Listener,
+    http: Listener,
+    config: Config,
+}
+
+/// What every connection shares.
+struct Gateway {
+    node: Node,
+    access: access::Access,
+    session: sql::Session,
+    memory: Arc<dyn MemoryPool>,
+    limits: Limits,
+    sql_runtime: Handle,
+}
+
+impl Ports {
+    /// Listens on `host`, at the ports of the node named `address`.
+    pub async fn bind(host: &str, address: &Address, config: Config) -> io::Result<Self> {
+        let bind = |protocol, offset, spare| {
+            Listener::bind(protocol, host, address.port() + offset, config.limits.connections + spare)
+        };
+        let postgres = bind("Postgres", 0, postgres::SPARE_CONNECTIONS).await?;
+        let flight = bind("Flight", FLIGHT_PORT_OFFSET, 0).await?;
+        let http = bind("HTTP", HTTP_PORT_OFFSET, 0).await?;
+        Ok(Self { postgres, flight, http, config })
+    }
+
+    /// Serves until dropped, or until a port fails.
+    pub async fn serve(self, node: Node) -> io::Result<()> {
+        let Config { credentials, limits, sql_runtime } = self.config;
+        let tls = |protocol| credentials.as_ref().map(|credentials| credentials.acceptor(protocol));
+        let memory: Arc<dyn MemoryPool> = Arc::new(GreedyMemoryPool::new(limits.query_memory_bytes));
+        let access = access::Access::new(node.clone(), credentials.as_ref());
+        let session = sql::Session::new(memory.clone());
+        let gateway = Arc::new(Gateway { node, access, session, memory, limits, sql_runtime });
+        tokio::select! {
+            never = postgres::serve(gateway.clone(), self.postgres, tls("postgresql")) => match never {},
+            outcome = flight::serve(gateway.clone(), self.flight.sockets(tls("h2"))) => outcome,
+            outcome = http::serve(gateway, self.http.sockets(tls("http/1.1"))) => outcome,
+        }
+    }
+}
+
+/// The error of a statement that ran past `limit`.
+fn timed_out(limit: Duration) -> sql::Error {
+    sql::Error::new(sql::SqlState::QUERY_CANCELED, "canceling statement due to statement timeout")
+        .with_detail(format!("The limit is {limit:?}."))
+}

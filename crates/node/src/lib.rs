@@ -140,6 +140,11 @@ impl Node {
         self.0.is_ready()
     }
 
+    /// The cluster as this node knows it, without asking any other. It lists no nodes.
+    pub fn outline(&self) -> Status {
+        self.0.outline()
+    }
+
     /// This node alone, at no cost to the others.
     pub async fn own_status(&self) -> NodeStatus {
         self.0.own_status().await

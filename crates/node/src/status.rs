@@ -142,7 +142,7 @@ impl Core {
         }
     }
 
-    pub(crate) async fn status(&self) -> Status {
+    pub(crate) fn outline(&self) -> Status {
         let view = self.control.view();
         let alone = Status {
             ready: self.is_ready(),
@@ -151,13 +151,7 @@ impl Core {
             missing: view.missing.iter().map(|range| format!("{range:?}")).collect(),
             ..Status::default()
         };
-        let Some(era) = view.era else { return Status { nodes: vec![self.own_status().await], ..alone } };
-        let ask = async |member: &Member| {
-            let status = self.network.call(&member.address, STATUS, &(), STATUS_TIMEOUT).await;
-            NodeStatus { draining: era.draining.contains(&member.address), ..status.unwrap_or_else(|_| down(member)) }
-        };
-        let mut nodes = join_all(era.members.iter().map(ask)).await;
-        nodes.extend(era.absent.iter().map(down));
+        let Some(era) = view.era else { return alone };
         let read_only = || (!era.writable).then(|| "too few machines are up to save writes".to_owned());
         Status {
             generation: era.generation.0,
@@ -166,9 +160,22 @@ impl Core {
             copies: era.copies,
             coordinator: Some(era.coordinator.to_string()),
             waiting: alone.waiting.clone().or_else(read_only),
-            nodes,
             ..alone
         }
+    }
+
+    pub(crate) async fn status(&self) -> Status {
+        let outline = self.outline();
+        let Some(era) = self.control.view().era else {
+            return Status { nodes: vec![self.own_status().await], ..outline };
+        };
+        let ask = async |member: &Member| {
+            let status = self.network.call(&member.address, STATUS, &(), STATUS_TIMEOUT).await;
+            NodeStatus { draining: era.draining.contains(&member.address), ..status.unwrap_or_else(|_| down(member)) }
+        };
+        let mut nodes = join_all(era.members.iter().map(ask)).await;
+        nodes.extend(era.absent.iter().map(down));
+        Status { nodes, ..outline }
     }
 }
 

@@ -17,6 +17,7 @@ pub use error::{Error, Result, SqlState};
 pub use scan::{Scan, SignedStream, Source};
 pub use session::{Changes, Prepared, RowStream, Session};
 pub use statement::{Alter, CopyFrom, CopyOptions, CopyTo, Moment, Query, Statement, Subscribe, Verb, Write, parse};
+pub use statement::{Password, UserAction, UserChange, identifier};
 
 /// The syntax tree that statements are made of.
 pub use datafusion::sql::sqlparser::ast;

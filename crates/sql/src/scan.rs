@@ -66,6 +66,10 @@ impl Scan {
     pub fn keeps_rows_distinct(&self) -> bool {
         todo!()
     }
+    /// The same rows, with every column.
+    pub fn whole_rows(&self) -> Result<Self> { todo!() }
+    /// Filters and projects a signed batch that has every column, in SQL's order.
+    pub fn apply_to(&self, signed: &RecordBatch) -> Result<RecordBatch> { todo!() }
     /// Filters and projects rows, given as the arrays of [`Self::columns`] and their counts.
     pub fn apply(&self, columns: &[ArrayRef], diffs: &[i64]) -> Result<RecordBatch> {
         todo!()

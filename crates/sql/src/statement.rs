@@ -2,11 +2,14 @@
 //!
 //! Parsing needs no catalog. It sorts statements by who runs them, and refuses any that would touch the server's files.
 
+mod user;
+
 use datafusion::common::ScalarValue;
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::Parser;
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
 use trace::Time;
+pub use user::{Password, UserAction, UserChange};
 
 use crate::{Error, Result, SqlState, ast};
 
@@ -24,7 +27,8 @@ pub enum Statement {
     Explain(Box<Statement>),
     CopyFrom(CopyFrom),
     CopyTo(CopyTo),
-    /// What concerns a connection and not the data (`BEGIN`, `SET`, `SHOW`, users), or is not supported at all.
+    User(UserChange),
+    /// What concerns a connection and not the data (`BEGIN`, `SET`, `SHOW`), or is not supported at all.
     Other(Box<ast::Statement>),
 }
 
@@ -59,7 +63,7 @@ pub enum Verb {
 pub struct Alter {
     /// The command's tag in the Postgres protocol, such as `CREATE TABLE`.
     pub tag: &'static str,
-    pub(crate) ast: Box<ast::Statement>,
+    pub ast: Box<ast::Statement>,
     /// The statement as it was written, which is what the catalog keeps.
     pub(crate) text: String,
 }
@@ -141,6 +145,7 @@ pub fn parse(text: &str) -> Result<Vec<Statement>> {
 
 fn parse_one(text: &str, tokens: &[TokenWithSpan]) -> Result<Statement> {
     match tokens {
+        _ if user::is_user_change(tokens) => user::parse(tokens).map(Statement::User),
         [first, rest @ ..] if is_word(first, "subscribe") => parse_subscribe(text, rest),
         [first, rest @ ..] if is_word(first, "explain") => parse_explain(text, rest),
         [first, open, rest @ ..] if is_word(first, "copy") && open.token == Token::LParen => parse_copy_to(text, rest),
@@ -295,7 +300,7 @@ fn source_text(text: &str, tokens: &[TokenWithSpan]) -> String {
 }
 
 /// The name that `ident` stands for: in lower case, unless it is quoted.
-pub(crate) fn identifier(ident: &ast::Ident) -> String {
+pub fn identifier(ident: &ast::Ident) -> String {
     if ident.quote_style.is_some() { ident.value.clone() } else { ident.value.to_ascii_lowercase() }
 }
 

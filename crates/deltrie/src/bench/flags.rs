@@ -127,6 +127,7 @@ impl LocalFlags {
     pub fn layout(&self, dir: &Path) -> Layout {
         Layout {
             dir: dir.to_owned(),
+            credentials: None,
             nodes: self.nodes.into(),
             workers: self.workers.into(),
             machines: self.nodes.into(),

@@ -101,7 +101,7 @@ fn local_target(cluster: &LocalCluster, layout: &Layout) -> Target {
 }
 
 async fn discover(address: &str) -> Result<Target> {
-    let status = status::fetch(address).await?;
+    let status = status::fetch(address, None).await?;
     ensure!(status["ready"] == true, "the cluster at {address} is not ready; see `deltrie status --at {address}`");
     let nodes = || status["nodes"].as_array().into_iter().flatten().filter(|node| node["up"] == true);
     let mut addresses: Vec<_> = nodes().filter_map(|node| node["address"].as_str()).map(str::to_owned).collect();
@@ -159,7 +159,7 @@ async fn show_progress(monitor: &Monitor) -> std::convert::Infallible {
 
 async fn last_status(target: &Target) -> Value {
     for address in &target.addresses {
-        if let Ok(status) = status::fetch(address).await {
+        if let Ok(status) = status::fetch(address, None).await {
             return status;
         }
     }

@@ -1,0 +1,161 @@
+//! A cluster's credentials: a folder with its own certificate authority, the certificate that its nodes share, and the
+//! administrator's password.
+//!
+//! Clients need only `ca.pem`. Nodes need that, `node.pem`, `node.key` and `password.scram`. The authority's key and the
+//! password itself stay with whoever runs the cluster. Secrets are written for their owner's eyes only.
+
+use std::fs::File;
+use std::io::{self, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::Path;
+use std::sync::Arc;
+
+use rand::distr::{Alphanumeric, SampleString};
+use rcgen::{BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, Issuer, KeyPair, KeyUsagePurpose};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::server::WebPkiClientVerifier;
+use rustls::{ClientConfig, ConfigBuilder, RootCertStore, ServerConfig, WantsVerifier};
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+use crate::access::Verifier;
+
+const AUTHORITY: &str = "ca.pem";
+const AUTHORITY_KEY: &str = "ca.key";
+const CERTIFICATE: &str = "node.pem";
+const KEY: &str = "node.key";
+const PASSWORD: &str = "password";
+const VERIFIER: &str = "password.scram";
+
+/// Nodes know each other by this name, so one can join from a host that the certificate does not list.
+const NODE_NAME: &str = "node.deltrie.invalid";
+
+/// What a node needs.
+pub struct Credentials {
+    for_clients: ServerConfig,
+    for_peers: node::Tls,
+    pub(crate) administrator: Verifier,
+}
+
+/// What a command needs to call a node of the cluster.
+#[derive(Clone)]
+pub struct ClientCredentials {
+    pub connector: TlsConnector,
+    pub node_name: ServerName<'static>,
+    pub password: String,
+}
+
+impl Credentials {
+    /// Fills `dir`, with a certificate good for `hosts` and for loopback. An authority and a password that are already
+    /// there are kept, so that running it again only adds hosts.
+    pub fn create(dir: &Path, hosts: &[String]) -> io::Result<()> {
+        std::fs::create_dir_all(dir).map_err(at(dir))?;
+        let is_new = !dir.join(AUTHORITY).exists();
+        let key = if is_new { KeyPair::generate() } else { KeyPair::from_pem(&read(dir, AUTHORITY_KEY)?) };
+        let key = key.map_err(at(&dir.join(AUTHORITY_KEY)))?;
+        let mut authority = certificate_for("Deltrie cluster authority", Vec::new())?;
+        authority.is_ca = rcgen::IsCa::Ca(BasicConstraints::Constrained(0));
+        authority.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+        if is_new {
+            let password = Alphanumeric.sample_string(&mut rand::rng(), 32);
+            write(dir, PASSWORD, 0o600, &password)?;
+            write(dir, VERIFIER, 0o600, &Verifier::new(&password).to_string())?;
+            write(dir, AUTHORITY_KEY, 0o600, &key.serialize_pem())?;
+            write(dir, AUTHORITY, 0o644, &authority.self_signed(&key).map_err(at(dir))?.pem())?;
+        }
+
+        let names = [NODE_NAME, "localhost", "127.0.0.1", "::1"].map(str::to_owned);
+        let mut node = certificate_for("Deltrie node", [&names, hosts].concat())?;
+        node.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
+        node.use_authority_key_identifier_extension = true;
+        let node_key = KeyPair::generate().map_err(at(dir))?;
+        let certificate = node.signed_by(&node_key, &Issuer::new(authority, key)).map_err(at(dir))?;
+        write(dir, KEY, 0o600, &node_key.serialize_pem())?;
+        write(dir, CERTIFICATE, 0o644, &certificate.pem())
+    }
+
+    pub fn load(dir: &Path) -> io::Result<Self> {
+        let roots = roots(dir)?;
+        let chain = certificates(dir, CERTIFICATE)?;
+        let key = PrivateKeyDer::from_pem_slice(read(dir, KEY)?.as_bytes()).map_err(at(&dir.join(KEY)))?;
+        let administrator = Verifier::parse(&read(dir, VERIFIER)?).ok_or("it is not a SCRAM verifier");
+        let administrator = administrator.map_err(at(&dir.join(VERIFIER)))?;
+
+        let members = WebPkiClientVerifier::builder_with_provider(roots.clone(), ciphers()).build().map_err(at(dir))?;
+        let server = server_config()?.with_client_cert_verifier(members);
+        let server = server.with_single_cert(chain.clone(), key.clone_key()).map_err(at(dir))?;
+        let client = client_config()?.with_root_certificates(roots);
+        let client = client.with_client_auth_cert(chain.clone(), key.clone_key()).map_err(at(dir))?;
+        let for_peers = node::Tls { server: Arc::new(server), client: Arc::new(client), name: node_name() };
+        let for_clients = server_config()?.with_no_client_auth().with_single_cert(chain, key).map_err(at(dir))?;
+        Ok(Self { for_clients, for_peers, administrator })
+    }
+
+    /// Mutual TLS, by which nodes prove to each other that they belong.
+    pub fn for_peers(&self) -> node::Tls {
+        self.for_peers.clone()
+    }
+
+    pub(crate) fn acceptor(&self, protocol: &str) -> TlsAcceptor {
+        let mut config = self.for_clients.clone();
+        config.alpn_protocols = vec![protocol.into()];
+        Arc::new(config).into()
+    }
+}
+
+impl ClientCredentials {
+    pub fn load(dir: &Path) -> io::Result<Self> {
+        let config = client_config()?.with_root_certificates(roots(dir)?).with_no_client_auth();
+        let password = read(dir, PASSWORD)?.trim().to_owned();
+        Ok(Self { connector: Arc::new(config).into(), node_name: node_name(), password })
+    }
+}
+
+#[allow(deprecated, reason = "ring has no post-quantum key exchange, but it builds with a C compiler alone")]
+fn ciphers() -> Arc<rustls::crypto::CryptoProvider> {
+    Arc::new(rustls::crypto::ring::default_provider())
+}
+
+fn server_config() -> io::Result<ConfigBuilder<ServerConfig, WantsVerifier>> {
+    ServerConfig::builder_with_provider(ciphers()).with_safe_default_protocol_versions().map_err(io::Error::other)
+}
+
+fn client_config() -> io::Result<ConfigBuilder<ClientConfig, WantsVerifier>> {
+    ClientConfig::builder_with_provider(ciphers()).with_safe_default_protocol_versions().map_err(io::Error::other)
+}
+
+fn node_name() -> ServerName<'static> {
+    ServerName::try_from(NODE_NAME).expect("the constant is a valid name")
+}
+
+fn certificate_for(subject: &str, names: Vec<String>) -> io::Result<CertificateParams> {
+    let mut parameters = CertificateParams::new(names).map_err(|error| io::Error::other(format!("a host: {error}")))?;
+    parameters.distinguished_name.push(DnType::CommonName, subject);
+    Ok(parameters)
+}
+
+fn roots(dir: &Path) -> io::Result<Arc<RootCertStore>> {
+    let mut roots = RootCertStore::empty();
+    for certificate in certificates(dir, AUTHORITY)? {
+        roots.add(certificate).map_err(at(&dir.join(AUTHORITY)))?;
+    }
+    Ok(Arc::new(roots))
+}
+
+fn certificates(dir: &Path, name: &str) -> io::Result<Vec<CertificateDer<'static>>> {
+    CertificateDer::pem_slice_iter(read(dir, name)?.as_bytes()).collect::<Result<_, _>>().map_err(at(&dir.join(name)))
+}
+
+fn read(dir: &Path, name: &str) -> io::Result<String> {
+    std::fs::read_to_string(dir.join(name)).map_err(at(&dir.join(name)))
+}
+
+fn write(dir: &Path, name: &str, mode: u32, text: &str) -> io::Result<()> {
+    let path = dir.join(name);
+    let mut file = File::options().write(true).create(true).truncate(true).mode(mode).open(&path).map_err(at(&path))?;
+    file.write_all(text.as_bytes()).and_then(|()| file.sync_all()).map_err(at(&path))
+}
+
+fn at<E: std::fmt::Display>(path: &Path) -> impl FnOnce(E) -> io::Error {
+    move |error| io::Error::other(format!("{}: {error}", path.display()))
+}

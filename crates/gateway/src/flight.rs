@@ -1,0 +1,186 @@
+//! The Arrow Flight port. Commands, tickets and metadata are JSON.
+//!
+//! Every error's message starts with its status's name, since some clients raise one exception for several statuses.
+
+mod get;
+mod ipc;
+mod put;
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use arrow_flight::flight_service_server::{FlightService, FlightServiceServer};
+use arrow_flight::{
+    Action, ActionType, Criteria, Empty, FlightData, FlightDescriptor, FlightInfo, HandshakeRequest, HandshakeResponse,
+    PollInfo, PutResult, SchemaResult, Ticket,
+};
+use futures::stream::{self, BoxStream};
+use futures::{Stream, StreamExt, TryStreamExt};
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use serde_json::json;
+use sql::{Error, Result, Rights, SqlState};
+use tonic::metadata::MetadataMap;
+use tonic::{Code, Request, Response, Status, Streaming};
+
+use crate::Gateway;
+use crate::access::{Caller, NOT_AUTHENTICATED};
+use crate::listener::Socket;
+
+/// What a stream may send ahead of being read: its share of memory, and its most for each round trip.
+const STREAM_WINDOW_BYTES: u32 = 2 << 20;
+/// Larger than all its streams' windows, so that a slowed producer never holds up its neighbours on a connection.
+const CONNECTION_WINDOW_BYTES: u32 = i32::MAX as u32;
+const STREAMS_PER_CONNECTION: u32 = 4096;
+const FRAME_BYTES: u32 = 1 << 20;
+/// Clients drop a status whose header is over 8 KiB, and escaping can triple a message.
+const MESSAGE_LIMIT_BYTES: usize = 2000;
+
+type Answer<T> = std::result::Result<Response<T>, Status>;
+type Answers<T> = BoxStream<'static, std::result::Result<T, Status>>;
+
+struct Service {
+    gateway: Arc<Gateway>,
+}
+
+pub async fn serve(gateway: Arc<Gateway>, sockets: BoxStream<'static, Socket>) -> io::Result<()> {
+    let service = FlightServiceServer::new(Service { gateway }).max_decoding_message_size(ipc::MESSAGE_LIMIT_BYTES);
+    tonic::transport::Server::builder()
+        .initial_stream_window_size(STREAM_WINDOW_BYTES)
+        .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+        .max_concurrent_streams(STREAMS_PER_CONNECTION)
+        .max_frame_size(FRAME_BYTES)
+        .http2_keepalive_interval(Some(Duration::from_secs(60)))
+        .http2_keepalive_timeout(Some(Duration::from_secs(120)))
+        .serve_with_incoming(service, sockets.map(io::Result::Ok))
+        .await
+        .map_err(io::Error::other)
+}
+
+impl Service {
+    async fn admit(&self, metadata: &MetadataMap, rights: Rights) -> std::result::Result<Caller, Status> {
+        let authorization = metadata.get("authorization").map(|value| value.as_bytes());
+        self.gateway.access.admit(authorization, rights).await.map_err(status)
+    }
+
+    async fn act(&self, caller: &Caller, action: Action) -> Result<serde_json::Value> {
+        #[derive(Deserialize)]
+        struct Producer {
+            producer: String,
+        }
+        if action.r#type != "producer" {
+            return Err(invalid(format!("there is no action \"{}\"; the only one is \"producer\"", action.r#type)));
+        }
+        let Producer { producer } = from_json("the action's body", &action.body)?;
+        Ok(match self.gateway.node.last_saved(&caller.producer(&producer)?).await? {
+            Some((seq, time)) => json!({ "seq": seq, "time": time.0 }),
+            None => json!({ "seq": 0 }),
+        })
+    }
+}
+
+#[tonic::async_trait]
+impl FlightService for Service {
+    type HandshakeStream = Answers<HandshakeResponse>;
+    type ListFlightsStream = Answers<FlightInfo>;
+    type DoGetStream = Answers<FlightData>;
+    type DoPutStream = Answers<PutResult>;
+    type DoExchangeStream = Answers<FlightData>;
+    type DoActionStream = Answers<arrow_flight::Result>;
+    type ListActionsStream = Answers<ActionType>;
+
+    async fn handshake(&self, request: Request<Streaming<HandshakeRequest>>) -> Answer<Self::HandshakeStream> {
+        let (metadata, ..) = request.into_parts();
+        self.admit(&metadata, Rights::Read).await?;
+        let basic = metadata.get("authorization").and_then(|value| value.to_str().ok()?.split_once(' '));
+        let mut response = Response::new(stream::iter([Ok(HandshakeResponse::default())]).boxed());
+        if let Ok(bearer) = format!("Bearer {}", basic.map_or("anyone", |(_, token)| token)).parse() {
+            response.metadata_mut().insert("authorization", bearer);
+        }
+        Ok(response)
+    }
+
+    async fn do_put(&self, request: Request<Streaming<FlightData>>) -> Answer<Self::DoPutStream> {
+        let (metadata, _, input) = request.into_parts();
+        let caller = self.admit(&metadata, Rights::Write).await?;
+        answers(put::acknowledgements(self.gateway.clone(), caller, input))
+    }
+
+    async fn do_get(&self, request: Request<Ticket>) -> Answer<Self::DoGetStream> {
+        let caller = self.admit(request.metadata(), Rights::Read).await?;
+        answers(get::answer(self.gateway.clone(), caller, &request.get_ref().ticket).map_err(status)?)
+    }
+
+    async fn do_action(&self, request: Request<Action>) -> Answer<Self::DoActionStream> {
+        let caller = self.admit(request.metadata(), Rights::Write).await?;
+        let body = self.act(&caller, request.into_inner()).await.map_err(status)?;
+        answers(stream::iter([Ok(arrow_flight::Result::new(body.to_string()))]))
+    }
+
+    async fn list_actions(&self, request: Request<Empty>) -> Answer<Self::ListActionsStream> {
+        self.admit(request.metadata(), Rights::Read).await?;
+        let description = "The number and time of the last saved batch of {\"producer\": name}".into();
+        answers(stream::iter([Ok(ActionType { r#type: "producer".into(), description })]))
+    }
+
+    async fn list_flights(&self, _: Request<Criteria>) -> Answer<Self::ListFlightsStream> {
+        unimplemented_call("ListFlights")
+    }
+
+    async fn get_flight_info(&self, _: Request<FlightDescriptor>) -> Answer<FlightInfo> {
+        unimplemented_call("GetFlightInfo")
+    }
+
+    async fn poll_flight_info(&self, _: Request<FlightDescriptor>) -> Answer<PollInfo> {
+        unimplemented_call("PollFlightInfo")
+    }
+
+    async fn get_schema(&self, _: Request<FlightDescriptor>) -> Answer<SchemaResult> {
+        unimplemented_call("GetSchema")
+    }
+
+    async fn do_exchange(&self, _: Request<Streaming<FlightData>>) -> Answer<Self::DoExchangeStream> {
+        unimplemented_call("DoExchange")
+    }
+}
+
+fn answers<T>(stream: impl Stream<Item = Result<T>> + Send + 'static) -> Answer<Answers<T>> {
+    Ok(Response::new(stream.map_err(status).boxed()))
+}
+
+fn unimplemented_call<T>(name: &str) -> Answer<T> {
+    Err(Status::unimplemented(format!("UNIMPLEMENTED: {name} is not served; use DoPut, DoGet or DoAction")))
+}
+
+fn from_json<T: DeserializeOwned>(what: &str, bytes: &[u8]) -> Result<T> {
+    serde_json::from_slice(bytes).map_err(|error| invalid(format!("{what} is not the JSON expected: {error}")))
+}
+
+fn invalid(message: impl Into<String>) -> Error {
+    Error::new(SqlState::INVALID_PARAMETER_VALUE, message)
+}
+
+fn status(error: Error) -> Status {
+    let (code, name) = match error.sqlstate {
+        node::UNAVAILABLE | SqlState::OUTCOME_UNKNOWN | SqlState::SERIALIZATION_FAILURE => {
+            (Code::Unavailable, "UNAVAILABLE")
+        }
+        node::SUPERSEDED => (Code::Aborted, "ABORTED"),
+        node::OUT_OF_SEQUENCE => (Code::FailedPrecondition, "FAILED_PRECONDITION"),
+        node::OUT_OF_RANGE => (Code::OutOfRange, "OUT_OF_RANGE"),
+        NOT_AUTHENTICATED => (Code::Unauthenticated, "UNAUTHENTICATED"),
+        SqlState::INSUFFICIENT_PRIVILEGE => (Code::PermissionDenied, "PERMISSION_DENIED"),
+        SqlState::UNDEFINED_TABLE => (Code::NotFound, "NOT_FOUND"),
+        SqlState::QUERY_CANCELED => (Code::DeadlineExceeded, "DEADLINE_EXCEEDED"),
+        other if other.as_str().starts_with("53") => (Code::ResourceExhausted, "RESOURCE_EXHAUSTED"),
+        other if other.as_str().starts_with("XX") => (Code::Internal, "INTERNAL"),
+        _ => (Code::InvalidArgument, "INVALID_ARGUMENT"),
+    };
+    let mut message = format!("{name}: {}", error.message);
+    for sentence in [error.detail, error.hint].into_iter().flatten() {
+        message = format!("{}. {sentence}", message.trim_end_matches('.'));
+    }
+    message.truncate(message.floor_char_boundary(MESSAGE_LIMIT_BYTES));
+    Status::new(code, message)
+}

@@ -1,0 +1,109 @@
+//! `DoGet`: a query's rows at one time, or a subscription's changes.
+//!
+//! An answer that is cut short, for whatever reason, ends in an error.
+
+use std::sync::Arc;
+
+use arrow_flight::FlightData;
+use futures::stream::BoxStream;
+use futures::{Stream, StreamExt};
+use node::{Start, Time};
+use serde::Deserialize;
+use sql::{Error, Result, Rights, Source, Statement};
+use tokio::sync::mpsc;
+use tokio_util::task::AbortOnDropHandle;
+
+use super::ipc::Encoder;
+use super::{from_json, invalid};
+use crate::access::Caller;
+use crate::{Gateway, timed_out};
+
+#[derive(Deserialize)]
+struct Ticket {
+    sql: Option<String>,
+    as_of: Option<u64>,
+    subscribe: Option<String>,
+    after: Option<u64>,
+    snapshot: Option<bool>,
+}
+
+pub fn answer(gateway: Arc<Gateway>, caller: Caller, ticket: &[u8]) -> Result<BoxStream<'static, Result<FlightData>>> {
+    match from_json("the ticket", ticket)? {
+        Ticket { sql: Some(text), as_of, subscribe: None, after: None, .. } => {
+            Ok(query(gateway, text, as_of.map(Time)).boxed())
+        }
+        Ticket { subscribe: Some(text), after, snapshot, sql: None, as_of: None } => {
+            let fresh = if snapshot == Some(false) { Start::Now } else { Start::Snapshot };
+            Ok(subscription(gateway, caller, text, after.map_or(fresh, |time| Start::After(Time(time)))).boxed())
+        }
+        _ => {
+            Err(invalid(r#"a ticket has "sql" and perhaps "as_of", or "subscribe" and perhaps "after" or "snapshot""#))
+        }
+    }
+}
+
+fn query(gateway: Arc<Gateway>, text: String, as_of: Option<Time>) -> impl Stream<Item = Result<FlightData>> {
+    let (sender, mut messages) = mpsc::channel(1);
+    let task = AbortOnDropHandle::new(gateway.sql_runtime.clone().spawn(async move {
+        let limit = gateway.limits.query_time;
+        tokio::time::timeout(limit, send_rows(&gateway, &text, as_of, sender)).await.map_err(|_| timed_out(limit))?
+    }));
+    async_stream::try_stream! {
+        while let Some(message) = messages.recv().await {
+            yield message;
+        }
+        task.await.map_err(Error::internal)??;
+    }
+}
+
+async fn send_rows(gateway: &Gateway, text: &str, as_of: Option<Time>, sender: mpsc::Sender<FlightData>) -> Result<()> {
+    let query = only_select(text)?;
+    let as_of = match (as_of, query.as_of.map(|moment| moment.time(&[])).transpose()?) {
+        (Some(ticket), Some(query)) if ticket != query => return Err(invalid("as_of and AS OF name different times")),
+        (ticket, query) => ticket.or(query),
+    };
+    let reading = gateway.node.read(as_of).await?;
+    let prepared = gateway.session.prepare(reading.catalog(), &Statement::Query(query), &[]).await?;
+    let metadata = [("time".to_owned(), reading.time().0.to_string())].into();
+    let mut rows = prepared.query(Some(reading), &[]).await?;
+
+    let (mut encoder, schema) = Encoder::new(&prepared.schema().as_ref().clone().with_metadata(metadata));
+    sender.send(schema).await.ok();
+    while let Some(batch) = rows.next().await.transpose()? {
+        for message in encoder.encode(&batch, |_| String::new())? {
+            sender.send(message).await.ok();
+        }
+    }
+    Ok(())
+}
+
+fn subscription(
+    gateway: Arc<Gateway>,
+    caller: Caller,
+    text: String,
+    start: Start,
+) -> impl Stream<Item = Result<FlightData>> {
+    async_stream::try_stream! {
+        let statement = Statement::Subscribe(sql::Subscribe { query: only_select(&text)?.query, after: None });
+        let catalog = gateway.node.catalog().await?;
+        let scan = Arc::new(gateway.session.prepare(&catalog, &statement, &[]).await?.subscription(&[])?);
+        let (mut encoder, schema) = Encoder::new(&scan.schema());
+        let mut changes = gateway.node.subscribe(scan, start).await?;
+        yield schema;
+        while let Some(change) = changes.next().await.transpose()? {
+            gateway.access.require(&caller, Rights::Read)?;
+            let metadata = |last| format!(r#"{{"time": {}, "complete": {}}}"#, change.time.0, change.complete && last);
+            for message in encoder.encode(&change.rows, metadata)? {
+                yield message;
+            }
+        }
+        Err(Error::new(node::UNAVAILABLE, "the node is stopping"))?;
+    }
+}
+
+fn only_select(text: &str) -> Result<sql::Query> {
+    match <[Statement; 1]>::try_from(sql::parse(text)?) {
+        Ok([Statement::Query(query)]) => Ok(query),
+        _ => Err(invalid("a ticket holds one SELECT; other statements go to the Postgres port")),
+    }
+}

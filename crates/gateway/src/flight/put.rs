@@ -1,0 +1,101 @@
+//! `DoPut`: a producer's batches in, their acknowledgements out.
+//!
+//! Batches are read and queued while earlier ones wait for their tick. Acknowledgements keep the batches' order, and an
+//! error takes its batch's place in that order, so all before it are answered first and nothing after it is read.
+
+use std::sync::Arc;
+
+use arrow_flight::{FlightData, PutResult};
+use futures::{FutureExt, Stream};
+use node::{Ack, Receipt};
+use serde::Deserialize;
+use sql::{Error, Result, Rights};
+use tokio::sync::mpsc;
+use tokio_util::task::AbortOnDropHandle;
+use tonic::{Code, Streaming};
+
+use super::ipc::{self, Decoder};
+use super::{from_json, invalid};
+use crate::Gateway;
+use crate::access::Caller;
+
+/// How far a producer may be ahead of its acknowledgements.
+const BATCHES_AHEAD: usize = 1024;
+
+#[derive(Deserialize)]
+struct Command {
+    table: String,
+    producer: String,
+}
+
+#[derive(Deserialize)]
+struct Numbered {
+    seq: u64,
+}
+
+pub fn acknowledgements(
+    gateway: Arc<Gateway>,
+    caller: Caller,
+    input: Streaming<FlightData>,
+) -> impl Stream<Item = Result<PutResult>> {
+    let (receipts, mut unanswered) = mpsc::channel(BATCHES_AHEAD - 1);
+    let reader = AbortOnDropHandle::new(tokio::spawn(async move {
+        let mut producer = None;
+        if let Err(error) = read(&gateway, &caller, input, &mut producer, &receipts).await {
+            receipts.send(std::future::ready(Err(error)).boxed()).await.ok();
+        }
+        // The stream keeps its claim until the last receipt has been awaited.
+        producer
+    }));
+    async_stream::try_stream! {
+        while let Some(receipt) = unanswered.recv().await {
+            let Ack { seq, time, duplicate } = receipt.await?;
+            let metadata = format!(r#"{{"seq": {seq}, "time": {}, "duplicate": {duplicate}}}"#, time.0);
+            yield PutResult { app_metadata: metadata.into() };
+        }
+        reader.await.map_err(Error::internal)?;
+    }
+}
+
+async fn read(
+    gateway: &Gateway,
+    caller: &Caller,
+    mut input: Streaming<FlightData>,
+    producer: &mut Option<node::Producer>,
+    receipts: &mpsc::Sender<Receipt>,
+) -> Result<()> {
+    let mut message = next(&mut input).await?;
+    let descriptor = message.as_ref().and_then(|first| first.flight_descriptor.as_ref());
+    let command: Command = from_json("the descriptor's command", descriptor.map_or(&[], |descriptor| &descriptor.cmd))?;
+    let table = gateway.node.catalog().await?.table(&command.table)?.clone();
+    let producer = producer.insert(gateway.node.producer(&caller.producer(&command.producer)?).await?);
+    let (mut decoder, mut ended) = (Decoder::default(), producer.ended());
+
+    while let Some(data) = message {
+        if let Some(batch) = decoder.decode(&data)? {
+            gateway.access.require(caller, Rights::Write)?;
+            let Numbered { seq } = from_json("a batch's metadata, such as {\"seq\": 1},", &data.app_metadata)?;
+            drop(data);
+            let signed = table.check(&batch).map_err(|error| {
+                error.with_hint(format!(
+                    "Nothing in this batch was applied. Correct it and send it again as number {seq}."
+                ))
+            })?;
+            let Ok(place) = receipts.reserve().await else { return Ok(()) };
+            place.send(producer.send(seq, &table, signed).await?);
+        }
+        message = tokio::select! {
+            biased;
+            error = &mut ended => return Err(error),
+            message = next(&mut input) => message?,
+        };
+    }
+    Ok(())
+}
+
+async fn next(input: &mut Streaming<FlightData>) -> Result<Option<FlightData>> {
+    input.message().await.map_err(|status| match status.code() {
+        Code::OutOfRange => ipc::too_large(),
+        _ => invalid(format!("the stream can't be read: {}", status.message())),
+    })
+}

@@ -1,0 +1,104 @@
+//! One node's figures in Prometheus's format. A scrape asks no other node, so it costs the same in any cluster.
+
+use std::fmt;
+
+use node::{ArrangementStatus, NodeStatus, Status, WorkerStatus};
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, text};
+use prometheus_client::metrics::MetricType::{self, Counter, Gauge};
+use prometheus_client::registry::Registry;
+
+use crate::Gateway;
+
+/// A name, its type, its help, and how to read it.
+type Metric<T> = (&'static str, MetricType, &'static str, fn(&T) -> f64);
+type Labels = Vec<(&'static str, String)>;
+
+const CLUSTER: [Metric<Status>; 5] = [
+    ("ready", Gauge, "1 if this node is in a cluster that commits ticks", |status| u8::from(status.ready).into()),
+    ("committed_time_seconds", Gauge, "The last committed time", |status| status.time as f64 / 1e3),
+    ("generation", Gauge, "Rises with each change of members or owners", |status| status.generation as f64),
+    ("shards_short_of_copies", Gauge, "Shards with too few copies", |status| status.shards_short_of_copies as f64),
+    ("shards_missing", Gauge, "Shards with no good copy in reach", |status| status.missing.len() as f64),
+];
+
+const NODE: [Metric<NodeStatus>; 10] = [
+    ("acknowledged_updates", Counter, "Updates acknowledged here", |node| node.acknowledged_updates as f64),
+    ("ticks", Counter, "Ticks committed", |node| node.ticks as f64),
+    ("last_tick_seconds", Gauge, "From the last tick's opening to its commit", |node| node.last_tick_ms / 1e3),
+    ("last_sync_seconds", Gauge, "The last tick's write and sync", |node| node.last_sync_ms / 1e3),
+    ("queued_bytes", Gauge, "Input that is not yet acknowledged", |node| node.queued_bytes as f64),
+    ("resident_bytes", Gauge, "The process's memory", |node| node.resident_bytes as f64),
+    ("memory_limit_bytes", Gauge, "The limit, or 0", |node| node.memory_limit_bytes.unwrap_or(0) as f64),
+    ("disk_bytes", Gauge, "Logs and snapshots", |node| node.disk_bytes as f64),
+    ("producers", Gauge, "Open streams of producers", |node| node.producers as f64),
+    ("subscribers", Gauge, "Open subscriptions", |node| node.subscribers as f64),
+];
+
+const WORKER: [Metric<WorkerStatus>; 5] = [
+    ("worker_stored_bytes", Gauge, "Bytes in all arrangements", |worker| worker.stored_bytes as f64),
+    ("worker_stored_updates", Gauge, "Updates in all arrangements", |worker| worker.stored_updates as f64),
+    ("worker_live_bytes", Gauge, "Bytes once all is merged, estimated", |worker| worker.live_bytes as f64),
+    ("worker_longest_step_seconds", Gauge, "The longest step's CPU time", |worker| worker.longest_step_ms / 1e3),
+    ("worker_cpu_seconds", Counter, "CPU time used", |worker| worker.cpu_seconds),
+];
+
+const ARRANGEMENT: [Metric<ArrangementStatus>; 4] = [
+    ("arrangement_stored_bytes", Gauge, "Bytes stored", |part| part.stored_bytes as f64),
+    ("arrangement_stored_updates", Gauge, "Updates stored", |part| part.stored_updates as f64),
+    ("arrangement_batches", Gauge, "Batches in the spine", |part| part.batches as f64),
+    ("negative_rows", Gauge, "Negative rows, and retractions not yet merged", |part| part.negative_updates as f64),
+];
+
+const QUERIES: [Metric<usize>; 1] =
+    [("query_memory_bytes", Gauge, "Held by queries and open transactions", |bytes| *bytes as f64)];
+
+#[derive(Debug)]
+struct Scrape {
+    cluster: Status,
+    node: NodeStatus,
+    query_memory_bytes: usize,
+}
+
+pub async fn render(gateway: &Gateway) -> String {
+    let (cluster, node) = (gateway.node.outline(), gateway.node.own_status().await);
+    let mut registry = Registry::with_prefix("deltrie");
+    registry.register_collector(Box::new(Scrape { cluster, node, query_memory_bytes: gateway.memory.reserved() }));
+    let mut page = String::new();
+    text::encode(&mut page, &registry).expect("a string takes what is written");
+    page
+}
+
+impl Collector for Scrape {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
+        let workers = self.node.workers.iter().enumerate();
+        let workers: Vec<_> = workers.map(|(index, worker)| (vec![("worker", index.to_string())], worker)).collect();
+        let mut arrangements = Vec::new();
+        for (labels, worker) in &workers {
+            for part in &worker.arrangements {
+                let relation = part.relation.as_deref().unwrap_or_default().replace(['"', '\\', '\n'], "_");
+                let own = [("arrangement", part.id.clone()), ("relation", relation)];
+                arrangements.push(([labels, &own[..]].concat(), part));
+            }
+        }
+        put(&mut encoder, &CLUSTER, &[(Vec::new(), &self.cluster)])?;
+        put(&mut encoder, &NODE, &[(Vec::new(), &self.node)])?;
+        put(&mut encoder, &QUERIES, &[(Vec::new(), &self.query_memory_bytes)])?;
+        put(&mut encoder, &WORKER, &workers)?;
+        put(&mut encoder, &ARRANGEMENT, &arrangements)
+    }
+}
+
+fn put<T>(encoder: &mut DescriptorEncoder, metrics: &[Metric<T>], subjects: &[(Labels, &T)]) -> fmt::Result {
+    for (name, kind, help, read) in metrics {
+        let mut family = encoder.encode_descriptor(name, help, None, *kind)?;
+        for (labels, subject) in subjects {
+            let put_value = |sample: &mut prometheus_client::encoding::MetricEncoder| match kind {
+                Counter => sample.encode_counter::<Labels, _, f64>(&read(subject), None),
+                _ => sample.encode_gauge(&read(subject)),
+            };
+            if labels.is_empty() { put_value(&mut family) } else { put_value(&mut family.encode_family(labels)?) }?;
+        }
+    }
+    Ok(())
+}

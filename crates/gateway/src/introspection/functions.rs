@@ -1,0 +1,198 @@
+//! PostgreSQL's functions that describe the catalog and the connection. They run a row at a time, on few rows.
+
+use std::fmt;
+use std::hash::{Hash, Hasher};
+use std::sync::Arc;
+
+use arrow::datatypes::DataType::{self, Boolean, Int32, Utf8};
+use datafusion::common::{Result, ScalarValue};
+use datafusion::logical_expr::{
+    ColumnarValue, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, TypeSignature, Volatility,
+};
+use pgwire::api::Type;
+use sql::{Statement, ast};
+
+use super::Context;
+use super::tables::{Class, classes};
+use crate::ADMINISTRATOR;
+use crate::postgres::SERVER_VERSION;
+
+/// Those that need nothing of the cluster.
+pub const ABOUT_CONNECTION: [&str; 8] = [
+    "current_catalog",
+    "current_database",
+    "current_schema",
+    "current_schemas",
+    "current_setting",
+    "current_user",
+    "session_user",
+    "version",
+];
+
+/// Takes each argument as text, and gives text that is cast to the function's type.
+type Body = fn(&Context, &[Option<String>]) -> Option<String>;
+
+const FUNCTIONS: &[(&[&str], DataType, Body)] = &[
+    (&["version"], Utf8, |_, _| Some(format!("PostgreSQL {SERVER_VERSION} (Deltrie {})", env!("CARGO_PKG_VERSION")))),
+    (&["current_user", "session_user"], Utf8, |context, _| Some(context.user.to_string())),
+    (&["current_catalog", "current_database"], Utf8, |_, _| Some(super::DATABASE.into())),
+    (&["current_schema"], Utf8, |_, _| Some("public".into())),
+    (&["current_setting"], Utf8, setting),
+    (&["pg_get_userbyid"], Utf8, |_, _| Some(ADMINISTRATOR.into())),
+    (&["pg_encoding_to_char"], Utf8, |_, _| Some("UTF8".into())),
+    (&["pg_table_is_visible", "pg_type_is_visible", "pg_function_is_visible"], Boolean, |_, _| Some("true".into())),
+    (&["pg_collation_is_visible"], Boolean, |_, _| Some("true".into())),
+    (&["pg_is_in_recovery"], Boolean, |_, _| Some("false".into())),
+    (&["obj_description", "col_description", "shobj_description"], Utf8, |_, _| None),
+    (&["pg_get_expr", "pg_get_serial_sequence", "pg_tablespace_location"], Utf8, |_, _| None),
+    (&["pg_table_size", "pg_database_size", "pg_size_pretty"], Utf8, |_, _| None),
+    (&["format_type"], Utf8, format_type),
+    (&["to_regtype"], Int32, |_, arguments| Some(type_named(text(arguments, 0)?)?.oid().to_string())),
+    (&["to_regclass"], Int32, |context, arguments| with_class(context, arguments, |class| Some(class.oid.to_string()))),
+    (&["regclass_name"], Utf8, |context, arguments| with_class(context, arguments, |class| Some(class.name.clone()))),
+    (&["pg_get_viewdef"], Utf8, |context, arguments| with_class(context, arguments, view_definition)),
+    (&["pg_get_indexdef"], Utf8, |context, arguments| with_class(context, arguments, |class| index(class, arguments))),
+    (&["pg_get_constraintdef"], Utf8, |context, arguments| {
+        with_class(context, arguments, |class| Some(format!("PRIMARY KEY ({})", key_names(class).join(", "))))
+    }),
+];
+
+struct Function {
+    name: &'static str,
+    returns: &'static DataType,
+    body: Body,
+    signature: Signature,
+    context: Arc<Context>,
+}
+
+pub fn of(context: Context) -> impl Iterator<Item = Arc<ScalarUDF>> {
+    let context = Arc::new(context);
+    let named =
+        FUNCTIONS.iter().flat_map(|(names, returns, body)| names.iter().map(move |name| (*name, returns, *body)));
+    named.map(move |(name, returns, body)| {
+        let signature = Signature::one_of(vec![TypeSignature::Nullary, TypeSignature::VariadicAny], Volatility::Stable);
+        Arc::new(Function { name, returns, body, signature, context: context.clone() }.into())
+    })
+}
+
+impl ScalarUDFImpl for Function {
+    fn name(&self) -> &str {
+        self.name
+    }
+
+    fn signature(&self) -> &Signature {
+        &self.signature
+    }
+
+    fn return_type(&self, _: &[DataType]) -> Result<DataType> {
+        Ok(self.returns.clone())
+    }
+
+    fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
+        let columns =
+            call.args.iter().map(|argument| argument.to_array(call.number_rows)).collect::<Result<Vec<_>>>()?;
+        let answer = |row| {
+            let text = |column: &arrow::array::ArrayRef| {
+                ScalarValue::try_from_array(column, row).map(|v| (!v.is_null()).then(|| v.to_string()))
+            };
+            Ok((self.body)(&self.context, &columns.iter().map(text).collect::<Result<Vec<_>>>()?))
+        };
+        let answers = (0..call.number_rows).map(answer).collect::<Result<arrow::array::StringArray>>()?;
+        Ok(ColumnarValue::Array(arrow::compute::cast(&answers, self.returns)?))
+    }
+}
+
+/// Within one query a name stands for one function.
+impl PartialEq for Function {
+    fn eq(&self, other: &Self) -> bool {
+        self.name == other.name
+    }
+}
+
+impl Eq for Function {}
+
+impl Hash for Function {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        self.name.hash(hasher);
+    }
+}
+
+impl fmt::Debug for Function {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str(self.name)
+    }
+}
+
+fn text(arguments: &[Option<String>], index: usize) -> Option<&str> {
+    arguments.get(index)?.as_deref()
+}
+
+fn setting(context: &Context, arguments: &[Option<String>]) -> Option<String> {
+    let wanted = text(arguments, 0)?;
+    context.settings.iter().find(|(name, _)| name.eq_ignore_ascii_case(wanted)).map(|(_, value)| value.clone())
+}
+
+/// The types whose name in SQL is not their name in `pg_type`.
+const SQL_NAMES: [(Type, &str); 10] = [
+    (Type::BOOL, "boolean"),
+    (Type::INT2, "smallint"),
+    (Type::INT4, "integer"),
+    (Type::INT8, "bigint"),
+    (Type::FLOAT4, "real"),
+    (Type::FLOAT8, "double precision"),
+    (Type::VARCHAR, "character varying"),
+    (Type::TIME, "time without time zone"),
+    (Type::TIMESTAMP, "timestamp without time zone"),
+    (Type::TIMESTAMPTZ, "timestamp with time zone"),
+];
+
+fn sql_name(postgres: &Type) -> &str {
+    SQL_NAMES.iter().find(|(named, _)| named == postgres).map_or(postgres.name(), |(_, name)| name)
+}
+
+fn type_named(name: &str) -> Option<Type> {
+    (0..10_000).filter_map(Type::from_oid).find(|postgres| postgres.name() == name || sql_name(postgres) == name)
+}
+
+fn format_type(_: &Context, arguments: &[Option<String>]) -> Option<String> {
+    let postgres = Type::from_oid(text(arguments, 0)?.parse().ok()?)?;
+    Some(match text(arguments, 1).and_then(|modifier| modifier.parse::<u32>().ok()?.checked_sub(4)) {
+        Some(packed) if postgres == Type::NUMERIC => format!("numeric({},{})", packed >> 16, packed & 0xffff),
+        _ => sql_name(&postgres).to_owned(),
+    })
+}
+
+/// Finds what the first argument names, by its number or as it would be written in SQL.
+fn with_class(
+    context: &Context,
+    arguments: &[Option<String>],
+    then: impl Fn(&Class) -> Option<String>,
+) -> Option<String> {
+    let wanted = text(arguments, 0)?;
+    let name = wanted.strip_prefix("public.").unwrap_or(wanted);
+    let name = if name.starts_with('"') { name.trim_matches('"').to_owned() } else { name.to_lowercase() };
+    classes(&context.catalog).iter().find(|class| Ok(class.oid) == wanted.parse() || class.name == name).and_then(then)
+}
+
+fn view_definition(class: &Class) -> Option<String> {
+    let Statement::Alter(alter) = sql::parse(&class.relation.sql).ok()?.pop()? else { return None };
+    let ast::Statement::CreateView(view) = &*alter.ast else { return None };
+    Some(format!("{:#};", view.query))
+}
+
+fn key_names(class: &Class) -> Vec<String> {
+    class.fields().iter().map(|field| field.name().clone()).collect()
+}
+
+/// The whole definition, or one column's if the second argument numbers one.
+fn index(class: &Class, arguments: &[Option<String>]) -> Option<String> {
+    let (unique, on) = (if class.is_primary_key() { "UNIQUE " } else { "" }, &class.on?.name);
+    match text(arguments, 1).and_then(|number| number.parse::<usize>().ok()?.checked_sub(1)) {
+        Some(column) => key_names(class).get(column).cloned(),
+        None => Some(format!(
+            "CREATE {unique}INDEX {} ON public.{on} USING btree ({})",
+            class.name,
+            key_names(class).join(", ")
+        )),
+    }
+}

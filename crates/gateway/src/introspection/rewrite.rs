@@ -1,0 +1,284 @@
+//! Rewrites a tool's query into one that DataFusion can plan, and that has the same answer.
+//!
+//! Most of what it can't plan concerns things that Deltrie does not have, such as triggers and sequences. A `SELECT`
+//! from one of their tables has no rows whatever else it says, so it is replaced without being understood.
+
+use std::collections::{HashMap, HashSet};
+use std::ops::ControlFlow;
+use std::sync::LazyLock;
+
+use arrow::datatypes::DataType;
+use datafusion::common::ScalarValue;
+use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
+use datafusion::sql::sqlparser::parser::Parser;
+use sql::ast::{self, BinaryOperator, Expr, Ident, Query, SelectItem, SetExpr, TableFactor, VisitMut, VisitorMut};
+use sql::{Error, Result, identifier};
+
+use super::{functions, parts};
+use crate::postgres::value::postgres_type;
+
+const ALWAYS_EMPTY: [&str; 24] = [
+    "pg_attrdef",
+    "pg_auth_members",
+    "pg_collation",
+    "pg_default_acl",
+    "pg_depend",
+    "pg_description",
+    "pg_enum",
+    "pg_event_trigger",
+    "pg_extension",
+    "pg_foreign_server",
+    "pg_foreign_table",
+    "pg_inherits",
+    "pg_partition_ancestors",
+    "pg_partitioned_table",
+    "pg_policy",
+    "pg_publication",
+    "pg_publication_namespace",
+    "pg_publication_rel",
+    "pg_rewrite",
+    "pg_sequence",
+    "pg_shdescription",
+    "pg_statistic_ext",
+    "pg_subscription",
+    "pg_trigger",
+];
+
+/// Sets apart columns of one name, which DataFusion does not allow and clients expect.
+const REPEAT_MARK: char = '\u{1f}';
+
+static VIEWS: LazyLock<HashMap<String, Box<Query>>> = LazyLock::new(|| {
+    let statements = Parser::parse_sql(&PostgreSqlDialect {}, include_str!("views.sql")).expect("views.sql is valid");
+    let view = |statement| match statement {
+        ast::Statement::CreateView(view) => Some((view.name.to_string(), view.query)),
+        _ => None,
+    };
+    statements.into_iter().filter_map(view).collect()
+});
+
+struct Rewriter<'a> {
+    declared: &'a [Option<DataType>],
+    parameters: &'a [ScalarValue],
+    parameter_count: usize,
+}
+
+/// Also counts the parameters. Those without a value are NULL.
+pub fn for_datafusion(
+    query: &Query,
+    declared: &[Option<DataType>],
+    parameters: &[ScalarValue],
+) -> Result<(Box<Query>, usize)> {
+    let (mut query, mut rewriter) = (Box::new(query.clone()), Rewriter { declared, parameters, parameter_count: 0 });
+    if let ControlFlow::Break(error) =
+        ast::visit_expressions_mut(&mut query, |expression| flow(rewriter.bind(expression)))
+    {
+        return Err(error);
+    }
+    query.visit(&mut rewriter).break_value().map_or(Ok((query, rewriter.parameter_count)), Err)
+}
+
+pub fn client_name(column: &str) -> &str {
+    column.split(REPEAT_MARK).next().unwrap_or(column)
+}
+
+/// Without its schema. `current_schema` and the like are functions though they look like columns.
+pub fn function_name(expression: &Expr) -> Option<String> {
+    match expression {
+        Expr::Function(function) => parts(&function.name).pop(),
+        Expr::Identifier(word) => Some(identifier(word)).filter(|name| name == "current_schema"),
+        _ => None,
+    }
+}
+
+impl Rewriter<'_> {
+    fn bind(&mut self, expression: &mut Expr) -> Result<()> {
+        let Expr::Value(ast::ValueWithSpan { value: ast::Value::Placeholder(name), .. }) = expression else {
+            return Ok(());
+        };
+        let index = name[1..].parse::<u16>().ok().and_then(|number| usize::from(number).checked_sub(1));
+        let index = index.ok_or_else(|| Error::unsupported(format!("the parameter {name}")))?;
+        self.parameter_count = self.parameter_count.max(index + 1);
+        let value = literal(self.parameters.get(index).unwrap_or(&ScalarValue::Null))?;
+        *expression = match self.declared.get(index) {
+            Some(Some(scalar)) if !scalar.is_nested() => {
+                parse(format!("CAST({value} AS {})", postgres_type(scalar).name()))?
+            }
+            _ => parse(value)?,
+        };
+        Ok(())
+    }
+}
+
+fn literal(value: &ScalarValue) -> Result<String> {
+    Ok(match value {
+        _ if value.is_null() => "NULL".into(),
+        ScalarValue::List(list) => {
+            let items =
+                (0..list.values().len()).map(|item| literal(&ScalarValue::try_from_array(list.values(), item)?));
+            format!("ARRAY[{}]", items.collect::<Result<Vec<_>>>()?.join(", "))
+        }
+        _ => format!("'{}'", value.to_string().replace('\'', "''")),
+    })
+}
+
+impl VisitorMut for Rewriter<'_> {
+    type Break = Error;
+
+    fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<Error> {
+        if is_empty(&query.body) {
+            query.order_by = None;
+        }
+        flow(prepare_selects(&mut query.body))
+    }
+
+    fn post_visit_table_factor(&mut self, table: &mut TableFactor) -> ControlFlow<Error> {
+        let TableFactor::Table { name, alias, args, .. } = table else { return ControlFlow::Continue(()) };
+        let full_name = parts(name).join(".");
+        let short_name = full_name.trim_start_matches("pg_catalog.");
+        if let Some(view) = VIEWS.get(short_name) {
+            let name = Ident::new(short_name.trim_start_matches("information_schema."));
+            let alias = alias.take().unwrap_or(ast::TableAlias { explicit: true, name, columns: Vec::new(), at: None });
+            *table = TableFactor::Derived { lateral: false, subquery: view.clone(), alias: Some(alias), sample: None };
+        } else if args.is_some() {
+            *name = vec![Ident::new(short_name)].into();
+        } else if short_name.starts_with("pg_") {
+            *name = vec![Ident::new("pg_catalog"), Ident::new(short_name)].into();
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_expr(&mut self, expression: &mut Expr) -> ControlFlow<Error> {
+        while let Some(simpler) = simplified(expression) {
+            match simpler {
+                Ok(simpler) => *expression = simpler,
+                Err(error) => return ControlFlow::Break(error),
+            }
+        }
+        match expression {
+            Expr::Function(function) => drop(function.name.0.drain(..function.name.0.len().saturating_sub(1))),
+            Expr::CompoundIdentifier(words) => drop(words.drain(..words.len().saturating_sub(2))),
+            _ => {}
+        }
+        ControlFlow::Continue(())
+    }
+}
+
+/// Names each column as PostgreSQL would, and empties the `SELECT`s that can have no rows.
+fn prepare_selects(body: &mut SetExpr) -> Result<()> {
+    let empty = is_empty(body);
+    let select = match body {
+        SetExpr::SetOperation { left, right, .. } => return prepare_selects(left).and(prepare_selects(right)),
+        SetExpr::Select(select) => select,
+        _ => return Ok(()),
+    };
+    let mut seen = HashSet::new();
+    for (index, item) in select.projection.iter_mut().enumerate() {
+        let (name, expr) = match item {
+            SelectItem::UnnamedExpr(expr) => (column_name(expr), expr.clone()),
+            SelectItem::ExprWithAlias { expr, alias } => (identifier(alias), expr.clone()),
+            _ => continue,
+        };
+        let name = if seen.insert(name.clone()) { name } else { format!("{name}{REPEAT_MARK}{index}") };
+        let is_plain =
+            matches!(&expr, Expr::CompoundIdentifier(_) | Expr::Identifier(_)) && function_name(&expr).is_none();
+        if empty || !is_plain || name != column_name(&expr) {
+            *item = SelectItem::ExprWithAlias {
+                expr: if empty { parse("NULL")? } else { expr },
+                alias: Ident::with_quote('"', name),
+            };
+        }
+    }
+    if empty {
+        (select.from, select.selection, select.having) = (Vec::new(), Some(parse("false")?), None);
+        select.group_by = ast::GroupByExpr::Expressions(Vec::new(), Vec::new());
+    }
+    Ok(())
+}
+
+fn column_name(expression: &Expr) -> String {
+    match expression {
+        Expr::Identifier(word) => identifier(word),
+        Expr::CompoundIdentifier(words) => words.last().map(identifier).unwrap_or_default(),
+        Expr::Cast { expr, .. } | Expr::Nested(expr) => column_name(expr),
+        other => function_name(other).unwrap_or_else(|| "?column?".into()),
+    }
+}
+
+/// Whether `body` selects named columns from a table with no rows, and does not count them.
+fn is_empty(body: &SetExpr) -> bool {
+    let SetExpr::Select(select) = body else { return false };
+    let is_inner =
+        |join: &&ast::Join| matches!(join.join_operator, ast::JoinOperator::Join(_) | ast::JoinOperator::Inner(_));
+    let joined = select.from.iter().flat_map(|from| from.joins.iter().filter(is_inner).map(|join| &join.relation));
+    let mut tables = select.from.iter().map(|from| &from.relation).chain(joined);
+    let needs_planning = |item: &SelectItem| match item {
+        SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } => {
+            function_name(expr).is_some_and(|name| name == "count")
+        }
+        _ => true,
+    };
+    !select.projection.iter().any(needs_planning)
+        && tables.any(|table| matches!(table, TableFactor::Table { name, .. } if parts(name).pop().is_some_and(|name| ALWAYS_EMPTY.contains(&&*name))))
+}
+
+/// The same value in other words, if DataFusion needs them.
+fn simplified(expression: &Expr) -> Option<Result<Expr>> {
+    Some(match expression {
+        Expr::Subquery(query) if is_empty(&query.body) => parse("NULL"),
+        Expr::Exists { subquery, negated } | Expr::InSubquery { subquery, negated, .. } if is_empty(&subquery.body) => {
+            parse(negated.to_string())
+        }
+        Expr::Collate { expr, .. } => Ok(*expr.clone()),
+        Expr::BinaryOp { left, op: BinaryOperator::PGCustomBinaryOperator(name), right } => {
+            parse(format!("({left}) {} ({right})", name.last()?))
+        }
+        Expr::AnyOp { left, compare_op: BinaryOperator::Eq, right, .. } => in_array(left, "IN", right)?,
+        Expr::AllOp { left, compare_op: BinaryOperator::NotEq, right } => in_array(left, "NOT IN", right)?,
+        Expr::Cast { expr, data_type, .. } => {
+            cast(expr, data_type.to_string().to_lowercase().trim_start_matches("pg_catalog."))?
+        }
+        Expr::Identifier(_) => parse(format!("\"{}\"()", function_name(expression)?)),
+        Expr::Function(function) => call(&function_name(expression)?, &function.args)?,
+        _ => return None,
+    })
+}
+
+fn in_array(value: &Expr, operator: &str, array: &Expr) -> Option<Result<Expr>> {
+    let Expr::Array(ast::Array { elem: items, .. }) = array else { return None };
+    let items: Vec<_> = items.iter().map(Expr::to_string).collect();
+    (!items.is_empty()).then(|| parse(format!("({value}) {operator} ({})", items.join(", "))))
+}
+
+/// A name cast to `regclass` or `regtype` stands for its number, and a number is cast so as to be shown by name.
+fn cast(value: &Expr, data_type: &str) -> Option<Result<Expr>> {
+    let is_name = value.to_string().trim_start_matches("CAST(").starts_with(['\'', 'N']);
+    Some(parse(match data_type {
+        "regclass" | "regtype" if is_name => format!("to_{data_type}({value})"),
+        "regclass" => format!("regclass_name({value})"),
+        "regtype" => format!("format_type({value}, -1)"),
+        "oid" | "regproc" | "regnamespace" => format!("CAST({value} AS INT)"),
+        "name" | "\"char\"" | "varchar" => format!("CAST({value} AS TEXT)"),
+        _ => return None,
+    }))
+}
+
+fn call(name: &str, arguments: &ast::FunctionArguments) -> Option<Result<Expr>> {
+    Some(match (name, arguments) {
+        (_, ast::FunctionArguments::None) if functions::ABOUT_CONNECTION.contains(&name) => {
+            parse(format!("\"{name}\"()"))
+        }
+        ("array", ast::FunctionArguments::Subquery(_)) => parse("CAST(ARRAY[] AS TEXT[])"),
+        ("generate_subscripts", ast::FunctionArguments::List(list)) => {
+            parse(format!("unnest(range(0, CAST(array_length({}) AS BIGINT)))", list.args.first()?))
+        }
+        _ => return None,
+    })
+}
+
+fn parse(text: impl AsRef<str>) -> Result<Expr> {
+    Ok(Parser::new(&PostgreSqlDialect {}).try_with_sql(text.as_ref())?.parse_expr()?)
+}
+
+fn flow(outcome: Result<()>) -> ControlFlow<Error> {
+    outcome.map_or_else(ControlFlow::Break, ControlFlow::Continue)
+}

@@ -1,0 +1,165 @@
+//! The catalog as plain lists, which `views.sql` dresses up as PostgreSQL's tables.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, BooleanArray, Int16Array, Int32Array, RecordBatch, StringArray};
+use arrow::datatypes::FieldRef;
+use datafusion::catalog::{MemorySchemaProvider, SchemaProvider};
+use datafusion::datasource::MemTable;
+use sql::{Catalog, Kind, Relation, Result, Rights};
+
+use super::Context;
+use crate::ADMINISTRATOR;
+use crate::postgres::value::{modifier, postgres_type, size_bytes};
+
+/// Lower ones belong to what PostgreSQL ships with.
+const FIRST_OID: i32 = 16_384;
+const ADMINISTRATOR_OID: i32 = 10;
+
+/// What PostgreSQL would list as a relation: one of ours, or the index that it makes for a primary key.
+pub struct Class<'a> {
+    pub oid: i32,
+    pub name: String,
+    pub relation: &'a Relation,
+    /// For an index, what it is on.
+    pub on: Option<&'a Relation>,
+}
+
+impl Class<'_> {
+    pub fn is_primary_key(&self) -> bool {
+        self.on.is_some() && self.relation.is_table()
+    }
+
+    /// An index has only its key's.
+    pub fn fields(&self) -> Vec<&FieldRef> {
+        let fields = self.relation.schema.fields();
+        if self.on.is_some() {
+            key(self.relation).iter().map(|&column| &fields[column]).collect()
+        } else {
+            fields.iter().collect()
+        }
+    }
+
+    fn kind(&self) -> &'static str {
+        match self.relation.kind {
+            _ if self.on.is_some() => "i",
+            Kind::MaterializedView => "m",
+            Kind::View => "v",
+            _ => "r",
+        }
+    }
+
+    fn options(&self) -> Option<String> {
+        let names = || key(self.relation).iter().map(|&column| self.relation.schema.field(column).name().as_str());
+        let key =
+            (self.relation.kind == Kind::Table).then(|| format!("key={}", names().collect::<Vec<_>>().join(", ")));
+        let options: Vec<_> =
+            key.into_iter().chain(self.relation.retain.map(|retain| format!("retain={retain:?}"))).collect();
+        (self.on.is_none() && !options.is_empty()).then(|| options.join(";"))
+    }
+}
+
+pub fn classes(catalog: &Catalog) -> Vec<Class<'_>> {
+    let mut classes = Vec::new();
+    for relation in catalog.relations() {
+        let on = if let Kind::Index { on } = relation.kind { catalog.by_id(on).map(Arc::as_ref) } else { None };
+        classes.push(Class { oid: oid(relation), name: relation.name.clone(), relation, on });
+        if relation.kind == Kind::UpsertTable {
+            let name = format!("{}_pkey", relation.name);
+            classes.push(Class { oid: oid(relation) + 1, name, relation, on: Some(relation) });
+        }
+    }
+    classes
+}
+
+fn oid(relation: &Relation) -> i32 {
+    FIRST_OID + 2 * relation.id.0 as i32
+}
+
+fn key(relation: &Relation) -> &[usize] {
+    relation.layout.as_ref().map_or(&[], |layout| &layout.key)
+}
+
+pub fn of(context: &Context) -> Result<Arc<dyn SchemaProvider>> {
+    let classes = classes(&context.catalog);
+    let settings = vec![
+        column::<StringArray, _, _>("name", &context.settings, |(name, _)| *name),
+        column::<StringArray, _, _>("setting", &context.settings, |(_, value)| value.clone()),
+    ];
+    let tables = [
+        ("relations", relations(&classes)),
+        ("columns", columns(&classes)),
+        ("indexes", indexes(&classes)),
+        ("users", users(&context.catalog)),
+        ("settings", settings),
+    ];
+    let schema = MemorySchemaProvider::new();
+    for (name, columns) in tables {
+        let batch = RecordBatch::try_from_iter_with_nullable(columns)?;
+        schema.register_table(name.into(), Arc::new(MemTable::try_new(batch.schema(), vec![vec![batch]])?))?;
+    }
+    Ok(Arc::new(schema))
+}
+
+type Column = (&'static str, ArrayRef, bool);
+
+fn column<A, R, V>(name: &'static str, rows: &[R], value: impl Fn(&R) -> V) -> Column
+where
+    A: From<Vec<V>> + arrow::array::Array + 'static,
+{
+    (name, Arc::new(A::from(rows.iter().map(value).collect())), true)
+}
+
+fn relations(classes: &[Class]) -> Vec<Column> {
+    let has_index = |class: &Class| classes.iter().any(|index| index.on.map(oid) == Some(class.oid));
+    vec![
+        column::<Int32Array, _, _>("oid", classes, |class| class.oid),
+        column::<StringArray, _, _>("name", classes, |class| class.name.clone()),
+        column::<StringArray, _, _>("kind", classes, Class::kind),
+        column::<Int16Array, _, _>("column_count", classes, |class| class.fields().len() as i16),
+        column::<BooleanArray, _, _>("has_index", classes, has_index),
+        column::<StringArray, _, _>("options", classes, Class::options),
+    ]
+}
+
+fn columns(classes: &[Class]) -> Vec<Column> {
+    let rows =
+        classes.iter().flat_map(|class| (1..).zip(class.fields()).map(|(number, field)| (class.oid, number, field)));
+    let rows: Vec<(i32, i16, &FieldRef)> = rows.collect();
+    let postgres = |field: &FieldRef| postgres_type(field.data_type());
+    vec![
+        column::<Int32Array, _, _>("relation", &rows, |row| row.0),
+        column::<Int16Array, _, _>("number", &rows, |row| row.1),
+        column::<StringArray, _, _>("name", &rows, |row| row.2.name().clone()),
+        column::<BooleanArray, _, _>("nullable", &rows, |row| row.2.is_nullable()),
+        column::<Int32Array, _, _>("type_oid", &rows, |row| postgres(row.2).oid() as i32),
+        column::<StringArray, _, _>("type_name", &rows, |row| postgres(row.2).name().to_owned()),
+        column::<Int16Array, _, _>("type_size", &rows, |row| size_bytes(&postgres(row.2))),
+        column::<Int32Array, _, _>("type_modifier", &rows, |row| modifier(row.2.data_type())),
+    ]
+}
+
+fn indexes(classes: &[Class]) -> Vec<Column> {
+    let rows: Vec<_> = classes.iter().filter(|class| class.on.is_some()).collect();
+    let numbers =
+        |index: &&Class| key(index.relation).iter().map(|column| (column + 1).to_string()).collect::<Vec<_>>();
+    vec![
+        column::<Int32Array, _, _>("oid", &rows, |index| index.oid),
+        column::<StringArray, _, _>("name", &rows, |index| index.name.clone()),
+        column::<Int32Array, _, _>("relation", &rows, |index| index.on.map(oid)),
+        column::<BooleanArray, _, _>("is_primary", &rows, |index| index.is_primary_key()),
+        column::<StringArray, _, _>("key", &rows, |index| numbers(index).join(" ")),
+        column::<Int16Array, _, _>("key_count", &rows, |index| key(index.relation).len() as i16),
+    ]
+}
+
+fn users(catalog: &Catalog) -> Vec<Column> {
+    let others = (FIRST_OID..).zip(catalog.users()).map(|(oid, user)| (oid, user.name.as_str(), user.rights));
+    let rows: Vec<_> = [(ADMINISTRATOR_OID, ADMINISTRATOR, Rights::Administer)].into_iter().chain(others).collect();
+    vec![
+        column::<Int32Array, _, _>("oid", &rows, |row| row.0),
+        column::<StringArray, _, _>("name", &rows, |row| row.1),
+        column::<BooleanArray, _, _>("administers", &rows, |row| row.2 == Rights::Administer),
+        column::<StringArray, _, _>("rights", &rows, |row| format!("{:?}", row.2).to_uppercase()),
+    ]
+}

@@ -1,0 +1,115 @@
+-- The tables of pg_catalog and information_schema that describe the cluster, over the plain lists in tables.rs.
+-- Each holds the columns of PostgreSQL 15 that tools are known to ask for.
+
+CREATE VIEW pg_namespace AS
+SELECT column1::INT AS oid, column2 AS nspname, 10::INT AS nspowner, NULL::TEXT[] AS nspacl
+FROM (VALUES (11, 'pg_catalog'), (2200, 'public'), (13000, 'information_schema'));
+
+CREATE VIEW pg_database AS
+SELECT 5::INT AS oid, 'deltrie' AS datname, 10::INT AS datdba, 6::INT AS encoding, 'c' AS datlocprovider,
+    false AS datistemplate, true AS datallowconn, -1::INT AS datconnlimit, 1663::INT AS dattablespace,
+    'C' AS datcollate, 'C' AS datctype, NULL::TEXT AS daticulocale, NULL::TEXT AS datlocale,
+    NULL::TEXT AS daticurules, NULL::TEXT[] AS datacl;
+
+CREATE VIEW pg_roles AS
+SELECT oid, name AS rolname, administers AS rolsuper, true AS rolinherit, administers AS rolcreaterole,
+    false AS rolcreatedb, true AS rolcanlogin, false AS rolreplication, -1::INT AS rolconnlimit,
+    NULL::TIMESTAMP AS rolvaliduntil, false AS rolbypassrls, rights
+FROM own.users;
+
+CREATE VIEW pg_user AS
+SELECT name AS usename, oid AS usesysid, false AS usecreatedb, administers AS usesuper, rights FROM own.users;
+
+CREATE VIEW pg_settings AS
+SELECT name, setting, NULL::TEXT AS unit, 'user' AS context, 'string' AS vartype FROM own.settings;
+
+CREATE VIEW pg_class AS
+SELECT oid, name AS relname, 2200::INT AS relnamespace, 0::INT AS reltype, 0::INT AS reloftype, 10::INT AS relowner,
+    (CASE kind WHEN 'i' THEN 403 ELSE 0 END)::INT AS relam, 0::INT AS reltablespace, 0::INT AS relpages,
+    -1::REAL AS reltuples, 0::INT AS reltoastrelid, has_index AS relhasindex, false AS relisshared,
+    'p' AS relpersistence, kind AS relkind, column_count AS relnatts, 0::SMALLINT AS relchecks, false AS relhasrules,
+    false AS relhastriggers, false AS relhassubclass, false AS relrowsecurity, false AS relforcerowsecurity,
+    true AS relispopulated, 'd' AS relreplident, false AS relispartition, NULL::TEXT[] AS relacl,
+    string_to_array(options, ';') AS reloptions, NULL::TEXT AS relpartbound
+FROM own.relations;
+
+CREATE VIEW pg_attribute AS
+SELECT relation AS attrelid, name AS attname, type_oid AS atttypid, -1::INT AS attstattarget, type_size AS attlen,
+    number AS attnum, 0::INT AS attndims, type_modifier AS atttypmod, 'p' AS attstorage, '' AS attcompression,
+    NOT nullable AS attnotnull, false AS atthasdef, '' AS attidentity, '' AS attgenerated, false AS attisdropped,
+    true AS attislocal, 0::INT AS attinhcount, 0::INT AS attcollation, NULL::TEXT[] AS attacl,
+    NULL::TEXT[] AS attoptions, NULL::TEXT[] AS attfdwoptions
+FROM own.columns;
+
+CREATE VIEW pg_index AS
+SELECT oid AS indexrelid, relation AS indrelid, key_count AS indnatts, key_count AS indnkeyatts,
+    is_primary AS indisunique, false AS indnullsnotdistinct, is_primary AS indisprimary, false AS indisexclusion,
+    true AS indimmediate, false AS indisclustered, true AS indisvalid, true AS indisready, true AS indislive,
+    false AS indisreplident, string_to_array(key, ' ')::SMALLINT[] AS indkey,
+    array_repeat(0::INT, key_count::BIGINT) AS indclass, array_repeat(0::SMALLINT, key_count::BIGINT) AS indoption,
+    array_repeat(0::INT, key_count::BIGINT) AS indcollation, NULL::TEXT AS indexprs, NULL::TEXT AS indpred
+FROM own.indexes;
+
+CREATE VIEW pg_constraint AS
+SELECT oid, name AS conname, 2200::INT AS connamespace, 'p' AS contype, false AS condeferrable, false AS condeferred,
+    true AS convalidated, relation AS conrelid, 0::INT AS contypid, oid AS conindid, 0::INT AS conparentid,
+    0::INT AS confrelid, ' ' AS confupdtype, ' ' AS confdeltype, ' ' AS confmatchtype, true AS conislocal,
+    false AS conperiod, string_to_array(key, ' ')::SMALLINT[] AS conkey, NULL::SMALLINT[] AS confkey,
+    NULL::TEXT AS conbin
+FROM own.indexes WHERE is_primary;
+
+CREATE VIEW pg_tables AS
+SELECT 'public' AS schemaname, name AS tablename, 'deltrie' AS tableowner, NULL::TEXT AS tablespace,
+    has_index AS hasindexes, false AS hasrules, false AS hastriggers, false AS rowsecurity
+FROM own.relations WHERE kind = 'r';
+
+CREATE VIEW pg_views AS
+SELECT 'public' AS schemaname, name AS viewname, 'deltrie' AS viewowner, pg_get_viewdef(oid) AS definition
+FROM own.relations WHERE kind = 'v';
+
+CREATE VIEW pg_matviews AS
+SELECT 'public' AS schemaname, name AS matviewname, 'deltrie' AS matviewowner, NULL::TEXT AS tablespace,
+    has_index AS hasindexes, true AS ispopulated, pg_get_viewdef(oid) AS definition
+FROM own.relations WHERE kind = 'm';
+
+CREATE VIEW pg_indexes AS
+SELECT 'public' AS schemaname, r.name AS tablename, i.name AS indexname, NULL::TEXT AS tablespace,
+    pg_get_indexdef(i.oid) AS indexdef
+FROM own.indexes i JOIN own.relations r ON r.oid = i.relation;
+
+CREATE VIEW information_schema.schemata AS
+SELECT 'deltrie' AS catalog_name, column1 AS schema_name, 'deltrie' AS schema_owner
+FROM (VALUES ('pg_catalog'), ('public'), ('information_schema'));
+
+CREATE VIEW information_schema.tables AS
+SELECT 'deltrie' AS table_catalog, 'public' AS table_schema, name AS table_name,
+    CASE kind WHEN 'r' THEN 'BASE TABLE' WHEN 'v' THEN 'VIEW' ELSE 'MATERIALIZED VIEW' END AS table_type,
+    CASE kind WHEN 'r' THEN 'YES' ELSE 'NO' END AS is_insertable_into
+FROM own.relations WHERE kind <> 'i';
+
+CREATE VIEW information_schema.views AS
+SELECT 'deltrie' AS table_catalog, 'public' AS table_schema, name AS table_name,
+    pg_get_viewdef(oid) AS view_definition, 'NO' AS is_updatable
+FROM own.relations WHERE kind IN ('v', 'm');
+
+CREATE VIEW information_schema.columns AS
+SELECT 'deltrie' AS table_catalog, 'public' AS table_schema, r.name AS table_name, c.name AS column_name,
+    c.number::INT AS ordinal_position, NULL::TEXT AS column_default,
+    CASE WHEN c.nullable THEN 'YES' ELSE 'NO' END AS is_nullable, format_type(c.type_oid, -1) AS data_type,
+    NULL::INT AS character_maximum_length,
+    (CASE WHEN c.type_modifier > 0 THEN (c.type_modifier - 4) / 65536 END)::INT AS numeric_precision,
+    (CASE WHEN c.type_modifier > 0 THEN (c.type_modifier - 4) % 65536 END)::INT AS numeric_scale,
+    'pg_catalog' AS udt_schema, c.type_name AS udt_name
+FROM own.columns c JOIN own.relations r ON r.oid = c.relation WHERE r.kind <> 'i';
+
+CREATE VIEW information_schema.table_constraints AS
+SELECT 'deltrie' AS constraint_catalog, 'public' AS constraint_schema, i.name AS constraint_name,
+    'deltrie' AS table_catalog, 'public' AS table_schema, r.name AS table_name, 'PRIMARY KEY' AS constraint_type
+FROM own.indexes i JOIN own.relations r ON r.oid = i.relation WHERE i.is_primary;
+
+CREATE VIEW information_schema.key_column_usage AS
+SELECT 'deltrie' AS constraint_catalog, 'public' AS constraint_schema, i.name AS constraint_name,
+    'deltrie' AS table_catalog, 'public' AS table_schema, r.name AS table_name, c.name AS column_name,
+    c.number::INT AS ordinal_position
+FROM own.indexes i JOIN own.relations r ON r.oid = i.relation JOIN own.columns c ON c.relation = i.oid
+WHERE i.is_primary;

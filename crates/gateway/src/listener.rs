@@ -1,0 +1,138 @@
+//! Accepts a bounded number of connections on one port, with or without TLS.
+//!
+//! A client that is slow to shake hands delays no other, and loses its place after [`GREETING_TIME`].
+
+use std::io;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use futures::stream::{self, BoxStream, StreamExt};
+use socket2::{SockRef, TcpKeepalive};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio_rustls::TlsAcceptor;
+
+/// How long a client has to start TLS and, on the Postgres port, to prove who it is.
+pub const GREETING_TIME: Duration = Duration::from_secs(20);
+/// Enough for every subscriber of a lost node to reconnect at once.
+const BACKLOG: u32 = 4096;
+
+pub struct Listener {
+    protocol: &'static str,
+    listener: TcpListener,
+    places: Arc<Semaphore>,
+}
+
+trait Io: AsyncRead + AsyncWrite + Send + Sync + Unpin {}
+impl<T: AsyncRead + AsyncWrite + Send + Sync + Unpin> Io for T {}
+
+/// A client's connection, which holds one of its port's places.
+pub struct Socket {
+    io: Box<dyn Io>,
+    place: OwnedSemaphorePermit,
+}
+
+impl Listener {
+    pub async fn bind(protocol: &'static str, host: &str, port: u16, connections: usize) -> io::Result<Self> {
+        let listener = listen(host, port).await.map_err(|error| {
+            let advice = match error.kind() {
+                io::ErrorKind::AddrInUse => "Stop what uses it, or choose another --port",
+                _ => "Check --host and --port",
+            };
+            io::Error::new(error.kind(), format!("cannot listen for {protocol} on {host}:{port}: {error}. {advice}"))
+        })?;
+        Ok(Self { protocol, listener, places: Arc::new(Semaphore::new(connections)) })
+    }
+
+    /// Connections beyond the limit are closed at once.
+    pub async fn accept(&self) -> Socket {
+        loop {
+            match self.listener.accept().await {
+                Ok((stream, client)) => match self.places.clone().try_acquire_owned() {
+                    Ok(place) => return Socket { io: Box::new(tuned(stream)), place },
+                    Err(_) => tracing::debug!(protocol = self.protocol, %client, "too many connections"),
+                },
+                Err(error) => {
+                    tracing::warn!(protocol = self.protocol, %error, "cannot accept a connection");
+                    tokio::time::sleep(Duration::from_millis(100)).await;
+                }
+            }
+        }
+    }
+
+    /// For protocols that start with TLS if they use it.
+    pub fn sockets(self, tls: Option<TlsAcceptor>) -> BoxStream<'static, Socket> {
+        let accepted = stream::unfold(self, async |listener| Some((listener.accept().await, listener)));
+        let Some(tls) = tls else { return accepted.boxed() };
+        let handshakes = accepted.map(move |socket| {
+            let tls = tls.clone();
+            async move { tokio::time::timeout(GREETING_TIME, socket.encrypt(&tls)).await.ok()?.ok() }
+        });
+        handshakes.buffer_unordered(usize::MAX).filter_map(std::future::ready).boxed()
+    }
+}
+
+async fn listen(host: &str, port: u16) -> io::Result<TcpListener> {
+    let mut addresses = tokio::net::lookup_host((host.trim_matches(['[', ']']), port)).await?;
+    let address = addresses.next().ok_or_else(|| io::Error::other("the host has no address"))?;
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(BACKLOG)
+}
+
+/// Answers go out at once, and a client whose machine has vanished gives its place back.
+fn tuned(stream: TcpStream) -> TcpStream {
+    let probes = TcpKeepalive::new().with_time(Duration::from_secs(30)).with_interval(Duration::from_secs(10));
+    if let Err(error) = stream.set_nodelay(true).and_then(|()| SockRef::from(&stream).set_tcp_keepalive(&probes)) {
+        tracing::debug!(%error, "cannot tune a connection");
+    }
+    stream
+}
+
+impl Socket {
+    pub async fn encrypt(self, tls: &TlsAcceptor) -> io::Result<Self> {
+        Ok(Self { io: Box::new(tls.accept(self.io).await?), place: self.place })
+    }
+}
+
+impl AsyncRead for Socket {
+    fn poll_read(mut self: Pin<&mut Self>, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.io).poll_read(context, buffer)
+    }
+}
+
+impl AsyncWrite for Socket {
+    fn poll_write(mut self: Pin<&mut Self>, context: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.io).poll_write(context, bytes)
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        slices: &[io::IoSlice],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.io).poll_write_vectored(context, slices)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.io.is_write_vectored()
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.io).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.io).poll_shutdown(context)
+    }
+}
+
+impl tonic::transport::server::Connected for Socket {
+    type ConnectInfo = ();
+
+    fn connect_info(&self) {}
+}

@@ -1,0 +1,48 @@
+//! The Postgres port.
+//!
+//! [`startup`] lets a client in. Its [`connection`] then turns the simple and extended protocols into statements,
+//! [`execute`] runs each within a [`transaction`], and [`rows`] streams what they answer.
+
+mod connection;
+mod copy;
+mod execute;
+mod interrupt;
+mod overlay;
+mod rows;
+mod session_commands;
+mod settings;
+mod startup;
+mod statement;
+mod transaction;
+pub mod value;
+mod wire;
+
+use std::convert::Infallible;
+use std::sync::Arc;
+
+pub use settings::SERVER_VERSION;
+use tokio::sync::Semaphore;
+use tokio_rustls::TlsAcceptor;
+
+use crate::Gateway;
+use crate::listener::Listener;
+
+/// Sockets beyond the limit on connections, for requests to cancel, and for telling clients that the limit is reached.
+pub const SPARE_CONNECTIONS: usize = 64;
+
+/// What the port's connections share.
+struct Port {
+    gateway: Arc<Gateway>,
+    tls: Option<TlsAcceptor>,
+    places: Semaphore,
+    cancellers: interrupt::Cancellers,
+}
+
+pub async fn serve(gateway: Arc<Gateway>, listener: Listener, tls: Option<TlsAcceptor>) -> Infallible {
+    let places = Semaphore::new(gateway.limits.connections);
+    let port = Arc::new(Port { gateway, tls, places, cancellers: interrupt::Cancellers::default() });
+    loop {
+        let socket = listener.accept().await;
+        port.gateway.sql_runtime.spawn(startup::serve(port.clone(), socket));
+    }
+}

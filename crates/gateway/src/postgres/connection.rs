@@ -1,0 +1,291 @@
+//! One client's conversation, in the simple protocol and the extended one.
+//!
+//! As in PostgreSQL, statements outside `BEGIN` form an implicit transaction that ends with their query or at the next
+//! `Sync`. A write's tag is held back until that commit if nothing comes between them.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use datafusion::common::ScalarValue;
+use pgwire::messages::data::{NoData, ParameterDescription};
+use pgwire::messages::extendedquery::{BindComplete, CloseComplete, ParseComplete, PortalSuspended};
+use pgwire::messages::response::{CommandComplete, EmptyQueryResponse, ReadyForQuery};
+use sql::{Error, Result, SqlState};
+
+use super::execute::Outcome;
+use super::interrupt::Interrupt;
+use super::rows::{Layout, Rows, describe};
+use super::settings::Settings;
+use super::statement::Parsed;
+use super::transaction::Transaction;
+use super::value::decode_parameter;
+use super::wire::{Bind, CONNECTION_FAILURE, Formats, Request, Subject, Wire, violation};
+use crate::Gateway;
+use crate::access::Caller;
+
+const MOST_STATEMENTS: usize = 10_000;
+const MOST_PORTALS: usize = 256;
+
+const NO_SUCH_STATEMENT: SqlState = SqlState::new(b"26000");
+const NO_SUCH_PORTAL: SqlState = SqlState::new(b"34000");
+const DUPLICATE_STATEMENT: SqlState = SqlState::new(b"42P05");
+
+pub struct Connection {
+    pub gateway: Arc<Gateway>,
+    pub caller: Caller,
+    pub wire: Wire,
+    pub settings: Settings,
+    pub interrupt: Interrupt,
+    pub transaction: Transaction,
+    pub statements: HashMap<String, Arc<Parsed>>,
+    /// Cursors are portals too.
+    pub portals: HashMap<String, Portal>,
+}
+
+pub struct Portal {
+    pub parsed: Arc<Parsed>,
+    pub parameters: Vec<ScalarValue>,
+    pub formats: Formats,
+    pub progress: Progress,
+}
+
+pub enum Progress {
+    Bound,
+    Suspended(Rows),
+    Finished,
+}
+
+impl Connection {
+    pub fn new(gateway: Arc<Gateway>, caller: Caller, wire: Wire, settings: Settings, interrupt: Interrupt) -> Self {
+        let transaction = Transaction::new(&gateway);
+        let (statements, portals) = (HashMap::new(), HashMap::new());
+        Self { gateway, caller, wire, settings, interrupt, transaction, statements, portals }
+    }
+
+    /// Returns when the client says goodbye, or with what ended the connection.
+    pub async fn run(&mut self) -> Result<()> {
+        self.put_ready();
+        let (mut idle, mut skipping) = (true, false);
+        loop {
+            let frame = self.wire.frame().await?;
+            if std::mem::take(&mut idle) {
+                self.interrupt.forget_requests();
+            }
+            let ends_exchange = matches!(frame.tag, b'Q' | b'S');
+            if skipping && !matches!(frame.tag, b'S' | b'X') {
+                continue;
+            }
+            let outcome = match frame.decode() {
+                Ok(Request::Terminate) => return Ok(()),
+                Ok(request) => self.answer(request).await,
+                Err(error) => Err(error),
+            };
+            if let Err(error) = outcome {
+                if error.sqlstate == CONNECTION_FAILURE {
+                    return Err(error);
+                }
+                self.wire.put_error("ERROR", &error);
+                self.transaction.fail();
+                skipping = true;
+            }
+            if ends_exchange {
+                self.put_ready();
+                (idle, skipping) = (true, false);
+            }
+            if self.wire.is_full() {
+                self.wire.flush().await?;
+            }
+        }
+    }
+
+    fn put_ready(&mut self) {
+        if !self.transaction.is_explicit() {
+            self.portals.clear();
+        }
+        self.wire.put(ReadyForQuery::new(self.transaction.status()));
+    }
+
+    async fn answer(&mut self, request: Request) -> Result<()> {
+        match request {
+            Request::Query(text) => self.simple_query(&text).await,
+            Request::Parse { name, text, parameter_oids } => self.parse(name, &text, &parameter_oids).await,
+            Request::Bind(bind) => self.bind(bind),
+            Request::Describe(subject) => self.describe(subject),
+            Request::Execute { portal, row_limit } => self.execute_portal(portal, row_limit).await,
+            Request::Close(subject) => {
+                match subject {
+                    Subject::Statement(name) => drop(self.statements.remove(&name)),
+                    Subject::Portal(name) => drop(self.portals.remove(&name)),
+                }
+                self.wire.put(CloseComplete::new());
+                Ok(())
+            }
+            Request::Flush => self.wire.flush().await,
+            Request::Sync => self.transaction.commit_if_implicit().await,
+            // What is left of a COPY that has already failed.
+            Request::CopyData(_) | Request::CopyDone | Request::CopyFail(_) => Ok(()),
+            Request::Password(_) | Request::Terminate => Err(violation("a password was not asked for")),
+        }
+    }
+
+    async fn simple_query(&mut self, text: &str) -> Result<()> {
+        let mut statements = sql::parse(text)?.into_iter().peekable();
+        if statements.peek().is_none() {
+            self.wire.put(EmptyQueryResponse::new());
+        }
+        while let Some(statement) = statements.next() {
+            let is_last = statements.peek().is_none();
+            let tag = match self.execute(&Parsed::new(Some(statement), &[]), &[], is_last).await? {
+                Outcome::Done(tag) => tag,
+                Outcome::Rows(mut rows) => {
+                    self.wire.put(describe(rows.schema(), &Formats::default()));
+                    self.send(&mut rows, &Formats::default(), None).await?.unwrap_or_default()
+                }
+                Outcome::Fetch { cursor, row_limit } => {
+                    self.describe(Subject::Portal(cursor.clone()))?;
+                    self.fetch(&cursor, &Formats::default(), row_limit).await?
+                }
+            };
+            self.complete(tag, is_last).await?;
+        }
+        self.transaction.commit_if_implicit().await
+    }
+
+    async fn complete(&mut self, tag: String, is_last: bool) -> Result<()> {
+        if is_last {
+            self.transaction.commit_if_implicit().await?;
+        }
+        self.wire.put(CommandComplete::new(tag));
+        Ok(())
+    }
+
+    /// The command's tag, unless the limit was reached first.
+    async fn send(&mut self, rows: &mut Rows, formats: &Formats, row_limit: Option<u64>) -> Result<Option<String>> {
+        let count = rows.send(&mut self.wire, &mut self.interrupt, Layout::Rows(formats), row_limit).await?;
+        Ok((Some(count) != row_limit).then(|| rows.tag(count)))
+    }
+
+    async fn fetch(&mut self, cursor: &str, formats: &Formats, row_limit: Option<u64>) -> Result<String> {
+        let Some(Portal { progress: Progress::Suspended(rows), .. }) = self.portals.get_mut(cursor) else {
+            return Err(no_such_portal(cursor));
+        };
+        let count = rows.send(&mut self.wire, &mut self.interrupt, Layout::Rows(formats), row_limit).await?;
+        Ok(format!("FETCH {count}"))
+    }
+
+    async fn parse(&mut self, name: String, text: &str, parameter_oids: &[u32]) -> Result<()> {
+        if name.is_empty() {
+            self.statements.remove(&name);
+        } else if self.statements.contains_key(&name) {
+            return Err(Error::new(DUPLICATE_STATEMENT, format!("prepared statement \"{name}\" already exists")));
+        } else if self.statements.len() >= MOST_STATEMENTS {
+            return Err(too_many(MOST_STATEMENTS, "prepared statements"));
+        }
+        let mut statements = sql::parse(text)?;
+        if statements.len() > 1 {
+            return Err(Error::new(
+                SqlState::SYNTAX_ERROR,
+                "cannot insert multiple commands into a prepared statement",
+            ));
+        }
+        let mut parsed = Parsed::new(statements.pop(), parameter_oids);
+        self.find_types(&mut parsed).await?;
+        self.statements.insert(name, Arc::new(parsed));
+        self.wire.put(ParseComplete::new());
+        Ok(())
+    }
+
+    fn bind(&mut self, bind: Bind) -> Result<()> {
+        let parsed = self.statement(&bind.statement)?.clone();
+        let (given, needed) = (bind.parameters.len(), parsed.parameter_types.len());
+        if given != needed {
+            return Err(violation(format!(
+                "bind message supplies {given} parameters, but the statement requires {needed}"
+            )));
+        }
+        let parameters = bind.parameters.into_iter().zip(&parsed.parameter_types).enumerate();
+        let parameters = parameters
+            .map(|(index, (bytes, postgres))| decode_parameter(postgres, bind.parameter_formats.of(index), bytes))
+            .collect::<Result<_>>()?;
+        let portal = Portal { parsed, parameters, formats: bind.result_formats, progress: Progress::Bound };
+        self.open_portal(bind.portal, portal)?;
+        self.wire.put(BindComplete::new());
+        Ok(())
+    }
+
+    pub fn open_portal(&mut self, name: String, portal: Portal) -> Result<()> {
+        if self.portals.len() >= MOST_PORTALS && !self.portals.contains_key(&name) {
+            return Err(too_many(MOST_PORTALS, "portals and cursors"));
+        }
+        self.portals.insert(name, portal);
+        Ok(())
+    }
+
+    fn describe(&mut self, subject: Subject) -> Result<()> {
+        let (schema, formats) = match subject {
+            Subject::Statement(name) => {
+                let parsed = self.statement(&name)?.clone();
+                self.wire.put(ParameterDescription::new(parsed.parameter_types.iter().map(|t| t.oid()).collect()));
+                (parsed.schema.clone(), Formats::default())
+            }
+            Subject::Portal(name) => {
+                let portal = self.portals.get(&name).ok_or_else(|| no_such_portal(&name))?;
+                (portal.parsed.schema.clone(), portal.formats.clone())
+            }
+        };
+        match schema {
+            Some(schema) => self.wire.put(describe(&schema, &formats)),
+            None => self.wire.put(NoData::new()),
+        }
+        Ok(())
+    }
+
+    async fn execute_portal(&mut self, name: String, row_limit: Option<u64>) -> Result<()> {
+        let mut portal = self.portals.remove(&name).ok_or_else(|| no_such_portal(&name))?;
+        let is_last = self.wire.next_tag() == Some(b'S');
+        let outcome = match std::mem::replace(&mut portal.progress, Progress::Finished) {
+            _ if portal.parsed.statement.is_none() => {
+                self.wire.put(EmptyQueryResponse::new());
+                return Ok(());
+            }
+            Progress::Bound => self.execute(&portal.parsed, &portal.parameters, is_last).await?,
+            Progress::Suspended(rows) => {
+                self.begin_statement(rows.is_endless())?;
+                Outcome::Rows(rows)
+            }
+            Progress::Finished if portal.parsed.schema.is_some() => Outcome::Done("SELECT 0".into()),
+            Progress::Finished => return Err(violation(format!("portal \"{name}\" has already run"))),
+        };
+        match outcome {
+            Outcome::Done(tag) => self.complete(tag, is_last).await?,
+            Outcome::Fetch { cursor, row_limit } => {
+                let tag = self.fetch(&cursor, &portal.formats, row_limit).await?;
+                self.complete(tag, is_last).await?;
+            }
+            Outcome::Rows(mut rows) => {
+                portal.parsed.check_unchanged(rows.schema())?;
+                if let Some(tag) = self.send(&mut rows, &portal.formats, row_limit).await? {
+                    self.complete(tag, is_last).await?;
+                } else {
+                    portal.progress = Progress::Suspended(rows);
+                    self.wire.put(PortalSuspended::new());
+                }
+            }
+        }
+        self.portals.insert(name, portal);
+        Ok(())
+    }
+
+    fn statement(&self, name: &str) -> Result<&Arc<Parsed>> {
+        let missing = || Error::new(NO_SUCH_STATEMENT, format!("prepared statement \"{name}\" does not exist"));
+        self.statements.get(name).ok_or_else(missing)
+    }
+}
+
+pub fn no_such_portal(name: &str) -> Error {
+    Error::new(NO_SUCH_PORTAL, format!("portal \"{name}\" does not exist"))
+}
+
+fn too_many(limit: usize, what: &str) -> Error {
+    Error::new(SqlState::LIMIT_EXCEEDED, format!("a connection may have {limit} {what}")).with_hint("Close some.")
+}

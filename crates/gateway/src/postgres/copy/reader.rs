@@ -1,0 +1,334 @@
+//! Turns the bytes of `COPY FROM STDIN` into batches, however the client cut them into messages.
+//!
+//! Each byte is scanned a bounded number of times, and at most one unfinished row is kept.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, RecordBatch, StringBuilder, new_null_array};
+use arrow::datatypes::{DataType, Field};
+use bytes::{Buf, Bytes, BytesMut};
+use datafusion::common::ScalarValue;
+use pgwire::api::Type;
+use sql::{Error, Result, SqlState};
+
+use super::{Dialect, ESCAPES, SIGNATURE, Syntax};
+use crate::postgres::value::{decode_binary, postgres_type};
+use crate::postgres::wire::{Fields, utf8};
+
+const BAD_FORMAT: SqlState = SqlState::new(b"22P04");
+const ROW_LIMIT_BYTES: usize = 64 << 20;
+const BATCH_ROWS: usize = 32 << 10;
+const BATCH_BYTES: usize = 4 << 20;
+
+pub struct Reader {
+    dialect: Dialect,
+    columns: Vec<Gathered>,
+    input: BytesMut,
+    /// How much of `input` is known not to end the line, and whether that point is inside quotes.
+    scanned: (usize, bool),
+    awaits_header: bool,
+    saw_end_marker: bool,
+    field: Vec<u8>,
+    rows_given: usize,
+    rows_gathered: usize,
+    bytes_gathered: usize,
+}
+
+struct Gathered {
+    name: String,
+    postgres: Type,
+    text: StringBuilder,
+    binary: Vec<Option<ScalarValue>>,
+}
+
+impl Reader {
+    pub fn new(dialect: Dialect, fields: &[Field]) -> Self {
+        let gathered = |field: &Field| Gathered {
+            name: field.name().clone(),
+            postgres: postgres_type(field.data_type()),
+            text: StringBuilder::new(),
+            binary: Vec::new(),
+        };
+        Self {
+            awaits_header: dialect.header || dialect.syntax == Syntax::Binary,
+            dialect,
+            columns: fields.iter().map(gathered).collect(),
+            input: BytesMut::new(),
+            scanned: (0, false),
+            saw_end_marker: false,
+            field: Vec::new(),
+            rows_given: 0,
+            rows_gathered: 0,
+            bytes_gathered: 0,
+        }
+    }
+
+    pub fn push(&mut self, bytes: &[u8]) {
+        if !self.saw_end_marker {
+            self.input.extend_from_slice(bytes);
+        }
+    }
+
+    /// The rows in the batches given so far.
+    pub fn rows(&self) -> usize {
+        self.rows_given
+    }
+
+    /// The next full batch or, once `input_ended`, whatever is left. Text formats give columns of text.
+    pub fn next_batch(&mut self, input_ended: bool) -> Result<Option<RecordBatch>> {
+        while self.rows_gathered < BATCH_ROWS && self.bytes_gathered < BATCH_BYTES {
+            if !self.advance(input_ended).map_err(|error| self.locate(error))? {
+                if input_ended && self.rows_gathered > 0 {
+                    break;
+                }
+                return Ok(None);
+            }
+        }
+        let rows = std::mem::take(&mut self.rows_gathered);
+        (self.rows_given, self.bytes_gathered) = (self.rows_given + rows, 0);
+        let binary = self.dialect.syntax == Syntax::Binary;
+        let columns = self.columns.iter_mut().map(|column| Ok((column.name.clone(), column.finish(binary)?, true)));
+        Ok(Some(RecordBatch::try_from_iter_with_nullable(columns.collect::<Result<Vec<_>>>()?)?))
+    }
+
+    fn locate(&self, error: Error) -> Error {
+        let row = self.rows_given + self.rows_gathered + 1;
+        Error { message: format!("row {row} of COPY: {}", error.message), ..error }
+    }
+
+    /// Consumes a header, a row or an end marker, if a whole one has arrived.
+    fn advance(&mut self, input_ended: bool) -> Result<bool> {
+        let length = match self.dialect.syntax {
+            _ if self.saw_end_marker || self.input.is_empty() => return Ok(false),
+            Syntax::Binary => self.binary_length(),
+            _ => self.line_length().or((input_ended && !self.scanned.1).then_some(self.input.len())),
+        };
+        let Some(length) = length else {
+            return match self.input.len() {
+                _ if input_ended => Err(Error::new(BAD_FORMAT, "the data ends inside a field")),
+                ROW_LIMIT_BYTES.. => Err(Error::new(SqlState::LIMIT_EXCEEDED, "a row is longer than 64 MiB")),
+                _ => Ok(false),
+            };
+        };
+        let record = self.input.split_to(length).freeze();
+        (self.scanned, self.bytes_gathered) = ((0, false), self.bytes_gathered + length);
+        let is_header = std::mem::take(&mut self.awaits_header);
+        match self.dialect.syntax {
+            Syntax::Binary if is_header && !record.starts_with(SIGNATURE) => {
+                return Err(Error::new(BAD_FORMAT, "the data does not start with binary COPY's signature"));
+            }
+            _ if is_header => self.bytes_gathered = 0,
+            Syntax::Binary => self.gather_binary(record)?,
+            _ => self.gather_line(&record)?,
+        }
+        Ok(true)
+    }
+
+    fn line_length(&mut self) -> Option<usize> {
+        let (position, in_quotes) = &mut self.scanned;
+        while let Some(&byte) = self.input.get(*position) {
+            let escapes = match self.dialect.syntax {
+                Syntax::Csv { quote, .. } if byte == quote => {
+                    *in_quotes = !*in_quotes;
+                    false
+                }
+                Syntax::Csv { escape, .. } => *in_quotes && byte == escape,
+                _ => byte == b'\\',
+            };
+            *position += 1 + usize::from(escapes);
+            if byte == b'\n' && !*in_quotes {
+                return Some(*position);
+            }
+        }
+        None
+    }
+
+    fn binary_length(&self) -> Option<usize> {
+        let mut rest = &self.input[..];
+        let fields = if self.awaits_header {
+            // The header ends as a field does, with a length and that many bytes.
+            rest = rest.get(SIGNATURE.len() + 4..)?;
+            1
+        } else {
+            rest.try_get_i16().ok()?
+        };
+        for _ in 0..fields {
+            let length = usize::try_from(rest.try_get_i32().ok()?).unwrap_or(0);
+            rest = rest.get(length..)?;
+        }
+        Some(self.input.len() - rest.len())
+    }
+
+    fn gather_binary(&mut self, record: Bytes) -> Result<()> {
+        let mut fields = Fields(record);
+        match usize::try_from(fields.i16()?) {
+            Err(_) => self.saw_end_marker = true,
+            Ok(count) if count != self.columns.len() => return Err(self.wrong_count(count)),
+            Ok(_) => {
+                for column in &mut self.columns {
+                    let value = fields.value()?.map(|bytes| decode_binary(&column.postgres, bytes)).transpose();
+                    column.binary.push(value.map_err(|error| column.blame(error))?);
+                }
+                self.rows_gathered += 1;
+            }
+        }
+        Ok(())
+    }
+
+    fn gather_line(&mut self, record: &[u8]) -> Result<()> {
+        let line = record.strip_suffix(b"\n").map_or(record, |line| line.strip_suffix(b"\r").unwrap_or(line));
+        if line == b"\\." {
+            self.saw_end_marker = true;
+            return Ok(());
+        }
+        let (mut rest, mut count) = (Some(line), 0);
+        while let Some(text) = rest {
+            self.field.clear();
+            let length = match self.dialect.syntax {
+                Syntax::Csv { quote, escape } => unquote(text, self.dialect.delimiter, quote, escape, &mut self.field),
+                _ => unescape(text, self.dialect.delimiter, &mut self.field),
+            };
+            if let Some(column) = self.columns.get_mut(count) {
+                let value = (&text[..length] != self.dialect.null.as_bytes()).then(|| utf8(&self.field)).transpose();
+                let value = value.map_err(|error| column.blame(error))?;
+                column.text.append_option(value);
+            }
+            (rest, count) = (text.get(length + 1..), count + 1);
+        }
+        if count != self.columns.len() {
+            return Err(self.wrong_count(count));
+        }
+        self.rows_gathered += 1;
+        Ok(())
+    }
+
+    fn wrong_count(&self, count: usize) -> Error {
+        match self.columns.get(count) {
+            Some(column) => Error::new(BAD_FORMAT, format!("missing data for column \"{}\"", column.name)),
+            None => Error::new(BAD_FORMAT, "extra data after last expected column"),
+        }
+    }
+}
+
+impl Gathered {
+    fn blame(&self, error: Error) -> Error {
+        Error { message: format!("column \"{}\": {}", self.name, error.message), ..error }
+    }
+
+    fn finish(&mut self, binary: bool) -> Result<ArrayRef> {
+        if !binary {
+            return Ok(Arc::new(self.text.finish()));
+        }
+        let values = std::mem::take(&mut self.binary);
+        let Some(data_type) = values.iter().flatten().next().map(ScalarValue::data_type) else {
+            return Ok(new_null_array(&DataType::Utf8, values.len()));
+        };
+        let null = ScalarValue::try_new_null(&data_type)?;
+        Ok(ScalarValue::iter_to_array(values.into_iter().map(|value| value.unwrap_or_else(|| null.clone())))?)
+    }
+}
+
+/// Decodes the first CSV field of `text` into `field`, and returns its length as written.
+fn unquote(text: &[u8], delimiter: u8, quote: u8, escape: u8, field: &mut Vec<u8>) -> usize {
+    let (mut position, mut in_quotes) = (0, false);
+    while let Some(&byte) = text.get(position) {
+        match text.get(position + 1) {
+            Some(&next) if in_quotes && byte == escape && (next == quote || next == escape) => {
+                field.push(next);
+                position += 1;
+            }
+            _ if byte == quote => in_quotes = !in_quotes,
+            _ if byte == delimiter && !in_quotes => break,
+            _ => field.push(byte),
+        }
+        position += 1;
+    }
+    position
+}
+
+/// Decodes the first field of a line in the text format into `field`, and returns its length as written.
+fn unescape(text: &[u8], delimiter: u8, field: &mut Vec<u8>) -> usize {
+    let mut rest = text;
+    loop {
+        let (byte, length) = match rest {
+            [] => break,
+            [byte, ..] if *byte == delimiter => break,
+            [b'\\', b'0'..=b'7', ..] => number(rest, 1, 8),
+            [b'\\', b'x', digit, ..] if digit.is_ascii_hexdigit() => number(rest, 2, 16),
+            [b'\\', next, ..] => (ESCAPES.iter().find(|(_, letter)| letter == next).map_or(*next, |pair| pair.0), 2),
+            [byte, ..] => (*byte, 1),
+        };
+        field.push(byte);
+        rest = &rest[length..];
+    }
+    text.len() - rest.len()
+}
+
+/// The byte that an octal or hexadecimal escape stands for, and the escape's length, which is at most four.
+fn number(escape: &[u8], prefix_bytes: usize, radix: u32) -> (u8, usize) {
+    let digits = escape.iter().take(4).skip(prefix_bytes).map_while(|&digit| char::from(digit).to_digit(radix));
+    let (value, length) = digits.fold((0, prefix_bytes), |(value, length), digit| (value * radix + digit, length + 1));
+    (value as u8, length)
+}
+
+#[cfg(test)]
+mod tests {
+    use arrow::array::{AsArray, StringArray};
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::postgres::value::Column;
+
+    type Rows = Vec<[Option<String>; 2]>;
+
+    fn dialect() -> impl Strategy<Value = Dialect> {
+        let syntaxes = vec![
+            (Syntax::Text, b'\t', "\\N"),
+            (Syntax::Csv { quote: b'"', escape: b'"' }, b',', ""),
+            (Syntax::Csv { quote: b'"', escape: b'\\' }, b',', "N"),
+            (Syntax::Binary, 0, ""),
+        ];
+        (prop::sample::select(syntaxes), any::<bool>()).prop_map(|((syntax, delimiter, null), header)| Dialect {
+            syntax,
+            delimiter,
+            null: null.into(),
+            header,
+        })
+    }
+
+    fn read(dialect: Dialect, bytes: &[u8], message_bytes: usize) -> Result<Rows> {
+        let mut reader = Reader::new(dialect, &["a", "b"].map(|name| Field::new(name, DataType::Utf8, true)));
+        for message in bytes.chunks(message_bytes) {
+            reader.push(message);
+            assert!(reader.next_batch(false)?.is_none());
+        }
+        let Some(batch) = reader.next_batch(true)? else { return Ok(Vec::new()) };
+        let [a, b] = [0, 1].map(|column| batch.column(column).as_string::<i32>().iter());
+        Ok(a.zip(b).map(|(a, b)| [a.map(str::to_owned), b.map(str::to_owned)]).collect())
+    }
+
+    proptest! {
+        #[test]
+        fn what_is_written_reads_back_however_it_is_cut(
+            dialect in dialect(),
+            rows in prop::collection::vec(prop::array::uniform2(prop::option::of("[\\\\\"N.,\t\n\réx1]{0,4}")), 0..6),
+            message_bytes in 1..9usize,
+        ) {
+            let column = |index: usize| Arc::new(rows.iter().map(|row| row[index].clone()).collect::<StringArray>());
+            let columns = [0, 1].map(|index| Column::new(&(column(index) as ArrayRef)).unwrap());
+            let mut bytes = dialect.header(["a", "b"].into_iter()).unwrap_or_default();
+            (0..rows.len()).for_each(|row| dialect.put_row(&columns, row, row as u64, &mut BytesMut::new(), &mut bytes));
+            bytes.extend(dialect.trailer(rows.len() as u64).unwrap_or_default());
+            prop_assert_eq!(read(dialect, &bytes, message_bytes).unwrap(), rows);
+        }
+
+        #[test]
+        fn no_bytes_make_reading_panic(
+            dialect in dialect(),
+            bytes in prop::collection::vec(prop::sample::select(b"\\\"x7,\t\n\r\0\0\x02\xff".to_vec()), 0..30),
+        ) {
+            let start = if dialect.syntax == Syntax::Binary { crate::postgres::copy::binary_start(0) } else { b"" };
+            read(dialect, &[start, &bytes].concat(), 3).ok();
+        }
+    }
+}

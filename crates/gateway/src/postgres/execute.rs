@@ -1,0 +1,360 @@
+//! Runs the statements that read or change data, or the catalog.
+//!
+//! A statement is planned with the catalog that the node already has, and again if the cluster turns out to have a
+//! newer one. Changes to the catalog take effect at once, in or out of a transaction.
+
+use std::sync::Arc;
+
+use arrow::datatypes::{DataType, Field, Schema};
+use bytes::BufMut;
+use datafusion::common::ScalarValue;
+use futures::StreamExt;
+use node::{Reading, Start};
+use pgwire::messages::copy::{CopyDone, CopyInResponse, CopyOutResponse};
+use sql::{
+    Alter, Altered, CopyFrom, CopyTo, Error, Prepared, Relation, Result, Rights, Source, SqlState, Statement, Verb,
+};
+
+use super::connection::Connection;
+use super::copy::{Dialect, Reader};
+use super::rows::{Layout, Rows, subscription_schema};
+use super::statement::Parsed;
+use super::wire::{Request, violation};
+use crate::introspection::{self, Context};
+
+/// How often a lone `UPDATE` or `DELETE` is tried, if failures keep taking its lock away.
+const ATTEMPTS: usize = 3;
+const PLAN_COLUMN: &str = "QUERY PLAN";
+
+pub enum Outcome {
+    /// With the command's tag.
+    Done(String),
+    Rows(Rows),
+    Fetch {
+        cursor: String,
+        row_limit: Option<u64>,
+    },
+}
+
+impl Connection {
+    /// Starts the clock. An endless statement has only the limit that its connection chose.
+    pub fn begin_statement(&mut self, endless: bool) -> Result<()> {
+        let limits = [self.settings.limit("statement_timeout"), (!endless).then_some(self.gateway.limits.query_time)];
+        self.interrupt.start_clock(limits.into_iter().flatten().min());
+        if !self.transaction.is_explicit() {
+            self.transaction.set_mode(self.default_mode());
+        }
+        self.transaction.check_alive()?;
+        self.gateway.access.require(&self.caller, Rights::Read)
+    }
+
+    /// Finds the types of a statement's parameters and answer, without running it.
+    pub async fn find_types(&mut self, parsed: &mut Parsed) -> Result<()> {
+        let (mut parameters, mut schema) = (Vec::new(), None);
+        match &parsed.statement {
+            None | Some(Statement::Alter(_) | Statement::CopyFrom(_) | Statement::User(_)) => {}
+            Some(Statement::Explain(_)) => schema = Some(text_schema([PLAN_COLUMN.to_owned()])),
+            Some(Statement::Other(command)) => (parameters, schema) = self.command_types(parsed, command).await?,
+            Some(Statement::CopyTo(copy)) => parameters = self.types_of(parsed, &copy.rows).await?.0,
+            Some(statement) => (parameters, schema) = self.types_of(parsed, statement).await?,
+        }
+        parsed.resolve_parameters(&parameters);
+        parsed.schema = schema;
+        Ok(())
+    }
+
+    pub async fn types_of(
+        &mut self,
+        parsed: &Parsed,
+        subject: &Statement,
+    ) -> Result<(Vec<DataType>, Option<Arc<Schema>>)> {
+        self.begin_statement(false)?;
+        if let Some((context, query)) = self.introspection(subject).await? {
+            return context.describe(query, &parsed.declared).await.map(|(types, schema)| (types, Some(schema)));
+        }
+        let mut plan = self.plan(parsed, subject).await?;
+        if !plan.reads().is_empty() || plan.target().is_some() {
+            plan = self.plan_confirmed(parsed, subject).await?;
+        }
+        let schema = match subject {
+            Statement::Write(_) => None,
+            Statement::Subscribe(_) => Some(subscription_schema(&plan.schema())),
+            _ => Some(plan.schema()),
+        };
+        Ok((plan.parameter_types().to_vec(), schema))
+    }
+
+    /// `is_last` says that an implicit transaction ends with this statement.
+    pub async fn execute(&mut self, parsed: &Parsed, parameters: &[ScalarValue], is_last: bool) -> Result<Outcome> {
+        let Some(statement) = &parsed.statement else { return Ok(Outcome::Done(String::new())) };
+        match statement {
+            Statement::Other(command) => self.command(parsed, command, parameters).await,
+            Statement::Query(_) | Statement::Subscribe(_) => {
+                self.rows(parsed, statement, parameters).await.map(Outcome::Rows)
+            }
+            Statement::CopyTo(copy) => self.copy_to(parsed, copy, parameters).await.map(Outcome::Done),
+            Statement::CopyFrom(copy) => self.copy_from(copy).await.map(Outcome::Done),
+            Statement::Alter(alter) => self.alter(alter).await.map(|()| Outcome::Done(alter.tag.into())),
+            Statement::User(change) => self.change_user(change).await.map(Outcome::Done),
+            Statement::Explain(subject) => {
+                self.begin_statement(false)?;
+                let lines = self.gateway.node.catalog().await?.explain(subject)?;
+                Rows::text("EXPLAIN", vec![(PLAN_COLUMN.to_owned(), lines)]).map(Outcome::Rows)
+            }
+            Statement::Write(write) => {
+                let rows = self.write_with_retries(parsed, statement, write.verb, parameters, is_last).await?;
+                Ok(Outcome::Done(match write.verb {
+                    Verb::Insert => format!("INSERT 0 {rows}"),
+                    Verb::Update => format!("UPDATE {rows}"),
+                    Verb::Delete => format!("DELETE {rows}"),
+                }))
+            }
+        }
+    }
+
+    /// Asks the cluster only if the statement makes no sense with the catalog at hand.
+    async fn plan(&mut self, parsed: &Parsed, subject: &Statement) -> Result<Arc<Prepared>> {
+        let (node, session) = (&self.gateway.node, &self.gateway.session);
+        match parsed.plan(session, &node.known_catalog(), subject).await {
+            Ok(plan) => Ok(plan),
+            Err(_) => parsed.plan(session, &self.interrupt.guard(&mut self.wire, node.catalog()).await?, subject).await,
+        }
+    }
+
+    async fn plan_confirmed(&mut self, parsed: &Parsed, subject: &Statement) -> Result<Arc<Prepared>> {
+        self.interrupt.guard(&mut self.wire, self.transaction.catalog()).await?;
+        self.plan(parsed, subject).await
+    }
+
+    /// What to answer from, if `subject` asks about the catalog or the connection and not about data.
+    async fn introspection<'a>(&mut self, subject: &'a Statement) -> Result<Option<(Context, &'a sql::ast::Query)>> {
+        let Statement::Query(sql::Query { query, .. }) = subject else { return Ok(None) };
+        let catalog = match introspection::subject(query, &self.gateway.node.known_catalog()) {
+            introspection::Subject::Data => return Ok(None),
+            introspection::Subject::Connection => self.gateway.node.known_catalog(),
+            introspection::Subject::Catalog => {
+                self.interrupt.guard(&mut self.wire, self.gateway.node.catalog()).await?
+            }
+        };
+        let settings = self.settings.all().map(|(name, value)| (name, value.to_owned())).collect();
+        let context =
+            Context { catalog, user: self.caller.name.clone(), settings, memory: self.gateway.memory.clone() };
+        Ok(Some((context, query)))
+    }
+
+    /// The time to read, and a plan for the catalog of that time.
+    async fn read(&mut self, parsed: &Parsed, subject: &Statement) -> Result<(Arc<Prepared>, Arc<dyn Source>)> {
+        let mut reading = self.interrupt.guard(&mut self.wire, self.transaction.reading()).await?;
+        let mut plan = parsed.plan(&self.gateway.session, reading.catalog(), subject).await?;
+        if !self.transaction.is_explicit() && self.transaction.stale_view(reading.catalog(), &plan).is_some() {
+            // No transaction was asked for, so the writes so far need not wait for those to come.
+            self.transaction.commit().await?;
+            reading = self.interrupt.guard(&mut self.wire, self.transaction.reading()).await?;
+            plan = parsed.plan(&self.gateway.session, reading.catalog(), subject).await?;
+        }
+        let source = self.transaction.source(reading, &plan)?;
+        Ok((plan, source))
+    }
+
+    pub async fn rows(&mut self, parsed: &Parsed, subject: &Statement, parameters: &[ScalarValue]) -> Result<Rows> {
+        self.begin_statement(matches!(subject, Statement::Subscribe(_)))?;
+        if let Some((context, query)) = self.introspection(subject).await? {
+            return context
+                .run(query, &parsed.declared, parameters)
+                .await
+                .map(|(schema, rows)| Rows::new(schema, rows));
+        }
+        let (plan, source) = match subject {
+            Statement::Subscribe(subscribe) => {
+                let after = subscribe.after.map(|moment| moment.time(parameters)).transpose()?;
+                return self.subscribe(parsed, subject, parameters, after.map_or(Start::Snapshot, Start::After)).await;
+            }
+            Statement::Query(sql::Query { as_of: Some(moment), .. }) => {
+                let reading = self.gateway.node.read(Some(moment.time(parameters)?));
+                let reading: Arc<Reading> = self.interrupt.guard(&mut self.wire, reading).await?;
+                (parsed.plan(&self.gateway.session, reading.catalog(), subject).await?, Some(reading as _))
+            }
+            _ => match self.plan(parsed, subject).await? {
+                plan if plan.needs_source() => {
+                    self.read(parsed, subject).await.map(|(plan, source)| (plan, Some(source)))?
+                }
+                plan => (plan, None),
+            },
+        };
+        Ok(Rows::new(plan.schema(), self.interrupt.guard(&mut self.wire, plan.query(source, parameters)).await?))
+    }
+
+    async fn subscribe(
+        &mut self,
+        parsed: &Parsed,
+        subject: &Statement,
+        values: &[ScalarValue],
+        start: Start,
+    ) -> Result<Rows> {
+        self.transaction.commit_if_implicit().await?;
+        let plan = self.plan_confirmed(parsed, subject).await?;
+        let changes = self.gateway.node.subscribe(Arc::new(plan.subscription(values)?), start);
+        let changes = self.interrupt.guard(&mut self.wire, changes).await?;
+        let (gateway, caller) = (self.gateway.clone(), self.caller.clone());
+        let changes = changes.map(move |change| gateway.access.require(&caller, Rights::Read).and(change));
+        Ok(Rows::subscription(&plan.schema(), changes.boxed()))
+    }
+
+    pub fn begin_change(&mut self, rights: Rights) -> Result<()> {
+        self.begin_statement(rights == Rights::Administer)?;
+        self.gateway.access.require(&self.caller, rights)?;
+        self.transaction.check_writable()
+    }
+
+    async fn write_with_retries(
+        &mut self,
+        parsed: &Parsed,
+        subject: &Statement,
+        verb: Verb,
+        parameters: &[ScalarValue],
+        is_last: bool,
+    ) -> Result<u64> {
+        self.begin_change(Rights::Write)?;
+        if !(is_last && self.transaction.is_blank()) {
+            return self.write(parsed, subject, verb, parameters).await;
+        }
+        let mut attempt = 1;
+        loop {
+            let rows = self.write(parsed, subject, verb, parameters).await?;
+            match self.transaction.commit().await {
+                Err(error) if error.sqlstate == SqlState::SERIALIZATION_FAILURE && attempt < ATTEMPTS => attempt += 1,
+                outcome => return outcome.map(|()| rows),
+            }
+        }
+    }
+
+    async fn write(
+        &mut self,
+        parsed: &Parsed,
+        subject: &Statement,
+        verb: Verb,
+        parameters: &[ScalarValue],
+    ) -> Result<u64> {
+        let (mut plan, mut source) = (self.plan_confirmed(parsed, subject).await?, None);
+        if plan.needs_source() || verb != Verb::Insert {
+            let catalog = self.gateway.node.known_catalog();
+            if self.transaction.stale_view(&catalog, &plan).is_some() {
+                self.transaction.commit_if_implicit().await?;
+            }
+            if verb != Verb::Insert {
+                self.interrupt.guard(&mut self.wire, self.transaction.lock(&catalog, &plan)).await?;
+            }
+            let (latest, over) = self.read(parsed, subject).await?;
+            if latest.target().map(|table| table.id) != plan.target().map(|table| table.id) {
+                return Err(Error::new(SqlState::SERIALIZATION_FAILURE, "the table was replaced during the statement"));
+            }
+            (plan, source) = (latest, Some(over));
+        }
+        let table = plan.target().ok_or_else(|| Error::internal("a write has no table"))?;
+        let changes = plan.write(source, parameters, self.transaction.room_bytes());
+        let changes = self.interrupt.guard(&mut self.wire, changes).await?;
+        changes.batches.into_iter().try_for_each(|batch| self.transaction.write(table, batch))?;
+        Ok(changes.rows)
+    }
+
+    async fn alter(&mut self, statement: &Alter) -> Result<()> {
+        self.begin_change(Rights::Administer)?;
+        self.transaction.commit_if_implicit().await?;
+        let node = self.gateway.node.clone();
+        let Altered { catalog, created, notices } = node.alter(|catalog| catalog.alter(statement)).await?;
+        notices.iter().for_each(|notice| self.wire.put_notice("NOTICE", notice));
+        let Some(catalog) = catalog else { return Ok(()) };
+        if self.transaction.is_explicit() {
+            self.wire.put_notice("NOTICE", &format!("{} has taken effect, and ROLLBACK won't undo it", statement.tag));
+        }
+        self.transaction.forget_time();
+        self.transaction.forget_dropped(&catalog);
+        let Some(relation) = created.and_then(|id| catalog.by_id(id)) else { return Ok(()) };
+        match self.interrupt.watch(node.built(relation)).await {
+            Ok(()) => Ok(()),
+            Err(error) if error.sqlstate == node::UNAVAILABLE => Err(unfinished(relation, &error)),
+            Err(error) => match node.alter(|catalog| without(catalog, relation, statement.tag)).await {
+                Ok(_) => Err(error),
+                Err(_) => Err(unfinished(relation, &error)),
+            },
+        }
+    }
+
+    async fn copy_to(&mut self, parsed: &Parsed, copy: &CopyTo, parameters: &[ScalarValue]) -> Result<String> {
+        let dialect = Dialect::new(&copy.options)?;
+        let mut rows = self.rows(parsed, &copy.rows, parameters).await?;
+        let (format, fields) = (dialect.format(), rows.schema().fields());
+        self.wire.put(CopyOutResponse::new(format as i8, fields.len() as i16, vec![format as i16; fields.len()]));
+        if let Some(header) = dialect.header(fields.iter().map(|field| field.name().as_str())) {
+            self.wire.put_with(b'd', |output| output.put_slice(&header));
+        }
+        let count = rows.send(&mut self.wire, &mut self.interrupt, Layout::Copy(&dialect), None).await?;
+        if let Some(trailer) = dialect.trailer(count) {
+            self.wire.put_with(b'd', |output| output.put_slice(&trailer));
+        }
+        self.wire.put(CopyDone::new());
+        Ok(format!("COPY {count}"))
+    }
+
+    async fn copy_from(&mut self, copy: &CopyFrom) -> Result<String> {
+        self.begin_change(Rights::Write)?;
+        let dialect = Dialect::new(&copy.options)?;
+        let table =
+            self.interrupt.guard(&mut self.wire, self.gateway.node.catalog()).await?.table(&copy.table)?.clone();
+        let (format, fields) = (dialect.format(), copied_fields(&table, &copy.columns)?);
+        self.wire.put(CopyInResponse::new(format as i8, fields.len() as i16, vec![format as i16; fields.len()]));
+        let (mut reader, mut ended) = (Reader::new(dialect, &fields), false);
+        while !ended {
+            match self.interrupt.watch(self.wire.frame()).await?.decode()? {
+                Request::CopyData(bytes) => reader.push(&bytes),
+                Request::CopyDone => ended = true,
+                Request::CopyFail(why) => {
+                    return Err(Error::new(SqlState::QUERY_CANCELED, format!("COPY from stdin failed: {why}")));
+                }
+                Request::Flush | Request::Sync => {}
+                _ => return Err(violation("only COPY's data may be sent during COPY")),
+            }
+            while let Some(batch) = reader.next_batch(ended)? {
+                let signed = table.assign(&batch).map_err(|error| match reader.rows() - batch.num_rows() {
+                    0 => error,
+                    before => error.with_detail(format!("Rows are counted from after the first {before} of the COPY.")),
+                })?;
+                self.transaction.write(&table, signed)?;
+            }
+        }
+        Ok(format!("COPY {}", reader.rows()))
+    }
+}
+
+pub fn text_schema(names: impl IntoIterator<Item = String>) -> Arc<Schema> {
+    Arc::new(Schema::new(names.into_iter().map(|name| Field::new(name, DataType::Utf8, false)).collect::<Vec<_>>()))
+}
+
+fn copied_fields(table: &Relation, names: &[String]) -> Result<Vec<Field>> {
+    if names.is_empty() {
+        return Ok(table.schema.fields().iter().map(|field| field.as_ref().clone()).collect());
+    }
+    let field = |name: &String| match table.schema.field_with_name(name) {
+        Ok(field) => Ok(field.clone()),
+        Err(_) if name == sql::DIFF => Ok(Field::new(name, DataType::Int64, false)),
+        Err(_) => {
+            let message = format!("column \"{name}\" of relation \"{}\" does not exist", table.name);
+            Err(Error::new(SqlState::UNDEFINED_COLUMN, message))
+        }
+    };
+    names.iter().map(field).collect()
+}
+
+/// Undoes the command with this `tag`, which created `relation`.
+fn without(catalog: &sql::Catalog, relation: &Relation, tag: &str) -> Result<Altered> {
+    let text = format!("{} {}", tag.replace("CREATE", "DROP"), sql::ast::Ident::with_quote('"', &relation.name));
+    match sql::parse(&text)?.pop() {
+        Some(Statement::Alter(drop)) if catalog.by_id(relation.id).is_some() => catalog.alter(&drop),
+        _ => Ok(Altered { catalog: None, created: None, notices: Vec::new() }),
+    }
+}
+
+fn unfinished(relation: &Relation, why: &Error) -> Error {
+    Error::new(SqlState::OUTCOME_UNKNOWN, format!("\"{}\" was created, but can't be read yet: {why}", relation.name))
+        .with_hint("It goes on being built unless it is dropped.")
+}

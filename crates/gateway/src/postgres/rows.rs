@@ -1,0 +1,149 @@
+//! Streams an answer to a client, a bounded piece at a time, and can stop and go on at any row.
+//!
+//! What is buffered is sent whenever the next batch is not yet there, so a subscription's rows never linger.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, BooleanArray, Int64Array, RecordBatch, StringArray, new_null_array};
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use bytes::{BufMut, BytesMut};
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
+use node::Change;
+use pgwire::messages::data::{FieldDescription, RowDescription};
+use sql::{Error, Result, RowStream};
+
+use super::copy::Dialect;
+use super::interrupt::Interrupt;
+use super::value::{self, Column};
+use super::wire::{Formats, Wire};
+
+pub struct Rows {
+    schema: SchemaRef,
+    kind: Kind,
+    batches: stream::Fuse<RowStream>,
+    /// The batch being sent, and those of its rows that are still to go.
+    columns: Vec<Column>,
+    unsent: std::ops::Range<usize>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Kind {
+    Query,
+    Subscription,
+    /// The answer of a command with this tag.
+    Text(&'static str),
+}
+
+/// How rows are framed.
+#[derive(Clone, Copy)]
+pub enum Layout<'a> {
+    Rows(&'a Formats),
+    Copy(&'a Dialect),
+}
+
+impl Rows {
+    pub fn new(schema: SchemaRef, batches: RowStream) -> Self {
+        Self { schema, kind: Kind::Query, batches: batches.fuse(), columns: Vec::new(), unsent: 0..0 }
+    }
+
+    /// `columns` holds a name and the values for each.
+    pub fn text(tag: &'static str, columns: Vec<(String, Vec<String>)>) -> Result<Self> {
+        let array = |(name, values)| (name, Arc::new(StringArray::from(values)) as ArrayRef);
+        let batch = RecordBatch::try_from_iter(columns.into_iter().map(array))?;
+        Ok(Self { kind: Kind::Text(tag), ..Self::new(batch.schema(), stream::iter([Ok(batch)]).boxed()) })
+    }
+
+    /// Each change is a row. After a time's changes comes one row whose `_complete` is true and whose rest is NULL.
+    pub fn subscription(columns: &Schema, changes: BoxStream<'static, Result<Change>>) -> Self {
+        let schema = subscription_schema(columns);
+        let batches = changes.map_ok({
+            let schema = schema.clone();
+            move |change| stream::iter(change_batches(&schema, &change))
+        });
+        let cut_short = stream::iter([Err(Error::new(node::UNAVAILABLE, "the node is stopping"))]);
+        Self { kind: Kind::Subscription, ..Self::new(schema, batches.try_flatten().chain(cut_short).boxed()) }
+    }
+
+    pub fn schema(&self) -> &SchemaRef {
+        &self.schema
+    }
+
+    pub fn is_endless(&self) -> bool {
+        self.kind == Kind::Subscription
+    }
+
+    pub fn tag(&self, count: u64) -> String {
+        match self.kind {
+            Kind::Text(tag) => tag.to_owned(),
+            Kind::Query | Kind::Subscription => format!("SELECT {count}"),
+        }
+    }
+
+    /// Sends rows until there are no more or `limit` is reached, and returns how many.
+    pub async fn send(
+        &mut self,
+        wire: &mut Wire,
+        interrupt: &mut Interrupt,
+        layout: Layout<'_>,
+        limit: Option<u64>,
+    ) -> Result<u64> {
+        let (mut count, mut scratch) = (0, BytesMut::new());
+        while Some(count) != limit {
+            let Some(row) = self.unsent.next() else {
+                let Some(batch) = interrupt.guard(wire, self.batches.try_next()).await? else { break };
+                self.columns = batch.columns().iter().map(Column::new).collect::<Result<_>>()?;
+                self.unsent = 0..batch.num_rows();
+                continue;
+            };
+            match layout {
+                Layout::Copy(dialect) => {
+                    wire.put_with(b'd', |out| dialect.put_row(&self.columns, row, count, &mut scratch, out))
+                }
+                Layout::Rows(formats) => wire.put_with(b'D', |out| {
+                    out.put_i16(self.columns.len() as i16);
+                    for (index, column) in self.columns.iter().enumerate() {
+                        column.put_field(row, formats.of(index), out);
+                    }
+                }),
+            }
+            count += 1;
+            if wire.is_full() {
+                interrupt.watch(wire.flush()).await?;
+            }
+        }
+        Ok(count)
+    }
+}
+
+pub fn subscription_schema(columns: &Schema) -> SchemaRef {
+    let own = [("_time", DataType::Int64), ("_complete", DataType::Boolean), (sql::DIFF, DataType::Int64)];
+    let own = own.map(|(name, data_type)| Field::new(name, data_type, true));
+    let columns = columns.fields().iter().map(|field| field.as_ref().clone().with_nullable(true));
+    Arc::new(Schema::new(own.into_iter().chain(columns).collect::<Vec<_>>()))
+}
+
+fn change_batches(schema: &SchemaRef, change: &Change) -> Vec<Result<RecordBatch>> {
+    let batch = |rows: usize, complete: bool, rest: Vec<ArrayRef>| {
+        let time: ArrayRef = Arc::new(Int64Array::from_value(change.time.0 as i64, rows));
+        let complete: ArrayRef = Arc::new(BooleanArray::from(vec![complete; rows]));
+        Ok(RecordBatch::try_new(schema.clone(), [vec![time, complete], rest].concat())?)
+    };
+    let mut diff_first = change.rows.columns().to_vec();
+    diff_first.rotate_right(1);
+    let mut batches = vec![batch(change.rows.num_rows(), false, diff_first)];
+    if change.complete {
+        batches.push(batch(1, true, schema.fields()[2..].iter().map(|f| new_null_array(f.data_type(), 1)).collect()));
+    }
+    batches
+}
+
+pub fn describe(schema: &Schema, formats: &Formats) -> RowDescription {
+    let field = |(index, field): (usize, &Arc<Field>)| {
+        let postgres = value::postgres_type(field.data_type());
+        let (size, modifier) = (value::size_bytes(&postgres), value::modifier(field.data_type()));
+        let name = field.name().replace('\0', "");
+        FieldDescription::new(name, 0, 0, postgres.oid(), size, modifier, formats.of(index) as i16)
+    };
+    RowDescription::new(schema.fields().iter().enumerate().map(field).collect())
+}

@@ -1,0 +1,275 @@
+//! The statements that concern a connection and not the data: transactions, settings, cursors and users.
+
+use std::sync::Arc;
+
+use arrow::datatypes::{DataType, SchemaRef};
+use datafusion::common::ScalarValue;
+use pgwire::messages::response::TransactionStatus;
+use pgwire::messages::startup::ParameterStatus;
+use sql::ast::{self, Statement as Ast, TransactionAccessMode, TransactionIsolationLevel, TransactionMode};
+use sql::{Altered, Error, Result, Rights, SqlState, Statement, User, UserAction, UserChange, identifier};
+
+use super::connection::{Connection, Portal, Progress, no_such_portal};
+use super::execute::{Outcome, text_schema};
+use super::rows::Rows;
+use super::settings::Settings;
+use super::statement::Parsed;
+use super::transaction::{Isolation, Mode};
+use super::wire::Formats;
+use crate::access::{ADMINISTRATOR, Verifier};
+
+const DEFAULT_ISOLATION: &str = "default_transaction_isolation";
+const DEFAULT_READ_ONLY: &str = "default_transaction_read_only";
+const ISOLATIONS: [(Isolation, &str); 3] = [
+    (Isolation::ReadCommitted, "read committed"),
+    (Isolation::RepeatableRead, "repeatable read"),
+    (Isolation::Serializable, "serializable"),
+];
+
+impl Connection {
+    pub async fn command_types(
+        &mut self,
+        parsed: &Parsed,
+        command: &Ast,
+    ) -> Result<(Vec<DataType>, Option<SchemaRef>)> {
+        Ok(match command {
+            Ast::Declare { stmts } => (self.types_of(parsed, &cursor_query(stmts)?.1).await?.0, None),
+            Ast::Fetch { name, .. } => (Vec::new(), self.cursor(&identifier(name))?.parsed.schema.clone()),
+            Ast::ShowVariable { variable } => {
+                (Vec::new(), Some(text_schema(self.show(variable)?.into_iter().map(|(name, _)| name))))
+            }
+            _ => (Vec::new(), None),
+        })
+    }
+
+    pub async fn command(&mut self, parsed: &Parsed, command: &Ast, parameters: &[ScalarValue]) -> Result<Outcome> {
+        if let Some(tag) = self.end_transaction(command).await? {
+            return Ok(Outcome::Done(tag.into()));
+        }
+        self.begin_statement(false)?;
+        let tag = match command {
+            Ast::StartTransaction { modes, statements, .. } if statements.is_empty() => {
+                self.transaction.begin();
+                self.transaction.set_mode(with_modes(self.transaction.mode(), modes));
+                "BEGIN"
+            }
+            Ast::Savepoint { name } => self.transaction.savepoint(identifier(name)).map(|()| "SAVEPOINT")?,
+            Ast::ReleaseSavepoint { name } => self.transaction.release(&identifier(name)).map(|()| "RELEASE")?,
+            Ast::Set(set) => self.set(set).map(|()| "SET")?,
+            Ast::Reset(ast::ResetStatement { reset: ast::Reset::ConfigurationParameter(name) }) => {
+                self.set_value(&name.to_string(), None).map(|()| "RESET")?
+            }
+            Ast::Reset(_) => {
+                self.settings = Settings::default();
+                "RESET"
+            }
+            Ast::ShowVariable { variable } => return Rows::text("SHOW", self.show(variable)?).map(Outcome::Rows),
+            Ast::Declare { stmts } => self.declare(parsed, stmts, parameters).await.map(|()| "DECLARE CURSOR")?,
+            Ast::Fetch { name, direction, into: None, .. } => {
+                return Ok(Outcome::Fetch { cursor: identifier(name), row_limit: fetch_limit(direction)? });
+            }
+            _ => self.let_go(command)?,
+        };
+        Ok(Outcome::Done(tag.into()))
+    }
+
+    /// The commands that even a failed transaction takes.
+    async fn end_transaction(&mut self, command: &Ast) -> Result<Option<&'static str>> {
+        let failed = self.transaction.status() == TransactionStatus::Error;
+        match command {
+            Ast::Rollback { savepoint: Some(name), .. } => self.transaction.roll_back_to(&identifier(name))?,
+            Ast::Commit { chain: false, .. } if !failed => {
+                self.portals.clear();
+                return self.transaction.commit().await.map(|()| Some("COMMIT"));
+            }
+            Ast::Commit { chain: false, .. } | Ast::Rollback { chain: false, .. } => {
+                self.portals.clear();
+                self.transaction.roll_back();
+            }
+            _ => return Ok(None),
+        }
+        Ok(Some("ROLLBACK"))
+    }
+
+    /// The commands that free what a connection keeps. Anything else is not supported.
+    fn let_go(&mut self, command: &Ast) -> Result<&'static str> {
+        match command {
+            Ast::Close { cursor: ast::CloseCursor::Specific { name } } => drop(self.portals.remove(&identifier(name))),
+            Ast::Close { cursor: ast::CloseCursor::All } => self.portals.clear(),
+            Ast::Deallocate { name, .. } if identifier(name) == "all" => self.statements.clear(),
+            Ast::Deallocate { name, .. } => drop(self.statements.remove(&identifier(name))),
+            Ast::Discard { object_type: ast::DiscardObject::ALL } => {
+                (self.statements, self.portals, self.settings) = Default::default();
+            }
+            // Only the first words, since the rest may hold a secret.
+            _ => return Err(Error::unsupported(command.to_string().split(' ').take(2).collect::<Vec<_>>().join(" "))),
+        }
+        Ok(match command {
+            Ast::Close { .. } => "CLOSE CURSOR",
+            Ast::Deallocate { .. } => "DEALLOCATE",
+            _ => "DISCARD ALL",
+        })
+    }
+
+    pub fn default_mode(&self) -> Mode {
+        let is =
+            |setting, words: &str| self.settings.chosen(setting).is_some_and(|text| text.eq_ignore_ascii_case(words));
+        let isolation = ISOLATIONS.into_iter().find(|(_, words)| is(DEFAULT_ISOLATION, words));
+        let read_only = ["on", "true", "yes", "1"].into_iter().any(|word| is(DEFAULT_READ_ONLY, word));
+        Mode { isolation: isolation.map_or(Isolation::Usual, |(isolation, _)| isolation), read_only }
+    }
+
+    fn set(&mut self, set: &ast::Set) -> Result<()> {
+        match set {
+            ast::Set::SingleAssignment { variable, values, .. } => {
+                let value = values.iter().map(setting_value).collect::<Vec<_>>().join(", ");
+                self.set_value(
+                    &variable.to_string(),
+                    Some(&*value).filter(|value| !value.eq_ignore_ascii_case("default")),
+                )
+            }
+            ast::Set::SetTimeZone { value, .. } => self.set_value("timezone", Some(&setting_value(value))),
+            ast::Set::SetNames { charset_name, .. } => self.set_value("client_encoding", Some(&charset_name.value)),
+            ast::Set::SetTransaction { modes, snapshot: None, session: false } => {
+                self.transaction.set_mode(with_modes(self.transaction.mode(), modes));
+                Ok(())
+            }
+            ast::Set::SetTransaction { modes, snapshot: None, session: true } => {
+                let mode = with_modes(self.default_mode(), modes);
+                self.set_value(DEFAULT_ISOLATION, isolation_name(mode.isolation))?;
+                self.set_value(DEFAULT_READ_ONLY, mode.read_only.then_some("on"))
+            }
+            other => Err(Error::unsupported(other)),
+        }
+    }
+
+    fn set_value(&mut self, name: &str, value: Option<&str>) -> Result<()> {
+        if let Some(name) = self.settings.set(name.trim_matches('"'), value)? {
+            self.wire.put(ParameterStatus::new(name.into(), self.settings.get(name)?.into()));
+        }
+        Ok(())
+    }
+
+    /// Columns, each with its name.
+    fn show(&self, words: &[ast::Ident]) -> Result<Vec<(String, Vec<String>)>> {
+        let name = words.iter().map(identifier).collect::<Vec<_>>().join("_");
+        let Mode { isolation, read_only } = self.transaction.mode();
+        let (name, value) = match name.as_str() {
+            "all" => {
+                let (names, values) = self.settings.all().map(|(name, value)| (name.into(), value.into())).unzip();
+                return Ok(vec![("name".into(), names), ("setting".into(), values)]);
+            }
+            "transaction_isolation" | "transaction_isolation_level" => {
+                ("transaction_isolation", isolation_name(isolation).unwrap_or("read committed"))
+            }
+            "transaction_read_only" => ("transaction_read_only", if read_only { "on" } else { "off" }),
+            "timezone" | "time_zone" => ("TimeZone", self.settings.get("timezone")?),
+            name => (name, self.settings.get(name)?),
+        };
+        Ok(vec![(name.into(), vec![value.into()])])
+    }
+
+    fn cursor(&self, name: &str) -> Result<&Portal> {
+        self.portals.get(name).ok_or_else(|| no_such_portal(name))
+    }
+
+    async fn declare(&mut self, parsed: &Parsed, cursors: &[ast::Declare], parameters: &[ScalarValue]) -> Result<()> {
+        if !self.transaction.is_explicit() {
+            return Err(Error::unsupported("a cursor outside a transaction"));
+        }
+        let (name, query) = cursor_query(cursors)?;
+        let rows = self.rows(parsed, &query, parameters).await?;
+        let mut parsed = Parsed::new(Some(query), &[]);
+        parsed.schema = Some(rows.schema().clone());
+        let (parsed, progress) = (Arc::new(parsed), Progress::Suspended(rows));
+        self.open_portal(name, Portal { parsed, parameters: Vec::new(), formats: Formats::default(), progress })
+    }
+
+    pub async fn change_user(&mut self, change: &UserChange) -> Result<String> {
+        let UserChange { tag, name, action } = change;
+        let own_password = matches!(action, UserAction::SetPassword(_)) && **name == *self.caller.name;
+        self.begin_change(if own_password { Rights::Read } else { Rights::Administer })?;
+        if name == ADMINISTRATOR {
+            return Err(Error::unsupported(format!("changing the user \"{ADMINISTRATOR}\""))
+                .with_hint("Its password is part of the cluster's credentials."));
+        }
+        let altered = self.gateway.node.alter(|catalog| {
+            let user = match (action, catalog.user(name).cloned()) {
+                (UserAction::Create(password), None) => {
+                    Some(User { name: name.clone(), verifier: password_verifier(password), rights: Rights::Read })
+                }
+                (UserAction::Create(_), Some(_)) => return Err(user_error(b"42710", name, "already exists")),
+                (UserAction::SetPassword(password), Some(user)) => {
+                    Some(User { verifier: password_verifier(password), ..user })
+                }
+                (UserAction::Grant(rights), Some(user)) => Some(User { rights: user.rights.max(*rights), ..user }),
+                (UserAction::Limit(rights), Some(user)) => Some(User { rights: user.rights.min(*rights), ..user }),
+                (UserAction::Drop { .. }, Some(_)) | (UserAction::Drop { if_exists: true }, None) => None,
+                (_, None) => return Err(user_error(b"42704", name, "does not exist")),
+            };
+            let catalog = user.map_or_else(|| catalog.without_user(name), |user| catalog.with_user(user));
+            Ok(Altered { catalog: Some(catalog), created: None, notices: Vec::new() })
+        });
+        altered.await.map(|_| (*tag).to_owned())
+    }
+}
+
+fn password_verifier(password: &sql::Password) -> String {
+    Verifier::new(&password.0).to_string()
+}
+
+fn user_error(code: &[u8; 5], name: &str, what: &str) -> Error {
+    Error::new(SqlState::new(code), format!("user \"{name}\" {what}"))
+}
+
+fn isolation_name(isolation: Isolation) -> Option<&'static str> {
+    ISOLATIONS.into_iter().find(|(named, _)| *named == isolation).map(|(_, name)| name)
+}
+
+fn with_modes(mode: Mode, changes: &[TransactionMode]) -> Mode {
+    changes.iter().fold(mode, |mode, change| match change {
+        TransactionMode::AccessMode(access) => Mode { read_only: *access == TransactionAccessMode::ReadOnly, ..mode },
+        TransactionMode::IsolationLevel(level) => {
+            let isolation = match level {
+                TransactionIsolationLevel::Serializable => Isolation::Serializable,
+                TransactionIsolationLevel::RepeatableRead | TransactionIsolationLevel::Snapshot => {
+                    Isolation::RepeatableRead
+                }
+                _ => Isolation::ReadCommitted,
+            };
+            Mode { isolation, ..mode }
+        }
+    })
+}
+
+fn setting_value(value: &ast::Expr) -> String {
+    match value {
+        ast::Expr::Identifier(word) => word.value.clone(),
+        ast::Expr::Value(literal) => literal.value.clone().into_string().unwrap_or_else(|| literal.to_string()),
+        other => other.to_string(),
+    }
+}
+
+fn cursor_query(cursors: &[ast::Declare]) -> Result<(String, Statement)> {
+    match cursors {
+        [ast::Declare { names, for_query: Some(query), hold, scroll, binary, .. }]
+            if ![hold, scroll, binary].contains(&&Some(true)) =>
+        {
+            let query = Statement::Query(sql::Query { query: query.clone(), as_of: None });
+            Ok((names.iter().map(identifier).collect(), query))
+        }
+        _ => Err(Error::unsupported("a cursor that is BINARY, SCROLL or WITH HOLD")),
+    }
+}
+
+fn fetch_limit(direction: &ast::FetchDirection) -> Result<Option<u64>> {
+    let unsupported = || Error::unsupported(format!("FETCH {direction}"));
+    match direction {
+        ast::FetchDirection::All | ast::FetchDirection::ForwardAll => Ok(None),
+        ast::FetchDirection::Next | ast::FetchDirection::Forward { limit: None } => Ok(Some(1)),
+        ast::FetchDirection::Count { limit } | ast::FetchDirection::Forward { limit: Some(limit) } => {
+            limit.to_string().parse().map(Some).map_err(|_| unsupported())
+        }
+        _ => Err(unsupported()),
+    }
+}

@@ -1,0 +1,127 @@
+//! From a new socket to a connection that is ready for statements.
+//!
+//! A node with credentials reads no password, and tells nothing, except over TLS.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use pgwire::api::auth::sasl::scram::ScramServerAuth;
+use pgwire::messages::startup::{Authentication, BackendKeyData, NegotiateProtocolVersion, ParameterStatus, SecretKey};
+use sql::{Error, Result, SqlState};
+
+use super::Port;
+use super::connection::Connection;
+use super::settings::Settings;
+use super::wire::{Fields, Greeting, Request, Wire, violation};
+use crate::access::{Caller, wrong_password};
+use crate::listener::{GREETING_TIME, Socket};
+
+const MESSAGE_LIMIT_BYTES: usize = 256 << 20;
+const MECHANISM: &str = "SCRAM-SHA-256";
+const INVALID_AUTHORIZATION: SqlState = SqlState::new(b"28000");
+const TOO_MANY_CONNECTIONS: SqlState = SqlState::new(b"53300");
+
+type Parameters = BTreeMap<String, String>;
+
+pub async fn serve(port: Arc<Port>, socket: Socket) {
+    let Ok(Some((mut wire, caller, parameters))) = tokio::time::timeout(GREETING_TIME, admit(&port, socket)).await
+    else {
+        return;
+    };
+    let Ok(_place) = port.places.try_acquire() else {
+        let message = format!("too many connections: this node allows {}", port.gateway.limits.connections);
+        return refuse(wire, Error::new(TOO_MANY_CONNECTIONS, message)).await;
+    };
+    let (key, interrupt) = port.cancellers.register();
+    let settings = initial_settings(&parameters);
+    wire.set_limit(MESSAGE_LIMIT_BYTES);
+    wire.put(Authentication::Ok);
+    for (name, value) in settings.reported() {
+        wire.put(ParameterStatus::new(name.into(), value.into()));
+    }
+    wire.put(BackendKeyData::new(key.id, SecretKey::I32(key.secret)));
+    let mut connection = Connection::new(port.gateway.clone(), caller, wire, settings, interrupt);
+    if let Err(error) = connection.run().await {
+        tokio::time::timeout(GREETING_TIME, refuse(connection.wire, error)).await.ok();
+    }
+}
+
+/// `None` if the client was refused, or came only to cancel a statement.
+async fn admit(port: &Port, socket: Socket) -> Option<(Wire, Caller, Parameters)> {
+    let (mut wire, mut encrypted) = (Wire::new(socket), false);
+    let error = loop {
+        match (wire.greeting().await, &port.tls) {
+            (Ok(Greeting::Tls), Some(tls)) if !encrypted => {
+                wire.put_byte(b'S');
+                wire.flush().await.ok()?;
+                (wire, encrypted) = (Wire::new(wire.into_socket().ok()?.encrypt(tls).await.ok()?), true);
+            }
+            (Ok(Greeting::Tls | Greeting::Gss), _) => wire.put_byte(b'N'),
+            (Ok(Greeting::Cancel { id, secret }), _) => {
+                port.cancellers.cancel(id, secret);
+                return None;
+            }
+            (Ok(Greeting::Startup { .. }), Some(_)) if !encrypted => {
+                break Error::new(INVALID_AUTHORIZATION, "this node accepts only encrypted connections")
+                    .with_hint("Connect with sslmode=verify-full, and the cluster's ca.pem as sslrootcert.");
+            }
+            (Ok(Greeting::Startup { minor_version, parameters }), _) => {
+                let extensions: Vec<_> = parameters.keys().filter(|name| name.starts_with("_pq_.")).cloned().collect();
+                if minor_version > 0 || !extensions.is_empty() {
+                    wire.put(NegotiateProtocolVersion::new(3 << 16, extensions));
+                }
+                match authenticate(port, &mut wire, parameters.get("user").map_or("", String::as_str)).await {
+                    Ok(caller) => return Some((wire, caller, parameters)),
+                    Err(error) => break error,
+                }
+            }
+            (Err(error), _) => break error,
+        }
+    };
+    refuse(wire, error).await;
+    None
+}
+
+async fn authenticate(port: &Port, wire: &mut Wire, name: &str) -> Result<Caller> {
+    let access = &port.gateway.access;
+    if let Some(anyone) = access.anyone() {
+        return Ok(anyone);
+    }
+    wire.put(Authentication::SASL(vec![MECHANISM.into()]));
+    let mut first = Fields(password_message(wire).await?);
+    let (mechanism, first) = (first.text()?, first.value()?.unwrap_or_default());
+    if mechanism != MECHANISM {
+        return Err(violation(format!("the only way to give a password is {MECHANISM}")));
+    }
+    let verifier = access.verifier(name).await?.for_scram();
+    let (challenge, scram) =
+        ScramServerAuth::new().on_client_first_message(&first, verifier).map_err(|_| wrong_password(name))?;
+    wire.put(Authentication::SASLContinue(challenge.into()));
+    let signature = scram.on_client_final_message(&password_message(wire).await?).map_err(|_| wrong_password(name))?;
+    wire.put(Authentication::SASLFinal(signature.into()));
+    Ok(Caller { name: name.into() })
+}
+
+async fn password_message(wire: &mut Wire) -> Result<Bytes> {
+    match wire.frame().await?.decode()? {
+        Request::Password(bytes) => Ok(bytes),
+        _ => Err(violation("a password was expected")),
+    }
+}
+
+/// Drivers send their own time zone and more unasked, so what can't be set is passed over. They are told what holds.
+fn initial_settings(parameters: &Parameters) -> Settings {
+    let options = parameters.get("options").into_iter().flat_map(|options| options.split_whitespace());
+    let options = options.filter_map(|option| option.trim_start_matches("-c").trim_start_matches("--").split_once('='));
+    let mut settings = Settings::default();
+    for (name, value) in options.chain(parameters.iter().map(|(name, value)| (name.as_str(), value.as_str()))) {
+        settings.set(name, Some(value)).ok();
+    }
+    settings
+}
+
+async fn refuse(mut wire: Wire, error: Error) {
+    wire.put_error("FATAL", &error);
+    wire.flush().await.ok();
+}

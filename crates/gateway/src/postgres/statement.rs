@@ -1,0 +1,60 @@
+//! A statement as a connection keeps it, with its types and its latest plan.
+
+use std::sync::Arc;
+
+use arrow::datatypes::{DataType, Schema, SchemaRef};
+use parking_lot::Mutex;
+use pgwire::api::Type;
+use sql::{Catalog, Error, Prepared, Result, Session, Statement};
+
+use super::value::{arrow_type, postgres_type};
+
+pub struct Parsed {
+    /// `None` if the text was empty.
+    pub statement: Option<Statement>,
+    /// As the client declared them, or else as planning found them.
+    pub parameter_types: Vec<Type>,
+    /// The columns that the client has been told to expect.
+    pub schema: Option<SchemaRef>,
+    pub declared: Vec<Option<DataType>>,
+    plan: Mutex<Option<(Arc<Catalog>, Arc<Prepared>)>>,
+}
+
+impl Parsed {
+    pub fn new(statement: Option<Statement>, parameter_oids: &[u32]) -> Self {
+        let known = |oid: &u32| Type::from_oid(*oid).filter(|postgres| arrow_type(postgres).is_some());
+        let parameter_types: Vec<_> = parameter_oids.iter().map(|oid| known(oid).unwrap_or(Type::UNKNOWN)).collect();
+        let declared = parameter_types.iter().map(arrow_type).collect();
+        Self { statement, parameter_types, schema: None, declared, plan: Mutex::default() }
+    }
+
+    /// Fills in the types of parameters that the client left open.
+    pub fn resolve_parameters(&mut self, found: &[DataType]) {
+        self.parameter_types.resize(self.parameter_types.len().max(found.len()), Type::UNKNOWN);
+        for (index, postgres) in self.parameter_types.iter_mut().enumerate() {
+            if *postgres == Type::UNKNOWN {
+                *postgres = found.get(index).map_or(Type::TEXT, postgres_type);
+            }
+        }
+    }
+
+    /// Plans `subject`, which is this statement or the query within it, unless that was last done for this catalog.
+    pub async fn plan(&self, session: &Session, catalog: &Arc<Catalog>, subject: &Statement) -> Result<Arc<Prepared>> {
+        if let Some((_, plan)) = self.plan.lock().as_ref().filter(|(planned, _)| Arc::ptr_eq(planned, catalog)) {
+            return Ok(plan.clone());
+        }
+        let plan = Arc::new(session.prepare(catalog, subject, &self.declared).await?);
+        *self.plan.lock() = Some((catalog.clone(), plan.clone()));
+        Ok(plan)
+    }
+
+    /// A table may have been dropped, and made again with other columns, since the statement was described.
+    pub fn check_unchanged(&self, now: &Schema) -> Result<()> {
+        let types = |schema: &Schema| schema.fields().iter().map(|field| postgres_type(field.data_type())).collect();
+        let now: Vec<Type> = types(now);
+        if self.schema.as_deref().map(types) == Some(now) {
+            return Ok(());
+        }
+        Err(Error::new(sql::SqlState::FEATURE_NOT_SUPPORTED, "cached plan must not change result type"))
+    }
+}

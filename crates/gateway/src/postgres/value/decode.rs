@@ -1,0 +1,119 @@
+//! Reads the values that clients send as parameters, and in binary `COPY`.
+
+use arrow::datatypes::{DataType, IntervalMonthDayNano};
+use bytes::Bytes;
+use datafusion::common::ScalarValue;
+use pgwire::api::Type;
+use sql::{Error, Result, SqlState};
+
+use super::{calendar, item_type, numeric};
+use crate::postgres::wire::{Fields, Format, utf8};
+
+const INVALID_BINARY: SqlState = SqlState::new(b"22P03");
+
+pub fn decode_parameter(postgres: &Type, format: Format, bytes: Option<Bytes>) -> Result<ScalarValue> {
+    let value = match (bytes, format, item_type(postgres)) {
+        (None, ..) => ScalarValue::Null,
+        (Some(bytes), Format::Binary, _) => decode_binary(postgres, bytes)?,
+        (Some(bytes), Format::Text, Some(_)) => list(text_items(utf8(&bytes)?)?),
+        (Some(bytes), Format::Text, None) => utf8(&bytes)?.into(),
+    };
+    Ok(match value {
+        ScalarValue::Utf8(Some(text)) if *postgres == Type::NUMERIC => exact_decimal(&text).unwrap_or(text.into()),
+        value => value,
+    })
+}
+
+/// Plain digits as a decimal of their own scale, so that none is rounded away.
+fn exact_decimal(text: &str) -> Option<ScalarValue> {
+    let (whole, fraction) = text.split_once('.').unwrap_or((text, ""));
+    let unscaled: i128 = format!("{whole}{fraction}").parse().ok()?;
+    let digits = unscaled.unsigned_abs().checked_ilog10().map_or(1, |power| power as usize + 1).max(fraction.len());
+    (digits <= 38).then_some(ScalarValue::Decimal128(Some(unscaled), digits as u8, fraction.len() as i8))
+}
+
+/// A NUMERIC comes out as its text, since values of one column may differ in scale.
+pub fn decode_binary(postgres: &Type, bytes: Bytes) -> Result<ScalarValue> {
+    let out_of_range =
+        || Error::new(SqlState::DATETIME_OVERFLOW, format!("a value of type {postgres} is out of range"));
+    let micros = |bytes| {
+        let micros = Some(i64::from_be_bytes(exactly(postgres, bytes)?)).filter(|&micros| micros != i64::MIN);
+        micros.and_then(|micros| micros.checked_add(calendar::EPOCH_MICROS)).ok_or_else(out_of_range)
+    };
+    Ok(match *postgres {
+        Type::BOOL => (exactly(postgres, &bytes)? != [0]).into(),
+        Type::INT2 => i16::from_be_bytes(exactly(postgres, &bytes)?).into(),
+        Type::INT4 => i32::from_be_bytes(exactly(postgres, &bytes)?).into(),
+        Type::INT8 => i64::from_be_bytes(exactly(postgres, &bytes)?).into(),
+        Type::OID => i64::from(u32::from_be_bytes(exactly(postgres, &bytes)?)).into(),
+        Type::FLOAT4 => f32::from_be_bytes(exactly(postgres, &bytes)?).into(),
+        Type::FLOAT8 => f64::from_be_bytes(exactly(postgres, &bytes)?).into(),
+        Type::NUMERIC => numeric::decode(Fields(bytes))?.into(),
+        Type::TEXT | Type::VARCHAR | Type::BPCHAR | Type::NAME | Type::CHAR => utf8(&bytes)?.into(),
+        Type::BYTEA => ScalarValue::Binary(Some(bytes.into())),
+        Type::DATE => {
+            let days = Some(i32::from_be_bytes(exactly(postgres, &bytes)?)).filter(|&days| days != i32::MIN);
+            let days = days.and_then(|days| days.checked_add(calendar::EPOCH_DAYS));
+            ScalarValue::Date32(Some(days.ok_or_else(out_of_range)?))
+        }
+        Type::TIME => ScalarValue::Time64Microsecond(Some(i64::from_be_bytes(exactly(postgres, &bytes)?))),
+        Type::TIMESTAMP => ScalarValue::TimestampMicrosecond(Some(micros(&bytes)?), None),
+        Type::TIMESTAMPTZ => ScalarValue::TimestampMicrosecond(Some(micros(&bytes)?), Some("UTC".into())),
+        Type::INTERVAL => {
+            let packed = i128::from_be_bytes(exactly(postgres, &bytes)?);
+            let nanos = ((packed >> 64) as i64).checked_mul(1000).ok_or_else(out_of_range)?;
+            let (days, months) = ((packed >> 32) as i32, packed as i32);
+            ScalarValue::IntervalMonthDayNano(Some(IntervalMonthDayNano::new(months, days, nanos)))
+        }
+        _ => match item_type(postgres) {
+            Some(item) => list(binary_items(item, Fields(bytes))?),
+            None => return Err(Error::unsupported(format!("a binary value of type {postgres}"))),
+        },
+    })
+}
+
+fn exactly<const N: usize>(postgres: &Type, bytes: &[u8]) -> Result<[u8; N]> {
+    let wrong = |_| format!("a binary value of type {postgres} takes {N} bytes, but this one has {}", bytes.len());
+    bytes.try_into().map_err(|error| Error::new(INVALID_BINARY, wrong(error)))
+}
+
+/// Items are of one type, or `None`.
+fn list(items: Vec<Option<ScalarValue>>) -> ScalarValue {
+    let data_type = items.iter().flatten().next().map_or(DataType::Utf8, ScalarValue::data_type);
+    let null = ScalarValue::try_new_null(&data_type).unwrap_or(ScalarValue::Null);
+    let items: Vec<_> = items.into_iter().map(|item| item.unwrap_or_else(|| null.clone())).collect();
+    ScalarValue::List(ScalarValue::new_list_nullable(&items, &data_type))
+}
+
+fn binary_items(item: &Type, mut fields: Fields) -> Result<Vec<Option<ScalarValue>>> {
+    let (dimensions, _has_nulls, _item_oid) = (fields.i32()?, fields.i32()?, fields.i32()?);
+    let (length, _lower_bound) = match dimensions {
+        0 => (0, 1),
+        1 => (fields.i32()?, fields.i32()?),
+        _ => return Err(Error::unsupported("an array of several dimensions")),
+    };
+    (0..length).map(|_| fields.value()?.map(|bytes| decode_binary(item, bytes)).transpose()).collect()
+}
+
+fn text_items(text: &str) -> Result<Vec<Option<ScalarValue>>> {
+    let inner = text.trim().strip_prefix('{').and_then(|rest| rest.strip_suffix('}'));
+    let inner = inner.ok_or_else(|| Error::new(SqlState::INVALID_TEXT, format!("\"{text}\" is not an array")))?;
+    let (mut items, mut item, mut in_quotes, mut literal) = (Vec::new(), String::new(), false, false);
+    let mut characters = inner.chars().chain((!inner.trim().is_empty()).then_some(','));
+    while let Some(character) = characters.next() {
+        match character {
+            '\\' => item.extend(characters.next()),
+            '"' => (in_quotes, literal) = (!in_quotes, true),
+            _ if in_quotes => item.push(character),
+            '{' => return Err(Error::unsupported("an array of several dimensions")),
+            ',' => {
+                let text = if literal { &item } else { item.trim_end() };
+                items.push((literal || !text.eq_ignore_ascii_case("null")).then(|| text.into()));
+                (item, literal) = (String::new(), false);
+            }
+            ' ' if item.is_empty() || literal => {}
+            _ => item.push(character),
+        }
+    }
+    Ok(items)
+}

@@ -1,0 +1,203 @@
+//! Writes the values of an Arrow array. All that can fail is done once for the array, so no row is left half written.
+
+use std::fmt::{self, Display, LowerExp, Write};
+
+use arrow::array::*;
+use arrow::compute::{CastOptions, cast_with_options};
+use arrow::datatypes::DataType;
+use arrow::util::display::{ArrayFormatter, FormatOptions};
+use bytes::{BufMut, BytesMut};
+use pgwire::api::Type;
+use sql::Result;
+
+use super::{arrow_type, calendar, item_type, numeric, postgres_type};
+use crate::postgres::wire::{Format, with_length};
+
+pub struct Column {
+    nulls: Option<arrow::buffer::NullBuffer>,
+    values: Values,
+}
+
+enum Values {
+    Bool(BooleanArray),
+    Int2(Int16Array),
+    Int4(Int32Array),
+    Int8(Int64Array),
+    Float4(Float32Array),
+    Float8(Float64Array),
+    Numeric(StringArray),
+    Text(StringArray),
+    Bytea(BinaryArray),
+    Date(Date32Array),
+    Time(Time64MicrosecondArray),
+    Timestamp { micros: TimestampMicrosecondArray, zone: &'static str },
+    Interval(IntervalMonthDayNanoArray),
+    Array { lists: ListArray, items: Box<Column>, item_oid: u32 },
+}
+
+impl Column {
+    pub fn new(array: &ArrayRef) -> Result<Self> {
+        let postgres = postgres_type(array.data_type());
+        let exact = CastOptions { safe: false, ..CastOptions::default() };
+        let twin = || cast_with_options(array, &arrow_type(&postgres).unwrap_or(DataType::Utf8), &exact);
+        let values = match postgres {
+            Type::BOOL => Values::Bool(downcast_array(&twin()?)),
+            Type::INT2 => Values::Int2(downcast_array(&twin()?)),
+            Type::INT4 => Values::Int4(downcast_array(&twin()?)),
+            Type::INT8 => Values::Int8(downcast_array(&twin()?)),
+            Type::FLOAT4 => Values::Float4(downcast_array(&twin()?)),
+            Type::FLOAT8 => Values::Float8(downcast_array(&twin()?)),
+            Type::NUMERIC => Values::Numeric(as_text(array)?),
+            Type::BYTEA => Values::Bytea(downcast_array(&twin()?)),
+            Type::DATE => Values::Date(downcast_array(&twin()?)),
+            Type::TIME => Values::Time(downcast_array(&twin()?)),
+            Type::TIMESTAMP => Values::Timestamp { micros: downcast_array(&twin()?), zone: "" },
+            Type::TIMESTAMPTZ => Values::Timestamp { micros: downcast_array(&twin()?), zone: "+00" },
+            Type::INTERVAL => Values::Interval(downcast_array(&twin()?)),
+            _ => match (array.as_list_opt::<i32>(), item_type(&postgres)) {
+                (Some(lists), Some(item)) => {
+                    let items = Box::new(Self::new(lists.values())?);
+                    Values::Array { lists: lists.clone(), items, item_oid: item.oid() }
+                }
+                _ => Values::Text(as_text(array)?),
+            },
+        };
+        Ok(Self { nulls: array.logical_nulls(), values })
+    }
+
+    pub fn is_null(&self, row: usize) -> bool {
+        self.nulls.as_ref().is_some_and(|nulls| nulls.is_null(row))
+    }
+
+    /// Writes a value after its length, as rows and arrays hold it.
+    pub fn put_field(&self, row: usize, format: Format, output: &mut BytesMut) {
+        match format {
+            _ if self.is_null(row) => output.put_i32(-1),
+            Format::Text => with_length(output, 0, |output| self.put_text(row, output)),
+            Format::Binary => with_length(output, 0, |output| self.put_binary(row, output)),
+        }
+    }
+
+    pub fn put_text(&self, row: usize, output: &mut BytesMut) {
+        let written = match &self.values {
+            Values::Bool(values) => output.write_str(if values.value(row) { "t" } else { "f" }),
+            Values::Int2(values) => output.write_str(itoa::Buffer::new().format(values.value(row))),
+            Values::Int4(values) => output.write_str(itoa::Buffer::new().format(values.value(row))),
+            Values::Int8(values) => output.write_str(itoa::Buffer::new().format(values.value(row))),
+            Values::Float4(values) => float(output, values.value(row), 1e6),
+            Values::Float8(values) => float(output, values.value(row), 1e15),
+            Values::Numeric(values) | Values::Text(values) => output.write_str(values.value(row)),
+            Values::Bytea(values) => output
+                .write_str("\\x")
+                .and_then(|()| values.value(row).iter().try_for_each(|byte| write!(output, "{byte:02x}"))),
+            Values::Date(days) => calendar::date(output, days.value(row)),
+            Values::Time(micros) => calendar::clock(output, micros.value(row).unsigned_abs()),
+            Values::Timestamp { micros, zone } => calendar::timestamp(output, micros.value(row), zone),
+            Values::Interval(values) => calendar::interval(output, values.value(row)),
+            Values::Array { lists, items, .. } => items.put_array_text(items_of(lists, row), output),
+        };
+        written.expect("a buffer grows to take what is written");
+    }
+
+    fn put_binary(&self, row: usize, output: &mut BytesMut) {
+        match &self.values {
+            Values::Bool(values) => output.put_u8(values.value(row).into()),
+            Values::Int2(values) => output.put_i16(values.value(row)),
+            Values::Int4(values) => output.put_i32(values.value(row)),
+            Values::Int8(values) => output.put_i64(values.value(row)),
+            Values::Float4(values) => output.put_f32(values.value(row)),
+            Values::Float8(values) => output.put_f64(values.value(row)),
+            Values::Numeric(values) => numeric::encode(values.value(row), output),
+            Values::Text(values) => output.put_slice(values.value(row).as_bytes()),
+            Values::Bytea(values) => output.put_slice(values.value(row)),
+            Values::Date(days) => output.put_i32(days.value(row).saturating_sub(calendar::EPOCH_DAYS)),
+            Values::Time(micros) => output.put_i64(micros.value(row)),
+            Values::Timestamp { micros, .. } => {
+                output.put_i64(micros.value(row).saturating_sub(calendar::EPOCH_MICROS))
+            }
+            Values::Interval(values) => {
+                let interval = values.value(row);
+                output.put_i64(interval.nanoseconds / 1000);
+                output.put_i32(interval.days);
+                output.put_i32(interval.months);
+            }
+            Values::Array { lists, items, item_oid } => {
+                let rows = items_of(lists, row);
+                let (dimensions, has_nulls, lower_bound) = (1, rows.clone().any(|item| items.is_null(item)), 1);
+                for word in [dimensions, has_nulls.into(), *item_oid, rows.len() as u32, lower_bound] {
+                    output.put_u32(word);
+                }
+                rows.for_each(|item| items.put_field(item, Format::Binary, output));
+            }
+        }
+    }
+
+    fn put_array_text(&self, rows: std::ops::Range<usize>, output: &mut BytesMut) -> fmt::Result {
+        output.write_char('{')?;
+        for (index, row) in rows.enumerate() {
+            output.write_str(if index == 0 { "" } else { "," })?;
+            if self.is_null(row) {
+                output.write_str("NULL")?;
+                continue;
+            }
+            let mut item = BytesMut::new();
+            self.put_text(row, &mut item);
+            let item = String::from_utf8_lossy(&item);
+            let special = |character: char| character.is_whitespace() || "{},\"\\".contains(character);
+            if item.is_empty() || item.eq_ignore_ascii_case("null") || item.contains(special) {
+                write!(output, "\"{}\"", item.replace('\\', "\\\\").replace('"', "\\\""))?;
+            } else {
+                output.write_str(&item)?;
+            }
+        }
+        output.write_char('}')
+    }
+}
+
+fn items_of(lists: &ListArray, row: usize) -> std::ops::Range<usize> {
+    lists.value_offsets()[row] as usize..lists.value_offsets()[row + 1] as usize
+}
+
+fn as_text(array: &ArrayRef) -> Result<StringArray> {
+    if let Some(strings) = array.as_string_opt::<i32>() {
+        return Ok(strings.clone());
+    }
+    let formatter = ArrayFormatter::try_new(array, &FormatOptions::default())?;
+    let mut strings = StringBuilder::new();
+    for row in 0..array.len() {
+        formatter.value(row).write(&mut strings)?;
+        strings.append_value("");
+    }
+    Ok(strings.finish())
+}
+
+/// The shortest digits that read back as `value`, with an exponent only when it is tiny or at least `large`.
+fn float<F: Into<f64> + Display + LowerExp + Copy>(output: &mut BytesMut, value: F, large: f64) -> fmt::Result {
+    match value.into() {
+        f64::INFINITY => output.write_str("Infinity"),
+        f64::NEG_INFINITY => output.write_str("-Infinity"),
+        plain if plain == 0.0 || plain.is_nan() || (1e-4..large).contains(&plain.abs()) => write!(output, "{value}"),
+        _ => {
+            let text = format!("{value:e}");
+            let (digits, exponent) = text.split_once('e').ok_or(fmt::Error)?;
+            write!(output, "{digits}e{:+03}", exponent.parse::<i32>().map_err(|_| fmt::Error)?)
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::*;
+
+    #[test]
+    fn floats_read_as_postgres_prints_them() {
+        let cases = [(1.0, "1"), (0.1, "0.1"), (1e15, "1e+15"), (-1.5e-5, "-1.5e-05"), (f64::NAN, "NaN")];
+        for (value, expected) in cases {
+            let mut text = BytesMut::new();
+            Column::new(&(Arc::new(Float64Array::from(vec![value])) as ArrayRef)).unwrap().put_text(0, &mut text);
+            assert_eq!(text, expected);
+        }
+    }
+}

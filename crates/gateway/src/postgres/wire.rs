@@ -1,0 +1,351 @@
+//! Messages of the Postgres protocol, over one socket.
+//!
+//! A message is decoded from its own frame only, so no length that a client claims can cause a panic or reach into
+//! the next message. Only whole messages enter the output buffer, and every method is safe to cancel.
+
+use std::collections::BTreeMap;
+use std::io;
+
+use bytes::{Buf, BufMut, Bytes, BytesMut};
+use pgwire::messages::Message;
+use pgwire::messages::response::{ErrorResponse, NoticeResponse};
+use sql::{Error, Result, SqlState};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+use crate::listener::Socket;
+
+/// The longest message from a client that has not yet proved who it is.
+pub const GREETING_LIMIT_BYTES: usize = 10_000;
+/// Output is sent when this much has gathered, and whenever the connection waits for something else.
+const BUFFER_BYTES: usize = 64 << 10;
+
+pub const CONNECTION_FAILURE: SqlState = SqlState::new(b"08006");
+const INVALID_ENCODING: SqlState = SqlState::new(b"22021");
+
+/// What a client opens a connection with.
+#[derive(Debug)]
+pub enum Greeting {
+    Startup { minor_version: u16, parameters: BTreeMap<String, String> },
+    Cancel { id: i32, secret: i32 },
+    Tls,
+    Gss,
+}
+
+#[derive(Debug)]
+pub enum Request {
+    Query(String),
+    Parse { name: String, text: String, parameter_oids: Vec<u32> },
+    Bind(Bind),
+    Describe(Subject),
+    Execute { portal: String, row_limit: Option<u64> },
+    Close(Subject),
+    Flush,
+    Sync,
+    Terminate,
+    CopyData(Bytes),
+    CopyDone,
+    CopyFail(String),
+    Password(Bytes),
+}
+
+#[derive(Debug)]
+pub struct Bind {
+    pub portal: String,
+    pub statement: String,
+    pub parameter_formats: Formats,
+    pub parameters: Vec<Option<Bytes>>,
+    pub result_formats: Formats,
+}
+
+#[derive(Debug)]
+pub enum Subject {
+    Statement(String),
+    Portal(String),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Format {
+    Text = 0,
+    Binary = 1,
+}
+
+/// None for text throughout, one for all values, or one for each.
+#[derive(Clone, Debug, Default)]
+pub struct Formats(pub Vec<Format>);
+
+impl Formats {
+    pub fn of(&self, index: usize) -> Format {
+        self.0.get(index).or(self.0.first()).copied().unwrap_or(Format::Text)
+    }
+}
+
+/// A message that has arrived whole. If it can't be decoded, the next one still can.
+pub struct Frame {
+    pub tag: u8,
+    body: Fields,
+}
+
+pub struct Wire {
+    socket: Socket,
+    input: BytesMut,
+    output: BytesMut,
+    limit_bytes: usize,
+}
+
+impl Wire {
+    pub fn new(socket: Socket) -> Self {
+        Self { socket, input: BytesMut::new(), output: BytesMut::new(), limit_bytes: GREETING_LIMIT_BYTES }
+    }
+
+    pub fn set_limit(&mut self, limit_bytes: usize) {
+        self.limit_bytes = limit_bytes;
+    }
+
+    /// Fails if the client has sent more, which would otherwise pass for part of the encrypted session.
+    pub fn into_socket(self) -> Result<Socket> {
+        if self.input.is_empty() { Ok(self.socket) } else { Err(violation("data came before the TLS handshake")) }
+    }
+
+    pub async fn greeting(&mut self) -> Result<Greeting> {
+        let mut body = Fields(self.frame_after(0).await?.split_off(4));
+        match (body.0.try_get_u16().map_err(cut_short)?, body.0.try_get_u16().map_err(cut_short)?) {
+            (1234, 5678) => Ok(Greeting::Cancel { id: body.i32()?, secret: body.i32()? }),
+            (1234, 5679) => Ok(Greeting::Tls),
+            (1234, 5680) => Ok(Greeting::Gss),
+            (3, minor_version) => {
+                let mut parameters = BTreeMap::new();
+                while let Some(name) = Some(body.text()?).filter(|name| !name.is_empty()) {
+                    parameters.insert(name, body.text()?);
+                }
+                Ok(Greeting::Startup { minor_version, parameters })
+            }
+            (major, minor) => Err(violation(format!("this is not protocol 3 of PostgreSQL, but {major}.{minor}"))),
+        }
+    }
+
+    /// An error here ends the connection.
+    pub async fn frame(&mut self) -> Result<Frame> {
+        let mut frame = self.frame_after(1).await?;
+        Ok(Frame { tag: frame[0], body: Fields(frame.split_off(5)) })
+    }
+
+    /// The type of the next message, if it has begun to arrive.
+    pub fn next_tag(&self) -> Option<u8> {
+        self.input.first().copied()
+    }
+
+    async fn frame_after(&mut self, tag_bytes: usize) -> Result<Bytes> {
+        loop {
+            if let Some(mut header) = self.input.get(tag_bytes..tag_bytes + 4) {
+                let length = header.get_u32() as usize;
+                if !(4..=self.limit_bytes).contains(&length) {
+                    let limit = self.limit_bytes;
+                    return Err(violation(format!("a message claims {length} bytes, and the limit is {limit}")));
+                }
+                if self.input.len() >= tag_bytes + length {
+                    let frame = self.input.split_to(tag_bytes + length).freeze();
+                    if length > BUFFER_BYTES {
+                        // Or an idle connection would keep its largest message's memory.
+                        self.input = BytesMut::from(&self.input[..]);
+                    }
+                    return Ok(frame);
+                }
+            }
+            self.flush().await?;
+            self.read().await?;
+        }
+    }
+
+    async fn read(&mut self) -> Result<()> {
+        self.input.reserve(BUFFER_BYTES / 8);
+        match self.socket.read_buf(&mut self.input).await.map_err(broken)? {
+            0 => Err(broken(io::ErrorKind::UnexpectedEof.into())),
+            _ => Ok(()),
+        }
+    }
+
+    /// Sends what is buffered, and resolves only if the client goes away.
+    pub async fn lost(&mut self) -> Error {
+        let mut outcome = self.flush().await;
+        while outcome.is_ok() && self.input.len() < BUFFER_BYTES {
+            outcome = self.read().await;
+        }
+        match outcome {
+            Ok(()) => std::future::pending().await,
+            Err(error) => error,
+        }
+    }
+
+    pub fn put(&mut self, message: impl Message) {
+        // Encoding fails only for a message too long for its kind, and such messages are built from bounded parts.
+        let start = self.output.len();
+        if let Err(error) = message.encode(&mut self.output) {
+            self.output.truncate(start);
+            self.put_error("ERROR", &Error::internal(error));
+        }
+    }
+
+    /// Puts a message whose body is written in place, as rows are.
+    pub fn put_with(&mut self, tag: u8, body: impl FnOnce(&mut BytesMut)) {
+        self.output.put_u8(tag);
+        with_length(&mut self.output, 4, body);
+    }
+
+    pub fn put_byte(&mut self, byte: u8) {
+        self.output.put_u8(byte);
+    }
+
+    pub fn put_error(&mut self, severity: &str, error: &Error) {
+        self.put(ErrorResponse::new(report(severity, error)));
+    }
+
+    pub fn put_notice(&mut self, severity: &str, message: &str) {
+        self.put(NoticeResponse::new(report(severity, &Error::new(SqlState::new(b"00000"), message))));
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.output.len() >= BUFFER_BYTES
+    }
+
+    pub async fn flush(&mut self) -> Result<()> {
+        self.socket.write_all_buf(&mut self.output).await.map_err(broken)?;
+        self.socket.flush().await.map_err(broken)
+    }
+}
+
+/// Writes `body` after its length in 32 bits, to which `extra_bytes` is added.
+pub fn with_length(output: &mut BytesMut, extra_bytes: usize, body: impl FnOnce(&mut BytesMut)) {
+    let start = output.len();
+    output.put_u32(0);
+    body(output);
+    let length = (output.len() - start - 4 + extra_bytes) as u32;
+    output[start..start + 4].copy_from_slice(&length.to_be_bytes());
+}
+
+fn report(severity: &str, error: &Error) -> Vec<(u8, String)> {
+    let fields = [
+        (b'S', Some(severity)),
+        (b'V', Some(severity)),
+        (b'C', Some(error.sqlstate.as_str())),
+        (b'M', Some(error.message.as_str())),
+        (b'D', error.detail.as_deref()),
+        (b'H', error.hint.as_deref()),
+    ];
+    fields.into_iter().filter_map(|(code, text)| Some((code, text?.replace('\0', "\\0")))).collect()
+}
+
+impl Frame {
+    pub fn decode(self) -> Result<Request> {
+        let mut body = self.body;
+        Ok(match self.tag {
+            b'Q' => Request::Query(body.text()?),
+            b'P' => Request::Parse {
+                name: body.text()?,
+                text: body.text()?,
+                parameter_oids: body.list(|body| Ok(body.i32()? as u32))?,
+            },
+            b'B' => Request::Bind(Bind {
+                portal: body.text()?,
+                statement: body.text()?,
+                parameter_formats: body.formats()?,
+                parameters: body.list(Fields::value)?,
+                result_formats: body.formats()?,
+            }),
+            b'D' => Request::Describe(body.subject()?),
+            b'E' => Request::Execute {
+                portal: body.text()?,
+                row_limit: u64::try_from(body.i32()?).ok().filter(|&limit| limit > 0),
+            },
+            b'C' => Request::Close(body.subject()?),
+            b'H' => Request::Flush,
+            b'S' => Request::Sync,
+            b'X' => Request::Terminate,
+            b'd' => Request::CopyData(body.0),
+            b'c' => Request::CopyDone,
+            b'f' => Request::CopyFail(body.text()?),
+            b'p' => Request::Password(body.0),
+            tag => return Err(violation(format!("there is no message of type {:?}", char::from(tag)))),
+        })
+    }
+}
+
+/// The unread part of a message, or of a binary value.
+pub struct Fields(pub Bytes);
+
+impl Fields {
+    pub fn i16(&mut self) -> Result<i16> {
+        self.0.try_get_i16().map_err(cut_short)
+    }
+
+    pub fn i32(&mut self) -> Result<i32> {
+        self.0.try_get_i32().map_err(cut_short)
+    }
+
+    pub fn text(&mut self) -> Result<String> {
+        let end = self.0.iter().position(|&byte| byte == 0).ok_or_else(|| cut_short(()))?;
+        Ok(utf8(&self.0.split_to(end + 1)[..end])?.to_owned())
+    }
+
+    /// Bytes after their length, or NULL.
+    pub fn value(&mut self) -> Result<Option<Bytes>> {
+        match usize::try_from(self.i32()?) {
+            Ok(length) if length <= self.0.len() => Ok(Some(self.0.split_to(length))),
+            Ok(_) => Err(cut_short(())),
+            Err(_) => Ok(None),
+        }
+    }
+
+    fn list<T>(&mut self, mut item: impl FnMut(&mut Self) -> Result<T>) -> Result<Vec<T>> {
+        (0..self.i16()? as u16).map(|_| item(self)).collect()
+    }
+
+    fn formats(&mut self) -> Result<Formats> {
+        let format = |body: &mut Self| match body.i16()? {
+            0 => Ok(Format::Text),
+            1 => Ok(Format::Binary),
+            code => Err(violation(format!("there is no format {code}"))),
+        };
+        self.list(format).map(Formats)
+    }
+
+    fn subject(&mut self) -> Result<Subject> {
+        match self.0.try_get_u8().map_err(cut_short)? {
+            b'S' => Ok(Subject::Statement(self.text()?)),
+            b'P' => Ok(Subject::Portal(self.text()?)),
+            _ => Err(violation("only a statement or a portal can be described or closed")),
+        }
+    }
+}
+
+pub fn utf8(bytes: &[u8]) -> Result<&str> {
+    str::from_utf8(bytes).map_err(|error| Error::new(INVALID_ENCODING, format!("text is not valid UTF-8: {error}")))
+}
+
+pub fn violation(message: impl Into<String>) -> Error {
+    Error::new(SqlState::PROTOCOL_VIOLATION, message)
+}
+
+fn cut_short<E>(_: E) -> Error {
+    violation("a message or a value ends before its last field")
+}
+
+fn broken(error: io::Error) -> Error {
+    Error::new(CONNECTION_FAILURE, format!("the connection is lost: {error}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn no_frame_makes_decoding_panic(
+            tag in prop::sample::select(b"QPBDECf".to_vec()),
+            body in prop::collection::vec(prop::sample::select(vec![0u8, 0, 0, 1, 2, b'S', 0xff]), 0..40),
+        ) {
+            Frame { tag, body: Fields(body.into()) }.decode().ok();
+        }
+    }
+}

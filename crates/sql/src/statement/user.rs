@@ -1,0 +1,84 @@
+//! The statements that manage users.
+//!
+//! They are parsed by hand, so that no error can quote a password.
+
+use std::fmt;
+
+use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
+
+use super::{identifier, is_word};
+use crate::{Error, Result, Rights, SqlState};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct UserChange {
+    /// The command's tag in the Postgres protocol.
+    pub tag: &'static str,
+    pub name: String,
+    pub action: UserAction,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum UserAction {
+    /// A new user may read.
+    Create(Password),
+    SetPassword(Password),
+    /// Raises the user's rights to at least these.
+    Grant(Rights),
+    /// Lowers the user's rights to at most these.
+    Limit(Rights),
+    Drop {
+        if_exists: bool,
+    },
+}
+
+#[derive(Clone, PartialEq, Eq)]
+pub struct Password(pub String);
+
+impl fmt::Debug for Password {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("Password")
+    }
+}
+
+pub(super) fn is_user_change(tokens: &[TokenWithSpan]) -> bool {
+    let one_of = |index: usize, words: &[&str]| tokens.get(index).is_some_and(|t| words.iter().any(|w| is_word(t, w)));
+    one_of(0, &["grant", "revoke"]) || one_of(0, &["create", "alter", "drop"]) && one_of(1, &["user", "role"])
+}
+
+pub(super) fn parse(tokens: &[TokenWithSpan]) -> Result<UserChange> {
+    let word = |token: &TokenWithSpan| match &token.token {
+        Token::Word(word) => Some(identifier(&word.to_ident(token.span))),
+        Token::SingleQuotedString(text) | Token::EscapedStringLiteral(text) => Some(text.clone()),
+        _ => None,
+    };
+    let words = tokens.iter().filter(|token| !is_word(token, "with") && !is_word(token, "login")).map(word);
+    let words = words.collect::<Option<Vec<_>>>().unwrap_or_default();
+    let password = |text: &str| Password(text.to_owned());
+    let (tag, name, action) = match words.iter().map(String::as_str).collect::<Vec<_>>()[..] {
+        ["create", _, name, "password", text] if !text.is_empty() => {
+            ("CREATE ROLE", name, UserAction::Create(password(text)))
+        }
+        ["alter", _, name, "password", text] if !text.is_empty() => {
+            ("ALTER ROLE", name, UserAction::SetPassword(password(text)))
+        }
+        ["drop", _, name] => ("DROP ROLE", name, UserAction::Drop { if_exists: false }),
+        ["drop", _, "if", "exists", name] => ("DROP ROLE", name, UserAction::Drop { if_exists: true }),
+        ["grant", "read", "to", name] => ("GRANT", name, UserAction::Grant(Rights::Read)),
+        ["grant", "write", "to", name] => ("GRANT", name, UserAction::Grant(Rights::Write)),
+        ["grant", "administer", "to", name] => ("GRANT", name, UserAction::Grant(Rights::Administer)),
+        ["revoke", "write", "from", name] => ("REVOKE", name, UserAction::Limit(Rights::Read)),
+        ["revoke", "administer", "from", name] => ("REVOKE", name, UserAction::Limit(Rights::Write)),
+        _ => {
+            return Err(Error::new(SqlState::SYNTAX_ERROR, "syntax error in a statement about users").with_hint(
+                "Write CREATE USER name PASSWORD '...', ALTER USER name PASSWORD '...', DROP USER name, \
+                 GRANT WRITE TO name, GRANT ADMINISTER TO name, or REVOKE either FROM name.",
+            ));
+        }
+    };
+    if name.is_empty() || name.len() > 63 || name.contains(|character: char| character == ':' || character.is_control())
+    {
+        let message = "a user's name has from 1 to 63 bytes, and no colon or control character";
+        return Err(Error::new(SqlState::INVALID_PARAMETER_VALUE, message));
+    }
+    Ok(UserChange { tag, name: name.to_owned(), action })
+}
