@@ -1,12 +1,21 @@
 //! The plan, its operators, and one worker's step.
 
 mod exchange;
+mod fault;
 mod fingerprint;
 mod flow;
+mod linear;
+pub mod local;
 mod plan;
+mod program;
 mod reader;
+mod reduce;
+mod round;
 mod routes;
 mod schedule;
+mod shards;
+mod sorter;
+mod span;
 mod worker;
 
 pub use exchange::{Exchange, Frame, Received, Round, Stream};
@@ -14,4 +23,4 @@ pub use flow::{Expression, Flow, Operator};
 pub use plan::{Arrangement, ArrangementId, Extreme, Order, Origin, Plan, PlanError, Ranking, Reducer, Top};
 pub use reader::{Reader, error_place};
 pub use routes::{Routes, WorkerId};
-pub use worker::{ArrangementStats, Event, Input, Step, Worker};
+pub use worker::{ArrangementStats, Event, Input, Step, Tuning, Worker};

@@ -4,9 +4,18 @@
 //! time at which any arrangement upstream has one must be answered with that error. All error rows
 //! are at [`error_place`], so only its owner need be asked.
 
-use arrow::array::AsArray;
+use std::sync::Arc;
+
+use arrow::array::{AsArray, Int32Array, StringArray};
 use arrow::datatypes::DataType;
-use trace::{Column, Read, Schema, Snapshot, Time};
+use trace::{Column, Read, Schema, Snapshot, Time, Updates};
+
+use crate::fault::Result;
+use crate::linear::hash_rows;
+
+/// Messages can quote values, and the hash can tell this many causes of one message apart.
+const MESSAGE_BYTES: usize = 400;
+const CAUSES: u64 = 1 << 20;
 
 /// This worker's shards of one arrangement.
 #[derive(Clone, Debug)]
@@ -17,11 +26,15 @@ pub struct Reader {
     /// The latest time that can be read. It may not be committed yet, and lags while the view trails.
     pub frontier: Time,
     pub(crate) errors: Vec<Snapshot>,
+    pub(crate) failure: Option<String>,
 }
 
 impl Reader {
     /// The message of an error row that is present at `time`, here or upstream, if this worker has one.
     pub fn error_at(&self, time: Time) -> Option<String> {
+        if self.failure.is_some() {
+            return self.failure.clone();
+        }
         self.errors.iter().flat_map(|errors| errors.read(Read::contents(time))).find_map(|found| match found {
             Ok(errors) => errors.columns[0].as_string::<i32>().iter().flatten().next().map(str::to_owned),
             Err(error) => Some(error.to_string()),
@@ -39,4 +52,12 @@ pub fn error_place() -> u64 {
 pub(crate) fn error_schema() -> Schema {
     let values = vec![Column::new(DataType::Utf8, false), Column::new(DataType::Int32, false)];
     Schema::new(Vec::new(), values).expect("text and integers can be stored")
+}
+
+/// An error row for each of the `failed` updates, with its message.
+pub(crate) fn error_rows(failed: &Updates, messages: Vec<String>) -> Result<Updates> {
+    let messages = messages.iter().map(|message| &message[..message.floor_char_boundary(MESSAGE_BYTES)]);
+    let causes = hash_rows(&failed.columns, failed.len())?.into_iter().map(|hash| (hash % CAUSES) as i32);
+    let (messages, causes) = (StringArray::from_iter_values(messages), Int32Array::from_iter_values(causes));
+    Ok(Updates::new(vec![Arc::new(messages), Arc::new(causes)], failed.times.clone(), failed.diffs.clone()))
 }

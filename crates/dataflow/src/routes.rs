@@ -51,6 +51,11 @@ impl Routes {
         self.ranges.iter().filter(|(_, owner)| *owner == worker).map(|(range, _)| *range).collect()
     }
 
+    /// The routes in which each owner is replaced by another worker.
+    pub(crate) fn redirect(&self, to: impl Fn(WorkerId) -> WorkerId) -> Routes {
+        Routes::new(self.ranges.iter().map(|&(range, owner)| (range, to(owner)))).expect("the ranges are the same")
+    }
+
     /// Every place's owner, in order of place.
     pub fn ranges(&self) -> &[(PlaceRange, WorkerId)] {
         &self.ranges

@@ -1,12 +1,26 @@
 //! One worker: its shards of every arrangement, and the rounds that advance them.
-#![allow(unused)]
+//!
+//! Once a worker says that a tick is done, each of its views that does not trail equals its definition
+//! over the tables, at every time from its `since` to that tick. Entering a generation restores that
+//! for the last committed time, whatever was under way.
 
-use std::collections::BTreeMap;
+mod standings;
+
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use trace::{Batch, PlaceSet, SpineStats, Time, Updates};
 
-use crate::{ArrangementId, Exchange, Plan, Reader, Routes, WorkerId};
+use crate::exchange::{Exchange, Round};
+use crate::fault::{Fault, Result};
+use crate::plan::{ArrangementId, Plan};
+use crate::reader::Reader;
+use crate::round::{Links, Milestone, Note, Pass, Progress};
+use crate::routes::{Routes, WorkerId};
+use crate::shards::{Part, Shelf, Standing};
+
+/// While ticks keep a worker busy, one step in this many goes to trailing views.
+const BACKGROUND_TURN: u64 = 3;
 
 /// Rows written to a table.
 #[derive(Clone, Debug)]
@@ -55,85 +69,294 @@ pub struct ArrangementStats {
     pub computed_updates: u64,
 }
 
+/// Thresholds that tests lower, so that a few rows take the paths meant for millions. All workers of a
+/// cluster must have the same.
+#[derive(Clone, Copy, Debug)]
+pub struct Tuning {
+    /// The rows that a view may read on one worker in any tick. It may read more in a busy tick.
+    pub allowance_updates: usize,
+}
+
+impl Default for Tuning {
+    fn default() -> Tuning {
+        Tuning { allowance_updates: 500_000 }
+    }
+}
+
 /// A worker, with no threads, sockets or clocks of its own.
 ///
 /// A generation goes: `enter`, `load` what is `missing`, `rebuild`, then `open` and `commit` ticks.
 /// `enter` may come at any moment. Calls only queue work, and `step` does it.
 #[derive(Default)]
-pub struct Worker {}
+pub struct Worker {
+    plan: Arc<Plan>,
+    shelf: Shelf,
+    owned: PlaceSet,
+    /// The places whose tables this worker has in full.
+    loaded: PlaceSet,
+    /// The places whose views it has in full.
+    built: PlaceSet,
+    /// The last tick that it finished, or else the generation's start.
+    time: Time,
+    /// `None` before the first generation, and after a failure.
+    rounds: Option<Rounds>,
+    events: VecDeque<Event>,
+    pressed: bool,
+    tuning: Tuning,
+}
+
+/// The work of one generation.
+struct Rounds {
+    links: Links,
+    /// As long as the node lets it get: it has only a few ticks uncommitted.
+    queue: VecDeque<Queued>,
+    /// The rebuild or the oldest tick.
+    foreground: Option<Pass>,
+    background: Option<Pass>,
+    /// Whether the current tick found that every worker had finished the last background round.
+    background_is_free: bool,
+    backgrounds: u64,
+    steps: u64,
+}
+
+enum Queued {
+    Rebuild { since: Time },
+    Plan(Arc<Plan>),
+    Tick(Time, Vec<Input>),
+}
 
 impl Worker {
+    /// A worker with nothing, which has yet to enter a generation.
+    pub fn new(tuning: Tuning) -> Worker {
+        Worker { tuning, ..Worker::default() }
+    }
+
     /// Starts a generation whose last committed time is `start`. Discards all that is later, all queued
     /// work and events, the places that this worker no longer owns, and loads that no `rebuild` followed.
     pub fn enter(&mut self, routes: Routes, me: WorkerId, exchange: Box<dyn Exchange>, start: Time, plan: Arc<Plan>) {
-        todo!()
+        if self.time < start {
+            self.clear();
+        }
+        self.events.clear();
+        self.time = start;
+        self.owned = routes.owned(me);
+        self.loaded = self.loaded.intersection(&self.owned);
+        self.built = self.built.intersection(&self.loaded);
+        self.rounds = Some(Rounds {
+            links: Links::new(&routes, me, exchange),
+            queue: VecDeque::new(),
+            foreground: None,
+            background: None,
+            background_is_free: true,
+            backgrounds: 0,
+            steps: 0,
+        });
+        self.follow(plan);
+        for id in self.shelf.order() {
+            if self.shelf[id].program.is_table() {
+                self.shelf[id].cut(start, &self.loaded);
+            }
+        }
+        standings::cut_views(start, &self.built, &mut self.shelf);
     }
 
     /// Discards every row. For a worker that missed a generation, before it enters the next.
     pub fn clear(&mut self) {
-        todo!()
+        *self = Worker { pressed: self.pressed, ..Worker::new(self.tuning) };
     }
 
     /// The places for which every table must be loaded before `rebuild`.
     pub fn missing(&self) -> PlaceSet {
-        todo!()
+        self.owned.difference(&self.loaded)
     }
 
     /// Adds committed updates of a table, in any order, whose times are exact from `since` on. What lies
     /// outside `missing`, or belongs to a dropped table, is left out. Steps between loads merge them.
     pub fn load(&mut self, table: ArrangementId, batch: Batch, since: Time) {
-        todo!()
+        let missing = self.missing();
+        if let Some(shards) = self.shelf.get_mut(table).filter(|shards| shards.program.is_table()) {
+            missing.ranges().iter().for_each(|&range| shards.push(Part::ROWS, batch.slice(range)));
+            shards.set_since(since.min(self.time));
+        }
     }
 
     /// Says that loading is over, and starts the rebuild round. Every worker calls it in every
     /// generation. What it rebuilds is readable from `since`, less each arrangement's `retain_ms`.
     pub fn rebuild(&mut self, since: Time) {
-        todo!()
+        self.loaded = self.owned.clone();
+        self.queue(Queued::Rebuild { since });
     }
 
     /// Takes effect after the ticks already opened. All workers call it between the same two ticks. A
     /// new view is built in the next tick if that is little work, and otherwise in the background.
     pub fn set_plan(&mut self, plan: Arc<Plan>) {
-        todo!()
+        match &self.rounds {
+            Some(Rounds { foreground: None, queue, .. }) if queue.is_empty() => self.follow(plan),
+            _ => self.queue(Queued::Plan(plan)),
+        }
     }
 
     /// Queues a tick. Input for a table that the plan doesn't have is left out.
     pub fn open(&mut self, time: Time, inputs: Vec<Input>) {
-        todo!()
+        self.queue(Queued::Tick(time, inputs));
     }
 
     /// Says that `time` is committed, and that history before `since` may go, except what `retain_ms`,
     /// `holds` and trailing views need. These hold back everything upstream too.
     pub fn commit(&mut self, time: Time, since: Time, holds: &BTreeMap<ArrangementId, Time>) {
-        todo!()
+        self.shelf.commit(time, since, holds);
     }
 
     /// Does a few milliseconds of work: on the oldest tick, on trailing views, or on merges.
     pub fn step(&mut self) -> Step {
-        todo!()
+        let moved = self.step_rounds().unwrap_or_else(|fault| {
+            self.fail(fault);
+            true
+        });
+        if moved || self.shelf.merge(self.pressed) { Step::Busy } else { Step::Idle }
     }
 
     /// The next event, in order.
     pub fn poll(&mut self) -> Option<Event> {
-        todo!()
+        self.events.pop_front()
     }
 
     /// Under memory pressure, merges come before ticks, and are done for small gains too.
     pub fn set_pressure(&mut self, pressed: bool) {
-        todo!()
+        self.pressed = pressed;
     }
 
     /// The latest time at which an arrangement can be read, or `None` while it is unknown or not built.
+    /// One that has failed can be read at any time, to learn why.
     pub fn frontier(&self, id: ArrangementId) -> Option<Time> {
-        todo!()
+        let shards = self.shelf.get(id)?;
+        let complete = if shards.program.is_table() { &self.loaded } else { &self.built };
+        if *complete != self.owned {
+            return None;
+        }
+        if shards.frontier < Some(self.time) && self.failure(id).is_some() { Some(self.time) } else { shards.frontier }
     }
 
     /// An arrangement as it is now, or `None` while it is unknown or not built.
     pub fn reader(&self, id: ArrangementId) -> Option<Reader> {
-        todo!()
+        let (frontier, shards) = (self.frontier(id)?, self.shelf.get(id)?);
+        let upstream = self.plan.upstream(id).into_iter().filter_map(|id| self.shelf.get(id));
+        let errors = upstream.filter(|shards| !shards.program.is_table()).map(|shards| shards.snapshot(Part::ERRORS));
+        let (rows, since) = (shards.snapshot(Part::ROWS), shards.since());
+        Some(Reader { rows, since, frontier, errors: errors.collect(), failure: self.failure(id) })
     }
 
     pub fn stats(&self) -> Vec<ArrangementStats> {
-        todo!()
+        let stats = self.shelf.iter().map(|(id, shards)| ArrangementStats {
+            id,
+            spines: shards.stats(),
+            trailing: !matches!(shards.standing, Standing::Live { .. }),
+            computed_updates: shards.computed_updates,
+        });
+        stats.collect()
+    }
+
+    fn failure(&self, id: ArrangementId) -> Option<String> {
+        self.plan.upstream(id).into_iter().filter_map(|id| self.shelf.get(id)).find_map(|shards| {
+            shards.fault.as_ref().map(Fault::to_string).or_else(|| Some(shards.failure.as_ref()?.0.clone()))
+        })
+    }
+
+    fn queue(&mut self, work: Queued) {
+        if let Some(rounds) = &mut self.rounds {
+            rounds.queue.push_back(work);
+        }
+    }
+
+    fn follow(&mut self, plan: Arc<Plan>) {
+        if let Err(fault) = self.shelf.follow(&plan, self.time) {
+            self.fail(fault);
+        }
+        self.plan = plan;
+    }
+
+    fn fail(&mut self, fault: Fault) {
+        self.rounds = None;
+        self.events.push_back(Event::Failed { why: fault.0 });
+    }
+
+    fn step_rounds(&mut self) -> Result<bool> {
+        let Some(rounds) = &mut self.rounds else { return Ok(false) };
+        rounds.steps += 1;
+        let background_first = rounds.steps.is_multiple_of(BACKGROUND_TURN);
+        Ok(background_first && self.step_background()? || self.step_foreground()? || self.step_background()?)
+    }
+
+    fn step_background(&mut self) -> Result<bool> {
+        let Some(Rounds { background, links, .. }) = &mut self.rounds else { return Ok(false) };
+        match background.as_mut().map(|pass| pass.step(&mut self.shelf, links)).transpose()? {
+            None | Some(Progress::Blocked) => return Ok(false),
+            Some(Progress::Moved) => {}
+            Some(Progress::Done(_)) => *background = None,
+        }
+        Ok(true)
+    }
+
+    fn step_foreground(&mut self) -> Result<bool> {
+        let Some(rounds) = &mut self.rounds else { return Ok(false) };
+        let Some(pass) = &mut rounds.foreground else { return Ok(self.start_next()) };
+        let milestone = match pass.step(&mut self.shelf, &mut rounds.links)? {
+            Progress::Blocked => return Ok(false),
+            Progress::Moved => return Ok(true),
+            Progress::Done(milestone) => milestone,
+        };
+        let shelf = &mut self.shelf;
+        match (pass.members.round, milestone) {
+            (Round::Tick(time), Milestone::Opened { note, tables }) => {
+                self.events.push_back(Event::Tables { time, batches: tables });
+                rounds.background_is_free = !note.in_background;
+                standings::enter_tick(pass, &note, self.tuning.allowance_updates, shelf);
+            }
+            (Round::Tick(time), Milestone::Ended) => {
+                standings::leave_tick(pass, shelf);
+                if rounds.background_is_free {
+                    rounds.background = standings::next_background(rounds.backgrounds, time, shelf);
+                    rounds.backgrounds += u64::from(rounds.background.is_some());
+                }
+                (self.time, rounds.foreground) = (time, None);
+                self.events.push_back(Event::Done { time });
+            }
+            (_, Milestone::Opened { note, .. }) => standings::enter_rebuild(pass, &note, shelf),
+            (_, Milestone::Ended) => {
+                standings::leave_rebuild(pass, shelf);
+                (self.built, rounds.foreground) = (self.owned.clone(), None);
+                self.events.push_back(Event::Rebuilt);
+            }
+        }
+        Ok(true)
+    }
+
+    /// Takes up what is queued next, once the merges that it must wait for are paid.
+    fn start_next(&mut self) -> bool {
+        let Some(rounds) = self.rounds.as_mut().filter(|rounds| !rounds.queue.is_empty()) else { return false };
+        if self.shelf.pay(self.pressed) {
+            return true;
+        }
+        let (shelf, mut note) = (&self.shelf, Note::default());
+        match rounds.queue.pop_front() {
+            Some(Queued::Tick(time, inputs)) => {
+                note.faults = shelf.iter().filter_map(|(id, shards)| Some((id, shards.fault.clone()?.0))).collect();
+                note.in_background = rounds.background.is_some();
+                note.input_updates = inputs.iter().map(|input| input.updates.len()).sum();
+                rounds.foreground = Some(Pass::open(Round::Tick(time), time, inputs, note, shelf, &rounds.links));
+            }
+            Some(Queued::Rebuild { since }) => {
+                note.missing = self.owned.difference(&self.built);
+                note.left = shelf.iter().filter(|(_, shards)| shards.frontier.is_none()).map(|(id, _)| id).collect();
+                note.kept_since = match self.built.is_empty() {
+                    true => shelf.needed_since(self.time, since, &BTreeMap::new()),
+                    false => shelf.iter().map(|(id, shards)| (id, shards.since())).collect(),
+                };
+                rounds.foreground = Some(Pass::open(Round::Rebuild, self.time, Vec::new(), note, shelf, &rounds.links));
+            }
+            Some(Queued::Plan(plan)) => self.follow(plan),
+            None => {}
+        }
+        true
     }
 }

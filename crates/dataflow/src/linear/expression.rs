@@ -1,0 +1,104 @@
+//! Evaluates an expression on a piece, and turns the rows on which it fails into error rows.
+//!
+//! Arrow's kernels fail a whole array at once, so the failing rows are found by bisection. A row's
+//! error comes from evaluating it alone, so its retraction gives the same error and cancels it.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, RecordBatch, RecordBatchOptions, new_empty_array};
+use arrow::compute::concat;
+use arrow::datatypes::{DataType, Schema, SchemaRef};
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::physical_expr::expressions::Column;
+use trace::Updates;
+
+use super::piece::Piece;
+use crate::fault::Result;
+use crate::flow::Expression;
+use crate::reader::error_rows;
+
+/// An expression, rewritten to read a batch of only the columns that it uses.
+#[derive(Clone)]
+pub(super) struct Evaluator {
+    expression: Expression,
+    reads: Vec<usize>,
+    input: SchemaRef,
+    output: DataType,
+}
+
+/// The results of a bisection, in order of row.
+#[derive(Default)]
+struct Sifted {
+    values: Vec<ArrayRef>,
+    good_rows: Vec<u32>,
+    bad_rows: Vec<u32>,
+    messages: Vec<String>,
+}
+
+impl Evaluator {
+    pub fn new(expression: &Expression, columns: &Schema) -> Result<Evaluator> {
+        let mut reads = Vec::new();
+        let output = expression.data_type(columns)?;
+        let rewritten = Arc::clone(expression).transform_up(|node| {
+            let Some(column) = node.downcast_ref::<Column>().map(Column::index) else {
+                return Ok(Transformed::no(node));
+            };
+            let position = reads.iter().position(|&read| read == column).unwrap_or_else(|| {
+                reads.push(column);
+                reads.len() - 1
+            });
+            Ok(Transformed::yes(Arc::new(Column::new(columns.field(column).name(), position))))
+        })?;
+        let input = Arc::new(columns.project(&reads)?);
+        Ok(Evaluator { expression: rewritten.data, reads, input, output })
+    }
+
+    pub fn reads(&self) -> &[usize] {
+        &self.reads
+    }
+
+    /// Moves the rows that fail from `piece` to `errors`, and gives a value for each of the others.
+    pub fn evaluate(&self, piece: &mut Piece, errors: &mut Vec<Updates>) -> Result<ArrayRef> {
+        if piece.is_empty() {
+            return Ok(new_empty_array(&self.output));
+        }
+        let columns = self.reads.iter().map(|&column| piece.column(column)).collect::<Result<_>>()?;
+        let options = RecordBatchOptions::new().with_row_count(Some(piece.len()));
+        let batch = RecordBatch::try_new_with_options(self.input.clone(), columns, &options)?;
+        if let Ok(values) = self.attempt(&batch) {
+            return Ok(values);
+        }
+        let mut sifted = Sifted { values: vec![new_empty_array(&self.output)], ..Sifted::default() };
+        self.bisect(&batch, 0, &mut sifted);
+        errors.push(error_rows(&piece.select(sifted.bad_rows.into()).into_updates()?, sifted.messages)?);
+        *piece = piece.select(sifted.good_rows.into());
+        Ok(concat(&sifted.values.iter().map(AsRef::as_ref).collect::<Vec<&dyn Array>>())?)
+    }
+
+    fn attempt(&self, batch: &RecordBatch) -> Result<ArrayRef, String> {
+        // A client's row must not stop a worker, even through a bug in a scalar function.
+        let evaluate = AssertUnwindSafe(|| self.expression.evaluate(batch)?.into_array(batch.num_rows()));
+        let outcome = catch_unwind(evaluate).map_err(|_| format!("{} failed unexpectedly", self.expression))?;
+        outcome.map_err(|error| error.strip_backtrace())
+    }
+
+    fn bisect(&self, batch: &RecordBatch, first_row: u32, sifted: &mut Sifted) {
+        let rows = batch.num_rows();
+        match self.attempt(batch) {
+            Ok(values) => {
+                sifted.values.push(values);
+                sifted.good_rows.extend((first_row..).take(rows));
+            }
+            Err(message) if rows == 1 => {
+                sifted.bad_rows.push(first_row);
+                sifted.messages.push(message);
+            }
+            Err(_) => {
+                let half = rows / 2;
+                self.bisect(&batch.slice(0, half), first_row, sifted);
+                self.bisect(&batch.slice(half, rows - half), first_row + half as u32, sifted);
+            }
+        }
+    }
+}

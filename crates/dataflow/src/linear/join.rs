@@ -1,0 +1,95 @@
+//! Joins two arrangements that are sharded alike.
+//!
+//! Over a span, the join changes by ΔA ⋈ B(before) + A(after) ⋈ ΔB, so a pair of updates that are both
+//! in the span is counted once. A pair takes effect at the later of its times. Each probe gives a
+//! bounded piece, so one row that joins to millions is never built at once.
+
+use std::iter;
+
+use trace::{Matches, Read, Snapshot, Times, Updates};
+
+use super::piece::{Deferred, Piece};
+use super::source::Pieces;
+use crate::fault::Result;
+use crate::span::Span;
+
+/// Where one of the join's columns is found.
+#[derive(Clone, Copy)]
+enum Found {
+    Changed(usize),
+    Probed(usize),
+}
+
+/// The join's updates in `span`, with the `needed` ones of the key, left values and right values.
+pub(super) fn changes(left: Snapshot, right: Snapshot, needed: &[bool], span: Span) -> Pieces {
+    match span.before() {
+        Some(before) => {
+            let first = term(&left, right.clone(), true, needed, span.changes(), before);
+            Box::new(first.chain(term(&right, left, false, needed, span.changes(), span.history())))
+        }
+        None => term(&left, right, true, needed, span.history(), span.history()),
+    }
+}
+
+/// Pairs what `changes` reads of `changed` with what `others` reads of `probed`.
+fn term(
+    changed: &Snapshot,
+    probed: Snapshot,
+    changed_is_left: bool,
+    needed: &[bool],
+    changes: Read,
+    others: Read,
+) -> Pieces {
+    let keys = changed.schema().key().len();
+    let left_width = if changed_is_left { changed.schema() } else { probed.schema() }.columns().len();
+    let (mut changed_columns, mut probed_columns) = (Vec::from_iter(0..keys), Vec::new());
+    let mut find = |column: usize| {
+        let own = if column < left_width { column } else { column - left_width + keys };
+        if column < keys {
+            Found::Changed(column)
+        } else if (column < left_width) == changed_is_left {
+            changed_columns.push(own);
+            Found::Changed(changed_columns.len() - 1)
+        } else {
+            probed_columns.push(own);
+            Found::Probed(probed_columns.len() - 1)
+        }
+    };
+    let layout: Vec<Option<Found>> = (0..needed.len()).map(|column| needed[column].then(|| find(column))).collect();
+    let others = others.project(probed_columns);
+    let probe = move |changes: trace::Result<Updates>| -> Result<Pieces> {
+        let changes = changes?;
+        let matches = probed.probe(&changes.columns[..keys], changes.len(), others.clone())?;
+        let layout = layout.clone();
+        // The empty piece lets the caller stop even where nothing matches.
+        let pause = Piece::new(Vec::new(), changes.times.clone(), Vec::new().into());
+        Ok(Box::new(matches.map(move |matches| pair(&changes, matches?, &layout)).chain([Ok(pause)])))
+    };
+    let changes = changed.read(changes.project(changed_columns));
+    Box::new(changes.flat_map(move |changes| probe(changes).unwrap_or_else(|fault| Box::new(iter::once(Err(fault))))))
+}
+
+fn pair(changes: &Updates, Matches { probes, updates: others }: Matches, layout: &[Option<Found>]) -> Result<Piece> {
+    let rows = probes.values();
+    let mut overflowed = false;
+    let product = |(&row, other): (&u32, &i64)| {
+        let (product, overflow) = changes.diffs[row as usize].overflowing_mul(*other);
+        overflowed |= overflow;
+        product
+    };
+    let diffs: Vec<i64> = rows.iter().zip(others.diffs.iter()).map(product).collect();
+    if overflowed {
+        return Err(trace::Error::Overflow.into());
+    }
+    let times = match (&changes.times, &others.times) {
+        (Times::One(own), Times::One(other)) => Times::One(*own.max(other)),
+        (own, other) => {
+            Times::Each((0..rows.len()).map(|at| own.get(rows[at] as usize).max(other.get(at)).0).collect())
+        }
+    };
+    let column = |found: Found| match found {
+        Found::Changed(column) => Deferred { values: changes.columns[column].clone(), rows: Some(rows.clone()) },
+        Found::Probed(column) => Deferred { values: others.columns[column].clone(), rows: None },
+    };
+    Ok(Piece::new(layout.iter().map(|found| found.map(column)).collect(), times, diffs.into()))
+}

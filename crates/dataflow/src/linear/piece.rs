@@ -1,0 +1,129 @@
+//! Some thousands of updates on their way through a branch.
+//!
+//! Filters and joins only note which rows a column has. Its values are gathered when a step first
+//! reads them, so a column is never built for rows that a filter drops.
+
+use arrow::array::{Array, ArrayRef, BooleanArray, UInt32Array};
+use arrow::buffer::ScalarBuffer;
+use arrow::compute::take;
+use trace::{Column, Times, Updates};
+
+use crate::fault::{Fault, Result};
+
+pub(crate) struct Piece {
+    /// `None` where nothing reads the column.
+    columns: Vec<Option<Deferred>>,
+    /// The times and counts, with no columns.
+    counts: Updates,
+}
+
+/// The values at `rows`, or all of them.
+#[derive(Clone)]
+pub(super) struct Deferred {
+    pub values: ArrayRef,
+    pub rows: Option<ScalarBuffer<u32>>,
+}
+
+impl Deferred {
+    fn gather(&mut self) -> Result<ArrayRef> {
+        if let Some(rows) = self.rows.take() {
+            self.values = take(&self.values, &UInt32Array::new(rows, None), None)?;
+        }
+        Ok(self.values.clone())
+    }
+}
+
+impl Piece {
+    pub(super) fn new(columns: Vec<Option<Deferred>>, times: Times, diffs: ScalarBuffer<i64>) -> Piece {
+        Piece { columns, counts: Updates::new(Vec::new(), times, diffs) }
+    }
+
+    /// A piece whose `needed` columns are those of `updates`, in order.
+    pub fn sparse(updates: Updates, needed: &[bool]) -> Piece {
+        let mut present = updates.columns.into_iter().map(|values| Deferred { values, rows: None });
+        let columns = needed.iter().map(|&needed| if needed { present.next() } else { None });
+        Piece::new(columns.collect(), updates.times, updates.diffs)
+    }
+
+    pub fn len(&self) -> usize {
+        self.counts.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.counts.is_empty()
+    }
+
+    pub(super) fn column(&mut self, index: usize) -> Result<ArrayRef> {
+        let column = self.columns.get_mut(index).and_then(Option::as_mut);
+        column.ok_or_else(|| Fault(format!("a flow reads its column {index}, which was not kept")))?.gather()
+    }
+
+    /// Adds a column, and returns its position.
+    pub(super) fn append(&mut self, values: ArrayRef) -> usize {
+        self.columns.push(Some(Deferred { values, rows: None }));
+        self.columns.len() - 1
+    }
+
+    pub(super) fn project(&mut self, columns: &[Option<usize>]) {
+        self.columns = columns.iter().map(|&column| self.columns[column?].clone()).collect();
+    }
+
+    pub(super) fn negate(&mut self) -> Result<()> {
+        self.counts = self.counts.negate()?;
+        Ok(())
+    }
+
+    /// Keeps the rows for which `keep` is true, and not NULL.
+    pub(super) fn filter(&mut self, keep: &BooleanArray) {
+        let keep = keep.nulls().map_or_else(|| keep.values().clone(), |nulls| keep.values() & nulls.inner());
+        let count = keep.count_set_bits();
+        if count < self.len() {
+            let mut rows = Vec::with_capacity(count);
+            rows.extend(keep.set_indices_u32());
+            *self = self.select(rows.into());
+        }
+    }
+
+    /// The given rows. Columns that shared a list of rows still do.
+    pub(super) fn select(&self, rows: ScalarBuffer<u32>) -> Piece {
+        let mut composed: Vec<(&ScalarBuffer<u32>, ScalarBuffer<u32>)> = Vec::new();
+        let mut columns = Vec::with_capacity(self.columns.len());
+        for column in &self.columns {
+            columns.push(column.as_ref().map(|column| {
+                let rows = column.rows.as_ref().map_or_else(
+                    || rows.clone(),
+                    |earlier| {
+                        let known = composed.iter().position(|(from, _)| from.ptr_eq(earlier)).unwrap_or_else(|| {
+                            composed.push((earlier, pick(earlier, &rows)));
+                            composed.len() - 1
+                        });
+                        composed[known].1.clone()
+                    },
+                );
+                Deferred { values: column.values.clone(), rows: Some(rows) }
+            }));
+        }
+        let times = match &self.counts.times {
+            Times::One(time) => Times::One(*time),
+            Times::Each(times) => Times::Each(pick(times, &rows)),
+        };
+        Piece::new(columns, times, pick(&self.counts.diffs, &rows))
+    }
+
+    /// The columns that were kept, gathered.
+    pub(super) fn into_updates(self) -> Result<Updates> {
+        let columns = self.columns.into_iter().flatten().map(|mut column| column.gather());
+        Ok(Updates { columns: columns.collect::<Result<_>>()?, ..self.counts })
+    }
+}
+
+fn pick<T: arrow::datatypes::ArrowNativeType>(values: &[T], rows: &[u32]) -> ScalarBuffer<T> {
+    rows.iter().map(|&row| values[row as usize]).collect::<Vec<T>>().into()
+}
+
+/// A hash of each row's values that is the same on every worker. Columns of types that can't be
+/// stored are left out of it.
+pub(crate) fn hash_rows(columns: &[ArrayRef], rows: usize) -> Result<Vec<u64>> {
+    let columns: Vec<_> = columns.iter().filter(|column| Column::supports(column.data_type())).cloned().collect();
+    Ok(trace::hash_rows(&columns, rows)?)
+}

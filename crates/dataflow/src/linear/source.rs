@@ -1,0 +1,95 @@
+//! The leaves of flows, each read as a stream of bounded pieces that owns what it reads.
+
+use std::iter;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray, BooleanArray, Int32Array, Int64Array, RecordBatch};
+use arrow::datatypes::Int64Type;
+use trace::{Read, Snapshot, Time, Times, Updates};
+
+use super::join;
+use super::piece::Piece;
+use crate::fault::Result;
+use crate::plan::ArrangementId;
+use crate::schedule::{BUCKETS, KEY_COLUMNS, SLOT_MS};
+use crate::shards::{Part, Shelf};
+use crate::span::Span;
+
+/// Over a longer gap between ticks, a schedule is scanned instead of probed.
+const MOST_PROBED_SLOTS: i64 = 256;
+
+/// A piece may be empty: it stands for work that gave nothing.
+pub(crate) type Pieces = Box<dyn Iterator<Item = Result<Piece>> + Send>;
+
+pub(crate) enum Source {
+    Get(ArrangementId),
+    Join(ArrangementId, ArrangementId),
+    Due(ArrangementId),
+    Constant(RecordBatch),
+}
+
+impl Source {
+    /// This worker's share of the source's updates in `span`. Constants are the `first_worker`'s.
+    pub fn read(&self, needed: &[bool], span: Span, shelf: &Shelf, first_worker: bool) -> Result<Pieces> {
+        let rows = |id: &ArrangementId| shelf.snapshot(*id, Part::ROWS);
+        let columns: Vec<usize> = (0..needed.len()).filter(|&column| needed[column]).collect();
+        let needed = needed.to_vec();
+        Ok(match self {
+            Source::Get(id) => {
+                let changes = rows(id)?.read(span.changes().project(columns));
+                Box::new(changes.map(move |updates| Ok(Piece::sparse(updates?, &needed))))
+            }
+            Source::Join(left, right) => join::changes(rows(left)?, rows(right)?, &needed, span),
+            Source::Due(schedule) => {
+                Box::new(due(&rows(schedule)?, &columns, span)?.map(move |due| Ok(Piece::sparse(due?, &needed))))
+            }
+            Source::Constant(rows) if first_worker && span.lower.is_none() => {
+                let columns = rows.project(&columns)?.columns().to_vec();
+                let updates = Updates::new(columns, span.floor, vec![1; rows.num_rows()]);
+                Box::new(iter::once(Ok(Piece::sparse(updates, &needed))))
+            }
+            Source::Constant(_) => Box::new(iter::empty()),
+        })
+    }
+}
+
+/// A schedule's new entries that are due by the span's end, and its old ones that fall due within it.
+fn due(schedule: &Snapshot, columns: &[usize], span: Span) -> Result<impl Iterator<Item = Result<Updates>> + use<>> {
+    let columns: Vec<usize> = iter::once(0).chain(columns.iter().map(|c| c + 1)).map(|c| c + KEY_COLUMNS).collect();
+    let new = schedule.read(span.changes().project(columns.clone())).map(move |new| fire(new?, None, span));
+    let old = span.before().map(|before| falling_due(schedule, before.project(columns), span.upper)).transpose()?;
+    Ok(new.chain(old.into_iter().flatten().map(move |old| fire(old?, span.lower, span))))
+}
+
+type Entries = Box<dyn Iterator<Item = trace::Result<Updates>> + Send>;
+
+/// At least the entries that `before` reads which fall due between its time and `upper`.
+fn falling_due(schedule: &Snapshot, before: Read, upper: Time) -> Result<Entries> {
+    let slots = milliseconds(before.through) / SLOT_MS..milliseconds(upper) / SLOT_MS + 1;
+    if slots.end - slots.start > MOST_PROBED_SLOTS {
+        return Ok(Box::new(schedule.read(before)));
+    }
+    let keys = slots.flat_map(|slot| (0..BUCKETS).map(move |bucket| (slot, bucket.cast_signed())));
+    let (slots, buckets): (Vec<i64>, Vec<i32>) = keys.unzip();
+    let rows = slots.len();
+    let keys: [ArrayRef; 2] = [Arc::new(Int64Array::from(slots)), Arc::new(Int32Array::from(buckets))];
+    Ok(Box::new(schedule.probe(&keys, rows, before)?.map(|matches| Ok(matches?.updates))))
+}
+
+/// Keeps the entries due in `(after, span.upper]`, at the time they take effect, less their first column.
+fn fire(mut entries: Updates, after: Option<Time>, span: Span) -> Result<Updates> {
+    let due = entries.columns.remove(0);
+    let due = due.as_primitive::<Int64Type>();
+    let (after, upper) = (after.map(milliseconds), milliseconds(span.upper));
+    entries.times = if span.is_instant() {
+        Times::One(span.upper)
+    } else {
+        let time = |(row, &due): (usize, &i64)| entries.times.get(row).0.max(due.max(0).cast_unsigned());
+        Times::Each(due.values().iter().enumerate().map(time).collect())
+    };
+    Ok(entries.filter(&BooleanArray::from_unary(due, |due| after < Some(due) && due <= upper))?)
+}
+
+fn milliseconds(time: Time) -> i64 {
+    i64::try_from(time.0).unwrap_or(i64::MAX)
+}

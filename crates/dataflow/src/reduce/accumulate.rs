@@ -1,0 +1,278 @@
+//! Keeps each key's count and sums.
+//!
+//! A key's totals are its output row wherever they can be read back from it, so most views have no
+//! other state. The rest are kept exactly in the state spine: sums of floats, sums that don't fit their
+//! type, and what negative rows leave behind.
+
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, BinaryArray, BooleanArray, PrimitiveArray, UInt32Array};
+use arrow::buffer::{BooleanBuffer, NullBuffer};
+use arrow::datatypes::{
+    ArrowPrimitiveType, DataType, Decimal128Type, Decimal256Type, DecimalType, Float64Type, Int64Type,
+};
+use trace::{Column, Schema, Snapshot, Time, Times, Updates};
+
+use super::Reduced;
+use super::exact::Exact;
+use super::keys::{Groups, take_all};
+use crate::fault::{Fault, Result};
+use crate::reader::error_rows;
+use crate::span::Span;
+
+/// What one total adds up. Positions count the input's value columns.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Term {
+    Rows,
+    Values(usize),
+    /// The rows in which the column is not NULL.
+    Present(usize),
+}
+
+/// One of an accumulating reducer's value columns.
+pub(super) struct Total {
+    pub term: Term,
+    /// The type in which partial sums are exchanged: `Int64`, `Decimal128`, or `Binary` for any size.
+    pub partial: DataType,
+    output: Column,
+}
+
+/// The shape of an accumulating reducer.
+pub(crate) struct Sums {
+    pub(super) totals: Vec<Total>,
+    /// The key, then a partial sum for each total.
+    pub partials: Schema,
+    /// The key, then each total's exact bytes, then whether the key's row is withheld for overflow.
+    pub state: Schema,
+}
+
+/// The distinct times at which each key changes, in order of key and time.
+struct Moments {
+    /// Each update's moment.
+    of_update: Vec<u32>,
+    /// Each key's first moment.
+    of_key: Vec<u32>,
+    /// An update with each moment's key.
+    updates: Vec<u32>,
+    times: Vec<Time>,
+    /// The moments that the same key's next one follows.
+    superseded: Vec<u32>,
+}
+
+impl Sums {
+    pub fn new(input_values: &[Column], output: &Schema) -> Result<Sums> {
+        let mut terms = vec![(Term::Rows, DataType::Int64)];
+        for (index, column) in input_values.iter().enumerate() {
+            let partial = match column.data_type {
+                DataType::Int16 | DataType::Int32 => DataType::Int64,
+                DataType::Int64 | DataType::Decimal128(..) => DataType::Decimal128(38, 0),
+                _ => DataType::Binary,
+            };
+            terms.push((Term::Values(index), partial));
+            terms.extend(column.nullable.then_some((Term::Present(index), DataType::Int64)));
+        }
+        let total = |((term, partial), output): (_, &Column)| Total { term, partial, output: output.clone() };
+        let totals: Vec<Total> = terms.into_iter().zip(output.value()).map(total).collect();
+        let schema = |types: Vec<DataType>| {
+            Schema::new(output.key().to_vec(), types.into_iter().map(|each| Column::new(each, false)).collect())
+        };
+        let partials = schema(totals.iter().map(|total| total.partial.clone()).collect())?;
+        let state = schema(totals.iter().map(|_| DataType::Binary).chain([DataType::Boolean]).collect())?;
+        Ok(Sums { totals, partials, state })
+    }
+
+    /// Adds partial sums to their keys' totals: retracts what each key had, and inserts what it has.
+    pub(super) fn add(&self, partials: &Groups, rows: &Snapshot, state: &Snapshot, span: Span) -> Result<Reduced> {
+        let mut reduced = Reduced::default();
+        if partials.ranges.is_empty() {
+            return Ok(reduced);
+        }
+        let moments = Moments::of(partials);
+        let mut totals = vec![vec![Exact::default(); moments.times.len()]; self.totals.len()];
+        add_columns(&mut totals, partials.values(), &moments.of_update, &partials.updates.diffs)?;
+        if let Some(before) = span.before() {
+            let keys = partials.keys()?;
+            let mut counted = vec![false; partials.ranges.len()];
+            for (spine, retractions) in [(state, &mut reduced.state), (rows, &mut reduced.rows)] {
+                for found in spine.probe(&keys, counted.len(), before.clone())? {
+                    let found = found?;
+                    let found_keys = found.probes.values().iter().map(|&key| key as usize);
+                    let at: Vec<u32> = found_keys.clone().map(|key| moments.of_key[key]).collect();
+                    let once = found_keys.map(|key| i64::from(!std::mem::replace(&mut counted[key], true)));
+                    add_columns(&mut totals, &found.updates.columns[keys.len()..], &at, &Vec::from_iter(once))?;
+                    retractions.push(Updates { times: moments.times_of(&at, span), ..found.updates.negate()? });
+                }
+            }
+        }
+        for total in &mut totals {
+            for &moment in &moments.superseded {
+                let (earlier, later) = total.split_at_mut(moment as usize + 1);
+                later[0].add(&earlier[moment as usize], 1);
+            }
+        }
+        self.emit(&totals, partials, &moments, span, &mut reduced)?;
+        Ok(reduced)
+    }
+
+    fn emit(
+        &self,
+        totals: &[Vec<Exact>],
+        groups: &Groups,
+        moments: &Moments,
+        span: Span,
+        out: &mut Reduced,
+    ) -> Result<()> {
+        let count = moments.times.len();
+        let (mut fits, mut readable) = (vec![true; count], vec![true; count]);
+        let mut columns = take_all(&groups.updates.columns[..groups.key_columns], &moments.updates.clone().into())?;
+        for (index, (total, sums)) in self.totals.iter().zip(totals).enumerate() {
+            let present = total.output.nullable.then(|| {
+                let present = BooleanBuffer::collect_bool(count, |at| totals[index + 1][at].is_positive());
+                (0..count).for_each(|at| readable[at] &= present.value(at) || sums[at].is_zero());
+                NullBuffer::new(present)
+            });
+            columns.push(render(sums, &total.output.data_type, present, &mut fits));
+            if total.output.data_type == DataType::Float64 {
+                readable.fill(false);
+            }
+        }
+        let positive = |at: usize| totals[0][at].is_positive();
+        let shown = |at: usize| positive(at) && fits[at];
+        let rows = Updates::new(columns, moments.times_of(&Vec::from_iter(0..count as u32), span), vec![1; count]);
+        moments.keep(
+            &rows,
+            &BooleanArray::new(BooleanBuffer::collect_bool(count, shown), None),
+            span,
+            &mut out.rows,
+        )?;
+
+        let needs_state = |at: usize| !(shown(at) && readable[at]) && totals.iter().any(|sums| !sums[at].is_zero());
+        let kept = BooleanArray::new(BooleanBuffer::collect_bool(count, needs_state), None);
+        if kept.true_count() > 0 {
+            let mut columns = rows.columns[..groups.key_columns].to_vec();
+            for sums in totals {
+                let bytes = (0..count).map(|at| if kept.value(at) { sums[at].encode() } else { Vec::new() });
+                columns.push(Arc::new(BinaryArray::from_iter_values(bytes)));
+            }
+            let overflowed = BooleanBuffer::collect_bool(count, |at| positive(at) && !fits[at]);
+            columns.push(Arc::new(BooleanArray::new(overflowed, None)));
+            moments.keep(&Updates { columns, ..rows }, &kept, span, &mut out.state)?;
+        }
+        Ok(())
+    }
+}
+
+impl Moments {
+    fn of(groups: &Groups) -> Moments {
+        let mut moments = Moments {
+            of_update: vec![0; groups.updates.len()],
+            of_key: Vec::with_capacity(groups.ranges.len()),
+            updates: Vec::with_capacity(groups.ranges.len()),
+            times: Vec::with_capacity(groups.ranges.len()),
+            superseded: Vec::new(),
+        };
+        let mut times = Vec::new();
+        for range in &groups.ranges {
+            let first = moments.times.len() as u32;
+            moments.of_key.push(first);
+            if let Times::One(time) = groups.updates.times {
+                moments.times.push(time);
+                moments.updates.push(range.start as u32);
+                range.clone().for_each(|update| moments.of_update[update] = first);
+                continue;
+            }
+            times.clear();
+            times.extend(range.clone().map(|update| groups.updates.times.get(update)));
+            times.sort_unstable();
+            times.dedup();
+            for update in range.clone() {
+                let time = groups.updates.times.get(update);
+                moments.of_update[update] = first + times.partition_point(|&earlier| earlier < time) as u32;
+            }
+            moments.superseded.extend((first..).take(times.len() - 1));
+            moments.times.extend(&times);
+            moments.updates.resize(moments.times.len(), range.start as u32);
+        }
+        moments
+    }
+
+    fn times_of(&self, moments: &[u32], span: Span) -> Times {
+        if span.is_instant() {
+            return Times::One(span.upper);
+        }
+        Times::Each(moments.iter().map(|&moment| self.times[moment as usize].0).collect())
+    }
+
+    /// Inserts the `kept` ones of a row for each moment, and retracts each at its key's next moment.
+    fn keep(&self, rows: &Updates, kept: &BooleanArray, span: Span, out: &mut Vec<Updates>) -> Result<()> {
+        out.push(rows.filter(kept)?);
+        let ended: Vec<u32> = self.superseded.iter().copied().filter(|&moment| kept.value(moment as usize)).collect();
+        if !ended.is_empty() {
+            let times = self.times_of(&Vec::from_iter(ended.iter().map(|moment| moment + 1)), span);
+            out.push(Updates { times, ..rows.take(&UInt32Array::from(ended))?.negate()? });
+        }
+        Ok(())
+    }
+}
+
+fn add_columns(totals: &mut [Vec<Exact>], columns: &[ArrayRef], at: &[u32], times: &[i64]) -> Result<()> {
+    totals.iter_mut().zip(columns).try_for_each(|(sums, column)| add_column(sums, column, at, times))
+}
+
+/// Adds each value that is not NULL, `times` over, to the sum `at` its row.
+pub(super) fn add_column(sums: &mut [Exact], column: &dyn Array, at: &[u32], times: &[i64]) -> Result<()> {
+    let terms = (0..column.len()).zip(at.iter().map(|&at| at as usize)).zip(times.iter().copied());
+    let nulls = column.nulls();
+    let mut terms = terms.filter(|((row, _), _)| nulls.is_none_or(|nulls| nulls.is_valid(*row)));
+    if let Some(values) = column.as_primitive_opt::<Int64Type>() {
+        terms.for_each(|((row, at), times)| sums[at].add_integer(values.value(row).into(), times));
+    } else if let Some(values) = column.as_primitive_opt::<Decimal128Type>() {
+        terms.for_each(|((row, at), times)| sums[at].add_integer(values.value(row), times));
+    } else if let Some(values) = column.as_primitive_opt::<Decimal256Type>() {
+        terms.for_each(|((row, at), times)| sums[at].add_wide(values.value(row), times));
+    } else if let Some(values) = column.as_primitive_opt::<Float64Type>() {
+        terms.for_each(|((row, at), times)| sums[at].add_float(values.value(row), times));
+    } else if let Some(values) = column.as_binary_opt::<i32>() {
+        terms
+            .try_for_each(|((row, at), times)| Exact::decode(values.value(row)).map(|sum| sums[at].add(&sum, times)))?;
+    } else {
+        return Err(Fault(format!("{} can't be summed", column.data_type())));
+    }
+    Ok(())
+}
+
+/// The sums as a column of `output`. Clears `fits` where one that is not NULL is out of range.
+fn render(sums: &[Exact], output: &DataType, present: Option<NullBuffer>, fits: &mut [bool]) -> ArrayRef {
+    fn column<T: ArrowPrimitiveType>(
+        (sums, output, present, fits): (&[Exact], &DataType, Option<NullBuffer>, &mut [bool]),
+        convert: impl Fn(&Exact) -> Option<T::Native>,
+    ) -> ArrayRef {
+        let value = |(at, sum)| {
+            convert(sum).unwrap_or_else(|| {
+                fits[at] &= present.as_ref().is_some_and(|present| present.is_null(at));
+                T::Native::default()
+            })
+        };
+        let values: Vec<T::Native> = sums.iter().enumerate().map(value).collect();
+        Arc::new(PrimitiveArray::<T>::new(values.into(), present).with_data_type(output.clone()))
+    }
+    let all = (sums, output, present, fits);
+    match *output {
+        DataType::Float64 => column::<Float64Type>(all, Exact::to_f64),
+        DataType::Decimal128(digits, _) => column::<Decimal128Type>(all, |sum| {
+            sum.to_i128().filter(|&sum| Decimal128Type::is_valid_decimal_precision(sum, digits))
+        }),
+        DataType::Decimal256(digits, _) => column::<Decimal256Type>(all, |sum| {
+            sum.to_i256().filter(|&sum| Decimal256Type::is_valid_decimal_precision(sum, digits))
+        }),
+        _ => column::<Int64Type>(all, |sum| sum.to_i128()?.try_into().ok()),
+    }
+}
+
+/// An error row for each of the state's updates whose key is withheld for overflow.
+pub(crate) fn overflow_errors(mut state: Updates, key_columns: usize) -> Result<Updates> {
+    let overflowed = state.columns.pop().ok_or_else(|| Fault("a reducer's state has no columns".into()))?;
+    state.columns.truncate(key_columns);
+    let keys = state.filter(overflowed.as_boolean())?;
+    error_rows(&keys, vec!["numeric overflow: a count or a sum is out of range for its type".to_owned(); keys.len()])
+}

@@ -1,0 +1,204 @@
+//! Numbers whose sums never round or wrap, and so don't depend on the order of their terms.
+
+use arrow::datatypes::i256;
+use num_bigint::{BigInt, Sign};
+
+use crate::fault::{Fault, Result};
+
+/// Beyond any exponent that sums of floats and integers reach.
+const EXPONENT_LIMIT: u32 = 4096;
+
+/// An exact sum. It stays a machine integer for as long as it can.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Exact {
+    small: i128,
+    /// Added to `small`.
+    large: Option<Box<Large>>,
+}
+
+/// `mantissa` × 2^`exponent`, with the counts of NaN, +∞ and -∞, which no sum could give back.
+#[derive(Clone, Debug, Default)]
+struct Large {
+    mantissa: BigInt,
+    exponent: i32,
+    special: [i128; 3],
+}
+
+impl Large {
+    fn add(&mut self, other: &Large, times: i64) {
+        let lowest = match self.mantissa.sign() {
+            _ if other.mantissa.sign() == Sign::NoSign => self.exponent,
+            Sign::NoSign => other.exponent,
+            _ => self.exponent.min(other.exponent),
+        };
+        self.mantissa <<= self.exponent.abs_diff(lowest);
+        self.mantissa += (&other.mantissa * times) << other.exponent.abs_diff(lowest);
+        self.exponent = lowest;
+        for (own, other) in self.special.iter_mut().zip(other.special) {
+            *own = own.wrapping_add(other.wrapping_mul(times.into()));
+        }
+    }
+}
+
+impl Exact {
+    #[inline]
+    pub fn add_integer(&mut self, value: i128, times: i64) {
+        let term = if times == 1 { Some(value) } else { value.checked_mul(times.into()) };
+        match term.and_then(|term| self.small.checked_add(term)) {
+            Some(sum) => self.small = sum,
+            None => self.add_large(&Large { mantissa: value.into(), ..Large::default() }, times),
+        }
+    }
+
+    pub fn add_wide(&mut self, value: i256, times: i64) {
+        match value.to_i128() {
+            Some(value) => self.add_integer(value, times),
+            None => {
+                let mantissa = BigInt::from_signed_bytes_le(&value.to_le_bytes());
+                self.add_large(&Large { mantissa, ..Large::default() }, times);
+            }
+        }
+    }
+
+    pub fn add_float(&mut self, value: f64, times: i64) {
+        let mut term = Large::default();
+        if value.is_finite() {
+            let (biased, fraction) = ((value.to_bits() >> 52) as i32 & 0x7ff, value.to_bits() & ((1 << 52) - 1));
+            let magnitude = (fraction | u64::from(biased > 0) << 52).cast_signed();
+            term.mantissa = BigInt::from(if value < 0.0 { -magnitude } else { magnitude });
+            term.exponent = biased.max(1) - 1075;
+        } else {
+            term.special = [value.is_nan(), value > 0.0, value < 0.0].map(i128::from);
+        }
+        self.add_large(&term, times);
+    }
+
+    pub fn add(&mut self, other: &Exact, times: i64) {
+        self.add_integer(other.small, times);
+        if let Some(large) = &other.large {
+            self.add_large(large, times);
+        }
+    }
+
+    #[cold]
+    fn add_large(&mut self, term: &Large, times: i64) {
+        self.large.get_or_insert_default().add(term, times);
+    }
+
+    /// The whole sum, with an odd or zero mantissa.
+    fn normal(&self) -> Large {
+        let mut sum = self.large.as_deref().cloned().unwrap_or_default();
+        sum.add(&Large { mantissa: self.small.into(), ..Large::default() }, 1);
+        match sum.mantissa.trailing_zeros() {
+            Some(zeros) => (sum.mantissa, sum.exponent) = (sum.mantissa >> zeros, sum.exponent + zeros as i32),
+            None => sum.exponent = 0,
+        }
+        sum
+    }
+
+    #[inline]
+    pub fn is_zero(&self) -> bool {
+        if self.large.is_none() {
+            return self.small == 0;
+        }
+        let sum = self.normal();
+        sum.mantissa.sign() == Sign::NoSign && sum.special == [0; 3]
+    }
+
+    #[inline]
+    pub fn is_positive(&self) -> bool {
+        if self.large.is_none() { self.small > 0 } else { self.normal().mantissa.sign() == Sign::Plus }
+    }
+
+    /// The sum of integers, if it fits.
+    #[inline]
+    pub fn to_i128(&self) -> Option<i128> {
+        if self.large.is_none() { Some(self.small) } else { self.to_i256()?.to_i128() }
+    }
+
+    pub fn to_i256(&self) -> Option<i256> {
+        let sum = self.normal();
+        let whole = sum.mantissa << u32::try_from(sum.exponent).ok()?;
+        let mut bytes = [if whole.sign() == Sign::Minus { 0xff } else { 0 }; 32];
+        let own = whole.to_signed_bytes_le();
+        bytes.get_mut(..own.len())?.copy_from_slice(&own);
+        Some(i256::from_le_bytes(bytes))
+    }
+
+    /// The nearest float, unless finite terms add up to more than any.
+    pub fn to_f64(&self) -> Option<f64> {
+        let sum = self.normal();
+        match sum.special.map(|count| count > 0) {
+            [true, ..] | [_, true, true] => return Some(f64::NAN),
+            [_, true, _] => return Some(f64::INFINITY),
+            [_, _, true] => return Some(f64::NEG_INFINITY),
+            _ => {}
+        }
+        // The mantissa is odd, so setting the last bit kept stands for all dropped bits in rounding.
+        let dropped = sum.mantissa.bits().saturating_sub(64);
+        let leading = u64::try_from(sum.mantissa.magnitude() >> dropped).ok()? | u64::from(dropped > 0);
+        let exponent = (sum.exponent + dropped as i32).clamp(-2000, 2000);
+        let power = |exponent: i32| f64::from_bits(u64::from((exponent + 1023).unsigned_abs()) << 52);
+        let magnitude = leading as f64 * power(exponent / 2) * power(exponent - exponent / 2);
+        magnitude.is_finite().then_some(if sum.mantissa.sign() == Sign::Minus { -magnitude } else { magnitude })
+    }
+
+    /// Equal sums have equal bytes.
+    pub fn encode(&self) -> Vec<u8> {
+        let sum = self.normal();
+        postcard::to_stdvec(&(sum.mantissa.to_signed_bytes_le(), sum.exponent, sum.special))
+            .expect("bytes and integers serialise")
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Exact> {
+        match postcard::from_bytes::<(&[u8], i32, [i128; 3])>(bytes) {
+            Ok((mantissa, exponent, special)) if exponent.unsigned_abs() <= EXPONENT_LIMIT => {
+                let large = Large { mantissa: BigInt::from_signed_bytes_le(mantissa), exponent, special };
+                Ok(Exact { small: 0, large: Some(Box::new(large)) })
+            }
+            _ => Err(Fault("a partial sum is damaged".into())),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn sum(terms: &[(f64, i64)]) -> Exact {
+        let mut sum = Exact::default();
+        terms.iter().for_each(|&(value, times)| sum.add_float(value, times));
+        Exact::decode(&sum.encode()).unwrap()
+    }
+
+    proptest! {
+        #[test]
+        fn two_floats_sum_as_the_hardware_rounds_them_whatever_else_came_and_went(
+            first: f64, scale in -1e3..1e3_f64, other in proptest::num::f64::ANY, times in 1..i64::MAX,
+        ) {
+            let second = first * scale;
+            prop_assume!(second.is_finite());
+            let exact = sum(&[(other, times), (first, 1), (second, 1), (other, -times)]);
+            prop_assert_eq!(exact.to_f64(), Some(first + second).filter(|sum| sum.is_finite()));
+        }
+
+        #[test]
+        fn an_integer_sum_that_passes_128_bits_comes_back(value: i128, times in 1..i64::MAX, rest: i64) {
+            let mut sum = Exact::default();
+            sum.add_integer(value, times);
+            prop_assert_eq!(sum.to_i256(), i256::from_i128(value).checked_mul(times.into()));
+            sum.add_integer(rest.into(), 1);
+            sum.add_integer(value, -times);
+            prop_assert_eq!(sum.to_i128(), Some(rest.into()));
+        }
+    }
+
+    #[test]
+    fn opposite_infinities_sum_to_nan_until_one_is_retracted() {
+        let both = [(f64::INFINITY, 1), (f64::NEG_INFINITY, 1), (f64::INFINITY, -1)];
+        assert!(sum(&both[..2]).to_f64().unwrap().is_nan());
+        assert_eq!(sum(&both).to_f64(), Some(f64::NEG_INFINITY));
+    }
+}

@@ -1,0 +1,51 @@
+//! Resolves a tick's writes to an upsert table into plain signed updates.
+//!
+//! Each write carries its producer's name and its position to the key's owner. The greatest wins, so
+//! the outcome does not depend on which worker admitted what, or on the order of arrival.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray, StringArray, UInt32Array, UInt64Array};
+use arrow::datatypes::{DataType, UInt64Type};
+use trace::{Column, Schema, Snapshot, Updates};
+
+use super::Reduced;
+use super::keys::Groups;
+use crate::fault::Result;
+use crate::span::Span;
+
+/// The table's columns, then the producer and the position. A deletion's values may be NULL.
+pub(crate) fn ordered_schema(table: &Schema) -> Result<Schema> {
+    let values = table.value().iter().map(|column| Column::new(column.data_type.clone(), true));
+    let order = [Column::new(DataType::Utf8, false), Column::new(DataType::UInt64, false)];
+    Ok(Schema::new(table.key().to_vec(), values.chain(order).collect())?)
+}
+
+/// `writes` in the columns of [`ordered_schema`].
+pub(crate) fn ordered_writes(mut writes: Updates, producer: &str, first_ordinal: u64) -> Updates {
+    let ordinals = (0..writes.len() as u64).map(|row| first_ordinal.saturating_add(row));
+    let order: [ArrayRef; 2] = [
+        Arc::new(StringArray::new_repeated(producer, writes.len())),
+        Arc::new(UInt64Array::from_iter_values(ordinals)),
+    ];
+    writes.columns.extend(order);
+    writes
+}
+
+/// Retracts each written key's row, and inserts its last write unless that deletes.
+pub(super) fn resolve(writes: &Groups, table: &Snapshot, span: Span) -> Result<Reduced> {
+    let mut reduced = Reduced::default();
+    let ([row @ .., producers, ordinals], Some(before)) = (&writes.updates.columns[..], span.before()) else {
+        return Ok(reduced);
+    };
+    for replaced in table.probe(&writes.keys()?, writes.ranges.len(), before)? {
+        reduced.rows.push(Updates { times: span.upper.into(), ..replaced?.updates.negate()? });
+    }
+    let (producers, ordinals) = (producers.as_string::<i32>(), ordinals.as_primitive::<UInt64Type>());
+    let order = |&write: &usize| (producers.value(write), ordinals.value(write));
+    let last = writes.ranges.iter().filter_map(|writes| writes.clone().max_by_key(order));
+    let inserted = last.filter(|&write| writes.updates.diffs[write] > 0).map(|write| write as u32);
+    let inserted = UInt32Array::from_iter_values(inserted);
+    reduced.rows.push(Updates::new(super::keys::take_all(row, &inserted)?, span.upper, vec![1; inserted.len()]));
+    Ok(reduced)
+}

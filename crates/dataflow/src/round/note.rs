@@ -1,0 +1,71 @@
+//! What each worker says at the end of a stage, and all workers know by the start of the next.
+//!
+//! Merging is commutative, associative and idempotent. So every worker ends with the same note, by
+//! whatever paths the others' reached it, and can decide on it with no coordinator.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use trace::{PlaceSet, Time};
+
+use crate::fault::{Fault, Result};
+use crate::plan::ArrangementId;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Note {
+    /// Arrangements for which some worker sent updates.
+    pub changed: BTreeSet<ArrangementId>,
+    /// Arrangements that some worker can't advance in this round.
+    pub left: BTreeSet<ArrangementId>,
+    /// For each arrangement being built, the latest time before which some worker merged its history.
+    pub floors: BTreeMap<ArrangementId, Time>,
+    /// A tick's first stage: the views that have had a fault.
+    pub faults: BTreeMap<ArrangementId, String>,
+    /// A tick's first stage: whether some worker is still in a background round.
+    pub in_background: bool,
+    /// A tick's first stage: the most input that one worker admitted.
+    pub input_updates: usize,
+    /// A rebuild's first stage: the places whose owners lack their derived arrangements.
+    pub missing: PlaceSet,
+    /// A rebuild's first stage: the earliest history that some worker keeps or wants.
+    pub kept_since: BTreeMap<ArrangementId, Time>,
+}
+
+impl Note {
+    pub fn merge(&mut self, other: Note) {
+        self.changed.extend(other.changed);
+        self.left.extend(other.left);
+        merge_by(&mut self.floors, other.floors, Ord::max);
+        merge_by(&mut self.faults, other.faults, Ord::min);
+        self.in_background |= other.in_background;
+        self.input_updates = self.input_updates.max(other.input_updates);
+        self.missing = self.missing.union(&other.missing);
+        merge_by(&mut self.kept_since, other.kept_since, Ord::min);
+    }
+
+    /// A note that says nothing takes no bytes.
+    pub fn encode(&self) -> Bytes {
+        if *self == Note::default() {
+            return Bytes::new();
+        }
+        postcard::to_stdvec(self).expect("sets and numbers serialise").into()
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Note> {
+        if bytes.is_empty() {
+            return Ok(Note::default());
+        }
+        postcard::from_bytes(bytes).map_err(|error| Fault(format!("a peer's note is damaged: {error}")))
+    }
+}
+
+fn merge_by<V>(own: &mut BTreeMap<ArrangementId, V>, other: BTreeMap<ArrangementId, V>, pick: fn(V, V) -> V) {
+    for (id, value) in other {
+        let value = match own.remove(&id) {
+            Some(known) => pick(known, value),
+            None => value,
+        };
+        own.insert(id, value);
+    }
+}

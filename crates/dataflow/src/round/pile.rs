@@ -1,0 +1,61 @@
+//! Merges the batches that a stage brings for one spine into one, in bounded steps.
+//!
+//! A tick's few batches are merged once, at the end. A build's thousands are merged in tiers as they
+//! come, so no merge is wider than [`FAN_IN`] batches a tier.
+
+use trace::{Batch, Fuel, Merge, Schema};
+
+use crate::fault::Result;
+
+const FAN_IN: usize = 32;
+const STEP_FUEL: Fuel = Fuel(100_000);
+
+pub(super) struct Pile {
+    schema: Schema,
+    tiers: Vec<Vec<Batch>>,
+    /// The merge under way, and the tier that its result joins.
+    merging: Option<(Merge, usize)>,
+}
+
+impl Pile {
+    pub fn new(schema: &Schema) -> Pile {
+        Pile { schema: schema.clone(), tiers: Vec::new(), merging: None }
+    }
+
+    pub fn push(&mut self, batch: Batch) {
+        self.add(batch, 0);
+    }
+
+    fn add(&mut self, batch: Batch, tier: usize) {
+        self.tiers.resize(self.tiers.len().max(tier + 1), Vec::new());
+        self.tiers[tier].push(batch);
+    }
+
+    /// Does a step of merging if a tier is full, and says whether it did.
+    pub fn work(&mut self) -> Result<bool> {
+        let merging = self.merging.take().or_else(|| {
+            let full = self.tiers.iter().position(|tier| tier.len() >= FAN_IN)?;
+            Some((Merge::new(&self.schema, std::mem::take(&mut self.tiers[full])), full + 1))
+        });
+        let Some((mut merge, tier)) = merging else { return Ok(false) };
+        if merge.work(STEP_FUEL)? {
+            self.merging = Some((merge, tier));
+        } else {
+            self.add(merge.finish()?, tier);
+        }
+        Ok(true)
+    }
+
+    /// Does a step towards one batch, and gives it once it is there.
+    pub fn close(&mut self) -> Result<Option<Batch>> {
+        if self.work()? {
+            return Ok(None);
+        }
+        let mut batches: Vec<Batch> = self.tiers.drain(..).flatten().collect();
+        if batches.len() <= 1 {
+            return Ok(Some(batches.pop().unwrap_or_else(|| Batch::empty(&self.schema))));
+        }
+        self.merging = Some((Merge::new(&self.schema, batches), 0));
+        Ok(None)
+    }
+}

@@ -1,0 +1,212 @@
+//! One stage's all-to-all: takes batches to the owners of their places, and notes to everyone.
+//!
+//! Each hop holds a bounded number of bytes. A full hop stops the one before it, and the last hop
+//! always takes what comes, so waiting only ever points forward and can't deadlock. A relay merges
+//! what it has when that is enough for a frame, or when no more can come.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use trace::{Batch, PlaceRange, Schema};
+
+use super::note::Note;
+use crate::exchange::{Exchange, Frame, Received, Round, Stream};
+use crate::fault::{Fault, Result};
+use crate::plan::ArrangementId;
+use crate::program::Program;
+use crate::routes::{Routes, WorkerId};
+use crate::shards::Part;
+
+/// A hop with this much waiting for credit takes no more.
+const FULL_HOP_BYTES: usize = 4 << 20;
+/// A relay merges and passes on what it has for one spine once there is this much.
+const RELAYED_UPDATES: usize = 64_000;
+/// Bounds the decoding done in one step.
+const RECEIVED_BYTES_A_STEP: usize = 4 << 20;
+
+/// The spine that a batch is for.
+pub(super) type Target = (ArrangementId, Part);
+
+/// A worker's exchange, and where it sends each place in each hop.
+pub(crate) struct Links {
+    pub me: WorkerId,
+    exchange: Box<dyn Exchange>,
+    next: Vec<Vec<(PlaceRange, WorkerId)>>,
+}
+
+impl Links {
+    pub fn new(routes: &Routes, me: WorkerId, exchange: Box<dyn Exchange>) -> Links {
+        let hop = |hop| routes.redirect(|owner| exchange.next(hop, owner)).ranges().to_vec();
+        Links { me, next: (0..exchange.hops().max(1)).map(hop).collect(), exchange }
+    }
+}
+
+#[derive(Default)]
+struct Hop {
+    /// What came in the hop before, to be merged and cut for this one.
+    relayed: BTreeMap<Target, Vec<Batch>>,
+    waiting: BTreeMap<WorkerId, VecDeque<Frame>>,
+    waiting_bytes: usize,
+    sent_all: bool,
+    received_all: bool,
+}
+
+pub(super) struct Shuffle {
+    round: Round,
+    stage: u16,
+    programs: BTreeMap<ArrangementId, Arc<Program>>,
+    hops: Vec<Hop>,
+    /// This worker's note, with those that have come. It must not be changed after `close`.
+    pub note: Note,
+    closed: bool,
+    /// The batches whose places this worker owns.
+    pub arrived: Vec<(Target, Batch)>,
+}
+
+impl Shuffle {
+    /// A shuffle that carries batches for `programs`.
+    pub fn new(
+        round: Round,
+        stage: u16,
+        programs: BTreeMap<ArrangementId, Arc<Program>>,
+        note: Note,
+        links: &Links,
+    ) -> Shuffle {
+        let hops = links.next.iter().map(|_| Hop::default()).collect();
+        Shuffle { round, stage, programs, hops, note, closed: false, arrived: Vec::new() }
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.hops.iter().all(|hop| hop.waiting_bytes < FULL_HOP_BYTES)
+    }
+
+    pub fn push(&mut self, target: Target, batch: Batch, links: &Links) -> Result<()> {
+        if !batch.is_empty() {
+            self.note.changed.insert(target.0);
+        }
+        self.route(0, target, &batch, links)
+    }
+
+    /// Says that this worker will push no more.
+    pub fn close(&mut self) {
+        self.closed = true;
+    }
+
+    /// Whether everything has been sent and has arrived, and the note is everyone's.
+    pub fn is_done(&self) -> bool {
+        self.hops.iter().all(|hop| hop.sent_all && hop.received_all)
+    }
+
+    /// Sends, receives and relays what it can, and says whether anything moved.
+    pub fn pump(&mut self, links: &mut Links) -> Result<bool> {
+        let (mut moved, mut complete) = (false, self.closed);
+        for index in 0..self.hops.len() {
+            let stream = Stream { round: self.round, stage: self.stage, hop: index as u8 };
+            moved |= self.relay(index, complete, links)?;
+            let hop = &mut self.hops[index];
+            moved |= hop.send(stream, links.exchange.as_mut());
+            complete &= hop.relayed.is_empty();
+            if complete && !hop.sent_all && hop.waiting.is_empty() {
+                links.exchange.finish(stream, self.note.encode());
+                (hop.sent_all, moved) = (true, true);
+            }
+            moved |= self.receive(stream, links)?;
+            complete &= self.hops[index].received_all;
+        }
+        Ok(moved)
+    }
+
+    /// Cuts a batch for the neighbours of a hop.
+    fn route(&mut self, hop: usize, target: Target, batch: &Batch, links: &Links) -> Result<()> {
+        let mut shares = BTreeMap::<WorkerId, Vec<_>>::new();
+        for &(range, next) in &links.next[hop] {
+            let share = batch.slice(range);
+            if !share.is_empty() {
+                shares.entry(next).or_default().push(share);
+            }
+        }
+        for (next, mut slices) in shares {
+            if next != links.me {
+                let chunks = slices.iter().flat_map(Batch::to_bytes).collect();
+                let frame = Frame { arrangement: target.0, part: target.1.0, chunks };
+                self.hops[hop].waiting_bytes += frame.size_bytes();
+                self.hops[hop].waiting.entry(next).or_default().push_back(frame);
+            } else if slices.len() == 1 {
+                self.take_in(hop, target, slices.remove(0));
+            } else {
+                let chunks = slices.iter().flat_map(Batch::chunks).cloned().collect();
+                self.take_in(hop, target, Batch::from_chunks(batch.schema(), chunks)?);
+            }
+        }
+        Ok(())
+    }
+
+    fn take_in(&mut self, hop: usize, target: Target, batch: Batch) {
+        match self.hops.get_mut(hop + 1) {
+            Some(next) => next.relayed.entry(target).or_default().push(batch),
+            None => self.arrived.push((target, batch)),
+        }
+    }
+
+    /// Passes on one spine's batches, if they are enough or `complete`.
+    fn relay(&mut self, hop: usize, complete: bool, links: &Links) -> Result<bool> {
+        let room = self.hops[hop..].iter().all(|hop| hop.waiting_bytes < FULL_HOP_BYTES);
+        let ripe = |_: &Target, batches: &mut Vec<Batch>| room && (complete || is_enough(batches));
+        let Some((target, batches)) = self.hops[hop].relayed.extract_if(.., ripe).next() else { return Ok(false) };
+        // Counts too large to merge go on as they are, for their owner to judge.
+        let merged = (batches.len() > 1).then(|| Batch::merge(batches[0].schema(), &batches).ok()).flatten();
+        for batch in merged.map_or(batches, |merged| vec![merged]) {
+            self.route(hop, target, &batch, links)?;
+        }
+        Ok(true)
+    }
+
+    fn receive(&mut self, stream: Stream, links: &mut Links) -> Result<bool> {
+        let hop = usize::from(stream.hop);
+        let (mut moved, mut received_bytes) = (false, 0);
+        while !self.hops[hop].received_all && received_bytes < RECEIVED_BYTES_A_STEP {
+            if self.hops.get(hop + 1).is_some_and(|next| next.relayed.values().any(|batches| is_enough(batches))) {
+                break;
+            }
+            match links.exchange.receive(stream) {
+                Received::Frame(frame) => {
+                    received_bytes += frame.size_bytes();
+                    let target = (frame.arrangement, Part(frame.part));
+                    let batch = Batch::decode(self.schema(target)?, frame.chunks)?;
+                    self.take_in(hop, target, batch);
+                }
+                Received::Note(note) => self.note.merge(Note::decode(&note)?),
+                Received::Done => self.hops[hop].received_all = true,
+                Received::Pending => break,
+            }
+            moved = true;
+        }
+        Ok(moved)
+    }
+
+    fn schema(&self, (id, part): Target) -> Result<&Schema> {
+        let schema = self.programs.get(&id).and_then(|program| program.exchanged(part));
+        schema
+            .ok_or_else(|| Fault(format!("a peer sent {id}, which is not in stage {} of {:?}", self.stage, self.round)))
+    }
+}
+
+fn is_enough(batches: &[Batch]) -> bool {
+    batches.iter().map(Batch::len).sum::<usize>() >= RELAYED_UPDATES
+        || batches.iter().map(Batch::size_bytes).sum::<usize>() >= FULL_HOP_BYTES
+}
+
+impl Hop {
+    fn send(&mut self, stream: Stream, exchange: &mut dyn Exchange) -> bool {
+        let mut moved = false;
+        self.waiting.retain(|&to, frames| {
+            while let Some(frame) = frames.pop_front_if(|_| exchange.has_credit(stream, to)) {
+                self.waiting_bytes -= frame.size_bytes();
+                exchange.send(stream, to, frame);
+                moved = true;
+            }
+            !frames.is_empty()
+        });
+        moved
+    }
+}

@@ -1,0 +1,59 @@
+//! Turns a stream of updates into sorted batches, each of which takes a few milliseconds to sort.
+
+use arrow::array::{Array, AsArray};
+use trace::{Batch, Schema, Updates};
+
+use crate::fault::Result;
+
+const FULL_UPDATES: usize = 120_000;
+const FULL_TEXT_BYTES: usize = 8 << 20;
+
+/// Updates that wait to be sorted.
+pub(crate) struct Sorter {
+    schema: Schema,
+    pending: Vec<Updates>,
+    updates: usize,
+    text_bytes: usize,
+}
+
+impl Sorter {
+    pub fn new(schema: &Schema) -> Sorter {
+        Sorter { schema: schema.clone(), pending: Vec::new(), updates: 0, text_bytes: 0 }
+    }
+
+    pub fn schema(&self) -> &Schema {
+        &self.schema
+    }
+
+    pub fn push(&mut self, updates: Updates) {
+        if !updates.is_empty() {
+            self.updates += updates.len();
+            self.text_bytes += text_bytes(&updates);
+            self.pending.push(updates);
+        }
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.updates >= FULL_UPDATES || self.text_bytes >= FULL_TEXT_BYTES
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.pending.is_empty()
+    }
+
+    /// Sorts all that is pending.
+    pub fn flush(&mut self) -> Result<Batch> {
+        (self.updates, self.text_bytes) = (0, 0);
+        Ok(Batch::sort(&self.schema, &std::mem::take(&mut self.pending))?)
+    }
+}
+
+/// The bytes of text and binary values.
+pub(crate) fn text_bytes(updates: &Updates) -> usize {
+    let bytes = |column: &dyn Array| {
+        let text = column.as_string_opt::<i32>().map(|text| text.value_offsets());
+        let offsets = text.or_else(|| column.as_binary_opt::<i32>().map(|binary| binary.value_offsets()))?;
+        usize::try_from(offsets.last()? - offsets.first()?).ok()
+    };
+    updates.columns.iter().filter_map(|column| bytes(column)).sum()
+}

@@ -1,0 +1,279 @@
+//! Workers stepped in a random order under random ticks, plans and failures. One seed replays it all.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray, Int64Array};
+use arrow::datatypes::Int64Type;
+use dataflow::local::LocalExchange;
+use dataflow::{ArrangementId, Event, Input, Plan, Routes, Step, Tuning, Worker, WorkerId};
+use rand::prelude::*;
+use trace::{Batch, PlaceRange, Read, Time, Updates};
+
+use crate::views::{BOUNDS, Bag, FACTS, LATEST, Row, VIEWS, World, bag, tables};
+
+const SHAPES: &[&[u32]] = &[&[1], &[2], &[3], &[4], &[2, 2], &[3, 2], &[2, 1, 2], &[2, 2, 2]];
+/// How far `since` trails the committed time.
+const HISTORY_MS: u64 = 400;
+
+/// What a run does besides ticking.
+#[derive(Clone, Copy)]
+pub struct Weather {
+    pub failures: bool,
+    pub new_views: bool,
+    pub tuning: Tuning,
+}
+
+/// What the runs came across, so that a test can tell that it tested something.
+#[derive(Debug, Default)]
+pub struct Seen {
+    pub answers: usize,
+    pub errors: usize,
+    pub trailing: usize,
+    pub generations: usize,
+}
+
+struct Tick {
+    world: World,
+    done: usize,
+    batches: Vec<(ArrangementId, Batch)>,
+}
+
+pub struct Simulation<'a> {
+    random: StdRng,
+    weather: Weather,
+    seen: &'a mut Seen,
+    workers: Vec<Worker>,
+    rebuilding: usize,
+    plan: Arc<Plan>,
+    /// Each view in the plan, with its arrangement and the time from which it must be readable.
+    views: BTreeMap<usize, (ArrangementId, Time)>,
+    committed: Vec<World>,
+    uncommitted: VecDeque<Tick>,
+    saved: Vec<(ArrangementId, Batch)>,
+    clock: u64,
+}
+
+impl Simulation<'_> {
+    pub fn run(seed: u64, weather: Weather, ticks: usize, seen: &mut Seen) {
+        let mut run = Simulation {
+            random: StdRng::seed_from_u64(seed),
+            weather,
+            seen,
+            workers: Vec::new(),
+            rebuilding: 0,
+            plan: Arc::default(),
+            views: BTreeMap::new(),
+            committed: vec![World::default()],
+            uncommitted: VecDeque::new(),
+            saved: Vec::new(),
+            clock: 0,
+        };
+        run.replan();
+        run.new_generation();
+        while run.committed.len() <= ticks {
+            run.act();
+        }
+        run.settle();
+        for _ in 0..3 {
+            run.open();
+            run.settle();
+        }
+        let time = run.time();
+        assert!(run.views.clone().into_keys().all(|view| run.check(view, time)), "every view catches up");
+    }
+
+    fn time(&self) -> Time {
+        Time(self.committed[self.committed.len() - 1].now as u64)
+    }
+
+    fn since(&self) -> Time {
+        Time(self.time().0.saturating_sub(HISTORY_MS))
+    }
+
+    fn act(&mut self) {
+        let ready = self.rebuilding == 0;
+        match self.random.random_range(0..100) {
+            0 if self.weather.failures && self.random.random_bool(0.15) => self.new_generation(),
+            1..30 if ready && self.uncommitted.len() < 2 => self.open(),
+            30..60 => self.commit(),
+            60..70 if ready => {
+                let view = *self.views.keys().choose(&mut self.random).unwrap();
+                let recent = self.committed.iter().rev().take(6).choose(&mut self.random).unwrap();
+                self.check(view, Time(recent.now as u64));
+            }
+            _ => {
+                let first = self.random.random_range(0..self.workers.len());
+                for worker in (first..self.workers.len()).take(self.random.random_range(1..8)) {
+                    for _ in 0..self.random.random_range(1..40) {
+                        self.step(worker);
+                    }
+                }
+            }
+        }
+    }
+
+    fn settle(&mut self) {
+        while (0..self.workers.len()).filter(|&worker| self.step(worker) == Step::Busy).count() > 0 {}
+        assert!(self.rebuilding == 0 && self.uncommitted.iter().all(|tick| tick.done == self.workers.len()), "stuck");
+        self.weather.new_views = false;
+        (0..self.uncommitted.len()).for_each(|_| self.commit());
+    }
+
+    fn step(&mut self, worker: usize) -> Step {
+        let step = self.workers[worker].step();
+        while let Some(event) = self.workers[worker].poll() {
+            let at = |time: Time| self.uncommitted.iter().position(|tick| tick.world.now as u64 == time.0).unwrap();
+            match event {
+                Event::Rebuilt => self.rebuilding -= 1,
+                Event::Tables { time, batches } => {
+                    let tick = at(time);
+                    self.uncommitted[tick].batches.extend(batches);
+                }
+                Event::Done { time } => {
+                    let tick = at(time);
+                    self.uncommitted[tick].done += 1;
+                }
+                Event::Failed { why } => panic!("{why}"),
+            }
+        }
+        step
+    }
+
+    fn commit(&mut self) {
+        let Some(tick) = self.uncommitted.pop_front_if(|tick| tick.done == self.workers.len()) else { return };
+        self.saved.extend(tick.batches);
+        self.committed.push(tick.world);
+        let (time, since) = (self.time(), self.since());
+        self.workers.iter_mut().for_each(|worker| worker.commit(time, since, &BTreeMap::new()));
+        self.seen.trailing += self.workers[0].stats().iter().filter(|stats| stats.trailing).count();
+        if self.weather.new_views && self.uncommitted.is_empty() && self.random.random_bool(0.7) {
+            self.replan();
+            self.workers.iter_mut().for_each(|worker| worker.set_plan(self.plan.clone()));
+        }
+    }
+
+    fn replan(&mut self) {
+        let (mut plan, old) = (tables(), std::mem::take(&mut self.views));
+        for (index, view) in VIEWS.iter().enumerate() {
+            if index == 0
+                || !self.weather.new_views
+                || self.random.random_bool(if old.contains_key(&index) { 0.8 } else { 0.3 })
+            {
+                let from = old.get(&index).map_or(self.time(), |(_, from)| *from);
+                self.views.insert(index, ((view.add)(&mut plan).unwrap(), from));
+            }
+        }
+        self.plan = Arc::new(plan);
+    }
+
+    /// Some workers go, some come with nothing, and shards move.
+    fn new_generation(&mut self) {
+        self.seen.generations += 1;
+        self.uncommitted.clear();
+        let credit_bytes = *[0, 300, 1 << 20].choose(&mut self.random).unwrap();
+        let exchanges = LocalExchange::connect(SHAPES.choose(&mut self.random).unwrap(), credit_bytes);
+        let survival = *[0.0, 0.7, 1.0].choose(&mut self.random).unwrap();
+        self.workers.resize_with(exchanges.len(), || Worker::new(self.weather.tuning));
+        self.rebuilding = exchanges.len();
+        let count = exchanges.len() as u32;
+        let shards = PlaceRange::ALL.split(12).zip(0..).map(|(range, shard)| {
+            (
+                range,
+                WorkerId(if self.random.random_bool(0.7) { shard % count } else { self.random.random_range(0..count) }),
+            )
+        });
+        let routes = Routes::new(shards).unwrap();
+        let (start, since) = (self.time(), self.since());
+        for ((me, exchange), worker) in (0..).zip(exchanges).zip(&mut self.workers) {
+            if !self.random.random_bool(survival) {
+                worker.clear();
+            }
+            worker.enter(routes.clone(), WorkerId(me), Box::new(exchange), start, self.plan.clone());
+            self.saved.iter().for_each(|(table, batch)| worker.load(*table, batch.clone(), Time::MIN));
+            worker.rebuild(since);
+        }
+    }
+
+    fn row(&mut self, table: ArrangementId) -> Row {
+        let mut value = |below: i64| self.random.random_bool(0.93).then(|| self.random.random_range(0..below));
+        match table {
+            FACTS => {
+                // One group is hot, and which one changes.
+                let group = if value(2) == Some(0) { Some((self.clock / 900 % 6) as i64) } else { value(6) };
+                vec![value(12), group, if value(150) == Some(0) { Some(i64::MAX - 3) } else { value(5) }]
+            }
+            BOUNDS => vec![value(6), value(6)],
+            _ => vec![value(14).map(|id| id * 4), if value(30) == Some(0) { Some(0) } else { value(5).map(|v| v + 1) }],
+        }
+    }
+
+    fn open(&mut self) {
+        self.clock += self.random.random_range(1..200);
+        let mut world = self.uncommitted.back().map(|tick| &tick.world).or(self.committed.last()).unwrap().clone();
+        world.now = self.clock as i64;
+        let mut inputs = vec![Vec::new(); self.workers.len()];
+        for producer in ["a", "b", "c"] {
+            let mut ordinal = 0;
+            while self.random.random_bool(0.6) {
+                let table = *[FACTS, FACTS, BOUNDS, LATEST].choose(&mut self.random).unwrap();
+                let rows: Vec<_> = (0..self.random.random_range(1..9)).map(|_| self.write(table, &mut world)).collect();
+                let input = Input { table, updates: updates(&rows), producer: producer.into(), ordinal };
+                inputs.choose_mut(&mut self.random).unwrap().push(input);
+                ordinal += rows.len() as u64;
+            }
+        }
+        self.workers.iter_mut().zip(inputs).for_each(|(worker, inputs)| worker.open(Time(self.clock), inputs));
+        self.uncommitted.push_back(Tick { world, done: 0, batches: Vec::new() });
+    }
+
+    fn write(&mut self, table: ArrangementId, world: &mut World) -> (Row, i64) {
+        let (mut row, mut diff) = (self.row(table), *[1, 1, 1, 1, 2, -1].choose(&mut self.random).unwrap());
+        if table == LATEST {
+            world.latest.retain(|old, _| old[0] != row[0]);
+            world.latest.extend((diff > 0).then(|| (row.clone(), 1)));
+            return (row, diff);
+        }
+        let rows = if table == FACTS { &mut world.facts } else { &mut world.bounds };
+        if let Some((old, count)) = rows.iter().choose(&mut self.random).filter(|_| self.random.random_bool(0.4)) {
+            (row, diff) = (old.clone(), -count);
+        }
+        *rows = bag(std::mem::take(rows).into_iter().chain([(row.clone(), diff)]));
+        (row, diff)
+    }
+
+    /// Compares a view with its recomputation, and says whether it could be read.
+    fn check(&mut self, view: usize, time: Time) -> bool {
+        let (id, created) = self.views[&view];
+        let Some(readers) = self.workers.iter().map(|worker| worker.reader(id)).collect::<Option<Vec<_>>>() else {
+            return false;
+        };
+        let name = VIEWS[view].name;
+        assert!(readers.iter().all(|reader| reader.since <= self.since().max(created)), "{name} lost history");
+        if readers.iter().any(|reader| time < reader.since || reader.frontier < time) {
+            return false;
+        }
+        let mut found = Bag::new();
+        for updates in readers.iter().flat_map(|reader| reader.rows.read(Read::contents(time))).map(Result::unwrap) {
+            for (at, &count) in updates.diffs.iter().enumerate() {
+                let value =
+                    |column: &ArrayRef| column.is_valid(at).then(|| column.as_primitive::<Int64Type>().value(at));
+                assert_eq!(
+                    found.insert(updates.columns.iter().map(value).collect(), count),
+                    None,
+                    "{name} repeats a row"
+                );
+            }
+        }
+        let error = readers.iter().find_map(|reader| reader.error_at(time));
+        let world = self.committed.iter().find(|world| world.now as u64 == time.0).unwrap();
+        assert_eq!(error.is_none().then_some(found), (VIEWS[view].answer)(world), "{name} at {time}: {error:?}");
+        *(if error.is_some() { &mut self.seen.errors } else { &mut self.seen.answers }) += 1;
+        true
+    }
+}
+
+fn updates(rows: &[(Row, i64)]) -> Updates {
+    let column = |index: usize| Arc::new(Int64Array::from_iter(rows.iter().map(|(row, _)| row[index]))) as ArrayRef;
+    Updates::new((0..rows[0].0.len()).map(column).collect(), Time::MIN, Vec::from_iter(rows.iter().map(|row| row.1)))
+}
