@@ -74,7 +74,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
 
 async fn perform(arguments: &Arguments, nodes: &mut LocalCluster) -> Result<()> {
     let addresses: Vec<_> = nodes.nodes.iter().map(|node| node.address.clone()).collect();
-    let cluster = Cluster::new(&addresses)?;
+    let cluster = Cluster::new(&addresses, None)?;
     let monitor = Monitor::new(settings(arguments.parcels))?;
     let screen = Screen { footer: footer(nodes), client: cluster.client(0), monitor: monitor.clone() };
     let drive = async {

@@ -25,6 +25,9 @@ pub struct Flags {
     /// The cores that the cluster given with --at has [default: one for each worker]
     #[arg(long, requires = "at", value_name = "COUNT")]
     cluster_cores: Option<u32>,
+    /// Use TLS and passwords throughout, with the folder that `deltrie credentials` made
+    #[arg(long, value_name = "DIR")]
+    pub credentials: Option<PathBuf>,
     /// Pin the load generator to these cores, such as 4-7
     #[arg(long, value_name = "LIST")]
     pub load_cores: Option<Cores>,
@@ -124,10 +127,10 @@ pub struct LocalFlags {
 }
 
 impl LocalFlags {
-    pub fn layout(&self, dir: &Path) -> Layout {
+    pub fn layout(&self, dir: &Path, credentials: Option<PathBuf>) -> Layout {
         Layout {
             dir: dir.to_owned(),
-            credentials: None,
+            credentials,
             nodes: self.nodes.into(),
             workers: self.workers.into(),
             machines: self.nodes.into(),

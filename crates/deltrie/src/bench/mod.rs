@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use larchmont::bench::{Monitor, Process, Record, Report, Run};
-use larchmont::client::Cluster;
+use larchmont::client::{Cluster, Login};
 use serde::Serialize;
 use serde_json::Value;
 
@@ -64,14 +64,14 @@ pub async fn run(arguments: Arguments) -> Result<()> {
 
 async fn larchmont(flags: &Flags) -> Result<()> {
     if let Some(address) = &flags.at {
-        return measure(flags, &discover(address).await?).await;
+        return measure(flags, &discover(flags, address).await?).await;
     }
     // Not the system's temporary folder, which may be in memory, where a sync costs nothing.
     let parent = flags.local.dir.as_deref().unwrap_or(Path::new("."));
     let dir = tempfile::Builder::new().prefix("deltrie-bench-").tempdir_in(parent);
     let mut dir = dir.with_context(|| format!("cannot make a folder in {}; choose another --dir", parent.display()))?;
     dir.disable_cleanup(flags.local.keep);
-    let layout = flags.local.layout(dir.path());
+    let layout = flags.local.layout(dir.path(), flags.credentials.clone());
     let mut cluster = LocalCluster::start(&layout).await?;
     for node in &cluster.nodes {
         eprintln!("node {}   pid {}   log {}", node.address, node.pid, node.log.display());
@@ -100,8 +100,8 @@ fn local_target(cluster: &LocalCluster, layout: &Layout) -> Target {
     }
 }
 
-async fn discover(address: &str) -> Result<Target> {
-    let status = status::fetch(address, None).await?;
+async fn discover(flags: &Flags, address: &str) -> Result<Target> {
+    let status = fetch_status(flags, address).await?;
     ensure!(status["ready"] == true, "the cluster at {address} is not ready; see `deltrie status --at {address}`");
     let nodes = || status["nodes"].as_array().into_iter().flatten().filter(|node| node["up"] == true);
     let mut addresses: Vec<_> = nodes().filter_map(|node| node["address"].as_str()).map(str::to_owned).collect();
@@ -116,8 +116,9 @@ async fn measure(flags: &Flags, target: &Target) -> Result<()> {
     }
     let phases = flags.phases(target.workers)?;
     let monitor = Monitor::new(flags.settings(target.addresses.len() as u32, target.workers, &phases))?;
+    let cluster = Cluster::new(&target.addresses, flags.credentials.as_deref().map(Login::load).transpose()?)?;
     let drive = async {
-        let mut run = Run::prepare(Cluster::new(&target.addresses)?, &monitor, target.processes.clone()).await?;
+        let mut run = Run::prepare(cluster, &monitor, target.processes.clone()).await?;
         if flags.search {
             run.search(flags.mix, flags.seconds.into()).await?;
         } else {
@@ -142,7 +143,7 @@ async fn measure(flags: &Flags, target: &Target) -> Result<()> {
         println!("This load machine is done. Give all their records to `deltrie bench report`.");
         return Ok(());
     }
-    conclude(&Report::of(&[record])?, last_status(target).await, flags.json.as_deref())
+    conclude(&Report::of(&[record])?, last_status(flags, target).await, flags.json.as_deref())
 }
 
 const CLEAR_LINE: &str = "\r\x1b[K";
@@ -157,9 +158,14 @@ async fn show_progress(monitor: &Monitor) -> std::convert::Infallible {
     }
 }
 
-async fn last_status(target: &Target) -> Value {
+async fn fetch_status(flags: &Flags, address: &str) -> Result<Value> {
+    let login = flags.credentials.as_ref().map(|dir| status::Login::load(dir, gateway::ADMINISTRATOR)).transpose()?;
+    status::fetch(address, login.as_ref()).await
+}
+
+async fn last_status(flags: &Flags, target: &Target) -> Value {
     for address in &target.addresses {
-        if let Ok(status) = status::fetch(address, None).await {
+        if let Ok(status) = fetch_status(flags, address).await {
             return status;
         }
     }

@@ -12,6 +12,7 @@ use super::{Phase, Record, Settings};
 use crate::client::Failure;
 
 const POLL: Duration = Duration::from_millis(10);
+const INTERRUPTION_SHOWN_MS: u64 = 3_000;
 const MOST_KINDS_OF_INTERRUPTION: usize = 50;
 
 /// What a run is doing.
@@ -25,7 +26,7 @@ pub enum Stage {
 }
 
 /// How a run is going, on this load machine.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct Progress {
     pub stage: Stage,
     pub seconds_in_stage: u64,
@@ -34,6 +35,8 @@ pub struct Progress {
     pub updates_per_s: u64,
     /// The worst of the last second, or in a stall, how old the subscribers' newest batch is.
     pub freshness_ms: Option<u64>,
+    /// What last interrupted a client, if that was a moment ago.
+    pub interruption: Option<String>,
 }
 
 /// A window on a run, from before it is prepared until after it ends.
@@ -49,6 +52,7 @@ impl Monitor {
             stage: (Stage::Creating, epoch_ms),
             acknowledged_updates: 0,
             latest_time: 0,
+            interruption: None,
             holders: BTreeMap::from([(0, settings.mine(settings.subscribers).count())]),
         };
         Ok(Self(Arc::new(Ledger { settings, epoch: Instant::now(), epoch_ms, state: Mutex::new(state) })))
@@ -65,6 +69,7 @@ impl Monitor {
         Progress {
             stage: state.stage.0,
             seconds_in_stage: (now_ms - state.stage.1) / 1_000,
+            interruption: state.interruption.clone().filter(|&(_, until_ms)| now_ms < until_ms).map(|(what, _)| what),
             acknowledged_updates: state.acknowledged_updates,
             updates_per_s: seconds.map(|(_, second)| second.acknowledged_updates).sum::<u64>() / 2,
             freshness_ms: worst.or_else(|| held.clone().next().map(|(due_ms, _)| now_ms - due_ms)),
@@ -85,6 +90,8 @@ struct State {
     stage: (Stage, u64),
     acknowledged_updates: u64,
     latest_time: u64,
+    /// The last one, and until when it is shown.
+    interruption: Option<(String, u64)>,
     /// How many subscribers have each time as their last complete one.
     holders: BTreeMap<u64, usize>,
 }
@@ -151,6 +158,7 @@ impl Ledger {
     }
 
     pub fn interrupted(&self, failure: &Failure) {
+        self.lock().interruption = Some((failure.to_string(), self.now_ms() + INTERRUPTION_SHOWN_MS));
         self.write_this_second(|second| second.refusals += u64::from(matches!(failure, Failure::Refused(_))));
         self.write(|record| {
             let mut kind = failure.to_string();

@@ -109,6 +109,7 @@ impl Display for Progress {
                 self.freshness_ms.map_or(Ok(()), |freshness_ms| write!(f, ", freshness {freshness_ms} ms"))
             }
             Stage::Checking => write!(f, "checking every answer: {seconds} s"),
-        }
+        }?;
+        self.interruption.iter().try_for_each(|interruption| write!(f, " ({interruption:.100})"))
     }
 }

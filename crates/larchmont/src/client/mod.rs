@@ -1,10 +1,12 @@
 //! A cluster as any client sees it: Postgres for statements, and Arrow Flight for everything else.
 
 mod failure;
+mod login;
 mod producer;
 mod subscriber;
 
 pub use failure::Failure;
+pub use login::Login;
 pub use producer::{Acknowledgements, Producer};
 pub use subscriber::{Changes, subscribe};
 
@@ -18,9 +20,11 @@ use arrow_flight::decode::{DecodedPayload, FlightDataDecoder};
 use arrow_flight::flight_service_client::FlightServiceClient;
 use futures::TryStreamExt;
 use serde_json::{Value, json};
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tonic::transport::{Channel, Endpoint};
 
+const USER: &str = "deltrie";
 /// How long a node may leave a connection attempt or a ping unanswered before it is taken for dead.
 const DEAD_AFTER: Duration = Duration::from_secs(3);
 /// How long a node that answers pings may say nothing else.
@@ -31,14 +35,15 @@ const RETRY_PAUSE: Duration = Duration::from_millis(100);
 const WINDOW_BYTES: u32 = 4 << 20;
 
 /// The nodes that requests may go to.
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub struct Cluster {
     nodes: Arc<[(String, u16)]>,
+    login: Option<Arc<Login>>,
 }
 
 impl Cluster {
     /// Each address is `H:P`, with Postgres on P and Flight on P + 1.
-    pub fn new(addresses: &[String]) -> Result<Self> {
+    pub fn new(addresses: &[String], login: Option<Login>) -> Result<Self> {
         ensure!(!addresses.is_empty(), "a cluster needs at least one node");
         let node = |address: &String| {
             let (host, port) = address.rsplit_once(':')?;
@@ -46,7 +51,7 @@ impl Cluster {
         };
         let nodes =
             addresses.iter().map(|address| node(address).with_context(|| format!("{address} is not HOST:PORT")));
-        Ok(Self { nodes: nodes.collect::<Result<_>>()? })
+        Ok(Self { nodes: nodes.collect::<Result<_>>()?, login: login.map(Arc::new) })
     }
 
     /// Client number `client` starts at its own node, so that clients are spread evenly.
@@ -78,11 +83,10 @@ impl Client {
         let (host, port) = &self.cluster.nodes[self.node];
         let socket = tokio::time::timeout(DEAD_AFTER, TcpStream::connect(format!("{host}:{port}"))).await;
         let socket = socket?.with_context(|| format!("cannot reach {host}:{port}"))?;
-        let mut config = tokio_postgres::Config::new();
-        let (session, connection) =
-            config.user("deltrie").dbname("deltrie").connect_raw(socket, tokio_postgres::NoTls).await?;
-        tokio::spawn(connection);
-        Ok(session.batch_execute(statement).await?)
+        match &self.cluster.login {
+            Some(login) => execute(login.secure_postgres(socket, host).await?, &login.password, statement).await,
+            None => execute(socket, "", statement).await,
+        }
     }
 
     /// Gives `each` the answer to `sql`, at the time `as_of` or else the latest, and returns the time that was read.
@@ -104,9 +108,17 @@ impl Client {
     }
 
     async fn get(&mut self, ticket: Value) -> Result<FlightDataDecoder, Failure> {
-        let request = Ticket::new(ticket.to_string());
+        let request = self.request(Ticket::new(ticket.to_string()));
         let messages = tokio::time::timeout(SILENCE, self.flight().await?.do_get(request)).await??.into_inner();
         Ok(FlightDataDecoder::new(messages.map_err(Into::into)))
+    }
+
+    fn request<T>(&self, message: T) -> tonic::Request<T> {
+        let mut request = tonic::Request::new(message);
+        if let Some(login) = &self.cluster.login {
+            request.metadata_mut().insert("authorization", login.authorization.clone());
+        }
+        request
     }
 
     async fn flight(&mut self) -> Result<FlightServiceClient<Channel>, Failure> {
@@ -114,14 +126,30 @@ impl Client {
             return Ok(flight.clone());
         }
         let (host, port) = &self.cluster.nodes[self.node];
-        let endpoint = Endpoint::from_shared(format!("http://{host}:{}", port + 1))
+        let scheme = if self.cluster.login.is_some() { "https" } else { "http" };
+        let mut endpoint = Endpoint::from_shared(format!("{scheme}://{host}:{}", port + 1))
             .with_context(|| format!("{host} is not a host's name"))?
             .connect_timeout(DEAD_AFTER)
             .http2_keep_alive_interval(DEAD_AFTER / 3)
             .keep_alive_timeout(DEAD_AFTER)
             .initial_stream_window_size(WINDOW_BYTES)
             .initial_connection_window_size(WINDOW_BYTES);
+        if let Some(login) = &self.cluster.login {
+            endpoint = endpoint.tls_config(login.for_flight.clone()).context("cannot set up TLS")?;
+        }
         let channel = endpoint.connect().await.map_err(|_| Failure::Broken(format!("cannot reach {host}:{port}")))?;
         Ok(self.flight.insert(FlightServiceClient::new(channel).max_decoding_message_size(usize::MAX)).clone())
     }
+}
+
+async fn execute(
+    socket: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    password: &str,
+    sql: &str,
+) -> Result<()> {
+    let mut config = tokio_postgres::Config::new();
+    config.user(USER).dbname("deltrie").password(password);
+    let (session, connection) = config.connect_raw(socket, tokio_postgres::NoTls).await?;
+    tokio::spawn(connection);
+    Ok(session.batch_execute(sql).await?)
 }

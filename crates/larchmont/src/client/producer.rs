@@ -87,7 +87,8 @@ impl<A: Acknowledgements> Producer<A> {
         let (outgoing, messages) = mpsc::channel(1);
         outgoing.try_send(self.opening.clone()).expect("a new channel has room");
         let mut flight = self.client.flight().await?;
-        let mut answers = timeout(SILENCE, flight.do_put(ReceiverStream::new(messages))).await??.into_inner();
+        let request = self.client.request(ReceiverStream::new(messages));
+        let mut answers = timeout(SILENCE, flight.do_put(request)).await??.into_inner();
         let opened = Instant::now();
         let (mut sent, mut more) = (0, true);
         while more || !self.unanswered.is_empty() {
