@@ -17,10 +17,9 @@ const INLINE_BYTES: usize = 16;
 /// Appends `updates` to `rows`.
 pub(crate) fn import(schema: &Schema, updates: &Updates, rows: &mut Rows) -> Result<()> {
     let start = import_columns(schema, schema.columns(), &updates.columns, updates.len(), rows)?;
-    let times = &mut rows.lane_mut(schema.time_lane())[start..];
     match &updates.times {
-        Times::One(time) => times.fill(time.0),
-        Times::Each(each) => times.copy_from_slice(each),
+        Times::One(time) => rows.fill(schema.time_lane(), start, time.0),
+        Times::Each(each) => rows.lane_mut(schema.time_lane())[start..].copy_from_slice(each),
     }
     rows.lane_mut(schema.diff_lane())[start..].copy_from_slice(bytemuck::cast_slice(&updates.diffs));
     Ok(())
@@ -76,11 +75,14 @@ fn import_columns(
         let first = lanes.start + usize::from(column.nullable);
         import_values(array.as_ref(), Writer { rows, first, start });
         if column.nullable {
-            rows.lane_mut(lanes.start)[start..].fill(0);
+            rows.fill(lanes.start, start, 0);
         }
         if let Some(nulls) = array.nulls().filter(|nulls| nulls.null_count() > 0) {
             let null_rows = Vec::from_iter((!nulls.inner()).set_indices());
             for lane in lanes {
+                if lane >= first && rows.constant(lane) == Some(0) {
+                    continue;
+                }
                 let words = &mut rows.lane_mut(lane)[start..];
                 null_rows.iter().for_each(|&row| words[row] = u64::from(lane < first));
             }
@@ -142,10 +144,23 @@ impl Writer<'_> {
 
     fn bytes<T: ByteArrayType<Offset = i32>>(&mut self, array: &GenericByteArray<T>) {
         let data = array.value_data();
-        let spans = || array.value_offsets().windows(2).map(|ends| (ends[0] as usize, (ends[1] - ends[0]) as usize));
+        let spans =
+            || array.value_offsets().array_windows().map(|&[start, end]| (start as usize, (end - start) as usize));
+        let (shortest, longest) = spans().fold((usize::MAX, 0), |(min, max), (_, len)| (min.min(len), max.max(len)));
         self.fill(0, spans().map(|(start, len)| leading_word(data, start, len)));
-        self.fill(1, spans().map(|(start, len)| leading_word(data, start + 8, len.saturating_sub(8))));
-        self.fill(2, spans().map(|(_, len)| len.min(INLINE_BYTES) as u64));
+        if longest <= 8 {
+            self.rows.fill(self.first + 1, self.start, 0);
+        } else {
+            self.fill(1, spans().map(|(start, len)| leading_word(data, start + 8, len.saturating_sub(8))));
+        }
+        if shortest >= longest.min(INLINE_BYTES) {
+            self.rows.fill(self.first + 2, self.start, longest.min(INLINE_BYTES) as u64);
+        } else {
+            self.fill(2, spans().map(|(_, len)| len.min(INLINE_BYTES) as u64));
+        }
+        if longest <= INLINE_BYTES {
+            return self.rows.fill(self.first + 3, self.start, 0);
+        }
         let (tails, heap) = self.rows.writer(self.first + 3, self.start);
         for (word, (start, len)) in tails.iter_mut().zip(spans()) {
             *word = if len > INLINE_BYTES { heap.push(&data[start + INLINE_BYTES..start + len]) } else { 0 };
@@ -154,11 +169,14 @@ impl Writer<'_> {
 }
 
 /// Up to eight of the `len` bytes at `start`, the first uppermost, padded with zeros.
-#[inline]
+#[inline(always)]
 fn leading_word(data: &[u8], start: usize, len: usize) -> u64 {
-    let rest = data.get(start..).unwrap_or_default();
-    let bytes = rest.first_chunk().copied().unwrap_or_else(|| std::array::from_fn(|i| *rest.get(i).unwrap_or(&0)));
-    u64::from_be_bytes(bytes) & !u64::MAX.unbounded_shr(8 * len.min(8) as u32)
+    const MASKS: [u64; 9] = [0, 0xff << 56, !0 << 48, !0 << 40, !0 << 32, !0 << 24, !0 << 16, !0 << 8, !0];
+    let bytes = match data.get(start..start + 8) {
+        Some(bytes) => bytes.as_chunks().0[0],
+        None => std::array::from_fn(|i| data.get(start + i).copied().unwrap_or(0)),
+    };
+    u64::from_be_bytes(bytes) & MASKS[len.min(8)]
 }
 
 fn import_values(array: &dyn Array, mut out: Writer) {

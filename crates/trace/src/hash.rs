@@ -109,18 +109,21 @@ vectorised! {
         for (start, states) in (0..).step_by(STRETCH).zip(states.chunks_mut(STRETCH)) {
             states.fill(SEED);
             for lane in lanes.clone() {
-                let pairs = states.iter_mut().zip(&rows.lane(lane)[start..]);
-                match schema.lanes()[lane] {
-                    Lane::Null => for (state, &word) in pairs {
+                let words = &rows.lane(lane)[start..];
+                match (schema.lanes()[lane], rows.constant(lane)) {
+                    (Lane::Null | Lane::Tail, Some(0)) => {}
+                    (Lane::Null, _) => for (state, &word) in states.iter_mut().zip(words) {
                         *state = step_null(*state, word);
                     },
-                    Lane::Word => for (state, &word) in pairs {
+                    (Lane::Word, Some(word)) => for state in &mut *states {
                         *state = step(*state, word);
                     },
-                    Lane::Tail if rows.has_tails() => for (state, &word) in pairs {
+                    (Lane::Word, None) => for (state, &word) in states.iter_mut().zip(words) {
+                        *state = step(*state, word);
+                    },
+                    (Lane::Tail, _) => for (state, &word) in states.iter_mut().zip(words) {
                         *state = step_tail(*state, rows.tail(word));
                     },
-                    Lane::Tail => {}
                 }
             }
             for state in states {

@@ -1,6 +1,7 @@
 //! Rows unpacked into lanes of words: the working form between Arrow arrays and chunks.
 //!
 //! A tail lane's word locates bytes in the heap, and is 0 for none. Buffers only grow, so reuse costs nothing.
+//! A lane remembers being filled with one word, so that constant lanes, which are common, are never touched again.
 
 use crate::Schema;
 use crate::hash::Row;
@@ -12,6 +13,8 @@ use std::ops::Range;
 pub(crate) struct Rows {
     /// The first `width` are in use, and are at least `len + GROUP` long.
     lanes: Vec<Vec<u64>>,
+    /// For each lane, a word and how many copies of it the lane is known to start with.
+    filled: Vec<(u64, usize)>,
     width: usize,
     len: usize,
     heap: Heap,
@@ -45,6 +48,7 @@ impl Rows {
     pub fn reset(&mut self, width: usize) {
         if self.lanes.len() < width {
             self.lanes.resize_with(width, Vec::new);
+            self.filled.resize(width, (0, 0));
         }
         (self.width, self.len) = (width, 0);
         self.heap.0.clear();
@@ -84,11 +88,34 @@ impl Rows {
 
     #[inline]
     pub fn lane_mut(&mut self, lane: usize) -> &mut [u64] {
+        self.filled[lane].1 = 0;
         &mut self.lanes[lane][..self.len]
+    }
+
+    /// Sets `lane` to `word` from row `start` on.
+    #[inline]
+    pub fn fill(&mut self, lane: usize, start: usize, word: u64) {
+        let (known, copies) = &mut self.filled[lane];
+        if start == 0 && *known != word {
+            (*known, *copies) = (word, 0);
+        }
+        if *known != word || *copies < start {
+            self.writer(lane, start).0.fill(word);
+        } else if *copies < self.len {
+            self.lanes[lane][*copies..self.len].fill(word);
+            *copies = self.len;
+        }
+    }
+
+    /// The only word in `lane`, if it is known to have just one.
+    #[inline]
+    pub fn constant(&self, lane: usize) -> Option<u64> {
+        Some(self.filled[lane].0).filter(|_| self.filled[lane].1 >= self.len)
     }
 
     /// One lane for reading and a later one for writing.
     pub fn two_lanes(&mut self, read: usize, write: usize) -> (&[u64], &mut [u64]) {
+        self.filled[write].1 = 0;
         let (before, after) = self.lanes.split_at_mut(write);
         (&before[read][..self.len], &mut after[0][..self.len])
     }
@@ -96,6 +123,7 @@ impl Rows {
     /// A lane from row `start` on, with [`GROUP`] spare words past the last row, and the heap.
     #[inline]
     pub fn writer(&mut self, lane: usize, start: usize) -> (&mut [u64], &mut Heap) {
+        self.filled[lane].1 = self.filled[lane].1.min(start);
         (&mut self.lanes[lane][start..self.len + GROUP], &mut self.heap)
     }
 
@@ -111,27 +139,28 @@ impl Rows {
 
     /// Whether the words of `lane` are not all the same.
     pub fn varies(&self, lane: usize) -> bool {
-        varies(self.lane(lane))
+        self.constant(lane).is_none() && varies(self.lane(lane))
     }
 
     /// Appends the rows of `from` at `order`. The lanes that `varying` doesn't mark must be constant in `from`.
     pub fn gather(&mut self, schema: &Schema, from: &Rows, varying: &[bool], order: &[u32]) {
         let start = self.grow(order.len()).start;
         for (lane, kind) in schema.lanes().iter().enumerate() {
-            let (source, (out, heap)) = (from.lane(lane), self.writer(lane, start));
+            let source = from.lane(lane);
             if *kind == Lane::Tail && from.has_tails() {
+                let (out, heap) = self.writer(lane, start);
                 out.iter_mut().zip(order).for_each(|(word, &row)| *word = heap.push(from.tail(source[row as usize])));
             } else if varying[lane] {
-                gather(order, out, |row| source[row]);
+                gather(order, self.writer(lane, start).0, |row| source[row]);
             } else if let Some(&constant) = source.first() {
-                out[..order.len()].fill(constant);
+                self.fill(lane, start, constant);
             }
         }
     }
 
     /// Sets `changes[i]` to something other than 0 where row `i + 1` differs from row `i` in `lanes`.
     pub fn mark_changes(&self, schema: &Schema, lanes: Range<usize>, changes: &mut [u64]) {
-        for lane in lanes {
+        for lane in lanes.filter(|&lane| self.constant(lane).is_none()) {
             let words = self.lane(lane);
             if schema.lanes()[lane] != Lane::Tail {
                 mark_changes(words, changes);

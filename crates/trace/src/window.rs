@@ -60,7 +60,11 @@ impl Window {
     pub fn merge(&mut self, schema: &Schema, read: &Read) {
         let (times, diffs) = self.rows.two_lanes(schema.time_lane(), schema.diff_lane());
         drop_other_times(times, diffs, read);
-        advance_times(self.rows.lane_mut(schema.time_lane()), read.floor.0);
+        match self.rows.constant(schema.time_lane()) {
+            Some(time) if time >= read.floor.0 => {}
+            _ if read.floor >= read.through => self.rows.fill(schema.time_lane(), 0, read.floor.0),
+            _ => advance_times(self.rows.lane_mut(schema.time_lane()), read.floor.0),
+        }
         self.survey(schema);
         if self.runs.len() > 1 {
             self.pack_words(schema);

@@ -48,8 +48,10 @@ pub(crate) fn encode(schema: &Schema, rows: &mut Rows, changes: &mut Vec<u64>) -
         [&key_offsets, &value_offsets, &Vec::new()].map(|offsets| if offsets.is_empty() { len } else { offsets.len() });
     for (layer, offsets) in [(Layer::Keys, &key_offsets), (Layer::Values, &value_offsets)] {
         for lane in layer.lanes(schema) {
-            let words = rows.lane_mut(lane);
-            offsets.iter().enumerate().for_each(|(entry, &row)| words[entry] = words[row as usize]);
+            if !offsets.is_empty() && rows.constant(lane).is_none() {
+                let words = rows.lane_mut(lane);
+                offsets.iter().enumerate().for_each(|(entry, &row)| words[entry] = words[row as usize]);
+            }
         }
     }
 
@@ -57,10 +59,10 @@ pub(crate) fn encode(schema: &Schema, rows: &mut Rows, changes: &mut Vec<u64>) -
     let mut lanes = Vec::with_capacity(schema.lanes().len() + 2);
     lanes.extend(layered.map(|(layer, lane)| {
         let words = &rows.lane(lane)[..entries[layer as usize]];
-        if schema.lanes()[lane] == Lane::Tail && rows.has_tails() {
-            Unpacked::tails(words)
-        } else {
-            Unpacked::new(words)
+        match rows.constant(lane) {
+            _ if schema.lanes()[lane] == Lane::Tail && rows.has_tails() => Unpacked::tails(words),
+            Some(_) => Unpacked::new(&words[..1]),
+            None => Unpacked::new(words),
         }
     }));
     lanes.extend([Unpacked::new(&key_offsets), Unpacked::new(&value_offsets)]);

@@ -43,6 +43,9 @@ impl Chunk {
             }
             let entries = if self.is_flat(layer) { picked } else { &entries };
             for lane in layer.lanes(self.schema()) {
+                if self.fill_if_constant(lane, rows, start) {
+                    continue;
+                }
                 let ((packing, packed), (out, heap)) = (self.packed(lane), rows.writer(lane, start));
                 let pairs = out.iter_mut().zip(entries);
                 if self.has_tails(lane) {
@@ -54,6 +57,18 @@ impl Chunk {
         }
     }
 
+    /// Fills `lane` of `rows` from row `start` on if the lane has only one word, and says whether it has.
+    #[inline]
+    fn fill_if_constant(&self, lane: usize, rows: &mut Rows, start: usize) -> bool {
+        let packing = self.trie.lanes[lane].packing;
+        let is_constant = packing.bits == 0 && !self.has_tails(lane);
+        if is_constant {
+            rows.fill(lane, start, packing.base);
+        }
+        is_constant
+    }
+
+    #[inline]
     fn has_tails(&self, lane: usize) -> bool {
         let packing = self.trie.lanes[lane].packing;
         self.schema().lanes()[lane] == Lane::Tail && (packing.bits, packing.base) != (0, 0)
@@ -61,6 +76,9 @@ impl Chunk {
 
     /// Writes one word for each of `entries` to `lane` of `rows`, from row `start` on.
     fn unpack_lane(&self, lane: usize, entries: Range<usize>, rows: &mut Rows, start: usize) {
+        if self.fill_if_constant(lane, rows, start) {
+            return;
+        }
         let ((packing, packed), (out, heap)) = (self.packed(lane), rows.writer(lane, start));
         packing.unpack(packed, entries.clone(), out);
         if self.has_tails(lane) {
@@ -85,8 +103,7 @@ impl Chunk {
         ends.push(range.end as u64);
         let mut entries = Vec::new();
         for lane in layer.lanes(self.schema()) {
-            if self.trie.lanes[lane].packing.bits == 0 && !self.has_tails(lane) {
-                self.unpack_lane(lane, range.clone(), rows, start);
+            if self.fill_if_constant(lane, rows, start) {
                 continue;
             }
             entries.resize(ends.len() + GROUP, 0);
