@@ -110,22 +110,6 @@ impl Index {
         self.entered.is_some_and(|entered| entered.generation == generation)
     }
 
-    /// Lists the files found at a start, oldest first.
-    pub fn add_surveyed(&mut self, listings: Vec<Listing>) {
-        let newest = listings.iter().map(|listing| listing.spans.through()).fold(Time(1), Time::max);
-        for mut listing in listings {
-            if listing.kind == Kind::Segment {
-                self.add_segment(listing);
-                continue;
-            }
-            if listing.spans.is_empty() {
-                // It no longer says what it is of, so it stays until everything has been saved afresh.
-                listing.spans.add(Span::new(PlaceRange::ALL, Time::MIN, newest));
-            }
-            self.add_snapshot(listing);
-        }
-    }
-
     /// Within a generation each segment goes on where the last ended. If not, one was lost or cut short.
     pub fn breaks_between_segments(&self) -> Vec<Damage> {
         let segments = || self.of_kind(Kind::Segment).filter(|segment| !segment.readable.is_empty());
@@ -142,10 +126,16 @@ impl Index {
         self.files.entry(number).and_modify(|listing| listing.bytes = bytes);
     }
 
-    /// Lists a synced snapshot, which takes over from all that it makes needless.
+    /// The snapshots that are of some of the same places as `snapshot`, and of a later time.
+    pub fn later_than<'a>(&'a self, snapshot: &Listing) -> impl Iterator<Item = &'a Listing> + use<'a> {
+        let future = Span::new(snapshot.spans.places(), snapshot.spans.through(), Time::MAX);
+        self.of_kind(Kind::Snapshot).filter(move |other| !other.readable.within(&future).is_empty())
+    }
+
+    /// Lists a synced snapshot, which takes over from all that it makes needless, and gives way to later ones.
     pub fn add_snapshot(&mut self, mut snapshot: Listing) {
         let through = snapshot.spans.through();
-        for later in self.of_kind(Kind::Snapshot).filter(|other| other.readable.through() > through) {
+        for later in self.later_than(&snapshot) {
             snapshot.release(&Span::new(later.readable.places(), Time::MIN, through));
         }
         let taken = Span::new(snapshot.readable.places(), Time::MIN, through);

@@ -113,6 +113,7 @@ impl SnapshotWriter {
         let listing = self.take_listing()?;
         disk::sync(&self.handle, &self.draft)?;
         let _ = disk::hint(&self.handle, Hint::Evict, 0..listing.bytes);
+        self.store.verify_later_than(&listing)?;
         disk::publish(&self.draft, &self.file.path)?;
         self.file.set_discarded(false);
         self.store.change(|index| index.add_snapshot(listing));

@@ -80,11 +80,37 @@ impl Store {
             // Likewise, it may have died between a write and its sync.
             disk::sync(&File::open(&file.path).map_err(during("open", &file.path))?, &file.path)?;
         }
-        index.add_surveyed(listings);
-        reports.extend(index.breaks_between_segments());
         reports.into_iter().for_each(|damage| index.report(damage));
         let index = Mutex::new(index);
-        Ok(Self(Arc::new(Shared { directory, tail: Mutex::default(), index, scrubbed: Mutex::default() })))
+        let store = Self(Arc::new(Shared { directory, tail: Mutex::default(), index, scrubbed: Mutex::default() }));
+        store.add_surveyed(listings).map(|()| store)
+    }
+
+    /// Lists the files found at a start, oldest first.
+    fn add_surveyed(&self, listings: Vec<Listing>) -> Result<()> {
+        let newest = listings.iter().map(|listing| listing.spans.through()).fold(Time(1), Time::max);
+        for mut listing in listings {
+            if listing.kind == Kind::Segment {
+                self.0.index.lock().add_segment(listing);
+                continue;
+            }
+            if listing.spans.is_empty() {
+                // It no longer says what it is of, so it stays until everything has been saved afresh.
+                listing.spans.add(Span::new(PlaceRange::ALL, Time::MIN, newest));
+            }
+            self.verify_later_than(&listing)?;
+            self.0.index.lock().add_snapshot(listing);
+        }
+        let mut index = self.0.index.lock();
+        index.breaks_between_segments().into_iter().for_each(|damage| index.report(damage));
+        Ok(())
+    }
+
+    /// A sound snapshot must not give way to a later one whose damage nobody has seen yet.
+    pub(crate) fn verify_later_than(&self, snapshot: &Listing) -> Result<()> {
+        let scan = |later: &Listing| Scan::new(later, later.readable.clone(), Position::default());
+        let scans: Vec<_> = self.0.index.lock().later_than(snapshot).map(scan).collect();
+        scans.into_iter().try_for_each(|mut scan| self.scrub_file(&mut scan, u64::MAX).map(drop))
     }
 
     /// Enters `generation`, which began at the committed time `start`. Each earlier generation's ticks
