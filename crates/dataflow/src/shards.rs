@@ -18,8 +18,6 @@ const FUEL_PER_UPDATE: usize = 8;
 /// Merging harder under memory pressure.
 const PRESSED_FUEL_FACTOR: usize = 4;
 const STEP_FUEL: Fuel = Fuel(50_000);
-/// An arrangement that has not changed for this long is merged for small gains too.
-const QUIET_MS: u64 = 5_000;
 
 /// One of an arrangement's spines.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -71,7 +69,6 @@ pub(crate) struct Shards {
     retain_ms: u64,
     spines: Vec<Spine>,
     owed: Fuel,
-    last_change: Time,
 }
 
 impl Shards {
@@ -86,7 +83,6 @@ impl Shards {
     pub fn push(&mut self, part: Part, batch: Batch) {
         if !batch.is_empty() {
             self.owed.0 += batch.len() * FUEL_PER_UPDATE;
-            self.last_change = self.last_change.max(batch.max_time());
             self.spines[part.index()].push(batch);
         }
     }
@@ -122,8 +118,8 @@ impl Shards {
     }
 
     /// Does one step of merging, unless there is none to do.
-    fn merge(&mut self, thoroughly: bool) -> bool {
-        self.spines.iter_mut().any(|spine| if thoroughly { spine.tidy(STEP_FUEL) } else { spine.work(STEP_FUEL) })
+    fn merge(&mut self, pressed: bool) -> bool {
+        self.spines.iter_mut().any(|spine| if pressed { spine.tidy(STEP_FUEL) } else { spine.work(STEP_FUEL) })
     }
 }
 
@@ -134,7 +130,6 @@ pub(crate) struct Shelf {
     /// Every arrangement, after all that it reads.
     order: Vec<ArrangementId>,
     incarnations: u64,
-    committed: Time,
 }
 
 impl Shelf {
@@ -170,7 +165,6 @@ impl Shelf {
             computed_updates: 0,
             retain_ms: 0,
             owed: Fuel(0),
-            last_change: Time::MIN,
         }
     }
 
@@ -230,7 +224,6 @@ impl Shelf {
     }
 
     pub fn commit(&mut self, time: Time, since: Time, holds: &BTreeMap<ArrangementId, Time>) {
-        self.committed = time;
         for (id, since) in self.needed_since(time, since, holds) {
             let shards = &mut self[id];
             shards.set_since(since);
@@ -255,10 +248,9 @@ impl Shelf {
 
     /// Does one step of any merging that is worth an idle moment, unless there is none.
     pub fn merge(&mut self, pressed: bool) -> bool {
-        let quiet_before = Time(self.committed.0.saturating_sub(QUIET_MS));
         self.shards.values_mut().any(|shards| {
             shards.owed.0 = shards.owed.0.saturating_sub(STEP_FUEL.0);
-            shards.merge(pressed || shards.last_change < quiet_before)
+            shards.merge(pressed)
         })
     }
 }
