@@ -1,0 +1,55 @@
+"""Most tests share one cluster of three nodes, and find it empty. Those that break things start their own."""
+
+import contextlib
+
+import pytest
+
+pytest.register_assert_rewrite("harness")
+
+from harness import Cluster  # noqa: E402
+
+
+@pytest.fixture
+def start_cluster(tmp_path):
+    """A function that takes `Cluster`'s options, and returns one that is ready unless `wait` is false."""
+    with contextlib.ExitStack() as clusters:
+
+        def start(name="cluster", wait=True, **options):
+            cluster = Cluster(tmp_path / name, **options)
+            clusters.callback(cluster.stop)
+            clusters.callback(lambda: print(cluster.logs()))
+            return cluster.wait_ready() if wait else cluster
+
+        yield start
+
+
+@pytest.fixture(scope="session")
+def shared_clusters():
+    clusters = []
+    yield clusters
+    for cluster in clusters:
+        cluster.stop()
+
+
+@pytest.fixture
+def cluster(shared_clusters, tmp_path_factory):
+    if not shared_clusters:
+        shared_clusters.append(Cluster(tmp_path_factory.mktemp("shared")))
+    cluster = shared_clusters.pop()
+    # A cluster that can't be emptied is stopped, so that one failure does not become many.
+    with contextlib.ExitStack() as on_failure:
+        on_failure.callback(cluster.stop)
+        on_failure.callback(lambda: print(cluster.logs()))
+        yield cluster.wait_ready()
+        cluster.check_alive()
+        for (table,) in cluster[0].sql("SELECT tablename FROM pg_tables"):
+            cluster[0].sql(f'DROP TABLE "{table}" CASCADE')
+        on_failure.pop_all()
+    shared_clusters.append(cluster)
+
+
+@pytest.fixture
+def db(cluster):
+    """A connection to the shared cluster's first node, in autocommit."""
+    with contextlib.closing(cluster[0].connect()) as connection:
+        yield connection

@@ -1,0 +1,249 @@
+"""Clusters of real processes on loopback, whose nodes can be killed, paused, wiped and restarted.
+
+Any number can run at once, from any number of test processes. No node outlives the process that started it.
+"""
+
+import base64
+import fcntl
+import json
+import os
+import random
+import shutil
+import signal
+import socket
+import ssl
+import subprocess
+import tempfile
+import time
+import urllib.request
+from pathlib import Path
+
+import psycopg
+import pyarrow.flight
+import pytest
+
+ROOT = Path(__file__).resolve().parents[2]
+BINARY = Path(os.environ.get("DELTRIE_TEST_BINARY", ROOT / "target/debug/deltrie"))
+HOST = "127.0.0.1"
+PORTS_PER_NODE = 4
+
+
+def deltrie(*arguments, **options):
+    """Runs a command to its end."""
+    command = [BINARY, *map(str, arguments)]
+    return subprocess.run(command, capture_output=True, text=True, timeout=120, check=False, **options)
+
+
+def eventually(condition, seconds=60, what=None):
+    """Returns the first true value of `condition`. A connection that fails counts as false."""
+    deadline = time.monotonic() + seconds
+    while True:
+        try:
+            if value := condition():
+                return value
+        except (OSError, psycopg.OperationalError) as error:
+            value = error
+        assert time.monotonic() < deadline, f"{what or 'a condition'} did not come in {seconds} s: {value!r}"
+        time.sleep(0.05)
+
+
+def require(name, present=None):
+    """Skips the test if a system program is missing, unless skips are forbidden."""
+    if not (shutil.which(name) if present is None else present):
+        (pytest.fail if os.environ.get("DELTRIE_TEST_NO_SKIPS") else pytest.skip)(f"{name} is not installed")
+
+
+class Ports:
+    """A run of free ports, below those of outgoing connections, that no other test takes until it is closed."""
+
+    BLOCK = 64
+
+    def __init__(self, count=BLOCK):
+        blocks = -(-count // self.BLOCK)
+        while True:
+            self.first = 20_000 + self.BLOCK * random.SystemRandom().randrange(190 - blocks)
+            self._locks = []
+            try:
+                self._claim(range(self.first, self.first + blocks * self.BLOCK))
+                return
+            except OSError:
+                self.close()
+
+    def _claim(self, ports):
+        for port in ports[:: self.BLOCK]:
+            self._locks.append(open(Path(tempfile.gettempdir()) / f"deltrie-test-ports-{os.getuid()}-{port}", "w"))
+            fcntl.flock(self._locks[-1], fcntl.LOCK_EX | fcntl.LOCK_NB)
+        for port in ports:
+            socket.create_server((HOST, port)).close()
+
+    def close(self):
+        for lock in self._locks:
+            lock.close()
+
+
+class Node:
+    """The node at `port`. It needs `dir` and `flags` only if it is to be started from here."""
+
+    def __init__(self, port, dir=None, flags=(), credentials=None):
+        self.port, self.address = port, f"{HOST}:{port}"
+        self.dir, self.flags, self.credentials = dir, list(flags), credentials
+        self.process = None
+
+    def arguments(self):
+        secure = ["--credentials", self.credentials] if self.credentials else []
+        return [*map(str, ["node", "--dir", self.dir, "--host", HOST, "--port", self.port, *self.flags, *secure])]
+
+    def start(self):
+        """Does not wait until the node is ready."""
+        with open(self.dir.with_suffix(".log"), "a") as log:
+            environment = os.environ | {"DELTRIE_SUPERVISED": "1"}
+            self.process = subprocess.Popen(
+                [BINARY, *self.arguments()], stdin=subprocess.PIPE, stdout=log, stderr=log, env=environment
+            )
+
+    def kill(self):
+        if self.process:
+            self.process.kill()
+            self.process.wait()
+            self.process.stdin.close()
+            self.process = None
+
+    def restart(self):
+        self.kill()
+        self.start()
+
+    def wipe(self):
+        """Kills the node and takes its disk."""
+        self.kill()
+        shutil.rmtree(self.dir)
+
+    def pause(self):
+        self.process.send_signal(signal.SIGSTOP)
+
+    def resume(self):
+        self.process.send_signal(signal.SIGCONT)
+
+    def log(self):
+        return self.dir.with_suffix(".log").read_text(errors="replace")
+
+    def has_died(self):
+        """Whether it ended without being killed from here."""
+        return self.process is not None and self.process.poll() is not None
+
+    def password(self):
+        return (self.credentials / "password").read_text()
+
+    def connect(self, **options):
+        """A psycopg connection: by default in autocommit, and as the administrator."""
+        defaults = {"host": HOST, "port": self.port, "user": "deltrie", "dbname": "deltrie", "autocommit": True}
+        if self.credentials:
+            defaults |= {"password": self.password(), "sslmode": "verify-full"}
+            defaults |= {"sslrootcert": str(self.credentials / "ca.pem")}
+        return psycopg.connect(**defaults | options)
+
+    def sql(self, statement, parameters=None):
+        """Runs one statement on a connection of its own, and returns its rows if it has any."""
+        with self.connect() as connection:
+            cursor = connection.execute(statement, parameters)
+            return cursor.fetchall() if cursor.description else None
+
+    def psql_command(self, *arguments):
+        require("psql")
+        return ["psql", "-X", "-v", "ON_ERROR_STOP=1", f"postgresql://deltrie@{self.address}/deltrie", *arguments]
+
+    def psql(self, *arguments, input=None):
+        done = subprocess.run(self.psql_command(*arguments), input=input, capture_output=True, text=True, check=False)
+        assert done.returncode == 0, done.stderr
+        return done.stdout
+
+    def flight(self):
+        """A client with a connection of its own, so that it is not held back by another's failures."""
+        options = {"generic_options": [("grpc.use_local_subchannel_pool", 1)]}
+        if self.credentials:
+            options["tls_root_certs"] = (self.credentials / "ca.pem").read_bytes()
+        return pyarrow.flight.connect(f"grpc{'+tls' if self.credentials else ''}://{HOST}:{self.port + 1}", **options)
+
+    def http(self, path, login=None):
+        """The body at `path`. `login` is a user and a password, or `False` for none."""
+        request = urllib.request.Request(f"http{'s' if self.credentials else ''}://{HOST}:{self.port + 2}{path}")
+        handlers = [urllib.request.ProxyHandler({})]
+        if self.credentials:
+            context = ssl.create_default_context(cafile=self.credentials / "ca.pem")
+            handlers.append(urllib.request.HTTPSHandler(context=context))
+            if login is not False:
+                words = ":".join(login or ("deltrie", self.password()))
+                request.add_header("Authorization", "Basic " + base64.b64encode(words.encode()).decode())
+        with urllib.request.build_opener(*handlers).open(request, timeout=20) as response:
+            return response.read().decode()
+
+    def status(self):
+        return json.loads(self.http("/status"))
+
+
+class Cluster:
+    """Starts `nodes` nodes, by default each its own machine. `flags` go to every node."""
+
+    def __init__(self, dir, nodes=3, workers=2, machines=None, flags=(), credentials=None):
+        self.dir, self.credentials, self.nodes = dir, credentials, []
+        dir.mkdir(parents=True, exist_ok=True)
+        self.ports = Ports(PORTS_PER_NODE * (nodes + 8))
+        seeds = ",".join(f"{HOST}:{self.ports.first + PORTS_PER_NODE * index}" for index in range(min(nodes, 5)))
+        self.flags = ["--seeds", seeds, "--expect", nodes, "--workers", workers, *flags]
+        for index in range(nodes):
+            self.add_node(machine=f"m{index % (machines or nodes)}")
+
+    def __getitem__(self, index):
+        return self.nodes[index]
+
+    def add_node(self, machine=None):
+        index = len(self.nodes)
+        flags = [*self.flags, "--machine", machine or f"m{index}"]
+        node = Node(self.ports.first + PORTS_PER_NODE * index, self.dir / f"node-{index}", flags, self.credentials)
+        self.nodes.append(node)
+        node.start()
+        return node
+
+    def running(self):
+        return [node for node in self.nodes if node.process]
+
+    def check_alive(self):
+        dead = [node.address for node in self.nodes if node.has_died()]
+        assert not dead, f"nodes died by themselves: {dead}\n{self.logs()}"
+
+    def wait_ready(self, nodes=None, seconds=60):
+        """Waits until `nodes`, or all that run, say that they are ready."""
+        for node in nodes or self.running():
+            eventually(lambda: self.check_alive() or node.status()["ready"], seconds, f"{node.address}'s readiness")
+        return self
+
+    def wait_whole(self, seconds=120):
+        """Waits until every node that runs is a member, and every shard has all its copies."""
+
+        def whole():
+            self.check_alive()
+            status = self.running()[0].status()
+            up = {node["address"] for node in status["nodes"] if node["up"]}
+            return status["shards_short_of_copies"] == 0 and up == {node.address for node in self.running()}
+
+        eventually(whole, seconds, "a whole cluster")
+        return self.wait_ready()
+
+    def restart_all(self):
+        """Kills every node before starting any."""
+        for node in self.nodes:
+            node.kill()
+        for node in self.nodes:
+            node.start()
+        return self.wait_ready()
+
+    def logs(self, lines=25):
+        return "\n".join(f"--- {node.address}\n" + "\n".join(node.log().splitlines()[-lines:]) for node in self.nodes)
+
+    def stop(self):
+        """Fails if a node had died by itself."""
+        try:
+            self.check_alive()
+        finally:
+            for node in self.nodes:
+                node.kill()
+            self.ports.close()

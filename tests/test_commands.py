@@ -1,0 +1,160 @@
+"""`deltrie up`, `node` and `status`, the HTTP port, and coming back after everything has stopped."""
+
+import contextlib
+import json
+import os
+import re
+import shutil
+import signal
+import socket
+import subprocess
+import urllib.error
+
+import psycopg
+import pytest
+from harness import BINARY, Node, Ports, Producer, deltrie, eventually
+
+
+@pytest.fixture
+def port():
+    with contextlib.closing(Ports()) as ports:
+        yield ports.first
+
+
+@contextlib.contextmanager
+def up(*arguments):
+    """The process, and what it printed before it said that the cluster is ready."""
+    with subprocess.Popen([BINARY, "up", *map(str, arguments)], stdout=subprocess.PIPE, text=True) as process:
+        try:
+            welcome = ""
+            while "Ctrl-C" not in welcome:
+                line = process.stdout.readline()
+                assert line, welcome
+                welcome += line
+            yield process, welcome
+        finally:
+            process.kill()
+
+
+def is_listening(port):
+    with socket.socket() as probe:
+        return probe.connect_ex(("127.0.0.1", port)) == 0
+
+
+def lone_node(dir, port, *flags):
+    return ["node", "--dir", dir, "--port", port, "--seeds", f"127.0.0.1:{port}", "--expect", 1, *flags]
+
+
+def test_up_stops_on_ctrl_c_and_brings_the_same_data_back(tmp_path, port):
+    with up("--dir", tmp_path, "--port", port, "--workers", 1) as (process, welcome):
+        assert f"postgresql://deltrie@127.0.0.1:{port}/deltrie" in welcome and "stand-ins" in welcome
+        assert len(set(re.findall(r"pid (\d+)", welcome))) == 3
+        Node(port).sql("CREATE TABLE t (a INTEGER); INSERT INTO t VALUES (1)")
+        process.send_signal(signal.SIGINT)
+        assert process.wait() == 0
+        assert not any(map(is_listening, range(port, port + 12)))
+    with up("--dir", tmp_path, "--workers", 1):
+        assert Node(port + 8).sql("SELECT * FROM t") == [(1,)]
+    eventually(lambda: not any(map(is_listening, range(port, port + 12))), what="the end of a killed command's nodes")
+
+
+def test_status_prints_what_the_http_port_serves(cluster):
+    status = json.loads(deltrie("status", "--at", cluster[1].address, "--json").stdout)
+    assert status.keys() == cluster[1].status().keys()
+    assert status["ready"] is True and status["time"] > 1.7e12 and status["generation"] >= 1
+    assert status["shards_short_of_copies"] == 0
+    nodes = sorted(status["nodes"], key=lambda node: node["address"])
+    assert [(node["address"], node["machine"], node["up"]) for node in nodes] == [
+        (node.address, f"m{index}", True) for index, node in enumerate(cluster.nodes)
+    ]
+    for node in nodes:
+        assert len(node["workers"]) == 2
+        assert all(worker.keys() >= {"stored_bytes", "stored_updates", "longest_step_ms"} for worker in node["workers"])
+    table = deltrie("status", env=os.environ | {"DELTRIE_AT": cluster[1].address}).stdout
+    assert table.startswith("Ready") and all(node.address in table for node in cluster.nodes)
+
+
+def test_metrics_are_in_the_format_of_prometheus(cluster):
+    *lines, last = cluster[0].http("/metrics").splitlines()
+    assert last == "# EOF" and "deltrie_ready 1.0" in lines
+    for line in lines:
+        assert re.fullmatch(r'# (HELP|TYPE) \w+ .+|deltrie_\w+(\{\w+="[^"]*"(,\w+="[^"]*")*\})? [\d.e+-]+', line), line
+
+
+def test_a_node_that_waits_for_its_cluster_is_alive_but_not_ready(start_cluster):
+    cluster = start_cluster(wait=False)
+    cluster[1].kill(), cluster[2].kill()
+    eventually(lambda: cluster[0].http("/health"))
+    assert cluster[0].status()["ready"] is False
+    with pytest.raises(urllib.error.HTTPError, match="503"):
+        cluster[0].http("/ready")
+    cluster[1].start(), cluster[2].start()
+    assert cluster.wait_ready()[0].http("/ready")
+
+
+@pytest.mark.parametrize("offset", range(4))
+def test_a_port_in_use_is_named(tmp_path, port, offset):
+    with socket.create_server(("127.0.0.1", port + offset)):
+        for command in (lone_node(tmp_path / "node", port), ["up", "--dir", tmp_path / "up", "--port", port]):
+            done = deltrie(*command)
+            assert done.returncode == 1 and str(port + offset) in done.stderr and "in use" in done.stderr
+
+
+def test_status_says_when_no_node_answers(port):
+    done = deltrie("status", "--at", f"127.0.0.1:{port}")
+    assert done.returncode == 1 and f"127.0.0.1:{port}" in done.stderr
+
+
+def test_beyond_loopback_a_node_needs_credentials_or_insecure(tmp_path, port):
+    done = deltrie(*lone_node(tmp_path / "node", port, "--host", "0.0.0.0"))
+    assert done.returncode == 1 and "--insecure" in done.stderr and not (tmp_path / "node").exists()
+
+
+def test_a_folder_that_is_open_in_another_process_is_refused(cluster, port):
+    done = deltrie(*lone_node(cluster[0].dir, port))
+    assert done.returncode == 1 and str(cluster[0].dir) in done.stderr and "another process" in done.stderr
+
+
+def test_a_folder_of_another_cluster_is_refused(start_cluster):
+    ours, theirs = start_cluster("ours", workers=1), start_cluster("theirs", workers=1)
+    ours[0].sql("CREATE TABLE t (a INTEGER); INSERT INTO t VALUES (1)")
+    theirs[2].kill(), ours[2].wipe()
+    shutil.copytree(theirs[2].dir, ours[2].dir)
+    done = deltrie(*ours[2].arguments())
+    assert done.returncode == 1 and "cluster" in done.stderr.splitlines()[-1]
+    assert eventually(lambda: ours[0].sql("SELECT * FROM t")) == [(1,)]
+
+
+def test_one_machine_takes_writes_only_if_one_copy_was_asked_for(start_cluster):
+    alone = start_cluster("one-copy", nodes=1, flags=["--copies", 1])
+    alone[0].sql("CREATE TABLE t (a INTEGER); INSERT INTO t VALUES (1)")
+    crowded = start_cluster("one-machine", nodes=2, machines=1)
+    with pytest.raises(psycopg.OperationalError, match="machine"):
+        crowded[0].sql("CREATE TABLE t (a INTEGER); INSERT INTO t VALUES (1)")
+
+
+def test_killing_every_node_loses_no_row_view_or_number(start_cluster):
+    cluster = start_cluster()
+    cluster[0].sql("CREATE TABLE t (a INTEGER, b TEXT) WITH (key = 'a'); CREATE INDEX by_b ON t (b)")
+    cluster[0].sql("CREATE MATERIALIZED VIEW v AS SELECT b, count(*) AS n FROM t GROUP BY b")
+    batch, last = {"a": list(range(1000)), "b": ["x", "y"] * 500}, None
+    for seq in range(1, 4):
+        with Producer(cluster[seq % 3], "t", "depot") as producer:
+            if last:
+                assert producer.last_saved() == {"seq": last["seq"], "time": last["time"]}
+                assert producer.write(seq - 1, batch) == last | {"duplicate": True}
+            ack = producer.write(seq, batch)
+            assert not last or ack["time"] > last["time"]
+            last = ack
+            cluster.restart_all()
+        for node in cluster.nodes:
+            assert node.sql("SELECT * FROM v ORDER BY b") == [("x", 500 * seq), ("y", 500 * seq)]
+            assert node.sql("SELECT count(*) FROM t WHERE b = 'x'") == [(500 * seq,)]
+
+
+def test_a_node_with_an_empty_folder_rejoins_and_founds_nothing(start_cluster):
+    cluster = start_cluster()
+    cluster[0].sql("CREATE TABLE t (a INTEGER); INSERT INTO t SELECT * FROM generate_series(1, 1000)")
+    cluster[0].wipe()
+    cluster[0].start()
+    assert cluster.wait_ready().wait_whole()[0].sql("SELECT count(*) FROM t") == [(1000,)]

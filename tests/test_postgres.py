@@ -1,0 +1,259 @@
+"""The Postgres protocol, through psycopg and through a bare socket."""
+
+import datetime as dt
+import math
+import socket
+import struct
+import threading
+from decimal import Decimal
+
+import psycopg
+import pytest
+from psycopg import errors
+
+COLUMNS = """b BOOLEAN, s SMALLINT, i INTEGER, l BIGINT, n DECIMAL(38, 4), f DOUBLE PRECISION, t TEXT, v VARCHAR,
+    d DATE, ts TIMESTAMP, tz TIMESTAMPTZ"""
+TYPES = ["bool", "int2", "int4", "int8", "numeric", "float8", "text", "text", "date", "timestamp", "timestamptz"]
+WIDEST = Decimal("9" * 34 + ".9999")
+ROWS = [
+    (False, -(2**15), -(2**31), -(2**63), WIDEST.copy_negate(), -math.inf, "", "\\N",
+     dt.date(1, 1, 1), dt.datetime(1, 1, 1), dt.datetime(1969, 12, 31, 23, 59, 59, 1, dt.UTC)),
+    (True, 0, 1, 2, Decimal("0.0010"), 1e-7, 'tab\t, "quote" \\ line\né', "it's",
+     dt.date(2000, 2, 29), dt.datetime(2027, 1, 4, 9, 30, 0, 500), dt.datetime(2027, 1, 4, tzinfo=dt.UTC)),
+    (True, 2**15 - 1, 2**31 - 1, 2**63 - 1, WIDEST, 0.1, "NULL", " ",
+     dt.date(9999, 12, 31), dt.datetime(9999, 12, 31, 23, 59, 59, 999999), dt.datetime(2300, 1, 1, tzinfo=dt.UTC)),
+    (None,) * 11,
+]  # fmt: skip
+
+
+@pytest.mark.parametrize("placeholder", ["%t", "%b"], ids=["text", "binary"])
+def test_every_type_survives_as_a_parameter_and_as_an_answer(db, placeholder):
+    db.execute(f"CREATE TABLE t ({COLUMNS})")
+    db.cursor().executemany(f"INSERT INTO t VALUES ({', '.join([placeholder] * 11)})", ROWS)
+    for binary in (False, True):
+        cursor = db.execute("SELECT * FROM t ORDER BY s", binary=binary)
+        assert cursor.fetchall() == ROWS
+        assert [db.adapters.types[column.type_code].name for column in cursor.description] == TYPES
+    for column, value in zip(["b", "s", "i", "l", "n", "f", "t", "v", "d", "ts", "tz"], ROWS[0]):
+        assert db.execute(f"SELECT s FROM t WHERE {column} = {placeholder}", [value]).fetchall() == [(-(2**15),)]
+
+
+@pytest.mark.parametrize("format", ["text", "binary"])
+def test_every_type_survives_copy_in_and_out(db, format):
+    db.execute(f"CREATE TABLE t ({COLUMNS})")
+    with db.cursor().copy(f"COPY t FROM STDIN (FORMAT {format})") as copy:
+        copy.set_types(TYPES)
+        for row in ROWS:
+            copy.write_row(row)
+    with db.cursor().copy(f"COPY (SELECT * FROM t ORDER BY s) TO STDOUT (FORMAT {format})") as copy:
+        copy.set_types(TYPES)
+        assert list(copy.rows()) == ROWS
+
+
+def test_csv_tells_null_from_empty_and_keeps_quoted_lines(db):
+    db.execute("CREATE TABLE t (a INTEGER, b TEXT)")
+    text = 'a,b\n1,\n2,""\n3,"x,""y""\nz"\n'
+    with db.cursor().copy("COPY t FROM STDIN (FORMAT csv, HEADER)") as copy:
+        for character in text:
+            copy.write(character)
+    assert db.execute("SELECT * FROM t ORDER BY a").fetchall() == [(1, None), (2, ""), (3, 'x,"y"\nz')]
+    with db.cursor().copy("COPY (SELECT * FROM t ORDER BY a) TO STDOUT WITH CSV HEADER") as copy:
+        assert b"".join(copy).decode() == text
+
+
+@pytest.mark.parametrize(
+    ("line", "error", "words"),
+    [
+        ("1\n", errors.BadCopyFileFormat, '"b"'),
+        ("1\t2\t3\n", errors.BadCopyFileFormat, "extra"),
+        ("1\tx\n", errors.InvalidTextRepresentation, '"b"'),
+        ("3000000000\t1\n", errors.NumericValueOutOfRange, '"a"'),
+        ("\\N\t1\n", errors.NotNullViolation, '"a"'),
+    ],
+)
+def test_a_copy_with_one_bad_row_changes_nothing(db, line, error, words):
+    db.execute("CREATE TABLE t (a INTEGER NOT NULL, b INTEGER)")
+    with pytest.raises(error, match=words), db.cursor().copy("COPY t FROM STDIN") as copy:
+        copy.write("1\t1\n" * 100_000 + line + "1\t1\n")
+    assert db.execute("SELECT count(*) FROM t").fetchone() == (0,)
+
+
+def test_a_copy_that_its_client_abandons_changes_nothing(db):
+    db.execute("CREATE TABLE t (a INTEGER)")
+    with pytest.raises(KeyError), db.cursor().copy("COPY t FROM STDIN") as copy:
+        copy.write("1\n" * 100_000)
+        raise KeyError
+    assert db.execute("SELECT count(*) FROM t").fetchone() == (0,)
+
+
+@pytest.mark.parametrize(
+    ("statement", "sqlstate"),
+    [
+        ("SELEC 1", "42601"),
+        ("SELECT * FROM missing", "42P01"),
+        ("SELECT missing FROM t", "42703"),
+        ("SELECT 1 / 0", "22012"),
+        ("SELECT 2147483647 + 1", "22003"),
+        ("CREATE TABLE t (a INTEGER)", "42P07"),
+        ("INSERT INTO t VALUES (1), (NULL)", "23502"),
+        ("INSERT INTO t VALUES ('one')", "22P02"),
+        ("INSERT INTO t VALUES (3000000000)", "22003"),
+        ("INSERT INTO t (missing) VALUES (1)", "42703"),
+        ("COPY t FROM '/etc/passwd'", "0A000"),
+        ("COPY t TO PROGRAM 'id'", "0A000"),
+        ("SET TIME ZONE 'Europe/Paris'", "0A000"),
+        ("SHOW nonsense", "42704"),
+        ("LISTEN channel", "0A000"),
+    ],
+)
+def test_an_error_has_its_sqlstate_and_changes_nothing(db, statement, sqlstate):
+    db.execute("CREATE TABLE t (a INTEGER NOT NULL)")
+    for prepare in (False, True):
+        with pytest.raises(psycopg.Error) as raised:
+            db.execute(statement, prepare=prepare)
+        assert raised.value.sqlstate == sqlstate, raised.value
+    assert db.execute("SELECT count(*) FROM t").fetchone() == (0,)
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "SELECT * FROM '/etc/passwd.csv'",
+        "SELECT * FROM pg_class, '/etc/passwd.csv'",
+        "CREATE EXTERNAL TABLE e STORED AS CSV LOCATION '/etc/passwd'",
+        "SELECT " + "(" * 10_000 + "1" + ")" * 10_000,
+        "SELECT " + " + ".join(["1"] * 500_000),
+        "SELECT oid FROM pg_class WHERE " + " OR ".join(["oid = 1"] * 200_000),
+        " UNION ALL ".join(["SELECT 1"] * 200_000),
+    ],
+    ids=["file", "file beside catalog", "external table", "nested", "long sum", "long condition", "long union"],
+)
+def test_hostile_sql_is_refused_and_harms_nothing(db, statement):
+    with pytest.raises(psycopg.DatabaseError) as raised:
+        db.execute(statement)
+    assert raised.value.sqlstate
+    assert db.execute("SELECT 1").fetchone() == (1,)
+
+
+def test_a_prepared_statement_follows_its_table_through_a_drop(cluster, db):
+    db.execute("CREATE TABLE t (a INTEGER)")
+    db.execute("INSERT INTO t VALUES (%s)", [1], prepare=True)
+    assert db.execute("SELECT * FROM t", prepare=True).fetchall() == [(1,)]
+    cluster[1].sql("DROP TABLE t; CREATE TABLE t (a INTEGER)")
+    db.execute("INSERT INTO t VALUES (%s)", [2], prepare=True)
+    assert db.execute("SELECT * FROM t", prepare=True).fetchall() == [(2,)]
+    cluster[1].sql("DROP TABLE t; CREATE TABLE t (a TEXT)")
+    with pytest.raises(errors.FeatureNotSupported, match="result type"):
+        db.execute("SELECT * FROM t", prepare=True)
+
+
+def test_a_list_is_a_parameter_of_any(db):
+    db.execute("CREATE TABLE t (a INTEGER, b TEXT); INSERT INTO t VALUES (1, 'x'), (2, 'y, \"z\"'), (3, NULL)")
+    assert db.execute("SELECT a FROM t WHERE a = ANY(%s) ORDER BY a", [[1, 3]]).fetchall() == [(1,), (3,)]
+    assert db.execute("SELECT a FROM t WHERE b = ANY(%s)", [['y, "z"']]).fetchall() == [(2,)]
+
+
+def test_a_cursor_gives_an_answer_in_pieces(db):
+    db.execute("CREATE TABLE t (a INTEGER); INSERT INTO t SELECT * FROM generate_series(1, 250)")
+    with db.transaction(), db.cursor("pieces") as cursor:
+        cursor.execute("SELECT a FROM t WHERE a > %s ORDER BY a", [10])
+        assert cursor.fetchmany(2) == [(11,), (12,)]
+        assert [a for (a,) in cursor] == list(range(13, 251))
+
+
+def test_settings_that_drivers_send_are_kept(db):
+    db.execute("SET application_name = 'depot'; SET extra_float_digits = 3; SET TIME ZONE 'UTC'; SET DateStyle TO ISO")
+    assert db.execute("SHOW application_name").fetchone() == ("depot",)
+    assert db.info.parameter_status("application_name") == "depot"
+    assert db.execute("SELECT current_user, current_database(), current_schema()").fetchone() == (
+        "deltrie", "deltrie", "public",
+    )  # fmt: skip
+    assert "Deltrie" in db.execute("SELECT version()").fetchone()[0]
+
+
+ENDLESS = "SELECT count(*) FROM generate_series(1, 1000000000000)"
+
+
+def test_a_query_can_be_cancelled_and_its_connection_goes_on(db):
+    done = threading.Event()
+
+    def keep_cancelling():
+        while not done.wait(0.2):
+            db.cancel_safe()
+
+    canceller = threading.Thread(target=keep_cancelling)
+    canceller.start()
+    try:
+        with pytest.raises(errors.QueryCanceled, match="user request"):
+            db.execute(ENDLESS)
+    finally:
+        done.set()
+        canceller.join()
+    assert db.execute("SELECT 1").fetchone() == (1,)
+
+
+def test_a_query_ends_at_its_time_limit(db):
+    db.execute("SET statement_timeout = '300ms'")
+    with pytest.raises(errors.QueryCanceled, match="timeout"):
+        db.execute(ENDLESS)
+
+
+def test_a_subscription_is_a_streamed_result(cluster, db):
+    db.execute("CREATE TABLE t (a INTEGER NOT NULL); INSERT INTO t VALUES (1), (1), (9)")
+    rows = db.cursor().stream("SUBSCRIBE (SELECT a FROM t WHERE a < %s)", [5])
+    first, *snapshot = next(rows)
+    assert snapshot == [False, 2, 1]
+    assert next(rows) == (first, True, None, None)
+    cluster[1].sql("INSERT INTO t (a, _diff) VALUES (1, -1), (7, 1)")
+    later, *change = next(row for row in rows if not row[1])
+    assert later > first and change == [False, -1, 1]
+    rows.close()
+    rows = db.cursor().stream("SUBSCRIBE t AFTER %s", [later])
+    assert next(rows)[1:] == (True, None, None)
+    rows.close()
+
+
+class Socket:
+    """The protocol by hand."""
+
+    def __init__(self, node):
+        self.socket = socket.create_connection(("127.0.0.1", node.port), timeout=30)
+        self.input = self.socket.makefile("rb")
+        self.send(b"", struct.pack("!I", 3 << 16) + b"user\0deltrie\0\0")
+        self.answers()
+
+    def send(self, tag, body=b""):
+        self.socket.sendall(tag + struct.pack("!I", len(body) + 4) + body)
+
+    def answers(self):
+        """The types of the messages up to the next that says ready, or to the connection's end."""
+        tags = ""
+        while not tags.endswith("Z") and (header := self.input.read(5)):
+            self.input.read(struct.unpack("!I", header[1:])[0] - 4)
+            tags += chr(header[0])
+        return tags
+
+
+def test_a_portal_stops_at_its_row_limit_and_goes_on(cluster):
+    client = Socket(cluster[0])
+    client.send(b"P", b"\0SELECT * FROM generate_series(1, 5)\0\0\0")
+    client.send(b"B", b"\0\0" + b"\0\0" * 3)
+    for _ in range(3):
+        client.send(b"E", b"\0" + struct.pack("!I", 2))
+    client.send(b"S")
+    assert client.answers() == "12DDsDDsDCZ"
+
+
+def test_malformed_messages_get_errors_and_an_oversized_one_ends_the_connection(cluster):
+    client = Socket(cluster[0])
+    for tag, body in [(b"P", b"\0x"), (b"B", b"\0\0\0\0\0\1\x7f\xff\xff\xff"), (b"D", b""), (b"?", b"")]:
+        client.send(tag, body)
+        client.send(b"E", b"\0\0\0\0\0")
+        client.send(b"S")
+        assert client.answers() == "EZ"
+    client.send(b"Q", b"SELECT '\xff'\0")
+    assert client.answers() == "EZ"
+    client.send(b"Q", b" ; \0")
+    assert client.answers() == "IZ"
+    client.socket.sendall(b"Q\x7f\xff\xff\xff")
+    assert client.answers() == "E"

@@ -1,0 +1,172 @@
+"""With credentials, each port refuses a client with none, with wrong ones, or with too few rights."""
+
+import base64
+import random
+import socket
+import ssl
+import stat
+import urllib.error
+from pathlib import Path
+
+import psycopg
+import pyarrow.flight as flight
+import pytest
+from harness import Cluster, Node, Producer, Subscriber, deltrie, eventually, expect_status, read
+from psycopg import errors
+
+
+def make_credentials(dir):
+    assert deltrie("credentials", "--dir", dir).returncode == 0
+    return dir
+
+
+@pytest.fixture(scope="module")
+def secure(tmp_path_factory):
+    """Has a table `t`, and the users `reader` and `writer`."""
+    dir = tmp_path_factory.mktemp("secure")
+    cluster = Cluster(dir, workers=1, credentials=make_credentials(dir / "credentials"))
+    try:
+        cluster.wait_ready()[0].sql("""
+            CREATE TABLE t (a INTEGER);
+            CREATE USER reader PASSWORD 'reader secret'; CREATE USER writer PASSWORD 'writer secret';
+            GRANT WRITE TO writer""")
+        yield cluster
+    finally:
+        cluster.stop()
+
+
+def as_user(name, password=None):
+    words = base64.b64encode(f"{name}:{password or name + ' secret'}".encode())
+    return flight.FlightCallOptions(headers=[(b"authorization", b"Basic " + words)])
+
+
+def connect(node, name):
+    return node.connect(user=name, password=f"{name} secret")
+
+
+def test_postgres_needs_tls_and_the_right_password(secure):
+    with pytest.raises(psycopg.OperationalError, match="encrypted"):
+        secure[1].connect(sslmode="disable")
+    for user in ("deltrie", "reader", "nobody"):
+        with pytest.raises(psycopg.OperationalError, match="password authentication failed"):
+            secure[1].connect(user=user, password="wrong")
+    with connect(secure[1], "reader") as reader:
+        assert reader.execute("SELECT current_user").fetchone() == ("reader",)
+
+
+@pytest.mark.parametrize(
+    ("user", "statement"),
+    [
+        ("reader", "INSERT INTO t VALUES (1)"),
+        ("reader", "DELETE FROM t"),
+        ("reader", "COPY t FROM STDIN"),
+        ("writer", "DROP TABLE t"),
+        ("writer", "CREATE MATERIALIZED VIEW v AS SELECT * FROM t"),
+        ("writer", "GRANT ADMINISTER TO writer"),
+        ("writer", "ALTER USER reader PASSWORD 'mine'"),
+    ],
+)
+def test_postgres_refuses_what_a_user_may_not_do(secure, user, statement):
+    with connect(secure[2], user) as connection:
+        connection.execute("SELECT * FROM t")
+        with pytest.raises(errors.InsufficientPrivilege):
+            connection.execute(statement)
+
+
+def test_flight_needs_tls_a_password_and_rights(secure):
+    with pytest.raises(flight.FlightUnavailableError):
+        read(Node(secure[1].port), "SELECT 1")
+    for options in (None, as_user("reader", "wrong"), as_user("nobody")):
+        with expect_status("UNAUTHENTICATED"):
+            read(secure[1], "SELECT 1", options)
+    with Producer(secure[1], "t", options=as_user("reader")) as producer, expect_status("PERMISSION_DENIED"):
+        producer.write(1, {"a": [1]})
+    token = secure[0].flight().authenticate_basic_token("reader", "reader secret")
+    assert read(secure[1], "SELECT 1", flight.FlightCallOptions(headers=[token]))[1].num_rows == 1
+
+
+def test_http_needs_a_password_for_all_but_its_checks(secure):
+    for path in ("/status", "/metrics"):
+        for login in (False, ("reader", "wrong")):
+            with pytest.raises(urllib.error.HTTPError, match="401"):
+                secure[1].http(path, login)
+        assert secure[1].http(path, ("reader", "reader secret"))
+    assert secure[1].http("/ready", login=False)
+    assert deltrie("status", "--at", secure[1].address, "--credentials", secure.credentials).stdout.startswith("Ready")
+    assert "--credentials" in deltrie("status", "--at", secure[1].address).stderr
+
+
+def test_a_producer_belongs_to_its_user(secure):
+    with Producer(secure[1], "t", options=as_user("writer")) as mine:
+        mine.write(1, {"a": [1]})
+        with Producer(secure[2], "t", mine.name, as_user("deltrie", secure[2].password())) as other:
+            assert other.last_saved() == {"seq": 0}
+            assert other.write(1, {"a": [2]})["duplicate"] is False
+        assert mine.write(2, {"a": [1]})["duplicate"] is False
+
+
+def test_taking_rights_away_reaches_what_is_already_open(secure):
+    secure[0].sql("CREATE USER brief PASSWORD 'brief secret'; GRANT WRITE TO brief")
+    with (
+        connect(secure[1], "brief") as connection,
+        Subscriber(secure[2], "SELECT * FROM t", as_user("brief")) as subscriber,
+    ):
+        connection.execute("INSERT INTO t VALUES (1)")
+        secure[0].sql("REVOKE WRITE FROM brief")
+        with pytest.raises(errors.InsufficientPrivilege):
+            connection.execute("INSERT INTO t VALUES (1)")
+        secure[0].sql("DROP USER brief")
+        with pytest.raises(errors.InsufficientPrivilege):
+            connection.execute("SELECT * FROM t")
+        with expect_status("PERMISSION_DENIED"):
+            subscriber.through(2**62)
+
+
+def test_the_port_for_peers_wants_a_certificate_of_this_cluster(secure, tmp_path):
+    def is_heard(credentials):
+        context = ssl.create_default_context(cafile=secure.credentials / "ca.pem")
+        if credentials:
+            context.load_cert_chain(credentials / "node.pem", credentials / "node.key")
+        with socket.create_connection(("127.0.0.1", secure[0].port + 3), timeout=30) as plain:
+            try:
+                context.wrap_socket(plain, server_hostname="localhost").recv(1)
+            except (ssl.SSLError, ConnectionError):
+                return False
+            return True
+
+    assert is_heard(secure.credentials)
+    assert not is_heard(None) and not is_heard(make_credentials(tmp_path / "other"))
+
+
+def test_no_secret_is_in_a_log_a_command_line_or_a_file_that_others_can_read(secure):
+    with pytest.raises(errors.SyntaxError) as raised:
+        secure[0].sql("CREATE USER odd PASSWORD 'reader secret' NONSENSE")
+    visible = [str(raised.value), *(node.log() + " ".join(node.arguments()) for node in secure.nodes)]
+    assert not any(secret in text for secret in (secure[0].password(), "reader secret") for text in visible)
+    for name in ("ca.key", "node.key", "password", "password.scram"):
+        assert stat.S_IMODE(Path(secure.credentials, name).stat().st_mode) == 0o600
+
+
+def test_noise_on_every_port_harms_nothing(secure, cluster):
+    chance = random.Random(1)
+    openings = [b"", b"\0\0\0\x08\x04\xd2\x16\x2f", b"\0\0\0\x10\0\3\0\0user\0a\0\0", b"GET /status HTTP/1.1\r\n",
+                b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n", b"\x16\x03\x01"]  # fmt: skip
+    for node in (secure[0], cluster[0]):
+        for _ in range(400):
+            with socket.create_connection(("127.0.0.1", node.port + chance.randrange(4))) as client:
+                client.send(chance.choice(openings) + chance.randbytes(chance.choice([1, 9, 100, 5000])))
+        assert node.status()["ready"] and node.sql("SELECT current_tick()") and "panicked" not in node.log()
+
+
+def test_connections_and_query_time_are_limited(start_cluster):
+    (node,) = start_cluster(nodes=1, flags=["--copies", 1, "--max-connections", 2, "--max-query-seconds", 1]).nodes
+    endless = "SELECT count(*) FROM generate_series(1, 1000000000000)"
+    with node.connect() as first, node.connect():
+        with pytest.raises(psycopg.OperationalError, match="too many connections"):
+            node.connect()
+        first.execute("SET statement_timeout = 0")
+        with pytest.raises(errors.QueryCanceled):
+            first.execute(endless)
+    assert eventually(lambda: node.sql("SELECT 1"))
+    with expect_status("DEADLINE_EXCEEDED"):
+        read(node, endless)
