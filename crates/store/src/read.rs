@@ -56,6 +56,7 @@ struct Run {
 pub(crate) struct Scan {
     pub file: Arc<RecordFile>,
     kind: Kind,
+    synced_bytes: u64,
     wanted: Spans,
     /// All that the file should hold, in one span.
     whole: Span,
@@ -63,6 +64,7 @@ pub(crate) struct Scan {
     runs: VecDeque<Run>,
     prefetched_bytes: u64,
     ended: bool,
+    met_bad_chunk: bool,
 }
 
 /// An entry, the end of the file, or what turned out to be lost.
@@ -73,13 +75,32 @@ impl Scan {
         Self {
             file: listing.file.clone(),
             kind: listing.kind,
+            synced_bytes: listing.bytes,
             wanted,
             whole: Span::new(listing.spans.places(), Time::MIN, listing.spans.through()),
             position,
             runs: VecDeque::new(),
             prefetched_bytes: position.offset,
             ended: false,
+            met_bad_chunk: false,
         }
+    }
+
+    /// A pass over every record, since what is not held now may be held again after a restart.
+    pub fn of_all(listing: &Listing, position: Position) -> Self {
+        Self::new(listing, Span::new(PlaceRange::ALL, Time::MIN, Time::MAX).into(), position)
+    }
+
+    /// What lies beyond the synced bytes may be half written, and is left out.
+    pub fn open(&self) -> Result<Source> {
+        let mut source = self.file.open()?;
+        source.bytes = source.bytes.min(self.synced_bytes);
+        Ok(source)
+    }
+
+    /// A start finds damaged heads by itself, but must be told where to look for damaged chunks.
+    pub fn remember_damage(&self) -> Result<()> {
+        if self.met_bad_chunk { self.file.mark_suspect() } else { Ok(()) }
     }
 
     pub fn is_between_records(&self) -> bool {
@@ -110,7 +131,11 @@ impl Scan {
         while bytes < ENTRY_BYTES
             && let Some(extent) = run.chunks.pop_front()
         {
-            chunks.push(source.chunk(extent).ok_or_else(|| run.stake.clone())?);
+            let Some(chunk) = source.chunk(extent) else {
+                self.met_bad_chunk = true;
+                return Err(run.stake);
+            };
+            chunks.push(chunk);
             bytes += extent.bytes;
         }
         let last = run.last && run.chunks.is_empty();
@@ -205,13 +230,14 @@ impl Entries {
         while let Some(scan) = self.scans.front_mut() {
             let source = match &mut self.source {
                 Some(source) => source,
-                closed => closed.insert(scan.file.open()?),
+                closed => closed.insert(scan.open()?),
             };
             match scan.step(source) {
                 Ok(Some(entry)) => return Ok(Some(entry)),
                 Ok(None) => source.hint(Hint::Evict, 0..source.bytes),
                 Err(lost) => {
                     self.store.change(|index| index.lose(scan.file.number, lost.clone()));
+                    scan.remember_damage()?;
                     let (path, Span { places, after, through }) = (scan.file.path.clone(), lost);
                     return Err(Error::Damaged(Damage { path, harm: Harm::Corrupt, places, after, through }));
                 }

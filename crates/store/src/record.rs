@@ -57,6 +57,20 @@ impl RecordFile {
         self.discarded.store(discarded, Ordering::Release);
     }
 
+    /// Leaves an empty file beside this one, so that the next start looks for the damage that this run found.
+    pub fn mark_suspect(&self) -> Result<()> {
+        let mark = self.mark_path();
+        if self.is_suspect() { Ok(()) } else { disk::create(&mark).and_then(|_| disk::sync_entry(&mark)) }
+    }
+
+    pub fn is_suspect(&self) -> bool {
+        self.mark_path().exists()
+    }
+
+    fn mark_path(&self) -> PathBuf {
+        self.path.with_extension("suspect")
+    }
+
     /// Writes a record to `file`, which is `offset` bytes long, and returns its new length.
     pub fn append(&self, file: &File, offset: u64, head: &impl Serialize, chunks: &[&Bytes]) -> Result<u64> {
         let sums: Vec<_> = chunks.iter().map(|chunk| (chunk.len() as u64, checksum(chunk))).collect();
@@ -88,6 +102,7 @@ impl Drop for RecordFile {
         if *self.discarded.get_mut() {
             // A file that stays holds only what is true, and is discarded again at the next start.
             let _ = fs::remove_file(&self.path);
+            let _ = fs::remove_file(self.mark_path());
         }
     }
 }

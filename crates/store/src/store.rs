@@ -56,7 +56,7 @@ pub struct Usage {
 
 impl Store {
     /// Learns what `directory` holds from the heads of its records. Chunks are verified when they are
-    /// read or scrubbed. Damage is no error: see [`Store::take_damage`].
+    /// read or scrubbed, and now in files where damage was found before. Damage is no error: see [`Store::take_damage`].
     pub fn open(directory: impl Into<PathBuf>) -> Result<Self> {
         let directory = directory.into();
         disk::create_directory(&directory)?;
@@ -90,16 +90,20 @@ impl Store {
     fn add_surveyed(&self, listings: Vec<Listing>) -> Result<()> {
         let newest = listings.iter().map(|listing| listing.spans.through()).fold(Time(1), Time::max);
         for mut listing in listings {
+            let suspect = listing.file.is_suspect().then(|| Scan::of_all(&listing, Position::default()));
             if listing.kind == Kind::Segment {
                 self.0.index.lock().add_segment(listing);
-                continue;
+            } else {
+                if listing.spans.is_empty() {
+                    // It no longer says what it is of, so it stays until everything has been saved afresh.
+                    listing.spans.add(Span::new(PlaceRange::ALL, Time::MIN, newest));
+                }
+                self.verify_later_than(&listing)?;
+                self.0.index.lock().add_snapshot(listing);
             }
-            if listing.spans.is_empty() {
-                // It no longer says what it is of, so it stays until everything has been saved afresh.
-                listing.spans.add(Span::new(PlaceRange::ALL, Time::MIN, newest));
+            if let Some(mut scan) = suspect {
+                self.scrub_file(&mut scan, u64::MAX)?;
             }
-            self.verify_later_than(&listing)?;
-            self.0.index.lock().add_snapshot(listing);
         }
         let mut index = self.0.index.lock();
         index.breaks_between_segments().into_iter().for_each(|damage| index.report(damage));
@@ -108,8 +112,8 @@ impl Store {
 
     /// A sound snapshot must not give way to a later one whose damage nobody has seen yet.
     pub(crate) fn verify_later_than(&self, snapshot: &Listing) -> Result<()> {
-        let scan = |later: &Listing| Scan::new(later, later.readable.clone(), Position::default());
-        let scans: Vec<_> = self.0.index.lock().later_than(snapshot).map(scan).collect();
+        let whole = |later: &Listing| Scan::of_all(later, Position::default());
+        let scans: Vec<_> = self.0.index.lock().later_than(snapshot).map(whole).collect();
         scans.into_iter().try_for_each(|mut scan| self.scrub_file(&mut scan, u64::MAX).map(drop))
     }
 
@@ -243,15 +247,14 @@ impl Store {
         self.0.index.lock().witnessed()
     }
 
-    /// Verifies about `budget_bytes` more of what is held, and returns whether that ended a pass over
-    /// all of it. Damage leaves the holdings, and is listed by [`Store::take_damage`].
+    /// Verifies about `budget_bytes` more of the files, and returns whether that ended a pass over
+    /// all of them. Damage leaves the holdings, and is listed by [`Store::take_damage`].
     pub fn scrub(&self, mut budget_bytes: u64) -> Result<bool> {
         let mut scrubbed = self.0.scrubbed.lock();
         while budget_bytes > 0 {
             let (number, position) = *scrubbed;
-            let next = self.0.index.lock().files.range(number..).find_map(|(&found, listing)| {
-                let position = if found == number { position } else { Position::default() };
-                (!listing.readable.is_empty()).then(|| Scan::new(listing, listing.readable.clone(), position))
+            let next = self.0.index.lock().files.range(number..).next().map(|(&found, listing)| {
+                Scan::of_all(listing, if found == number { position } else { Position::default() })
             });
             let Some(mut scan) = next else {
                 *scrubbed = Default::default();
@@ -268,7 +271,7 @@ impl Store {
 
     /// Verifies records until one ends at `stop` or later, and returns whether the file ended first.
     fn scrub_file(&self, scan: &mut Scan, stop: u64) -> Result<bool> {
-        let (mut source, start) = (scan.file.open()?, scan.position.offset);
+        let (mut source, start) = (scan.open()?, scan.position.offset);
         let mut ended = false;
         while !ended && (scan.position.offset < stop || !scan.is_between_records()) {
             match scan.step(&mut source) {
@@ -278,7 +281,7 @@ impl Store {
         }
         // So that the next pass, too, reads the disk and not the cache.
         source.hint(Hint::Evict, if ended { 0..source.bytes } else { start..scan.position.offset });
-        Ok(ended)
+        scan.remember_damage().map(|()| ended)
     }
 
     /// The damage found since this was last called, by opening, reading or scrubbing.

@@ -84,13 +84,15 @@ fn a_failed_sync_leaves_a_hole_that_no_retry_or_restart_fills() {
 }
 
 #[test]
-fn a_damaged_chunk_costs_one_range_for_one_tick() {
+fn a_damaged_chunk_costs_one_range_for_one_tick_and_a_restart_does_not_forget_it() {
     let directory = five_ticks();
     flip(&files(directory.path())[0], "<left 3>", 0);
     let store = open(&directory);
     assert!(store.scrub(u64::MAX).unwrap());
-    assert_eq!(holdings(&store), [(LEFT, 0, 2), (LEFT, 3, 5), (RIGHT, 0, 5)]);
-    assert_eq!(harms(&store), [Harm::Corrupt]);
+    for store in [store, open(&directory)] {
+        assert_eq!(holdings(&store), [(LEFT, 0, 2), (LEFT, 3, 5), (RIGHT, 0, 5)]);
+        assert_eq!(harms(&store), [Harm::Corrupt]);
+    }
 }
 
 #[test]
@@ -200,6 +202,23 @@ fn a_store_refuses_a_generation_that_knows_less_than_it_does_and_cuts_nothing() 
     }
     store.enter(Generation(4), Time(6), |generation| Time(if generation == FIRST { 5 } else { 6 })).unwrap();
     assert_eq!(holdings(&store), [(ALL, 0, 6)]);
+}
+
+#[test]
+fn scrubbing_reading_and_snapshots_beside_the_appends_find_no_damage() {
+    let directory = tempdir().unwrap();
+    let store = open(&directory);
+    std::thread::scope(|scope| {
+        let appender = scope.spawn(|| append(&store, 1..=300));
+        while !appender.is_finished() {
+            store.scrub(1000).unwrap();
+            let Some(&(_, _, through)) = holdings(&store).first() else { continue };
+            let entries = store.read(FIRST, RIGHT, Time::MIN, Time(through)).unwrap();
+            begin_snapshot(&store, LEFT, through).finish().unwrap();
+            assert_eq!(entries.map(Result::unwrap).count() as u64, through);
+        }
+    });
+    assert_eq!(harms(&store), []);
 }
 
 /// Ticks of a second, each of which changes a little of four shards, with snapshots whenever they are due.
