@@ -23,7 +23,9 @@ pub(crate) struct Window {
     pub varying: Vec<bool>,
     overflowed: bool,
     words: Order,
-    places: Vec<u64>,
+    /// Each row's place, once `is_placed`.
+    pub places: Vec<u64>,
+    is_placed: bool,
     hashes: Vec<u64>,
     /// For each pair of neighbours in `order`, 0 if they are alike in the way that is being looked at.
     changes: Vec<u64>,
@@ -35,6 +37,7 @@ impl Window {
     pub fn reset(&mut self, schema: &Schema) {
         self.rows.reset(schema.lanes().len());
         self.runs.clear();
+        self.is_placed = false;
     }
 
     pub fn capacity_bytes(&self) -> usize {
@@ -99,8 +102,15 @@ impl Window {
         self.varying.extend((0..schema.diff_lane()).map(|lane| self.rows.varies(lane)).chain([true]));
     }
 
+    /// Works out `places`, unless that has been done.
+    pub fn place_rows(&mut self, schema: &Schema) {
+        if !std::mem::replace(&mut self.is_placed, true) {
+            hash::places(schema, &self.rows, &mut self.places);
+        }
+    }
+
     fn pack_words(&mut self, schema: &Schema) {
-        hash::places(schema, &self.rows, &mut self.places);
+        self.place_rows(schema);
         hash::hashes(schema, schema.value_lanes(), &self.rows, &mut self.hashes);
         self.words.pack(&self.places, Some(&self.hashes));
     }

@@ -2,7 +2,7 @@
 
 use super::{Chunk, Layer};
 use crate::packing::GROUP;
-use crate::rows::Rows;
+use crate::rows::{Rows, gather};
 use crate::schema::Lane;
 use std::ops::Range;
 
@@ -22,36 +22,53 @@ impl Chunk {
         }
     }
 
-    /// Appends the entries of the key layer to `rows`, which has only the key's lanes.
-    pub(crate) fn unpack_keys(&self, rows: &mut Rows) {
-        let start = rows.grow(self.keys()).start;
-        self.schema().key_lanes().for_each(|lane| self.unpack_lane(lane, 0..self.keys(), rows, start));
+    /// Appends some `entries` of the key layer to `rows`, which has only the key's lanes.
+    pub(crate) fn unpack_keys(&self, entries: Range<usize>, rows: &mut Rows) {
+        let start = rows.grow(entries.len()).start;
+        self.schema().key_lanes().for_each(|lane| self.unpack_lane(lane, entries.clone(), rows, start));
     }
 
     /// Appends the updates at `picked`, which rise, to `rows`.
     pub(crate) fn pick(&self, picked: &[u32], rows: &mut Rows) {
         let start = rows.grow(picked.len()).start;
-        let mut entries = Vec::new();
+        let (mut entries, mut words) = (Vec::new(), Vec::new());
         for layer in Layer::ALL {
             if !self.is_flat(layer) {
-                let mut entry = 0;
+                let (mut entry, mut end) = (0, 0);
                 entries.clear();
                 entries.extend(picked.iter().map(|&row| {
-                    entry = self.entry_of(layer, row as usize, entry);
+                    if row as usize >= end {
+                        entry = self.entry_of(
+                            layer,
+                            row as usize,
+                            entry + (row as usize - end) * self.entries(layer) / self.len(),
+                        );
+                        end = self.first_row(layer, entry + 1);
+                    }
                     entry as u32
                 }));
             }
             let entries = if self.is_flat(layer) { picked } else { &entries };
+            let (Some(&first), Some(&last)) = (entries.first(), entries.last()) else { return };
+            let span = first as usize..last as usize + 1;
+            // Unpacking eight words together costs about as much as reading one alone.
+            let is_dense = entries.len() > GROUP && span.len() <= GROUP * entries.len() && entries.is_sorted();
             for lane in layer.lanes(self.schema()) {
                 if self.fill_if_constant(lane, rows, start) {
                     continue;
                 }
                 let ((packing, packed), (out, heap)) = (self.packed(lane), rows.writer(lane, start));
-                let pairs = out.iter_mut().zip(entries);
                 if self.has_tails(lane) {
-                    pairs.for_each(|(word, &entry)| *word = heap.push(self.tail(lane, entry as usize)));
+                    out.iter_mut()
+                        .zip(entries)
+                        .for_each(|(word, &entry)| *word = heap.push(self.tail(lane, entry as usize)));
+                } else if is_dense {
+                    words.resize(span.len() + GROUP, 0);
+                    packing.unpack(packed, span.clone(), &mut words);
+                    let words = &words[..];
+                    gather(entries, out, |entry| words[entry - span.start]);
                 } else {
-                    pairs.for_each(|(word, &entry)| *word = packing.get(packed, entry as usize));
+                    out.iter_mut().zip(entries).for_each(|(word, &entry)| *word = packing.get(packed, entry as usize));
                 }
             }
         }

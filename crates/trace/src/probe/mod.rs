@@ -3,20 +3,18 @@
 //! Updates are fetched by place and consolidated a window at a time, and only then matched to keys by their lanes, so
 //! colliding keys are told apart. Each item is bounded, however many updates a key has or however often it is asked for.
 
+mod keys;
 mod search;
 
-use crate::hash::{self, Row};
-use crate::order::Order;
-use crate::rows::Rows;
+use crate::chunk::gallop;
 use crate::run::Run;
-use crate::schema::Lane;
 use crate::scratch::Scratch;
 use crate::sweep::Sweep;
 use crate::window::Window;
-use crate::{Read, Result, Schema, Updates, convert};
+use crate::{Read, Result, Schema, Time, Updates, convert};
 use arrow::array::{ArrayRef, UInt32Array};
+use keys::{Keys, NO_KEY};
 use search::Search;
-use std::ops::Range;
 
 /// The most pairs in an item.
 const ITEM_PAIRS: usize = 8192;
@@ -34,6 +32,8 @@ pub struct Matches {
 pub struct Probe {
     schema: Schema,
     read: Read,
+    /// The spine's `since`, if a key's latest update after it tells what the key holds.
+    latest_after: Option<Time>,
     keys: Keys,
     search: Search,
     /// The rest of a place that holds more than a window.
@@ -43,30 +43,46 @@ pub struct Probe {
 
 impl Probe {
     pub(crate) fn new(schema: &Schema, runs: Vec<Run>, keys: &[ArrayRef], rows: usize, read: Read) -> Result<Self> {
-        let keys = Keys::new(schema, convert::import_keys(schema, keys, rows)?);
-        let mut places = keys.places.clone();
-        places.dedup();
-        if !read.places.covers(crate::PlaceRange::ALL) {
-            places.retain(|&place| read.places.contains(place));
-        }
-        let search = Search::new(runs, places);
-        Ok(Self { schema: schema.clone(), read, keys, search, sweep: Sweep::default(), pairing: None })
+        let keys = Keys::new(schema, convert::import_keys(schema, keys, rows)?, &read.places);
+        let search = Search::new(runs, &keys);
+        Ok(Self {
+            schema: schema.clone(),
+            read,
+            latest_after: None,
+            keys,
+            search,
+            sweep: Sweep::default(),
+            pairing: None,
+        })
+    }
+
+    /// See [`Snapshot::probe_latest`](crate::Snapshot::probe_latest).
+    pub(crate) fn latest_after(self, since: Time) -> Self {
+        Self { latest_after: Some(since.min(self.read.through)), ..self }
     }
 
     fn next_window(&mut self, window: &mut Window) -> Result<Pairing> {
+        let (schema, read) = (&self.schema, &self.read);
         if self.sweep.is_done() {
-            match self.search.fetch(&self.schema, &self.read, window) {
-                Some(large) => self.sweep = large,
-                None => window.merge(&self.schema, &self.read),
-            }
+            self.search.look_further(schema, read, &self.keys, self.latest_after);
+            self.sweep = self.search.fetch(read, window);
         }
-        if !self.sweep.is_done() {
-            self.sweep.fill(&self.schema, &self.read, window);
+        let latest_after = self.latest_after.filter(|_| self.sweep.is_done());
+        match latest_after {
+            Some(since) => window.merge(schema, &Read::history(since, read.through)),
+            None if self.sweep.is_done() => window.merge(schema, read),
+            None => self.sweep.fill(schema, read, window),
         }
-        let probes = self.keys.probes_of(&self.schema, window);
-        let row_bytes = window.longest_row_bytes(&self.schema);
-        let updates = window.export(&self.schema, self.read.columns.as_deref())?;
-        Ok(Pairing { updates, probes, next: 0, limit: (ITEM_BYTES / row_bytes).clamp(1, ITEM_PAIRS) })
+        let mut keys = self.keys.of_rows(schema, window);
+        if latest_after.is_some() {
+            keep_latest(schema, window, &mut keys);
+            window.rows.fill(schema.time_lane(), 0, read.through.0);
+        }
+        if keys.contains(&NO_KEY) {
+            drop_keyless(&mut window.order, &mut keys);
+        }
+        let limit = (ITEM_BYTES / window.longest_row_bytes(schema)).clamp(1, ITEM_PAIRS);
+        Ok(Pairing { updates: window.export(schema, read.columns.as_deref())?, keys, next: 0, paired: 0, limit })
     }
 }
 
@@ -82,104 +98,85 @@ impl Iterator for Probe {
                 Err(error) => return Some(Err(error)),
             },
         };
-        let matches = pairing.next(&self.keys.probes);
-        self.pairing = (pairing.next < pairing.probes.len()).then_some(pairing);
+        let matches = pairing.next(&self.keys);
+        self.pairing = (pairing.next < pairing.keys.len()).then_some(pairing);
         Some(matches)
     }
 }
 
-/// The probing rows, grouped by key, in batch order.
-struct Keys {
-    rows: Rows,
-    probes: Vec<u32>,
-    /// Each distinct key's place, and where its rows start in `probes`. A last start marks the end.
-    places: Vec<u64>,
-    starts: Vec<u32>,
-    /// No update that is still to come is under an earlier key.
-    next: usize,
-}
-
-/// Whether equal places are enough to know that keys are equal.
-fn places_are_keys(schema: &Schema) -> bool {
-    matches!(schema.lanes()[schema.key_lanes()], [] | [Lane::Word])
-}
-
-impl Keys {
-    fn new(schema: &Schema, rows: Rows) -> Self {
-        let mut places = Vec::new();
-        hash::places(schema, &rows, &mut places);
-        let mut probes = Vec::from_iter(0..rows.len() as u32);
-        if !places.is_sorted() {
-            let mut order = Order::default();
-            order.pack(&places, None);
-            order.sort();
-            probes = order.words.iter().map(|&word| order.fields.row(word)).collect();
-        }
-        let place = |probe: u32| places[probe as usize];
-        let compare =
-            |a: u32, b: u32| rows.row(a as usize).compare_lanes(&rows.row(b as usize), schema, schema.key_lanes());
-        let is_exact = places_are_keys(schema);
-        let is_misplaced =
-            |&[a, b]: &[u32; 2]| place(a) > place(b) || (!is_exact && place(a) == place(b) && compare(a, b).is_ne());
-        let collides = probes.array_windows().any(is_misplaced);
-        if collides {
-            probes.sort_by(|&a, &b| place(a).cmp(&place(b)).then_with(|| compare(a, b)));
-        }
-        let (mut starts, mut keys) = (vec![0; probes.len() + 1], probes.len().min(1));
-        for (at, &[a, b]) in (1..).zip(probes.array_windows()) {
-            starts[keys] = at;
-            keys += usize::from(if collides { compare(a, b).is_ne() } else { place(a) != place(b) });
-        }
-        starts.truncate(keys);
-        let places = starts.iter().map(|&start| place(probes[start as usize])).collect();
-        starts.push(probes.len() as u32);
-        Self { probes, rows, places, starts, next: 0 }
+/// Takes the key away from all rows but those that were inserted at their key's latest time.
+fn keep_latest(schema: &Schema, window: &Window, keys: &mut [u32]) {
+    let (times, diffs) = (window.rows.lane(schema.time_lane()), window.rows.lane(schema.diff_lane()));
+    let first = keys.iter().copied().min().unwrap_or(NO_KEY);
+    let slots = keys.iter().map(|key| key.wrapping_add(1)).max().unwrap_or(0).saturating_sub(first) as usize;
+    // The slot after the last key's is for rows that have none.
+    let (mut latest, slot) = (vec![0; slots + 1], |key: u32| ((key - first) as usize).min(slots));
+    for (&key, &row) in keys.iter().zip(&window.order) {
+        latest[slot(key)] = times[row as usize].max(latest[slot(key)]);
     }
-
-    /// For each consolidated row of `window`, its key's part of `probes`. It is empty if only the place was asked for.
-    fn probes_of(&mut self, schema: &Schema, window: &Window) -> Vec<Range<u32>> {
-        let mut places = Vec::new();
-        hash::places(schema, &window.rows, &mut places);
-        let is_exact = places_are_keys(schema);
-        let probes = window.order.iter().map(|&row| {
-            let (place, row) = (places[row as usize], window.rows.row(row as usize));
-            self.next += self.places[self.next..].iter().take_while(|&&before| before < place).count();
-            let mut candidates = (self.next..self.places.len()).take_while(|&key| self.places[key] == place);
-            let key = candidates.find(|&key| {
-                let probe = self.rows.row(self.probes[self.starts[key] as usize] as usize);
-                is_exact || row.compare_lanes(&probe, schema, schema.key_lanes()).is_eq()
-            });
-            key.map_or(0..0, |key| self.starts[key]..self.starts[key + 1])
-        });
-        probes.collect()
+    for (key, &row) in keys.iter_mut().zip(&window.order) {
+        let is_current = (times[row as usize] == latest[slot(*key)]) & (diffs[row as usize] as i64 > 0);
+        *key = std::hint::select_unpredictable(is_current, *key, NO_KEY);
     }
 }
 
-/// One window's updates, and the probing rows that each is still to be paired with.
+fn drop_keyless(order: &mut Vec<u32>, keys: &mut Vec<u32>) {
+    let mut kept = 0;
+    for at in 0..keys.len() {
+        (keys[kept], order[kept]) = (keys[at], order[at]);
+        kept += usize::from(keys[at] != NO_KEY);
+    }
+    keys.truncate(kept);
+    order.truncate(kept);
+}
+
+/// How many of `sorted` are less than `bound`. It is usually few, and then there is no branch to mispredict.
+#[inline(always)]
+fn count_below(sorted: &[u64], bound: u64) -> usize {
+    match sorted.first_chunk() {
+        Some(&[a, b, c, d]) if d >= bound => usize::from(a < bound) + usize::from(b < bound) + usize::from(c < bound),
+        _ => gallop(0..sorted.len(), 8, |index| sorted[index] < bound),
+    }
+}
+
+/// One window's updates with their keys, and how far they have been paired with those keys' probing rows.
 struct Pairing {
     updates: Updates,
-    probes: Vec<Range<u32>>,
+    keys: Vec<u32>,
     next: usize,
+    /// The probing rows that update `next` has been paired with.
+    paired: usize,
     limit: usize,
 }
 
 impl Pairing {
-    fn next(&mut self, all_probes: &[u32]) -> Result<Matches> {
-        if self.next == 0 && self.probes.iter().all(|probes| probes.len() == 1) {
-            self.next = self.probes.len();
-            let probes = Vec::from_iter(self.probes.iter().map(|probes| all_probes[probes.start as usize]));
+    fn next(&mut self, keys: &Keys) -> Result<Matches> {
+        if self.next == 0 && self.keys.iter().all(|&key| keys.probes_of(key).len() == 1) {
+            self.next = self.keys.len();
+            let probes = Vec::from_iter(self.keys.iter().map(|&key| keys.probes[keys.probes_of(key).start]));
             return Ok(Matches { probes: probes.into(), updates: self.updates.clone() });
         }
-        let (mut probes, mut rows) = (Vec::with_capacity(self.limit), Vec::with_capacity(self.limit));
-        while let Some(left) = self.probes.get_mut(self.next).filter(|_| rows.len() < self.limit) {
-            let taken = left.len().min(self.limit - rows.len());
-            for &probe in &all_probes[left.start as usize..][..taken] {
-                probes.push(probe);
-                rows.push(self.next as u32);
+        // Most keys have a few probing rows. Always copying that many, and then overwriting some, saves a branch.
+        const FEW: usize = 8;
+        let room = self.keys[self.next..].iter().take(self.limit).map(|&key| keys.probes_of(key).len()).sum::<usize>();
+        let room = self.limit.min(room - self.paired);
+        let (mut probes, mut rows, mut len) = (vec![0; room + FEW], vec![0; room + FEW], 0);
+        while len < room {
+            let all = keys.probes_of(self.keys[self.next]);
+            let (left, taken) = (&keys.probes[all.start + self.paired..], (all.len() - self.paired).min(room - len));
+            if let Some(few) = left.first_chunk::<FEW>().filter(|_| taken <= FEW) {
+                probes[len..len + FEW].copy_from_slice(few);
+                rows[len..len + FEW].fill(self.next as u32);
+            } else {
+                probes[len..len + taken].copy_from_slice(&left[..taken]);
+                rows[len..len + taken].fill(self.next as u32);
             }
-            left.start += taken as u32;
-            self.next += usize::from(left.start == left.end);
+            len += taken;
+            (self.next, self.paired) =
+                if self.paired + taken == all.len() { (self.next + 1, 0) } else { (self.next, self.paired + taken) };
         }
+        probes.truncate(len);
+        rows.truncate(len);
         Ok(Matches { probes: probes.into(), updates: self.updates.take(&rows.into())? })
     }
 }

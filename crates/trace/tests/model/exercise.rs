@@ -39,6 +39,8 @@ pub fn exercise(schema: &Schema, mut bytes: Vec<u8>) -> bool {
         let some = updates.slice(0, updates.len().min(3));
         let probe = snapshot.probe(&some.columns[..schema.key().len()], some.len(), Read::all());
         probe.into_iter().flatten().for_each(drop);
+        let latest = snapshot.probe_latest(&updates.columns[..schema.key().len()], updates.len(), Time(30));
+        latest.into_iter().flatten().take(3).for_each(drop);
     }
     true
 }

@@ -1,8 +1,8 @@
 //! A spine reads like a map whatever is done to it, and its merges keep it small and come to an end.
 
 use crate::reference::*;
-use arrow::array::{ArrayRef, Int64Array};
-use arrow::datatypes::DataType;
+use arrow::array::{ArrayRef, AsArray, Int64Array};
+use arrow::datatypes::{DataType, Int64Type};
 use proptest::proptest;
 use proptest::test_runner::{Config, RngSeed};
 use rand::prelude::*;
@@ -130,6 +130,46 @@ proptest! {
             if step % 8 == 7 {
                 pair.check();
             }
+        }
+    }
+}
+
+#[test]
+fn where_rows_are_only_replaced_the_latest_update_tells_what_a_key_holds() {
+    for (seed, key_type) in [DataType::Int64, DataType::Utf8].iter().cycle().take(6).enumerate() {
+        let schema =
+            Schema::new(vec![Column::new(key_type.clone(), false)], numbers_schema().value().to_vec()).unwrap();
+        let column = |numbers: Vec<i64>, of| arrow::compute::cast(&Int64Array::from(numbers), of).unwrap();
+        let (mut rng, mut spine) = (StdRng::seed_from_u64(seed as u64), Spine::new(&schema));
+        let (keys, mut history) = ([3, 300, 6000][seed / 2], vec![BTreeMap::<i64, i64>::new()]);
+        for time in 1..120 {
+            let (mut rows, mut changes, share) = (history[time - 1].clone(), Vec::new(), rng.random::<f64>().powi(3));
+            for key in 0..keys {
+                if rng.random_bool(share) {
+                    changes.extend(rows.remove(&key).map(|value| (key, value, -1)));
+                    rows.extend(rng.random_ratio(3, 4).then(|| (key, rng.random_range(0..4))));
+                    changes.extend(rows.get(&key).map(|&value| (key, value, 1)));
+                }
+            }
+            history.push(rows);
+            let (changed, values, diffs): (Vec<_>, Vec<_>, Vec<i64>) = changes.into_iter().collect();
+            let columns = vec![column(changed, key_type), column(values, &DataType::Int64)];
+            spine.push(Batch::sort(&schema, &[Updates::new(columns, Time(time as u64), diffs)]).unwrap());
+            spine.commit(Time(time as u64));
+            spine.set_since(Time((time as u64).saturating_sub(rng.random_range(10..60))));
+            spine.work(Fuel(4000));
+
+            let at = rng.random_range(spine.since().0..time as u64 + 9).min(time as u64);
+            let probe =
+                spine.snapshot().probe_latest(&[column((0..keys).collect(), key_type)], keys as usize, Time(at));
+            let mut found = Vec::new();
+            for Matches { probes, updates } in probe.unwrap().map(Result::unwrap) {
+                assert!((0..updates.len()).all(|row| (updates.times.get(row), updates.diffs[row]) == (Time(at), 1)));
+                let values = updates.columns[1].as_primitive::<Int64Type>().values();
+                found.extend(probes.values().iter().map(|&key| i64::from(key)).zip(values.iter().copied()));
+            }
+            found.sort();
+            assert!(found == Vec::from_iter(history[at as usize].clone()), "seed {seed}, at {at} of {time}");
         }
     }
 }

@@ -1,0 +1,91 @@
+//! The keys that a probe asks for: each once, in batch order, with the probing rows that have it.
+
+use crate::hash::{self, Row};
+use crate::order::Order;
+use crate::rows::Rows;
+use crate::schema::Lane;
+use crate::window::Window;
+use crate::{PlaceRange, PlaceSet, Schema};
+use std::ops::Range;
+
+/// What [`Keys::of_rows`] gives for an update that only shares a place with a key.
+pub(super) const NO_KEY: u32 = u32::MAX;
+
+pub(super) struct Keys {
+    rows: Rows,
+    /// The probing rows, grouped by key.
+    pub probes: Vec<u32>,
+    /// Each key's place, and where its rows start in `probes`. A last start marks the end.
+    pub places: Vec<u64>,
+    starts: Vec<u32>,
+    /// Whether equal places are enough to know that keys are equal.
+    is_exact: bool,
+    /// No update that is still to come is under an earlier key.
+    next: usize,
+}
+
+impl Keys {
+    /// The keys in `rows` whose places are in `within`.
+    pub fn new(schema: &Schema, rows: Rows, within: &PlaceSet) -> Self {
+        let mut places = Vec::new();
+        hash::places(schema, &rows, &mut places);
+        let mut probes = Vec::from_iter(0..rows.len() as u32);
+        if !places.is_sorted() {
+            let mut order = Order::default();
+            order.pack(&places, None);
+            order.sort();
+            probes = order.words.iter().map(|&word| order.fields.row(word)).collect();
+        }
+        let place = |probe: u32| places[probe as usize];
+        if !within.covers(PlaceRange::ALL) {
+            probes.retain(|&probe| within.contains(place(probe)));
+        }
+        let is_exact = matches!(schema.lanes()[schema.key_lanes()], [] | [Lane::Word]);
+        let compare =
+            |a: u32, b: u32| rows.row(a as usize).compare_lanes(&rows.row(b as usize), schema, schema.key_lanes());
+        let is_misplaced =
+            |&[a, b]: &[u32; 2]| place(a) > place(b) || (!is_exact && place(a) == place(b) && compare(a, b).is_ne());
+        let collides = probes.array_windows().any(is_misplaced);
+        if collides {
+            probes.sort_by(|&a, &b| place(a).cmp(&place(b)).then_with(|| compare(a, b)));
+        }
+        let (mut starts, mut keys) = (vec![0; probes.len() + 1], probes.len().min(1));
+        for (at, &[a, b]) in (1..).zip(probes.array_windows()) {
+            starts[keys] = at;
+            keys += usize::from(if collides { compare(a, b).is_ne() } else { place(a) != place(b) });
+        }
+        starts.truncate(keys);
+        let places = starts.iter().map(|&start| place(probes[start as usize])).collect();
+        starts.push(probes.len() as u32);
+        Self { probes, rows, places, starts, is_exact, next: 0 }
+    }
+
+    /// Where the rows that have `key` are in `probes`.
+    #[inline]
+    pub fn probes_of(&self, key: u32) -> Range<usize> {
+        self.starts[key as usize] as usize..self.starts[key as usize + 1] as usize
+    }
+
+    /// Whether a `row` that has `key`'s place has that key.
+    #[inline]
+    pub fn is_key_of<R: Row>(&self, schema: &Schema, key: usize, row: impl FnOnce() -> R) -> bool {
+        let probe = || self.rows.row(self.probes[self.starts[key] as usize] as usize);
+        self.is_exact || row().compare_lanes(&probe(), schema, schema.key_lanes()).is_eq()
+    }
+
+    /// The key of each consolidated row of `window`.
+    pub fn of_rows(&mut self, schema: &Schema, window: &mut Window) -> Vec<u32> {
+        window.place_rows(schema);
+        let (mut keys, mut next) = (vec![NO_KEY; window.order.len()], self.next);
+        for (key, &row) in keys.iter_mut().zip(&window.order) {
+            let place = window.places[row as usize];
+            next += super::count_below(&self.places[next..], place);
+            let mut candidates = (next..self.places.len()).take_while(|&key| self.places[key] == place);
+            if let Some(found) = candidates.find(|&key| self.is_key_of(schema, key, || window.rows.row(row as usize))) {
+                *key = found as u32;
+            }
+        }
+        self.next = next;
+        keys
+    }
+}
