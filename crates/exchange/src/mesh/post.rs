@@ -3,6 +3,7 @@
 //! One node's letters to another arrive in order and once, or the mesh reports a broken link. They
 //! have a connection of their own, made on first use, so they and the workers' frames never wait for
 //! each other. A receiver that stops taking letters stops its senders, through that connection.
+//! A letter to oneself is not copied.
 
 use std::collections::HashMap;
 use std::io;
@@ -10,7 +11,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tokio::sync::mpsc;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
 use super::Shared;
 use crate::Error;
@@ -21,19 +22,26 @@ use crate::wire::Message;
 const MAX_WAITING_LETTERS: usize = 16;
 const CREDIT_BYTES: usize = 16 << 20;
 
-/// The sender's position among the members, and what it sent.
-type Letter = (usize, Vec<Bytes>);
+struct Letter {
+    from: usize,
+    parts: Vec<Bytes>,
+    _slot: Option<OwnedSemaphorePermit>,
+}
 
 pub(super) struct PostOffice {
     outboxes: Mutex<HashMap<usize, Arc<Outbox>>>,
-    arrivals: mpsc::Sender<Letter>,
-    inbox: tokio::sync::Mutex<mpsc::Receiver<Letter>>,
+    /// Bounded by the slots, of which this node's own letters have a separate set.
+    arrivals: mpsc::UnboundedSender<Letter>,
+    inbox: tokio::sync::Mutex<mpsc::UnboundedReceiver<Letter>>,
+    slots: Arc<Semaphore>,
+    own_slots: Arc<Semaphore>,
 }
 
 impl PostOffice {
     pub fn new() -> Self {
-        let (arrivals, inbox) = mpsc::channel(MAX_WAITING_LETTERS);
-        Self { outboxes: Mutex::default(), arrivals, inbox: inbox.into() }
+        let (arrivals, inbox) = mpsc::unbounded_channel();
+        let [slots, own_slots] = [MAX_WAITING_LETTERS; 2].map(|count| Arc::new(Semaphore::new(count)));
+        Self { outboxes: Mutex::default(), arrivals, inbox: inbox.into(), slots, own_slots }
     }
 }
 
@@ -43,18 +51,28 @@ pub struct Post(pub(super) Arc<Shared>);
 
 impl Post {
     /// Sends at once, without blocking. A caller with no bound of its own waits for [`Post::room`] first.
-    pub fn send(&self, to: usize, letter: Vec<Bytes>) {
-        self.outbox(to).send(Message::new(&(), letter));
+    pub fn send(&self, to: usize, parts: Vec<Bytes>) {
+        let post = &self.0.post;
+        if to == self.0.me {
+            _ = post.arrivals.send(Letter { from: to, parts, _slot: post.own_slots.clone().try_acquire_owned().ok() });
+        } else {
+            self.outbox(to).send(Message::new(&(), parts));
+        }
     }
 
     /// Waits until little is queued for `to`, or the mesh is closed.
     pub async fn room(&self, to: usize) {
-        self.0.closed.run_until_cancelled(self.outbox(to).drained_below(CREDIT_BYTES)).await;
+        if to == self.0.me {
+            self.0.closed.run_until_cancelled(self.0.post.own_slots.acquire()).await;
+        } else {
+            self.0.closed.run_until_cancelled(self.outbox(to).drained_below(CREDIT_BYTES)).await;
+        }
     }
 
     /// The next letter from any node, or `None` once the mesh is closed. It is safe to cancel.
     pub async fn receive(&self) -> Option<(usize, Vec<Bytes>)> {
-        self.0.closed.run_until_cancelled(async { self.0.post.inbox.lock().await.recv().await }).await?
+        let letter = self.0.closed.run_until_cancelled(async { self.0.post.inbox.lock().await.recv().await }).await??;
+        Some((letter.from, letter.parts))
     }
 
     fn outbox(&self, to: usize) -> Arc<Outbox> {
@@ -81,7 +99,10 @@ pub(super) async fn collect(shared: Arc<Shared>, from: usize, mut connection: Co
     let reading = async {
         loop {
             match connection.reader.next().await {
-                Ok(((), letter)) => _ = shared.post.arrivals.send((from, letter)).await,
+                Ok(((), parts)) => {
+                    let _slot = shared.post.slots.clone().acquire_owned().await.ok();
+                    _ = shared.post.arrivals.send(Letter { from, parts, _slot });
+                }
                 Err(error) => return error,
             }
         }
