@@ -105,6 +105,15 @@ fn a_damaged_head_in_mid_log_costs_one_tick_and_is_not_taken_for_a_torn_tail() {
 }
 
 #[test]
+fn a_read_that_meets_a_head_damaged_since_the_start_fails_rather_than_skip_its_tick() {
+    let directory = five_ticks();
+    let store = open(&directory);
+    flip(&files(directory.path())[0], "<left 3>", 1);
+    assert!(matches!(store.read(FIRST, LEFT, Time::MIN, Time(5)).unwrap().last(), Some(Err(Error::Damaged(_)))));
+    assert_eq!(holdings(&store), [(ALL, 0, 2), (ALL, 3, 5)]);
+}
+
+#[test]
 fn no_changed_byte_of_a_log_goes_unnoticed_or_costs_more_than_its_tick() {
     let directory = five_ticks();
     let path = &files(directory.path())[0];
