@@ -1,23 +1,180 @@
 //! Checks incoming batches against a table.
-#![allow(unused)]
+//!
+//! A batch passes wholly or not at all, and a refusal names the column and the first row at fault, counting from 0.
 
-use arrow::array::RecordBatch;
+use std::sync::Arc;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use arrow::array::{Array, ArrayRef, AsArray, Int64Array, RecordBatch, new_null_array};
+use arrow::compute::cast_with_options;
+use arrow::compute::kernels::cmp::distinct;
+use arrow::datatypes::{DataType, Decimal128Type, Field, Int64Type, Schema, SchemaRef};
+use arrow::util::display::array_value_to_string;
 use trace::{Time, Updates};
 
-use crate::{Relation, Result};
+use crate::kernel::{STRICT, convert};
+use crate::scalar::{Evaluator, build};
+use crate::{DIFF, Error, Layout, Relation, Result, SqlState, types};
+
+#[derive(Clone, Copy, PartialEq)]
+enum Conversion {
+    Lossless,
+    AsInsert,
+}
 
 impl Relation {
     /// Turns a batch that holds this table's columns by name, and perhaps `_diff`, into a *signed batch*: every column
-    /// in SQL's order and type, then `_diff`. Absent columns get their defaults. Nothing is rounded or cut short.
+    /// in SQL's order and type, then `_diff`. Only a column with a constant `DEFAULT` may be absent. Nothing is rounded
+    /// or cut short.
     pub fn check(&self, batch: &RecordBatch) -> Result<RecordBatch> {
-        todo!()
+        self.signed(batch, Conversion::Lossless)
     }
-    /// As [`Self::check`], but converts as `INSERT` does: text is parsed, and numbers are rounded. For `COPY`.
+
+    /// As [`Self::check`], but does as `INSERT` does: text is parsed, numbers are rounded, and any column may be absent.
     pub fn assign(&self, batch: &RecordBatch) -> Result<RecordBatch> {
-        todo!()
+        self.signed(batch, Conversion::AsInsert)
     }
+
     /// A signed batch of this table as updates of its arrangement. Nothing is copied.
     pub fn updates(&self, signed: &RecordBatch, time: Time) -> Updates {
-        todo!()
+        let width = self.schema.fields().len();
+        let order = Layout::order(self.layout.as_ref().map_or(&[], |layout| &layout.key), width);
+        let diffs = signed.column(width).as_primitive::<Int64Type>().values().clone();
+        Updates::new(order.into_iter().map(|column| signed.column(column).clone()).collect(), time, diffs)
     }
+
+    /// The schema of this relation's signed batches.
+    pub fn signed_schema(&self) -> SchemaRef {
+        Arc::new(Schema::new([&self.schema.fields()[..], &[Arc::new(diff_field())]].concat()))
+    }
+
+    fn signed(&self, batch: &RecordBatch, conversion: Conversion) -> Result<RecordBatch> {
+        let (schema, width) = (self.signed_schema(), self.schema.fields().len());
+        let mut given = vec![None; width + 1];
+        for (field, array) in batch.schema_ref().fields().iter().zip(batch.columns()) {
+            let position = if field.name() == DIFF { width } else { self.position(field.name())? };
+            if given[position].replace(array).is_some() {
+                return Err(Error::new(
+                    SqlState::DUPLICATE_COLUMN,
+                    format!("the batch has column \"{}\" twice", field.name()),
+                ));
+            }
+        }
+        let column = |(position, array): (usize, Option<&ArrayRef>)| match array {
+            Some(array) => self.converted(schema.field(position), array, conversion),
+            None => self.absent(position, batch.num_rows(), conversion),
+        };
+        self.constrained(given.into_iter().enumerate().map(column).collect::<Result<_>>()?)
+    }
+
+    /// Makes a signed batch of columns that have the right types, if they keep the table's constraints.
+    pub(crate) fn constrained(&self, mut columns: Vec<ArrayRef>) -> Result<RecordBatch> {
+        let schema = self.signed_schema();
+        for position in (0..columns.len()).rev() {
+            let field = schema.field(position);
+            if !field.is_nullable() && columns[position].null_count() > 0 {
+                columns[position] = self.without_nulls(field, position, &columns)?;
+            }
+            let Some(max) = self.rules.get(position).and_then(|rule| rule.max_characters) else { continue };
+            let too_long = |text: &str| text.len() as u64 > max && text.chars().count() as u64 > max;
+            if let Some(row) = columns[position].as_string::<i32>().iter().position(|text| text.is_some_and(too_long)) {
+                return Err(self.fault(
+                    SqlState::STRING_TOO_LONG,
+                    field,
+                    &format!("VARCHAR({max})"),
+                    row,
+                    "longer text",
+                ));
+            }
+        }
+        let diffs = columns[columns.len() - 1].as_primitive::<Int64Type>();
+        if let Some(row) = diffs.values().iter().position(|&diff| diff == i64::MIN) {
+            let holds = format!("{}, which has no opposite", i64::MIN);
+            return Err(self.fault(SqlState::NUMERIC_OUT_OF_RANGE, &diff_field(), "a count", row, &holds));
+        }
+        Ok(RecordBatch::try_new(schema, columns)?)
+    }
+
+    /// A row that deletes by primary key needs no other values. Its NULLs give way to values that nobody will see.
+    fn without_nulls(&self, field: &Field, position: usize, columns: &[ArrayRef]) -> Result<ArrayRef> {
+        let (array, diffs) = (&columns[position], columns[columns.len() - 1].as_primitive::<Int64Type>());
+        let in_key = self.layout.as_ref().is_some_and(|layout| layout.key.contains(&position));
+        let excusable = self.kind == crate::Kind::UpsertTable && !in_key && field.name() != DIFF;
+        match (0..array.len()).find(|&row| array.is_null(row) && !(excusable && diffs.value(row) < 0)) {
+            Some(row) => Err(self.fault(SqlState::NOT_NULL_VIOLATION, field, "NOT NULL", row, "NULL")),
+            None => Ok(arrow::array::make_array(array.to_data().into_builder().nulls(None).build()?)),
+        }
+    }
+
+    fn absent(&self, position: usize, rows: usize, conversion: Conversion) -> Result<ArrayRef> {
+        let Some(rule) = self.rules.get(position) else { return Ok(Arc::new(Int64Array::from_value(1, rows))) };
+        let field = self.schema.field(position);
+        match &rule.default {
+            Some(default) if !default.uses_now() || conversion == Conversion::AsInsert => {
+                let millis = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis();
+                let now = build::instant(Time(millis as u64));
+                Ok(Evaluator::constant(&default.at_time(&now))?.to_array_of_size(rows)?)
+            }
+            None if conversion == Conversion::AsInsert => Ok(new_null_array(field.data_type(), rows)),
+            _ => {
+                let message = format!("the batch lacks column \"{}\" of table \"{}\"", field.name(), self.name);
+                Err(Error::new(SqlState::UNDEFINED_COLUMN, message))
+            }
+        }
+    }
+
+    fn converted(&self, field: &Field, array: &ArrayRef, conversion: Conversion) -> Result<ArrayRef> {
+        let (from, to) = (types::canonical(array.data_type()), field.data_type());
+        let parsed = conversion == Conversion::AsInsert && (from == DataType::Utf8 || *to == DataType::Utf8);
+        if types::common(&from, to).is_none() && !parsed {
+            let (name, table, to, from) = (field.name(), &self.name, types::name(to), array.data_type());
+            let message = format!("column \"{name}\" of table \"{table}\" is {to}, but the batch holds {from} there");
+            return Err(Error::new(SqlState::DATATYPE_MISMATCH, message));
+        }
+        let attempt = |array: &ArrayRef| match conversion {
+            Conversion::Lossless => losslessly(array, to),
+            Conversion::AsInsert => convert(array, to),
+        };
+        attempt(array).map_err(|error| {
+            let (mut row, mut end) = (0, array.len());
+            while end - row > 1 {
+                let middle = row + (end - row) / 2;
+                if attempt(&array.slice(row, middle - row)).is_ok() { row = middle } else { end = middle }
+            }
+            let value = if row < end { array_value_to_string(array, row).unwrap_or_default() } else { String::new() };
+            self.fault(error.sqlstate, field, &types::name(to), row, &String::from_iter(value.chars().take(100)))
+        })
+    }
+
+    fn fault(&self, sqlstate: SqlState, field: &Field, is: &str, row: usize, holds: &str) -> Error {
+        let (column, table) = (field.name(), &self.name);
+        Error::new(sqlstate, format!("column \"{column}\" of table \"{table}\" is {is}, but row {row} holds {holds}"))
+    }
+}
+
+pub(crate) fn diff_field() -> Field {
+    Field::new(DIFF, DataType::Int64, false)
+}
+
+/// Converts, and makes sure of it by converting back.
+fn losslessly(array: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
+    let array = match array.data_type() {
+        DataType::Dictionary(_, values) => &cast_with_options(array, values, &STRICT)?,
+        DataType::RunEndEncoded(_, values) => &cast_with_options(array, values.data_type(), &STRICT)?,
+        DataType::UInt64 => &cast_with_options(array, &DataType::Decimal128(20, 0), &STRICT)?,
+        _ => array,
+    };
+    let (from, converted) = (array.data_type(), convert(array, to)?);
+    if let DataType::Decimal128(precision, _) = to {
+        converted.as_primitive::<Decimal128Type>().validate_decimal_precision(*precision)?;
+    }
+    let floats = from.is_floating() && to.is_floating();
+    let sure = floats
+        || from.is_null()
+        || *to == DataType::Utf8
+        || (!to.is_floating() && from.is_numeric() && types::always_converts(from, to));
+    if sure || from == to || distinct(&convert(&converted, from)?, array)?.true_count() == 0 {
+        return Ok(converted);
+    }
+    Err(Error::new(SqlState::DATA_EXCEPTION, "the value would change"))
 }

@@ -3,14 +3,25 @@
 //! [`parse`] turns text into [`Statement`]s. Those that define things give a new [`Catalog`], whose
 //! [`Catalog::plan`] is what the workers maintain. The others are prepared by a [`Session`] and run once, over a
 //! [`Source`] that answers [`Scan`]s at one time. Both kinds of query are bound by the same code, so an expression
-//! means the same in a view as in a one-off `SELECT`.
+//! means the same in a view as in a one-off `SELECT`:
+//!
+//! ```text
+//! text ─▶ statement ─▶ bind ─▶ tree ─┬─▶ maintain ─▶ arrangements, for the workers
+//!                                    └─▶ session  ─▶ scans, and a plan for DataFusion
+//! ```
 
+mod bind;
 mod catalog;
 mod check;
 mod error;
+mod kernel;
+mod maintain;
+mod scalar;
 mod scan;
 mod session;
 mod statement;
+mod tree;
+mod types;
 
 pub use catalog::{Altered, Catalog, Kind, Layout, Relation, RelationId, Rights, User};
 pub use error::{Error, Result, SqlState};

@@ -1,16 +1,26 @@
 //! A filter and a projection of one relation, which runs where the rows are.
-#![allow(unused)]
+//!
+//! A scan always applies its whole filter, so its keys and equalities only spare work: reading more is never wrong.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, RecordBatch};
-use arrow::datatypes::SchemaRef;
+use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch};
+use arrow::compute::filter_record_batch;
+use arrow::datatypes::{Field, Schema, SchemaRef};
 use dataflow::ArrangementId;
 use datafusion::common::ScalarValue;
+use datafusion::logical_expr::Operator;
 use futures::stream::BoxStream;
+use serde::{Deserialize, Serialize};
 use trace::Time;
 
-use crate::{Catalog, Relation, Result};
+use crate::check::diff_field;
+use crate::scalar::{Column, Evaluator, Op, Scalar, build, schema_of};
+use crate::{Catalog, Error, Kind, Layout, Relation, RelationId, Result, SqlState};
+
+/// With more keys than this, a scan reads everything.
+const MAX_KEYS: usize = 100_000;
 
 /// Batches whose last column is `_diff`.
 pub type SignedStream = BoxStream<'static, Result<RecordBatch>>;
@@ -25,53 +35,236 @@ pub trait Source: Send + Sync {
 }
 
 #[derive(Debug)]
-pub struct Scan {}
+pub struct Scan {
+    request: Request,
+    relation: Arc<Relation>,
+    /// The relation itself, or an index on it.
+    through: Arc<Relation>,
+    layout: Layout,
+    keys: Option<Vec<ArrayRef>>,
+    equalities: Vec<(usize, ScalarValue)>,
+    columns: Vec<usize>,
+    /// The SQL columns in use, each with its place among `columns`.
+    inputs: Vec<(usize, usize)>,
+    input_schema: SchemaRef,
+    filter: Option<Evaluator>,
+    outputs: Vec<Evaluator>,
+    schema: SchemaRef,
+}
+
+/// What is sent to other nodes. The ids of columns are their positions in SQL's order.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Request {
+    relation: RelationId,
+    through: RelationId,
+    filter: Scalar,
+    outputs: Vec<(String, Scalar)>,
+}
 
 impl Scan {
+    /// A scan whose expressions know the relation's columns as `columns`.
+    pub(crate) fn of(
+        catalog: &Catalog,
+        relation: &Arc<Relation>,
+        columns: &[Column],
+        predicates: &[Scalar],
+        outputs: Vec<(String, Scalar)>,
+    ) -> Result<Self> {
+        let position =
+            |(index, column): (usize, &Column)| (column.clone(), Column::at(index, &column.data_type).scalar());
+        let positions: BTreeMap<_, _> = columns.iter().enumerate().map(position).collect();
+        let filter = build::and(predicates.iter().map(|predicate| predicate.substitute(&positions)));
+        let outputs = outputs.into_iter().map(|(name, output)| (name, output.substitute(&positions))).collect();
+        let indexes = catalog.relations().filter(|index| index.kind == Kind::Index { on: relation.id });
+        let mut ways = [relation].into_iter().chain(indexes);
+        let through =
+            ways.find(|way| way.layout.iter().any(|layout| keys(&filter, &layout.key).is_some())).unwrap_or(relation);
+        Self::compile(
+            Request { relation: relation.id, through: through.id, filter, outputs },
+            relation.clone(),
+            through.clone(),
+        )
+    }
+
+    fn compile(request: Request, relation: Arc<Relation>, through: Arc<Relation>) -> Result<Self> {
+        let layout = through.stored()?.clone();
+        let scalars = request.outputs.iter().map(|(_, output)| output).chain([&request.filter]);
+        let used = Vec::from_iter(crate::tree::with_used(&Default::default(), scalars));
+        let fields = relation.schema.fields();
+        if used.iter().any(|column| fields.get(column.id).is_none_or(|field| *field.data_type() != column.data_type)) {
+            return Err(Error::internal(format!("a scan uses columns that \"{}\" does not have", relation.name)));
+        }
+        let mut columns = Vec::from_iter(used.iter().map(|column| layout.columns[column.id]));
+        columns.sort_unstable();
+        columns.dedup();
+        let inputs = used
+            .iter()
+            .map(|column| (column.id, columns.partition_point(|&c| c < layout.columns[column.id])))
+            .collect();
+        let input_schema = Arc::new(Schema::new([&schema_of(&used).fields()[..], &[Arc::new(diff_field())]].concat()));
+        let compile = |scalar: &Scalar| Evaluator::new(scalar, &input_schema);
+        let field = |(name, output): &(String, Scalar)| Field::new(name, output.data_type(), true);
+        let equality = |conjunct: Scalar| match &allowed(&conjunct)? {
+            (column, values) if values.len() == 1 => Some((layout.columns[*column], values[0].clone())),
+            _ => None,
+        };
+        Ok(Self {
+            keys: keys(&request.filter, &layout.key),
+            equalities: request.filter.conjuncts().into_iter().filter_map(equality).collect(),
+            filter: (request.filter != build::boolean(true)).then(|| compile(&request.filter)).transpose()?,
+            outputs: request.outputs.iter().map(|(_, output)| compile(output)).collect::<Result<_>>()?,
+            schema: Arc::new(Schema::new(Vec::from_iter(request.outputs.iter().map(field).chain([diff_field()])))),
+            request,
+            relation,
+            through,
+            layout,
+            columns,
+            inputs,
+            input_schema,
+        })
+    }
+
     pub fn encode(&self) -> Result<Vec<u8>> {
-        todo!()
+        postcard::to_stdvec(&self.request).map_err(Error::internal)
     }
+
     pub fn decode(catalog: &Catalog, bytes: &[u8]) -> Result<Self> {
-        todo!()
+        let request: Request = postcard::from_bytes(bytes).map_err(Error::internal)?;
+        let find = |id| {
+            catalog
+                .by_id(id)
+                .cloned()
+                .ok_or_else(|| Error::new(SqlState::UNDEFINED_TABLE, "the relation has been dropped"))
+        };
+        let (relation, through) = (find(request.relation)?, find(request.through)?);
+        if through.schema != relation.schema {
+            return Err(Error::internal(format!("\"{}\" is no index on \"{}\"", through.name, relation.name)));
+        }
+        Self::compile(request, relation, through)
     }
+
+    /// The same filter, with all of the relation's columns as the output.
+    pub fn whole_rows(&self) -> Result<Self> {
+        let fields = self.relation.schema.fields().iter().enumerate();
+        let outputs =
+            fields.map(|(index, field)| (field.name().clone(), Column::at(index, field.data_type()).scalar()));
+        Self::compile(
+            Request { outputs: outputs.collect(), ..self.request.clone() },
+            self.relation.clone(),
+            self.through.clone(),
+        )
+    }
+
     /// The table or materialized view that the query names.
     pub fn relation(&self) -> &Arc<Relation> {
-        todo!()
+        &self.relation
     }
+
+    pub(crate) fn through(&self) -> &Relation {
+        &self.through
+    }
+
     /// The arrangement to read: the relation's own, or that of an index on it.
     pub fn arrangement(&self) -> ArrangementId {
-        todo!()
+        self.layout.arrangement
     }
+
     /// The arrangements whose error rows make this scan fail.
     pub fn fallible(&self) -> &[ArrangementId] {
-        todo!()
+        &self.layout.fallible
     }
+
     /// The arrangement's key columns, if only rows under these keys can pass. The keys are distinct, in no order.
     pub fn keys(&self) -> Option<&[ArrayRef]> {
-        todo!()
+        self.keys.as_deref()
     }
+
     /// Pairs of an arrangement's column and the one value, not NULL, that a row must have there to pass.
     pub fn equalities(&self) -> &[(usize, ScalarValue)] {
-        todo!()
+        &self.equalities
     }
+
     /// The arrangement's columns that [`Self::apply`] needs, in ascending order. There may be none.
     pub fn columns(&self) -> &[usize] {
-        todo!()
+        &self.columns
     }
+
     /// The output's columns, then `_diff`.
     pub fn schema(&self) -> SchemaRef {
-        todo!()
+        self.schema.clone()
     }
+
     /// Whether distinct rows stay distinct. If not, a subscription has to consolidate the output.
     pub fn keeps_rows_distinct(&self) -> bool {
-        todo!()
+        let kept =
+            self.request.outputs.iter().filter_map(|(_, output)| Some(self.layout.columns[output.as_column()?.id]));
+        let kept = Vec::from_iter(kept.chain(self.equalities.iter().map(|(column, _)| *column)));
+        (0..self.layout.width).all(|column| kept.contains(&column))
     }
-    /// The same rows, with every column.
-    pub fn whole_rows(&self) -> Result<Self> { todo!() }
-    /// Filters and projects a signed batch that has every column, in SQL's order.
-    pub fn apply_to(&self, signed: &RecordBatch) -> Result<RecordBatch> { todo!() }
+
     /// Filters and projects rows, given as the arrays of [`Self::columns`] and their counts.
     pub fn apply(&self, columns: &[ArrayRef], diffs: &[i64]) -> Result<RecordBatch> {
-        todo!()
+        let inputs = self.inputs.iter().map(|&(_, index)| columns[index].clone());
+        self.evaluate(inputs, Arc::new(Int64Array::from(diffs.to_vec())))
     }
+
+    /// Filters and projects a signed batch of the relation.
+    pub fn apply_to(&self, signed: &RecordBatch) -> Result<RecordBatch> {
+        let inputs = self.inputs.iter().map(|&(column, _)| signed.column(column).clone());
+        self.evaluate(inputs, signed.column(signed.num_columns() - 1).clone())
+    }
+
+    fn evaluate(&self, inputs: impl Iterator<Item = ArrayRef>, diffs: ArrayRef) -> Result<RecordBatch> {
+        let mut rows = RecordBatch::try_new(self.input_schema.clone(), inputs.chain([diffs]).collect())?;
+        if let Some(filter) = self.filter.as_ref().filter(|_| rows.num_rows() > 0) {
+            rows = filter_record_batch(&rows, filter.evaluate(&rows)?.as_boolean())?;
+        }
+        if rows.num_rows() == 0 {
+            return Ok(RecordBatch::new_empty(self.schema()));
+        }
+        let outputs = self.outputs.iter().map(|output| output.evaluate(&rows));
+        let outputs = outputs.chain([Ok(rows.column(self.inputs.len()).clone())]).collect::<Result<_>>()?;
+        Ok(RecordBatch::try_new(self.schema(), outputs)?)
+    }
+}
+
+/// A column, and the only values of it for which `test` is true. There is at least one, and none is NULL.
+fn allowed(test: &Scalar) -> Option<(usize, Vec<ScalarValue>)> {
+    let (column, values) = match test.as_call()? {
+        (Op::In, [value, list @ ..]) => (value, list),
+        (Op::Or, [first, others @ ..]) => {
+            return others.iter().try_fold(allowed(first)?, |(column, mut values), other| {
+                values.extend(allowed(other).filter(|(other, _)| *other == column)?.1);
+                Some((column, values))
+            });
+        }
+        _ => {
+            let equates =
+                |&(_, operator, value): &(_, _, &Scalar)| operator == Operator::Eq && value.as_literal().is_some();
+            let (column, _, value) = test.comparisons().into_iter().find(equates)?;
+            (column, std::slice::from_ref(value))
+        }
+    };
+    let values = Vec::from_iter(values.iter().filter_map(Scalar::as_literal).filter(|value| !value.is_null()).cloned());
+    Some((column.as_column()?.id, values)).filter(|(_, values)| !values.is_empty())
+}
+
+/// Every combination of the values that `filter` allows in the columns of `key`, if it limits all of them.
+fn keys(filter: &Scalar, key: &[usize]) -> Option<Vec<ArrayRef>> {
+    let limits = Vec::from_iter(filter.conjuncts().iter().filter_map(allowed));
+    let mut choices = Vec::new();
+    for column in key {
+        let (_, values) =
+            limits.iter().filter(|(limited, _)| limited == column).min_by_key(|(_, values)| values.len())?;
+        let mut seen = std::collections::HashSet::new();
+        choices.push(Vec::from_iter(values.iter().filter(|&value| seen.insert(value))));
+    }
+    let count = choices.iter().try_fold(1, |count: usize, values| count.checked_mul(values.len()));
+    let (count, mut stride) = (count.filter(|&count| count <= MAX_KEYS && !key.is_empty())?, 1);
+    let column = |values: Vec<&ScalarValue>| {
+        let column = ScalarValue::iter_to_array((0..count).map(|row| values[row / stride % values.len()].clone()));
+        stride *= values.len();
+        column.ok()
+    };
+    choices.into_iter().map(column).collect()
 }

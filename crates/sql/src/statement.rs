@@ -3,6 +3,7 @@
 //! Parsing needs no catalog. It sorts statements by who runs them, and refuses any that would touch the server's files.
 
 mod user;
+mod shape;
 
 use datafusion::common::ScalarValue;
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
@@ -139,7 +140,7 @@ pub fn parse(text: &str) -> Result<Vec<Statement>> {
     tokens
         .split(|token| token.token == Token::SemiColon)
         .filter(|tokens| !tokens.is_empty())
-        .map(|tokens| parse_one(text, tokens))
+        .map(|tokens| shape::check_depth(tokens).and_then(|()| parse_one(text, tokens)))
         .collect()
 }
 
@@ -167,7 +168,7 @@ fn parse_standard(tokens: Vec<TokenWithSpan>) -> Result<ast::Statement> {
 }
 
 /// Parses a query that this crate wrote.
-pub(crate) fn parse_query(text: &str) -> Result<Box<ast::Query>> {
+fn parse_query(text: &str) -> Result<Box<ast::Query>> {
     Ok(Parser::new(&PostgreSqlDialect {}).try_with_sql(text)?.parse_query()?)
 }
 
@@ -179,8 +180,8 @@ fn parse_subscribe(text: &str, tokens: &[TokenWithSpan]) -> Result<Statement> {
     let query = match tokens {
         [to, name @ ..] if is_word(to, "to") => select_all(text, name)?,
         [first, ..] if first.token == Token::LParen || is_word(first, "select") => {
-            match parse_standard(tokens.to_vec())? {
-                ast::Statement::Query(query) => query,
+            match Statement::classify(parse_standard(tokens.to_vec())?, String::new)? {
+                Statement::Query(Query { query, .. }) => query,
                 _ => return Err(Error::new(SqlState::SYNTAX_ERROR, "SUBSCRIBE takes a name or a SELECT")),
             }
         }
@@ -238,8 +239,9 @@ impl Statement {
         Self::classify(statement, || text)
     }
 
-    fn classify(statement: ast::Statement, text: impl FnOnce() -> String) -> Result<Self> {
+    fn classify(mut statement: ast::Statement, text: impl FnOnce() -> String) -> Result<Self> {
         use ast::{ObjectType, Statement as Ast};
+        shape::mend_precedence(&mut statement);
         let tag = match statement {
             Ast::Query(query) => return Ok(Self::Query(Query { query, as_of: None })),
             Ast::Insert(_) => return Ok(Self::Write(Write { verb: Verb::Insert, ast: Box::new(statement) })),

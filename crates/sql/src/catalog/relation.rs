@@ -4,8 +4,11 @@ use std::time::Duration;
 
 use arrow::array::ArrayRef;
 use arrow::datatypes::SchemaRef;
-use dataflow::ArrangementId;
+use dataflow::{ArrangementId, Plan};
 use serde::{Deserialize, Serialize};
+
+use crate::scalar::Scalar;
+use crate::{Error, Result, SqlState};
 
 /// Never reused. A table's id is also its arrangement's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -46,6 +49,15 @@ pub struct Relation {
     pub sql: String,
     /// The relations that the statement names.
     pub depends_on: Vec<RelationId>,
+    /// One for each column of a table.
+    pub(crate) rules: Vec<Rule>,
+}
+
+/// What a table's column asks of its values, beyond their type.
+#[derive(Debug)]
+pub(crate) struct Rule {
+    pub default: Option<Scalar>,
+    pub max_characters: Option<u64>,
 }
 
 /// How a relation's rows lie in an arrangement.
@@ -54,6 +66,8 @@ pub struct Layout {
     pub arrangement: ArrangementId,
     /// For each SQL column, the arrangement's column that holds it.
     pub columns: Vec<usize>,
+    /// How many columns the arrangement has. A view may not show them all.
+    pub width: usize,
     /// The SQL columns that make up the arrangement's key, in the key's order.
     pub key: Vec<usize>,
     /// The arrangements, this one and those upstream, whose error rows make a read fail. Often there are none.
@@ -61,6 +75,25 @@ pub struct Layout {
 }
 
 impl Layout {
+    pub(crate) fn new(plan: &Plan, arrangement: ArrangementId, columns: Vec<usize>, key: Vec<usize>) -> Self {
+        let mut fallible = plan.upstream(arrangement);
+        fallible.retain(|&id| plan.arrangement(id).is_some_and(|stored| stored.stage > 0));
+        let width = plan.arrangement(arrangement).map_or(0, |stored| stored.schema.columns().len());
+        Self { arrangement, columns, width, key, fallible }
+    }
+
+    /// The SQL columns in the order of an arrangement that has `key` first, and then the rest of `width`.
+    pub(crate) fn order(key: &[usize], width: usize) -> Vec<usize> {
+        key.iter().copied().chain((0..width).filter(|column| !key.contains(column))).collect()
+    }
+
+    /// For each SQL column, where it is in `order`.
+    pub(crate) fn positions(order: &[usize]) -> Vec<usize> {
+        let mut positions = Vec::from_iter(0..order.len());
+        positions.sort_by_key(|&position| order[position]);
+        positions
+    }
+
     /// Puts all of an arrangement's columns in SQL's order.
     pub fn sql_columns(&self, stored: &[ArrayRef]) -> Vec<ArrayRef> {
         self.columns.iter().map(|&column| stored[column].clone()).collect()
@@ -70,5 +103,30 @@ impl Layout {
 impl Relation {
     pub fn is_table(&self) -> bool {
         matches!(self.kind, Kind::Table | Kind::UpsertTable)
+    }
+
+    pub(crate) fn stored(&self) -> Result<&Layout> {
+        let plain = || {
+            Error::new(SqlState::WRONG_OBJECT_TYPE, format!("\"{}\" is a plain view, and stores no rows", self.name))
+        };
+        self.layout.as_ref().ok_or_else(plain)
+    }
+
+    pub(crate) fn position(&self, column: &str) -> Result<usize> {
+        self.schema.index_of(column).map_err(|_| {
+            let message = format!("column \"{column}\" of relation \"{}\" does not exist", self.name);
+            Error::new(SqlState::UNDEFINED_COLUMN, message)
+        })
+    }
+}
+
+impl Kind {
+    pub(crate) fn noun(self) -> &'static str {
+        match self {
+            Self::Table | Self::UpsertTable => "table",
+            Self::MaterializedView => "materialized view",
+            Self::View => "view",
+            Self::Index { .. } => "index",
+        }
     }
 }

@@ -1,0 +1,156 @@
+//! Gives a query its meaning: resolves its names, decides its types, and says what it computes as a [`Tree`].
+//!
+//! The rules are PostgreSQL's. Whatever has no rule here is refused by name, and never passed over. A bound query has
+//! no subqueries left, and no operand whose type is undecided.
+
+mod aggregate;
+mod expr;
+mod from;
+mod function;
+mod operator;
+mod query;
+mod scope;
+mod select;
+mod subquery;
+mod time;
+mod window;
+mod write;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+
+use datafusion::common::ScalarValue;
+use datafusion::execution::SessionState;
+use trace::Time;
+
+pub use write::BoundWrite;
+
+use crate::scalar::{Column, Scalar};
+use crate::tree::{Branch, Ids, Order, Tree};
+use crate::{Catalog, Error, RelationId, Result, SqlState, ast};
+use scope::Scope;
+
+/// Bounds on what one statement may ask of the planner's stack and memory.
+const MAX_DEPTH: usize = 100;
+const MAX_COLUMNS: usize = 100_000;
+const MAX_OPERATORS: usize = 2_000;
+
+/// A query's rows, and how they are presented.
+#[derive(Clone, Debug)]
+pub struct Bound {
+    pub tree: Tree,
+    /// The same column may be given twice, and so may a name.
+    pub outputs: Vec<(String, Column)>,
+    pub order: Order,
+}
+
+pub struct Binder<'a> {
+    catalog: &'a Catalog,
+    /// Only a one-off statement has one, and only it may have parameters and table functions.
+    session: Option<&'a SessionState>,
+    /// Each parameter's type, once the client or its context has decided it.
+    pub parameter_types: Vec<Option<DataType>>,
+    /// The parameters' values, if the statement is about to run.
+    pub parameters: Option<&'a [ScalarValue]>,
+    /// What `now()` is, if the statement is about to run.
+    pub time: Option<Time>,
+    pub asked_for_time: bool,
+    /// The relations that the statement names itself.
+    pub named: BTreeSet<RelationId>,
+    pub ids: Ids,
+    /// One for each enclosing `SELECT`, the innermost last.
+    scopes: Vec<Scope>,
+    with: Vec<query::Named>,
+    depth: usize,
+}
+
+impl<'a> Binder<'a> {
+    pub fn new(catalog: &'a Catalog, session: Option<&'a SessionState>) -> Self {
+        Self {
+            catalog,
+            session,
+            parameter_types: Vec::new(),
+            parameters: None,
+            time: None,
+            asked_for_time: false,
+            named: BTreeSet::new(),
+            ids: Ids::default(),
+            scopes: Vec::new(),
+            with: Vec::new(),
+            depth: 0,
+        }
+    }
+
+    /// Runs `bind` one level further down the statement.
+    fn nested<T>(&mut self, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        if self.depth >= MAX_DEPTH || self.ids.used() > MAX_COLUMNS {
+            return Err(too_complex());
+        }
+        self.depth += 1;
+        let bound = bind(self);
+        self.depth -= 1;
+        bound
+    }
+
+    /// A column that holds `scalar`: its own if it is one of `available`, or else a new one, defined in `computed`.
+    fn column_for(
+        &mut self,
+        scalar: Scalar,
+        name: &str,
+        available: &BTreeSet<Column>,
+        computed: &mut Vec<(Column, Scalar)>,
+    ) -> Column {
+        let own = scalar.as_column().filter(|column| available.contains(column));
+        let known = computed.iter().find(|(_, other)| *other == scalar && !scalar.is_volatile());
+        own.or(known.map(|(column, _)| column)).cloned().unwrap_or_else(|| {
+            let column = self.ids.column(name, scalar.data_type());
+            computed.push((column.clone(), scalar));
+            column
+        })
+    }
+}
+
+impl Bound {
+    pub fn columns(&self) -> Vec<Column> {
+        self.outputs.iter().map(|(_, column)| column.clone()).collect()
+    }
+
+    pub fn schema(&self) -> SchemaRef {
+        let field = |(name, column): &(String, Column)| Field::new(name, column.data_type.clone(), true);
+        Arc::new(Schema::new(self.outputs.iter().map(field).collect::<Vec<_>>()))
+    }
+
+    pub fn optimized(self) -> Self {
+        let outputs = self.columns();
+        Self { tree: self.tree.optimized(&outputs), ..self }
+    }
+
+    fn into_branch(self) -> Branch {
+        Branch { columns: self.columns(), tree: self.tree }
+    }
+}
+
+/// Some constructs copy the tree below them, so that a short statement could make a huge one.
+fn check_size(tree: &Tree) -> Result<()> {
+    if tree.operators().len() > MAX_OPERATORS { Err(too_complex()) } else { Ok(()) }
+}
+
+fn too_complex() -> Error {
+    Error::new(SqlState::LIMIT_EXCEEDED, "the statement is too complex").with_hint("Split it into several views.")
+}
+
+fn syntax(message: impl Into<String>) -> Error {
+    Error::new(SqlState::SYNTAX_ERROR, message)
+}
+
+/// Refuses the first of the named constructs that is present.
+pub fn refuse(constructs: &[(bool, &str)]) -> Result<()> {
+    constructs.iter().find(|(present, _)| *present).map_or(Ok(()), |(_, name)| Err(Error::unsupported(name)))
+}
+
+/// The last part of a name such as `pg_catalog.lower`.
+fn last_name(name: &ast::ObjectName) -> String {
+    name.0.last().and_then(|part| part.as_ident()).map(crate::statement::identifier).unwrap_or_default()
+}

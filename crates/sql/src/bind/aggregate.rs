@@ -1,0 +1,192 @@
+//! Aggregates, all said in terms of four: `count`, `sum`, `min` and `max`.
+//!
+//! `FILTER` makes the argument NULL, which all four pass over. An average is a sum over a count, `bool_and` asks
+//! whether anything false was counted, and a variance comes from sums of values and of their squares.
+
+use arrow::datatypes::DataType;
+use datafusion::functions_aggregate::{array_agg::array_agg_udaf, string_agg::string_agg_udaf};
+use datafusion::logical_expr::Operator;
+
+use super::function::{arguments, borrowed, no_function};
+use super::select::direction;
+use super::{Binder, refuse};
+use crate::kernel::{Arithmetic, FLOAT_PIECES, Kernel, Spread};
+use crate::scalar::{Scalar, build};
+use crate::tree::{Aggregate, Aggregator, Direction};
+use crate::types::{Digits, INTERVAL, MAX_DIGITS};
+use crate::{Error, Result, SqlState, ast};
+
+const SPREADS: [&str; 6] = ["variance", "var_samp", "var_pop", "stddev", "stddev_samp", "stddev_pop"];
+
+pub fn is_aggregate(name: &str) -> bool {
+    let plain = ["count", "sum", "avg", "min", "max", "bool_and", "bool_or", "every", "string_agg", "array_agg"];
+    plain.contains(&name) || SPREADS.contains(&name)
+}
+
+/// A call of an aggregate, with its arguments bound.
+pub struct Call {
+    args: Vec<Scalar>,
+    distinct: bool,
+    filter: Option<Scalar>,
+    order: Vec<(Scalar, Direction)>,
+}
+
+/// Gives the column that holds an aggregate of the given type.
+pub type Compute<'a> = dyn FnMut(Aggregate, DataType) -> Result<Scalar> + 'a;
+
+impl Binder<'_> {
+    pub(super) fn aggregate(&mut self, name: &str, function: &ast::Function) -> Result<Scalar> {
+        let Some(mut grouping) = self.scope().grouping.take() else {
+            return Err(Error::new(SqlState::GROUPING_ERROR, format!("the aggregate {name}() is not allowed here")));
+        };
+        let (windows, before) = (self.scope().windows.take(), self.scope().subqueries.len());
+        let call = self.aggregate_call(name, function)?;
+        let scope = self.scope();
+        let local = scope.names.iter().map(|name| name.column.clone()).collect();
+        let elsewhere = |arg: &Scalar| !arg.columns().is_empty() && !arg.uses_any(&local);
+        let foreign = scope.subqueries.len() == before && call.args.first().is_some_and(elsewhere);
+        refuse(&[(foreign, "an aggregate of the columns of an enclosing query")])?;
+        grouping.subqueries.extend(scope.subqueries.drain(before..));
+        let result = call.expand(name, &mut |aggregate, data_type| {
+            if let Some((column, _)) = grouping.aggregates.iter().find(|(_, known)| *known == aggregate) {
+                return Ok(column.scalar());
+            }
+            let column = self.ids.column(&aggregate.to_string(), data_type);
+            grouping.aggregates.push((column.clone(), aggregate));
+            Ok(column.scalar())
+        });
+        (self.scope().grouping, self.scope().windows) = (Some(grouping), windows);
+        result
+    }
+
+    pub(super) fn aggregate_call(&mut self, name: &str, function: &ast::Function) -> Result<Call> {
+        let ast::FunctionArguments::List(list) = &function.args else { return Err(Error::unsupported(function)) };
+        let args = match &list.args[..] {
+            [ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Wildcard)] if name == "count" => Vec::new(),
+            args => arguments(args)?.into_iter().map(|arg| self.decided(arg)).collect::<Result<_>>()?,
+        };
+        let mut order = Vec::new();
+        for clause in &list.clauses {
+            let ast::FunctionArgumentClause::OrderBy(keys) = clause else { return Err(Error::unsupported(clause)) };
+            for key in keys {
+                order.push((build::sortable(self.decided(&key.expr)?), direction(key)));
+            }
+        }
+        let filter = function.filter.as_ref().map(|filter| self.condition(filter)).transpose()?;
+        Ok(Call { args, distinct: list.duplicate_treatment == Some(ast::DuplicateTreatment::Distinct), filter, order })
+    }
+}
+
+impl Call {
+    /// The call's value, as an expression of the aggregates that it asks `compute` for.
+    pub fn expand(self, name: &str, compute: &mut Compute) -> Result<Scalar> {
+        let Self { mut args, distinct, filter, order } = self;
+        if let Some(filter) = filter {
+            refuse(&[(name == "array_agg", "FILTER with array_agg()")])?;
+            args.resize(args.len().max(1), build::literal(1));
+            args[0] = build::only_if(filter, args[0].clone());
+        }
+        let mut parts = Parts { distinct, compute };
+        match (name, &args[..]) {
+            ("count", []) => parts.of(Aggregator::Count, Vec::new(), DataType::Int64),
+            ("count", [value]) => parts.count(build::sortable(value.clone())),
+            ("sum", [value]) => Ok(restored(parts.sum(value)?, value)),
+            ("avg", [value]) => Ok(restored(parts.average(value)?, value)),
+            ("min" | "max", [value]) => {
+                let (function, key) =
+                    (if name == "min" { Aggregator::Min } else { Aggregator::Max }, build::sortable(value.clone()));
+                parts.distinct = false;
+                Ok(restored(parts.of(function, vec![key.clone()], key.data_type())?, value))
+            }
+            ("bool_and" | "every" | "bool_or", [value]) if value.data_type() == DataType::Boolean => {
+                parts.distinct = false;
+                parts.connect(value, name == "bool_or")
+            }
+            (_, [value]) if SPREADS.contains(&name) && value.data_type().is_numeric() => {
+                refuse(&[(distinct, "DISTINCT with a variance or a standard deviation")])?;
+                let variance = parts.variance(value, !name.ends_with("_pop"))?;
+                if name.starts_with("stddev") { borrowed("sqrt", vec![variance]) } else { Ok(variance) }
+            }
+            ("string_agg", [_, _]) | ("array_agg", [_]) => {
+                let udaf = if name == "string_agg" { string_agg_udaf() } else { array_agg_udaf() };
+                let data_type = udaf.return_type(&Vec::from_iter(args.iter().map(Scalar::data_type)))?;
+                let (keys, directions): (Vec<_>, _) = order.into_iter().unzip();
+                let result = parts.of(Aggregator::Other(udaf, directions), [args, keys].concat(), data_type.clone())?;
+                Ok(build::cast(result, &crate::types::canonical(&data_type)))
+            }
+            _ => Err(no_function(name, &args)),
+        }
+    }
+}
+
+/// Intervals are aggregated as their spans.
+fn restored(result: Scalar, argument: &Scalar) -> Scalar {
+    if argument.data_type() == INTERVAL { build::cast(build::cast(result, &build::SPAN), &INTERVAL) } else { result }
+}
+
+struct Parts<'a, 'b> {
+    distinct: bool,
+    compute: &'a mut Compute<'b>,
+}
+
+impl Parts<'_, '_> {
+    fn of(&mut self, function: Aggregator, args: Vec<Scalar>, data_type: DataType) -> Result<Scalar> {
+        (self.compute)(Aggregate { function, args, distinct: self.distinct }, data_type)
+    }
+
+    fn count(&mut self, value: Scalar) -> Result<Scalar> {
+        self.of(Aggregator::Count, vec![value], DataType::Int64)
+    }
+
+    fn sum(&mut self, value: &Scalar) -> Result<Scalar> {
+        let value = build::sortable(value.clone());
+        let data_type = match value.data_type() {
+            DataType::Int16 | DataType::Int32 => DataType::Int64,
+            DataType::Int64 => DataType::Decimal128(MAX_DIGITS, 0),
+            DataType::Decimal128(_, scale) => DataType::Decimal128(MAX_DIGITS, scale),
+            wide @ (DataType::Float64 | DataType::Decimal256(..)) => wide,
+            _ => return Err(no_function("sum", &[value])),
+        };
+        self.of(Aggregator::Sum, vec![value], data_type)
+    }
+
+    /// An exact average has 16 places if there is room, and six more than its argument in any case.
+    fn average(&mut self, value: &Scalar) -> Result<Scalar> {
+        let value = build::sortable(value.clone());
+        let (sum, count) = (self.sum(&value)?, self.count(value.clone())?);
+        let (sum, count, data_type) = match Digits::of(&value.data_type()) {
+            Some(Digits { whole, scale }) => {
+                let result = Digits { whole, scale: MAX_DIGITS.saturating_sub(whole).min(16).max(scale + 6) };
+                let sum = build::cast(sum, &DataType::Decimal128(MAX_DIGITS, scale as i8));
+                (sum, build::cast(count, &DataType::Decimal128(19, 0)), result.data_type())
+            }
+            None => (sum, build::cast(count, &DataType::Float64), DataType::Float64),
+        };
+        Ok(build::kernel(Kernel::Arithmetic(Arithmetic::Divide), vec![sum, count], data_type))
+    }
+
+    /// `bool_or`, which one true value decides, or `bool_and`, which one false value does.
+    fn connect(&mut self, value: &Scalar, decisive: bool) -> Result<Scalar> {
+        let deciding = if decisive { value.clone() } else { build::not(value.clone()) };
+        let found = self.sum(&build::cast(deciding, &DataType::Int32))?;
+        Ok(build::test(found, if decisive { Operator::Gt } else { Operator::LtEq }, build::literal(0_i64)))
+    }
+
+    fn variance(&mut self, value: &Scalar, sample: bool) -> Result<Scalar> {
+        let part =
+            |spread, value: &Scalar, data_type| build::kernel(Kernel::Spread(spread), vec![value.clone()], data_type);
+        let summed = match Digits::of(&value.data_type()) {
+            Some(digits) => {
+                let exact = build::cast(value.clone(), &digits.data_type());
+                let square = part(Spread::Square, &exact, DataType::Decimal256(76, 2 * digits.scale as i8));
+                vec![exact, square]
+            }
+            None => (0..FLOAT_PIECES).map(|piece| part(Spread::Piece(piece), value, DataType::Float64)).collect(),
+        };
+        let mut args = vec![self.count(summed[0].clone())?];
+        for each in &summed {
+            args.push(self.sum(each)?);
+        }
+        Ok(build::kernel(Kernel::Spread(Spread::Variance { sample }), args, DataType::Float64))
+    }
+}

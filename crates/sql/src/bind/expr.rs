@@ -1,0 +1,225 @@
+//! Expressions, and the deciding of types that are open: those of `NULL`, quoted literals and parameters.
+
+use arrow::array::Array;
+use arrow::datatypes::DataType;
+use datafusion::common::ScalarValue;
+use datafusion::logical_expr::Operator;
+
+use super::{Binder, last_name};
+use crate::kernel::decimal::Decimal;
+use crate::scalar::{Evaluator, Op, Scalar, build};
+use crate::statement::parameter_index;
+use crate::types::{self, Declared, Digits, INTERVAL, LOOSE_DECIMAL};
+use crate::{Error, Result, SqlState, ast};
+
+impl Binder<'_> {
+    /// Binds an expression whose type may still be open.
+    pub(super) fn expr(&mut self, expr: &ast::Expr) -> Result<Scalar> {
+        self.nested(|binder| match binder.test(expr)? {
+            Some(test) => Ok(binder.truth(test)),
+            None => binder.plain(expr),
+        })
+    }
+
+    fn plain(&mut self, expr: &ast::Expr) -> Result<Scalar> {
+        use ast::{CastKind, Expr};
+        match expr {
+            Expr::Identifier(name) => self.column(std::slice::from_ref(name)),
+            Expr::CompoundIdentifier(parts) => self.column(parts),
+            Expr::Nested(inner) => self.expr(inner),
+            Expr::Value(value) => self.value(&value.value),
+            Expr::TypedString(typed) => {
+                let text = self.value(&typed.value.value)?;
+                self.cast(text, &Declared::of(&typed.data_type)?)
+            }
+            Expr::Interval(interval) => self.interval(interval),
+            Expr::Cast { kind: CastKind::Cast | CastKind::DoubleColon, expr, data_type, format: None, .. } => {
+                let value = self.expr(expr)?;
+                self.cast(value, &Declared::of(data_type)?)
+            }
+            Expr::Collate { expr, collation } if matches!(&*last_name(collation), "C" | "POSIX") => self.expr(expr),
+            Expr::Case { operand, conditions, else_result, .. } => {
+                self.case(operand.as_deref(), conditions, else_result.as_deref())
+            }
+            Expr::Subquery(query) => self.scalar_subquery(query),
+            Expr::Function(function) => self.function(function),
+            _ => self.operator(expr),
+        }
+    }
+
+    pub(super) fn condition(&mut self, expr: &ast::Expr) -> Result<Scalar> {
+        let condition = self.expr(expr)?;
+        self.implicit(condition, &DataType::Boolean)
+    }
+
+    fn value(&mut self, value: &ast::Value) -> Result<Scalar> {
+        match value {
+            ast::Value::Number(digits, _) => number(digits).map(Scalar::Literal),
+            ast::Value::Boolean(value) => Ok(build::boolean(*value)),
+            ast::Value::Null => Ok(build::null(&DataType::Null)),
+            ast::Value::Placeholder(name) => self.parameter(name),
+            ast::Value::HexStringLiteral(_) | ast::Value::SingleQuotedByteStringLiteral(_) => {
+                Err(Error::unsupported(value))
+            }
+            _ => Ok(quoted(value.clone().into_string().ok_or_else(|| Error::unsupported(value))?)),
+        }
+    }
+
+    /// A parameter's position, and its value if the statement is about to run.
+    fn look_up(&mut self, name: &str) -> Result<(usize, Option<ScalarValue>)> {
+        let missing = || Error::new(SqlState::UNDEFINED_PARAMETER, format!("there is no parameter {name}"));
+        let index = parameter_index(name).filter(|_| self.session.is_some()).ok_or_else(missing)?;
+        self.parameter_types.resize(self.parameter_types.len().max(index + 1), None);
+        Ok((index, self.parameters.map(|values| values.get(index).cloned().ok_or_else(missing)).transpose()?))
+    }
+
+    fn parameter(&mut self, name: &str) -> Result<Scalar> {
+        let (index, value) = self.look_up(name)?;
+        let data_type = self.parameter_types[index].clone().unwrap_or(DataType::Null);
+        match value {
+            Some(value) => self.given(&value, &data_type),
+            None => Ok(build::call(Op::Parameter(index), Vec::new(), data_type)),
+        }
+    }
+
+    fn given(&mut self, value: &ScalarValue, data_type: &DataType) -> Result<Scalar> {
+        match value.try_as_str().flatten() {
+            _ if value.is_null() => Ok(build::null(data_type)),
+            Some(text) => self.decide(quoted(text.to_owned()), data_type),
+            None if *data_type == LOOSE_DECIMAL => self.given(&Evaluator::cast(value, &DataType::Utf8)?, data_type),
+            None if *data_type == DataType::Null => self.given(value, &types::canonical(&value.data_type())),
+            None => Evaluator::cast(value, data_type).map(Scalar::Literal),
+        }
+    }
+
+    /// The items of an array that is a parameter, and is compared with a value of type `like`.
+    pub(super) fn array_items(&mut self, array: &ast::Expr, like: &DataType) -> Result<Vec<Scalar>> {
+        let ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Placeholder(name), .. }) = array else {
+            return Err(Error::unsupported(format!("the array {array}")));
+        };
+        let (index, value) = self.look_up(name)?;
+        self.parameter_types[index].get_or_insert_with(|| DataType::new_list(like.clone(), true));
+        match value {
+            Some(ScalarValue::List(list)) if list.is_valid(0) => {
+                let items = list.value(0);
+                (0..items.len())
+                    .map(|item| self.given(&ScalarValue::try_from_array(&items, item)?, &DataType::Null))
+                    .collect()
+            }
+            Some(other) if !other.is_null() => {
+                Err(Error::new(SqlState::DATATYPE_MISMATCH, format!("{name} is not an array")))
+            }
+            _ => Ok(vec![build::null(like)]),
+        }
+    }
+
+    /// Gives `scalar` the type `data_type` if its own is open. A decimal keeps the digits that it is written with.
+    pub(super) fn decide(&mut self, scalar: Scalar, data_type: &DataType) -> Result<Scalar> {
+        if scalar.data_type() != DataType::Null || *data_type == DataType::Null {
+            return Ok(scalar);
+        }
+        let is_decimal = matches!(data_type, DataType::Decimal128(..));
+        match scalar.as_call() {
+            Some((Op::Quoted(text), _)) => match Decimal::parse(text).filter(|_| is_decimal).and_then(Decimal::literal)
+            {
+                Some(decimal) => Ok(Scalar::Literal(decimal)),
+                None => Evaluator::cast(&text.as_str().into(), data_type).map(Scalar::Literal),
+            },
+            Some((&Op::Parameter(index), _)) => {
+                let guess = if is_decimal { LOOSE_DECIMAL } else { data_type.clone() };
+                let decided = self.parameter_types[index].get_or_insert(guess).clone();
+                Ok(build::call(Op::Parameter(index), Vec::new(), decided))
+            }
+            _ => Ok(build::null(data_type)),
+        }
+    }
+
+    /// Converts `scalar` where PostgreSQL does so unasked: to a wider type of its kind.
+    pub(super) fn implicit(&mut self, scalar: Scalar, to: &DataType) -> Result<Scalar> {
+        let scalar = self.decide(scalar, to)?;
+        let from = scalar.data_type();
+        if types::common(&from, to).as_ref() != Some(to) {
+            let message = format!("expected a value of type {}, but got {}", types::name(to), types::name(&from));
+            return Err(Error::new(SqlState::DATATYPE_MISMATCH, message).with_hint("Add a cast."));
+        }
+        Ok(build::cast(scalar, to))
+    }
+
+    /// Converts `scalars` to one type.
+    pub(super) fn unify(&mut self, context: &str, scalars: Vec<Scalar>) -> Result<Vec<Scalar>> {
+        let common = |scalars: &[Scalar]| {
+            scalars.iter().map(Scalar::data_type).try_fold(DataType::Null, |so_far, next| {
+                types::common(&so_far, &next).ok_or_else(|| types::mismatch(context, &so_far, &next))
+            })
+        };
+        let known = Some(common(&scalars)?).filter(|known| *known != DataType::Null).unwrap_or(DataType::Utf8);
+        let scalars = scalars.into_iter().map(|scalar| self.decide(scalar, &known)).collect::<Result<Vec<_>>>()?;
+        let common = common(&scalars)?;
+        Ok(scalars.into_iter().map(|scalar| build::cast(scalar, &common)).collect())
+    }
+
+    fn cast(&mut self, value: Scalar, declared: &Declared) -> Result<Scalar> {
+        let value = self.decide(value, &declared.data_type())?;
+        let (from, to) = (value.data_type(), declared.data_type());
+        if !types::castable(&from, &to) {
+            let message = format!("cannot cast type {} to {}", types::name(&from), types::name(&to));
+            return Err(Error::new(SqlState::new(b"42846"), message));
+        }
+        match (declared, Digits::of(&from)) {
+            (Declared::AnyDecimal, Some(digits)) => Ok(build::cast(value, &digits.data_type())),
+            (&Declared::Varchar(length), _) => {
+                let length = build::literal(i64::try_from(length).unwrap_or(i64::MAX));
+                self.call("left", vec![build::cast(value, &to), length])
+            }
+            _ => Ok(build::cast(value, &to)),
+        }
+    }
+
+    fn interval(&mut self, interval: &ast::Interval) -> Result<Scalar> {
+        let value = self.expr(&interval.value)?;
+        match (value.as_call(), &interval.leading_field, &interval.last_field) {
+            (_, None, None) => self.cast(value, &Declared::Exactly(INTERVAL)),
+            (Some((Op::Quoted(amount), _)), Some(unit), None) if amount.parse::<i64>().is_ok() => {
+                self.decide(quoted(format!("{amount} {unit}")), &INTERVAL)
+            }
+            _ => Err(Error::unsupported(interval)),
+        }
+    }
+
+    fn case(
+        &mut self,
+        operand: Option<&ast::Expr>,
+        arms: &[ast::CaseWhen],
+        otherwise: Option<&ast::Expr>,
+    ) -> Result<Scalar> {
+        let operand = operand.map(|operand| self.expr(operand)).transpose()?;
+        let (mut conditions, mut results) = (Vec::new(), Vec::new());
+        for arm in arms {
+            conditions.push(match &operand {
+                Some(operand) => {
+                    self.expr(&arm.condition).and_then(|value| self.compare(operand.clone(), Operator::Eq, value))?
+                }
+                None => self.condition(&arm.condition)?,
+            });
+            results.push(self.expr(&arm.result)?);
+        }
+        results.push(otherwise.map_or(Ok(build::null(&DataType::Null)), |otherwise| self.expr(otherwise))?);
+        let results = self.unify("CASE", results)?;
+        let otherwise = results[arms.len()].clone();
+        Ok(build::case(conditions.into_iter().zip(results), otherwise))
+    }
+}
+
+pub fn quoted(text: String) -> Scalar {
+    build::call(Op::Quoted(text), Vec::new(), DataType::Null)
+}
+
+/// A number is an `INTEGER` if it fits, or else a `BIGINT`, or else a `DECIMAL`, or else a float.
+pub fn number(digits: &str) -> Result<ScalarValue> {
+    let digits = digits.replace('_', "");
+    let whole = digits.parse::<i32>().map(ScalarValue::from).or_else(|_| digits.parse::<i64>().map(ScalarValue::from));
+    match whole.ok().or_else(|| Decimal::parse(&digits)?.literal()) {
+        Some(exact) => Ok(exact),
+        None => Evaluator::cast(&digits.as_str().into(), &DataType::Float64),
+    }
+}

@@ -1,0 +1,258 @@
+//! Scalar functions. DataFusion's are used where they mean what PostgreSQL's do, and the others are built from parts.
+
+use std::sync::Arc;
+
+use arrow::datatypes::{DataType, Field};
+use datafusion::common::ScalarValue;
+use datafusion::logical_expr::type_coercion::functions::fields_with_udf;
+use datafusion::logical_expr::{Operator, ReturnFieldArgs};
+
+use super::{Binder, last_name, refuse};
+use crate::kernel::decimal::Decimal;
+use crate::kernel::{Arithmetic, Kernel};
+use crate::scalar::{Op, Scalar, build, builtin, listed};
+use crate::types::{self, Digits};
+use crate::{Error, Result, SqlState, ast};
+
+/// DataFusion's functions that need nothing but their arguments' types decided: `t` is text, `i` a whole number and
+/// `f` a float. The last ones may be left out where DataFusion allows.
+const BORROWED: &[(&str, &[&str])] = &[
+    ("", &["pi", "random"]),
+    ("t", &["ascii", "bit_length", "char_length", "character_length", "initcap", "length", "lower", "md5"]),
+    ("t", &["octet_length", "reverse", "upper"]),
+    ("tt", &["btrim", "ltrim", "rtrim", "starts_with", "strpos"]),
+    ("ttt", &["replace", "translate"]),
+    ("ti", &["left", "repeat", "right"]),
+    ("tit", &["lpad", "rpad"]),
+    ("tti", &["split_part"]),
+    ("ttii", &["overlay"]),
+    ("tttt", &["regexp_replace"]),
+    ("i", &["chr"]),
+    ("ii", &["gcd", "lcm"]),
+    ("f", &["acos", "asin", "atan", "cbrt", "cos", "cosh", "degrees", "exp", "ln", "log10", "radians", "sin"]),
+    ("f", &["sinh", "sqrt", "tan", "tanh"]),
+    ("ff", &["atan2", "log", "pow", "power"]),
+];
+
+impl Binder<'_> {
+    pub(super) fn function(&mut self, function: &ast::Function) -> Result<Scalar> {
+        let name = last_name(&function.name);
+        refuse(&[
+            (!function.within_group.is_empty(), "WITHIN GROUP"),
+            (function.null_treatment.is_some(), "IGNORE NULLS"),
+        ])?;
+        if let Some(over) = &function.over {
+            return self.window(&name, function, over);
+        }
+        if super::aggregate::is_aggregate(&name) {
+            return self.aggregate(&name, function);
+        }
+        let args = match &function.args {
+            ast::FunctionArguments::None => Vec::new(),
+            ast::FunctionArguments::List(list)
+                if list.clauses.is_empty() && list.duplicate_treatment.is_none() && function.filter.is_none() =>
+            {
+                arguments(&list.args)?
+            }
+            _ => return Err(Error::unsupported(function)),
+        };
+        self.call_with(&name, args)
+    }
+
+    /// Functions that have a syntax of their own.
+    pub(super) fn spelled_function(&mut self, expr: &ast::Expr) -> Result<Scalar> {
+        use ast::{CeilFloorKind::DateTimeField, DateTimeField::NoDateTime, Expr, TrimWhereField};
+        match expr {
+            Expr::Ceil { expr, field: DateTimeField(NoDateTime) } => self.call_with("ceil", [&**expr]),
+            Expr::Floor { expr, field: DateTimeField(NoDateTime) } => self.call_with("floor", [&**expr]),
+            Expr::Position { expr, r#in } => self.call_with("strpos", [&**r#in, expr]),
+            Expr::Overlay { expr, overlay_what, overlay_from, overlay_for } => self
+                .call_with("overlay", [&**expr, overlay_what, overlay_from].into_iter().chain(overlay_for.as_deref())),
+            Expr::Substring { expr, substring_from, substring_for, .. } => {
+                let one = Expr::value(ast::Value::Number("1".to_owned(), false));
+                let start = substring_from.as_deref().unwrap_or(&one);
+                self.call_with("substr", [expr, start].into_iter().chain(substring_for.as_deref()))
+            }
+            Expr::Trim { trim_where, trim_what, expr, trim_characters } => {
+                let name = match trim_where {
+                    Some(TrimWhereField::Leading) => "ltrim",
+                    Some(TrimWhereField::Trailing) => "rtrim",
+                    _ => "btrim",
+                };
+                self.call_with(
+                    name,
+                    [&**expr].into_iter().chain(trim_what.as_deref()).chain(trim_characters.iter().flatten()),
+                )
+            }
+            Expr::Extract { field, expr, .. } => {
+                let value = self.expr(expr)?;
+                self.extract(field.to_string().to_lowercase().trim_matches('\''), value)
+            }
+            Expr::AtTimeZone { timestamp, time_zone } => self.call_with("timezone", [&**time_zone, timestamp]),
+            Expr::Rollup(_) | Expr::Cube(_) | Expr::GroupingSets(_) => {
+                Err(Error::unsupported("ROLLUP, CUBE or GROUPING SETS"))
+            }
+            _ => Err(Error::unsupported(format!("the expression {expr}"))),
+        }
+    }
+
+    fn call_with<'e>(&mut self, name: &str, args: impl IntoIterator<Item = &'e ast::Expr>) -> Result<Scalar> {
+        let args = args.into_iter().map(|arg| self.expr(arg)).collect::<Result<_>>()?;
+        self.call(name, args)
+    }
+
+    pub(super) fn call(&mut self, name: &str, args: Vec<Scalar>) -> Result<Scalar> {
+        if let Some(result) = self.time_function(name, &args)? {
+            return Ok(result);
+        }
+        match (name, &args[..]) {
+            ("coalesce", [_, ..]) => {
+                let values = self.unify("COALESCE", args)?;
+                let data_type = values[0].data_type();
+                Ok(if let [only] = &values[..] { only.clone() } else { build::call(Op::Coalesce, values, data_type) })
+            }
+            ("nullif", [value, other]) => {
+                let equal = self.compare(value.clone(), Operator::Eq, other.clone())?;
+                let value =
+                    self.decide(value.clone(), &other.data_type()).and_then(|v| self.decide(v, &DataType::Utf8))?;
+                Ok(build::case([(equal, build::null(&value.data_type()))], value))
+            }
+            ("greatest" | "least", [_, ..]) => {
+                let values = self.unify(&name.to_uppercase(), args)?;
+                let data_type = values[0].data_type();
+                Ok(build::cast(borrowed(name, values.into_iter().map(build::sortable).collect())?, &data_type))
+            }
+            ("mod", [left, right]) => self.arithmetic(left.clone(), Arithmetic::Remainder, right.clone()),
+            ("abs" | "sign" | "ceil" | "ceiling" | "floor" | "round" | "trunc", [value, places @ ..])
+                if places.len() < 2 =>
+            {
+                let value = self.decide(value.clone(), &DataType::Float64)?;
+                self.rounding(name, value, places.first())
+            }
+            ("substr" | "substring", [text, start, length @ ..]) if length.len() < 2 => {
+                let start = self.implicit(start.clone(), &DataType::Int64)?;
+                let end = match length.first() {
+                    Some(length) => self.arithmetic(start.clone(), Arithmetic::Add, length.clone())?,
+                    None => build::literal(i64::MAX),
+                };
+                let args =
+                    vec![start, self.implicit(end, &DataType::Int64)?, self.implicit(text.clone(), &DataType::Utf8)?];
+                Ok(build::kernel(Kernel::Substring, args, DataType::Utf8))
+            }
+            ("concat" | "concat_ws", [_, ..]) => {
+                let texts = args.into_iter().map(|arg| Ok(as_output(self.decide(arg, &DataType::Utf8)?)));
+                borrowed(name, texts.collect::<Result<_>>()?)
+            }
+            _ => self.library_function(name, args),
+        }
+    }
+
+    fn library_function(&mut self, name: &str, args: Vec<Scalar>) -> Result<Scalar> {
+        let found = BORROWED.iter().find(|(kinds, names)| names.contains(&name) && args.len() <= kinds.len());
+        let (kinds, _) = found.ok_or_else(|| no_function(name, &args))?;
+        let convert = |(arg, kind)| match kind {
+            't' => self.implicit(arg, &DataType::Utf8),
+            'i' => self.implicit(arg, &DataType::Int64),
+            _ => self.implicit(arg, &DataType::Float64),
+        };
+        let args = args.into_iter().zip(kinds.chars()).map(convert).collect::<Result<Vec<_>>>()?;
+        let result = borrowed(name, args.clone())?;
+        Ok(match result.data_type() {
+            DataType::Float64 => build::kernel(Kernel::Finite, [args, vec![result]].concat(), DataType::Float64),
+            _ => result,
+        })
+    }
+
+    /// `abs`, `sign`, and the functions that drop digits. An exact number stays exact.
+    fn rounding(&mut self, name: &str, value: Scalar, places: Option<&Scalar>) -> Result<Scalar> {
+        let data_type = value.data_type();
+        let against_zero = |operator| build::compare(value.clone(), operator, build::literal(0));
+        let constant = |number: i32| build::cast(build::literal(number), &DataType::Int32);
+        match (name, places, &data_type) {
+            ("abs", None, _) => Ok(build::case([(against_zero(Operator::Lt)?, build::negate(value.clone())?)], value)),
+            ("sign", None, _) => {
+                let signs = [(Operator::Lt, -1), (Operator::Gt, 1), (Operator::Eq, 0)];
+                let arms = signs.into_iter().map(|(operator, sign)| Ok((against_zero(operator)?, constant(sign))));
+                let sign = build::case(arms.collect::<Result<Vec<_>>>()?, build::null(&DataType::Int32));
+                let is_decimal = matches!(data_type, DataType::Decimal128(..));
+                Ok(build::cast(sign, if is_decimal { &DataType::Decimal128(1, 0) } else { &DataType::Float64 }))
+            }
+            (_, None, DataType::Decimal128(..)) => round_exactly(name, value, 0),
+            ("round", None, _) => {
+                Ok(build::kernel(Kernel::RoundEven, vec![self.implicit(value, &DataType::Float64)?], DataType::Float64))
+            }
+            (_, None, _) => borrowed(name.trim_end_matches("ing"), vec![self.implicit(value, &DataType::Float64)?]),
+            ("round", Some(places), DataType::Float64) => {
+                borrowed(name, vec![value, self.implicit(places.clone(), &DataType::Int64)?])
+            }
+            ("round" | "trunc", Some(places), _) => match self.implicit(places.clone(), &DataType::Int64)? {
+                Scalar::Literal(ScalarValue::Int64(Some(places @ -37..=37))) => {
+                    round_exactly(name, value, places as i8)
+                }
+                _ => Err(Error::unsupported(format!("{name}() to a number of places that is not a small literal"))),
+            },
+            _ => Err(no_function(name, &[value])),
+        }
+    }
+}
+
+/// Takes off the remainder by one unit of the last place that is kept, then steps by a unit if the remainder says so.
+fn round_exactly(name: &str, value: Scalar, places: i8) -> Result<Scalar> {
+    let digits = build::digits(&value)?;
+    let result =
+        Digits { whole: digits.whole.max(places.min(0).unsigned_abs()) + 1, scale: places.max(0) as u8 }.data_type();
+    if places >= digits.scale as i8 || (name == "round" && places >= 0) {
+        return Ok(build::cast(value, &result));
+    }
+    let amount = |units, scale| Scalar::Literal(Decimal::new(units, scale).literal().unwrap_or(ScalarValue::Null));
+    let remainder = build::arithmetic(value.clone(), Arithmetic::Remainder, amount(1, places))?;
+    let truncated = build::cast(build::arithmetic(value, Arithmetic::Subtract, remainder.clone())?, &result);
+    let steps = match name {
+        "floor" => vec![(Operator::Lt, amount(0, 0), Arithmetic::Subtract)],
+        "round" => vec![
+            (Operator::GtEq, amount(5, places + 1), Arithmetic::Add),
+            (Operator::LtEq, amount(-5, places + 1), Arithmetic::Subtract),
+        ],
+        "trunc" => return Ok(truncated),
+        _ => vec![(Operator::Gt, amount(0, 0), Arithmetic::Add)],
+    };
+    let arms = steps.into_iter().map(|(operator, bound, step)| {
+        let stepped = build::arithmetic(truncated.clone(), step, amount(1, places))?;
+        Ok((build::compare(remainder.clone(), operator, bound)?, build::cast(stepped, &result)))
+    });
+    Ok(build::case(arms.collect::<Result<Vec<_>>>()?, truncated))
+}
+
+/// A value as a client would see it, which for a boolean is not what a cast gives.
+fn as_output(value: Scalar) -> Scalar {
+    if value.data_type() != DataType::Boolean {
+        return build::cast(value, &DataType::Utf8);
+    }
+    let arms = [(value.clone(), build::literal("t")), (build::not(value), build::literal("f"))];
+    build::case(arms, build::null(&DataType::Utf8))
+}
+
+/// Calls one of DataFusion's functions. The arguments are converted as it asks, and the result to one of SQL's types.
+pub fn borrowed(name: &str, args: Vec<Scalar>) -> Result<Scalar> {
+    let udf = builtin(name).ok_or_else(|| no_function(name, &args))?;
+    let given: Vec<_> = args.iter().map(|arg| Arc::new(Field::new("", arg.data_type(), true))).collect();
+    let wanted = fields_with_udf(&given, udf.as_ref()).map_err(|_| no_function(udf.name(), &args))?;
+    let args: Vec<_> = args.into_iter().zip(&wanted).map(|(arg, field)| build::cast(arg, field.data_type())).collect();
+    let literals: Vec<_> = args.iter().map(Scalar::as_literal).collect();
+    let result = udf.return_field_from_args(ReturnFieldArgs { arg_fields: &wanted, scalar_arguments: &literals })?;
+    let call = build::call(Op::Function(udf.clone()), args, result.data_type().clone());
+    Ok(build::cast(call, &types::canonical(result.data_type())))
+}
+
+pub fn no_function(name: &str, args: &[Scalar]) -> Error {
+    let types = listed(args.iter().map(|arg| types::name(&arg.data_type())), ", ");
+    Error::new(SqlState::UNDEFINED_FUNCTION, format!("the function {name}({types}) is not supported"))
+}
+
+pub fn arguments(args: &[ast::FunctionArg]) -> Result<Vec<&ast::Expr>> {
+    let positional = |arg| match arg {
+        &ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(ref expr)) => Ok(expr),
+        other => Err(Error::unsupported(format!("the argument {other}"))),
+    };
+    args.iter().map(positional).collect()
+}

@@ -1,0 +1,267 @@
+//! Operators, and the tests that SQL spells with keywords.
+
+use arrow::datatypes::DataType;
+use datafusion::logical_expr::Operator;
+
+use super::expr::number;
+use super::{Binder, syntax};
+use crate::kernel::Arithmetic;
+use crate::scalar::{Op, Scalar, build};
+use crate::types::{self, INTERVAL};
+use crate::{Error, Result, ast};
+
+impl Binder<'_> {
+    pub(super) fn operator(&mut self, expr: &ast::Expr) -> Result<Scalar> {
+        use ast::Expr;
+        let unless = |negated: bool, test: Scalar| if negated { build::not(test) } else { test };
+        let is = |value: Scalar, truth| build::test(value, Operator::IsNotDistinctFrom, build::boolean(truth));
+        Ok(match expr {
+            Expr::UnaryOp { op, expr } => self.unary(op, expr)?,
+            Expr::BinaryOp { op: op @ (ast::BinaryOperator::And | ast::BinaryOperator::Or), .. } => {
+                let all =
+                    operands(expr, op).into_iter().map(|each| self.condition(each)).collect::<Result<Vec<_>>>()?;
+                if *op == ast::BinaryOperator::And { build::and(all) } else { build::or(all) }
+            }
+            Expr::BinaryOp { left, op, right } if let Some(operator) = comparison(op) => {
+                self.compare_exprs(left, operator, right)?
+            }
+            Expr::BinaryOp { left, op, right } => {
+                let (left, right) = (self.expr(left)?, self.expr(right)?);
+                self.binary(left, op, right)?
+            }
+            Expr::IsNull(value) | Expr::IsUnknown(value) => build::is_null(self.decided(value)?),
+            Expr::IsNotNull(value) | Expr::IsNotUnknown(value) => build::not(build::is_null(self.decided(value)?)),
+            Expr::IsTrue(value) => is(self.condition(value)?, true),
+            Expr::IsFalse(value) => is(self.condition(value)?, false),
+            Expr::IsNotTrue(value) => build::not(is(self.condition(value)?, true)),
+            Expr::IsNotFalse(value) => build::not(is(self.condition(value)?, false)),
+            Expr::IsNotDistinctFrom(left, right) => self.compare_exprs(left, Operator::IsNotDistinctFrom, right)?,
+            Expr::IsDistinctFrom(left, right) => {
+                build::not(self.compare_exprs(left, Operator::IsNotDistinctFrom, right)?)
+            }
+            Expr::Between { expr, negated, low, high } => {
+                let (value, low, high) = (self.expr(expr)?, self.expr(low)?, self.expr(high)?);
+                let above = self.compare(value.clone(), Operator::GtEq, low)?;
+                unless(*negated, build::and([above, self.compare(value, Operator::LtEq, high)?]))
+            }
+            Expr::InList { expr, list, negated } => {
+                let list = list.iter().map(|item| self.row(item)).collect::<Result<_>>()?;
+                unless(*negated, self.row(expr).and_then(|value| self.in_list(value, list))?)
+            }
+            Expr::AnyOp { left, compare_op: ast::BinaryOperator::Eq, right, .. } => self.in_array(left, right)?,
+            Expr::AllOp { left, compare_op: ast::BinaryOperator::NotEq, right } => {
+                build::not(self.in_array(left, right)?)
+            }
+            Expr::Like { negated, any: false, expr, pattern, escape_char } => {
+                unless(*negated, self.like(expr, Operator::LikeMatch, pattern, escape_char.as_ref())?)
+            }
+            Expr::ILike { negated, any: false, expr, pattern, escape_char } => {
+                unless(*negated, self.like(expr, Operator::ILikeMatch, pattern, escape_char.as_ref())?)
+            }
+            _ => self.spelled_function(expr)?,
+        })
+    }
+
+    /// Binds an expression that is text unless it has a type of its own.
+    pub(super) fn decided(&mut self, expr: &ast::Expr) -> Result<Scalar> {
+        let scalar = self.expr(expr)?;
+        self.decide(scalar, &DataType::Utf8)
+    }
+
+    fn unary(&mut self, op: &ast::UnaryOperator, operand: &ast::Expr) -> Result<Scalar> {
+        match (op, operand) {
+            (ast::UnaryOperator::Not, _) => Ok(build::not(self.condition(operand)?)),
+            (
+                ast::UnaryOperator::Minus,
+                ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Number(digits, _), .. }),
+            ) => number(&format!("-{digits}")).map(Scalar::Literal),
+            (ast::UnaryOperator::Minus | ast::UnaryOperator::Plus, _) => {
+                let value = self.expr(operand).and_then(|value| self.decide(value, &DataType::Float64))?;
+                if *op == ast::UnaryOperator::Minus { build::negate(value) } else { Ok(value) }
+            }
+            _ => Err(Error::unsupported(format!("the operator {op}"))),
+        }
+    }
+
+    fn binary(&mut self, left: Scalar, op: &ast::BinaryOperator, right: Scalar) -> Result<Scalar> {
+        use ast::BinaryOperator as Sql;
+        match op {
+            Sql::Plus => self.arithmetic(left, Arithmetic::Add, right),
+            Sql::Minus => self.arithmetic(left, Arithmetic::Subtract, right),
+            Sql::Multiply => self.arithmetic(left, Arithmetic::Multiply, right),
+            Sql::Divide => self.arithmetic(left, Arithmetic::Divide, right),
+            Sql::Modulo => self.arithmetic(left, Arithmetic::Remainder, right),
+            Sql::PGExp => self.call("power", vec![left, right]),
+            Sql::StringConcat => {
+                let (left, right) = (self.decide(left, &DataType::Utf8)?, self.decide(right, &DataType::Utf8)?);
+                if left.data_type() != DataType::Utf8 && right.data_type() != DataType::Utf8 {
+                    return Err(build::no_operator(&left, "||", &right));
+                }
+                let texts = [left, right].map(|side| build::cast(side, &DataType::Utf8));
+                Ok(build::call(Op::Infix(Operator::StringConcat), texts.into(), DataType::Utf8))
+            }
+            Sql::PGLikeMatch => self.matches(left, Operator::LikeMatch, right),
+            Sql::PGILikeMatch => self.matches(left, Operator::ILikeMatch, right),
+            Sql::PGRegexMatch => self.matches(left, Operator::RegexMatch, right),
+            Sql::PGRegexIMatch => self.matches(left, Operator::RegexIMatch, right),
+            Sql::PGRegexNotMatch => self.matches(left, Operator::RegexMatch, right).map(build::not),
+            Sql::PGRegexNotIMatch => self.matches(left, Operator::RegexIMatch, right).map(build::not),
+            Sql::BitwiseAnd => self.bitwise(left, Operator::BitwiseAnd, right),
+            Sql::BitwiseOr => self.bitwise(left, Operator::BitwiseOr, right),
+            Sql::PGBitwiseXor => self.bitwise(left, Operator::BitwiseXor, right),
+            _ => Err(Error::unsupported(format!("the operator {op}"))),
+        }
+    }
+
+    /// An operand whose type is open takes the other's, unless the operator has no use for two of those.
+    pub(super) fn arithmetic(&mut self, left: Scalar, op: Arithmetic, right: Scalar) -> Result<Scalar> {
+        let guess = |other: &Scalar| match (other.data_type(), op) {
+            (DataType::Timestamp(..), Arithmetic::Add) => INTERVAL,
+            (DataType::Date32, Arithmetic::Add) | (DataType::Null, _) => DataType::Int32,
+            (DataType::Interval(_), Arithmetic::Multiply | Arithmetic::Divide) => DataType::Float64,
+            (data_type, _) => data_type,
+        };
+        let left = self.decide(left, &guess(&right))?;
+        let right = self.decide(right, &guess(&left))?;
+        build::arithmetic(left, op, right)
+    }
+
+    fn bitwise(&mut self, left: Scalar, operator: Operator, right: Scalar) -> Result<Scalar> {
+        let both = self.unify(&operator.to_string(), vec![left, right])?;
+        match both[0].data_type() {
+            integer if integer.is_integer() => Ok(build::call(Op::Infix(operator), both, integer)),
+            _ => Err(build::no_operator(&both[0], &operator.to_string(), &both[1])),
+        }
+    }
+
+    fn matches(&mut self, text: Scalar, operator: Operator, pattern: Scalar) -> Result<Scalar> {
+        Ok(build::test(self.implicit(text, &DataType::Utf8)?, operator, self.implicit(pattern, &DataType::Utf8)?))
+    }
+
+    fn like(
+        &mut self,
+        text: &ast::Expr,
+        operator: Operator,
+        pattern: &ast::Expr,
+        escape: Option<&ast::ValueWithSpan>,
+    ) -> Result<Scalar> {
+        let (text, mut pattern) = (self.expr(text)?, self.decided(pattern)?);
+        if let Some(escape) =
+            escape.and_then(|escape| escape.value.clone().into_string()).filter(|escape| escape != "\\")
+        {
+            let written = pattern.as_literal().and_then(|pattern| pattern.try_as_str().flatten());
+            let mut characters =
+                written.ok_or_else(|| Error::unsupported("ESCAPE with a pattern that is not a literal"))?.chars();
+            let mut standard = String::new();
+            while let Some(character) = characters.next() {
+                match character {
+                    _ if escape.starts_with(character) => standard.extend(['\\'].into_iter().chain(characters.next())),
+                    '\\' => standard.push_str("\\\\"),
+                    _ => standard.push(character),
+                }
+            }
+            pattern = build::literal(standard.as_str());
+        }
+        self.matches(text, operator, pattern)
+    }
+
+    pub(super) fn compare(&mut self, left: Scalar, operator: Operator, right: Scalar) -> Result<Scalar> {
+        let left = self.decide(left, &right.data_type()).and_then(|left| self.decide(left, &DataType::Utf8))?;
+        let right = self.decide(right, &left.data_type())?;
+        build::compare(left, operator, right)
+    }
+
+    fn compare_exprs(&mut self, left: &ast::Expr, operator: Operator, right: &ast::Expr) -> Result<Scalar> {
+        let (left, right) = (self.row(left)?, self.row(right)?);
+        self.compare_rows(left, operator, right)
+    }
+
+    /// The fields of `(a, b, ...)`, or the one value of any other expression.
+    pub(super) fn row(&mut self, expr: &ast::Expr) -> Result<Vec<Scalar>> {
+        let fields = if let ast::Expr::Tuple(fields) = expr { &fields[..] } else { std::slice::from_ref(expr) };
+        fields.iter().map(|field| self.expr(field)).collect()
+    }
+
+    /// Rows are equal if all their fields are, and are otherwise ordered by the first that is not.
+    pub(super) fn compare_rows(&mut self, left: Vec<Scalar>, operator: Operator, right: Vec<Scalar>) -> Result<Scalar> {
+        let mut pairs = left.iter().cloned().zip(right.iter().cloned()).rev();
+        let Some((a, b)) = pairs.next().filter(|_| left.len() == right.len() && left.len() <= super::MAX_DEPTH) else {
+            return Err(syntax("unequal number of entries in row expressions"));
+        };
+        let mut later = self.compare(a, operator, b)?;
+        for (a, b) in pairs {
+            let mut compare = |operator| self.compare(a.clone(), operator, b.clone());
+            later = match operator {
+                Operator::Eq | Operator::IsNotDistinctFrom => build::and([compare(operator)?, later]),
+                Operator::NotEq => build::or([compare(operator)?, later]),
+                Operator::Lt | Operator::LtEq => {
+                    build::or([compare(Operator::Lt)?, build::and([compare(Operator::Eq)?, later])])
+                }
+                _ => build::or([compare(Operator::Gt)?, build::and([compare(Operator::Eq)?, later])]),
+            };
+        }
+        Ok(later)
+    }
+
+    /// `= ANY` of an array that is written out, or is a parameter.
+    fn in_array(&mut self, value: &ast::Expr, array: &ast::Expr) -> Result<Scalar> {
+        let value = self.expr(value)?;
+        let items = match array {
+            ast::Expr::Array(array) => array.elem.iter().map(|item| self.expr(item)).collect::<Result<_>>()?,
+            ast::Expr::Cast { expr, data_type: ast::DataType::Array(_), .. } => {
+                self.array_items(expr, &value.data_type())?
+            }
+            _ => self.array_items(array, &value.data_type())?,
+        };
+        self.in_list(vec![value], items.into_iter().map(|item| vec![item]).collect())
+    }
+
+    fn in_list(&mut self, value: Vec<Scalar>, list: Vec<Vec<Scalar>>) -> Result<Scalar> {
+        let (mut literals, mut others) = (Vec::new(), Vec::new());
+        for item in list {
+            let equal = self.compare_rows(value.clone(), Operator::Eq, item)?;
+            match (&value[..], equal.as_call()) {
+                ([value], Some((_, [left, right @ Scalar::Literal(_)]))) if left == value && is_hashable(value) => {
+                    literals.push(right.clone());
+                }
+                _ => others.push(equal),
+            }
+        }
+        match &literals[..] {
+            [] => {}
+            [only] => others.push(build::test(value[0].clone(), Operator::Eq, only.clone())),
+            _ => others.push(build::call(Op::In, [value, literals].concat(), DataType::Boolean)),
+        }
+        Ok(build::or(others))
+    }
+}
+
+fn is_hashable(value: &Scalar) -> bool {
+    let data_type = value.data_type();
+    data_type != DataType::Float64 && types::canonical(&data_type) == data_type
+}
+
+pub fn comparison(op: &ast::BinaryOperator) -> Option<Operator> {
+    Some(match op {
+        ast::BinaryOperator::Eq => Operator::Eq,
+        ast::BinaryOperator::NotEq => Operator::NotEq,
+        ast::BinaryOperator::Lt => Operator::Lt,
+        ast::BinaryOperator::LtEq => Operator::LtEq,
+        ast::BinaryOperator::Gt => Operator::Gt,
+        ast::BinaryOperator::GtEq => Operator::GtEq,
+        _ => return None,
+    })
+}
+
+/// The operands of a chain of `connective`, from left to right. A chain can be too long to recurse over.
+pub fn operands<'a>(chain: &'a ast::Expr, connective: &ast::BinaryOperator) -> Vec<&'a ast::Expr> {
+    let (mut pending, mut found) = (vec![chain], Vec::new());
+    while let Some(next) = pending.pop() {
+        match next {
+            ast::Expr::Nested(inner) => pending.push(inner),
+            ast::Expr::BinaryOp { left, op, right } if op == connective => pending.extend([&**right, &**left]),
+            operand => found.push(operand),
+        }
+    }
+    found
+}

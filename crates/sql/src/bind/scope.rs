@@ -1,0 +1,108 @@
+//! The names that an expression can see, and what binding it leaves for its `SELECT` to compute.
+
+use super::subquery::Subquery;
+use super::window::Windowed;
+use super::{Binder, syntax};
+use crate::scalar::{Column, Columns, Scalar};
+use crate::statement::identifier;
+use crate::tree::Aggregate;
+use crate::{Error, Result, SqlState, ast};
+
+#[derive(Clone, Debug)]
+pub struct Name {
+    pub table: Option<String>,
+    pub name: String,
+    pub column: Column,
+    /// `USING` has merged it with another, so only its qualified name finds it.
+    pub merged: bool,
+}
+
+#[derive(Default)]
+pub struct Scope {
+    pub names: Vec<Name>,
+    pub non_null: Columns,
+    /// Subqueries whose columns expressions use, and which are not joined in yet.
+    pub subqueries: Vec<Subquery>,
+    /// `None` where aggregates are not allowed.
+    pub grouping: Option<Grouping>,
+    /// `None` where window functions are not allowed.
+    pub windows: Option<Vec<Windowed>>,
+    pub named_windows: Vec<ast::NamedWindowDefinition>,
+}
+
+#[derive(Default)]
+pub struct Grouping {
+    pub aggregates: Vec<(Column, Aggregate)>,
+    /// Those that keys and the arguments of aggregates use.
+    pub subqueries: Vec<Subquery>,
+}
+
+impl Scope {
+    pub fn of(names: Vec<Name>) -> Self {
+        Self { names, ..Self::default() }
+    }
+
+    pub fn find(&self, table: Option<&str>, name: &str) -> Result<Option<&Column>> {
+        find(&self.names, table, name)
+    }
+}
+
+pub fn find<'a>(names: &'a [Name], table: Option<&str>, name: &str) -> Result<Option<&'a Column>> {
+    let visible = |each: &&Name| if table.is_some() { each.table.as_deref() == table } else { !each.merged };
+    let mut found = names.iter().filter(visible).filter(|each| each.name == name);
+    match (found.next(), found.next()) {
+        (first, None) => Ok(first.map(|first| &first.column)),
+        _ => Err(Error::new(SqlState::AMBIGUOUS_COLUMN, format!("column reference \"{name}\" is ambiguous"))),
+    }
+}
+
+pub fn no_column(name: &str) -> Error {
+    Error::new(SqlState::UNDEFINED_COLUMN, format!("column \"{name}\" does not exist"))
+}
+
+/// Names `outputs` as the columns of `table`, or as `alias` renames them.
+pub fn name_all(
+    table: Option<String>,
+    alias: Option<&ast::TableAlias>,
+    outputs: Vec<(String, Column)>,
+) -> Result<Vec<Name>> {
+    let table = alias.map(|alias| identifier(&alias.name)).or(table);
+    let renamed = alias.map_or(&[][..], |alias| &alias.columns);
+    if renamed.len() > outputs.len() {
+        return Err(syntax(format!("{} columns are named, but there are only {}", renamed.len(), outputs.len())));
+    }
+    let name = |(index, (name, column))| {
+        let name = renamed.get(index).map_or(name, |renamed: &ast::TableAliasColumnDef| identifier(&renamed.name));
+        Name { table: table.clone(), name, column, merged: false }
+    };
+    Ok(outputs.into_iter().enumerate().map(name).collect())
+}
+
+impl Binder<'_> {
+    /// Runs `bind` with `scope` innermost.
+    pub(super) fn within<T>(&mut self, scope: Scope, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        self.scopes.push(scope);
+        let bound = bind(self);
+        self.scopes.pop();
+        bound
+    }
+
+    pub(super) fn scope(&mut self) -> &mut Scope {
+        self.scopes.last_mut().expect("expressions are bound within a scope")
+    }
+
+    pub(super) fn column(&self, parts: &[ast::Ident]) -> Result<Scalar> {
+        let parts: Vec<_> = parts.iter().map(identifier).collect();
+        let mut last_first = parts.iter().rev().map(String::as_str);
+        let (name, table) = (last_first.next().unwrap_or_default(), last_first.next());
+        for scope in self.scopes.iter().rev() {
+            if let Some(column) = scope.find(table, name)? {
+                return Ok(column.scalar());
+            }
+            if table.is_some() && scope.names.iter().any(|each| each.table.as_deref() == table) {
+                break;
+            }
+        }
+        Err(no_column(&parts.join(".")))
+    }
+}

@@ -1,0 +1,295 @@
+//! One `SELECT`, clause by clause: `FROM`, `WHERE`, groups, windows, `DISTINCT` and `ORDER BY`.
+
+use arrow::datatypes::DataType;
+use dataflow::Ranking;
+
+use super::scope::{Grouping, Scope, name_all};
+use super::{Binder, Bound, last_name, refuse, syntax};
+use crate::scalar::{Column, Columns, Scalar, build};
+use crate::statement::identifier;
+use crate::tree::{Direction, Order, Top, Tree};
+use crate::{Error, Result, SqlState, ast, types};
+
+/// A query whose outputs are still expressions.
+pub struct Selection {
+    pub tree: Tree,
+    pub outputs: Vec<(String, Scalar)>,
+    pub order: Order,
+}
+
+/// The expressions of a `SELECT` that are evaluated after its groups are formed.
+#[derive(Default)]
+struct Clauses {
+    outputs: Vec<(String, Scalar)>,
+    having: Vec<Scalar>,
+    distinct_on: Vec<Scalar>,
+    order: Vec<(Scalar, Direction)>,
+}
+
+impl Clauses {
+    fn scalars_mut(&mut self) -> impl Iterator<Item = &mut Scalar> {
+        let outputs = self.outputs.iter_mut().map(|(_, scalar)| scalar);
+        outputs.chain(&mut self.having).chain(&mut self.distinct_on).chain(self.order.iter_mut().map(|(key, _)| key))
+    }
+}
+
+impl Binder<'_> {
+    /// Computes a selection's outputs. Those whose type is still open are text.
+    pub(super) fn present(&mut self, Selection { tree, outputs, order }: Selection) -> Result<Bound> {
+        let (available, mut computed, mut columns) = (tree.columns(), Vec::new(), Vec::new());
+        for (name, scalar) in outputs {
+            let scalar = self.decide(scalar, &DataType::Utf8)?;
+            let column = self.column_for(scalar, &name, &available, &mut computed);
+            columns.push((name, column));
+        }
+        Ok(Bound { tree: tree.map(computed), outputs: columns, order })
+    }
+
+    pub(super) fn select(&mut self, select: &ast::Select, order_by: &[ast::OrderByExpr]) -> Result<Selection> {
+        let foreign = select.top.is_some() || select.prewhere.is_some() || select.exclude.is_some();
+        let hive =
+            select.cluster_by.len() + select.distribute_by.len() + select.sort_by.len() + select.lateral_views.len();
+        refuse(&[
+            (select.into.is_some(), "SELECT INTO"),
+            (select.qualify.is_some(), "QUALIFY"),
+            (foreign || hive > 0 || !select.connect_by.is_empty(), "a clause that PostgreSQL does not have"),
+        ])?;
+        let (tree, names) = self.from(&select.from)?;
+        let scope = Scope { non_null: tree.non_null(), named_windows: select.named_window.clone(), ..Scope::of(names) };
+        self.within(scope, |binder| {
+            let tree = binder.filter(tree, select.selection.as_ref())?;
+            binder.project(tree, select, order_by)
+        })
+    }
+
+    fn project(&mut self, mut tree: Tree, select: &ast::Select, order_by: &[ast::OrderByExpr]) -> Result<Selection> {
+        let mut clauses = Clauses::default();
+        (self.scope().grouping, self.scope().windows) = (Some(Grouping::default()), Some(Vec::new()));
+        for item in &select.projection {
+            clauses.outputs.extend(self.outputs(item)?);
+        }
+        clauses.order = self.order_by(order_by, &clauses.outputs)?;
+        if let Some(ast::Distinct::On(keys)) = &select.distinct {
+            clauses.distinct_on = keys.iter().map(|key| self.sort_key(key, &clauses.outputs)).collect::<Result<_>>()?;
+        }
+        let mut windows = self.scope().windows.take().unwrap_or_default();
+        clauses.having = select.having.iter().map(|having| self.condition(having)).collect::<Result<_>>()?;
+        let mut grouping = self.scope().grouping.take().unwrap_or_default();
+        let mut subqueries = std::mem::take(&mut self.scope().subqueries);
+        let keys = self.group_keys(&select.group_by, &clauses.outputs)?;
+
+        if !keys.is_empty() || !grouping.aggregates.is_empty() || select.having.is_some() {
+            grouping.subqueries.append(&mut self.scope().subqueries);
+            grouping.subqueries.extend(subqueries.extract_if(.., |each| keys.iter().any(|key| each.is_used_by(key))));
+            let input = self.attach(tree, grouping.subqueries)?;
+            let (ungrouped, keys) = (input.columns(), self.define_keys(keys, &input.columns())?);
+            let grouped = |scalar: &Scalar| {
+                scalar.rewrite(&|part| keys.iter().find(|(_, key)| key == part).map(|(column, _)| column.scalar()))
+            };
+            let mut used = Columns::new();
+            for scalar in clauses.scalars_mut().chain(windows.iter_mut().flat_map(|window| window.scalars_mut())) {
+                *scalar = grouped(scalar);
+                used.extend(scalar.columns());
+            }
+            for subquery in &mut subqueries {
+                subquery.rows.tree.rewrite(&grouped);
+                used.extend(subquery.rows.tree.free_columns());
+            }
+            tree = input.reduce(keys, grouping.aggregates);
+            check_grouped(&used, &(&ungrouped - &tree.columns()))?;
+        }
+        let tree = self.attach(tree, subqueries)?.filter(std::mem::take(&mut clauses.having));
+        let tree = windows.into_iter().fold(tree, |tree, window| self.add_window(tree, window));
+        match &select.distinct {
+            Some(ast::Distinct::Distinct) => self.distinct(tree, clauses),
+            _ => Ok(self.arrange(tree, clauses)),
+        }
+    }
+
+    fn outputs(&mut self, item: &ast::SelectItem) -> Result<Vec<(String, Scalar)>> {
+        use ast::{SelectItem, SelectItemQualifiedWildcardKind::ObjectName};
+        let table = match item {
+            SelectItem::UnnamedExpr(expr) => return Ok(vec![(output_name(expr), self.expr(expr)?)]),
+            SelectItem::ExprWithAlias { expr, alias } => return Ok(vec![(identifier(alias), self.expr(expr)?)]),
+            SelectItem::Wildcard(options) if options.to_string().is_empty() => None,
+            SelectItem::QualifiedWildcard(ObjectName(table), options) if options.to_string().is_empty() => {
+                Some(last_name(table))
+            }
+            other => return Err(Error::unsupported(other)),
+        };
+        let names =
+            self.scope().names.iter().filter(|name| if table.is_some() { name.table == table } else { !name.merged });
+        let outputs: Vec<_> = names.map(|name| (name.name.clone(), name.column.scalar())).collect();
+        if outputs.is_empty() {
+            return Err(Error::new(SqlState::UNDEFINED_TABLE, format!("{item} names no table of the FROM clause")));
+        }
+        Ok(outputs)
+    }
+
+    /// A name means a column of the input before one of the output, and a number means one of the output.
+    fn group_keys(&mut self, group_by: &ast::GroupByExpr, outputs: &[(String, Scalar)]) -> Result<Vec<Scalar>> {
+        let listed = match group_by {
+            ast::GroupByExpr::Expressions(listed, modifiers) if modifiers.is_empty() => listed,
+            other => return Err(Error::unsupported(other)),
+        };
+        let mut keys = Vec::new();
+        for key in listed
+            .iter()
+            .flat_map(|key| if let ast::Expr::Tuple(keys) = key { keys } else { std::slice::from_ref(key) })
+        {
+            let is_input =
+                matches!(key, ast::Expr::Identifier(name) if self.scope().find(None, &identifier(name))?.is_some());
+            keys.push(if is_input { self.expr(key)? } else { self.sort_key(key, outputs)? });
+        }
+        Ok(keys)
+    }
+
+    fn define_keys(&mut self, keys: Vec<Scalar>, available: &Columns) -> Result<Vec<(Column, Scalar)>> {
+        let enclosing: Columns =
+            self.scopes.iter().rev().skip(1).flat_map(|scope| &scope.names).map(|n| n.column.clone()).collect();
+        let mut defined: Vec<(Column, Scalar)> = Vec::new();
+        for key in keys {
+            if !key.uses_only(&(available | &enclosing)) {
+                return Err(Error::new(SqlState::GROUPING_ERROR, "aggregates and windows are not allowed in GROUP BY"));
+            }
+            if defined.iter().all(|(_, other)| *other != key) {
+                let own = key.as_column().filter(|column| available.contains(column)).cloned();
+                defined.push((own.unwrap_or_else(|| self.ids.column(&key.to_string(), key.data_type())), key));
+            }
+        }
+        Ok(defined)
+    }
+
+    fn order_by(
+        &mut self,
+        order_by: &[ast::OrderByExpr],
+        outputs: &[(String, Scalar)],
+    ) -> Result<Vec<(Scalar, Direction)>> {
+        order_by.iter().map(|each| Ok((self.sort_key(&each.expr, outputs)?, direction(each)))).collect()
+    }
+
+    /// A name or a number means a column of the output, if there is one.
+    fn sort_key(&mut self, key: &ast::Expr, outputs: &[(String, Scalar)]) -> Result<Scalar> {
+        let found = match key {
+            ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Number(number, _), .. }) => {
+                let output = number.parse::<usize>().ok().and_then(|number| outputs.get(number.checked_sub(1)?));
+                Some(&output.ok_or_else(|| syntax(format!("position {number} is not in the select list")))?.1)
+            }
+            ast::Expr::Identifier(name) => {
+                let mut named = outputs.iter().filter(|(each, _)| *each == identifier(name)).map(|(_, scalar)| scalar);
+                let first = named.next();
+                if named.any(|other| Some(other) != first) {
+                    return Err(Error::new(SqlState::AMBIGUOUS_COLUMN, format!("\"{name}\" is ambiguous")));
+                }
+                first
+            }
+            _ => None,
+        };
+        let key = found.cloned().map_or_else(|| self.expr(key), Ok)?;
+        self.decide(key, &DataType::Utf8)
+    }
+
+    /// Applies an `ORDER BY` that can see only the outputs.
+    pub(super) fn reordered(&mut self, selection: Selection, order_by: &[ast::OrderByExpr]) -> Result<Selection> {
+        if order_by.is_empty() {
+            return Ok(selection);
+        }
+        let Bound { tree, outputs: columns, .. } = self.present(selection)?;
+        let outputs: Vec<_> = columns.iter().map(|(name, column)| (name.clone(), column.scalar())).collect();
+        self.within(Scope::of(name_all(None, None, columns)?), |binder| {
+            let order = binder.order_by(order_by, &outputs)?;
+            let subqueries = std::mem::take(&mut binder.scope().subqueries);
+            let tree = binder.attach(tree, subqueries)?;
+            Ok(binder.arrange(tree, Clauses { outputs, order, ..Clauses::default() }))
+        })
+    }
+
+    fn distinct(&mut self, tree: Tree, mut clauses: Clauses) -> Result<Selection> {
+        let (available, mut keys) = (tree.columns(), Vec::<(Column, Scalar)>::new());
+        for (name, output) in &mut clauses.outputs {
+            let key = self.decide(output.clone(), &DataType::Utf8)?;
+            let own = self.column_for(key.clone(), name, &available, &mut keys);
+            if keys.iter().all(|(column, _)| *column != own) {
+                keys.push((own.clone(), key));
+            }
+            *output = own.scalar();
+        }
+        for (key, _) in &mut clauses.order {
+            let not_listed = || syntax("for SELECT DISTINCT, ORDER BY expressions must appear in the select list");
+            *key = keys.iter().find(|(_, listed)| listed == key).ok_or_else(not_listed)?.0.scalar();
+        }
+        refuse(&[(keys.is_empty(), "SELECT DISTINCT of no columns")])?;
+        Ok(self.arrange(tree.reduce(keys, Vec::new()), clauses))
+    }
+
+    /// Computes what the rows are ordered by, and applies `DISTINCT ON`.
+    fn arrange(&mut self, tree: Tree, Clauses { mut outputs, distinct_on, order, .. }: Clauses) -> Selection {
+        let (available, mut computed) = (tree.columns(), Vec::new());
+        let mut column =
+            |key: Scalar| self.column_for(build::sortable(key.clone()), &key.to_string(), &available, &mut computed);
+        let order: Order = order.into_iter().map(|(key, direction)| (column(key), direction)).collect();
+        let partition: Vec<_> = distinct_on.into_iter().map(column).collect();
+        for (_, output) in &mut outputs {
+            if let Some((column, _)) = computed.iter().find(|(_, scalar)| scalar == output) {
+                *output = column.scalar();
+            }
+        }
+        let mut tree = tree.map(computed);
+        if !partition.is_empty() {
+            let top = Top {
+                partition,
+                order: order.clone(),
+                ranking: Ranking::RowNumber,
+                offset: 0,
+                limit: Some(1),
+                rank: None,
+            };
+            tree = Tree::Top { input: Box::new(tree), top };
+        }
+        Selection { tree, outputs, order }
+    }
+}
+
+/// NULL sorts as if it were larger than any value.
+pub fn direction(order: &ast::OrderByExpr) -> Direction {
+    let descending = order.options.asc == Some(false);
+    Direction { descending, nulls_first: order.options.nulls_first.unwrap_or(descending) }
+}
+
+fn check_grouped(used: &Columns, ungrouped: &Columns) -> Result<()> {
+    let Some(column) = used.intersection(ungrouped).next() else { return Ok(()) };
+    let message = format!("column \"{column}\" must appear in the GROUP BY clause or be used in an aggregate function");
+    Err(Error::new(SqlState::GROUPING_ERROR, message))
+}
+
+/// What PostgreSQL calls an output that has no alias.
+fn output_name(expr: &ast::Expr) -> String {
+    use ast::Expr;
+    const UNNAMED: &str = "?column?";
+    match expr {
+        Expr::Identifier(name) => identifier(name),
+        Expr::CompoundIdentifier(parts) => parts.last().map(identifier).unwrap_or_default(),
+        Expr::Function(function) => last_name(&function.name),
+        Expr::Nested(inner) | Expr::Collate { expr: inner, .. } => output_name(inner),
+        Expr::Cast { expr, data_type, .. } => match output_name(expr) {
+            name if name == UNNAMED => types::short_name(data_type),
+            name => name,
+        },
+        Expr::TypedString(typed) => types::short_name(&typed.data_type),
+        Expr::Subquery(query) => match query.body.as_select().and_then(|select| select.projection.first()) {
+            Some(ast::SelectItem::UnnamedExpr(only)) => output_name(only),
+            Some(ast::SelectItem::ExprWithAlias { alias, .. }) => identifier(alias),
+            _ => UNNAMED.to_owned(),
+        },
+        Expr::Case { .. } => "case".to_owned(),
+        Expr::Exists { negated: false, .. } => "exists".to_owned(),
+        Expr::Extract { .. } => "extract".to_owned(),
+        Expr::Substring { shorthand, .. } => if *shorthand { "substr" } else { "substring" }.to_owned(),
+        Expr::Interval(_) => "interval".to_owned(),
+        Expr::Ceil { .. } => "ceil".to_owned(),
+        Expr::Floor { .. } => "floor".to_owned(),
+        Expr::Position { .. } => "position".to_owned(),
+        Expr::Trim { .. } => "btrim".to_owned(),
+        _ => UNNAMED.to_owned(),
+    }
+}

@@ -1,0 +1,258 @@
+//! `CREATE TABLE`, `CREATE [MATERIALIZED] VIEW` and `CREATE INDEX`.
+//!
+//! A constraint that would not be enforced is refused.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use arrow::datatypes::{Field, Schema};
+use dataflow::ArrangementId;
+
+use super::options::Options;
+use super::{Catalog, Definition, Kind, Layout, Relation, Rule};
+use crate::bind::{Binder, refuse};
+use crate::maintain::{Maintainer, Offer};
+use crate::statement::{identifier, relation_name};
+use crate::types::Declared;
+use crate::{DIFF, Error, Result, SqlState, ast};
+
+/// Subscriptions add columns with these names.
+const RESERVED_NAMES: [&str; 3] = [DIFF, "_time", "_complete"];
+const MAX_COLUMNS: usize = 1_600;
+
+impl Catalog {
+    /// The name that `statement` creates, and whether it says `IF NOT EXISTS`.
+    pub(super) fn name_to_create(&self, statement: &ast::Statement) -> Result<(String, bool)> {
+        match statement {
+            ast::Statement::CreateTable(table) => Ok((relation_name(&table.name)?, table.if_not_exists)),
+            ast::Statement::CreateView(view) => {
+                let name = relation_name(&view.name)?;
+                refuse(&[(view.or_replace && self.relation(&name).is_ok(), "replacing a view")])?;
+                Ok((name, view.if_not_exists))
+            }
+            ast::Statement::CreateIndex(ast::CreateIndex { name: Some(name), if_not_exists, .. }) => {
+                Ok((relation_name(name)?, *if_not_exists))
+            }
+            ast::Statement::CreateIndex(index) => {
+                let stem =
+                    format!("{}_{}_idx", relation_name(&index.table_name)?, column_names(&index.columns)?.join("_"));
+                let names = [stem.clone()].into_iter().chain((1..=self.relations.len()).map(|n| format!("{stem}{n}")));
+                Ok((names.into_iter().find(|name| self.relation(name).is_err()).unwrap_or(stem), false))
+            }
+            other => Err(Error::unsupported(other)),
+        }
+    }
+
+    /// Adds a relation. Of the offers in `definition`, it keeps those that it uses.
+    pub(super) fn create(&mut self, mut definition: Definition, statement: &ast::Statement) -> Result<()> {
+        let offers = std::mem::take(&mut definition.accepted);
+        let mut relation = Relation {
+            id: definition.id,
+            name: definition.name.clone(),
+            kind: Kind::Table,
+            schema: Arc::new(Schema::empty()),
+            layout: None,
+            retain: None,
+            sql: definition.sql.clone(),
+            depends_on: Vec::new(),
+            rules: Vec::new(),
+        };
+        match statement {
+            ast::Statement::CreateTable(table) => self.define_table(&mut relation, table)?,
+            ast::Statement::CreateView(view) => definition.accepted = self.define_view(&mut relation, view, &offers)?,
+            ast::Statement::CreateIndex(index) => self.define_index(&mut relation, index)?,
+            other => return Err(Error::unsupported(other)),
+        }
+        if let (Some(layout), Some(retain)) = (&relation.layout, relation.retain) {
+            Arc::make_mut(&mut self.plan).retain(layout.arrangement, retain.as_millis() as u64);
+        }
+        self.relations.insert(relation.id, Arc::new(relation));
+        self.saved.definitions.push(definition);
+        Ok(())
+    }
+
+    fn define_table(&mut self, table: &mut Relation, statement: &ast::CreateTable) -> Result<()> {
+        refuse(&[
+            (statement.query.is_some(), "CREATE TABLE AS"),
+            (
+                statement.temporary || statement.external || statement.or_replace,
+                "a temporary, external or replaced table",
+            ),
+            (statement.like.is_some() || statement.inherits.is_some(), "a table that is LIKE another, or INHERITS"),
+            (statement.partition_by.is_some() || statement.partition_of.is_some(), "PARTITION"),
+            (statement.columns.is_empty(), "a table with no columns"),
+        ])?;
+        let (options, primary) = (Options::parse(&statement.table_options)?, primary_key(statement)?);
+        let mut fields = Vec::new();
+        for column in &statement.columns {
+            let (field, rule) = self.define_column(column)?;
+            let in_primary = primary.as_ref().is_some_and(|key| key.contains(field.name()));
+            fields.push(if in_primary { field.with_nullable(false) } else { field });
+            table.rules.push(rule);
+        }
+        (table.schema, table.retain) = (schema(fields)?, options.retain);
+        if primary.is_some() && options.key.is_some() && primary != options.key {
+            return Err(invalid("a table with a PRIMARY KEY can have no other key"));
+        }
+        let width = table.schema.fields().len();
+        let key = primary
+            .as_ref()
+            .or(options.key.as_ref())
+            .map_or_else(|| Ok((0..width).collect()), |key| positions(table, key))?;
+        let order = Layout::order(&key, width);
+        let stored = |&column: &usize| {
+            trace::Column::new(table.schema.field(column).data_type().clone(), table.schema.field(column).is_nullable())
+        };
+        let stored =
+            trace::Schema::new(key.iter().map(stored).collect(), order[key.len()..].iter().map(stored).collect());
+        let (stored, id) = (stored.map_err(Error::unsupported)?, ArrangementId(table.id.0));
+        let plan = Arc::make_mut(&mut self.plan);
+        if primary.is_some() {
+            table.kind = Kind::UpsertTable;
+            plan.add_upsert_table(id, stored)?;
+        } else {
+            plan.add_table(id, stored)?;
+        }
+        table.layout = Some(Layout::new(plan, id, Layout::positions(&order), key));
+        Ok(())
+    }
+
+    fn define_column(&self, column: &ast::ColumnDef) -> Result<(Field, Rule)> {
+        let (name, declared) = (identifier(&column.name), Declared::of(&column.data_type)?);
+        let max_characters = if let Declared::Varchar(length) = declared { Some(length) } else { None };
+        let (mut nullable, mut default) = (true, None);
+        for option in &column.options {
+            match &option.option {
+                ast::ColumnOption::Null | ast::ColumnOption::PrimaryKey(_) => {}
+                ast::ColumnOption::NotNull => nullable = false,
+                ast::ColumnOption::Collation(collation) if collation.to_string() == "\"C\"" => {}
+                ast::ColumnOption::Default(value) => {
+                    default = Some(Binder::new(self, None).column_default(value, &name, &declared.data_type())?);
+                    refuse(&[(default.iter().any(|value| value.is_volatile()), "a DEFAULT that is random")])?;
+                }
+                other => return Err(Error::unsupported(format!("the constraint {other}"))),
+            }
+        }
+        Ok((Field::new(name, declared.data_type(), nullable), Rule { default, max_characters }))
+    }
+
+    /// Gives the offers that the view uses.
+    fn define_view(
+        &mut self,
+        view: &mut Relation,
+        statement: &ast::CreateView,
+        offers: &[Offer],
+    ) -> Result<Vec<Offer>> {
+        refuse(&[(statement.temporary, "a temporary view")])?;
+        let options = Options::parse(&statement.options)?;
+        let mut binder = Binder::new(self, None);
+        let bound = binder.query(&statement.query)?.optimized();
+        view.depends_on = binder.named.into_iter().collect();
+        if statement.columns.len() > bound.outputs.len() {
+            return Err(invalid("the view names more columns than its query has"));
+        }
+        let field = |(index, (name, column)): (usize, &(String, crate::scalar::Column))| {
+            let name = statement.columns.get(index).map_or_else(|| name.clone(), |renamed| identifier(&renamed.name));
+            Field::new(name, column.data_type.clone(), true)
+        };
+        view.schema = schema(bound.outputs.iter().enumerate().map(field).collect())?;
+        if !statement.materialized {
+            view.kind = Kind::View;
+            refuse(&[(options.key.is_some() || options.retain.is_some(), "WITH on a plain view")])?;
+            return Ok(Vec::new());
+        }
+        refuse(&[(bound.outputs.is_empty(), "a view with no columns")])?;
+        let key = options.key.map(|key| positions(view, &key)).transpose()?;
+        let mut maintainer = Maintainer::new(Arc::make_mut(&mut self.plan), offers);
+        let layout = maintainer.view(&bound, key)?;
+        let (accepted, made) = (BTreeSet::from_iter(maintainer.accepted), maintainer.made);
+        for offer in made {
+            if !self.offers.contains(&offer) {
+                self.offers.push(offer);
+            }
+        }
+        let stored = self.plan.get(layout.arrangement)?;
+        let tightened = view.schema.fields().iter().zip(&layout.columns).map(|(field, &position)| {
+            field.as_ref().clone().with_nullable(stored.columns().field(position).is_nullable())
+        });
+        view.schema = schema(tightened.collect())?;
+        (view.kind, view.layout, view.retain) = (Kind::MaterializedView, Some(layout), options.retain);
+        Ok(accepted.into_iter().map(|index| offers[index].clone()).collect())
+    }
+
+    fn define_index(&mut self, index: &mut Relation, statement: &ast::CreateIndex) -> Result<()> {
+        refuse(&[
+            (statement.unique, "a UNIQUE index"),
+            (statement.predicate.is_some(), "a partial index"),
+            (!statement.with.is_empty(), "WITH on an index"),
+        ])?;
+        let on = self.relation(&relation_name(&statement.table_name)?)?.clone();
+        refuse(&[(matches!(on.kind, Kind::Index { .. }), "an index on an index")])?;
+        let (source, key) = (on.stored()?, positions(&on, &column_names(&statement.columns)?)?);
+        (index.kind, index.schema) = (Kind::Index { on: on.id }, on.schema.clone());
+        (index.depends_on, index.retain) = (vec![on.id], on.retain);
+        let offer = Offer::whole(source.arrangement, key.iter().map(|&column| source.columns[column]).collect());
+        let plan = Arc::make_mut(&mut self.plan);
+        let (id, order) = offer.derive_unfiltered(plan)?;
+        let columns = source.columns.iter().filter_map(|column| order.iter().position(|each| each == column));
+        index.layout = Some(Layout {
+            arrangement: id,
+            columns: columns.collect(),
+            width: order.len(),
+            key,
+            fallible: source.fallible.clone(),
+        });
+        // What is kept anyway costs a join nothing, so it is offered first.
+        self.offers.insert(0, offer);
+        Ok(())
+    }
+}
+
+fn primary_key(table: &ast::CreateTable) -> Result<Option<Vec<String>>> {
+    let mut keys = Vec::new();
+    for column in &table.columns {
+        let marks = column.options.iter().filter(|option| matches!(option.option, ast::ColumnOption::PrimaryKey(_)));
+        keys.extend(marks.map(|_| vec![identifier(&column.name)]));
+    }
+    for constraint in &table.constraints {
+        match constraint {
+            ast::TableConstraint::PrimaryKey(key) => keys.push(column_names(&key.columns)?),
+            other => return Err(Error::unsupported(format!("the constraint {other}"))),
+        }
+    }
+    if keys.len() > 1 { Err(invalid("a table can have only one PRIMARY KEY")) } else { Ok(keys.pop()) }
+}
+
+fn column_names(columns: &[ast::IndexColumn]) -> Result<Vec<String>> {
+    let name = |column: &ast::IndexColumn| match &column.column.expr {
+        ast::Expr::Identifier(name) => Ok(identifier(name)),
+        other => Err(Error::unsupported(format!("a key that is an expression, such as {other},"))),
+    };
+    columns.iter().map(name).collect()
+}
+
+fn positions(relation: &Relation, key: &[String]) -> Result<Vec<usize>> {
+    check_distinct(key.iter())?;
+    key.iter().map(|name| relation.position(name)).collect()
+}
+
+fn schema(fields: Vec<Field>) -> Result<Arc<Schema>> {
+    check_distinct(fields.iter().map(Field::name))?;
+    if let Some(reserved) = fields.iter().find(|field| RESERVED_NAMES.contains(&field.name().as_str())) {
+        return Err(invalid(&format!("the column name \"{}\" is reserved", reserved.name())));
+    }
+    refuse(&[(fields.len() > MAX_COLUMNS, &format!("a relation of more than {MAX_COLUMNS} columns"))])?;
+    Ok(Arc::new(Schema::new(fields)))
+}
+
+fn check_distinct<'a>(mut names: impl Iterator<Item = &'a String>) -> Result<()> {
+    let mut seen = BTreeSet::new();
+    match names.find(|&name| !seen.insert(name)) {
+        Some(name) => Err(Error::new(SqlState::DUPLICATE_COLUMN, format!("column \"{name}\" is named more than once"))),
+        None => Ok(()),
+    }
+}
+
+fn invalid(message: &str) -> Error {
+    Error::new(SqlState::INVALID_DEFINITION, message)
+}

@@ -1,0 +1,106 @@
+//! `EXPLAIN`: what a query computes, how it reads its relations, and which arrangements keep a view up to date.
+
+use std::sync::Arc;
+
+use datafusion::execution::SessionStateBuilder;
+use dataflow::{ArrangementId, Origin, Reducer};
+
+use super::{Catalog, Kind, Relation};
+use crate::bind::{Binder, Bound};
+use crate::scalar::listed;
+use crate::tree::{self, Tree};
+use crate::{Error, Result, Scan, Statement, ast, parse, types};
+
+impl Catalog {
+    /// The lines of `EXPLAIN subject`.
+    pub fn explain(&self, subject: &Statement) -> Result<Vec<String>> {
+        let session = SessionStateBuilder::new_with_default_features().build();
+        let mut binder = Binder::new(self, Some(&session));
+        match subject {
+            Statement::Query(query) => self.explain_query(&binder.query(&query.query)?.optimized()),
+            Statement::Subscribe(subscribe) => self.explain_query(&binder.query(&subscribe.query)?.optimized()),
+            Statement::Write(write) => self.explain_query(&binder.write(&write.ast)?.rows.optimized()),
+            Statement::Alter(alter) => {
+                let altered = self.alter(alter)?;
+                let created = altered.catalog.as_ref().zip(altered.created);
+                let (catalog, id) =
+                    created.ok_or_else(|| Error::unsupported("EXPLAIN of a statement that creates nothing"))?;
+                catalog.explain_relation(&catalog.relations[&id])
+            }
+            _ => Err(Error::unsupported("EXPLAIN of this statement")),
+        }
+    }
+
+    fn explain_query(&self, bound: &Bound) -> Result<Vec<String>> {
+        let (mut lines, mut read) = (bound.tree.lines(), Vec::<&Arc<Relation>>::new());
+        for operator in bound.tree.operators() {
+            if let Tree::Filter { input, predicates } = operator
+                && let Tree::Get { origin: tree::Origin::Relation(relation), columns } = &**input
+                && let scan = Scan::of(self, relation, columns, predicates, Vec::new())?
+                && let Some(keys) = scan.keys()
+            {
+                lines.push(format!("Lookup of {} key(s) in {}", keys[0].len(), scan.through().name));
+            }
+            if let Tree::Get { origin: tree::Origin::Relation(relation), .. } = operator
+                && read.iter().all(|other| other.id != relation.id)
+            {
+                read.push(relation);
+            }
+        }
+        for relation in read {
+            lines.push(String::new());
+            lines.extend(self.explain_relation(relation)?);
+        }
+        Ok(lines)
+    }
+
+    fn explain_relation(&self, relation: &Relation) -> Result<Vec<String>> {
+        let key =
+            relation.layout.iter().flat_map(|layout| &layout.key).map(|&column| relation.schema.field(column).name());
+        let mut lines = vec![format!("{} {}, with key ({})", relation.kind.noun(), relation.name, listed(key, ", "))];
+        if let Some(Statement::Alter(alter)) = parse(&relation.sql)?.pop()
+            && let ast::Statement::CreateView(view) = *alter.ast
+        {
+            let tree = Binder::new(self, None).query(&view.query)?.optimized().tree;
+            lines.extend(tree.lines().into_iter().map(|line| format!("  {line}")));
+        }
+        if let Some(layout) = relation.layout.as_ref().filter(|_| !relation.is_table()) {
+            lines.push("Arrangements:".to_owned());
+            lines.extend(
+                self.plan.upstream(layout.arrangement).into_iter().filter_map(|id| self.describe(id, relation)),
+            );
+        }
+        Ok(lines)
+    }
+
+    fn describe(&self, id: ArrangementId, explained: &Relation) -> Option<String> {
+        let arrangement = self.plan.arrangement(id)?;
+        let how = match &arrangement.origin {
+            Origin::Table | Origin::Upsert => {
+                return Some(format!("  {id} table {}", self.by_id(super::RelationId(id.0))?.name));
+            }
+            Origin::Derived { reducer: None, .. } => "rows",
+            Origin::Derived { reducer: Some(Reducer::Accumulate(_)), .. } => "counts and sums",
+            Origin::Derived { reducer: Some(Reducer::Distinct), .. } => "distinct rows",
+            Origin::Derived { reducer: Some(Reducer::Positive), .. } => "positive rows",
+            Origin::Derived { reducer: Some(Reducer::Extremes(_)), .. } => "extremes",
+            Origin::Derived { reducer: Some(Reducer::Top(_)), .. } => "top rows",
+        };
+        let types =
+            |columns: &[trace::Column]| listed(columns.iter().map(|column| types::name(&column.data_type)), ", ");
+        let (key, value) = (types(arrangement.schema.key()), types(arrangement.schema.value()));
+        let uses = |relation: &&Arc<Relation>| {
+            let layout = relation.layout.as_ref().filter(|_| relation.id != explained.id);
+            layout.is_some_and(|layout| self.plan.upstream(layout.arrangement).contains(&id))
+        };
+        let others = self.relations().filter(uses).map(|other| match other.kind {
+            Kind::Index { .. } => format!("index {}", other.name),
+            _ => other.name.clone(),
+        });
+        let shared = Some(listed(others, ", "))
+            .filter(|others| !others.is_empty())
+            .map(|others| format!("; shared with {others}"));
+        let inputs = listed(arrangement.inputs(), ", ");
+        Some(format!("  {id} {how} of [{inputs}]: ({key}) -> ({value}){}", shared.unwrap_or_default()))
+    }
+}

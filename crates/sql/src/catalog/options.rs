@@ -1,0 +1,55 @@
+//! The options in `WITH (key = '...', retain = '...')`.
+
+use std::time::Duration;
+
+use datafusion::common::ScalarValue;
+
+use crate::scalar::{Evaluator, build};
+use crate::statement::identifier;
+use crate::types::INTERVAL;
+use crate::{Error, Result, SqlState, ast};
+
+#[derive(Default)]
+pub struct Options {
+    pub key: Option<Vec<String>>,
+    pub retain: Option<Duration>,
+}
+
+impl Options {
+    pub fn parse(options: &ast::CreateTableOptions) -> Result<Self> {
+        let options = match options {
+            ast::CreateTableOptions::None => &[][..],
+            ast::CreateTableOptions::With(options) => options,
+            other => return Err(Error::unsupported(other)),
+        };
+        let mut parsed = Self::default();
+        for option in options {
+            let invalid = || {
+                Error::new(SqlState::INVALID_PARAMETER_VALUE, format!("{option} is not a valid option"))
+                    .with_hint("Options look like this: WITH (key = 'a, b', retain = '1 minute').")
+            };
+            let ast::SqlOption::KeyValue { key, value: ast::Expr::Value(value) } = option else {
+                return Err(invalid());
+            };
+            let text = value.value.clone().into_string().ok_or_else(invalid)?;
+            match identifier(key).as_str() {
+                "key" => parsed.key = Some(text.split(',').map(column_name).collect()),
+                "retain" => parsed.retain = Some(duration(&text).ok_or_else(invalid)?),
+                _ => return Err(invalid()),
+            }
+        }
+        Ok(parsed)
+    }
+}
+
+fn column_name(written: &str) -> String {
+    let written = written.trim();
+    let quoted = written.strip_prefix('"').and_then(|rest| rest.strip_suffix('"'));
+    quoted.map_or_else(|| written.to_ascii_lowercase(), str::to_owned)
+}
+
+fn duration(text: &str) -> Option<Duration> {
+    let interval = Evaluator::cast(&text.into(), &INTERVAL).ok()?;
+    let ScalarValue::Decimal128(Some(nanos), ..) = Evaluator::cast(&interval, &build::SPAN).ok()? else { return None };
+    nanos.try_into().ok().map(Duration::from_nanos)
+}

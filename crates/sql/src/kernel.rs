@@ -1,0 +1,143 @@
+//! The operations on columns whose meaning in PostgreSQL is not DataFusion's.
+//!
+//! None of them wraps, truncates or gives NULL for a failure. Each error depends only on the row that causes it, so a
+//! view that counts the error when the row arrives can take it back when the row leaves.
+
+mod arithmetic;
+mod convert;
+pub mod decimal;
+mod spread;
+mod text;
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray, Float64Array};
+use arrow::datatypes::{DataType, Decimal128Type, Field, FieldRef, Float64Type, Int64Type};
+use datafusion::common::ScalarValue;
+use datafusion::logical_expr::{
+    ColumnarValue, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
+};
+use serde::{Deserialize, Serialize};
+
+pub use arithmetic::Arithmetic;
+pub use convert::{STRICT, convert};
+pub use spread::{FLOAT_PIECES, Spread};
+
+use crate::{Error, Result, SqlState, types};
+
+/// Each gives NULL where its last argument is NULL.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Kernel {
+    Arithmetic(Arithmetic),
+    Cast,
+    /// Rounds a float to a whole number, halves to the even one.
+    RoundEven,
+    /// Of a function's arguments and its result: the result, or an error if only the result is infinite or NaN.
+    Finite,
+    /// The least `BIGINT` that is above a decimal, or at it unless `strictly`. Past either end it is that end.
+    FirstWhole {
+        strictly: bool,
+    },
+    /// Of a count and a value: the value, or an error if the count is above one.
+    Only,
+    /// Of a start and an end that count characters from 1, and a text.
+    Substring,
+    Spread(Spread),
+}
+
+impl Kernel {
+    /// This kernel as a function that DataFusion can call.
+    pub fn udf(self, result: &DataType) -> Arc<ScalarUDF> {
+        let signature = Signature::variadic_any(Volatility::Immutable);
+        let name = format!("{self:?} as {result}");
+        Arc::new(ScalarUDF::new_from_impl(Function { kernel: self, result: result.clone(), name, signature }))
+    }
+
+    /// Whether it may give NULL although no argument is.
+    pub fn makes_nulls(self) -> bool {
+        matches!(self, Self::Spread(Spread::Variance { .. }))
+    }
+
+    /// Applies the kernel to equally long columns.
+    pub fn apply(self, args: &[ArrayRef], result: &DataType) -> Result<ArrayRef> {
+        match (self, args) {
+            (Self::Arithmetic(arithmetic), [left, right]) => arithmetic.apply(left, right, result),
+            (Self::Cast, [value]) => convert(value, result),
+            (Self::RoundEven, [value]) => {
+                let rounded: Float64Array = value.as_primitive::<Float64Type>().unary(|x| x.round_ties_even() + 0.0);
+                Ok(Arc::new(rounded))
+            }
+            (Self::Finite, [arguments @ .., value]) => finite(arguments, value),
+            (Self::FirstWhole { strictly }, [value]) => Ok(first_whole(value, strictly)),
+            (Self::Only, [count, value]) => only(count, value),
+            (Self::Substring, [start, end, text]) => text::substring(start, end, text),
+            (Self::Spread(spread), _) => spread.apply(args, result),
+            _ => Err(Error::internal(format!("{self:?} was given {} arguments", args.len()))),
+        }
+    }
+}
+
+fn finite(arguments: &[ArrayRef], values: &ArrayRef) -> Result<ArrayRef> {
+    let values = values.as_primitive::<Float64Type>();
+    let had_finite =
+        |row| arguments.iter().all(|argument| argument.as_primitive::<Float64Type>().value(row).is_finite());
+    if values.iter().enumerate().any(|(row, value)| value.is_some_and(|value| !value.is_finite()) && had_finite(row)) {
+        return Err(Error::new(SqlState::NUMERIC_OUT_OF_RANGE, "input is out of range"));
+    }
+    Ok(Arc::new(values.unary::<_, Float64Type>(|value| if value.is_nan() { f64::NAN } else { value + 0.0 })))
+}
+
+fn first_whole(decimals: &ArrayRef, strictly: bool) -> ArrayRef {
+    let one = 10_i128.pow(decimal::scale_of(decimals.data_type()).unsigned_abs().into());
+    let first = |units: i128| (units - i128::from(!strictly)).div_euclid(one) + 1;
+    let clamped = |units| first(units).clamp(i64::MIN.into(), i64::MAX.into()) as i64;
+    Arc::new(decimals.as_primitive::<Decimal128Type>().unary::<_, Int64Type>(clamped))
+}
+
+fn only(count: &ArrayRef, value: &ArrayRef) -> Result<ArrayRef> {
+    if count.as_primitive::<Int64Type>().iter().flatten().any(|count| count > 1) {
+        let message = "more than one row returned by a subquery used as an expression";
+        return Err(Error::new(SqlState::CARDINALITY_VIOLATION, message));
+    }
+    Ok(value.clone())
+}
+
+fn out_of_range(data_type: &DataType) -> Error {
+    let sqlstate = if data_type.is_numeric() { SqlState::NUMERIC_OUT_OF_RANGE } else { SqlState::DATETIME_OVERFLOW };
+    Error::new(sqlstate, format!("{} out of range", types::name(data_type).to_lowercase()))
+}
+
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct Function {
+    kernel: Kernel,
+    result: DataType,
+    name: String,
+    signature: Signature,
+}
+
+impl ScalarUDFImpl for Function {
+    fn name(&self) -> &str {
+        &self.name
+    }
+
+    fn signature(&self) -> &Signature {
+        &self.signature
+    }
+
+    fn return_type(&self, _: &[DataType]) -> datafusion::common::Result<DataType> {
+        Ok(self.result.clone())
+    }
+
+    fn return_field_from_args(&self, args: ReturnFieldArgs) -> datafusion::common::Result<FieldRef> {
+        let nullable = self.kernel.makes_nulls() || args.arg_fields.iter().any(|field| field.is_nullable());
+        Ok(Arc::new(Field::new(&self.name, self.result.clone(), nullable)))
+    }
+
+    fn invoke_with_args(&self, call: ScalarFunctionArgs) -> datafusion::common::Result<ColumnarValue> {
+        let constant = call.number_rows > 0 && call.args.iter().all(|arg| matches!(arg, ColumnarValue::Scalar(_)));
+        let rows = if constant { 1 } else { call.number_rows };
+        let args = call.args.into_iter().map(|arg| arg.into_array(rows)).collect::<Result<Vec<_>, _>>()?;
+        let result = self.kernel.apply(&args, &self.result).map_err(Error::raise)?;
+        Ok(if constant { ScalarValue::try_from_array(&result, 0)?.into() } else { result.into() })
+    }
+}

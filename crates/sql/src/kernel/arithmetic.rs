@@ -1,0 +1,162 @@
+//! `+ - * / %` on numbers, dates, timestamps and intervals. Overflow and division by zero are errors.
+
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, ArrowPrimitiveType, AsArray, PrimitiveArray};
+use arrow::buffer::NullBuffer;
+use arrow::compute::kernels::numeric;
+use arrow::datatypes::{
+    DataType, Decimal128Type, Float64Type, IntervalMonthDayNano, IntervalMonthDayNanoType, TimestampMicrosecondType,
+    i256,
+};
+use arrow::error::ArrowError;
+use serde::{Deserialize, Serialize};
+
+use super::convert::{NANOS_PER_DAY, interval_of_span};
+use super::decimal::{Decimal, scale_of};
+use super::out_of_range;
+use crate::types::{Digits, INTERVAL};
+use crate::{Error, Result, SqlState};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Arithmetic {
+    Add,
+    Subtract,
+    Multiply,
+    Divide,
+    Remainder,
+}
+
+impl Arithmetic {
+    pub fn symbol(self) -> &'static str {
+        ["+", "-", "*", "/", "%"][self as usize]
+    }
+
+    /// The digits of the result for decimals. Sums, and products that fit, are exact. PostgreSQL's decimals have no
+    /// limit, so for the rest the 38 digits are shared out: 16 to 20 go after the point.
+    pub fn digits(self, left: Digits, right: Digits) -> Digits {
+        let widest = left.max(right);
+        match self {
+            Self::Add | Self::Subtract => Digits { whole: widest.whole + 1, ..widest },
+            Self::Remainder => widest,
+            Self::Multiply => {
+                let whole = left.whole + right.whole;
+                let room = 38_u8.saturating_sub(whole).max(widest.scale).max(20);
+                Digits { whole, scale: (left.scale + right.scale).min(room) }
+            }
+            Self::Divide => {
+                let whole = left.whole + right.scale;
+                Digits { whole, scale: 38_u8.saturating_sub(whole).clamp(16, 20).max(widest.scale) }
+            }
+        }
+    }
+
+    pub(super) fn apply(self, left: &ArrayRef, right: &ArrayRef, result: &DataType) -> Result<ArrayRef> {
+        match (left.data_type(), right.data_type(), result) {
+            (_, _, DataType::Float64) => {
+                pairwise::<Float64Type, Float64Type, Float64Type>(left, right, result, |a, b| self.on_floats(a, b))
+            }
+            (_, _, &DataType::Decimal128(precision, scale)) => self.on_decimals(left, right, precision, scale),
+            (DataType::Timestamp(..), DataType::Timestamp(..), _) => {
+                type Stamp = TimestampMicrosecondType;
+                pairwise::<Stamp, Stamp, IntervalMonthDayNanoType>(left, right, result, |a, b| {
+                    interval_of_span((i128::from(a) - i128::from(b)) * 1000).ok_or_else(|| out_of_range(result))
+                })
+            }
+            (DataType::Interval(_), DataType::Float64, _) => {
+                type Interval = IntervalMonthDayNanoType;
+                pairwise::<Interval, Float64Type, Interval>(left, right, result, |a, b| self.scale_interval(a, b))
+            }
+            _ => {
+                let kernel = [numeric::add, numeric::sub, numeric::mul, numeric::div, numeric::rem][self as usize];
+                kernel(left, right).map_err(|error| match error {
+                    ArrowError::DivideByZero => division_by_zero(),
+                    _ => out_of_range(result),
+                })
+            }
+        }
+    }
+
+    fn on_floats(self, left: f64, right: f64) -> Result<f64> {
+        let result = match self {
+            Self::Add => left + right,
+            Self::Subtract => left - right,
+            Self::Multiply => left * right,
+            Self::Divide | Self::Remainder if right == 0.0 && !left.is_nan() => return Err(division_by_zero()),
+            Self::Divide => left / right,
+            Self::Remainder => left % right,
+        };
+        let underflow = result == 0.0 && left != 0.0 && right != 0.0 && matches!(self, Self::Multiply | Self::Divide);
+        if (result.is_infinite() || underflow) && left.is_finite() && right.is_finite() {
+            return Err(out_of_range(&DataType::Float64));
+        }
+        // Arrow orders floats by their bits, so there must be one NaN and one zero.
+        Ok(if result.is_nan() { f64::NAN } else { result + 0.0 })
+    }
+
+    fn on_decimals(self, left: &ArrayRef, right: &ArrayRef, precision: u8, scale: i8) -> Result<ArrayRef> {
+        let result = DataType::Decimal128(precision, scale);
+        let (left_scale, right_scale) = (scale_of(left.data_type()), scale_of(right.data_type()));
+        let limit = 10_u128.pow(precision.into());
+        let factor = |from: i8| 10_i128.pow(scale.abs_diff(from).into());
+        let (left_factor, right_factor) = (factor(left_scale), factor(right_scale));
+        let narrow = |a: i128, b: i128| match self {
+            Self::Add => a.checked_mul(left_factor)?.checked_add(b.checked_mul(right_factor)?),
+            Self::Subtract => a.checked_mul(left_factor)?.checked_sub(b.checked_mul(right_factor)?),
+            Self::Multiply if left_scale + right_scale == scale => a.checked_mul(b),
+            _ => None,
+        };
+        pairwise::<Decimal128Type, Decimal128Type, Decimal128Type>(left, right, &result, |a, b| {
+            if let Some(units) = narrow(a, b).filter(|units| units.unsigned_abs() < limit) {
+                return Ok(units);
+            }
+            let (a, b) = (Decimal::new(a, left_scale), Decimal::new(b, right_scale));
+            let exact = match self {
+                Self::Add => a.aligned(b, i256::checked_add),
+                Self::Subtract => a.aligned(b, i256::checked_sub),
+                Self::Multiply => a.times(b),
+                _ if b.units == i256::ZERO => return Err(division_by_zero()),
+                Self::Divide => a.over(b, scale),
+                Self::Remainder => a.aligned(b, i256::checked_rem),
+            };
+            exact.and_then(|exact| exact.fit(precision, scale)).ok_or_else(|| out_of_range(&result))
+        })
+    }
+
+    /// Fractions of a month spill into days, and fractions of a day into microseconds.
+    fn scale_interval(self, interval: IntervalMonthDayNano, by: f64) -> Result<IntervalMonthDayNano> {
+        let months = self.on_floats(interval.months.into(), by)?;
+        let days = self.on_floats(interval.days.into(), by)?;
+        let month_days = (months.fract() * 30e6).round() / 1e6;
+        let spilled = days.fract() + month_days.fract();
+        let micros = self.on_floats((interval.nanoseconds / 1000) as f64, by)?;
+        let micros = (micros + spilled.fract() * (NANOS_PER_DAY / 1000) as f64).round_ties_even();
+        let days = days.trunc() + month_days.trunc() + spilled.trunc();
+        if !(months.abs() < 2e9 && days.abs() < 2e9 && micros.abs() < 9e15) {
+            return Err(out_of_range(&INTERVAL));
+        }
+        Ok(IntervalMonthDayNano::new(months as i32, days as i32, micros as i64 * 1000))
+    }
+}
+
+fn division_by_zero() -> Error {
+    Error::new(SqlState::DIVISION_BY_ZERO, "division by zero")
+}
+
+/// Applies `operation` wherever neither column is NULL.
+fn pairwise<A: ArrowPrimitiveType, B: ArrowPrimitiveType, Out: ArrowPrimitiveType>(
+    left: &ArrayRef,
+    right: &ArrayRef,
+    result: &DataType,
+    operation: impl Fn(A::Native, B::Native) -> Result<Out::Native>,
+) -> Result<ArrayRef> {
+    let nulls = NullBuffer::union(left.nulls(), right.nulls());
+    let pairs = left.as_primitive::<A>().values().iter().zip(right.as_primitive::<B>().values());
+    let mut values = vec![Out::Native::default(); left.len()];
+    for (row, (&a, &b)) in pairs.enumerate() {
+        if nulls.as_ref().is_none_or(|nulls| nulls.is_valid(row)) {
+            values[row] = operation(a, b)?;
+        }
+    }
+    Ok(Arc::new(PrimitiveArray::<Out>::new(values.into(), nulls).with_data_type(result.clone())))
+}

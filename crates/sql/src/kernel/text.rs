@@ -1,0 +1,182 @@
+//! Values to and from text, spelled as PostgreSQL spells them with the time zone set to UTC.
+
+use std::fmt::Write;
+use std::sync::Arc;
+
+use arrow::array::timezone::Tz;
+use arrow::array::{Array, ArrayRef, ArrowPrimitiveType, AsArray, BooleanArray, PrimitiveArray, StringArray};
+use arrow::compute::cast_with_options;
+use arrow::compute::kernels::cast_utils::{Parser, parse_interval_month_day_nano, string_to_datetime};
+use arrow::datatypes::{
+    DataType, Date32Type, Decimal128Type, Float64Type, Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType,
+    TimestampMicrosecondType,
+};
+use arrow::temporal_conversions::timestamp_us_to_datetime;
+
+use super::decimal::Decimal;
+use super::{STRICT, convert, out_of_range};
+use crate::{Error, Result, SqlState, types};
+
+pub fn parse(texts: &StringArray, to: &DataType) -> Result<ArrayRef> {
+    match to {
+        DataType::Boolean => {
+            let values = texts.iter().map(|text| text.map(|text| boolean(text).ok_or_else(|| invalid(text, to))));
+            Ok(Arc::new(values.map(Option::transpose).collect::<Result<BooleanArray>>()?))
+        }
+        _ if to.is_integer() => {
+            let whole = DataType::Decimal128(types::MAX_DIGITS, 0);
+            let parsed = parse_each::<Decimal128Type>(texts, to, &whole, |text| Some(Ok(text.parse().ok()?)))?;
+            cast_with_options(&parsed, to, &STRICT).map_err(|_| out_of_range(to))
+        }
+        &DataType::Decimal128(precision, scale) => parse_each::<Decimal128Type>(texts, to, to, |text| {
+            Some(Decimal::parse(text)?.fit(precision, scale).ok_or_else(|| out_of_range(to)))
+        }),
+        DataType::Float64 => parse_each::<Float64Type>(texts, to, to, |text| match text.parse::<f64>().ok()? {
+            value if value.is_infinite() && text.ends_with(|c: char| c.is_ascii_digit()) => Some(Err(out_of_range(to))),
+            value => Some(Ok(if value.is_nan() { f64::NAN } else { value + 0.0 })),
+        }),
+        DataType::Date32 => {
+            parse_each::<Date32Type>(texts, to, to, |text| Date32Type::parse(without_time(text)).map(Ok))
+        }
+        DataType::Timestamp(_, zone) => {
+            let utc: Tz = "+00:00".parse()?;
+            parse_each::<TimestampMicrosecondType>(texts, to, to, |text| timestamp(text, zone.is_some(), utc).map(Ok))
+        }
+        DataType::Interval(_) => parse_each::<IntervalMonthDayNanoType>(texts, to, to, |text| interval(text).map(Ok)),
+        _ => Ok(cast_with_options(texts, to, &STRICT)?),
+    }
+}
+
+/// `parse` gives `None` for text that does not spell a value of `to`.
+fn parse_each<T: ArrowPrimitiveType>(
+    texts: &StringArray,
+    to: &DataType,
+    stored_as: &DataType,
+    parse: impl Fn(&str) -> Option<Result<T::Native>>,
+) -> Result<ArrayRef> {
+    let parse = |text: &str| parse(text.trim()).unwrap_or_else(|| Err(invalid(text, to)));
+    let values = texts.iter().map(|text| text.map(parse).transpose()).collect::<Result<PrimitiveArray<T>>>()?;
+    Ok(Arc::new(values.with_data_type(stored_as.clone())))
+}
+
+fn invalid(text: &str, to: &DataType) -> Error {
+    let text: String = text.chars().take(100).collect();
+    let message = format!("invalid input syntax for type {}: \"{text}\"", types::name(to).to_lowercase());
+    Error::new(SqlState::INVALID_TEXT, message)
+}
+
+fn boolean(text: &str) -> Option<bool> {
+    match text.trim().to_ascii_lowercase().as_str() {
+        "t" | "true" | "y" | "yes" | "on" | "1" => Some(true),
+        "f" | "false" | "n" | "no" | "off" | "0" => Some(false),
+        _ => None,
+    }
+}
+
+fn without_time(text: &str) -> &str {
+    text.split([' ', 'T']).next().unwrap_or(text)
+}
+
+/// A timestamp without a time zone ignores the one that its text names.
+fn timestamp(text: &str, zoned: bool, utc: Tz) -> Option<i64> {
+    let date = without_time(text);
+    let rest = text[date.len()..].trim_start_matches([' ', 'T']);
+    let (time, zone) =
+        rest.split_at(rest.find(|c: char| !c.is_ascii_digit() && c != ':' && c != '.').unwrap_or(rest.len()));
+    let time = match time.matches(':').count() {
+        0 if time.is_empty() => "00:00:00".to_owned(),
+        1 => format!("{time}:00"),
+        _ => time.to_owned(),
+    };
+    let stated = string_to_datetime(&utc, &format!("{date} {time}{zone}")).ok()?;
+    let instant =
+        if zoned || zone.is_empty() { stated } else { string_to_datetime(&utc, &format!("{date} {time}")).ok()? };
+    Some(instant.timestamp_micros() + i64::from(instant.timestamp_subsec_nanos() % 1000 >= 500))
+}
+
+/// Arrow reads amounts with units. PostgreSQL also ends an interval with a clock's `h:m:s`.
+fn interval(text: &str) -> Option<IntervalMonthDayNano> {
+    let (amounts, last) = text.rsplit_once(' ').unwrap_or(("", text));
+    let spelled = match last.trim_start_matches(['+', '-']).split(':').collect::<Vec<_>>()[..] {
+        [hours, minutes, ref seconds @ ..] if seconds.len() < 2 => {
+            let (sign, seconds) = (if last.starts_with('-') { "-" } else { "" }, seconds.first().unwrap_or(&"0"));
+            format!("{amounts} {sign}{hours} hours {sign}{minutes} minutes {sign}{seconds} seconds")
+        }
+        _ if text.parse::<f64>().is_ok() => format!("{text} seconds"),
+        _ => text.to_owned(),
+    };
+    parse_interval_month_day_nano(spelled.trim()).ok()
+}
+
+pub fn print(array: &ArrayRef) -> Result<ArrayRef> {
+    let texts: StringArray = match array.data_type() {
+        DataType::Float64 => array.as_primitive::<Float64Type>().iter().map(|value| value.map(print_float)).collect(),
+        DataType::Interval(_) => {
+            array.as_primitive::<IntervalMonthDayNanoType>().iter().map(|value| value.map(print_interval)).collect()
+        }
+        stamp @ DataType::Timestamp(_, zone) => {
+            let print = |micros| print_timestamp(micros, zone.is_some()).ok_or_else(|| out_of_range(stamp));
+            let values = array.as_primitive::<TimestampMicrosecondType>().iter();
+            values.map(|value| value.map(print).transpose()).collect::<Result<_>>()?
+        }
+        _ => return Ok(cast_with_options(array, &DataType::Utf8, &STRICT)?),
+    };
+    Ok(Arc::new(texts))
+}
+
+fn print_float(value: f64) -> String {
+    let scientific = format!("{value:e}");
+    match scientific.split_once('e').and_then(|(digits, exponent)| Some((digits, exponent.parse::<i32>().ok()?))) {
+        Some((_, -4..15)) => value.to_string(),
+        Some((digits, exponent)) => format!("{digits}e{exponent:+03}"),
+        None => scientific.replace("inf", "Infinity"),
+    }
+}
+
+fn print_fraction(micros: u64) -> String {
+    format!(".{micros:06}").trim_end_matches('0').trim_end_matches('.').to_owned()
+}
+
+fn print_timestamp(micros: i64, zoned: bool) -> Option<String> {
+    let seconds = timestamp_us_to_datetime(micros)?.format("%Y-%m-%d %H:%M:%S");
+    Some(format!("{seconds}{}{}", print_fraction(micros.rem_euclid(1_000_000) as u64), if zoned { "+00" } else { "" }))
+}
+
+fn print_interval(interval: IntervalMonthDayNano) -> String {
+    let (mut text, mut after_negative) = (String::new(), false);
+    for (amount, unit) in [(interval.months / 12, "year"), (interval.months % 12, "mon"), (interval.days, "day")] {
+        if amount != 0 {
+            let sign = if after_negative && amount > 0 { "+" } else { "" };
+            let _ = write!(text, "{sign}{amount} {unit}{} ", if amount == 1 { "" } else { "s" });
+            after_negative = amount < 0;
+        }
+    }
+    if interval.nanoseconds != 0 || text.is_empty() {
+        let sign = if interval.nanoseconds < 0 {
+            "-"
+        } else if after_negative {
+            "+"
+        } else {
+            ""
+        };
+        let micros = interval.nanoseconds.unsigned_abs() / 1000;
+        let (seconds, fraction) = (micros / 1_000_000, print_fraction(micros % 1_000_000));
+        let _ = write!(text, "{sign}{:02}:{:02}:{:02}{fraction}", seconds / 3600, seconds / 60 % 60, seconds % 60);
+    }
+    text.trim_end().to_owned()
+}
+
+/// The characters from `starts` up to but without `ends`, counting from 1.
+pub fn substring(starts: &ArrayRef, ends: &ArrayRef, texts: &ArrayRef) -> Result<ArrayRef> {
+    let (starts, ends) = (convert(starts, &DataType::Int64)?, convert(ends, &DataType::Int64)?);
+    let bounds = starts.as_primitive::<Int64Type>().iter().zip(ends.as_primitive::<Int64Type>());
+    let parts = texts.as_string::<i32>().iter().zip(bounds).map(|(text, bounds)| {
+        let (Some(text), (Some(start), Some(end))) = (text, bounds) else { return Ok(None) };
+        if end < start {
+            return Err(Error::new(SqlState::new(b"22011"), "negative substring length not allowed"));
+        }
+        let byte = |position: i64| text.char_indices().nth(position.max(1) as usize - 1).map_or(text.len(), |at| at.0);
+        Ok(Some(&text[byte(start)..byte(end)]))
+    });
+    Ok(Arc::new(parts.collect::<Result<StringArray>>()?))
+}

@@ -1,0 +1,134 @@
+//! Lowers a tree to the arrangements that keep its rows up to date.
+//!
+//! The result depends only on the tree and on the [`Offer`]s given, so every node derives the same arrangements. The
+//! work that they do for a change follows the size of the change and of its effect. What can't be maintained is
+//! refused.
+
+mod join;
+mod reduce;
+mod rows;
+mod sharing;
+mod temporal;
+
+use arrow::array::{RecordBatch, RecordBatchOptions};
+use dataflow::{Flow, Origin as Stored, Plan, PlanError, Reducer};
+use datafusion::common::ScalarValue;
+
+pub use sharing::Offer;
+
+use crate::bind::Bound;
+use crate::scalar::{Column, Columns, Scalar, schema_of};
+use crate::tree::{Branch, Origin, Tree, with_used};
+use crate::{Error, Layout, Result, SqlState};
+use rows::Rows;
+
+pub struct Maintainer<'a> {
+    plan: &'a mut Plan,
+    /// Arrangements that a join may use in place of a new one, the preferred first.
+    offers: &'a [Offer],
+    /// The positions of the offers that were used.
+    pub accepted: Vec<usize>,
+    /// What the view has arranged for its joins, and later views may use.
+    pub made: Vec<Offer>,
+    scratch_columns: usize,
+}
+
+impl<'a> Maintainer<'a> {
+    pub fn new(plan: &'a mut Plan, offers: &'a [Offer]) -> Self {
+        Self { plan, offers, accepted: Vec::new(), made: Vec::new(), scratch_columns: 0 }
+    }
+
+    /// Arranges a view's rows, by the outputs `key` if it is given.
+    pub fn view(&mut self, bound: &Bound, key: Option<Vec<usize>>) -> Result<Layout> {
+        if bound.tree.all_scalars().any(Scalar::is_volatile) {
+return Err(unmaintainable("random(), which is not deterministic,"));
+        }
+        let columns = bound.columns();
+        let rows = self.lower(&bound.tree, &columns.iter().cloned().collect())?;
+        let outputs: Vec<_> = columns.iter().map(|column| rows.resolve(&column.scalar())).collect();
+        let natural = rows.key_among(&columns);
+        if let (Some(id), Some(natural), None) = (rows.stored, &natural, &key)
+            && let Some(positions) =
+                outputs.iter().map(|output| Some(output.as_column()?.id)).collect::<Option<Vec<_>>>()
+            && rows.filters.is_empty()
+            && rows.unique
+            && matches!(self.plan.arrangement(id).map(|stored| &stored.origin), Some(Stored::Derived { .. }))
+        {
+            return Ok(Layout::new(self.plan, id, positions, natural.clone()));
+        }
+        // Rows that keep the key they were computed under stay on their worker. A whole row is never a hot key.
+        let key = key.or(natural.filter(|key| !key.is_empty())).unwrap_or_else(|| (0..columns.len()).collect());
+        let order = Layout::order(&key, columns.len());
+        let flow = rows.flow(&Vec::from_iter(order.iter().map(|&index| columns[index].scalar())))?;
+        let id = self.plan.derive(flow, key.len(), None)?;
+        Ok(Layout::new(self.plan, id, Layout::positions(&order), key))
+    }
+
+    /// The rows of `tree`, with at least those of its columns that are `needed`.
+    fn lower(&mut self, tree: &Tree, needed: &Columns) -> Result<Rows> {
+        match tree {
+            Tree::Get { origin: Origin::Relation(relation), columns } => {
+                let layout = relation.stored()?;
+                Ok(Rows::stored(self.plan, layout.arrangement)?
+                    .naming(columns.iter().zip(layout.columns.iter().copied())))
+            }
+            Tree::Get { .. } => Err(unmaintainable("negative_rows()")),
+            Tree::Rows { columns, rows } => Ok(Rows::of(constant(columns, rows)?, columns).single_if(rows.len() == 1)),
+            Tree::Map { input, computed } => {
+                let computed: Vec<_> = computed.iter().filter(|(column, _)| needed.contains(column)).collect();
+                let rows = self.lower(input, &with_used(needed, computed.iter().map(|(_, scalar)| scalar)))?;
+                Ok(rows.define(computed.into_iter().cloned()))
+            }
+            Tree::Filter { input, predicates } => {
+                let rows = self.lower(input, &with_used(needed, predicates))?;
+                self.filter(rows, predicates, needed)
+            }
+            Tree::Join(join) => self.join(join, needed),
+            Tree::Reduce { input, keys, aggregates } => self.reduce(input, keys, aggregates, needed),
+            Tree::Union { columns, branches } => {
+                let kept: Vec<_> = (0..columns.len()).filter(|&index| needed.contains(&columns[index])).collect();
+                let flows = branches.iter().map(|branch| self.branch(branch, &kept)).collect::<Result<_>>()?;
+                Ok(Rows::of(Flow::union(flows)?, kept.iter().map(|&index| &columns[index])))
+            }
+            Tree::Except { columns, branches } => {
+                let all: Vec<_> = (0..columns.len()).collect();
+                let flows = vec![self.branch(&branches[0], &all)?, self.branch(&branches[1], &all)?.negate()];
+                let id = self.plan.derive(Flow::union(flows)?, columns.len(), Some(Reducer::Positive))?;
+                Ok(Rows::stored(self.plan, id)?.naming(columns.iter().zip(0..)))
+            }
+            Tree::Top { input, top } => self.top(input, top, needed),
+            Tree::Window { window, .. } => {
+                Err(unmaintainable(format!("the window function {}()", window.function.name()))
+                    .with_hint("A view may use row_number(), rank() and dense_rank()."))
+            }
+        }
+    }
+
+    /// The columns of a branch that are at the positions `kept`.
+    fn branch(&mut self, branch: &Branch, kept: &[usize]) -> Result<Flow> {
+        let columns: Vec<_> = kept.iter().map(|&index| branch.columns[index].clone()).collect();
+        self.lower(&branch.tree, &columns.iter().cloned().collect())?.flow_of(&columns)
+    }
+}
+
+/// Literal rows as a batch.
+pub fn batch_of(columns: &[Column], rows: &[Vec<ScalarValue>]) -> Result<RecordBatch> {
+    let array = |index: usize| ScalarValue::iter_to_array(rows.iter().map(|row| row[index].clone()));
+    let arrays = (0..columns.len()).map(array).collect::<Result<_, _>>()?;
+    let options = RecordBatchOptions::new().with_row_count(Some(rows.len()));
+    Ok(RecordBatch::try_new_with_options(schema_of(columns), arrays, &options)?)
+}
+
+fn constant(columns: &[Column], rows: &[Vec<ScalarValue>]) -> Result<Flow> {
+    batch_of(columns, rows).map(Flow::constant)
+}
+
+fn unmaintainable(construct: impl std::fmt::Display) -> Error {
+    Error::new(SqlState::FEATURE_NOT_SUPPORTED, format!("{construct} is not supported in a materialized view"))
+}
+
+impl From<PlanError> for Error {
+    fn from(error: PlanError) -> Self {
+        Self::new(SqlState::FEATURE_NOT_SUPPORTED, error.to_string())
+    }
+}

@@ -1,0 +1,231 @@
+//! Every kind of join, from the inner join of two arrangements.
+//!
+//! A semijoin is an inner join with the distinct keys of its right side. An antijoin is its left side less the
+//! semijoin. An outer join is the inner join, with the antijoin padded by NULLs.
+
+use arrow::datatypes::DataType;
+use dataflow::{Flow, Reducer};
+use datafusion::common::ScalarValue;
+
+use super::rows::Rows;
+use super::{Maintainer, constant};
+use crate::scalar::{Column, Columns, Scalar, build};
+use crate::tree::{Join, JoinKey, JoinKind, with_used};
+use crate::{Error, Result};
+
+/// Over how many keys rows are spread that are all joined to one row.
+const SPREAD: i32 = 64;
+
+/// What pairs the rows of two sides.
+struct Condition {
+    keys: Vec<JoinKey>,
+    rest: Vec<Scalar>,
+}
+
+impl Condition {
+    fn swapped(&self) -> Self {
+        let swap = |key: &JoinKey| JoinKey { left: key.right.clone(), right: key.left.clone(), ..*key };
+        Self { keys: self.keys.iter().map(swap).collect(), rest: self.rest.clone() }
+    }
+}
+
+impl Maintainer<'_> {
+    pub(super) fn join(&mut self, join: &Join, needed: &Columns) -> Result<Rows> {
+        let (left_columns, right_columns) = (join.left.columns(), join.right.columns());
+        let (keys, rest) = JoinKey::split(&join.on, &left_columns, &right_columns);
+        let (condition, used) = (Condition { keys, rest }, with_used(needed, &join.on));
+        let left = self.lower(&join.left, &(&used & &left_columns))?;
+        let right = self.lower(&join.right, &(&used & &right_columns))?;
+        let mut outputs = left.among(needed);
+        let key = left.key_among(&outputs).filter(|key| !key.is_empty() && join.kind != JoinKind::Full);
+        let flows = match &join.kind {
+            JoinKind::Inner => return self.inner(left, right, &condition, needed),
+            JoinKind::Semi => return self.matched(left, &right, &condition, needed),
+            JoinKind::Anti => {
+                let (all, matched) = self.all_and_matched(&left, &right, &condition, needed)?;
+                difference(&all, &matched, &scalars(&outputs))?
+            }
+            JoinKind::Mark(mark) => {
+                let (all, matched) = self.all_and_matched(&left, &right, &condition, needed)?;
+                let marked = |found| [scalars(&outputs), vec![build::boolean(found)]].concat();
+                let flows = [difference(&all, &matched, &marked(false))?, vec![matched.flow(&marked(true))?]].concat();
+                outputs.push(mark.clone());
+                flows
+            }
+            JoinKind::Left | JoinKind::Full => {
+                outputs.extend(right.among(needed));
+                let (all, matched) = self.all_and_matched(&left, &right, &condition, needed)?;
+                let mut flows = difference(&all, &matched, &padded(&outputs, &left_columns))?;
+                let mut right = right;
+                if join.kind == JoinKind::Full {
+                    let (others, matched) = self.all_and_matched(&right, &left, &condition.swapped(), needed)?;
+                    flows.extend(difference(&others, &matched, &padded(&outputs, &right_columns))?);
+                    right = others;
+                }
+                flows.push(self.inner(all, right, &condition, needed)?.flow_of(&outputs)?);
+                flows
+            }
+        };
+        Ok(Rows { key, ..Rows::of(Flow::union(flows)?, &outputs) })
+    }
+
+    /// The rows of `left`, and those of them that have a match. The first are read from the arrangement that the
+    /// second need, so that whatever computes them runs once.
+    fn all_and_matched(
+        &mut self,
+        left: &Rows,
+        right: &Rows,
+        condition: &Condition,
+        needed: &Columns,
+    ) -> Result<(Rows, Rows)> {
+        let mut all = left.clone();
+        if !condition.keys.is_empty() && left.stored.is_none() {
+            let keys = Vec::from_iter(condition.keys.iter().map(|key| key.left.clone()));
+            if keys.iter().all(|key| left.resolve(key).as_column().is_some()) {
+                all = self.arrange(left, &keys, &with_used(needed, keys.iter().chain(&condition.rest)), false)?;
+            }
+        }
+        Ok((all.clone(), self.matched(all, right, condition, needed)?))
+    }
+
+    /// The rows of `left` that have a match, each as often as `left` has it.
+    fn matched(&mut self, left: Rows, right: &Rows, condition: &Condition, needed: &Columns) -> Result<Rows> {
+        let left_columns: Columns = left.defined.keys().cloned().collect();
+        if condition.rest.iter().all(|test| test.uses_only(&left_columns)) {
+            let right_keys = Vec::from_iter(condition.keys.iter().map(|key| key.right.clone()));
+            if right.unique && (right.is_single() || self.known_order(right, &right_keys).is_some()) {
+                return self.inner(left, right.clone(), condition, needed);
+            }
+            let present =
+                Vec::from_iter(condition.keys.iter().filter(|key| !key.nulls_match).map(|key| key.right.clone()));
+            let (found, columns) = self.distinct(&without_nulls(right.clone(), &present), &right_keys)?;
+            // No NULL is left on the right, unless it should match.
+            let key = |(key, column): (&JoinKey, Column)| JoinKey {
+                right: column.scalar(),
+                nulls_match: true,
+                ..key.clone()
+            };
+            let keys = condition.keys.iter().zip(columns).map(key).collect();
+            return self.inner(left, found, &Condition { keys, rest: condition.rest.clone() }, needed);
+        }
+        // Whether a row has a match depends on all of its columns that the condition uses.
+        let used = with_used(&Columns::new(), condition.keys.iter().map(|key| &key.left).chain(&condition.rest));
+        let deciding = left.among(&used);
+        let pairs = self.inner(left.clone(), right.clone(), condition, &deciding.iter().cloned().collect())?;
+        let (found, columns) = self.distinct(&pairs, &scalars(&deciding))?;
+        let key =
+            |(own, found): (&Column, Column)| JoinKey { left: own.scalar(), right: found.scalar(), nulls_match: true };
+        self.inner(
+            left,
+            found,
+            &Condition { keys: deciding.iter().zip(columns).map(key).collect(), rest: Vec::new() },
+            needed,
+        )
+    }
+
+    /// The distinct values of `keys`, under columns that no query has.
+    pub(super) fn distinct(&mut self, rows: &Rows, keys: &[Scalar]) -> Result<(Rows, Vec<Column>)> {
+        let id = self.plan.derive(rows.flow(keys)?, keys.len(), Some(Reducer::Distinct))?;
+        let columns: Vec<_> = keys.iter().map(|key| self.scratch(&key.data_type())).collect();
+        Ok((Rows::stored(self.plan, id)?.naming(columns.iter().zip(0..)), columns))
+    }
+
+    /// A column that no query has: ids of those count up from zero.
+    pub(super) fn scratch(&mut self, data_type: &DataType) -> Column {
+        self.scratch_columns += 1;
+        Column::at(usize::MAX - self.scratch_columns, data_type)
+    }
+
+    fn inner(&mut self, left: Rows, right: Rows, condition: &Condition, needed: &Columns) -> Result<Rows> {
+        let mut rest = condition.rest.clone();
+        let mut own_tests = |side: Rows| {
+            let columns = side.defined.keys().cloned().collect();
+            side.filter(&Vec::from_iter(rest.extract_if(.., |test| test.uses_only(&columns) && !test.uses_now())))
+        };
+        let (left, right) = (own_tests(left), own_tests(right));
+        let carried = with_used(needed, &rest);
+        let pairs = match (&condition.keys[..], left.is_single(), right.is_single()) {
+            ([], false, true) => self.with_single(&left, &right, &carried)?,
+            ([], true, false) => self.with_single(&right, &left, &carried)?,
+            (keys, ..) => self.equijoin(left, right, keys, &carried)?,
+        };
+        self.filter(pairs, &rest, needed)
+    }
+
+    pub(super) fn equijoin(&mut self, left: Rows, right: Rows, keys: &[JoinKey], needed: &Columns) -> Result<Rows> {
+        let sides = |keys: &[JoinKey]| -> (Vec<_>, Vec<_>) {
+            keys.iter().map(|key| (key.left.clone(), key.right.clone())).unzip()
+        };
+        let (left_keys, right_keys) = sides(keys);
+        let (left_order, right_order) = (self.known_order(&left, &left_keys), self.known_order(&right, &right_keys));
+        let order = left_order.clone().or(right_order.clone()).unwrap_or_else(|| {
+            let mut order = Vec::from_iter(0..keys.len());
+            order.sort_by_cached_key(|&index| left.resolve(&left_keys[index]).columns());
+            order
+        });
+        let keys = Vec::from_iter(order.into_iter().map(|index| keys[index].clone()));
+        // Arrangements pair NULL with NULL. One side must be rid of them before the join, or they all meet.
+        let nullable =
+            |rows: &Rows, key: &Scalar| Rows { filters: Vec::new(), ..rows.clone() }.is_nullable(&rows.resolve(key));
+        let unmatched =
+            keys.iter().filter(|key| !key.nulls_match && nullable(&left, &key.left) && nullable(&right, &key.right));
+        let (left_present, right_present) = sides(&Vec::from_iter(unmatched.cloned()));
+        let (left, right) = (without_nulls(left, &left_present), without_nulls(right, &right_present));
+        let (left_keys, right_keys) = sides(&keys);
+        let left = self.arrange(&left, &left_keys, needed, false)?;
+        let must_filter = !right_present.is_empty() && !left.filters.is_empty() && !left.unique && !right.unique;
+        let right = self.arrange(&right, &right_keys, needed, must_filter)?;
+        self.pair(&left, &right, keys.len())
+    }
+
+    /// Joins two arrangements that have `keys` key columns each.
+    fn pair(&self, left: &Rows, right: &Rows, keys: usize) -> Result<Rows> {
+        let (first, second) = left.stored.zip(right.stored).ok_or_else(|| Error::internal("a join of flows"))?;
+        let joined = Rows::of(self.plan.join(first, second)?, []);
+        let joined = Rows { key: Some((0..keys).collect()), unique: left.unique && right.unique, ..joined };
+        let after_left = |position| Some(if position < keys { position } else { position - keys + left.width() });
+        Ok(right.moved_to(left.moved_to(joined, Some), after_left))
+    }
+
+    /// Pairs `many` rows with a `single` one. With no key they would all be on one worker, so it is copied instead.
+    fn with_single(&mut self, many: &Rows, single: &Rows, needed: &Columns) -> Result<Rows> {
+        let (bucket, copy) = (self.scratch(&DataType::Int32), self.scratch(&DataType::Int32));
+        let numbers = Vec::from_iter((0..SPREAD).map(|number| vec![ScalarValue::from(number)]));
+        let numbers = Rows::of(constant(std::slice::from_ref(&copy), &numbers)?, [&copy]);
+        let copies = self.equijoin(single.clone(), numbers, &[], &with_used(needed, [&copy.scalar()]))?;
+        let columns = many.among(needed);
+        let spread = many.flow_of(&columns)?.bucket((0..columns.len()).collect(), SPREAD.unsigned_abs())?;
+        let spread = Rows::of(spread, columns.iter().chain([&bucket]));
+        let key = JoinKey { left: bucket.scalar(), right: copy.scalar(), nulls_match: true };
+        let pairs = self.equijoin(spread, copies, &[key], needed)?;
+        let key = many.key_among(&columns).and_then(|key| {
+            key.into_iter().map(|index| Some(pairs.defined[&columns[index]].as_column()?.id)).collect()
+        });
+        Ok(Rows { key, unique: false, ..pairs })
+    }
+}
+
+fn without_nulls(mut rows: Rows, keys: &[Scalar]) -> Rows {
+    for key in keys {
+        if rows.is_nullable(&rows.resolve(key)) {
+            rows = rows.filter([&build::not(build::is_null(key.clone()))]);
+        }
+    }
+    rows
+}
+
+fn difference(all: &Rows, some: &Rows, outputs: &[Scalar]) -> Result<Vec<Flow>> {
+    Ok(vec![all.flow(outputs)?, some.flow(outputs)?.negate()])
+}
+
+pub fn scalars(columns: &[Column]) -> Vec<Scalar> {
+    columns.iter().map(Column::scalar).collect()
+}
+
+/// `outputs`, with NULL for those that are not `present`.
+fn padded(outputs: &[Column], present: &Columns) -> Vec<Scalar> {
+    outputs
+        .iter()
+        .map(|column| if present.contains(column) { column.scalar() } else { build::null(&column.data_type) })
+        .collect()
+}

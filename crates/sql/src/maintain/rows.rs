@@ -1,0 +1,156 @@
+//! A flow, with filters and computed columns that are put off until something takes its rows.
+//!
+//! Putting them off is what lets a join or a view use an arrangement as it is, and keeps an expression from being
+//! evaluated for rows that are dropped first.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use arrow::datatypes::{Field, Schema};
+use dataflow::{ArrangementId, Expression, Flow, Origin, Plan, Reducer};
+
+use super::unmaintainable;
+use crate::Result;
+use crate::scalar::{Column, Columns, Scalar, build};
+
+/// Its expressions are *resolved*: their columns are those of `base`, and have their positions as ids.
+#[derive(Clone)]
+pub struct Rows {
+    pub base: Flow,
+    pub filters: Vec<Scalar>,
+    /// The query's columns.
+    pub defined: BTreeMap<Column, Scalar>,
+    /// The arrangement that `base` reads, if that is all it does.
+    pub stored: Option<ArrangementId>,
+    /// The positions of the columns that say where the rows are, or are a good way to spread them.
+    pub key: Option<Vec<usize>>,
+    /// Whether no two rows have the same `key`, and each has a count of one.
+    pub unique: bool,
+}
+
+impl Rows {
+    /// A flow whose first columns are `columns`.
+    pub fn of<'a>(base: Flow, columns: impl IntoIterator<Item = &'a Column>) -> Self {
+        let rows = Self { base, filters: Vec::new(), defined: BTreeMap::new(), stored: None, key: None, unique: false };
+        rows.naming(columns.into_iter().zip(0..))
+    }
+
+    /// An arrangement's rows, none of whose columns is named yet.
+    pub fn stored(plan: &Plan, id: ArrangementId) -> Result<Self> {
+        let rows = Self::of(plan.get(id)?, []);
+        let Some(arrangement) = plan.arrangement(id) else { return Ok(rows) };
+        let unique = match &arrangement.origin {
+            Origin::Upsert | Origin::Derived { reducer: Some(Reducer::Accumulate(_) | Reducer::Extremes(_)), .. } => {
+                true
+            }
+            Origin::Derived { reducer: Some(Reducer::Distinct), .. } => arrangement.schema.value().is_empty(),
+            _ => false,
+        };
+        Ok(Self { stored: Some(id), key: Some((0..arrangement.schema.key().len()).collect()), unique, ..rows })
+    }
+
+    /// Marks that there is at most one row.
+    pub fn single_if(self, single: bool) -> Self {
+        if single { Self { key: Some(Vec::new()), unique: true, ..self } } else { self }
+    }
+
+    pub fn is_single(&self) -> bool {
+        self.unique && self.key.as_ref().is_some_and(Vec::is_empty)
+    }
+
+    pub fn width(&self) -> usize {
+        self.base.columns().fields().len()
+    }
+
+    /// The column of `base` at `position`.
+    pub fn at(&self, position: usize) -> Scalar {
+        Column::at(position, self.base.columns().field(position).data_type()).scalar()
+    }
+
+    /// Says which columns of `base` are which of the query's.
+    pub fn naming<'a>(mut self, columns: impl IntoIterator<Item = (&'a Column, usize)>) -> Self {
+        for (column, position) in columns {
+            self.defined.insert(column.clone(), self.at(position));
+        }
+        self
+    }
+
+    pub fn resolve(&self, scalar: &Scalar) -> Scalar {
+        scalar.substitute(&self.defined)
+    }
+
+    pub fn define(mut self, computed: impl IntoIterator<Item = (Column, Scalar)>) -> Self {
+        let resolved: Vec<_> = computed.into_iter().map(|(column, scalar)| (column, self.resolve(&scalar))).collect();
+        self.defined.extend(resolved);
+        self
+    }
+
+    pub fn filter<'a>(mut self, predicates: impl IntoIterator<Item = &'a Scalar>) -> Self {
+        let resolved: Vec<_> = predicates.into_iter().map(|predicate| self.resolve(predicate)).collect();
+        self.filters.extend(resolved);
+        self
+    }
+
+    /// Whether a resolved expression may be NULL in a row that passes the filters.
+    pub fn is_nullable(&self, resolved: &Scalar) -> bool {
+        let declared = (0..self.width()).filter(|&position| !self.base.columns().field(position).is_nullable());
+        let declared = declared.flat_map(|position| self.at(position).columns());
+        resolved.is_nullable(&declared.chain(self.filters.iter().flat_map(Scalar::proves_non_null)).collect())
+    }
+
+    /// Those of `needed` that these rows have.
+    pub fn among(&self, needed: &Columns) -> Vec<Column> {
+        needed.iter().filter(|column| self.defined.contains_key(column)).cloned().collect()
+    }
+
+    /// Where the key's columns are among `columns`, if all of them are.
+    pub fn key_among(&self, columns: &[Column]) -> Option<Vec<usize>> {
+        let find =
+            |&position: &usize| columns.iter().position(|column| self.defined.get(column) == Some(&self.at(position)));
+        self.key.as_ref()?.iter().map(find).collect()
+    }
+
+    /// The same columns and filters over another flow, which has the column at `position` at `moved(position)`.
+    pub fn moved_to(&self, target: Self, moved: impl Fn(usize) -> Option<usize>) -> Self {
+        let translate = |scalar: &Scalar| {
+            let present = scalar.columns().iter().all(|column| moved(column.id).is_some());
+            present.then(|| scalar.rewrite(&|part| Some(target.at(moved(part.as_column()?.id)?))))
+        };
+        let defined = self.defined.iter().filter_map(|(column, scalar)| Some((column.clone(), translate(scalar)?)));
+        let defined = target.defined.clone().into_iter().chain(defined).collect();
+        let filters = target.filters.iter().cloned().chain(self.filters.iter().filter_map(translate)).collect();
+        Self { defined, filters, ..target }
+    }
+
+    pub fn flow_of(&self, columns: &[Column]) -> Result<Flow> {
+        self.flow(&Vec::from_iter(columns.iter().map(Column::scalar)))
+    }
+
+    /// The filtered rows, with one column for each of `outputs`.
+    pub fn flow(&self, outputs: &[Scalar]) -> Result<Flow> {
+        self.flow_resolved(&Vec::from_iter(outputs.iter().map(|output| self.resolve(output))))
+    }
+
+    pub fn flow_resolved(&self, outputs: &[Scalar]) -> Result<Flow> {
+        let mut filters = build::and(self.filters.iter().cloned()).conjuncts();
+        // Filters that can't fail go in an order of their own, so that views which differ only in theirs can share.
+        filters.sort_by_cached_key(|filter| (filter.can_fail(), (!filter.can_fail()).then(|| filter.to_string())));
+        filters.dedup();
+        let mut flow = self.base.clone();
+        for filter in &filters {
+            flow = flow.filter(self.compile(filter)?)?;
+        }
+        Ok(flow.map(outputs.iter().map(|output| self.compile(output)).collect::<Result<_>>()?)?)
+    }
+
+    fn compile(&self, resolved: &Scalar) -> Result<Expression> {
+        if resolved.uses_now() {
+            return Err(unmaintainable("now(), other than in a filter,").with_hint(super::temporal::HINT));
+        }
+        let field = |(position, field): (usize, &Arc<Field>)| {
+            field.as_ref().clone().with_name(Column::at(position, field.data_type()).field_name())
+        };
+        let fields: Vec<_> = self.base.columns().fields().iter().enumerate().map(field).collect();
+        resolved.physical(&Arc::new(Schema::new(fields)))
+    }
+}

@@ -1,0 +1,128 @@
+//! Arranges the inputs of joins, using what is there before making more.
+//!
+//! A new arrangement has only the rows and columns that its join needs. Later views are offered it, and use it if it
+//! has all that they need. If it does not, they make one with every row and column, which serves all that come after.
+//! So one view pays for no more than it uses, and any number of views on one key keep at most two copies.
+
+use dataflow::{ArrangementId, Plan};
+use serde::{Deserialize, Serialize};
+
+use super::Maintainer;
+use super::rows::Rows;
+use crate::Result;
+use crate::scalar::{Columns, Scalar};
+
+/// Some of an arrangement's rows and columns under another key. Numbers are positions among its columns.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Offer {
+    pub source: ArrangementId,
+    pub key: Vec<usize>,
+    /// `None` for all the other columns.
+    values: Option<Vec<usize>>,
+    /// As text. A view that has the same filters has their expressions too.
+    filters: Vec<String>,
+}
+
+impl Offer {
+    pub fn whole(source: ArrangementId, key: Vec<usize>) -> Self {
+        Self { source, key, values: None, filters: Vec::new() }
+    }
+
+    /// `offers`, and after them what to make if none of them will do.
+    pub fn with_fallbacks(offers: &[Self]) -> Vec<Self> {
+        offers.iter().cloned().chain(offers.iter().map(|offer| Self::whole(offer.source, offer.key.clone()))).collect()
+    }
+
+    /// Derives the offered arrangement of `rows`, which have all of its filters. Gives the source's columns in it too.
+    fn derive(&self, plan: &mut Plan, rows: &Rows) -> Result<(ArrangementId, Vec<usize>)> {
+        let values =
+            self.values.clone().unwrap_or_else(|| (0..rows.width()).filter(|c| !self.key.contains(c)).collect());
+        let columns = [&self.key[..], &values].concat();
+        let filters = rows.filters.iter().filter(|filter| self.has(filter)).cloned().collect();
+        let outputs: Vec<_> = columns.iter().map(|&position| rows.at(position)).collect();
+        let flow = Rows { filters, ..rows.clone() }.flow_resolved(&outputs)?;
+        Ok((plan.derive(flow, self.key.len(), None)?, columns))
+    }
+
+    /// Derives an offer that has no filters.
+    pub fn derive_unfiltered(&self, plan: &mut Plan) -> Result<(ArrangementId, Vec<usize>)> {
+        let rows = Rows::stored(plan, self.source)?;
+        self.derive(plan, &rows)
+    }
+
+    fn has(&self, filter: &Scalar) -> bool {
+        self.filters.contains(&describe(filter))
+    }
+
+    fn covers(&self, rows: &Rows, used: &[usize]) -> bool {
+        let deferred = rows.filters.iter().filter(|filter| !self.has(filter)).flat_map(Scalar::columns);
+        let holds =
+            |position| self.key.contains(&position) || self.values.as_ref().is_none_or(|v| v.contains(&position));
+        self.filters.iter().all(|text| rows.filters.iter().any(|filter| describe(filter) == *text))
+            && used.iter().copied().chain(deferred.map(|column| column.id)).all(holds)
+    }
+}
+
+fn describe(filter: &Scalar) -> String {
+    serde_json::to_string(filter).unwrap_or_else(|_| filter.to_string())
+}
+
+/// The positions of `keys`, if each is a column of the arrangement that `rows` read.
+fn stored_positions(rows: &Rows, keys: &[Scalar]) -> Option<Vec<usize>> {
+    rows.stored?;
+    keys.iter().map(|key| Some(rows.resolve(key).as_column()?.id)).collect()
+}
+
+impl Maintainer<'_> {
+    /// The order of `keys` in which `rows` are arranged already.
+    pub(super) fn known_order(&self, rows: &Rows, keys: &[Scalar]) -> Option<Vec<usize>> {
+        let positions = stored_positions(rows, keys)?;
+        let order = |key: &Vec<usize>| -> Option<Vec<usize>> {
+            let order = key.iter().map(|column| positions.iter().position(|position| position == column));
+            order
+                .collect::<Option<Vec<_>>>()
+                .filter(|order| order.len() == keys.len() && (0..keys.len()).all(|i| order.contains(&i)))
+        };
+        rows.key.as_ref().and_then(order)
+    }
+
+    /// `rows` as an arrangement whose key is `keys`, with at least the columns `needed`. Filters may be left to apply
+    /// to what is read from it, unless `filter_now`.
+    pub(super) fn arrange(&mut self, rows: &Rows, keys: &[Scalar], needed: &Columns, filter_now: bool) -> Result<Rows> {
+        let mut used: Vec<_> =
+            rows.among(needed).iter().flat_map(|c| rows.defined[c].columns()).map(|c| c.id).collect();
+        used.sort_unstable();
+        used.dedup();
+        let Some((source, key)) = rows.stored.zip(stored_positions(rows, keys)) else {
+            return self.arrange_anew(rows, keys, used);
+        };
+        if rows.key.as_ref() == Some(&key) && !filter_now {
+            return Ok(rows.clone());
+        }
+        let fits = |offer: &Offer| {
+            let filtered = !filter_now || rows.filters.iter().all(|filter| offer.has(filter));
+            offer.source == source && offer.key == key && filtered && offer.covers(rows, &used)
+        };
+        let accepted = self.offers.iter().position(fits);
+        self.accepted.extend(accepted);
+        let offer = accepted.map(|index| self.offers[index].clone()).unwrap_or_else(|| {
+            let values = used.iter().copied().filter(|position| !key.contains(position)).collect();
+            Offer { source, key, values: Some(values), filters: rows.filters.iter().map(describe).collect() }
+        });
+        let (id, columns) = offer.derive(self.plan, rows)?;
+        let deferred = rows.filters.iter().filter(|filter| !offer.has(filter)).cloned().collect();
+        self.made.push(offer);
+        let moved = |position| columns.iter().position(|&column| column == position);
+        Ok(Rows { filters: deferred, ..rows.clone() }.moved_to(Rows::stored(self.plan, id)?, moved))
+    }
+
+    fn arrange_anew(&mut self, rows: &Rows, keys: &[Scalar], used: Vec<usize>) -> Result<Rows> {
+        let mut outputs: Vec<_> = keys.iter().map(|key| rows.resolve(key)).collect();
+        let values: Vec<_> =
+            used.into_iter().map(|position| rows.at(position)).filter(|v| !outputs.contains(v)).collect();
+        outputs.extend(values);
+        let id = self.plan.derive(rows.flow_resolved(&outputs)?, keys.len(), None)?;
+        let moved = |position| outputs.iter().position(|output| *output == rows.at(position));
+        Ok(Rows { filters: Vec::new(), ..rows.clone() }.moved_to(Rows::stored(self.plan, id)?, moved))
+    }
+}

@@ -1,0 +1,279 @@
+//! Typed expressions over the columns of one row.
+//!
+//! A [`Scalar`] needs no further coercion: every conversion in it is explicit, and [`build`] has folded its constants.
+//! Two that are equal compute the same thing, which is how `GROUP BY` finds its keys and views find what they share.
+
+pub mod build;
+mod compile;
+mod wire;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::sync::Arc;
+
+use arrow::datatypes::DataType;
+use datafusion::common::ScalarValue;
+use datafusion::logical_expr::{Operator, ScalarUDF, Volatility};
+use serde::{Deserialize, Serialize};
+
+pub use compile::{Evaluator, builtin, schema_of};
+
+use crate::kernel::Kernel;
+use crate::types;
+
+/// A column of some stage of a query. It keeps its id in every stage that passes it on.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Column {
+    pub id: usize,
+    /// For `EXPLAIN` only.
+    pub name: Arc<str>,
+    #[serde(with = "wire::data_type")]
+    pub data_type: DataType,
+}
+
+pub type Columns = BTreeSet<Column>;
+
+impl Column {
+    /// The column at `index` of a batch.
+    pub fn at(index: usize, data_type: &DataType) -> Self {
+        Self { id: index, name: format!("#{index}").into(), data_type: data_type.clone() }
+    }
+
+    pub fn scalar(&self) -> Scalar {
+        Scalar::Column(self.clone())
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Scalar {
+    Column(Column),
+    Literal(#[serde(with = "wire::value")] ScalarValue),
+    Call(Arc<Call>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Call {
+    pub op: Op,
+    pub args: Vec<Scalar>,
+    #[serde(with = "wire::data_type")]
+    pub data_type: DataType,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Op {
+    /// An argument that can fail is evaluated only for rows that those before it leave undecided. So too for `Or`.
+    And,
+    Or,
+    Not,
+    IsNull,
+    /// Pairs of a condition and a result, then the result if none holds.
+    Case,
+    Coalesce,
+    /// A value, then the literals to look for it among.
+    In,
+    /// An operator that means in DataFusion what it does in PostgreSQL, on two arguments of one type.
+    Infix(#[serde(with = "wire::operator")] Operator),
+    Kernel(Kernel),
+    Function(#[serde(with = "wire::function")] Arc<ScalarUDF>),
+    /// The time, while it is not known: in a view, or in a statement that is being prepared. The type is `TIMESTAMPTZ`.
+    Now,
+    /// A parameter of a statement that is being prepared.
+    Parameter(usize),
+    /// A quoted literal whose type is not decided yet.
+    Quoted(String),
+}
+
+impl Scalar {
+    pub fn data_type(&self) -> DataType {
+        match self {
+            Self::Column(column) => column.data_type.clone(),
+            Self::Literal(value) => value.data_type(),
+            Self::Call(call) => call.data_type.clone(),
+        }
+    }
+
+    pub fn as_column(&self) -> Option<&Column> {
+        if let Self::Column(column) = self { Some(column) } else { None }
+    }
+
+    pub fn as_literal(&self) -> Option<&ScalarValue> {
+        if let Self::Literal(value) = self { Some(value) } else { None }
+    }
+
+    pub fn as_call(&self) -> Option<(&Op, &[Scalar])> {
+        if let Self::Call(call) = self { Some((&call.op, &call.args)) } else { None }
+    }
+
+    /// The operator and its operands, then the same said the other way round.
+    pub fn comparisons(&self) -> Vec<(&Scalar, Operator, &Scalar)> {
+        match self.as_call() {
+            Some((Op::Infix(operator), [left, right])) if is_comparison(*operator) => {
+                vec![(left, *operator, right), (right, operator.swap().unwrap_or(*operator), left)]
+            }
+            _ => Vec::new(),
+        }
+    }
+
+    /// Whether `test` holds for this expression or any inside it.
+    pub fn any(&self, test: &mut impl FnMut(&Scalar) -> bool) -> bool {
+        test(self) || self.as_call().is_some_and(|(_, args)| args.iter().any(|arg| arg.any(test)))
+    }
+
+    fn has_op(&self, test: impl Fn(&Op) -> bool) -> bool {
+        self.any(&mut |part| part.as_call().is_some_and(|(op, _)| test(op)))
+    }
+
+    pub fn columns(&self) -> Columns {
+        let mut columns = Columns::new();
+        self.any(&mut |part| {
+            columns.extend(part.as_column().cloned());
+            false
+        });
+        columns
+    }
+
+    pub fn uses_any(&self, columns: &Columns) -> bool {
+        self.any(&mut |part| part.as_column().is_some_and(|column| columns.contains(column)))
+    }
+
+    pub fn uses_only(&self, columns: &Columns) -> bool {
+        !self.any(&mut |part| part.as_column().is_some_and(|column| !columns.contains(column)))
+    }
+
+    /// Replaces the outermost parts for which `replacement` has one.
+    pub fn rewrite(&self, replacement: &impl Fn(&Scalar) -> Option<Scalar>) -> Self {
+        replacement(self).unwrap_or_else(|| match self {
+            Self::Call(call) => {
+                let args = call.args.iter().map(|arg| arg.rewrite(replacement)).collect();
+                Self::Call(Arc::new(Call { op: call.op.clone(), args, data_type: call.data_type.clone() }))
+            }
+            _ => self.clone(),
+        })
+    }
+
+    pub fn substitute(&self, definitions: &BTreeMap<Column, Scalar>) -> Self {
+        self.rewrite(&|part| definitions.get(part.as_column()?).cloned())
+    }
+
+    /// The expressions that this is the `AND` of.
+    pub fn conjuncts(&self) -> Vec<Scalar> {
+        match self.as_call() {
+            Some((Op::And, args)) => args.iter().flat_map(Self::conjuncts).collect(),
+            _ if *self == build::boolean(true) => Vec::new(),
+            _ => vec![self.clone()],
+        }
+    }
+
+    pub fn uses_now(&self) -> bool {
+        self.has_op(|op| *op == Op::Now)
+    }
+
+    /// The expression with `now` in the place of `now()`.
+    pub fn at_time(&self, now: &Scalar) -> Self {
+        self.rewrite(&|part| matches!(part.as_call(), Some((Op::Now, _))).then(|| now.clone()))
+    }
+
+    /// Whether it may differ between two evaluations for one row, which only `random()` does.
+    pub fn is_volatile(&self) -> bool {
+        self.has_op(|op| matches!(op, Op::Function(udf) if udf.signature().volatility == Volatility::Volatile))
+    }
+
+    pub fn can_fail(&self) -> bool {
+        self.any(&mut |part| match part.as_call() {
+            Some((Op::Kernel(Kernel::Cast), [value])) => !types::always_converts(&value.data_type(), &part.data_type()),
+            Some((Op::Kernel(_) | Op::Function(_), _)) => true,
+            Some((Op::Infix(operator), _)) => REGEX_OPERATORS.contains(operator),
+            _ => false,
+        })
+    }
+
+    /// Whether it may be NULL in a row in which none of `non_null` is.
+    pub fn is_nullable(&self, non_null: &Columns) -> bool {
+        let Self::Call(call) = self else {
+            return self.as_literal().map_or_else(|| !self.uses_any(non_null), ScalarValue::is_null);
+        };
+        let mut args = call.args.iter();
+        match call.op {
+            Op::IsNull | Op::Now | Op::Infix(Operator::IsNotDistinctFrom) => false,
+            Op::Function(_) | Op::Parameter(_) => true,
+            Op::Kernel(kernel) if kernel.makes_nulls() => true,
+            Op::Coalesce => args.all(|arg| arg.is_nullable(non_null)),
+            Op::Case => args.skip(1).step_by(2).chain(call.args.last()).any(|arg| arg.is_nullable(non_null)),
+            _ => args.any(|arg| arg.is_nullable(non_null)),
+        }
+    }
+
+    /// Columns each of which makes this NULL by being NULL.
+    fn strict_columns(&self) -> Columns {
+        match self.as_call() {
+            None => self.columns(),
+            Some((Op::Infix(Operator::IsNotDistinctFrom), _)) => Columns::new(),
+            Some((Op::Infix(_) | Op::Not | Op::Kernel(Kernel::Arithmetic(_)), args)) => {
+                args.iter().flat_map(Self::strict_columns).collect()
+            }
+            Some((Op::Kernel(_), [.., value]) | (Op::In, [value, ..])) => value.strict_columns(),
+            _ => Columns::new(),
+        }
+    }
+
+    /// Columns that are not NULL in any row for which this is true.
+    pub fn proves_non_null(&self) -> Columns {
+        match self.as_call() {
+            Some((Op::And, args)) => args.iter().flat_map(Self::proves_non_null).collect(),
+            Some((Op::Or, args)) => args.iter().map(Self::proves_non_null).reduce(|a, b| &a & &b).unwrap_or_default(),
+            Some((Op::Not, [negated])) => match negated.as_call() {
+                Some((Op::IsNull, [value])) => value.strict_columns(),
+                _ => self.strict_columns(),
+            },
+            _ => self.strict_columns(),
+        }
+    }
+}
+
+const REGEX_OPERATORS: [Operator; 2] = [Operator::RegexMatch, Operator::RegexIMatch];
+
+fn is_comparison(operator: Operator) -> bool {
+    use Operator::{Eq, Gt, GtEq, IsNotDistinctFrom, Lt, LtEq, NotEq};
+    matches!(operator, Eq | NotEq | Lt | LtEq | Gt | GtEq | IsNotDistinctFrom)
+}
+
+/// The items with `separator` between them.
+pub fn listed(items: impl IntoIterator<Item = impl fmt::Display>, separator: &str) -> String {
+    items.into_iter().map(|item| item.to_string()).collect::<Vec<_>>().join(separator)
+}
+
+impl fmt::Display for Column {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.name)
+    }
+}
+
+impl fmt::Display for Scalar {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let call = match self {
+            Self::Column(column) => return column.fmt(f),
+            Self::Literal(value) if value.is_null() => return f.write_str("NULL"),
+            Self::Literal(value) => {
+                let text = Evaluator::cast(value, &DataType::Utf8).unwrap_or_else(|_| value.clone());
+                let quote =
+                    if value.data_type().is_numeric() || value.data_type() == DataType::Boolean { "" } else { "'" };
+                return write!(f, "{quote}{text}{quote}");
+            }
+            Self::Call(call) => call,
+        };
+        match (&call.op, &call.args[..]) {
+            (Op::And, args) => write!(f, "({})", listed(args, " AND ")),
+            (Op::Or, args) => write!(f, "({})", listed(args, " OR ")),
+            (Op::Not, [value]) => write!(f, "NOT {value}"),
+            (Op::IsNull, [value]) => write!(f, "({value} IS NULL)"),
+            (Op::In, [value, list @ ..]) => write!(f, "({value} IN ({}))", listed(list, ", ")),
+            (Op::Infix(operator), [left, right]) => write!(f, "({left} {operator} {right})"),
+            (Op::Kernel(Kernel::Arithmetic(op)), [left, right]) => write!(f, "({left} {} {right})", op.symbol()),
+            (Op::Kernel(Kernel::Cast), [value]) => write!(f, "{value}::{}", types::name(&call.data_type)),
+            (Op::Kernel(kernel), args) => write!(f, "{}({})", format!("{kernel:?}").to_lowercase(), listed(args, ", ")),
+            (Op::Function(udf), args) => write!(f, "{}({})", udf.name(), listed(args, ", ")),
+            (Op::Parameter(index), _) => write!(f, "${}", index + 1),
+            (op, args) => write!(f, "{}({})", format!("{op:?}").to_lowercase(), listed(args, ", ")),
+        }
+    }
+}

@@ -1,0 +1,198 @@
+//! Makes expressions out of operands whose types are decided, by PostgreSQL's rules.
+//!
+//! A call whose arguments are all literals is replaced by its value. If that fails the call stays, to fail for the
+//! first row that reaches it: there may be none.
+
+use std::sync::Arc;
+
+use arrow::datatypes::DataType;
+use datafusion::common::ScalarValue;
+use datafusion::logical_expr::Operator;
+
+use super::{Call, Evaluator, Op, Scalar};
+use crate::kernel::{Arithmetic, Kernel};
+use crate::types::{self, Digits, INTERVAL, MAX_DIGITS, TIMESTAMP};
+use crate::{Error, Result, SqlState};
+
+/// The type of an interval's length in nanoseconds.
+pub const SPAN: DataType = DataType::Decimal128(MAX_DIGITS, 0);
+
+pub fn call(op: Op, args: Vec<Scalar>, data_type: DataType) -> Scalar {
+    let constant =
+        !matches!(op, Op::Now | Op::Parameter(_) | Op::Quoted(_)) && args.iter().all(|arg| arg.as_literal().is_some());
+    let call = Scalar::Call(Arc::new(Call { op, args, data_type }));
+    if !constant || call.is_volatile() {
+        return call;
+    }
+    Evaluator::constant(&call).map_or(call, Scalar::Literal)
+}
+
+pub fn kernel(kernel: Kernel, args: Vec<Scalar>, data_type: DataType) -> Scalar {
+    call(Op::Kernel(kernel), args, data_type)
+}
+
+pub fn literal(value: impl Into<ScalarValue>) -> Scalar {
+    Scalar::Literal(value.into())
+}
+
+pub fn boolean(value: bool) -> Scalar {
+    literal(value)
+}
+
+pub fn null(data_type: &DataType) -> Scalar {
+    Scalar::Literal(ScalarValue::try_from(data_type).unwrap_or(ScalarValue::Null))
+}
+
+pub fn cast(value: Scalar, to: &DataType) -> Scalar {
+    if value.data_type() == *to { value } else { kernel(Kernel::Cast, vec![value], to.clone()) }
+}
+
+pub fn not(value: Scalar) -> Scalar {
+    match value.as_call() {
+        Some((Op::Not, [negated])) => negated.clone(),
+        _ => call(Op::Not, vec![value], DataType::Boolean),
+    }
+}
+
+pub fn is_null(value: Scalar) -> Scalar {
+    call(Op::IsNull, vec![value], DataType::Boolean)
+}
+
+pub fn and(operands: impl IntoIterator<Item = Scalar>) -> Scalar {
+    connect(Op::And, operands.into_iter().flat_map(|operand| operand.conjuncts()).collect(), false)
+}
+
+/// What all alternatives require is taken out of them, where it can serve as a join's key.
+pub fn or(alternatives: impl IntoIterator<Item = Scalar>) -> Scalar {
+    let alternatives: Vec<_> = alternatives.into_iter().map(|alternative| alternative.conjuncts()).collect();
+    let mut shared = alternatives.first().cloned().unwrap_or_default();
+    shared.retain(|conjunct| !conjunct.can_fail() && alternatives.iter().all(|other| other.contains(conjunct)));
+    let rest = alternatives.into_iter().map(|all| and(all.into_iter().filter(|conjunct| !shared.contains(conjunct))));
+    let rest = connect(Op::Or, rest.collect(), true);
+    and(shared.into_iter().chain([rest]))
+}
+
+/// Operands that can't fail go first, since they may spare the others a row that they would fail on.
+fn connect(op: Op, mut operands: Vec<Scalar>, decisive: bool) -> Scalar {
+    operands.retain(|operand| *operand != boolean(!decisive));
+    operands.sort_by_cached_key(Scalar::can_fail);
+    match &operands[..] {
+        [] => boolean(!decisive),
+        [only] => only.clone(),
+        _ if operands.contains(&boolean(decisive)) => boolean(decisive),
+        _ => call(op, operands, DataType::Boolean),
+    }
+}
+
+/// The results must all have one type.
+pub fn case(arms: impl IntoIterator<Item = (Scalar, Scalar)>, otherwise: Scalar) -> Scalar {
+    let data_type = otherwise.data_type();
+    let args = arms.into_iter().flat_map(|(when, then)| [when, then]).chain([otherwise]).collect();
+    call(Op::Case, args, data_type)
+}
+
+/// `value` where `condition` is true, and NULL elsewhere.
+pub fn only_if(condition: Scalar, value: Scalar) -> Scalar {
+    let otherwise = null(&value.data_type());
+    case([(condition, value)], otherwise)
+}
+
+/// The values must all have one type.
+pub fn coalesce(first: Scalar, second: Scalar) -> Scalar {
+    let data_type = first.data_type();
+    call(Op::Coalesce, vec![first, second], data_type)
+}
+
+/// Both operands must have one type.
+pub fn test(left: Scalar, operator: Operator, right: Scalar) -> Scalar {
+    call(Op::Infix(operator), vec![left, right], DataType::Boolean)
+}
+
+/// Something that Arrow orders as PostgreSQL orders `value`.
+pub fn sortable(value: Scalar) -> Scalar {
+    if value.data_type() == INTERVAL { cast(value, &SPAN) } else { value }
+}
+
+/// The literal as a value of type `to`, if it is exactly one.
+pub fn narrowed(literal: &Scalar, to: &DataType) -> Option<Scalar> {
+    let value = literal.as_literal().filter(|value| value.data_type() != DataType::Float64)?;
+    types::common(&value.data_type(), to)?;
+    let narrow = Evaluator::cast(value, to).ok()?;
+    (Evaluator::cast(&narrow, &value.data_type()).ok()? == *value).then_some(Scalar::Literal(narrow))
+}
+
+/// A literal takes the other side's type where it can, so that a column is compared, or looked up, as it is stored.
+pub fn compare(left: Scalar, operator: Operator, right: Scalar) -> Result<Scalar> {
+    let right = narrowed(&right, &left.data_type()).unwrap_or(right);
+    let left = narrowed(&left, &right.data_type()).unwrap_or(left);
+    let common = types::comparable(&left.data_type(), &right.data_type())
+        .ok_or_else(|| no_operator(&left, &operator.to_string(), &right))?;
+    Ok(test(sortable(cast(left, &common)), operator, sortable(cast(right, &common))))
+}
+
+pub fn arithmetic(left: Scalar, op: Arithmetic, right: Scalar) -> Result<Scalar> {
+    use Arithmetic::{Add, Divide, Multiply, Subtract};
+    use DataType::{Date32, Decimal128, Float64, Int16, Int32, Int64, Interval, Timestamp};
+    let apply = |left, right, result: &DataType| kernel(Kernel::Arithmetic(op), vec![left, right], result.clone());
+    let (left_type, right_type) = (left.data_type(), right.data_type());
+    Ok(match (&left_type, op, &right_type, types::common(&left_type, &right_type)) {
+        (.., Some(Decimal128(..))) => {
+            let (left_digits, right_digits) = (digits(&left)?, digits(&right)?);
+            let result = op.digits(left_digits, right_digits).data_type();
+            apply(cast(left, &left_digits.data_type()), cast(right, &right_digits.data_type()), &result)
+        }
+        (.., Some(number)) if number.is_numeric() => apply(cast(left, &number), cast(right, &number), &number),
+        (Date32, Subtract, Date32, _) => apply(cast(left, &Int32), cast(right, &Int32), &Int32),
+        (Date32, Add | Subtract, Int16 | Int32 | Int64, _) => {
+            cast(apply(cast(left, &Int32), cast(right, &Int32), &Int32), &Date32)
+        }
+        (_, Subtract, _, Some(stamp @ Timestamp(..))) => apply(cast(left, &stamp), cast(right, &stamp), &INTERVAL),
+        (Date32, Add | Subtract, Interval(_), _) => apply(cast(left, &TIMESTAMP), right, &TIMESTAMP),
+        (Timestamp(..) | Interval(_), Add | Subtract, Interval(_), _) => apply(left, right, &left_type),
+        (Interval(_), Multiply | Divide, number, _) if number.is_numeric() => {
+            apply(left, cast(right, &Float64), &INTERVAL)
+        }
+        (Int16 | Int32 | Int64, Add, Date32, _) | (Interval(_), Add, Date32 | Timestamp(..), _) => {
+            arithmetic(right, op, left)?
+        }
+        (number, Multiply, Interval(_), _) if number.is_numeric() => arithmetic(right, op, left)?,
+        _ => return Err(no_operator(&left, op.symbol(), &right)),
+    })
+}
+
+pub fn negate(value: Scalar) -> Result<Scalar> {
+    let data_type = value.data_type();
+    if !data_type.is_numeric() && data_type != INTERVAL {
+        return Err(Error::new(SqlState::UNDEFINED_FUNCTION, format!("{} has no sign", types::name(&data_type))));
+    }
+    let zero = Scalar::Literal(ScalarValue::new_zero(&data_type)?);
+    Ok(kernel(Kernel::Arithmetic(Arithmetic::Subtract), vec![zero, value], data_type))
+}
+
+/// The digits of an exact number. A whole literal has only those that it is written with.
+pub fn digits(number: &Scalar) -> Result<Digits> {
+    if let Some(ScalarValue::Int32(Some(value))) = number.as_literal() {
+        return Ok(Digits { whole: value.unsigned_abs().checked_ilog10().unwrap_or(0) as u8 + 1, scale: 0 });
+    }
+    let data_type = number.data_type();
+    Digits::of(&data_type).ok_or_else(|| {
+        Error::new(SqlState::UNDEFINED_FUNCTION, format!("expected a number, but got {}", types::name(&data_type)))
+    })
+}
+
+pub fn no_operator(left: &Scalar, symbol: &str, right: &Scalar) -> Error {
+    let (left, right) = (types::name(&left.data_type()), types::name(&right.data_type()));
+    Error::new(SqlState::UNDEFINED_FUNCTION, format!("operator does not exist: {left} {symbol} {right}"))
+        .with_hint("Add a cast.")
+}
+
+/// `current_tick()`, given `now()`.
+pub fn tick_of(now: Scalar) -> Scalar {
+    let micros = cast(now, &DataType::Int64);
+    kernel(Kernel::Arithmetic(Arithmetic::Divide), vec![micros, literal(1000_i64)], DataType::Int64)
+}
+
+/// `now()` at a known time.
+pub fn instant(time: trace::Time) -> Scalar {
+    literal(ScalarValue::TimestampMicrosecond(Some((time.0 as i64).saturating_mul(1000)), Some("UTC".into())))
+}

@@ -1,0 +1,152 @@
+//! Hands expressions to DataFusion, which evaluates them a column at a time.
+
+use std::collections::HashMap;
+use std::sync::{Arc, LazyLock};
+
+use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions};
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use datafusion::common::{DFSchema, ScalarValue};
+use datafusion::logical_expr::execution_props::ExecutionProps;
+use datafusion::logical_expr::physical_planning_context::PhysicalPlanningContext;
+use datafusion::logical_expr::{Case, Expr, ScalarUDF, binary_expr, lit};
+use datafusion::physical_expr::{PhysicalExpr, create_physical_expr};
+
+use super::{Column, Op, Scalar};
+use crate::kernel::{Kernel, convert};
+use crate::{Error, Result, types};
+
+/// One of DataFusion's own scalar functions.
+pub fn builtin(name: &str) -> Option<Arc<ScalarUDF>> {
+    static BY_NAME: LazyLock<HashMap<String, Arc<ScalarUDF>>> = LazyLock::new(|| {
+        let functions = datafusion::functions::all_default_functions();
+        let names = |udf: &Arc<ScalarUDF>| [udf.aliases(), &[udf.name().to_owned()]].concat();
+        functions.iter().flat_map(|udf| names(udf).into_iter().map(|name| (name, udf.clone()))).collect()
+    });
+    BY_NAME.get(name).cloned()
+}
+
+/// The schema under which DataFusion knows these columns.
+pub fn schema_of<'a>(columns: impl IntoIterator<Item = &'a Column>) -> SchemaRef {
+    let field = |column: &Column| Field::new(column.field_name(), column.data_type.clone(), true);
+    Arc::new(Schema::new(columns.into_iter().map(field).collect::<Vec<_>>()))
+}
+
+impl Column {
+    pub fn field_name(&self) -> String {
+        format!("#{}", self.id)
+    }
+
+    pub fn expr(&self) -> Expr {
+        Expr::Column(datafusion::common::Column::new_unqualified(self.field_name()))
+    }
+}
+
+impl Scalar {
+    pub fn expr(&self) -> Result<Expr> {
+        let call = match self {
+            Self::Column(column) => return Ok(column.expr()),
+            Self::Literal(value) => return Ok(Expr::Literal(value.clone(), None)),
+            Self::Call(call) => call,
+        };
+        let args = call.args.iter().map(Self::expr).collect::<Result<Vec<_>>>()?;
+        Ok(match (&call.op, &args[..]) {
+            (Op::And, [_, ..]) => short_circuit(&call.args, args, false),
+            (Op::Or, [_, ..]) => short_circuit(&call.args, args, true),
+            (Op::Not, [value]) => !value.clone(),
+            (Op::IsNull, [value]) => value.clone().is_null(),
+            (Op::Case, [pairs @ .., otherwise]) => {
+                case(pairs.chunks_exact(2).map(|pair| (pair[0].clone(), pair[1].clone())), otherwise.clone())
+            }
+            (Op::Coalesce, [values @ .., last]) => {
+                case(values.iter().map(|value| (value.clone().is_not_null(), value.clone())), last.clone())
+            }
+            (Op::In, [value, list @ ..]) => value.clone().in_list(list.to_vec(), false),
+            (Op::Infix(operator), [left, right]) => binary_expr(left.clone(), *operator, right.clone()),
+            (Op::Kernel(Kernel::Cast), [value]) if widens_integer(&call.args[0].data_type(), &call.data_type) => {
+                datafusion::logical_expr::cast(value.clone(), call.data_type.clone())
+            }
+            (Op::Kernel(kernel), _) => kernel.udf(&call.data_type).call(args),
+            (Op::Function(udf), _) => udf.call(args),
+            _ => return Err(Error::internal(format!("{self} has no value yet"))),
+        })
+    }
+
+    /// Compiles an expression whose columns' ids are their positions in `schema`.
+    pub fn physical(&self, schema: &SchemaRef) -> Result<Arc<dyn PhysicalExpr>> {
+        static PROPERTIES: LazyLock<ExecutionProps> = LazyLock::new(|| {
+            let mut properties = ExecutionProps::new();
+            properties.mark_start_execution(Arc::default());
+            properties
+        });
+        let schema = DFSchema::try_from(schema.clone())?;
+        Ok(create_physical_expr(&self.expr()?, &schema, &PROPERTIES, &PhysicalPlanningContext::default())?)
+    }
+}
+
+fn widens_integer(from: &DataType, to: &DataType) -> bool {
+    from.is_integer() && to.is_integer() && types::always_converts(from, to)
+}
+
+fn case(arms: impl IntoIterator<Item = (Expr, Expr)>, otherwise: Expr) -> Expr {
+    let arms = arms.into_iter().map(|(when, then)| (Box::new(when), Box::new(then)));
+    Expr::Case(Case::new(None, arms.collect(), Some(Box::new(otherwise))))
+}
+
+/// `AND`, which `false` decides, or `OR`, which `true` does. DataFusion would evaluate all operands for all rows.
+fn short_circuit(operands: &[Scalar], exprs: Vec<Expr>, decisive: bool) -> Expr {
+    let combine = if decisive { Expr::or } else { Expr::and };
+    let combined = balanced(&exprs, combine);
+    let Some(last_fallible) = operands.iter().rposition(Scalar::can_fail).filter(|&index| index > 0) else {
+        return combined;
+    };
+    let decides = |expr: &Expr| if decisive { expr.clone().is_true() } else { expr.clone().is_false() };
+    case(exprs[..last_fallible].iter().map(|expr| (decides(expr), lit(decisive))), combined)
+}
+
+fn balanced(exprs: &[Expr], combine: fn(Expr, Expr) -> Expr) -> Expr {
+    match exprs.split_at(exprs.len() / 2) {
+        ([], only) => only[0].clone(),
+        (left, right) => combine(balanced(left, combine), balanced(right, combine)),
+    }
+}
+
+/// A compiled expression over the columns of a batch.
+#[derive(Debug)]
+pub struct Evaluator(Arc<dyn PhysicalExpr>);
+
+impl Evaluator {
+    pub fn new(scalar: &Scalar, schema: &SchemaRef) -> Result<Self> {
+        scalar.physical(schema).map(Self)
+    }
+
+    pub fn evaluate(&self, batch: &RecordBatch) -> Result<ArrayRef> {
+        Ok(self.0.evaluate(batch)?.into_array(batch.num_rows())?)
+    }
+
+    /// The value of an expression that uses no column.
+    pub fn constant(scalar: &Scalar) -> Result<ScalarValue> {
+        let array = match scalar.as_call() {
+            None if let Some(value) = scalar.as_literal() => return Ok(value.clone()),
+            Some((Op::Kernel(kernel), args)) => {
+                let args = args.iter().map(|arg| Ok(Self::constant(arg)?.to_array()?)).collect::<Result<Vec<_>>>()?;
+                kernel.apply(&args, &scalar.data_type())?
+            }
+            _ => {
+                let (schema, one_row) = (schema_of([]), RecordBatchOptions::new().with_row_count(Some(1)));
+                Self::new(scalar, &schema)?.evaluate(&RecordBatch::try_new_with_options(
+                    schema,
+                    Vec::new(),
+                    &one_row,
+                )?)?
+            }
+        };
+        Ok(ScalarValue::try_from_array(&array, 0)?)
+    }
+
+    pub fn cast(value: &ScalarValue, to: &DataType) -> Result<ScalarValue> {
+        if value.data_type() == *to {
+            return Ok(value.clone());
+        }
+        Ok(ScalarValue::try_from_array(&convert(&value.to_array()?, to)?, 0)?)
+    }
+}

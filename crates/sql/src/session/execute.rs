@@ -1,0 +1,368 @@
+//! Lowers a tree to a plan that DataFusion runs once.
+//!
+//! The tree is already optimised and typed, so the plan goes straight to DataFusion's physical planner. Filters that
+//! sit on a relation go into its [`Scan`], and only the columns that are needed leave the workers.
+
+use std::sync::Arc;
+
+use arrow::datatypes::DataType;
+use dataflow::Ranking;
+use datafusion::catalog::streaming::StreamingTable;
+use datafusion::catalog::{MemTable, TableProvider};
+use datafusion::common::{JoinConstraint, JoinType, NullEquality};
+use datafusion::datasource::provider_as_source;
+use datafusion::functions_aggregate::{count::count_udaf, min_max, sum::sum_udaf};
+use datafusion::functions_window::{rank, row_number};
+use datafusion::logical_expr::expr::{AggregateFunction, WindowFunction as WindowCall};
+use datafusion::logical_expr::{self as logical, AggregateUDF, Expr, LogicalPlan, SortExpr, WindowFrame, lit};
+
+use super::source::Scanned;
+use crate::bind::Bound;
+use crate::kernel::Kernel;
+use crate::kernel::decimal::scale_of;
+use crate::maintain::batch_of;
+use crate::scalar::{Column, Columns, Scalar, build, schema_of};
+use crate::tree::{self, Aggregate, Aggregator, Branch, Direction, Join, JoinKey, JoinKind, Order, Origin, Top, Tree};
+use crate::tree::{Window, WindowFunction, with_used};
+use crate::{Catalog, Error, Relation, Result, Scan, Source};
+
+pub struct Executor<'a> {
+    catalog: &'a Catalog,
+    source: Option<Arc<dyn Source>>,
+    scratch_columns: usize,
+}
+
+impl<'a> Executor<'a> {
+    pub fn new(catalog: &'a Catalog, source: Option<Arc<dyn Source>>) -> Self {
+        Self { catalog, source, scratch_columns: 0 }
+    }
+
+    pub fn plan(&mut self, bound: &Bound) -> Result<LogicalPlan> {
+        let columns = bound.columns();
+        let needed = columns.iter().chain(bound.order.iter().map(|(column, _)| column)).cloned().collect();
+        let rows = sort(self.lower(&bound.tree, &needed)?, &bound.order, None);
+        let outputs = Vec::from_iter(columns.iter().map(|column| (self.scratch(&column.data_type), column.expr())));
+        self.project(rows, outputs)
+    }
+
+    /// A column that no query has: ids of those count up from zero.
+    fn scratch(&mut self, data_type: &DataType) -> Column {
+        self.scratch_columns += 1;
+        Column::at(usize::MAX - self.scratch_columns, data_type)
+    }
+
+    /// There is always a column, since not all of DataFusion's operators count rows that have none.
+    fn project(&mut self, input: LogicalPlan, mut outputs: Vec<(Column, Expr)>) -> Result<LogicalPlan> {
+        if outputs.is_empty() {
+            outputs.push((self.scratch(&DataType::Boolean), lit(true)));
+        }
+        let exprs = outputs
+            .into_iter()
+            .map(|(column, expr)| if expr == column.expr() { expr } else { expr.alias(column.field_name()) });
+        Ok(LogicalPlan::Projection(logical::Projection::try_new(exprs.collect(), Arc::new(input))?))
+    }
+
+    /// Keeps those of `needed` that `input` has or `computed` defines.
+    fn keep(&mut self, input: LogicalPlan, needed: &Columns, computed: &[(Column, Scalar)]) -> Result<LogicalPlan> {
+        let mut outputs = Vec::new();
+        for column in needed {
+            match computed.iter().find(|(defined, _)| defined == column) {
+                Some((_, scalar)) => outputs.push((column.clone(), scalar.expr()?)),
+                None if input.schema().has_column_with_unqualified_name(&column.field_name()) => {
+                    outputs.push((column.clone(), column.expr()))
+                }
+                None => {}
+            }
+        }
+        self.project(input, outputs)
+    }
+
+    /// The rows of `tree`, with exactly those of its columns that are `needed`.
+    fn lower(&mut self, tree: &Tree, needed: &Columns) -> Result<LogicalPlan> {
+        let rows = match tree {
+            Tree::Get { origin: Origin::Relation(relation) | Origin::Negative(relation), columns } => {
+                self.scan(relation, columns, &[], needed)?
+            }
+            Tree::Get { origin: Origin::Foreign { provider, .. }, columns } => {
+                let rows = table(provider.clone())?;
+                let outputs =
+                    columns.iter().cloned().zip(rows.schema().columns().into_iter().map(Expr::Column)).collect();
+                self.project(rows, outputs)?
+            }
+            Tree::Rows { columns, rows } => {
+                table(Arc::new(MemTable::try_new(schema_of(columns), vec![vec![batch_of(columns, rows)?]])?))?
+            }
+            Tree::Map { input, computed } => {
+                let wanted = computed.iter().filter(|(column, _)| needed.contains(column)).map(|(_, scalar)| scalar);
+                let rows = self.lower(input, &with_used(needed, wanted))?;
+                return self.keep(rows, needed, computed);
+            }
+            Tree::Filter { input, predicates } => self.filter(input, predicates, needed)?,
+            Tree::Join(join) => self.join(join, needed)?,
+            Tree::Reduce { input, keys, aggregates } => return self.reduce(input, keys, aggregates, needed),
+            Tree::Union { columns, branches } => {
+                let kept = &(needed & &columns.iter().cloned().collect());
+                let mut branch = |Branch { tree, columns: own }: &Branch| {
+                    self.lower(&tree.clone().map(tree::definitions(columns, own)), kept).map(Arc::new)
+                };
+                match &branches.iter().map(&mut branch).collect::<Result<Vec<_>>>()?[..] {
+                    [only] => only.as_ref().clone(),
+                    inputs => LogicalPlan::Union(logical::Union::try_new_with_loose_types(inputs.to_vec())?),
+                }
+            }
+            Tree::Except { columns, branches } => {
+                let numbered = self.except(columns, &branches[0], &branches[1]);
+                return self.lower(&numbered, needed);
+            }
+            Tree::Top { input, top } => self.top(input, top, needed)?,
+            Tree::Window { input, column, window } => self.window(input, column, window, needed)?,
+        };
+        self.keep(rows, needed, &[])
+    }
+
+    /// If `columns` has one more than the relation, that is the count, and only negative rows are wanted.
+    fn scan(
+        &mut self,
+        relation: &Arc<Relation>,
+        columns: &[Column],
+        predicates: &[Scalar],
+        needed: &Columns,
+    ) -> Result<LogicalPlan> {
+        let source = self.source.clone().ok_or_else(|| Error::internal("a query that scans was given no source"))?;
+        let (columns, count) = columns.split_at(relation.schema.fields().len());
+        let wanted = Vec::from_iter(columns.iter().filter(|column| needed.contains(column)));
+        let outputs = wanted.iter().map(|column| (column.name.to_string(), column.scalar())).collect();
+        let scan = Arc::new(Scan::of(self.catalog, relation, columns, predicates, outputs)?);
+        let (negative, count) =
+            (!count.is_empty(), count.first().cloned().unwrap_or_else(|| self.scratch(&DataType::Int64)));
+        let schema = schema_of(wanted.into_iter().chain([&count]));
+        let scanned = Scanned { source, scan, schema: schema.clone(), negative };
+        table(Arc::new(StreamingTable::try_new(schema, vec![Arc::new(scanned)])?))
+    }
+
+    fn filter(&mut self, input: &Tree, predicates: &[Scalar], needed: &Columns) -> Result<LogicalPlan> {
+        let (rows, rest) = match input {
+            Tree::Get { origin: Origin::Relation(relation), columns } => {
+                let (portable, rest): (Vec<_>, Vec<_>) =
+                    predicates.iter().cloned().partition(|test| !test.is_volatile());
+                (self.scan(relation, columns, &portable, &with_used(needed, &rest))?, rest)
+            }
+            _ => (self.lower(input, &with_used(needed, predicates))?, predicates.to_vec()),
+        };
+        filter(rows, rest)
+    }
+
+    /// DataFusion holds its left input in memory, and ours is the larger, so the sides change places.
+    fn join(&mut self, join: &Join, needed: &Columns) -> Result<LogicalPlan> {
+        let (keys, mut rest) = JoinKey::split(&join.on, &join.left.columns(), &join.right.columns());
+        let nulls_match = keys.iter().any(|key| key.nulls_match);
+        let (mut left_keys, mut right_keys, mut on) = (Vec::new(), Vec::new(), Vec::new());
+        for key in keys {
+            let (left, right) = (self.scratch(&key.left.data_type()), self.scratch(&key.left.data_type()));
+            rest.extend((nulls_match && !key.nulls_match).then(|| build::not(build::is_null(left.scalar()))));
+            on.push((right.expr(), left.expr()));
+            left_keys.push((left, key.left));
+            right_keys.push((right, key.right));
+        }
+        let mut side = |tree: &Tree, keys: Vec<(Column, Scalar)>| {
+            let carried: Columns =
+                with_used(needed, &rest).into_iter().chain(keys.iter().map(|(column, _)| column.clone())).collect();
+            let tree = tree.clone().map(keys);
+            self.lower(&tree, &(&carried & &tree.columns())).map(Arc::new)
+        };
+        let (left, right) = (side(&join.left, left_keys)?, side(&join.right, right_keys)?);
+        let kind = match join.kind {
+            JoinKind::Inner => JoinType::Inner,
+            JoinKind::Left => JoinType::Right,
+            JoinKind::Full => JoinType::Full,
+            JoinKind::Semi => JoinType::RightSemi,
+            JoinKind::Anti => JoinType::RightAnti,
+            JoinKind::Mark(_) => JoinType::RightMark,
+        };
+        let nulls = if nulls_match { NullEquality::NullEqualsNull } else { NullEquality::NullEqualsNothing };
+        let filter = (!rest.is_empty()).then(|| build::and(rest).expr()).transpose()?;
+        let rows =
+            LogicalPlan::Join(logical::Join::try_new(right, left, on, filter, kind, JoinConstraint::On, nulls, false)?);
+        match &join.kind {
+            JoinKind::Mark(mark) => self.name_last(rows, mark),
+            _ => Ok(rows),
+        }
+    }
+
+    /// Makes `column` of the last column of `rows`, which DataFusion has named and typed as it saw fit.
+    fn name_last(&mut self, rows: LogicalPlan, column: &Column) -> Result<LogicalPlan> {
+        let mut exprs = Vec::from_iter(rows.schema().columns().into_iter().map(Expr::Column));
+        let last = exprs.pop().ok_or_else(|| Error::internal("no column to name"))?;
+        exprs.push(Kernel::Cast.udf(&column.data_type).call(vec![last]).alias(column.field_name()));
+        Ok(LogicalPlan::Projection(logical::Projection::try_new(exprs, Arc::new(rows))?))
+    }
+
+    fn reduce(
+        &mut self,
+        input: &Tree,
+        keys: &[(Column, Scalar)],
+        aggregates: &[(Column, Aggregate)],
+        needed: &Columns,
+    ) -> Result<LogicalPlan> {
+        let (mut computed, mut calls) = (keys.to_vec(), Vec::new());
+        let wanted = Vec::from_iter(aggregates.iter().filter(|(column, _)| needed.contains(column)));
+        if keys.is_empty() && wanted.is_empty() {
+            return self.lower(&Tree::unit(), needed);
+        }
+        for (column, aggregate) in &wanted {
+            let mut args = self.arguments(&aggregate.function, &aggregate.args, &mut computed);
+            let directions =
+                if let Aggregator::Other(_, directions) = &aggregate.function { &directions[..] } else { &[] };
+            let order = args
+                .split_off(args.len() - directions.len())
+                .into_iter()
+                .zip(directions)
+                .map(|(key, way)| sort_expr(key, *way));
+            let call = AggregateFunction::new_udf(
+                udaf(&aggregate.function),
+                args,
+                aggregate.distinct,
+                None,
+                order.collect(),
+                None,
+            );
+            calls.push(Expr::AggregateFunction(call).alias(column.field_name()));
+        }
+        let rows = self.lower(input, &with_used(&Columns::new(), computed.iter().map(|(_, scalar)| scalar)))?;
+        let rows = self.keep(rows, &computed.iter().map(|(column, _)| column.clone()).collect(), &computed)?;
+        let groups =
+            logical::Aggregate::try_new(Arc::new(rows), keys.iter().map(|(key, _)| key.expr()).collect(), calls)?;
+        let cast = |(column, _): &&(Column, Aggregate)| {
+            (column.clone(), Kernel::Cast.udf(&column.data_type).call(vec![column.expr()]))
+        };
+        let keys = keys.iter().filter(|(key, _)| needed.contains(key)).map(|(key, _)| (key.clone(), key.expr()));
+        self.project(LogicalPlan::Aggregate(groups), keys.chain(wanted.iter().map(cast)).collect())
+    }
+
+    /// DataFusion's sums wrap, so they are given a type with ten digits to spare, and their result is checked.
+    fn arguments(&mut self, function: &Aggregator, args: &[Scalar], computed: &mut Vec<(Column, Scalar)>) -> Vec<Expr> {
+        let roomy = |arg: &Scalar| match (function, arg.data_type()) {
+            (Aggregator::Sum, DataType::Int16 | DataType::Int32) => DataType::Int64,
+            (Aggregator::Sum, exact @ (DataType::Int64 | DataType::Decimal128(..=28, _))) => {
+                DataType::Decimal128(38, scale_of(&exact))
+            }
+            (Aggregator::Sum, DataType::Decimal128(_, scale)) => DataType::Decimal256(76, scale),
+            (_, data_type) => data_type,
+        };
+        let argument = |arg: &Scalar| match build::cast(arg.clone(), &roomy(arg)) {
+            Scalar::Literal(value) if matches!(function, Aggregator::Other(..)) => lit(value),
+            value => {
+                let column = self.scratch(&value.data_type());
+                computed.push((column.clone(), value));
+                column.expr()
+            }
+        };
+        if args.is_empty() { vec![lit(1_i64)] } else { args.iter().map(argument).collect() }
+    }
+
+    /// Numbers equal rows on each side. What is left of the first are the numbers that the second does not reach.
+    fn except(&mut self, columns: &[Column], first: &Branch, second: &Branch) -> Tree {
+        let copies = Vec::from_iter(columns.iter().map(|column| self.scratch(&column.data_type)));
+        let mut numbered = |branch: &Branch, columns: &[Column]| {
+            let rank = self.scratch(&DataType::Int64);
+            // A union of one hides the branch's other columns, which the other side may have too.
+            let input = Box::new(Tree::Union { columns: columns.to_vec(), branches: vec![branch.clone()] });
+            let top = Top {
+                partition: columns.to_vec(),
+                order: Vec::new(),
+                ranking: Ranking::RowNumber,
+                offset: 0,
+                limit: None,
+                rank: Some(rank.clone()),
+            };
+            (Tree::Top { input, top }, [columns, &[rank]].concat())
+        };
+        let ((left, left_columns), (right, right_columns)) = (numbered(first, columns), numbered(second, &copies));
+        left.join(JoinKind::Anti, right, tree::same(&left_columns, &right_columns))
+    }
+
+    fn top(&mut self, input: &Tree, top: &Top, needed: &Columns) -> Result<LogicalPlan> {
+        let reach = top.limit.map(|limit| limit.saturating_add(top.offset).min(i64::MAX as u64) as i64);
+        if top.partition.is_empty() && top.rank.is_none() && top.ranking == Ranking::RowNumber {
+            let rows =
+                self.lower(input, &needed.iter().chain(top.order.iter().map(|(column, _)| column)).cloned().collect())?;
+            let rows = sort(rows, &top.order, reach.map(|reach| reach as usize));
+            let count = |count: u64| Box::new(lit(count as i64));
+            return Ok(LogicalPlan::Limit(logical::Limit {
+                skip: Some(count(top.offset)),
+                fetch: top.limit.map(count),
+                input: Arc::new(rows),
+            }));
+        }
+        let function = match top.ranking {
+            Ranking::RowNumber => row_number::row_number_udwf(),
+            Ranking::Rank => rank::rank_udwf(),
+            Ranking::DenseRank => rank::dense_rank_udwf(),
+        };
+        let (partition, order, frame) = (top.partition.clone(), top.order.clone(), WindowFrame::new(Some(true)));
+        let window = Window { function: WindowFunction::Other(function), args: Vec::new(), partition, order, frame };
+        let rank = top.rank.clone().unwrap_or_else(|| self.scratch(&DataType::Int64));
+        let bounds = [(logical::Operator::Gt, Some(top.offset as i64)), (logical::Operator::LtEq, reach)];
+        let bounds = bounds
+            .into_iter()
+            .filter_map(|(operator, bound)| Some(build::test(rank.scalar(), operator, build::literal(bound?))));
+        filter(self.window(input, &rank, &window, needed)?, bounds.collect())
+    }
+
+    fn window(&mut self, input: &Tree, column: &Column, window: &Window, needed: &Columns) -> Result<LogicalPlan> {
+        let mut computed = Vec::new();
+        let mut call = match &window.function {
+            WindowFunction::Aggregate(function) => {
+                WindowCall::new(udaf(function), self.arguments(function, &window.args, &mut computed))
+            }
+            WindowFunction::Other(udwf) => {
+                WindowCall::new(udwf.clone(), window.args.iter().map(Scalar::expr).collect::<Result<_>>()?)
+            }
+        };
+        call.params.partition_by = window.partition.iter().map(Column::expr).collect();
+        call.params.order_by = window.order.iter().map(|(key, direction)| sort_expr(key.expr(), *direction)).collect();
+        call.params.window_frame = window.frame.clone();
+        let keys = window
+            .partition
+            .iter()
+            .chain(window.order.iter().map(|(key, _)| key))
+            .chain(computed.iter().map(|(arg, _)| arg));
+        let carried = with_used(&needed.iter().chain(keys).cloned().collect(), &window.args);
+        let rows = self.lower(&input.clone().map(computed), &carried)?;
+        let call = Expr::from(call).alias(self.scratch(&column.data_type).field_name());
+        self.name_last(LogicalPlan::Window(logical::Window::try_new(vec![call], Arc::new(rows))?), column)
+    }
+}
+
+fn table(provider: Arc<dyn TableProvider>) -> Result<LogicalPlan> {
+    Ok(logical::LogicalPlanBuilder::scan("rows", provider_as_source(provider), None)?.build()?)
+}
+
+fn filter(rows: LogicalPlan, predicates: Vec<Scalar>) -> Result<LogicalPlan> {
+    if predicates.is_empty() {
+        return Ok(rows);
+    }
+    Ok(LogicalPlan::Filter(logical::Filter::try_new(build::and(predicates).expr()?, Arc::new(rows))?))
+}
+
+fn sort(rows: LogicalPlan, order: &Order, fetch: Option<usize>) -> LogicalPlan {
+    if order.is_empty() {
+        return rows;
+    }
+    let expr = order.iter().map(|(column, direction)| sort_expr(column.expr(), *direction)).collect();
+    LogicalPlan::Sort(logical::Sort { expr, input: Arc::new(rows), fetch: fetch.filter(|&fetch| fetch > 0) })
+}
+
+fn sort_expr(key: Expr, direction: Direction) -> SortExpr {
+    key.sort(!direction.descending, direction.nulls_first)
+}
+
+fn udaf(function: &Aggregator) -> Arc<AggregateUDF> {
+    match function {
+        Aggregator::Count => count_udaf(),
+        Aggregator::Sum => sum_udaf(),
+        Aggregator::Min => min_max::min_udaf(),
+        Aggregator::Max => min_max::max_udaf(),
+        Aggregator::Other(udaf, _) => udaf.clone(),
+    }
+}

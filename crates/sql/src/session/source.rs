@@ -1,0 +1,73 @@
+//! Feeds a scan's signed batches to DataFusion, which knows only plain rows.
+//!
+//! A row is repeated as often as its count says, a bounded batch at a time, and not at all if that is negative.
+
+use std::fmt;
+use std::sync::Arc;
+
+use arrow::array::{AsArray, Int64Array, RecordBatch, UInt32Array};
+use arrow::compute::kernels::cmp::lt;
+use arrow::compute::{filter_record_batch, take_record_batch};
+use arrow::datatypes::{Int64Type, SchemaRef};
+use datafusion::execution::{SendableRecordBatchStream, TaskContext};
+use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
+use datafusion::physical_plan::streaming::PartitionStream;
+use futures::{StreamExt, TryStreamExt, stream};
+
+use crate::{Result, Scan, Source};
+
+const BATCH_ROWS: usize = 8192;
+
+pub struct Scanned {
+    pub source: Arc<dyn Source>,
+    pub scan: Arc<Scan>,
+    /// The scan's columns, the last of which is the count.
+    pub schema: SchemaRef,
+    /// Gives just the rows whose count is negative, once each.
+    pub negative: bool,
+}
+
+impl fmt::Debug for Scanned {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.scan.relation().name)
+    }
+}
+
+impl PartitionStream for Scanned {
+    fn schema(&self) -> &SchemaRef {
+        &self.schema
+    }
+
+    fn execute(&self, _: Arc<TaskContext>) -> SendableRecordBatchStream {
+        let (schema, negative) = (self.schema.clone(), self.negative);
+        let renamed =
+            move |batch: Result<RecordBatch>| -> Result<_> { Ok(RecordBatch::try_new(schema.clone(), batch?.columns().to_vec())?) };
+        let batches = self.source.scan(self.scan.clone()).map(renamed);
+        let rows = if negative {
+            batches.map(|batch| negative_rows(&batch?)).boxed()
+        } else {
+            batches.map_ok(|batch| stream::iter(repeated(batch))).try_flatten().boxed()
+        };
+        Box::pin(RecordBatchStreamAdapter::new(self.schema.clone(), rows.map_err(Into::into)))
+    }
+}
+
+fn counts(batch: &RecordBatch) -> Int64Array {
+    batch.column(batch.num_columns() - 1).as_primitive::<Int64Type>().clone()
+}
+
+fn negative_rows(batch: &RecordBatch) -> Result<RecordBatch> {
+    Ok(filter_record_batch(batch, &lt(&counts(batch), &Int64Array::new_scalar(0))?)?)
+}
+
+fn repeated(batch: RecordBatch) -> Box<dyn Iterator<Item = Result<RecordBatch>> + Send> {
+    let counts = counts(&batch);
+    if counts.values().iter().all(|&count| count == 1) {
+        return Box::new(std::iter::once(Ok(batch)));
+    }
+    let mut rows = (0..counts.len()).flat_map(move |row| (0..counts.value(row)).map(move |_| row as u32));
+    Box::new(std::iter::from_fn(move || {
+        let rows = UInt32Array::from_iter_values(Vec::from_iter(rows.by_ref().take(BATCH_ROWS)));
+        (!rows.is_empty()).then(|| Ok(take_record_batch(&batch, &rows)?))
+    }))
+}

@@ -1,0 +1,235 @@
+//! Turns any subquery into joins.
+//!
+//! A subquery that refers to the query around it is a function of those columns. It is evaluated for all their
+//! distinct values, the *domain*, at once: each operator in it gets copies of them as further columns, and groups,
+//! ranks and joins by them too. The result is joined back on the copies. Where the subquery just equates each with an
+//! expression of its own, that expression is the copy, and no domain is computed.
+
+use std::collections::BTreeMap;
+
+use arrow::datatypes::DataType;
+use datafusion::logical_expr::Operator;
+
+use super::{Aggregate, Aggregator, Branch, Ids, Join, JoinKind, Tree, definitions, same};
+use crate::kernel::Kernel;
+use crate::scalar::{Column, Columns, Scalar, build};
+
+/// Joins subqueries to the rows that they refer to.
+pub struct Dependent<'a> {
+    pub ids: &'a mut Ids,
+    /// Has the columns that subqueries refer to, with at least the values that the outer rows have.
+    pub source: &'a Tree,
+}
+
+struct Domain {
+    columns: Vec<Column>,
+    /// Whether the subquery may be evaluated for values that no outer row has. Not if that could fail.
+    open: bool,
+}
+
+impl Domain {
+    fn is_used_by(&self, tree: &Tree) -> bool {
+        let free = tree.free_columns();
+        self.columns.iter().any(|column| free.contains(column))
+    }
+
+    fn renaming(&self, copies: &[Column]) -> BTreeMap<Column, Scalar> {
+        definitions(&self.columns, copies).into_iter().collect()
+    }
+}
+
+impl Dependent<'_> {
+    /// Joins `outer` to an `inner` that may refer to it.
+    pub fn join(&mut self, outer: Tree, kind: JoinKind, inner: Tree, mut on: Vec<Scalar>) -> Tree {
+        let mut inner = lift_conditions(inner, &self.source.columns(), &mut on);
+        if let Some(domain) = self.domain(&inner) {
+            let copies;
+            (inner, copies) = self.over(inner, &domain);
+            on.extend(same(&domain.columns, &copies));
+        }
+        outer.join(kind, inner, on)
+    }
+
+    /// Adds `column` to `outer`: the one value of `inner`, or NULL if it has no row.
+    pub fn value(&mut self, outer: Tree, inner: Branch, column: Column) -> Tree {
+        let value = inner.columns[0].scalar();
+        let (mut core, mut maps) = (inner.tree, Vec::new());
+        while let Tree::Map { input, computed } = core {
+            maps.push(computed);
+            core = *input;
+        }
+        let remap = |tree| maps.iter().rev().cloned().fold(tree, Tree::map);
+        match core {
+            // Expressions of aggregates are computed after the join, so that they see a count of 0 for no rows.
+            Tree::Reduce { input, keys, aggregates } if keys.is_empty() => {
+                remap(self.aggregate(outer, *input, aggregates)).map(vec![(column, value)])
+            }
+            Tree::Top { ref top, .. }
+                if top.partition.is_empty()
+                    && top.rank.is_none()
+                    && top.limit == Some(1)
+                    && top.ranking == dataflow::Ranking::RowNumber =>
+            {
+                self.join(outer, JoinKind::Left, remap(core), Vec::new()).map(vec![(column, value)])
+            }
+            _ => {
+                let (count, least) = (self.ids.column("rows", DataType::Int64), self.ids.copy(&column));
+                let only = build::kernel(Kernel::Only, vec![count.scalar(), least.scalar()], value.data_type());
+                let aggregates = vec![
+                    (count, Aggregate::of(Aggregator::Count, Vec::new())),
+                    (least, Aggregate::of(Aggregator::Min, vec![value])),
+                ];
+                self.aggregate(outer, remap(core), aggregates).map(vec![(column, only)])
+            }
+        }
+    }
+
+    /// Adds ungrouped aggregates of `input` to `outer`.
+    fn aggregate(&mut self, outer: Tree, input: Tree, aggregates: Vec<(Column, Aggregate)>) -> Tree {
+        let reduce = input.reduce(Vec::new(), aggregates);
+        match self.domain(&reduce) {
+            Some(domain) => self.aggregate_for(outer, &domain.columns, reduce, &domain),
+            None => outer.join(JoinKind::Inner, reduce, Vec::new()),
+        }
+    }
+
+    /// Adds the columns of an ungrouped `reduce` to `outer`, whose `values` are of the domain.
+    fn aggregate_for(&mut self, outer: Tree, values: &[Column], mut reduce: Tree, domain: &Domain) -> Tree {
+        let mut zeroed = Vec::new();
+        if let Tree::Reduce { aggregates, .. } = &mut reduce {
+            for (column, _) in aggregates.iter_mut().filter(|(_, each)| each.function == Aggregator::Count) {
+                let found = self.ids.copy(column);
+                let count = build::coalesce(found.scalar(), build::literal(0_i64));
+                zeroed.push((std::mem::replace(column, found), count));
+            }
+        }
+        let (groups, copies) = self.over_input(reduce, domain);
+        outer.join(JoinKind::Left, groups, same(values, &copies)).map(zeroed)
+    }
+
+    fn domain(&self, inner: &Tree) -> Option<Domain> {
+        let columns = Vec::from_iter(&inner.free_columns() & &self.source.columns());
+        (!columns.is_empty()).then(|| Domain { columns, open: !inner.all_scalars().any(Scalar::can_fail) })
+    }
+
+    /// The domain's distinct values, under new columns.
+    fn values(&mut self, domain: &Domain) -> (Tree, Vec<Column>) {
+        let copies = self.copies(&domain.columns);
+        (self.source.clone().reduce(definitions(&copies, &domain.columns), Vec::new()), copies)
+    }
+
+    fn copies(&mut self, columns: &[Column]) -> Vec<Column> {
+        columns.iter().map(|column| self.ids.copy(column)).collect()
+    }
+
+    /// The rows of `tree` for each value of the domain, and the columns that hold that value.
+    fn over(&mut self, tree: Tree, domain: &Domain) -> (Tree, Vec<Column>) {
+        if !domain.is_used_by(&tree) {
+            let (values, copies) = self.values(domain);
+            return (tree.join(JoinKind::Inner, values, Vec::new()), copies);
+        }
+        match tree {
+            Tree::Filter { ref input, ref predicates } if let Some(equals) = equated(input, predicates, domain) => {
+                let copies = self.copies(&domain.columns);
+                let defined: BTreeMap<_, _> = domain.columns.iter().cloned().zip(equals.iter().cloned()).collect();
+                let settle = |predicate: &Scalar| {
+                    let settled = predicate.substitute(&defined);
+                    match settled.comparisons().first() {
+                        Some(&(a, Operator::Eq, b)) if a == b => build::not(build::is_null(a.clone())),
+                        _ => settled.clone(),
+                    }
+                };
+                let filtered = input.as_ref().clone().filter(predicates.iter().map(settle).collect());
+                (filtered.map(copies.iter().cloned().zip(equals).collect()), copies)
+            }
+            Tree::Reduce { ref keys, .. } if keys.is_empty() => {
+                let (values, copies) = self.values(domain);
+                (self.aggregate_for(values, &copies, tree, domain), copies)
+            }
+            Tree::Join(join) => self.over_join(*join, domain),
+            Tree::Union { .. } | Tree::Except { .. } => self.over_branches(tree, domain),
+            _ => self.over_input(tree, domain),
+        }
+    }
+
+    /// [`Self::over`] for an operator with one input.
+    fn over_input(&mut self, mut tree: Tree, domain: &Domain) -> (Tree, Vec<Column>) {
+        let mut copies = Vec::new();
+        for input in tree.inputs_mut() {
+            (*input, copies) = self.over(std::mem::replace(input, Tree::unit()), domain);
+        }
+        let renaming = domain.renaming(&copies);
+        tree.scalars_mut().into_iter().for_each(|scalar| *scalar = scalar.substitute(&renaming));
+        match &mut tree {
+            Tree::Reduce { keys, .. } => keys.extend(definitions(&copies, &copies)),
+            Tree::Top { top, .. } => top.partition.extend(copies.iter().cloned()),
+            Tree::Window { window, .. } => window.partition.extend(copies.iter().cloned()),
+            _ => {}
+        }
+        (tree, copies)
+    }
+
+    fn over_branches(&mut self, mut tree: Tree, domain: &Domain) -> (Tree, Vec<Column>) {
+        let copies = self.copies(&domain.columns);
+        if let Tree::Union { columns, branches } | Tree::Except { columns, branches } = &mut tree {
+            columns.extend(copies.iter().cloned());
+            for branch in branches {
+                let own;
+                (branch.tree, own) = self.over(std::mem::replace(&mut branch.tree, Tree::unit()), domain);
+                branch.columns.extend(own);
+            }
+        }
+        (tree, copies)
+    }
+
+    fn over_join(&mut self, Join { kind, left, right, on }: Join, domain: &Domain) -> (Tree, Vec<Column>) {
+        let renamed = |copies: &[Column]| -> Vec<Scalar> {
+            let renaming = domain.renaming(copies);
+            on.iter().map(|condition| condition.substitute(&renaming)).collect()
+        };
+        if kind != JoinKind::Full && !domain.is_used_by(&right) {
+            let (left, copies) = self.over(left, domain);
+            return (left.join(kind, right, renamed(&copies)), copies);
+        }
+        let ((left, left_copies), (right, right_copies)) = (self.over(left, domain), self.over(right, domain));
+        let on = [renamed(&left_copies), same(&left_copies, &right_copies)].concat();
+        if kind != JoinKind::Full {
+            return (left.join(kind, right, on), left_copies);
+        }
+        let copies = self.copies(&domain.columns);
+        let either = left_copies.iter().zip(&right_copies).map(|(a, b)| build::coalesce(a.scalar(), b.scalar()));
+        (left.join(kind, right, on).map(copies.iter().cloned().zip(either).collect()), copies)
+    }
+}
+
+/// For each column of an open domain, an expression of `input` that `predicates` say it equals.
+fn equated(input: &Tree, predicates: &[Scalar], domain: &Domain) -> Option<Vec<Scalar>> {
+    if !domain.open || domain.is_used_by(input) {
+        return None;
+    }
+    let columns = input.columns();
+    let equal_to = |column: &Column| {
+        let mut comparisons = predicates.iter().flat_map(Scalar::comparisons);
+        let found = comparisons.find(|&(outer, operator, inner)| {
+            operator == Operator::Eq && outer.as_column() == Some(column) && inner.uses_only(&columns)
+        });
+        found.map(|(_, _, inner)| inner.clone())
+    };
+    domain.columns.iter().map(equal_to).collect()
+}
+
+/// Moves the conditions at the top of `inner` that refer to `outer` into `on`.
+fn lift_conditions(inner: Tree, outer: &Columns, on: &mut Vec<Scalar>) -> Tree {
+    match inner {
+        Tree::Filter { input, predicates } => {
+            let (lifted, kept) = predicates.into_iter().partition::<Vec<_>, _>(|predicate| predicate.uses_any(outer));
+            let input = lift_conditions(*input, outer, on);
+            on.extend(lifted);
+            input.filter(kept)
+        }
+        Tree::Map { input, computed } if !computed.iter().any(|(_, scalar)| scalar.can_fail()) => {
+            lift_conditions(*input, outer, on).map(computed)
+        }
+        other => other,
+    }
+}

@@ -1,0 +1,111 @@
+//! Orders the inputs of an inner join, from declared keys and filters alone.
+//!
+//! There are no statistics: a view's plan must be the same on every node, for as long as the view lives. A join on
+//! one side's key has about as many rows as its other side, and a table that others refer to is taken to be smaller
+//! than they are. Such joins go first, the smallest first. Others follow the order of the statement, and a cross
+//! product comes only when no equality is left.
+
+use super::pushdown::{push, take_within};
+use super::{JoinKey, JoinKind, Origin, Tree};
+use crate::scalar::{Column, Columns, Scalar};
+
+/// How many rows a table is taken to have for each row of one that it refers to.
+const FAN_OUT: f64 = 8.0;
+/// The share of rows that a filter is taken to keep.
+const SELECTIVITY: f64 = 0.25;
+
+struct Part {
+    tree: Tree,
+    columns: Columns,
+    /// Columns that tell its rows apart, or nearly.
+    key: Option<Vec<Column>>,
+    rows: f64,
+    /// The share of its rows that filters keep.
+    kept: f64,
+}
+
+pub(super) fn order(inputs: Vec<Tree>, mut predicates: Vec<Scalar>) -> Tree {
+    let mut parts: Vec<_> = inputs.into_iter().map(|input| Part::new(input, &mut predicates)).collect();
+    guess_sizes(&mut parts, &predicates);
+    while let Some((first, second)) = next_pair(&parts, &predicates) {
+        let (right, left) = (parts.remove(second), parts.remove(first));
+        parts.insert(first, left.join(right, &mut predicates));
+    }
+    parts.pop().map_or_else(Tree::unit, |whole| whole.tree).filter(predicates)
+}
+
+fn guess_sizes(parts: &mut [Part], predicates: &[Scalar]) {
+    let refers = |from: &Part, to: &Part| to.is_met_on_key(from, predicates) && !from.is_met_on_key(to, predicates);
+    let references: Vec<_> = pairs(parts.len()).flat_map(|(a, b)| [(a, b), (b, a)]).collect();
+    let references: Vec<_> = references.into_iter().filter(|&(from, to)| refers(&parts[from], &parts[to])).collect();
+    for _ in 0..parts.len() {
+        for &(from, to) in &references {
+            parts[from].rows = parts[from].rows.max(parts[to].rows * FAN_OUT);
+        }
+    }
+}
+
+fn pairs(count: usize) -> impl Iterator<Item = (usize, usize)> {
+    (0..count).flat_map(move |first| (first + 1..count).map(move |second| (first, second)))
+}
+
+fn next_pair(parts: &[Part], predicates: &[Scalar]) -> Option<(usize, usize)> {
+    let cost = |(first, second): (usize, usize)| {
+        let (a, b) = (&parts[first], &parts[second]);
+        let both = &a.columns | &b.columns;
+        let relates = |p: &Scalar| p.uses_only(&both) && p.uses_any(&a.columns) && p.uses_any(&b.columns);
+        match (a.is_met_on_key(b, predicates), b.is_met_on_key(a, predicates)) {
+            (_, true) => (0, a.rows * a.kept * b.kept),
+            (true, _) => (0, b.rows * a.kept * b.kept),
+            _ if !JoinKey::split(predicates, &a.columns, &b.columns).0.is_empty() => (1, 0.0),
+            _ if predicates.iter().any(relates) => (2, 0.0),
+            _ => (3, 0.0),
+        }
+    };
+    let costs = pairs(parts.len()).map(|pair| (cost(pair), pair));
+    costs.min_by(|(a, _), (b, _)| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1))).map(|(_, pair)| pair)
+}
+
+impl Part {
+    fn new(input: Tree, predicates: &mut Vec<Scalar>) -> Self {
+        let columns = input.columns();
+        let own = take_within(predicates, &columns);
+        let kept = if own.is_empty() { 1.0 } else { SELECTIVITY };
+        let tree = push(input, own);
+        Self { key: key_of(&tree), tree, columns, rows: 1.0, kept }
+    }
+
+    /// Whether `predicates` equate all of this part's key with expressions of `other`.
+    fn is_met_on_key(&self, other: &Self, predicates: &[Scalar]) -> bool {
+        let (keys, _) = JoinKey::split(predicates, &self.columns, &other.columns);
+        let equated: Columns = keys.iter().flat_map(|key| key.left.columns()).collect();
+        !keys.is_empty() && self.key.as_ref().is_some_and(|key| key.iter().all(|column| equated.contains(column)))
+    }
+
+    /// The side that is likely to be smaller goes on the right, which a one-off query holds in memory.
+    fn join(self, other: Self, predicates: &mut Vec<Scalar>) -> Self {
+        if self.rows * self.kept < other.rows * other.kept {
+            return other.join(self, predicates);
+        }
+        let key = match (self.is_met_on_key(&other, predicates), other.is_met_on_key(&self, predicates)) {
+            (_, true) => self.key,
+            (true, _) => other.key,
+            _ => None,
+        };
+        let columns = &self.columns | &other.columns;
+        let tree = self.tree.join(JoinKind::Inner, other.tree, take_within(predicates, &columns));
+        Self { tree, columns, key, rows: self.rows.max(other.rows), kept: self.kept * other.kept }
+    }
+}
+
+fn key_of(tree: &Tree) -> Option<Vec<Column>> {
+    match tree {
+        Tree::Get { origin: Origin::Relation(relation), columns } => {
+            Some(relation.layout.as_ref()?.key.iter().map(|&position| columns[position].clone()).collect())
+        }
+        Tree::Reduce { keys, .. } => Some(keys.iter().map(|(column, _)| column.clone()).collect()),
+        Tree::Map { input, .. } | Tree::Filter { input, .. } | Tree::Top { input, .. } => key_of(input),
+        Tree::Join(join) if !join.kind.keeps_right() => key_of(&join.left),
+        _ => None,
+    }
+}
