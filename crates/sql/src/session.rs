@@ -28,10 +28,8 @@ use crate::kernel::convert;
 use crate::scalar::{Scalar, build};
 
 use crate::tree::{Origin, Tree};
-use crate::{Catalog, Error, Moment, Relation, Result, Scan, Source, SqlState, Statement, Verb,  types};
+use crate::{Catalog, Error, Moment, Relation, Result, Scan, Source, SqlState, Statement, Verb, types};
 use execute::Executor;
-
-
 
 pub type RowStream = BoxStream<'static, Result<RecordBatch>>;
 
@@ -69,14 +67,13 @@ impl Session {
         let no_disk = DiskManagerBuilder::default().with_mode(DiskManagerMode::Disabled);
         let runtime = RuntimeEnvBuilder::new().with_memory_pool(memory).with_disk_manager_builder(no_disk).build_arc();
         // Scans are spread over the cluster. What is left of a query takes one thread, and leaves the rest to others.
-        let mut config =
-            SessionConfig::new().with_target_partitions(1);
+        let mut config = SessionConfig::new().with_target_partitions(1);
         let options = config.options_mut();
         options.execution.skip_physical_aggregate_schema_check = true;
         options.execution.sort_spill_reservation_bytes = 0;
         options.optimizer.enable_dynamic_filter_pushdown = false;
         let state = SessionStateBuilder::new_with_default_features().with_config(config);
-Self { state: Arc::new(state.with_runtime_env(runtime.expect("with no disk, nothing can fail")).build()) }
+        Self { state: Arc::new(state.with_runtime_env(runtime.expect("with no disk, nothing can fail")).build()) }
     }
 
     /// Prepares a query, a write or a subscription. `declared` holds the types that the client gave its parameters.
@@ -113,7 +110,6 @@ Self { state: Arc::new(state.with_runtime_env(runtime.expect("with no disk, noth
             target,
         })
     }
-
 }
 
 fn parameter_type(declared: &DataType) -> DataType {
@@ -235,7 +231,7 @@ impl Prepared {
         };
         let bound = self.with_values(None, parameters)?;
         if bound.tree.all_scalars().any(Scalar::is_volatile) {
-return Err(refusal("random()"));
+            return Err(refusal("random()"));
         }
         let mut outputs = Vec::from_iter(bound.outputs.iter().map(|(name, column)| (name.clone(), column.scalar())));
         let (mut tree, mut filters) = (&bound.tree, &[][..]);

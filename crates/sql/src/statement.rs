@@ -2,8 +2,8 @@
 //!
 //! Parsing needs no catalog. It sorts statements by who runs them, and refuses any that would touch the server's files.
 
-mod user;
 mod shape;
+mod user;
 
 use datafusion::common::ScalarValue;
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;

@@ -414,11 +414,6 @@ impl JoinKey {
         }
         (keys, rest)
     }
-
-    pub fn condition(&self) -> Scalar {
-        let operator = if self.nulls_match { Operator::IsNotDistinctFrom } else { Operator::Eq };
-        build::test(self.left.clone(), operator, self.right.clone())
-    }
 }
 
 impl Aggregate {

@@ -63,7 +63,7 @@ async fn send_rows(gateway: &Gateway, text: &str, as_of: Option<Time>, sender: m
         (ticket, query) => ticket.or(query),
     };
     let reading = gateway.node.read(as_of).await?;
-    let prepared = gateway.session.prepare(reading.catalog(), &Statement::Query(query), &[]).await?;
+    let prepared = gateway.session.prepare(reading.catalog(), &Statement::Query(query), &[])?;
     let metadata = [("time".to_owned(), reading.time().0.to_string())].into();
     let mut rows = prepared.query(Some(reading), &[]).await?;
 
@@ -86,7 +86,7 @@ fn subscription(
     async_stream::try_stream! {
         let statement = Statement::Subscribe(sql::Subscribe { query: only_select(&text)?.query, after: None });
         let catalog = gateway.node.catalog().await?;
-        let scan = Arc::new(gateway.session.prepare(&catalog, &statement, &[]).await?.subscription(&[])?);
+        let scan = Arc::new(gateway.session.prepare(&catalog, &statement, &[])?.subscription(&[])?);
         let (mut encoder, schema) = Encoder::new(&scan.schema());
         let mut changes = gateway.node.subscribe(scan, start).await?;
         yield schema;

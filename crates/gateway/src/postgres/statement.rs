@@ -43,7 +43,7 @@ impl Parsed {
         if let Some((_, plan)) = self.plan.lock().as_ref().filter(|(planned, _)| Arc::ptr_eq(planned, catalog)) {
             return Ok(plan.clone());
         }
-        let plan = Arc::new(session.prepare(catalog, subject, &self.declared).await?);
+        let plan = Arc::new(session.prepare(catalog, subject, &self.declared)?);
         *self.plan.lock() = Some((catalog.clone(), plan.clone()));
         Ok(plan)
     }

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use datafusion::execution::SessionStateBuilder;
 use dataflow::{ArrangementId, Origin, Reducer};
+use datafusion::execution::SessionStateBuilder;
 
 use super::{Catalog, Kind, Relation};
 use crate::bind::{Binder, Bound};

@@ -40,8 +40,9 @@ impl PartitionStream for Scanned {
 
     fn execute(&self, _: Arc<TaskContext>) -> SendableRecordBatchStream {
         let (schema, negative) = (self.schema.clone(), self.negative);
-        let renamed =
-            move |batch: Result<RecordBatch>| -> Result<_> { Ok(RecordBatch::try_new(schema.clone(), batch?.columns().to_vec())?) };
+        let renamed = move |batch: Result<RecordBatch>| -> Result<_> {
+            Ok(RecordBatch::try_new(schema.clone(), batch?.columns().to_vec())?)
+        };
         let batches = self.source.scan(self.scan.clone()).map(renamed);
         let rows = if negative {
             batches.map(|batch| negative_rows(&batch?)).boxed()
