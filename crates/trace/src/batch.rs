@@ -151,8 +151,8 @@ impl Batch {
                     counts.push(count as i64);
                 }
             }
-            let (order, key) = (Vec::from_iter(0..counts.len() as u32), Vec::from_iter(0..self.schema.key().len()));
-            let keys = convert::export(&self.schema, &scratch.window.rows, &order, Some(&key))?;
+            let key = Vec::from_iter(0..self.schema.key().len());
+            let keys = convert::export(&self.schema, &scratch.window.rows, None, Some(&key))?;
             Ok(Updates::new(keys.columns, self.max_time(), counts))
         })
     }

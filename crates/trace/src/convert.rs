@@ -4,7 +4,7 @@
 //! into signed 64-bit digits, so that small ones of either sign leave the upper lanes constant. A string is two words
 //! with its first sixteen bytes, their number, and a tail, so that short strings are handled as numbers are.
 
-use crate::rows::{Rows, gather};
+use crate::rows::{Rows, gather, tail_bytes};
 use crate::{Column, Error, Result, Schema, Times, Updates, hash};
 use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, GenericByteArray, PrimitiveArray};
 use arrow::buffer::{BooleanBuffer, NullBuffer, OffsetBuffer, ScalarBuffer};
@@ -218,8 +218,13 @@ fn import_values(array: &dyn Array, mut out: Writer) {
     }
 }
 
-/// The rows at `order` as updates, with `columns` or all of them.
-pub(crate) fn export(schema: &Schema, rows: &Rows, order: &[u32], columns: Option<&[usize]>) -> Result<Updates> {
+/// The rows at `order`, or all as they are, as updates, with `columns` or all of them.
+pub(crate) fn export(
+    schema: &Schema,
+    rows: &Rows,
+    order: Option<&[u32]>,
+    columns: Option<&[usize]>,
+) -> Result<Updates> {
     let column = |index: usize| export_column(schema, rows, order, index);
     let columns = match columns {
         Some(columns) => columns.iter().copied().map(column).collect::<Result<_>>()?,
@@ -236,20 +241,24 @@ pub(crate) fn export(schema: &Schema, rows: &Rows, order: &[u32], columns: Optio
 /// Some rows of one column's lanes.
 struct Reader<'a> {
     rows: &'a Rows,
-    order: &'a [u32],
+    order: Option<&'a [u32]>,
     first: usize,
     nulls: Option<NullBuffer>,
 }
 
 impl Reader<'_> {
-    fn words(&self, lane: usize) -> impl Iterator<Item = u64> {
-        let words = self.rows.lane(self.first + lane);
-        self.order.iter().map(move |&row| words[row as usize])
+    fn len(&self) -> usize {
+        self.order.map_or(self.rows.len(), <[u32]>::len)
+    }
+
+    #[inline]
+    fn row(&self, at: usize) -> usize {
+        self.order.map_or(at, |order| order[at] as usize)
     }
 
     fn bits(&self, set_if_zero: bool) -> BooleanBuffer {
         let words = self.rows.lane(self.first);
-        BooleanBuffer::collect_bool(self.order.len(), |i| (words[self.order[i] as usize] == 0) == set_if_zero)
+        BooleanBuffer::collect_bool(self.len(), |at| (words[self.row(at)] == 0) == set_if_zero)
     }
 
     fn primitive<T: ArrowPrimitiveType, const LANES: usize>(
@@ -265,36 +274,48 @@ impl Reader<'_> {
         first: usize,
         value: impl Fn([u64; LANES]) -> T,
     ) -> ScalarBuffer<T> {
-        let lanes: [&[u64]; LANES] = std::array::from_fn(|lane| self.rows.lane(self.first + first + lane));
-        let mut values = vec![T::default(); self.order.len()];
-        gather(self.order, &mut values, |row| value(std::array::from_fn(|lane| lanes[lane][row])));
+        let len = self.rows.len();
+        let lanes: [&[u64]; LANES] = std::array::from_fn(|lane| &self.rows.lane(self.first + first + lane)[..len]);
+        let value = |row: usize| value(std::array::from_fn(|lane| lanes[lane][row]));
+        let Some(order) = self.order else { return Vec::from_iter((0..len).map(value)).into() };
+        let mut values = vec![T::default(); order.len()];
+        gather(order, &mut values, value);
         values.into()
     }
 
     fn bytes<T: ByteArrayType<Offset = i32>>(self) -> Result<ArrayRef> {
-        let mut data = Vec::with_capacity((self.order.len() + 1) * INLINE_BYTES);
-        let mut ends = Vec::with_capacity(self.order.len() + 1);
-        ends.push(0);
-        for ((first, second), (len, tail)) in self.words(0).zip(self.words(1)).zip(self.words(2).zip(self.words(3))) {
-            let inline_end = data.len() + len.min(INLINE_BYTES as u64) as usize;
-            data.extend_from_slice([first.to_be_bytes(), second.to_be_bytes()].as_flattened());
-            data.truncate(inline_end);
-            if tail != 0 {
-                data.extend_from_slice(self.rows.tail(tail));
-            }
-            ends.push(i32::try_from(data.len()).map_err(|_| Error::Damaged("its strings are too long"))?);
+        let [first, second, lens, tails] = std::array::from_fn(|lane| self.rows.lane(self.first + lane));
+        let all_tails = if self.rows.has_tails() { 0..self.len() } else { 0..0 };
+        let room = self.len() * INLINE_BYTES + all_tails.map(|at| tail_bytes(tails[self.row(at)])).sum::<usize>();
+        if i32::try_from(room).is_err() {
+            return Err(Error::Damaged("its strings are too long"));
         }
+        let (mut data, mut ends, mut end) = (vec![0; room], vec![0; self.len() + 1], 0);
+        for (at, stored_end) in ends[1..].iter_mut().enumerate() {
+            let row = self.row(at);
+            data[end..end + INLINE_BYTES]
+                .copy_from_slice([first[row].to_be_bytes(), second[row].to_be_bytes()].as_flattened());
+            end += lens[row].min(INLINE_BYTES as u64) as usize;
+            if tails[row] != 0 {
+                let tail = self.rows.tail(tails[row]);
+                data[end..end + tail.len()].copy_from_slice(tail);
+                end += tail.len();
+            }
+            *stored_end = end as i32;
+        }
+        data.truncate(end);
         let array = GenericByteArray::<T>::try_new(OffsetBuffer::new(ends.into()), data.into(), self.nulls);
         Ok(Arc::new(array.map_err(|_| Error::Damaged("its text is not UTF-8"))?))
     }
 }
 
-fn export_column(schema: &Schema, rows: &Rows, order: &[u32], index: usize) -> Result<ArrayRef> {
+fn export_column(schema: &Schema, rows: &Rows, order: Option<&[u32]>, index: usize) -> Result<ArrayRef> {
     let Column { data_type, nullable } =
         schema.columns().get(index).ok_or_else(|| Error::Mismatch(format!("there is no column {index}")))?;
     let mut from = Reader { rows, order, first: schema.column_lanes(index).start, nulls: None };
     if *nullable {
-        from.nulls = Some(NullBuffer::new(from.bits(true))).filter(|nulls| nulls.null_count() > 0);
+        let has_nulls = rows.constant(from.first) != Some(0);
+        from.nulls = has_nulls.then(|| NullBuffer::new(from.bits(true))).filter(|nulls| nulls.null_count() > 0);
         from.first += 1;
     }
     Ok(match data_type {

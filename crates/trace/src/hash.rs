@@ -55,11 +55,15 @@ pub(crate) trait Row: Copy {
 
     #[inline(always)]
     fn hash(&self, schema: &Schema, lanes: Range<usize>) -> u64 {
-        finish(lanes.fold(SEED, |state, lane| match schema.lanes()[lane] {
-            Lane::Null => step_null(state, self.word(lane)),
-            Lane::Word => step(state, self.word(lane)),
-            Lane::Tail => step_tail(state, self.tail(lane)),
-        }))
+        let mut state = SEED;
+        for lane in lanes {
+            state = match schema.lanes()[lane] {
+                Lane::Null => step_null(state, self.word(lane)),
+                Lane::Word => step(state, self.word(lane)),
+                Lane::Tail => step_tail(state, self.tail(lane)),
+            };
+        }
+        finish(state)
     }
 
     #[inline(always)]

@@ -50,8 +50,10 @@ impl Packing {
         if self.bits == 0 {
             return self.base;
         }
-        let (low, high, skip) = self.locate(packed.as_chunks().0, index / GROUP);
-        self.word(stream(low, index % GROUP), stream(high, index % GROUP), skip)
+        let (blocks, first_bit) = (packed.as_chunks().0, index / GROUP * usize::from(self.bits));
+        let low = stream(&blocks[first_bit / 64], index % GROUP);
+        let high = stream(&blocks[(first_bit + usize::from(self.bits) - 1) / 64], index % GROUP);
+        self.word(((u128::from(high) << 64 | u128::from(low)) >> (first_bit % 64)) as u64)
     }
 
     /// Writes the words in `range` to the start of `out`, which needs room for [`GROUP`] more.
@@ -63,28 +65,66 @@ impl Packing {
         }
     }
 
+    /// Asks for the start of the words from `index` on, so that several lanes' first misses overlap.
+    #[inline]
+    pub fn prefetch(self, packed: &[u8], index: usize) {
+        let first = packed.as_ptr().wrapping_add(index / GROUP * usize::from(self.bits) / 64 * BLOCK_BYTES);
+        [0, 1].into_iter().for_each(|block| prefetch(first.wrapping_add(block * BLOCK_BYTES)));
+    }
+
     #[inline(always)]
-    fn group(self, blocks: &[Block], group: usize) -> [u64; GROUP] {
-        let (low, high, skip) = self.locate(blocks, group);
-        let mut words = [0; GROUP];
-        for (i, word) in words.iter_mut().enumerate() {
-            *word = self.word(stream(low, i), stream(high, i), skip);
+    fn word(self, stored: u64) -> u64 {
+        ((stored & u64::MAX >> (64 - self.bits)) << self.shift).wrapping_add(self.base)
+    }
+}
+
+/// Reads a lane's groups one after another.
+struct Groups<'a> {
+    packing: Packing,
+    blocks: std::slice::Iter<'a, Block>,
+    /// What is left of each stream in the last block, and how many bits that is: fewer than 64.
+    left: [u64; GROUP],
+    left_bits: u32,
+    /// How far ahead to prefetch.
+    ahead_bytes: usize,
+}
+
+impl<'a> Groups<'a> {
+    #[inline(always)]
+    fn from(packing: Packing, blocks: &'a [Block], group: usize, ahead_bytes: usize) -> Self {
+        let first_bit = group * usize::from(packing.bits);
+        let (mut left, skipped) = ([0; GROUP], first_bit as u32 % 64);
+        if skipped > 0 {
+            for (i, left) in left.iter_mut().enumerate() {
+                *left = stream(&blocks[first_bit / 64], i) >> skipped;
+            }
         }
+        Self {
+            packing,
+            blocks: blocks[first_bit.div_ceil(64)..].iter(),
+            left,
+            left_bits: (64 - skipped) % 64,
+            ahead_bytes,
+        }
+    }
+
+    #[inline(always)]
+    fn next(&mut self) -> [u64; GROUP] {
+        let (bits, mut words) = (u32::from(self.packing.bits), self.left);
+        if self.left_bits >= bits {
+            self.left.iter_mut().for_each(|left| *left >>= bits);
+            self.left_bits -= bits;
+        } else {
+            let block = self.blocks.next().expect("the lane has all its blocks");
+            prefetch(block.as_ptr().wrapping_add(self.ahead_bytes));
+            for (i, (word, left)) in words.iter_mut().zip(&mut self.left).enumerate() {
+                *word |= stream(block, i) << self.left_bits;
+                *left = stream(block, i) >> 1 >> (bits - self.left_bits - 1);
+            }
+            self.left_bits += 64 - bits;
+        }
+        words.iter_mut().for_each(|word| *word = self.packing.word(*word));
         words
-    }
-
-    /// The two blocks that hold a group's bits, and how many bits of the first precede them.
-    #[inline(always)]
-    fn locate(self, blocks: &[Block], group: usize) -> (&Block, &Block, usize) {
-        let first_bit = group * usize::from(self.bits);
-        let last_bit = first_bit + usize::from(self.bits) - 1;
-        (&blocks[first_bit / 64], &blocks[last_bit / 64], first_bit % 64)
-    }
-
-    #[inline(always)]
-    fn word(self, low: u64, high: u64, skip: usize) -> u64 {
-        let stored = (low >> skip | high << 1 << (63 - skip)) & u64::MAX >> (64 - self.bits);
-        (stored << self.shift).wrapping_add(self.base)
     }
 }
 
@@ -133,25 +173,24 @@ vectorised! {
 
     fn unpack(packing: Packing, blocks: &[Block], range: Range<usize>, out: &mut [u64]) {
         let (first, unwanted) = (range.start / GROUP, range.start % GROUP);
-        let mut head = [0; 2 * GROUP];
-        head[..GROUP].copy_from_slice(&packing.group(blocks, first));
-        out[..GROUP].copy_from_slice(&head[unwanted..][..GROUP]);
         // Readers go on to the next range of the same length, and its blocks are in too many places to be guessed.
-        let ahead = (range.len() * usize::from(packing.bits)).div_ceil(64 * GROUP);
-        let out = &mut out[GROUP - unwanted..].as_chunks_mut::<GROUP>().0[..range.end.div_ceil(GROUP) - first - 1];
-        for (words, group) in out.iter_mut().zip(first + 1..) {
-            prefetch(blocks.as_ptr().wrapping_add(group * usize::from(packing.bits) / 64 + ahead));
-            *words = packing.group(blocks, group);
+        let ahead_bytes = (range.len() * usize::from(packing.bits) / 8).clamp(4 * BLOCK_BYTES, 16 * BLOCK_BYTES);
+        let mut groups = Groups::from(packing, blocks, first, ahead_bytes);
+        let mut head = [0; 2 * GROUP];
+        head[..GROUP].copy_from_slice(&groups.next());
+        out[..GROUP].copy_from_slice(&head[unwanted..][..GROUP]);
+        for words in &mut out[GROUP - unwanted..].as_chunks_mut().0[..range.end.div_ceil(GROUP) - first - 1] {
+            *words = groups.next();
         }
     }
 }
 
 #[inline(always)]
-fn prefetch(_block: *const Block) {
+fn prefetch(_address: *const u8) {
     #[cfg(target_arch = "x86_64")]
     // SAFETY: every x86-64 processor has this instruction, which reads nothing and takes any address.
     unsafe {
-        std::arch::x86_64::_mm_prefetch(_block.cast(), std::arch::x86_64::_MM_HINT_T1);
+        std::arch::x86_64::_mm_prefetch(_address.cast(), std::arch::x86_64::_MM_HINT_T1);
     }
 }
 

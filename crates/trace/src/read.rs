@@ -60,8 +60,13 @@ impl Read {
         self.after < Some(max) && min <= self.through
     }
 
+    /// Whether every time from `min` to `max` is asked for.
+    pub(crate) fn covers(&self, min: Time, max: Time) -> bool {
+        self.after < Some(min) && max <= self.through
+    }
+
     /// Whether all of `chunk`'s updates are asked for, at the times that they have.
     pub(crate) fn keeps(&self, chunk: &Chunk) -> bool {
-        self.after < Some(chunk.min_time()) && self.floor <= chunk.min_time() && chunk.max_time() <= self.through
+        self.covers(chunk.min_time(), chunk.max_time()) && self.floor <= chunk.min_time()
     }
 }

@@ -18,11 +18,19 @@ pub(crate) struct Tally {
     pub bytes: usize,
     pub negatives: usize,
     pub repeats: usize,
+    /// Chunks that may hold a count that overflows.
+    pub overflowing: usize,
 }
 
 impl Tally {
     fn of(chunk: &Chunk) -> Self {
-        Self { updates: chunk.len(), bytes: chunk.size_bytes(), negatives: chunk.negatives(), repeats: chunk.repeats() }
+        Self {
+            updates: chunk.len(),
+            bytes: chunk.size_bytes(),
+            negatives: chunk.negatives(),
+            repeats: chunk.repeats(),
+            overflowing: chunk.may_overflow().into(),
+        }
     }
 
     fn combine(self, other: Self, with: impl Fn(usize, usize) -> usize) -> Self {
@@ -31,6 +39,7 @@ impl Tally {
             bytes: with(self.bytes, other.bytes),
             negatives: with(self.negatives, other.negatives),
             repeats: with(self.repeats, other.repeats),
+            overflowing: with(self.overflowing, other.overflowing),
         }
     }
 }

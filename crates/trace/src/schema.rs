@@ -127,26 +127,32 @@ impl Schema {
         self.0.has_piece
     }
 
+    #[inline]
     pub(crate) fn lanes(&self) -> &[Lane] {
         &self.0.lanes
     }
 
+    #[inline]
     pub(crate) fn column_lanes(&self, column: usize) -> Range<usize> {
         self.0.first_lanes[column]..self.0.first_lanes[column + 1]
     }
 
+    #[inline]
     pub(crate) fn key_lanes(&self) -> Range<usize> {
         0..self.0.first_lanes[self.0.key_columns]
     }
 
+    #[inline]
     pub(crate) fn value_lanes(&self) -> Range<usize> {
         self.key_lanes().end..self.time_lane()
     }
 
+    #[inline]
     pub(crate) fn time_lane(&self) -> usize {
         self.0.lanes.len() - 2
     }
 
+    #[inline]
     pub(crate) fn diff_lane(&self) -> usize {
         self.0.lanes.len() - 1
     }

@@ -4,7 +4,6 @@
 //! of it as they pass, so a long read should drop the snapshot once it has its cursor.
 
 use crate::run::Run;
-use crate::scratch::Scratch;
 use crate::sweep::Sweep;
 use crate::{Batch, Chunk, Fuel, PlaceRange, Probe, Read, Result, Schema, Time, Updates};
 use arrow::array::ArrayRef;
@@ -112,12 +111,7 @@ impl Iterator for Cursor {
     type Item = Result<Updates>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        self.advance(|sweep, schema, read| {
-            Scratch::with(schema, |Scratch { window, .. }| {
-                sweep.fill(schema, read, window);
-                window.export(schema, read.columns.as_deref())
-            })
-        })
+        self.advance(Sweep::export)
     }
 }
 

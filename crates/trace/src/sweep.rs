@@ -9,7 +9,7 @@ use crate::hash::Row;
 use crate::run::Run;
 use crate::scratch::Scratch;
 use crate::window::Window;
-use crate::{Chunk, Fuel, PlaceRange, Read, Schema};
+use crate::{Chunk, Fuel, PlaceRange, Read, Result, Schema, Updates};
 
 /// About how many updates a window takes. Their lanes should fit the second-level cache twice over.
 pub(crate) const WINDOW_ROWS: usize = 3072;
@@ -48,12 +48,33 @@ impl Sweep {
     pub fn fill(&mut self, schema: &Schema, read: &Read, window: &mut Window) {
         window.reset(schema);
         let counts = self.next_counts(schema);
+        self.runs.iter().for_each(|run| run.chunks()[0].prefetch(run.rows_of(0).start));
         for (run, count) in self.runs.iter_mut().zip(counts) {
             run.take(count, &mut window.rows);
             window.end_run();
         }
         self.runs.retain(|run| !run.is_empty());
         window.merge(schema, read);
+    }
+
+    /// The next updates as Arrow arrays.
+    pub fn export(&mut self, schema: &Schema, read: &Read) -> Result<Updates> {
+        let columns = read.columns.as_deref();
+        // One run is consolidated already, unless the read drops some of its times or makes them equal.
+        if let [run] = &mut self.runs[..]
+            && run.tally.overflowing == 0
+            && read.covers(run.min_time, run.max_time)
+            && (run.min_time == run.max_time || read.floor <= run.min_time)
+        {
+            let updates = run.chunks()[0].export(run.rows_of(0), read.floor, columns);
+            run.pop();
+            self.runs.retain(|run| !run.is_empty());
+            return updates;
+        }
+        Scratch::with(schema, |Scratch { window, .. }| {
+            self.fill(schema, read, window);
+            window.export(schema, columns)
+        })
     }
 
     /// The chunks that about `fuel` updates of input consolidate to. It makes progress however little that is.

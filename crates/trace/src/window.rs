@@ -10,7 +10,7 @@ use crate::hash::{self, Row};
 use crate::order::{Fields, Order};
 use crate::rows::{Rows, count_nonzero, gather, tail_bytes};
 use crate::schema::Lane;
-use crate::{Error, Read, Result, Schema, Updates, convert};
+use crate::{Error, Read, Result, Schema, Time, Updates, convert};
 use std::ops::Range;
 
 #[derive(Default)]
@@ -63,10 +63,10 @@ impl Window {
     pub fn merge(&mut self, schema: &Schema, read: &Read) {
         let (times, diffs) = self.rows.two_lanes(schema.time_lane(), schema.diff_lane());
         drop_other_times(times, diffs, read);
-        match self.rows.constant(schema.time_lane()) {
-            Some(time) if time >= read.floor.0 => {}
-            _ if read.floor >= read.through => self.rows.fill(schema.time_lane(), 0, read.floor.0),
-            _ => advance_times(self.rows.lane_mut(schema.time_lane()), read.floor.0),
+        if read.floor >= read.through {
+            self.rows.fill(schema.time_lane(), 0, read.floor.0);
+        } else {
+            self.advance_times(schema, read.floor);
         }
         self.survey(schema);
         if self.runs.len() > 1 {
@@ -79,12 +79,22 @@ impl Window {
         self.add_up(schema);
     }
 
+    /// Moves earlier times up to `floor`.
+    pub fn advance_times(&mut self, schema: &Schema, floor: Time) {
+        match self.rows.constant(schema.time_lane()) {
+            Some(time) => self.rows.fill(schema.time_lane(), 0, time.max(floor.0)),
+            None if floor == Time::MIN => {}
+            None => advance_times(self.rows.lane_mut(schema.time_lane()), floor.0),
+        }
+    }
+
     /// The consolidated rows, with `columns` or all of them.
     pub fn export(&self, schema: &Schema, columns: Option<&[usize]>) -> Result<Updates> {
         if self.overflowed {
             return Err(Error::Overflow);
         }
-        convert::export(schema, &self.rows, &self.order, columns)
+        let is_as_stored = self.runs.len() == 1 && self.order.len() == self.rows.len();
+        convert::export(schema, &self.rows, (!is_as_stored).then_some(&self.order), columns)
     }
 
     /// A bound on the size of any one row, which is at least 1.

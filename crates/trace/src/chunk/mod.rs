@@ -125,10 +125,28 @@ impl Chunk {
 
     /// All updates, with the given columns or all of them.
     pub fn updates(&self, columns: Option<&[usize]>) -> Result<Updates> {
-        Scratch::with(self.schema(), |scratch| {
-            self.unpack(0..self.len(), &mut scratch.window.rows);
-            convert::export(self.schema(), &scratch.window.rows, &Vec::from_iter(0..self.len() as u32), columns)
+        self.export(0..self.len(), Time::MIN, columns)
+    }
+
+    /// The updates in `range` as they are stored, but with earlier times moved up to `floor`.
+    pub(crate) fn export(&self, range: Range<usize>, floor: Time, columns: Option<&[usize]>) -> Result<Updates> {
+        let schema = self.schema();
+        let mut wanted =
+            Vec::from_iter((0..schema.lanes().len()).map(|lane| columns.is_none() || lane >= schema.time_lane()));
+        for &column in columns.into_iter().flatten().filter(|&&column| column < schema.columns().len()) {
+            wanted[schema.column_lanes(column)].fill(true);
+        }
+        Scratch::with(schema, |Scratch { window, .. }| {
+            self.unpack_some(range, &mut window.rows, |lane| wanted[lane]);
+            window.advance_times(schema, floor);
+            convert::export(schema, &window.rows, None, columns)
         })
+    }
+
+    /// Whether some count may be so large that it is only part of its row's.
+    pub(crate) fn may_overflow(&self) -> bool {
+        let Packing { base, bits, shift } = self.trie.lanes[self.schema().diff_lane()].packing;
+        bits + shift > 62 || (base as i64).unsigned_abs() >> 62 > 0
     }
 
     /// The updates with a negative count.
@@ -184,7 +202,7 @@ impl Chunk {
         Entries { chunk: self, entries }
     }
 
-    #[inline]
+    #[inline(always)]
     fn key_place(&self, key: usize) -> u64 {
         Entries { chunk: self, entries: [key, 0, 0] }.place(self.schema())
     }

@@ -9,16 +9,32 @@ use std::ops::Range;
 impl Chunk {
     /// Appends the updates in `range` to `rows`.
     pub(crate) fn unpack(&self, range: Range<usize>, rows: &mut Rows) {
+        self.unpack_some(range, rows, |_| true);
+    }
+
+    /// Like [`Chunk::unpack`], but leaves any words in the lanes that are not `wanted`.
+    #[inline]
+    pub(crate) fn unpack_some(&self, range: Range<usize>, rows: &mut Rows, wanted: impl Fn(usize) -> bool) {
         if range.is_empty() {
             return;
         }
         let start = rows.grow(range.len()).start;
+        self.prefetch(range.start);
         for layer in Layer::ALL {
+            let lanes = layer.lanes(self.schema()).filter(|&lane| wanted(lane));
             if self.is_flat(layer) {
-                layer.lanes(self.schema()).for_each(|lane| self.unpack_lane(lane, range.clone(), rows, start));
+                lanes.for_each(|lane| self.unpack_lane(lane, range.clone(), rows, start));
             } else {
-                self.spread_layer(layer, range.clone(), rows, start);
+                self.spread_layer(layer, lanes, range.clone(), rows, start);
             }
+        }
+    }
+
+    /// Asks for the words from `row` on in the layers that have an entry for each update.
+    #[inline]
+    pub(crate) fn prefetch(&self, row: usize) {
+        for lane in self.trie.lanes.iter().filter(|lane| lane.packing.bits > 0 && self.is_flat(lane.layer)) {
+            lane.packing.prefetch(&self.trie.bytes[lane.start as usize..], row);
         }
     }
 
@@ -92,6 +108,7 @@ impl Chunk {
     }
 
     /// Writes one word for each of `entries` to `lane` of `rows`, from row `start` on.
+    #[inline]
     fn unpack_lane(&self, lane: usize, entries: Range<usize>, rows: &mut Rows, start: usize) {
         if self.fill_if_constant(lane, rows, start) {
             return;
@@ -110,7 +127,14 @@ impl Chunk {
     }
 
     /// Writes each entry of `layer` once for each of its updates in `range`.
-    fn spread_layer(&self, layer: Layer, range: Range<usize>, rows: &mut Rows, start: usize) {
+    fn spread_layer(
+        &self,
+        layer: Layer,
+        lanes: impl Iterator<Item = usize>,
+        range: Range<usize>,
+        rows: &mut Rows,
+        start: usize,
+    ) {
         let first = self.entry_of(layer, range.start, range.start * self.entries(layer) / self.len());
         let last = self.entry_of(layer, range.end - 1, first + range.len() * self.entries(layer) / self.len());
         let mut ends = vec![0; last - first + 1 + GROUP];
@@ -119,7 +143,7 @@ impl Chunk {
         ends.truncate(last - first);
         ends.push(range.end as u64);
         let mut entries = Vec::new();
-        for lane in layer.lanes(self.schema()) {
+        for lane in lanes {
             if self.fill_if_constant(lane, rows, start) {
                 continue;
             }

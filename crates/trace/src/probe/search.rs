@@ -190,6 +190,9 @@ impl Finder {
 fn unpack(run: &Run, hits: &[Hit], rows: &mut Rows) {
     let mut picked = Vec::new();
     for hits in hits.chunk_by(|a, b| a.chunk == b.chunk) {
+        run.chunks()[hits[0].chunk as usize].prefetch(hits[0].start.into());
+    }
+    for hits in hits.chunk_by(|a, b| a.chunk == b.chunk) {
         let chunk = &run.chunks()[hits[0].chunk as usize];
         let count: usize = hits.iter().map(|hit| hit.rows().len()).sum();
         if count >= 8 * hits.len() {
