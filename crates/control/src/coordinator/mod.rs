@@ -4,6 +4,8 @@
 //! a deposed coordinator can neither commit nor answer a read, and all that it knew and did not log can be lost.
 
 mod clocks;
+mod draft;
+mod links;
 mod pace;
 mod review;
 mod roster;
@@ -22,7 +24,8 @@ use crate::ledger::{Command, Ledger};
 use crate::message::{Message, Notice, Request, ToCoordinator, ToMember};
 use crate::{Era, Member, NodeId, Trouble, tree};
 use clocks::Clocks;
-use review::{Concerns, Moves};
+use draft::Moves;
+use review::Concerns;
 use roster::{Offence, Roster};
 use run::Run;
 
@@ -232,7 +235,7 @@ impl Coordinator {
             Request::Drain(_) => {}
             Request::Trouble(Trouble::Link { peer }) => {
                 let Some(peer) = era.node_at(&peer) else { return };
-                if self.concerns.broken_links.insert((from, peer)) {
+                if self.concerns.links.broken.insert((from, peer)) {
                     suspect(&mut self.roster, awake, &era, peer, out);
                     self.review_soon(out);
                 }

@@ -4,20 +4,21 @@
 //! cluster is committing. No generation starts unless some member may hold each shard, and no living node is left
 //! out while the cluster needs it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use exchange::Address;
-use trace::{Generation, PlaceRange};
+use trace::PlaceRange;
 
+use super::links::Links;
 use super::roster::{GOOD_STANDING, Health, Offence};
 use super::stall::Stall;
 use super::{Action, Coordinator, Phase};
-use crate::era::{can_save, machines};
+use crate::era::can_save;
 use crate::ledger::{Command, Draft};
 use crate::message::Status;
-use crate::placement::{self, Site};
-use crate::{Era, Incarnation, Member, NodeId, Shard};
+
+use crate::{Era, Member, NodeId, Shard};
 
 /// When most nodes have just started, the others get this long after the last arrival before they are evicted.
 const COLD_WAIT: Duration = Duration::from_secs(8);
@@ -27,23 +28,17 @@ const WHOLE_COPY_WAIT: Duration = Duration::from_secs(5);
 const ARRIVAL_WAIT: Duration = Duration::from_millis(300);
 /// The least time between two generations that only try again. It doubles while the trouble lasts.
 const RETRY_GAP: Duration = Duration::from_secs(1);
-/// A link that breaks twice within this time is not going to mend by itself.
-const LINK_MEMORY: Duration = Duration::from_secs(60);
-/// How long one step of a move should keep ticks waiting.
-const MOVE_PAUSE: Duration = Duration::from_millis(1500);
-const MOST_ABSENT: usize = 256;
 
 /// What is wrong with the current generation.
 #[derive(Default)]
 pub(super) struct Concerns {
     pub stall: Stall,
-    /// Who complained, and about whom.
-    pub broken_links: BTreeSet<(NodeId, NodeId)>,
+    pub links: Links,
     pub unfit: BTreeSet<NodeId>,
     pub blocked: Option<Blocked>,
     /// Since when a new generation has been wanted.
     wanted_since: Option<Duration>,
-    earlier_links: BTreeMap<[Incarnation; 2], (Generation, Duration)>,
+
     next_retry: Duration,
     retries: u32,
 }
@@ -57,32 +52,19 @@ pub(super) struct Blocked {
 impl Concerns {
     pub fn begin(&mut self) {
         self.stall.begin();
-        self.broken_links.clear();
+        self.links.broken.clear();
         self.unfit.clear();
         (self.blocked, self.wanted_since) = (None, None);
+    }
+
+    /// Whether the generation can't go on, though its members may all be there.
+    fn want_retry(&self, now: Duration) -> bool {
+        (!self.links.broken.is_empty() || !self.unfit.is_empty() || self.stall.is_hopeless()) && now >= self.next_retry
     }
 
     fn retried(&mut self, now: Duration) {
         self.retries = if now < self.next_retry + GOOD_STANDING { self.retries + 1 } else { 1 };
         self.next_retry = now + RETRY_GAP * (1 << (self.retries - 1).min(4));
-    }
-}
-
-/// Paces the switches of moving shards, by how long the last one took.
-#[derive(Default)]
-pub(super) struct Moves {
-    /// How many shards a worker gained at most in the current generation, if it is a step of a move.
-    last_step: Option<usize>,
-    next_step: usize,
-    not_before: Duration,
-}
-
-impl Moves {
-    pub fn recovered(&mut self, now: Duration, took: Duration) {
-        let scaled = |step: usize| (step as u128 * MOVE_PAUSE.as_millis() / took.as_millis().max(1)).min(1 << 16);
-        self.next_step = self.last_step.map_or(0, scaled) as usize;
-        // Input piles up during a pause, and should be worked off before the next.
-        self.not_before = now + (2 * took).min(Duration::from_secs(20));
     }
 }
 
@@ -114,7 +96,7 @@ impl Coordinator {
         if members.is_empty() || (members.len() < expect && now < self.roster.last_arrival + 4 * COLD_WAIT) {
             return Err(blocked(format!("{} of the {expect} nodes that are expected have joined", members.len())));
         }
-        Ok(Some(self.draft(None, members)))
+        Ok(Some(self.draft_first(members)))
     }
 
     /// Going on from a log that has lost its end would undo what was acknowledged.
@@ -137,18 +119,9 @@ impl Coordinator {
     fn review_era(&mut self, now: Duration, era: &Era) -> Result<Option<Draft>, Blocked> {
         self.check_not_behind(now)?;
         let members = self.choose_members(now, era);
-        let stays = |member: &Member| {
-            members.binary_search_by(|it| order(it).cmp(&order(member))).is_ok_and(|at| members[at] == *member)
-        };
-        let is_sound = |member: &Member| {
-            self.roster.present(now).any(|it| it.member == *member && !self.roster.is_banned(now, it))
-        };
-        let lost = era.members.iter().any(|it| !(stays(it) || (has_drained(era, &it.address) && is_sound(it))));
         let gathering = matches!(self.phase, Phase::Gathering);
-        let concerns = &self.concerns;
-        let broken = !concerns.broken_links.is_empty() || !concerns.unfit.is_empty() || concerns.stall.is_hopeless();
-        let retry = broken && now >= concerns.next_retry;
-        let failed = gathering || lost || retry;
+        let retry = self.concerns.want_retry(now);
+        let failed = gathering || retry || self.has_lost_member(now, era, &members);
         if !failed && !self.has_plans(now, era, &members) {
             self.concerns.wanted_since = None;
             return Ok(None);
@@ -156,39 +129,41 @@ impl Coordinator {
 
         // Failures come together, a machine's nodes for one, and should be dealt with in one generation.
         let wanted_for = now - *self.concerns.wanted_since.get_or_insert(now);
-        let in_doubt = era.members.iter().any(|member| self.roster.health(now, &member.address) == Health::Doubtful);
-        if in_doubt && wanted_for < self.roster.patience() {
+        if self.with_health(now, era, Health::Doubtful).next().is_some() && wanted_for < self.roster.patience() {
             return Ok(None);
         }
-        let members = if self.blame_links(now, era) { self.choose_members(now, era) } else { members };
+        self.blame_links(now, era);
+        let members = self.choose_members(now, era);
         if gathering {
             self.check_cold_start(now, era, &members)?;
         }
         check_data(era, &members, wanted_for)?;
-        // Even empty ticks must not commit on one disk: were it lost, no other could show that it has missed nothing.
-        if era.writable && !can_save(&members, era.copies) {
-            return Err(blocked(
-                "only one machine is within reach, and saving anything takes two; start another".into(),
-            ));
-        }
+        check_machines(era, &members)?;
 
-        for member in &era.members {
-            if self.roster.health(now, &member.address) == Health::Dead {
-                self.roster.ban(now, &member.address, Offence::Died);
-            }
+        for dead in self.with_health(now, era, Health::Dead).collect::<Vec<_>>() {
+            self.roster.ban(now, &dead.address, Offence::Died);
         }
-        self.failed |= failed;
         if retry && members == era.members {
             self.concerns.retried(now);
         }
-        let mut draft = self.draft(Some(era), members);
-        draft.cause = self.cause(era, &draft);
-        self.moves.last_step = None;
-        if !failed && draft.members == era.members && draft.draining == era.draining && placement::can_switch(era) {
-            let step = *self.moves.last_step.insert(self.moves.next_step.max(1));
-            draft.shards = placement::switch(era, step);
-        }
-        Ok(Some(draft))
+        self.failed |= failed;
+        Ok(Some(self.draft_next(era, members, failed)))
+    }
+
+    fn with_health<'a>(&self, now: Duration, era: &'a Era, health: Health) -> impl Iterator<Item = &'a Member> {
+        era.members.iter().filter(move |member| self.roster.health(now, &member.address) == health)
+    }
+
+    /// Whether a process that the generation waits for is not among `members`. One that is only leaving, having
+    /// drained, still does its part.
+    fn has_lost_member(&self, now: Duration, era: &Era, members: &[Member]) -> bool {
+        let stays = |member: &Member| {
+            members.binary_search_by_key(&order(member), order).is_ok_and(|at| members[at] == *member)
+        };
+        let is_sound = |member: &Member| {
+            self.roster.present(now).any(|it| it.member == *member && !self.roster.is_banned(now, it))
+        };
+        era.members.iter().any(|it| !(stays(it) || (has_drained(era, &it.address) && is_sound(it))))
     }
 
     /// Whether there is a change to make that no failure forces.
@@ -198,7 +173,7 @@ impl Coordinator {
             let settled = now >= self.roster.last_arrival + ARRIVAL_WAIT;
             return settled && (committing || self.concerns.stall.lacks_data());
         }
-        committing && (!self.drains.is_empty() || (now >= self.moves.not_before && placement::can_switch(era)))
+        committing && (!self.drains.is_empty() || self.moves.is_due(now, era))
     }
 
     /// The nodes that are present and welcome, and those unwelcome ones that the cluster can't do without.
@@ -229,35 +204,16 @@ impl Coordinator {
     }
 
     /// A drained process may have been called back since, because the cluster could not do without it.
-    fn has_left(&self, era: &Era, node: &Member) -> bool {
+    pub(super) fn has_left(&self, era: &Era, node: &Member) -> bool {
         self.ledger.drained.contains(&node.incarnation) || has_drained(era, &node.address)
     }
 
-    /// Bans the fewest nodes that will do away with the links that keep breaking. True if there were any.
-    fn blame_links(&mut self, now: Duration, era: &Era) -> bool {
-        let earlier = &mut self.concerns.earlier_links;
-        earlier.retain(|_, (_, at)| now < *at + LINK_MEMORY);
-        let mut links = Vec::new();
-        for &(from, peer) in &self.concerns.broken_links {
-            let ends = [era.member(from), era.member(peer)];
-            if from != peer && ends.iter().all(|end| self.roster.health(now, &end.address) == Health::Alive) {
-                let mut key = ends.map(|end| end.incarnation);
-                key.sort();
-                if earlier.entry(key).or_insert((era.generation, now)).0 != era.generation {
-                    links.push([from, peer]);
-                }
-            }
+    /// Bans a node at one end of each link that keeps breaking.
+    fn blame_links(&mut self, now: Duration, era: &Era) {
+        let is_alive = |address: &Address| self.roster.health(now, address) == Health::Alive;
+        for (culprit, peers) in self.concerns.links.culprits(now, era, is_alive) {
+            self.roster.ban(now, &culprit, Offence::CutOffFrom(peers));
         }
-        let any = !links.is_empty();
-        while let Some(culprit) = links.iter().flatten().copied().max_by_key(|node| {
-            let peers: BTreeSet<_> = links.iter().filter(|link| link.contains(node)).flatten().collect();
-            (peers.len(), era.member(*node).address != era.coordinator)
-        }) {
-            let cut: BTreeSet<_> = links.extract_if(.., |link| link.contains(&culprit)).flatten().collect();
-            let peers = cut.into_iter().filter(|node| *node != culprit).map(|node| era.member(node).address.clone());
-            self.roster.ban(now, &era.member(culprit).address, Offence::CutOffFrom(peers.collect()));
-        }
-        any
     }
 
     /// After a power cut nodes come back one by one, and evicting the slower ones would move their data for nothing.
@@ -268,64 +224,6 @@ impl Coordinator {
             return Err(blocked(format!("{away} of the cluster's {} nodes have not started yet", era.members.len())));
         }
         Ok(())
-    }
-
-    fn draft(&self, old: Option<&Era>, members: Vec<Member>) -> Draft {
-        let is_member = |address: &Address| members.iter().any(|member| member.address == *address);
-        let (mut absent, mut drained, mut draining) = (Vec::new(), Vec::new(), self.drains.clone());
-        if let Some(old) = old {
-            absent.extend(
-                old.absent.iter().filter(|it| !is_member(&it.address) && !self.drains.contains(&it.address)).cloned(),
-            );
-            for member in old.members.iter().filter(|member| !is_member(&member.address)) {
-                match self.has_left(old, member) {
-                    true => drained.push(member.incarnation),
-                    false => absent.push(member.clone()),
-                }
-            }
-            draining.extend(old.draining.iter().cloned());
-        }
-        absent.drain(..absent.len().saturating_sub(MOST_ABSENT));
-        draining.retain(|address| members.iter().chain(&absent).any(|member| member.address == *address));
-        let copies = self.settings.copies.unwrap_or_else(|| machines(members.iter().chain(&absent)).clamp(2, 3) as u32);
-        if !can_save(members.iter().filter(|member| !draining.contains(&member.address)), copies) {
-            draining.clear();
-        }
-
-        let site = Site { members: &members, draining: &draining, copies };
-        let same_site = |old: &Era| {
-            let alike = |a: &Member, b: &Member| (order(a), a.workers) == (order(b), b.workers);
-            let same_members =
-                members.len() == old.members.len() && members.iter().zip(&old.members).all(|(a, b)| alike(a, b));
-            same_members && old.draining == draining && old.copies == copies
-        };
-        let shards = match old {
-            None => placement::found(&site),
-            Some(old) if same_site(old) => old.shards.clone(),
-            Some(old) => placement::repair(old, &site),
-        };
-        let (generation, coordinator) = (self.ledger.generation().next(), self.settings.address.clone());
-        let writable = can_save(&members, copies);
-        let (cause, fan_out) = ("the cluster is new".into(), self.settings.fan_out);
-        Draft { generation, cause, coordinator, fan_out, members, absent, draining, drained, shards, copies, writable }
-    }
-
-    fn cause(&self, era: &Era, draft: &Draft) -> String {
-        let gone = era.members.iter().find(|member| draft.absent.contains(member));
-        let new = draft.members.iter().find(|member| !self.roster.is_member(member));
-        let name = |node: &NodeId| &era.member(*node).address;
-        match (gone, new, self.concerns.broken_links.first(), self.concerns.unfit.first()) {
-            (Some(gone), ..) => {
-                format!("{} is evicted, because {}", gone.address, self.roster.explain_absence(&gone.address).0)
-            }
-            (_, Some(new), ..) if era.node_at(&new.address).is_some() => format!("{} has restarted", new.address),
-            (_, Some(new), ..) => format!("{} has joined", new.address),
-            (_, _, Some((from, peer)), _) => format!("the link from {} to {} broke", name(from), name(peer)),
-            (.., Some(unfit)) => format!("{} is unfit, but can't be spared", name(unfit)),
-            _ if self.concerns.stall.is_hopeless() => "the last generation has stalled".into(),
-            _ if matches!(self.phase, Phase::Gathering) => "there is a new coordinator".into(),
-            _ => "shards are moving".into(),
-        }
     }
 }
 
@@ -379,4 +277,12 @@ fn check_data(era: &Era, members: &[Member], waited: Duration) -> Result<(), Blo
         ),
         missing: stranded.iter().map(|shard| shard.range).collect(),
     })
+}
+
+/// Even empty ticks must not commit on one disk: were it lost, no other could show that it has missed nothing.
+fn check_machines(era: &Era, members: &[Member]) -> Result<(), Blocked> {
+    if era.writable && !can_save(members, era.copies) {
+        return Err(blocked("only one machine is within reach, and saving anything takes two; start another".into()));
+    }
+    Ok(())
 }

@@ -90,7 +90,9 @@ impl Stall {
             Some(time) => self.judge(now, time, era, roster),
             None => (self.laggards, self.blamed) = Default::default(),
         }
-        let Some(overdue) = awaited.filter(|awaited| now >= awaited.since + OVERDUE) else { return };
+        let Some(overdue) = awaited.filter(|awaited| now >= awaited.since + OVERDUE) else {
+            return self.hopeless = false;
+        };
         self.asked_about = Some(overdue.time);
         era.members.iter().for_each(|member| roster.probe(now, &member.address, out));
         let limit = limits(overdue.time, era).everybody * (1 << self.given_up.min(5));

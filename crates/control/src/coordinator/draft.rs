@@ -1,0 +1,124 @@
+//! Writes out the next generation, once its members are chosen.
+//!
+//! Shards stay exactly where they are unless the members have changed, or it is time for a step of a move.
+
+use std::time::Duration;
+
+use exchange::Address;
+
+use super::{Coordinator, Phase};
+use crate::era::{can_save, machines};
+use crate::ledger::Draft;
+use crate::placement::{self, Site};
+use crate::{Era, Member, NodeId};
+
+/// How long one step of a move should keep ticks waiting.
+const MOVE_PAUSE: Duration = Duration::from_millis(1500);
+const LONGEST_REST: Duration = Duration::from_secs(20);
+const MOST_ABSENT: usize = 256;
+
+/// Sizes the steps in which moving shards switch owners, by how long the last step took.
+#[derive(Default)]
+pub(super) struct Moves {
+    /// How many shards a worker gained at most in the current generation, if it is a step.
+    last_step: Option<usize>,
+    next_step: usize,
+    not_before: Duration,
+}
+
+impl Moves {
+    pub fn recovered(&mut self, now: Duration, took: Duration) {
+        let scaled = |step: usize| (step as u128 * MOVE_PAUSE.as_millis() / took.as_millis().max(1)).min(1 << 16);
+        self.next_step = self.last_step.take().map_or(0, scaled) as usize;
+        // Input piles up during a pause, and should be worked off before the next.
+        self.not_before = now + (2 * took).min(LONGEST_REST);
+    }
+
+    pub fn is_due(&self, now: Duration, era: &Era) -> bool {
+        now >= self.not_before && placement::can_switch(era)
+    }
+}
+
+impl Coordinator {
+    pub(super) fn draft_first(&self, members: Vec<Member>) -> Draft {
+        let mut draft = self.draft_members(members, Vec::new());
+        draft.shards = placement::found(&site(&draft));
+        draft.cause = "the cluster is new".into();
+        draft
+    }
+
+    /// After a failure no move is made, so that recovery is as short as it can be.
+    pub(super) fn draft_next(&mut self, old: &Era, members: Vec<Member>, failed: bool) -> Draft {
+        let is_gone = |old: &&Member| !members.iter().any(|member| member.address == old.address);
+        let (drained, evicted): (Vec<_>, Vec<_>) =
+            old.members.iter().filter(is_gone).partition(|it| self.has_left(old, it));
+        let remembered = old.absent.iter().filter(is_gone).filter(|it| !self.drains.contains(&it.address));
+        let absent = remembered.chain(evicted).cloned().collect();
+
+        let mut draft = self.draft_members(members, absent);
+        draft.drained = drained.into_iter().map(|member| member.incarnation).collect();
+        let is_known = |address: &&Address| draft.members.iter().chain(&draft.absent).any(|it| it.address == **address);
+        draft.draining = old.draining.union(&self.drains).filter(is_known).cloned().collect();
+        if !can_save(draft.members.iter().filter(|it| !draft.draining.contains(&it.address)), draft.copies) {
+            draft.draining.clear();
+        }
+
+        self.moves.last_step = None;
+        draft.shards = if !is_same_site(old, &draft) {
+            placement::repair(old, &site(&draft))
+        } else if !failed && placement::can_switch(old) {
+            placement::switch(old, *self.moves.last_step.insert(self.moves.next_step.max(1)))
+        } else {
+            old.shards.clone()
+        };
+        draft.cause = self.cause(old, &draft);
+        draft
+    }
+
+    fn draft_members(&self, members: Vec<Member>, mut absent: Vec<Member>) -> Draft {
+        absent.drain(..absent.len().saturating_sub(MOST_ABSENT));
+        let copies = self.settings.copies.unwrap_or_else(|| machines(members.iter().chain(&absent)).clamp(2, 3) as u32);
+        Draft {
+            generation: self.ledger.generation().next(),
+            cause: String::new(),
+            coordinator: self.settings.address.clone(),
+            fan_out: self.settings.fan_out,
+            writable: can_save(&members, copies),
+            members,
+            absent,
+            draining: Default::default(),
+            drained: Vec::new(),
+            shards: Vec::new(),
+            copies,
+        }
+    }
+
+    fn cause(&self, old: &Era, draft: &Draft) -> String {
+        let evicted = old.members.iter().find(|member| draft.absent.contains(member)).map(|member| &member.address);
+        let new = draft.members.iter().find(|member| !self.roster.is_member(member)).map(|member| &member.address);
+        let name = |node: &NodeId| &old.member(*node).address;
+        match (evicted, new, self.concerns.links.broken.first(), self.concerns.unfit.first()) {
+            (Some(evicted), ..) => format!("{evicted} is evicted, because {}", self.roster.explain_absence(evicted).0),
+            (_, Some(new), ..) if old.node_at(new).is_some() => format!("{new} has restarted"),
+            (_, Some(new), ..) => format!("{new} has joined"),
+            (_, _, Some((from, peer)), _) => format!("the link from {} to {} broke", name(from), name(peer)),
+            (.., Some(unfit)) => format!("{} is unfit, but can't be spared", name(unfit)),
+            _ if self.concerns.stall.is_hopeless() => "the last generation has stalled".into(),
+            _ if matches!(self.phase, Phase::Gathering) => "there is a new coordinator".into(),
+            _ if !draft.drained.is_empty() => "a node has finished draining".into(),
+            _ => "shards are moving".into(),
+        }
+    }
+}
+
+fn site(draft: &Draft) -> Site<'_> {
+    Site { members: &draft.members, draining: &draft.draining, copies: draft.copies }
+}
+
+/// Whether nothing has changed that placement depends on. A node that has only restarted keeps its shards.
+fn is_same_site(old: &Era, new: &Draft) -> bool {
+    let seat = |member: &Member| (member.address.clone(), member.machine.clone(), member.workers);
+    old.members.iter().map(seat).eq(new.members.iter().map(seat))
+        && old.draining == new.draining
+        && old.copies == new.copies
+}
