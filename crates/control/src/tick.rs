@@ -100,7 +100,7 @@ pub enum Trouble {
     /// This node can't go on: a write failed, say, or a worker is stuck. It is left out for a while, which grows
     /// each time.
     Unfit { reason: String },
-    /// No node within reach has all of these shards. Keep trying, and say `ready` on success. Until then the
-    /// cluster waits, and starts a new generation whenever a node arrives.
+    /// No node within reach has all of these shards. Keep trying, and report the list again when it changes or is empty.
+    /// Meanwhile the cluster waits, and starts a new generation whenever a node arrives.
     Missing { ranges: Vec<PlaceRange> },
 }

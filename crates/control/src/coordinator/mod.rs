@@ -26,7 +26,7 @@ use crate::{Era, Member, NodeId, Trouble, tree};
 use clocks::Clocks;
 use draft::Moves;
 use review::Concerns;
-use roster::{Offence, Roster};
+use roster::{Health, Offence, Roster};
 use run::Run;
 
 /// How long `since` stands still once the cluster is ready after a failure, so that subscribers can resume.
@@ -187,6 +187,13 @@ impl Coordinator {
             self.concerns.stall.watch(awake, run.awaited(), &era, &mut self.roster, out);
         }
         self.roster.beat(awake, out);
+        // With its own log stuck, this node could not even evict itself.
+        let is_slow = |voter| self.roster.answer(voter).is_none_or(|status| status.slow_disk);
+        let (me, voters) = (&self.settings.address, self.clocks.voters());
+        let fit = voters.iter().filter(|it| !is_slow(it) && self.roster.health(awake, it) != Health::Dead).count();
+        if self.roster.answer(me).is_some_and(|status| status.slow_disk) && 2 * fit > voters.len() {
+            out.push(Action::Resign);
+        }
     }
 
     fn receive(&mut self, now: Now, awake: Duration, message: ToCoordinator, out: &mut Vec<Action>) {
@@ -245,7 +252,7 @@ impl Coordinator {
                     self.roster.ban(awake, sender, Offence::Unfit(reason));
                 }
             }
-            Request::Trouble(Trouble::Missing { ranges }) => self.concerns.stall.missing(awake, ranges),
+            Request::Trouble(Trouble::Missing { ranges }) => self.concerns.stall.missing(awake, from, ranges),
         }
     }
 

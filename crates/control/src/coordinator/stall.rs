@@ -14,9 +14,9 @@ use trace::{Generation, PlaceRange, PlaceSet, Time};
 use super::Action;
 use super::roster::{Offence, Roster};
 use super::run::Awaited;
-use crate::Era;
 use crate::clock::Every;
 use crate::message::Status;
+use crate::{Era, NodeId};
 
 struct Limits {
     minority: Duration,
@@ -45,8 +45,8 @@ pub(super) struct Stall {
     hopeless: bool,
     /// How many generations in a row were given up with nobody to blame.
     given_up: u32,
-    missing: PlaceSet,
-    missing_until: Duration,
+    /// What each node has said that it lacks, and when.
+    missing: BTreeMap<NodeId, (Duration, Vec<PlaceRange>)>,
 }
 
 impl Stall {
@@ -54,14 +54,13 @@ impl Stall {
         *self = Self { given_up: self.given_up + u32::from(self.hopeless), ..Self::default() };
     }
 
-    pub fn missing(&mut self, now: Duration, ranges: Vec<PlaceRange>) {
-        self.missing = self.missing.union(&ranges.into());
-        self.missing_until = now + MISSING_LIFE;
+    pub fn missing(&mut self, now: Duration, from: NodeId, ranges: Vec<PlaceRange>) {
+        self.missing.insert(from, (now, ranges));
     }
 
     /// Whether recovery waits for data that no member has.
     pub fn lacks_data(&self) -> bool {
-        !self.missing.is_empty()
+        self.missing.values().any(|(_, ranges)| !ranges.is_empty())
     }
 
     /// Whether the generation should be started afresh.
@@ -77,9 +76,8 @@ impl Stall {
         roster: &mut Roster,
         out: &mut Vec<Action>,
     ) {
-        if now >= self.missing_until || awaited.is_none_or(|awaited| awaited.time > era.start) {
-            self.missing = PlaceSet::empty();
-        }
+        let recovering = awaited.is_some_and(|awaited| awaited.time == era.start);
+        self.missing.retain(|_, (at, _)| recovering && now < *at + MISSING_LIFE);
         if awaited.is_none() {
             self.given_up = 0;
         }
@@ -123,7 +121,8 @@ impl Stall {
     /// What the generation is waiting for, and which shards are missing.
     pub fn explain(&self, generation: Generation) -> (String, Vec<PlaceRange>) {
         let named: Vec<_> = self.laggards.iter().take(MOST_NAMED).map(Address::to_string).collect();
-        let reason = match (self.missing.ranges(), self.laggards.len()) {
+        let missing: PlaceSet = self.missing.values().flat_map(|(_, ranges)| ranges.iter().copied()).collect();
+        let reason = match (missing.ranges(), self.laggards.len()) {
             ([first, ..], _) => {
                 format!("no node within reach has all the data of shard {first}; start any that are down")
             }
@@ -132,6 +131,6 @@ impl Stall {
                 format!("generation {generation} is waiting for {count} nodes, such as {}", named.join(", "))
             }
         };
-        (reason, self.missing.ranges().to_vec())
+        (reason, missing.into())
     }
 }

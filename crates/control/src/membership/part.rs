@@ -35,7 +35,7 @@ pub(super) struct Part {
     orders_shown: u64,
     /// The node's last word on each of its copies that it has spoken of.
     claims: BTreeMap<usize, bool>,
-    /// The first trouble of each kind.
+    /// The latest trouble of each kind.
     troubles: Vec<Trouble>,
 }
 
@@ -117,9 +117,8 @@ impl Part {
     }
 
     fn complain(&mut self, trouble: Trouble, out: &mut Vec<Action>) {
-        if !self.troubles.iter().any(|known| std::mem::discriminant(known) == std::mem::discriminant(&trouble)) {
-            self.troubles.push(trouble.clone());
-        }
+        self.troubles.retain(|known| std::mem::discriminant(known) != std::mem::discriminant(&trouble));
+        self.troubles.push(trouble.clone());
         out.push(self.request(Request::Trouble(trouble)));
     }
 

@@ -51,7 +51,12 @@ pub async fn load(
         let attempts = stream::iter(attempts).buffer_unordered(SHARDS_AT_ONCE_A_WORKER * core.workers.count());
         let mut failed = Vec::from_iter(attempts.collect::<Vec<_>>().await.into_iter().flatten());
         failed.sort_by_key(|(_, range, _)| *range);
-        let Some((_, _, why)) = failed.first() else { return };
+        let Some((_, _, why)) = failed.first() else {
+            if !reported.is_empty() {
+                unreachable(Vec::new());
+            }
+            return;
+        };
 
         let ranges = Vec::from_iter(failed.iter().map(|(_, range, _)| *range));
         if started.elapsed() > GRACE && ranges != reported {
