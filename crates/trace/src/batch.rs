@@ -31,15 +31,15 @@ impl Batch {
     /// Sorts and consolidates `updates`.
     pub fn sort(schema: &Schema, updates: &[Updates]) -> Result<Self> {
         let pieces = sort::sort(schema, updates)?.into_iter().map(|chunks| Self::of(schema, chunks));
-        Self::merge(schema, &Vec::from_iter(pieces))
+        Ok(Self::merge(schema, &Vec::from_iter(pieces)))
     }
 
     /// Merges any number of batches of `schema` in one go. For bounded steps use [`Merge`].
-    pub fn merge(schema: &Schema, batches: &[Batch]) -> Result<Self> {
+    pub fn merge(schema: &Schema, batches: &[Batch]) -> Self {
         let batches = Vec::from_iter(batches.iter().filter(|batch| !batch.is_empty()).cloned());
         match &batches[..] {
-            [] => Ok(Self::empty(schema)),
-            [only] => Ok(only.clone()),
+            [] => Self::empty(schema),
+            [only] => only.clone(),
             _ => Merge::new(schema, batches).finish(),
         }
     }

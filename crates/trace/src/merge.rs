@@ -5,7 +5,7 @@
 
 use crate::run::Run;
 use crate::sweep::Sweep;
-use crate::{Batch, Read, Result, Schema, Time};
+use crate::{Batch, Read, Schema, Time};
 
 /// An amount of merging, in input updates. 50,000 is about a millisecond.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -33,19 +33,15 @@ impl Merge {
     }
 
     /// Does one step, and returns whether there is more to do.
-    pub fn work(&mut self, fuel: Fuel) -> Result<bool> {
-        Ok(self.step(fuel))
+    pub fn work(&mut self, fuel: Fuel) -> bool {
+        self.sweep.build(&self.schema, &self.read, fuel).into_iter().for_each(|chunk| self.merged.push(chunk));
+        !self.sweep.is_done()
     }
 
     /// Does whatever work is left.
-    pub fn finish(mut self) -> Result<Batch> {
-        self.step(Fuel(usize::MAX));
-        Ok(Batch::of(&self.schema, self.merged.to_chunks()))
-    }
-
-    pub(crate) fn step(&mut self, fuel: Fuel) -> bool {
-        self.sweep.build(&self.schema, &self.read, fuel).into_iter().for_each(|chunk| self.merged.push(chunk));
-        !self.sweep.is_done()
+    pub fn finish(mut self) -> Batch {
+        self.work(Fuel(usize::MAX));
+        Batch::of(&self.schema, self.merged.to_chunks())
     }
 
     pub(crate) fn updates_left(&self) -> usize {

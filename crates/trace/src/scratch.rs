@@ -7,7 +7,7 @@ use crate::builder::Builder;
 use crate::window::Window;
 use std::cell::Cell;
 
-const KEPT_BYTES: usize = 48 << 20;
+const KEPT_BYTES: usize = 16 << 20;
 
 #[derive(Default)]
 pub(crate) struct Scratch {

@@ -120,9 +120,9 @@ impl Iterator for Cursor {
 pub struct ChunkCursor(Cursor);
 
 impl Iterator for ChunkCursor {
-    type Item = Result<Vec<Chunk>>;
+    type Item = Vec<Chunk>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        self.0.advance(|sweep, schema, read| Ok(sweep.build(schema, read, CHUNKS_FUEL)))
+        self.0.advance(|sweep, schema, read| sweep.build(schema, read, CHUNKS_FUEL))
     }
 }

@@ -38,10 +38,10 @@ impl Pile {
             Some((Merge::new(&self.schema, std::mem::take(&mut self.tiers[full])), full + 1))
         });
         let Some((mut merge, tier)) = merging else { return Ok(false) };
-        if merge.work(STEP_FUEL)? {
+        if merge.work(STEP_FUEL) {
             self.merging = Some((merge, tier));
         } else {
-            self.add(merge.finish()?, tier);
+            self.add(merge.finish(), tier);
         }
         Ok(true)
     }

@@ -153,11 +153,7 @@ impl Shuffle {
         let room = self.hops[hop..].iter().all(|hop| hop.waiting_bytes < FULL_HOP_BYTES);
         let ripe = |_: &Target, batches: &mut Vec<Batch>| room && (complete || is_enough(batches));
         let Some((target, batches)) = self.hops[hop].relayed.extract_if(.., ripe).next() else { return Ok(false) };
-        // Counts too large to merge go on as they are, for their owner to judge.
-        let merged = (batches.len() > 1).then(|| Batch::merge(batches[0].schema(), &batches).ok()).flatten();
-        for batch in merged.map_or(batches, |merged| vec![merged]) {
-            self.route(hop, target, &batch, links)?;
-        }
+        self.route(hop, target, &Batch::merge(batches[0].schema(), &batches), links)?;
         Ok(true)
     }
 

@@ -107,7 +107,7 @@ fn kernel(options: &Options, parcels: Parcels, inputs: usize, ticks: usize) {
         let updates = if inputs == 1 { parts[0].len() } else { batches.iter().map(Batch::len).sum() };
         let mut runs = vec![Duration::ZERO; options.updates.div_ceil(updates)];
         for spent in &mut runs {
-            timed(spent, || if inputs == 1 { sort(&parts[0]) } else { Batch::merge(&schema, &batches).unwrap() });
+            timed(spent, || if inputs == 1 { sort(&parts[0]) } else { Batch::merge(&schema, &batches) });
         }
         runs.sort();
         let [best, median] = [0, runs.len() / 2].map(|run| runs[run].as_nanos() as f64 / updates as f64);

@@ -197,7 +197,7 @@ impl Spine {
             return false;
         };
         let merge = &mut self.merges[index].merge;
-        let (before, has_more) = (merge.updates_left(), merge.step(fuel));
+        let (before, has_more) = (merge.updates_left(), merge.work(fuel));
         self.merged_updates += (before - merge.updates_left()) as u64;
         if !has_more {
             let Merging { merge, settles } = self.merges.swap_remove(index);

@@ -16,7 +16,7 @@ const FAN_IN: usize = 8;
 /// Smaller batches cost a reader about as much as one of this size, and count as that.
 const SMALL_UPDATES: usize = 512;
 /// With this many batches of one age some are merged, however unlike their sizes are.
-const CROWD: usize = 4 * FAN_IN;
+const CROWD: usize = 16 + 2 * FAN_IN;
 /// The most batches in a merge of similar ones.
 const MAX_INPUTS: usize = 64;
 const QUIET_MS: u64 = 1000;

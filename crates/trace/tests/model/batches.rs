@@ -32,7 +32,7 @@ proptest! {
         assert!(stored(&sorted) == map);
 
         let batches = parts.map(|part| Batch::sort(&schema, &[part]).unwrap());
-        assert!(stored(&Batch::merge(&schema, &batches).unwrap()) == map);
+        assert!(stored(&Batch::merge(&schema, &batches)) == map);
 
         let routes = Vec::from_iter(PlaceRange::ALL.split(20).map(|range| (range, source.rng.random_range(0..3))));
         for (part, batch) in sorted.split(routes.iter().copied(), 3).iter().enumerate() {

@@ -81,7 +81,7 @@ impl Pair {
         let answer = expected(&self.map, &read);
         assert!(observed(&schema, snapshot.read(read.clone())) == answer, "{read:?} of {schema:?}");
 
-        let chunks = snapshot.read_chunks(read.clone()).flat_map(Result::unwrap).collect();
+        let chunks = snapshot.read_chunks(read.clone()).flatten().collect();
         let batch = Batch::from_chunks(&schema, chunks).unwrap();
         assert!(observed(&schema, batch.chunks().iter().map(|chunk| chunk.updates(None))) == answer);
 
