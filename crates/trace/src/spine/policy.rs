@@ -12,7 +12,7 @@
 use super::Spine;
 use crate::run::Tally;
 
-const FAN_IN: usize = 16;
+const FAN_IN: usize = 8;
 /// Smaller batches cost a reader about as much as one of this size, and count as that.
 const SMALL_UPDATES: usize = 512;
 /// With this many batches of one age some are merged, however unlike their sizes are.
