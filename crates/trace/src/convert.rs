@@ -74,6 +74,9 @@ fn import_columns(
         let lanes = schema.column_lanes(index);
         let first = lanes.start + usize::from(column.nullable);
         import_values(array.as_ref(), Writer { rows, first, start });
+        if i32::try_from(rows.heap_bytes()).is_err() {
+            return Err(Error::Mismatch("a few thousand of them hold more than 2 GiB of strings".into()));
+        }
         if column.nullable {
             rows.fill(lanes.start, start, 0);
         }

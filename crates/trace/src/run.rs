@@ -164,6 +164,20 @@ impl Run {
         (&self.chunks[index], row)
     }
 
+    /// How many of the first `most` updates take about `bytes` or less: at least one, if any are asked for.
+    pub fn count_in_bytes(&self, most: usize, mut bytes: usize) -> usize {
+        let mut count = 0;
+        for (index, chunk) in self.chunks.iter().enumerate() {
+            let (rows, row_bytes) = (self.rows_of(index).len(), chunk.size_bytes().div_ceil(chunk.len()));
+            count += rows.min(bytes / row_bytes);
+            if count >= most || rows > bytes / row_bytes {
+                break;
+            }
+            bytes -= rows * row_bytes;
+        }
+        count.max(1).min(most)
+    }
+
     /// The number of updates at places up to `place`. It stops counting once that is more than `most`.
     pub fn count_through_place(&self, place: u64, most: usize) -> usize {
         let mut count = 0;

@@ -101,9 +101,8 @@ impl Sweep {
     fn next_counts(&self, schema: &Schema) -> Vec<usize> {
         let total: usize = self.runs.iter().map(Run::len).sum();
         let mut quotas = Vec::from_iter(self.runs.iter().map(|run| {
-            let first = &run.chunks()[0];
-            let rows = WINDOW_ROWS.min(CHUNK_BYTES * first.len() / first.size_bytes());
-            if total <= rows { total } else { (rows * run.len() / total).max(rows / 16).max(1) }
+            let share = if total <= WINDOW_ROWS { total } else { WINDOW_ROWS * run.len() / total };
+            run.count_in_bytes(share.max(WINDOW_ROWS / 16), CHUNK_BYTES)
         }));
         if let Some(index) = self.leader() {
             // Stopping at the chunk's end lets the ones after it pass whole.
@@ -115,7 +114,8 @@ impl Sweep {
         // Ending with a whole key needs only places, which are cheap. Rows are compared if that would take too much.
         let most = quotas.iter().sum::<usize>() * 5 / 4;
         let mut counts = Vec::from_iter(self.runs.iter().map(|run| run.count_through_place(place, most)));
-        if counts.iter().sum::<usize>() > most {
+        let is_affordable = |(run, &count): (&Run, &usize)| run.count_in_bytes(count, 2 * CHUNK_BYTES) >= count;
+        if counts.iter().sum::<usize>() > most || !self.runs.iter().zip(&counts).all(is_affordable) {
             let ends = cut_short().map(|index| (index, self.runs[index].row(quotas[index] - 1)));
             let (index, last) = ends.min_by(|(_, a), (_, b)| a.compare(b, schema)).expect("one run is cut short");
             counts = self.runs.iter().zip(&quotas).map(|(run, &quota)| run.count_through(&last, quota)).collect();

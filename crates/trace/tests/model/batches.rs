@@ -127,6 +127,23 @@ fn long_strings_make_short_chunks_and_short_items() {
 }
 
 #[test]
+fn a_merge_takes_few_long_strings_at_a_time_even_right_after_short_ones() {
+    let schema = Schema::new(numbers_schema().key().to_vec(), vec![Column::new(DataType::Utf8, false)]).unwrap();
+    for long_key in [0, 1] {
+        let batches = (0..2).map(|part| {
+            let rows = (0..4096).map(|id| (1 - long_key, format!("{part} {id}")));
+            let rows = rows.chain((0..100).map(|id| (long_key, format!("{part} {id:>100000}"))));
+            let (keys, texts): (Vec<i64>, Vec<String>) = rows.collect();
+            let columns: Vec<ArrayRef> = vec![Arc::new(Int64Array::from(keys)), Arc::new(StringArray::from(texts))];
+            Batch::sort(&schema, &[Updates::new(columns, Time(1), vec![1; 4196])]).unwrap()
+        });
+        for updates in Snapshot::of(&schema, batches).read(Read::all()) {
+            assert!(updates.unwrap().columns[1].as_string::<i32>().values().len() < 2_000_000);
+        }
+    }
+}
+
+#[test]
 fn heavy_keys_are_found_with_their_sizes() {
     let batch = numbers(0..50_000, |id| if id < 15_000 { id / 10_000 } else { 2 + id / 999 }, 1, 1);
     let heavy = batch.heavy_keys(1000).unwrap();
