@@ -3,6 +3,7 @@
 //! A flow holds no state, and its column types are checked as it is built, so a flow that exists
 //! can be run.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
@@ -131,19 +132,29 @@ impl Flow {
 
     /// The arrangements that this flow reads, each once.
     pub fn inputs(&self) -> Vec<ArrangementId> {
-        let mut inputs = match self.operator() {
-            Operator::Get(id) | Operator::Due(id) => vec![*id],
-            Operator::Join(left, right) => vec![*left, *right],
-            Operator::Constant(_) => Vec::new(),
+        let inputs = self.leaves().into_iter().flat_map(|leaf| match *leaf {
+            Operator::Get(id) | Operator::Due(id) => vec![id],
+            Operator::Join(left, right) => vec![left, right],
+            _ => Vec::new(),
+        });
+        BTreeSet::from_iter(inputs).into_iter().collect()
+    }
+
+    /// The pairs of arrangements that it joins.
+    pub(crate) fn joins(&self) -> BTreeSet<(ArrangementId, ArrangementId)> {
+        let join = |leaf: &Operator| if let Operator::Join(left, right) = *leaf { Some((left, right)) } else { None };
+        self.leaves().into_iter().filter_map(join).collect()
+    }
+
+    fn leaves(&self) -> Vec<&Operator> {
+        match self.operator() {
             Operator::Filter(input, _)
             | Operator::Map(input, _)
             | Operator::Bucket { input, .. }
-            | Operator::Negate(input) => input.inputs(),
-            Operator::Union(inputs) => inputs.iter().flat_map(Flow::inputs).collect(),
-        };
-        inputs.sort();
-        inputs.dedup();
-        inputs
+            | Operator::Negate(input) => input.leaves(),
+            Operator::Union(inputs) => inputs.iter().flat_map(Flow::leaves).collect(),
+            leaf => vec![leaf],
+        }
     }
 
     pub(crate) fn types(&self) -> Vec<(DataType, bool)> {

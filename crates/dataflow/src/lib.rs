@@ -4,6 +4,7 @@ mod exchange;
 mod fault;
 mod fingerprint;
 mod flow;
+mod hot;
 mod linear;
 pub mod local;
 mod plan;
@@ -20,6 +21,7 @@ mod worker;
 
 pub use exchange::{Exchange, Frame, Received, Round, Stream};
 pub use flow::{Expression, Flow, Operator};
+pub use hot::HotKeys;
 pub use plan::{Arrangement, ArrangementId, Extreme, Order, Origin, Plan, PlanError, Ranking, Reducer, Top};
 pub use reader::{Reader, error_place};
 pub use routes::{Routes, WorkerId};

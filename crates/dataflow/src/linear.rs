@@ -9,7 +9,7 @@ mod piece;
 mod source;
 
 pub(crate) use piece::{Piece, hash_rows};
-pub(crate) use source::Source;
+pub(crate) use source::{Context, Source};
 
 use std::sync::Arc;
 

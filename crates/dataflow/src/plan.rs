@@ -15,6 +15,10 @@ use trace::{Column, Schema};
 use crate::fingerprint;
 use crate::flow::{Flow, Operator};
 
+/// These keep a stage's number within 16 bits, and a spine's within 8.
+const MOST_STAGES: u16 = 10_000;
+const MOST_JOINS: usize = 100;
+
 /// A table's catalog id, or a hash of a derived arrangement's definition with the top bit set.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ArrangementId(pub u64);
@@ -57,6 +61,8 @@ pub struct Arrangement {
     pub stage: u16,
     /// How much history stays readable without a hold.
     pub retain_ms: u64,
+    /// Whether the rows of a hot key may be away from its place. See [`HotKeys`](crate::HotKeys).
+    pub may_spread: bool,
 }
 
 /// Where an arrangement's rows come from.
@@ -150,7 +156,8 @@ impl Plan {
         if id.0 & fingerprint::DERIVED_BIT != 0 || self.arrangements.contains_key(&id) {
             return Err(PlanError(format!("{id} is not a free id for a table")));
         }
-        self.arrangements.insert(id, Arc::new(Arrangement { schema, origin, stage: 0, retain_ms: 0 }));
+        self.arrangements
+            .insert(id, Arc::new(Arrangement { schema, origin, stage: 0, retain_ms: 0, may_spread: false }));
         Ok(())
     }
 
@@ -175,12 +182,16 @@ impl Plan {
         let schema = Schema::new(key, values)?;
         let mut stage = 1;
         for input in flow.inputs() {
-            let after = self.known(input)?.stage.checked_add(1);
-            stage = stage.max(after.ok_or_else(|| PlanError::new("views are stacked too deep"))?);
+            stage = stage.max(self.known(input)?.stage + 1);
+        }
+        if stage > MOST_STAGES || flow.joins().len() > MOST_JOINS {
+            return Err(PlanError::new("it has too many levels of views, or a union of too many joins"));
         }
         let id = fingerprint::of(&flow, key_columns, reducer.as_ref())?;
-        let origin = Origin::Derived { flow, reducer };
-        self.arrangements.entry(id).or_insert_with(|| Arc::new(Arrangement { schema, origin, stage, retain_ms: 0 }));
+        let may_spread = reducer.is_none() && !schema.value().is_empty();
+        let arrangement =
+            Arrangement { schema, origin: Origin::Derived { flow, reducer }, stage, retain_ms: 0, may_spread };
+        self.arrangements.entry(id).or_insert_with(|| Arc::new(arrangement));
         Ok(id)
     }
 
@@ -211,6 +222,8 @@ impl Plan {
     pub fn during(&mut self, flow: Flow, from: Option<usize>, until: Option<usize>) -> Result<Flow, PlanError> {
         let columns = flow.types();
         let schedule = self.derive(crate::schedule::of(flow, from, until)?, crate::schedule::KEY_COLUMNS, None)?;
+        // Its buckets spread it already.
+        self.arrangements.entry(schedule).and_modify(|schedule| Arc::make_mut(schedule).may_spread = false);
         Ok(Flow::new(Operator::Due(schedule), columns))
     }
 

@@ -6,16 +6,27 @@ use trace::Schema;
 
 use crate::fault::Result;
 use crate::linear::{Branch, Source};
-use crate::plan::{Arrangement, ArrangementId, Origin, Reducer};
+use crate::plan::{Arrangement, ArrangementId, Origin, Plan, Reducer};
 use crate::reader::error_schema;
 use crate::reduce::{Method, Sums, ordered_schema};
 use crate::shards::Part;
+
+/// A spine of one side of a join, copied to the pieces of the other side's hot keys.
+pub(crate) struct Guests {
+    pub host: ArrangementId,
+    pub guest: ArrangementId,
+    /// Where a key is hot on both sides, the left side's pieces take the right side's rows.
+    pub host_is_left: bool,
+    pub part: Part,
+}
 
 pub(crate) struct Program {
     pub stage: u16,
     pub inputs: Vec<ArrangementId>,
     pub branches: Vec<Arc<Branch>>,
     pub method: Option<Method>,
+    pub may_spread: bool,
+    pub guests: Vec<Guests>,
     /// The schema of each of the arrangement's spines, by [`Part`].
     pub parts: Vec<Schema>,
     /// What is exchanged on its way to the rows: the rows themselves, or their reducer's input.
@@ -23,13 +34,15 @@ pub(crate) struct Program {
 }
 
 impl Program {
-    pub fn compile(arrangement: &Arrangement) -> Result<Program> {
+    pub fn compile(arrangement: &Arrangement, plan: &Plan) -> Result<Program> {
         let rows = &arrangement.schema;
         let mut program = Program {
             stage: arrangement.stage,
             inputs: arrangement.inputs(),
             branches: Vec::new(),
             method: None,
+            may_spread: arrangement.may_spread,
+            guests: Vec::new(),
             parts: vec![rows.clone(), error_schema()],
             incoming: rows.clone(),
         };
@@ -40,6 +53,7 @@ impl Program {
                 program.branches = Branch::all_of(flow)?.into_iter().map(Arc::new).collect();
                 let values = flow.stored_columns().split_off(rows.key().len());
                 match reducer {
+                    None if arrangement.may_spread => program.parts.push(in_pieces(rows)?),
                     None => {}
                     Some(Reducer::Accumulate(_)) => {
                         let sums = Arc::new(Sums::new(&values, rows)?);
@@ -53,9 +67,22 @@ impl Program {
                         program.method = Some(Method::Select(reducer.clone()));
                     }
                 }
+                flow.joins().into_iter().try_for_each(|(left, right)| program.add_guests(left, right, plan))?;
             }
         }
         Ok(program)
+    }
+
+    fn add_guests(&mut self, left: ArrangementId, right: ArrangementId, plan: &Plan) -> Result<()> {
+        for (host, guest, host_is_left) in [(left, right, true), (right, left, false)] {
+            if let Some((hosting, visiting)) = plan.arrangement(host).zip(plan.arrangement(guest))
+                && hosting.may_spread
+            {
+                self.guests.push(Guests { host, guest, host_is_left, part: Part(self.parts.len() as u8) });
+                self.parts.push(in_pieces(&visiting.schema)?);
+            }
+        }
+        Ok(())
     }
 
     pub fn is_table(&self) -> bool {
@@ -71,4 +98,8 @@ impl Program {
     pub fn exchanged(&self, part: Part) -> Option<&Schema> {
         if part == Part::ROWS { Some(&self.incoming) } else { self.parts.get(part.index()) }
     }
+}
+
+fn in_pieces(schema: &Schema) -> Result<Schema> {
+    Ok(Schema::with_piece(schema.key().to_vec(), schema.value().to_vec())?)
 }

@@ -6,11 +6,12 @@
 
 use std::sync::Arc;
 
-use arrow::array::{AsArray, Int32Array, StringArray};
+use arrow::array::{ArrayRef, AsArray, Int32Array, StringArray};
 use arrow::datatypes::DataType;
 use trace::{Column, Read, Schema, Snapshot, Time, Updates};
 
 use crate::fault::Result;
+use crate::hot::{HotKeys, Rows};
 use crate::linear::hash_rows;
 
 /// Messages can quote values, and the hash can tell this many causes of one message apart.
@@ -20,7 +21,7 @@ const CAUSES: u64 = 1 << 20;
 /// This worker's shards of one arrangement.
 #[derive(Clone, Debug)]
 pub struct Reader {
-    pub rows: Snapshot,
+    pub(crate) rows: Rows,
     /// The earliest time that can be read.
     pub since: Time,
     /// The latest time that can be read. It may not be committed yet, and lags while the view trails.
@@ -30,6 +31,31 @@ pub struct Reader {
 }
 
 impl Reader {
+    /// The updates that `read` asks for. At any one time a row is on one worker, and is given once.
+    pub fn read(&self, read: Read) -> impl Iterator<Item = trace::Result<Updates>> + use<> {
+        self.rows.read(read)
+    }
+
+    /// Those of them that are under `count` keys. A hot key's are on every worker.
+    pub fn probe(
+        &self,
+        keys: &[ArrayRef],
+        count: usize,
+        read: Read,
+    ) -> trace::Result<impl Iterator<Item = trace::Result<Updates>> + use<>> {
+        self.rows.probe(keys, count, read)
+    }
+
+    /// The keys that are spread at some time from `first` to `last`. Workers' answers can be put together
+    /// only if they give the same.
+    pub fn hot_keys(&self, first: Time, last: Time) -> HotKeys {
+        self.rows.hot.between(first, last)
+    }
+
+    /// A table's stored batches. In another arrangement, those of keys that are not spread.
+    pub fn snapshot(&self) -> &Snapshot {
+        &self.rows.home
+    }
     /// The message of an error row that is present at `time`, here or upstream, if this worker has one.
     pub fn error_at(&self, time: Time) -> Option<String> {
         if self.failure.is_some() {

@@ -4,6 +4,7 @@
 //! earlier ones. A stage in which nothing can have changed is skipped by all workers alike, so an idle
 //! tick is one exchange of empty notes.
 
+mod duty;
 mod job;
 mod members;
 mod note;
@@ -11,21 +12,22 @@ mod pile;
 mod shuffle;
 mod stage;
 
-pub(crate) use members::Members;
+use members::Members;
 pub(crate) use note::Note;
 pub(crate) use shuffle::Links;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 
 use trace::{Batch, PlaceSet, Time};
 
 use crate::exchange::Round;
 use crate::fault::Result;
+use crate::linear::Context;
 use crate::plan::ArrangementId;
-use crate::reduce::Method;
 use crate::routes::WorkerId;
-use crate::shards::{Part, Shelf};
-use crate::worker::Input;
+use crate::shards::Shelf;
+use crate::worker::{Input, Tuning};
+use duty::Duty;
 use job::Job;
 use members::Member;
 use shuffle::Shuffle;
@@ -47,14 +49,6 @@ pub(crate) enum Milestone {
     Ended,
 }
 
-/// What a member does in a stage.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Duty {
-    Derive,
-    /// Sums overflow at their key's owner, and error rows are kept at one place: so they go a stage later.
-    Audit,
-}
-
 enum Phase {
     Sending(Sending),
     Landing(Landing),
@@ -64,27 +58,24 @@ enum Phase {
 /// One round on one worker.
 pub(crate) struct Pass {
     pub members: Members,
-    /// The rows that a view may read on one worker before it leaves the round.
-    pub allowance: usize,
-    /// In a rebuild, the places to recompute.
-    pub wanted: Option<PlaceSet>,
-    changed: BTreeSet<ArrangementId>,
+    /// With the allowance for this round.
+    pub tuning: Tuning,
     stage: u16,
     phase: Phase,
 }
 
 impl Pass {
     /// A round with no members, after its stage zero.
-    pub fn new(round: Round, upper: Time) -> Pass {
-        let members = Members { round, upper, all: BTreeMap::new() };
-        Pass { members, allowance: usize::MAX, wanted: None, changed: BTreeSet::new(), stage: 0, phase: Phase::Between }
+    pub fn new(round: Round, upper: Time, tuning: Tuning) -> Pass {
+        let tuning = Tuning { allowance_updates: usize::MAX, ..tuning };
+        Pass { members: Members::new(round, upper), tuning, stage: 0, phase: Phase::Between }
     }
 
-    /// A round that starts at stage zero, with this worker's input and note.
-    pub fn open(round: Round, upper: Time, inputs: Vec<Input>, note: Note, shelf: &Shelf, links: &Links) -> Pass {
-        let mut pass = Pass::new(round, upper);
-        for (id, shards) in shelf.iter().filter(|(_, shards)| shards.program.is_table()) {
-            pass.members.add(id, shards);
+    /// Makes the round start at stage zero, with this worker's input and note.
+    pub fn open(self, inputs: Vec<Input>, note: Note, shelf: &Shelf, links: &Links) -> Pass {
+        let (upper, mut pass) = (self.members.upper, self);
+        for (id, _) in shelf.iter().filter(|(_, shards)| shards.program.is_table()) {
+            pass.members.add(id, shelf);
         }
         let mut by_table = BTreeMap::<ArrangementId, Vec<Input>>::new();
         inputs.into_iter().for_each(|input| by_table.entry(input.table).or_default().push(input));
@@ -97,7 +88,7 @@ impl Pass {
     fn send(&mut self, jobs: VecDeque<(ArrangementId, Job)>, note: Note, links: &Links) {
         let programs = self.members.all.iter().map(|(id, member)| (*id, member.program.clone())).collect();
         let shuffle = Shuffle::new(self.members.round, self.stage, programs, note, links);
-        self.phase = Phase::Sending(Sending::new(jobs, self.allowance, shuffle));
+        self.phase = Phase::Sending(Sending::new(jobs, self.tuning, shuffle));
     }
 
     pub fn step(&mut self, shelf: &mut Shelf, links: &mut Links) -> Result<Progress<Milestone>> {
@@ -106,7 +97,7 @@ impl Pass {
                 Progress::Blocked => return Ok(Progress::Blocked),
                 Progress::Moved => {}
                 Progress::Done(landing) => {
-                    self.hear(&landing.note, shelf);
+                    self.hear(&landing.note, links.workers, shelf);
                     self.phase = Phase::Landing(landing);
                 }
             },
@@ -120,7 +111,7 @@ impl Pass {
                 }
             }
             Phase::Between => {
-                let stages = self.members.all.iter().flat_map(|(id, member)| self.duties(*id, member));
+                let stages = self.members.all.iter().flat_map(|(id, member)| Duty::all_of(*id, member, &self.members));
                 let Some(next) = stages.map(|(stage, _)| stage).filter(|&stage| stage > self.stage).min() else {
                     self.end(shelf);
                     return Ok(Progress::Done(Milestone::Ended));
@@ -132,26 +123,15 @@ impl Pass {
         Ok(Progress::Moved)
     }
 
-    fn hear(&mut self, note: &Note, shelf: &mut Shelf) {
-        self.members.remove(note.left.clone());
-        self.changed.extend(&note.changed);
+    fn hear(&mut self, note: &Note, workers: u32, shelf: &mut Shelf) {
+        self.members.remove(note.left.clone(), shelf);
+        self.members.changed.extend(&note.changed);
+        note.hot.iter().for_each(|&(id, place)| self.members.spread(id, place, workers, shelf));
         for (&id, &floor) in &note.floors {
             if self.members.shards(id, shelf).is_some() {
                 shelf[id].set_since(floor);
             }
         }
-    }
-
-    /// The stages in which a member has work, as far as the notes so far tell.
-    fn duties(&self, id: ArrangementId, member: &Member) -> impl Iterator<Item = (u16, Duty)> + use<> {
-        let program = &member.program;
-        let behind = member.behind && !self.wanted.as_ref().is_some_and(PlaceSet::is_empty);
-        let ticking = program.follows_the_clock() && self.members.round != Round::Rebuild;
-        let stirred = ticking || program.inputs.iter().any(|input| self.changed.contains(input));
-        let sums = matches!(program.method, Some(Method::Accumulate(_)));
-        let derive = (behind || stirred).then_some((program.stage, Duty::Derive));
-        let audit = (sums && (behind || self.changed.contains(&id))).then_some((program.stage + 1, Duty::Audit));
-        derive.into_iter().chain(audit)
     }
 
     fn start_stage(&mut self, shelf: &mut Shelf, links: &Links) -> Result<()> {
@@ -161,18 +141,14 @@ impl Pass {
                 note.left.insert(id);
                 continue;
             };
-            for (_, duty) in self.duties(id, member).filter(|(stage, _)| *stage == self.stage) {
-                let job = match duty {
-                    Duty::Derive if span.lower.is_none() && self.is_too_large(member, shelf) => None,
-                    Duty::Derive => {
-                        let job = Job::derive(&member.program, span, shelf, links.me == WorkerId(0));
-                        self.members.contain(id, job, shelf)?
-                    }
-                    Duty::Audit => Some(Job::audit(&member.program, span, &shelf[id].snapshot(Part::STATE))),
-                };
-                match job {
+            let duties = Duty::all_of(id, member, &self.members);
+            for (_, duty) in duties.filter(|(stage, _)| *stage == self.stage) {
+                let is_first_worker = links.me == WorkerId(0);
+                let context = Context { id, own: &shelf[id], span, shelf, hot: &self.members.hot, is_first_worker };
+                let job = (span.lower.is_some() || !self.is_too_large(member, shelf)).then(|| duty.job(&context));
+                match self.members.contain(id, job.transpose(), shelf)?.flatten() {
                     Some(mut job) => {
-                        job.wanted.clone_from(&self.wanted);
+                        job.wanted = self.members.missing.clone().filter(|missing| *missing != PlaceSet::all());
                         note.floors.extend(span.lower.is_none().then_some((id, span.floor)));
                         jobs.push_back((id, job));
                     }
@@ -187,7 +163,7 @@ impl Pass {
     /// Whether merely reading a member's inputs would overrun the allowance.
     fn is_too_large(&self, member: &Member, shelf: &Shelf) -> bool {
         let inputs = member.program.inputs.iter().filter_map(|input| shelf.get(*input));
-        inputs.map(|input| input.stats().stored_updates).sum::<usize>() > self.allowance
+        inputs.map(|input| input.stats().stored_updates).sum::<usize>() > self.tuning.allowance_updates
     }
 
     fn end(&self, shelf: &mut Shelf) {

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use trace::{Batch, Fuel, PlaceSet, Schema, Snapshot, Spine, SpineStats, Time};
 
 use crate::fault::{Fault, Result};
+use crate::hot::{HotKeys, Rows};
 use crate::plan::{ArrangementId, Plan};
 use crate::program::Program;
 
@@ -28,6 +29,8 @@ impl Part {
     pub const ERRORS: Part = Part(1);
     /// What a reducer keeps besides its output.
     pub const STATE: Part = Part(2);
+    /// The rows of hot keys, in an arrangement that has no reducer. Guests come after it.
+    pub const SPREAD: Part = Part(2);
 
     pub fn index(self) -> usize {
         self.0.into()
@@ -66,6 +69,7 @@ pub(crate) struct Shards {
     /// Why it failed, until it has been built again, and how many times in a row.
     pub failure: Option<(String, u32)>,
     pub computed_updates: u64,
+    pub hot: Arc<HotKeys>,
     retain_ms: u64,
     spines: Vec<Spine>,
     owed: Fuel,
@@ -78,6 +82,11 @@ impl Shards {
 
     pub fn snapshot(&self, part: Part) -> Snapshot {
         self.spines[part.index()].snapshot()
+    }
+
+    /// Its rows, given the spells that the reader is to go by.
+    pub fn rows(&self, hot: Arc<HotKeys>) -> Rows {
+        Rows { home: self.snapshot(Part::ROWS), spread: (!hot.is_empty()).then(|| self.snapshot(Part::SPREAD)), hot }
     }
 
     pub fn push(&mut self, part: Part, batch: Batch) {
@@ -103,6 +112,17 @@ impl Shards {
             spine.commit(after);
         }
         self.frontier = Some(after);
+        Arc::make_mut(&mut self.hot).pop(after);
+    }
+
+    /// Discards what a round landed before the arrangement left it.
+    pub fn rewind(&mut self) {
+        for spine in &mut self.spines {
+            match self.frontier {
+                Some(frontier) => spine.pop(frontier),
+                None => spine.retain(&PlaceSet::empty()),
+            }
+        }
     }
 
     pub fn stats(&self) -> SpineStats {
@@ -139,7 +159,7 @@ impl Shelf {
         self.order.retain(|id| plan.arrangement(*id).is_some());
         for (id, arrangement) in plan.arrangements() {
             if !self.shards.contains_key(&id) {
-                let mut shards = self.empty(Arc::new(Program::compile(arrangement)?));
+                let mut shards = self.empty(Arc::new(Program::compile(arrangement, plan)?));
                 if shards.program.is_table() {
                     (shards.standing, shards.frontier) = (Standing::Live { joined: Time::MIN }, Some(now));
                 }
@@ -163,6 +183,7 @@ impl Shelf {
             fault: None,
             failure: None,
             computed_updates: 0,
+            hot: Arc::default(),
             retain_ms: 0,
             owed: Fuel(0),
         }
@@ -192,10 +213,6 @@ impl Shelf {
 
     pub fn iter(&self) -> impl Iterator<Item = (ArrangementId, &Shards)> {
         self.shards.iter().map(|(id, shards)| (*id, shards))
-    }
-
-    pub fn snapshot(&self, id: ArrangementId, part: Part) -> Result<Snapshot> {
-        Ok(self.get(id).ok_or_else(|| Fault(format!("{id} was dropped")))?.snapshot(part))
     }
 
     /// The earliest time that each arrangement must keep readable once `time` is committed.

@@ -4,6 +4,7 @@
 //! over the tables, at every time from its `since` to that tick. Entering a generation restores that
 //! for the last committed time, whatever was under way.
 
+mod reviews;
 mod standings;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -18,6 +19,7 @@ use crate::reader::Reader;
 use crate::round::{Links, Milestone, Note, Pass, Progress};
 use crate::routes::{Routes, WorkerId};
 use crate::shards::{Part, Shelf, Standing};
+use reviews::Review;
 
 /// While ticks keep a worker busy, one step in this many goes to trailing views.
 const BACKGROUND_TURN: u64 = 3;
@@ -65,6 +67,8 @@ pub struct ArrangementStats {
     pub spines: SpineStats,
     /// Whether it is being built or caught up outside the tick.
     pub trailing: bool,
+    /// How many of its keys are spread over all workers.
+    pub hot_keys: usize,
     /// The updates that this worker has computed for it.
     pub computed_updates: u64,
 }
@@ -75,11 +79,15 @@ pub struct ArrangementStats {
 pub struct Tuning {
     /// The rows that a view may read on one worker in any tick. It may read more in a busy tick.
     pub allowance_updates: usize,
+    /// A key with fewer updates than this is never spread.
+    pub hot_updates: usize,
+    /// How often workers look for hot keys, in the ticks' time.
+    pub review_ms: u64,
 }
 
 impl Default for Tuning {
     fn default() -> Tuning {
-        Tuning { allowance_updates: 500_000 }
+        Tuning { allowance_updates: 500_000, hot_updates: 16_384, review_ms: 100 }
     }
 }
 
@@ -242,7 +250,7 @@ impl Worker {
         let (frontier, shards) = (self.frontier(id)?, self.shelf.get(id)?);
         let upstream = self.plan.upstream(id).into_iter().filter_map(|id| self.shelf.get(id));
         let errors = upstream.filter(|shards| !shards.program.is_table()).map(|shards| shards.snapshot(Part::ERRORS));
-        let (rows, since) = (shards.snapshot(Part::ROWS), shards.since());
+        let (rows, since) = (shards.rows(shards.hot.clone()), shards.since());
         Some(Reader { rows, since, frontier, errors: errors.collect(), failure: self.failure(id) })
     }
 
@@ -251,6 +259,7 @@ impl Worker {
             id,
             spines: shards.stats(),
             trailing: !matches!(shards.standing, Standing::Live { .. }),
+            hot_keys: shards.hot.current(),
             computed_updates: shards.computed_updates,
         });
         stats.collect()
@@ -310,18 +319,21 @@ impl Worker {
             (Round::Tick(time), Milestone::Opened { note, tables }) => {
                 self.events.push_back(Event::Tables { time, batches: tables });
                 rounds.background_is_free = !note.in_background;
+                if let Some(review) = Review::due(self.time, time, rounds.links.workers, self.tuning) {
+                    review.act(&note, shelf);
+                }
                 standings::enter_tick(pass, &note, self.tuning.allowance_updates, shelf);
             }
             (Round::Tick(time), Milestone::Ended) => {
                 standings::leave_tick(pass, shelf);
                 if rounds.background_is_free {
-                    rounds.background = standings::next_background(rounds.backgrounds, time, shelf);
+                    rounds.background = standings::next_background(rounds.backgrounds, time, self.tuning, shelf);
                     rounds.backgrounds += u64::from(rounds.background.is_some());
                 }
                 (self.time, rounds.foreground) = (time, None);
                 self.events.push_back(Event::Done { time });
             }
-            (_, Milestone::Opened { note, .. }) => standings::enter_rebuild(pass, &note, shelf),
+            (_, Milestone::Opened { note, .. }) => standings::enter_rebuild(pass, note, shelf),
             (_, Milestone::Ended) => {
                 standings::leave_rebuild(pass, shelf);
                 (self.built, rounds.foreground) = (self.owned.clone(), None);
@@ -343,7 +355,11 @@ impl Worker {
                 note.faults = shelf.iter().filter_map(|(id, shards)| Some((id, shards.fault.clone()?.0))).collect();
                 note.in_background = rounds.background.is_some();
                 note.input_updates = inputs.iter().map(|input| input.updates.len()).sum();
-                rounds.foreground = Some(Pass::open(Round::Tick(time), time, inputs, note, shelf, &rounds.links));
+                if let Some(review) = Review::due(self.time, time, rounds.links.workers, self.tuning) {
+                    review.write(&mut note, self.tuning, shelf);
+                }
+                let tick = Pass::new(Round::Tick(time), time, self.tuning);
+                rounds.foreground = Some(tick.open(inputs, note, shelf, &rounds.links));
             }
             Some(Queued::Rebuild { since }) => {
                 note.missing = self.owned.difference(&self.built);
@@ -352,7 +368,10 @@ impl Worker {
                     true => shelf.needed_since(self.time, since, &BTreeMap::new()),
                     false => shelf.iter().map(|(id, shards)| (id, shards.since())).collect(),
                 };
-                rounds.foreground = Some(Pass::open(Round::Rebuild, self.time, Vec::new(), note, shelf, &rounds.links));
+                let spread = shelf.iter().filter(|(_, shards)| !shards.hot.is_empty());
+                note.spells = spread.map(|(id, shards)| (id, shards.hot.as_ref().clone())).collect();
+                let rebuild = Pass::new(Round::Rebuild, self.time, self.tuning);
+                rounds.foreground = Some(rebuild.open(Vec::new(), note, shelf, &rounds.links));
             }
             Some(Queued::Plan(plan)) => self.follow(plan),
             None => {}

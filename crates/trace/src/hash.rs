@@ -38,7 +38,7 @@ fn finish(state: u64) -> u64 {
 
 /// Moves a place so that pieces `0..2^k` are evenly spaced.
 #[inline(always)]
-fn offset_by_piece(place: u64, piece: u64) -> u64 {
+pub(crate) fn offset_by_piece(place: u64, piece: u64) -> u64 {
     place.wrapping_add(piece.reverse_bits())
 }
 

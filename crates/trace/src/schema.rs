@@ -122,6 +122,11 @@ impl Schema {
         &self.0.columns[self.0.key_columns..]
     }
 
+    /// The place of one piece of the key whose own place is `home`.
+    pub fn piece_place(home: u64, piece: u32) -> u64 {
+        crate::hash::offset_by_piece(home, piece.into())
+    }
+
     /// Whether the last key column is a piece; see [`Schema::with_piece`].
     pub fn has_piece(&self) -> bool {
         self.0.has_piece

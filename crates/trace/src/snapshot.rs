@@ -53,6 +53,15 @@ impl Snapshot {
         after < through && self.runs.iter().any(|run| run.concerns(&read))
     }
 
+    /// About how many stored updates `read` would go through, found without reading any.
+    pub fn stored_updates(&self, read: &Read) -> usize {
+        let runs = self.runs.iter().filter(|run| run.concerns(read));
+        match read.places.ranges() {
+            [PlaceRange::ALL] => runs.map(Run::len).sum(),
+            ranges => runs.flat_map(|run| ranges.iter().map(|&range| run.within(range, read).len())).sum(),
+        }
+    }
+
     /// The updates that `read` asks for.
     pub fn read(&self, read: Read) -> Cursor {
         let runs = self.runs_for(&read);

@@ -96,7 +96,7 @@ impl Driver<'_> {
         for (relation, id, columns) in &job.checked {
             let reader = self.worker.reader(*id).expect("every view is built");
             assert_eq!(reader.error_at(self.time), None);
-            for updates in reader.rows.read(Read::contents(self.time).project(columns.clone())) {
+            for updates in reader.read(Read::contents(self.time).project(columns.clone())) {
                 let updates = updates.expect("counts fit");
                 let columns =
                     Vec::from_iter(updates.columns.iter().map(|each| Format::numbers(each).expect("numbers")));

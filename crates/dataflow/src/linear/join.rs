@@ -21,6 +21,7 @@ enum Found {
 }
 
 /// The join's updates in `span`, with the `needed` ones of the key, left values and right values.
+/// A piece is matched as part of the key, but is not among these.
 pub(super) fn changes(left: Snapshot, right: Snapshot, needed: &[bool], span: Span) -> Pieces {
     match span.before() {
         Some(before) => {
@@ -55,7 +56,9 @@ fn term(
             Found::Probed(probed_columns.len() - 1)
         }
     };
-    let layout: Vec<Option<Found>> = (0..needed.len()).map(|column| needed[column].then(|| find(column))).collect();
+    let piece = changed.schema().has_piece().then(|| keys - 1);
+    let shown = (0..).filter(|&column| Some(column) != piece).zip(needed);
+    let layout: Vec<Option<Found>> = shown.map(|(column, needed)| needed.then(|| find(column))).collect();
     let others = others.project(probed_columns);
     let probe = move |changes: trace::Result<Updates>| -> Result<Pieces> {
         let changes = changes?;

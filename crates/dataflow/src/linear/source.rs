@@ -1,5 +1,6 @@
 //! The leaves of flows, each read as a stream of bounded pieces that owns what it reads.
 
+use std::collections::BTreeMap;
 use std::iter;
 use std::sync::Arc;
 
@@ -9,10 +10,11 @@ use trace::{Read, Snapshot, Time, Times, Updates};
 
 use super::join;
 use super::piece::Piece;
-use crate::fault::Result;
+use crate::fault::{Fault, Result};
+use crate::hot::{HotKeys, Rows};
 use crate::plan::ArrangementId;
 use crate::schedule::{BUCKETS, KEY_COLUMNS, SLOT_MS};
-use crate::shards::{Part, Shelf};
+use crate::shards::{Shards, Shelf};
 use crate::span::Span;
 
 /// Over a longer gap between ticks, a schedule is scanned instead of probed.
@@ -28,22 +30,55 @@ pub(crate) enum Source {
     Constant(RecordBatch),
 }
 
+/// What one arrangement's sources read, in one stage on one worker.
+pub(crate) struct Context<'a> {
+    pub id: ArrangementId,
+    pub own: &'a Shards,
+    pub span: Span,
+    pub shelf: &'a Shelf,
+    /// The spells that the round goes by, of the arrangements that have any.
+    pub hot: &'a BTreeMap<ArrangementId, Arc<HotKeys>>,
+    /// Constants come from the first worker alone.
+    pub is_first_worker: bool,
+}
+
+impl Context<'_> {
+    pub fn rows(&self, id: ArrangementId) -> Result<Rows> {
+        let shards = self.shelf.get(id).ok_or_else(|| Fault(format!("{id} was dropped")))?;
+        Ok(shards.rows(self.hot.get(&id).cloned().unwrap_or_default()))
+    }
+
+    /// Rows at home meet rows at home, and each side's pieces meet their guests.
+    fn join(&self, left: ArrangementId, right: ArrangementId, needed: &[bool]) -> Result<Pieces> {
+        let guests = |sides| {
+            let mut all = self.own.program.guests.iter();
+            let guests = all.find(|guests| (guests.host, guests.guest, guests.host_is_left) == sides)?;
+            Some(self.own.snapshot(guests.part))
+        };
+        let (first, second) = (self.rows(left)?, self.rows(right)?);
+        let left_pieces = first.spread.and_then(|pieces| Some((pieces, guests((left, right, true))?)));
+        let right_pieces = second.spread.and_then(|pieces| Some((guests((right, left, false))?, pieces)));
+        let pairs = iter::once((first.home, second.home)).chain(left_pieces).chain(right_pieces);
+        let terms = Vec::from_iter(pairs.map(|(left, right)| join::changes(left, right, needed, self.span)));
+        Ok(Box::new(terms.into_iter().flatten()))
+    }
+}
+
 impl Source {
-    /// This worker's share of the source's updates in `span`. Constants are the `first_worker`'s.
-    pub fn read(&self, needed: &[bool], span: Span, shelf: &Shelf, first_worker: bool) -> Result<Pieces> {
-        let rows = |id: &ArrangementId| shelf.snapshot(*id, Part::ROWS);
+    /// This worker's share of the source's updates in the context's span.
+    pub fn read(&self, needed: &[bool], context: &Context) -> Result<Pieces> {
         let columns: Vec<usize> = (0..needed.len()).filter(|&column| needed[column]).collect();
-        let needed = needed.to_vec();
+        let (needed, span) = (needed.to_vec(), context.span);
         Ok(match self {
             Source::Get(id) => {
-                let changes = rows(id)?.read(span.changes().project(columns));
+                let changes = context.rows(*id)?.read(span.changes().project(columns));
                 Box::new(changes.map(move |updates| Ok(Piece::sparse(updates?, &needed))))
             }
-            Source::Join(left, right) => join::changes(rows(left)?, rows(right)?, &needed, span),
-            Source::Due(schedule) => {
-                Box::new(due(&rows(schedule)?, &columns, span)?.map(move |due| Ok(Piece::sparse(due?, &needed))))
-            }
-            Source::Constant(rows) if first_worker && span.lower.is_none() => {
+            Source::Join(left, right) => context.join(*left, *right, &needed)?,
+            Source::Due(schedule) => Box::new(
+                due(&context.rows(*schedule)?.home, &columns, span)?.map(move |due| Ok(Piece::sparse(due?, &needed))),
+            ),
+            Source::Constant(rows) if context.is_first_worker && span.lower.is_none() => {
                 let columns = rows.project(&columns)?.columns().to_vec();
                 let updates = Updates::new(columns, span.floor, vec![1; rows.num_rows()]);
                 Box::new(iter::once(Ok(Piece::sparse(updates, &needed))))

@@ -63,7 +63,7 @@ impl LocalCluster {
             if let Some(error) = reader.error_at(self.time) {
                 return Err(error);
             }
-            for updates in reader.rows.read(Read::contents(self.time)) {
+            for updates in reader.read(Read::contents(self.time)) {
                 rows.push(updates.map_err(|error| error.to_string())?);
             }
         }

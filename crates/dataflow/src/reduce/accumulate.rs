@@ -90,11 +90,11 @@ impl Sums {
         let moments = Moments::of(partials);
         let mut totals = vec![vec![Exact::default(); moments.times.len()]; self.totals.len()];
         add_columns(&mut totals, partials.values(), &moments.of_update, &partials.updates.diffs)?;
-        if let Some(before) = span.before() {
+        if let Some(before) = span.lower {
             let keys = partials.keys()?;
             let mut counted = vec![false; partials.ranges.len()];
             for (spine, retractions) in [(state, &mut reduced.state), (rows, &mut reduced.rows)] {
-                for found in spine.probe(&keys, counted.len(), before.clone())? {
+                for found in spine.probe_latest(&keys, counted.len(), before)? {
                     let found = found?;
                     let found_keys = found.probes.values().iter().map(|&key| key as usize);
                     let at: Vec<u32> = found_keys.clone().map(|key| moments.of_key[key]).collect();

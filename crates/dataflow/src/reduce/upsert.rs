@@ -35,10 +35,10 @@ pub(crate) fn ordered_writes(mut writes: Updates, producer: &str, first_ordinal:
 /// Retracts each written key's row, and inserts its last write unless that deletes.
 pub(super) fn resolve(writes: &Groups, table: &Snapshot, span: Span) -> Result<Reduced> {
     let mut reduced = Reduced::default();
-    let ([row @ .., producers, ordinals], Some(before)) = (&writes.updates.columns[..], span.before()) else {
+    let ([row @ .., producers, ordinals], Some(before)) = (&writes.updates.columns[..], span.lower) else {
         return Ok(reduced);
     };
-    for replaced in table.probe(&writes.keys()?, writes.ranges.len(), before)? {
+    for replaced in table.probe_latest(&writes.keys()?, writes.ranges.len(), before)? {
         reduced.rows.push(Updates { times: span.upper.into(), ..replaced?.updates.negate()? });
     }
     let (producers, ordinals) = (producers.as_string::<i32>(), ordinals.as_primitive::<UInt64Type>());

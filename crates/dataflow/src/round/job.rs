@@ -7,9 +7,11 @@ use arrow::array::BooleanArray;
 use trace::{Batch, PlaceSet, Time, Updates};
 
 use crate::fault::Result;
-use crate::program::Program;
+use crate::hot;
+use crate::linear::Context;
+use crate::program::{Guests, Program};
 use crate::reduce::{Combiner, Method, ordered_writes, overflow_errors};
-use crate::shards::{Part, Shelf};
+use crate::shards::Part;
 use crate::sorter::{Sorter, text_bytes};
 use crate::span::Span;
 use crate::worker::Input;
@@ -18,6 +20,7 @@ use crate::worker::Input;
 const STEP_UPDATES: usize = 32_000;
 /// What a piece counts for at least, since even an empty one took work.
 const LEAST_PIECE_UPDATES: usize = 1_000;
+const SAMPLED_PIECES: usize = 64;
 /// Input is taken in slices of at most this many rows, and about this much text.
 const SLICE_UPDATES: usize = 16_000;
 const SLICE_TEXT_BYTES: usize = 2 << 20;
@@ -39,6 +42,7 @@ pub(super) struct Job {
     /// In a rebuild, the only places for which updates are wanted.
     pub wanted: Option<PlaceSet>,
     pub read_updates: usize,
+    pub is_sample: bool,
 }
 
 impl Job {
@@ -51,6 +55,7 @@ impl Job {
             sorters: BTreeMap::new(),
             wanted: None,
             read_updates: 0,
+            is_sample: false,
         }
     }
 
@@ -69,24 +74,56 @@ impl Job {
         Job::new(program, slices)
     }
 
-    /// Runs a derived arrangement's flow over `span`.
-    pub fn derive(program: &Arc<Program>, span: Span, shelf: &Shelf, first_worker: bool) -> Result<Job> {
-        let mut branches = Vec::new();
+    /// Runs a derived arrangement's flow, and puts its hot keys' rows where they belong.
+    pub fn derive(context: &Context) -> Result<Job> {
+        let (program, span) = (&context.own.program, context.span);
+        let mut sources: Vec<Yields> = Vec::new();
+        let hot = context.hot.get(&context.id);
         for branch in program.branches.iter().cloned() {
-            let pieces = branch.source.read(&branch.needed, span, shelf, first_worker)?;
-            branches.push(pieces.map(move |piece| {
+            let (schema, hot) = (program.parts[Part::ROWS.index()].clone(), hot.cloned());
+            sources.push(Box::new(branch.source.read(&branch.needed, context)?.map(move |piece| {
                 let (piece, mut errors) = (piece?, Vec::new());
                 let read_updates = piece.len();
-                let rows = branch.apply(piece, &mut errors)?.map(|rows| (Part::ROWS, rows));
-                let outputs = errors.into_iter().map(|errors| (Part::ERRORS, errors)).chain(rows).collect();
+                let mut outputs = match (branch.apply(piece, &mut errors)?, &hot) {
+                    (Some(rows), Some(hot)) => placed(hot::place_new(&schema, hot, &rows, span)?),
+                    (rows, _) => Vec::from_iter(rows.map(|rows| (Part::ROWS, rows))),
+                };
+                outputs.extend(errors.into_iter().map(|errors| (Part::ERRORS, errors)));
                 Ok(Yield { read_updates, outputs })
-            }));
+            })));
         }
-        let mut job = Job::new(program, branches.into_iter().flatten());
+        if hot.is_some() {
+            let moves = hot::own_moves(&context.rows(context.id)?, span);
+            sources.push(Box::new(
+                moves.map(|moves| moves.map(|moves| Yield { read_updates: moves[0].len(), outputs: placed(moves) })),
+            ));
+        }
+        let mut job = Job::new(program, sources.into_iter().flatten());
         if let Some(Method::Accumulate(sums)) = &program.method {
             job.combiner = Some(Combiner::new(sums.clone(), span)?);
         }
         Ok(job)
+    }
+
+    /// Makes a job's first batch of rows a sample, to be looked at and not sent.
+    pub fn sampled(self) -> Job {
+        let yields = self.yields.map(|yields| Box::new(yields.take(SAMPLED_PIECES)) as Yields);
+        Job { yields, is_sample: true, ..self }
+    }
+
+    /// Keeps the guests of an arrangement's joins up to date.
+    pub fn host(context: &Context) -> Result<Job> {
+        let mut sources = Vec::new();
+        for &Guests { host, guest, host_is_left, part } in &context.own.program.guests {
+            let Some(hosts) = context.hot.get(&host) else { continue };
+            let mut rows = context.rows(guest)?;
+            rows.spread.take_if(|_| !host_is_left);
+            let copies = hot::guests(&rows, hosts.clone(), context.span);
+            sources.push(copies.map(move |copies| {
+                copies.map(|copies| Yield { read_updates: copies.len(), outputs: vec![(part, copies)] })
+            }));
+        }
+        Ok(Job::new(&context.own.program, sources.into_iter().flatten()))
     }
 
     /// Turns the sums that overflowed on this worker, or stopped doing so, into error rows.
@@ -149,4 +186,8 @@ impl Job {
         let schema = self.program.exchanged(part).expect("a job writes only its own arrangement's parts");
         self.sorters.entry(part).or_insert_with(|| Sorter::new(schema)).push(updates);
     }
+}
+
+fn placed([home, spread]: [Updates; 2]) -> Vec<(Part, Updates)> {
+    vec![(Part::ROWS, home), (Part::SPREAD, spread)]
 }

@@ -6,10 +6,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use trace::Time;
+use trace::{PlaceSet, Time};
 
 use crate::exchange::Round;
 use crate::fault::Result;
+use crate::hot::HotKeys;
 use crate::plan::ArrangementId;
 use crate::program::Program;
 use crate::shards::{Incarnation, Shards, Shelf, Standing};
@@ -20,26 +21,69 @@ pub(crate) struct Member {
     incarnation: Incarnation,
     /// Whether it has more to do than follow its inputs through one tick.
     pub behind: bool,
+    /// Whether it has no rows on any worker yet, and should be searched for hot keys first.
+    pub sampled: bool,
 }
 
 pub(crate) struct Members {
     pub round: Round,
     pub upper: Time,
     pub all: BTreeMap<ArrangementId, Member>,
+    /// The members whose rows may have changed or moved.
+    pub changed: BTreeSet<ArrangementId>,
+    /// The spells that the round goes by. Later ticks may decide others meanwhile.
+    pub hot: BTreeMap<ArrangementId, Arc<HotKeys>>,
+    /// In a rebuild, the places to recompute.
+    pub missing: Option<PlaceSet>,
 }
 
 impl Members {
-    pub fn add(&mut self, id: ArrangementId, shards: &Shards) {
-        let behind = self.round == Round::Rebuild || !matches!(shards.standing, Standing::Live { .. });
-        self.all.insert(id, Member { program: shards.program.clone(), incarnation: shards.incarnation, behind });
+    pub fn new(round: Round, upper: Time) -> Members {
+        Members { round, upper, all: BTreeMap::new(), changed: BTreeSet::new(), hot: BTreeMap::new(), missing: None }
+    }
+
+    /// Adds an arrangement, once all is decided about its inputs and its spells.
+    pub fn add(&mut self, id: ArrangementId, shelf: &Shelf) {
+        let Shards { program, incarnation, standing, frontier, hot, .. } = &shelf[id];
+        let (behind, empty) = match &self.missing {
+            Some(missing) => (!missing.is_empty(), *missing == PlaceSet::all()),
+            None => (!matches!(standing, Standing::Live { .. }), frontier.is_none()),
+        };
+        let member = Member {
+            program: program.clone(),
+            incarnation: *incarnation,
+            behind,
+            sampled: empty && program.may_spread,
+        };
+        self.all.insert(id, member);
+        let spread = program.inputs.iter().chain([&id]).filter(|id| !shelf[**id].hot.is_empty());
+        self.hot.extend(spread.map(|id| (*id, shelf[*id].hot.clone())));
+        if matches!(self.round, Round::Tick(_)) && hot.moves_in(Time(self.upper.0.saturating_sub(1)), self.upper) {
+            self.changed.insert(id);
+        }
     }
 
     /// Removes those that `left`, and all downstream of them.
-    pub fn remove(&mut self, mut left: BTreeSet<ArrangementId>) {
+    pub fn remove(&mut self, mut left: BTreeSet<ArrangementId>, shelf: &mut Shelf) {
         while !left.is_empty() {
-            self.all.retain(|id, _| !left.contains(id));
+            for id in &left {
+                if self.shards(*id, shelf).is_some() {
+                    shelf[*id].rewind();
+                }
+                self.all.remove(id);
+            }
             let reads_one = |member: &Member| member.program.inputs.iter().any(|input| left.contains(input));
             left = self.all.iter().filter(|(_, member)| reads_one(member)).map(|(id, _)| *id).collect();
+        }
+    }
+
+    /// Spreads a key that a sample found, from the beginning of time.
+    pub fn spread(&mut self, id: ArrangementId, place: u64, workers: u32, shelf: &mut Shelf) {
+        if self.all.get(&id).is_some_and(|member| member.sampled) && workers > 1 {
+            Arc::make_mut(self.hot.entry(id).or_default()).start(place, Time::MIN, workers);
+            if self.shards(id, shelf).is_some() {
+                shelf[id].hot = self.hot[&id].clone();
+            }
         }
     }
 

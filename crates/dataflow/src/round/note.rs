@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use trace::{PlaceSet, Time};
 
 use crate::fault::{Fault, Result};
+use crate::hot::HotKeys;
 use crate::plan::ArrangementId;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -28,8 +29,14 @@ pub(crate) struct Note {
     pub input_updates: usize,
     /// A rebuild's first stage: the places whose owners lack their derived arrangements.
     pub missing: PlaceSet,
-    /// A rebuild's first stage: the earliest history that some worker keeps or wants.
+    /// A first stage: the earliest history that some worker keeps or wants.
     pub kept_since: BTreeMap<ArrangementId, Time>,
+    /// A rebuild's first stage: the spells that some worker remembers.
+    pub spells: BTreeMap<ArrangementId, HotKeys>,
+    /// The homes of keys that some worker finds hot.
+    pub hot: BTreeSet<(ArrangementId, u64)>,
+    /// The homes of spread keys that some worker would keep so.
+    pub warm: BTreeSet<(ArrangementId, u64)>,
 }
 
 impl Note {
@@ -42,6 +49,9 @@ impl Note {
         self.input_updates = self.input_updates.max(other.input_updates);
         self.missing = self.missing.union(&other.missing);
         merge_by(&mut self.kept_since, other.kept_since, Ord::min);
+        merge_by(&mut self.spells, other.spells, HotKeys::merge);
+        self.hot.extend(other.hot);
+        self.warm.extend(other.warm);
     }
 
     /// A note that says nothing takes no bytes.

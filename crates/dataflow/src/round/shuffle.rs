@@ -4,7 +4,7 @@
 //! always takes what comes, so waiting only ever points forward and can't deadlock. A relay merges
 //! what it has when that is enough for a frame, or when no more can come.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use trace::{Batch, PlaceRange, Schema};
@@ -30,6 +30,8 @@ pub(super) type Target = (ArrangementId, Part);
 /// A worker's exchange, and where it sends each place in each hop.
 pub(crate) struct Links {
     pub me: WorkerId,
+    /// How many workers own places.
+    pub workers: u32,
     exchange: Box<dyn Exchange>,
     next: Vec<Vec<(PlaceRange, WorkerId)>>,
 }
@@ -37,7 +39,8 @@ pub(crate) struct Links {
 impl Links {
     pub fn new(routes: &Routes, me: WorkerId, exchange: Box<dyn Exchange>) -> Links {
         let hop = |hop| routes.redirect(|owner| exchange.next(hop, owner)).ranges().to_vec();
-        Links { me, next: (0..exchange.hops().max(1)).map(hop).collect(), exchange }
+        let workers = BTreeSet::from_iter(routes.ranges().iter().map(|(_, owner)| owner)).len() as u32;
+        Links { me, workers, next: (0..exchange.hops().max(1)).map(hop).collect(), exchange }
     }
 }
 

@@ -13,15 +13,16 @@ use super::pile::Pile;
 use super::shuffle::{Links, Shuffle, Target};
 use super::{Members, Progress};
 use crate::fault::Result;
+use crate::hot::hot_in_sample;
 use crate::plan::ArrangementId;
 use crate::reduce::Reduction;
 use crate::shards::{Part, Shelf};
+use crate::worker::Tuning;
 
 /// The first half of a stage.
 pub(super) struct Sending {
     jobs: VecDeque<(ArrangementId, Job)>,
-    /// The rows that one job may read before its arrangement leaves the round.
-    allowance: usize,
+    tuning: Tuning,
     shuffle: Shuffle,
     piles: BTreeMap<Target, Pile>,
 }
@@ -36,8 +37,8 @@ pub(super) struct Landing {
 }
 
 impl Sending {
-    pub fn new(jobs: VecDeque<(ArrangementId, Job)>, allowance: usize, shuffle: Shuffle) -> Sending {
-        Sending { jobs, allowance, shuffle, piles: BTreeMap::new() }
+    pub fn new(jobs: VecDeque<(ArrangementId, Job)>, tuning: Tuning, shuffle: Shuffle) -> Sending {
+        Sending { jobs, tuning, shuffle, piles: BTreeMap::new() }
     }
 
     pub fn step(&mut self, members: &Members, shelf: &mut Shelf, links: &mut Links) -> Result<Progress<Landing>> {
@@ -74,14 +75,25 @@ impl Sending {
     fn produce(&mut self, members: &Members, shelf: &mut Shelf, links: &Links) -> Result<bool> {
         let Some((id, job)) = self.jobs.front_mut() else { return Ok(false) };
         let id = *id;
-        let going = members.shards(id, shelf).is_some() && job.read_updates <= self.allowance;
+        let going = members.shards(id, shelf).is_some() && job.read_updates <= self.tuning.allowance_updates;
         match going.then(|| members.contain(id, job.step(), shelf)).transpose()?.flatten() {
             Some(sorted) => {
-                if let Some((part, batch)) = sorted {
-                    shelf[id].computed_updates += batch.len() as u64;
-                    self.shuffle.push((id, part), batch, links)?;
+                let sampled = job.is_sample && matches!(sorted, Some((Part::ROWS, _)));
+                match sorted {
+                    Some((_, sample)) if sampled => {
+                        let hot = hot_in_sample(&sample, self.tuning.hot_updates, links.workers);
+                        self.shuffle
+                            .note
+                            .hot
+                            .extend(members.contain(id, hot, shelf)?.into_iter().flatten().map(|place| (id, place)));
+                    }
+                    Some((part, batch)) if !job.is_sample => {
+                        shelf[id].computed_updates += batch.len() as u64;
+                        self.shuffle.push((id, part), batch, links)?;
+                    }
+                    _ => {}
                 }
-                if job.is_done() {
+                if sampled || job.is_done() {
                     self.jobs.pop_front();
                 }
             }

@@ -4,7 +4,11 @@
 //! allowance leaves that tick with all downstream of it, catches up in a background round, and tries
 //! again. Every decision here is a function of the plan and of notes, so all workers make the same.
 
+use std::sync::Arc;
+
 use trace::{PlaceSet, Time};
+
+use super::Tuning;
 
 use crate::exchange::Round;
 use crate::plan::ArrangementId;
@@ -20,7 +24,8 @@ const MOST_RETRY_DOUBLINGS: u32 = 6;
 /// Gives a tick its views, once its first stage has brought `note`.
 pub(super) fn enter_tick(tick: &mut Pass, note: &Note, base_allowance: usize, shelf: &mut Shelf) {
     let time = tick.members.upper;
-    tick.allowance = note.input_updates.saturating_mul(ALLOWANCE_PER_INPUT).saturating_add(base_allowance);
+    tick.tuning.allowance_updates =
+        note.input_updates.saturating_mul(ALLOWANCE_PER_INPUT).saturating_add(base_allowance);
     let mut emptied = Vec::new();
     for id in shelf.order() {
         let program = shelf[id].program.clone();
@@ -42,11 +47,11 @@ pub(super) fn enter_tick(tick: &mut Pass, note: &Note, base_allowance: usize, sh
             Standing::Waiting | Standing::Background { .. } => !note.in_background,
             Standing::Failed { retry } => retry <= time,
         };
-        if wants_in && program.inputs.iter().all(|input| tick.members.all.contains_key(input)) {
-            tick.members.add(id, shards);
-        }
         if wants_in && !matches!(shards.standing, Standing::Live { .. }) {
             shards.standing = Standing::Trying;
+        }
+        if wants_in && program.inputs.iter().all(|input| tick.members.all.contains_key(input)) {
+            tick.members.add(id, shelf);
         }
     }
 }
@@ -67,15 +72,15 @@ pub(super) fn leave_tick(tick: &Pass, shelf: &mut Shelf) {
 }
 
 /// A round that takes every waiting view that it can to `upper`, unless there is none.
-pub(super) fn next_background(number: u64, upper: Time, shelf: &mut Shelf) -> Option<Pass> {
-    let mut pass = Pass::new(Round::Background(number), upper);
+pub(super) fn next_background(number: u64, upper: Time, tuning: Tuning, shelf: &mut Shelf) -> Option<Pass> {
+    let mut pass = Pass::new(Round::Background(number), upper, tuning);
     for id in shelf.order() {
         let ready = |input: &ArrangementId| {
             matches!(shelf[*input].standing, Standing::Live { .. } | Standing::Background { .. })
         };
         if shelf[id].standing == Standing::Waiting && shelf[id].program.inputs.iter().all(ready) {
             shelf[id].standing = Standing::Background { upper };
-            pass.members.add(id, &shelf[id]);
+            pass.members.add(id, shelf);
         }
     }
     (!pass.members.all.is_empty()).then_some(pass)
@@ -103,15 +108,18 @@ pub(super) fn cut_views(start: Time, kept: &PlaceSet, shelf: &mut Shelf) {
 }
 
 /// Gives a rebuild the views that every worker has, in all the places that it kept.
-pub(super) fn enter_rebuild(rebuild: &mut Pass, note: &Note, shelf: &mut Shelf) {
+pub(super) fn enter_rebuild(rebuild: &mut Pass, mut note: Note, shelf: &mut Shelf) {
+    rebuild.members.missing = Some(note.missing);
     for id in shelf.order() {
         if let Some(&since) = note.kept_since.get(&id) {
             shelf[id].set_since(since);
         }
-        rebuild.members.add(id, &shelf[id]);
+        if let Some(spells) = note.spells.remove(&id).filter(|_| shelf[id].program.may_spread) {
+            shelf[id].hot = Arc::new(spells);
+        }
+        rebuild.members.add(id, shelf);
     }
-    rebuild.members.remove(note.left.clone());
-    rebuild.wanted = (note.missing != PlaceSet::all()).then(|| note.missing.clone());
+    rebuild.members.remove(note.left, shelf);
 }
 
 /// Empties the views that the rebuild did not complete. They are built as new ones are.

@@ -10,7 +10,7 @@ use simulation::{Seen, Simulation, Weather};
 
 /// A view that reads three pieces in one tick trails.
 fn tight() -> Tuning {
-    Tuning { allowance_updates: 2_500 }
+    Tuning { allowance_updates: 2_500, ..Tuning::default() }
 }
 
 fn run(weather: Weather) -> Seen {
@@ -48,4 +48,24 @@ fn views_that_trail_and_rejoin_are_right() {
 #[test]
 fn views_are_right_when_all_of_that_happens_at_once() {
     assert!(run(Weather { failures: true, new_views: true, tuning: tight() }).trailing > 0);
+}
+
+/// Almost any key that fills a batch is spread, and is soon gathered again.
+fn feverish(tuning: Tuning) -> Tuning {
+    Tuning { hot_updates: 2, review_ms: 2, ..tuning }
+}
+
+#[test]
+fn views_are_right_while_keys_are_spread_and_gathered() {
+    let seen = run(Weather { failures: false, new_views: false, tuning: feverish(Tuning::default()) });
+    assert!(seen.spread > 0 && seen.gathered > 0);
+}
+
+#[test]
+fn hot_keys_stay_right_through_failures_new_views_and_trailing() {
+    for allowance_updates in [4_500, 500_000] {
+        let tuning = feverish(Tuning { allowance_updates, ..Tuning::default() });
+        let seen = run(Weather { failures: true, new_views: true, tuning });
+        assert!(seen.spread > 0 && seen.gathered > 0);
+    }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, AsArray, Int64Array};
 use arrow::datatypes::Int64Type;
 use dataflow::local::LocalExchange;
-use dataflow::{ArrangementId, Event, Input, Plan, Routes, Step, Tuning, Worker, WorkerId};
+use dataflow::{ArrangementId, Event, Input, Plan, Reader, Routes, Step, Tuning, Worker, WorkerId};
 use rand::prelude::*;
 use trace::{Batch, PlaceRange, Read, Time, Updates};
 
@@ -31,6 +31,8 @@ pub struct Seen {
     pub errors: usize,
     pub trailing: usize,
     pub generations: usize,
+    pub spread: usize,
+    pub gathered: usize,
 }
 
 struct Tick {
@@ -254,7 +256,7 @@ impl Simulation<'_> {
             return false;
         }
         let mut found = Bag::new();
-        for updates in readers.iter().flat_map(|reader| reader.rows.read(Read::contents(time))).map(Result::unwrap) {
+        for updates in readers.iter().flat_map(|reader| reader.read(Read::contents(time))).map(Result::unwrap) {
             for (at, &count) in updates.diffs.iter().enumerate() {
                 let value =
                     |column: &ArrayRef| column.is_valid(at).then(|| column.as_primitive::<Int64Type>().value(at));
@@ -265,11 +267,32 @@ impl Simulation<'_> {
                 );
             }
         }
+        self.check_lookup(&readers, id, time, &found);
         let error = readers.iter().find_map(|reader| reader.error_at(time));
         let world = self.committed.iter().find(|world| world.now as u64 == time.0).unwrap();
         assert_eq!(error.is_none().then_some(found), (VIEWS[view].answer)(world), "{name} at {time}: {error:?}");
         *(if error.is_some() { &mut self.seen.errors } else { &mut self.seen.answers }) += 1;
         true
+    }
+
+    /// A key's rows are at its place unless every worker says that it is hot, and lookups find them all.
+    fn check_lookup(&mut self, readers: &[Reader], id: ArrangementId, time: Time, all: &Bag) {
+        let schema = &self.plan.arrangement(id).unwrap().schema;
+        let Some(row) = all.keys().choose(&mut self.random) else { return };
+        let key = updates(&[(row[..schema.key().len()].to_vec(), 1)]).columns;
+        let hot = readers[0].hot_keys(time, time);
+        assert!(readers.iter().all(|reader| reader.hot_keys(time, time) == hot));
+        let found = readers
+            .iter()
+            .map(|reader| reader.probe(&key, 1, Read::contents(time)).unwrap().map(|rows| rows.unwrap().len()).sum());
+        let found: Vec<usize> = found.filter(|&rows: &usize| rows > 0).collect();
+        assert_eq!(
+            found.iter().sum::<usize>(),
+            all.keys().filter(|other| other[..key.len()] == row[..key.len()]).count()
+        );
+        assert!(found.len() == 1 || hot.homes().contains(schema.places(&key, 1).unwrap()[0]));
+        self.seen.spread += usize::from(found.len() > 1);
+        self.seen.gathered += usize::from(readers[0].hot_keys(self.since(), time).homes() != hot.homes());
     }
 }
 

@@ -1,0 +1,136 @@
+//! Hot keys: which keys of an arrangement are spread over many workers, and when.
+//!
+//! During a *spell*, each of a key's rows lives in one of its *pieces*, chosen by a hash of the row's
+//! values. Otherwise it lives at the key's place, its *home*. Where a row is at a time is thus a function
+//! of the row and of the spells, which every worker knows. A spell's start and end move the key's rows by
+//! ordinary updates at that tick's time, so trailing, popping and rebuilding need nothing special.
+//!
+//! A join meets a spread key's pieces with *guests*: the other side's rows for that key, copied to each
+//! piece for the length of the spell.
+
+mod detect;
+mod moves;
+mod rows;
+
+pub(crate) use detect::{hot_in_sample, review};
+pub(crate) use moves::{guests, own_moves, place_new};
+pub(crate) use rows::Rows;
+
+use serde::{Deserialize, Serialize};
+use trace::{PlaceRange, PlaceSet, Schema, Time};
+
+/// Bounds the spells of one arrangement, and so the notes that carry them.
+const MOST_SPELLS: usize = 2048;
+/// With a few pieces for each worker, no worker has many more than another.
+const PIECES_PER_WORKER: u32 = 4;
+const MOST_PIECES: u32 = 1024;
+
+/// A key is known by its place. Two keys with one place are spread together, which does no harm.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct Spell {
+    place: u64,
+    from: Time,
+    /// `Time::MAX` while it lasts.
+    until: Time,
+    /// The key has two to the power of this many pieces.
+    piece_bits: u8,
+}
+
+impl Spell {
+    fn pieces(self) -> u32 {
+        (1 << self.piece_bits.min(31)).min(MOST_PIECES)
+    }
+
+    fn piece_places(self) -> impl Iterator<Item = PlaceRange> {
+        (0..self.pieces()).map(move |piece| only(Schema::piece_place(self.place, piece)))
+    }
+
+    fn is_current(self) -> bool {
+        self.until == Time::MAX
+    }
+
+    /// Whether it starts or ends in `(after, through]`.
+    fn moves_in(self, after: Time, through: Time) -> bool {
+        [self.from, self.until].iter().any(|&edge| after < edge && edge <= through)
+    }
+}
+
+fn only(place: u64) -> PlaceRange {
+    PlaceRange::new(place, place)
+}
+
+/// The spells of one arrangement's keys. One key's never overlap.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HotKeys {
+    /// In order.
+    spells: Vec<Spell>,
+}
+
+impl HotKeys {
+    pub fn is_empty(&self) -> bool {
+        self.spells.is_empty()
+    }
+
+    /// The homes of the keys. Their rows may be at any place.
+    pub fn homes(&self) -> PlaceSet {
+        self.spells.iter().map(|spell| only(spell.place)).collect()
+    }
+
+    /// Whether rows move in `(after, through]`. A row's changes may then come from two workers, and
+    /// must be added up.
+    pub fn moves_in(&self, after: Time, through: Time) -> bool {
+        self.spells.iter().any(|spell| spell.moves_in(after, through))
+    }
+
+    /// All that decides where rows are from `first` to `last`. Every worker that can read those times
+    /// gives the same, unless the arrangement has been built afresh in between.
+    pub(crate) fn between(&self, first: Time, last: Time) -> HotKeys {
+        let spells = self.spells.iter().filter(|spell| spell.from <= last && first < spell.until);
+        let clip = |&spell: &Spell| Spell { until: if spell.until <= last { spell.until } else { Time::MAX }, ..spell };
+        HotKeys { spells: spells.map(clip).collect() }
+    }
+
+    /// How many keys are spread now.
+    pub(crate) fn current(&self) -> usize {
+        self.spells.iter().filter(|spell| spell.is_current()).count()
+    }
+
+    fn at(&self, place: u64) -> &[Spell] {
+        let rest = &self.spells[self.spells.partition_point(|spell| spell.place < place)..];
+        &rest[..rest.iter().take_while(|spell| spell.place == place).count()]
+    }
+
+    /// Spreads the key at `place` over `workers` from the time `from`, unless it is spread then or later.
+    pub(crate) fn start(&mut self, place: u64, from: Time, workers: u32) {
+        if self.spells.len() < MOST_SPELLS && self.at(place).iter().all(|spell| spell.until < from) {
+            let pieces = workers.saturating_mul(PIECES_PER_WORKER).min(MOST_PIECES).next_power_of_two();
+            let spell = Spell { place, from, until: Time::MAX, piece_bits: pieces.ilog2() as u8 };
+            self.spells.insert(self.spells.partition_point(|other| *other < spell), spell);
+        }
+    }
+
+    /// Ends at `time` the spells that began before `settled` and whose keys are not `warm`.
+    pub(crate) fn cool(&mut self, time: Time, settled: Time, warm: impl Fn(u64) -> bool) {
+        let cooled =
+            self.spells.iter_mut().filter(|spell| spell.is_current() && spell.from < settled && !warm(spell.place));
+        cooled.for_each(|spell| spell.until = time);
+    }
+
+    /// Forgets the spells that had ended by `since`.
+    pub(crate) fn forget(&mut self, since: Time) {
+        self.spells.retain(|spell| spell.until > since);
+    }
+
+    /// Undoes what was decided after `time`.
+    pub(crate) fn pop(&mut self, time: Time) {
+        *self = self.between(Time::MIN, time);
+    }
+
+    /// Adds the spells that another worker remembers of the same history.
+    pub(crate) fn merge(mut self, other: HotKeys) -> HotKeys {
+        self.spells.extend(other.spells);
+        self.spells.sort();
+        self.spells.dedup();
+        self
+    }
+}

@@ -1,0 +1,126 @@
+//! Computes the updates that put rows where their keys' spells say.
+//!
+//! This is a join of rows with spells, and has a join's two terms: the span's new updates meet every
+//! start and end up to its upper time, and the rows from before it meet those within it.
+
+use std::sync::Arc;
+
+use arrow::array::{Int32Array, UInt32Array};
+use trace::{PlaceSet, Schema, Time, Times, Updates};
+
+use super::{HotKeys, Rows, only};
+use crate::fault::Result;
+use crate::linear::hash_rows;
+use crate::span::Span;
+
+/// Guests are copied about this many at a time.
+const COPIED_UPDATES: usize = 16_384;
+
+/// One input row, arriving somewhere or leaving it.
+#[derive(Clone, Copy)]
+struct Stay {
+    row: u32,
+    time: Time,
+    leaves: bool,
+    /// Of its key, if the stay is in a piece.
+    pieces: u32,
+}
+
+/// Where `rows` go: at home, and in pieces. Those that are not `new` are already where they belonged at
+/// their own time.
+fn stays(schema: &Schema, hot: &HotKeys, rows: &Updates, new: bool, upper: Time) -> Result<(Vec<Stay>, Vec<Stay>)> {
+    let (mut home, mut spread) = (Vec::with_capacity(rows.len()), Vec::new());
+    for (row, place) in (0..).zip(schema.places(&rows.columns[..schema.key().len()], rows.len())?) {
+        let time = rows.times.get(row as usize);
+        let mut starts_at_home = new;
+        for spell in hot.at(place).iter().filter(|spell| time < spell.until && spell.from <= upper) {
+            let stay = |time, leaves| Stay { row, time, leaves, pieces: spell.pieces() };
+            if time < spell.from {
+                home.push(stay(spell.from, true));
+                spread.push(stay(spell.from, false));
+            } else if new {
+                starts_at_home = false;
+                spread.push(stay(time, false));
+            }
+            if spell.until <= upper {
+                spread.push(stay(spell.until, true));
+                home.push(stay(spell.until, false));
+            }
+        }
+        if starts_at_home {
+            home.push(Stay { row, time, leaves: false, pieces: 0 });
+        }
+    }
+    Ok((home, spread))
+}
+
+fn updates_for(stays: &[Stay], rows: &Updates, span: Span) -> Result<Updates> {
+    let taken = rows.take(&UInt32Array::from_iter_values(stays.iter().map(|stay| stay.row)))?;
+    if taken.diffs.contains(&i64::MIN) {
+        return Err(trace::Error::Overflow.into());
+    }
+    let diffs = stays.iter().zip(taken.diffs.iter()).map(|(stay, &diff)| if stay.leaves { -diff } else { diff });
+    let times = match span.is_instant() {
+        true => Times::One(span.upper),
+        false => Times::Each(stays.iter().map(|stay| stay.time.0).collect()),
+    };
+    Ok(Updates::new(taken.columns, times, Vec::from_iter(diffs)))
+}
+
+fn place(schema: &Schema, hot: &HotKeys, rows: &Updates, new: bool, span: Span) -> Result<[Updates; 2]> {
+    let (home, spread) = stays(schema, hot, rows, new, span.upper)?;
+    let keys = schema.key().len();
+    let mut in_pieces = updates_for(&spread, rows, span)?;
+    let hashes = hash_rows(&in_pieces.columns[keys..], spread.len())?;
+    let pieces = spread.iter().zip(hashes).map(|(stay, hash)| (hash as u32 & (stay.pieces - 1)).cast_signed());
+    in_pieces.columns.insert(keys, Arc::new(Int32Array::from_iter_values(pieces)));
+    let at_home = if new && spread.is_empty() { rows.clone() } else { updates_for(&home, rows, span)? };
+    Ok([at_home, in_pieces])
+}
+
+/// Divides an arrangement's new updates between its home spine and its spread spine.
+pub(crate) fn place_new(schema: &Schema, hot: &HotKeys, rows: &Updates, span: Span) -> Result<[Updates; 2]> {
+    place(schema, hot, rows, true, span)
+}
+
+/// The rows from before the span, of the keys that `hot` starts or stops spreading within it.
+fn moving(rows: &Rows, hot: &HotKeys, span: Span) -> impl Iterator<Item = trace::Result<Updates>> + use<> {
+    let moving = span.before().map(|before| {
+        let spells = hot.spells.iter().filter(|spell| spell.moves_in(before.through, span.upper));
+        rows.read_keys(&PlaceSet::from_iter(spells.map(|spell| only(spell.place))), before)
+    });
+    moving.into_iter().flatten()
+}
+
+/// The updates to an arrangement's home and spread spines that move its older rows.
+pub(crate) fn own_moves(rows: &Rows, span: Span) -> impl Iterator<Item = Result<[Updates; 2]>> + use<> {
+    let (schema, hot) = (rows.home.schema().clone(), rows.hot.clone());
+    moving(rows, &hot, span).map(move |old| place(&schema, &hot, &old?, false, span))
+}
+
+/// The updates that keep a copy of `rows` in every piece of the keys that another arrangement spreads.
+pub(crate) fn guests(rows: &Rows, hosts: Arc<HotKeys>, span: Span) -> impl Iterator<Item = Result<Updates>> + use<> {
+    let schema = rows.home.schema().clone();
+    let keys = schema.key().len();
+    let new = rows.read_keys(&hosts.homes(), span.changes()).map(|rows| (rows, true));
+    let all = new.chain(moving(rows, &hosts, span).map(|rows| (rows, false)));
+    all.flat_map(move |(rows, new)| -> Box<dyn Iterator<Item = Result<Updates>> + Send> {
+        let found =
+            rows.map_err(Into::into).and_then(|rows| Ok((stays(&schema, &hosts, &rows, new, span.upper)?.1, rows)));
+        let (stays, rows) = match found {
+            Ok(found) => found,
+            Err(fault) => return Box::new(std::iter::once(Err(fault))),
+        };
+        let step = COPIED_UPDATES / stays.iter().map(|stay| stay.pieces as usize).max().unwrap_or(1);
+        Box::new((0..stays.len()).step_by(step).map(move |first| {
+            let copies = stays[first..]
+                .iter()
+                .take(step)
+                .flat_map(|&stay| (0..stay.pieces as i32).map(move |piece| (stay, piece)));
+            let (copies, pieces): (Vec<Stay>, Vec<i32>) = copies.unzip();
+            let mut copies = updates_for(&copies, &rows, span)?;
+            copies.columns.insert(keys, Arc::new(Int32Array::from(pieces)));
+            Ok(copies)
+        }))
+    })
+}

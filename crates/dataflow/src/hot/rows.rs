@@ -1,0 +1,73 @@
+//! Reads an arrangement's rows on one worker, whether they are at home or in pieces.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, BooleanArray, Int32Array, UInt32Array};
+use arrow::compute::take;
+use trace::{PlaceSet, Read, Snapshot, Updates};
+
+use super::HotKeys;
+
+/// Both of an arrangement's spines. What they give has the arrangement's own columns, with no piece.
+#[derive(Clone, Debug)]
+pub(crate) struct Rows {
+    pub home: Snapshot,
+    /// `None` if no key has a spell.
+    pub spread: Option<Snapshot>,
+    pub hot: Arc<HotKeys>,
+}
+
+type Item = trace::Result<Updates>;
+
+impl Rows {
+    pub fn read(&self, read: Read) -> impl Iterator<Item = Item> + use<> {
+        let spread = self.spread.as_ref().map(|spread| spread.read(self.past_the_piece(read.clone())));
+        self.home.read(read).chain(spread.into_iter().flatten())
+    }
+
+    /// The rows of the keys whose homes are in `homes`.
+    pub fn read_keys(&self, homes: &PlaceSet, read: Read) -> impl Iterator<Item = Item> + use<> {
+        let spread = self.spread.as_ref().map(|spread| {
+            let spells = self.hot.spells.iter().filter(|spell| homes.contains(spell.place));
+            let pieces: PlaceSet = spells.flat_map(|spell| spell.piece_places()).collect();
+            spread.read(self.past_the_piece(read.clone()).within(pieces))
+        });
+        // A piece of another key may have the same place as one of these.
+        let (schema, homes) = (self.home.schema().clone(), homes.clone());
+        let home = self.home.read(read.within(homes.clone()));
+        home.chain(spread.into_iter().flatten().map(move |rows| {
+            let rows = rows?;
+            let places = schema.places(&rows.columns[..schema.key().len()], rows.len())?;
+            rows.filter(&BooleanArray::from(Vec::from_iter(places.iter().map(|&place| homes.contains(place)))))
+        }))
+    }
+
+    /// The rows under each of `count` keys.
+    pub fn probe(
+        &self,
+        keys: &[ArrayRef],
+        count: usize,
+        read: Read,
+    ) -> trace::Result<impl Iterator<Item = Item> + use<>> {
+        let mut probes = vec![self.home.probe(keys, count, read.clone())?];
+        if let Some(spread) = &self.spread {
+            let places = self.home.schema().places(keys, count)?;
+            let pieces = |place| self.hot.at(place).iter().map(|spell| spell.pieces()).max().unwrap_or(0);
+            let all =
+                (0..).zip(places).flat_map(|(key, place)| (0..pieces(place)).map(move |piece| (key, piece as i32)));
+            let (of_piece, pieces): (Vec<u32>, Vec<i32>) = all.unzip();
+            let of_piece = UInt32Array::from(of_piece);
+            let mut keys = keys.iter().map(|key| take(key, &of_piece, None)).collect::<Result<Vec<_>, _>>()?;
+            keys.push(Arc::new(Int32Array::from(pieces)));
+            probes.push(spread.probe(&keys, of_piece.len(), self.past_the_piece(read))?);
+        }
+        Ok(probes.into_iter().flatten().map(|matches| Ok(matches?.updates)))
+    }
+
+    /// The same read of the spread spine, whose piece column follows the key.
+    fn past_the_piece(&self, read: Read) -> Read {
+        let schema = self.home.schema();
+        let columns = read.columns.clone().unwrap_or_else(|| Vec::from_iter(0..schema.columns().len()));
+        read.project(Vec::from_iter(columns.iter().map(|&column| column + usize::from(column >= schema.key().len()))))
+    }
+}
