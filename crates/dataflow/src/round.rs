@@ -44,7 +44,7 @@ pub(crate) enum Progress<T> {
 /// A point in a round at which the worker has something to decide.
 pub(crate) enum Milestone {
     /// Stage zero is over. The round has yet to be given its views.
-    Opened { note: Note, tables: Vec<(ArrangementId, Batch)> },
+    Opened { note: Box<Note>, tables: Vec<(ArrangementId, Batch)> },
     /// Every remaining member is up to date on this worker.
     Ended,
 }
@@ -106,7 +106,7 @@ impl Pass {
                     let (note, tables) = (std::mem::take(&mut landing.note), std::mem::take(&mut landing.tables));
                     self.phase = Phase::Between;
                     if self.stage == 0 {
-                        return Ok(Progress::Done(Milestone::Opened { note, tables }));
+                        return Ok(Progress::Done(Milestone::Opened { note: Box::new(note), tables }));
                     }
                 }
             }

@@ -1,5 +1,7 @@
 //! Which worker owns each place. Every place has exactly one owner.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use trace::{PlaceRange, PlaceSet};
 
@@ -54,6 +56,11 @@ impl Routes {
     /// The routes in which each owner is replaced by another worker.
     pub(crate) fn redirect(&self, to: impl Fn(WorkerId) -> WorkerId) -> Routes {
         Routes::new(self.ranges.iter().map(|&(range, owner)| (range, to(owner)))).expect("the ranges are the same")
+    }
+
+    /// The workers that own any place, in order.
+    pub(crate) fn owners(&self) -> Vec<WorkerId> {
+        BTreeSet::from_iter(self.ranges.iter().map(|(_, owner)| *owner)).into_iter().collect()
     }
 
     /// Every place's owner, in order of place.

@@ -333,7 +333,7 @@ impl Worker {
                 (self.time, rounds.foreground) = (time, None);
                 self.events.push_back(Event::Done { time });
             }
-            (_, Milestone::Opened { note, .. }) => standings::enter_rebuild(pass, note, shelf),
+            (_, Milestone::Opened { note, .. }) => standings::enter_rebuild(pass, *note, shelf),
             (_, Milestone::Ended) => {
                 standings::leave_rebuild(pass, shelf);
                 (self.built, rounds.foreground) = (self.owned.clone(), None);

@@ -91,6 +91,10 @@ pub struct ArrangementStatus {
     pub batches: usize,
     /// The time through which it is complete. It is `None` while it is being built.
     pub frontier: Option<u64>,
+    /// Whether it is being built or caught up outside the tick.
+    pub trailing: bool,
+    /// How many of its keys are spread over all workers.
+    pub hot_keys: usize,
 }
 
 /// Figures that the node's tasks keep up to date.
@@ -195,6 +199,8 @@ fn worker_status(desk: &Desk, catalog: &Catalog) -> WorkerStatus {
             live_bytes: stats.spines.live_bytes as u64,
             negative_updates: stats.spines.negative_updates as u64,
             batches: stats.spines.batches,
+            trailing: stats.trailing,
+            hot_keys: stats.hot_keys,
             frontier: desk.worker.frontier(stats.id).map(|time| time.0),
         }
     };

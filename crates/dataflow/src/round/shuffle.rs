@@ -4,7 +4,7 @@
 //! always takes what comes, so waiting only ever points forward and can't deadlock. A relay merges
 //! what it has when that is enough for a frame, or when no more can come.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use trace::{Batch, PlaceRange, Schema};
@@ -33,13 +33,24 @@ pub(crate) struct Links {
     /// How many workers own places.
     pub workers: u32,
     exchange: Box<dyn Exchange>,
-    next: Vec<Vec<(PlaceRange, WorkerId)>>,
+    next: Vec<Next>,
+}
+
+struct Next {
+    neighbours: Vec<WorkerId>,
+    /// Every range of places, with its neighbour's position.
+    routes: Vec<(PlaceRange, usize)>,
 }
 
 impl Links {
     pub fn new(routes: &Routes, me: WorkerId, exchange: Box<dyn Exchange>) -> Links {
-        let hop = |hop| routes.redirect(|owner| exchange.next(hop, owner)).ranges().to_vec();
-        let workers = BTreeSet::from_iter(routes.ranges().iter().map(|(_, owner)| owner)).len() as u32;
+        let hop = |hop| {
+            let routes = routes.redirect(|owner| exchange.next(hop, owner));
+            let neighbours = routes.owners();
+            let position = |&(range, next): &(_, WorkerId)| (range, neighbours.partition_point(|&other| other < next));
+            Next { routes: routes.ranges().iter().map(position).collect(), neighbours }
+        };
+        let workers = routes.owners().len() as u32;
         Links { me, workers, next: (0..exchange.hops().max(1)).map(hop).collect(), exchange }
     }
 }
@@ -83,11 +94,11 @@ impl Shuffle {
         self.hops.iter().all(|hop| hop.waiting_bytes < FULL_HOP_BYTES)
     }
 
-    pub fn push(&mut self, target: Target, batch: Batch, links: &Links) -> Result<()> {
+    pub fn push(&mut self, target: Target, batch: Batch, links: &Links) {
         if !batch.is_empty() {
             self.note.changed.insert(target.0);
         }
-        self.route(0, target, &batch, links)
+        self.route(0, target, &batch, links);
     }
 
     /// Says that this worker will push no more.
@@ -120,28 +131,18 @@ impl Shuffle {
     }
 
     /// Cuts a batch for the neighbours of a hop.
-    fn route(&mut self, hop: usize, target: Target, batch: &Batch, links: &Links) -> Result<()> {
-        let mut shares = BTreeMap::<WorkerId, Vec<_>>::new();
-        for &(range, next) in &links.next[hop] {
-            let share = batch.slice(range);
-            if !share.is_empty() {
-                shares.entry(next).or_default().push(share);
-            }
-        }
-        for (next, mut slices) in shares {
-            if next != links.me {
-                let chunks = slices.iter().flat_map(Batch::to_bytes).collect();
-                let frame = Frame { arrangement: target.0, part: target.1.0, chunks };
+    fn route(&mut self, hop: usize, target: Target, batch: &Batch, links: &Links) {
+        let Next { neighbours, routes } = &links.next[hop];
+        let shares = neighbours.iter().zip(batch.split(routes.iter().copied(), neighbours.len()));
+        for (&next, share) in shares.filter(|(_, share)| !share.is_empty()) {
+            if next == links.me {
+                self.take_in(hop, target, share);
+            } else {
+                let frame = Frame { arrangement: target.0, part: target.1.0, chunks: share.to_bytes() };
                 self.hops[hop].waiting_bytes += frame.size_bytes();
                 self.hops[hop].waiting.entry(next).or_default().push_back(frame);
-            } else if slices.len() == 1 {
-                self.take_in(hop, target, slices.remove(0));
-            } else {
-                let chunks = slices.iter().flat_map(Batch::chunks).cloned().collect();
-                self.take_in(hop, target, Batch::from_chunks(batch.schema(), chunks)?);
             }
         }
-        Ok(())
     }
 
     fn take_in(&mut self, hop: usize, target: Target, batch: Batch) {
@@ -156,7 +157,7 @@ impl Shuffle {
         let room = self.hops[hop..].iter().all(|hop| hop.waiting_bytes < FULL_HOP_BYTES);
         let ripe = |_: &Target, batches: &mut Vec<Batch>| room && (complete || is_enough(batches));
         let Some((target, batches)) = self.hops[hop].relayed.extract_if(.., ripe).next() else { return Ok(false) };
-        self.route(hop, target, &Batch::merge(batches[0].schema(), &batches), links)?;
+        self.route(hop, target, &Batch::merge(batches[0].schema(), &batches), links);
         Ok(true)
     }
 

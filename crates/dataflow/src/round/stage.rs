@@ -89,7 +89,7 @@ impl Sending {
                     }
                     Some((part, batch)) if !job.is_sample => {
                         shelf[id].computed_updates += batch.len() as u64;
-                        self.shuffle.push((id, part), batch, links)?;
+                        self.shuffle.push((id, part), batch, links);
                     }
                     _ => {}
                 }

@@ -128,7 +128,7 @@ fn snapshot(core: Arc<Core>, generation: Generation, range: PlaceRange) -> impl 
         let since = readers.iter().map(|(table, reader)| (table.0, reader.since)).collect();
         // Cut now, so that the rest of the worker's chunks are not kept alive while the stream is read.
         let cut = move |(table, reader): (ArrangementId, Reader)| {
-            reader.rows.batches(range, through).into_iter().map(move |batch| (table.0, batch.to_bytes()))
+            reader.snapshot().batches(range, through).into_iter().map(move |batch| (table.0, batch.to_bytes()))
         };
         let batches = blocking(move || Vec::from_iter(readers.into_iter().flat_map(cut))).await;
         yield Page::Begin { through, since };
@@ -159,7 +159,8 @@ async fn sizes(core: Arc<Core>, generation: Generation, ranges: Vec<PlaceRange>)
         let tables = core.workers.ask(worker, move |desk| tables(desk, generation)).await?;
         // Between the live size and the stored: a snapshot takes the one, and the bound is on the other.
         let scale = (1.0 + tables.live_share) / 2.0;
-        let batches = tables.readers.iter().flat_map(|(_, reader)| reader.rows.batches(PlaceRange::ALL, Time::MAX));
+        let batches =
+            tables.readers.iter().flat_map(|(_, reader)| reader.snapshot().batches(PlaceRange::ALL, Time::MAX));
         for batch in batches {
             for (position, range) in &asked {
                 sizes[*position] += (bytes_within(batch.chunks(), *range) * scale) as u64;

@@ -8,13 +8,14 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use control::Era;
-use dataflow::ArrangementId;
+use dataflow::{ArrangementId, HotKeys};
 use exchange::Address;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use sql::{Relation, Result, Scan, SignedStream};
 use trace::{Generation, PlaceRange, PlaceSet};
 
+use super::consolidate::consolidate;
 use super::protocol::{FETCH, Fetch, Rows, Span, Target, Want};
 use crate::core::Core;
 use crate::errors::{PATIENCE, UNAVAILABLE, dropped, from_trace, unavailable};
@@ -72,14 +73,37 @@ impl Core {
                 let errors = question(Span::contents(span.through), Want::NoErrors);
                 core.clone().ask_owners(errors, only(dataflow::error_place())).try_collect::<Vec<_>>().await?;
             }
-            let (question, places) = (question(span, Want::Scan(scan.encode()?.into())), core.places_of(&scan)?);
-            for await rows in core.ask_owners(question, places) {
-                if let Rows::Scanned(rows) = rows? {
-                    yield rows.unpack()?;
-                }
+            let hot = core.hot_keys(question(span, Want::HotKeys)).await?;
+            let mut places = core.places_of(&scan)?;
+            let is_hot = !places.intersection(&hot.homes()).is_empty();
+            let moves = is_hot && hot.moves_in(span.oldest(), span.through);
+            if is_hot {
+                places = PlaceSet::all();
+            }
+            let answers = core.ask_owners(question(span, Want::Scan(scan.encode()?.into(), hot)), places);
+            let rows = answers.try_filter_map(async |rows| match rows {
+                Rows::Scanned(rows) => rows.unpack().map(Some),
+                _ => Ok(None),
+            });
+            for await rows in if moves { consolidate(scan.schema(), rows.boxed()) } else { rows.boxed() } {
+                yield rows?;
             }
         };
         rows.boxed()
+    }
+
+    /// Every worker knows an arrangement's hot keys, so one of this node's is asked if it owns anything.
+    async fn hot_keys(self: &Arc<Self>, question: Question) -> Result<HotKeys> {
+        let plan = self.progress.borrow().catalog.plan();
+        if !plan.arrangement(question.arrangement).is_some_and(|arrangement| arrangement.may_spread) {
+            return Ok(HotKeys::default());
+        }
+        let seat = self.serving().await?;
+        let place = seat.era.shards.iter().find(|shard| shard.owner.node == seat.me).map_or(0, |own| own.range.first);
+        match self.clone().ask_owners(question, only(place)).try_collect::<Vec<_>>().await?.pop() {
+            Some(Rows::HotKeys(hot)) => Ok(hot),
+            _ => Err(sql::Error::internal("an owner did not say which keys are hot")),
+        }
     }
 
     /// Waits until every worker has built its part of `relation`.

@@ -112,7 +112,13 @@ impl Core {
                         yield Some(Rows::Saved(saved::read(reader, &producer, span.through).map_err(from_trace)?));
                     }
                 }
-                Want::Scan(scan) => {
+                Want::HotKeys => yield readers.first().map(|(reader, _)| Rows::HotKeys(span.hot_keys(reader))),
+                Want::Scan(_, hot) if readers.iter().any(|(reader, _)| span.hot_keys(reader) != hot) => {
+                    Err(unavailable(format!("{} was built again while it was being read", target.name)))?;
+                }
+                Want::Scan(scan, _) => {
+                    // A view with no fallible expression can still fail as a whole, and then has no rows.
+                    check_errors(&readers, &target.name, span.through)?;
                     for await rows in stream_scan(self.decode_scan(&scan)?, span, readers) {
                         yield rows?.map(Rows::Scanned);
                     }
@@ -155,10 +161,10 @@ fn cursor(readers: &[(Reader, PlaceSet)], scan: &Scan, span: Span) -> Result<Cur
         let read = span.read().within(places.clone()).project(scan.columns());
         cursors.push(match scan.keys() {
             Some(keys) => {
-                let probe = reader.rows.probe(keys, keys.first().map_or(1, |key| key.len()), read);
-                Box::new(probe.map_err(from_trace)?.map(|matches| Ok(matches?.updates)))
+                let probe = reader.probe(keys, keys.first().map_or(1, |key| key.len()), read);
+                Box::new(probe.map_err(from_trace)?)
             }
-            None => Box::new(reader.rows.read(read)),
+            None => Box::new(reader.read(read)),
         });
     }
     Ok(Box::new(cursors.into_iter().flatten()))
@@ -244,12 +250,23 @@ impl Selection<'_> {
     }
 }
 
+/// A poll goes only to the places of its keys, and its answers are not added up across owners.
+fn can_poll(readers: &[(Reader, PlaceSet)], scan: &Scan, span: Span) -> Result<(), Polled> {
+    check_history(readers, span.oldest()).map_err(Polled::Failed)?;
+    let Some((reader, _)) = readers.first() else { return Ok(()) };
+    let hot = span.hot_keys(reader);
+    let homes = |keys| reader.snapshot().schema().places(keys, keys.first().map_or(1, |key| key.len()));
+    let is_hot = |keys| homes(keys).is_ok_and(|homes| homes.into_iter().any(|home| hot.homes().contains(home)));
+    let moves = hot.moves_in(span.oldest(), span.through);
+    if !hot.is_empty() && scan.keys().map_or(moves, is_hot) { Err(Polled::Many) } else { Ok(()) }
+}
+
 /// Answers each scan, decoding the changes once for all that stand at the same time.
 fn changes_for_all(readers: &[(Reader, PlaceSet)], scans: &[(Arc<Scan>, Time)], through: Time) -> Result<Vec<Polled>> {
     let mut selections = Vec::from_iter(scans.iter().map(|(scan, after)| Selection {
         scan,
         after: *after,
-        rows: check_history(readers, *after).map(|()| Vec::new()).map_err(Polled::Failed),
+        rows: can_poll(readers, scan, Span::changes(*after, through)).map(|()| Vec::new()),
         room_bytes: POLL_BYTES / scans.len(),
     }));
     let mut sharing = BTreeMap::<Time, Vec<&mut Selection>>::new();
@@ -269,8 +286,7 @@ fn changes_for_all(readers: &[(Reader, PlaceSet)], scans: &[(Arc<Scan>, Time)], 
         let columns = BTreeSet::from_iter(group.iter().flat_map(|selection| selection.scan.columns()).copied());
         let columns = Vec::from_iter(columns);
         let read = Read::net_changes(after, through).project(columns.clone());
-        let mut cursor =
-            readers.iter().flat_map(|(reader, places)| reader.rows.read(read.clone().within(places.clone())));
+        let mut cursor = readers.iter().flat_map(|(reader, places)| reader.read(read.clone().within(places.clone())));
         while group.iter().any(|selection| selection.rows.is_ok())
             && let Some(updates) = cursor.next()
         {

@@ -5,7 +5,7 @@ use arrow::buffer::Buffer;
 use arrow::ipc::reader::StreamDecoder;
 use arrow::ipc::writer::StreamWriter;
 use bytes::Bytes;
-use dataflow::ArrangementId;
+use dataflow::{ArrangementId, HotKeys, Reader};
 use exchange::{Call, Streaming};
 use serde::{Deserialize, Serialize};
 use sql::{Error, Result};
@@ -35,6 +35,10 @@ impl Span {
     /// The oldest time that must still be readable.
     pub fn oldest(self) -> Time {
         self.after.unwrap_or(self.through)
+    }
+
+    pub fn hot_keys(self, reader: &Reader) -> HotKeys {
+        reader.hot_keys(self.oldest(), self.through)
     }
 
     pub fn read(self) -> Read {
@@ -68,8 +72,10 @@ pub enum Want {
     Complete,
     /// That, and that it has no error rows.
     NoErrors,
-    /// The rows of an encoded scan.
-    Scan(Bytes),
+    /// Which of its keys are spread over all workers during the span.
+    HotKeys,
+    /// The rows of an encoded scan, provided that these are its hot keys.
+    Scan(Bytes, HotKeys),
     /// A producer's saved batches.
     Saved(String),
 }
@@ -77,6 +83,7 @@ pub enum Want {
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Rows {
     Scanned(Packed),
+    HotKeys(HotKeys),
     Saved(Vec<Saved>),
 }
 
@@ -94,7 +101,7 @@ pub struct Poll {
 pub enum Polled {
     Unchanged,
     Changed(Packed),
-    /// Too much for one answer: fetch it as a stream.
+    /// Too much for one answer, or bound up with a hot key: fetch it as a stream.
     Many,
     Failed(Error),
 }

@@ -57,7 +57,7 @@ pub fn place(producer: &str) -> u64 {
 /// A producer's saved batches as of `time`, in order.
 pub fn read(table: &Reader, producer: &str, time: Time) -> trace::Result<Vec<Saved>> {
     let mut saved = Vec::new();
-    for matches in table.rows.probe(&key(producer), 1, Read::contents(time))? {
+    for matches in table.snapshot().probe(&key(producer), 1, Read::contents(time))? {
         let updates = matches?.updates;
         let number = |column: usize, row| updates.columns[column].as_primitive::<UInt64Type>().value(row);
         let rows = 0..updates.len();
