@@ -9,11 +9,11 @@ use std::time::{Duration, Instant};
 
 use clap::Parser;
 use dataflow::local::LocalExchange;
-use dataflow::{Event, Routes, Step, Worker, WorkerId};
+use dataflow::{ArrangementStats, Event, Routes, Step, Worker, WorkerId};
 use harness::{Input, Meter, Params, Share, Usage};
 use job::Job;
-use larchmont::workload::{Answers, Format};
-use trace::{Read, Time};
+use larchmont::workload::{Format, Mix};
+use trace::Time;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -25,6 +25,8 @@ const TICK_MS: u64 = 25;
 struct Args {
     #[command(flatten)]
     params: Params,
+    #[arg(long, value_enum, default_value_t = Format::Integers)]
+    format: Format,
     /// Keep this many ticks readable, as a cluster does for its subscribers. The peers keep none.
     #[arg(long, default_value_t = 0)]
     history_ticks: u64,
@@ -40,6 +42,7 @@ struct Driver<'a> {
     args: &'a Args,
     time: Time,
     steps: Vec<Duration>,
+    trailing_ticks: usize,
 }
 
 impl Driver<'_> {
@@ -66,6 +69,7 @@ impl Driver<'_> {
         self.finish_round();
         let since = Time(self.time.0.saturating_sub(self.args.history_ticks * TICK_MS));
         self.worker.commit(self.time, since, &BTreeMap::new());
+        self.trailing_ticks += usize::from(self.args.stats && self.is_trailing());
     }
 
     /// Runs every tick, the clock stopping only once no view trails.
@@ -85,31 +89,29 @@ impl Driver<'_> {
         meter.map(Meter::finish)
     }
 
+    fn is_trailing(&self) -> bool {
+        self.worker.stats().iter().any(|stats| stats.trailing)
+    }
+
     fn catch_up(&mut self) {
-        while self.worker.stats().iter().any(|stats| stats.trailing) {
+        while self.is_trailing() {
             self.tick(&Vec::new());
         }
     }
 
-    fn answers(&self, job: &Job) -> Answers {
-        let mut answers = Answers::default();
-        for (relation, id, columns) in &job.checked {
-            let reader = self.worker.reader(*id).expect("every view is built");
-            assert_eq!(reader.error_at(self.time), None);
-            for updates in reader.read(Read::contents(self.time).project(columns.clone())) {
-                let updates = updates.expect("counts fit");
-                let columns =
-                    Vec::from_iter(updates.columns.iter().map(|each| Format::numbers(each).expect("numbers")));
-                for (at, &diff) in updates.diffs.iter().enumerate() {
-                    answers.add(*relation, &Vec::from_iter(columns.iter().map(|column| column[at])), diff);
-                }
-            }
-        }
-        answers
-    }
-
     fn print_stats(&mut self) {
-        self.worker.stats().iter().for_each(|stats| eprintln!("{stats:?}"));
+        for ArrangementStats { id, spines, hot_keys, computed_updates, .. } in self.worker.stats() {
+            let (stored, live) = (spines.stored_bytes >> 20, spines.live_bytes >> 20);
+            eprintln!(
+                "{id}: {stored} MiB, {live} live, {} batches, {hot_keys} hot keys, {computed_updates} computed, {} merged",
+                spines.batches, spines.merged_updates
+            );
+        }
+        eprintln!(
+            "busy for {:?}, {} ticks with a view trailing",
+            self.steps.iter().sum::<Duration>(),
+            self.trailing_ticks
+        );
         self.steps.sort_by(|first, second| second.cmp(first));
         let longest = |share: usize| self.steps[self.steps.len() / share];
         eprintln!("steps: longest {:?}, 1 in 1,000 {:?}, 1 in 100 {:?}", self.steps[0], longest(1000), longest(100));
@@ -118,26 +120,24 @@ impl Driver<'_> {
 
 fn main() -> ExitCode {
     let args = Args::parse();
-    let (job, format) = (Job::new().expect("the job can be planned"), Format::Integers);
-    let input = Input::generate_as(&args.params, format, |batch| {
-        vec![
-            job::input(job::PARCELS, &format.parcels(&batch.parcels)),
-            job::input(job::ROUTES, &format.routes(&batch.routes)),
-        ]
-    });
+    let job = Job::new(args.format, args.params.mix == Mix::Hot).expect("the job can be planned");
+    let mut input = Input::generate_as(&args.params, args.format, |batch| job.inputs(&batch));
+    input.shares[0].preload[0].extend(job.depots());
     let workers = args.params.workers as u32;
     let mut meter = Some(Meter::before_preload(&args.params));
     let timed = Barrier::new(args.params.workers);
     let run = |me, exchange: LocalExchange, share, meter| {
-        let mut driver = Driver { worker: Worker::default(), args: &args, time: Time::MIN, steps: Vec::new() };
-        driver.worker.enter(Routes::even(workers), WorkerId(me), Box::new(exchange), Time::MIN, job.plan.clone());
+        let mut driver =
+            Driver { worker: Worker::default(), args: &args, time: Time::MIN, steps: Vec::new(), trailing_ticks: 0 };
+        driver.worker.enter(Routes::even(workers), WorkerId(me), Box::new(exchange), Time::MIN, job.catalog.plan());
         driver.worker.rebuild(Time::MIN);
         let usage = driver.run(share, meter);
         timed.wait();
         if args.stats {
+            let _one_at_a_time = std::io::stderr().lock();
             driver.print_stats();
         }
-        (usage, driver.answers(&job))
+        (usage, job.answers(&driver.worker, driver.time))
     };
     let (usages, answers): (Vec<_>, Vec<_>) = std::thread::scope(|scope| {
         let ends = (0..).zip(LocalExchange::connect(&[workers], CREDIT_BYTES)).zip(&input.shares);

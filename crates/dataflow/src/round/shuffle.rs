@@ -116,7 +116,7 @@ impl Shuffle {
         let (mut moved, mut complete) = (false, self.closed);
         for index in 0..self.hops.len() {
             let stream = Stream { round: self.round, stage: self.stage, hop: index as u8 };
-            moved |= self.relay(index, complete, links)?;
+            moved |= self.relay(index, complete, links);
             let hop = &mut self.hops[index];
             moved |= hop.send(stream, links.exchange.as_mut());
             complete &= hop.relayed.is_empty();
@@ -153,12 +153,12 @@ impl Shuffle {
     }
 
     /// Passes on one spine's batches, if they are enough or `complete`.
-    fn relay(&mut self, hop: usize, complete: bool, links: &Links) -> Result<bool> {
+    fn relay(&mut self, hop: usize, complete: bool, links: &Links) -> bool {
         let room = self.hops[hop..].iter().all(|hop| hop.waiting_bytes < FULL_HOP_BYTES);
         let ripe = |_: &Target, batches: &mut Vec<Batch>| room && (complete || is_enough(batches));
-        let Some((target, batches)) = self.hops[hop].relayed.extract_if(.., ripe).next() else { return Ok(false) };
+        let Some((target, batches)) = self.hops[hop].relayed.extract_if(.., ripe).next() else { return false };
         self.route(hop, target, &Batch::merge(batches[0].schema(), &batches), links);
-        Ok(true)
+        true
     }
 
     fn receive(&mut self, stream: Stream, links: &mut Links) -> Result<bool> {
