@@ -167,8 +167,6 @@ impl Tables {
         for (table, places, chunks) in self.undecoded.drain(..) {
             // A table that has been dropped stays on the disk until the next snapshot.
             let Some(arrangement) = self.plan.arrangement(table) else { continue };
-            // Each chunk gets an allocation of its own, so that a merge frees what it consumes.
-            let chunks = chunks.into_iter().map(|chunk| Bytes::copy_from_slice(&chunk));
             let batch = Batch::decode(&arrangement.schema, chunks).map_err(|error| error.to_string())?;
             self.batches.extend(places.ranges().iter().map(|range| (table, batch.slice(*range))));
         }

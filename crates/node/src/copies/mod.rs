@@ -31,6 +31,8 @@ fn report_copies(core: &Core, Seat { era, me }: &Seat, time: Time) -> store::Res
     for damage in core.store.take_damage() {
         tracing::warn!(%damage, "the disk holds less than was written to it");
     }
+    // A snapshot may have come from an owner that heard of a commit sooner than this node did.
+    let time = time.max(core.store.witnessed().1);
     let holdings: [Vec<Holding>; 1] = [core.store.holdings(era.generation)?];
     let mut lacking = Vec::new();
     for (range, copy) in era.shards.iter().filter_map(|shard| Some((shard.range, shard.copy_on(*me)?))) {
