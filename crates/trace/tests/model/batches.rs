@@ -132,7 +132,7 @@ fn a_merge_takes_few_long_strings_at_a_time_even_right_after_short_ones() {
     for long_key in [0, 1] {
         let batches = (0..2).map(|part| {
             let rows = (0..4096).map(|id| (1 - long_key, format!("{part} {id}")));
-            let rows = rows.chain((0..100).map(|id| (long_key, format!("{part} {id:>100000}"))));
+            let rows = rows.chain((0..100).map(|id| (long_key, format!("{part} {id:>60000}"))));
             let (keys, texts): (Vec<i64>, Vec<String>) = rows.collect();
             let columns: Vec<ArrayRef> = vec![Arc::new(Int64Array::from(keys)), Arc::new(StringArray::from(texts))];
             Batch::sort(&schema, &[Updates::new(columns, Time(1), vec![1; 4196])]).unwrap()
