@@ -154,7 +154,7 @@ def test_arrow_types_that_convert_without_loss_come_back_as_natural_twins(cluste
         pa.string(), pa.decimal128(12, 2), pa.timestamp("us"), pa.timestamp("us", "UTC"), pa.date32(), pa.float64(),
     ]  # fmt: skip
     with Producer(cluster[0], "t") as producer, expect_status("INVALID_ARGUMENT", '"ts"'):
-        producer.write(1, {"ts": pa.array([1], pa.timestamp("ns"))})
+        producer.write(1, columns | {"ts": pa.array([1], pa.timestamp("ns"))})
 
 
 def test_a_long_answer_is_all_of_one_time(cluster, db):

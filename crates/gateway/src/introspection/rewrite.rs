@@ -190,9 +190,13 @@ fn prepare_selects(body: &mut SetExpr) -> Result<()> {
     }
     if empty {
         (select.from, select.selection, select.having) = (Vec::new(), Some(parse("false")?), None);
-        select.group_by = ast::GroupByExpr::Expressions(Vec::new(), Vec::new());
+        select.group_by = ungrouped();
     }
     Ok(())
+}
+
+fn ungrouped() -> ast::GroupByExpr {
+    ast::GroupByExpr::Expressions(Vec::new(), Vec::new())
 }
 
 fn column_name(expression: &Expr) -> String {
@@ -224,10 +228,22 @@ fn is_empty(body: &SetExpr) -> bool {
 /// The same value in other words, if DataFusion needs them.
 fn simplified(expression: &Expr) -> Option<Result<Expr>> {
     Some(match expression {
-        Expr::Subquery(query) if is_empty(&query.body) => parse("NULL"),
+        Expr::Subquery(_) | Expr::Case { .. } if is_null(expression) => parse("NULL"),
         Expr::Exists { subquery, negated } | Expr::InSubquery { subquery, negated, .. } if is_empty(&subquery.body) => {
             parse(negated.to_string())
         }
+        // DataFusion can correlate a subquery anywhere only if it aggregates.
+        Expr::Exists { subquery, negated } => {
+            let count = aggregated(subquery, |_| Some("count(*)".into()))?;
+            count.and_then(|count| parse(format!("({count} {} 0)", if *negated { "=" } else { ">" })))
+        }
+        Expr::Subquery(query) => {
+            aggregated(query, |value| function_name(value).is_none().then(|| format!("max({value})")))?
+        }
+        Expr::CompoundFieldAccess { root, access_chain } => match &access_chain[..] {
+            [ast::AccessExpr::Dot(Expr::Identifier(field))] => parse(format!("get_field({root}, '{}')", field.value)),
+            _ => return None,
+        },
         Expr::Collate { expr, .. } => Ok(*expr.clone()),
         Expr::BinaryOp { left, op: BinaryOperator::PGCustomBinaryOperator(name), right } => {
             parse(format!("({left}) {} ({right})", name.last()?))
@@ -241,6 +257,31 @@ fn simplified(expression: &Expr) -> Option<Result<Expr>> {
         Expr::Function(function) => call(&function_name(expression)?, &function.args)?,
         _ => return None,
     })
+}
+
+fn is_null(expression: &Expr) -> bool {
+    match expression {
+        Expr::Value(literal) => literal.value == ast::Value::Null,
+        Expr::Subquery(query) => is_empty(&query.body),
+        Expr::Case { conditions, else_result, .. } => {
+            conditions.iter().map(|branch| &branch.result).chain(else_result.as_deref()).all(is_null)
+        }
+        _ => false,
+    }
+}
+
+/// A plain subquery of one column, with what `aggregate` makes of that column in its place.
+fn aggregated(query: &Query, aggregate: impl Fn(&Expr) -> Option<String>) -> Option<Result<Expr>> {
+    let mut query = Box::new(query.clone());
+    let SetExpr::Select(select) = &mut *query.body else { return None };
+    let [SelectItem::UnnamedExpr(value) | SelectItem::ExprWithAlias { expr: value, .. }] = &mut select.projection[..]
+    else {
+        return None;
+    };
+    if query.limit_clause.is_some() || select.group_by != ungrouped() {
+        return None;
+    }
+    Some(parse(aggregate(value)?).map(|aggregate| *value = aggregate).map(|()| Expr::Subquery(query)))
 }
 
 fn in_array(value: &Expr, operator: &str, array: &Expr) -> Option<Result<Expr>> {
@@ -268,6 +309,11 @@ fn call(name: &str, arguments: &ast::FunctionArguments) -> Option<Result<Expr>> 
             parse(format!("\"{name}\"()"))
         }
         ("array", ast::FunctionArguments::Subquery(_)) => parse("CAST(ARRAY[] AS TEXT[])"),
+        ("_pg_expandarray", ast::FunctionArguments::List(list)) => {
+            let array = list.args.first()?;
+            parse(format!("named_struct('x', unnest({array}), 'n', generate_subscripts({array}, 1) + 1)"))
+        }
+        // Only an index's columns are asked about, and they count from 0.
         ("generate_subscripts", ast::FunctionArguments::List(list)) => {
             parse(format!("unnest(range(0, CAST(array_length({}) AS BIGINT)))", list.args.first()?))
         }
