@@ -1,7 +1,7 @@
 //! Draws a cluster and its faults from a seed, and then checks that the cluster mends itself.
 //!
-//! Crashes, pauses and partitions are unlimited. Disks keep to the fault budget: between repairs only one is lost,
-//! damaged or rolled back.
+//! Crashes, pauses and partitions are unlimited. Disks keep to the fault budget: between repairs one is lost,
+//! damaged or rolled back, or with three copies two are lost at once.
 
 use std::time::Duration;
 
@@ -75,7 +75,7 @@ impl World {
         let other = self.rng.random_range(0..self.hosts.len());
         let longest = ms([300, 4000, 20_000][self.rng.random_range(0..3)]);
         let lasts = self.up_to(longest);
-        match self.rng.random_range(0..17) {
+        match self.rng.random_range(0..18) {
             0 | 1 => self.crash(|it| it == host, true, lasts),
             2 | 3 => {
                 let a_machine = self.shape.nodes_a_machine;
@@ -102,6 +102,7 @@ impl World {
                 self.fault(lasts, Fault::Noise(0.0));
             }
             15 => self.hosts[bad_clock].clock_error_ms = self.rng.random_range(-3_600_000..3_600_000),
+            16 => self.destroy_two_disks(host, other)?,
             _ if self.is_running(host) => self.call(host, Call::Drain(self.hosts[other].address.clone()))?,
             _ => self.start(host),
         }
@@ -140,13 +141,7 @@ impl World {
             }
             Fault::Cut(from, to) => drop(self.cuts.insert((from, to))),
             Fault::Mend(from, to) => drop(self.cuts.remove(&(from, to))),
-            Fault::SwapDisk(host, disk) if self.may_spoil_disk(host) => {
-                self.inflict(Fault::Kill { host, refuses: false })?;
-                self.hosts[host].disk = *disk;
-                self.log.suspect.extend(self.log.voters.iter().find(|voter| **voter == host));
-                let boot = self.up_to(ms(3000));
-                self.fault(boot, Fault::Start(host));
-            }
+            Fault::SwapDisk(host, disk) if self.may_spoil_disk(host) => self.swap_disk(host, *disk)?,
             Fault::Damage(host) if self.is_running(host) && self.may_spoil_disk(host) => {
                 let place = self.rng.random();
                 self.damage(host, place)?;
@@ -154,6 +149,28 @@ impl World {
             Fault::SwapDisk(..) | Fault::Damage(_) => {}
             Fault::SlowDisk(host, takes) => self.hosts[host].sync_takes = takes,
             Fault::Noise(noise) => self.noise = noise,
+        }
+        Ok(())
+    }
+
+    fn swap_disk(&mut self, host: HostId, disk: Disk) -> Checked {
+        self.inflict(Fault::Kill { host, refuses: false })?;
+        self.hosts[host].disk = disk;
+        self.log.suspect.extend(self.log.voters.iter().find(|voter| **voter == host));
+        let boot = self.up_to(ms(3000));
+        self.fault(boot, Fault::Start(host));
+        Ok(())
+    }
+
+    /// Three whole copies survive that. The model's log has only three voters, so at most one of them is hit.
+    fn destroy_two_disks(&mut self, first: HostId, second: HostId) -> Checked {
+        let has_three =
+            self.log.ledger.era.as_ref().is_some_and(|era| era.copies == 3 && era.shards_short_of_copies() == 0);
+        if has_three && self.unrepaired().is_none() && !self.log.voters.contains(&second) {
+            self.note(format_args!("the disks of {first} and {second} are destroyed"));
+            self.history.bad_disks = [first, second].into();
+            self.swap_disk(first, Disk::default())?;
+            self.swap_disk(second, Disk::default())?;
         }
         Ok(())
     }

@@ -243,6 +243,31 @@ impl World {
         require(oldest.is_none_or(|asked| self.now < asked.at + Duration::from_secs(15)), || "a call hangs".into())
     }
 
+    /// A shard is taken from a living owner only for a whole copy. Its former holders are let go only if its copies
+    /// really are whole, as far as the processes that run on them could know.
+    pub(super) fn check_handover(&self, before: &Era, after: &Era) -> Checked {
+        for shard in &after.shards {
+            let was = &before.shards[before.shards.partition_point(|it| it.range.last < shard.range.first)];
+            let last_owner = &before.member(was.owner.node).address;
+            if after.member(shard.owner.node).address != *last_owner && after.node_at(last_owner).is_some() {
+                let is_whole = shard.copy_on(shard.owner.node).is_some_and(|copy| copy.whole);
+                require(is_whole, || format!("{} moved before it was filled", shard.range))?;
+            }
+            let released = before.generation == after.generation && !was.former.is_empty() && shard.former.is_empty();
+            for member in shard.copies.iter().filter(|copy| released && copy.whole).map(|copy| after.member(copy.node))
+            {
+                let host = &self.hosts[host_at(&member.address)];
+                let could_know =
+                    host.process.as_ref().is_some_and(|it| it.incarnation == member.incarnation && !it.work.spoiled);
+                let is_whole = host.disk.is_whole(shard.range, self.log.ledger.committed);
+                require(is_whole || !could_know, || {
+                    format!("the former holders of {} were let go too soon", shard.range)
+                })?;
+            }
+        }
+        Ok(())
+    }
+
     /// Once the cluster is at rest, a copy that counts as whole must be so.
     pub(super) fn check_copies(&self, era: &Era) -> Checked {
         for shard in &era.shards {

@@ -4,6 +4,7 @@
 //! a confirmation may reach it after the next term has begun. Each voter has a prefix of the log on its disk.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
 
 use consensus::Machine;
 use rand::Rng;
@@ -128,9 +129,15 @@ impl World {
     }
 
     fn append(&mut self, leader: HostId, command: Command) -> Checked<Option<Ledger>> {
+        let before = self.log.ledger.era.clone();
         let reply = self.log.ledger.apply(command.clone());
         if reply.is_some() {
             self.check_applied(&command)?;
+            if let Some((before, after)) =
+                before.zip(self.log.ledger.era.as_ref()).filter(|(before, after)| !Arc::ptr_eq(before, after))
+            {
+                self.check_handover(&before, after)?;
+            }
         }
         self.log.entries.push(command);
         for voter in self.majority_around(leader).unwrap_or_default() {

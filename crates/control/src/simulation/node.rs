@@ -29,7 +29,8 @@ pub(super) struct Work {
     pub catalog_version: u64,
     has_loaded: bool,
     is_filling: bool,
-    spoiled: bool,
+    /// Whether a link or the disk has failed in this generation.
+    pub spoiled: bool,
 }
 
 pub(super) enum Step {
