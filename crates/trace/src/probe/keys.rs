@@ -6,6 +6,7 @@ use crate::rows::Rows;
 use crate::schema::Lane;
 use crate::window::Window;
 use crate::{PlaceRange, PlaceSet, Schema};
+use arrow::buffer::NullBuffer;
 use std::ops::Range;
 
 /// What [`Keys::of_rows`] gives for an update that only shares a place with a key.
@@ -25,8 +26,8 @@ pub(super) struct Keys {
 }
 
 impl Keys {
-    /// The keys in `rows` whose places are in `within`.
-    pub fn new(schema: &Schema, rows: Rows, within: &PlaceSet) -> Self {
+    /// The keys in `rows` that are `possible`, and whose places are in `within`.
+    pub fn new(schema: &Schema, rows: Rows, possible: Option<&NullBuffer>, within: &PlaceSet) -> Self {
         let mut places = Vec::new();
         hash::places(schema, &rows, &mut places);
         let mut probes = Vec::from_iter(0..rows.len() as u32);
@@ -39,6 +40,9 @@ impl Keys {
         let place = |probe: u32| places[probe as usize];
         if !within.covers(PlaceRange::ALL) {
             probes.retain(|&probe| within.contains(place(probe)));
+        }
+        if let Some(possible) = possible {
+            probes.retain(|&probe| possible.is_valid(probe as usize));
         }
         let is_exact = matches!(schema.lanes()[schema.key_lanes()], [] | [Lane::Word]);
         let compare =

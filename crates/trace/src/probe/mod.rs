@@ -12,7 +12,8 @@ use crate::scratch::Scratch;
 use crate::sweep::Sweep;
 use crate::window::Window;
 use crate::{Read, Result, Schema, Time, Updates, convert};
-use arrow::array::{ArrayRef, UInt32Array};
+use arrow::array::{ArrayRef, UInt32Array, make_array};
+use arrow::buffer::NullBuffer;
 use keys::{Keys, NO_KEY};
 use search::Search;
 
@@ -43,7 +44,8 @@ pub struct Probe {
 
 impl Probe {
     pub(crate) fn new(schema: &Schema, runs: Vec<Run>, keys: &[ArrayRef], rows: usize, read: Read) -> Result<Self> {
-        let keys = Keys::new(schema, convert::import_keys(schema, keys, rows)?, &read.places);
+        let (keys, possible) = without_impossible_nulls(schema, keys, rows)?;
+        let keys = Keys::new(schema, convert::import_keys(schema, &keys, rows)?, possible.as_ref(), &read.places);
         let search = Search::new(runs, &keys);
         Ok(Self {
             schema: schema.clone(),
@@ -84,6 +86,23 @@ impl Probe {
         let limit = (ITEM_BYTES / window.longest_row_bytes(schema)).clamp(1, ITEM_PAIRS);
         Ok(Pairing { updates: window.export(schema, read.columns.as_deref())?, keys, next: 0, paired: 0, limit })
     }
+}
+
+/// A key with a NULL where the schema allows none matches nothing. Returns `keys` with arbitrary values in place of
+/// such NULLs, and which rows had none.
+fn without_impossible_nulls(
+    schema: &Schema,
+    keys: &[ArrayRef],
+    rows: usize,
+) -> Result<(Vec<ArrayRef>, Option<NullBuffer>)> {
+    let (mut keys, mut possible) = (keys.to_vec(), None);
+    for (key, column) in keys.iter_mut().zip(schema.key()) {
+        if !column.nullable && key.null_count() > 0 && key.len() == rows {
+            possible = NullBuffer::union(possible.as_ref(), key.nulls());
+            *key = make_array(key.to_data().into_builder().nulls(None).build()?);
+        }
+    }
+    Ok((keys, possible))
 }
 
 impl Iterator for Probe {
