@@ -12,7 +12,9 @@ generates everything twice, on at most half of the load generator's cores.
 
 **Which time.** Times are milliseconds since 1970, and `AS OF` a moment between ticks reads the
 earlier tick. So every load machine picks the same times, the start plus whole intervals, with no
-message between them, and starts all its reads as soon as it sees a later time complete.
+message between them, and starts all its reads as soon as it sees a later time complete. The start
+must be the cluster's time, not the load machine's. At first it was the latter, and when the two differed
+by twelve seconds, checks fell inside the preload and reported wrong answers that were right.
 
 **The join.** A parcel's route may belong to another load machine. Each reads `routes` from the cluster
 at the time being checked, and its oracle joins with that. This trusts the engine for nothing: the same

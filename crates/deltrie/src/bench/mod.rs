@@ -67,8 +67,8 @@ async fn larchmont(flags: &Flags) -> Result<()> {
         return measure(flags, &discover(flags, address).await?).await;
     }
     // Not the system's temporary folder, which may be in memory, where a sync costs nothing.
-    let parent = flags.local.dir.as_deref().unwrap_or(Path::new("."));
-    let dir = tempfile::Builder::new().prefix("deltrie-bench-").tempdir_in(parent);
+    let parent = flags.local.dir.clone().map_or_else(std::env::current_dir, Ok)?;
+    let dir = tempfile::Builder::new().prefix("deltrie-bench-").tempdir_in(&parent);
     let mut dir = dir.with_context(|| format!("cannot make a folder in {}; choose another --dir", parent.display()))?;
     dir.disable_cleanup(flags.local.keep);
     let layout = flags.local.layout(dir.path(), flags.credentials.clone());

@@ -5,7 +5,7 @@
 //! The join needs the routes of every load machine, so it reads them from the cluster; that is
 //! sound because the same check compares those routes with what was sent.
 //!
-//! Load machines agree on the times without talking: they are the start plus whole intervals.
+//! Load machines need no talk to agree on the times: they are the cluster's time at the start, plus whole intervals.
 
 use std::sync::Arc;
 
@@ -73,10 +73,10 @@ pub struct Checker {
 }
 
 /// Checks at every interval, until the load ends.
-pub async fn at_intervals(checker: Arc<Mutex<Checker>>, ledger: Arc<Ledger>, start_ms: u64) -> Result<()> {
+pub async fn at_intervals(checker: Arc<Mutex<Checker>>, ledger: Arc<Ledger>, start_time: u64) -> Result<()> {
     let Settings { check_every_s, check_one_in: one_in, .. } = ledger.settings;
     for turn in (1..u32::MAX).take_while(|_| check_every_s > 0) {
-        let time = start_ms + u64::from(turn) * check_every_s * 1_000;
+        let time = start_time + u64::from(turn) * check_every_s * 1_000;
         until(|| ledger.latest_time() >= time).await?;
         let mut checker = checker.lock().await;
         if ledger.stage() == Stage::Checking {
@@ -178,7 +178,7 @@ impl Checker {
             };
             match client.query(sql, as_of, each).await {
                 Err(Failure::Refused(_) | Failure::Broken(_)) if !begun && attempts < NODES_TRIED => attempts += 1,
-                outcome => return outcome.map(drop),
+                outcome => return outcome,
             }
             client.move_on().await;
         }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
+use arrow::array::RecordBatch;
 use tokio::time::MissedTickBehavior;
 
 use super::Stage;
@@ -25,13 +26,13 @@ pub async fn at_intervals(mut client: Client, ledger: Arc<Ledger>) -> Result<()>
         id = (id + STRIDE) % settings.workload.parcels.max(1);
         let sql = format!("SELECT * FROM parcels WHERE parcel_id = {}", settings.format.parcel_literal(id as i64));
         let (started, mut rows) = (Instant::now(), 0);
-        let count = |batch: arrow::array::RecordBatch| {
+        let count = |batch: RecordBatch| {
             rows += batch.num_rows();
             ensure!(rows <= 1, "parcel {id} has {rows} rows");
             Ok(())
         };
         match client.query(&sql, None, count).await {
-            Ok(_) => ledger.write_this_second(|second| second.lookups_us.push(started.elapsed().as_micros() as u64)),
+            Ok(()) => ledger.write_this_second(|second| second.lookups_us.push(started.elapsed().as_micros() as u64)),
             Err(Failure::Fatal(error)) => return Err(error.context(format!("cannot run `{sql}`"))),
             Err(failure) => {
                 ledger.interrupted(&failure);

@@ -9,7 +9,7 @@ use super::ledger::Ledger;
 use super::tally::for_each_row;
 use crate::client::{Client, Cluster};
 
-pub const TABLE: &str = "CREATE TABLE load_machines (meeting INTEGER, machine INTEGER, arrived_ms BIGINT)";
+pub const TABLE: &str = "CREATE TABLE load_machines (meeting INTEGER, machine INTEGER, arrived_ms BIGINT, seen BIGINT)";
 
 pub const CREATED: u8 = 0;
 pub const PRELOADED: u8 = 1;
@@ -21,28 +21,45 @@ const POLL: Duration = Duration::from_millis(250);
 const NOTICE_MS: u64 = 2_000;
 const PATIENCE_MS: u64 = 3_600_000;
 
+/// What all load machines agree on when they part.
 pub struct Outcome {
-    /// A complete time that includes all that the machines wrote before they arrived.
+    /// A complete time that includes all that they wrote before they arrived.
     pub time: u64,
-    /// A whole second, soon, that is the same for all of them.
+    /// A whole second, soon.
     pub resume_ms: u64,
+    /// About what the cluster's time will be then, whatever its clocks say.
+    pub resume_time: u64,
+}
+
+#[derive(Clone, Copy)]
+struct Arrival {
+    at_ms: u64,
+    /// The latest time that the machine had seen.
+    time: u64,
+}
+
+impl Arrival {
+    fn outcome(self, notice_ms: u64) -> Outcome {
+        let resume_ms = (self.at_ms + notice_ms).next_multiple_of(1_000);
+        Outcome { time: self.time, resume_ms, resume_time: self.time + resume_ms - self.at_ms }
+    }
 }
 
 /// Returns once every load machine has arrived at `meeting`.
 pub async fn attend(cluster: &Cluster, ledger: &Ledger, meeting: u8) -> Result<Outcome> {
-    let (settings, arrived_ms) = (ledger.settings, ledger.now_ms());
+    let (settings, mine) = (ledger.settings, Arrival { at_ms: ledger.now_ms(), time: ledger.latest_time() });
     if settings.machines == 1 {
-        return Ok(Outcome { time: ledger.latest_time(), resume_ms: arrived_ms.next_multiple_of(1_000) });
+        return Ok(mine.outcome(0));
     }
     let mut client = cluster.client(settings.machine as usize);
     let mut trouble = String::new();
-    while ledger.now_ms() < arrived_ms + PATIENCE_MS {
-        match arrivals(&mut client, meeting, settings.machine, arrived_ms).await {
-            Ok((time, arrivals)) if arrivals.len() == settings.machines as usize => {
-                let last_ms = arrivals.into_values().max().unwrap_or(arrived_ms);
-                return Ok(Outcome { time, resume_ms: (last_ms + NOTICE_MS).next_multiple_of(1_000) });
+    while ledger.now_ms() < mine.at_ms + PATIENCE_MS {
+        match arrivals(&mut client, meeting, settings.machine, mine).await {
+            Ok(arrivals) if arrivals.len() == settings.machines as usize => {
+                let later = |a: Arrival, b: Arrival| Arrival { at_ms: a.at_ms.max(b.at_ms), time: a.time.max(b.time) };
+                return Ok(arrivals.into_values().fold(mine, later).outcome(NOTICE_MS));
             }
-            Ok((_, arrivals)) => trouble = format!("only {:?} came", arrivals.keys()),
+            Ok(arrivals) => trouble = format!("only {:?} came", arrivals.keys()),
             Err(error) => {
                 trouble = format!("{error:#}");
                 client.move_on().await;
@@ -53,17 +70,19 @@ pub async fn attend(cluster: &Cluster, ledger: &Ledger, meeting: u8) -> Result<O
     bail!("waited an hour for the other load machines: {trouble}")
 }
 
-/// Who has arrived and when, and the time at which that was read. Signs in if need be.
-async fn arrivals(client: &mut Client, meeting: u8, machine: u32, now_ms: u64) -> Result<(u64, BTreeMap<i64, u64>)> {
+/// Who has arrived. Signs in if need be.
+async fn arrivals(client: &mut Client, meeting: u8, machine: u32, mine: Arrival) -> Result<BTreeMap<i64, Arrival>> {
     let mut arrivals = BTreeMap::new();
     let mut note = |row: &[i64], _| {
-        arrivals.extend(row.chunks_exact(2).map(|pair| (pair[0], pair[1] as u64)));
+        let &[machine, at_ms, time] = row else { bail!("load_machines has the row {row:?}") };
+        arrivals.insert(machine, Arrival { at_ms: at_ms as u64, time: time as u64 });
         Ok(())
     };
-    let sql = format!("SELECT machine, arrived_ms FROM load_machines WHERE meeting = {meeting}");
-    let time = client.query(&sql, None, |batch| for_each_row(&batch, &mut note)).await?;
+    let sql = format!("SELECT machine, arrived_ms, seen FROM load_machines WHERE meeting = {meeting}");
+    client.query(&sql, None, |batch| for_each_row(&batch, &mut note)).await?;
     if !arrivals.contains_key(&machine.into()) {
-        client.execute(&format!("INSERT INTO load_machines VALUES ({meeting}, {machine}, {now_ms})")).await?;
+        let Arrival { at_ms, time } = mine;
+        client.execute(&format!("INSERT INTO load_machines VALUES ({meeting}, {machine}, {at_ms}, {time})")).await?;
     }
-    Ok((time, arrivals))
+    Ok(arrivals)
 }

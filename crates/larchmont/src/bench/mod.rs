@@ -68,11 +68,12 @@ impl Run {
         let watchers = watch::start(&cluster, &ledger, &mut background);
         let preloaded = ledger.latest_time().max(1);
         background.guard(until(|| ledger.held_time() >= preloaded)).await?;
-        let start_ms = meeting::attend(&cluster, &ledger, meeting::SUBSCRIBED).await?.resume_ms;
+        let meeting::Outcome { resume_ms: start_ms, resume_time, .. } =
+            meeting::attend(&cluster, &ledger, meeting::SUBSCRIBED).await?;
 
         ledger.start(start_ms);
         let checker = Arc::new(Checker::new(cluster.clone(), Arc::clone(&ledger), load.receipts(), watchers).into());
-        background.spawn(check::at_intervals(Arc::clone(&checker), Arc::clone(&ledger), start_ms));
+        background.spawn(check::at_intervals(Arc::clone(&checker), Arc::clone(&ledger), resume_time));
         background.spawn(lookups::at_intervals(cluster.client(settings.machine as usize), Arc::clone(&ledger)));
         Ok(Self { cluster, ledger, load, checker, background, next_start_ms: start_ms })
     }

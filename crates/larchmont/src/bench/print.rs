@@ -34,8 +34,8 @@ impl Display for Report {
         answers.wrong.iter().try_for_each(|wrong| writeln!(f, "WRONG: {wrong}"))?;
         writeln!(
             f,
-            "Answers were {} at the end, with {} parcels, and at {} times under load ({} checks of subscribers)",
-            if answers.right { "right" } else { "checked" },
+            "Answers: {}. Checks: one at the end, of {} parcels; {} under load; {} of subscribers' rows",
+            if answers.right { "all right" } else { "WRONG" },
             grouped(answers.parcels as u64),
             answers.times_checked_under_load,
             answers.subscribers_checked,

@@ -13,7 +13,7 @@ pub use subscriber::{Changes, subscribe};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, ensure};
 use arrow::array::RecordBatch;
 use arrow_flight::Ticket;
 use arrow_flight::decode::{DecodedPayload, FlightDataDecoder};
@@ -89,13 +89,13 @@ impl Client {
         }
     }
 
-    /// Gives `each` the answer to `sql`, at the time `as_of` or else the latest, and returns the time that was read.
+    /// Gives `each` the answer to `sql`, at the time `as_of` or else the latest.
     pub async fn query(
         &mut self,
         sql: &str,
         as_of: Option<u64>,
         mut each: impl FnMut(RecordBatch) -> Result<()>,
-    ) -> Result<u64, Failure> {
+    ) -> Result<(), Failure> {
         let ticket = as_of.map_or_else(|| json!({"sql": sql}), |time| json!({"sql": sql, "as_of": time}));
         let mut answer = self.get(ticket).await?;
         while let Some(message) = answer.try_next().await? {
@@ -103,8 +103,7 @@ impl Client {
                 each(batch)?;
             }
         }
-        let time = answer.schema().and_then(|schema| schema.metadata().get("time")?.parse().ok());
-        Ok(time.ok_or_else(|| anyhow!("the answer to `{sql}` does not say its time"))?)
+        Ok(())
     }
 
     async fn get(&mut self, ticket: Value) -> Result<FlightDataDecoder, Failure> {

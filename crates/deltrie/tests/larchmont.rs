@@ -1,0 +1,104 @@
+//! `deltrie bench` and `deltrie demo`, run as a user would. They check answers and never speed.
+
+use std::io::{BufRead, BufReader};
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+
+use serde_json::Value;
+
+const SMALL: &str = "bench larchmont --parcels-per-worker 10k --rate 5k --check-every-s 1";
+
+fn start(dir: &Path, arguments: &str) -> Child {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_deltrie"));
+    command.args(arguments.split(' ')).current_dir(dir).stdout(Stdio::piped()).stderr(Stdio::piped());
+    command.spawn().unwrap()
+}
+
+/// The standard output of a command that must succeed.
+fn finish(child: Child) -> String {
+    let output = child.wait_with_output().unwrap();
+    let (stdout, stderr) = (String::from_utf8(output.stdout).unwrap(), String::from_utf8(output.stderr).unwrap());
+    assert!(output.status.success(), "{stdout}\n{stderr}");
+    stdout
+}
+
+/// The addresses and pids that a benchmark announces for its first `count` nodes.
+fn announced_nodes(bench: &mut Child, count: usize) -> Vec<(String, String)> {
+    let lines = BufReader::new(bench.stderr.as_mut().unwrap()).lines().take(count);
+    let node = |line: String| match line.split_whitespace().collect::<Vec<_>>()[..] {
+        ["node", address, "pid", pid, ..] => (address.to_owned(), pid.to_owned()),
+        _ => panic!("{line}"),
+    };
+    lines.map(Result::unwrap).map(node).collect()
+}
+
+fn report(dir: &Path) -> Value {
+    serde_json::from_slice(&std::fs::read(dir.join("report.json")).unwrap()).unwrap()
+}
+
+#[test]
+fn a_benchmark_is_right_ends_with_its_stable_line_and_leaves_only_its_report() {
+    let dir = tempfile::tempdir().unwrap();
+    let output =
+        finish(start(dir.path(), &format!("{SMALL} --nodes 3 --phases standard:3,steady:2 --json report.json")));
+    let fields = output.lines().last().unwrap().split(' ').map(|field| field.split('=').next().unwrap());
+    assert_eq!(
+        fields.collect::<Vec<_>>().join(" "),
+        "larchmont mix workers cores parcels rate rate_per_core p99_ms worst_ms fresh right"
+    );
+    let report = report(dir.path());
+    assert_eq!(report["answers"]["right"], true);
+    assert!(report["answers"]["subscribers_checked"].as_u64().unwrap() >= 24);
+    assert_eq!(report["timeline"].as_array().unwrap().len(), 5);
+    assert_eq!(std::fs::read_dir(dir.path()).unwrap().count(), 1);
+}
+
+#[test]
+fn the_hot_mix_is_right_with_text_decimals_and_nulls() {
+    let dir = tempfile::tempdir().unwrap();
+    let output =
+        finish(start(dir.path(), &format!("{SMALL} --nodes 2 --workers 2 --mix hot --format text --seconds 5")));
+    assert!(output.ends_with("right=true\n"), "{output}");
+}
+
+#[test]
+fn a_benchmark_stays_right_when_a_node_is_killed_under_its_load() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut bench = start(dir.path(), &format!("{SMALL} --nodes 3 --seconds 12 --json report.json"));
+    let (_, pid) = announced_nodes(&mut bench, 3).remove(0);
+    let mut progress = BufReader::new(bench.stderr.as_mut().unwrap()).lines();
+    assert!(progress.any(|line| line.unwrap().starts_with("standard")), "the load never started");
+    assert!(Command::new("kill").args(["-9", &pid]).status().unwrap().success());
+    finish(bench);
+    let report = report(dir.path());
+    assert_eq!(report["answers"]["right"], true);
+    assert!(!report["interruptions"].as_object().unwrap().is_empty());
+}
+
+#[test]
+fn two_load_machines_add_up_to_one_right_report() {
+    let dir = tempfile::tempdir().unwrap();
+    let port = 20_000 + std::process::id() % 1_000 * 12;
+    let mut up = start(dir.path(), &format!("up --nodes 3 --workers 1 --port {port}"));
+    let mut welcome = BufReader::new(up.stdout.as_mut().unwrap()).lines();
+    assert!(welcome.any(|line| line.unwrap().contains("ready")), "the cluster did not start");
+    let shared = format!("{SMALL} --at 127.0.0.1:{port} --seconds 3 --load-machines 2");
+    let machines =
+        [0, 1].map(|machine| start(dir.path(), &format!("{shared} --load-machine {machine} --record {machine}")));
+    let outputs = machines.map(Child::wait_with_output);
+    up.kill().and_then(|()| up.wait()).unwrap();
+    for output in outputs.map(Result::unwrap) {
+        assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    }
+    let output = finish(start(dir.path(), "bench report 0 1"));
+    assert!(output.ends_with("right=true\n"), "{output}");
+}
+
+#[test]
+fn the_demo_shows_three_views_and_how_to_connect() {
+    let dir = tempfile::tempdir().unwrap();
+    let output = finish(start(dir.path(), "demo --seconds 6 --parcels 20k --rate 2k"));
+    for expected in ["depot_inventory:", "late_by", "charge_cents", "psql postgresql://", "right=true"] {
+        assert!(output.contains(expected), "no {expected} in:\n{output}");
+    }
+}
