@@ -4,12 +4,14 @@
 //! with each other: young updates can't cancel yet, and readers of recent changes must not have to scan old rows.
 //!
 //! - Batches of one age and a similar size merge [`FAN_IN`] at a time, so an update is rewritten a few times only.
+//!   Young ones that are halfway to being old wait, since the same merge will then also cancel.
 //! - All old batches merge when enough of them looks like garbage, or when they have outgrown the largest of them.
 //! - They also merge for any gain at all once input has stopped for much longer than that merge would take.
 //!
 //! Each merge leaves fewer batches or a settled one, so without new input or a later `since` merging comes to an end.
 
 use super::Spine;
+use crate::Time;
 use crate::run::Tally;
 
 const FAN_IN: usize = 8;
@@ -47,9 +49,13 @@ pub(super) fn choose(spine: &Spine, thrift: Thrift) -> Option<Choice> {
     let mut committed =
         Vec::from_iter((0..spine.batches.len()).filter(|&index| Some(run(index).max_time) <= spine.committed));
     committed.sort_by_key(|&index| run(index).len());
-    let (old, young): (Vec<_>, Vec<_>) = committed.iter().partition(|&&index| run(index).max_time <= spine.floor());
+    let (old, mut young): (Vec<_>, Vec<_>) = committed.iter().partition(|&&index| run(index).max_time <= spine.floor());
     if old.len() <= MAX_INPUTS && should_settle(spine, &old, thrift) {
         return Some(Choice { batches: old, settles: true });
+    }
+    if young.len() < CROWD {
+        let middle = Time(spine.floor().0.midpoint(spine.committed?.0));
+        young.retain(|&index| run(index).max_time > middle);
     }
     [young, old].into_iter().find_map(|mut batches| {
         batches.truncate(similar(batches.iter().map(|&index| run(index).len()))?);
