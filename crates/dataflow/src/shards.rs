@@ -254,7 +254,7 @@ impl Shelf {
     pub fn pay(&mut self, pressed: bool) -> bool {
         let paid = if pressed { STEP_FUEL.0 / PRESSED_FUEL_FACTOR } else { STEP_FUEL.0 };
         self.shards.values_mut().any(|shards| {
-            let due = shards.owed.0 >= paid || shards.spines.iter().any(Spine::is_behind);
+            let due = shards.owed.0 > 0 || shards.spines.iter().any(Spine::is_behind);
             let more = due && shards.merge(pressed);
             if due {
                 shards.owed.0 = if more { shards.owed.0.saturating_sub(paid) } else { 0 };

@@ -214,10 +214,28 @@ impl Chunk {
             return if place <= first { 0 } else { self.keys() };
         }
         // Places are uniform, so their spacing says where to look, and then by how much that was off.
-        let keys_per_place = self.keys() as f64 / (last - first) as f64;
-        let guess = (((place - first) as f64 * keys_per_place) as usize).min(self.keys() - 1);
+        let (guess, keys_per_place) = self.guess_key(place);
         let off_by = place.wrapping_sub(self.key_place(guess)) as i64 as f64 * keys_per_place;
         gallop(0..self.keys(), guess.saturating_add_signed(off_by as isize), |key| self.key_place(key) < place)
+    }
+
+    /// The entry of the key layer that `place` would have if places were evenly spaced, and that spacing.
+    #[inline]
+    fn guess_key(&self, place: u64) -> (usize, f64) {
+        let keys_per_place = self.keys() as f64 / self.places.last.wrapping_sub(self.places.first) as f64;
+        let guess = place.saturating_sub(self.places.first) as f64 * keys_per_place;
+        ((guess as usize).min(self.keys() - 1), keys_per_place)
+    }
+
+    /// Asks for what a search for `place` will probably read, so that the misses of many searches overlap.
+    #[inline]
+    pub(crate) fn prefetch_key(&self, place: u64) {
+        let guess = self.guess_key(place).0;
+        for lane in self.trie.lanes.iter().filter(|lane| lane.layer == Layer::Keys && lane.packing.bits > 0) {
+            for near in [guess.saturating_sub(32), guess + 8] {
+                lane.packing.prefetch(&self.trie.bytes[lane.start as usize..], near);
+            }
+        }
     }
 
     #[inline]

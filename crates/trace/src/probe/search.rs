@@ -81,7 +81,10 @@ impl Search {
                 open.truncate(kept);
                 places.truncate(kept);
             }
-            for (index, asked) in chunks_asked(run, &places, read) {
+            let mut chunks = Vec::from_iter(chunks_asked(run, &places));
+            chunks.iter().for_each(|(index, asked)| run.chunks()[*index].prefetch_key(places[asked.start]));
+            chunks.retain(|&(index, _)| read.overlaps(run.chunks()[index].min_time(), run.chunks()[index].max_time()));
+            for (index, asked) in chunks {
                 let (chunk, own) = (&run.chunks()[index], run.rows_of(index));
                 let weight = (WINDOW_ROWS * chunk.size_bytes() / CHUNK_BYTES / chunk.len()).max(1);
                 let tells =
@@ -129,8 +132,8 @@ impl Search {
     }
 }
 
-/// Each chunk of `run` whose bounds take in some of `places` and times of `read`, and which of `places` those are.
-fn chunks_asked(run: &Run, places: &[u64], read: &Read) -> impl Iterator<Item = (usize, Range<usize>)> {
+/// Each chunk of `run` whose bounds take in some of `places`, and which of `places` those are.
+fn chunks_asked(run: &Run, places: &[u64]) -> impl Iterator<Item = (usize, Range<usize>)> {
     let (chunks, mut index, mut next) = (run.chunks(), 0, 0);
     let bounded = std::iter::from_fn(move || {
         let place = *places.get(next)?;
@@ -144,9 +147,7 @@ fn chunks_asked(run: &Run, places: &[u64], read: &Read) -> impl Iterator<Item = 
         next = if end > next && places[end - 1] == bounds.last { end - 1 } else { end };
         Some((index - 1, asked))
     });
-    bounded.filter(|(index, asked)| {
-        !asked.is_empty() && read.overlaps(chunks[*index].min_time(), chunks[*index].max_time())
-    })
+    bounded.filter(|(_, asked)| !asked.is_empty())
 }
 
 /// Buffers for searching chunks.
