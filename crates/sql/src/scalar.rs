@@ -44,14 +44,26 @@ impl Column {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Eq, Serialize, Deserialize)]
 pub enum Scalar {
     Column(Column),
     Literal(#[serde(with = "wire::value")] ScalarValue),
     Call(Arc<Call>),
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+/// DataFusion takes timestamps for equal whatever their time zones, but their types differ.
+impl PartialEq for Scalar {
+    fn eq(&self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::Column(a), Self::Column(b)) => a == b,
+            (Self::Literal(a), Self::Literal(b)) => a == b && a.data_type() == b.data_type(),
+            (Self::Call(a), Self::Call(b)) => a == b,
+            _ => false,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Call {
     pub op: Op,
     pub args: Vec<Scalar>,

@@ -150,13 +150,13 @@ impl Parts<'_, '_> {
         self.of(Aggregator::Sum, vec![value], data_type)
     }
 
-    /// An exact average has 16 places if there is room, and six more than its argument in any case.
+    /// An exact average has from 12 to 16 places as there is room, and at least six more than its argument.
     fn average(&mut self, value: &Scalar) -> Result<Scalar> {
         let value = build::sortable(value.clone());
         let (sum, count) = (self.sum(&value)?, self.count(value.clone())?);
         let (sum, count, data_type) = match Digits::of(&value.data_type()) {
             Some(Digits { whole, scale }) => {
-                let result = Digits { whole, scale: MAX_DIGITS.saturating_sub(whole).min(16).max(scale + 6) };
+                let result = Digits { whole, scale: MAX_DIGITS.saturating_sub(whole).clamp(12, 16).max(scale + 6) };
                 let sum = build::cast(sum, &DataType::Decimal128(MAX_DIGITS, scale as i8));
                 (sum, build::cast(count, &DataType::Decimal128(19, 0)), result.data_type())
             }

@@ -285,6 +285,7 @@ fn output_name(expr: &ast::Expr) -> String {
         Expr::Exists { negated: false, .. } => "exists".to_owned(),
         Expr::Extract { .. } => "extract".to_owned(),
         Expr::Substring { shorthand, .. } => if *shorthand { "substr" } else { "substring" }.to_owned(),
+        Expr::AtTimeZone { .. } => "timezone".to_owned(),
         Expr::Interval(_) => "interval".to_owned(),
         Expr::Ceil { .. } => "ceil".to_owned(),
         Expr::Floor { .. } => "floor".to_owned(),

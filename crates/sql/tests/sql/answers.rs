@@ -44,9 +44,9 @@ pub fn check(name: &str, steps: &[String]) {
         Ok(columns) if columns == case.columns => true,
         Err(error) if case.columns == format!("ERROR {:?}", error.sqlstate) => false,
         other => {
-wrong.push(format!("{}\n  expected {}\n  prepared {other:?}", case.line, case.columns));
-false
-}
+            wrong.push(format!("{}\n  expected {}\n  prepared {other:?}", case.line, case.columns));
+            false
+        }
     });
     for (step, statements) in steps.iter().enumerate() {
         if step > 0 {
@@ -55,22 +55,38 @@ false
         for (number, case) in cases.iter().enumerate() {
             let mut compare = |how: &str, got: String, expected: &str| {
                 if got != expected {
-                    wrong.push(format!("{}\n  after step {step} expected {expected}\n  but {how} gave {got}", case.line));
+                    wrong.push(format!(
+                        "{}\n  after step {step} expected {expected}\n  but {how} gave {got}",
+                        case.line
+                    ));
                 }
             };
             compare("a query", answer(engine.run(case.query()), case.is_sorted()), &case.answers[step]);
             // Half of the views start on empty tables, and half on full ones.
             if step == number % 2 {
-                let names = (0..=case.columns.matches(", ").count()).map(|column| format!("c{column}")).collect::<Vec<_>>();
-                let created = engine.run(&format!("CREATE MATERIALIZED VIEW v{number} ({}) AS {}", names.join(","), case.query()));
+                let names =
+                    (0..=case.columns.matches(", ").count()).map(|column| format!("c{column}")).collect::<Vec<_>>();
+                let created = engine.run(&format!(
+                    "CREATE MATERIALIZED VIEW v{number} ({}) AS {}",
+                    names.join(","),
+                    case.query()
+                ));
                 let expected = if case.line.starts_with("once ") { "ERROR 0A000" } else { "" };
                 compare("creating a view", answer(created, false), expected);
             }
-            if engine.catalog.relation(&format!("v{number}")).is_ok()  {
+            if engine.catalog.relation(&format!("v{number}")).is_ok() {
                 let read = engine.run(&format!("SELECT * FROM v{number}"));
-                let expected = if case.is_sorted() { answer(engine.run(case.query()), false) } else { case.answers[step].clone() };
+                let expected =
+                    if case.is_sorted() { answer(engine.run(case.query()), false) } else { case.answers[step].clone() };
                 compare("a view", answer(read, false), &expected);
-                compare("negative rows", engine.run(&format!("SELECT * FROM negative_rows('v{number}')")).map_or(0, |rows| rows.len()).to_string(), "0");
+                compare(
+                    "negative rows",
+                    engine
+                        .run(&format!("SELECT * FROM negative_rows('v{number}')"))
+                        .map_or(0, |rows| rows.len())
+                        .to_string(),
+                    "0",
+                );
             }
         }
     }
@@ -103,34 +119,43 @@ fn columns(schema: &arrow::datatypes::Schema) -> String {
         DataType::Timestamp(..) => "timestamp with time zone",
         _ => "other",
     };
-    Vec::from_iter(schema.fields().iter().map(|field| format!("{} {}", field.name(), name(field.data_type())))).join(", ")
+    Vec::from_iter(schema.fields().iter().map(|field| format!("{} {}", field.name(), name(field.data_type()))))
+        .join(", ")
 }
 
 /// Whole numbers are compared exactly, and others to eleven digits.
 fn answer(rows: Result<Rows>, sorted: bool) -> String {
     let cell = |text: &String| match (text.parse::<f64>(), text.split_once('.')) {
         (Ok(_), Some((whole, fraction))) if fraction.bytes().all(|digit| digit == b'0') => whole.replace("-0", "0"),
-        (Ok(number), _) if text.parse::<i128>().is_err() => format!("{number:.10e}").parse::<f64>().unwrap().to_string(),
+        (Ok(number), _) if text.parse::<i128>().is_err() => {
+            format!("{number:.10e}").parse::<f64>().unwrap().to_string()
+        }
         _ if text == "-0" => "0".to_owned(),
-_ => text.clone(),
+        _ => text.clone(),
     };
     let mut rows = match rows {
         Ok(rows) => Vec::from_iter(rows.iter().map(|row| Vec::from_iter(row.iter().map(cell)).join("|"))),
-        Err(error) if error.sqlstate == SqlState::INTERNAL_ERROR => return format!("{error:?}"),
+        Err(error) if [SqlState::INTERNAL_ERROR, SqlState::DATA_EXCEPTION].contains(&error.sqlstate) => {
+            return format!("{error:?}");
+        }
         Err(error) => return format!("ERROR {:?}", error.sqlstate),
     };
     if !sorted {
         rows.sort();
     }
     match rows.join("; ") {
-        all if rows.len() > MAX_ROWS => format!("{} rows, hash {:x}", rows.len(), xxhash_rust::xxh3::xxh3_64(all.as_bytes())),
+        all if rows.len() > MAX_ROWS => {
+            format!("{} rows, hash {:x}", rows.len(), xxhash_rust::xxh3::xxh3_64(all.as_bytes()))
+        }
         all => all.trim().to_owned(),
     }
 }
 
 fn record(url: &str, schema: &str, steps: &[String], cases: &[Case]) -> String {
     const END: &str = "\\echo END :SQLSTATE\n";
-    let mut script = format!("DROP SCHEMA IF EXISTS {schema} CASCADE; CREATE SCHEMA {schema}; SET search_path = {schema}; SET timezone = 'UTC';\n");
+    let mut script = format!(
+        "DROP SCHEMA IF EXISTS {schema} CASCADE; CREATE SCHEMA {schema}; SET search_path = {schema}; SET timezone = 'UTC';\n"
+    );
     for (step, statements) in steps.iter().enumerate() {
         writeln!(script, "\\set ON_ERROR_STOP on\n{statements}; ANALYZE;\n\\set ON_ERROR_STOP off").unwrap();
         for ending in if step == 0 { &[" \\gdesc", ";"][..] } else { &[";"] } {
@@ -140,27 +165,36 @@ fn record(url: &str, schema: &str, steps: &[String], cases: &[Case]) -> String {
     let mut file = tempfile::NamedTempFile::new().unwrap();
     file.write_all(script.as_bytes()).unwrap();
     let mut psql = Command::new("psql");
-    let output = psql.args([url, "-XqAt", "-F\t", "-Pnull=NULL", "-f"]).arg(file.path()).stderr(Stdio::null()).output().unwrap();
+    let output =
+        psql.args([url, "-XqAt", "-F\t", "-Pnull=NULL", "-f"]).arg(file.path()).stderr(Stdio::null()).output().unwrap();
     let (mut results, mut rows) = (Vec::new(), Vec::new());
     for line in String::from_utf8(output.stdout).unwrap().lines() {
         match line.strip_prefix("END ").map(|code| (code, std::mem::take(&mut rows))) {
             Some(("00000", rows)) => results.push(Ok(rows)),
-            Some((code, _)) => results.push(Err(sql::Error::new(SqlState::new(code.as_bytes().try_into().unwrap()), ""))),
+            Some((code, _)) => {
+                results.push(Err(sql::Error::new(SqlState::new(code.as_bytes().try_into().unwrap()), "")))
+            }
             None => rows.push(Vec::from_iter(line.split('\t').map(str::to_owned))),
         }
     }
     let mut text = String::new();
     for (number, case) in cases.iter().enumerate() {
         let mut own = results.iter().skip(number).step_by(cases.len()).cloned();
-        let described = |row: &Vec<String>| format!("{} {}", row[0], row[1].split('(').next().unwrap().replace("character varying", "text"));
+        let described = |row: &Vec<String>| {
+            format!("{} {}", row[0], row[1].split('(').next().unwrap().replace("character varying", "text"))
+        };
         match own.next().unwrap() {
-            Ok(columns) => writeln!(text, "{}\n  {}", case.line, Vec::from_iter(columns.iter().map(described)).join(", ")).unwrap(),
+            Ok(columns) => {
+                writeln!(text, "{}\n  {}", case.line, Vec::from_iter(columns.iter().map(described)).join(", ")).unwrap()
+            }
             Err(error) => {
                 writeln!(text, "{}\n  ERROR {:?}", case.line, error.sqlstate).unwrap();
                 continue;
             }
         }
-        own.for_each(|rows| writeln!(text, "{}", format!("  > {}", answer(rows, case.is_sorted())).trim_end()).unwrap());
+        own.for_each(|rows| {
+            writeln!(text, "{}", format!("  > {}", answer(rows, case.is_sorted())).trim_end()).unwrap()
+        });
     }
     text
 }

@@ -116,7 +116,9 @@ impl Engine {
                 }
                 Ok(Vec::new())
             }
-            Statement::Explain(subject) => Ok(self.catalog.explain(subject)?.into_iter().map(|line| vec![line]).collect()),
+            Statement::Explain(subject) => {
+                Ok(self.catalog.explain(subject)?.into_iter().map(|line| vec![line]).collect())
+            }
             _ => self.run_prepared(&self.session.prepare(&self.catalog, statement, &[])?, parameters),
         }
     }
@@ -156,9 +158,16 @@ pub fn cells(batch: &RecordBatch) -> Rows {
         .with_null("NULL")
         .with_timestamp_format(Some("%Y-%m-%d %H:%M:%S%.f"))
         .with_timestamp_tz_format(Some("%Y-%m-%d %H:%M:%S%.f+00"));
-    let columns = Vec::from_iter(batch.columns().iter().map(|column| ArrayFormatter::try_new(column, &options).unwrap()));
+    let columns =
+        Vec::from_iter(batch.columns().iter().map(|column| ArrayFormatter::try_new(column, &options).unwrap()));
     let cell = |column: usize, row| match columns[column].value(row).to_string() {
-        text if batch.column(column).data_type() == &arrow::datatypes::DataType::Boolean && text != "NULL" => text[..1].to_owned(),
+        text if batch.column(column).data_type() == &arrow::datatypes::DataType::Boolean && text != "NULL" => {
+            text[..1].to_owned()
+        }
+        text if batch.column(column).data_type().is_temporal() && text.contains('.') => {
+            let (time, zone) = text.split_at(text.find('+').unwrap_or(text.len()));
+            format!("{}{zone}", time.trim_end_matches('0'))
+        }
         text => text,
     };
     (0..batch.num_rows()).map(|row| (0..columns.len()).map(|column| cell(column, row)).collect()).collect()
