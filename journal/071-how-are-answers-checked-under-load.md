@@ -21,9 +21,10 @@ at the time being checked, and its oracle joins with that. This trusts the engin
 check compares the digest of `routes` with the sum of what all machines sent.
 
 **How much.** Reading all of `parcels` moves the whole table through the nodes that serve the read,
-which at full size is 126 GB. Under load the three views are read whole and the table one row in 17, a
-different 17th each time; at the end everything is read. The cost is that an error in the table alone,
-which touches no view and is gone by the end, may be missed. The workers still scan the whole table for it.
+which at full size is 126 GB. Under load a relation of more than 6 million rows is read as a slice of about
+that size, a different one each time; at the end everything is read. The cost is that an error outside the
+slice, which touches no grouped view or subscriber and is gone by the end, is missed. The workers still scan
+the whole relation for a slice, so one load machine reads it, and not each a part.
 
 **Subscribers** keep the digest of what they held at each recent time. One whose times were merged
 across the checked time never held that state, so it is skipped, and the report counts those compared.

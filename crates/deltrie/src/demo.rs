@@ -111,7 +111,7 @@ fn settings(parcels: u64) -> Settings {
         machines: 1,
         batch_ms: 50,
         check_every_s: 30,
-        check_one_in: 1,
+        check_rows: parcels,
         lookups_per_s: 0,
     }
 }

@@ -4,9 +4,10 @@ use std::io::{BufRead, BufReader};
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 
+use larchmont::client::Cluster;
 use serde_json::Value;
 
-const SMALL: &str = "bench larchmont --parcels-per-worker 10k --rate 5k --check-every-s 1";
+const SMALL: &str = "bench larchmont --parcels-per-worker 10k --rate 5k --check-every-s 1 --check-rows 1k";
 
 fn start(dir: &Path, arguments: &str) -> Child {
     let mut command = Command::new(env!("CARGO_BIN_EXE_deltrie"));
@@ -20,16 +21,6 @@ fn finish(child: Child) -> String {
     let (stdout, stderr) = (String::from_utf8(output.stdout).unwrap(), String::from_utf8(output.stderr).unwrap());
     assert!(output.status.success(), "{stdout}\n{stderr}");
     stdout
-}
-
-/// The addresses and pids that a benchmark announces for its first `count` nodes.
-fn announced_nodes(bench: &mut Child, count: usize) -> Vec<(String, String)> {
-    let lines = BufReader::new(bench.stderr.as_mut().unwrap()).lines().take(count);
-    let node = |line: String| match line.split_whitespace().collect::<Vec<_>>()[..] {
-        ["node", address, "pid", pid, ..] => (address.to_owned(), pid.to_owned()),
-        _ => panic!("{line}"),
-    };
-    lines.map(Result::unwrap).map(node).collect()
 }
 
 fn report(dir: &Path) -> Value {
@@ -65,14 +56,32 @@ fn the_hot_mix_is_right_with_text_decimals_and_nulls() {
 fn a_benchmark_stays_right_when_a_node_is_killed_under_its_load() {
     let dir = tempfile::tempdir().unwrap();
     let mut bench = start(dir.path(), &format!("{SMALL} --nodes 3 --seconds 12 --json report.json"));
-    let (_, pid) = announced_nodes(&mut bench, 3).remove(0);
     let mut progress = BufReader::new(bench.stderr.as_mut().unwrap()).lines();
+    let first_node = progress.next().unwrap().unwrap();
+    let pid = first_node.split_whitespace().skip_while(|&word| word != "pid").nth(1).expect(&first_node);
     assert!(progress.any(|line| line.unwrap().starts_with("standard")), "the load never started");
-    assert!(Command::new("kill").args(["-9", &pid]).status().unwrap().success());
+    assert!(Command::new("kill").args(["-9", pid]).status().unwrap().success());
     finish(bench);
     let report = report(dir.path());
     assert_eq!(report["answers"]["right"], true);
     assert!(!report["interruptions"].as_object().unwrap().is_empty());
+}
+
+#[tokio::test]
+async fn one_stray_parcel_voids_the_run() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut bench = start(dir.path(), &format!("{SMALL} --nodes 1 --seconds 12"));
+    let mut progress = BufReader::new(bench.stderr.as_mut().unwrap()).lines();
+    let address = progress.next().unwrap().unwrap().split_whitespace().nth(1).unwrap().to_owned();
+    assert!(progress.any(|line| line.unwrap().starts_with("standard")), "the load never started");
+    let intruder = Cluster::new(&[address], None).unwrap().client(0);
+    intruder.execute("INSERT INTO parcels VALUES (999999999, 0, 0, 0, 0, 50, 300, 0)").await.unwrap();
+    let output = bench.wait_with_output().unwrap();
+    let report = String::from_utf8(output.stdout).unwrap();
+    assert!(!output.status.success() && report.ends_with("right=false\n"), "{report}");
+    for wrong in ["parcels", "depot_inventory", "late_parcels", "customer_totals", "WHERE depot_id = 0`"] {
+        assert!(report.contains(&format!(" {wrong} accounts for")), "{wrong} is not blamed in:\n{report}");
+    }
 }
 
 #[test]

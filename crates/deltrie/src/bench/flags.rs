@@ -80,9 +80,9 @@ pub struct Flags {
     /// Check answers under load this often, or with 0 only at the end [default: 60, or once in a shorter run]
     #[arg(long, help_heading = "Checks")]
     check_every_s: Option<u32>,
-    /// A check under load reads one in this many of the table's rows, and others each time
-    #[arg(long, help_heading = "Checks", default_value_t = 17, value_parser = value_parser!(u32).range(1..=10_000))]
-    check_one_in: u32,
+    /// A check under load reads about this many rows of a larger table or view, and others each time
+    #[arg(long, help_heading = "Checks", default_value = "6M", value_parser = count, value_name = "COUNT")]
+    check_rows: u64,
 
     /// How many machines share the load; run the same command on each
     #[arg(long, help_heading = "Several load machines", default_value_t = 1, requires_all = ["at", "record"])]
@@ -171,7 +171,7 @@ impl Flags {
             machines: self.load_machines,
             batch_ms: self.batch_ms.into(),
             check_every_s: self.check_every_s.map_or((seconds / 2 + 1).min(60), u64::from),
-            check_one_in: self.check_one_in,
+            check_rows: self.check_rows,
             lookups_per_s: self.lookups_per_s,
         }
     }

@@ -17,6 +17,7 @@ use tokio::sync::Mutex;
 use super::ledger::{Ledger, until};
 use super::load::AllReceipts;
 use super::record::Sample;
+use super::scope::Scope;
 use super::tally::{Tally, for_each_row};
 use super::watch::{Interest, Watcher};
 use super::{Settings, Stage};
@@ -25,42 +26,6 @@ use crate::workload::{Answers, DEPOTS, Digest, Etas, Generator, Oracle, Order, R
 
 const NODES_TRIED: usize = 10;
 const ATTEMPTS_AT_REST: usize = 30;
-
-/// Which parcels a check reads of the relations that have a row for each: those whose id, divided
-/// by the number of load machines, leaves `residue` modulo `one_in`.
-#[derive(Clone, Copy)]
-struct Slice {
-    one_in: u32,
-    residue: u32,
-}
-
-impl Slice {
-    const ALL: Self = Self { one_in: 1, residue: 0 };
-
-    fn of(self, relation: Relation) -> Self {
-        if matches!(relation, Relation::Parcels | Relation::Worklist) { self } else { Self::ALL }
-    }
-
-    fn contains(self, parcel_id: i64, machines: u32) -> bool {
-        self.one_in == 1 || parcel_id / i64::from(machines) % i64::from(self.one_in) == i64::from(self.residue)
-    }
-
-    /// The query for this load machine's part of the slice, if it has one.
-    fn query(self, relation: Relation, settings: &Settings) -> Option<String> {
-        let Settings { machine, machines, .. } = *settings;
-        let all = format!("SELECT * FROM {}", relation.name());
-        let Self { one_in, residue } = self.of(relation);
-        match relation {
-            Relation::Worklist if !settings.hot => None,
-            Relation::Routes | Relation::DepotInventory | Relation::CustomerTotals => (machine == 0).then_some(all),
-            _ if one_in * machines == 1 => Some(all),
-            _ => {
-                let (id, modulus) = (settings.format.parcel_number(), one_in * machines);
-                Some(format!("{all} WHERE {id} % {modulus} = {}", residue * machines + machine))
-            }
-        }
-    }
-}
 
 pub struct Checker {
     cluster: Cluster,
@@ -74,7 +39,7 @@ pub struct Checker {
 
 /// Checks at every interval, until the load ends.
 pub async fn at_intervals(checker: Arc<Mutex<Checker>>, ledger: Arc<Ledger>, start_time: u64) -> Result<()> {
-    let Settings { check_every_s, check_one_in: one_in, .. } = ledger.settings;
+    let check_every_s = ledger.settings.check_every_s;
     for turn in (1..u32::MAX).take_while(|_| check_every_s > 0) {
         let time = start_time + u64::from(turn) * check_every_s * 1_000;
         until(|| ledger.latest_time() >= time).await?;
@@ -83,7 +48,7 @@ pub async fn at_intervals(checker: Arc<Mutex<Checker>>, ledger: Arc<Ledger>, sta
             break;
         }
         // Half the cores stay free for the load.
-        match checker.sample(time, Some(time), Slice { one_in, residue: turn % one_in }, cores().div_ceil(2)).await {
+        match checker.sample(time, Some(time), Scope::UnderLoad { turn }, cores().div_ceil(2)).await {
             Ok(sample) => ledger.write(|record| record.samples.push(sample)),
             Err(Failure::Fatal(error)) => return Err(error.context(format!("cannot check time {time}"))),
             Err(failure) => ledger.write(|record| record.missed_samples.push(failure.to_string())),
@@ -103,14 +68,14 @@ impl Checker {
     pub async fn at_rest(&mut self, time: u64) -> Result<Sample> {
         let mut attempts = 1;
         loop {
-            match self.sample(time, None, Slice::ALL, cores()).await {
+            match self.sample(time, None, Scope::AtRest, cores()).await {
                 Err(Failure::Refused(_) | Failure::Broken(_)) if attempts < ATTEMPTS_AT_REST => attempts += 1,
                 outcome => return outcome.context("cannot make the last check"),
             }
         }
     }
 
-    async fn sample(&mut self, time: u64, as_of: Option<u64>, slice: Slice, threads: usize) -> Result<Sample, Failure> {
+    async fn sample(&mut self, time: u64, as_of: Option<u64>, scope: Scope, threads: usize) -> Result<Sample, Failure> {
         let mut sample = Sample { time, ..Sample::default() };
         let subscribers = async {
             until(|| self.ledger.held_time() >= time).await?;
@@ -118,7 +83,7 @@ impl Checker {
             Ok(held.collect())
         };
         // A time stays readable for only a few seconds unless a reader holds it, so all start at once.
-        let answers = try_join_all(Relation::ALL.map(|relation| self.digest(relation, as_of, slice)));
+        let answers = try_join_all(Relation::ALL.map(|relation| self.digest(relation, as_of, scope)));
         let (digests, etas, found_by_subscriber) = tokio::try_join!(answers, self.etas(as_of), subscribers)?;
         sample.found_by_subscriber = found_by_subscriber;
         for (relation, digest) in Relation::ALL.into_iter().zip(digests) {
@@ -132,7 +97,7 @@ impl Checker {
         let orders: Vec<_> = parcels.iter().map(|(_, receipts)| receipts.open().take_through(time)).collect();
         let (settings, mut twins) = (self.ledger.settings, std::mem::take(&mut self.twins));
         let recomputation = tokio::task::spawn_blocking(move || {
-            let job = Recomputation { settings, slice, oracle: Oracle { format: settings.format, etas } };
+            let job = Recomputation { settings, scope, oracle: Oracle { format: settings.format, etas } };
             let parts = job.in_parallel(&mut twins, &orders, threads);
             (twins, parts)
         });
@@ -145,8 +110,8 @@ impl Checker {
         Ok(sample)
     }
 
-    async fn digest(&self, relation: Relation, as_of: Option<u64>, slice: Slice) -> Result<Digest, Failure> {
-        let Some(sql) = slice.query(relation, &self.ledger.settings) else { return Ok(Digest::default()) };
+    async fn digest(&self, relation: Relation, as_of: Option<u64>, scope: Scope) -> Result<Digest, Failure> {
+        let Some(sql) = scope.query(relation, &self.ledger.settings) else { return Ok(Digest::default()) };
         let mut tally = Tally::new(relation);
         self.read(relation, &sql, as_of, |batch| tally.add(&batch)).await?;
         Ok(tally.complete()?)
@@ -206,17 +171,20 @@ impl Expected {
         }
     }
 
+    /// Subscribers hold all of what they follow, whether or not the check's queries cover it.
     #[inline]
-    fn add(&mut self, relation: Relation, row: &[i64]) {
-        let mut digest = Digest::default();
-        digest.add(relation, row, 1);
-        self.answers[relation] += digest;
+    fn add(&mut self, relation: Relation, row: &[i64], covered: bool) {
+        if covered {
+            self.answers.add(relation, row, 1);
+        }
         let followed = match relation {
             Relation::LateParcels => self.late_by_depot.get_mut(row[2] as usize),
             Relation::CustomerTotals => self.totals_by_customer.get_mut(row[0] as usize),
             _ => None,
         };
-        followed.into_iter().for_each(|followed| *followed += digest);
+        if let Some(followed) = followed {
+            followed.add(relation, row, 1);
+        }
     }
 
     fn of(&self, interest: Interest) -> Digest {
@@ -230,7 +198,7 @@ impl Expected {
 
 struct Recomputation {
     settings: Settings,
-    slice: Slice,
+    scope: Scope,
     oracle: Oracle,
 }
 
@@ -246,14 +214,16 @@ impl Recomputation {
 
     fn run(&self, twins: &mut [Generator], orders: &[Vec<Order>]) -> Expected {
         let mut expected = Expected::new(&self.settings);
+        let slices = Relation::ALL.map(|relation| self.scope.covers(relation, &self.settings));
         for (twin, orders) in twins.iter_mut().zip(orders) {
             orders.iter().for_each(|&order| drop(twin.batch(order)));
             twin.parcels().for_each(|parcel| {
                 self.oracle.rows(&parcel, |relation, row| {
-                    let exists = relation != Relation::Worklist || self.settings.hot;
-                    if exists && self.slice.of(relation).contains(parcel.parcel_id, self.settings.machines) {
-                        expected.add(relation, row);
-                    }
+                    expected.add(
+                        relation,
+                        row,
+                        slices[relation as usize].is_some_and(|slice| slice.contains(parcel.parcel_id)),
+                    );
                 });
             });
         }

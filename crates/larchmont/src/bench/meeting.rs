@@ -3,13 +3,14 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 
 use super::ledger::Ledger;
 use super::tally::for_each_row;
 use crate::client::{Client, Cluster};
 
-pub const TABLE: &str = "CREATE TABLE load_machines (meeting INTEGER, machine INTEGER, arrived_ms BIGINT, seen BIGINT)";
+pub const TABLE: &str =
+    "CREATE TABLE load_machines (meeting INTEGER, machine INTEGER, arrived_ms BIGINT, seen BIGINT, parcels BIGINT)";
 
 pub const CREATED: u8 = 0;
 pub const PRELOADED: u8 = 1;
@@ -36,6 +37,8 @@ struct Arrival {
     at_ms: u64,
     /// The latest time that the machine had seen.
     time: u64,
+    /// Machines that count the cluster's workers differently disagree on this, and would spoil the run.
+    parcels: u64,
 }
 
 impl Arrival {
@@ -47,7 +50,10 @@ impl Arrival {
 
 /// Returns once every load machine has arrived at `meeting`.
 pub async fn attend(cluster: &Cluster, ledger: &Ledger, meeting: u8) -> Result<Outcome> {
-    let (settings, mine) = (ledger.settings, Arrival { at_ms: ledger.now_ms(), time: ledger.latest_time() });
+    let (settings, mine) = (
+        ledger.settings,
+        Arrival { at_ms: ledger.now_ms(), time: ledger.latest_time(), parcels: ledger.settings.workload.parcels },
+    );
     if settings.machines == 1 {
         return Ok(mine.outcome(0));
     }
@@ -56,7 +62,10 @@ pub async fn attend(cluster: &Cluster, ledger: &Ledger, meeting: u8) -> Result<O
     while ledger.now_ms() < mine.at_ms + PATIENCE_MS {
         match arrivals(&mut client, meeting, settings.machine, mine).await {
             Ok(arrivals) if arrivals.len() == settings.machines as usize => {
-                let later = |a: Arrival, b: Arrival| Arrival { at_ms: a.at_ms.max(b.at_ms), time: a.time.max(b.time) };
+                let later =
+                    |a: Arrival, b: Arrival| Arrival { at_ms: a.at_ms.max(b.at_ms), time: a.time.max(b.time), ..a };
+                let agree = arrivals.values().all(|arrival| arrival.parcels == mine.parcels);
+                ensure!(agree, "the load machines have different flags, or found different nodes up");
                 return Ok(arrivals.into_values().fold(mine, later).outcome(NOTICE_MS));
             }
             Ok(arrivals) => trouble = format!("only {:?} came", arrivals.keys()),
@@ -74,15 +83,16 @@ pub async fn attend(cluster: &Cluster, ledger: &Ledger, meeting: u8) -> Result<O
 async fn arrivals(client: &mut Client, meeting: u8, machine: u32, mine: Arrival) -> Result<BTreeMap<i64, Arrival>> {
     let mut arrivals = BTreeMap::new();
     let mut note = |row: &[i64], _| {
-        let &[machine, at_ms, time] = row else { bail!("load_machines has the row {row:?}") };
-        arrivals.insert(machine, Arrival { at_ms: at_ms as u64, time: time as u64 });
+        let &[machine, at_ms, time, parcels] = row else { bail!("load_machines has the row {row:?}") };
+        arrivals.insert(machine, Arrival { at_ms: at_ms as u64, time: time as u64, parcels: parcels as u64 });
         Ok(())
     };
-    let sql = format!("SELECT machine, arrived_ms, seen FROM load_machines WHERE meeting = {meeting}");
+    let sql = format!("SELECT machine, arrived_ms, seen, parcels FROM load_machines WHERE meeting = {meeting}");
     client.query(&sql, None, |batch| for_each_row(&batch, &mut note)).await?;
     if !arrivals.contains_key(&machine.into()) {
-        let Arrival { at_ms, time } = mine;
-        client.execute(&format!("INSERT INTO load_machines VALUES ({meeting}, {machine}, {at_ms}, {time})")).await?;
+        let Arrival { at_ms, time, parcels } = mine;
+        let row = format!("{meeting}, {machine}, {at_ms}, {time}, {parcels}");
+        client.execute(&format!("INSERT INTO load_machines VALUES ({row})")).await?;
     }
     Ok(arrivals)
 }

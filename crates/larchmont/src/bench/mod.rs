@@ -12,6 +12,7 @@ mod phase;
 mod print;
 mod record;
 mod report;
+mod scope;
 mod search;
 mod tally;
 mod watch;
@@ -147,7 +148,7 @@ impl Settings {
         ensure!(machine < machines, "load machines are numbered from 0 to {}", machines.saturating_sub(1));
         ensure!(self.workload.shares >= machines, "each load machine needs at least one producer");
         ensure!(self.subscribers >= machines, "each load machine needs at least one subscriber");
-        ensure!(self.batch_ms > 0 && self.check_one_in > 0, "a batch's period and a check's share can't be 0");
+        ensure!(self.batch_ms > 0, "batches need at least 1 ms between them");
         Ok(())
     }
 

@@ -29,8 +29,8 @@ pub struct Settings {
     pub batch_ms: u64,
     /// How often answers are checked under load; 0 is never.
     pub check_every_s: u64,
-    /// A check under load reads one parcel in this many from `parcels` and `worklist`, and all of the rest.
-    pub check_one_in: u32,
+    /// A check under load reads about this many rows, at most, of each relation that has a row for a parcel.
+    pub check_rows: u64,
     /// By each load machine.
     pub lookups_per_s: u32,
 }

@@ -278,3 +278,12 @@ fn a_count_that_overflows_fails_reads_until_it_is_retracted() {
     [-i64::MAX, -i64::MAX, -1].into_iter().for_each(|diff| spine.push(numbers(0..1, |id| id, 5001, diff)));
     assert_eq!(counts(&spine, 5001), Ok(vec![i64::MAX - 1]));
 }
+
+#[test]
+fn a_null_finds_nothing_under_a_key_that_cannot_be_null() {
+    let mut spine = Spine::new(&numbers_schema());
+    spine.push(numbers(0..3, |id| id, 1, 1));
+    let keys: ArrayRef = Arc::new(Int64Array::from(vec![None, Some(2), None]));
+    let matches = spine.snapshot().probe(&[keys], 3, Read::contents(Time(1))).unwrap();
+    assert_eq!(Vec::from_iter(matches.flat_map(|matches| matches.unwrap().probes.values().to_vec())), [1]);
+}

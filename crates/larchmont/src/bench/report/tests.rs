@@ -17,7 +17,7 @@ fn record(machine: u32, machines: u32, lag_ms: impl Fn(u64) -> u64) -> Record {
         machines,
         batch_ms: 100,
         check_every_s: 0,
-        check_one_in: 1,
+        check_rows: 1_000,
         lookups_per_s: 0,
     });
     let phase = Phase { mix: Mix::Steady, seconds: 120, rate: Rate::PerSecond(1_000) };
