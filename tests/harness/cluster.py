@@ -130,6 +130,11 @@ class Node:
         """Whether it ended without being killed from here."""
         return self.process is not None and self.process.poll() is not None
 
+    def peak_memory_bytes(self):
+        status = Path(f"/proc/{self.process.pid}/status")
+        require("/proc", status.exists())
+        return int(status.read_text().split("VmHWM:")[1].split()[0]) * 1024
+
     def password(self):
         return (self.credentials / "password").read_text()
 

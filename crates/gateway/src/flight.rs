@@ -3,6 +3,7 @@
 //! Every error's message starts with its status's name, since some clients raise one exception for several statuses.
 
 mod get;
+mod inbox;
 mod ipc;
 mod put;
 
@@ -17,12 +18,14 @@ use arrow_flight::{
 };
 use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt, TryStreamExt};
+use inbox::{Inbox, Room};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::json;
 use sql::{Error, Result, Rights, SqlState};
 use tonic::metadata::MetadataMap;
 use tonic::{Code, Request, Response, Status, Streaming};
+use tower::util::MapRequest;
 
 use crate::Gateway;
 use crate::access::{Caller, NOT_AUTHENTICATED};
@@ -34,6 +37,8 @@ const STREAM_WINDOW_BYTES: u32 = 2 << 20;
 const CONNECTION_WINDOW_BYTES: u32 = i32::MAX as u32;
 const STREAMS_PER_CONNECTION: u32 = 4096;
 const FRAME_BYTES: u32 = 1 << 20;
+/// For all large batches that are being received, or are waiting to be admitted.
+const INBOX_BYTES: usize = 256 << 20;
 /// Clients drop a status whose header is over 8 KiB, and escaping can triple a message.
 const MESSAGE_LIMIT_BYTES: usize = 2000;
 
@@ -42,10 +47,12 @@ type Answers<T> = BoxStream<'static, std::result::Result<T, Status>>;
 
 struct Service {
     gateway: Arc<Gateway>,
+    room: Room,
 }
 
 pub async fn serve(gateway: Arc<Gateway>, sockets: BoxStream<'static, Socket>) -> io::Result<()> {
-    let service = FlightServiceServer::new(Service { gateway }).max_decoding_message_size(ipc::MESSAGE_LIMIT_BYTES);
+    let room = Room::new(INBOX_BYTES.min(gateway.limits.query_memory_bytes / 4));
+    let service = MapRequest::new(FlightServiceServer::new(Service { gateway, room }), inbox::divert);
     tonic::transport::Server::builder()
         .initial_stream_window_size(STREAM_WINDOW_BYTES)
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
@@ -102,9 +109,9 @@ impl FlightService for Service {
     }
 
     async fn do_put(&self, request: Request<Streaming<FlightData>>) -> Answer<Self::DoPutStream> {
-        let (metadata, _, input) = request.into_parts();
+        let (metadata, extensions, _) = request.into_parts();
         let caller = self.admit(&metadata, Rights::Write).await?;
-        answers(put::acknowledgements(self.gateway.clone(), caller, input))
+        answers(put::acknowledgements(self.gateway.clone(), caller, Inbox::of(&extensions, self.room.clone())))
     }
 
     async fn do_get(&self, request: Request<Ticket>) -> Answer<Self::DoGetStream> {

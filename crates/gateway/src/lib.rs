@@ -17,7 +17,7 @@ use std::time::Duration;
 
 pub use access::{ADMINISTRATOR, basic_authorization};
 pub use credentials::{ClientCredentials, Credentials};
-use datafusion::execution::memory_pool::{GreedyMemoryPool, MemoryPool};
+use datafusion::execution::memory_pool::{GreedyMemoryPool, MemoryConsumer, MemoryPool, MemoryReservation};
 use listener::Listener;
 use node::{Address, Node};
 use tokio::runtime::Handle;
@@ -87,6 +87,25 @@ impl Ports {
             outcome = flight::serve(gateway.clone(), self.flight.sockets(tls("h2"))) => outcome,
             outcome = http::serve(gateway, self.http.sockets(tls("http/1.1"))) => outcome,
         }
+    }
+}
+
+impl Gateway {
+    /// Sets aside what parsing and planning `text` will take. Short statements are free, so that a way out always is.
+    fn memory_for(&self, text: &str) -> sql::Result<MemoryReservation> {
+        const FREE_BYTES: usize = 16 << 10;
+        const BYTES_PER_SEPARATOR: usize = 1000;
+        const COPIES_OF_TEXT: usize = 8;
+        let reservation = MemoryConsumer::new("statement").register(&self.memory);
+        if text.len() > FREE_BYTES {
+            let unquoted = text.split('\'').step_by(2).flat_map(str::bytes);
+            let separators = unquoted.filter(|byte| !byte.is_ascii_alphanumeric()).count();
+            reservation.try_grow(separators * BYTES_PER_SEPARATOR + text.len() * COPIES_OF_TEXT).map_err(|_| {
+                sql::Error::new(sql::SqlState::OUT_OF_MEMORY, "the statement is too long for this node's memory")
+                    .with_hint("Send many rows with COPY, or through Flight.")
+            })?;
+        }
+        Ok(reservation)
     }
 }
 

@@ -7,6 +7,7 @@ mod connection;
 mod copy;
 mod execute;
 mod interrupt;
+mod long_insert;
 mod overlay;
 mod rows;
 mod session_commands;

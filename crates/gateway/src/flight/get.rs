@@ -57,6 +57,7 @@ fn query(gateway: Arc<Gateway>, text: String, as_of: Option<Time>) -> impl Strea
 }
 
 async fn send_rows(gateway: &Gateway, text: &str, as_of: Option<Time>, sender: mpsc::Sender<FlightData>) -> Result<()> {
+    let _memory = gateway.memory_for(text)?;
     let query = only_select(text)?;
     let as_of = match (as_of, query.as_of.map(|moment| moment.time(&[])).transpose()?) {
         (Some(ticket), Some(query)) if ticket != query => return Err(invalid("as_of and AS OF name different times")),
@@ -84,6 +85,7 @@ fn subscription(
     start: Start,
 ) -> impl Stream<Item = Result<FlightData>> {
     async_stream::try_stream! {
+        let _memory = gateway.memory_for(&text)?;
         let statement = Statement::Subscribe(sql::Subscribe { query: only_select(&text)?.query, after: None });
         let catalog = gateway.node.catalog().await?;
         let scan = Arc::new(gateway.session.prepare(&catalog, &statement, &[])?.subscription(&[])?);

@@ -13,6 +13,7 @@ use arrow::datatypes::{DataType, Int64Type, Schema, SchemaRef};
 use arrow::ipc::writer::{DictionaryTracker, IpcDataGenerator, IpcWriteContext, IpcWriteOptions};
 use arrow::ipc::{self, convert, reader};
 use arrow_flight::FlightData;
+use bytes::Bytes;
 use sql::{Error, Result, SqlState};
 
 use super::invalid;
@@ -68,8 +69,7 @@ impl Decoder {
     }
 }
 
-/// Copies a body to aligned memory, where all columns then stay, and frees the connection's buffer for the next.
-fn checked_body(header: Option<ipc::RecordBatch>, body: &[u8]) -> Result<Buffer> {
+fn checked_body(header: Option<ipc::RecordBatch>, body: &Bytes) -> Result<Buffer> {
     let header = header.ok_or_else(|| malformed("it has no data"))?;
     let mut total_bytes = 0usize;
     for buffer in header.buffers().into_iter().flatten() {
@@ -82,7 +82,7 @@ fn checked_body(header: Option<ipc::RecordBatch>, body: &[u8]) -> Result<Buffer>
     if total_bytes > BATCH_LIMIT_BYTES || header.length() as usize > BATCH_LIMIT_BYTES / 2 {
         return Err(too_large());
     }
-    Ok(Buffer::from(body))
+    Ok(Buffer::from(body.clone()))
 }
 
 /// The size of a column whose rows may share their text, once each has its own.

@@ -5,17 +5,17 @@
 
 use std::sync::Arc;
 
-use arrow_flight::{FlightData, PutResult};
+use arrow_flight::PutResult;
 use futures::{FutureExt, Stream};
 use node::{Ack, Receipt};
 use serde::Deserialize;
 use sql::{Error, Result, Rights};
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
-use tonic::{Code, Streaming};
 
-use super::ipc::{self, Decoder};
-use super::{from_json, invalid};
+use super::from_json;
+use super::inbox::Inbox;
+use super::ipc::Decoder;
 use crate::Gateway;
 use crate::access::Caller;
 
@@ -33,11 +33,7 @@ struct Numbered {
     seq: u64,
 }
 
-pub fn acknowledgements(
-    gateway: Arc<Gateway>,
-    caller: Caller,
-    input: Streaming<FlightData>,
-) -> impl Stream<Item = Result<PutResult>> {
+pub fn acknowledgements(gateway: Arc<Gateway>, caller: Caller, input: Inbox) -> impl Stream<Item = Result<PutResult>> {
     let (receipts, mut unanswered) = mpsc::channel(BATCHES_AHEAD - 1);
     let reader = AbortOnDropHandle::new(tokio::spawn(async move {
         let mut producer = None;
@@ -60,11 +56,11 @@ pub fn acknowledgements(
 async fn read(
     gateway: &Gateway,
     caller: &Caller,
-    mut input: Streaming<FlightData>,
+    mut input: Inbox,
     producer: &mut Option<node::Producer>,
     receipts: &mpsc::Sender<Receipt>,
 ) -> Result<()> {
-    let mut message = next(&mut input).await?;
+    let mut message = input.next().await?;
     let descriptor = message.as_ref().and_then(|first| first.flight_descriptor.as_ref());
     let command: Command = from_json("the descriptor's command", descriptor.map_or(&[], |descriptor| &descriptor.cmd))?;
     let table = gateway.node.catalog().await?.table(&command.table)?.clone();
@@ -87,15 +83,8 @@ async fn read(
         message = tokio::select! {
             biased;
             error = &mut ended => return Err(error),
-            message = next(&mut input) => message?,
+            message = input.next() => message?,
         };
     }
     Ok(())
-}
-
-async fn next(input: &mut Streaming<FlightData>) -> Result<Option<FlightData>> {
-    input.message().await.map_err(|status| match status.code() {
-        Code::OutOfRange => ipc::too_large(),
-        _ => invalid(format!("the stream can't be read: {}", status.message())),
-    })
 }

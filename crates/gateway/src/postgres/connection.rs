@@ -14,6 +14,7 @@ use sql::{Error, Result, SqlState};
 
 use super::execute::Outcome;
 use super::interrupt::Interrupt;
+use super::long_insert;
 use super::rows::{Layout, Rows, describe};
 use super::settings::Settings;
 use super::statement::Parsed;
@@ -129,6 +130,11 @@ impl Connection {
     }
 
     async fn simple_query(&mut self, text: &str) -> Result<()> {
+        if let Some(pieces) = long_insert::pieces(text) {
+            let rows = self.insert_in_pieces(pieces).await?;
+            return self.complete(format!("INSERT 0 {rows}"), true).await;
+        }
+        let _memory = self.gateway.memory_for(text)?;
         let mut statements = sql::parse(text)?.into_iter().peekable();
         if statements.peek().is_none() {
             self.wire.put(EmptyQueryResponse::new());
@@ -181,6 +187,7 @@ impl Connection {
         } else if self.statements.len() >= MOST_STATEMENTS {
             return Err(too_many(MOST_STATEMENTS, "prepared statements"));
         }
+        let memory = self.gateway.memory_for(text)?;
         let mut statements = sql::parse(text)?;
         if statements.len() > 1 {
             return Err(Error::new(
@@ -189,6 +196,7 @@ impl Connection {
             ));
         }
         let mut parsed = Parsed::new(statements.pop(), parameter_oids);
+        parsed.memory = Some(memory);
         self.find_types(&mut parsed).await?;
         self.statements.insert(name, Arc::new(parsed));
         self.wire.put(ParseComplete::new());

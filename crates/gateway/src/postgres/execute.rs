@@ -206,6 +206,20 @@ impl Connection {
         self.transaction.check_writable()
     }
 
+    /// Runs the `INSERT`s that a long one was cut into, as one statement.
+    pub async fn insert_in_pieces(&mut self, pieces: impl Iterator<Item = String>) -> Result<u64> {
+        self.begin_change(Rights::Write)?;
+        let mut rows = 0;
+        for piece in pieces {
+            let _memory = self.gateway.memory_for(&piece)?;
+            for statement in sql::parse(&piece)? {
+                rows += self.write(&Parsed::new(None, &[]), &statement, Verb::Insert, &[]).await?;
+            }
+            tokio::task::yield_now().await;
+        }
+        Ok(rows)
+    }
+
     async fn write_with_retries(
         &mut self,
         parsed: &Parsed,

@@ -17,7 +17,7 @@ use super::wire::{Fields, Greeting, Request, Wire, violation};
 use crate::access::{Caller, wrong_password};
 use crate::listener::{GREETING_TIME, Socket};
 
-const MESSAGE_LIMIT_BYTES: usize = 256 << 20;
+const MESSAGE_LIMIT_BYTES: usize = 512 << 20;
 const MECHANISM: &str = "SCRAM-SHA-256";
 const INVALID_AUTHORIZATION: SqlState = SqlState::new(b"28000");
 const TOO_MANY_CONNECTIONS: SqlState = SqlState::new(b"53300");
@@ -35,7 +35,7 @@ pub async fn serve(port: Arc<Port>, socket: Socket) {
     };
     let (key, interrupt) = port.cancellers.register();
     let settings = initial_settings(&parameters);
-    wire.set_limit(MESSAGE_LIMIT_BYTES);
+    wire.set_limit(MESSAGE_LIMIT_BYTES.min(port.gateway.limits.query_memory_bytes));
     wire.put(Authentication::Ok);
     for (name, value) in settings.reported() {
         wire.put(ParameterStatus::new(name.into(), value.into()));

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Schema, SchemaRef};
+use datafusion::execution::memory_pool::MemoryReservation;
 use parking_lot::Mutex;
 use pgwire::api::Type;
 use sql::{Catalog, Error, Prepared, Result, Session, Statement};
@@ -17,6 +18,8 @@ pub struct Parsed {
     /// The columns that the client has been told to expect.
     pub schema: Option<SchemaRef>,
     pub declared: Vec<Option<DataType>>,
+    /// What a long statement takes, for as long as it is kept.
+    pub memory: Option<MemoryReservation>,
     plan: Mutex<Option<(Arc<Catalog>, Arc<Prepared>)>>,
 }
 
@@ -25,7 +28,7 @@ impl Parsed {
         let known = |oid: &u32| Type::from_oid(*oid).filter(|postgres| arrow_type(postgres).is_some());
         let parameter_types: Vec<_> = parameter_oids.iter().map(|oid| known(oid).unwrap_or(Type::UNKNOWN)).collect();
         let declared = parameter_types.iter().map(arrow_type).collect();
-        Self { statement, parameter_types, schema: None, declared, plan: Mutex::default() }
+        Self { statement, parameter_types, schema: None, declared, memory: None, plan: Mutex::default() }
     }
 
     /// Fills in the types of parameters that the client left open.

@@ -1,0 +1,175 @@
+//! Reads the messages of `DoPut` straight from HTTP/2, in place of tonic.
+//!
+//! Each message is copied once, into memory where its columns are aligned and then stay. Its length is known before any
+//! of it is read, so a large one waits its turn: however many producers there are, what they have sent and the node has
+//! not yet admitted is bounded.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use arrow_flight::FlightData;
+use axum::body::{Body, BodyDataStream};
+use axum::http::Request;
+use bytes::{Buf, Bytes};
+use futures::StreamExt;
+use parking_lot::Mutex;
+use prost::Message;
+use sql::{Error, Result};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use super::{STREAM_WINDOW_BYTES, invalid, ipc};
+
+const PATH: &str = "/arrow.flight.protocol.FlightService/DoPut";
+/// A flag for compression, and a length.
+const PREFIX_BYTES: usize = 5;
+const ALIGNMENT_BYTES: usize = 64;
+/// How long a client may fall silent in the middle of a message that others may be waiting behind.
+const SILENCE: Duration = Duration::from_secs(10);
+
+/// The memory that large messages share on their way in.
+#[derive(Clone)]
+pub struct Room {
+    free: Arc<Semaphore>,
+    total_bytes: usize,
+}
+
+/// A request's body, on its way past tonic.
+#[derive(Clone)]
+struct Diverted(Arc<Mutex<Option<Body>>>);
+
+pub struct Inbox {
+    frames: BodyDataStream,
+    unread: Bytes,
+    room: Room,
+    /// For the last message, until the next is asked for.
+    turn: Option<OwnedSemaphorePermit>,
+}
+
+impl Room {
+    /// A message that is larger than all of it takes all of it.
+    pub fn new(total_bytes: usize) -> Self {
+        Self { free: Arc::new(Semaphore::new(total_bytes)), total_bytes }
+    }
+}
+
+/// Moves a `DoPut`'s body to where [`Inbox::of`] finds it.
+pub fn divert(mut request: Request<tonic::body::Body>) -> Request<tonic::body::Body> {
+    if request.uri().path() == PATH {
+        let body = Body::new(std::mem::take(request.body_mut()));
+        request.extensions_mut().insert(Diverted(Arc::new(Mutex::new(Some(body)))));
+    }
+    request
+}
+
+impl Inbox {
+    pub fn of(extensions: &tonic::Extensions, room: Room) -> Self {
+        Self::new(extensions.get::<Diverted>().and_then(|body| body.0.lock().take()).unwrap_or_default(), room)
+    }
+
+    fn new(body: Body, room: Room) -> Self {
+        Self { frames: body.into_data_stream(), unread: Bytes::new(), room, turn: None }
+    }
+
+    /// `None` once the client has finished writing.
+    pub async fn next(&mut self) -> Result<Option<FlightData>> {
+        self.turn = None;
+        if !self.has_more().await? {
+            return Ok(None);
+        }
+        let mut prefix = Vec::with_capacity(PREFIX_BYTES);
+        self.read(PREFIX_BYTES, |bytes| prefix.extend_from_slice(bytes)).await?;
+        let length = (&prefix[1..]).get_u32() as usize;
+        if prefix[0] != 0 {
+            return Err(invalid("gRPC's compression is not supported; Arrow's own is"));
+        }
+        if length > ipc::MESSAGE_LIMIT_BYTES {
+            return Err(ipc::too_large());
+        }
+        if length > STREAM_WINDOW_BYTES as usize {
+            let turn = self.room.free.clone().acquire_many_owned(length.min(self.room.total_bytes) as u32);
+            self.turn = Some(turn.await.map_err(Error::internal)?);
+        }
+        // Arrow's data comes last and is padded, so it starts on a boundary if the message ends on one.
+        let mut message = Vec::<u8>::with_capacity(length + ALIGNMENT_BYTES);
+        let padding = (message.as_ptr().addr() + length).wrapping_neg() % ALIGNMENT_BYTES;
+        message.resize(padding, 0);
+        self.read(length, |bytes| message.extend_from_slice(bytes)).await?;
+        let message = Bytes::from(message).slice(padding..);
+        FlightData::decode(message).map(Some).map_err(|error| invalid(format!("a message is not Flight's: {error}")))
+    }
+
+    async fn read(&mut self, mut length: usize, mut take: impl FnMut(&[u8])) -> Result<()> {
+        while length > 0 {
+            let more = match self.turn {
+                Some(_) => tokio::time::timeout(SILENCE, self.has_more()).await.unwrap_or(Ok(false))?,
+                None => self.has_more().await?,
+            };
+            if !more {
+                return Err(broken("it stopped in the middle of a batch"));
+            }
+            let piece = self.unread.split_to(length.min(self.unread.len()));
+            take(&piece);
+            length -= piece.len();
+        }
+        Ok(())
+    }
+
+    async fn has_more(&mut self) -> Result<bool> {
+        while self.unread.is_empty() {
+            let Some(frame) = self.frames.next().await else { return Ok(false) };
+            self.unread = frame.map_err(broken)?;
+        }
+        Ok(true)
+    }
+}
+
+fn broken(why: impl std::fmt::Display) -> Error {
+    Error::new(node::UNAVAILABLE, format!("the stream is broken: {why}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::{FutureExt, stream};
+
+    use super::*;
+
+    const LARGE: usize = 2 * STREAM_WINDOW_BYTES as usize;
+
+    fn framed(body_bytes: usize) -> (FlightData, Vec<u8>) {
+        let data = FlightData::new().with_app_metadata("{}").with_data_body(vec![7; body_bytes]);
+        let bytes = [&[0][..], &(data.encoded_len() as u32).to_be_bytes(), &data.encode_to_vec()].concat();
+        (data, bytes)
+    }
+
+    /// Its client sends `bytes`, and then nothing more without closing the stream.
+    fn inbox(bytes: &[u8], frame_bytes: usize, room: &Room) -> Inbox {
+        let frames: Vec<_> = bytes.chunks(frame_bytes).map(|frame| Result::<_>::Ok(frame.to_vec())).collect();
+        Inbox::new(Body::from_stream(stream::iter(frames).chain(stream::pending())), room.clone())
+    }
+
+    #[tokio::test]
+    async fn messages_arrive_whole_and_aligned_however_they_are_cut() {
+        let (data, bytes) = framed(48);
+        for frame_bytes in 1..200 {
+            let mut inbox = inbox(&bytes.repeat(3), frame_bytes, &Room::new(1));
+            for _ in 0..3 {
+                let received = inbox.next().await.unwrap().unwrap();
+                assert_eq!((received.data_body.as_ptr().addr() % 16, received), (0, data.clone()));
+            }
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_large_message_waits_for_room_which_a_silent_client_loses() {
+        let (room, (_, large), (_, small)) = (Room::new(LARGE), framed(LARGE), framed(8));
+        let mut silent = inbox(&large[..100], 100, &room);
+        let mut reading = Box::pin(silent.next());
+        assert!((&mut reading).now_or_never().is_none());
+        assert!(inbox(&large, LARGE, &room).next().now_or_never().is_none());
+        assert!(inbox(&small, LARGE, &room).next().now_or_never().is_some());
+
+        assert_eq!(reading.await.unwrap_err().sqlstate, node::UNAVAILABLE);
+        drop(silent);
+        assert!(inbox(&large, LARGE, &room).next().await.is_ok());
+    }
+}

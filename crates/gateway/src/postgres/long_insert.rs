@@ -1,0 +1,88 @@
+//! Cuts a very long `INSERT ... VALUES` into short ones, which together mean the same.
+//!
+//! A syntax tree takes hundreds of times the memory of its text, so a statement of a million rows can't be parsed
+//! whole. Only rows of plain constants are cut. Anything else, down to a comment, is left to the parser.
+
+const PIECE_BYTES: usize = 16 << 10;
+
+/// `None` if `text` is short, or is not one such statement.
+pub fn pieces(text: &str) -> Option<impl Iterator<Item = String>> {
+    let is_insert = text.trim_start().get(..6).is_some_and(|verb| verb.eq_ignore_ascii_case("insert"));
+    if !is_insert || text.len() <= PIECE_BYTES {
+        return None;
+    }
+    let words = text[..text.floor_char_boundary(PIECE_BYTES)].to_ascii_lowercase();
+    let stands_alone = |&(at, word): &(usize, &str)| {
+        words[..at].ends_with([' ', '\n', '\t', ')']) && words[at + word.len()..].trim_start().starts_with('(')
+    };
+    let (at, word) = words.match_indices("values").find(stands_alone)?;
+    let (head, rows) = text.split_at(at + word.len());
+    let is_plain =
+        |character: char| character.is_alphanumeric() || character.is_whitespace() || "_.,()\"".contains(character);
+    if !head.chars().all(is_plain) || head.matches('"').count() % 2 == 1 || words[..at].contains("select") {
+        return None;
+    }
+    let rows = rows.trim_end().trim_end_matches(';');
+    let cuts = cuts(rows.as_bytes())?;
+    let starts = std::iter::once(0).chain(cuts.clone().into_iter().map(|comma| comma + 1));
+    Some(
+        starts
+            .zip(cuts.into_iter().chain([rows.len()]))
+            .map(move |(start, end)| format!("{head} {}", &rows[start..end])),
+    )
+}
+
+/// Some of the commas between rows, a piece apart.
+fn cuts(rows: &[u8]) -> Option<Vec<usize>> {
+    let (mut cuts, mut in_row, mut in_text, mut previous) = (Vec::new(), false, false, b' ');
+    for (position, &byte) in rows.iter().enumerate() {
+        match byte {
+            // After E, a backslash could hide a quote.
+            b'\'' if !in_text && (!in_row || previous.eq_ignore_ascii_case(&b'e')) => return None,
+            b'\'' => in_text = !in_text,
+            _ if in_text || byte.is_ascii_whitespace() => {}
+            b'(' if !in_row => in_row = true,
+            b')' if in_row => in_row = false,
+            b',' if !in_row && position - cuts.last().unwrap_or(&0) >= PIECE_BYTES => cuts.push(position),
+            b',' => {}
+            b'-' if previous == b'-' => return None,
+            _ if in_row && (byte.is_ascii_alphanumeric() || b"+-.:".contains(&byte)) => {}
+            _ => return None,
+        }
+        previous = byte;
+    }
+    Some(cuts)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn statement(row: &str, ending: &str) -> String {
+        format!("INSERT INTO t (a, \"values\") VALUES {}{ending}", vec![row; 20_000].join(","))
+    }
+
+    #[test]
+    fn the_pieces_hold_every_row_once() {
+        let row = "(-1.5e3, 'it''s ),( --', NULL, DATE '2027-01-04')";
+        let pieces: Vec<_> = pieces(&statement(row, ";\n")).unwrap().collect();
+        assert!(pieces.len() > 10 && pieces.iter().all(|piece| sql::parse(piece).is_ok()));
+        assert_eq!(pieces.iter().map(|piece| piece.matches(row).count()).sum::<usize>(), 20_000);
+    }
+
+    #[test]
+    fn what_might_mean_something_else_in_pieces_is_left_whole() {
+        let cases = [
+            ("((SELECT max(a) FROM t))", ""),
+            ("(now())", ""),
+            ("(E'\\'),(')", ""),
+            ("($$),($$)", ""),
+            ("(1 -- ),(\n)", ""),
+            ("(1)", " LIMIT 5"),
+            ("(1)", "; SELECT 1"),
+        ];
+        for (row, ending) in cases {
+            assert!(pieces(&statement(row, ending)).is_none(), "{row}{ending}");
+        }
+    }
+}
