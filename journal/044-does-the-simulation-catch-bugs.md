@@ -35,7 +35,8 @@ were made once, by editing one line of the real code, and given 1,000 seeds (at 
 | | | Be ready before lost copies are recorded* | **not caught** |
 
 The early release and the early switch went unnoticed at first, because each only uses up slack. They are caught by a
-check that was added for them. The last matters only if a message is lost at one moment, and nothing yet provokes that.
+check that was added for them. The last matters only if a message is lost at one moment, which no seed has provoked, so it
+has a test of its own.
 
 ## Real bugs that it found
 

@@ -25,15 +25,14 @@ impl Clocks {
         &self.voters
     }
 
-    pub fn set_voters(&mut self, voters: Vec<Address>) {
-        self.readings.retain(|address, _| voters.contains(address));
+    pub fn set_voters(&mut self, now: Now, voters: Vec<Address>) {
+        self.readings.retain(|_, reading| now.uptime < reading.uptime + READING_LIFE);
         self.voters = voters;
     }
 
+    /// Any node's reading is kept, since it may be given a seat before the next.
     pub fn sample(&mut self, now: Now, address: &Address, wall: Time) {
-        if self.voters.contains(address) {
-            self.readings.insert(address.clone(), Now { wall, ..now });
-        }
+        self.readings.insert(address.clone(), Now { wall, ..now });
     }
 
     /// The latest time that a majority of the voters' clocks have reached, or 0 if too few have been read.
@@ -42,7 +41,7 @@ impl Clocks {
             let age = now.uptime.saturating_sub(reading.uptime);
             (age < READING_LIFE).then(|| Time(reading.wall.0.saturating_add(age.as_millis() as u64)))
         };
-        let mut times: Vec<_> = self.readings.values().filter_map(read).collect();
+        let mut times: Vec<_> = self.voters.iter().filter_map(|voter| read(self.readings.get(voter)?)).collect();
         times.sort();
         times.into_iter().rev().nth(self.voters.len() / 2).unwrap_or(Time::MIN)
     }

@@ -140,7 +140,7 @@ impl Coordinator {
                 self.roster.refused(&address);
                 self.review_soon(&mut out);
             }
-            Event::Voters(voters) => self.clocks.set_voters(voters),
+            Event::Voters(voters) => self.clocks.set_voters(now, voters),
             Event::Decided(ledger) => self.decided(awake, ledger, &mut out),
             Event::Confirmed(generation) => {
                 if let Some(run) = self.run_in(generation) {

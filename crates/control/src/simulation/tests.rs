@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use super::faults::{Fault, run};
 use super::{Bug, HostId, Shape, World, host_at, ms};
-use crate::membership::Call;
-use crate::{Era, View};
+use crate::membership::{Action, Call, Event, Membership, Report};
+use crate::message::{Down, Marks, Message, Read, ToCoordinator, ToMember};
+use crate::{Era, NodeId, View, Witnessed};
 
 const FOR_EVER: Duration = Duration::from_secs(100_000);
 
@@ -206,13 +207,42 @@ fn a_cold_start_waits_for_slow_nodes_and_moves_nothing() {
 #[test]
 fn with_every_copy_of_a_shard_away_the_cluster_names_it_and_waits() {
     let mut world = settled(Shape { copies: 2, ..shape(6) });
-    let is_away = |node: crate::NodeId| [4, 5].contains(&host_at(&world.era().member(node).address));
+    let is_away = |node: NodeId| [4, 5].contains(&host_at(&world.era().member(node).address));
     let stranded = world.era().shards.iter().filter(|shard| shard.copies.iter().all(|copy| is_away(copy.node)));
     let stranded: Vec<_> = stranded.map(|shard| shard.range).collect();
     world.crash(|host| host >= 4, false, ms(60_000));
     assert_eq!(world.count_during(ms(50_000)).0, 0);
     assert!(!stranded.is_empty() && world.view(0).missing == stranded);
     world.await_repair(ms(40_000)).unwrap();
+}
+
+#[test]
+fn a_node_that_lacks_a_copy_is_not_ready_until_the_era_says_so() {
+    let world = settled(shape(3));
+    let (mut era, now) = (world.era().clone(), world.clocks(0));
+    let (generation, range) = (era.generation, era.shards[0].range);
+    let mut node = Membership::new(era.members[1].clone(), Witnessed::default());
+    let mut says_ready = |event| {
+        let is_ready = |action: &Action| matches!(action, Action::Send(_, Message::Coordinator(ToCoordinator::Up(up))) if up.tally.voted.is_some());
+        node.on(now, event).iter().any(is_ready)
+    };
+    let down = |era, marks| {
+        Event::Message(ToMember::Down(Down {
+            generation,
+            era,
+            marks,
+            commit: None,
+            ticks: Vec::new(),
+            read: Read::default(),
+        }))
+    };
+    assert!(!says_ready(down(Some(era.clone().into()), None)));
+    assert!(!says_ready(Event::Report(generation, Report::Copy { range, whole: false })));
+    assert!(!says_ready(Event::Report(generation, Report::Ready)));
+
+    era.revision += 1;
+    era.shards[0].copies.iter_mut().for_each(|copy| copy.whole = copy.node != NodeId(1));
+    assert!(says_ready(down(None, Some(Marks::of(&era)))));
 }
 
 #[test]
