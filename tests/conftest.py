@@ -7,6 +7,7 @@ import pytest
 pytest.register_assert_rewrite("harness")
 
 from harness import Cluster  # noqa: E402
+from harness.faults import Audit  # noqa: E402
 
 
 @pytest.fixture
@@ -21,6 +22,12 @@ def start_cluster(tmp_path):
             return cluster.wait_ready() if wait else cluster
 
         yield start
+
+
+@pytest.fixture
+def audited(start_cluster, request):
+    """A function that takes `Cluster`'s options, and returns an `Audit` of a new cluster. The test's name is its seed."""
+    return lambda **options: Audit(start_cluster(**options), request.node.name)
 
 
 @pytest.fixture(scope="session")

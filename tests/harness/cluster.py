@@ -82,24 +82,23 @@ class Ports:
 
 
 class Node:
-    """The node at `port`. It needs `dir` and `flags` only if it is to be started from here."""
+    """The node at `port`. It needs `dir` and `flags` only if it is to be started from here, after `prefix`."""
 
-    def __init__(self, port, dir=None, flags=(), credentials=None):
-        self.port, self.address = port, f"{HOST}:{port}"
+    def __init__(self, port, dir=None, flags=(), credentials=None, host=HOST, prefix=()):
+        self.host, self.port, self.address, self.prefix = host, port, f"{host}:{port}", prefix
         self.dir, self.flags, self.credentials = dir, list(flags), credentials
         self.process = None
 
     def arguments(self):
         secure = ["--credentials", self.credentials] if self.credentials else []
-        return [*map(str, ["node", "--dir", self.dir, "--host", HOST, "--port", self.port, *self.flags, *secure])]
+        return [*map(str, ["node", "--dir", self.dir, "--host", self.host, "--port", self.port, *self.flags, *secure])]
 
     def start(self):
         """Does not wait until the node is ready."""
         with open(self.dir.with_suffix(".log"), "a") as log:
             environment = os.environ | {"DELTRIE_SUPERVISED": "1"}
-            self.process = subprocess.Popen(
-                [BINARY, *self.arguments()], stdin=subprocess.PIPE, stdout=log, stderr=log, env=environment
-            )
+            command = [*self.prefix, BINARY, *self.arguments()]
+            self.process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=log, stderr=log, env=environment)
 
     def kill(self):
         if self.process:
@@ -140,7 +139,7 @@ class Node:
 
     def connect(self, **options):
         """A psycopg connection: by default in autocommit, and as the administrator."""
-        defaults = {"host": HOST, "port": self.port, "user": "deltrie", "dbname": "deltrie", "autocommit": True}
+        defaults = {"host": self.host, "port": self.port, "user": "deltrie", "dbname": "deltrie", "autocommit": True}
         if self.credentials:
             defaults |= {"password": self.password(), "sslmode": "verify-full"}
             defaults |= {"sslrootcert": str(self.credentials / "ca.pem")}
@@ -166,11 +165,12 @@ class Node:
         options = {"generic_options": [("grpc.use_local_subchannel_pool", 1)]}
         if self.credentials:
             options["tls_root_certs"] = (self.credentials / "ca.pem").read_bytes()
-        return pyarrow.flight.connect(f"grpc{'+tls' if self.credentials else ''}://{HOST}:{self.port + 1}", **options)
+        scheme = "grpc+tls" if self.credentials else "grpc"
+        return pyarrow.flight.connect(f"{scheme}://{self.host}:{self.port + 1}", **options)
 
     def http(self, path, login=None):
         """The body at `path`. `login` is a user and a password, or `False` for none."""
-        request = urllib.request.Request(f"http{'s' if self.credentials else ''}://{HOST}:{self.port + 2}{path}")
+        request = urllib.request.Request(f"http{'s' if self.credentials else ''}://{self.host}:{self.port + 2}{path}")
         handlers = [urllib.request.ProxyHandler({})]
         if self.credentials:
             context = ssl.create_default_context(cafile=self.credentials / "ca.pem")
@@ -186,13 +186,16 @@ class Node:
 
 
 class Cluster:
-    """Starts `nodes` nodes, by default each its own machine. `flags` go to every node."""
+    """Starts `nodes` nodes, by default each its own machine. `flags` go to every node.
 
-    def __init__(self, dir, nodes=3, workers=2, machines=None, flags=(), credentials=None):
-        self.dir, self.credentials, self.nodes = dir, credentials, []
+    With a `Network`, each node has an address of its own in it.
+    """
+
+    def __init__(self, dir, nodes=3, workers=2, machines=None, flags=(), credentials=None, network=None):
+        self.dir, self.credentials, self.network, self.nodes = dir, credentials, network, []
         dir.mkdir(parents=True, exist_ok=True)
         self.ports = Ports(PORTS_PER_NODE * (nodes + 8))
-        seeds = ",".join(f"{HOST}:{self.ports.first + PORTS_PER_NODE * index}" for index in range(min(nodes, 5)))
+        seeds = ",".join(f"{self._host(index)}:{self._port(index)}" for index in range(min(nodes, 5)))
         self.flags = ["--seeds", seeds, "--expect", nodes, "--workers", workers, *flags]
         for index in range(nodes):
             self.add_node(machine=f"m{index % (machines or nodes)}")
@@ -200,10 +203,17 @@ class Cluster:
     def __getitem__(self, index):
         return self.nodes[index]
 
+    def _host(self, index):
+        return self.network.host(index) if self.network else HOST
+
+    def _port(self, index):
+        return self.ports.first + PORTS_PER_NODE * index
+
     def add_node(self, machine=None):
         index = len(self.nodes)
         flags = [*self.flags, "--machine", machine or f"m{index}"]
-        node = Node(self.ports.first + PORTS_PER_NODE * index, self.dir / f"node-{index}", flags, self.credentials)
+        prefix = self.network.plug_in(index) if self.network else ()
+        node = Node(self._port(index), self.dir / f"node-{index}", flags, self.credentials, self._host(index), prefix)
         self.nodes.append(node)
         node.start()
         return node

@@ -1,0 +1,53 @@
+"""Checks a record against every promise. It needs nothing but the record."""
+
+import collections
+import dataclasses
+import itertools
+import json
+
+from . import liveness, safety
+from .history import History
+
+CHECKS = safety.CHECKS + liveness.CHECKS
+REPORTED_FOR_EACH_CHECK = 5
+
+
+@dataclasses.dataclass
+class Violation:
+    check: str
+    event: dict
+    reason: str
+
+    def __str__(self):
+        brief = {name: value for name, value in self.event.items() if name != "rows"}
+        return f"{self.check}: {self.reason}\n    {json.dumps(brief)}"
+
+
+def check(events):
+    """The first few violations of each promise."""
+    history = History(events)
+    return [
+        Violation(each.__name__, event, reason)
+        for each in CHECKS
+        for event, reason in itertools.islice(each(history), REPORTED_FOR_EACH_CHECK)
+    ]
+
+
+def summarize(events):
+    """How much a record saw."""
+    history = History(events)
+    acks, seen = history.of("ack"), history.of("answer", "changes")
+    gaps = [(round(b["end"] - a["end"], 1), round(a["end"])) for a, b in itertools.pairwise(acks)]
+    return {
+        "seconds": round(events[-1]["end"]),
+        "updates": sum(sent["updates"] for sent in history.of("sent")),
+        "batches": len(history.of("sent")),
+        "duplicates": sum(ack["duplicate"] for ack in acks),
+        "transactions": dict(collections.Counter(each["outcome"] for each in history.of("transaction"))),
+        "answers": len(history.of("answer")),
+        "subscribers' times": len(history.of("changes")),
+        "distinct times": len({event["time"] for event in seen}),
+        "generations": len({status["generation"] for status in history.of("status")}),
+        "longest gaps between acknowledgements (seconds, from)": sorted(gaps, reverse=True)[:5],
+        "errors": dict(collections.Counter(error["status"] for error in history.of("error"))),
+    }

@@ -1,0 +1,118 @@
+"""Promises about what a failure may look like, and that it ends. Each check gives events, each with the reason."""
+
+import math
+
+from . import workload
+from .client import DISCONNECTED
+
+WAIT_S = 15
+# For the request's and the refusal's ways through a busy machine, and the recorder's own threads.
+DELIVERY_S = 2
+RESUME_BEHIND_MS, RESUME_S = 2_000, 15
+
+OUTAGES = {"UNAVAILABLE", "57P03", "40003"}
+TOO_OLD = {"OUT_OF_RANGE", "72000"}
+ALWAYS_POSSIBLE = {DISCONNECTED, *OUTAGES}
+FULL = {"RESOURCE_EXHAUSTED", "53100", "53200"}
+DOCUMENTED = {
+    "write": {"ABORTED", *FULL},
+    "bad write": {"ABORTED", *FULL},
+    "transaction": {"40001", *FULL},
+    "alter": FULL,
+    "read": set(),
+    "subscribe": TOO_OLD,
+}
+
+
+def errors_are_documented(history):
+    """A valid request fails only in the ways that the documents list."""
+    for error in history.of("error"):
+        allowed = ALWAYS_POSSIBLE | DOCUMENTED.get(error["action"], set()) | {error.get("expected")}
+        if error["status"] in TOO_OLD and "as_of" in error:
+            if history.ceiling(error["end"]) - error["as_of"] < workload.RETAIN_MS:
+                yield error, "`retain` covers that time"
+        elif error["status"] not in allowed:
+            yield error, "no document allows this error here"
+
+
+def no_request_hangs(history):
+    """No request waits more than 15 s on a node that runs and that the client can reach."""
+    pulses = history.of("pulse")
+    for event in history.of("ack", "answer", "changes", "waited", "error"):
+        if "node" in event and event["end"] - event["start"] > WAIT_S + DELIVERY_S:
+            during = [p for p in pulses if p["node"] == event["node"] and event["start"] - 1 < p["end"]]
+            during = [p for p in during if p["start"] < event["end"]]
+            if during and all(pulse["alive"] and pulse["end"] - pulse["start"] < 1 for pulse in during):
+                yield event, f"it waited {event['end'] - event['start']:.1f} s on a node that answered all the while"
+
+
+def refusals_need_a_failure(history):
+    """Nothing is refused as unavailable before the first sign of any failure."""
+    statuses = history.of("status")
+    signs = [status for status in statuses if not status["ready"] or status["generation"] != statuses[0]["generation"]]
+    signs += [pulse for pulse in history.of("pulse") if not pulse["alive"]] + history.of("fault")
+    first = min((sign["end"] for sign in signs), default=math.inf)
+    for error in history.of("error"):
+        if error["status"] in OUTAGES and error["end"] < first - WAIT_S:
+            yield error, "nothing had failed"
+
+
+def subscribers_can_resume(history):
+    """One that was at most 2 s behind can resume, and after a failure has 15 s from when the cluster is ready."""
+    statuses, last = history.of("status"), {}
+    for event in history.of("changes", "error"):
+        if event["kind"] == "changes":
+            last[event["client"]] = event
+        elif event["status"] in TOO_OLD and (heard := last.get(event["client"])):
+            if history.ceiling(event["end"]) - heard["time"] <= RESUME_BEHIND_MS:
+                yield event, f"its last time, {heard['time']}, was at most 2 s behind"
+            elif failure := next_failure(statuses, heard["end"]):
+                noticed, ready = failure
+                fresh = history.floor(noticed) - heard["time"] <= RESUME_BEHIND_MS
+                if fresh and noticed < event["end"] < ready + RESUME_S - DELIVERY_S:
+                    yield event, f"it had {heard['time']} at the failure, and the cluster was ready at {ready:.1f} s"
+
+
+def next_failure(statuses, moment):
+    """When the first new generation after `moment` was noticed, and the last poll before it was seen ready."""
+    generation = max((status["generation"] for status in statuses if status["end"] <= moment), default=math.inf)
+    noticed, before = None, moment
+    for status in statuses:
+        if status["generation"] > generation:
+            noticed = noticed or status["end"]
+            if status["ready"]:
+                return noticed, before
+        before = status["start"]
+    return None
+
+
+def service_returns(history):
+    """Once faults allow it, service is back within a minute, and in the end every batch is acknowledged."""
+    for event in history.of("service"):
+        if not event["returned"]:
+            yield event, f"{event['what']} did not come in {event['limit_s']} s"
+    times = history.batch_times()
+    for sent in history.of("sent"):
+        if (sent["client"], sent["seq"]) not in times:
+            yield sent, "it was never acknowledged"
+    if not history.of("end"):
+        yield history.events[-1], "the record stops here, before the last reads"
+
+
+def every_client_was_served(history):
+    """A record in which some client never got anything proves nothing about that client."""
+    served = {event["client"] for event in history.of("ack", "answer", "changes")}
+    served |= {event["client"] for event in history.of("transaction") if event["outcome"] == "committed"}
+    for client, error in {error["client"]: error for error in history.of("error")}.items():
+        if client not in served:
+            yield error, "this client only ever got errors"
+
+
+CHECKS = [
+    errors_are_documented,
+    no_request_hangs,
+    refusals_need_a_failure,
+    subscribers_can_resume,
+    service_returns,
+    every_client_was_served,
+]

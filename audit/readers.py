@@ -1,0 +1,164 @@
+"""Clients that read. They record what is on the wire, and neither consolidate nor judge it."""
+
+import contextlib
+import http.client
+import json
+import select
+
+import psycopg
+import pyarrow.flight as flight
+
+from . import workload
+from .client import HASTY_S, Client, connect_flight, connect_postgres, deadline, hang_up, rows_of, ticket
+
+
+class Reader(Client):
+    """Asks a different node each time."""
+
+    def step(self):
+        self.ask(*self.random.choice(list(workload.QUESTIONS.items())), self.patience_s())
+
+
+class Historian(Client):
+    """Reads times of the last few seconds, most of which lie between two ticks."""
+
+    pause_s = 0.2
+
+    def __init__(self, *arguments):
+        super().__init__(*arguments)
+        self.first_time = self.record.time
+
+    def step(self):
+        sql = f"SELECT * FROM {self.random.choice(workload.RETAINED)}"
+        as_of = max(self.first_time, self.record.time - self.random.choice([0, self.random.randrange(12_000)]))
+        self.ask(sql, workload.QUESTIONS[sql], self.patience_s(), as_of=as_of)
+
+
+class TransactionReader(Client):
+    """Reads several things over Postgres in one transaction, which all share the time of the first."""
+
+    pause_s = 0.3
+
+    def step(self):
+        with self.attempt("read"), contextlib.closing(connect_postgres(self.node)) as connection:
+            self.execute(connection, "BEGIN")
+            ((time,),) = self.execute(connection, "SELECT current_tick()")
+            fixed = self.start_s
+            for sql, meaning in self.random.sample(list(workload.QUESTIONS.items()), 3):
+                self.stopping.wait(self.random.choice([0, 0, 0.2]))
+                rows = self.execute(connection, sql)
+                self.note("answer", sql=sql, meaning=meaning, time=time, rows=rows, fixed=fixed)
+
+
+class Subscriber(Client):
+    """Follows one table or view, and resumes on another node every few seconds and after every failure."""
+
+    pause_s = 0.02
+
+    def __init__(self, name, record, nodes, seed, relation, dawdle_s=0):
+        super().__init__(name, record, nodes, seed)
+        self.sql, self.dawdle_s, self.time = f"SELECT * FROM {relation}", dawdle_s, None
+
+    def step(self):
+        after = {"after": self.time} if self.time else {}
+        until = self.record.now() + self.random.uniform(2, 12)
+        with self.attempt("subscribe", **after), contextlib.closing(self.times(after, self.patience_s())) as times:
+            for time, rows, labels in times:
+                meaning = workload.QUESTIONS[self.sql]
+                self.note("changes", meaning=meaning, time=time, rows=rows, labels=labels, snapshot=not self.time)
+                self.time = time
+                if self.dawdle_s and self.random.random() < 0.02:
+                    self.stopping.wait(self.dawdle_s)
+                if self.record.now() > until or self.stopping.is_set():
+                    return
+                self.begin()
+            raise EOFError("the subscription ended with no error")
+        if self.failure in ("OUT_OF_RANGE", "72000"):
+            self.time = None
+
+    def times(self, after, patience_s):
+        """Gives each complete time, its rows, and the times with which its parts were labelled."""
+        with connect_flight(self.node) as client:
+            # Until the schema has come there is nothing to cancel, so only the call's own deadline can end the wait.
+            options = flight.FlightCallOptions(timeout=12 + patience_s)
+            stream = client.do_get(ticket(subscribe=self.sql, **after), options)
+            try:
+                while True:
+                    rows, labels, label = [], set(), {"complete": False}
+                    with deadline(patience_s, stream.cancel), contextlib.suppress(StopIteration):
+                        while not label["complete"]:
+                            batch, metadata = stream.read_chunk()
+                            label = json.loads(metadata.to_pybytes())
+                            rows += rows_of(batch)
+                            labels.add(label["time"])
+                    if not label["complete"]:
+                        return
+                    yield label["time"], rows, sorted(labels)
+            finally:
+                stream.cancel()
+
+
+class PostgresSubscriber(Subscriber):
+    def times(self, after, patience_s):
+        sql = f"SUBSCRIBE ({self.sql})" + (f" AFTER {after['after']}" if after else "")
+        with contextlib.closing(connect_postgres(self.node)) as connection:
+            # libpq is driven directly, since psycopg's streams wait for the server when they are closed.
+            connection.pgconn.send_query(sql.encode())
+            connection.pgconn.set_single_row_mode()
+            while True:
+                rows, labels, complete = [], set(), False
+                with deadline(patience_s, lambda: hang_up(connection)):
+                    while not complete:
+                        time, complete, diff, *row = next_row(connection)
+                        rows += [] if complete else [(*row, diff)]
+                        labels.add(time)
+                yield time, rows, sorted(labels)
+
+
+def next_row(connection):
+    """The next row of a streamed answer, whose columns are booleans and whole numbers."""
+    pgconn = connection.pgconn
+    while pgconn.flush() or pgconn.is_busy():
+        select.select([pgconn.socket], [], [], 1)
+        pgconn.consume_input()
+    result = pgconn.get_result()
+    if result.status == psycopg.pq.ExecStatus.FATAL_ERROR:
+        raise psycopg.errors.error_from_result(result)
+    if not result.ntuples:
+        raise EOFError("the subscription ended with no error")
+    words = {None: None, b"t": True, b"f": False}
+    values = (result.get_value(0, column) for column in range(result.nfields))
+    return [words[value] if value in words else int(value) for value in values]
+
+
+class Watcher(Client):
+    """Polls one node's HTTP port. `/health` needs no cluster, so it shows whether the node itself runs."""
+
+    pause_s = 0.25
+
+    def __init__(self, name, record, node, path):
+        super().__init__(name, record, [node], 0)
+        self.path, self.status = path, None
+
+    def step(self):
+        host, port = self.node.rsplit(":", 1)
+        self.begin()
+        try:
+            with contextlib.closing(http.client.HTTPConnection(host, int(port) + 2, timeout=HASTY_S)) as connection:
+                connection.request("GET", self.path)
+                body = connection.getresponse().read()
+        except (OSError, http.client.HTTPException):
+            body = None
+        if self.path == "/health":
+            self.note("pulse", alive=body is not None)
+        elif body:
+            status = json.loads(body)
+            up = [node for node in status["nodes"] if node["up"]]
+            self.status = {
+                "ready": status["ready"],
+                "generation": status["generation"],
+                "short": status["shards_short_of_copies"],
+                "up": [node["address"] for node in up],
+                "stored_updates": [worker["stored_updates"] for node in up for worker in node["workers"]],
+            }
+            self.note("status", **self.status)

@@ -1,0 +1,50 @@
+"""The record: one line of JSON for each thing that a client sent or got, in the order in which they ended.
+
+Every event has `kind`, `client` and `end`. One that waited for a node also has `node` and `start`. `start` and `end`
+are seconds on the recorder's own monotonic clock; `time` is always a time of the cluster's.
+
+    sent          a batch, before its first attempt: table, seq, rows (each ends in its count), updates
+    ack           seq, time, duplicate; and the number that was expected, and when the attempt was sent
+    accepted      a batch that was bad on purpose, and was not refused: expected, reply
+    transaction   statements, receipt, outcome (committed, refused or in doubt)
+    answer        sql, meaning, time, rows, and as_of if the time was chosen
+    changes       one time of a subscription, exactly as it came: meaning, time, rows, snapshot, labels
+    waited        a slow SQL statement that succeeded: sql
+    error         action, status, message, and after or as_of if the request named a time
+    pulse         whether the node's HTTP port answered: alive
+    status        the node's /status, shortened
+    fault         what was done to the cluster, if the recorder was told
+    service       a wait for service while it was due: returned, limit_s
+    end           the last event. `compacted` says whether the recorder waited for compaction
+"""
+
+import json
+import threading
+import time
+
+
+class Record:
+    def __init__(self, path):
+        self._file, self._lock, self._origin = open(path, "w"), threading.Lock(), time.monotonic()
+        # The latest time that any client has seen, and for each kind of event the latest start.
+        self.time, self.started = 0, {}
+
+    def now(self):
+        return round(time.monotonic() - self._origin, 6)
+
+    def add(self, kind, client, **fields):
+        with self._lock:
+            event = {"kind": kind, "client": client, "end": self.now(), **fields}
+            # The only values that JSON lacks are whole DECIMALs.
+            self._file.write(json.dumps(event, separators=(",", ":"), default=int) + "\n")
+            self._file.flush()
+            self.time = max(self.time, fields.get("time") or 0)
+            self.started[kind] = max(self.started.get(kind, 0), fields.get("start", 0))
+
+    def close(self):
+        self._file.close()
+
+
+def load(path):
+    with open(path) as lines:
+        return [json.loads(line) for line in lines]

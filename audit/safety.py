@@ -1,0 +1,144 @@
+"""Promises that hold whatever fails. Each check gives the events that break it, each with the reason."""
+
+import collections
+import math
+
+from . import workload
+from .history import began
+from .reference import Reference, stored_updates_allowed
+
+
+def answers_equal_recomputation(history):
+    """Every answer, and every subscriber's sum at every time, is its query over the writes up to that time."""
+    times, receipts = history.batch_times(), history.receipt_times()
+    steps, horizon = [], math.inf
+    for sent in history.of("sent"):
+        if time := times.get((sent["client"], sent["seq"])):
+            steps.append((time, 0, sent["client"], sent["seq"], sent))
+        else:
+            # It is still in doubt, which is reported. What later times should hold is unknown.
+            horizon = min(horizon, history.floor(sent["end"]))
+    steps += [(receipts[t["receipt"]], 0, "", 0, t) for t in history.of("transaction") if t["receipt"] in receipts]
+    steps += [(seen.get("as_of", seen["time"]), 1, "", 0, seen) for seen in history.of("answer", "changes")]
+
+    reference, sums = Reference(), {}
+    for time, *_, event in sorted(steps, key=lambda step: step[:4]):
+        if time > horizon:
+            return
+        if event["kind"] == "sent":
+            reference.apply(event["table"], event["rows"])
+        elif event["kind"] == "transaction":
+            reference.run(event["statements"])
+        else:
+            got = add_changes(sums, event) if event["kind"] == "changes" else count_rows(event["rows"])
+            if got != (expected := reference.answer(event["meaning"])):
+                wrong = [(row, got.get(row, 0), expected.get(row, 0)) for row in got.keys() | expected.keys()]
+                wrong = [each for each in wrong if each[1] != each[2]]
+                yield event, f"{len(wrong)} rows differ. As (row, count, right count): {wrong[:6]}"
+
+
+def count_rows(rows):
+    return dict(collections.Counter(map(tuple, rows)))
+
+
+def add_changes(sums, event):
+    if event["snapshot"]:
+        sums[event["client"]] = {}
+    contents = sums.setdefault(event["client"], {})
+    for *row, diff in event["rows"]:
+        if count := contents.pop(tuple(row), 0) + diff:
+            contents[tuple(row)] = count
+    return contents
+
+
+def batches_take_effect_once_in_order(history):
+    """Acknowledgements come in order. A batch that is sent again is a duplicate, with its first time."""
+    first = {}
+    for ack in history.of("ack"):
+        key = ack["client"], ack["seq"]
+        if ack["seq"] != ack["expected"]:
+            yield ack, "it answers another batch than the next one sent"
+        elif key in first and (ack["time"], ack["duplicate"]) != (first[key], True):
+            yield ack, f"the batch had already been acknowledged at {first[key]}"
+        elif ack["time"] < first.get((ack["client"], ack["seq"] - 1), 0):
+            yield ack, "it took effect before the batch before it"
+        first.setdefault(key, ack["time"])
+
+
+def complete_times_are_final(history):
+    """No write takes effect at or before a time that somebody had seen before it was sent."""
+    times, receipts = history.batch_times(), history.receipt_times()
+    writes = [(sent, sent["end"], times.get((sent["client"], sent["seq"]))) for sent in history.of("sent")]
+    writes += [(each, each["start"], receipts.get(each["receipt"])) for each in history.of("transaction")]
+    for write, moment, time in writes:
+        if time and time <= history.floor(moment):
+            yield write, f"it took effect at {time}, but {history.floor(moment)} was already complete"
+
+
+def transactions_end_as_told(history):
+    """A committed transaction is in every read that starts later, and a refused one in none."""
+    receipts = history.receipt_times()
+    for transaction in history.of("transaction"):
+        time = receipts.get(transaction["receipt"])
+        if transaction["outcome"] == "refused" and time:
+            yield transaction, f"it was refused, and is there at {time}"
+    committed = [each for each in history.of("transaction") if each["outcome"] == "committed"]
+    for answer in history.of("answer"):
+        if answer["meaning"] == workload.VIEWS["bank"]:
+            seen = {receipt for part, receipt, _ in answer["rows"] if part == workload.RECEIPT_PART}
+            if lost := {each["receipt"] for each in committed if each["end"] < began(answer)} - seen:
+                yield answer, f"it lacks the committed transactions {sorted(lost)[:6]}"
+
+
+def bad_batches_are_refused(history):
+    """That none of their rows took effect is part of `answers_equal_recomputation`."""
+    for event in history.of("accepted"):
+        yield event, "a bad batch was acknowledged"
+
+
+def changes_are_consolidated(history):
+    """Within one time of a subscription a row appears once, never with a zero count, and no other time's rows do."""
+    for event in history.of("changes"):
+        if len({tuple(row[:-1]) for row in event["rows"]}) < len(event["rows"]):
+            yield event, "a row is listed twice"
+        if any(row[-1] == 0 for row in event["rows"]):
+            yield event, "a row has a zero count"
+        if event["labels"] != [event["time"]]:
+            yield event, "a time began before the last was complete"
+
+
+def times_increase(history):
+    """A request sees every time that anybody had seen when it began. A subscription's times rise strictly."""
+    for answer in history.of("answer"):
+        if "as_of" in answer and answer["time"] > answer["as_of"]:
+            yield answer, "it is later than the time that was asked for"
+        if "as_of" not in answer and answer["time"] < (floor := history.floor(began(answer))):
+            yield answer, f"{floor} had been seen before it began"
+    last = {}
+    for event in history.of("changes"):
+        if event["snapshot"] and event["time"] < (floor := history.floor(event["start"])):
+            yield event, f"{floor} had been seen before it began"
+        if not event["snapshot"] and event["time"] <= last.get(event["client"], 0):
+            yield event, f"the subscriber had already seen {last[event['client']]}"
+        last[event["client"]] = event["time"]
+
+
+def storage_is_within_three_times_live(history):
+    """After input has stopped, the worst worker stores at most three times an even share of the live records."""
+    if any(end["compacted"] for end in history.of("end")):
+        status = history.of("status")[-1]
+        allowed = stored_updates_allowed(history.events) // max(1, len(status["stored_updates"]))
+        if max(status["stored_updates"], default=math.inf) > allowed:
+            yield status, f"a worker may store {allowed} updates"
+
+
+CHECKS = [
+    answers_equal_recomputation,
+    batches_take_effect_once_in_order,
+    complete_times_are_final,
+    transactions_end_as_told,
+    bad_batches_are_refused,
+    changes_are_consolidated,
+    times_increase,
+    storage_is_within_three_times_live,
+]

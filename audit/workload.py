@@ -1,0 +1,164 @@
+"""The tables, the views and what is written to them. A seed fixes every batch.
+
+Each part is there to make one kind of mistake visible:
+
+- `entries`: every batch sums to zero, so part of one shows. Account 0 is hot. Some accounts are NULL.
+- `accounts`: the other side of the joins, which changes at the same times.
+- `prices`: upserts by two producers to the same few keys, so a wrong order shows.
+- `checking`, `savings`, `receipts`: SQL transactions move money between two tables and leave a receipt in a third.
+- `bulk`: random bytes, mostly retracted soon, so that logs are trimmed and the rest survives only in snapshots.
+
+Every batch of a bag also replaces its producer's counter row, so a batch that is lost or applied twice shows for ever.
+"""
+
+import itertools
+
+import pyarrow as pa
+import pyarrow.compute as pc
+
+RETAIN_MS = 20_000
+RETAIN = f"retain = '{RETAIN_MS // 1000} seconds'"
+ACCOUNTS, OWNERS, COUNTER = 30, 6, -1
+
+# Name: columns, options.
+TABLES = {
+    "entries": ("producer INTEGER NOT NULL, seq INTEGER, account INTEGER, amount INTEGER", f"key='account', {RETAIN}"),
+    "accounts": ("account INTEGER NOT NULL, branch INTEGER", "key = 'account'"),
+    "prices": ("account INTEGER PRIMARY KEY, price INTEGER", None),
+    "checking": ("owner INTEGER NOT NULL, balance INTEGER", "key = 'owner'"),
+    "savings": ("owner INTEGER PRIMARY KEY, balance INTEGER", None),
+    "receipts": ("receipt INTEGER NOT NULL", None),
+    "bulk": ("lot INTEGER NOT NULL, a BIGINT, b BIGINT, c BIGINT, d BIGINT", "key = 'a'"),
+}
+
+LOTS = "SELECT lot, count(*) AS n, sum(a % 1000 + b % 1000 + c % 1000 + d % 1000) AS total FROM bulk GROUP BY lot"
+VIEWS = {
+    "balances": "SELECT account, count(*) AS n, sum(amount) AS total FROM entries GROUP BY account",
+    "grand_total": "SELECT count(*) AS n, sum(amount) AS total FROM entries",
+    "extremes": "SELECT producer, min(amount) AS low, max(amount) AS high FROM entries GROUP BY producer",
+    "postings": "SELECT a.branch, e.account, e.amount FROM entries e JOIN accounts a ON e.account = a.account",
+    "branches": "SELECT a.branch, count(*) AS n, sum(e.amount) AS total"
+    " FROM entries e LEFT JOIN accounts a ON e.account = a.account GROUP BY a.branch",
+    "priced": "SELECT a.account, a.branch, p.price FROM accounts a JOIN prices p ON a.account = p.account",
+    "largest": "SELECT amount, producer, seq FROM entries ORDER BY amount DESC, producer, seq LIMIT 5",
+    "bank": "SELECT 1 AS part, owner AS id, balance FROM checking UNION ALL SELECT 2, owner, balance FROM savings"
+    " UNION ALL SELECT 3, receipt, 0 FROM receipts",
+    "lots": LOTS,
+}
+RECEIPT_PART = 3
+RETAINED = ("entries", "balances")
+SUBSCRIBED = [*VIEWS, "entries", "prices"]
+
+# A question is the SQL that is sent, and its meaning in terms of tables alone.
+QUESTIONS = {f"SELECT * FROM {name}": meaning for name, meaning in VIEWS.items()}
+QUESTIONS |= {sql: sql for sql in [f"SELECT * FROM {name}" for name in ("entries", "accounts", "prices")]}
+QUESTIONS |= {sql: sql for sql in (VIEWS["bank"], VIEWS["branches"], "SELECT * FROM entries WHERE account = 0")}
+QUESTIONS["SELECT n FROM grand_total UNION ALL SELECT n FROM branches"] = (
+    f"SELECT count(*) FROM entries UNION ALL SELECT n FROM ({VIEWS['branches']})"
+)
+
+OPENING = [
+    f"INSERT INTO {table} VALUES " + ", ".join(f"({owner}, 1000)" for owner in range(OWNERS))
+    for table in ("checking", "savings")
+]
+
+
+def definitions():
+    for name, (columns, options) in TABLES.items():
+        yield f"CREATE TABLE {name} ({columns})" + (f" WITH ({options})" if options else "")
+    for name, query in VIEWS.items():
+        yield f"CREATE MATERIALIZED VIEW {name}{f' WITH ({RETAIN})' if name in RETAINED else ''} AS {query}"
+
+
+def new_view(number):
+    """A query that shares no result with an earlier one, so it has to be built while its tables change."""
+    return (
+        f"SELECT a.branch, count(*) AS n, max(e.amount) AS high FROM entries e JOIN accounts a"
+        f" ON e.account = a.account WHERE e.amount <> {number} GROUP BY a.branch"
+    )
+
+
+def transfer(random, receipt):
+    amount = random.randrange(-50, 50)
+    return [
+        f"UPDATE checking SET balance = balance - ({amount}) WHERE owner = {random.randrange(OWNERS)}",
+        f"UPDATE savings SET balance = balance + ({amount}) WHERE owner = {random.randrange(OWNERS)}",
+        f"INSERT INTO receipts VALUES ({receipt})",
+    ]
+
+
+def arrow(table, rows):
+    """Rows of integers, each ending in its signed count."""
+    names = [column.split()[0] for column in TABLES[table][0].split(",")]
+    types = [pa.int32()] * len(names) + [pa.int64()]
+    return pa.record_batch([pa.array(*column) for column in zip(zip(*rows), types)], [*names, "_diff"])
+
+
+# Each generator gives a producer's batches in order: what to record, and what to send.
+
+
+def entries(random, producer):
+    def account():
+        return 0 if random.random() < 0.3 else random.choice([None, *range(1, ACCOUNTS)])
+
+    live = []
+    for seq in itertools.count(1):
+        rows = [(producer, seq, COUNTER, 0, 1)] + [(producer, seq - 1, COUNTER, 0, -1)] * (seq > 1)
+        while len(live) > 40:
+            rows += [(*row, -1) for row in live.pop(random.randrange(len(live)))]
+        for amount in random.choices(range(20 if seq % 2 else 10_000), k=random.randrange(1, 12)):
+            live.append([(producer, seq, account(), amount), (producer, seq, account(), -amount)])
+            rows += [(*row, 1) for row in live[-1]]
+        random.shuffle(rows)
+        yield rows, arrow("entries", rows)
+
+
+def accounts(random, _producer):
+    branches = {}
+    for seq in itertools.count(1):
+        rows = [(COUNTER - 1, seq, 1)] + [(COUNTER - 1, seq - 1, -1)] * (seq > 1)
+        for account in {0, *random.sample(range(ACCOUNTS), 4)}:
+            if account in branches:
+                rows.append((account, branches.pop(account), -1))
+            if random.random() < 0.8:
+                branches[account] = random.choice([None, 1, 2, 3, 4])
+                rows.append((account, branches[account], 1))
+        yield rows, arrow("accounts", rows)
+
+
+def prices(random, _producer):
+    while True:
+        rows = [(random.randrange(12), random.randrange(10**6), random.choice([1, 1, 1, -1])) for _ in range(8)]
+        yield rows, arrow("prices", rows)
+
+
+def bulk(random, _producer, lot_rows=8_000, life=4):
+    """Lot n arrives in batch n and leaves `life` batches later, but one in eight stays, and so do the first few.
+
+    A lot is recorded as the row that it should have in `LOTS`.
+    """
+    seed = random.getrandbits(40)
+
+    def lot(number, diff):
+        draws = [pc.random(lot_rows, initializer=seed + 4 * number + index) for index in range(4)]
+        noise = [pc.multiply(draw, 2.0**53).cast(pa.int64(), safe=False) for draw in draws]
+        total = sum(pc.sum(pc.subtract(n, pc.multiply(pc.divide(n, 1000), 1000))).as_py() for n in noise)
+        columns = [pa.repeat(pa.scalar(number, pa.int32()), lot_rows), *noise, pa.repeat(diff, lot_rows)]
+        return (number, lot_rows, total, diff), pa.record_batch(columns, ["lot", *"abcd", "_diff"])
+
+    for seq in itertools.count(1):
+        old = seq - life
+        rows, batches = zip(lot(seq, 1), *([lot(old, -1)] if old > life and old % 8 else []))
+        yield list(rows), pa.concat_batches(batches)
+
+
+# Name: table, generator, seconds between batches.
+PRODUCERS = {
+    "entries-a": ("entries", entries, 0.08),
+    "entries-b": ("entries", entries, 0.08),
+    "entries-c": ("entries", entries, 0.08),
+    "accounts": ("accounts", accounts, 0.08),
+    "prices-a": ("prices", prices, 0.08),
+    "prices-b": ("prices", prices, 0.08),
+    "bulk": ("bulk", bulk, 0.2),
+}

@@ -1,0 +1,150 @@
+"""Clients that write. A producer sends each batch until it is acknowledged, so at the end none is in doubt."""
+
+import collections
+import contextlib
+import json
+import random
+
+import pyarrow.flight as flight
+
+from . import workload
+from .client import DISCONNECTED, FAILURES, Client, connect_flight, connect_postgres
+
+STREAM_S = 2
+WINDOW = 4
+
+
+class Producer(Client):
+    """Keeps a stream for a few seconds, then moves to another node, often with replies unread."""
+
+    pause_s = 0.05
+
+    def __init__(self, name, record, nodes, seed):
+        super().__init__(name, record, nodes, seed)
+        self.table, generate, self.gap_s = workload.PRODUCERS[name]
+        self.batches = generate(random.Random(f"{seed} {name} rows"), list(workload.PRODUCERS).index(name))
+        self.seq, self.unanswered, self.answered = 0, collections.deque(), collections.deque(maxlen=WINDOW)
+
+    def has_work(self):
+        return bool(self.unanswered)
+
+    def step(self):
+        if not self.unanswered:
+            self.draw()
+        if self.table == "entries" and self.random.random() < 0.15:
+            self.send_bad_batch()
+        with self.attempt("write"), self.stream(STREAM_S + self.patience_s()) as (writer, acks):
+            until = self.record.now() + STREAM_S
+            # Batches that were acknowledged are sent again too, as if the replies had been lost.
+            repeats = list(self.answered) if self.random.random() < 0.3 else []
+            self.exchange(writer, acks, repeats + list(self.unanswered))
+            while self.record.now() < until and not self.stopping.is_set():
+                count = self.random.choice([1, 1, WINDOW])
+                self.stopping.wait(count * self.gap_s * self.random.uniform(0.5, 1.5))
+                self.exchange(writer, acks, [self.draw() for _ in range(count)])
+            if not self.stopping.is_set() and self.random.random() < 0.5:
+                self.put(writer, *self.draw())
+
+    def draw(self):
+        rows, batch = next(self.batches)
+        self.seq += 1
+        self.record.add("sent", self.name, table=self.table, seq=self.seq, rows=rows, updates=len(batch))
+        self.unanswered.append((self.seq, batch))
+        return self.unanswered[-1]
+
+    @contextlib.contextmanager
+    def stream(self, seconds):
+        command = flight.FlightDescriptor.for_command(json.dumps({"table": self.table, "producer": self.name}))
+        with connect_flight(self.node) as client:
+            options = flight.FlightCallOptions(timeout=seconds)
+            writer, acks = client.do_put(command, self.unanswered[0][1].schema, options)
+            try:
+                yield writer, acks
+            finally:
+                with contextlib.suppress(*FAILURES):
+                    writer.close()
+
+    def put(self, writer, seq, batch):
+        writer.write_with_metadata(batch, json.dumps({"seq": seq}).encode())
+
+    def take_ack(self, writer, acks):
+        if (reply := acks.read()) is None:
+            writer.close()
+            raise EOFError("the stream ended with a batch unanswered, and no error")
+        return json.loads(reply.to_pybytes())
+
+    def exchange(self, writer, acks, batches):
+        self.begin()
+        sent_s = self.start_s
+        for seq, batch in batches:
+            self.put(writer, seq, batch)
+        for seq, _ in batches:
+            self.note("ack", expected=seq, sent=sent_s, **self.take_ack(writer, acks))
+            self.begin()
+            if self.unanswered and self.unanswered[0][0] == seq:
+                self.answered.append(self.unanswered.popleft())
+
+    def send_bad_batch(self):
+        """A good row that would show, in a batch that must be refused: for its other row, or for its number."""
+        good, bad = (99, 0, 1, 1, 1), (None, 0, 1, 1, 1)
+        cases = [("FAILED_PRECONDITION", self.seq + 2000, [good])]
+        if self.answered:
+            cases.append(("FAILED_PRECONDITION", self.answered[-1][0], [good]))
+        cases.append(("INVALID_ARGUMENT", self.unanswered[0][0], [good, bad]))
+        expected, seq, rows = self.random.choice(cases)
+        with self.attempt("bad write", expected=expected), self.stream(self.patience_s()) as (writer, acks):
+            self.put(writer, seq, workload.arrow(self.table, rows))
+            self.note("accepted", expected=expected, reply=self.take_ack(writer, acks))
+
+
+class Teller(Client):
+    """Runs transactions over three tables. One that is in doubt is never run again."""
+
+    pause_s = 0.4
+
+    def __init__(self, name, record, nodes, seed, receipts):
+        super().__init__(name, record, nodes, seed)
+        self.receipts = receipts
+
+    def step(self):
+        receipt, start = next(self.receipts), self.record.now()
+        statements, outcome = workload.transfer(self.random, receipt), "refused"
+        last = "ROLLBACK" if self.random.random() < 0.1 else "COMMIT"
+        with self.attempt("transaction"), contextlib.closing(connect_postgres(self.node)) as connection:
+            for statement in ["BEGIN", *statements]:
+                self.execute(connection, statement)
+            outcome = "in doubt" if last == "COMMIT" else "refused"
+            self.execute(connection, last)
+            outcome = "committed" if last == "COMMIT" else "refused"
+        if self.failure not in (None, DISCONNECTED, "40003"):
+            outcome = "refused"
+        self.record.add("transaction", self.name, start=start, receipt=receipt, statements=statements, outcome=outcome)
+
+
+class Builder(Client):
+    """Creates a view, reads it from several nodes, and drops it."""
+
+    pause_s = 1.0
+
+    def __init__(self, *arguments):
+        super().__init__(*arguments)
+        self.number, self.undropped = 0, []
+
+    def step(self):
+        for name in list(self.undropped):
+            if not self.alter(f"DROP MATERIALIZED VIEW IF EXISTS {name}"):
+                return
+            self.undropped.remove(name)
+        self.number += 1
+        name, query = f"new_{self.number}", workload.new_view(self.number)
+        self.undropped.append(name)
+        if self.alter(f"CREATE MATERIALIZED VIEW {name} AS {query}"):
+            for _ in range(4):
+                self.node = self.choose_node()
+                self.ask(f"SELECT * FROM {name}", query, self.patience_s())
+                self.stopping.wait(0.2)
+
+    def alter(self, sql):
+        with self.attempt("alter", sql=sql), contextlib.closing(connect_postgres(self.node)) as connection:
+            self.execute(connection, sql)
+        return not self.failure

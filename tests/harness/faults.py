@@ -1,0 +1,106 @@
+"""Breaks a local cluster while the audit's recorder keeps it busy, then checks the record against every promise."""
+
+import contextlib
+import os
+import random
+import shutil
+import time
+
+import audit
+
+from .cluster import eventually
+
+WARM_UP_S = 3
+
+
+class Audit(contextlib.ExitStack):
+    """Leaving the `with` block ends the load and checks the record, which stays beside the nodes' logs if it fails."""
+
+    def __init__(self, cluster, seed):
+        super().__init__()
+        self.cluster, self.random, self.path = cluster, random.Random(seed), cluster.dir / "record.jsonl"
+        self.recorder = audit.Recorder(self.path, [node.address for node in cluster.nodes], seed)
+        self.compaction = False
+
+    def __enter__(self):
+        self.enter_context(self.recorder)
+        self.serve(WARM_UP_S)
+        return self
+
+    def __exit__(self, failure, *_):
+        try:
+            if not failure:
+                self.recorder.finish(self.compaction)
+        finally:
+            self.close_clients()
+        events = audit.load(self.path)
+        print(self.path, audit.summarize(events))
+        violations = "\n".join(map(str, audit.check(events)))
+        assert not violations, violations
+
+    def close_clients(self):
+        super().__exit__(None, None, None)
+
+    def serve(self, seconds=1):
+        """Service is due now. Waits for it, then lets the load run."""
+        assert self.recorder.expect_service(), "service did not return"
+        self.cluster.check_alive()
+        time.sleep(seconds)
+
+    def repaired(self):
+        """Waits until every node that runs is a member, and all copies are whole."""
+        self.serve()
+        self.cluster.wait_ready().wait_whole()
+
+    def do(self, action, *nodes):
+        """`action` is the name of one of `Node`'s methods, or a function of a node."""
+        for node in nodes:
+            self.recorder.fault(f"{getattr(action, '__name__', action)} {node.address}")
+            getattr(node, action)() if isinstance(action, str) else action(node)
+
+    def leader(self):
+        address = eventually(lambda: self.cluster.running()[0].status()["coordinator"], what="a coordinator")
+        return next(node for node in self.cluster.nodes if node.address == address)
+
+    def follower(self):
+        return self.random.choice(self.others(self.leader()))
+
+    def others(self, *nodes):
+        return [node for node in self.cluster.running() if node not in nodes]
+
+    def until_snapshots(self, node):
+        """Lets the load run until some of the node's data is in snapshots, and its first log segment is gone."""
+        first = files(node, "tables/*.log")[0]
+        eventually(lambda: files(node, "tables/*.snapshot") and not first.exists(), 120, "a trimmed log")
+
+
+def files(node, pattern):
+    return sorted(path for path in node.dir.glob(pattern) if path.is_file())
+
+
+def saved(node, folder=""):
+    """Copies a folder of a stopped node, and returns a function that puts the copy back."""
+    copy = node.dir.with_suffix(f".saved-{folder}")
+    shutil.copytree(node.dir / folder, copy)
+
+    def roll_back(_node):
+        shutil.rmtree(node.dir / folder, ignore_errors=True)
+        copy.rename(node.dir / folder)
+
+    return roll_back
+
+
+def written_bytes(path):
+    """A file's length, less any space that it has only reserved."""
+    return len(path.read_bytes().rstrip(b"\0"))
+
+
+def damage(path, share=0.5):
+    """Inverts a few bytes, `share` of the way through the file."""
+    with contextlib.suppress(FileNotFoundError), open(path, "r+b") as file:
+        offset = int(written_bytes(path) * share)
+        os.pwrite(file.fileno(), bytes(byte ^ 0xFF for byte in os.pread(file.fileno(), 8, offset)), offset)
+
+
+def tear(path, lost_bytes):
+    os.truncate(path, max(0, written_bytes(path) - lost_bytes))

@@ -1,0 +1,200 @@
+"""The audit's checker is itself tested: a true record passes, and each way of doctoring it is caught."""
+
+import audit
+from audit import workload
+
+FORGERIES = {}
+
+
+def caught_by(check):
+    return lambda forge: FORGERIES.setdefault(forge, check)
+
+
+def pick(events, kind, where=lambda event: True, **fields):
+    """The middle one of the events that fit."""
+    fit = [event for event in events if event["kind"] == kind and fields.items() <= event.items() and where(event)]
+    return fit[len(fit) // 2]
+
+
+def last_answer(events, relation):
+    return [event for event in events if event["kind"] == "answer" and event["sql"] == f"SELECT * FROM {relation}"][-1]
+
+
+def some_changes(events):
+    return pick(events, "changes", lambda event: event["rows"], client="subscriber-balances", snapshot=False)
+
+
+def add_error(events, after, **fields):
+    error = {"kind": "error", "message": "", **{name: after[name] for name in ("client", "node", "start", "end")}}
+    events.insert(events.index(after) + 1, error | fields)
+
+
+@caught_by("answers_equal_recomputation")
+def a_batch_is_applied_twice(events):
+    sent = pick(events, "sent", client="entries-a")
+    last_answer(events, "entries")["rows"].append([0, sent["seq"], workload.COUNTER, 0])
+
+
+@caught_by("answers_equal_recomputation")
+def old_bulk_is_lost(events):
+    last_answer(events, "lots")["rows"][0][1] -= 1
+
+
+@caught_by("answers_equal_recomputation")
+def a_batch_is_acknowledged_with_a_later_time_than_its_own(events):
+    seq = pick(events, "ack", client="entries-b")["seq"]
+    for event in events:
+        if event["kind"] == "ack" and event["client"] == "entries-b" and event["seq"] >= seq:
+            event["time"] += 5_000
+
+
+@caught_by("answers_equal_recomputation")
+def a_subscriber_misses_a_time(events):
+    events.remove(some_changes(events))
+
+
+@caught_by("answers_equal_recomputation")
+def a_subscriber_gets_part_of_a_time_late(events):
+    early = some_changes(events)
+    late = next(
+        e for e in events if e["kind"] == "changes" and e["client"] == early["client"] and e["end"] > early["end"]
+    )
+    late["rows"].append(early["rows"].pop())
+
+
+@caught_by("answers_equal_recomputation")
+def half_a_transaction_is_seen(events):
+    next(row for row in last_answer(events, "bank")["rows"] if row[0] == 1)[2] += 1
+
+
+@caught_by("answers_equal_recomputation")
+def a_read_of_the_past_gets_the_present(events):
+    pick(events, "answer", lambda e: "as_of" in e, sql="SELECT * FROM entries")["rows"] = last_answer(
+        events, "entries"
+    )["rows"]
+
+
+@caught_by("batches_take_effect_once_in_order")
+def a_resend_is_taken_for_new(events):
+    again = pick(events, "ack")
+    events.append(again | {"duplicate": False, "end": events[-1]["end"]})
+
+
+@caught_by("complete_times_are_final")
+def a_batch_lands_in_the_past(events):
+    pick(events, "ack", duplicate=False)["time"] = min(event["time"] for event in events if "time" in event)
+
+
+@caught_by("transactions_end_as_told")
+def a_refused_transaction_takes_effect(events):
+    pick(events, "transaction", outcome="committed")["outcome"] = "refused"
+
+
+@caught_by("transactions_end_as_told")
+def a_committed_transaction_is_lost(events):
+    events.append(pick(events, "transaction", outcome="committed") | {"receipt": -1})
+
+
+@caught_by("bad_batches_are_refused")
+def a_bad_batch_is_acknowledged(events):
+    add_error(events, pick(events, "ack"), kind="accepted")
+
+
+@caught_by("changes_are_consolidated")
+def a_row_is_split_in_two(events):
+    rows = some_changes(events)["rows"]
+    *row, diff = rows.pop()
+    rows += [[*row, 2 * diff], [*row, -diff]]
+
+
+@caught_by("changes_are_consolidated")
+def a_row_has_a_zero_count(events):
+    some_changes(events)["rows"].append([77, 1, 1, 0])
+
+
+@caught_by("times_increase")
+def a_node_gives_an_old_answer(events):
+    old = pick(events, "answer", sql="SELECT * FROM priced")
+    last_answer(events, "priced").update(time=old["time"], rows=old["rows"])
+
+
+@caught_by("times_increase")
+def a_subscriber_sees_a_time_twice(events):
+    changes = some_changes(events)
+    events.insert(events.index(changes) + 1, changes | {"rows": []})
+
+
+@caught_by("storage_is_within_three_times_live")
+def one_worker_keeps_its_garbage(events):
+    status = [event for event in events if event["kind"] == "status"][-1]
+    status["stored_updates"][0] = sum(event["updates"] for event in events if event["kind"] == "sent") * 4
+    events[-1]["compacted"] = True
+
+
+@caught_by("errors_are_documented")
+def a_read_fails_inside(events):
+    add_error(events, pick(events, "answer"), action="read", status="XX000")
+
+
+@caught_by("errors_are_documented")
+def a_retained_time_is_refused(events):
+    answer = pick(events, "answer", lambda event: "as_of" not in event)
+    add_error(events, answer, action="read", status="OUT_OF_RANGE", as_of=answer["time"])
+
+
+@caught_by("no_request_hangs")
+def a_read_hangs(events):
+    answer = pick(events, "answer")
+    answer["start"] = answer["end"] - 18
+    for event in events:
+        if event["kind"] == "pulse":
+            event.update(alive=True, start=event["end"])
+
+
+@caught_by("refusals_need_a_failure")
+def load_is_shed(events):
+    add_error(events, pick(events, "ack"), action="write", status="UNAVAILABLE", start=-21, end=-20)
+
+
+@caught_by("subscribers_can_resume")
+def a_fresh_subscriber_can_not_resume(events):
+    answer = last_answer(events, "entries")
+    add_error(events, answer, action="subscribe", status="OUT_OF_RANGE", client="late")
+    events.insert(0, some_changes(events) | {"client": "late", "time": answer["time"], "end": answer["end"] - 1})
+
+
+@caught_by("subscribers_can_resume")
+def a_subscriber_can_not_resume_after_a_failure(events):
+    failure = pick(events, "fault")["end"]
+    ready = next(e for e in events if e["kind"] == "status" and e["end"] > failure and e["ready"] and len(e["up"]) < 3)
+    time = max(event["time"] for event in events if "time" in event and event["end"] < ready["end"])
+    add_error(events, ready, action="subscribe", status="OUT_OF_RANGE", client="late", end=ready["end"] + 10)
+    events.insert(0, some_changes(events) | {"client": "late", "time": time, "end": failure})
+
+
+@caught_by("service_returns")
+def a_batch_is_refused_for_ever(events):
+    events.append(pick(events, "sent") | {"seq": 10**6, "end": events[-1]["end"]})
+
+
+@caught_by("service_returns")
+def service_stays_away(events):
+    pick(events, "service")["returned"] = False
+
+
+@caught_by("every_client_was_served")
+def a_reader_is_always_refused(events):
+    add_error(events, pick(events, "answer"), action="read", status="UNAVAILABLE", client="unlucky")
+
+
+def test_the_checker_catches_every_forgery_of_a_true_record(audited, subtests):
+    with audited() as run:
+        run.serve(3)
+        run.do("kill", victim := run.follower())
+        run.serve(3)
+        run.do("start", victim)
+    assert set(FORGERIES.values()) == {check.__name__ for check in audit.checker.CHECKS}
+    for forge, check in FORGERIES.items():
+        with subtests.test(forge.__name__):
+            forge(events := audit.load(run.path))
+            assert check in {violation.check for violation in audit.check(events)}

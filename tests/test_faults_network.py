@@ -1,0 +1,71 @@
+"""Packets between nodes are dropped under the audit's load, while clients still reach every node."""
+
+import time
+
+import pytest
+
+from harness.network import Network, in_namespace
+
+# Longer than any request may wait, so that one which hangs on the side that is cut off is caught.
+CUT_S = 20
+
+
+def hold_and_heal(run, network, seconds):
+    """The majority must serve during the cut, and everyone after it."""
+    run.serve(seconds)
+    network.heal(run.cluster.nodes)
+    run.repaired()
+
+
+@pytest.mark.parametrize("nodes, copies", [(3, 2), (5, 3)])
+@in_namespace
+def test_the_side_that_is_cut_off_with_the_leader_refuses_and_the_other_goes_on(
+    audited, request, tmp_path, nodes, copies
+):
+    network = Network()
+    with audited(nodes=nodes, workers=1, network=network, flags=["--insecure", "--copies", copies]) as run:
+        minority = [run.leader(), run.follower()][: nodes // 2]
+        run.recorder.fault("partition")
+        network.cut(minority, run.others(*minority))
+        hold_and_heal(run, network, CUT_S)
+
+
+@pytest.mark.parametrize("who", ["leader", "follower"])
+@in_namespace
+def test_a_node_that_is_only_deaf_or_only_mute_is_left_behind(audited, request, tmp_path, who):
+    network = Network()
+    with audited(network=network, flags=["--insecure"]) as run:
+        for direction in (1, -1):
+            victim = getattr(run, who)()
+            run.recorder.fault("one-way partition")
+            network.drop(*([victim], run.others(victim))[::direction])
+            hold_and_heal(run, network, 5)
+
+
+@pytest.mark.parametrize("link", ["to_the_leader", "between_followers"])
+@in_namespace
+def test_one_broken_link_ends_in_service_and_not_in_an_eviction_loop(audited, request, tmp_path, link):
+    network = Network()
+    with audited(nodes=4, workers=1, network=network, flags=["--insecure"]) as run:
+        ends = [run.leader(), run.follower()] if link == "to_the_leader" else run.others(run.leader())[:2]
+        (bystander, _) = run.others(*ends)
+        run.recorder.fault("broken link")
+        network.cut(ends[:1], ends[1:])
+        run.serve()
+        first = bystander.status()["generation"]
+        time.sleep(CUT_S)
+        # A node that was evicted may be tried again now and then, which takes two generations.
+        assert bystander.status()["generation"] - first <= 4
+        hold_and_heal(run, network, 0)
+
+
+@in_namespace
+def test_no_node_reaching_any_other_costs_only_time(audited, request, tmp_path):
+    network = Network()
+    with audited(network=network, flags=["--insecure"]) as run:
+        run.recorder.fault("total partition")
+        for node in run.cluster.nodes:
+            network.drop(run.others(node), [node])
+        time.sleep(CUT_S)
+        network.heal(run.cluster.nodes)
+        run.repaired()

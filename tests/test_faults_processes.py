@@ -1,0 +1,113 @@
+"""Nodes are killed, paused and added under the audit's load. Each test ends by checking every promise in `audit`."""
+
+import time
+
+import pytest
+
+# Longer than any request may wait, so that one which hangs is caught.
+LONG_OUTAGE_S = 20
+
+
+@pytest.mark.parametrize("copies", [2, 3])
+def test_service_goes_on_without_a_killed_follower_or_leader(audited, copies):
+    with audited(flags=["--copies", copies]) as run:
+        for choose in (run.follower, run.leader):
+            run.do("kill", victim := choose())
+            run.serve(2)
+            run.do("start", victim)
+            run.repaired()
+
+
+def test_a_paused_follower_or_leader_is_left_behind_and_does_no_harm_when_it_wakes(audited):
+    with audited() as run:
+        for choose in (run.follower, run.leader):
+            run.do("pause", victim := choose())
+            run.serve(2)
+            run.do("resume", victim)
+            run.repaired()
+
+
+def test_nothing_is_lost_when_all_nodes_are_killed_at_once_and_storage_then_shrinks(audited):
+    with audited(nodes=4, flags=["--copies", 2]) as run:
+        for _ in range(3):
+            run.do("kill", *run.cluster.nodes)
+            run.do("start", *run.cluster.nodes)
+            run.serve(3)
+        run.compaction = True
+
+
+def test_a_node_without_a_majority_refuses_rather_than_hangs(audited):
+    with audited() as run:
+        victims = run.others(run.leader())
+        run.do("kill", victims[0])
+        run.do("pause", victims[1])
+        time.sleep(LONG_OUTAGE_S)
+        run.do("resume", victims[1])
+        run.serve()
+        run.do("start", victims[0])
+
+
+def test_a_second_failure_during_recovery_loses_nothing(audited):
+    with audited(nodes=5, workers=1) as run:
+        for gap_s in (0.05, 0.3, 2):
+            first, second = run.follower(), run.leader()
+            run.do("wipe", first)
+            time.sleep(gap_s)
+            run.do("kill", second)
+            time.sleep(gap_s)
+            run.do("start", first, second)
+            run.repaired()
+
+
+def test_a_node_that_flaps_does_not_stop_the_others(audited):
+    with audited(nodes=4, workers=1) as run:
+        victim = run.leader()
+        for _ in range(4):
+            for stop, go in (("kill", "start"), ("pause", "resume")):
+                run.do(stop, victim)
+                time.sleep(run.random.uniform(0, 2.5))
+                run.do(go, victim)
+                time.sleep(run.random.uniform(0, 1.5))
+            run.serve(0)
+
+
+def test_a_machine_with_several_nodes_can_be_destroyed(audited):
+    with audited(nodes=6, machines=3, workers=1, flags=["--copies", 2]) as run:
+        for machine in (run.cluster.nodes[0::3], run.cluster.nodes[1::3]):
+            run.do("kill", *machine)
+            run.do("wipe", *machine)
+            run.serve(2)
+            run.do("start", *machine)
+            run.repaired()
+
+
+def test_two_machines_stop_when_one_does_and_lose_nothing(audited):
+    with audited(nodes=2) as run:
+        for stop, victim in zip(("kill", "wipe"), run.cluster.nodes):
+            run.do(stop, victim)
+            time.sleep(2)
+            run.do("start", victim)
+            run.repaired()
+
+
+def test_added_nodes_can_replace_the_first_ones(audited):
+    with audited(workers=1, flags=["--copies", 2]) as run:
+        for old in run.cluster.nodes[:2]:
+            run.recorder.fault("add a node")
+            run.recorder.add_node(run.cluster.add_node().address)
+            run.repaired()
+            run.do("wipe", old)
+            run.recorder.remove_node(old.address)
+            run.repaired()
+
+
+@pytest.mark.parametrize("nodes, copies", [(3, 3), (5, 2)])
+def test_kills_and_pauses_at_random_cost_only_time(audited, nodes, copies):
+    with audited(nodes=nodes, workers=1, flags=["--copies", copies]) as run:
+        for _ in range(10):
+            victims = run.random.sample(run.cluster.nodes, run.random.choice([1, 1, 2, nodes]))
+            stop, go = run.random.choice([("kill", "start"), ("pause", "resume")])
+            run.do(stop, *victims)
+            time.sleep(run.random.uniform(0, 3))
+            run.do(go, *victims)
+            time.sleep(run.random.uniform(0, 3))
