@@ -46,6 +46,8 @@ has a test of its own.
 - A node that died just after its last shard had moved away stalled the cluster for two minutes (seed 6,746 at the time).
 - A drained node that had been called back in an emergency was afterwards listed as absent for ever.
 - Reports of a killed process could be weighed against a probe answered just before the kill, which wasted a generation.
+- A node that missed a commit for three seconds was given the next one's `since` with it. This took seed 101,823, so the
+  first 100,000 had not found everything.
 
 ## What it does not cover
 

@@ -165,7 +165,10 @@ impl Part {
 
     fn commit(&mut self, commit: Commit, calls: &mut Calls, out: &mut Vec<Action>) {
         while let Some(tick) = self.feed.ticks.pop_front_if(|tick| tick.open.time <= commit.time) {
-            let commit = Commit { time: tick.open.time, catalog: None, ..commit.clone() };
+            // A commit that is only implied by a later one must not run ahead to that one's `since`.
+            let last_since = self.feed.commit.as_ref().map_or(self.era().since, |last| last.since);
+            let since = if tick.open.time == commit.time { commit.since } else { last_since };
+            let commit = Commit { time: tick.open.time, since, catalog: None, ..commit.clone() };
             let catalog = tick.change.map(|change| change.catalog);
             let version = catalog.as_ref().map(|catalog| catalog.version);
             out.push(Action::Direct(Directive::Commit(Commit { catalog, ..commit.clone() })));
