@@ -14,7 +14,7 @@ use trace::Time;
 
 use crate::Config;
 use crate::errors::{PATIENCE, from_control, unavailable};
-use crate::read::{Feeds, Holds, Scans};
+use crate::read::{Feeds, Holds, Relay, Scans};
 use crate::status::Meters;
 use crate::workers::Workers;
 use crate::write::Admission;
@@ -37,6 +37,7 @@ pub struct Core {
     pub room_bytes: u32,
     pub holds: Holds,
     pub feeds: Feeds,
+    pub relay: Relay,
     pub scans: Scans,
     pub meters: Meters,
 }
@@ -50,6 +51,8 @@ pub struct Progress {
     pub ticking: bool,
     pub committed: Time,
     pub committed_at: Instant,
+    /// The last committed time that subscribers are to be shown.
+    pub shown: Time,
     pub catalog: Arc<Catalog>,
     pub catalog_version: u64,
     pub pressure: Pressure,
@@ -71,6 +74,7 @@ impl Default for Progress {
             ticking: false,
             committed: Time::MIN,
             committed_at: Instant::now(),
+            shown: Time::MIN,
             catalog: Arc::default(),
             catalog_version: 0,
             pressure: Pressure::default(),

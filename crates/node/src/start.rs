@@ -46,6 +46,7 @@ pub async fn start(config: Config) -> Result<Arc<Core>> {
         room_bytes,
         holds: Default::default(),
         feeds: Default::default(),
+        relay: Default::default(),
         scans: Default::default(),
         meters: Default::default(),
         config,

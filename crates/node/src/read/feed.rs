@@ -11,21 +11,20 @@ use std::time::{Duration, Instant};
 use arrow::array::RecordBatch;
 use bytes::Bytes;
 use dataflow::ArrangementId;
-use exchange::Address;
-use futures::future::try_join_all;
 use parking_lot::Mutex;
-use sql::{Error, Result};
+use sql::Result;
 use tokio::sync::oneshot;
-use trace::{Generation, PlaceSet, Time};
+use trace::{PlaceSet, Time};
 
-use super::gather::{OWNER_TIMEOUT, by_owner, only};
-use super::protocol::{POLL, Poll, Polled, Target};
+use super::protocol::{Ask, Packed, Poll, Polled, Subject};
+use super::relay::FAN_OUT;
 use crate::core::Core;
 use crate::errors::{UNAVAILABLE, unavailable};
 
-/// Polls are spaced by this much for each member, which bounds the rate of requests that a node sends and answers.
-const SPACING_PER_MEMBER: Duration = Duration::from_micros(2500);
-const LONGEST_SPACING: Duration = Duration::from_millis(600);
+/// Ticks that follow each other faster than this are shown as one.
+const LEAST_SPACING: Duration = Duration::from_millis(20);
+const PERIOD_MS_A_MEMBER: u64 = 2;
+const LONGEST_PERIOD_MS: u64 = 400;
 
 /// The waiting tickets of each arrangement that is being polled. A subscriber has at most one.
 #[derive(Default)]
@@ -42,7 +41,7 @@ pub struct Interest {
 struct Ticket {
     interest: Arc<Interest>,
     after: Time,
-    reply: oneshot::Sender<Result<News>>,
+    reply: oneshot::Sender<(Time, Polled)>,
 }
 
 /// The net changes up to `through`, unless they are too many to be had at once.
@@ -50,8 +49,6 @@ pub struct News {
     pub through: Time,
     pub rows: Option<Vec<RecordBatch>>,
 }
-
-type Selected = Result<Option<Vec<RecordBatch>>>;
 
 impl Core {
     /// Waits for a committed time later than `after`, and returns what has changed by then.
@@ -63,15 +60,20 @@ impl Core {
         };
         let ticket = Ticket { interest: interest.clone(), after, reply };
         self.feeds.0.lock().entry(interest.arrangement).or_insert_with(feed).push(ticket);
-        self.patiently(news).await?.map_err(unavailable)?
+        match self.patiently(news).await?.map_err(unavailable)? {
+            (through, Polled::Changed(rows)) => {
+                Ok(News { through, rows: Some(rows.into_iter().map(Packed::unpack).collect::<Result<_>>()?) })
+            }
+            (through, Polled::Many) => Ok(News { through, rows: None }),
+            (_, Polled::Failed(error)) => Err(error),
+        }
     }
 
     /// Serves tickets until there are none.
     async fn feed(self: Arc<Self>, arrangement: ArrangementId) {
         let mut polled = Time::MIN;
         loop {
-            let progress = self.until(|progress| progress.ticking && progress.committed > polled).await;
-            polled = progress.committed;
+            polled = self.until(|progress| progress.ticking && progress.shown > polled).await.shown;
             let tickets = {
                 let mut feeds = self.feeds.0.lock();
                 let waiting = feeds.get_mut(&arrangement).expect("only this task removes its entry");
@@ -82,91 +84,49 @@ impl Core {
                 }
                 Vec::from_iter(waiting.extract_if(.., |ticket| ticket.after < polled))
             };
-            let members = progress.seat.map_or(1, |seat| seat.era.members.len()) as u32;
-            let spacing = tokio::time::sleep((SPACING_PER_MEMBER * members).min(LONGEST_SPACING));
+            let spacing = tokio::time::sleep(LEAST_SPACING);
             if !tickets.is_empty() {
-                let selected = self.poll_until_answered(&tickets, polled).await;
-                let selected = selected.unwrap_or_else(|error| vec![Err(error); tickets.len()]);
-                for (ticket, rows) in tickets.into_iter().zip(selected) {
-                    _ = ticket.reply.send(rows.map(|rows| News { through: polled, rows }));
+                let answers = self.poll_until_answered(&tickets, polled).await;
+                let answers = answers.unwrap_or_else(|error| vec![Polled::Failed(error); tickets.len()]);
+                for (ticket, answer) in tickets.into_iter().zip(answers) {
+                    _ = ticket.reply.send((polled, answer));
                 }
             }
             spacing.await;
         }
     }
 
-    async fn poll_until_answered(&self, tickets: &[Ticket], through: Time) -> Result<Vec<Selected>> {
-        let mut era = self.serving().await?.era;
-        let mut failing_since = None;
-        loop {
-            let errors = only(dataflow::error_place());
-            let places = tickets.iter().fold(errors, |places, ticket| places.union(&ticket.interest.places));
-            let poll = |(owner, places)| self.poll_owner(era.generation, owner, places, tickets, through);
+    async fn poll_until_answered(&self, tickets: &[Ticket], through: Time) -> Result<Vec<Polled>> {
+        let Interest { arrangement, name, .. } = &*tickets[0].interest;
+        let ask = |Ticket { interest, after, .. }: &Ticket| Ask {
+            scan: interest.scan.clone(),
+            places: interest.places.clone(),
+            after: *after,
+        };
+        let (mut seat, mut failing_since) = (self.serving().await?, None);
+        while !tickets.iter().all(|ticket| ticket.reply.is_closed()) {
+            let (generation, catalog_version) = (seat.era.generation, self.progress.borrow().catalog_version);
+            let subject = Subject { generation, catalog_version, arrangement: *arrangement, name: name.clone() };
+            let (members, asks) = (0..seat.era.members.len(), tickets.iter().map(ask).collect());
+            let poll = Poll { subject, members, through, asks };
             let answers = tokio::select! {
-                answers = try_join_all(by_owner(&era, &places).into_iter().map(poll)) => answers,
-                () = self.left(era.generation) => Err(unavailable("nodes have joined or left")),
+                answers = self.poll(&seat, &poll) => answers,
+                () = self.left(generation) => Err(unavailable("nodes have joined or left")),
             };
             match answers {
-                Ok(answers) => return Ok(combine(tickets.len(), answers.into_iter().flatten())),
+                Ok(Some(answers)) => return Ok(answers),
+                Ok(None) => failing_since = None,
                 Err(error) if error.sqlstate != UNAVAILABLE => return Err(error),
-                Err(_) => era = self.serving_again(*failing_since.get_or_insert_with(Instant::now)).await?.era,
+                Err(_) => seat = self.serving_again(*failing_since.get_or_insert_with(Instant::now)).await?,
             }
         }
-    }
-
-    /// One owner's answers, each with its ticket's position.
-    async fn poll_owner(
-        &self,
-        generation: Generation,
-        owner: Address,
-        places: PlaceSet,
-        tickets: &[Ticket],
-        through: Time,
-    ) -> Result<Vec<(Vec<usize>, Polled)>> {
-        let mut alike = HashMap::<(Bytes, Time), Vec<usize>>::new();
-        for (position, Ticket { interest, after, .. }) in tickets.iter().enumerate() {
-            if !interest.places.intersection(&places).is_empty() {
-                alike.entry((interest.scan.clone(), *after)).or_default().push(position);
-            }
-        }
-        let (scans, positions): (Vec<_>, Vec<_>) = alike.into_iter().unzip();
-        let Interest { arrangement, name, .. } = &*tickets[0].interest;
-        let catalog_version = self.progress.borrow().catalog_version;
-        let target = Target { generation, catalog_version, arrangement: *arrangement, name: name.clone(), places };
-        let poll = Poll { target, through, scans };
-        loop {
-            match self.network.call(&owner, POLL, &poll, OWNER_TIMEOUT).await.map_err(unavailable)?? {
-                Some(answers) if answers.len() == positions.len() => {
-                    return Ok(positions.into_iter().zip(answers).collect());
-                }
-                Some(_) => return Err(Error::internal(format!("{owner} answered a poll only in part"))),
-                None if tickets.iter().all(|ticket| ticket.reply.is_closed()) => {
-                    return Err(Error::internal("nobody waits"));
-                }
-                None => {}
-            }
-        }
+        Ok(Vec::new())
     }
 }
 
-/// Each ticket's rows from all owners.
-fn combine(tickets: usize, answers: impl Iterator<Item = (Vec<usize>, Polled)>) -> Vec<Selected> {
-    let mut selected = vec![Ok(Some(Vec::new())); tickets];
-    for (positions, answer) in answers {
-        let answer = match answer {
-            Polled::Unchanged => continue,
-            Polled::Changed(rows) => rows.unpack().map(Some),
-            Polled::Many => Ok(None),
-            Polled::Failed(error) => Err(error),
-        };
-        for position in positions {
-            match (&mut selected[position], &answer) {
-                (Ok(Some(so_far)), Ok(Some(rows))) => so_far.push(rows.clone()),
-                (Err(_), _) | (Ok(None), Ok(_)) => {}
-                (other, Ok(None)) => *other = Ok(None),
-                (other, Err(error)) => *other = Err(error.clone()),
-            }
-        }
-    }
-    selected
+/// Whether subscribers are shown the tick at `time`. In a large cluster a poll costs much, so they are shown only the
+/// first tick in each period. Every node picks the same ones, which lets relays pass their polls on together.
+pub fn is_shown(previous: Time, time: Time, members: usize) -> bool {
+    let period_ms = (PERIOD_MS_A_MEMBER * members as u64).min(LONGEST_PERIOD_MS);
+    members <= FAN_OUT || previous.0 / period_ms != time.0 / period_ms
 }

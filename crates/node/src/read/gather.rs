@@ -16,7 +16,7 @@ use sql::{Relation, Result, Scan, SignedStream};
 use trace::{Generation, PlaceRange, PlaceSet};
 
 use super::consolidate::consolidate;
-use super::protocol::{FETCH, Fetch, Rows, Span, Target, Want};
+use super::protocol::{FETCH, Fetch, Rows, Span, Subject, Want};
 use crate::core::Core;
 use crate::errors::{PATIENCE, UNAVAILABLE, dropped, from_trace, unavailable};
 use crate::write::saved::{self, Saved};
@@ -36,7 +36,7 @@ struct Question {
 }
 
 /// `places`, by the node that owns them.
-pub fn by_owner(era: &Era, places: &PlaceSet) -> Vec<(Address, PlaceSet)> {
+fn by_owner(era: &Era, places: &PlaceSet) -> Vec<(Address, PlaceSet)> {
     let mut owned = BTreeMap::<_, PlaceSet>::new();
     for shard in era.shards.iter().filter(|shard| places.overlaps(shard.range)) {
         owned.entry(shard.owner.node).or_default().insert(shard.range);
@@ -44,7 +44,7 @@ pub fn by_owner(era: &Era, places: &PlaceSet) -> Vec<(Address, PlaceSet)> {
     owned.into_iter().map(|(node, owned)| (era.member(node).address.clone(), owned.intersection(places))).collect()
 }
 
-pub fn only(place: u64) -> PlaceSet {
+fn only(place: u64) -> PlaceSet {
     PlaceRange::new(place, place).into()
 }
 
@@ -173,9 +173,10 @@ impl Core {
     ) -> BoxStream<'static, Result<Answer>> {
         let answers = async_stream::stream! {
             let catalog_version = self.progress.borrow().catalog_version;
-            let target = Target { generation, catalog_version, arrangement, name, places: places.clone() };
+            let subject = Subject { generation, catalog_version, arrangement, name };
+            let fetch = Fetch { subject, places: places.clone(), span, want };
             let (mut delivered, mut heard, mut last_heard) = (false, false, Instant::now());
-            let mut items = self.network.stream(&owner, FETCH, &Fetch { target, span, want }, OWNER_TIMEOUT);
+            let mut items = self.network.stream(&owner, FETCH, &fetch, OWNER_TIMEOUT);
             let failure = loop {
                 let items = match &mut items {
                     Ok(items) => items,

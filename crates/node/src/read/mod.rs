@@ -10,6 +10,7 @@ mod gather;
 mod holds;
 mod owner;
 mod protocol;
+mod relay;
 mod subscribe;
 
 use std::sync::Arc;
@@ -18,9 +19,10 @@ use futures::StreamExt;
 use sql::{Catalog, Error, Result, Scan, SignedStream, Source};
 use trace::Time;
 
-pub(crate) use feed::Feeds;
+pub(crate) use feed::{Feeds, is_shown};
 pub(crate) use holds::{EVERYTHING, Holds};
 pub(crate) use owner::{Scans, serve};
+pub(crate) use relay::Relay;
 pub use subscribe::{Change, Start};
 
 use crate::core::Core;

@@ -3,6 +3,7 @@
 //! A worker only hands over an immutable picture of its spine. Rows are read and filtered on other threads, a few
 //! milliseconds at a time and only as fast as the asker takes them.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::pin::pin;
 use std::sync::Arc;
@@ -15,11 +16,12 @@ use futures::{Stream, StreamExt};
 use parking_lot::Mutex;
 use sql::{Error, Result, Scan};
 use tokio::time::timeout;
-use trace::{PlaceSet, Read, Time, Updates};
+use trace::{PlaceRange, PlaceSet, Read, Time, Updates};
 
 use super::holds::LEASE;
-use super::protocol::{FETCH, Fetch, POLL, Packed, Poll, Polled, Rows, Span, Target, Want};
-use crate::core::{Core, blocking};
+use super::protocol::{Ask, FETCH, Fetch, POLL, POLL_BYTES, Packed, Polled, Rows, Span, Subject, Want};
+use super::relay::Answers;
+use crate::core::{Core, Seat, blocking};
 use crate::errors::{OUT_OF_RANGE, dropped, from_trace, too_old, unavailable};
 use crate::write::saved;
 
@@ -27,8 +29,6 @@ use crate::write::saved;
 const SILENCE: Duration = Duration::from_secs(1);
 const STEP_TIME: Duration = Duration::from_millis(5);
 const STEP_BYTES: usize = 1 << 20;
-/// The most that one answer to a poll carries, for all its scans together.
-const POLL_BYTES: usize = 16 << 20;
 const REMEMBERED_SCANS: usize = 4096;
 
 pub fn serve(core: &Arc<Core>) {
@@ -59,42 +59,43 @@ impl Core {
         Ok(scan)
     }
 
-    /// Each worker's part of the target, once it is complete through `through`.
-    async fn readers(&self, target: &Target, through: Time) -> Result<Vec<(Reader, PlaceSet)>> {
-        let moved = || unavailable("the shard has moved");
+    /// This node's seat, once it has come as far as the asker.
+    pub(super) async fn caught_up_with(&self, subject: &Subject) -> Result<Seat> {
         let caught_up = self.until(|progress| {
-            let behind = |seat: &crate::core::Seat| seat.era.generation < target.generation;
-            progress
-                .seat
-                .as_ref()
-                .is_none_or(|seat| !behind(seat) && progress.catalog_version >= target.catalog_version)
+            let knows_catalog = progress.catalog_version >= subject.catalog_version;
+            progress.seat.as_ref().is_none_or(|seat| seat.era.generation >= subject.generation && knows_catalog)
         });
-        let seat = caught_up.await.seat.ok_or_else(moved)?;
+        caught_up.await.seat.ok_or_else(|| unavailable("the node that was asked is not a member"))
+    }
 
+    /// Each worker's part of `wanted`, once it is complete through `through`.
+    async fn readers(&self, subject: &Subject, wanted: &PlaceSet, through: Time) -> Result<Vec<(Reader, PlaceSet)>> {
+        let moved = || unavailable("the shard has moved");
+        let seat = self.caught_up_with(subject).await?;
         let mut places = BTreeMap::<usize, PlaceSet>::new();
-        for shard in seat.era.shards.iter().filter(|shard| target.places.overlaps(shard.range)) {
+        for shard in seat.era.shards.iter().filter(|shard| wanted.overlaps(shard.range)) {
             if shard.owner.node != seat.me {
                 return Err(moved());
             }
             places.entry(shard.owner.worker as usize).or_default().insert(shard.range);
         }
         let reader = |(worker, owned): (usize, PlaceSet)| {
-            let reader = self.workers.reader(worker, seat.era.generation, target.arrangement, through);
-            async move { Ok((reader.await.ok_or_else(moved)?, owned.intersection(&target.places))) }
+            let reader = self.workers.reader(worker, seat.era.generation, subject.arrangement, through);
+            async move { Ok((reader.await.ok_or_else(moved)?, owned.intersection(wanted))) }
         };
         let gone = self.until(|progress| {
-            target.arrangement != saved::TABLE && progress.catalog.plan().arrangement(target.arrangement).is_none()
+            subject.arrangement != saved::TABLE && progress.catalog.plan().arrangement(subject.arrangement).is_none()
         });
         tokio::select! {
             readers = futures::future::try_join_all(places.into_iter().map(reader)) => readers,
-            _ = gone => Err(dropped(&target.name)),
+            _ = gone => Err(dropped(&subject.name)),
         }
     }
 
     fn answer_fetch(self: Arc<Self>, fetch: Fetch) -> impl Stream<Item = Result<Option<Rows>>> {
-        let Fetch { target, span, want } = fetch;
+        let Fetch { subject, places, span, want } = fetch;
         let answer = async_stream::try_stream! {
-            let mut readers = pin!(self.readers(&target, span.through));
+            let mut readers = pin!(self.readers(&subject, &places, span.through));
             let readers = loop {
                 match timeout(SILENCE, &mut readers).await {
                     Ok(readers) => break readers?,
@@ -106,7 +107,7 @@ impl Core {
             }
             match want {
                 Want::Complete => {}
-                Want::NoErrors => check_errors(&readers, &target.name, span.through)?,
+                Want::NoErrors => check_errors(&readers, &subject.name, span.through)?,
                 Want::Saved(producer) => {
                     for (reader, _) in &readers {
                         yield Some(Rows::Saved(saved::read(reader, &producer, span.through).map_err(from_trace)?));
@@ -114,11 +115,11 @@ impl Core {
                 }
                 Want::HotKeys => yield readers.first().map(|(reader, _)| Rows::HotKeys(span.hot_keys(reader))),
                 Want::Scan(_, hot) if readers.iter().any(|(reader, _)| span.hot_keys(reader) != hot) => {
-                    Err(unavailable(format!("{} was built again while it was being read", target.name)))?;
+                    Err(unavailable(format!("{} was built again while it was being read", subject.name)))?;
                 }
                 Want::Scan(scan, _) => {
                     // A view with no fallible expression can still fail as a whole, and then has no rows.
-                    check_errors(&readers, &target.name, span.through)?;
+                    check_errors(&readers, &subject.name, span.through)?;
                     for await rows in stream_scan(self.decode_scan(&scan)?, span, readers) {
                         yield rows?.map(Rows::Scanned);
                     }
@@ -128,15 +129,24 @@ impl Core {
         answer.boxed()
     }
 
-    async fn answer_poll(self: Arc<Self>, poll: Poll) -> Result<Option<Vec<Polled>>> {
-        let Ok(readers) = timeout(SILENCE, self.readers(&poll.target, poll.through)).await else { return Ok(None) };
+    /// Answers a poll from `owned`, which are all of this node's places.
+    pub(super) async fn changes_here(
+        &self,
+        subject: Subject,
+        owned: PlaceSet,
+        through: Time,
+        asks: Vec<Ask>,
+    ) -> Answers {
+        let errors = PlaceRange::new(dataflow::error_place(), dataflow::error_place());
+        let wanted = PlaceSet::from_iter(asks.iter().flat_map(|ask| ask.places.ranges()).copied().chain([errors]));
+        let wanted = wanted.intersection(&owned);
+        let Ok(readers) = timeout(SILENCE, self.readers(&subject, &wanted, through)).await else { return Ok(None) };
         let readers = readers?;
-        let scans = poll.scans.iter().map(|(scan, after)| Ok((self.decode_scan(scan)?, *after)));
-        let scans = scans.collect::<Result<Vec<_>>>()?;
+        let scans = asks.iter().map(|ask| Ok((self.decode_scan(&ask.scan)?, ask.after))).collect::<Result<Vec<_>>>()?;
         blocking(move || {
-            check_history(&readers, poll.through)?;
-            check_errors(&readers, &poll.target.name, poll.through)?;
-            changes_for_all(&readers, &scans, poll.through).map(Some)
+            check_history(&readers, through)?;
+            check_errors(&readers, &subject.name, through)?;
+            changes_for_all(&readers, &scans, through).map(Some)
         })
         .await
     }
@@ -222,7 +232,8 @@ struct Selection<'a> {
     after: Time,
     /// Its rows, until it fails or has too many.
     rows: Result<Vec<RecordBatch>, Polled>,
-    room_bytes: usize,
+    /// What is left for all the poll's scans.
+    room_bytes: &'a Cell<usize>,
 }
 
 impl Selection<'_> {
@@ -232,9 +243,9 @@ impl Selection<'_> {
         let column = |wanted: &usize| updates.columns[columns.partition_point(|column| column < wanted)].clone();
         match self.scan.apply(&Vec::from_iter(self.scan.columns().iter().map(column)), &updates.diffs) {
             Ok(rows) if rows.num_rows() == 0 => {}
-            Ok(rows) if rows.get_array_memory_size() > self.room_bytes => self.rows = Err(Polled::Many),
+            Ok(rows) if rows.get_array_memory_size() > self.room_bytes.get() => self.rows = Err(Polled::Many),
             Ok(rows) => {
-                self.room_bytes -= rows.get_array_memory_size();
+                self.room_bytes.update(|room| room - rows.get_array_memory_size());
                 selected.push(rows);
             }
             Err(error) => self.rows = Err(Polled::Failed(error)),
@@ -243,8 +254,8 @@ impl Selection<'_> {
 
     fn finish(self) -> Polled {
         match self.rows {
-            Ok(rows) if rows.is_empty() => Polled::Unchanged,
-            Ok(rows) => Packed::of(&rows).map_or_else(Polled::Failed, Polled::Changed),
+            Ok(rows) if rows.is_empty() => Polled::Changed(Vec::new()),
+            Ok(rows) => Packed::of(&rows).map_or_else(Polled::Failed, |rows| Polled::Changed(vec![rows])),
             Err(ended) => ended,
         }
     }
@@ -263,11 +274,12 @@ fn can_poll(readers: &[(Reader, PlaceSet)], scan: &Scan, span: Span) -> Result<(
 
 /// Answers each scan, decoding the changes once for all that stand at the same time.
 fn changes_for_all(readers: &[(Reader, PlaceSet)], scans: &[(Arc<Scan>, Time)], through: Time) -> Result<Vec<Polled>> {
+    let room_bytes = Cell::new(POLL_BYTES);
     let mut selections = Vec::from_iter(scans.iter().map(|(scan, after)| Selection {
         scan,
         after: *after,
         rows: can_poll(readers, scan, Span::changes(*after, through)).map(|()| Vec::new()),
-        room_bytes: POLL_BYTES / scans.len(),
+        room_bytes: &room_bytes,
     }));
     let mut sharing = BTreeMap::<Time, Vec<&mut Selection>>::new();
     for selection in selections.iter_mut().filter(|selection| selection.rows.is_ok()) {

@@ -1,5 +1,7 @@
 //! What a reader's node asks of the owners, and what they answer.
 
+use std::ops::Range;
+
 use arrow::array::RecordBatch;
 use arrow::buffer::Buffer;
 use arrow::ipc::reader::StreamDecoder;
@@ -14,7 +16,10 @@ use trace::{Generation, PlaceSet, Read, Time};
 use crate::write::saved::Saved;
 
 pub const FETCH: Streaming<Fetch, Result<Option<Rows>>> = Streaming::new("node.fetch");
-pub const POLL: Call<Poll, Result<Option<Vec<Polled>>>> = Call::new("node.poll");
+pub const POLL: Call<Poll, Result<Option<Vec<Polled>>>> = Call::bulk("node.poll");
+
+/// The most that one answer to a poll carries, for all its scans together.
+pub const POLL_BYTES: usize = 16 << 20;
 
 /// An arrangement's contents at `through`, or its net changes since `after`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,22 +51,23 @@ impl Span {
     }
 }
 
-/// Some places of one arrangement, which the asker believes the other node to own.
+/// An arrangement, as the asker knows it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Target {
-    /// The owner must have come at least this far.
+pub struct Subject {
+    /// Whoever answers must have come at least this far.
     pub generation: Generation,
     pub catalog_version: u64,
     pub arrangement: ArrangementId,
     /// The relation's name, for errors.
     pub name: String,
-    pub places: PlaceSet,
 }
 
 /// Answered by a stream. An item without rows only says that the owner is alive.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Fetch {
-    pub target: Target,
+    pub subject: Subject,
+    /// What the asker believes the other node to own.
+    pub places: PlaceSet,
     pub span: Span,
     pub want: Want,
 }
@@ -91,23 +97,32 @@ pub enum Rows {
 /// arrangement is not yet complete through `through`.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Poll {
-    pub target: Target,
+    pub subject: Subject,
+    /// The positions of the members whose changes are wanted, in the subject's generation.
+    pub members: Range<usize>,
     pub through: Time,
-    /// Encoded scans, each with the time after which it wants changes.
-    pub scans: Vec<(Bytes, Time)>,
+    pub asks: Vec<Ask>,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+/// The changes to an encoded scan after a time.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Ask {
+    pub scan: Bytes,
+    /// Where the scan can find rows.
+    pub places: PlaceSet,
+    pub after: Time,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Polled {
-    Unchanged,
-    Changed(Packed),
+    Changed(Vec<Packed>),
     /// Too much for one answer, or bound up with a hot key: fetch it as a stream.
     Many,
     Failed(Error),
 }
 
 /// A record batch as bytes.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Packed(Bytes);
 
 impl Packed {
@@ -117,6 +132,10 @@ impl Packed {
         let mut writer = StreamWriter::try_new(Vec::new(), rows.schema_ref())?;
         writer.write(&rows)?;
         Ok(Self(writer.into_inner()?.into()))
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        self.0.len()
     }
 
     pub fn unpack(self) -> Result<RecordBatch> {

@@ -22,7 +22,7 @@ use tokio::task::JoinSet;
 use trace::{Batch, Generation, Time};
 
 use crate::core::{Core, Seat, blocking};
-use crate::read::EVERYTHING;
+use crate::read::{self, EVERYTHING};
 use crate::write::{self, Sealed, saved};
 use intake::Intake;
 use pressure::Gauge;
@@ -221,6 +221,10 @@ impl Driver {
         }
         self.core.progress.send_modify(|progress| {
             (progress.committed, progress.committed_at, progress.pressure) = (time, Instant::now(), pressure);
+            let members = progress.seat.as_ref().map_or(1, |seat| seat.era.members.len());
+            if read::is_shown(tick.previous, time, members) {
+                progress.shown = time;
+            }
             (progress.catalog, progress.catalog_version) = (self.catalog.clone(), self.catalog_version);
         });
         self.core.admission.lock().commit(time);

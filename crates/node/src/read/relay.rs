@@ -1,0 +1,161 @@
+//! Carries polls to the owners, so that no node sends or answers more than a few dozen, however large the cluster.
+//!
+//! A poll is for a range of members. A small range is polled directly. A larger one is cut into groups, and one
+//! member of each group passes the poll on. A large cluster's nodes all poll for the same times, so a relay gets
+//! several polls that differ only in their scans, and passes them on as one.
+
+use std::collections::HashMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use control::Era;
+use dataflow::ArrangementId;
+use futures::future::{BoxFuture, try_join_all};
+use parking_lot::Mutex;
+use sql::{Error, Result};
+use tokio::sync::oneshot;
+use trace::{Generation, PlaceSet, Time};
+
+use super::gather::OWNER_TIMEOUT;
+use super::protocol::{Ask, POLL, POLL_BYTES, Poll, Polled};
+use crate::core::{Core, Seat};
+use crate::errors::unavailable;
+
+/// The most nodes that one node polls at one level.
+pub const FAN_OUT: usize = 16;
+/// How long a relay waits for more polls like the first. Nodes hear of a commit at slightly different moments.
+const COMPANY: Duration = Duration::from_millis(25);
+
+/// An answer for each ask, or `None` if some owner is not yet complete through the time.
+pub type Answers = Result<Option<Vec<Polled>>>;
+
+type Alike = (Generation, ArrangementId, Time, Range<usize>);
+type Waiting = (Vec<Ask>, oneshot::Sender<Answers>);
+
+/// The polls that wait for company. Each asker has at most one for an arrangement.
+#[derive(Default)]
+pub struct Relay(Mutex<HashMap<Alike, Vec<Waiting>>>);
+
+/// Cuts `members` into as few groups as leave every level about equally wide.
+fn groups(members: Range<usize>) -> impl Iterator<Item = Range<usize>> {
+    let (start, len) = (members.start, members.len());
+    let levels = (1..).find(|levels| FAN_OUT.pow(*levels) >= len).expect("some power is large enough");
+    let count = (1..).find(|count: &usize| count.pow(levels) >= len).expect("some root is large enough");
+    (0..count).map(move |group| start + group * len / count..start + (group + 1) * len / count)
+}
+
+fn owned_by(era: &Era, members: &Range<usize>) -> PlaceSet {
+    let shards = era.shards.iter().filter(|shard| members.contains(&shard.owner.node.index()));
+    shards.map(|shard| shard.range).collect()
+}
+
+impl Core {
+    /// Answers a poll: as the owner if it is for this node alone, and otherwise as a relay.
+    pub(super) async fn answer_poll(self: Arc<Self>, poll: Poll) -> Answers {
+        let Poll { subject, members, through, asks } = poll;
+        let seat = self.caught_up_with(&subject).await?;
+        if seat.era.generation != subject.generation || members.end > seat.era.members.len() {
+            return Err(unavailable("nodes have joined or left"));
+        }
+        if members.len() == 1 {
+            return self.changes_here(subject, owned_by(&seat.era, &members), through, asks).await;
+        }
+        let (reply, answers) = oneshot::channel();
+        let alike = (subject.generation, subject.arrangement, through, members.clone());
+        let is_first = {
+            let mut relay = self.relay.0.lock();
+            let waiting = relay.entry(alike.clone()).or_default();
+            waiting.push((asks, reply));
+            waiting.len() == 1
+        };
+        if is_first {
+            tokio::time::sleep(COMPANY).await;
+            let waiting = self.relay.0.lock().remove(&alike).unwrap_or_default();
+            let asks = waiting.iter().flat_map(|(asks, _)| asks).cloned().collect();
+            let mut all = self.poll(&seat, &Poll { subject, members, through, asks }).await;
+            for (asks, reply) in waiting.into_iter().rev() {
+                let own = |all: &mut Option<Vec<Polled>>| all.as_mut().map(|all| all.split_off(all.len() - asks.len()));
+                _ = reply.send(all.as_mut().map(own).map_err(|error| error.clone()));
+            }
+        }
+        answers.await.map_err(unavailable)?
+    }
+
+    /// Polls those of the members that own what is asked for, and the one that owns the error rows.
+    pub(super) fn poll<'a>(&'a self, Seat { era, me }: &'a Seat, poll: &'a Poll) -> BoxFuture<'a, Answers> {
+        let poll_group = move |members: Range<usize>| {
+            let owned = owned_by(era, &members);
+            let mut alike = HashMap::<Ask, Vec<usize>>::new();
+            for (position, ask) in poll.asks.iter().enumerate() {
+                if ask.places.ranges().iter().any(|range| owned.overlaps(*range)) {
+                    alike.entry(ask.clone()).or_default().push(position);
+                }
+            }
+            let (asks, positions): (Vec<_>, Vec<_>) = alike.into_iter().unzip();
+            let relay = &era.members[members.start + me.index() % members.len()].address;
+            let part = Poll { subject: poll.subject.clone(), members, through: poll.through, asks };
+            let wanted = !positions.is_empty() || owned.contains(dataflow::error_place());
+            let answers = wanted.then(|| self.network.call(relay, POLL, &part, OWNER_TIMEOUT))?;
+            Some(async move {
+                match answers.await.map_err(unavailable)?? {
+                    Some(answers) if answers.len() != positions.len() => {
+                        Err(Error::internal(format!("{relay} answered a poll only in part")))
+                    }
+                    answers => Ok(answers.map(|answers| positions.into_iter().zip(answers))),
+                }
+            })
+        };
+        let parts = try_join_all(groups(poll.members.clone()).filter_map(poll_group));
+        Box::pin(async move {
+            let parts = parts.await?.into_iter().collect::<Option<Vec<_>>>();
+            Ok(parts.map(|parts| combine(poll.asks.len(), parts.into_iter().flatten())))
+        })
+    }
+}
+
+/// Each ask's answer from all groups, given theirs with the positions of the asks that they are for.
+fn combine(asks: usize, answers: impl Iterator<Item = (Vec<usize>, Polled)>) -> Vec<Polled> {
+    let (mut combined, mut room_bytes) = (vec![Polled::Changed(Vec::new()); asks], POLL_BYTES);
+    for (positions, answer) in answers {
+        for position in positions {
+            match (&mut combined[position], &answer) {
+                (Polled::Changed(so_far), Polled::Changed(rows)) => {
+                    match room_bytes.checked_sub(rows.iter().map(|rows| rows.size_bytes()).sum()) {
+                        Some(left) => {
+                            room_bytes = left;
+                            so_far.extend(rows.iter().cloned());
+                        }
+                        None => combined[position] = Polled::Many,
+                    }
+                }
+                (Polled::Failed(_), _) | (Polled::Many, Polled::Changed(_)) => {}
+                (other, _) => *other = answer.clone(),
+            }
+        }
+    }
+    combined
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The members that a poll reaches, and how many requests a node sends on the widest way there.
+    fn reach(members: Range<usize>) -> (Vec<usize>, usize) {
+        if members.len() == 1 {
+            return (members.collect(), 0);
+        }
+        let (reached, requests): (Vec<_>, Vec<_>) = groups(members).map(reach).unzip();
+        (reached.concat(), requests.len() + requests.into_iter().max().unwrap())
+    }
+
+    #[test]
+    fn a_poll_reaches_every_member_once_through_a_few_dozen_requests() {
+        for members in 1..=1100 {
+            let (reached, requests) = reach(0..members);
+            assert_eq!(reached, Vec::from_iter(0..members));
+            assert!(requests <= 33, "{members} members take {requests} requests");
+        }
+    }
+}
