@@ -238,7 +238,9 @@ impl Driver {
         let (control, workers) = (&self.core.control, self.core.workers.count());
         match report {
             Report::Trouble(trouble) => {
-                tracing::warn!(?trouble, %generation, "this node can't do its part");
+                if !matches!(trouble, Trouble::Link { .. }) {
+                    tracing::warn!(?trouble, %generation, "this node can't do its part");
+                }
                 control.report(generation, trouble);
             }
             Report::Worker(Event::Failed { why }) => {

@@ -58,7 +58,8 @@ pub fn begin(
     tasks.spawn(recover(core.clone(), seat.clone(), plan.clone(), missing, trouble.clone()));
     tasks.spawn(async move {
         let (peer, error) = mesh.broken().await;
-        tracing::warn!(%error, "a link of this generation is broken");
+        // A peer that has entered the next generation first closes its links too.
+        tracing::debug!(%error, "a link of this generation is broken");
         trouble(Trouble::Link { peer });
         // Closing the other links would make healthy peers look broken to each other.
         std::future::pending::<()>().await;
