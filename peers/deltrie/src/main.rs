@@ -95,6 +95,8 @@ impl Driver<'_> {
 
     fn catch_up(&mut self) {
         while self.is_trailing() {
+            let mut readers = self.worker.stats().into_iter().filter_map(|stats| self.worker.reader(stats.id));
+            assert_eq!(readers.find_map(|reader| reader.error_at(self.time)), None, "a view has failed");
             self.tick(&Vec::new());
         }
     }
