@@ -3,20 +3,25 @@
 //! A word is stored as `(word - base) >> shift`, in `bits` bits, so a constant lane takes no space. Word `i` goes to
 //! stream `i % 8`, and a 64-byte block holds the next 64 bits of each of the eight streams. All eight then shift by the
 //! same amounts, which any vector unit can do, and a single word can still be read alone.
+//!
+//! A lane with a few wide words, such as the text of a status, starts with a dictionary of them, and packs their codes.
 
 use std::ops::Range;
 
 /// Words that are packed and unpacked together. Unpacking may write up to this many words past its end.
 pub(crate) const GROUP: usize = 8;
 const BLOCK_BYTES: usize = GROUP * 8;
+const CODE_BITS: u8 = 4;
 type Block = [u8; BLOCK_BYTES];
 
-/// How a lane is packed. `bits` is at most 64 and `shift` at most 63.
+/// How a lane is packed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Packing {
     pub base: u64,
     pub bits: u8,
     pub shift: u8,
+    /// Whether what is packed are codes. They have at most [`CODE_BITS`], and the dictionary has a word for each.
+    pub is_coded: bool,
 }
 
 impl Packing {
@@ -25,20 +30,32 @@ impl Packing {
         let Some(&first) = words.first() else { return Self::default() };
         let (min, max, differing) = spread(words, first);
         if differing == 0 {
-            return Self { base: first, bits: 0, shift: 0 };
+            return Self { base: first, ..Self::default() };
         }
         let shift = differing.trailing_zeros();
         let bits = 64 - (max.wrapping_sub(min) as u64 >> shift).leading_zeros();
-        Self { base: min as u64, bits: bits as u8, shift: shift as u8 }
+        Self { base: min as u64, bits: bits as u8, shift: shift as u8, is_coded: false }
     }
 
-    /// The bytes that `words` words take.
+    /// A dictionary for `words` and their codes, if that is much smaller than this packing of them.
+    pub fn coding(self, words: &[u64]) -> Option<(Self, Vec<u64>, Vec<u64>)> {
+        if self.bits < 32 || words.len() < 64 {
+            return None;
+        }
+        let (mut dictionary, codes) = code(words)?;
+        let bits = dictionary.len().next_power_of_two().ilog2() as u8;
+        dictionary.resize(1 << bits, 0);
+        Some((Self { bits, is_coded: true, ..Self::default() }, dictionary, codes))
+    }
+
+    /// The bytes that `words` words take, with the dictionary.
     pub fn size_bytes(self, words: usize) -> usize {
-        (words.div_ceil(GROUP) * usize::from(self.bits)).div_ceil(64) * BLOCK_BYTES
+        self.dictionary_bytes() + (words.div_ceil(GROUP) * usize::from(self.bits)).div_ceil(64) * BLOCK_BYTES
     }
 
-    /// Appends `words`, which must fit, to `bytes`.
-    pub fn pack(self, words: &[u64], bytes: &mut Vec<u8>) {
+    /// Appends `dictionary`, which is empty unless there are codes, and `words`, which must fit, to `bytes`.
+    pub fn pack(self, dictionary: &[u64], words: &[u64], bytes: &mut Vec<u8>) {
+        bytes.extend(dictionary.iter().flat_map(|word| word.to_le_bytes()));
         if self.bits > 0 {
             pack(self, words, bytes);
         }
@@ -50,19 +67,40 @@ impl Packing {
         if self.bits == 0 {
             return self.base;
         }
-        let (blocks, first_bit) = (packed.as_chunks().0, index / GROUP * usize::from(self.bits));
+        let (dictionary, blocks) = packed.split_at(self.dictionary_bytes());
+        let (blocks, first_bit) = (blocks.as_chunks().0, index / GROUP * usize::from(self.bits));
         let low = stream(&blocks[first_bit / 64], index % GROUP);
         let high = stream(&blocks[(first_bit + usize::from(self.bits) - 1) / 64], index % GROUP);
-        self.word(((u128::from(high) << 64 | u128::from(low)) >> (first_bit % 64)) as u64)
+        let word = self.word(((u128::from(high) << 64 | u128::from(low)) >> (first_bit % 64)) as u64);
+        if self.is_coded { u64::from_le_bytes(dictionary.as_chunks().0[word as usize]) } else { word }
     }
 
     /// Writes the words in `range` to the start of `out`, which needs room for [`GROUP`] more.
     pub fn unpack(self, packed: &[u8], range: Range<usize>, out: &mut [u64]) {
-        if self.bits == 0 {
-            out[..range.len()].fill(self.base);
-        } else if !range.is_empty() {
-            unpack(self, packed.as_chunks().0, range, out);
+        if self.bits == 0 || range.is_empty() {
+            return out[..range.len()].fill(self.base);
         }
+        let (dictionary, blocks) = packed.split_at(self.dictionary_bytes());
+        unpack(self, blocks.as_chunks().0, range.clone(), out);
+        if self.is_coded {
+            let mut words = [0; 1 << CODE_BITS];
+            words.iter_mut().zip(dictionary.as_chunks().0).for_each(|(word, bytes)| *word = u64::from_le_bytes(*bytes));
+            out[..range.len()].iter_mut().for_each(|code| *code = words[*code as usize % (1 << CODE_BITS)]);
+        }
+    }
+
+    /// Whether reads can trust the numbers.
+    pub fn is_possible(self) -> bool {
+        if self.is_coded {
+            (1..=CODE_BITS).contains(&self.bits) && (self.base, self.shift) == (0, 0)
+        } else {
+            self.bits <= 64 && self.shift < 64
+        }
+    }
+
+    #[inline(always)]
+    fn dictionary_bytes(self) -> usize {
+        if self.is_coded { 8 << self.bits } else { 0 }
     }
 
     /// Asks for the start of the words from `index` on, so that several lanes' first misses overlap.
@@ -143,6 +181,33 @@ vectorised! {
         (min, max, differing)
     }
 
+    /// The distinct ones of `words` and each word's index among them, unless there are too many.
+    fn code(words: &[u64]) -> Option<(Vec<u64>, Vec<u64>)> {
+        const STRETCH: usize = 256;
+        let (mut dictionary, mut codes) = (Vec::new(), Vec::with_capacity(words.len()));
+        for words in words.chunks(STRETCH) {
+            // Here codes count from 1, and 0 is for a word that has none yet.
+            let (mut stretch, mut coded, mut entry) = ([0u64; STRETCH], 0, 0);
+            while coded < words.len() {
+                if entry == dictionary.len() {
+                    let new = stretch.iter().position(|&code| code == 0).filter(|_| entry < 1 << CODE_BITS)?;
+                    dictionary.push(words[new]);
+                }
+                let known = dictionary[entry];
+                entry += 1;
+                for (code, &word) in stretch.iter_mut().zip(words) {
+                    *code |= u64::from(word == known).wrapping_neg() & entry as u64;
+                    coded = coded.wrapping_add(usize::from(word == known));
+                }
+            }
+            for code in &mut stretch {
+                *code = code.wrapping_sub(1);
+            }
+            codes.extend_from_slice(&stretch[..words.len()]);
+        }
+        Some((dictionary, codes))
+    }
+
     fn pack(packing: Packing, words: &[u64], bytes: &mut Vec<u8>) {
         let (groups, rest) = words.as_chunks::<GROUP>();
         let mut padded = [packing.base; GROUP];
@@ -207,7 +272,7 @@ mod tests {
             let words =
                 Vec::from_iter((0..len).map(|_| base.wrapping_add(rng.random::<u64>() >> (64 - bits) << shift)));
             let (packing, mut packed) = (Packing::fitting(&words), Vec::new());
-            packing.pack(&words, &mut packed);
+            packing.pack(&[], &words, &mut packed);
             assert_eq!(packed.len(), packing.size_bytes(len));
             assert_eq!(Vec::from_iter((0..len).map(|index| packing.get(&packed, index))), words);
             let start = rng.random_range(0..len);
@@ -215,6 +280,22 @@ mod tests {
             let mut out = vec![0; range.len() + GROUP];
             packing.unpack(&packed, range.clone(), &mut out);
             assert_eq!(out[..range.len()], words[range]);
+        }
+    }
+
+    #[test]
+    fn up_to_sixteen_wide_words_are_coded_however_late_they_first_appear() {
+        for distinct in 2..=17u64 {
+            let words =
+                Vec::from_iter((0..1000).map(|i| (i % (1 + i / 40) % distinct).wrapping_mul(0x0123_4567_89ab_cdef)));
+            let coding = Packing::fitting(&words).coding(&words);
+            assert_eq!(coding.is_some(), distinct <= 16);
+            let Some((packing, dictionary, codes)) = coding else { continue };
+            let (mut packed, mut out) = (Vec::new(), vec![0; 1000 + GROUP]);
+            packing.pack(&dictionary, &codes, &mut packed);
+            packing.unpack(&packed, 3..1000, &mut out);
+            assert_eq!((packed.len(), &out[..997]), (packing.size_bytes(1000), &words[3..]));
+            assert_eq!(Vec::from_iter((0..1000).map(|index| packing.get(&packed, index))), words);
         }
     }
 

@@ -6,8 +6,8 @@
 //! u16   entries of the key layer, of the value layer, and updates      (three numbers)
 //! u16   updates that repeat the row before them
 //! u32   fingerprint of the schema
-//!       for each lane, then for the offsets of keys and of values: base u64, bits u8, shift u8
-//!       for each of the same: its packed words, and after a tail lane's words its bytes
+//!       for each lane, then for the offsets of keys and of values: base u64, bits u8, shift u8 (255 for codes)
+//!       for each of the same: its dictionary if it has codes, its packed words, and after a tail lane's words its bytes
 //! ```
 //!
 //! Bounds of place and time are worked out from the lanes, so they can't disagree with them.
@@ -18,6 +18,7 @@ use crate::rows::{Rows, count_nonzero, tail_bytes};
 use crate::schema::Lane;
 use crate::{Error, PlaceRange, Result, Schema, Time};
 use bytes::{Buf, BufMut, Bytes};
+use std::borrow::Cow;
 use std::sync::Arc;
 
 /// The most updates in a chunk.
@@ -26,6 +27,7 @@ const VERSION: u16 = 1;
 const CHECKSUM_BYTES: usize = 4;
 const HEADER_BYTES: usize = 18;
 const PACKING_BYTES: usize = 10;
+const CODED: u8 = 255;
 const CUT_SHORT: Error = Error::Damaged("it is cut short");
 
 fn checksum(bytes: &[u8]) -> [u8; CHECKSUM_BYTES] {
@@ -73,10 +75,10 @@ pub(crate) fn encode(schema: &Schema, rows: &mut Rows, changes: &mut Vec<u64>) -
     bytes.put_u32_le(schema.fingerprint());
     for Unpacked { packing, .. } in &lanes {
         bytes.put_u64_le(packing.base);
-        bytes.put_slice(&[packing.bits, packing.shift]);
+        bytes.put_slice(&[packing.bits, if packing.is_coded { CODED } else { packing.shift }]);
     }
     for lane in &lanes {
-        lane.packing.pack(&lane.words, &mut bytes);
+        lane.packing.pack(&lane.dictionary, &lane.words, &mut bytes);
         lane.tails.iter().for_each(|&tail| bytes.put_slice(rows.tail(tail)));
     }
     let sum = checksum(&bytes[CHECKSUM_BYTES..]);
@@ -103,13 +105,18 @@ fn offsets_if_few(changes: &[u64]) -> Vec<u64> {
 /// A lane that is ready to be written.
 struct Unpacked<'a> {
     packing: Packing,
-    words: std::borrow::Cow<'a, [u64]>,
+    dictionary: Vec<u64>,
+    words: Cow<'a, [u64]>,
     tails: &'a [u64],
 }
 
 impl<'a> Unpacked<'a> {
     fn new(words: &'a [u64]) -> Self {
-        Self { packing: Packing::fitting(words), words: words.into(), tails: &[] }
+        let packing = Packing::fitting(words);
+        match packing.coding(words) {
+            Some((packing, dictionary, codes)) => Self { packing, dictionary, words: codes.into(), tails: &[] },
+            None => Self { packing, dictionary: Vec::new(), words: words.into(), tails: &[] },
+        }
     }
 
     fn tails(tails: &'a [u64]) -> Self {
@@ -118,7 +125,7 @@ impl<'a> Unpacked<'a> {
             end += tail_bytes(tail) as u64;
             end
         }));
-        Self { packing: Packing::fitting(&ends), words: ends.into(), tails }
+        Self { packing: Packing::fitting(&ends), dictionary: Vec::new(), words: ends.into(), tails }
     }
 
     fn size_bytes(&self) -> usize {
@@ -164,8 +171,9 @@ fn parse_lanes(schema: &Schema, bytes: &[u8], entries: [usize; 3]) -> Result<Box
     let layers = Layer::ALL.into_iter().flat_map(|layer| layer.lanes(schema).map(move |_| layer));
     let mut lanes = Vec::with_capacity(own_lanes + 2);
     for (lane, layer) in layers.chain([Layer::Keys, Layer::Values]).enumerate() {
-        let packing = Packing { base: packings.get_u64_le(), bits: packings.get_u8(), shift: packings.get_u8() };
-        if packing.bits > 64 || packing.shift > 63 {
+        let (base, bits, shift) = (packings.get_u64_le(), packings.get_u8(), packings.get_u8());
+        let packing = Packing { base, bits, shift: if shift == CODED { 0 } else { shift }, is_coded: shift == CODED };
+        if !packing.is_possible() {
             return Err(Error::Damaged("a lane's width is impossible"));
         }
         let (kind, words) = (schema.lanes().get(lane), entries[layer as usize]);

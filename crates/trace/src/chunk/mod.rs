@@ -145,8 +145,8 @@ impl Chunk {
 
     /// Whether some count may be so large that it is only part of its row's.
     pub(crate) fn may_overflow(&self) -> bool {
-        let Packing { base, bits, shift } = self.trie.lanes[self.schema().diff_lane()].packing;
-        bits + shift > 62 || (base as i64).unsigned_abs() >> 62 > 0
+        let Packing { base, bits, shift, is_coded } = self.trie.lanes[self.schema().diff_lane()].packing;
+        is_coded || bits + shift > 62 || (base as i64).unsigned_abs() >> 62 > 0
     }
 
     /// The updates with a negative count.

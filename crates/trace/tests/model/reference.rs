@@ -52,7 +52,7 @@ impl Source {
 
     pub fn of(schema: Schema, mut rng: StdRng, distinct: u32) -> Self {
         let column = |column: &Column| {
-            let values = *[1, 30, distinct, distinct].choose(&mut rng).unwrap();
+            let values = *[1, 5, 30, distinct, distinct].choose(&mut rng).unwrap();
             let pool = random_array(&column.data_type, values as usize, &mut rng);
             let pick = |_| Some(rng.random_range(0..values)).filter(|_| !column.nullable || rng.random_ratio(7, 8));
             take(&pool, &UInt32Array::from_iter((0..distinct).map(pick)), None).unwrap()
