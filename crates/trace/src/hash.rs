@@ -75,7 +75,11 @@ pub(crate) trait Row: Copy {
     #[inline]
     fn compare_lanes(&self, other: &impl Row, schema: &Schema, lanes: Range<usize>) -> Ordering {
         let mut orders = lanes.map(|lane| match schema.lanes()[lane] {
-            Lane::Tail => self.tail(lane).cmp(other.tail(lane)),
+            Lane::Tail => match (self.tail(lane), other.tail(lane)) {
+                // Comparing no bytes at a dangling address is very slow on some processors.
+                (own @ [], other) | (own, other @ []) => own.len().cmp(&other.len()),
+                (own, other) => own.cmp(other),
+            },
             Lane::Null | Lane::Word => self.word(lane).cmp(&other.word(lane)),
         });
         orders.find(|order| order.is_ne()).unwrap_or(Ordering::Equal)

@@ -132,6 +132,12 @@ impl Rows {
         &self.heap.0[(word >> 32) as usize..][..tail_bytes(word)]
     }
 
+    /// Whether the tails that two words refer to are different bytes.
+    #[inline]
+    pub fn tails_differ(&self, a: u64, b: u64) -> bool {
+        a != b && self.tail(a) != self.tail(b)
+    }
+
     #[inline]
     pub fn row(&self, index: usize) -> impl Row + '_ {
         RowAt { rows: self, index }
@@ -166,7 +172,7 @@ impl Rows {
                 mark_changes(words, changes);
             } else if self.has_tails() {
                 for (change, pair) in changes.iter_mut().zip(words.windows(2)).filter(|(change, _)| **change == 0) {
-                    *change = u64::from(self.tail(pair[0]) != self.tail(pair[1]));
+                    *change = u64::from(self.tails_differ(pair[0], pair[1]));
                 }
             }
         }

@@ -154,8 +154,10 @@ impl Window {
         schema.key_lanes().filter(|&lane| self.varying[lane]).any(|lane| {
             let (keys, Order { words, fields, .. }) = (self.rows.lane(lane), &self.words);
             if schema.lanes()[lane] == Lane::Tail {
-                let tail = |word: u64| self.rows.tail(keys[fields.row(word) as usize]);
-                return words.array_windows().any(|&[a, b]| fields.share_place(a, b) && tail(a) != tail(b));
+                let tail = |word: u64| keys[fields.row(word) as usize];
+                return words
+                    .array_windows()
+                    .any(|&[a, b]| fields.share_place(a, b) && self.rows.tails_differ(tail(a), tail(b)));
             }
             self.changes.resize(keys.len(), 0);
             gather(&self.order, &mut self.changes, |row| keys[row]);
@@ -168,7 +170,7 @@ impl Window {
             let words = self.rows.lane(lane);
             let mut pairs = self.ties.iter().map(|&[a, b]| (words[a as usize], words[b as usize]));
             match schema.lanes()[lane] {
-                Lane::Tail => pairs.any(|(a, b)| a != b && self.rows.tail(a) != self.rows.tail(b)),
+                Lane::Tail => pairs.any(|(a, b)| self.rows.tails_differ(a, b)),
                 Lane::Null | Lane::Word => pairs.fold(0, |differing, (a, b)| differing | (a ^ b)) != 0,
             }
         })
