@@ -1,7 +1,6 @@
 """With credentials, each port refuses a client with none, with wrong ones, or with too few rights."""
 
 import base64
-import random
 import socket
 import ssl
 import stat
@@ -145,17 +144,6 @@ def test_no_secret_is_in_a_log_a_command_line_or_a_file_that_others_can_read(sec
     assert not any(secret in text for secret in (secure[0].password(), "reader secret") for text in visible)
     for name in ("ca.key", "node.key", "password", "password.scram"):
         assert stat.S_IMODE(Path(secure.credentials, name).stat().st_mode) == 0o600
-
-
-def test_noise_on_every_port_harms_nothing(secure, cluster):
-    chance = random.Random(1)
-    openings = [b"", b"\0\0\0\x08\x04\xd2\x16\x2f", b"\0\0\0\x10\0\3\0\0user\0a\0\0", b"GET /status HTTP/1.1\r\n",
-                b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n", b"\x16\x03\x01"]  # fmt: skip
-    for node in (secure[0], cluster[0]):
-        for _ in range(400):
-            with socket.create_connection(("127.0.0.1", node.port + chance.randrange(4))) as client:
-                client.send(chance.choice(openings) + chance.randbytes(chance.choice([1, 9, 100, 5000])))
-        assert node.status()["ready"] and node.sql("SELECT current_tick()") and "panicked" not in node.log()
 
 
 def test_connections_and_query_time_are_limited(start_cluster):

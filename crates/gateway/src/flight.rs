@@ -7,6 +7,7 @@ mod inbox;
 mod ipc;
 mod put;
 
+use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,6 +17,7 @@ use arrow_flight::{
     Action, ActionType, Criteria, Empty, FlightData, FlightDescriptor, FlightInfo, HandshakeRequest, HandshakeResponse,
     PollInfo, PutResult, SchemaResult, Ticket,
 };
+use axum::http;
 use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt, TryStreamExt};
 use inbox::{Inbox, Room};
@@ -23,9 +25,9 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::json;
 use sql::{Error, Result, Rights, SqlState};
-use tonic::metadata::MetadataMap;
+use tonic::body::Body;
 use tonic::{Code, Request, Response, Status, Streaming};
-use tower::util::MapRequest;
+use tower::ServiceExt;
 
 use crate::Gateway;
 use crate::access::{Caller, NOT_AUTHENTICATED};
@@ -52,7 +54,8 @@ struct Service {
 
 pub async fn serve(gateway: Arc<Gateway>, sockets: BoxStream<'static, Socket>) -> io::Result<()> {
     let room = Room::new(INBOX_BYTES.min(gateway.limits.query_memory_bytes / 4));
-    let service = MapRequest::new(FlightServiceServer::new(Service { gateway, room }), inbox::divert);
+    let server = FlightServiceServer::new(Service { gateway: gateway.clone(), room });
+    let service = tower::service_fn(move |request| admit(gateway.clone(), server.clone(), request));
     tonic::transport::Server::builder()
         .initial_stream_window_size(STREAM_WINDOW_BYTES)
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
@@ -65,10 +68,27 @@ pub async fn serve(gateway: Arc<Gateway>, sockets: BoxStream<'static, Socket>) -
         .map_err(io::Error::other)
 }
 
+/// Comes before any of a call is read, so that a stranger can't make the node hold a message.
+async fn admit(
+    gateway: Arc<Gateway>,
+    server: FlightServiceServer<Service>,
+    mut request: http::Request<Body>,
+) -> std::result::Result<http::Response<Body>, Infallible> {
+    let authorization = request.headers().get(http::header::AUTHORIZATION).map(|value| value.as_bytes());
+    match gateway.access.admit(authorization, Rights::Read).await {
+        Ok(caller) => {
+            request.extensions_mut().insert(caller);
+            server.oneshot(inbox::divert(request)).await
+        }
+        Err(error) => Ok(status(error).into_http()),
+    }
+}
+
 impl Service {
-    async fn admit(&self, metadata: &MetadataMap, rights: Rights) -> std::result::Result<Caller, Status> {
-        let authorization = metadata.get("authorization").map(|value| value.as_bytes());
-        self.gateway.access.admit(authorization, rights).await.map_err(status)
+    /// The user that [`admit`] found, if it has `rights`.
+    fn caller(&self, extensions: &tonic::Extensions, rights: Rights) -> std::result::Result<Caller, Status> {
+        let caller = extensions.get::<Caller>().ok_or_else(|| status(Error::internal("a call was not admitted")))?;
+        self.gateway.access.require(caller, rights).map(|()| caller.clone()).map_err(status)
     }
 
     async fn act(&self, caller: &Caller, action: Action) -> Result<serde_json::Value> {
@@ -98,9 +118,7 @@ impl FlightService for Service {
     type ListActionsStream = Answers<ActionType>;
 
     async fn handshake(&self, request: Request<Streaming<HandshakeRequest>>) -> Answer<Self::HandshakeStream> {
-        let (metadata, ..) = request.into_parts();
-        self.admit(&metadata, Rights::Read).await?;
-        let basic = metadata.get("authorization").and_then(|value| value.to_str().ok()?.split_once(' '));
+        let basic = request.metadata().get("authorization").and_then(|value| value.to_str().ok()?.split_once(' '));
         let mut response = Response::new(stream::iter([Ok(HandshakeResponse::default())]).boxed());
         if let Ok(bearer) = format!("Bearer {}", basic.map_or("anyone", |(_, token)| token)).parse() {
             response.metadata_mut().insert("authorization", bearer);
@@ -109,24 +127,22 @@ impl FlightService for Service {
     }
 
     async fn do_put(&self, request: Request<Streaming<FlightData>>) -> Answer<Self::DoPutStream> {
-        let (metadata, extensions, _) = request.into_parts();
-        let caller = self.admit(&metadata, Rights::Write).await?;
-        answers(put::acknowledgements(self.gateway.clone(), caller, Inbox::of(&extensions, self.room.clone())))
+        let caller = self.caller(request.extensions(), Rights::Write)?;
+        answers(put::acknowledgements(self.gateway.clone(), caller, Inbox::of(request.extensions(), self.room.clone())))
     }
 
     async fn do_get(&self, request: Request<Ticket>) -> Answer<Self::DoGetStream> {
-        let caller = self.admit(request.metadata(), Rights::Read).await?;
+        let caller = self.caller(request.extensions(), Rights::Read)?;
         answers(get::answer(self.gateway.clone(), caller, &request.get_ref().ticket).map_err(status)?)
     }
 
     async fn do_action(&self, request: Request<Action>) -> Answer<Self::DoActionStream> {
-        let caller = self.admit(request.metadata(), Rights::Write).await?;
+        let caller = self.caller(request.extensions(), Rights::Write)?;
         let body = self.act(&caller, request.into_inner()).await.map_err(status)?;
         answers(stream::iter([Ok(arrow_flight::Result::new(body.to_string()))]))
     }
 
-    async fn list_actions(&self, request: Request<Empty>) -> Answer<Self::ListActionsStream> {
-        self.admit(request.metadata(), Rights::Read).await?;
+    async fn list_actions(&self, _: Request<Empty>) -> Answer<Self::ListActionsStream> {
         let description = "The number and time of the last saved batch of {\"producer\": name}".into();
         answers(stream::iter([Ok(ActionType { r#type: "producer".into(), description })]))
     }
@@ -188,6 +204,6 @@ fn status(error: Error) -> Status {
     for sentence in [error.detail, error.hint].into_iter().flatten() {
         message = format!("{}. {sentence}", message.trim_end_matches('.'));
     }
-    message.truncate(message.floor_char_boundary(MESSAGE_LIMIT_BYTES));
+    message.truncate(message.floor_char_boundary(MESSAGE_LIMIT_BYTES.min(message.trim_end_matches('.').len())));
     Status::new(code, message)
 }

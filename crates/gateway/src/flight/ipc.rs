@@ -79,7 +79,9 @@ fn checked_body(header: Option<ipc::RecordBatch>, body: &Bytes) -> Result<Buffer
         let length = declared.and_then(|length| usize::try_from(length).ok()).unwrap_or(bytes.len());
         total_bytes = total_bytes.saturating_add(length);
     }
-    if total_bytes > BATCH_LIMIT_BYTES || header.length() as usize > BATCH_LIMIT_BYTES / 2 {
+    // A column of NULLs, or of one long run, takes no bytes until it is converted.
+    let values = (header.length() as usize).saturating_mul(header.nodes().map_or(0, |columns| columns.len()).max(1));
+    if total_bytes > BATCH_LIMIT_BYTES || values > BATCH_LIMIT_BYTES {
         return Err(too_large());
     }
     Ok(Buffer::from(body.clone()))

@@ -47,6 +47,7 @@ const FUNCTIONS: &[(&[&str], DataType, Body)] = &[
     (&["pg_get_expr", "pg_get_serial_sequence", "pg_tablespace_location"], Utf8, |_, _| None),
     (&["pg_table_size", "pg_database_size", "pg_size_pretty"], Utf8, |_, _| None),
     (&["pg_get_function_result", "pg_get_function_arguments"], Utf8, |_, _| None),
+    (&["pg_advisory_unlock_all"], Utf8, |_, _| None),
     (&["format_type"], Utf8, format_type),
     (&["to_regtype"], Int32, |_, arguments| Some(type_named(text(arguments, 0)?)?.oid().to_string())),
     (&["to_regclass"], Int32, |context, arguments| with_class(context, arguments, |class| Some(class.oid.to_string()))),

@@ -68,6 +68,8 @@ impl Connection {
             Ast::Fetch { name, direction, into: None, .. } => {
                 return Ok(Outcome::Fetch { cursor: identifier(name), row_limit: fetch_limit(direction)? });
             }
+            // Pools send it to reset a connection.
+            Ast::UNLISTEN { .. } => "UNLISTEN",
             _ => self.let_go(command)?,
         };
         Ok(Outcome::Done(tag.into()))
