@@ -1,0 +1,296 @@
+//! What happens at the edges: huge keys and fan-outs, overflow, holds, damaged frames and idle ticks.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use arrow::array::{ArrayRef, AsArray, Decimal128Array, Float64Array, Int64Array, StringArray};
+use arrow::datatypes::{DataType, Decimal128Type, Float64Type, Int64Type};
+use bytes::Bytes;
+use dataflow::local::{LocalCluster, LocalExchange};
+use dataflow::{
+    ArrangementId, Event, Exchange, Extreme, Frame, Input, Plan, Received, Reducer, Routes, Step, Stream, Tuning,
+    Worker, WorkerId,
+};
+use trace::{Column, Read, Schema, Time, Updates};
+
+const LEFT: ArrangementId = ArrangementId(1);
+const RIGHT: ArrangementId = ArrangementId(2);
+
+/// Two tables of a key and one value.
+fn tables(value: DataType) -> Plan {
+    let schema = Schema::new(vec![Column::new(DataType::Int64, false)], vec![Column::new(value, false)]).unwrap();
+    let mut plan = Plan::default();
+    [LEFT, RIGHT].into_iter().for_each(|id| plan.add_table(id, schema.clone()).unwrap());
+    plan
+}
+
+fn integers(values: impl IntoIterator<Item = i64>) -> ArrayRef {
+    Arc::new(Int64Array::from_iter_values(values))
+}
+
+fn rows(table: ArrangementId, keys: ArrayRef, values: ArrayRef, diff: i64) -> Input {
+    let diffs = vec![diff; keys.len()];
+    Input { table, updates: Updates::new(vec![keys, values], Time::MIN, diffs), producer: "".into(), ordinal: 0 }
+}
+
+/// `values`, all under the key 1.
+fn under_one_key(table: ArrangementId, values: ArrayRef, diff: i64) -> Input {
+    rows(table, integers(vec![1; values.len()]), values, diff)
+}
+
+fn tick(cluster: &mut LocalCluster, inputs: Vec<Input>) {
+    cluster.tick(Time(cluster.time().0 + 1_000), inputs).unwrap();
+}
+
+fn column(cluster: &LocalCluster, id: ArrangementId, index: usize) -> ArrayRef {
+    Updates::concat(&cluster.read(id).unwrap()).unwrap().columns[index].clone()
+}
+
+fn summed(value: DataType, sum: DataType) -> (LocalCluster, ArrangementId) {
+    let mut plan = tables(value);
+    let sums = plan.derive(plan.get(LEFT).unwrap(), 1, Some(Reducer::Accumulate(vec![sum]))).unwrap();
+    (LocalCluster::new(3, Arc::new(plan), Time::MIN).unwrap(), sums)
+}
+
+#[test]
+fn a_sum_of_floats_forgets_a_huge_term_entirely() {
+    let (mut cluster, sums) = summed(DataType::Float64, DataType::Float64);
+    let floats = |values: &[f64], diff| under_one_key(LEFT, Arc::new(Float64Array::from(values.to_vec())), diff);
+    tick(&mut cluster, vec![floats(&[0.1, 1e300], 1), floats(&[0.2, f64::INFINITY], 1)]);
+    assert_eq!(column(&cluster, sums, 2).as_primitive::<Float64Type>().values(), &[f64::INFINITY]);
+    tick(&mut cluster, vec![floats(&[1e300, f64::INFINITY], -1)]);
+    assert_eq!(column(&cluster, sums, 2).as_primitive::<Float64Type>().values(), &[0.1 + 0.2]);
+}
+
+#[test]
+fn a_decimal_sum_fails_while_it_does_not_fit_and_is_exact_afterwards() {
+    let (mut cluster, sums) = summed(DataType::Decimal128(38, 2), DataType::Decimal128(38, 2));
+    let largest = 10_i128.pow(38) - 1;
+    let decimal = |value: i128, diff| {
+        under_one_key(LEFT, Arc::new(Decimal128Array::from(vec![value]).with_precision_and_scale(38, 2).unwrap()), diff)
+    };
+    tick(&mut cluster, vec![decimal(largest, 1 << 40), decimal(-5, 1)]);
+    assert!(cluster.read(sums).unwrap_err().contains("overflow"));
+    tick(&mut cluster, vec![decimal(largest, 1 - (1 << 40))]);
+    assert_eq!(column(&cluster, sums, 2).as_primitive::<Decimal128Type>().values(), &[largest - 5]);
+}
+
+#[test]
+fn a_join_whose_count_overflows_fails_alone_and_heals_once_the_cause_is_gone() {
+    let mut plan = tables(DataType::Int64);
+    let joined = plan.derive(plan.join(LEFT, RIGHT).unwrap(), 3, None).unwrap();
+    let downstream = plan.derive(plan.get(joined).unwrap(), 3, Some(Reducer::Distinct)).unwrap();
+    let other = plan.derive(plan.get(LEFT).unwrap(), 2, Some(Reducer::Distinct)).unwrap();
+    let mut cluster = LocalCluster::new(3, Arc::new(plan), Time::MIN).unwrap();
+    let copies = |table, diff| under_one_key(table, integers([7]), diff);
+    tick(&mut cluster, vec![copies(LEFT, 1 << 40), copies(RIGHT, 1 << 40)]);
+    for _ in 0..5 {
+        tick(&mut cluster, Vec::new());
+        assert!([joined, downstream].iter().all(|&view| cluster.read(view).unwrap_err().contains("overflows")));
+        assert_eq!(column(&cluster, other, 1).len(), 1);
+    }
+    tick(&mut cluster, vec![copies(RIGHT, 2 - (1 << 40))]);
+    (0..20).for_each(|_| tick(&mut cluster, Vec::new()));
+    assert_eq!(Updates::concat(&cluster.read(joined).unwrap()).unwrap().diffs, [1 << 41]);
+    assert_eq!(column(&cluster, downstream, 1).len(), 1);
+}
+
+#[test]
+fn reducers_see_all_of_a_key_that_spans_many_chunks() {
+    let mut plan = tables(DataType::Utf8);
+    let extremes = Reducer::Extremes(vec![Extreme::Min(0), Extreme::Max(0)]);
+    let extremes = plan.derive(plan.get(LEFT).unwrap(), 1, Some(extremes)).unwrap();
+    let mut cluster = LocalCluster::new(2, Arc::new(plan), Time::MIN).unwrap();
+    let names = |numbers: std::ops::Range<i64>, diff| {
+        let names =
+            StringArray::from_iter_values(numbers.clone().map(|number| format!("a rather long name {number:06}")));
+        rows(LEFT, integers(numbers.map(|number| number % 3)), Arc::new(names), diff)
+    };
+    tick(&mut cluster, vec![names(0..50_000, 1), names(50_000..90_000, 1)]);
+    tick(&mut cluster, vec![names(0..30_000, -1), names(89_997..90_000, -1)]);
+    for (index, expected) in [(1, 30_000..30_003), (2, 89_994..89_997)] {
+        let found = column(&cluster, extremes, index);
+        let mut found =
+            Vec::from_iter(found.as_string::<i32>().iter().flatten().map(|name| name[19..].parse::<i64>().unwrap()));
+        found.sort_unstable();
+        assert_eq!(found, Vec::from_iter(expected));
+    }
+}
+
+#[test]
+fn equal_definitions_share_one_arrangement_and_different_ones_do_not() {
+    let mut plan = tables(DataType::Int64);
+    let mut index = |columns| plan.derive(plan.get(LEFT).unwrap().project(columns).unwrap(), 1, None).unwrap();
+    assert_eq!(index([1, 0]), index([1, 0]));
+    assert_ne!(index([1, 0]), index([0, 1]));
+}
+
+/// Workers driven by hand, with an exchange that can be watched and spoiled.
+struct Bench {
+    workers: Vec<Worker>,
+    events: Vec<Event>,
+    finishes: Arc<AtomicUsize>,
+}
+
+struct Watched {
+    inner: LocalExchange,
+    finishes: Arc<AtomicUsize>,
+    spoils_frames: bool,
+}
+
+impl Exchange for Watched {
+    fn hops(&self) -> u8 {
+        self.inner.hops()
+    }
+
+    fn next(&self, hop: u8, destination: WorkerId) -> WorkerId {
+        self.inner.next(hop, destination)
+    }
+
+    fn has_credit(&mut self, stream: Stream, to: WorkerId) -> bool {
+        self.inner.has_credit(stream, to)
+    }
+
+    fn send(&mut self, stream: Stream, to: WorkerId, mut frame: Frame) {
+        if self.spoils_frames {
+            frame.chunks[0] = frame.chunks[0].iter().map(|byte| byte ^ 1).collect();
+        }
+        self.inner.send(stream, to, frame);
+    }
+
+    fn finish(&mut self, stream: Stream, note: Bytes) {
+        self.finishes.fetch_add(1, Ordering::Relaxed);
+        self.inner.finish(stream, note);
+    }
+
+    fn receive(&mut self, stream: Stream) -> Received {
+        self.inner.receive(stream)
+    }
+}
+
+impl Bench {
+    fn new(plan: Plan, tuning: Tuning, spoils_frames: bool) -> Bench {
+        let (plan, finishes) = (Arc::new(plan), Arc::<AtomicUsize>::default());
+        let workers = (0..).zip(LocalExchange::connect(&[4], 1 << 16)).map(|(me, inner)| {
+            let (mut worker, exchange) =
+                (Worker::new(tuning), Watched { inner, finishes: finishes.clone(), spoils_frames });
+            worker.enter(Routes::even(4), WorkerId(me), Box::new(exchange), Time::MIN, plan.clone());
+            worker.rebuild(Time::MIN);
+            worker
+        });
+        Bench { workers: workers.collect(), events: Vec::new(), finishes }
+    }
+
+    fn step(&mut self) -> bool {
+        let busy = self.workers.iter_mut().map(Worker::step).filter(|&step| step == Step::Busy).count();
+        self.workers.iter_mut().for_each(|worker| self.events.extend(std::iter::from_fn(|| worker.poll())));
+        busy > 0
+    }
+
+    fn open(&mut self, time: u64, mut inputs: Vec<Input>) {
+        self.workers.iter_mut().for_each(|worker| worker.open(Time(time), std::mem::take(&mut inputs)));
+    }
+
+    /// Steps no further than the tick needs, and commits it.
+    fn tick(&mut self, time: u64, inputs: Vec<Input>, holds: &[(ArrangementId, Time)]) {
+        self.open(time, inputs);
+        let is_done = |event: &&Event| matches!(event, Event::Done { time: done } if done.0 == time);
+        while self.events.iter().filter(is_done).count() < self.workers.len() {
+            assert!(self.step(), "the tick is stuck");
+        }
+        let holds = BTreeMap::from_iter(holds.iter().copied());
+        self.workers.iter_mut().for_each(|worker| worker.commit(Time(time), Time(time), &holds));
+    }
+
+    fn frontier(&self, id: ArrangementId) -> Option<Time> {
+        self.workers.iter().map(|worker| worker.frontier(id)).min().flatten()
+    }
+
+    /// Each worker's number of rows, and the sum of all their `column`.
+    fn weigh(&self, id: ArrangementId, time: u64, column: usize) -> (Vec<usize>, i64) {
+        let read = |worker: &Worker| {
+            Vec::from_iter(worker.reader(id).unwrap().read(Read::contents(Time(time))).map(Result::unwrap))
+        };
+        let parts = Vec::from_iter(self.workers.iter().map(read));
+        let sum =
+            parts.iter().flatten().flat_map(|rows| rows.columns[column].as_primitive::<Int64Type>().values()).sum();
+        (parts.iter().map(|parts| parts.iter().map(Updates::len).sum()).collect(), sum)
+    }
+}
+
+#[test]
+fn one_row_that_joins_to_very_many_trails_while_ticks_and_other_views_go_on() {
+    let mut plan = tables(DataType::Int64);
+    let joined = plan.derive(plan.join(LEFT, RIGHT).unwrap(), 3, None).unwrap();
+    let other = plan.derive(plan.get(RIGHT).unwrap(), 2, None).unwrap();
+    let mut bench = Bench::new(plan, Tuning { allowance_updates: 10_000, ..Tuning::default() }, false);
+    bench.tick(1, vec![under_one_key(LEFT, integers(0..600_000), 1)], &[]);
+    bench.tick(2, vec![under_one_key(RIGHT, integers([5]), 1)], &[]);
+    bench.tick(3, vec![under_one_key(RIGHT, integers([5]), -1), under_one_key(RIGHT, integers([6]), 1)], &[]);
+    assert_eq!((bench.frontier(joined), bench.frontier(other)), (Some(Time(1)), Some(Time(3))));
+
+    let holds = [(joined, Time(2))];
+    let rejoined = (4..1_000).find(|&time| {
+        bench.tick(time, Vec::new(), &holds);
+        !bench.workers[0].stats().iter().any(|stats| stats.trailing)
+    });
+    assert_eq!(bench.weigh(joined, 2, 2).1, 5 * 600_000);
+    assert_eq!(bench.weigh(joined, rejoined.unwrap(), 2).1, 6 * 600_000);
+}
+
+#[test]
+fn a_key_with_half_of_the_rows_is_spread_evenly_whether_it_grew_or_was_there_first() {
+    let with_index = || {
+        let mut plan = tables(DataType::Int64);
+        let index = plan.derive(plan.get(LEFT).unwrap().project([1, 0]).unwrap(), 1, None).unwrap();
+        (plan, index)
+    };
+    let (plan, index) = with_index();
+    for first_plan in [plan, tables(DataType::Int64)] {
+        let mut bench = Bench::new(first_plan, Tuning::default(), false);
+        for time in 0..4 {
+            let ids = time * 50_000..(time + 1) * 50_000;
+            let input = rows(LEFT, integers(ids.clone()), integers(ids.map(|id| id % 2 * id)), 1);
+            bench.tick(time.cast_unsigned() * 100 + 100, vec![input], &[]);
+        }
+        bench.workers.iter_mut().for_each(|worker| worker.set_plan(Arc::new(with_index().0)));
+        bench.tick(401, Vec::new(), &[]);
+        let (rows, ids) = bench.weigh(index, 401, 1);
+        assert_eq!(ids, (0..200_000).sum::<i64>());
+        assert!(rows.iter().all(|rows| (45_000..55_000).contains(rows)), "{rows:?}");
+    }
+}
+
+#[test]
+fn a_hold_or_a_retention_on_a_view_holds_back_its_inputs_and_nothing_else() {
+    let mut plan = tables(DataType::Int64);
+    let [held, retained] = [LEFT, RIGHT].map(|table| plan.derive(plan.get(table).unwrap(), 2, None).unwrap());
+    let sibling = plan.derive(plan.get(LEFT).unwrap(), 1, None).unwrap();
+    plan.retain(retained, 30);
+    let mut bench = Bench::new(plan, Tuning::default(), false);
+    bench.tick(100, Vec::new(), &[(held, Time(10))]);
+    let since = [held, LEFT, retained, RIGHT, sibling].map(|id| bench.workers[0].reader(id).unwrap().since.0);
+    assert_eq!(since, [10, 10, 70, 70, 100]);
+}
+
+#[test]
+fn an_idle_tick_is_one_stage_however_deep_the_plan() {
+    let mut plan = tables(DataType::Int64);
+    (0..10).fold(LEFT, |input, _| plan.derive(plan.get(input).unwrap(), 2, None).unwrap());
+    let mut bench = Bench::new(plan, Tuning::default(), false);
+    bench.tick(1, vec![under_one_key(LEFT, integers([1]), 1)], &[]);
+    bench.finishes.store(0, Ordering::Relaxed);
+    bench.tick(2, Vec::new(), &[]);
+    assert_eq!(bench.finishes.load(Ordering::Relaxed), bench.workers.len());
+}
+
+#[test]
+fn a_damaged_frame_fails_the_generation_and_finishes_no_tick() {
+    let mut bench = Bench::new(tables(DataType::Int64), Tuning::default(), true);
+    bench.open(1, vec![rows(LEFT, integers(0..100), integers(0..100), 1)]);
+    while bench.step() {}
+    let count = |wanted: fn(&Event) -> bool| bench.events.iter().filter(|event| wanted(event)).count();
+    assert!(count(|event| matches!(event, Event::Failed { why } if why.contains("damaged"))) > 0);
+    assert!(count(|event| matches!(event, Event::Done { .. })) < bench.workers.len());
+}
