@@ -20,7 +20,7 @@ use super::settings::Settings;
 use super::statement::Parsed;
 use super::transaction::Transaction;
 use super::value::decode_parameter;
-use super::wire::{Bind, CONNECTION_FAILURE, Formats, Request, Subject, Wire, violation};
+use super::wire::{Bind, CONNECTION_FAILURE, Formats, Request, Subject, Wire, utf8, violation};
 use crate::Gateway;
 use crate::access::Caller;
 
@@ -108,7 +108,7 @@ impl Connection {
 
     async fn answer(&mut self, request: Request) -> Result<()> {
         match request {
-            Request::Query(text) => self.simple_query(&text).await,
+            Request::Query(text) => self.simple_query(utf8(&text)?).await,
             Request::Parse { name, text, parameter_oids } => self.parse(name, &text, &parameter_oids).await,
             Request::Bind(bind) => self.bind(bind),
             Request::Describe(subject) => self.describe(subject),

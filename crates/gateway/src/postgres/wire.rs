@@ -33,7 +33,8 @@ pub enum Greeting {
 
 #[derive(Debug)]
 pub enum Request {
-    Query(String),
+    /// Left in the message's own memory, since it may be very long.
+    Query(Bytes),
     Parse { name: String, text: String, parameter_oids: Vec<u32> },
     Bind(Bind),
     Describe(Subject),
@@ -150,6 +151,8 @@ impl Wire {
                     }
                     return Ok(frame);
                 }
+                // Growing by doubling would take three times the memory. Pages are taken only as they are filled.
+                self.input.reserve(tag_bytes + length + BUFFER_BYTES / 8 - self.input.len());
             }
             self.flush().await?;
             self.read().await?;
@@ -238,7 +241,7 @@ impl Frame {
     pub fn decode(self) -> Result<Request> {
         let mut body = self.body;
         Ok(match self.tag {
-            b'Q' => Request::Query(body.text()?),
+            b'Q' => Request::Query(body.until_zero()?),
             b'P' => Request::Parse {
                 name: body.text()?,
                 text: body.text()?,
@@ -282,8 +285,12 @@ impl Fields {
     }
 
     pub fn text(&mut self) -> Result<String> {
+        Ok(utf8(&self.until_zero()?)?.to_owned())
+    }
+
+    fn until_zero(&mut self) -> Result<Bytes> {
         let end = self.0.iter().position(|&byte| byte == 0).ok_or_else(|| cut_short(()))?;
-        Ok(utf8(&self.0.split_to(end + 1)[..end])?.to_owned())
+        Ok(self.0.split_to(end + 1).slice(..end))
     }
 
     /// Bytes after their length, or NULL.
