@@ -27,7 +27,7 @@ pub(crate) struct Window {
     pub places: Vec<u64>,
     is_placed: bool,
     hashes: Vec<u64>,
-    /// For each pair of neighbours in `order`, 0 if they are alike in the way that is being looked at.
+    /// For each pair of neighbours in `order` or in `ties`, 0 if they are alike in the way that is being looked at.
     changes: Vec<u64>,
     /// Neighbours in `order` that differ at most in time and count.
     ties: Vec<[u32; 2]>,
@@ -128,13 +128,24 @@ impl Window {
     /// Takes the sorted words to `order` and `ties`.
     fn find_ties(&mut self, schema: &Schema) {
         self.take_order();
-        let keys_mingle = self.keys_mingle(schema);
+        if self.keys_mingle(schema) {
+            let fields = self.words.fields;
+            let mut words = std::mem::take(&mut self.words.words);
+            words.chunk_by_mut(|&a, &b| fields.share_place(a, b)).for_each(|alike| self.sort_by_lanes(schema, alike));
+            self.words.words = words;
+            return self.keep_true_ties(schema);
+        }
         self.list_hash_ties();
-        let times = self.rows.lane(schema.time_lane());
-        let times_fall = self.varying[schema.time_lane()]
-            && self.ties.iter().fold(false, |fall, &[a, b]| fall | (times[a as usize] > times[b as usize]));
-        if keys_mingle || times_fall || self.any_tie_differs(schema, schema.value_lanes()) {
-            self.settle_by_lanes(schema, keys_mingle);
+        self.mark_false_ties(schema, schema.value_lanes());
+        if self.varying[schema.time_lane()] {
+            let times = self.rows.lane(schema.time_lane());
+            for (doubt, &[a, b]) in self.changes.iter_mut().zip(&self.ties) {
+                *doubt |= u64::from(times[a as usize] > times[b as usize]);
+            }
+        }
+        if count_nonzero(&self.changes) > 0 {
+            self.sort_doubtful_ties(schema);
+            self.keep_true_ties(schema);
         }
     }
 
@@ -165,35 +176,56 @@ impl Window {
         })
     }
 
-    fn any_tie_differs(&self, schema: &Schema, lanes: Range<usize>) -> bool {
-        lanes.filter(|&lane| self.varying[lane]).any(|lane| {
+    /// Sets `changes` to something other than 0 for each of `ties` whose rows differ in `lanes`.
+    fn mark_false_ties(&mut self, schema: &Schema, lanes: Range<usize>) {
+        self.changes.clear();
+        self.changes.resize(self.ties.len(), 0);
+        for lane in lanes.filter(|&lane| self.varying[lane]) {
             let words = self.rows.lane(lane);
-            let mut pairs = self.ties.iter().map(|&[a, b]| (words[a as usize], words[b as usize]));
+            let pairs = self.ties.iter().map(|&[a, b]| (words[a as usize], words[b as usize])).zip(&mut self.changes);
             match schema.lanes()[lane] {
-                Lane::Tail => pairs.any(|(a, b)| self.rows.tails_differ(a, b)),
-                Lane::Null | Lane::Word => pairs.fold(0, |differing, (a, b)| differing | (a ^ b)) != 0,
+                Lane::Tail => pairs.for_each(|((a, b), change)| *change |= u64::from(self.rows.tails_differ(a, b))),
+                Lane::Null | Lane::Word => pairs.for_each(|((a, b), change)| *change |= a ^ b),
             }
-        })
+        }
     }
 
-    /// Orders by their lanes the rows that the words left tied, and keeps only true ties.
-    #[cold]
-    fn settle_by_lanes(&mut self, schema: &Schema, keys_mingle: bool) {
-        let compare = |rows: &Rows, [a, b]: [usize; 2], lanes| rows.row(a).compare_lanes(&rows.row(b), schema, lanes);
-        let fields = self.words.fields;
-        let alike = |&a: &u64, &b: &u64| if keys_mingle { fields.share_place(a, b) } else { fields.tie(a, b) };
-        for tied in self.words.words.chunk_by_mut(alike).filter(|tied| tied.len() > 1) {
-            tied.sort_by(|&a, &b| {
-                let [a, b] = [a, b].map(|word| fields.row(word) as usize);
-                (self.places[a].cmp(&self.places[b]))
-                    .then_with(|| compare(&self.rows, [a, b], schema.key_lanes()))
-                    .then((self.hashes[a] >> 32).cmp(&(self.hashes[b] >> 32)))
-                    .then_with(|| compare(&self.rows, [a, b], schema.value_lanes().start..schema.diff_lane()))
-            });
+    /// Orders each stretch of tied rows in which `changes` marks a tie.
+    fn sort_doubtful_ties(&mut self, schema: &Schema) {
+        let (fields, mut words) = (self.words.fields, std::mem::take(&mut self.words.words));
+        let mut positions = vec![0; self.order.len()];
+        self.order.iter().zip(0u32..).for_each(|(&row, position)| positions[row as usize] = position);
+        let mut end = 0;
+        for (tie, _) in self.ties.iter().zip(&self.changes).filter(|(_, change)| **change != 0) {
+            let at = positions[tie[0] as usize] as usize;
+            if at >= end {
+                let is_tied = |word: &&u64| fields.tie(**word, words[at]);
+                let start = at - words[..at].iter().rev().take_while(is_tied).count();
+                end = at + words[at..].iter().take_while(is_tied).count();
+                self.sort_by_lanes(schema, &mut words[start..end]);
+            }
         }
+        self.words.words = words;
+    }
+
+    fn sort_by_lanes(&self, schema: &Schema, words: &mut [u64]) {
+        words.sort_by(|&a, &b| {
+            let [a, b] = [a, b].map(|word| self.words.fields.row(word) as usize);
+            let compare = |lanes| self.rows.row(a).compare_lanes(&self.rows.row(b), schema, lanes);
+            (self.places[a].cmp(&self.places[b]))
+                .then_with(|| compare(schema.key_lanes()))
+                .then((self.hashes[a] >> 32).cmp(&(self.hashes[b] >> 32)))
+                .then_with(|| compare(schema.value_lanes().start..schema.diff_lane()))
+        });
+    }
+
+    /// Takes the words, which are now in the exact order, to `order` and `ties`.
+    fn keep_true_ties(&mut self, schema: &Schema) {
         self.take_order();
         self.list_hash_ties();
-        self.ties.retain(|&[a, b]| compare(&self.rows, [a as usize, b as usize], 0..schema.time_lane()).is_eq());
+        self.mark_false_ties(schema, 0..schema.time_lane());
+        let mut changes = self.changes.iter();
+        self.ties.retain(|_| changes.next() == Some(&0));
     }
 
     fn find_ties_in_one_run(&mut self, schema: &Schema) {
