@@ -4,16 +4,16 @@ mod job;
 
 use std::collections::BTreeMap;
 use std::process::ExitCode;
-use std::sync::Barrier;
+use std::sync::{Barrier, Mutex};
 use std::time::{Duration, Instant};
 
 use clap::Parser;
 use dataflow::local::LocalExchange;
-use dataflow::{ArrangementStats, Event, Routes, Step, Worker, WorkerId};
+use dataflow::{ArrangementId, ArrangementStats, Event, Routes, Step, Worker, WorkerId};
 use harness::{Input, Meter, Params, Share, Usage};
 use job::Job;
 use larchmont::workload::{Format, Mix};
-use trace::Time;
+use trace::{Batch, PlaceRange, Time};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -30,12 +30,22 @@ struct Args {
     /// Keep this many ticks readable, as a cluster does for its subscribers. The peers keep none.
     #[arg(long, default_value_t = 0)]
     history_ticks: u64,
+    /// Afterwards, give this percentage of all places from the first worker to the second, and time the rebuild.
+    #[arg(long, value_parser = clap::value_parser!(u64).range(1..))]
+    move_percent: Option<u64>,
     /// Print each arrangement's size and merging, and the longest steps, to standard error.
     #[arg(long)]
     stats: bool,
 }
 
 type Tick = Vec<dataflow::Input>;
+
+/// What the workers' threads have in common.
+struct Shared {
+    job: Job,
+    barrier: Barrier,
+    saved: Mutex<Vec<(ArrangementId, Batch, Time)>>,
+}
 
 struct Driver<'a> {
     worker: Worker,
@@ -67,8 +77,7 @@ impl Driver<'_> {
         self.time.0 += TICK_MS;
         self.worker.open(self.time, inputs.clone());
         self.finish_round();
-        let since = Time(self.time.0.saturating_sub(self.args.history_ticks * TICK_MS));
-        self.worker.commit(self.time, since, &BTreeMap::new());
+        self.worker.commit(self.time, self.since(), &BTreeMap::new());
         self.trailing_ticks += usize::from(self.args.stats && self.is_trailing());
     }
 
@@ -87,6 +96,34 @@ impl Driver<'_> {
             meter.iter_mut().for_each(Meter::tick_done);
         }
         meter.map(Meter::finish)
+    }
+
+    /// Enters a generation in which some places have a new owner, which gets their tables through `saved`.
+    fn rebuild(&mut self, me: WorkerId, exchange: LocalExchange, moved: PlaceRange, shared: &Shared) {
+        let plan = shared.job.catalog.plan();
+        for (id, _) in plan.arrangements().filter(|(_, arrangement)| arrangement.stage == 0) {
+            let table = self.worker.reader(id).expect("tables can be read");
+            let batches = table.snapshot().batches(moved, self.time).into_iter().map(|batch| (id, batch, table.since));
+            shared.saved.lock().expect("no worker panics").extend(batches);
+        }
+        shared.barrier.wait();
+        let (started, before) = (Instant::now(), Routes::even(self.args.params.workers as u32));
+        let kept = before
+            .ranges()
+            .iter()
+            .map(|&(range, owner)| (PlaceRange::new(range.first.max(moved.last + 1), range.last), owner));
+        let routes = Routes::new(kept.chain([(moved, WorkerId(1))])).expect("the first worker keeps some places");
+        self.worker.enter(routes, me, Box::new(exchange), self.time, plan);
+        for (table, batch, since) in shared.saved.lock().expect("no worker panics").iter() {
+            self.worker.load(*table, batch.clone(), *since);
+        }
+        self.worker.rebuild(self.since());
+        self.finish_round();
+        eprintln!("worker {} rebuilt in {:?}", me.0, started.elapsed());
+    }
+
+    fn since(&self) -> Time {
+        Time(self.time.0.saturating_sub(self.args.history_ticks * TICK_MS))
     }
 
     fn is_trailing(&self) -> bool {
@@ -127,14 +164,18 @@ fn main() -> ExitCode {
     input.shares[0].preload[0].extend(job.depots());
     let workers = args.params.workers as u32;
     let mut meter = Some(Meter::before_preload(&args.params));
-    let timed = Barrier::new(args.params.workers);
-    let run = |me, exchange: LocalExchange, share, meter| {
+    let shared = Shared { job, barrier: Barrier::new(args.params.workers), saved: Mutex::default() };
+    let job = &shared.job;
+    let run = |me, (exchange, next): (LocalExchange, LocalExchange), share, meter| {
         let mut driver =
             Driver { worker: Worker::default(), args: &args, time: Time::MIN, steps: Vec::new(), trailing_ticks: 0 };
         driver.worker.enter(Routes::even(workers), WorkerId(me), Box::new(exchange), Time::MIN, job.catalog.plan());
         driver.worker.rebuild(Time::MIN);
         let usage = driver.run(share, meter);
-        timed.wait();
+        shared.barrier.wait();
+        if let Some(percent) = args.move_percent {
+            driver.rebuild(WorkerId(me), next, PlaceRange::new(0, (u64::MAX / 100).saturating_mul(percent)), &shared);
+        }
         if args.stats {
             let _one_at_a_time = std::io::stderr().lock();
             driver.print_stats();
@@ -142,7 +183,8 @@ fn main() -> ExitCode {
         (usage, job.answers(&driver.worker, driver.time))
     };
     let (usages, answers): (Vec<_>, Vec<_>) = std::thread::scope(|scope| {
-        let ends = (0..).zip(LocalExchange::connect(&[workers], CREDIT_BYTES)).zip(&input.shares);
+        let connect = || LocalExchange::connect(&[workers], CREDIT_BYTES).into_iter();
+        let ends = (0..).zip(connect().zip(connect())).zip(&input.shares);
         let threads = Vec::from_iter(ends.map(|((me, exchange), share)| {
             // A tick ends on no worker before all have sent their part, so one clock times them all.
             let meter = meter.take();
