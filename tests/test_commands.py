@@ -158,3 +158,16 @@ def test_a_node_with_an_empty_folder_rejoins_and_founds_nothing(start_cluster):
     cluster[0].wipe()
     cluster[0].start()
     assert cluster.wait_ready().wait_whole()[0].sql("SELECT count(*) FROM t") == [(1000,)]
+
+
+@pytest.mark.parametrize("copies", [1, 3])
+def test_a_drained_node_can_be_destroyed_and_no_copy_is_missed(start_cluster, copies):
+    cluster = start_cluster(nodes=4, workers=1, flags=["--copies", copies])
+    cluster[0].sql("CREATE TABLE t (a INTEGER); INSERT INTO t SELECT * FROM generate_series(1, 100000)")
+    assert deltrie("drain", "127.0.0.1:9", "--at", cluster[1].address).returncode == 1
+    done = deltrie("drain", cluster[0].address, "--at", cluster[0].address)
+    assert done.returncode == 0, done.stderr
+    cluster[0].wipe()
+    status = cluster[1].status()
+    assert len(status["nodes"]) == 3 and status["shards_short_of_copies"] == 0
+    assert cluster[2].sql("SELECT count(*) FROM t") == [(100_000,)]

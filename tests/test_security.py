@@ -95,6 +95,13 @@ def test_http_needs_a_password_for_all_but_its_checks(secure):
     assert "--credentials" in deltrie("status", "--at", secure[1].address).stderr
 
 
+def test_only_an_administrator_can_drain_a_node(secure, tmp_path):
+    (tmp_path / "ca.pem").write_bytes((secure.credentials / "ca.pem").read_bytes())
+    (tmp_path / "password").write_text("writer secret")
+    done = deltrie("drain", secure[2].address, "--at", secure[0].address, "--credentials", tmp_path, "--user", "writer")
+    assert done.returncode == 1 and "permission denied" in done.stderr
+
+
 def test_a_producer_belongs_to_its_user(secure):
     with Producer(secure[1], "t", options=as_user("writer")) as mine:
         mine.write(1, {"a": [1]})

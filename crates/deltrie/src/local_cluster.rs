@@ -11,8 +11,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail, ensure};
 use tokio::process::{Child, ChildStdin, Command};
 
+use crate::remote::Login;
 use crate::size::Size;
-use crate::status::Login;
 use crate::{process, status};
 
 const PORTS_PER_NODE: usize = 4;

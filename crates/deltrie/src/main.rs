@@ -3,8 +3,10 @@
 mod bench;
 mod credentials;
 mod demo;
+mod drain;
 mod local_cluster;
 mod process;
+mod remote;
 mod serve;
 mod size;
 mod status;
@@ -35,6 +37,8 @@ enum Command {
     Node(serve::Arguments),
     /// Show a cluster's state
     Status(status::Arguments),
+    /// Move everything off a node, so that it can be stopped
+    Drain(drain::Arguments),
     /// Make the certificates and the first password for a secure cluster
     Credentials(credentials::Arguments),
     /// Measure rate, freshness and size, and check every answer
@@ -48,6 +52,7 @@ impl Command {
             Self::Up(arguments) => up::run(arguments).await,
             Self::Node(arguments) => serve::run(arguments).await,
             Self::Status(arguments) => status::run(arguments).await,
+            Self::Drain(arguments) => drain::run(arguments).await,
             Self::Credentials(arguments) => credentials::run(&arguments),
             Self::Bench(arguments) => bench::run(arguments).await,
         }

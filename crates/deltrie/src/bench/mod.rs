@@ -159,7 +159,8 @@ async fn show_progress(monitor: &Monitor) -> std::convert::Infallible {
 }
 
 async fn fetch_status(flags: &Flags, address: &str) -> Result<Value> {
-    let login = flags.credentials.as_ref().map(|dir| status::Login::load(dir, gateway::ADMINISTRATOR)).transpose()?;
+    let login =
+        flags.credentials.as_ref().map(|dir| crate::remote::Login::load(dir, gateway::ADMINISTRATOR)).transpose()?;
     status::fetch(address, login.as_ref()).await
 }
 

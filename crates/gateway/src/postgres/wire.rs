@@ -35,10 +35,17 @@ pub enum Greeting {
 pub enum Request {
     /// Left in the message's own memory, since it may be very long.
     Query(Bytes),
-    Parse { name: String, text: String, parameter_oids: Vec<u32> },
+    Parse {
+        name: String,
+        text: String,
+        parameter_oids: Vec<u32>,
+    },
     Bind(Bind),
     Describe(Subject),
-    Execute { portal: String, row_limit: Option<u64> },
+    Execute {
+        portal: String,
+        row_limit: Option<u64>,
+    },
     Close(Subject),
     Flush,
     Sync,
