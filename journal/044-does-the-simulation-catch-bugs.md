@@ -48,6 +48,7 @@ has a test of its own.
 - Reports of a killed process could be weighed against a probe answered just before the kill, which wasted a generation.
 - A node that missed a commit for three seconds was given the next one's `since` with it. This took seed 101,823, so the
   first 100,000 had not found everything.
+- A late answer from a process that had died got it admitted again (seed 123,006). Answers now name their probe.
 
 ## What it does not cover
 

@@ -5,6 +5,7 @@
 //! tick. The others go straight to or from the coordinator, and are sent only when something is asked or amiss.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use exchange::Address;
@@ -27,6 +28,7 @@ pub(crate) enum ToMember {
     /// Answered with [`ToCoordinator::Answer`].
     Probe {
         coordinator: Address,
+        asked: Duration,
     },
     Notice(Notice),
     /// From a node that must show that it can reach this one.
@@ -43,7 +45,11 @@ pub(crate) enum ToCoordinator {
     Up(Up),
     /// From a node that sees no ticks. Answered with [`ToMember::Notice`].
     Hello(Member),
-    Answer(Status),
+    /// `asked` is the probe's, so that a late answer from a process that has since died can be told from a new one.
+    Answer {
+        asked: Duration,
+        status: Status,
+    },
     Request {
         generation: Generation,
         from: NodeId,

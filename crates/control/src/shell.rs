@@ -28,7 +28,7 @@ use crate::{Directive, Error, View};
 
 const MESSAGE: Notice<Message> = Notice::new("control");
 /// A call, unlike a notice, learns that a connection was refused. The answer comes as a message.
-const PROBE: Call<(), ()> = Call::new("control.probe");
+const PROBE: Call<Duration, ()> = Call::new("control.probe");
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 /// A coordinator has at most a tick's proposal and a generation's in flight.
 const MOST_PROPOSALS: usize = 2;
@@ -85,8 +85,8 @@ impl Shell {
         let weak = Arc::downgrade(&shell);
         shell.network.serve_notice(MESSAGE, move |_, message| deliver(&weak, message.into()));
         let weak = Arc::downgrade(&shell);
-        shell.network.serve(PROBE, move |coordinator, ()| {
-            deliver(&weak, Message::Member(ToMember::Probe { coordinator }).into());
+        shell.network.serve(PROBE, move |coordinator, asked| {
+            deliver(&weak, Message::Member(ToMember::Probe { coordinator, asked }).into());
             async {}
         });
         shell
@@ -267,8 +267,8 @@ impl Shell {
     fn act_as_coordinator(self: &Arc<Self>, lead: &Lead, action: coordinator::Action, events: &mut VecDeque<Event>) {
         match action {
             coordinator::Action::Send(to, message) => self.send(&to, message, events),
-            coordinator::Action::Probe(to) => {
-                let probe = self.network.call(&to, PROBE, &(), PROBE_TIMEOUT);
+            coordinator::Action::Probe { to, asked } => {
+                let probe = self.network.call(&to, PROBE, &asked, PROBE_TIMEOUT);
                 self.later(lead.term, async move {
                     let refused = matches!(probe.await, Err(exchange::Error::Unreachable { refused: true, .. }));
                     refused.then_some(coordinator::Event::Refused(to))

@@ -63,7 +63,10 @@ pub(crate) enum Event {
 pub(crate) enum Action {
     Send(Address, Message),
     /// Send [`ToMember::Probe`], and say if the connection is refused.
-    Probe(Address),
+    Probe {
+        to: Address,
+        asked: Duration,
+    },
     /// Proposals must be logged in this order.
     Propose(Command),
     Confirm(Generation),
@@ -207,9 +210,9 @@ impl Coordinator {
                 out.push(self.notice_for(&member));
                 self.roster.hello(awake, &member, out);
             }
-            ToCoordinator::Answer(status) => {
+            ToCoordinator::Answer { asked, status } => {
                 self.clocks.sample(now, &status.member.address, status.wall);
-                self.roster.answered(awake, status);
+                self.roster.answered(awake, asked, status);
                 if matches!(self.phase, Phase::Gathering) {
                     self.review_soon(out);
                 }

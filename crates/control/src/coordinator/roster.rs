@@ -49,6 +49,8 @@ struct Contact {
     member: Option<Member>,
     admitted: Duration,
     answer: Option<(Duration, Status)>,
+    /// When the probe was sent that `answer` is to.
+    answer_asked: Duration,
     unanswered_since: Option<Duration>,
     refused: bool,
     probe_again: Every,
@@ -98,7 +100,7 @@ impl Roster {
         }
         if contact.probe_again.due(now, HEARTBEAT) {
             contact.unanswered_since.get_or_insert(now);
-            out.push(Action::Probe(address.clone()));
+            out.push(Action::Probe { to: address.clone(), asked: now });
         }
     }
 
@@ -109,11 +111,12 @@ impl Roster {
         }
     }
 
-    pub fn answered(&mut self, now: Duration, status: Status) {
+    pub fn answered(&mut self, now: Duration, asked: Duration, status: Status) {
         let Some(contact) = self.contacts.get_mut(&status.member.address) else { return };
-        if status.member.workers == 0 {
+        if status.member.workers == 0 || !(contact.answer_asked..=now).contains(&asked) {
             return;
         }
+        contact.answer_asked = asked;
         if contact.answer.as_ref().is_none_or(|(_, last)| last.member != status.member) {
             self.last_arrival = now;
         }
@@ -133,7 +136,7 @@ impl Roster {
             // A member that is taken for dead but could not be evicted may come back without saying so.
             let period = if contact.health(now, self.patience) == Health::Dead { self.patience } else { HEARTBEAT };
             if contact.member.is_some() && contact.unanswered_since.is_some() && contact.probe_again.due(now, period) {
-                out.push(Action::Probe(address.clone()));
+                out.push(Action::Probe { to: address.clone(), asked: now });
             }
         }
     }

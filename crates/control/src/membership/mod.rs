@@ -202,8 +202,9 @@ impl Membership {
                     part.hear_child(awake, up);
                 }
             }
-            ToMember::Probe { coordinator } => {
-                out.push(Action::Send(coordinator, Message::Coordinator(ToCoordinator::Answer(self.status(now)))));
+            ToMember::Probe { coordinator, asked } => {
+                let answer = ToCoordinator::Answer { asked, status: self.status(now) };
+                out.push(Action::Send(coordinator, Message::Coordinator(answer)));
             }
             ToMember::Notice(notice) => self.take_notice(now, notice, out),
             ToMember::Ping { from } => {

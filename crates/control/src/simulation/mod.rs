@@ -312,7 +312,7 @@ impl World {
         for action in coordinator.on(now, event) {
             match action {
                 coordinator::Action::Send(to, message) => self.send(host, host_at(&to), message),
-                coordinator::Action::Probe(to) => self.probe(host, term, to),
+                coordinator::Action::Probe { to, asked } => self.probe(host, term, to, asked),
                 coordinator::Action::Propose(command) => self.propose(host, term, command),
                 coordinator::Action::Confirm(generation) => self.confirm(host, term, generation),
                 coordinator::Action::Timer(delay) => {
@@ -325,12 +325,12 @@ impl World {
         Ok(())
     }
 
-    fn probe(&mut self, host: HostId, term: u64, to: Address) {
+    fn probe(&mut self, host: HostId, term: u64, to: Address, asked: Duration) {
         let target = &self.hosts[host_at(&to)];
         if target.process.is_none() && target.refuses && !self.cuts.contains(&(host, host_at(&to))) {
             return self.after_on(ms(1), host, Local::Coordinator(term, coordinator::Event::Refused(to)));
         }
         let coordinator = self.hosts[host].address.clone();
-        self.send(host, host_at(&to), Message::Member(ToMember::Probe { coordinator }));
+        self.send(host, host_at(&to), Message::Member(ToMember::Probe { coordinator, asked }));
     }
 }
