@@ -24,6 +24,8 @@ use super::{Settings, Stage};
 use crate::client::{Cluster, Failure};
 use crate::workload::{Answers, DEPOTS, Digest, Etas, Generator, Oracle, Order, Relation};
 
+/// Of each relation, unless that would take more than half the interval between checks.
+const ROWS_PER_S_UNDER_LOAD: u64 = 500_000;
 const NODES_TRIED: usize = 10;
 const ATTEMPTS_AT_REST: usize = 30;
 
@@ -133,8 +135,11 @@ impl Checker {
         as_of: Option<u64>,
         mut each: impl FnMut(RecordBatch) -> Result<()>,
     ) -> Result<(), Failure> {
-        let mut client =
-            self.cluster.client(self.ledger.settings.machine as usize * Relation::ALL.len() + relation as usize);
+        let Settings { machine, check_rows, check_every_s, .. } = self.ledger.settings;
+        let mut client = self.cluster.client(machine as usize * Relation::ALL.len() + relation as usize);
+        if as_of.is_some() {
+            client = client.paced(ROWS_PER_S_UNDER_LOAD.max(2 * check_rows / check_every_s));
+        }
         let (mut begun, mut attempts) = (false, 0);
         loop {
             let each = |batch| {

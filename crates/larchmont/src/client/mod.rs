@@ -22,6 +22,7 @@ use futures::TryStreamExt;
 use serde_json::{Value, json};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
+use tokio::time::Instant;
 use tonic::transport::{Channel, Endpoint};
 
 const USER: &str = "deltrie";
@@ -56,7 +57,13 @@ impl Cluster {
 
     /// Client number `client` starts at its own node, so that clients are spread evenly.
     pub fn client(&self, client: usize) -> Client {
-        Client { cluster: self.clone(), node: client % self.nodes.len(), turn: client / self.nodes.len(), flight: None }
+        Client {
+            cluster: self.clone(),
+            node: client % self.nodes.len(),
+            turn: client / self.nodes.len(),
+            flight: None,
+            rows_per_s: u64::MAX,
+        }
     }
 }
 
@@ -66,9 +73,15 @@ pub struct Client {
     node: usize,
     turn: usize,
     flight: Option<FlightServiceClient<Channel>>,
+    rows_per_s: u64,
 }
 
 impl Client {
+    /// Takes answers no faster than this, which spreads the cluster's work on them over time.
+    pub fn paced(self, rows_per_s: u64) -> Self {
+        Self { rows_per_s, ..self }
+    }
+
     /// Leaves this node for another. The clients of one node go to different ones.
     pub async fn move_on(&mut self) {
         let nodes = self.cluster.nodes.len();
@@ -98,9 +111,15 @@ impl Client {
     ) -> Result<(), Failure> {
         let ticket = as_of.map_or_else(|| json!({"sql": sql}), |time| json!({"sql": sql, "as_of": time}));
         let mut answer = self.get(ticket).await?;
+        let (started, mut rows) = (Instant::now(), 0);
         while let Some(message) = answer.try_next().await? {
             if let DecodedPayload::RecordBatch(batch) = message.payload {
+                rows += batch.num_rows() as u64;
                 each(batch)?;
+                let due = started + Duration::from_millis(rows * 1_000 / self.rows_per_s);
+                if due > Instant::now() {
+                    tokio::time::sleep_until(due).await;
+                }
             }
         }
         Ok(())
