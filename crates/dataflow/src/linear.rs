@@ -8,7 +8,7 @@ mod join;
 mod piece;
 mod source;
 
-pub(crate) use piece::{Piece, hash_rows};
+pub(crate) use piece::{Piece, hash_rows, in_places};
 pub(crate) use source::{Context, Source};
 
 use std::sync::Arc;
@@ -86,14 +86,14 @@ impl Branch {
     }
 
     /// Takes a piece of the source through every step. Rows that fail are added to `errors` instead.
-    pub fn apply(&self, mut piece: Piece, errors: &mut Vec<Updates>) -> Result<Option<Updates>> {
+    pub fn apply(&self, mut piece: Piece, errors: &mut Vec<Updates>) -> Result<Option<Piece>> {
         for step in &self.steps {
             if piece.is_empty() {
                 return Ok(None);
             }
             step.apply(&mut piece, errors)?;
         }
-        (!piece.is_empty()).then(|| piece.into_updates()).transpose()
+        Ok((!piece.is_empty()).then_some(piece))
     }
 }
 

@@ -136,6 +136,7 @@ impl Pass {
 
     fn start_stage(&mut self, shelf: &mut Shelf, links: &Links) -> Result<()> {
         let (mut jobs, mut note) = (VecDeque::new(), Note::default());
+        let wanted = self.members.missing.as_ref().filter(|missing| **missing != PlaceSet::all());
         for (&id, member) in &self.members.all {
             let Some(span) = self.members.span(id, shelf) else {
                 note.left.insert(id);
@@ -144,11 +145,12 @@ impl Pass {
             let duties = Duty::all_of(id, member, &self.members);
             for (_, duty) in duties.filter(|(stage, _)| *stage == self.stage) {
                 let is_first_worker = links.me == WorkerId(0);
-                let context = Context { id, own: &shelf[id], span, shelf, hot: &self.members.hot, is_first_worker };
+                let context =
+                    Context { id, own: &shelf[id], span, shelf, hot: &self.members.hot, is_first_worker, wanted };
                 let job = (span.lower.is_some() || !self.is_too_large(member, shelf)).then(|| duty.job(&context));
                 match self.members.contain(id, job.transpose(), shelf)?.flatten() {
                     Some(mut job) => {
-                        job.wanted = self.members.missing.clone().filter(|missing| *missing != PlaceSet::all());
+                        job.wanted = wanted.cloned();
                         note.floors.extend(span.lower.is_none().then_some((id, span.floor)));
                         jobs.push_back((id, job));
                     }

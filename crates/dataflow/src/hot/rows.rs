@@ -21,8 +21,11 @@ type Item = trace::Result<Updates>;
 
 impl Rows {
     pub fn read(&self, read: Read) -> impl Iterator<Item = Item> + use<> {
-        let spread = self.spread.as_ref().map(|spread| spread.read(self.past_the_piece(read.clone())));
-        self.home.read(read).chain(spread.into_iter().flatten())
+        self.home.read(read.clone()).chain(self.read_spread(read))
+    }
+
+    pub fn read_spread(&self, read: Read) -> impl Iterator<Item = Item> + use<> {
+        self.spread.as_ref().map(|spread| spread.read(self.past_the_piece(read))).into_iter().flatten()
     }
 
     /// The rows of the keys whose homes are in `homes`.

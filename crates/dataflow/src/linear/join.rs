@@ -21,15 +21,23 @@ enum Found {
 }
 
 /// The join's updates in `span`, with the `needed` ones of the key, left values and right values.
-/// A piece is matched as part of the key, but is not among these.
-pub(super) fn changes(left: Snapshot, right: Snapshot, needed: &[bool], span: Span) -> Pieces {
-    match span.before() {
-        Some(before) => {
-            let first = term(&left, right.clone(), true, needed, span.changes(), before);
-            Box::new(first.chain(term(&right, left, false, needed, span.changes(), span.history())))
-        }
-        None => term(&left, right, true, needed, span.history(), span.history()),
+/// A piece is matched as part of the key, but is not among these. A build reads its larger side in the
+/// `parts` given, and probes the smaller.
+pub(super) fn changes(
+    left: &Snapshot,
+    right: &Snapshot,
+    needed: &[bool],
+    span: Span,
+    parts: impl Fn(&Snapshot) -> Vec<Snapshot>,
+) -> Vec<Pieces> {
+    if let Some(before) = span.before() {
+        let first = term(left, right.clone(), true, needed, span.changes(), before);
+        return vec![first, term(right, left.clone(), false, needed, span.changes(), span.history())];
     }
+    let left_is_larger = left.stored_updates(&Read::all()) >= right.stored_updates(&Read::all());
+    let (larger, smaller) = if left_is_larger { (left, right) } else { (right, left) };
+    let part = |part| term(&part, smaller.clone(), left_is_larger, needed, span.history(), span.history());
+    parts(larger).into_iter().map(part).collect()
 }
 
 /// Pairs what `changes` reads of `changed` with what `others` reads of `probed`.

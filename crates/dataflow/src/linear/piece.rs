@@ -4,9 +4,9 @@
 //! reads them, so a column is never built for rows that a filter drops.
 
 use arrow::array::{Array, ArrayRef, BooleanArray, UInt32Array};
-use arrow::buffer::ScalarBuffer;
+use arrow::buffer::{BooleanBuffer, ScalarBuffer};
 use arrow::compute::take;
-use trace::{Column, Times, Updates};
+use trace::{Column, PlaceSet, Schema, Times, Updates};
 
 use crate::fault::{Fault, Result};
 
@@ -84,6 +84,13 @@ impl Piece {
         }
     }
 
+    /// Keeps the rows whose place as rows of `schema` is `wanted`.
+    pub fn keep_places(&mut self, schema: &Schema, wanted: &PlaceSet) -> Result<()> {
+        let keys = (0..schema.key().len()).map(|column| self.column(column)).collect::<Result<Vec<_>>>()?;
+        self.filter(&in_places(schema, &keys, self.len(), wanted)?);
+        Ok(())
+    }
+
     /// The given rows. Columns that shared a list of rows still do.
     pub(super) fn select(&self, rows: ScalarBuffer<u32>) -> Piece {
         let mut composed: Vec<(&ScalarBuffer<u32>, ScalarBuffer<u32>)> = Vec::new();
@@ -111,10 +118,22 @@ impl Piece {
     }
 
     /// The columns that were kept, gathered.
-    pub(super) fn into_updates(self) -> Result<Updates> {
+    pub fn into_updates(self) -> Result<Updates> {
         let columns = self.columns.into_iter().flatten().map(|mut column| column.gather());
         Ok(Updates { columns: columns.collect::<Result<_>>()?, ..self.counts })
     }
+}
+
+/// Which of `rows` keys have a place that is `wanted`.
+pub(crate) fn in_places(schema: &Schema, keys: &[ArrayRef], rows: usize, wanted: &PlaceSet) -> Result<BooleanArray> {
+    let places = schema.places(keys, rows)?;
+    let keep = match wanted.ranges() {
+        &[only] => {
+            BooleanBuffer::collect_bool(rows, |row| places[row].wrapping_sub(only.first) <= only.last - only.first)
+        }
+        _ => BooleanBuffer::collect_bool(rows, |row| wanted.contains(places[row])),
+    };
+    Ok(BooleanArray::new(keep, None))
 }
 
 fn pick<T: arrow::datatypes::ArrowNativeType>(values: &[T], rows: &[u32]) -> ScalarBuffer<T> {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, BooleanArray, Int32Array, Int64Array, RecordBatch};
 use arrow::datatypes::Int64Type;
-use trace::{Read, Snapshot, Time, Times, Updates};
+use trace::{PlaceRange, PlaceSet, Read, Snapshot, Time, Times, Updates};
 
 use super::join;
 use super::piece::Piece;
@@ -40,12 +40,24 @@ pub(crate) struct Context<'a> {
     pub hot: &'a BTreeMap<ArrangementId, Arc<HotKeys>>,
     /// Constants come from the first worker alone.
     pub is_first_worker: bool,
+    /// In a rebuild of some places only, those places.
+    pub wanted: Option<&'a PlaceSet>,
 }
 
 impl Context<'_> {
     pub fn rows(&self, id: ArrangementId) -> Result<Rows> {
         let shards = self.shelf.get(id).ok_or_else(|| Fault(format!("{id} was dropped")))?;
         Ok(shards.rows(self.hot.get(&id).cloned().unwrap_or_default()))
+    }
+
+    /// The parts of a spine that can be read one after another. A rebuild that wants few of the rows takes each
+    /// batch by itself: merging all of them costs far more than letting what is wanted cancel at its owner.
+    fn parts(&self, spine: &Snapshot) -> Vec<Snapshot> {
+        if self.wanted.is_none() {
+            return vec![spine.clone()];
+        }
+        let batches = spine.batches(PlaceRange::ALL, self.span.upper).into_iter();
+        batches.map(|batch| Snapshot::of(spine.schema(), [batch])).collect()
     }
 
     /// Rows at home meet rows at home, and each side's pieces meet their guests.
@@ -59,7 +71,8 @@ impl Context<'_> {
         let left_pieces = first.spread.and_then(|pieces| Some((pieces, guests((left, right, true))?)));
         let right_pieces = second.spread.and_then(|pieces| Some((guests((right, left, false))?, pieces)));
         let pairs = iter::once((first.home, second.home)).chain(left_pieces).chain(right_pieces);
-        let terms = Vec::from_iter(pairs.map(|(left, right)| join::changes(left, right, needed, self.span)));
+        let terms = |(left, right)| join::changes(&left, &right, needed, self.span, |side| self.parts(side));
+        let terms = Vec::from_iter(pairs.flat_map(terms));
         Ok(Box::new(terms.into_iter().flatten()))
     }
 }
@@ -71,7 +84,10 @@ impl Source {
         let (needed, span) = (needed.to_vec(), context.span);
         Ok(match self {
             Source::Get(id) => {
-                let changes = context.rows(*id)?.read(span.changes().project(columns));
+                let rows = context.rows(*id)?;
+                let read = span.changes().project(columns);
+                let parts = context.parts(&rows.home).into_iter().map(|part| part.read(read.clone()));
+                let changes = Vec::from_iter(parts).into_iter().flatten().chain(rows.read_spread(read));
                 Box::new(changes.map(move |updates| Ok(Piece::sparse(updates?, &needed))))
             }
             Source::Join(left, right) => context.join(*left, *right, &needed)?,

@@ -3,12 +3,11 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use arrow::array::BooleanArray;
-use trace::{Batch, PlaceSet, Time, Updates};
+use trace::{Batch, PlaceSet, Schema, Time, Updates};
 
 use crate::fault::Result;
-use crate::hot;
-use crate::linear::Context;
+use crate::hot::{self, HotKeys};
+use crate::linear::{Context, Piece, in_places};
 use crate::program::{Guests, Program};
 use crate::reduce::{Combiner, Method, ordered_writes, overflow_errors};
 use crate::shards::Part;
@@ -80,14 +79,13 @@ impl Job {
         let mut sources: Vec<Yields> = Vec::new();
         let hot = context.hot.get(&context.id);
         for branch in program.branches.iter().cloned() {
-            let (schema, hot) = (program.parts[Part::ROWS.index()].clone(), hot.cloned());
+            let schema = program.parts[Part::ROWS.index()].clone();
+            let placing = Placing { schema, hot: hot.cloned(), wanted: context.wanted.cloned() };
             sources.push(Box::new(branch.source.read(&branch.needed, context)?.map(move |piece| {
                 let (piece, mut errors) = (piece?, Vec::new());
                 let read_updates = piece.len();
-                let mut outputs = match (branch.apply(piece, &mut errors)?, &hot) {
-                    (Some(rows), Some(hot)) => placed(hot::place_new(&schema, hot, &rows, span)?),
-                    (rows, _) => Vec::from_iter(rows.map(|rows| (Part::ROWS, rows))),
-                };
+                let rows = branch.apply(piece, &mut errors)?.map(|rows| placing.place(rows, span));
+                let mut outputs = rows.transpose()?.unwrap_or_default();
                 outputs.extend(errors.into_iter().map(|errors| (Part::ERRORS, errors)));
                 Ok(Yield { read_updates, outputs })
             })));
@@ -166,9 +164,8 @@ impl Job {
     fn take(&mut self, part: Part, mut updates: Updates) -> Result<()> {
         if let Some(wanted) = &self.wanted {
             let schema = &self.program.parts[part.index()];
-            let places = schema.places(&updates.columns[..schema.key().len()], updates.len())?;
             updates =
-                updates.filter(&BooleanArray::from(Vec::from_iter(places.iter().map(|&at| wanted.contains(at)))))?;
+                updates.filter(&in_places(schema, &updates.columns[..schema.key().len()], updates.len(), wanted)?)?;
         }
         match &mut self.combiner {
             _ if updates.is_empty() => {}
@@ -185,6 +182,25 @@ impl Job {
     fn queue(&mut self, part: Part, updates: Updates) {
         let schema = self.program.exchanged(part).expect("a job writes only its own arrangement's parts");
         self.sorters.entry(part).or_insert_with(|| Sorter::new(schema)).push(updates);
+    }
+}
+
+/// What decides where a flow's rows go.
+struct Placing {
+    schema: Schema,
+    hot: Option<Arc<HotKeys>>,
+    wanted: Option<PlaceSet>,
+}
+
+impl Placing {
+    fn place(&self, mut rows: Piece, span: Span) -> Result<Vec<(Part, Updates)>> {
+        match (&self.hot, &self.wanted) {
+            (Some(hot), _) => return hot::place_new(&self.schema, hot, &rows.into_updates()?, span).map(placed),
+            // Now, so that the other columns are built only for the rows that stay.
+            (None, Some(wanted)) => rows.keep_places(&self.schema, wanted)?,
+            (None, None) => {}
+        }
+        Ok(vec![(Part::ROWS, rows.into_updates()?)])
     }
 }
 
