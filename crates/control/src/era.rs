@@ -115,6 +115,8 @@ impl Ends {
 pub struct Era {
     /// Counted from 1.
     pub generation: Generation,
+    /// Why it was needed, in words for a person.
+    pub cause: String,
     /// The number of times that copies have changed within this generation.
     pub revision: u64,
     /// The last time committed before this generation, or 0 in a new cluster.

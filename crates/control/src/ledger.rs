@@ -86,6 +86,7 @@ impl Ledger {
         drained.drain(..drained.len().saturating_sub(DRAINED_REMEMBERED));
         self.era = Some(Arc::new(Era {
             generation: draft.generation,
+            cause: draft.cause,
             revision: 0,
             start: self.committed,
             since: self.since,

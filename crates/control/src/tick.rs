@@ -56,6 +56,8 @@ pub struct Commit {
     pub holds: Holds,
     /// What any member is short of.
     pub pressure: Pressure,
+    /// What the members have admitted, as of this tick's votes or a later tick's. Only people look at it.
+    pub demand: Demand,
     /// The new catalog, if it changed with this tick. No later tick is open then.
     pub catalog: Option<Catalog>,
 }
@@ -67,6 +69,15 @@ pub struct Pressure {
     pub disk_full: bool,
 }
 
+/// The whole cluster's input, from its [`Vote`]s.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Demand {
+    /// Counted from the start of the generation.
+    pub updates: u64,
+    pub waited_ms: u32,
+    pub backlog: bool,
+}
+
 /// A member's word that a tick's round is done and its record is synced.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Vote {
@@ -76,9 +87,15 @@ pub struct Vote {
     pub updates: u64,
     /// Whether input was left waiting because the tick was full. The next tick then opens without a pause.
     pub backlog: bool,
+    /// The longest that any of the tick's input had waited when the tick opened.
+    pub waited_ms: u32,
 }
 
 impl Vote {
+    pub(crate) fn demand(&self) -> Demand {
+        Demand { updates: self.updates, waited_ms: self.waited_ms, backlog: self.backlog }
+    }
+
     /// Makes this the vote of both.
     pub(crate) fn merge(&mut self, other: &Vote) {
         for (held, time) in &other.holds {
@@ -88,6 +105,7 @@ impl Vote {
         self.pressure.disk_full |= other.pressure.disk_full;
         self.updates = self.updates.saturating_add(other.updates);
         self.backlog |= other.backlog;
+        self.waited_ms = self.waited_ms.max(other.waited_ms);
     }
 }
 

@@ -14,6 +14,7 @@ use trace::Time;
 
 use crate::Config;
 use crate::errors::{PATIENCE, from_control, unavailable};
+use crate::history::History;
 use crate::read::{Feeds, Holds, Relay, Scans};
 use crate::status::Meters;
 use crate::workers::Workers;
@@ -40,6 +41,7 @@ pub struct Core {
     pub relay: Relay,
     pub scans: Scans,
     pub meters: Meters,
+    pub history: Mutex<History>,
 }
 
 /// How far this node has come.

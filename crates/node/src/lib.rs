@@ -7,6 +7,7 @@
 mod copies;
 mod core;
 mod errors;
+mod history;
 mod read;
 mod start;
 mod status;
@@ -24,6 +25,7 @@ use sql::{Altered, Catalog, Relation, Result, Scan};
 
 pub use errors::{OUT_OF_RANGE, OUT_OF_SEQUENCE, SUPERSEDED, UNAVAILABLE};
 pub use exchange::{Address, Tls};
+pub use history::{Event, Sample, Severity};
 pub use read::{Change, Reading, Start};
 pub use status::{ArrangementStatus, NodeStatus, Status, WorkerStatus};
 pub use trace::Time;
@@ -148,6 +150,16 @@ impl Node {
     /// This node alone, at no cost to the others.
     pub async fn own_status(&self) -> NodeStatus {
         self.0.own_status().await
+    }
+
+    /// The cluster's last quarter of an hour, a second at a time, as this node saw it. It asks no other node.
+    pub fn samples(&self) -> Vec<Sample> {
+        self.0.history.lock().samples()
+    }
+
+    /// The latest failures, repairs and changes of members that this node has seen, oldest first.
+    pub fn events(&self) -> Vec<Event> {
+        self.0.history.lock().events()
     }
 
     /// Asks every node, and answers within a second or so.

@@ -14,7 +14,7 @@ use crate::core::{Core, Progress, blocking};
 use crate::tick::{Driver, Report};
 use crate::workers::Workers;
 use crate::write::Admission;
-use crate::{Config, copies, read, status};
+use crate::{Config, copies, history, read, status};
 
 /// Enough for two full ticks that are open and one that is filling.
 const ROOM_BYTES_A_WORKER: u64 = 96 << 20;
@@ -49,6 +49,7 @@ pub async fn start(config: Config) -> Result<Arc<Core>> {
         relay: Default::default(),
         scans: Default::default(),
         meters: Default::default(),
+        history: Default::default(),
         config,
         network,
         control,
@@ -58,6 +59,7 @@ pub async fn start(config: Config) -> Result<Arc<Core>> {
     copies::serve(&core);
     read::serve(&core);
     status::serve(&core);
+    tokio::spawn(history::keep(core.clone()));
 
     let driver = Driver::new(core.clone(), reports);
     let running = core.clone();

@@ -73,6 +73,10 @@ pub struct WorkerStatus {
     pub live_bytes: u64,
     /// CPU time used since the process started.
     pub cpu_seconds: f64,
+    /// The share of a core that it has used in the last few seconds.
+    pub cpu_share: f64,
+    /// The share of that time in which it had work. Where this is the higher, it was waiting for a core.
+    pub busy_share: f64,
     pub arrangements: Vec<ArrangementStatus>,
 }
 
@@ -86,8 +90,10 @@ pub struct ArrangementStatus {
     pub stored_bytes: u64,
     pub stored_updates: u64,
     pub live_bytes: u64,
-    /// Stored updates with a negative count. Once all is merged, these are the negative rows.
+    /// Stored updates with a negative count, most of which are about to cancel.
     pub negative_updates: u64,
+    /// The rows whose count was negative when everything was last merged.
+    pub negative_rows: u64,
     pub batches: usize,
     /// The time through which it is complete. It is `None` while it is being built.
     pub frontier: Option<u64>,
@@ -198,6 +204,7 @@ fn worker_status(desk: &Desk, catalog: &Catalog) -> WorkerStatus {
             stored_updates: stats.spines.stored_updates as u64,
             live_bytes: stats.spines.live_bytes as u64,
             negative_updates: stats.spines.negative_updates as u64,
+            negative_rows: stats.spines.negative_rows as u64,
             batches: stats.spines.batches,
             trailing: stats.trailing,
             hot_keys: stats.hot_keys,
@@ -205,7 +212,10 @@ fn worker_status(desk: &Desk, catalog: &Catalog) -> WorkerStatus {
         }
     };
     let arrangements = Vec::from_iter(desk.worker.stats().into_iter().map(describe));
+    let (cpu_share, busy_share) = desk.effort.shares();
     WorkerStatus {
+        cpu_share,
+        busy_share,
         stored_bytes: arrangements.iter().map(|arrangement| arrangement.stored_bytes).sum(),
         stored_updates: arrangements.iter().map(|arrangement| arrangement.stored_updates).sum(),
         longest_step_ms: desk.longest_step.as_secs_f64() * 1e3,

@@ -1,6 +1,36 @@
 //! What the operating system knows about this process.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
+
+/// How hard a thread has worked lately. What it did counts for less and less as it recedes.
+#[derive(Clone, Copy, Default)]
+pub struct Effort {
+    as_of: Option<Instant>,
+    cpu_share: f64,
+    busy_share: f64,
+}
+
+impl Effort {
+    const MEMORY_SECONDS: f64 = 2.0;
+
+    /// Counts work that began at `began`, has just ended, and took `cpu`.
+    pub fn add(&mut self, began: Instant, cpu: Duration) {
+        let (now, (cpu_share, busy_share)) = (Instant::now(), self.shares());
+        let share = |time: Duration| 1.0 - Self::fading(time);
+        *self =
+            Self { as_of: Some(now), cpu_share: cpu_share + share(cpu), busy_share: busy_share + share(now - began) };
+    }
+
+    /// Of recent time, the share that it ran, and the share in which it had work.
+    pub fn shares(&self) -> (f64, f64) {
+        let left = self.as_of.map_or(0.0, |at| Self::fading(at.elapsed()));
+        (self.cpu_share * left, self.busy_share * left)
+    }
+
+    fn fading(time: Duration) -> f64 {
+        (-time.as_secs_f64() / Self::MEMORY_SECONDS).exp()
+    }
+}
 
 /// The CPU time that the calling thread has used.
 pub fn thread_cpu_time() -> Duration {

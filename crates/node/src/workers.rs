@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use trace::{Generation, Time};
 
-use crate::system::thread_cpu_time;
+use crate::system::{Effort, thread_cpu_time};
 
 /// What a worker's thread owns.
 #[derive(Default)]
@@ -25,6 +25,7 @@ pub struct Desk {
     pub committed: Time,
     pub plan: Arc<Plan>,
     pub longest_step: Duration,
+    pub effort: Effort,
     readers: Vec<WaitingReader>,
 }
 
@@ -143,8 +144,8 @@ fn run(queue: &mpsc::Receiver<Job>, step_began: &Mutex<Option<Instant>>, report:
     let _guard = AbortOnPanic;
     let mut desk = Desk::default();
     loop {
-        let before = thread_cpu_time();
-        *step_began.lock() = Some(Instant::now());
+        let (before, began) = (thread_cpu_time(), Instant::now());
+        *step_began.lock() = Some(began);
         loop {
             match queue.try_recv() {
                 Ok(job) => job(&mut desk),
@@ -159,7 +160,9 @@ fn run(queue: &mpsc::Receiver<Job>, step_began: &Mutex<Option<Instant>>, report:
             report(desk.generation, event);
         }
         desk.answer_readers();
-        desk.longest_step = desk.longest_step.max(thread_cpu_time().saturating_sub(before));
+        let cpu = thread_cpu_time().saturating_sub(before);
+        desk.longest_step = desk.longest_step.max(cpu);
+        desk.effort.add(began, cpu);
         if step == Step::Idle {
             *step_began.lock() = None;
             thread::park();

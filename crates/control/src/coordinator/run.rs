@@ -155,7 +155,8 @@ impl Run {
         self.pace.committed(now, now - opened_at, self.tally.vote.updates);
         self.recent.push_back((now, ledger.committed));
         let (time, since, holds) = (ledger.committed, ledger.since, ledger.holds.clone());
-        self.feed.commit = Some(Commit { time, since, holds, pressure: self.tally.vote.pressure, catalog: None });
+        let (pressure, demand) = (self.tally.vote.pressure, self.tally.vote.demand());
+        self.feed.commit = Some(Commit { time, since, holds, pressure, demand, catalog: None });
     }
 
     /// Proposes, opens and confirms whatever is due.

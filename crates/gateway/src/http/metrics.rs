@@ -47,7 +47,7 @@ const ARRANGEMENT: [Metric<ArrangementStatus>; 4] = [
     ("arrangement_stored_bytes", Gauge, "Bytes stored", |part| part.stored_bytes as f64),
     ("arrangement_stored_updates", Gauge, "Updates stored", |part| part.stored_updates as f64),
     ("arrangement_batches", Gauge, "Batches in the spine", |part| part.batches as f64),
-    ("negative_rows", Gauge, "Negative rows, and retractions not yet merged", |part| part.negative_updates as f64),
+    ("negative_rows", Gauge, "Negative rows, as of the last full merge", |part| part.negative_rows as f64),
 ];
 
 const QUERIES: [Metric<usize>; 1] =

@@ -22,6 +22,7 @@ use tokio::task::JoinSet;
 use trace::{Batch, Generation, Time};
 
 use crate::core::{Core, Seat, blocking};
+use crate::history::Timing;
 use crate::read::{self, EVERYTHING};
 use crate::write::{self, Sealed, saved};
 use intake::Intake;
@@ -58,6 +59,7 @@ struct OpenTick {
     opened: Instant,
     updates: usize,
     backlog: bool,
+    timing: Timing,
     tables: Vec<(ArrangementId, Batch)>,
     workers_with_tables: usize,
     workers_done: usize,
@@ -146,6 +148,7 @@ impl Driver {
         let core = self.core.clone();
         let me = era.node_at(&core.config.address).ok_or_else(|| sql::Error::internal("told to enter as no member"))?;
         tracing::info!(generation = %era.generation, start = %era.start, members = era.members.len(), "entering");
+        core.history.lock().enter(&era);
         self.adopt(&era.catalog).await?;
 
         let ended = self.generation.replace(era.generation).map(|last| era.ended_at(last));
@@ -181,7 +184,7 @@ impl Driver {
         let Some(run) = &mut self.run else { return };
         let refusal = |table: &sql::Relation| write::refusal(&self.catalog, run.seat.era.writable, table);
         let limit = self.gauge.throttle(self.intake.limit());
-        let Sealed { inputs, updates, backlog } = self.core.admission.lock().open(tick, limit, refusal);
+        let Sealed { inputs, updates, backlog, waited } = self.core.admission.lock().open(tick, limit, refusal);
         let Open { time, previous, .. } = *tick;
         for (worker, inputs) in self.intake.share(inputs).into_iter().enumerate() {
             self.core.workers.tell(worker, move |desk| desk.worker.open(time, inputs));
@@ -192,6 +195,7 @@ impl Driver {
             opened: Instant::now(),
             updates,
             backlog,
+            timing: Timing { waited, ..Timing::default() },
             tables: Vec::new(),
             workers_with_tables: 0,
             workers_done: 0,
@@ -202,7 +206,7 @@ impl Driver {
     }
 
     async fn commit(&mut self, commit: Commit) -> Result<()> {
-        let Commit { time, since, holds, pressure, catalog } = commit;
+        let Commit { time, since, holds, pressure, demand, catalog } = commit;
         let Some(tick) = self.run.as_mut().and_then(|run| run.open.pop_front()) else { return Ok(()) };
         assert!(tick.time == time && tick.voted, "tick {time} was committed without this node's vote");
         let since = oldest_readable(since, &holds);
@@ -228,6 +232,7 @@ impl Driver {
             (progress.catalog, progress.catalog_version) = (self.catalog.clone(), self.catalog_version);
         });
         self.core.admission.lock().commit(time);
+        self.core.history.lock().count(demand, Timing { committed: tick.opened.elapsed(), ..tick.timing });
         self.core.meters.ticks.fetch_add(1, Relaxed);
         self.core.meters.last_tick_micros.store(tick.opened.elapsed().as_micros() as u64, Relaxed);
         Ok(())
@@ -268,6 +273,7 @@ impl Driver {
                 let tick = tick_at(&mut run.open, time);
                 tick.workers_done += 1;
                 if tick.workers_done == workers {
+                    tick.timing.computed = tick.opened.elapsed();
                     self.intake.observe(tick.updates, tick.opened.max(run.round_ended).elapsed());
                     run.round_ended = Instant::now();
                 }
@@ -276,13 +282,10 @@ impl Driver {
         }
         let unvoted = run.open.iter_mut().filter(|tick| !tick.voted);
         for tick in unvoted.take_while(|tick| tick.synced && tick.workers_done == workers) {
-            tick.voted = true;
+            (tick.voted, tick.timing.voted) = (true, tick.opened.elapsed());
             let (holds, pressure) = (self.core.holds.oldest(Instant::now()), self.gauge.pressure());
-            control.vote(
-                generation,
-                tick.time,
-                Vote { holds, pressure, updates: tick.updates as u64, backlog: tick.backlog },
-            );
+            let (updates, waited_ms) = (tick.updates as u64, tick.timing.waited.as_millis() as u32);
+            control.vote(generation, tick.time, Vote { holds, pressure, updates, backlog: tick.backlog, waited_ms });
         }
     }
 

@@ -8,7 +8,7 @@
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::{Arc, Weak};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use control::{NodeId, Open};
@@ -111,6 +111,8 @@ pub struct Sealed {
     pub updates: usize,
     /// Whether writes were left waiting because the tick was full.
     pub backlog: bool,
+    /// How long the oldest of the sealed writes had waited.
+    pub waited: Duration,
 }
 
 struct OpenTick {
@@ -210,6 +212,7 @@ impl Admission {
                 Err(why) => write.fail(why),
             }
         }
+        sealed.waited = writes.iter().map(|write| write.arrived).min().map_or(Duration::ZERO, |at| at.elapsed());
         sealed.backlog = !self.waiting.is_empty();
         held_back.into_iter().rev().for_each(|write| self.waiting.push_front(write));
         sealed.inputs.extend(record(tick.time, &writes));
