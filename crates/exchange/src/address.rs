@@ -72,14 +72,14 @@ mod tests {
 
     #[test]
     fn an_address_prints_as_it_was_written() {
-        for text in ["127.0.0.1:7400", "node3:7400", "[::1]:9"] {
+        for text in ["127.0.0.1:7400", "alder:7400", "[::1]:9"] {
             assert_eq!(text.parse::<Address>().unwrap().to_string(), text);
         }
     }
 
     #[test]
     fn an_address_needs_a_host_and_room_for_four_ports() {
-        for text in ["", "node3", ":7400", "node3:x", "node3:65533"] {
+        for text in ["", "alder", ":7400", "alder:x", "alder:65533"] {
             assert!(text.parse::<Address>().is_err(), "{text}");
         }
     }

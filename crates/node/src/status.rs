@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use control::Member;
-use exchange::Call;
+use exchange::{Call, Traffic};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use sql::Catalog;
@@ -16,6 +16,8 @@ use crate::workers::Desk;
 
 const STATUS: Call<(), NodeStatus> = Call::bulk("node.status");
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
+/// The first request makes a link to each member.
+const STATUS_TIMEOUT_A_MEMBER: Duration = Duration::from_millis(8);
 
 /// The cluster, as one node sees it.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -60,6 +62,8 @@ pub struct NodeStatus {
     pub last_sync_ms: f64,
     pub producers: usize,
     pub subscribers: usize,
+    /// What it has sent to its peers.
+    pub traffic: Traffic,
     pub workers: Vec<WorkerStatus>,
 }
 
@@ -148,6 +152,7 @@ impl Core {
             last_sync_ms: self.meters.last_sync_micros.load(Relaxed) as f64 / 1e3,
             producers: admission.producers(),
             subscribers: self.meters.subscribers.load(Relaxed),
+            traffic: self.network.traffic(),
             workers,
         }
     }
@@ -179,8 +184,9 @@ impl Core {
         let Some(era) = self.control.view().era else {
             return Status { nodes: vec![self.own_status().await], ..outline };
         };
+        let timeout = STATUS_TIMEOUT + STATUS_TIMEOUT_A_MEMBER * era.members.len() as u32;
         let ask = async |member: &Member| {
-            let status = self.network.call(&member.address, STATUS, &(), STATUS_TIMEOUT).await;
+            let status = self.network.call(&member.address, STATUS, &(), timeout).await;
             NodeStatus { draining: era.draining.contains(&member.address), ..status.unwrap_or_else(|_| down(member)) }
         };
         let mut nodes = join_all(era.members.iter().map(ask)).await;
