@@ -168,6 +168,12 @@ impl Era {
         (0..self.members.len() as u32).map(NodeId)
     }
 
+    /// The shards that overlap `range`.
+    pub fn shards_in(&self, range: PlaceRange) -> &[Shard] {
+        let from = &self.shards[self.shards.partition_point(|shard| shard.range.last < range.first)..];
+        &from[..from.partition_point(|shard| shard.range.first <= range.last)]
+    }
+
     /// The shards of which `node` must keep what it has, as a copy or as a former holder. It may forget the rest.
     pub fn kept_by(&self, node: NodeId) -> impl Iterator<Item = &Shard> {
         let address = &self.member(node).address;

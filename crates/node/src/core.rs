@@ -1,5 +1,6 @@
 //! What all of a node's tasks share, and how they wait for the cluster.
 
+use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -10,7 +11,7 @@ use parking_lot::Mutex;
 use sql::{Catalog, Result};
 use store::{Folder, Store};
 use tokio::sync::{Semaphore, watch};
-use trace::Time;
+use trace::{PlaceSet, Time};
 
 use crate::Config;
 use crate::errors::{PATIENCE, from_control, unavailable};
@@ -67,6 +68,21 @@ pub struct Progress {
 pub struct Seat {
     pub era: Arc<Era>,
     pub me: NodeId,
+    /// Each member's places. Polls need them too often to search the shards.
+    owned: Arc<[PlaceSet]>,
+}
+
+impl Seat {
+    pub fn new(era: Arc<Era>, me: NodeId) -> Self {
+        let mut owned = vec![Vec::new(); era.members.len()];
+        era.shards.iter().for_each(|shard| owned[shard.owner.node.index()].push(shard.range));
+        Self { era, me, owned: owned.into_iter().map(PlaceSet::from).collect() }
+    }
+
+    /// The places that the members at these positions own between them.
+    pub fn owned_by(&self, members: Range<usize>) -> PlaceSet {
+        self.owned[members].iter().flat_map(PlaceSet::ranges).copied().collect()
+    }
 }
 
 impl Default for Progress {

@@ -65,7 +65,7 @@ async fn tend_once(core: &Core, generation: Generation) -> Result<()> {
 }
 
 /// How large a snapshot of each of this node's copies would be, according to its owner.
-async fn snapshot_sizes(core: &Core, Seat { era, me }: &Seat) -> Result<Vec<(PlaceRange, u64)>> {
+async fn snapshot_sizes(core: &Core, Seat { era, me, .. }: &Seat) -> Result<Vec<(PlaceRange, u64)>> {
     let mut by_owner = BTreeMap::<NodeId, Vec<PlaceRange>>::new();
     for shard in era.shards.iter().filter(|shard| shard.copy_on(*me).is_some()) {
         by_owner.entry(shard.owner.node).or_default().push(shard.range);

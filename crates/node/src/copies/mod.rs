@@ -27,7 +27,7 @@ pub async fn enter(core: &Core, seat: &Seat) -> store::Result<()> {
 }
 
 /// Compares each of this node's copies with what the era says of it. Returns those that are not whole through `time`.
-fn report_copies(core: &Core, Seat { era, me }: &Seat, time: Time) -> store::Result<Vec<PlaceRange>> {
+fn report_copies(core: &Core, Seat { era, me, .. }: &Seat, time: Time) -> store::Result<Vec<PlaceRange>> {
     for damage in core.store.take_damage() {
         tracing::warn!(%damage, "the disk holds less than was written to it");
     }

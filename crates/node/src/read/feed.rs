@@ -16,7 +16,8 @@ use sql::Result;
 use tokio::sync::oneshot;
 use trace::{PlaceSet, Time};
 
-use super::protocol::{Ask, Packed, Poll, Polled, Subject};
+use super::bundle::Polled;
+use super::protocol::{Ask, Poll, Subject};
 use super::relay::FAN_OUT;
 use crate::core::Core;
 use crate::errors::{UNAVAILABLE, unavailable};
@@ -61,9 +62,7 @@ impl Core {
         let ticket = Ticket { interest: interest.clone(), after, reply };
         self.feeds.0.lock().entry(interest.arrangement).or_insert_with(feed).push(ticket);
         match self.patiently(news).await?.map_err(unavailable)? {
-            (through, Polled::Changed(rows)) => {
-                Ok(News { through, rows: Some(rows.into_iter().map(Packed::unpack).collect::<Result<_>>()?) })
-            }
+            (through, Polled::Changed(changed)) => Ok(News { through, rows: Some(changed.rows) }),
             (through, Polled::Many) => Ok(News { through, rows: None }),
             (_, Polled::Failed(error)) => Err(error),
         }

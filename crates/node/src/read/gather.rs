@@ -38,7 +38,7 @@ struct Question {
 /// `places`, by the node that owns them.
 fn by_owner(era: &Era, places: &PlaceSet) -> Vec<(Address, PlaceSet)> {
     let mut owned = BTreeMap::<_, PlaceSet>::new();
-    for shard in era.shards.iter().filter(|shard| places.overlaps(shard.range)) {
+    for shard in places.ranges().iter().flat_map(|range| era.shards_in(*range)) {
         owned.entry(shard.owner.node).or_default().insert(shard.range);
     }
     owned.into_iter().map(|(node, owned)| (era.member(node).address.clone(), owned.intersection(places))).collect()

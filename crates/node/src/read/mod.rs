@@ -4,6 +4,7 @@
 //! complete through the time asked for, and only if its history still reaches back to it. Committed times are final,
 //! so an answer is right whichever generation gives it.
 
+mod bundle;
 mod consolidate;
 mod feed;
 mod gather;

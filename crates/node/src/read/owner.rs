@@ -9,17 +9,17 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use arrow::array::RecordBatch;
 use bytes::Bytes;
 use dataflow::Reader;
-use futures::{Stream, StreamExt};
+use futures::{FutureExt, Stream, StreamExt};
 use parking_lot::Mutex;
 use sql::{Error, Result, Scan};
 use tokio::time::timeout;
 use trace::{PlaceRange, PlaceSet, Read, Time, Updates};
 
+use super::bundle::{Bundle, Changed, Polled};
 use super::holds::LEASE;
-use super::protocol::{Ask, FETCH, Fetch, POLL, POLL_BYTES, Packed, Polled, Rows, Span, Subject, Want};
+use super::protocol::{Ask, FETCH, Fetch, POLL, POLL_BYTES, Packed, Rows, Span, Subject, Want};
 use super::relay::Answers;
 use crate::core::{Core, Seat, blocking};
 use crate::errors::{OUT_OF_RANGE, dropped, from_trace, too_old, unavailable};
@@ -34,7 +34,9 @@ const REMEMBERED_SCANS: usize = 4096;
 pub fn serve(core: &Arc<Core>) {
     let (fetching, polling) = (core.clone(), core.clone());
     core.network.serve_stream(FETCH, move |_, fetch| fetching.clone().answer_fetch(fetch));
-    core.network.serve(POLL, move |_, poll| polling.clone().answer_poll(poll));
+    core.network.serve(POLL, move |_, poll| {
+        polling.clone().answer_poll(poll).map(|answers| answers?.map(Bundle::of).transpose())
+    });
 }
 
 /// Decoded scans, since a subscriber asks for the same one every tick. They last as long as their catalog.
@@ -73,7 +75,7 @@ impl Core {
         let moved = || unavailable("the shard has moved");
         let seat = self.caught_up_with(subject).await?;
         let mut places = BTreeMap::<usize, PlaceSet>::new();
-        for shard in seat.era.shards.iter().filter(|shard| wanted.overlaps(shard.range)) {
+        for shard in wanted.ranges().iter().flat_map(|range| seat.era.shards_in(*range)) {
             if shard.owner.node != seat.me {
                 return Err(moved());
             }
@@ -231,7 +233,7 @@ struct Selection<'a> {
     scan: &'a Scan,
     after: Time,
     /// Its rows, until it fails or has too many.
-    rows: Result<Vec<RecordBatch>, Polled>,
+    rows: Result<Changed, Polled>,
     /// What is left for all the poll's scans.
     room_bytes: &'a Cell<usize>,
 }
@@ -246,17 +248,10 @@ impl Selection<'_> {
             Ok(rows) if rows.get_array_memory_size() > self.room_bytes.get() => self.rows = Err(Polled::Many),
             Ok(rows) => {
                 self.room_bytes.update(|room| room - rows.get_array_memory_size());
-                selected.push(rows);
+                selected.size_bytes += rows.get_array_memory_size();
+                selected.rows.push(rows);
             }
             Err(error) => self.rows = Err(Polled::Failed(error)),
-        }
-    }
-
-    fn finish(self) -> Polled {
-        match self.rows {
-            Ok(rows) if rows.is_empty() => Polled::Changed(Vec::new()),
-            Ok(rows) => Packed::of(&rows).map_or_else(Polled::Failed, |rows| Polled::Changed(vec![rows])),
-            Err(ended) => ended,
         }
     }
 }
@@ -278,7 +273,7 @@ fn changes_for_all(readers: &[(Reader, PlaceSet)], scans: &[(Arc<Scan>, Time)], 
     let mut selections = Vec::from_iter(scans.iter().map(|(scan, after)| Selection {
         scan,
         after: *after,
-        rows: can_poll(readers, scan, Span::changes(*after, through)).map(|()| Vec::new()),
+        rows: can_poll(readers, scan, Span::changes(*after, through)).map(|()| Changed::default()),
         room_bytes: &room_bytes,
     }));
     let mut sharing = BTreeMap::<Time, Vec<&mut Selection>>::new();
@@ -306,5 +301,5 @@ fn changes_for_all(readers: &[(Reader, PlaceSet)], scans: &[(Arc<Scan>, Time)], 
             group.iter_mut().for_each(|selection| selection.add(&updates, &columns));
         }
     }
-    Ok(selections.into_iter().map(Selection::finish).collect())
+    Ok(selections.into_iter().map(|selection| selection.rows.map_or_else(|ended| ended, Polled::Changed)).collect())
 }

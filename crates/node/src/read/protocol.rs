@@ -13,10 +13,11 @@ use serde::{Deserialize, Serialize};
 use sql::{Error, Result};
 use trace::{Generation, PlaceSet, Read, Time};
 
+use super::bundle::Bundle;
 use crate::write::saved::Saved;
 
 pub const FETCH: Streaming<Fetch, Result<Option<Rows>>> = Streaming::new("node.fetch");
-pub const POLL: Call<Poll, Result<Option<Vec<Polled>>>> = Call::bulk("node.poll");
+pub const POLL: Call<Poll, Result<Option<Bundle>>> = Call::bulk("node.poll");
 
 /// The most that one answer to a poll carries, for all its scans together.
 pub const POLL_BYTES: usize = 16 << 20;
@@ -113,14 +114,6 @@ pub struct Ask {
     pub after: Time,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Polled {
-    Changed(Vec<Packed>),
-    /// Too much for one answer, or bound up with a hot key: fetch it as a stream.
-    Many,
-    Failed(Error),
-}
-
 /// A record batch as bytes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Packed(Bytes);
@@ -132,10 +125,6 @@ impl Packed {
         let mut writer = StreamWriter::try_new(Vec::new(), rows.schema_ref())?;
         writer.write(&rows)?;
         Ok(Self(writer.into_inner()?.into()))
-    }
-
-    pub fn size_bytes(&self) -> usize {
-        self.0.len()
     }
 
     pub fn unpack(self) -> Result<RecordBatch> {

@@ -9,16 +9,16 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use control::Era;
 use dataflow::ArrangementId;
 use futures::future::{BoxFuture, try_join_all};
 use parking_lot::Mutex;
 use sql::{Error, Result};
 use tokio::sync::oneshot;
-use trace::{Generation, PlaceSet, Time};
+use trace::{Generation, Time};
 
+use super::bundle::{Bundle, Changed, Polled};
 use super::gather::OWNER_TIMEOUT;
-use super::protocol::{Ask, POLL, POLL_BYTES, Poll, Polled};
+use super::protocol::{Ask, POLL, POLL_BYTES, Poll};
 use crate::core::{Core, Seat};
 use crate::errors::unavailable;
 
@@ -45,21 +45,16 @@ fn groups(members: Range<usize>) -> impl Iterator<Item = Range<usize>> {
     (0..count).map(move |group| start + group * len / count..start + (group + 1) * len / count)
 }
 
-fn owned_by(era: &Era, members: &Range<usize>) -> PlaceSet {
-    let shards = era.shards.iter().filter(|shard| members.contains(&shard.owner.node.index()));
-    shards.map(|shard| shard.range).collect()
-}
-
 impl Core {
     /// Answers a poll: as the owner if it is for this node alone, and otherwise as a relay.
     pub(super) async fn answer_poll(self: Arc<Self>, poll: Poll) -> Answers {
         let Poll { subject, members, through, asks } = poll;
         let seat = self.caught_up_with(&subject).await?;
-        if seat.era.generation != subject.generation || members.end > seat.era.members.len() {
+        if seat.era.generation != subject.generation || seat.era.members.get(members.clone()).is_none() {
             return Err(unavailable("nodes have joined or left"));
         }
         if members.len() == 1 {
-            return self.changes_here(subject, owned_by(&seat.era, &members), through, asks).await;
+            return self.changes_here(subject, seat.owned_by(members), through, asks).await;
         }
         let (reply, answers) = oneshot::channel();
         let alike = (subject.generation, subject.arrangement, through, members.clone());
@@ -83,9 +78,9 @@ impl Core {
     }
 
     /// Polls those of the members that own what is asked for, and the one that owns the error rows.
-    pub(super) fn poll<'a>(&'a self, Seat { era, me }: &'a Seat, poll: &'a Poll) -> BoxFuture<'a, Answers> {
+    pub(super) fn poll<'a>(&'a self, seat: &'a Seat, poll: &'a Poll) -> BoxFuture<'a, Answers> {
         let poll_group = move |members: Range<usize>| {
-            let owned = owned_by(era, &members);
+            let owned = seat.owned_by(members.clone());
             let mut alike = HashMap::<Ask, Vec<usize>>::new();
             for (position, ask) in poll.asks.iter().enumerate() {
                 if ask.places.ranges().iter().any(|range| owned.overlaps(*range)) {
@@ -93,12 +88,12 @@ impl Core {
                 }
             }
             let (asks, positions): (Vec<_>, Vec<_>) = alike.into_iter().unzip();
-            let relay = &era.members[members.start + me.index() % members.len()].address;
+            let relay = &seat.era.members[members.start + seat.me.index() % members.len()].address;
             let part = Poll { subject: poll.subject.clone(), members, through: poll.through, asks };
             let wanted = !positions.is_empty() || owned.contains(dataflow::error_place());
             let answers = wanted.then(|| self.network.call(relay, POLL, &part, OWNER_TIMEOUT))?;
             Some(async move {
-                match answers.await.map_err(unavailable)?? {
+                match answers.await.map_err(unavailable)??.map(Bundle::open).transpose()? {
                     Some(answers) if answers.len() != positions.len() => {
                         Err(Error::internal(format!("{relay} answered a poll only in part")))
                     }
@@ -116,19 +111,18 @@ impl Core {
 
 /// Each ask's answer from all groups, given theirs with the positions of the asks that they are for.
 fn combine(asks: usize, answers: impl Iterator<Item = (Vec<usize>, Polled)>) -> Vec<Polled> {
-    let (mut combined, mut room_bytes) = (vec![Polled::Changed(Vec::new()); asks], POLL_BYTES);
+    let (mut combined, mut room_bytes) = (vec![Polled::Changed(Changed::default()); asks], POLL_BYTES);
     for (positions, answer) in answers {
         for position in positions {
             match (&mut combined[position], &answer) {
-                (Polled::Changed(so_far), Polled::Changed(rows)) => {
-                    match room_bytes.checked_sub(rows.iter().map(|rows| rows.size_bytes()).sum()) {
-                        Some(left) => {
-                            room_bytes = left;
-                            so_far.extend(rows.iter().cloned());
-                        }
-                        None => combined[position] = Polled::Many,
+                (Polled::Changed(so_far), Polled::Changed(more)) => match room_bytes.checked_sub(more.size_bytes) {
+                    Some(left) => {
+                        room_bytes = left;
+                        so_far.rows.extend(more.rows.iter().cloned());
+                        so_far.size_bytes += more.size_bytes;
                     }
-                }
+                    None => combined[position] = Polled::Many,
+                },
                 (Polled::Failed(_), _) | (Polled::Many, Polled::Changed(_)) => {}
                 (other, _) => *other = answer.clone(),
             }

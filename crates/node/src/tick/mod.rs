@@ -153,7 +153,7 @@ impl Driver {
 
         let ended = self.generation.replace(era.generation).map(|last| era.ended_at(last));
         let missed_ticks = ended != Some(era.start);
-        let seat = Seat { era, me };
+        let seat = Seat::new(era, me);
         let mut tasks = JoinSet::new();
         let post = recover::begin(&core, &seat, &self.plan, missed_ticks, &self.reports, &mut tasks)?;
         let saver = save::Saver::start(&core, &seat, post, &self.reports, &mut tasks);

@@ -69,7 +69,7 @@ pub fn begin(
 }
 
 /// The era's routes, and the id of this node's first worker.
-fn routes(Seat { era, me }: &Seat) -> Result<(Routes, u32)> {
+fn routes(Seat { era, me, .. }: &Seat) -> Result<(Routes, u32)> {
     let firsts = era.members.iter().scan(0, |next, member| Some(std::mem::replace(next, *next + member.workers)));
     let firsts = Vec::from_iter(firsts);
     let owner = |shard: &control::Shard| (shard.range, WorkerId(firsts[shard.owner.node.index()] + shard.owner.worker));

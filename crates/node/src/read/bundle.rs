@@ -1,0 +1,112 @@
+//! The answers to all of a poll's asks, as they travel.
+//!
+//! An owner has a few rows each for hundreds of subscribers, and to encode a record batch costs far more than a few
+//! rows do. So all rows with the same columns travel as one batch, and each ask gets a slice of it.
+
+use arrow::array::RecordBatch;
+use serde::{Deserialize, Serialize};
+use sql::{Error, Result};
+
+use super::protocol::Packed;
+
+/// The answer to one ask.
+#[derive(Clone, Debug)]
+pub enum Polled {
+    Changed(Changed),
+    /// Too much for one answer, or bound up with a hot key: fetch it as a stream.
+    Many,
+    Failed(Error),
+}
+
+/// Batches with one schema, none of them empty.
+#[derive(Clone, Debug, Default)]
+pub struct Changed {
+    pub rows: Vec<RecordBatch>,
+    /// Kept beside them, since a slice of an array claims the size of the whole.
+    pub size_bytes: usize,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Bundle {
+    batches: Vec<Packed>,
+    /// One for each ask.
+    entries: Vec<Entry>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+enum Entry {
+    Unchanged,
+    /// The next rows of one of the batches.
+    Changed {
+        batch: usize,
+        rows: usize,
+        size_bytes: usize,
+    },
+    Many,
+    Failed(Error),
+}
+
+impl Bundle {
+    pub fn of(answers: Vec<Polled>) -> Result<Self> {
+        let mut alike = Vec::<Vec<RecordBatch>>::new();
+        let entry = |answer| match answer {
+            Polled::Changed(Changed { rows, .. }) if rows.is_empty() => Entry::Unchanged,
+            Polled::Changed(Changed { rows, size_bytes }) => {
+                let known = alike.iter().position(|batches| batches[0].schema_ref() == rows[0].schema_ref());
+                let batch = known.unwrap_or(alike.len());
+                let entry = Entry::Changed { batch, rows: rows.iter().map(RecordBatch::num_rows).sum(), size_bytes };
+                alike.resize_with(alike.len().max(batch + 1), Vec::new);
+                alike[batch].extend(rows);
+                entry
+            }
+            Polled::Many => Entry::Many,
+            Polled::Failed(error) => Entry::Failed(error),
+        };
+        let entries = answers.into_iter().map(entry).collect();
+        Ok(Self { batches: alike.iter().map(|batches| Packed::of(batches)).collect::<Result<_>>()?, entries })
+    }
+
+    pub fn open(self) -> Result<Vec<Polled>> {
+        let mut batches = self.batches.into_iter().map(|batch| Ok((batch.unpack()?, 0))).collect::<Result<Vec<_>>>()?;
+        let answer = |entry| match entry {
+            Entry::Unchanged => Ok(Polled::Changed(Changed::default())),
+            Entry::Changed { batch, rows, size_bytes } => {
+                let found = batches.get_mut(batch).filter(|(all, taken)| rows <= all.num_rows() - taken);
+                let (all, taken) = found.ok_or_else(|| Error::internal("a peer's answer lacks rows that it lists"))?;
+                *taken += rows;
+                Ok(Polled::Changed(Changed { rows: vec![all.slice(*taken - rows, rows)], size_bytes }))
+            }
+            Entry::Many => Ok(Polled::Many),
+            Entry::Failed(error) => Ok(Polled::Failed(error)),
+        };
+        self.entries.into_iter().map(answer).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use arrow::array::{ArrayRef, Int64Array, StringArray};
+    use arrow::compute::concat_batches;
+
+    use super::*;
+
+    #[test]
+    fn each_ask_gets_its_own_rows_back_from_one_batch_for_each_schema() {
+        let batch = |column: ArrayRef| RecordBatch::try_from_iter([("a", column)]).unwrap();
+        let numbers = |numbers: &[i64]| batch(Arc::new(Int64Array::from(numbers.to_vec())));
+        let texts = |texts: &[&str]| batch(Arc::new(StringArray::from(texts.to_vec())));
+        let sent = [vec![numbers(&[1, 2]), numbers(&[3])], vec![texts(&["x"])], vec![], vec![numbers(&[4])]];
+        let changed = |rows: &Vec<_>| Polled::Changed(Changed { rows: rows.clone(), size_bytes: 0 });
+        let bundle = Bundle::of(sent.iter().map(changed).chain([Polled::Many]).collect()).unwrap();
+        assert_eq!(bundle.batches.len(), 2);
+
+        let mut got = bundle.open().unwrap();
+        assert!(matches!(got.pop(), Some(Polled::Many)));
+        for (got, sent) in got.iter().zip(&sent) {
+            let whole = sent.first().map(|first| concat_batches(first.schema_ref(), sent).unwrap());
+            assert!(matches!(got, Polled::Changed(got) if got.rows == Vec::from_iter(whole)));
+        }
+    }
+}
