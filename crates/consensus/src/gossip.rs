@@ -2,7 +2,7 @@
 //!
 //! A node joins the first cluster whose charter it is shown, and never another. A cluster has a charter only once it
 //! has confirmed an entry, so a founding that fails half-way binds nobody. While there is a leader, each node sends one
-//! greeting a second, and the leader greets only the seats and a few seeds.
+//! greeting a second, or fewer in a large cluster, and the leader greets only the seats and a few seeds.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -28,6 +28,8 @@ pub(crate) const ROUND: Duration = Duration::from_millis(150);
 const GREETING_TIMEOUT: Duration = Duration::from_secs(1);
 /// A node asks after a leader that it has not heard of for this long, searches after twice, and forgets it after thrice.
 const LEADER_FRESH: Duration = Duration::from_secs(1);
+/// Nodes without a seat wait longer, so that together they ask only about this often each second.
+const QUESTIONS: usize = 64;
 /// How long a new node listens before it founds a cluster, or decides that its folder is another's.
 const LISTEN: Duration = Duration::from_secs(1);
 /// How long an application, an invitation or a sign of a cluster counts.
@@ -120,9 +122,9 @@ impl Heard {
         self.leader.as_ref().map(|(leader, _)| &leader.address)
     }
 
-    fn leader(&self) -> Option<(Leader, Duration)> {
+    fn leader(&self, fresh: Duration) -> Option<(Leader, Duration)> {
         let (leader, at) = self.leader.as_ref()?;
-        (at.elapsed() < 3 * LEADER_FRESH).then(|| (leader.clone(), at.elapsed()))
+        (at.elapsed() < 3 * fresh).then(|| (leader.clone(), at.elapsed()))
     }
 
     /// The nodes to found a cluster with, or nothing if this node's folder is not empty.
@@ -152,6 +154,12 @@ impl Shared {
         joined.or(contents.last().and(contents.cluster))
     }
 
+    /// How long news of the leader lasts. A new coordinator calls on its members, so they seldom need any.
+    fn fresh(&self, heard: &Heard) -> Duration {
+        let is_seated = heard.confirmed.as_ref().is_some_and(|seating| seating.seats.role(self.me()).is_some());
+        if is_seated { LEADER_FRESH } else { LEADER_FRESH * (self.config.expect / QUESTIONS).max(1) as u32 }
+    }
+
     pub(crate) fn greeting(&self) -> Greeting {
         let cluster = self.cluster();
         let mut log = self.contents.lock().testimony();
@@ -162,7 +170,7 @@ impl Shared {
             cluster,
             first_seed: heard.seeds.first().filter(|_| cluster.is_none() && !heard.used).cloned(),
             confirmed: heard.confirmed.clone(),
-            leader: heard.leader(),
+            leader: heard.leader(self.fresh(&heard)),
             log,
         }
     }
@@ -230,7 +238,7 @@ impl Shared {
             if status.cluster.is_none() {
                 status.cluster = heard.cluster.inspect(|cluster| self.network.set_cluster(*cluster));
             }
-            status.leader = heard.leader().map(|(leader, _)| leader);
+            status.leader = heard.leader(self.fresh(&heard)).map(|(leader, _)| leader);
             status.seats = heard.confirmed.as_ref().map(|seating| seating.seats.clone()).unwrap_or_default();
             if let Some(seed) = outvoted_by {
                 status.failure = Some(Error::OtherCluster { dir: self.config.dir.clone(), seed });
@@ -249,10 +257,11 @@ impl Shared {
             let first = round.wrapping_mul(count).checked_rem(from.len()).unwrap_or(0);
             from.into_iter().cycle().skip(first).take(count).cloned().collect()
         };
-        let mut targets = match heard.leader().map(|(_, age)| age) {
+        let fresh = self.fresh(&heard);
+        let mut targets = match heard.leader(fresh).map(|(_, age)| age) {
             _ if leading => heard.seeds.iter().take(SEEDS_GREETED).chain(&seated).cloned().collect(),
-            Some(age) if age < LEADER_FRESH => BTreeSet::new(),
-            Some(age) if age < 2 * LEADER_FRESH => in_turn(seated.iter().collect(), 1),
+            Some(age) if age < fresh => BTreeSet::new(),
+            Some(age) if age < 2 * fresh => in_turn(seated.iter().collect(), 1),
             _ => {
                 let count = (SEARCH_GREETINGS / self.config.expect.max(1)).clamp(1, 2 * SEEDS_GREETED);
                 let mut targets = in_turn(seated.iter().chain(&heard.seeds).collect(), count);
