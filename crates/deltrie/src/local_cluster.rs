@@ -11,9 +11,9 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail, ensure};
 use tokio::process::{Child, ChildStdin, Command};
 
-use crate::remote::Login;
+use crate::process;
+use crate::remote::{self, Login};
 use crate::size::Size;
-use crate::{process, status};
 
 const PORTS_PER_NODE: usize = 4;
 /// Only seeds are asked for the way into the cluster, so a few are enough.
@@ -80,7 +80,7 @@ impl LocalCluster {
         let deadline = Instant::now() + PATIENCE;
         let mut ready = 0;
         while let Some(node) = self.nodes.get(ready) {
-            if status::fetch(&node.address, login).await.is_ok_and(|status| status["ready"] == true) {
+            if remote::is_ready(&node.address, login).await {
                 ready += 1;
                 continue;
             }

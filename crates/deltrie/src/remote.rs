@@ -47,6 +47,16 @@ impl Login {
 
 /// Gets `path` from the node named `address`, or posts `body` to it.
 pub async fn call(address: &str, login: Option<&Login>, path: &str, body: Option<&Value>) -> anyhow::Result<Value> {
+    let answer = text(address, login, path, body).await?;
+    serde_json::from_str(&answer).with_context(|| format!("what answers for {address} is not a Deltrie node"))
+}
+
+/// Unlike the status, this costs the other nodes nothing.
+pub async fn is_ready(address: &str, login: Option<&Login>) -> bool {
+    text(address, login, "/ready", None).await.is_ok()
+}
+
+async fn text(address: &str, login: Option<&Login>, path: &str, body: Option<&Value>) -> anyhow::Result<String> {
     let (host, port) = address
         .rsplit_once(':')
         .and_then(|(host, port)| Some((host, port.parse::<u16>().ok()?.checked_add(HTTP_PORT_OFFSET)?)))
@@ -59,7 +69,7 @@ pub async fn call(address: &str, login: Option<&Login>, path: &str, body: Option
         format!("port {port} does not speak plain HTTP. If the cluster is secure, give --credentials")
     })?;
     ensure!(head.split(' ').nth(1) == Some("200"), "node {address} refused: {}", body.trim());
-    serde_json::from_str(body).with_context(|| format!("what answers on port {port} is not a Deltrie node"))
+    Ok(body.to_owned())
 }
 
 /// HTTP/1.0, so that the answer is not chunked and ends with the connection.

@@ -100,13 +100,16 @@ pub struct Flags {
 
 #[derive(clap::Args)]
 pub struct LocalFlags {
-    /// How many nodes, each standing in for a machine
+    /// How many nodes
     #[arg(long, default_value_t = 4, value_parser = value_parser!(u16).range(1..))]
     nodes: u16,
     /// Workers on each node
     #[arg(long, default_value_t = 1, value_parser = value_parser!(u16).range(1..))]
     workers: u16,
-    /// Copies of each shard [default: 3, or as many as there are nodes]
+    /// Divide the nodes among this many stand-in machines [default: one for each]
+    #[arg(long)]
+    machines: Option<u16>,
+    /// Copies of each shard [default: 3, or as many as there are machines]
     #[arg(long)]
     copies: Option<usize>,
     /// Each node's memory limit, such as 4GiB
@@ -133,9 +136,9 @@ impl LocalFlags {
             credentials,
             nodes: self.nodes.into(),
             workers: self.workers.into(),
-            machines: self.nodes.into(),
+            machines: self.machines.unwrap_or(self.nodes).into(),
             port: self.port,
-            copies: self.copies.or((self.nodes == 1).then_some(1)),
+            copies: self.copies.or((self.machines.unwrap_or(self.nodes) == 1).then_some(1)),
             memory: self.memory,
             cores: self.cores.clone().map(|cores| cores.0).unwrap_or_default(),
         }
