@@ -24,5 +24,6 @@ pub use flow::{Expression, Flow, Operator};
 pub use hot::HotKeys;
 pub use plan::{Arrangement, ArrangementId, Extreme, Order, Origin, Plan, PlanError, Ranking, Reducer, Top};
 pub use reader::{Reader, error_place};
+pub use reduce::Exact;
 pub use routes::{Routes, WorkerId};
 pub use worker::{ArrangementStats, Event, Input, Step, Tuning, Worker};

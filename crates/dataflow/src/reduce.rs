@@ -14,6 +14,8 @@ pub(crate) use accumulate::{Sums, overflow_errors};
 pub(crate) use combine::Combiner;
 pub(crate) use upsert::{ordered_schema, ordered_writes};
 
+pub use exact::Exact;
+
 use std::sync::Arc;
 
 use trace::{Batch, Chunk, Read, Updates};

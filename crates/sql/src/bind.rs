@@ -16,7 +16,7 @@ mod time;
 mod window;
 mod write;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
@@ -27,7 +27,7 @@ use trace::Time;
 
 pub use write::BoundWrite;
 
-use crate::scalar::{Column, Scalar};
+use crate::scalar::{Column, Op, Scalar};
 use crate::tree::{Branch, Ids, Order, Tree};
 use crate::{Catalog, Error, RelationId, Result, SqlState, ast};
 use scope::Scope;
@@ -35,7 +35,15 @@ use scope::Scope;
 /// Bounds on what one statement may ask of the planner's stack and memory.
 const MAX_DEPTH: usize = 100;
 const MAX_COLUMNS: usize = 100_000;
-const MAX_OPERATORS: usize = 2_000;
+const MAX_OPERATORS: usize = 1_000;
+const MAX_EXTENT: Extent = Extent { calls: 20_000, depth: 300 };
+
+/// How large an expression is with the computed columns that it uses written out, as planning will have them.
+#[derive(Clone, Copy, Default)]
+struct Extent {
+    calls: usize,
+    depth: usize,
+}
 
 /// A query's rows, and how they are presented.
 #[derive(Clone, Debug)]
@@ -64,6 +72,7 @@ pub struct Binder<'a> {
     scopes: Vec<Scope>,
     with: Vec<query::Named>,
     depth: usize,
+    extents: BTreeMap<usize, Extent>,
 }
 
 impl<'a> Binder<'a> {
@@ -80,6 +89,7 @@ impl<'a> Binder<'a> {
             scopes: Vec::new(),
             with: Vec::new(),
             depth: 0,
+            extents: BTreeMap::new(),
         }
     }
 
@@ -94,6 +104,24 @@ impl<'a> Binder<'a> {
         bound
     }
 
+    fn extent(&self, scalar: &Scalar) -> Extent {
+        let Some((op, args)) = scalar.as_call() else {
+            return scalar.as_column().and_then(|column| self.extents.get(&column.id)).copied().unwrap_or_default();
+        };
+        // These are compiled to a CASE, which has each argument twice.
+        let copies = if matches!(op, Op::Coalesce | Op::And | Op::Or) { 2 } else { 1 };
+        let add = |sum: Extent, arg: Extent| Extent {
+            calls: sum.calls + copies * arg.calls,
+            depth: sum.depth.max(arg.depth + 1),
+        };
+        args.iter().map(|arg| self.extent(arg)).fold(Extent { calls: 1, depth: 1 }, add)
+    }
+
+    fn within_limits(&self, scalar: Scalar) -> Result<Scalar> {
+        let Extent { calls, depth } = self.extent(&scalar);
+        if calls > MAX_EXTENT.calls || depth > MAX_EXTENT.depth { Err(too_complex()) } else { Ok(scalar) }
+    }
+
     /// A column that holds `scalar`: its own if it is one of `available`, or else a new one, defined in `computed`.
     fn column_for(
         &mut self,
@@ -106,6 +134,7 @@ impl<'a> Binder<'a> {
         let known = computed.iter().find(|(_, other)| *other == scalar && !scalar.is_volatile());
         own.or(known.map(|(column, _)| column)).cloned().unwrap_or_else(|| {
             let column = self.ids.column(name, scalar.data_type());
+            self.extents.insert(column.id, self.extent(&scalar));
             computed.push((column.clone(), scalar));
             column
         })

@@ -102,7 +102,7 @@ fn only(count: &ArrayRef, value: &ArrayRef) -> Result<ArrayRef> {
     Ok(value.clone())
 }
 
-fn out_of_range(data_type: &DataType) -> Error {
+pub fn out_of_range(data_type: &DataType) -> Error {
     let sqlstate = if data_type.is_numeric() { SqlState::NUMERIC_OUT_OF_RANGE } else { SqlState::DATETIME_OVERFLOW };
     Error::new(sqlstate, format!("{} out of range", types::name(data_type).to_lowercase()))
 }

@@ -18,7 +18,7 @@ pub use sharing::Offer;
 
 use crate::bind::Bound;
 use crate::scalar::{Column, Columns, Scalar, schema_of};
-use crate::tree::{Branch, Origin, Tree, with_used};
+use crate::tree::{Branch, Ids, Origin, Tree, with_used};
 use crate::{Error, Layout, Result, SqlState};
 use rows::Rows;
 
@@ -30,12 +30,12 @@ pub struct Maintainer<'a> {
     pub accepted: Vec<usize>,
     /// What the view has arranged for its joins, and later views may use.
     pub made: Vec<Offer>,
-    scratch_columns: usize,
+    ids: Ids,
 }
 
 impl<'a> Maintainer<'a> {
     pub fn new(plan: &'a mut Plan, offers: &'a [Offer]) -> Self {
-        Self { plan, offers, accepted: Vec::new(), made: Vec::new(), scratch_columns: 0 }
+        Self { plan, offers, accepted: Vec::new(), made: Vec::new(), ids: Ids::apart() }
     }
 
     /// Arranges a view's rows, by the outputs `key` if it is given.

@@ -16,7 +16,8 @@ use serde::{Deserialize, Serialize};
 use trace::Time;
 
 use crate::check::diff_field;
-use crate::scalar::{Column, Evaluator, Op, Scalar, build, schema_of};
+use crate::scalar::{Column, Columns, Evaluator, Op, Scalar, build, schema_of};
+use crate::tree::with_used;
 use crate::{Catalog, Error, Kind, Layout, Relation, RelationId, Result, SqlState};
 
 /// With more keys than this, a scan reads everything.
@@ -52,7 +53,7 @@ pub struct Scan {
     schema: SchemaRef,
 }
 
-/// What is sent to other nodes. The ids of columns are their positions in SQL's order.
+/// What is sent to other nodes. The ids of columns are their positions in SQL's order, and the count comes last.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct Request {
     relation: RelationId,
@@ -89,8 +90,9 @@ impl Scan {
     fn compile(request: Request, relation: Arc<Relation>, through: Arc<Relation>) -> Result<Self> {
         let layout = through.stored()?.clone();
         let scalars = request.outputs.iter().map(|(_, output)| output).chain([&request.filter]);
-        let used = Vec::from_iter(crate::tree::with_used(&Default::default(), scalars));
         let fields = relation.schema.fields();
+        let count = Column::at(fields.len(), diff_field().data_type());
+        let used = Vec::from_iter(with_used(&Columns::new(), scalars).into_iter().filter(|column| *column != count));
         if used.iter().any(|column| fields.get(column.id).is_none_or(|field| *field.data_type() != column.data_type)) {
             return Err(Error::internal(format!("a scan uses columns that \"{}\" does not have", relation.name)));
         }
@@ -101,11 +103,11 @@ impl Scan {
             .iter()
             .map(|column| (column.id, columns.partition_point(|&c| c < layout.columns[column.id])))
             .collect();
-        let input_schema = Arc::new(Schema::new([&schema_of(&used).fields()[..], &[Arc::new(diff_field())]].concat()));
+        let input_schema = schema_of(used.iter().chain([&count]));
         let compile = |scalar: &Scalar| Evaluator::new(scalar, &input_schema);
         let field = |(name, output): &(String, Scalar)| Field::new(name, output.data_type(), true);
         let equality = |conjunct: Scalar| match &allowed(&conjunct)? {
-            (column, values) if values.len() == 1 => Some((layout.columns[*column], values[0].clone())),
+            (column, values) if values.len() == 1 => Some((*layout.columns.get(*column)?, values[0].clone())),
             _ => None,
         };
         Ok(Self {

@@ -4,6 +4,7 @@
 //! again with their values, so that they are literals like any others: a key among them is a lookup.
 
 mod execute;
+mod float_sum;
 mod source;
 
 use std::collections::BTreeMap;
@@ -94,7 +95,7 @@ impl Session {
             parameter_types[*index].get_or_insert(DataType::Int64);
         }
         let reads = bound.tree.operators().into_iter().filter_map(|operator| match operator {
-            Tree::Get { origin: Origin::Relation(relation) | Origin::Negative(relation), .. } => {
+            Tree::Get { origin: Origin::Relation(relation) | Origin::Signed(relation), .. } => {
                 Some((relation.id, relation.clone()))
             }
             _ => None,
@@ -168,7 +169,7 @@ impl Prepared {
     pub async fn query(&self, source: Option<Arc<dyn Source>>, parameters: &[ScalarValue]) -> Result<RowStream> {
         let bound = self.with_values(source.as_ref().map(|source| source.time()), parameters)?;
         let state = &*self.state;
-        let plan = Executor::new(&self.catalog, source).plan(&bound)?;
+        let plan = Executor::new(&self.catalog, source).plan(bound)?;
         let plan = state.query_planner().create_physical_plan(&plan, state).await?;
         let batches = datafusion::physical_plan::execute_stream(plan, state.task_ctx())?;
         // A decimal parameter's scale is known only now, so a result's may not be the one that was promised.

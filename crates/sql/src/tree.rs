@@ -8,6 +8,7 @@ mod decorrelate;
 mod display;
 mod join_order;
 mod pushdown;
+mod weigh;
 
 use std::sync::Arc;
 
@@ -72,8 +73,8 @@ pub enum Tree {
 #[derive(Clone, Debug)]
 pub enum Origin {
     Relation(Arc<Relation>),
-    /// The rows whose count is negative, with their counts as one more column.
-    Negative(Arc<Relation>),
+    /// Each row once, whatever its count, which is one more column.
+    Signed(Arc<Relation>),
     /// What a table function gave.
     Foreign {
         name: String,
@@ -175,6 +176,11 @@ pub enum WindowFunction {
 pub struct Ids(usize);
 
 impl Ids {
+    /// Ids that no statement's own come near.
+    pub fn apart() -> Self {
+        Self(usize::MAX / 2)
+    }
+
     pub fn column(&mut self, name: &str, data_type: DataType) -> Column {
         self.0 += 1;
         Column { id: self.0, name: name.into(), data_type }

@@ -10,7 +10,7 @@ const EXPONENT_LIMIT: u32 = 4096;
 
 /// An exact sum. It stays a machine integer for as long as it can.
 #[derive(Clone, Debug, Default)]
-pub(super) struct Exact {
+pub struct Exact {
     small: i128,
     /// Added to `small`.
     large: Option<Box<Large>>,
@@ -150,7 +150,7 @@ impl Exact {
             .expect("bytes and integers serialise")
     }
 
-    pub fn decode(bytes: &[u8]) -> Result<Exact> {
+    pub(super) fn decode(bytes: &[u8]) -> Result<Exact> {
         match postcard::from_bytes::<(&[u8], i32, [i128; 3])>(bytes) {
             Ok((mantissa, exponent, special)) if exponent.unsigned_abs() <= EXPONENT_LIMIT => {
                 let large = Large { mantissa: BigInt::from_signed_bytes_le(mantissa), exponent, special };

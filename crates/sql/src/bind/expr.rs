@@ -17,7 +17,7 @@ impl Binder<'_> {
     pub(super) fn expr(&mut self, expr: &ast::Expr) -> Result<Scalar> {
         self.nested(|binder| match binder.test(expr)? {
             Some(test) => Ok(binder.truth(test)),
-            None => binder.plain(expr),
+            None => binder.plain(expr).and_then(|scalar| binder.within_limits(scalar)),
         })
     }
 

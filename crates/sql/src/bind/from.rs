@@ -246,7 +246,9 @@ impl Binder<'_> {
             "negative_rows() of a plain view or an index",
         )])?;
         self.named.insert(relation.id);
-        Ok(self.get(Origin::Negative(relation.clone()), &relation.signed_schema()))
+        let bound = self.get(Origin::Signed(relation.clone()), &relation.signed_schema());
+        let count = bound.columns()[relation.schema.fields().len()].scalar();
+        Ok(Bound { tree: bound.tree.filter(vec![build::test(count, Operator::Lt, build::literal(0_i64))]), ..bound })
     }
 }
 

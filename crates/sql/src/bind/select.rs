@@ -7,8 +7,8 @@ use super::scope::{Grouping, Scope, name_all};
 use super::{Binder, Bound, last_name, refuse, syntax};
 use crate::scalar::{Column, Columns, Scalar, build};
 use crate::statement::identifier;
-use crate::tree::{Direction, Order, Top, Tree};
-use crate::{Error, Result, SqlState, ast, types};
+use crate::tree::{Direction, Order, Origin, Top, Tree};
+use crate::{Error, Kind, Result, SqlState, ast, types};
 
 /// A query whose outputs are still expressions.
 pub struct Selection {
@@ -82,7 +82,7 @@ impl Binder<'_> {
             grouping.subqueries.append(&mut self.scope().subqueries);
             grouping.subqueries.extend(subqueries.extract_if(.., |each| keys.iter().any(|key| each.is_used_by(key))));
             let input = self.attach(tree, grouping.subqueries)?;
-            let (ungrouped, keys) = (input.columns(), self.define_keys(keys, &input.columns())?);
+            let (ungrouped, mut keys) = (input.columns(), self.define_keys(keys, &input.columns())?);
             let grouped = |scalar: &Scalar| {
                 scalar.rewrite(&|part| keys.iter().find(|(_, key)| key == part).map(|(column, _)| column.scalar()))
             };
@@ -95,6 +95,8 @@ impl Binder<'_> {
                 subquery.rows.tree.rewrite(&grouped);
                 used.extend(subquery.rows.tree.free_columns());
             }
+            let determined = &(&determined_by(&keys, &input) & &used) & &ungrouped;
+            keys.extend(determined.into_iter().map(|column| (column.clone(), column.scalar())));
             tree = input.reduce(keys, grouping.aggregates);
             check_grouped(&used, &(&ungrouped - &tree.columns()))?;
         }
@@ -254,6 +256,21 @@ impl Binder<'_> {
 pub fn direction(order: &ast::OrderByExpr) -> Direction {
     let descending = order.options.asc == Some(false);
     Direction { descending, nulls_first: order.options.nulls_first.unwrap_or(descending) }
+}
+
+/// The other columns of the tables whose primary keys are among `keys`.
+fn determined_by(keys: &[(Column, Scalar)], input: &Tree) -> Columns {
+    let is_key = |column: &Column| keys.iter().any(|(key, _)| key == column);
+    let columns = input.operators().into_iter().flat_map(|operator| match operator {
+        Tree::Get { origin: Origin::Relation(table), columns }
+            if table.kind == Kind::UpsertTable
+                && table.layout.iter().flat_map(|layout| &layout.key).all(|&key| is_key(&columns[key])) =>
+        {
+            &columns[..]
+        }
+        _ => &[],
+    });
+    columns.filter(|column| !is_key(column)).cloned().collect()
 }
 
 fn check_grouped(used: &Columns, ungrouped: &Columns) -> Result<()> {

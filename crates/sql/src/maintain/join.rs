@@ -8,6 +8,7 @@ use dataflow::{Flow, Reducer};
 use datafusion::common::ScalarValue;
 
 use super::rows::Rows;
+use super::sharing::known_order;
 use super::{Maintainer, constant};
 use crate::scalar::{Column, Columns, Scalar, build};
 use crate::tree::{Join, JoinKey, JoinKind, with_used};
@@ -33,7 +34,7 @@ impl Maintainer<'_> {
     pub(super) fn join(&mut self, join: &Join, needed: &Columns) -> Result<Rows> {
         let (left_columns, right_columns) = (join.left.columns(), join.right.columns());
         let (keys, rest) = JoinKey::split(&join.on, &left_columns, &right_columns);
-        let (condition, used) = (Condition { keys, rest }, with_used(needed, &join.on));
+        let (mut condition, used) = (Condition { keys, rest }, with_used(needed, &join.on));
         let left = self.lower(&join.left, &(&used & &left_columns))?;
         let right = self.lower(&join.right, &(&used & &right_columns))?;
         let mut outputs = left.among(needed);
@@ -42,11 +43,13 @@ impl Maintainer<'_> {
             JoinKind::Inner => return self.inner(left, right, &condition, needed),
             JoinKind::Semi => return self.matched(left, &right, &condition, needed),
             JoinKind::Anti => {
-                let (all, matched) = self.all_and_matched(&left, &right, &condition, needed)?;
+                let all = self.arrange_all(left, &right, &mut condition, needed)?;
+                let matched = self.matched(all.clone(), &right, &condition, needed)?;
                 difference(&all, &matched, &scalars(&outputs))?
             }
             JoinKind::Mark(mark) => {
-                let (all, matched) = self.all_and_matched(&left, &right, &condition, needed)?;
+                let all = self.arrange_all(left, &right, &mut condition, needed)?;
+                let matched = self.matched(all.clone(), &right, &condition, needed)?;
                 let marked = |found| [scalars(&outputs), vec![build::boolean(found)]].concat();
                 let flows = [difference(&all, &matched, &marked(false))?, vec![matched.flow(&marked(true))?]].concat();
                 outputs.push(mark.clone());
@@ -54,13 +57,16 @@ impl Maintainer<'_> {
             }
             JoinKind::Left | JoinKind::Full => {
                 outputs.extend(right.among(needed));
-                let (all, matched) = self.all_and_matched(&left, &right, &condition, needed)?;
+                let all = self.arrange_all(left, &right, &mut condition, needed)?;
+                let matched = self.matched(all.clone(), &right, &condition, needed)?;
                 let mut flows = difference(&all, &matched, &padded(&outputs, &left_columns))?;
                 let mut right = right;
                 if join.kind == JoinKind::Full {
-                    let (others, matched) = self.all_and_matched(&right, &left, &condition.swapped(), needed)?;
-                    flows.extend(difference(&others, &matched, &padded(&outputs, &right_columns))?);
-                    right = others;
+                    let mut swapped = condition.swapped();
+                    right = self.arrange_all(right, &all, &mut swapped, needed)?;
+                    let matched = self.matched(right.clone(), &all, &swapped, needed)?;
+                    flows.extend(difference(&right, &matched, &padded(&outputs, &right_columns))?);
+                    condition = swapped.swapped();
                 }
                 flows.push(self.inner(all, right, &condition, needed)?.flow_of(&outputs)?);
                 flows
@@ -69,23 +75,17 @@ impl Maintainer<'_> {
         Ok(Rows { key, ..Rows::of(Flow::union(flows)?, &outputs) })
     }
 
-    /// The rows of `left`, and those of them that have a match. The first are read from the arrangement that the
-    /// second need, so that whatever computes them runs once.
-    fn all_and_matched(
-        &mut self,
-        left: &Rows,
-        right: &Rows,
-        condition: &Condition,
-        needed: &Columns,
-    ) -> Result<(Rows, Rows)> {
-        let mut all = left.clone();
-        if !condition.keys.is_empty() && left.stored.is_none() {
-            let keys = Vec::from_iter(condition.keys.iter().map(|key| key.left.clone()));
-            if keys.iter().all(|key| left.resolve(key).as_column().is_some()) {
-                all = self.arrange(left, &keys, &with_used(needed, keys.iter().chain(&condition.rest)), false)?;
-            }
+    /// Arranges all of `left`, matched or not, so that whatever computes it runs once and it is stored once. The keys of
+    /// `condition` are changed to name the arrangement's.
+    fn arrange_all(&mut self, left: Rows, right: &Rows, condition: &mut Condition, needed: &Columns) -> Result<Rows> {
+        if condition.keys.is_empty() {
+            return Ok(left);
         }
-        Ok((all.clone(), self.matched(all, right, condition, needed)?))
+        condition.keys = in_known_order(&left, right, &condition.keys);
+        let (keys, _) = sides(&condition.keys);
+        let columns = Vec::from_iter(keys.iter().map(|key| self.scratch(&key.data_type())));
+        condition.keys.iter_mut().zip(&columns).for_each(|(key, column)| key.left = column.scalar());
+        Ok(self.arrange(&left, &keys, &with_used(needed, &condition.rest), false)?.naming(columns.iter().zip(0..)))
     }
 
     /// The rows of `left` that have a match, each as often as `left` has it.
@@ -93,7 +93,7 @@ impl Maintainer<'_> {
         let left_columns: Columns = left.defined.keys().cloned().collect();
         if condition.rest.iter().all(|test| test.uses_only(&left_columns)) {
             let right_keys = Vec::from_iter(condition.keys.iter().map(|key| key.right.clone()));
-            if right.unique && (right.is_single() || self.known_order(right, &right_keys).is_some()) {
+            if right.unique && (right.is_single() || known_order(right, &right_keys).is_some()) {
                 return self.inner(left, right.clone(), condition, needed);
             }
             let present =
@@ -130,10 +130,9 @@ impl Maintainer<'_> {
         Ok((Rows::stored(self.plan, id)?.naming(columns.iter().zip(0..)), columns))
     }
 
-    /// A column that no query has: ids of those count up from zero.
+    /// A column that no query has.
     pub(super) fn scratch(&mut self, data_type: &DataType) -> Column {
-        self.scratch_columns += 1;
-        Column::at(usize::MAX - self.scratch_columns, data_type)
+        self.ids.column("", data_type.clone())
     }
 
     fn inner(&mut self, left: Rows, right: Rows, condition: &Condition, needed: &Columns) -> Result<Rows> {
@@ -153,17 +152,7 @@ impl Maintainer<'_> {
     }
 
     pub(super) fn equijoin(&mut self, left: Rows, right: Rows, keys: &[JoinKey], needed: &Columns) -> Result<Rows> {
-        let sides = |keys: &[JoinKey]| -> (Vec<_>, Vec<_>) {
-            keys.iter().map(|key| (key.left.clone(), key.right.clone())).unzip()
-        };
-        let (left_keys, right_keys) = sides(keys);
-        let (left_order, right_order) = (self.known_order(&left, &left_keys), self.known_order(&right, &right_keys));
-        let order = left_order.clone().or(right_order.clone()).unwrap_or_else(|| {
-            let mut order = Vec::from_iter(0..keys.len());
-            order.sort_by_cached_key(|&index| left.resolve(&left_keys[index]).columns());
-            order
-        });
-        let keys = Vec::from_iter(order.into_iter().map(|index| keys[index].clone()));
+        let keys = in_known_order(&left, &right, keys);
         // Arrangements pair NULL with NULL. One side must be rid of them before the join, or they all meet.
         let nullable =
             |rows: &Rows, key: &Scalar| Rows { filters: Vec::new(), ..rows.clone() }.is_nullable(&rows.resolve(key));
@@ -203,6 +192,22 @@ impl Maintainer<'_> {
         });
         Ok(Rows { key, unique: false, ..pairs })
     }
+}
+
+/// `keys` in the order in which one side is arranged already, or else in that of the left side's columns.
+fn in_known_order(left: &Rows, right: &Rows, keys: &[JoinKey]) -> Vec<JoinKey> {
+    let (left_keys, right_keys) = sides(keys);
+    let known = known_order(left, &left_keys).or_else(|| known_order(right, &right_keys));
+    let order = known.unwrap_or_else(|| {
+        let mut order = Vec::from_iter(0..keys.len());
+        order.sort_by_cached_key(|&index| left.resolve(&left_keys[index]).columns());
+        order
+    });
+    order.into_iter().map(|index| keys[index].clone()).collect()
+}
+
+fn sides(keys: &[JoinKey]) -> (Vec<Scalar>, Vec<Scalar>) {
+    keys.iter().map(|key| (key.left.clone(), key.right.clone())).unzip()
 }
 
 fn without_nulls(mut rows: Rows, keys: &[Scalar]) -> Rows {

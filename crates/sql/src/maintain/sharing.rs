@@ -73,19 +73,20 @@ fn stored_positions(rows: &Rows, keys: &[Scalar]) -> Option<Vec<usize>> {
     keys.iter().map(|key| Some(rows.resolve(key).as_column()?.id)).collect()
 }
 
-impl Maintainer<'_> {
-    /// The order of `keys` in which `rows` are arranged already.
-    pub(super) fn known_order(&self, rows: &Rows, keys: &[Scalar]) -> Option<Vec<usize>> {
-        let positions = stored_positions(rows, keys)?;
-        let order = |key: &Vec<usize>| -> Option<Vec<usize>> {
-            let order = key.iter().map(|column| positions.iter().position(|position| position == column));
-            order
-                .collect::<Option<Vec<_>>>()
-                .filter(|order| order.len() == keys.len() && (0..keys.len()).all(|i| order.contains(&i)))
-        };
-        rows.key.as_ref().and_then(order)
-    }
+/// The order of `keys` in which `rows` are arranged already.
+pub fn known_order(rows: &Rows, keys: &[Scalar]) -> Option<Vec<usize>> {
+    let positions = stored_positions(rows, keys)?;
+    let order = |key: &Vec<usize>| -> Option<Vec<usize>> {
+        let order = key.iter().map(|column| positions.iter().position(|position| position == column));
+        order
+            .collect::<Option<Vec<_>>>()
+            .filter(|order| order.len() == keys.len() && (0..keys.len()).all(|i| order.contains(&i)))
+    };
 
+    rows.key.as_ref().and_then(order)
+}
+
+impl Maintainer<'_> {
     /// `rows` as an arrangement whose key is `keys`, with at least the columns `needed`. Filters may be left to apply
     /// to what is read from it, unless `filter_now`.
     pub(super) fn arrange(&mut self, rows: &Rows, keys: &[Scalar], needed: &Columns, filter_now: bool) -> Result<Rows> {

@@ -16,6 +16,7 @@ use datafusion::functions_window::{rank, row_number};
 use datafusion::logical_expr::expr::{AggregateFunction, WindowFunction as WindowCall};
 use datafusion::logical_expr::{self as logical, AggregateUDF, Expr, LogicalPlan, SortExpr, WindowFrame, lit};
 
+use super::float_sum;
 use super::source::Scanned;
 use crate::bind::Bound;
 use crate::kernel::Kernel;
@@ -23,21 +24,22 @@ use crate::kernel::decimal::scale_of;
 use crate::maintain::batch_of;
 use crate::scalar::{Column, Columns, Scalar, build, schema_of};
 use crate::tree::{self, Aggregate, Aggregator, Branch, Direction, Join, JoinKey, JoinKind, Order, Origin, Top, Tree};
-use crate::tree::{Window, WindowFunction, with_used};
+use crate::tree::{Ids, Window, WindowFunction, with_used};
 use crate::{Catalog, Error, Relation, Result, Scan, Source};
 
 pub struct Executor<'a> {
     catalog: &'a Catalog,
     source: Option<Arc<dyn Source>>,
-    scratch_columns: usize,
+    ids: Ids,
 }
 
 impl<'a> Executor<'a> {
     pub fn new(catalog: &'a Catalog, source: Option<Arc<dyn Source>>) -> Self {
-        Self { catalog, source, scratch_columns: 0 }
+        Self { catalog, source, ids: Ids::apart() }
     }
 
-    pub fn plan(&mut self, bound: &Bound) -> Result<LogicalPlan> {
+    pub fn plan(&mut self, mut bound: Bound) -> Result<LogicalPlan> {
+        bound.tree.weigh_groups(&mut self.ids)?;
         let columns = bound.columns();
         let needed = columns.iter().chain(bound.order.iter().map(|(column, _)| column)).cloned().collect();
         let rows = sort(self.lower(&bound.tree, &needed)?, &bound.order, None);
@@ -45,10 +47,8 @@ impl<'a> Executor<'a> {
         self.project(rows, outputs)
     }
 
-    /// A column that no query has: ids of those count up from zero.
     fn scratch(&mut self, data_type: &DataType) -> Column {
-        self.scratch_columns += 1;
-        Column::at(usize::MAX - self.scratch_columns, data_type)
+        self.ids.column("", data_type.clone())
     }
 
     /// There is always a column, since not all of DataFusion's operators count rows that have none.
@@ -80,7 +80,7 @@ impl<'a> Executor<'a> {
     /// The rows of `tree`, with exactly those of its columns that are `needed`.
     fn lower(&mut self, tree: &Tree, needed: &Columns) -> Result<LogicalPlan> {
         let rows = match tree {
-            Tree::Get { origin: Origin::Relation(relation) | Origin::Negative(relation), columns } => {
+            Tree::Get { origin: Origin::Relation(relation) | Origin::Signed(relation), columns } => {
                 self.scan(relation, columns, &[], needed)?
             }
             Tree::Get { origin: Origin::Foreign { provider, .. }, columns } => {
@@ -120,7 +120,7 @@ impl<'a> Executor<'a> {
         self.keep(rows, needed, &[])
     }
 
-    /// If `columns` has one more than the relation, that is the count, and only negative rows are wanted.
+    /// If `columns` has one more than the relation, that is the count, and rows are not repeated.
     fn scan(
         &mut self,
         relation: &Arc<Relation>,
@@ -129,20 +129,20 @@ impl<'a> Executor<'a> {
         needed: &Columns,
     ) -> Result<LogicalPlan> {
         let source = self.source.clone().ok_or_else(|| Error::internal("a query that scans was given no source"))?;
-        let (columns, count) = columns.split_at(relation.schema.fields().len());
-        let wanted = Vec::from_iter(columns.iter().filter(|column| needed.contains(column)));
+        let (own, count) = columns.split_at(relation.schema.fields().len());
+        let wanted = Vec::from_iter(own.iter().filter(|column| needed.contains(column)));
         let outputs = wanted.iter().map(|column| (column.name.to_string(), column.scalar())).collect();
         let scan = Arc::new(Scan::of(self.catalog, relation, columns, predicates, outputs)?);
-        let (negative, count) =
+        let (signed, count) =
             (!count.is_empty(), count.first().cloned().unwrap_or_else(|| self.scratch(&DataType::Int64)));
         let schema = schema_of(wanted.into_iter().chain([&count]));
-        let scanned = Scanned { source, scan, schema: schema.clone(), negative };
+        let scanned = Scanned { source, scan, schema: schema.clone(), signed };
         table(Arc::new(StreamingTable::try_new(schema, vec![Arc::new(scanned)])?))
     }
 
     fn filter(&mut self, input: &Tree, predicates: &[Scalar], needed: &Columns) -> Result<LogicalPlan> {
         let (rows, rest) = match input {
-            Tree::Get { origin: Origin::Relation(relation), columns } => {
+            Tree::Get { origin: Origin::Relation(relation) | Origin::Signed(relation), columns } => {
                 let (portable, rest): (Vec<_>, Vec<_>) =
                     predicates.iter().cloned().partition(|test| !test.is_volatile());
                 (self.scan(relation, columns, &portable, &with_used(needed, &rest))?, rest)
@@ -210,7 +210,7 @@ impl<'a> Executor<'a> {
             return self.lower(&Tree::unit(), needed);
         }
         for (column, aggregate) in &wanted {
-            let mut args = self.arguments(&aggregate.function, &aggregate.args, &mut computed);
+            let (udaf, mut args) = self.call(aggregate, &mut computed);
             let directions =
                 if let Aggregator::Other(_, directions) = &aggregate.function { &directions[..] } else { &[] };
             let order = args
@@ -218,14 +218,7 @@ impl<'a> Executor<'a> {
                 .into_iter()
                 .zip(directions)
                 .map(|(key, way)| sort_expr(key, *way));
-            let call = AggregateFunction::new_udf(
-                udaf(&aggregate.function),
-                args,
-                aggregate.distinct,
-                None,
-                order.collect(),
-                None,
-            );
+            let call = AggregateFunction::new_udf(udaf, args, aggregate.distinct, None, order.collect(), None);
             calls.push(Expr::AggregateFunction(call).alias(column.field_name()));
         }
         let rows = self.lower(input, &with_used(&Columns::new(), computed.iter().map(|(_, scalar)| scalar)))?;
@@ -240,11 +233,15 @@ impl<'a> Executor<'a> {
     }
 
     /// DataFusion's sums wrap, so they are given a type with ten digits to spare, and their result is checked.
-    fn arguments(&mut self, function: &Aggregator, args: &[Scalar], computed: &mut Vec<(Column, Scalar)>) -> Vec<Expr> {
+    fn call(&mut self, aggregate: &Aggregate, computed: &mut Vec<(Column, Scalar)>) -> (Arc<AggregateUDF>, Vec<Expr>) {
+        let (function, mut args) = (&aggregate.function, aggregate.args.clone());
+        let exact = *function == Aggregator::Sum && args[0].data_type() == DataType::Float64 && !aggregate.distinct;
+        args.resize(args.len().max(if exact { 2 } else { 1 }), build::literal(1_i64));
         let roomy = |arg: &Scalar| match (function, arg.data_type()) {
+            (_, data_type) if exact => data_type,
             (Aggregator::Sum, DataType::Int16 | DataType::Int32) => DataType::Int64,
-            (Aggregator::Sum, exact @ (DataType::Int64 | DataType::Decimal128(..=28, _))) => {
-                DataType::Decimal128(38, scale_of(&exact))
+            (Aggregator::Sum, narrow @ (DataType::Int64 | DataType::Decimal128(..=28, _))) => {
+                DataType::Decimal128(38, scale_of(&narrow))
             }
             (Aggregator::Sum, DataType::Decimal128(_, scale)) => DataType::Decimal256(76, scale),
             (_, data_type) => data_type,
@@ -257,7 +254,7 @@ impl<'a> Executor<'a> {
                 column.expr()
             }
         };
-        if args.is_empty() { vec![lit(1_i64)] } else { args.iter().map(argument).collect() }
+        (if exact { float_sum::udaf() } else { udaf(function) }, args.iter().map(argument).collect())
     }
 
     /// Numbers equal rows on each side. What is left of the first are the numbers that the second does not reach.
@@ -313,7 +310,8 @@ impl<'a> Executor<'a> {
         let mut computed = Vec::new();
         let mut call = match &window.function {
             WindowFunction::Aggregate(function) => {
-                WindowCall::new(udaf(function), self.arguments(function, &window.args, &mut computed))
+                let (udaf, args) = self.call(&Aggregate::of(function.clone(), window.args.clone()), &mut computed);
+                WindowCall::new(udaf, args)
             }
             WindowFunction::Other(udwf) => {
                 WindowCall::new(udwf.clone(), window.args.iter().map(Scalar::expr).collect::<Result<_>>()?)

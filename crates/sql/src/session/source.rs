@@ -5,9 +5,9 @@
 use std::fmt;
 use std::sync::Arc;
 
-use arrow::array::{AsArray, Int64Array, RecordBatch, UInt32Array};
-use arrow::compute::kernels::cmp::lt;
-use arrow::compute::{filter_record_batch, take_record_batch};
+use arrow::array::{AsArray, RecordBatch, UInt32Array};
+
+use arrow::compute::take_record_batch;
 use arrow::datatypes::{Int64Type, SchemaRef};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
@@ -23,8 +23,8 @@ pub struct Scanned {
     pub scan: Arc<Scan>,
     /// The scan's columns, the last of which is the count.
     pub schema: SchemaRef,
-    /// Gives just the rows whose count is negative, once each.
-    pub negative: bool,
+    /// Gives each row once, whatever its count.
+    pub signed: bool,
 }
 
 impl fmt::Debug for Scanned {
@@ -39,13 +39,13 @@ impl PartitionStream for Scanned {
     }
 
     fn execute(&self, _: Arc<TaskContext>) -> SendableRecordBatchStream {
-        let (schema, negative) = (self.schema.clone(), self.negative);
+        let schema = self.schema.clone();
         let renamed = move |batch: Result<RecordBatch>| -> Result<_> {
             Ok(RecordBatch::try_new(schema.clone(), batch?.columns().to_vec())?)
         };
         let batches = self.source.scan(self.scan.clone()).map(renamed);
-        let rows = if negative {
-            batches.map(|batch| negative_rows(&batch?)).boxed()
+        let rows = if self.signed {
+            batches.boxed()
         } else {
             batches.map_ok(|batch| stream::iter(repeated(batch))).try_flatten().boxed()
         };
@@ -53,16 +53,8 @@ impl PartitionStream for Scanned {
     }
 }
 
-fn counts(batch: &RecordBatch) -> Int64Array {
-    batch.column(batch.num_columns() - 1).as_primitive::<Int64Type>().clone()
-}
-
-fn negative_rows(batch: &RecordBatch) -> Result<RecordBatch> {
-    Ok(filter_record_batch(batch, &lt(&counts(batch), &Int64Array::new_scalar(0))?)?)
-}
-
 fn repeated(batch: RecordBatch) -> Box<dyn Iterator<Item = Result<RecordBatch>> + Send> {
-    let counts = counts(&batch);
+    let counts = batch.column(batch.num_columns() - 1).as_primitive::<Int64Type>().clone();
     if counts.values().iter().all(|&count| count == 1) {
         return Box::new(std::iter::once(Ok(batch)));
     }

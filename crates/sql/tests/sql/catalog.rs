@@ -1,1 +1,147 @@
+//! Creating, sharing, dropping and refusing.
 
+use std::collections::BTreeSet;
+
+use dataflow::ArrangementId;
+use sql::{Catalog, Rights, User};
+
+use crate::engine::Engine;
+
+const TABLES: &str = "
+    CREATE TABLE parcels (id BIGINT NOT NULL, route INTEGER NOT NULL, status SMALLINT NOT NULL, cents BIGINT NOT NULL,
+        note TEXT) WITH (key = 'id');
+    CREATE TABLE routes (route INTEGER NOT NULL, eta BIGINT NOT NULL) WITH (key = 'route', retain = '1 minute');";
+
+fn arrangements(catalog: &Catalog) -> BTreeSet<ArrangementId> {
+    catalog.plan().arrangements().map(|(id, _)| id).collect()
+}
+
+fn upstream(catalog: &Catalog, view: &str) -> Vec<ArrangementId> {
+    catalog.plan().upstream(catalog.relation(view).unwrap().layout.as_ref().unwrap().arrangement)
+}
+
+/// How many arrangements `statement` adds.
+fn cost(engine: &mut Engine, statement: &str) -> usize {
+    let before = arrangements(&engine.catalog).len();
+    engine.run(statement).unwrap();
+    arrangements(&engine.catalog).len() - before
+}
+
+fn join(name: &str, outputs: &str, filter: &str) -> String {
+    format!("CREATE MATERIALIZED VIEW {name} AS SELECT {outputs} FROM parcels JOIN routes USING (route) WHERE {filter}")
+}
+
+#[test]
+fn a_view_of_counts_and_sums_is_one_arrangement() {
+    let view = "CREATE MATERIALIZED VIEW v AS SELECT sum(cents), route, count(*) FROM parcels WHERE status <> 4 GROUP BY route";
+    assert_eq!(cost(&mut Engine::new(TABLES), view), 1);
+}
+
+#[test]
+fn a_join_uses_a_tables_own_key_and_arranges_only_the_columns_that_it_needs() {
+    let mut engine = Engine::new(TABLES);
+    assert_eq!(cost(&mut engine, &join("v", "id, route, eta - cents AS late", "status <> 4 AND eta > cents")), 2);
+    let (plan, ids) = (engine.catalog.plan(), upstream(&engine.catalog, "v"));
+    let input = ids[1..].iter().filter_map(|&id| plan.arrangement(id)).find(|each| each.stage == 1).unwrap();
+    assert_eq!((input.schema.key().len(), input.schema.value().len()), (1, 2));
+    assert_eq!(engine.catalog.relation("v").unwrap().layout.as_ref().unwrap().key, [1], "it stays where the join is");
+}
+
+#[test]
+fn any_number_of_joins_on_one_key_keep_at_most_two_copies_of_their_input() {
+    let mut engine = Engine::new(TABLES);
+    engine.run("INSERT INTO parcels VALUES (1, 7, 1, 10, 'a'), (2, 7, 2, 20, 'b'), (3, 7, 4, 30, 'c'); INSERT INTO routes VALUES (7, 0)").unwrap();
+    assert_eq!(cost(&mut engine, &join("first", "id, cents", "status <> 4")), 2);
+    assert_eq!(cost(&mut engine, &join("narrower", "id", "cents > 10 AND status <> 4")), 1);
+    assert_eq!(cost(&mut engine, &join("wider", "note", "status = 4")), 2);
+    assert_eq!(cost(&mut engine, &join("other", "status, eta", "note < 'b'")), 1);
+    let answers = ["narrower", "wider", "other"].map(|view| engine.rows(&format!("SELECT * FROM {view}")));
+    assert_eq!(answers, ["2", "c", "1|0"]);
+}
+
+#[test]
+fn a_view_keeps_its_arrangements_when_what_it_shared_them_with_is_dropped() {
+    let mut engine = Engine::new(&format!("{TABLES} {}", join("older", "id", "status = 1")));
+    let older = upstream(&engine.catalog, "older");
+    assert_eq!(cost(&mut engine, "CREATE INDEX by_route ON parcels (route)"), 1);
+    assert_eq!(cost(&mut engine, &join("newer", "note", "status = 2")), 1);
+    let newer = upstream(&engine.catalog, "newer");
+    engine.run("DROP INDEX by_route").unwrap();
+    assert_eq!((upstream(&engine.catalog, "older"), upstream(&engine.catalog, "newer")), (older, newer));
+    engine.run("DROP MATERIALIZED VIEW older, newer").unwrap();
+    assert_eq!(arrangements(&engine.catalog).len(), 2);
+}
+
+#[test]
+fn a_decoded_catalog_has_the_same_plan_and_users() {
+    let views =
+        [join("a", "id", "note = 'é''s' -- comment\n"), join("b", "eta", "true"), "CREATE INDEX ON b (eta)".into()];
+    let engine = Engine::new(&format!("{TABLES} {}", views.join(";")));
+    let catalog = engine.catalog.with_user(User { name: "ann".into(), verifier: "x".into(), rights: Rights::Write });
+    let decoded = Catalog::decode(&catalog.encode()).unwrap();
+    assert_eq!(arrangements(&decoded), arrangements(&catalog));
+    assert_eq!(decoded.user("ann"), catalog.user("ann"));
+    assert_eq!(decoded.relation("routes").unwrap().retain.unwrap().as_secs(), 60);
+    assert!(Catalog::decode(b"{").is_err());
+}
+
+#[test]
+fn dropping_needs_cascade_for_views_but_not_for_indexes_and_never_frees_an_id() {
+    let mut engine =
+        Engine::new(&format!("{TABLES} CREATE INDEX ON routes (eta); CREATE VIEW p AS SELECT * FROM parcels"));
+    engine.run("CREATE MATERIALIZED VIEW m AS SELECT id FROM p").unwrap();
+    let last = engine.catalog.relation("m").unwrap().id;
+    assert_eq!(engine.refusal("DROP TABLE parcels"), "2BP01 cannot drop table parcels because view p depends on it");
+    assert_eq!(engine.refusal("DROP VIEW m"), "42809 \"m\" is not a view");
+    engine.run("DROP TABLE routes; DROP TABLE IF EXISTS routes, parcels CASCADE; CREATE TABLE m (a INTEGER)").unwrap();
+    assert_eq!(engine.catalog.relations().count(), 1);
+    assert!(engine.catalog.relation("m").unwrap().id > last);
+}
+
+#[test]
+fn what_is_not_supported_is_refused_by_name() {
+    let mut engine = Engine::new(TABLES);
+    let view = |query| format!("CREATE MATERIALIZED VIEW v AS {query}");
+    for (statement, named) in [
+        (view("SELECT random() FROM parcels"), "random()"),
+        (view("SELECT now() FROM parcels"), "now()"),
+        (view("SELECT lag(id) OVER (ORDER BY id) FROM parcels"), "lag()"),
+        (view("SELECT string_agg(note, ',') FROM parcels"), "string_agg()"),
+        (view("SELECT route FROM parcels GROUP BY ROLLUP (route)"), "ROLLUP"),
+        (view("WITH RECURSIVE r AS (SELECT 1 UNION SELECT * FROM r) SELECT * FROM r"), "RECURSIVE"),
+        (view("SELECT to_char(id, '999') FROM parcels"), "to_char"),
+        ("CREATE TABLE t (a INTEGER UNIQUE)".into(), "UNIQUE"),
+        ("CREATE TABLE t (a JSONB)".into(), "JSONB"),
+        ("CREATE TABLE t (_diff BIGINT)".into(), "_diff"),
+        ("CREATE TABLE t (a INTEGER) WITH (key = 'b')".into(), "\"b\""),
+        ("COPY parcels TO '/etc/passwd'".into(), "file"),
+        ("SELECT * FROM '/etc/passwd'".into(), "does not exist"),
+    ] {
+        let refusal = engine.refusal(&statement);
+        assert!(refusal.contains(named), "{statement}: {refusal}");
+    }
+}
+
+#[test]
+fn statements_built_to_exhaust_the_planner_are_refused() {
+    let mut engine = Engine::new(TABLES);
+    let nested = |before: &str, after: &str, depth| format!("{}id{}", before.repeat(depth), after.repeat(depth));
+    let doubling = (1..45).map(|n| format!("t{n} AS (SELECT id + id AS id FROM t{})", n - 1));
+    let branching = (1..45).map(|n| format!("t{n} AS (SELECT a.id FROM t{0} a, t{0} b)", n - 1));
+    let with = |rest: Vec<String>| format!("WITH t0 AS (SELECT id FROM parcels), {} SELECT * FROM t44", rest.join(","));
+    for query in [
+        format!("SELECT {} FROM parcels", nested("", " + 1", 900)),
+        format!("SELECT {} FROM parcels", nested("", " + 1", 100_000)),
+        format!("SELECT {} FROM parcels", nested("(", ")", 100_000)),
+        format!("SELECT {} FROM parcels", nested("abs(", ")", 30)),
+        format!("SELECT 1, 2{}", " UNION SELECT 1, 2".repeat(10_000)),
+        with(doubling.collect()),
+        with(branching.collect()),
+    ] {
+        assert!(engine.refusal(&query).starts_with("54000"));
+    }
+    engine.run("INSERT INTO parcels VALUES (1, 1, 1, 1)").unwrap();
+    let long = format!("SELECT {} AS n FROM parcels{}", nested("", " + 1", 10), " UNION SELECT 11".repeat(80));
+    assert_eq!(engine.rows(&format!("{long}; CREATE MATERIALIZED VIEW v AS {long}; SELECT * FROM v")), "11");
+    assert_eq!(engine.rows(&format!("SELECT {} FROM parcels", nested("", " + 1", 95))), "96");
+}

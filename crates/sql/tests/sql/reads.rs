@@ -1,1 +1,115 @@
+//! Scans, parameters, negative counts and error rows.
 
+use std::sync::Arc;
+
+use arrow::datatypes::DataType;
+use datafusion::common::ScalarValue;
+use sql::{Moment, Statement};
+use trace::Time;
+
+use crate::engine::Engine;
+
+const TABLE: &str = "
+    CREATE TABLE t (v INTEGER, a INTEGER, b TEXT, price DECIMAL(6, 2)) WITH (key = 'b, a');
+    INSERT INTO t VALUES (10, 1, 'x', 1.25), (20, 2, 'x', 1.26), (30, 1, 'y', NULL);";
+
+#[test]
+fn a_filter_on_a_whole_key_or_an_index_is_a_lookup() {
+    let mut engine = Engine::new(&format!("{TABLE} CREATE INDEX by_v ON t (v)"));
+    for (filter, lookup, rows) in [
+        ("a IN (1, 2, 2) AND (b = 'x' OR b = 'z')", "Lookup of 4 key(s) in t", "10; 20"),
+        ("30::bigint = v AND a = 1", "Lookup of 1 key(s) in by_v", "30"),
+        ("a = 1", "", "10; 30"),
+    ] {
+        let plan = engine.run(&format!("EXPLAIN SELECT v FROM t WHERE {filter}")).unwrap().concat();
+        assert_eq!(plan.iter().find(|line| line.starts_with("Lookup")).map_or("", String::as_str), lookup);
+        assert_eq!(engine.rows(&format!("SELECT v FROM t WHERE {filter}")), rows);
+    }
+}
+
+#[test]
+fn parameters_take_their_types_from_their_context_and_keep_all_their_digits() {
+    let mut engine = Engine::new(TABLE);
+    let query = "SELECT v + $1 FROM t WHERE b = ANY($2) AND price > $3 ORDER BY v LIMIT $4 AS OF $5";
+    let types = engine.prepare(query).unwrap().parameter_types().to_vec();
+    let texts = DataType::new_list(DataType::Utf8, true);
+    assert_eq!(types, [DataType::Int32, texts, DataType::Decimal128(38, 16), DataType::Int64, DataType::Int64]);
+    let list = ScalarValue::List(ScalarValue::new_list(&["x".into(), "q".into()], &DataType::Utf8, true));
+    let rows = engine.run_with(query, &[1.into(), list, "1.255".into(), ScalarValue::Null, 0_i64.into()]);
+    assert_eq!(rows.unwrap(), [["21"]]);
+}
+
+#[test]
+fn as_of_and_subscribe_are_parsed_wherever_they_may_stand() {
+    let text = "SELECT 'AS OF 1;' AS OF 5; subscribe v after $2;; COPY (SUBSCRIBE (SELECT a FROM v) AFTER 7) TO STDOUT (FORMAT csv)";
+    let [Statement::Query(query), Statement::Subscribe(plain), Statement::CopyTo(copy)] =
+        &sql::parse(text).unwrap()[..]
+    else {
+        panic!()
+    };
+    let Statement::Subscribe(copied) = &*copy.rows else { panic!() };
+    let expected = [Moment::At(Time(5)), Moment::Parameter(1), Moment::At(Time(7))];
+    assert_eq!([query.as_of, plain.after, copied.after], expected.map(Some));
+}
+
+#[test]
+fn a_subscription_is_one_scan_that_tells_its_equalities_and_whether_rows_can_merge() {
+    let engine = Engine::new(&format!("{TABLE} CREATE MATERIALIZED VIEW sums AS SELECT a, sum(v) FROM t GROUP BY a"));
+    let scan = |text| engine.prepare(text).and_then(|prepared| prepared.subscription(&[])).map(Arc::new);
+    let filtered = scan("SUBSCRIBE (SELECT v, price, b FROM t WHERE a = 2 AND v > 0)").unwrap();
+    assert_eq!(filtered.equalities(), [(1, ScalarValue::Int32(Some(2)))]);
+    assert!(filtered.keeps_rows_distinct());
+    assert!(!scan("SUBSCRIBE (SELECT v + 1, a, b, price FROM t)").unwrap().keeps_rows_distinct());
+    assert!(!scan("SUBSCRIBE sums").unwrap().keeps_rows_distinct(), "its count can change while its sum does not");
+    assert!(scan("SUBSCRIBE (SELECT count(*) FROM t)").unwrap_err().message.contains("aggregate"));
+}
+
+#[test]
+fn sums_and_joins_carry_negative_counts_and_the_rest_pass_over_them_in_views_and_queries_alike() {
+    let mut engine = Engine::new(
+        "CREATE TABLE n (k INTEGER, v INTEGER);
+         INSERT INTO n (k, v, _diff) VALUES (1, 10, 3), (1, 4, -1), (2, 7, -1), (3, 1, 1000000000000), (3, 2, -1000000000000)",
+    );
+    for (number, (query, rows)) in [
+        ("SELECT * FROM n WHERE k < 3", "1|10; 1|10; 1|10"),
+        ("SELECT k, count(*), sum(v), min(v), count(DISTINCT v) AS d FROM n GROUP BY k", "1|2|26|10|1"),
+        ("SELECT count(*), sum(v) FROM n WHERE k = 2", "0|NULL"),
+        ("SELECT DISTINCT v FROM n", "1; 10"),
+        ("SELECT count(*), sum(a.v::float8) FROM n a JOIN n b USING (k) WHERE k < 3", "5|59.0"),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        assert_eq!(engine.rows(query), rows, "{query}");
+        assert_eq!(
+            engine.rows(&format!("CREATE MATERIALIZED VIEW v{number} AS {query}; SELECT * FROM v{number}")),
+            rows,
+            "{query}"
+        );
+    }
+    assert_eq!(engine.rows("SELECT * FROM negative_rows('n') WHERE k < 3"), "1|4|-1; 2|7|-1");
+}
+
+#[test]
+fn a_failing_row_fails_its_view_and_those_on_it_until_it_is_retracted() {
+    let mut engine = Engine::new(&format!(
+        "{TABLE} CREATE MATERIALIZED VIEW ratio AS SELECT v / a AS r FROM t;
+         CREATE MATERIALIZED VIEW total AS SELECT sum(r) FROM ratio; INSERT INTO t VALUES (1, 0)"
+    ));
+    assert_eq!(engine.refusal("SELECT * FROM total"), "22012 division by zero");
+    assert_eq!(engine.rows("DELETE FROM t WHERE a = 0; SELECT * FROM total"), "50");
+}
+
+#[test]
+fn sums_of_floats_are_exact_and_sums_of_decimals_never_wrap() {
+    let mut engine = Engine::new(&format!(
+        "CREATE TABLE f (x DOUBLE PRECISION, d DECIMAL(38, 0));
+         INSERT INTO f VALUES (1e100, {0}), (0.1, {0}), (-1e100, {0}), (1, {0});
+         CREATE MATERIALIZED VIEW floats AS SELECT sum(x) FROM f; CREATE MATERIALIZED VIEW decimals AS SELECT sum(d) FROM f",
+        "9".repeat(38)
+    ));
+    assert_eq!(["SELECT * FROM floats", "SELECT sum(x) FROM f"].map(|query| engine.rows(query)), ["1.1", "1.1"]);
+    for query in ["SELECT * FROM decimals", "SELECT sum(d) FROM f"] {
+        assert!(engine.refusal(query).starts_with("22003"));
+    }
+}

@@ -1,1 +1,81 @@
+//! What writes and incoming batches may hold.
 
+use std::sync::Arc;
+
+use arrow::array::{
+    ArrayRef, DictionaryArray, Float64Array, Int64Array, RecordBatch, StringArray, TimestampNanosecondArray,
+};
+use arrow::datatypes::Int8Type;
+
+use crate::engine::{Engine, cells};
+
+const TABLE: &str = "CREATE TABLE t (n INTEGER NOT NULL, s VARCHAR(3) DEFAULT 'new', at TIMESTAMP) WITH (key = 'at')";
+
+fn check(columns: Vec<(&str, ArrayRef)>) -> Result<String, String> {
+    let checked = Engine::new(TABLE).catalog.table("t").unwrap().check(&RecordBatch::try_from_iter(columns).unwrap());
+    checked.map(|signed| cells(&signed).concat().join("|")).map_err(|error| error.message)
+}
+
+fn numbers(values: &[Option<i64>]) -> ArrayRef {
+    Arc::new(Int64Array::from(values.to_vec()))
+}
+
+fn nanos(values: &[i64]) -> ArrayRef {
+    Arc::new(TimestampNanosecondArray::from(values.to_vec()))
+}
+
+#[test]
+fn a_batch_may_hold_columns_in_any_order_and_any_type_that_loses_nothing() {
+    let texts = Arc::new(DictionaryArray::<Int8Type>::from_iter(["añb"]));
+    let batch = vec![
+        ("_diff", numbers(&[Some(-2)])),
+        ("at", nanos(&[1000])),
+        ("s", texts),
+        ("n", Arc::new(Float64Array::from(vec![7.0]))),
+    ];
+    assert_eq!(check(batch).unwrap(), "7|añb|1970-01-01 00:00:00.000001|-2");
+    assert_eq!(check(vec![("n", numbers(&[Some(1)])), ("at", nanos(&[0]))]).unwrap(), "1|new|1970-01-01 00:00:00|1");
+}
+
+#[test]
+fn a_bad_batch_is_refused_with_its_column_and_row() {
+    let refusal = |n, at| check(vec![("n", n), ("at", at)]).unwrap_err();
+    let expected = "column \"n\" of table \"t\" is INTEGER, but row 2 holds 3000000000";
+    assert_eq!(refusal(numbers(&[Some(1), Some(2), Some(3_000_000_000)]), nanos(&[0; 3])), expected);
+    assert!(refusal(numbers(&[Some(1), None]), nanos(&[0; 2])).contains("NOT NULL, but row 1"));
+    assert!(refusal(numbers(&[Some(1)]), nanos(&[1])).contains("TIMESTAMP, but row 0"));
+    assert!(refusal(Arc::new(Float64Array::from(vec![0.5])), nanos(&[0])).contains("holds 0.5"));
+    assert!(refusal(Arc::new(StringArray::from(vec!["1"])), nanos(&[0])).contains("holds Utf8"));
+    assert!(check(vec![("n", numbers(&[Some(1)]))]).unwrap_err().contains("lacks column \"at\""));
+    assert!(check(vec![("m", numbers(&[Some(1)]))]).unwrap_err().contains("\"m\""));
+}
+
+#[test]
+fn an_insert_fills_in_defaults_and_keeps_constraints() {
+    let mut engine = Engine::new(&format!("{TABLE}; CREATE TABLE d (at TIMESTAMPTZ DEFAULT now())"));
+    assert_eq!(engine.rows("INSERT INTO t VALUES (1.5, DEFAULT), ('3', NULL); SELECT n, s FROM t"), "2|new; 3|NULL");
+    assert_eq!(engine.rows("INSERT INTO d DEFAULT VALUES; SELECT at::date FROM d"), "2030-01-01");
+    for (statement, sqlstate) in [
+        ("INSERT INTO t (s) VALUES ('a')", "23502"),
+        ("INSERT INTO t VALUES (1, 'long')", "22001"),
+        ("INSERT INTO t VALUES (1), (3000000000)", "22003"),
+        ("INSERT INTO t VALUES (true)", "42804"),
+        ("INSERT INTO t VALUES (1), (2, 'a')", "42601"),
+        ("UPDATE t SET n = NULL", "23502"),
+    ] {
+        assert!(engine.refusal(statement).starts_with(sqlstate), "{statement}");
+    }
+}
+
+#[test]
+fn an_update_may_move_every_primary_key_onto_the_next() {
+    let mut engine = Engine::new(
+        "CREATE TABLE u (v TEXT NOT NULL, id INTEGER PRIMARY KEY); INSERT INTO u SELECT g, g FROM generate_series(1, 3) g",
+    );
+    assert_eq!(engine.rows("UPDATE u SET id = id + 1"), "3");
+    assert_eq!(
+        engine.rows("INSERT INTO u (id, _diff) VALUES (3, -1); INSERT INTO u VALUES ('x', 4); SELECT * FROM u"),
+        "1|2; x|4"
+    );
+    assert_eq!(engine.rows("DELETE FROM u USING u o WHERE o.id = u.id + 2; SELECT * FROM u"), "x|4");
+}
