@@ -38,6 +38,8 @@ pub enum Kernel {
     FirstWhole {
         strictly: bool,
     },
+    /// A float as a `BIGINT` that sorts as it does, with NaN last, or such a `BIGINT` as the float again.
+    Ordinal,
     /// Of a count and a value: the value, or an error if the count is above one.
     Only,
     /// Of a start and an end that count characters from 1, and a text.
@@ -69,6 +71,7 @@ impl Kernel {
             }
             (Self::Finite, [arguments @ .., value]) => finite(arguments, value),
             (Self::FirstWhole { strictly }, [value]) => Ok(first_whole(value, strictly)),
+            (Self::Ordinal, [value]) => Ok(ordinal(value)),
             (Self::Only, [count, value]) => only(count, value),
             (Self::Substring, [start, end, text]) => text::substring(start, end, text),
             (Self::Spread(spread), _) => spread.apply(args, result),
@@ -92,6 +95,17 @@ fn first_whole(decimals: &ArrayRef, strictly: bool) -> ArrayRef {
     let first = |units: i128| (units - i128::from(!strictly)).div_euclid(one) + 1;
     let clamped = |units| first(units).clamp(i64::MIN.into(), i64::MAX.into()) as i64;
     Arc::new(decimals.as_primitive::<Decimal128Type>().unary::<_, Int64Type>(clamped))
+}
+
+fn ordinal(values: &ArrayRef) -> ArrayRef {
+    let flipped = |bits: i64| if bits < 0 { bits ^ i64::MAX } else { bits };
+    match values.as_primitive_opt::<Float64Type>() {
+        Some(floats) => Arc::new(floats.unary::<_, Int64Type>(|float| flipped(float.to_bits().cast_signed()))),
+        None => {
+            let float = |ordinal| f64::from_bits(flipped(ordinal).cast_unsigned());
+            Arc::new(values.as_primitive::<Int64Type>().unary::<_, Float64Type>(float))
+        }
+    }
 }
 
 fn only(count: &ArrayRef, value: &ArrayRef) -> Result<ArrayRef> {

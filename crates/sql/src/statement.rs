@@ -2,8 +2,11 @@
 //!
 //! Parsing needs no catalog. It sorts statements by who runs them, and refuses any that would touch the server's files.
 
-mod shape;
+mod depth;
+mod dialect;
 mod user;
+
+use std::sync::Arc;
 
 use datafusion::common::ScalarValue;
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
@@ -49,7 +52,8 @@ pub struct Subscribe {
 #[derive(Clone, Debug)]
 pub struct Write {
     pub verb: Verb,
-    pub(crate) ast: Box<ast::Statement>,
+    /// Shared, since an `INSERT` of many rows is large.
+    pub(crate) ast: Arc<ast::Statement>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -140,7 +144,7 @@ pub fn parse(text: &str) -> Result<Vec<Statement>> {
     tokens
         .split(|token| token.token == Token::SemiColon)
         .filter(|tokens| !tokens.is_empty())
-        .map(|tokens| shape::check_depth(tokens).and_then(|()| parse_one(text, tokens)))
+        .map(|tokens| depth::check(tokens).and_then(|()| parse_one(text, tokens)))
         .collect()
 }
 
@@ -161,7 +165,8 @@ fn parse_one(text: &str, tokens: &[TokenWithSpan]) -> Result<Statement> {
 }
 
 fn parse_standard(tokens: Vec<TokenWithSpan>) -> Result<ast::Statement> {
-    let mut parser = Parser::new(&PostgreSqlDialect {}).with_tokens_with_locations(tokens);
+    let dialect = dialect::Bounded::for_tokens(tokens.len());
+    let mut parser = Parser::new(&dialect).with_tokens_with_locations(tokens);
     let statement = parser.parse_statement()?;
     parser.expect_token(&Token::EOF)?;
     Ok(statement)
@@ -180,8 +185,8 @@ fn parse_subscribe(text: &str, tokens: &[TokenWithSpan]) -> Result<Statement> {
     let query = match tokens {
         [to, name @ ..] if is_word(to, "to") => select_all(text, name)?,
         [first, ..] if first.token == Token::LParen || is_word(first, "select") => {
-            match Statement::classify(parse_standard(tokens.to_vec())?, String::new)? {
-                Statement::Query(Query { query, .. }) => query,
+            match parse_standard(tokens.to_vec())? {
+                ast::Statement::Query(query) => query,
                 _ => return Err(Error::new(SqlState::SYNTAX_ERROR, "SUBSCRIBE takes a name or a SELECT")),
             }
         }
@@ -239,14 +244,14 @@ impl Statement {
         Self::classify(statement, || text)
     }
 
-    fn classify(mut statement: ast::Statement, text: impl FnOnce() -> String) -> Result<Self> {
+    fn classify(statement: ast::Statement, text: impl FnOnce() -> String) -> Result<Self> {
         use ast::{ObjectType, Statement as Ast};
-        shape::mend_precedence(&mut statement);
+
         let tag = match statement {
             Ast::Query(query) => return Ok(Self::Query(Query { query, as_of: None })),
-            Ast::Insert(_) => return Ok(Self::Write(Write { verb: Verb::Insert, ast: Box::new(statement) })),
-            Ast::Update(_) => return Ok(Self::Write(Write { verb: Verb::Update, ast: Box::new(statement) })),
-            Ast::Delete(_) => return Ok(Self::Write(Write { verb: Verb::Delete, ast: Box::new(statement) })),
+            Ast::Insert(_) => return Ok(Self::Write(Write { verb: Verb::Insert, ast: Arc::new(statement) })),
+            Ast::Update(_) => return Ok(Self::Write(Write { verb: Verb::Update, ast: Arc::new(statement) })),
+            Ast::Delete(_) => return Ok(Self::Write(Write { verb: Verb::Delete, ast: Arc::new(statement) })),
             Ast::Copy { source, target, options, legacy_options, .. } => {
                 return Self::copy(source, &target, CopyOptions { options, legacy_options });
             }

@@ -32,7 +32,7 @@ pub enum Tree {
     },
     Rows {
         columns: Vec<Column>,
-        rows: Vec<Vec<ScalarValue>>,
+        rows: Arc<[Vec<ScalarValue>]>,
     },
     /// Adds columns, which are computed from the input's.
     Map {
@@ -198,7 +198,7 @@ impl Ids {
 impl Tree {
     /// One row of no columns.
     pub fn unit() -> Self {
-        Self::Rows { columns: Vec::new(), rows: vec![Vec::new()] }
+        Self::Rows { columns: Vec::new(), rows: [Vec::new()].into() }
     }
 
     pub fn map(self, computed: Vec<(Column, Scalar)>) -> Self {

@@ -92,12 +92,8 @@ impl Call {
             ("count", [value]) => parts.count(build::sortable(value.clone())),
             ("sum", [value]) => Ok(restored(parts.sum(value)?, value)),
             ("avg", [value]) => Ok(restored(parts.average(value)?, value)),
-            ("min" | "max", [value]) => {
-                let (function, key) =
-                    (if name == "min" { Aggregator::Min } else { Aggregator::Max }, build::sortable(value.clone()));
-                parts.distinct = false;
-                Ok(restored(parts.of(function, vec![key.clone()], key.data_type())?, value))
-            }
+            ("min", [value]) => parts.extreme(Aggregator::Min, value),
+            ("max", [value]) => parts.extreme(Aggregator::Max, value),
             ("bool_and" | "every" | "bool_or", [value]) if value.data_type() == DataType::Boolean => {
                 parts.distinct = false;
                 parts.connect(value, name == "bool_or")
@@ -148,6 +144,18 @@ impl Parts<'_, '_> {
             _ => return Err(no_function("sum", &[value])),
         };
         self.of(Aggregator::Sum, vec![value], data_type)
+    }
+
+    /// DataFusion's extremes of floats depend on where a NaN comes among them, so floats are compared as ordinals.
+    fn extreme(&mut self, function: Aggregator, value: &Scalar) -> Result<Scalar> {
+        self.distinct = false;
+        if value.data_type() == DataType::Float64 {
+            let ordinal = build::kernel(Kernel::Ordinal, vec![value.clone()], DataType::Int64);
+            let extreme = self.of(function, vec![ordinal], DataType::Int64)?;
+            return Ok(build::kernel(Kernel::Ordinal, vec![extreme], DataType::Float64));
+        }
+        let key = build::sortable(value.clone());
+        Ok(restored(self.of(function, vec![key.clone()], key.data_type())?, value))
     }
 
     /// An exact average has from 12 to 16 places as there is room, and at least six more than its argument.

@@ -134,11 +134,16 @@ fn statements_built_to_exhaust_the_planner_are_refused() {
         format!("SELECT {} FROM parcels", nested("", " + 1", 100_000)),
         format!("SELECT {} FROM parcels", nested("(", ")", 100_000)),
         format!("SELECT {} FROM parcels", nested("abs(", ")", 30)),
+        format!("SELECT {} FROM parcels", nested("abs(", ")", 12)),
+        format!("SELECT {} FROM parcels", nested("CAST(", " AS BIGINT) % 2", 200)),
+        format!("SELECT {} FROM parcels", nested("(SELECT ", ")", 200)),
+        format!("SELECT {} FROM parcels", nested("NOT (", " +)", 20)),
+        format!("SELECT id FROM {}parcels{}", "(".repeat(200), ")".repeat(200)),
         format!("SELECT 1, 2{}", " UNION SELECT 1, 2".repeat(10_000)),
         with(doubling.collect()),
         with(branching.collect()),
     ] {
-        assert!(engine.refusal(&query).starts_with("54000"));
+        assert!(matches!(&engine.refusal(&query)[..5], "54000" | "42601"), "{}", &query[..40]);
     }
     engine.run("INSERT INTO parcels VALUES (1, 1, 1, 1)").unwrap();
     let long = format!("SELECT {} AS n FROM parcels{}", nested("", " + 1", 10), " UNION SELECT 11".repeat(80));
