@@ -4,14 +4,18 @@
 //! no subqueries left, and no operand whose type is undecided.
 
 mod aggregate;
+mod array;
 mod expr;
 mod from;
 mod function;
+mod naming;
 mod operator;
+mod pattern;
 mod query;
 mod scope;
 mod select;
 mod subquery;
+mod table_function;
 mod time;
 mod window;
 mod write;

@@ -4,9 +4,12 @@
 //! view that counts the error when the row arrives can take it back when the row leaves.
 
 mod arithmetic;
+mod calendar;
 mod convert;
 pub mod decimal;
+mod pattern;
 mod spread;
+mod template;
 mod text;
 
 use std::sync::Arc;
@@ -20,8 +23,11 @@ use datafusion::logical_expr::{
 use serde::{Deserialize, Serialize};
 
 pub use arithmetic::Arithmetic;
+pub use calendar::{MICROS_PER_DAY, Period};
 pub use convert::{STRICT, convert};
+pub use pattern::compile_regex;
 pub use spread::{FLOAT_PIECES, Spread};
+pub use template::check_template;
 
 use crate::{Error, Result, SqlState, types};
 
@@ -44,6 +50,24 @@ pub enum Kernel {
     Only,
     /// Of a start and an end that count characters from 1, and a text.
     Substring,
+    /// Of a pattern and a text: that group of its first match. `None` is the first group, or else the whole match.
+    Captured {
+        group: Option<u8>,
+    },
+    /// Of a pattern, its replacement and a text.
+    Replace {
+        all: bool,
+    },
+    /// The start of the period that a timestamp is in.
+    Truncate(Period),
+    /// Of a later timestamp and an earlier one.
+    Age,
+    /// Of a zone's name and a timestamp.
+    AtZone,
+    /// Of a template and a timestamp.
+    Print,
+    /// Of a template and a text.
+    Read,
     Spread(Spread),
 }
 
@@ -57,7 +81,7 @@ impl Kernel {
 
     /// Whether it may give NULL although no argument is.
     pub fn makes_nulls(self) -> bool {
-        matches!(self, Self::Spread(Spread::Variance { .. }))
+        matches!(self, Self::Spread(Spread::Variance { .. }) | Self::Captured { .. })
     }
 
     /// Applies the kernel to equally long columns.
@@ -74,6 +98,13 @@ impl Kernel {
             (Self::Ordinal, [value]) => Ok(ordinal(value)),
             (Self::Only, [count, value]) => only(count, value),
             (Self::Substring, [start, end, text]) => text::substring(start, end, text),
+            (Self::Captured { group }, [pattern, text]) => pattern::captured(pattern, text, group),
+            (Self::Replace { all }, [pattern, replacement, text]) => pattern::replace(pattern, replacement, text, all),
+            (Self::Truncate(period), [value]) => period.starts(value),
+            (Self::Age, [end, start]) => calendar::ages(end, start),
+            (Self::AtZone, [zone, value]) => calendar::at_zones(zone, value, result),
+            (Self::Print, [template, value]) => template::print(template, value),
+            (Self::Read, [template, text]) => template::read(template, text, result),
             (Self::Spread(spread), _) => spread.apply(args, result),
             _ => Err(Error::internal(format!("{self:?} was given {} arguments", args.len()))),
         }

@@ -112,6 +112,14 @@ impl Scalar {
         if let Self::Literal(value) = self { Some(value) } else { None }
     }
 
+    /// The text of a literal, whether or not its type is decided.
+    pub fn as_text(&self) -> Option<&str> {
+        match self.as_call() {
+            Some((Op::Quoted(text), _)) => Some(text),
+            _ => self.as_literal()?.try_as_str().flatten(),
+        }
+    }
+
     pub fn as_call(&self) -> Option<(&Op, &[Scalar])> {
         if let Self::Call(call) = self { Some((&call.op, &call.args)) } else { None }
     }

@@ -35,7 +35,11 @@ impl Declared {
             Sql::SmallInt(_) | Sql::Int2(_) => DataType::Int16,
             Sql::Int(_) | Sql::Integer(_) | Sql::Int4(_) => DataType::Int32,
             Sql::BigInt(_) | Sql::Int8(_) => DataType::Int64,
-            Sql::DoublePrecision | Sql::Float8 | Sql::Double(_) | Sql::Float(_) => DataType::Float64,
+            Sql::DoublePrecision | Sql::Float8 | Sql::Double(_) => DataType::Float64,
+            Sql::Float(ast::ExactNumberInfo::None | ast::ExactNumberInfo::Precision(25..=53)) => DataType::Float64,
+            Sql::Real | Sql::Float4 | Sql::Float(_) => {
+                return Err(Error::unsupported(format!("the type {spelled}")).with_hint("Use DOUBLE PRECISION."));
+            }
             Sql::Decimal(digits) | Sql::Numeric(digits) | Sql::Dec(digits) => return Self::decimal(*digits),
             Sql::Varchar(length) | Sql::CharacterVarying(length) | Sql::Char(length) | Sql::Character(length) => {
                 match length {

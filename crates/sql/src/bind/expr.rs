@@ -1,6 +1,5 @@
 //! Expressions, and the deciding of types that are open: those of `NULL`, quoted literals and parameters.
 
-use arrow::array::Array;
 use arrow::datatypes::DataType;
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::Operator;
@@ -41,6 +40,7 @@ impl Binder<'_> {
             Expr::Case { operand, conditions, else_result, .. } => {
                 self.case(operand.as_deref(), conditions, else_result.as_deref())
             }
+            Expr::CompoundFieldAccess { root, access_chain } => self.subscript(root, access_chain),
             Expr::Subquery(query) => self.scalar_subquery(query),
             Expr::Function(function) => self.function(function),
             _ => self.operator(expr),
@@ -66,7 +66,7 @@ impl Binder<'_> {
     }
 
     /// A parameter's position, and its value if the statement is about to run.
-    fn look_up(&mut self, name: &str) -> Result<(usize, Option<ScalarValue>)> {
+    pub(super) fn look_up(&mut self, name: &str) -> Result<(usize, Option<ScalarValue>)> {
         let missing = || Error::new(SqlState::UNDEFINED_PARAMETER, format!("there is no parameter {name}"));
         let index = parameter_index(name).filter(|_| self.session.is_some()).ok_or_else(missing)?;
         self.parameter_types.resize(self.parameter_types.len().max(index + 1), None);
@@ -82,34 +82,13 @@ impl Binder<'_> {
         }
     }
 
-    fn given(&mut self, value: &ScalarValue, data_type: &DataType) -> Result<Scalar> {
+    pub(super) fn given(&mut self, value: &ScalarValue, data_type: &DataType) -> Result<Scalar> {
         match value.try_as_str().flatten() {
             _ if value.is_null() => Ok(build::null(data_type)),
             Some(text) => self.decide(quoted(text.to_owned()), data_type),
             None if *data_type == LOOSE_DECIMAL => self.given(&Evaluator::cast(value, &DataType::Utf8)?, data_type),
             None if *data_type == DataType::Null => self.given(value, &types::canonical(&value.data_type())),
             None => Evaluator::cast(value, data_type).map(Scalar::Literal),
-        }
-    }
-
-    /// The items of an array that is a parameter, and is compared with a value of type `like`.
-    pub(super) fn array_items(&mut self, array: &ast::Expr, like: &DataType) -> Result<Vec<Scalar>> {
-        let ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Placeholder(name), .. }) = array else {
-            return Err(Error::unsupported(format!("the array {array}")));
-        };
-        let (index, value) = self.look_up(name)?;
-        self.parameter_types[index].get_or_insert_with(|| DataType::new_list(like.clone(), true));
-        match value {
-            Some(ScalarValue::List(list)) if list.is_valid(0) => {
-                let items = list.value(0);
-                (0..items.len())
-                    .map(|item| self.given(&ScalarValue::try_from_array(&items, item)?, &DataType::Null))
-                    .collect()
-            }
-            Some(other) if !other.is_null() => {
-                Err(Error::new(SqlState::DATATYPE_MISMATCH, format!("{name} is not an array")))
-            }
-            _ => Ok(vec![build::null(like)]),
         }
     }
 
@@ -125,6 +104,9 @@ impl Binder<'_> {
                 Some(decimal) => Ok(Scalar::Literal(decimal)),
                 None => Evaluator::cast(&text.as_str().into(), data_type).map(Scalar::Literal),
             },
+            // Materialize's `mz_now()` is a timestamp beside timestamps, and milliseconds elsewhere.
+            Some((Op::Now, _)) if data_type.is_temporal() => Ok(self.now()),
+            Some((Op::Now, _)) => Ok(build::tick_of(self.now())),
             Some((&Op::Parameter(index), _)) => {
                 let guess = if is_decimal { LOOSE_DECIMAL } else { data_type.clone() };
                 let decided = self.parameter_types[index].get_or_insert(guess).clone();
@@ -158,7 +140,7 @@ impl Binder<'_> {
         Ok(scalars.into_iter().map(|scalar| build::cast(scalar, &common)).collect())
     }
 
-    fn cast(&mut self, value: Scalar, declared: &Declared) -> Result<Scalar> {
+    pub(super) fn cast(&mut self, value: Scalar, declared: &Declared) -> Result<Scalar> {
         let value = self.decide(value, &declared.data_type())?;
         let (from, to) = (value.data_type(), declared.data_type());
         if !types::castable(&from, &to) {
@@ -179,7 +161,10 @@ impl Binder<'_> {
         let value = self.expr(&interval.value)?;
         match (value.as_call(), &interval.leading_field, &interval.last_field) {
             (_, None, None) => self.cast(value, &Declared::Exactly(INTERVAL)),
-            (Some((Op::Quoted(amount), _)), Some(unit), None) if amount.parse::<i64>().is_ok() => {
+            (Some((Op::Quoted(amount), _)), Some(unit), None)
+                if amount.parse::<i64>().is_ok()
+                    || (*unit == ast::DateTimeField::Second && amount.parse::<f64>().is_ok()) =>
+            {
                 self.decide(quoted(format!("{amount} {unit}")), &INTERVAL)
             }
             _ => Err(Error::unsupported(interval)),

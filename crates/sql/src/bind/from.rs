@@ -2,18 +2,15 @@
 
 use std::sync::Arc;
 
-use arrow::datatypes::{DataType, Schema};
-use datafusion::catalog::{TableFunctionArgs, TableProvider};
-use datafusion::common::ScalarValue;
-use datafusion::logical_expr::{Expr, Operator};
+use arrow::datatypes::Schema;
+use datafusion::logical_expr::Operator;
 
-use super::function::arguments;
 use super::scope::{Name, Scope, find, name_all, no_column};
 use super::{Binder, Bound, check_size, last_name, refuse};
-use crate::scalar::{Column, Evaluator, Op, Scalar, build};
+use crate::scalar::{Column, Scalar, build};
 use crate::statement::{parse, relation_name};
 use crate::tree::{Dependent, JoinKind, Origin, Tree};
-use crate::{Error, Kind, Relation, Result, SqlState, Statement, ast, types};
+use crate::{Error, Kind, Relation, Result, SqlState, Statement, ast};
 
 /// Planning a join takes time that is cubic in its inputs.
 const MAX_JOINED: usize = 64;
@@ -123,26 +120,19 @@ impl Binder<'_> {
     }
 
     fn factor(&mut self, factor: &ast::TableFactor, before: &[Name]) -> Result<(Tree, Vec<Name>)> {
-        use ast::TableFactor::{Derived, NestedJoin, Table};
+        use ast::TableFactor::{Derived, NestedJoin, Table, UNNEST};
         let (bound, table, alias) = match factor {
             Table { name, alias, args: None, version: None, sample: None, .. } => {
-                if name.0.len() == 1
-                    && let Some((tree, names)) = self.named_query(&last_name(name))?
-                {
-                    let outputs = names.into_iter().map(|name| (name.name, name.column)).collect();
-                    (Bound { tree, outputs, order: Vec::new() }, Some(last_name(name)), alias)
-                } else {
-                    (self.table(name)?, Some(last_name(name)), alias)
-                }
+                (self.named(name)?, Some(last_name(name)), alias)
             }
             Table { name, alias, args: Some(args), with_ordinality: false, .. } => {
-                let mut bound = self.table_function(&last_name(name), &args.args)?;
-                if let [(only, _)] = &mut bound.outputs[..] {
-                    *only = alias
-                        .as_ref()
-                        .map_or_else(|| last_name(name), |alias| crate::statement::identifier(&alias.name));
-                }
-                (bound, Some(last_name(name)), alias)
+                let bound = self.table_function(&last_name(name), &args.args)?;
+                let windowed = args.args.first().filter(|_| ["tumble", "hop"].contains(&&*last_name(name)));
+                let table = windowed.map_or_else(|| last_name(name), |rows| rows.to_string().to_lowercase());
+                (named_after(bound, &table, alias.as_ref()), Some(table), alias)
+            }
+            UNNEST { alias, array_exprs, with_offset: false, with_ordinality: false, .. } if array_exprs.len() == 1 => {
+                (named_after(self.unnest(&array_exprs[0])?, "unnest", alias.as_ref()), Some("unnest".to_owned()), alias)
             }
             Derived { lateral, subquery, alias, sample: None } => {
                 let visible = Scope::of(if *lateral { before.to_vec() } else { Vec::new() });
@@ -161,7 +151,14 @@ impl Binder<'_> {
         Ok((bound.tree, name_all(table, alias.as_ref(), bound.outputs)?))
     }
 
-    fn table(&mut self, name: &ast::ObjectName) -> Result<Bound> {
+    /// The `WITH` query or the relation called `name`.
+    pub(super) fn named(&mut self, name: &ast::ObjectName) -> Result<Bound> {
+        if name.0.len() == 1
+            && let Some((tree, names)) = self.named_query(&last_name(name))?
+        {
+            let outputs = names.into_iter().map(|name| (name.name, name.column)).collect();
+            return Ok(Bound { tree, outputs, order: Vec::new() });
+        }
         let unknown = |_| Error::new(SqlState::UNDEFINED_TABLE, format!("relation \"{name}\" does not exist"));
         self.relation(self.catalog.relation(&relation_name(name).map_err(unknown)?)?)
     }
@@ -189,67 +186,21 @@ impl Binder<'_> {
         Ok(bound)
     }
 
-    fn get(&mut self, origin: Origin, schema: &Schema) -> Bound {
+    pub(super) fn get(&mut self, origin: Origin, schema: &Schema) -> Bound {
         let fields = schema.fields().iter();
         let columns: Vec<Column> =
             fields.map(|field| self.ids.column(field.name(), field.data_type().clone())).collect();
         let outputs = columns.iter().map(|column| (column.name.to_string(), column.clone())).collect();
         Bound { tree: Tree::Get { origin, columns }, outputs, order: Vec::new() }
     }
+}
 
-    fn foreign(&mut self, name: String, provider: Arc<dyn TableProvider>) -> Bound {
-        let schema = provider.schema();
-        let Bound { tree, mut outputs, order } = self.get(Origin::Foreign { name, provider }, &schema);
-        let (available, mut computed) = (tree.columns(), Vec::new());
-        for (name, column) in &mut outputs {
-            let value = build::cast(column.scalar(), &types::canonical(&column.data_type));
-            *column = self.column_for(value, name, &available, &mut computed);
-        }
-        Bound { tree: tree.map(computed), outputs, order }
+/// A function's only column takes the name of its table.
+fn named_after(mut bound: Bound, function: &str, alias: Option<&ast::TableAlias>) -> Bound {
+    if let [(only, _)] = &mut bound.outputs[..] {
+        *only = alias.map_or_else(|| function.to_owned(), |alias| crate::statement::identifier(&alias.name));
     }
-
-    fn table_function(&mut self, name: &str, args: &[ast::FunctionArg]) -> Result<Bound> {
-        let args = arguments(args)?.into_iter().map(|arg| self.cell(arg)).collect::<Result<Vec<_>>>()?;
-        if name == "negative_rows" {
-            return self.negative_rows(&args);
-        }
-        let session = self.session.filter(|_| name == "generate_series");
-        let session = session.ok_or_else(|| Error::unsupported(format!("the table function {name}() here")))?;
-        let (mut values, mut widest) = (Vec::new(), DataType::Int32);
-        for arg in args {
-            let arg = self.decide(arg, &DataType::Int32)?;
-            refuse(&[(!arg.columns().is_empty(), "a table function of columns")])?;
-            let known = arg.as_literal().is_some() || self.parameters.is_some();
-            let value = if known { Evaluator::constant(&arg)? } else { ScalarValue::try_from(arg.data_type())? };
-            widest = if widest == DataType::Int32 { value.data_type().max(widest) } else { widest };
-            let value = if value.data_type().is_integer() { value.cast_to(&DataType::Int64)? } else { value };
-            values.push(Expr::Literal(value, None));
-        }
-        let call = TableFunctionArgs::new(&values, session);
-        let provider = session.table_functions()[name].create_table_provider_with_args(call)?;
-        let mut bound = self.foreign(format!("{name}()"), provider);
-        if let ("generate_series", DataType::Int32, [(_, series)]) = (name, widest, &mut bound.outputs[..]) {
-            let narrow = self.ids.column(name, DataType::Int32);
-            let wide = std::mem::replace(series, narrow.clone());
-            bound.tree = bound.tree.map(vec![(narrow, build::cast(wide.scalar(), &DataType::Int32))]);
-        }
-        Ok(bound)
-    }
-
-    fn negative_rows(&mut self, args: &[Scalar]) -> Result<Bound> {
-        let Some((Op::Quoted(name), _)) = args.first().filter(|_| args.len() == 1).and_then(Scalar::as_call) else {
-            return Err(Error::new(SqlState::UNDEFINED_FUNCTION, "negative_rows() takes one quoted name"));
-        };
-        let relation = self.catalog.relation(name)?;
-        refuse(&[(
-            matches!(relation.kind, Kind::View | Kind::Index { .. }),
-            "negative_rows() of a plain view or an index",
-        )])?;
-        self.named.insert(relation.id);
-        let bound = self.get(Origin::Signed(relation.clone()), &relation.signed_schema());
-        let count = bound.columns()[relation.schema.fields().len()].scalar();
-        Ok(Bound { tree: bound.tree.filter(vec![build::test(count, Operator::Lt, build::literal(0_i64))]), ..bound })
-    }
+    bound
 }
 
 fn shared_names(constraint: &ast::JoinConstraint, left: &[Name], right: &[Name]) -> Vec<String> {

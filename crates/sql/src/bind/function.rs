@@ -26,11 +26,10 @@ const BORROWED: &[(&str, &[&str])] = &[
     ("tit", &["lpad", "rpad"]),
     ("tti", &["split_part"]),
     ("ttii", &["overlay"]),
-    ("tttt", &["regexp_replace"]),
-    ("i", &["chr"]),
+    ("i", &["chr", "to_hex"]),
     ("ii", &["gcd", "lcm"]),
     ("f", &["acos", "asin", "atan", "cbrt", "cos", "cosh", "degrees", "exp", "ln", "log10", "radians", "sin"]),
-    ("f", &["sinh", "sqrt", "tan", "tanh"]),
+    ("f", &["acosh", "asinh", "atanh", "cot", "sinh", "sqrt", "tan", "tanh"]),
     ("ff", &["atan2", "log", "pow", "power"]),
 ];
 
@@ -68,10 +67,13 @@ impl Binder<'_> {
             Expr::Position { expr, r#in } => self.call_with("strpos", [&**r#in, expr]),
             Expr::Overlay { expr, overlay_what, overlay_from, overlay_for } => self
                 .call_with("overlay", [&**expr, overlay_what, overlay_from].into_iter().chain(overlay_for.as_deref())),
-            Expr::Substring { expr, substring_from, substring_for, .. } => {
+            Expr::Substring { expr, substring_from, substring_for, shorthand, .. } => {
                 let one = Expr::value(ast::Value::Number("1".to_owned(), false));
                 let start = substring_from.as_deref().unwrap_or(&one);
-                self.call_with("substr", [expr, start].into_iter().chain(substring_for.as_deref()))
+                self.call_with(
+                    if *shorthand { "substr" } else { "substring" },
+                    [expr, start].into_iter().chain(substring_for.as_deref()),
+                )
             }
             Expr::Trim { trim_where, trim_what, expr, trim_characters } => {
                 let name = match trim_where {
@@ -96,13 +98,20 @@ impl Binder<'_> {
         }
     }
 
-    fn call_with<'e>(&mut self, name: &str, args: impl IntoIterator<Item = &'e ast::Expr>) -> Result<Scalar> {
+    pub(super) fn call_with<'e>(
+        &mut self,
+        name: &str,
+        args: impl IntoIterator<Item = &'e ast::Expr>,
+    ) -> Result<Scalar> {
         let args = args.into_iter().map(|arg| self.expr(arg)).collect::<Result<_>>()?;
         self.call(name, args)
     }
 
     pub(super) fn call(&mut self, name: &str, args: Vec<Scalar>) -> Result<Scalar> {
         if let Some(result) = self.time_function(name, &args)? {
+            return Ok(result);
+        }
+        if let Some(result) = self.pattern_function(name, &args)? {
             return Ok(result);
         }
         match (name, &args[..]) {
@@ -123,6 +132,24 @@ impl Binder<'_> {
                 Ok(build::cast(borrowed(name, values.into_iter().map(build::sortable).collect())?, &data_type))
             }
             ("mod", [left, right]) => self.arithmetic(left.clone(), Arithmetic::Remainder, right.clone()),
+            ("div", [left, right]) => {
+                let exact =
+                    |value: &Scalar| build::digits(value).map(|digits| build::cast(value.clone(), &digits.data_type()));
+                let (left, right) = (exact(left)?, exact(right)?);
+                let remainder = build::arithmetic(left.clone(), Arithmetic::Remainder, right.clone())?;
+                let even = build::arithmetic(left, Arithmetic::Subtract, remainder)?;
+                Ok(build::cast(build::arithmetic(even, Arithmetic::Divide, right)?, &DataType::Decimal128(38, 0)))
+            }
+            ("num_nulls" | "num_nonnulls", [_, ..]) => args.into_iter().try_fold(build::literal(0), |count, arg| {
+                let null = build::is_null(self.decide(arg, &DataType::Utf8)?);
+                let counted = if name == "num_nulls" { null } else { build::not(null) };
+                build::arithmetic(count, Arithmetic::Add, build::cast(counted, &DataType::Int32))
+            }),
+            ("to_hex", [value]) if value.data_type() == DataType::Int32 => {
+                let unsigned = vec![build::cast(value.clone(), &DataType::Int64), build::literal(i64::from(u32::MAX))];
+                borrowed(name, vec![build::call(Op::Infix(Operator::BitwiseAnd), unsigned, DataType::Int64)])
+            }
+            ("format", [template, values @ ..]) => self.format(template, values),
             ("abs" | "sign" | "ceil" | "ceiling" | "floor" | "round" | "trunc", [value, places @ ..])
                 if places.len() < 2 =>
             {
@@ -145,6 +172,19 @@ impl Binder<'_> {
             }
             _ => self.library_function(name, args),
         }
+    }
+
+    fn format(&mut self, template: &Scalar, values: &[Scalar]) -> Result<Scalar> {
+        let refusal = || Error::unsupported("format() with anything but a literal that has one %s for each value");
+        let (mut parts, mut values) = (Vec::new(), values.iter());
+        for (index, stretch) in template.as_text().ok_or_else(refusal)?.split("%%").enumerate() {
+            parts.extend((index > 0).then(|| build::literal("%")));
+            for (index, plain) in stretch.split("%s").enumerate() {
+                parts.extend((index > 0).then(|| values.next().cloned().ok_or_else(refusal)).transpose()?);
+                parts.push(Some(build::literal(plain)).filter(|_| !plain.contains('%')).ok_or_else(refusal)?);
+            }
+        }
+        self.call("concat", parts)
     }
 
     fn library_function(&mut self, name: &str, args: Vec<Scalar>) -> Result<Scalar> {

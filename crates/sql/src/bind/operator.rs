@@ -48,9 +48,17 @@ impl Binder<'_> {
                 let list = list.iter().map(|item| self.row(item)).collect::<Result<_>>()?;
                 unless(*negated, self.row(expr).and_then(|value| self.in_list(value, list))?)
             }
-            Expr::AnyOp { left, compare_op: ast::BinaryOperator::Eq, right, .. } => self.in_array(left, right)?,
-            Expr::AllOp { left, compare_op: ast::BinaryOperator::NotEq, right } => {
-                build::not(self.in_array(left, right)?)
+            Expr::AnyOp { left, compare_op, right, .. } => self.quantified(left, compare_op, right, false)?,
+            Expr::AllOp { left, compare_op, right } => self.quantified(left, compare_op, right, true)?,
+            Expr::Like { negated, any: true, expr, pattern, escape_char: None } => {
+                let op = if *negated { ast::BinaryOperator::PGNotLikeMatch } else { ast::BinaryOperator::PGLikeMatch };
+                self.quantified(expr, &op, pattern, false)?
+            }
+            Expr::ILike { negated: false, any: true, expr, pattern, escape_char: None } => {
+                self.quantified(expr, &ast::BinaryOperator::PGILikeMatch, pattern, false)?
+            }
+            Expr::SimilarTo { negated, expr, pattern, escape_char } => {
+                unless(*negated, self.like(expr, Operator::RegexMatch, pattern, escape_char.as_ref())?)
             }
             Expr::Like { negated, any: false, expr, pattern, escape_char } => {
                 unless(*negated, self.like(expr, Operator::LikeMatch, pattern, escape_char.as_ref())?)
@@ -79,6 +87,12 @@ impl Binder<'_> {
                 let value = self.expr(operand).and_then(|value| self.decide(value, &DataType::Float64))?;
                 if *op == ast::UnaryOperator::Minus { build::negate(value) } else { Ok(value) }
             }
+            (ast::UnaryOperator::PGAbs, _) => self.call_with("abs", [operand]),
+            (ast::UnaryOperator::PGSquareRoot, _) => self.call_with("sqrt", [operand]),
+            (ast::UnaryOperator::PGCubeRoot, _) => self.call_with("cbrt", [operand]),
+            (ast::UnaryOperator::BitwiseNot, _) => {
+                self.expr(operand).and_then(|value| self.bitwise(value, Operator::BitwiseXor, build::literal(-1_i16)))
+            }
             _ => Err(Error::unsupported(format!("the operator {op}"))),
         }
     }
@@ -102,6 +116,12 @@ impl Binder<'_> {
             }
             Sql::PGLikeMatch => self.matches(left, Operator::LikeMatch, right),
             Sql::PGILikeMatch => self.matches(left, Operator::ILikeMatch, right),
+            Sql::PGNotLikeMatch => self.matches(left, Operator::LikeMatch, right).map(build::not),
+            Sql::PGNotILikeMatch => self.matches(left, Operator::ILikeMatch, right).map(build::not),
+            Sql::PGStartsWith => self.call("starts_with", vec![left, right]),
+            Sql::PGBitwiseShiftLeft => self.shift(left, Operator::BitwiseShiftLeft, right),
+            Sql::PGBitwiseShiftRight => self.shift(left, Operator::BitwiseShiftRight, right),
+            _ if let Some(operator) = comparison(op) => self.compare(left, operator, right),
             Sql::PGRegexMatch => self.matches(left, Operator::RegexMatch, right),
             Sql::PGRegexIMatch => self.matches(left, Operator::RegexIMatch, right),
             Sql::PGRegexNotMatch => self.matches(left, Operator::RegexMatch, right).map(build::not),
@@ -121,7 +141,8 @@ impl Binder<'_> {
             (DataType::Interval(_), Arithmetic::Multiply | Arithmetic::Divide) => DataType::Float64,
             (data_type, _) => data_type,
         };
-        let left = self.decide(left, &guess(&right))?;
+        let is_clock = matches!(left.as_call(), Some((Op::Now, _))) && right.data_type() != INTERVAL;
+        let left = self.decide(left, &if is_clock { DataType::Int64 } else { guess(&right) })?;
         let right = self.decide(right, &guess(&left))?;
         build::arithmetic(left, op, right)
     }
@@ -134,35 +155,11 @@ impl Binder<'_> {
         }
     }
 
-    fn matches(&mut self, text: Scalar, operator: Operator, pattern: Scalar) -> Result<Scalar> {
-        Ok(build::test(self.implicit(text, &DataType::Utf8)?, operator, self.implicit(pattern, &DataType::Utf8)?))
-    }
-
-    fn like(
-        &mut self,
-        text: &ast::Expr,
-        operator: Operator,
-        pattern: &ast::Expr,
-        escape: Option<&ast::ValueWithSpan>,
-    ) -> Result<Scalar> {
-        let (text, mut pattern) = (self.expr(text)?, self.decided(pattern)?);
-        if let Some(escape) =
-            escape.and_then(|escape| escape.value.clone().into_string()).filter(|escape| escape != "\\")
-        {
-            let written = pattern.as_literal().and_then(|pattern| pattern.try_as_str().flatten());
-            let mut characters =
-                written.ok_or_else(|| Error::unsupported("ESCAPE with a pattern that is not a literal"))?.chars();
-            let mut standard = String::new();
-            while let Some(character) = characters.next() {
-                match character {
-                    _ if escape.starts_with(character) => standard.extend(['\\'].into_iter().chain(characters.next())),
-                    '\\' => standard.push_str("\\\\"),
-                    _ => standard.push(character),
-                }
-            }
-            pattern = build::literal(standard.as_str());
-        }
-        self.matches(text, operator, pattern)
+    /// A `SMALLINT` is shifted as an `INTEGER`, and must then fit.
+    fn shift(&mut self, value: Scalar, operator: Operator, places: Scalar) -> Result<Scalar> {
+        let value = self.decide(value, &DataType::Int32)?;
+        let (data_type, places) = (value.data_type(), self.implicit(places, &DataType::Int32)?);
+        Ok(build::cast(self.bitwise(value, operator, places)?, &data_type))
     }
 
     pub(super) fn compare(&mut self, left: Scalar, operator: Operator, right: Scalar) -> Result<Scalar> {
@@ -203,17 +200,29 @@ impl Binder<'_> {
         Ok(later)
     }
 
-    /// `= ANY` of an array that is written out, or is a parameter.
-    fn in_array(&mut self, value: &ast::Expr, array: &ast::Expr) -> Result<Scalar> {
+    /// `ANY` or `ALL` of an array.
+    fn quantified(
+        &mut self,
+        value: &ast::Expr,
+        op: &ast::BinaryOperator,
+        array: &ast::Expr,
+        all: bool,
+    ) -> Result<Scalar> {
         let value = self.expr(value)?;
-        let items = match array {
-            ast::Expr::Array(array) => array.elem.iter().map(|item| self.expr(item)).collect::<Result<_>>()?,
-            ast::Expr::Cast { expr, data_type: ast::DataType::Array(_), .. } => {
-                self.array_items(expr, &value.data_type())?
+        let items = self.array_items(array, &value.data_type())?.into_iter();
+        match (op, all) {
+            (ast::BinaryOperator::Eq, false) => self.in_list(vec![value], items.map(|item| vec![item]).collect()),
+            (ast::BinaryOperator::NotEq, true) => {
+                self.in_list(vec![value], items.map(|item| vec![item]).collect()).map(build::not)
             }
-            _ => self.array_items(array, &value.data_type())?,
-        };
-        self.in_list(vec![value], items.into_iter().map(|item| vec![item]).collect())
+            _ => {
+                let test = |item| {
+                    self.binary(value.clone(), op, item).and_then(|test| self.implicit(test, &DataType::Boolean))
+                };
+                let tests = items.map(test).collect::<Result<Vec<_>>>()?;
+                Ok(if all { build::and(tests) } else { build::or(tests) })
+            }
+        }
     }
 
     fn in_list(&mut self, value: Vec<Scalar>, list: Vec<Vec<Scalar>>) -> Result<Scalar> {

@@ -1,5 +1,6 @@
 //! Whole queries: `WITH`, set operations, `VALUES`, and the `ORDER BY` and `LIMIT` around them.
 
+use std::ops::ControlFlow::{Break, Continue};
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
@@ -9,7 +10,7 @@ use datafusion::logical_expr::Operator;
 
 use super::scope::{Name, Scope, name_all};
 use super::select::Selection;
-use super::{Binder, Bound, check_size, refuse, syntax};
+use super::{Binder, Bound, check_size, last_name, refuse, syntax};
 use crate::scalar::{Column, Evaluator, Scalar, build};
 use crate::statement::identifier;
 use crate::tree::{Aggregate, Aggregator, Branch, Top, Tree, definitions};
@@ -52,7 +53,11 @@ impl Binder<'_> {
             return Ok(None);
         };
         let named = self.with[index].clone();
-        refuse(&[(named.recursive, "WITH RECURSIVE")])?;
+        let itself = |used: &ast::ObjectName| if last_name(used) == name { Break(()) } else { Continue(()) };
+        refuse(&[(
+            named.recursive && ast::visit_relations(&named.definition.query, itself).is_break(),
+            "WITH RECURSIVE",
+        )])?;
         let (later_queries, inner_scopes) = (self.with.split_off(index), self.scopes.split_off(named.scopes));
         let bound = self.query(&named.definition.query);
         self.with.extend(later_queries);

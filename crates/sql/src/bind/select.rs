@@ -3,12 +3,13 @@
 use arrow::datatypes::DataType;
 use dataflow::Ranking;
 
+use super::naming::output_name;
 use super::scope::{Grouping, Scope, name_all};
 use super::{Binder, Bound, last_name, refuse, syntax};
 use crate::scalar::{Column, Columns, Scalar, build};
 use crate::statement::identifier;
 use crate::tree::{Direction, Order, Origin, Top, Tree};
-use crate::{Error, Kind, Result, SqlState, ast, types};
+use crate::{Error, Kind, Result, SqlState, ast};
 
 /// A query whose outputs are still expressions.
 pub struct Selection {
@@ -277,37 +278,4 @@ fn check_grouped(used: &Columns, ungrouped: &Columns) -> Result<()> {
     let Some(column) = used.intersection(ungrouped).next() else { return Ok(()) };
     let message = format!("column \"{column}\" must appear in the GROUP BY clause or be used in an aggregate function");
     Err(Error::new(SqlState::GROUPING_ERROR, message))
-}
-
-/// What PostgreSQL calls an output that has no alias.
-fn output_name(expr: &ast::Expr) -> String {
-    use ast::Expr;
-    const UNNAMED: &str = "?column?";
-    match expr {
-        Expr::Identifier(name) => identifier(name),
-        Expr::CompoundIdentifier(parts) => parts.last().map(identifier).unwrap_or_default(),
-        Expr::Function(function) => last_name(&function.name),
-        Expr::Nested(inner) | Expr::Collate { expr: inner, .. } => output_name(inner),
-        Expr::Cast { expr, data_type, .. } => match output_name(expr) {
-            name if name == UNNAMED => types::short_name(data_type),
-            name => name,
-        },
-        Expr::TypedString(typed) => types::short_name(&typed.data_type),
-        Expr::Subquery(query) => match query.body.as_select().and_then(|select| select.projection.first()) {
-            Some(ast::SelectItem::UnnamedExpr(only)) => output_name(only),
-            Some(ast::SelectItem::ExprWithAlias { alias, .. }) => identifier(alias),
-            _ => UNNAMED.to_owned(),
-        },
-        Expr::Case { .. } => "case".to_owned(),
-        Expr::Exists { negated: false, .. } => "exists".to_owned(),
-        Expr::Extract { .. } => "extract".to_owned(),
-        Expr::Substring { shorthand, .. } => if *shorthand { "substr" } else { "substring" }.to_owned(),
-        Expr::AtTimeZone { .. } => "timezone".to_owned(),
-        Expr::Interval(_) => "interval".to_owned(),
-        Expr::Ceil { .. } => "ceil".to_owned(),
-        Expr::Floor { .. } => "floor".to_owned(),
-        Expr::Position { .. } => "position".to_owned(),
-        Expr::Trim { .. } => "btrim".to_owned(),
-        _ => UNNAMED.to_owned(),
-    }
 }

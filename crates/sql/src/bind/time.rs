@@ -7,10 +7,11 @@ use datafusion::logical_expr::Operator;
 use super::Binder;
 use super::expr::quoted;
 use super::function::borrowed;
-use crate::kernel::Arithmetic::{Add, Multiply, Remainder, Subtract};
-use crate::scalar::{Op, Scalar, build};
+use crate::kernel::Arithmetic::{Add, Divide, Multiply, Remainder, Subtract};
+use crate::kernel::{Kernel, MICROS_PER_DAY, Period, check_template};
+use crate::scalar::{Evaluator, Op, Scalar, build};
 use crate::types::{self, INTERVAL, TIMESTAMP, timestamptz};
-use crate::{Error, Result};
+use crate::{Error, Result, SqlState};
 
 /// Buckets count from a Monday, so that weeks start on one.
 const BUCKET_ORIGIN: &str = "2000-01-03";
@@ -23,16 +24,45 @@ impl Binder<'_> {
             ("localtimestamp", []) => build::cast(self.now(), &TIMESTAMP),
             ("current_date", []) => build::cast(self.now(), &DataType::Date32),
             ("current_tick", []) => build::tick_of(self.now()),
+            ("mz_now", []) => build::call(Op::Now, Vec::new(), DataType::Null),
             ("date_part", [field, value]) => {
                 build::cast(self.extract(&word(field)?, value.clone())?, &DataType::Float64)
             }
             ("date_trunc", [unit, value]) => {
-                let value = self.instant(value)?;
-                let unit = word(unit)?.trim_end_matches('s').to_owned();
-                let truncated =
-                    borrowed(name, vec![build::literal(unit.as_str()), build::cast(value.clone(), &TIMESTAMP)])?;
-                build::cast(truncated, &value.data_type())
+                let (unit, value) = (word(unit)?, self.instant(value)?);
+                let unknown =
+                    || Error::new(SqlState::INVALID_PARAMETER_VALUE, format!("unit \"{unit}\" not recognized"));
+                build::truncated(value, Period::named(&unit).ok_or_else(unknown)?)
             }
+            ("date_trunc", [unit, value, zone]) => {
+                let instant = self.implicit(value.clone(), &timestamptz())?;
+                let local = self.call("timezone", vec![zone.clone(), instant])?;
+                let start = self.call(name, vec![unit.clone(), local])?;
+                self.call("timezone", vec![zone.clone(), start])?
+            }
+            ("date", [value]) => self.cast(value.clone(), &types::Declared::Exactly(DataType::Date32))?,
+            ("age", [start]) => {
+                let today = build::cast(self.now(), &DataType::Date32);
+                self.call(name, vec![today, start.clone()])?
+            }
+            ("age", [end, start]) => {
+                build::kernel(Kernel::Age, vec![self.instant(end)?, self.instant(start)?], INTERVAL)
+            }
+            ("to_char", [value, template]) if value.data_type().is_temporal() && value.data_type() != INTERVAL => {
+                build::kernel(Kernel::Print, vec![checked(template)?, self.instant(value)?], DataType::Utf8)
+            }
+            ("to_timestamp" | "to_date", [text, template]) => {
+                let args = vec![checked(template)?, self.implicit(text.clone(), &DataType::Utf8)?];
+                let instant = build::kernel(Kernel::Read, args, timestamptz());
+                if name == "to_date" { build::cast(instant, &DataType::Date32) } else { instant }
+            }
+            ("make_timestamp" | "make_timestamptz", [year, month, day, hour, minute, second]) => {
+                let date = self.call("make_date", vec![year.clone(), month.clone(), day.clone()])?;
+                let time = self.interval_of(&[hour.clone(), minute.clone(), second.clone()], 4)?;
+                let stamp = build::arithmetic(date, Add, time)?;
+                if name == "make_timestamp" { stamp } else { build::cast(stamp, &timestamptz()) }
+            }
+            ("make_interval", parts) if parts.len() <= 7 => self.interval_of(parts, 0)?,
             ("date_bin" | "time_bucket", [stride, value, origin @ ..]) if origin.len() < 2 => {
                 let origin = origin.first().cloned().unwrap_or_else(|| quoted(BUCKET_ORIGIN.to_owned()));
                 self.bucket(stride, value, origin)?
@@ -46,12 +76,18 @@ impl Binder<'_> {
                 let parts = args.iter().map(|part| self.implicit(part.clone(), &DataType::Int32));
                 borrowed(name, parts.collect::<Result<_>>()?)?
             }
-            ("timezone", [zone, value]) if word(zone)? == "utc" => {
-                let value = self.instant(value)?;
+            ("timezone", [zone, value]) => {
+                let (zone, value) = (self.implicit(zone.clone(), &DataType::Utf8)?, self.instant(value)?);
                 let other = if value.data_type() == TIMESTAMP { timestamptz() } else { TIMESTAMP };
-                build::cast(value, &other)
+                if zone.as_text().is_some_and(|zone| zone.eq_ignore_ascii_case("utc")) {
+                    return Ok(Some(build::cast(value, &other)));
+                }
+                if zone.as_literal().is_some() {
+                    let some_time = build::instant(trace::Time(0));
+                    Evaluator::constant(&build::kernel(Kernel::AtZone, vec![zone.clone(), some_time], TIMESTAMP))?;
+                }
+                build::kernel(Kernel::AtZone, vec![zone, value], other)
             }
-            ("timezone", _) => return Err(Error::unsupported("a time zone other than UTC")),
             _ => return Ok(None),
         }))
     }
@@ -69,25 +105,48 @@ impl Binder<'_> {
         if value.data_type() == TIMESTAMP { Ok(value.clone()) } else { self.implicit(value.clone(), &timestamptz()) }
     }
 
-    /// The latest time not after `value` that is a whole number of strides from `origin`.
-    fn bucket(&mut self, stride: &Scalar, value: &Scalar, origin: Scalar) -> Result<Scalar> {
-        let stride = match self.implicit(stride.clone(), &INTERVAL)? {
+    /// The sum of `amounts` of the units of `make_interval`, starting from the one at `first`.
+    fn interval_of(&mut self, amounts: &[Scalar], first: usize) -> Result<Scalar> {
+        let mut sum = self.decide(quoted("0".to_owned()), &INTERVAL)?;
+        for (amount, unit) in amounts.iter().zip(&["year", "month", "week", "day", "hour", "minute", "second"][first..])
+        {
+            let amount =
+                self.implicit(amount.clone(), if *unit == "second" { &DataType::Float64 } else { &DataType::Int32 })?;
+            let unit = self.decide(quoted(format!("1 {unit}")), &INTERVAL)?;
+            sum = build::arithmetic(sum, Add, build::arithmetic(unit, Multiply, amount)?)?;
+        }
+        Ok(sum)
+    }
+
+    pub(super) fn stride_micros(&mut self, stride: &Scalar) -> Result<i64> {
+        let micros = match self.implicit(stride.clone(), &INTERVAL)? {
             Scalar::Literal(ScalarValue::IntervalMonthDayNano(Some(stride))) if stride.months == 0 => {
-                i64::from(stride.days).saturating_mul(86_400_000_000).saturating_add(stride.nanoseconds / 1000)
+                i64::from(stride.days).saturating_mul(MICROS_PER_DAY).saturating_add(stride.nanoseconds / 1000)
             }
+            open if matches!(open.as_call(), Some((Op::Parameter(_), _))) => 1,
             _ => 0,
         };
-        if stride <= 0 {
+        if micros <= 0 {
             return Err(Error::unsupported("a bucket that is not a positive literal of days or less")
                 .with_hint("For months and years, use date_trunc()."));
         }
-        let value = self.instant(value)?;
-        let origin = self.implicit(origin, &timestamptz())?;
-        let (micros, stride) = (build::cast(value.clone(), &DataType::Int64), build::literal(stride));
-        let since = build::arithmetic(micros.clone(), Subtract, build::cast(origin, &DataType::Int64))?;
-        let into = build::arithmetic(build::arithmetic(since, Remainder, stride.clone())?, Add, stride.clone())?;
-        let into = build::arithmetic(into, Remainder, stride)?;
-        Ok(build::cast(build::arithmetic(micros, Subtract, into)?, &value.data_type()))
+        Ok(micros)
+    }
+
+    /// The latest time not after `value` that is a whole number of strides from `origin`.
+    pub(super) fn bucket(&mut self, stride: &Scalar, value: &Scalar, origin: Scalar) -> Result<Scalar> {
+        let (length, value) = (self.stride_micros(stride)?, self.instant(value)?);
+        let origin = self.decide(origin, &value.data_type())?;
+        let value =
+            build::cast(value.clone(), &types::common(&value.data_type(), &origin.data_type()).unwrap_or(TIMESTAMP));
+        let origin = self.implicit(origin, &value.data_type())?;
+        if let Some(&ScalarValue::TimestampMicrosecond(Some(origin), _)) = origin.as_literal() {
+            return Ok(build::truncated(value, Period::Micros { length, origin }));
+        }
+        let micros = |stamp: &Scalar| build::cast(stamp.clone(), &DataType::Int64);
+        let since = build::cast(build::arithmetic(micros(&value), Subtract, micros(&origin))?, &TIMESTAMP);
+        let whole = build::truncated(since, Period::Micros { length, origin: 0 });
+        Ok(build::cast(build::arithmetic(micros(&whole), Add, micros(&origin))?, &value.data_type()))
     }
 
     pub(super) fn extract(&mut self, field: &str, value: Scalar) -> Result<Scalar> {
@@ -106,6 +165,33 @@ impl Binder<'_> {
                 Ok(build::cast(shifted(nanos, 9)?, &DataType::Decimal128(25, 6)))
             }
             "epoch" => shifted(build::cast(value.clone(), &DataType::Int64), 6),
+            "second" | "millisecond" | "microsecond" if is_interval => {
+                let nanos =
+                    build::arithmetic(build::sortable(value.clone()), Remainder, build::literal(60_000_000_000_i64))?;
+                let places = if field.starts_with('s') {
+                    6
+                } else if field.starts_with("mil") {
+                    3
+                } else {
+                    0
+                };
+                Ok(build::cast(shifted(nanos, places + 3)?, &DataType::Decimal128(14, places)))
+            }
+            name @ ("decade" | "century" | "millennium") if !is_interval => {
+                let (years, ahead) = if name == "decade" {
+                    (10, 0)
+                } else if name == "century" {
+                    (100, 99)
+                } else {
+                    (1000, 999)
+                };
+                build::arithmetic(
+                    build::arithmetic(part("year")?, Add, build::literal(ahead))?,
+                    Divide,
+                    build::literal(years),
+                )
+                .map(whole)
+            }
             "second" if !is_interval => shifted(part("microsecond")?, 6),
             "millisecond" if !is_interval => shifted(part("microsecond")?, 3),
             name @ ("year" | "month" | "day" | "hour" | "minute") => part(name).map(whole),
@@ -123,9 +209,10 @@ impl Binder<'_> {
 
 /// A quoted word, such as a unit's name.
 fn word(scalar: &Scalar) -> Result<String> {
-    match (scalar.as_call(), scalar.as_literal().and_then(|literal| literal.try_as_str().flatten())) {
-        (Some((Op::Quoted(word), _)), _) => Ok(word.to_lowercase()),
-        (_, Some(word)) => Ok(word.to_lowercase()),
-        _ => Err(Error::unsupported("a unit or a time zone that is not a literal")),
-    }
+    scalar.as_text().map(str::to_lowercase).ok_or_else(|| Error::unsupported("a unit of time that is not a literal"))
+}
+
+fn checked(template: &Scalar) -> Result<Scalar> {
+    let text = template.as_text().ok_or_else(|| Error::unsupported("a template that is not a literal"))?;
+    check_template(text).map(|()| build::literal(text))
 }

@@ -15,12 +15,11 @@ use arrow::datatypes::{
 use arrow::util::display::FormatOptions;
 
 use super::decimal::Decimal;
-use super::{out_of_range, text};
+use super::{MICROS_PER_DAY, out_of_range, text};
 use crate::Result;
 use crate::types::{self, MAX_DIGITS};
 
 pub const NANOS_PER_DAY: i64 = 86_400_000_000_000;
-const MICROS_PER_DAY: i64 = NANOS_PER_DAY / 1000;
 
 /// Makes Arrow's casts fail where they would give NULL.
 pub const STRICT: CastOptions = CastOptions { safe: false, format_options: FormatOptions::new() };

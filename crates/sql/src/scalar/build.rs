@@ -10,7 +10,7 @@ use datafusion::common::ScalarValue;
 use datafusion::logical_expr::Operator;
 
 use super::{Call, Evaluator, Op, Scalar};
-use crate::kernel::{Arithmetic, Kernel};
+use crate::kernel::{Arithmetic, Kernel, Period};
 use crate::types::{self, Digits, INTERVAL, MAX_DIGITS, TIMESTAMP};
 use crate::{Error, Result, SqlState};
 
@@ -184,6 +184,11 @@ pub fn no_operator(left: &Scalar, symbol: &str, right: &Scalar) -> Error {
     let (left, right) = (types::name(&left.data_type()), types::name(&right.data_type()));
     Error::new(SqlState::UNDEFINED_FUNCTION, format!("operator does not exist: {left} {symbol} {right}"))
         .with_hint("Add a cast.")
+}
+
+pub fn truncated(stamp: Scalar, period: Period) -> Scalar {
+    let data_type = stamp.data_type();
+    kernel(Kernel::Truncate(period), vec![stamp], data_type)
 }
 
 /// `current_tick()`, given `now()`.

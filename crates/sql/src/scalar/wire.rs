@@ -42,7 +42,7 @@ pub mod operator {
 
     use super::*;
 
-    const KNOWN: [Operator; 15] = [
+    const KNOWN: [Operator; 17] = [
         Eq,
         NotEq,
         Lt,
@@ -58,6 +58,8 @@ pub mod operator {
         BitwiseAnd,
         BitwiseOr,
         BitwiseXor,
+        BitwiseShiftLeft,
+        BitwiseShiftRight,
     ];
 
     pub fn serialize<S: Serializer>(operator: &Operator, serializer: S) -> Result<S::Ok, S::Error> {

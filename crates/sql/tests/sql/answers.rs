@@ -209,6 +209,11 @@ fn expressions_mean_what_they_do_in_postgresql() {
 }
 
 #[test]
+fn functions_of_times_patterns_and_series_mean_what_they_do_in_postgresql() {
+    check_small("functions");
+}
+
+#[test]
 fn joins_of_every_kind_equal_postgresql_through_changes() {
     check_small("joins");
 }

@@ -1,0 +1,135 @@
+//! Matching text: `LIKE`, `SIMILAR TO` and regular expressions.
+
+use arrow::datatypes::DataType;
+use datafusion::logical_expr::Operator;
+
+use super::function::{arguments, borrowed};
+use super::{Binder, last_name};
+use crate::kernel::Kernel;
+use crate::scalar::{Op, Scalar, build};
+use crate::{Error, Result, SqlState, ast};
+
+impl Binder<'_> {
+    pub(super) fn matches(&mut self, text: Scalar, operator: Operator, pattern: Scalar) -> Result<Scalar> {
+        let is_like = matches!(operator, Operator::LikeMatch | Operator::ILikeMatch);
+        let pattern = if is_like { self.implicit(pattern, &DataType::Utf8)? } else { self.regex(pattern)? };
+        Ok(build::test(self.implicit(text, &DataType::Utf8)?, operator, pattern))
+    }
+
+    /// In PostgreSQL a dot matches the end of a line too.
+    fn regex(&mut self, pattern: Scalar) -> Result<Scalar> {
+        let parts = vec![build::literal("(?s)"), self.implicit(pattern, &DataType::Utf8)?];
+        let regex = build::call(Op::Infix(Operator::StringConcat), parts, DataType::Utf8);
+        if let Some(written) = regex.as_text() {
+            crate::kernel::compile_regex(written)?;
+        }
+        Ok(regex)
+    }
+
+    pub(super) fn like(
+        &mut self,
+        text: &ast::Expr,
+        operator: Operator,
+        pattern: &ast::Expr,
+        escape: Option<&ast::ValueWithSpan>,
+    ) -> Result<Scalar> {
+        let (text, mut pattern) = (self.expr(text)?, self.decided(pattern)?);
+        let escape = escape.and_then(|escape| escape.value.clone().into_string()).unwrap_or_else(|| "\\".to_owned());
+        if escape != "\\" || operator == Operator::RegexMatch {
+            let refusal = || Error::unsupported("ESCAPE or SIMILAR TO with a pattern that is not a literal");
+            let written = pattern.as_text().ok_or_else(refusal)?;
+            let translate = if operator == Operator::RegexMatch { similar_as_regex } else { with_backslashes };
+            pattern = build::literal(translate(written, &escape).as_str());
+        }
+        self.matches(text, operator, pattern)
+    }
+
+    /// Binds the call if `name` is a function of a regular expression.
+    pub(super) fn pattern_function(&mut self, name: &str, args: &[Scalar]) -> Result<Option<Scalar>> {
+        let is_text = |arg: &Scalar| {
+            matches!((arg.data_type(), arg.as_call()), (DataType::Utf8, _) | (_, Some((Op::Quoted(_), _))))
+        };
+        Ok(Some(match (name, args) {
+            ("regexp_like", [text, pattern, flags @ ..]) if flags.len() < 2 => {
+                let operator = if has_flag(flags, "ci", 'i')? { Operator::RegexIMatch } else { Operator::RegexMatch };
+                self.matches(text.clone(), operator, pattern.clone())?
+            }
+            ("regexp_substr", [text, pattern]) => self.captured(text, pattern, Some(0))?,
+            ("substring", [text, pattern]) if is_text(pattern) => self.captured(text, pattern, None)?,
+            ("regexp_count", [text, pattern]) => {
+                let args = vec![self.implicit(text.clone(), &DataType::Utf8)?, self.regex(pattern.clone())?];
+                let present = build::and(args.iter().map(|arg| build::not(build::is_null(arg.clone()))));
+                build::only_if(present, build::cast(borrowed(name, args)?, &DataType::Int32))
+            }
+            ("regexp_replace", [text, pattern, replacement, flags @ ..]) if flags.len() < 2 => {
+                let mut pattern = self.regex(pattern.clone())?;
+                if has_flag(flags, "cgi", 'i')? {
+                    pattern = build::call(
+                        Op::Infix(Operator::StringConcat),
+                        vec![build::literal("(?i)"), pattern],
+                        DataType::Utf8,
+                    );
+                }
+                let mut text_of = |arg: &Scalar| self.implicit(arg.clone(), &DataType::Utf8);
+                let args = vec![pattern, text_of(replacement)?, text_of(text)?];
+                build::kernel(Kernel::Replace { all: has_flag(flags, "cgi", 'g')? }, args, DataType::Utf8)
+            }
+            _ => return Ok(None),
+        }))
+    }
+
+    /// `(regexp_match(text, pattern))[n]`, which needs no array.
+    pub(super) fn subscript(&mut self, root: &ast::Expr, chain: &[ast::AccessExpr]) -> Result<Scalar> {
+        if let ([ast::AccessExpr::Subscript(ast::Subscript::Index { index })], ast::Expr::Nested(call)) = (chain, root)
+            && let ast::Expr::Function(ast::Function { name, args: ast::FunctionArguments::List(list), .. }) = &**call
+            && let ("regexp_match", [text, pattern], Ok(group @ 1..)) =
+                (&*last_name(name), &arguments(&list.args)?[..], index.to_string().parse())
+        {
+            let (text, pattern) = (self.expr(text)?, self.expr(pattern)?);
+            return self.captured(&text, &pattern, Some(group).filter(|&group| group > 1));
+        }
+        Err(Error::unsupported(format!("an array or a field, as in {root},")))
+    }
+
+    fn captured(&mut self, text: &Scalar, pattern: &Scalar, group: Option<u8>) -> Result<Scalar> {
+        let args = vec![self.regex(pattern.clone())?, self.implicit(text.clone(), &DataType::Utf8)?];
+        Ok(build::kernel(Kernel::Captured { group }, args, DataType::Utf8))
+    }
+}
+
+fn has_flag(flags: &[Scalar], known: &str, flag: char) -> Result<bool> {
+    match flags.first().map_or(Some(""), Scalar::as_text) {
+        Some(flags) if flags.chars().all(|each| known.contains(each)) => Ok(flags.contains(flag)),
+        _ => {
+            Err(Error::new(SqlState::FEATURE_NOT_SUPPORTED, format!("only the literal flags '{known}' are supported")))
+        }
+    }
+}
+
+fn with_backslashes(pattern: &str, escape: &str) -> String {
+    let (mut characters, mut standard) = (pattern.chars(), String::new());
+    while let Some(character) = characters.next() {
+        match character {
+            _ if escape.starts_with(character) => standard.extend(['\\'].into_iter().chain(characters.next())),
+            '\\' => standard.push_str("\\\\"),
+            _ => standard.push(character),
+        }
+    }
+    standard
+}
+
+fn similar_as_regex(pattern: &str, escape: &str) -> String {
+    let (mut characters, mut regex, mut in_class) = (pattern.chars(), String::new(), 0_usize);
+    while let Some(character) = characters.next() {
+        in_class = (in_class + usize::from(character == '[')).saturating_sub(usize::from(character == ']'));
+        match character {
+            _ if escape.starts_with(character) => regex.extend(['\\'].into_iter().chain(characters.next())),
+            '\\' => regex.push_str("\\\\"),
+            '%' if in_class == 0 => regex.push_str(".*"),
+            '_' if in_class == 0 => regex.push('.'),
+            '.' | '^' | '$' if in_class == 0 => regex.extend(['\\', character]),
+            _ => regex.push(character),
+        }
+    }
+    format!("^(?:{regex})$")
+}

@@ -1,0 +1,167 @@
+//! Functions in `FROM`: series, written-out arrays, windows of time, and `negative_rows`.
+
+use arrow::datatypes::DataType;
+use datafusion::catalog::TableFunctionArgs;
+use datafusion::common::ScalarValue;
+use datafusion::logical_expr::{Expr, Operator};
+
+use super::function::{arguments, no_function};
+use super::scope::{Scope, name_all};
+use super::{Binder, Bound, refuse};
+use crate::kernel::Arithmetic::{Add, Multiply, Subtract};
+use crate::scalar::{Evaluator, Op, Scalar, build};
+use crate::tree::{Branch, JoinKind, Origin, Tree};
+use crate::types::{self, INTERVAL};
+use crate::{Error, Kind, Result, SqlState, ast};
+
+/// The longest series that is written out in a plan. Only a one-off query's integers need not be.
+const MAX_SERIES: usize = 20_000;
+/// How many windows of `HOP` a row may be in.
+const MAX_HOPS: i64 = 64;
+
+impl Binder<'_> {
+    pub(super) fn table_function(&mut self, name: &str, args: &[ast::FunctionArg]) -> Result<Bound> {
+        let args = arguments(args)?;
+        match (name, &args[..]) {
+            ("tumble", &[rows, time, size]) => return self.windows_of_time(rows, time, size, size),
+            ("hop", &[rows, time, slide, size]) => return self.windows_of_time(rows, time, slide, size),
+            _ => {}
+        }
+        let args = args.into_iter().map(|arg| self.cell(arg)).collect::<Result<Vec<_>>>()?;
+        match (name, &args[..]) {
+            ("negative_rows", [relation]) => self.negative_rows(relation),
+            ("generate_series", [start, stop]) => self.series(start, stop, &build::literal(1)),
+            ("generate_series", [start, stop, step]) => self.series(start, stop, step),
+            _ => Err(no_function(name, &args)),
+        }
+    }
+
+    pub(super) fn unnest(&mut self, array: &ast::Expr) -> Result<Bound> {
+        let items = self.within(Scope::default(), |binder| binder.array_items(array, &DataType::Null))?;
+        let items = self.unify("ARRAY", items)?;
+        Ok(self.column_of(&items.first().map_or(DataType::Utf8, Scalar::data_type), items))
+    }
+
+    fn column_of(&mut self, data_type: &DataType, values: Vec<Scalar>) -> Bound {
+        let kept = build::boolean(!values.is_empty());
+        let values = if values.is_empty() { vec![build::null(data_type)] } else { values };
+        let Branch { tree, columns } = self.rows(vec![values]);
+        Bound { tree: tree.filter(vec![kept]), outputs: vec![(String::new(), columns[0].clone())], order: Vec::new() }
+    }
+
+    fn series(&mut self, start: &Scalar, stop: &Scalar, step: &Scalar) -> Result<Bound> {
+        let mut args = vec![start.clone(), stop.clone(), step.clone()];
+        let of_times = args.iter().any(|arg| arg.data_type().is_temporal());
+        if of_times {
+            let is_local = args.iter().any(|arg| arg.data_type() == types::TIMESTAMP)
+                && args.iter().all(|arg| arg.data_type() != types::timestamptz());
+            let stamp = if is_local { types::TIMESTAMP } else { types::timestamptz() };
+            args = args
+                .into_iter()
+                .zip([&stamp, &stamp, &INTERVAL])
+                .map(|(arg, to)| self.implicit(arg, to))
+                .collect::<Result<_>>()?;
+        } else {
+            args.push(build::literal(0));
+            args = self.unify("generate_series", args)?;
+        }
+        let data_type = args[0].data_type();
+        refuse(&[(args.iter().any(|arg| !arg.columns().is_empty()), "generate_series() of columns")])?;
+        let is_open =
+            |arg: &Scalar| arg.any(&mut |part| matches!(part.as_call(), Some((Op::Now | Op::Parameter(_), _))));
+        if args.iter().any(is_open) {
+            refuse(&[(self.session.is_none(), "generate_series() of now() in a view")])?;
+            return Ok(self.column_of(&data_type, Vec::new()));
+        }
+        let values = args.iter().take(3).map(Evaluator::constant).collect::<Result<Vec<_>>>()?;
+        let (step, zero) =
+            (Scalar::Literal(values[2].clone()), Scalar::Literal(ScalarValue::new_zero(&args[2].data_type())?));
+        let holds = |a: &Scalar, operator, b: &Scalar| {
+            Ok::<_, Error>(build::compare(a.clone(), operator, b.clone())? == build::boolean(true))
+        };
+        if holds(&step, Operator::Eq, &zero)? {
+            return Err(Error::new(SqlState::INVALID_PARAMETER_VALUE, "step size cannot equal zero"));
+        }
+        if values.iter().any(ScalarValue::is_null) {
+            return Ok(self.column_of(&data_type, Vec::new()));
+        }
+        if self.session.is_some() && data_type.is_integer() {
+            return self.streamed_series(&values, &data_type);
+        }
+        let within = if holds(&step, Operator::Gt, &zero)? {
+            values[0].le(&values[1]).then_some(std::cmp::Ordering::Greater)
+        } else {
+            values[0].ge(&values[1]).then_some(std::cmp::Ordering::Less)
+        };
+        let (mut next, mut series) = (Scalar::Literal(values[0].clone()), Vec::new());
+        while next.as_literal().is_some_and(|value| within.is_some() && value.partial_cmp(&values[1]) != within) {
+            refuse(&[(series.len() == MAX_SERIES, &format!("here, a series of more than {MAX_SERIES} rows"))])?;
+            series.push(next.clone());
+            next = build::cast(build::arithmetic(next, Add, step.clone())?, &data_type);
+        }
+        Ok(self.column_of(&data_type, series))
+    }
+
+    fn streamed_series(&mut self, values: &[ScalarValue], data_type: &DataType) -> Result<Bound> {
+        let session = self.session.ok_or_else(|| Error::internal("a series is streamed with no session"))?;
+        let wide = |value: &ScalarValue| Ok(Expr::Literal(value.cast_to(&DataType::Int64)?, None));
+        let values = values.iter().map(wide).collect::<Result<Vec<_>>>()?;
+        let provider = session.table_functions()["generate_series"]
+            .create_table_provider_with_args(TableFunctionArgs::new(&values, session))?;
+        let (wide, column) = (self.ids.column("series", DataType::Int64), self.ids.column("series", data_type.clone()));
+        let origin = Origin::Foreign { name: "generate_series()".to_owned(), provider };
+        let tree = Tree::Get { origin, columns: vec![wide.clone()] };
+        let tree = tree.map(vec![(column.clone(), build::cast(wide.scalar(), data_type))]);
+        Ok(Bound { tree, outputs: vec![(String::new(), column)], order: Vec::new() })
+    }
+
+    /// RisingWave's `TUMBLE` and `HOP`: each row once for each window that holds its time, with that window's ends.
+    fn windows_of_time(
+        &mut self,
+        rows: &ast::Expr,
+        time: &ast::Expr,
+        slide: &ast::Expr,
+        size: &ast::Expr,
+    ) -> Result<Bound> {
+        let ast::Expr::Identifier(name) = rows else { return Err(Error::unsupported(format!("windows of {rows}"))) };
+        let Bound { mut tree, mut outputs, order } = self.named(&ast::ObjectName::from(vec![name.clone()]))?;
+        let time = self.within(Scope::of(name_all(None, None, outputs.clone())?), |binder| binder.expr(time))?;
+        let time = if time.data_type() == DataType::Date32 { build::cast(time, &types::TIMESTAMP) } else { time };
+        let (slide, size) = (self.cell(slide)?, self.cell(size)?);
+        let (slide, size) = (self.implicit(slide, &INTERVAL)?, self.implicit(size, &INTERVAL)?);
+        let (slide_micros, size_micros) = (self.stride_micros(&slide)?, self.stride_micros(&size)?);
+        let hops = size_micros / slide_micros;
+        refuse(&[(
+            size_micros % slide_micros != 0 || hops > MAX_HOPS,
+            &format!("a window that is not from 1 to {MAX_HOPS} slides"),
+        )])?;
+        let mut start = self.bucket(&slide, &time, super::expr::quoted("1970-01-01".to_owned()))?;
+        if hops > 1 {
+            let back = (0..hops).map(|hop| build::arithmetic(slide.clone(), Multiply, build::literal(hop)));
+            let back = self.rows(vec![back.collect::<Result<_>>()?]);
+            tree = tree.filter(vec![build::not(build::is_null(time))]).join(JoinKind::Inner, back.tree, Vec::new());
+            start = build::arithmetic(start, Subtract, back.columns[0].scalar())?;
+        }
+        let mut computed = Vec::new();
+        for (name, value) in [("window_start", start.clone()), ("window_end", build::arithmetic(start, Add, size)?)] {
+            computed.push((self.ids.column(name, value.data_type()), value));
+        }
+        outputs.extend(computed.iter().map(|(column, _)| (column.name.to_string(), column.clone())));
+        Ok(Bound { tree: tree.map(computed), outputs, order })
+    }
+
+    fn negative_rows(&mut self, name: &Scalar) -> Result<Bound> {
+        let name = name
+            .as_text()
+            .ok_or_else(|| Error::new(SqlState::UNDEFINED_FUNCTION, "negative_rows() takes one quoted name"))?;
+        let relation = self.catalog.relation(name)?;
+        refuse(&[(
+            matches!(relation.kind, Kind::View | Kind::Index { .. }),
+            "negative_rows() of a plain view or an index",
+        )])?;
+        self.named.insert(relation.id);
+        let bound = self.get(Origin::Signed(relation.clone()), &relation.signed_schema());
+        let count = bound.columns()[relation.schema.fields().len()].scalar();
+        Ok(Bound { tree: bound.tree.filter(vec![build::test(count, Operator::Lt, build::literal(0_i64))]), ..bound })
+    }
+}

@@ -1,0 +1,114 @@
+//! The templates of `to_char`, `to_timestamp` and `to_date`, such as `YYYY-MM-DD HH24:MI`.
+//!
+//! A field of PostgreSQL's that has no twin among chrono's is refused, and never copied out as plain text.
+
+use std::fmt::Write;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray, StringArray, TimestampMicrosecondArray};
+use arrow::datatypes::DataType;
+use chrono::format::{Parsed, StrftimeItems};
+
+use super::calendar::{civil, micros, micros_of};
+use crate::{Error, Result, SqlState};
+
+/// PostgreSQL's name and chrono's, a name before any that it starts with. Those with nothing beside them are refused.
+const FIELDS: &str = "HH24=%H HH12=%I HH=%I MI=%M SSSS= SS=%S MS=%3f US=%6f FF= AM=%p PM=%p A.M.= P.M.= Y,YYY= \
+    YYYY=%Y YYY= YY=%y Y= IYYY=%G IW=%V IDDD= ID=%u I= MONTH=%B MON=%b MM=%m DAY=%A DY=%a DDD=%j DD=%d D= Q=%q \
+    BC= AD= B.C.= A.D.= WW= W= CC= J= RM= TZ= OF= FX= TM= TH= SP=";
+
+enum Piece<'a> {
+    Text(&'a str),
+    Field { written: &'a str, format: &'static str, padded: bool },
+}
+
+fn pieces(mut template: &str) -> Result<Vec<Piece<'_>>> {
+    let (mut pieces, mut padded) = (Vec::new(), true);
+    while let Some(first) = template.chars().next() {
+        let starts_with = |name: &str| template.get(..name.len()).is_some_and(|start| start.eq_ignore_ascii_case(name));
+        let field = FIELDS.split(' ').filter_map(|field| field.split_once('=')).find(|(name, _)| starts_with(name));
+        let (written, rest) = match (field, first) {
+            _ if starts_with("FM") => template.split_at(2),
+            (Some((name, _)), _) => template.split_at(name.len()),
+            (None, '"') => template[1..].split_once('"').unwrap_or((&template[1..], "")),
+            (None, _) => template.split_at(first.len_utf8()),
+        };
+        let is_uniform = written == written.to_uppercase() || written == written.to_lowercase();
+        match field {
+            _ if starts_with("FM") => padded = false,
+            Some((_, format)) if !format.is_empty() && (is_uniform || is_name(format)) => {
+                pieces.push(Piece::Field { written, format, padded: std::mem::replace(&mut padded, true) });
+            }
+            None if !written.contains('\\') => pieces.push(Piece::Text(written)),
+            _ => return Err(Error::unsupported(format!("{written} in the template of a time"))),
+        }
+        template = rest;
+    }
+    Ok(pieces)
+}
+
+fn is_name(format: &str) -> bool {
+    ["%B", "%b", "%A", "%a", "%p"].contains(&format)
+}
+
+pub fn check_template(template: &str) -> Result<()> {
+    pieces(template).map(drop)
+}
+
+/// Every row has the same template.
+fn first(templates: &ArrayRef) -> Result<Vec<Piece<'_>>> {
+    pieces(templates.as_string::<i32>().iter().flatten().next().unwrap_or_default())
+}
+
+pub(super) fn print(templates: &ArrayRef, stamps: &ArrayRef) -> Result<ArrayRef> {
+    let pieces = first(templates)?;
+    let print = |micros| {
+        let (at, mut text) = (civil(micros)?, String::new());
+        for piece in &pieces {
+            let (written, format, padded) = match *piece {
+                Piece::Field { written, format, padded } => (written, format, padded),
+                Piece::Text(plain) => {
+                    text.push_str(plain);
+                    continue;
+                }
+            };
+            let value = at.format(format).to_string();
+            let value = match written.bytes().filter(u8::is_ascii_uppercase).count() {
+                _ if !is_name(format) && !padded && !format.ends_with('f') => {
+                    value.parse::<i64>().map_or(value, |number| number.to_string())
+                }
+                0 => value.to_lowercase(),
+                1 => value,
+                _ => value.to_uppercase(),
+            };
+            let width = if padded && ["%B", "%A"].contains(&format) { 9 } else { 0 };
+            let _ = write!(text, "{value:width$}");
+        }
+        Ok(text)
+    };
+    Ok(Arc::new(micros(stamps).iter().map(|micros| micros.map(print).transpose()).collect::<Result<StringArray>>()?))
+}
+
+/// The text must follow the template to the letter, and hold the year.
+pub(super) fn read(templates: &ArrayRef, texts: &ArrayRef, result: &DataType) -> Result<ArrayRef> {
+    let format = |piece: &Piece| match *piece {
+        Piece::Text(plain) => plain.replace('%', "%%"),
+        Piece::Field { format, .. } => format.to_owned(),
+    };
+    let format = String::from_iter(first(templates)?.iter().map(format));
+    let read = |text: &str| {
+        let mut fields = Parsed::new();
+        chrono::format::parse(&mut fields, text, StrftimeItems::new(&format)).ok()?;
+        // Setting a field that the text has set fails, and leaves it as it is.
+        if fields.ordinal().is_none() && fields.isoweek().is_none() {
+            let _ = (fields.set_month(1), fields.set_day(1));
+        }
+        let _ = (fields.set_ampm(false), fields.set_hour12(12), fields.set_minute(0), fields.set_second(0));
+        fields.to_naive_datetime_with_offset(0).ok().map(micros_of)
+    };
+    let invalid =
+        |text: &str| Error::new(SqlState::new(b"22007"), format!("\"{text:.100}\" does not fit the template"));
+    let stamps = texts.as_string::<i32>().iter().map(|text| text.map(|text| read(text).ok_or_else(|| invalid(text))));
+    let stamps = stamps.map(Option::transpose).collect::<Result<TimestampMicrosecondArray>>()?;
+    Ok(Arc::new(stamps.with_data_type(result.clone())))
+}
