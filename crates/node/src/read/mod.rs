@@ -12,6 +12,7 @@ mod holds;
 mod owner;
 mod protocol;
 mod relay;
+mod sieve;
 mod subscribe;
 
 use std::sync::Arc;

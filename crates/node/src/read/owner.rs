@@ -9,6 +9,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use arrow::array::ArrayRef;
 use bytes::Bytes;
 use dataflow::Reader;
 use futures::{FutureExt, Stream, StreamExt};
@@ -21,6 +22,7 @@ use super::bundle::{Bundle, Changed, Polled};
 use super::holds::LEASE;
 use super::protocol::{Ask, FETCH, Fetch, POLL, POLL_BYTES, Packed, Rows, Span, Subject, Want};
 use super::relay::Answers;
+use super::sieve::{Needle, Sieve};
 use crate::core::{Core, Seat, blocking};
 use crate::errors::{OUT_OF_RANGE, dropped, from_trace, too_old, unavailable};
 use crate::write::saved;
@@ -228,6 +230,11 @@ fn step(cursor: &mut Cursor, scan: &Scan) -> Result<(Option<Packed>, bool)> {
     Ok(((!selected.is_empty()).then(|| Packed::of(&selected)).transpose()?, more))
 }
 
+/// The arrangement's column `wanted`, from `updates` that hold its `columns`.
+fn column_of(updates: &Updates, columns: &[usize], wanted: usize) -> ArrayRef {
+    updates.columns[columns.partition_point(|column| *column < wanted)].clone()
+}
+
 /// One scan's part of an answer to a poll, as it grows.
 struct Selection<'a> {
     scan: &'a Scan,
@@ -242,7 +249,7 @@ impl Selection<'_> {
     /// Adds what the scan selects of `updates`, which hold the arrangement's `columns`.
     fn add(&mut self, updates: &Updates, columns: &[usize]) {
         let Ok(selected) = &mut self.rows else { return };
-        let column = |wanted: &usize| updates.columns[columns.partition_point(|column| column < wanted)].clone();
+        let column = |wanted: &usize| column_of(updates, columns, *wanted);
         match self.scan.apply(&Vec::from_iter(self.scan.columns().iter().map(column)), &updates.diffs) {
             Ok(rows) if rows.num_rows() == 0 => {}
             Ok(rows) if rows.get_array_memory_size() > self.room_bytes.get() => self.rows = Err(Polled::Many),
@@ -294,11 +301,17 @@ fn changes_for_all(readers: &[(Reader, PlaceSet)], scans: &[(Arc<Scan>, Time)], 
         let columns = Vec::from_iter(columns);
         let read = Read::net_changes(after, through).project(columns.clone());
         let mut cursor = readers.iter().flat_map(|(reader, places)| reader.read(read.clone().within(places.clone())));
+        let needles = Vec::from_iter(group.iter().map(|selection| Needle::of(selection.scan)));
         while group.iter().any(|selection| selection.rows.is_ok())
             && let Some(updates) = cursor.next()
         {
             let updates = updates.map_err(from_trace)?;
-            group.iter_mut().for_each(|selection| selection.add(&updates, &columns));
+            let mut sieve = Sieve::default();
+            for (selection, needle) in group.iter_mut().zip(&needles) {
+                if needle.is_none_or(|needle| sieve.passes(needle, |wanted| column_of(&updates, &columns, wanted))) {
+                    selection.add(&updates, &columns);
+                }
+            }
         }
     }
     Ok(selections.into_iter().map(|selection| selection.rows.map_or_else(|ended| ended, Polled::Changed)).collect())
