@@ -15,7 +15,7 @@ use crate::flow::{Expression, Flow, Operator};
 use crate::plan::{ArrangementId, PlanError, Reducer};
 
 /// Set in every derived arrangement's id, and in no table's.
-pub(crate) const DERIVED_BIT: u64 = 1 << 63;
+const DERIVED_BIT: u64 = 1 << 63;
 
 pub(crate) fn of(flow: &Flow, key_columns: usize, reducer: Option<&Reducer>) -> Result<ArrangementId, PlanError> {
     let text = format!("{} {key_columns} {reducer:?}", describe_flow(flow)?);

@@ -7,12 +7,15 @@
 //!
 //! A join meets a spread key's pieces with *guests*: the other side's rows for that key, copied to each
 //! piece for the length of the spell.
+//!
+//! A table's pieces are saved at their own places, like any other rows, and so is a `record` of its spells.
 
 mod detect;
 mod moves;
+pub(crate) mod record;
 mod rows;
 
-pub(crate) use detect::{hot_in_sample, review};
+pub(crate) use detect::{Sample, Weights, is_warm, weigh};
 pub(crate) use moves::{guests, own_moves, place_new};
 pub(crate) use rows::Rows;
 
@@ -41,8 +44,10 @@ impl Spell {
         (1 << self.piece_bits.min(31)).min(MOST_PIECES)
     }
 
-    fn piece_places(self) -> impl Iterator<Item = PlaceRange> {
-        (0..self.pieces()).map(move |piece| only(Schema::piece_place(self.place, piece)))
+    /// The places of those of its pieces that are `owned`.
+    fn piece_places(self, owned: &PlaceSet) -> impl Iterator<Item = PlaceRange> {
+        let places = (0..self.pieces()).map(move |piece| Schema::piece_place(self.place, piece));
+        places.filter(|&place| owned.contains(place)).map(only)
     }
 
     fn is_current(self) -> bool {
@@ -53,6 +58,10 @@ impl Spell {
     fn moves_in(self, after: Time, through: Time) -> bool {
         [self.from, self.until].iter().any(|&edge| after < edge && edge <= through)
     }
+}
+
+fn pieces_for(workers: u32) -> u32 {
+    workers.saturating_mul(PIECES_PER_WORKER).min(MOST_PIECES).next_power_of_two()
 }
 
 fn only(place: u64) -> PlaceRange {
@@ -82,6 +91,10 @@ impl HotKeys {
         self.spells.iter().any(|spell| spell.moves_in(after, through))
     }
 
+    pub(crate) fn moves_at(&self, time: Time) -> bool {
+        self.moves_in(Time(time.0.saturating_sub(1)), time)
+    }
+
     /// All that decides where rows are from `first` to `last`. Every worker that can read those times
     /// gives the same, unless the arrangement has been built afresh in between.
     pub(crate) fn between(&self, first: Time, last: Time) -> HotKeys {
@@ -90,9 +103,20 @@ impl HotKeys {
         HotKeys { spells: spells.map(clip).collect() }
     }
 
-    /// How many keys are spread now.
-    pub(crate) fn current(&self) -> usize {
-        self.spells.iter().filter(|spell| spell.is_current()).count()
+    /// The spells of the keys whose homes are in `homes`.
+    pub fn among(mut self, homes: &PlaceSet) -> HotKeys {
+        self.spells.retain(|spell| homes.contains(spell.place));
+        self
+    }
+
+    /// The homes of the keys that are spread now.
+    pub(crate) fn current(&self) -> impl Iterator<Item = u64> {
+        self.spells.iter().filter(|spell| spell.is_current()).map(|spell| spell.place)
+    }
+
+    /// Whether half of the room for spells is taken. The rest is kept for the hottest keys.
+    fn is_crowded(&self) -> bool {
+        self.spells.len() >= MOST_SPELLS / 2
     }
 
     fn at(&self, place: u64) -> &[Spell] {
@@ -102,10 +126,20 @@ impl HotKeys {
 
     /// Spreads the key at `place` over `workers` from the time `from`, unless it is spread then or later.
     pub(crate) fn start(&mut self, place: u64, from: Time, workers: u32) {
-        if self.spells.len() < MOST_SPELLS && self.at(place).iter().all(|spell| spell.until < from) {
-            let pieces = workers.saturating_mul(PIECES_PER_WORKER).min(MOST_PIECES).next_power_of_two();
-            let spell = Spell { place, from, until: Time::MAX, piece_bits: pieces.ilog2() as u8 };
+        let is_over = |spell: &Spell| spell.from < from && spell.until <= from;
+        if self.spells.len() < MOST_SPELLS && self.at(place).iter().all(is_over) {
+            let spell = Spell { place, from, until: Time::MAX, piece_bits: pieces_for(workers).ilog2() as u8 };
             self.spells.insert(self.spells.partition_point(|other| *other < spell), spell);
+        }
+    }
+
+    /// Cuts one key anew at `time`, if the cluster has outgrown its pieces.
+    pub(crate) fn widen(&mut self, time: Time, workers: u32) {
+        let is_narrow =
+            |spell: &Spell| spell.is_current() && spell.from < time && 4 * spell.pieces() <= pieces_for(workers);
+        if let Some(index) = self.spells.iter().position(is_narrow).filter(|_| self.spells.len() < MOST_SPELLS) {
+            self.spells[index].until = time;
+            self.start(self.spells[index].place, time, workers);
         }
     }
 

@@ -142,7 +142,7 @@ pub struct Plan {
 }
 
 impl Plan {
-    /// Adds a table that is a bag of rows. Its id must be new, and below 2^63.
+    /// Adds a table that is a bag of rows. Its id must be new, and below 2^56.
     pub fn add_table(&mut self, id: ArrangementId, schema: Schema) -> Result<(), PlanError> {
         self.add_input(id, schema, Origin::Table)
     }
@@ -153,11 +153,11 @@ impl Plan {
     }
 
     fn add_input(&mut self, id: ArrangementId, schema: Schema, origin: Origin) -> Result<(), PlanError> {
-        if id.0 & fingerprint::DERIVED_BIT != 0 || self.arrangements.contains_key(&id) {
+        if id.0 >> crate::saved::TABLE_BITS != 0 || self.arrangements.contains_key(&id) {
             return Err(PlanError(format!("{id} is not a free id for a table")));
         }
-        self.arrangements
-            .insert(id, Arc::new(Arrangement { schema, origin, stage: 0, retain_ms: 0, may_spread: false }));
+        let may_spread = matches!(origin, Origin::Table) && !schema.value().is_empty();
+        self.arrangements.insert(id, Arc::new(Arrangement { schema, origin, stage: 0, retain_ms: 0, may_spread }));
         Ok(())
     }
 
@@ -202,6 +202,11 @@ impl Plan {
         }
     }
 
+    /// Keeps each of a new arrangement's keys at its place, however hot it gets.
+    pub fn keep_keys_whole(&mut self, id: ArrangementId) {
+        self.arrangements.entry(id).and_modify(|arrangement| Arc::make_mut(arrangement).may_spread = false);
+    }
+
     /// An arrangement's rows: its key columns, then its value columns.
     pub fn get(&self, id: ArrangementId) -> Result<Flow, PlanError> {
         Ok(Flow::new(Operator::Get(id), types(self.known(id)?.schema.columns())))
@@ -223,7 +228,7 @@ impl Plan {
         let columns = flow.types();
         let schedule = self.derive(crate::schedule::of(flow, from, until)?, crate::schedule::KEY_COLUMNS, None)?;
         // Its buckets spread it already.
-        self.arrangements.entry(schedule).and_modify(|schedule| Arc::make_mut(schedule).may_spread = false);
+        self.keep_keys_whole(schedule);
         Ok(Flow::new(Operator::Due(schedule), columns))
     }
 

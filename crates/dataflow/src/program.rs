@@ -5,6 +5,7 @@ use std::sync::Arc;
 use trace::Schema;
 
 use crate::fault::Result;
+use crate::hot;
 use crate::linear::{Branch, Source};
 use crate::plan::{Arrangement, ArrangementId, Origin, Plan, Reducer};
 use crate::reader::error_schema;
@@ -47,6 +48,7 @@ impl Program {
             incoming: rows.clone(),
         };
         match &arrangement.origin {
+            Origin::Table if arrangement.may_spread => program.parts.extend([in_pieces(rows)?, hot::record::schema()]),
             Origin::Table => {}
             Origin::Upsert => (program.method, program.incoming) = (Some(Method::Upsert), ordered_schema(rows)?),
             Origin::Derived { flow, reducer } => {
@@ -100,6 +102,6 @@ impl Program {
     }
 }
 
-fn in_pieces(schema: &Schema) -> Result<Schema> {
+pub(crate) fn in_pieces(schema: &Schema) -> Result<Schema> {
     Ok(Schema::with_piece(schema.key().to_vec(), schema.value().to_vec())?)
 }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, Int32Array, StringArray};
 use arrow::datatypes::DataType;
-use trace::{Column, Read, Schema, Snapshot, Time, Updates};
+use trace::{Column, PlaceRange, Read, Schema, Snapshot, Time, Updates};
 
 use crate::fault::Result;
 use crate::hot::{HotKeys, Rows};
@@ -28,6 +28,15 @@ pub struct Reader {
     pub frontier: Time,
     pub(crate) errors: Vec<Snapshot>,
     pub(crate) failure: Option<String>,
+}
+
+/// A key that is spread over all workers.
+#[derive(Clone, Debug)]
+pub struct HotKey {
+    /// One row each.
+    pub columns: Vec<ArrayRef>,
+    /// About how many, on all workers together.
+    pub stored_updates: usize,
 }
 
 impl Reader {
@@ -52,10 +61,24 @@ impl Reader {
         self.rows.hot.between(first, last)
     }
 
-    /// A table's stored batches. In another arrangement, those of keys that are not spread.
-    pub fn snapshot(&self) -> &Snapshot {
-        &self.rows.home
+    pub fn schema(&self) -> &Schema {
+        self.rows.home.schema()
     }
+
+    /// The `most` largest of the keys that are spread now, as far as this worker's pieces tell.
+    pub fn largest_keys(&self, most: usize) -> Vec<HotKey> {
+        let weigh = |home| (self.rows.spread_updates(home, &Read::all()), home);
+        let mut homes = Vec::from_iter(self.rows.hot.current().map(weigh));
+        homes.sort_unstable_by(|a, b| b.cmp(a));
+        let name = |(stored_updates, home)| {
+            let read = Read::all().project(Vec::from_iter(0..self.schema().key().len()));
+            let mut rows = self.rows.read_keys(&PlaceRange::new(home, home).into(), read);
+            let row = rows.find_map(|rows| rows.ok().filter(|rows| !rows.is_empty()))?.slice(0, 1);
+            Some(HotKey { columns: row.columns, stored_updates })
+        };
+        homes.into_iter().take(most).filter_map(name).collect()
+    }
+
     /// The message of an error row that is present at `time`, here or upstream, if this worker has one.
     pub fn error_at(&self, time: Time) -> Option<String> {
         if self.failure.is_some() {

@@ -12,7 +12,7 @@ mod upsert;
 
 pub(crate) use accumulate::{Sums, overflow_errors};
 pub(crate) use combine::Combiner;
-pub(crate) use upsert::{ordered_schema, ordered_writes};
+pub(crate) use upsert::{last_writes, ordered_schema, ordered_writes};
 
 pub use exact::Exact;
 

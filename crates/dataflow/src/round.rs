@@ -25,6 +25,7 @@ use crate::fault::Result;
 use crate::linear::Context;
 use crate::plan::ArrangementId;
 use crate::routes::WorkerId;
+use crate::saved::SpineId;
 use crate::shards::Shelf;
 use crate::worker::{Input, Tuning};
 use duty::Duty;
@@ -44,7 +45,7 @@ pub(crate) enum Progress<T> {
 /// A point in a round at which the worker has something to decide.
 pub(crate) enum Milestone {
     /// Stage zero is over. The round has yet to be given its views.
-    Opened { note: Box<Note>, tables: Vec<(ArrangementId, Batch)> },
+    Opened { note: Box<Note>, tables: Vec<(SpineId, Batch)> },
     /// Every remaining member is up to date on this worker.
     Ended,
 }
@@ -73,16 +74,25 @@ impl Pass {
 
     /// Makes the round start at stage zero, with this worker's input and note.
     pub fn open(self, inputs: Vec<Input>, note: Note, shelf: &Shelf, links: &Links) -> Pass {
-        let (upper, mut pass) = (self.members.upper, self);
+        let mut pass = self;
         for (id, _) in shelf.iter().filter(|(_, shards)| shards.program.is_table()) {
             pass.members.add(id, shelf);
         }
         let mut by_table = BTreeMap::<ArrangementId, Vec<Input>>::new();
         inputs.into_iter().for_each(|input| by_table.entry(input.table).or_default().push(input));
-        let job = |(id, inputs)| Some((id, Job::admit(&pass.members.all.get(&id)?.program, inputs, upper)));
+        let moving = pass.members.changed.iter();
+        moving.for_each(|&id| _ = by_table.entry(id).or_default());
+        let job = |(id, inputs)| Some((id, Job::admit(&pass.context(id, shelf, links)?, inputs)));
         let jobs = by_table.into_iter().filter_map(job).collect();
         pass.send(jobs, note, links);
         pass
+    }
+
+    /// What a member's jobs read, if this worker can still advance it.
+    fn context<'a>(&'a self, id: ArrangementId, shelf: &'a Shelf, links: &Links) -> Option<Context<'a>> {
+        let (span, hot) = (self.members.span(id, shelf)?, &self.members.hot);
+        let wanted = self.members.missing.as_ref().filter(|missing| **missing != PlaceSet::all());
+        Some(Context { id, own: &shelf[id], span, shelf, hot, is_first_worker: links.me == WorkerId(0), wanted })
     }
 
     fn send(&mut self, jobs: VecDeque<(ArrangementId, Job)>, note: Note, links: &Links) {
@@ -136,21 +146,19 @@ impl Pass {
 
     fn start_stage(&mut self, shelf: &mut Shelf, links: &Links) -> Result<()> {
         let (mut jobs, mut note) = (VecDeque::new(), Note::default());
-        let wanted = self.members.missing.as_ref().filter(|missing| **missing != PlaceSet::all());
         for (&id, member) in &self.members.all {
-            let Some(span) = self.members.span(id, shelf) else {
+            if self.members.shards(id, shelf).is_none() {
                 note.left.insert(id);
                 continue;
-            };
+            }
             let duties = Duty::all_of(id, member, &self.members);
             for (_, duty) in duties.filter(|(stage, _)| *stage == self.stage) {
-                let is_first_worker = links.me == WorkerId(0);
-                let context =
-                    Context { id, own: &shelf[id], span, shelf, hot: &self.members.hot, is_first_worker, wanted };
+                let Some(context) = self.context(id, shelf, links) else { continue };
+                let (span, wanted) = (context.span, context.wanted.cloned());
                 let job = (span.lower.is_some() || !self.is_too_large(member, shelf)).then(|| duty.job(&context));
                 match self.members.contain(id, job.transpose(), shelf)?.flatten() {
                     Some(mut job) => {
-                        job.wanted = wanted.cloned();
+                        job.wanted = wanted;
                         note.floors.extend(span.lower.is_none().then_some((id, span.floor)));
                         jobs.push_back((id, job));
                     }

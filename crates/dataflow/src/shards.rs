@@ -31,6 +31,8 @@ impl Part {
     pub const STATE: Part = Part(2);
     /// The rows of hot keys, in an arrangement that has no reducer. Guests come after it.
     pub const SPREAD: Part = Part(2);
+    /// The record of a table's spells. A table has no guests.
+    pub const SPELLS: Part = Part(3);
 
     pub fn index(self) -> usize {
         self.0.into()
@@ -69,6 +71,8 @@ pub(crate) struct Shards {
     /// Why it failed, until it has been built again, and how many times in a row.
     pub failure: Option<(String, u32)>,
     pub computed_updates: u64,
+    /// While it is being built, about how much of its input has been read.
+    pub built_share: f64,
     pub hot: Arc<HotKeys>,
     retain_ms: u64,
     spines: Vec<Spine>,
@@ -82,11 +86,6 @@ impl Shards {
 
     pub fn snapshot(&self, part: Part) -> Snapshot {
         self.spines[part.index()].snapshot()
-    }
-
-    /// Its rows, given the spells that the reader is to go by.
-    pub fn rows(&self, hot: Arc<HotKeys>) -> Rows {
-        Rows { home: self.snapshot(Part::ROWS), spread: (!hot.is_empty()).then(|| self.snapshot(Part::SPREAD)), hot }
     }
 
     pub fn push(&mut self, part: Part, batch: Batch) {
@@ -117,6 +116,7 @@ impl Shards {
 
     /// Discards what a round landed before the arrangement left it.
     pub fn rewind(&mut self) {
+        self.built_share = 0.0;
         for spine in &mut self.spines {
             match self.frontier {
                 Some(frontier) => spine.pop(frontier),
@@ -150,6 +150,8 @@ pub(crate) struct Shelf {
     /// Every arrangement, after all that it reads.
     order: Vec<ArrangementId>,
     incarnations: u64,
+    /// The worker's places.
+    pub owned: Arc<PlaceSet>,
 }
 
 impl Shelf {
@@ -183,6 +185,7 @@ impl Shelf {
             fault: None,
             failure: None,
             computed_updates: 0,
+            built_share: 0.0,
             hot: Arc::default(),
             retain_ms: 0,
             owed: Fuel(0),
@@ -196,6 +199,12 @@ impl Shelf {
         let since = old.since();
         *old = Shards { retain_ms: old.retain_ms, failure: old.failure.take(), ..empty };
         old.set_since(since);
+    }
+
+    /// The rows of one of its arrangements, given the spells that the reader is to go by.
+    pub fn rows(&self, shards: &Shards, hot: Arc<HotKeys>) -> Rows {
+        let spread = (!hot.is_empty()).then(|| shards.snapshot(Part::SPREAD));
+        Rows { home: shards.snapshot(Part::ROWS), spread, hot, owned: self.owned.clone() }
     }
 
     pub fn get(&self, id: ArrangementId) -> Option<&Shards> {

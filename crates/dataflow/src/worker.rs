@@ -10,7 +10,7 @@ mod standings;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use trace::{Batch, PlaceSet, SpineStats, Time, Updates};
+use trace::{Batch, PlaceSet, Snapshot, SpineStats, Time, Updates};
 
 use crate::exchange::{Exchange, Round};
 use crate::fault::{Fault, Result};
@@ -18,6 +18,7 @@ use crate::plan::{ArrangementId, Plan};
 use crate::reader::Reader;
 use crate::round::{Links, Milestone, Note, Pass, Progress};
 use crate::routes::{Routes, WorkerId};
+use crate::saved::SpineId;
 use crate::shards::{Part, Shelf, Standing};
 use reviews::Review;
 
@@ -43,8 +44,8 @@ pub enum Event {
     /// The rebuild round is over.
     Rebuilt,
     /// The plain signed updates that the tick made to this worker's shards of tables, at most one batch
-    /// a table and none empty. Comes once a tick, before the views are computed.
-    Tables { time: Time, batches: Vec<(ArrangementId, Batch)> },
+    /// a spine and none empty. Comes once a tick, before the views are computed.
+    Tables { time: Time, batches: Vec<(SpineId, Batch)> },
     /// Every view that does not trail is up to date through `time`.
     Done { time: Time },
     /// A peer's frame or the node's input was unusable. The worker only merges until the next `enter`.
@@ -71,6 +72,8 @@ pub struct ArrangementStats {
     pub hot_keys: usize,
     /// The updates that this worker has computed for it.
     pub computed_updates: u64,
+    /// About how much of it has been built, from zero to one.
+    pub built_share: f64,
 }
 
 /// Thresholds that tests lower, so that a few rows take the paths meant for millions. All workers of a
@@ -124,6 +127,8 @@ struct Rounds {
     /// Whether the current tick found that every worker had finished the last background round.
     background_is_free: bool,
     backgrounds: u64,
+    /// The last tick's review, with what all workers saw.
+    review: Option<(Review, Box<Note>)>,
     steps: u64,
 }
 
@@ -148,6 +153,7 @@ impl Worker {
         self.events.clear();
         self.time = start;
         self.owned = routes.owned(me);
+        self.shelf.owned = Arc::new(self.owned.clone());
         self.loaded = self.loaded.intersection(&self.owned);
         self.built = self.built.intersection(&self.loaded);
         self.rounds = Some(Rounds {
@@ -157,6 +163,7 @@ impl Worker {
             background: None,
             background_is_free: true,
             backgrounds: 0,
+            review: None,
             steps: 0,
         });
         self.follow(plan);
@@ -180,12 +187,18 @@ impl Worker {
 
     /// Adds committed updates of a table, in any order, whose times are exact from `since` on. What lies
     /// outside `missing`, or belongs to a dropped table, is left out. Steps between loads merge them.
-    pub fn load(&mut self, table: ArrangementId, batch: Batch, since: Time) {
+    pub fn load(&mut self, spine: SpineId, batch: Batch, since: Time) {
         let missing = self.missing();
-        if let Some(shards) = self.shelf.get_mut(table).filter(|shards| shards.program.is_table()) {
-            missing.ranges().iter().for_each(|&range| shards.push(Part::ROWS, batch.slice(range)));
+        if let Some(shards) = self.shelf.get_mut(spine.table()).filter(|_| self.plan.saved_schema(spine).is_some()) {
+            missing.ranges().iter().for_each(|&range| shards.push(spine.part(), batch.slice(range)));
             shards.set_since(since.min(self.time));
         }
+    }
+
+    /// All that must be saved of a table, as it is now, or `None` while the table is unknown or not loaded.
+    pub fn saved(&self, table: ArrangementId) -> Option<Vec<(SpineId, Snapshot)>> {
+        let shards = self.frontier(table).and(self.shelf.get(table))?;
+        Some(self.plan.saved_spines(table).map(|spine| (spine, shards.snapshot(spine.part()))).collect())
     }
 
     /// Says that loading is over, and starts the rebuild round. Every worker calls it in every
@@ -250,7 +263,7 @@ impl Worker {
         let (frontier, shards) = (self.frontier(id)?, self.shelf.get(id)?);
         let upstream = self.plan.upstream(id).into_iter().filter_map(|id| self.shelf.get(id));
         let errors = upstream.filter(|shards| !shards.program.is_table()).map(|shards| shards.snapshot(Part::ERRORS));
-        let (rows, since) = (shards.rows(shards.hot.clone()), shards.since());
+        let (rows, since) = (self.shelf.rows(shards, shards.hot.clone()), shards.since());
         Some(Reader { rows, since, frontier, errors: errors.collect(), failure: self.failure(id) })
     }
 
@@ -259,8 +272,9 @@ impl Worker {
             id,
             spines: shards.stats(),
             trailing: !matches!(shards.standing, Standing::Live { .. }),
-            hot_keys: shards.hot.current(),
+            hot_keys: shards.hot.current().count(),
             computed_updates: shards.computed_updates,
+            built_share: if shards.frontier.is_some() { 1.0 } else { shards.built_share },
         });
         stats.collect()
     }
@@ -308,7 +322,7 @@ impl Worker {
 
     fn step_foreground(&mut self) -> Result<bool> {
         let Some(rounds) = &mut self.rounds else { return Ok(false) };
-        let Some(pass) = &mut rounds.foreground else { return Ok(self.start_next()) };
+        let Some(pass) = &mut rounds.foreground else { return self.start_next() };
         let milestone = match pass.step(&mut self.shelf, &mut rounds.links)? {
             Progress::Blocked => return Ok(false),
             Progress::Moved => return Ok(true),
@@ -319,10 +333,8 @@ impl Worker {
             (Round::Tick(time), Milestone::Opened { note, tables }) => {
                 self.events.push_back(Event::Tables { time, batches: tables });
                 rounds.background_is_free = !note.in_background;
-                if let Some(review) = Review::due(self.time, time, rounds.links.workers, self.tuning) {
-                    review.act(&note, shelf);
-                }
                 standings::enter_tick(pass, &note, self.tuning.allowance_updates, shelf);
+                rounds.review = Review::due(self.time, time, rounds.links.workers, self.tuning).zip(Some(note));
             }
             (Round::Tick(time), Milestone::Ended) => {
                 standings::leave_tick(pass, shelf);
@@ -344,14 +356,17 @@ impl Worker {
     }
 
     /// Takes up what is queued next, once the merges that it must wait for are paid.
-    fn start_next(&mut self) -> bool {
-        let Some(rounds) = self.rounds.as_mut().filter(|rounds| !rounds.queue.is_empty()) else { return false };
+    fn start_next(&mut self) -> Result<bool> {
+        let Some(rounds) = self.rounds.as_mut().filter(|rounds| !rounds.queue.is_empty()) else { return Ok(false) };
         if self.shelf.pay(self.pressed) {
-            return true;
+            return Ok(true);
         }
-        let (shelf, mut note) = (&self.shelf, Note::default());
+        let (shelf, mut note) = (&mut self.shelf, Note::default());
         match rounds.queue.pop_front() {
             Some(Queued::Tick(time, inputs)) => {
+                if let Some((review, seen)) = rounds.review.take() {
+                    review.act(&seen, time, shelf);
+                }
                 note.faults = shelf.iter().filter_map(|(id, shards)| Some((id, shards.fault.clone()?.0))).collect();
                 note.in_background = rounds.background.is_some();
                 note.input_updates = inputs.iter().map(|input| input.updates.len()).sum();
@@ -368,14 +383,13 @@ impl Worker {
                     true => shelf.needed_since(self.time, since, &BTreeMap::new()),
                     false => shelf.iter().map(|(id, shards)| (id, shards.since())).collect(),
                 };
-                let spread = shelf.iter().filter(|(_, shards)| !shards.hot.is_empty());
-                note.spells = spread.map(|(id, shards)| (id, shards.hot.as_ref().clone())).collect();
+                reviews::recall(&mut note, self.time, shelf)?;
                 let rebuild = Pass::new(Round::Rebuild, self.time, self.tuning);
                 rounds.foreground = Some(rebuild.open(Vec::new(), note, shelf, &rounds.links));
             }
             Some(Queued::Plan(plan)) => self.follow(plan),
             None => {}
         }
-        true
+        Ok(true)
     }
 }

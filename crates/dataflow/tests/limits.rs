@@ -171,11 +171,15 @@ impl Exchange for Watched {
 
 impl Bench {
     fn new(plan: Plan, tuning: Tuning, spoils_frames: bool) -> Bench {
+        Bench::of(4, plan, tuning, spoils_frames)
+    }
+
+    fn of(count: u32, plan: Plan, tuning: Tuning, spoils_frames: bool) -> Bench {
         let (plan, finishes) = (Arc::new(plan), Arc::<AtomicUsize>::default());
-        let workers = (0..).zip(LocalExchange::connect(&[4], 1 << 16)).map(|(me, inner)| {
+        let workers = (0..).zip(LocalExchange::connect(&[count], 1 << 16)).map(|(me, inner)| {
             let (mut worker, exchange) =
                 (Worker::new(tuning), Watched { inner, finishes: finishes.clone(), spoils_frames });
-            worker.enter(Routes::even(4), WorkerId(me), Box::new(exchange), Time::MIN, plan.clone());
+            worker.enter(Routes::even(count), WorkerId(me), Box::new(exchange), Time::MIN, plan.clone());
             worker.rebuild(Time::MIN);
             worker
         });
@@ -260,6 +264,58 @@ fn a_key_with_half_of_the_rows_is_spread_evenly_whether_it_grew_or_was_there_fir
         assert_eq!(ids, (0..200_000).sum::<i64>());
         assert!(rows.iter().all(|rows| (45_000..55_000).contains(rows)), "{rows:?}");
     }
+}
+
+#[test]
+fn a_table_with_few_keys_of_one_size_is_spread_evenly() {
+    let mut bench = Bench::of(16, tables(DataType::Int64), Tuning::default(), false);
+    bench.tick(100, vec![rows(LEFT, integers((0..800_000).map(|id| id % 20)), integers(0..800_000), 1)], &[]);
+    (2..10).for_each(|time| bench.tick(time * 100, Vec::new(), &[]));
+    let (rows, ids) = bench.weigh(LEFT, 900, 1);
+    assert_eq!(ids, (0..800_000).sum::<i64>());
+    assert!(rows.iter().all(|rows| (45_000..55_000).contains(rows)), "{rows:?}");
+}
+
+#[test]
+fn a_key_that_is_hot_only_in_updates_is_spread_and_is_gathered_when_the_heat_moves() {
+    let mut bench = Bench::new(tables(DataType::Int64), Tuning::default(), false);
+    let spread = |bench: &Bench| {
+        let keys = bench.workers[0].reader(LEFT).unwrap().largest_keys(9).into_iter();
+        Vec::from_iter(keys.map(|key| key.columns[0].as_primitive::<Int64Type>().value(0)))
+    };
+    for (key, ticks) in [(1, 1..11), (2, 11..220)] {
+        for time in ticks {
+            let diff = if time % 2 == 0 { 1 } else { -1 };
+            bench.tick(time * 100, vec![rows(LEFT, integers(vec![key; 10_000]), integers(0..10_000), diff)], &[]);
+        }
+        assert_eq!(spread(&bench).first(), Some(&key));
+    }
+    assert_eq!(bench.workers[0].stats()[0].hot_keys, 1);
+}
+
+#[test]
+fn a_table_spreads_a_key_with_counts_that_overflow() {
+    let mut bench = Bench::new(tables(DataType::Int64), Tuning::default(), false);
+    let copies = |value, diff| under_one_key(LEFT, integers([value]), diff);
+    let extreme = |sign: i64| {
+        vec![copies(-1, sign * i64::MAX), copies(-1, sign * i64::MAX), copies(-2, -sign * i64::MAX), copies(-2, -sign)]
+    };
+    bench.tick(100, extreme(1), &[]);
+    bench.tick(200, vec![under_one_key(LEFT, integers(0..50_000), 1)], &[]);
+    (3..6).for_each(|time| bench.tick(time * 100, Vec::new(), &[]));
+    bench.tick(600, extreme(-1), &[]);
+    let (rows, ids) = bench.weigh(LEFT, 600, 1);
+    assert_eq!(ids, (0..50_000).sum::<i64>());
+    assert!(rows.iter().all(|&rows| rows > 10_000), "{rows:?}");
+}
+
+#[test]
+fn many_upserts_of_one_key_leave_their_sender_as_one() {
+    let mut plan = Plan::default();
+    plan.add_upsert_table(LEFT, tables(DataType::Int64).arrangement(LEFT).unwrap().schema.clone()).unwrap();
+    let mut bench = Bench::new(plan, Tuning::default(), false);
+    bench.tick(1, vec![under_one_key(LEFT, integers(0..50_000), 1)], &[]);
+    assert_eq!((bench.weigh(LEFT, 1, 1).1, bench.workers[0].stats()[0].computed_updates), (49_999, 1));
 }
 
 #[test]

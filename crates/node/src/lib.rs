@@ -8,6 +8,7 @@ mod copies;
 mod core;
 mod errors;
 mod history;
+mod hot_keys;
 mod read;
 mod start;
 mod status;
@@ -26,6 +27,7 @@ use sql::{Altered, Catalog, Relation, Result, Scan};
 pub use errors::{OUT_OF_RANGE, OUT_OF_SEQUENCE, SUPERSEDED, UNAVAILABLE};
 pub use exchange::{Address, Tls};
 pub use history::{Event, Sample, Severity};
+pub use hot_keys::{HotKeyStatus, HotKeysStatus};
 pub use read::{Change, Reading, Start};
 pub use status::{ArrangementStatus, NodeStatus, Status, WorkerStatus};
 pub use trace::Time;
@@ -98,6 +100,18 @@ impl Node {
     /// Waits until a new view or index can be read. Dropping the future only stops the waiting.
     pub async fn built(&self, relation: &Relation) -> Result<()> {
         self.0.built(relation).await
+    }
+
+    /// About how much of a new view or index has been built, from zero to one. It asks every node.
+    pub async fn built_share(&self, relation: &Relation) -> f64 {
+        self.0.built_share(relation).await
+    }
+
+    /// The lines of `EXPLAIN subject`, with the keys that are hot now.
+    pub async fn explain(&self, subject: &sql::Statement) -> Result<Vec<String>> {
+        let catalog = self.catalog().await?;
+        let hot = self.0.hot_keys().await.into_iter().map(|(id, keys)| (id, keys.to_string()));
+        catalog.explain(subject, &hot.collect())
     }
 
     /// Holds the latest complete time, or `as_of`, for reading.

@@ -5,12 +5,14 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use control::Member;
+use dataflow::ArrangementId;
 use exchange::{Call, Traffic};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use sql::Catalog;
+use sql::{Catalog, Relation};
 
 use crate::core::Core;
+use crate::hot_keys::HotKeysStatus;
 use crate::system::{resident_bytes, thread_cpu_time};
 use crate::workers::Desk;
 
@@ -37,6 +39,8 @@ pub struct Status {
     pub waiting: Option<String>,
     /// Shards of which no good copy can be reached.
     pub missing: Vec<String>,
+    /// One entry for each arrangement that has any.
+    pub hot_keys: Vec<HotKeysStatus>,
     pub nodes: Vec<NodeStatus>,
 }
 
@@ -103,6 +107,8 @@ pub struct ArrangementStatus {
     pub frontier: Option<u64>,
     /// Whether it is being built or caught up outside the tick.
     pub trailing: bool,
+    /// About how much of it has been built, from zero to one.
+    pub built_share: f64,
     /// How many of its keys are spread over all workers.
     pub hot_keys: usize,
 }
@@ -191,7 +197,21 @@ impl Core {
         };
         let mut nodes = join_all(era.members.iter().map(ask)).await;
         nodes.extend(era.absent.iter().map(down));
-        Status { nodes, ..outline }
+        Status { nodes, hot_keys: self.hot_keys().await.into_values().collect(), ..outline }
+    }
+
+    /// The mean over all workers, and over the arrangements that only `relation` and later ones need.
+    pub(crate) async fn built_share(&self, relation: &Relation) -> f64 {
+        let catalog = self.progress.borrow().catalog.clone();
+        let plan = catalog.plan();
+        let needs = |relation: &Relation| relation.layout.as_ref().map(|layout| plan.upstream(layout.arrangement));
+        let older = catalog.relations().filter(|other| other.id < relation.id).filter_map(|other| needs(other));
+        let (older, own) = (Vec::from_iter(older.flatten()), needs(relation).unwrap_or_default());
+        let new = Vec::from_iter(own.iter().filter(|id| !older.contains(id)).map(ArrangementId::to_string));
+        let nodes = self.status().await.nodes;
+        let parts = nodes.iter().flat_map(|node| &node.workers).flat_map(|worker| &worker.arrangements);
+        let shares = Vec::from_iter(parts.filter(|part| new.contains(&part.id)).map(|part| part.built_share));
+        shares.iter().sum::<f64>() / shares.len().max(1) as f64
     }
 }
 
@@ -199,23 +219,26 @@ fn down(member: &Member) -> NodeStatus {
     NodeStatus { address: member.address.to_string(), machine: member.machine.to_string(), ..NodeStatus::default() }
 }
 
+/// The table, view or index whose rows an arrangement holds.
+pub(crate) fn relation_in(catalog: &Catalog, id: ArrangementId) -> Option<String> {
+    let stores = |layout: &sql::Layout| layout.arrangement == id;
+    Some(catalog.relations().find(|relation| relation.layout.as_ref().is_some_and(stores))?.name.clone())
+}
+
 fn worker_status(desk: &Desk, catalog: &Catalog) -> WorkerStatus {
-    let describe = |stats: dataflow::ArrangementStats| {
-        let stores = |layout: &sql::Layout| layout.arrangement == stats.id;
-        let relation = catalog.relations().find(|relation| relation.layout.as_ref().is_some_and(stores));
-        ArrangementStatus {
-            id: stats.id.to_string(),
-            relation: relation.map(|relation| relation.name.clone()),
-            stored_bytes: stats.spines.stored_bytes as u64,
-            stored_updates: stats.spines.stored_updates as u64,
-            live_bytes: stats.spines.live_bytes as u64,
-            negative_updates: stats.spines.negative_updates as u64,
-            negative_rows: stats.spines.negative_rows as u64,
-            batches: stats.spines.batches,
-            trailing: stats.trailing,
-            hot_keys: stats.hot_keys,
-            frontier: desk.worker.frontier(stats.id).map(|time| time.0),
-        }
+    let describe = |stats: dataflow::ArrangementStats| ArrangementStatus {
+        id: stats.id.to_string(),
+        relation: relation_in(catalog, stats.id),
+        stored_bytes: stats.spines.stored_bytes as u64,
+        stored_updates: stats.spines.stored_updates as u64,
+        live_bytes: stats.spines.live_bytes as u64,
+        negative_updates: stats.spines.negative_updates as u64,
+        negative_rows: stats.spines.negative_rows as u64,
+        batches: stats.spines.batches,
+        trailing: stats.trailing,
+        built_share: stats.built_share,
+        hot_keys: stats.hot_keys,
+        frontier: desk.worker.frontier(stats.id).map(|time| time.0),
     };
     let arrangements = Vec::from_iter(desk.worker.stats().into_iter().map(describe));
     let (cpu_share, busy_share) = desk.effort.shares();

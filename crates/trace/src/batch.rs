@@ -7,8 +7,7 @@
 
 use crate::hash::Row;
 use crate::run::Run;
-use crate::scratch::Scratch;
-use crate::{Chunk, Cursor, Error, Merge, PlaceRange, Read, Result, Schema, Snapshot, Time, Updates, convert, sort};
+use crate::{Chunk, Cursor, Error, Merge, PlaceRange, Read, Result, Schema, Snapshot, Time, Updates, sort};
 use bytes::Bytes;
 
 /// Sorted, consolidated updates. Cheap to clone.
@@ -128,33 +127,9 @@ impl Batch {
         Snapshot::of(&self.schema, [self.clone()]).read(read)
     }
 
-    /// The keys with at least `min_updates` updates, which is taken as 64 or more. The result has the key's columns
-    /// only, and each key's number of updates as its count. It costs a look at one update in every `min_updates / 2`.
-    pub fn heavy_keys(&self, min_updates: usize) -> Result<Updates> {
-        let (min_updates, all) = (min_updates.max(64), Read::all());
-        let mut samples = Vec::new();
-        let mut row = 0;
-        for chunk in self.chunks() {
-            while row < chunk.len() {
-                samples.push((chunk.place_at(row), chunk, row));
-                row = row.saturating_add(min_updates / 2);
-            }
-            row -= chunk.len();
-        }
-        let candidates = samples.chunk_by(|a, b| a.0 == b.0).filter(|same| same.len() > 1).map(|same| same[0]);
-        Scratch::with(&self.schema, |scratch| {
-            let mut counts = Vec::new();
-            for (place, chunk, row) in candidates {
-                let count = self.run.within(PlaceRange::new(place, place), &all).len();
-                if count >= min_updates {
-                    chunk.unpack(row..row + 1, &mut scratch.window.rows);
-                    counts.push(count as i64);
-                }
-            }
-            let key = Vec::from_iter(0..self.schema.key().len());
-            let keys = convert::export(&self.schema, &scratch.window.rows, None, Some(&key))?;
-            Ok(Updates::new(keys.columns, self.max_time(), counts))
-        })
+    /// The number of distinct keys, with one that spans chunks counted in each.
+    pub fn keys(&self) -> usize {
+        self.chunks().iter().map(Chunk::keys).sum()
     }
 
     pub(crate) fn into_run(self, schema: &Schema) -> Run {

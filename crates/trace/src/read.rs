@@ -17,6 +17,8 @@ pub struct Read {
     pub places: PlaceSet,
     /// The columns to give, or all. Rows are consolidated before columns are dropped.
     pub columns: Option<Vec<usize>>,
+    /// Whether a count that overflows is given as several updates, and not as an error.
+    pub splits_counts: bool,
 }
 
 impl Read {
@@ -27,7 +29,7 @@ impl Read {
 
     /// All updates up to `through`, with times before `since` moved up to it.
     pub fn history(since: Time, through: Time) -> Self {
-        Self { after: None, through, floor: since, places: PlaceSet::all(), columns: None }
+        Self { after: None, through, floor: since, places: PlaceSet::all(), columns: None, splits_counts: false }
     }
 
     /// The updates in `(after, through]`, at their own times.

@@ -20,6 +20,8 @@ pub(crate) struct Tally {
     pub repeats: usize,
     /// Chunks that may hold a count that overflows.
     pub overflowing: usize,
+    /// Chunks that hold just one place.
+    pub filled: usize,
 }
 
 impl Tally {
@@ -30,6 +32,7 @@ impl Tally {
             negatives: chunk.negatives(),
             repeats: chunk.repeats(),
             overflowing: chunk.may_overflow().into(),
+            filled: (chunk.places().width() == 1).into(),
         }
     }
 
@@ -40,6 +43,7 @@ impl Tally {
             negatives: with(self.negatives, other.negatives),
             repeats: with(self.repeats, other.repeats),
             overflowing: with(self.overflowing, other.overflowing),
+            filled: with(self.filled, other.filled),
         }
     }
 }

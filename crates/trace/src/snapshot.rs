@@ -62,6 +62,13 @@ impl Snapshot {
         }
     }
 
+    /// The chunks that one place fills by itself, in the batches that `read` would go through. Heavy keys show in
+    /// these, and a spine without any costs nothing to ask.
+    pub fn filled_chunks(&self, read: &Read) -> impl Iterator<Item = &Chunk> {
+        let runs = self.runs.iter().filter(move |run| run.tally.filled > 0 && run.concerns(read));
+        runs.flat_map(Run::chunks).filter(|chunk| chunk.places().width() == 1)
+    }
+
     /// The updates that `read` asks for.
     pub fn read(&self, read: Read) -> Cursor {
         let runs = self.runs_for(&read);

@@ -77,6 +77,7 @@ impl Window {
             self.find_ties_in_one_run(schema);
         }
         self.add_up(schema);
+        self.overflowed &= !read.splits_counts;
     }
 
     /// Moves earlier times up to `floor`.

@@ -44,7 +44,7 @@ type Tick = Vec<dataflow::Input>;
 struct Shared {
     job: Job,
     barrier: Barrier,
-    saved: Mutex<Vec<(ArrangementId, Batch, Time)>>,
+    saved: Mutex<Vec<(dataflow::SpineId, Batch, Time)>>,
 }
 
 struct Driver<'a> {
@@ -101,9 +101,8 @@ impl Driver<'_> {
     /// Enters a generation in which some places have a new owner, which gets their tables through `saved`.
     fn rebuild(&mut self, me: WorkerId, exchange: LocalExchange, moved: PlaceRange, shared: &Shared) {
         let plan = shared.job.catalog.plan();
-        for (id, _) in plan.arrangements().filter(|(_, arrangement)| arrangement.stage == 0) {
-            let table = self.worker.reader(id).expect("tables can be read");
-            let batches = table.snapshot().batches(moved, self.time).into_iter().map(|batch| (id, batch, table.since));
+        for (id, spine) in plan.arrangements().flat_map(|(id, _)| self.worker.saved(id).unwrap_or_default()) {
+            let batches = spine.batches(moved, self.time).into_iter().map(|batch| (id, batch, spine.since()));
             shared.saved.lock().expect("no worker panics").extend(batches);
         }
         shared.barrier.wait();

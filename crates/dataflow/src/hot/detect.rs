@@ -1,71 +1,158 @@
-//! Finds the keys that unbalance a worker, and those that no longer would.
+//! Finds the keys that unbalance the workers, and those that no longer would.
 //!
-//! A key is weighed against its worker's share of the arrangement twice: in all that is stored, which
-//! is memory, and in the last second's batches, which is work. Only the bounds of chunks are looked at.
+//! A key is weighed twice: in all that is stored, which is memory, and in the last second's batches,
+//! which is work. Only the bounds of chunks are looked at. The measure is the busiest worker's share of
+//! the arrangement. Were it each worker's own, the idlest would be the first to give their keys away.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, HashMap};
 
-use trace::{Batch, PlaceRange, PlaceSet, Read, Snapshot, Time};
+use serde::{Deserialize, Serialize};
+use trace::{Read, Schema, Snapshot, Time, Updates};
 
-use super::Rows;
+use super::{HotKeys, Rows};
 use crate::fault::Result;
 
 const RECENT_MS: u64 = 1_000;
-/// A key is spread once it is one part in this many of its worker's updates.
-const HOT_SHARE: usize = 8;
+/// A key's updates must go on for this long to count as work. A load in order of key passes each key once.
+const LASTING_MS: u64 = 250;
+/// A key is spread once it is one part in this many of the busiest worker's stored updates.
+const STORED_SHARE: usize = 64;
+/// The same for its recent updates, and for both once spells are scarce.
+const RECENT_SHARE: usize = 8;
 /// It is gathered once it would fall short of that by this factor, so that it doesn't go to and fro.
 const COOL_FACTOR: usize = 4;
+/// A key that is in this many of a sample's pieces is taken to be all over the input.
+const SCATTERED_PIECES: usize = 8;
+/// Rarer keys can't be told from noise, however many workers there are.
+const LEAST_SAMPLED_UPDATES: usize = 64;
 
-/// The homes of keys, as one worker sees them.
-#[derive(Default)]
-pub(crate) struct Review {
-    /// Keys at home here that should be spread.
-    pub hot: BTreeSet<u64>,
-    /// Spread keys whose pieces here suggest that they should stay so.
-    pub warm: BTreeSet<u64>,
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+enum Measure {
+    Stored,
+    Recent,
 }
 
-/// Weighs the keys of one of `workers` before the tick `time`. None with fewer than `least_updates` is
-/// hot. Spread keys are weighed only when `cooling`.
-pub(crate) fn review(rows: &Rows, time: Time, least_updates: usize, workers: u32, cooling: bool) -> Review {
-    let mut review = Review::default();
-    for window in [Read::all(), Read::changes(Time(time.0.saturating_sub(RECENT_MS)), time)] {
-        let stored = |spine: &Snapshot| spine.stored_updates(&window);
-        let threshold = least_updates.max((stored(&rows.home) + rows.spread.as_ref().map_or(0, stored)) / HOT_SHARE);
-        if stored(&rows.home) >= threshold {
-            let batches = rows.home.batches(PlaceRange::ALL, Time::MAX);
-            let batches = batches.iter().filter(|batch| Some(batch.max_time()) > window.after);
-            let mut filled = BTreeMap::<u64, usize>::new();
-            for chunk in batches.flat_map(Batch::chunks).filter(|chunk| chunk.places().width() == 1) {
-                *filled.entry(chunk.places().first).or_default() += chunk.len();
-            }
-            review.hot.extend(filled.into_iter().filter(|(_, updates)| *updates >= threshold).map(|(place, _)| place));
-        }
-        let Some(spread) = rows.spread.as_ref().filter(|_| cooling) else { continue };
-        for spell in rows.hot.spells.iter().filter(|spell| spell.is_current()) {
-            let here = spread.stored_updates(&window.clone().within(PlaceSet::from_iter(spell.piece_places())));
-            if here * workers as usize * COOL_FACTOR >= threshold {
-                review.warm.insert(spell.place);
-            }
+impl Measure {
+    const ALL: [Measure; 2] = [Measure::Stored, Measure::Recent];
+
+    fn read(self, time: Time) -> Read {
+        match self {
+            Measure::Stored => Read::all(),
+            Measure::Recent => Read::changes(Time(time.0.saturating_sub(RECENT_MS)), time),
         }
     }
-    review.hot.retain(|&place| !rows.hot.at(place).iter().any(|spell| spell.is_current()));
-    review
+
+    /// The updates that make a key hot, beside a worker that has `load`.
+    fn threshold(self, load: usize, hot: &HotKeys) -> usize {
+        load / if self == Measure::Stored && !hot.is_crowded() { STORED_SHARE } else { RECENT_SHARE }
+    }
 }
 
-/// The keys that would be hot if one of `workers` were sent all that is like `sample`.
-pub(crate) fn hot_in_sample(sample: &Batch, least_updates: usize, workers: u32) -> Result<BTreeSet<u64>> {
-    if sample.len() < least_updates {
-        return Ok(BTreeSet::new());
+/// What workers see of one arrangement's keys.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Weights {
+    /// The most updates that one worker has.
+    loads: BTreeMap<Measure, usize>,
+    /// The home of each worker's heaviest key, with its updates. One key at a time bounds what a tick moves.
+    keys: BTreeMap<(Measure, u64), usize>,
+}
+
+impl Weights {
+    pub fn merge(mut self, other: Weights) -> Weights {
+        fn keep_most<K: Ord>(own: &mut BTreeMap<K, usize>, other: BTreeMap<K, usize>) {
+            for (key, updates) in other {
+                own.entry(key).and_modify(|most| *most = updates.max(*most)).or_insert(updates);
+            }
+        }
+        keep_most(&mut self.loads, other.loads);
+        keep_most(&mut self.keys, other.keys);
+        self
     }
-    let (schema, threshold) = (sample.schema(), sample.len() / HOT_SHARE / workers as usize);
-    let mut counts = BTreeMap::<u64, usize>::new();
-    for keys in sample.read(Read::all().project(Vec::from_iter(0..schema.key().len()))) {
-        let keys = keys?;
-        // Rare keys can't be told from noise, however many workers there are.
-        let places = schema.places(&keys.columns, keys.len())?;
-        let runs = places.chunk_by(u64::eq).filter(|run| run.len() >= least_updates / 256);
-        runs.for_each(|run| *counts.entry(run[0]).or_default() += run.len());
+
+    /// The homes of the keys to spread, once all workers have been heard.
+    pub fn hot(&self, hot: &HotKeys) -> Vec<u64> {
+        let load = |measure| self.loads.get(&measure).copied().unwrap_or(0);
+        let keys =
+            self.keys.iter().filter(|&(&(measure, _), &updates)| updates >= measure.threshold(load(measure), hot));
+        keys.map(|(&(_, place), _)| place).collect()
     }
-    Ok(counts.into_iter().filter(|(_, count)| *count > threshold).map(|(place, _)| place).collect())
+}
+
+fn load(rows: &Rows, read: &Read) -> usize {
+    let stored = |spine: &Snapshot| spine.stored_updates(read);
+    stored(&rows.home) + rows.spread.as_ref().map_or(0, stored)
+}
+
+/// Weighs the keys at home on one worker before the tick `time`. None with fewer than `least_updates` is hot.
+pub(crate) fn weigh(rows: &Rows, time: Time, least_updates: usize) -> Weights {
+    let mut weights = Weights::default();
+    for measure in Measure::ALL {
+        let read = measure.read(time);
+        let load = load(rows, &read);
+        if load < least_updates {
+            continue;
+        }
+        weights.loads.insert(measure, load);
+        let mut keys = BTreeMap::<u64, (usize, Time, Time)>::new();
+        for chunk in rows.home.filled_chunks(&read) {
+            let (updates, first, last) = keys.entry(chunk.places().first).or_insert((0, Time::MAX, Time::MIN));
+            (*updates, *first, *last) =
+                (*updates + chunk.len(), chunk.min_time().min(*first), chunk.max_time().max(*last));
+        }
+        keys.retain(|&place, &mut (updates, first, last)| {
+            updates >= least_updates.max(measure.threshold(load, &rows.hot))
+                && (measure == Measure::Stored || last.0.saturating_sub(first.0) >= LASTING_MS)
+                && !rows.hot.at(place).iter().any(|spell| spell.is_current())
+        });
+        let heaviest = keys.into_iter().max_by_key(|&(_, (updates, ..))| updates);
+        weights.keys.extend(heaviest.map(|(place, (updates, ..))| ((measure, place), updates)));
+    }
+    weights
+}
+
+/// Tells whether a spread key should stay so, as far as one worker can see.
+pub(crate) fn is_warm(rows: &Rows, time: Time, least_updates: usize) -> impl Fn(u64) -> bool {
+    let thresholds = Measure::ALL.map(|measure| {
+        let read = measure.read(time);
+        (least_updates.max(measure.threshold(load(rows, &read), &rows.hot)), read)
+    });
+    move |home| thresholds.iter().any(|(threshold, read)| rows.spread_updates(home, read) * COOL_FACTOR >= *threshold)
+}
+
+/// The keys of the first rows that one worker computes for a new arrangement.
+pub(crate) struct Sample {
+    /// Each key's updates, and the number of pieces that they came in.
+    keys: HashMap<u64, (usize, usize)>,
+    /// Keys that are hot upstream. Their pieces are read last, so a sample would miss them.
+    inherited: Vec<u64>,
+}
+
+impl Sample {
+    pub fn new(inherited: Vec<u64>) -> Sample {
+        Sample { keys: HashMap::new(), inherited }
+    }
+
+    pub fn add(&mut self, schema: &Schema, rows: &Updates) -> Result<()> {
+        let mut places = schema.places(&rows.columns[..schema.key().len()], rows.len())?;
+        places.sort_unstable();
+        // Most keys are rare, and are not worth an entry.
+        for same in places.chunk_by(u64::eq).filter(|same| same.len() > 1 || rows.len() < LEAST_SAMPLED_UPDATES) {
+            let (updates, pieces) = self.keys.entry(same[0]).or_default();
+            (*updates, *pieces) = (*updates + same.len(), *pieces + 1);
+        }
+        Ok(())
+    }
+
+    /// The homes of the keys to spread, if this is the part `share` of the `total` updates that each of `workers`
+    /// computes. A key whose rows came all together may have no others anywhere, so it counts as it stands.
+    pub fn hot(self, total: usize, share: f64, workers: u32, least_updates: usize) -> Vec<u64> {
+        let whole = |updates: usize| (updates as f64 / share) as usize;
+        let threshold = least_updates.max(whole(total) / STORED_SHARE);
+        let is_hot = |&(_, (updates, pieces)): &(u64, (usize, usize))| {
+            let is_scattered = pieces >= SCATTERED_PIECES && updates >= LEAST_SAMPLED_UPDATES;
+            let fills_the_sample = updates >= least_updates && 2 * updates >= total;
+            fills_the_sample || threshold <= if is_scattered { whole(updates) * workers as usize } else { updates }
+        };
+        self.keys.into_iter().filter(is_hot).map(|(place, _)| place).chain(self.inherited).collect()
+    }
 }

@@ -5,8 +5,8 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Int32Array, UInt32Array};
-use trace::{PlaceSet, Schema, Time, Times, Updates};
+use arrow::array::{BooleanArray, Int32Array, UInt32Array};
+use trace::{PlaceSet, Read, Schema, Time, Times, Updates};
 
 use super::{HotKeys, Rows, only};
 use crate::fault::Result;
@@ -55,7 +55,11 @@ fn stays(schema: &Schema, hot: &HotKeys, rows: &Updates, new: bool, upper: Time)
 }
 
 fn updates_for(stays: &[Stay], rows: &Updates, span: Span) -> Result<Updates> {
-    let taken = rows.take(&UInt32Array::from_iter_values(stays.iter().map(|stay| stay.row)))?;
+    let is_all = stays.len() == rows.len() && (0..).zip(stays).all(|(row, stay)| stay.row == row);
+    let taken = match is_all {
+        true => rows.clone(),
+        false => rows.take(&UInt32Array::from_iter_values(stays.iter().map(|stay| stay.row)))?,
+    };
     if taken.diffs.contains(&i64::MIN) {
         return Err(trace::Error::Overflow.into());
     }
@@ -67,6 +71,17 @@ fn updates_for(stays: &[Stay], rows: &Updates, span: Span) -> Result<Updates> {
     Ok(Updates::new(taken.columns, times, Vec::from_iter(diffs)))
 }
 
+/// The same updates, each with a count that has an opposite. A table's rows must move whatever their counts are.
+fn negatable(rows: Updates) -> trace::Result<Updates> {
+    if !rows.diffs.contains(&i64::MIN) {
+        return Ok(rows);
+    }
+    let least = BooleanArray::from(Vec::from_iter(rows.diffs.iter().map(|&diff| diff == i64::MIN)));
+    let diffs = rows.diffs.iter().map(|&diff| if diff == i64::MIN { diff / 2 } else { diff }).collect();
+    let halved = Updates { diffs, ..rows };
+    Updates::concat(&[halved.filter(&least)?, halved])
+}
+
 fn place(schema: &Schema, hot: &HotKeys, rows: &Updates, new: bool, span: Span) -> Result<[Updates; 2]> {
     let (home, spread) = stays(schema, hot, rows, new, span.upper)?;
     let keys = schema.key().len();
@@ -74,8 +89,7 @@ fn place(schema: &Schema, hot: &HotKeys, rows: &Updates, new: bool, span: Span) 
     let hashes = hash_rows(&in_pieces.columns[keys..], spread.len())?;
     let pieces = spread.iter().zip(hashes).map(|(stay, hash)| (hash as u32 & (stay.pieces - 1)).cast_signed());
     in_pieces.columns.insert(keys, Arc::new(Int32Array::from_iter_values(pieces)));
-    let at_home = if new && spread.is_empty() { rows.clone() } else { updates_for(&home, rows, span)? };
-    Ok([at_home, in_pieces])
+    Ok([updates_for(&home, rows, span)?, in_pieces])
 }
 
 /// Divides an arrangement's new updates between its home spine and its spread spine.
@@ -87,9 +101,12 @@ pub(crate) fn place_new(schema: &Schema, hot: &HotKeys, rows: &Updates, span: Sp
 fn moving(rows: &Rows, hot: &HotKeys, span: Span) -> impl Iterator<Item = trace::Result<Updates>> + use<> {
     let moving = span.before().map(|before| {
         let spells = hot.spells.iter().filter(|spell| spell.moves_in(before.through, span.upper));
-        rows.read_keys(&PlaceSet::from_iter(spells.map(|spell| only(spell.place))), before)
+        rows.read_keys(
+            &PlaceSet::from_iter(spells.map(|spell| only(spell.place))),
+            Read { splits_counts: true, ..before },
+        )
     });
-    moving.into_iter().flatten()
+    moving.into_iter().flatten().map(|rows| negatable(rows?))
 }
 
 /// The updates to an arrangement's home and spread spines that move its older rows.

@@ -6,7 +6,7 @@ use arrow::array::{ArrayRef, BooleanArray, Int32Array, UInt32Array};
 use arrow::compute::take;
 use trace::{PlaceSet, Read, Snapshot, Updates};
 
-use super::HotKeys;
+use super::{HotKeys, Spell};
 
 /// Both of an arrangement's spines. What they give has the arrangement's own columns, with no piece.
 #[derive(Clone, Debug)]
@@ -15,6 +15,8 @@ pub(crate) struct Rows {
     /// `None` if no key has a spell.
     pub spread: Option<Snapshot>,
     pub hot: Arc<HotKeys>,
+    /// The worker's places.
+    pub owned: Arc<PlaceSet>,
 }
 
 type Item = trace::Result<Updates>;
@@ -32,7 +34,7 @@ impl Rows {
     pub fn read_keys(&self, homes: &PlaceSet, read: Read) -> impl Iterator<Item = Item> + use<> {
         let spread = self.spread.as_ref().map(|spread| {
             let spells = self.hot.spells.iter().filter(|spell| homes.contains(spell.place));
-            let pieces: PlaceSet = spells.flat_map(|spell| spell.piece_places()).collect();
+            let pieces: PlaceSet = spells.flat_map(|spell| spell.piece_places(&self.owned)).collect();
             spread.read(self.past_the_piece(read.clone()).within(pieces))
         });
         // A piece of another key may have the same place as one of these.
@@ -43,6 +45,16 @@ impl Rows {
             let places = schema.places(&rows.columns[..schema.key().len()], rows.len())?;
             rows.filter(&BooleanArray::from(Vec::from_iter(places.iter().map(|&place| homes.contains(place)))))
         }))
+    }
+
+    /// About how many updates `read` would go through on all workers, for the key that is spread from `home`. Its
+    /// pieces are alike, so one of them is weighed.
+    pub fn spread_updates(&self, home: u64, read: &Read) -> usize {
+        let weigh = |(spread, spell): (&Snapshot, &Spell)| {
+            let piece = spell.piece_places(&self.owned).next()?;
+            Some(spread.stored_updates(&read.clone().within(piece)) * spell.pieces() as usize)
+        };
+        self.spread.as_ref().zip(self.hot.at(home).last()).and_then(weigh).unwrap_or(0)
     }
 
     /// The rows under each of `count` keys.

@@ -47,7 +47,7 @@ pub(crate) struct Context<'a> {
 impl Context<'_> {
     pub fn rows(&self, id: ArrangementId) -> Result<Rows> {
         let shards = self.shelf.get(id).ok_or_else(|| Fault(format!("{id} was dropped")))?;
-        Ok(shards.rows(self.hot.get(&id).cloned().unwrap_or_default()))
+        Ok(self.shelf.rows(shards, self.hot.get(&id).cloned().unwrap_or_default()))
     }
 
     /// The parts of a spine that can be read one after another. A rebuild that wants few of the rows takes each

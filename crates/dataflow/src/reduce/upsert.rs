@@ -7,12 +7,15 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, StringArray, UInt32Array, UInt64Array};
 use arrow::datatypes::{DataType, UInt64Type};
-use trace::{Column, Schema, Snapshot, Updates};
+use trace::{Batch, Column, Read, Schema, Snapshot, Updates};
 
 use super::Reduced;
-use super::keys::Groups;
+use super::keys::{Groups, WholeKeys};
 use crate::fault::Result;
 use crate::span::Span;
+
+/// A sender sifts its writes once more than one in this many repeats a key.
+const REPEATED_SHARE: usize = 32;
 
 /// The table's columns, then the producer and the position. A deletion's values may be NULL.
 pub(crate) fn ordered_schema(table: &Schema) -> Result<Schema> {
@@ -32,19 +35,37 @@ pub(crate) fn ordered_writes(mut writes: Updates, producer: &str, first_ordinal:
     writes
 }
 
+/// The position of each key's last write.
+fn last(writes: &Groups) -> Vec<u32> {
+    let [.., producers, ordinals] = &writes.updates.columns[..] else { return Vec::new() };
+    let (producers, ordinals) = (producers.as_string::<i32>(), ordinals.as_primitive::<UInt64Type>());
+    let order = |&write: &usize| (producers.value(write), ordinals.value(write));
+    writes.ranges.iter().filter_map(|writes| Some(writes.clone().max_by_key(order)? as u32)).collect()
+}
+
+/// Drops the writes that others in the batch replace, if they are many. A hot key then costs its owner one write for
+/// each sender.
+pub(crate) fn last_writes(writes: Batch) -> Result<Batch> {
+    if writes.len() - writes.keys() <= writes.len() / REPEATED_SHARE {
+        return Ok(writes);
+    }
+    let groups = WholeKeys::new(writes.read(Read::all()), writes.schema().key().len());
+    let kept = groups.map(|groups| groups.and_then(|groups| Ok(groups.updates.take(&last(&groups).into())?)));
+    let mut kept = kept.collect::<Result<Vec<_>>>()?;
+    kept.retain(|writes| !writes.is_empty());
+    Ok(Batch::sort(writes.schema(), &kept)?)
+}
+
 /// Retracts each written key's row, and inserts its last write unless that deletes.
 pub(super) fn resolve(writes: &Groups, table: &Snapshot, span: Span) -> Result<Reduced> {
     let mut reduced = Reduced::default();
-    let ([row @ .., producers, ordinals], Some(before)) = (&writes.updates.columns[..], span.lower) else {
+    let ([row @ .., _, _], Some(before)) = (&writes.updates.columns[..], span.lower) else {
         return Ok(reduced);
     };
     for replaced in table.probe_latest(&writes.keys()?, writes.ranges.len(), before)? {
         reduced.rows.push(Updates { times: span.upper.into(), ..replaced?.updates.negate()? });
     }
-    let (producers, ordinals) = (producers.as_string::<i32>(), ordinals.as_primitive::<UInt64Type>());
-    let order = |&write: &usize| (producers.value(write), ordinals.value(write));
-    let last = writes.ranges.iter().filter_map(|writes| writes.clone().max_by_key(order));
-    let inserted = last.filter(|&write| writes.updates.diffs[write] > 0).map(|write| write as u32);
+    let inserted = last(writes).into_iter().filter(|&write| writes.updates.diffs[write as usize] > 0);
     let inserted = UInt32Array::from_iter_values(inserted);
     reduced.rows.push(Updates::new(super::keys::take_all(row, &inserted)?, span.upper, vec![1; inserted.len()]));
     Ok(reduced)

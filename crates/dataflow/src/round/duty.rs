@@ -33,7 +33,10 @@ impl Duty {
         let ticking = program.follows_the_clock() && members.round != Round::Rebuild;
         let stirred = program.inputs.iter().chain([&id]).any(|id| members.changed.contains(id));
         let derives = !program.is_table() && (member.behind || ticking || stirred);
-        let hosts = program.guests.iter().any(|guests| members.hot.contains_key(&guests.host));
+        let hosts = program.guests.iter().any(|guests| {
+            let arrive = member.behind || members.changed.contains(&guests.guest);
+            members.hot.get(&guests.host).is_some_and(|hot| arrive || hot.moves_at(members.upper))
+        });
         let audits =
             matches!(program.method, Some(Method::Accumulate(_))) && (member.behind || members.changed.contains(&id));
         let stage = program.stage * STAGES_PER_LEVEL;
@@ -49,7 +52,7 @@ impl Duty {
     pub fn job(self, context: &Context) -> Result<Job> {
         match self {
             Duty::Host => Job::host(context),
-            Duty::Sample => Job::derive(context).map(Job::sampled),
+            Duty::Sample => Job::sample(context),
             Duty::Derive => Job::derive(context),
             Duty::Audit => Ok(Job::audit(&context.own.program, context.span, &context.own.snapshot(Part::STATE))),
         }

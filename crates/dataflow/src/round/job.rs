@@ -3,14 +3,14 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use trace::{Batch, PlaceSet, Schema, Time, Updates};
+use trace::{Batch, PlaceSet, Schema, Updates};
 
 use crate::fault::Result;
-use crate::hot::{self, HotKeys};
+use crate::hot::{self, HotKeys, Sample};
 use crate::linear::{Context, Piece, in_places};
 use crate::program::{Guests, Program};
-use crate::reduce::{Combiner, Method, ordered_writes, overflow_errors};
-use crate::shards::Part;
+use crate::reduce::{Combiner, Method, last_writes, ordered_writes, overflow_errors};
+use crate::shards::{Part, Shards};
 use crate::sorter::{Sorter, text_bytes};
 use crate::span::Span;
 use crate::worker::Input;
@@ -20,6 +20,8 @@ const STEP_UPDATES: usize = 32_000;
 /// What a piece counts for at least, since even an empty one took work.
 const LEAST_PIECE_UPDATES: usize = 1_000;
 const SAMPLED_PIECES: usize = 64;
+/// The part of a build that is reading. The rest is merging what has arrived.
+const READING_SHARE: f64 = 0.9;
 /// Input is taken in slices of at most this many rows, and about this much text.
 const SLICE_UPDATES: usize = 16_000;
 const SLICE_TEXT_BYTES: usize = 2 << 20;
@@ -40,8 +42,15 @@ pub(super) struct Job {
     sorters: BTreeMap<Part, Sorter>,
     /// In a rebuild, the only places for which updates are wanted.
     pub wanted: Option<PlaceSet>,
+    /// What it has cost, with each piece counted as some work.
     pub read_updates: usize,
-    pub is_sample: bool,
+    /// The rows that it has read, and those that came of them.
+    rows_in: usize,
+    rows_out: usize,
+    /// In a build, about how many rows there are to read.
+    input_rows: Option<usize>,
+    /// If the job only looks at its first rows, and sends none.
+    sample: Option<Sample>,
 }
 
 impl Job {
@@ -54,59 +63,84 @@ impl Job {
             sorters: BTreeMap::new(),
             wanted: None,
             read_updates: 0,
-            is_sample: false,
+            rows_in: 0,
+            rows_out: 0,
+            input_rows: None,
+            sample: None,
         }
     }
 
-    /// Takes a table's input into the tick `time`.
-    pub fn admit(program: &Arc<Program>, inputs: Vec<Input>, time: Time) -> Job {
-        let upsert = program.method.is_some();
+    /// Takes a table's input into a tick, and puts its hot keys' rows where they belong.
+    pub fn admit(context: &Context, inputs: Vec<Input>) -> Job {
+        let (program, span) = (&context.own.program, context.span);
+        let (upsert, time, placing) = (program.method.is_some(), span.upper, Placing::of(context));
         let slices = inputs.into_iter().flat_map(move |Input { updates, producer, ordinal, .. }| {
             let rows = (updates.len() / (text_bytes(&updates) / SLICE_TEXT_BYTES + 1)).clamp(1, SLICE_UPDATES);
             (0..updates.len()).step_by(rows).map(move |first| {
                 let slice = Updates { times: time.into(), ..updates.slice(first, rows.min(updates.len() - first)) };
-                let slice =
-                    if upsert { ordered_writes(slice, &producer, ordinal.saturating_add(first as u64)) } else { slice };
-                Ok(Yield { read_updates: slice.len(), outputs: vec![(Part::ROWS, slice)] })
+                if upsert { ordered_writes(slice, &producer, ordinal.saturating_add(first as u64)) } else { slice }
             })
         });
-        Job::new(program, slices)
+        let slices = slices.map(move |slice| Ok(Yield { read_updates: slice.len(), outputs: placing.place(slice)? }));
+        let record =
+            context.hot.get(&context.id).filter(|_| context.is_first_worker).map(|hot| {
+                Ok(Yield { read_updates: 0, outputs: vec![(Part::SPELLS, hot::record::changes(hot, time))] })
+            });
+        Job::new(program, slices.chain(moves(context)).chain(record))
     }
 
     /// Runs a derived arrangement's flow, and puts its hot keys' rows where they belong.
     pub fn derive(context: &Context) -> Result<Job> {
         let (program, span) = (&context.own.program, context.span);
         let mut sources: Vec<Yields> = Vec::new();
-        let hot = context.hot.get(&context.id);
         for branch in program.branches.iter().cloned() {
-            let schema = program.parts[Part::ROWS.index()].clone();
-            let placing = Placing { schema, hot: hot.cloned(), wanted: context.wanted.cloned() };
+            let placing = Placing::of(context);
             sources.push(Box::new(branch.source.read(&branch.needed, context)?.map(move |piece| {
                 let (piece, mut errors) = (piece?, Vec::new());
                 let read_updates = piece.len();
-                let rows = branch.apply(piece, &mut errors)?.map(|rows| placing.place(rows, span));
+                let rows = branch.apply(piece, &mut errors)?.map(|rows| placing.place_piece(rows));
                 let mut outputs = rows.transpose()?.unwrap_or_default();
                 outputs.extend(errors.into_iter().map(|errors| (Part::ERRORS, errors)));
                 Ok(Yield { read_updates, outputs })
             })));
         }
-        if hot.is_some() {
-            let moves = hot::own_moves(&context.rows(context.id)?, span);
-            sources.push(Box::new(
-                moves.map(|moves| moves.map(|moves| Yield { read_updates: moves[0].len(), outputs: placed(moves) })),
-            ));
-        }
-        let mut job = Job::new(program, sources.into_iter().flatten());
+        let mut job = Job::new(program, sources.into_iter().flatten().chain(moves(context)));
+        let inputs = program.inputs.iter().filter_map(|&input| context.shelf.get(input)).map(|input| input.stats());
+        let live = |stats: trace::SpineStats| stats.stored_updates.saturating_sub(2 * stats.negative_updates);
+        job.input_rows = span.lower.is_none().then(|| inputs.map(live).sum());
         if let Some(Method::Accumulate(sums)) = &program.method {
             job.combiner = Some(Combiner::new(sums.clone(), span)?);
         }
         Ok(job)
     }
 
-    /// Makes a job's first batch of rows a sample, to be looked at and not sent.
-    pub fn sampled(self) -> Job {
-        let yields = self.yields.map(|yields| Box::new(yields.take(SAMPLED_PIECES)) as Yields);
-        Job { yields, is_sample: true, ..self }
+    /// Looks at the keys of a new arrangement's first rows.
+    pub fn sample(context: &Context) -> Result<Job> {
+        let key =
+            |shards: &Shards| Vec::from_iter(shards.schema(Part::ROWS).key().iter().map(|key| key.data_type.clone()));
+        let inputs = context.own.program.inputs.iter();
+        let alike =
+            inputs.filter(|&&input| context.shelf.get(input).is_some_and(|input| key(input) == key(context.own)));
+        let inherited = alike.filter_map(|input| context.hot.get(input)).flat_map(|hot| hot.current()).collect();
+        let job = Job::derive(context)?;
+        let yields = job.yields.map(|yields| Box::new(yields.take(SAMPLED_PIECES)) as Yields);
+        Ok(Job { yields, sample: Some(Sample::new(inherited)), ..job })
+    }
+
+    /// The homes of the keys that a finished sample finds hot. Other jobs find none.
+    pub fn hot_keys(&mut self, workers: u32, least_updates: usize) -> Vec<u64> {
+        let share = self.read_share().unwrap_or(1.0);
+        self.sample.take().map(|sample| sample.hot(self.rows_out, share, workers, least_updates)).unwrap_or_default()
+    }
+
+    fn read_share(&self) -> Option<f64> {
+        self.input_rows.map(|rows| (self.rows_in.max(1) as f64 / rows.max(1) as f64).min(1.0))
+    }
+
+    /// If the job builds its arrangement, about how far it has come.
+    pub fn built_share(&self) -> Option<f64> {
+        let share = self.read_share().filter(|_| self.sample.is_none())?;
+        Some(READING_SHARE * if self.is_done() { 1.0 } else { share })
     }
 
     /// Keeps the guests of an arrangement's joins up to date.
@@ -143,7 +177,9 @@ impl Job {
         let used_up = self.yields.is_none();
         let mut ripe = self.sorters.iter_mut().filter(|(_, sorter)| sorter.is_full() || used_up && !sorter.is_empty());
         if let Some((part, sorter)) = ripe.next() {
-            return Ok(Some((*part, sorter.flush()?)));
+            let batch = sorter.flush()?;
+            let upsert = matches!(self.program.method, Some(Method::Upsert));
+            return Ok(Some((*part, if upsert { last_writes(batch)? } else { batch })));
         }
         let mut step_updates = 0;
         while step_updates < STEP_UPDATES && !self.sorters.values().any(Sorter::is_full) {
@@ -155,6 +191,7 @@ impl Job {
                 break;
             };
             step_updates += next.read_updates.max(LEAST_PIECE_UPDATES);
+            self.rows_in += next.read_updates;
             next.outputs.into_iter().try_for_each(|(part, updates)| self.take(part, updates))?;
         }
         self.read_updates += step_updates;
@@ -162,6 +199,10 @@ impl Job {
     }
 
     fn take(&mut self, part: Part, mut updates: Updates) -> Result<()> {
+        if let Some(sample) = &mut self.sample {
+            self.rows_out += updates.len();
+            return if part == Part::ROWS { sample.add(&self.program.parts[part.index()], &updates) } else { Ok(()) };
+        }
         if let Some(wanted) = &self.wanted {
             let schema = &self.program.parts[part.index()];
             updates =
@@ -185,23 +226,41 @@ impl Job {
     }
 }
 
-/// What decides where a flow's rows go.
+/// What decides where an arrangement's new rows go.
 struct Placing {
     schema: Schema,
+    span: Span,
     hot: Option<Arc<HotKeys>>,
     wanted: Option<PlaceSet>,
 }
 
 impl Placing {
-    fn place(&self, mut rows: Piece, span: Span) -> Result<Vec<(Part, Updates)>> {
-        match (&self.hot, &self.wanted) {
-            (Some(hot), _) => return hot::place_new(&self.schema, hot, &rows.into_updates()?, span).map(placed),
-            // Now, so that the other columns are built only for the rows that stay.
-            (None, Some(wanted)) => rows.keep_places(&self.schema, wanted)?,
-            (None, None) => {}
-        }
-        Ok(vec![(Part::ROWS, rows.into_updates()?)])
+    fn of(context: &Context) -> Placing {
+        let (schema, hot) = (context.own.schema(Part::ROWS).clone(), context.hot.get(&context.id).cloned());
+        Placing { schema, span: context.span, hot, wanted: context.wanted.cloned() }
     }
+
+    fn place_piece(&self, mut rows: Piece) -> Result<Vec<(Part, Updates)>> {
+        if let (None, Some(wanted)) = (&self.hot, &self.wanted) {
+            // Now, so that the other columns are built only for the rows that stay.
+            rows.keep_places(&self.schema, wanted)?;
+        }
+        self.place(rows.into_updates()?)
+    }
+
+    fn place(&self, rows: Updates) -> Result<Vec<(Part, Updates)>> {
+        match &self.hot {
+            Some(hot) => hot::place_new(&self.schema, hot, &rows, self.span).map(placed),
+            None => Ok(vec![(Part::ROWS, rows)]),
+        }
+    }
+}
+
+/// Moves the older rows of the keys whose spells start or end.
+fn moves(context: &Context) -> impl Iterator<Item = Result<Yield>> + Send + use<> {
+    let rows = context.hot.get(&context.id).map(|hot| context.shelf.rows(context.own, hot.clone()));
+    let moves = rows.map(|rows| hot::own_moves(&rows, context.span)).into_iter().flatten();
+    moves.map(|moves| moves.map(|moves| Yield { read_updates: moves[0].len(), outputs: placed(moves) }))
 }
 
 fn placed([home, spread]: [Updates; 2]) -> Vec<(Part, Updates)> {

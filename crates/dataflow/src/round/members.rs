@@ -58,7 +58,7 @@ impl Members {
         self.all.insert(id, member);
         let spread = program.inputs.iter().chain([&id]).filter(|id| !shelf[**id].hot.is_empty());
         self.hot.extend(spread.map(|id| (*id, shelf[*id].hot.clone())));
-        if matches!(self.round, Round::Tick(_)) && hot.moves_in(Time(self.upper.0.saturating_sub(1)), self.upper) {
+        if matches!(self.round, Round::Tick(_)) && hot.moves_at(self.upper) {
             self.changed.insert(id);
         }
     }

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use trace::{PlaceSet, Time};
 
 use crate::fault::{Fault, Result};
-use crate::hot::HotKeys;
+use crate::hot::{HotKeys, Weights};
 use crate::plan::ArrangementId;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -33,7 +33,9 @@ pub(crate) struct Note {
     pub kept_since: BTreeMap<ArrangementId, Time>,
     /// A rebuild's first stage: the spells that some worker remembers.
     pub spells: BTreeMap<ArrangementId, HotKeys>,
-    /// The homes of keys that some worker finds hot.
+    /// A tick's first stage: the heaviest keys, and what they are measured against.
+    pub weights: BTreeMap<ArrangementId, Weights>,
+    /// The homes of keys that some worker's sample finds hot.
     pub hot: BTreeSet<(ArrangementId, u64)>,
     /// The homes of spread keys that some worker would keep so.
     pub warm: BTreeSet<(ArrangementId, u64)>,
@@ -50,6 +52,7 @@ impl Note {
         self.missing = self.missing.union(&other.missing);
         merge_by(&mut self.kept_since, other.kept_since, Ord::min);
         merge_by(&mut self.spells, other.spells, HotKeys::merge);
+        merge_by(&mut self.weights, other.weights, Weights::merge);
         self.hot.extend(other.hot);
         self.warm.extend(other.warm);
     }

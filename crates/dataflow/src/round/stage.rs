@@ -13,9 +13,9 @@ use super::pile::Pile;
 use super::shuffle::{Links, Shuffle, Target};
 use super::{Members, Progress};
 use crate::fault::Result;
-use crate::hot::hot_in_sample;
 use crate::plan::ArrangementId;
 use crate::reduce::Reduction;
+use crate::saved::SpineId;
 use crate::shards::{Part, Shelf};
 use crate::worker::Tuning;
 
@@ -33,7 +33,7 @@ pub(super) struct Landing {
     piles: BTreeMap<Target, Pile>,
     reduction: Option<(ArrangementId, Reduction)>,
     /// What was added to tables.
-    pub tables: Vec<(ArrangementId, Batch)>,
+    pub tables: Vec<(SpineId, Batch)>,
 }
 
 impl Sending {
@@ -78,22 +78,16 @@ impl Sending {
         let going = members.shards(id, shelf).is_some() && job.read_updates <= self.tuning.allowance_updates;
         match going.then(|| members.contain(id, job.step(), shelf)).transpose()?.flatten() {
             Some(sorted) => {
-                let sampled = job.is_sample && matches!(sorted, Some((Part::ROWS, _)));
-                match sorted {
-                    Some((_, sample)) if sampled => {
-                        let hot = hot_in_sample(&sample, self.tuning.hot_updates, links.workers);
-                        self.shuffle
-                            .note
-                            .hot
-                            .extend(members.contain(id, hot, shelf)?.into_iter().flatten().map(|place| (id, place)));
-                    }
-                    Some((part, batch)) if !job.is_sample => {
-                        shelf[id].computed_updates += batch.len() as u64;
-                        self.shuffle.push((id, part), batch, links);
-                    }
-                    _ => {}
+                if let Some((part, batch)) = sorted {
+                    shelf[id].computed_updates += batch.len() as u64;
+                    self.shuffle.push((id, part), batch, links);
                 }
-                if sampled || job.is_done() {
+                if let Some(share) = job.built_share() {
+                    shelf[id].built_share = share;
+                }
+                if job.is_done() {
+                    let hot = job.hot_keys(links.workers, self.tuning.hot_updates);
+                    self.shuffle.note.hot.extend(hot.into_iter().map(|place| (id, place)));
                     self.jobs.pop_front();
                 }
             }
@@ -135,7 +129,7 @@ impl Landing {
 
     fn land(&mut self, (id, part): Target, batch: Batch, shelf: &mut Shelf) {
         if shelf[id].program.is_table() && !batch.is_empty() {
-            self.tables.push((id, batch.clone()));
+            self.tables.push((SpineId::new(id, part), batch.clone()));
         }
         shelf[id].push(part, batch);
     }

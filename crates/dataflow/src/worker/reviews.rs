@@ -1,16 +1,18 @@
-//! Starts and ends the spells of hot keys, at the start of a tick.
+//! Starts and ends the spells of hot keys, between two ticks.
 //!
-//! Each worker puts what it sees in the tick's first note, and all act on the merged note. Only views
-//! that are in the tick are reviewed, so a spell never starts or ends at a time already computed.
+//! Each worker puts what it sees in a tick's first note, and all act on the merged note before the next tick, whose
+//! input is then the first to be placed anew. Only arrangements that are in the tick are reviewed, so a spell never
+//! starts or ends at a time already computed.
 
 use std::sync::Arc;
 
 use trace::Time;
 
 use super::Tuning;
-use crate::hot;
+use crate::fault::Result;
+use crate::hot::{self, HotKeys};
 use crate::round::Note;
-use crate::shards::{Shards, Shelf, Standing};
+use crate::shards::{Part, Shards, Shelf, Standing};
 
 /// Spread keys are weighed at one review in this many.
 const REVIEWS_PER_COOLING: u64 = 100;
@@ -35,19 +37,19 @@ impl Review {
 
     pub fn write(self, note: &mut Note, tuning: Tuning, shelf: &Shelf) {
         for (id, shards) in shelf.iter().filter(|(_, shards)| is_reviewed(shards)) {
-            if self.workers > 1 {
-                let rows = shards.rows(shards.hot.clone());
-                let seen = hot::review(&rows, self.time, tuning.hot_updates, self.workers, self.cooling.is_some());
-                note.hot.extend(seen.hot.into_iter().map(|place| (id, place)));
-                note.warm.extend(seen.warm.into_iter().map(|place| (id, place)));
-            }
+            let rows = shelf.rows(shards, shards.hot.clone());
+            let weights = (self.workers > 1).then(|| hot::weigh(&rows, self.time, tuning.hot_updates));
+            note.weights.extend(weights.filter(|weights| *weights != Default::default()).map(|weights| (id, weights)));
             if self.cooling.is_some() && !shards.hot.is_empty() {
+                let is_warm = hot::is_warm(&rows, self.time, tuning.hot_updates);
+                note.warm.extend(shards.hot.current().filter(|&home| is_warm(home)).map(|home| (id, home)));
                 note.kept_since.insert(id, shards.since());
             }
         }
     }
 
-    pub fn act(self, note: &Note, shelf: &mut Shelf) {
+    /// Starts and ends spells at `time`, which is that of the tick after the one that brought `note`.
+    pub fn act(self, note: &Note, time: Time, shelf: &mut Shelf) {
         for id in shelf.order() {
             let shards = &mut shelf[id];
             if !is_reviewed(shards) {
@@ -56,10 +58,11 @@ impl Review {
             if let Some((settled, &since)) = self.cooling.zip(note.kept_since.get(&id)) {
                 let hot = Arc::make_mut(&mut shards.hot);
                 hot.forget(since);
-                hot.cool(self.time, settled, |place| note.warm.contains(&(id, place)));
+                hot.cool(time, settled, |place| note.warm.contains(&(id, place)));
+                hot.widen(time, self.workers);
             }
-            for &(_, place) in note.hot.range((id, 0)..=(id, u64::MAX)) {
-                Arc::make_mut(&mut shards.hot).start(place, self.time, self.workers);
+            for place in note.weights.get(&id).map(|weights| weights.hot(&shards.hot)).unwrap_or_default() {
+                Arc::make_mut(&mut shards.hot).start(place, time, self.workers);
             }
         }
     }
@@ -67,4 +70,19 @@ impl Review {
 
 fn is_reviewed(shards: &Shards) -> bool {
     shards.program.may_spread && matches!(shards.standing, Standing::Live { .. })
+}
+
+/// Puts the spells that this worker knows of in a rebuild's first note: a view's from memory, and a table's from its
+/// record. The record forgets spells along with its history, so no worker may keep the table readable for longer.
+pub(super) fn recall(note: &mut Note, start: Time, shelf: &Shelf) -> Result<()> {
+    for (id, shards) in shelf.iter().filter(|(_, shards)| shards.program.may_spread) {
+        let spells = if shards.program.is_table() {
+            note.floors.insert(id, shards.since());
+            hot::record::read(&shards.snapshot(Part::SPELLS), start)?
+        } else {
+            HotKeys::clone(&shards.hot)
+        };
+        note.spells.extend((!spells.is_empty()).then_some((id, spells)));
+    }
+    Ok(())
 }

@@ -114,8 +114,8 @@ pub(super) fn enter_rebuild(rebuild: &mut Pass, mut note: Note, shelf: &mut Shel
         if let Some(&since) = note.kept_since.get(&id) {
             shelf[id].set_since(since);
         }
-        if let Some(spells) = note.spells.remove(&id).filter(|_| shelf[id].program.may_spread) {
-            shelf[id].hot = Arc::new(spells);
+        if shelf[id].program.may_spread {
+            shelf[id].hot = Arc::new(note.spells.remove(&id).unwrap_or_default());
         }
         rebuild.members.add(id, shelf);
     }

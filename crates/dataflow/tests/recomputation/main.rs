@@ -58,7 +58,7 @@ fn feverish(tuning: Tuning) -> Tuning {
 #[test]
 fn views_are_right_while_keys_are_spread_and_gathered() {
     let seen = run(Weather { failures: false, new_views: false, tuning: feverish(Tuning::default()) });
-    assert!(seen.spread > 0 && seen.gathered > 0);
+    assert!(seen.spread > 0 && seen.gathered > 0 && seen.spread_in_tables > 0);
 }
 
 #[test]
@@ -66,6 +66,7 @@ fn hot_keys_stay_right_through_failures_new_views_and_trailing() {
     for allowance_updates in [4_500, 500_000] {
         let tuning = feverish(Tuning { allowance_updates, ..Tuning::default() });
         let seen = run(Weather { failures: true, new_views: true, tuning });
-        assert!(seen.spread > 0 && seen.gathered > 0);
+        assert!(seen.cut_switches > 0);
+        assert!(seen.spread > 0 && seen.gathered > 0 && seen.spread_in_tables > 0);
     }
 }

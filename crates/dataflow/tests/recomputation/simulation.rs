@@ -6,7 +6,7 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, AsArray, Int64Array};
 use arrow::datatypes::Int64Type;
 use dataflow::local::LocalExchange;
-use dataflow::{ArrangementId, Event, Input, Plan, Reader, Routes, Step, Tuning, Worker, WorkerId};
+use dataflow::{ArrangementId, Event, Input, Plan, Reader, Routes, SpineId, Step, Tuning, Worker, WorkerId};
 use rand::prelude::*;
 use trace::{Batch, PlaceRange, Read, Time, Updates};
 
@@ -15,6 +15,7 @@ use crate::views::{BOUNDS, Bag, FACTS, LATEST, Row, VIEWS, World, bag, tables};
 const SHAPES: &[&[u32]] = &[&[1], &[2], &[3], &[4], &[2, 2], &[3, 2], &[2, 1, 2], &[2, 2, 2]];
 /// How far `since` trails the committed time.
 const HISTORY_MS: u64 = 400;
+const SNAPSHOT_TICKS: usize = 11;
 
 /// What a run does besides ticking.
 #[derive(Clone, Copy)]
@@ -33,12 +34,15 @@ pub struct Seen {
     pub generations: usize,
     pub spread: usize,
     pub gathered: usize,
+    pub spread_in_tables: usize,
+    /// Generations that began while a tick that moves a table's rows was open.
+    pub cut_switches: usize,
 }
 
 struct Tick {
     world: World,
     done: usize,
-    batches: Vec<(ArrangementId, Batch)>,
+    batches: Vec<(SpineId, Batch)>,
 }
 
 pub struct Simulation<'a> {
@@ -52,7 +56,8 @@ pub struct Simulation<'a> {
     views: BTreeMap<usize, (ArrangementId, Time)>,
     committed: Vec<World>,
     uncommitted: VecDeque<Tick>,
-    saved: Vec<(ArrangementId, Batch)>,
+    /// Each batch with the time before which its history may have been merged.
+    saved: Vec<(SpineId, Batch, Time)>,
     clock: u64,
 }
 
@@ -144,14 +149,29 @@ impl Simulation<'_> {
 
     fn commit(&mut self) {
         let Some(tick) = self.uncommitted.pop_front_if(|tick| tick.done == self.workers.len()) else { return };
-        self.saved.extend(tick.batches);
+        self.saved.extend(tick.batches.into_iter().map(|(spine, batch)| (spine, batch, Time::MIN)));
         self.committed.push(tick.world);
         let (time, since) = (self.time(), self.since());
         self.workers.iter_mut().for_each(|worker| worker.commit(time, since, &BTreeMap::new()));
+        if self.committed.len().is_multiple_of(SNAPSHOT_TICKS) {
+            self.snapshot();
+        }
         self.seen.trailing += self.workers[0].stats().iter().filter(|stats| stats.trailing).count();
         if self.weather.new_views && self.uncommitted.is_empty() && self.random.random_bool(0.7) {
             self.replan();
             self.workers.iter_mut().for_each(|worker| worker.set_plan(self.plan.clone()));
+        }
+    }
+
+    /// Replaces the log with what the workers hold.
+    fn snapshot(&mut self) {
+        let time = self.time();
+        self.saved.clear();
+        for worker in &self.workers {
+            for (id, spine) in [FACTS, BOUNDS, LATEST].into_iter().flat_map(|table| worker.saved(table).unwrap()) {
+                let batches = spine.batches(PlaceRange::ALL, time).into_iter().chain([Batch::empty(spine.schema())]);
+                self.saved.extend(batches.map(|batch| (id, batch, spine.since())));
+            }
         }
     }
 
@@ -172,6 +192,8 @@ impl Simulation<'_> {
     /// Some workers go, some come with nothing, and shards move.
     fn new_generation(&mut self) {
         self.seen.generations += 1;
+        let mut unsaved = self.uncommitted.iter().flat_map(|tick| &tick.batches);
+        self.seen.cut_switches += usize::from(unsaved.any(|(_, batch)| batch.schema().key().is_empty()));
         self.uncommitted.clear();
         let credit_bytes = *[0, 300, 1 << 20].choose(&mut self.random).unwrap();
         let exchanges = LocalExchange::connect(SHAPES.choose(&mut self.random).unwrap(), credit_bytes);
@@ -192,7 +214,7 @@ impl Simulation<'_> {
                 worker.clear();
             }
             worker.enter(routes.clone(), WorkerId(me), Box::new(exchange), start, self.plan.clone());
-            self.saved.iter().for_each(|(table, batch)| worker.load(*table, batch.clone(), Time::MIN));
+            self.saved.iter().for_each(|(spine, batch, since)| worker.load(*spine, batch.clone(), *since));
             worker.rebuild(since);
         }
     }
@@ -292,6 +314,7 @@ impl Simulation<'_> {
         );
         assert!(found.len() == 1 || hot.homes().contains(schema.places(&key, 1).unwrap()[0]));
         self.seen.spread += usize::from(found.len() > 1);
+        self.seen.spread_in_tables += usize::from(found.len() > 1 && id == FACTS);
         self.seen.gathered += usize::from(readers[0].hot_keys(self.since(), time).homes() != hot.homes());
     }
 }

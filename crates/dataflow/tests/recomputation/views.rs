@@ -139,6 +139,11 @@ pub const VIEWS: &[View] = &[
         },
     },
     View {
+        name: "a join of two tables",
+        add: |plan| plan.derive(plan.join(BOUNDS, FACTS)?, 1, None),
+        answer: |world| Some(join(&world.bounds, &world.facts)),
+    },
+    View {
         name: "a self join, summed",
         add: |plan| {
             let facts = by_group(plan)?;

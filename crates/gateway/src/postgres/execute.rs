@@ -4,12 +4,13 @@
 //! newer one. Changes to the catalog take effect at once, in or out of a transaction.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use arrow::datatypes::{DataType, Field, Schema};
 use bytes::BufMut;
 use datafusion::common::ScalarValue;
 use futures::StreamExt;
-use node::{Reading, Start};
+use node::{Node, Reading, Start};
 use pgwire::messages::copy::{CopyDone, CopyInResponse, CopyOutResponse};
 use sql::{
     Alter, Altered, CopyFrom, CopyTo, Error, Prepared, Relation, Result, Rights, Source, SqlState, Statement, Verb,
@@ -19,11 +20,12 @@ use super::connection::Connection;
 use super::copy::{Dialect, Reader};
 use super::rows::{Layout, Rows, subscription_schema};
 use super::statement::Parsed;
-use super::wire::{Request, violation};
+use super::wire::{Request, Wire, violation};
 use crate::introspection::{self, Context};
 
 /// How often a lone `UPDATE` or `DELETE` is tried, if failures keep taking its lock away.
 const ATTEMPTS: usize = 3;
+const PROGRESS_PERIOD: Duration = Duration::from_secs(2);
 const PLAN_COLUMN: &str = "QUERY PLAN";
 
 pub enum Outcome {
@@ -98,7 +100,7 @@ impl Connection {
             Statement::User(change) => self.change_user(change).await.map(Outcome::Done),
             Statement::Explain(subject) => {
                 self.begin_statement(false)?;
-                let lines = self.gateway.node.catalog().await?.explain(subject)?;
+                let lines = self.gateway.node.explain(subject).await?;
                 Rows::text("EXPLAIN", vec![(PLAN_COLUMN.to_owned(), lines)]).map(Outcome::Rows)
             }
             Statement::Write(write) => {
@@ -284,7 +286,7 @@ impl Connection {
         self.transaction.forget_time();
         self.transaction.forget_dropped(&catalog);
         let Some(relation) = created.and_then(|id| catalog.by_id(id)) else { return Ok(()) };
-        match self.interrupt.watch(node.built(relation)).await {
+        match self.interrupt.watch(build(&node, relation, &mut self.wire)).await {
             Ok(()) => Ok(()),
             Err(error) if error.sqlstate == node::UNAVAILABLE => Err(unfinished(relation, &error)),
             Err(error) => match node.alter(|catalog| without(catalog, relation, statement.tag)).await {
@@ -357,6 +359,24 @@ fn copied_fields(table: &Relation, names: &[String]) -> Result<Vec<Field>> {
         }
     };
     names.iter().map(field).collect()
+}
+
+/// Waits until a new relation can be read, and meanwhile tells the client how far it has come.
+async fn build(node: &Node, relation: &Relation, wire: &mut Wire) -> Result<()> {
+    let mut built = std::pin::pin!(node.built(relation));
+    loop {
+        let progress = async {
+            tokio::time::sleep(PROGRESS_PERIOD).await;
+            node.built_share(relation).await
+        };
+        let share = tokio::select! {
+            outcome = &mut built => return outcome,
+            share = progress => share,
+        };
+        wire.put_notice("NOTICE", &format!("\"{}\" is about {:.0}% built", relation.name, 100.0 * share));
+        // The build goes on without its client.
+        _ = wire.flush().await;
+    }
 }
 
 /// Undoes the command with this `tag`, which created `relation`.

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use control::Shard;
-use dataflow::{ArrangementId, Plan};
+use dataflow::{Plan, SpineId};
 use exchange::Address;
 use futures::future::join_all;
 use futures::stream::{self, BoxStream};
@@ -126,12 +126,12 @@ async fn find_pieces(
 /// One shard's tables, as they are read.
 struct Tables {
     plan: Arc<Plan>,
-    batches: Vec<(ArrangementId, Batch)>,
+    batches: Vec<(SpineId, Batch)>,
     /// For each table, the time before which a snapshot has merged its history.
     since: BTreeMap<u64, Time>,
     /// The chunks of a batch that has not ended yet.
     unfinished: Vec<Bytes>,
-    undecoded: Vec<(ArrangementId, PlaceSet, Vec<Bytes>)>,
+    undecoded: Vec<(SpineId, PlaceSet, Vec<Bytes>)>,
     undecoded_bytes: usize,
 }
 
@@ -148,14 +148,14 @@ impl Tables {
                 for (table, time) in since {
                     self.since.entry(table).and_modify(|latest| *latest = time.max(*latest)).or_insert(time);
                     // Even a table whose rows have all cancelled has lost its history.
-                    self.undecoded.push((ArrangementId(table), places.clone(), Vec::new()));
+                    self.undecoded.push((SpineId(table), places.clone(), Vec::new()));
                 }
             }
             Entry::Chunks { table, places, chunks, last } => {
                 self.undecoded_bytes += chunks.iter().map(Bytes::len).sum::<usize>();
                 self.unfinished.extend(chunks);
                 if last {
-                    self.undecoded.push((ArrangementId(table), places, std::mem::take(&mut self.unfinished)));
+                    self.undecoded.push((SpineId(table), places, std::mem::take(&mut self.unfinished)));
                 }
             }
         }
@@ -166,8 +166,8 @@ impl Tables {
         self.undecoded_bytes = 0;
         for (table, places, chunks) in self.undecoded.drain(..) {
             // A table that has been dropped stays on the disk until the next snapshot.
-            let Some(arrangement) = self.plan.arrangement(table) else { continue };
-            let batch = Batch::decode(&arrangement.schema, chunks).map_err(|error| error.to_string())?;
+            let Some(schema) = self.plan.saved_schema(table) else { continue };
+            let batch = Batch::decode(&schema, chunks).map_err(|error| error.to_string())?;
             self.batches.extend(places.ranges().iter().map(|range| (table, batch.slice(*range))));
         }
         Ok(self)

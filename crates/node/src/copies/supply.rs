@@ -5,12 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use dataflow::{ArrangementId, Origin, Reader};
+use dataflow::{Origin, SpineId};
 use exchange::{Call, Streaming};
 use futures::{Stream, StreamExt};
 use serde::{Deserialize, Serialize};
 use store::{Entry, Holding, Piece};
-use trace::{Chunk, Generation, PlaceRange, Time};
+use trace::{Chunk, Generation, PlaceRange, Snapshot, Time};
 
 use crate::core::{Core, blocking};
 use crate::workers::Desk;
@@ -93,7 +93,7 @@ fn next_entries(entries: &mut store::Entries) -> Vec<store::Result<Entry>> {
 /// Every table of one worker, and the last time that is committed in them.
 struct Tables {
     through: Time,
-    readers: Vec<(ArrangementId, Reader)>,
+    spines: Vec<(SpineId, Snapshot)>,
     /// The share of the stored bytes that would be left once everything had merged.
     live_share: f64,
 }
@@ -111,26 +111,27 @@ fn owning_worker(core: &Core, generation: Generation, range: PlaceRange) -> Resu
 /// Runs on the worker's thread, so that the list of tables and the time belong together.
 fn tables(desk: &Desk, generation: Generation) -> Result<Tables, String> {
     let tables = desk.plan.arrangements().filter(|(_, table)| !matches!(table.origin, Origin::Derived { .. }));
-    let readers = tables.map(|(id, _)| Some((id, desk.worker.reader(id)?))).collect::<Option<Vec<_>>>();
-    let readers = readers.filter(|_| desk.generation == generation && desk.rebuilt).ok_or("the owner is not ready")?;
+    let spines = tables.map(|(id, _)| desk.worker.saved(id)).collect::<Option<Vec<_>>>();
+    let spines =
+        spines.filter(|_| desk.generation == generation && desk.rebuilt).ok_or("the owner is not ready")?.concat();
     let mut stats = desk.worker.stats();
-    stats.retain(|stats| readers.iter().any(|(id, _)| *id == stats.id));
+    stats.retain(|stats| spines.iter().any(|(spine, _)| spine.table() == stats.id));
     let live = stats.iter().map(|stats| stats.spines.live_bytes).sum::<usize>();
     let stored = stats.iter().map(|stats| stats.spines.stored_bytes).sum::<usize>();
-    Ok(Tables { through: desk.committed, readers, live_share: (live as f64 / stored.max(1) as f64).min(1.0) })
+    Ok(Tables { through: desk.committed, spines, live_share: (live as f64 / stored.max(1) as f64).min(1.0) })
 }
 
 /// The shard's committed chunks, as they are. Nothing is merged for a snapshot, so it costs only their copying.
 fn snapshot(core: Arc<Core>, generation: Generation, range: PlaceRange) -> impl Stream<Item = Result<Page, String>> {
     let pages = async_stream::try_stream! {
         let worker = owning_worker(&core, generation, range)?;
-        let Tables { through, readers, .. } = core.workers.ask(worker, move |desk| tables(desk, generation)).await?;
-        let since = readers.iter().map(|(table, reader)| (table.0, reader.since)).collect();
+        let Tables { through, spines, .. } = core.workers.ask(worker, move |desk| tables(desk, generation)).await?;
+        let since = spines.iter().map(|(table, spine)| (table.0, spine.since())).collect();
         // Cut now, so that the rest of the worker's chunks are not kept alive while the stream is read.
-        let cut = move |(table, reader): (ArrangementId, Reader)| {
-            reader.snapshot().batches(range, through).into_iter().map(move |batch| (table.0, batch.to_bytes()))
+        let cut = move |(table, spine): (SpineId, Snapshot)| {
+            spine.batches(range, through).into_iter().map(move |batch| (table.0, batch.to_bytes()))
         };
-        let batches = blocking(move || Vec::from_iter(readers.into_iter().flat_map(cut))).await;
+        let batches = blocking(move || Vec::from_iter(spines.into_iter().flat_map(cut))).await;
         yield Page::Begin { through, since };
         for (table, batch) in batches {
             let (mut rest, mut chunks, mut bytes) = (batch.into_iter().peekable(), Vec::new(), 0);
@@ -159,8 +160,7 @@ async fn sizes(core: Arc<Core>, generation: Generation, ranges: Vec<PlaceRange>)
         let tables = core.workers.ask(worker, move |desk| tables(desk, generation)).await?;
         // Between the live size and the stored: a snapshot takes the one, and the bound is on the other.
         let scale = (1.0 + tables.live_share) / 2.0;
-        let batches =
-            tables.readers.iter().flat_map(|(_, reader)| reader.snapshot().batches(PlaceRange::ALL, Time::MAX));
+        let batches = tables.spines.iter().flat_map(|(_, spine)| spine.batches(PlaceRange::ALL, Time::MAX));
         for batch in batches {
             for (position, range) in &asked {
                 sizes[*position] += (bytes_within(batch.chunks(), *range) * scale) as u64;

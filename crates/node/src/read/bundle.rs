@@ -13,8 +13,10 @@ use super::protocol::Packed;
 #[derive(Clone, Debug)]
 pub enum Polled {
     Changed(Changed),
-    /// Too much for one answer, or bound up with a hot key: fetch it as a stream.
+    /// Too much for one answer, or among rows that move: fetch it as a stream.
     Many,
+    /// One of its keys is spread: fetch it as a stream, and from now on poll every place.
+    Spread,
     Failed(Error),
 }
 
@@ -43,6 +45,7 @@ enum Entry {
         size_bytes: usize,
     },
     Many,
+    Spread,
     Failed(Error),
 }
 
@@ -60,6 +63,7 @@ impl Bundle {
                 entry
             }
             Polled::Many => Entry::Many,
+            Polled::Spread => Entry::Spread,
             Polled::Failed(error) => Entry::Failed(error),
         };
         let entries = answers.into_iter().map(entry).collect();
@@ -77,6 +81,7 @@ impl Bundle {
                 Ok(Polled::Changed(Changed { rows: vec![all.slice(*taken - rows, rows)], size_bytes }))
             }
             Entry::Many => Ok(Polled::Many),
+            Entry::Spread => Ok(Polled::Spread),
             Entry::Failed(error) => Ok(Polled::Failed(error)),
         };
         self.entries.into_iter().map(answer).collect()

@@ -1,4 +1,5 @@
-//! Adds up the counts of equal rows, for a subscription whose projection makes different rows alike.
+//! Adds up the counts of equal rows, for a subscription whose projection makes different rows alike, or whose rows
+//! move from one owner to another.
 //!
 //! Such rows can come from different owners, so nothing may be sent until all are in. They wait in a spine, packed
 //! and consolidated as they come.
@@ -19,19 +20,41 @@ const LIMIT_BYTES: usize = 256 << 20;
 /// `rows` have `schema`, whose last column is the count.
 pub fn consolidate(schema: SchemaRef, mut rows: SignedStream) -> SignedStream {
     let consolidated = async_stream::try_stream! {
-        let fields = &schema.fields()[..schema.fields().len() - 1];
-        let key = fields.iter().map(|field| Column::new(field.data_type().clone(), true));
-        let mut spine = Spine::new(&Schema::new(key.collect(), Vec::new()).map_err(from_trace)?);
+        let mut tally = Tally::new(schema)?;
         while let Some(batch) = rows.try_next().await? {
-            spine = blocking(move || add(spine, &batch)).await?;
+            tally = tally.add(batch).await?;
         }
-        for updates in spine.snapshot().read(Read::contents(Time::MIN)) {
-            let Updates { mut columns, diffs, .. } = updates.map_err(from_trace)?;
-            columns.push(Arc::new(Int64Array::new(diffs, None)));
-            yield RecordBatch::try_new(schema.clone(), columns)?;
+        for rows in tally.into_rows() {
+            yield rows?;
         }
     };
     consolidated.boxed()
+}
+
+/// The sum of signed batches.
+pub struct Tally {
+    schema: SchemaRef,
+    spine: Spine,
+}
+
+impl Tally {
+    pub fn new(schema: SchemaRef) -> Result<Self> {
+        let fields = &schema.fields()[..schema.fields().len() - 1];
+        let key = fields.iter().map(|field| Column::new(field.data_type().clone(), true));
+        Ok(Self { spine: Spine::new(&Schema::new(key.collect(), Vec::new()).map_err(from_trace)?), schema })
+    }
+
+    pub async fn add(self, rows: RecordBatch) -> Result<Self> {
+        blocking(move || Ok(Self { spine: add(self.spine, &rows)?, schema: self.schema })).await
+    }
+
+    pub fn into_rows(self) -> impl Iterator<Item = Result<RecordBatch>> {
+        self.spine.snapshot().read(Read::contents(Time::MIN)).map(move |updates| {
+            let Updates { mut columns, diffs, .. } = updates.map_err(from_trace)?;
+            columns.push(Arc::new(Int64Array::new(diffs, None)));
+            Ok(RecordBatch::try_new(self.schema.clone(), columns)?)
+        })
+    }
 }
 
 fn add(mut spine: Spine, rows: &RecordBatch) -> Result<Spine> {

@@ -32,6 +32,7 @@ const LONGEST_PERIOD_MS: u64 = 400;
 pub struct Feeds(Mutex<HashMap<ArrangementId, Vec<Ticket>>>);
 
 /// What a subscriber follows.
+#[derive(Clone)]
 pub struct Interest {
     pub arrangement: ArrangementId,
     pub name: String,
@@ -52,8 +53,9 @@ pub struct News {
 }
 
 impl Core {
-    /// Waits for a committed time later than `after`, and returns what has changed by then.
-    pub(super) async fn news(self: &Arc<Self>, interest: &Arc<Interest>, after: Time) -> Result<News> {
+    /// Waits for a committed time later than `after`, and returns what has changed by then. Once one of the
+    /// subscriber's keys is spread, its interest is in every place.
+    pub(super) async fn news(self: &Arc<Self>, interest: &mut Arc<Interest>, after: Time) -> Result<News> {
         let (reply, news) = oneshot::channel();
         let feed = || {
             tokio::spawn(self.clone().feed(interest.arrangement));
@@ -64,6 +66,10 @@ impl Core {
         match self.patiently(news).await?.map_err(unavailable)? {
             (through, Polled::Changed(changed)) => Ok(News { through, rows: Some(changed.rows) }),
             (through, Polled::Many) => Ok(News { through, rows: None }),
+            (through, Polled::Spread) => {
+                Arc::make_mut(interest).places = PlaceSet::all();
+                Ok(News { through, rows: None })
+            }
             (_, Polled::Failed(error)) => Err(error),
         }
     }

@@ -15,10 +15,10 @@ use futures::{StreamExt, TryStreamExt};
 use sql::{Relation, Result, Scan, SignedStream};
 use trace::{Generation, PlaceRange, PlaceSet};
 
-use super::consolidate::consolidate;
-use super::protocol::{FETCH, Fetch, Rows, Span, Subject, Want};
+use super::consolidate::Tally;
+use super::protocol::{FETCH, Fetch, Rows, Span, Subject, Want, homes};
 use crate::core::Core;
-use crate::errors::{PATIENCE, UNAVAILABLE, dropped, from_trace, unavailable};
+use crate::errors::{PATIENCE, UNAVAILABLE, dropped, unavailable};
 use crate::write::saved::{self, Saved};
 
 /// An owner speaks every second, even if it has nothing to say.
@@ -49,13 +49,10 @@ fn only(place: u64) -> PlaceSet {
 }
 
 impl Core {
-    /// The places at which `scan` can find rows.
+    /// The places at which `scan` can find rows, unless one of its keys is hot.
     pub(super) fn places_of(&self, scan: &Scan) -> Result<PlaceSet> {
-        let Some(keys) = scan.keys() else { return Ok(PlaceSet::all()) };
         let plan = self.progress.borrow().catalog.plan();
-        let arrangement = plan.arrangement(scan.arrangement()).ok_or_else(|| dropped(&scan.relation().name))?;
-        let places = arrangement.schema.places(keys, keys.first().map_or(1, |key| key.len())).map_err(from_trace)?;
-        Ok(places.into_iter().map(|place| PlaceRange::new(place, place)).collect())
+        homes(&plan.arrangement(scan.arrangement()).ok_or_else(|| dropped(&scan.relation().name))?.schema, scan)
     }
 
     /// Completes when this node is no longer in `generation`.
@@ -73,37 +70,35 @@ impl Core {
                 let errors = question(Span::contents(span.through), Want::NoErrors);
                 core.clone().ask_owners(errors, only(dataflow::error_place())).try_collect::<Vec<_>>().await?;
             }
-            let hot = core.hot_keys(question(span, Want::HotKeys)).await?;
-            let mut places = core.places_of(&scan)?;
-            let is_hot = !places.intersection(&hot.homes()).is_empty();
-            let moves = is_hot && hot.moves_in(span.oldest(), span.through);
-            if is_hot {
-                places = PlaceSet::all();
-            }
-            let answers = core.ask_owners(question(span, Want::Scan(scan.encode()?.into(), hot)), places);
-            let rows = answers.try_filter_map(async |rows| match rows {
-                Rows::Scanned(rows) => rows.unpack().map(Some),
-                _ => Ok(None),
-            });
-            for await rows in if moves { consolidate(scan.schema(), rows.boxed()) } else { rows.boxed() } {
-                yield rows?;
+            // Most scans meet no hot key, so that is tried first. All owners agree, and say so before any row.
+            let (mut hot, mut delivered) = (HotKeys::default(), false);
+            'ask: loop {
+                let places = if hot.is_empty() { core.places_of(&scan)? } else { PlaceSet::all() };
+                let want = Want::Scan(scan.encode()?.into(), hot.clone());
+                let mut answers = core.clone().ask_owners(question(span, want), places);
+                let moves = hot.moves_in(span.oldest(), span.through);
+                let mut moved = moves.then(|| Tally::new(scan.schema())).transpose()?;
+                while let Some(answer) = answers.try_next().await? {
+                    match (answer, moved.take()) {
+                        (Rows::Scanned(rows), Some(tally)) => moved = Some(tally.add(rows.unpack()?).await?),
+                        (Rows::Scanned(rows), None) => {
+                            delivered = true;
+                            yield rows.unpack()?;
+                        }
+                        (Rows::HotKeys(actual), _) if hot.is_empty() && !delivered => {
+                            hot = actual;
+                            continue 'ask;
+                        }
+                        _ => Err(unavailable(format!("{name} was built again while it was being read")))?,
+                    }
+                }
+                for rows in moved.into_iter().flat_map(Tally::into_rows) {
+                    yield rows?;
+                }
+                break;
             }
         };
         rows.boxed()
-    }
-
-    /// Every worker knows an arrangement's hot keys, so one of this node's is asked if it owns anything.
-    async fn hot_keys(self: &Arc<Self>, question: Question) -> Result<HotKeys> {
-        let plan = self.progress.borrow().catalog.plan();
-        if !plan.arrangement(question.arrangement).is_some_and(|arrangement| arrangement.may_spread) {
-            return Ok(HotKeys::default());
-        }
-        let seat = self.serving().await?;
-        let place = seat.era.shards.iter().find(|shard| shard.owner.node == seat.me).map_or(0, |own| own.range.first);
-        match self.clone().ask_owners(question, only(place)).try_collect::<Vec<_>>().await?.pop() {
-            Some(Rows::HotKeys(hot)) => Ok(hot),
-            _ => Err(sql::Error::internal("an owner did not say which keys are hot")),
-        }
     }
 
     /// Waits until every worker has built its part of `relation`.

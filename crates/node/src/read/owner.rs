@@ -117,14 +117,16 @@ impl Core {
                         yield Some(Rows::Saved(saved::read(reader, &producer, span.through).map_err(from_trace)?));
                     }
                 }
-                Want::HotKeys => yield readers.first().map(|(reader, _)| Rows::HotKeys(span.hot_keys(reader))),
-                Want::Scan(_, hot) if readers.iter().any(|(reader, _)| span.hot_keys(reader) != hot) => {
-                    Err(unavailable(format!("{} was built again while it was being read", subject.name)))?;
-                }
-                Want::Scan(scan, _) => {
+                Want::Scan(scan, expected) => {
                     // A view with no fallible expression can still fail as a whole, and then has no rows.
                     check_errors(&readers, &subject.name, span.through)?;
-                    for await rows in stream_scan(self.decode_scan(&scan)?, span, readers) {
+                    let scan = self.decode_scan(&scan)?;
+                    let hot = readers.iter().map(|(reader, _)| span.hot_keys(reader, &scan));
+                    if let Some(hot) = hot.collect::<Result<Vec<_>>>()?.into_iter().find(|hot| *hot != expected) {
+                        yield Some(Rows::HotKeys(hot));
+                        return;
+                    }
+                    for await rows in stream_scan(scan, span, readers) {
                         yield rows?.map(Rows::Scanned);
                     }
                 }
@@ -146,7 +148,8 @@ impl Core {
         let wanted = wanted.intersection(&owned);
         let Ok(readers) = timeout(SILENCE, self.readers(&subject, &wanted, through)).await else { return Ok(None) };
         let readers = readers?;
-        let scans = asks.iter().map(|ask| Ok((self.decode_scan(&ask.scan)?, ask.after))).collect::<Result<Vec<_>>>()?;
+        let scans =
+            asks.iter().map(|ask| Ok((self.decode_scan(&ask.scan)?, ask.clone()))).collect::<Result<Vec<_>>>()?;
         blocking(move || {
             check_history(&readers, through)?;
             check_errors(&readers, &subject.name, through)?;
@@ -263,24 +266,24 @@ impl Selection<'_> {
     }
 }
 
-/// A poll goes only to the places of its keys, and its answers are not added up across owners.
-fn can_poll(readers: &[(Reader, PlaceSet)], scan: &Scan, span: Span) -> Result<(), Polled> {
+/// A poll goes only to the `places` that it names, and its answers are not added up across owners.
+fn can_poll(readers: &[(Reader, PlaceSet)], scan: &Scan, places: &PlaceSet, span: Span) -> Result<(), Polled> {
     check_history(readers, span.oldest()).map_err(Polled::Failed)?;
     let Some((reader, _)) = readers.first() else { return Ok(()) };
-    let hot = span.hot_keys(reader);
-    let homes = |keys| reader.snapshot().schema().places(keys, keys.first().map_or(1, |key| key.len()));
-    let is_hot = |keys| homes(keys).is_ok_and(|homes| homes.into_iter().any(|home| hot.homes().contains(home)));
-    let moves = hot.moves_in(span.oldest(), span.through);
-    if !hot.is_empty() && scan.keys().map_or(moves, is_hot) { Err(Polled::Many) } else { Ok(()) }
+    match span.hot_keys(reader, scan).map_err(Polled::Failed)? {
+        hot if !hot.is_empty() && !places.covers(PlaceRange::ALL) => Err(Polled::Spread),
+        hot if hot.moves_in(span.oldest(), span.through) => Err(Polled::Many),
+        _ => Ok(()),
+    }
 }
 
 /// Answers each scan, decoding the changes once for all that stand at the same time.
-fn changes_for_all(readers: &[(Reader, PlaceSet)], scans: &[(Arc<Scan>, Time)], through: Time) -> Result<Vec<Polled>> {
+fn changes_for_all(readers: &[(Reader, PlaceSet)], scans: &[(Arc<Scan>, Ask)], through: Time) -> Result<Vec<Polled>> {
     let room_bytes = Cell::new(POLL_BYTES);
-    let mut selections = Vec::from_iter(scans.iter().map(|(scan, after)| Selection {
+    let mut selections = Vec::from_iter(scans.iter().map(|(scan, Ask { after, places, .. })| Selection {
         scan,
         after: *after,
-        rows: can_poll(readers, scan, Span::changes(*after, through)).map(|()| Changed::default()),
+        rows: can_poll(readers, scan, places, Span::changes(*after, through)).map(|()| Changed::default()),
         room_bytes: &room_bytes,
     }));
     let mut sharing = BTreeMap::<Time, Vec<&mut Selection>>::new();

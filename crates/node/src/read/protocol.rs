@@ -10,10 +10,11 @@ use bytes::Bytes;
 use dataflow::{ArrangementId, HotKeys, Reader};
 use exchange::{Call, Streaming};
 use serde::{Deserialize, Serialize};
-use sql::{Error, Result};
-use trace::{Generation, PlaceSet, Read, Time};
+use sql::{Error, Result, Scan};
+use trace::{Generation, PlaceRange, PlaceSet, Read, Schema, Time};
 
 use super::bundle::Bundle;
+use crate::errors::from_trace;
 use crate::write::saved::Saved;
 
 pub const FETCH: Streaming<Fetch, Result<Option<Rows>>> = Streaming::new("node.fetch");
@@ -43,13 +44,22 @@ impl Span {
         self.after.unwrap_or(self.through)
     }
 
-    pub fn hot_keys(self, reader: &Reader) -> HotKeys {
-        reader.hot_keys(self.oldest(), self.through)
+    /// The spells during this span of the keys that `scan` can find.
+    pub fn hot_keys(self, reader: &Reader, scan: &Scan) -> Result<HotKeys> {
+        let hot = reader.hot_keys(self.oldest(), self.through);
+        Ok(if hot.is_empty() { hot } else { hot.among(&homes(reader.schema(), scan)?) })
     }
 
     pub fn read(self) -> Read {
         Read { after: self.after, ..Read::contents(self.through) }
     }
+}
+
+/// The places of the keys that `scan` can find in an arrangement of `schema`.
+pub fn homes(schema: &Schema, scan: &Scan) -> Result<PlaceSet> {
+    let Some(keys) = scan.keys() else { return Ok(PlaceSet::all()) };
+    let places = schema.places(keys, keys.first().map_or(1, |key| key.len())).map_err(from_trace)?;
+    Ok(places.into_iter().map(|place| PlaceRange::new(place, place)).collect())
 }
 
 /// An arrangement, as the asker knows it.
@@ -79,9 +89,7 @@ pub enum Want {
     Complete,
     /// That, and that it has no error rows.
     NoErrors,
-    /// Which of its keys are spread over all workers during the span.
-    HotKeys,
-    /// The rows of an encoded scan, provided that these are its hot keys.
+    /// The rows of an encoded scan, provided that these are the hot ones among its keys. If not, which are.
     Scan(Bytes, HotKeys),
     /// A producer's saved batches.
     Saved(String),

@@ -123,7 +123,7 @@ fn combine(asks: usize, answers: impl Iterator<Item = (Vec<usize>, Polled)>) -> 
                     }
                     None => combined[position] = Polled::Many,
                 },
-                (Polled::Failed(_), _) | (Polled::Many, Polled::Changed(_)) => {}
+                (Polled::Failed(_), _) | (Polled::Many | Polled::Spread, Polled::Changed(_)) => {}
                 (other, _) => *other = answer.clone(),
             }
         }

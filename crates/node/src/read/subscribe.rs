@@ -77,7 +77,7 @@ impl Core {
 }
 
 impl Subscription {
-    fn follow(self, mut position: Time, snapshot: bool) -> BoxStream<'static, Result<Change>> {
+    fn follow(mut self, mut position: Time, snapshot: bool) -> BoxStream<'static, Result<Change>> {
         let changes = async_stream::try_stream! {
             let mut rows = snapshot.then(|| self.core.gather(self.scan.clone(), Span::contents(position)));
             loop {
@@ -94,8 +94,8 @@ impl Subscription {
         changes.boxed()
     }
 
-    async fn next_stretch(&self, after: Time) -> Result<(Time, SignedStream)> {
-        let News { through, rows } = self.hold.during(self.core.news(&self.interest, after)).await?;
+    async fn next_stretch(&mut self, after: Time) -> Result<(Time, SignedStream)> {
+        let News { through, rows } = self.hold.during(self.core.news(&mut self.interest, after)).await?;
         let rows = match rows {
             Some(rows) if rows.len() > 1 && rows.iter().map(RecordBatch::num_rows).sum::<usize>() <= ONE_BATCH_ROWS => {
                 stream::iter([Ok(arrow::compute::concat_batches(&self.scan.schema(), &rows)?)]).boxed()

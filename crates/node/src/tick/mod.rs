@@ -15,7 +15,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use control::{Commit, Directive, Era, Open, Trouble, Vote};
-use dataflow::{ArrangementId, Event, Plan};
+use dataflow::{ArrangementId, Event, Plan, SpineId};
 use sql::{Catalog, Result};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -60,7 +60,7 @@ struct OpenTick {
     updates: usize,
     backlog: bool,
     timing: Timing,
-    tables: Vec<(ArrangementId, Batch)>,
+    tables: Vec<(SpineId, Batch)>,
     workers_with_tables: usize,
     workers_done: usize,
     synced: bool,

@@ -11,7 +11,7 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use control::Trouble;
-use dataflow::ArrangementId;
+use dataflow::SpineId;
 use exchange::Post;
 use serde::{Deserialize, Serialize};
 use store::{Part, TickRecord};
@@ -24,7 +24,7 @@ use crate::core::{Core, Seat, blocking};
 
 /// One generation's saving. Its queues hold only ticks that are open.
 pub struct Saver {
-    to_send: UnboundedSender<(Time, Vec<(ArrangementId, Batch)>)>,
+    to_send: UnboundedSender<(Time, Vec<(SpineId, Batch)>)>,
     to_log: UnboundedSender<(Time, Time)>,
 }
 
@@ -42,13 +42,13 @@ impl Saver {
     }
 
     /// Saves a tick, given what it did to the shards that this node owns. [`Report::Synced`] follows.
-    pub fn save(&self, previous: Time, time: Time, tables: Vec<(ArrangementId, Batch)>) {
+    pub fn save(&self, previous: Time, time: Time, tables: Vec<(SpineId, Batch)>) {
         _ = self.to_send.send((time, tables));
         _ = self.to_log.send((previous, time));
     }
 }
 
-async fn send_letters(seat: Seat, post: Post, mut ticks: UnboundedReceiver<(Time, Vec<(ArrangementId, Batch)>)>) {
+async fn send_letters(seat: Seat, post: Post, mut ticks: UnboundedReceiver<(Time, Vec<(SpineId, Batch)>)>) {
     let owned = seat.era.shards.iter().filter(|shard| shard.owner.node == seat.me);
     let copies = |shard: &control::Shard| Vec::from_iter(shard.copies.iter().map(|copy| copy.node.index()));
     let owned = Arc::new(Vec::from_iter(owned.map(|shard| (shard.range, copies(shard)))));
@@ -67,7 +67,7 @@ async fn send_letters(seat: Seat, post: Post, mut ticks: UnboundedReceiver<(Time
 }
 
 /// Cuts batches at the shards' bounds, and gives every node that copies a shard its parts.
-fn address(owned: &[(PlaceRange, Vec<usize>)], tables: &[(ArrangementId, Batch)]) -> BTreeMap<usize, Vec<Part>> {
+fn address(owned: &[(PlaceRange, Vec<usize>)], tables: &[(SpineId, Batch)]) -> BTreeMap<usize, Vec<Part>> {
     let mut letters = BTreeMap::<usize, Vec<Part>>::new();
     for (range, copies) in owned {
         let slices = tables.iter().map(|(table, batch)| (table.0, batch.slice(*range)));

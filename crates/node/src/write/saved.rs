@@ -31,6 +31,7 @@ fn schema() -> Schema {
 pub fn added_to(plan: &Plan) -> Arc<Plan> {
     let mut plan = plan.clone();
     plan.add_table(TABLE, schema()).expect("catalogs leave the lowest ids free");
+    plan.keep_keys_whole(TABLE);
     Arc::new(plan)
 }
 
@@ -57,8 +58,8 @@ pub fn place(producer: &str) -> u64 {
 /// A producer's saved batches as of `time`, in order.
 pub fn read(table: &Reader, producer: &str, time: Time) -> trace::Result<Vec<Saved>> {
     let mut saved = Vec::new();
-    for matches in table.snapshot().probe(&key(producer), 1, Read::contents(time))? {
-        let updates = matches?.updates;
+    for updates in table.probe(&key(producer), 1, Read::contents(time))? {
+        let updates = updates?;
         let number = |column: usize, row| updates.columns[column].as_primitive::<UInt64Type>().value(row);
         let rows = 0..updates.len();
         saved.extend(rows.map(|row| Saved { seq: number(1, row), time: Time(number(2, row)), hash: number(3, row) }));

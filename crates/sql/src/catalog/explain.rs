@@ -1,5 +1,6 @@
 //! `EXPLAIN`: what a query computes, how it reads its relations, and which arrangements keep a view up to date.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use dataflow::{ArrangementId, Origin, Reducer};
@@ -11,27 +12,32 @@ use crate::scalar::listed;
 use crate::tree::{self, Tree};
 use crate::{Error, Result, Scan, Statement, ast, parse, types};
 
+/// What the running cluster has to say of some arrangements.
+type Remarks = BTreeMap<ArrangementId, String>;
+
 impl Catalog {
     /// The lines of `EXPLAIN subject`.
-    pub fn explain(&self, subject: &Statement) -> Result<Vec<String>> {
+    pub fn explain(&self, subject: &Statement, remarks: &Remarks) -> Result<Vec<String>> {
         let session = SessionStateBuilder::new_with_default_features().build();
         let mut binder = Binder::new(self, Some(&session));
         match subject {
-            Statement::Query(query) => self.explain_query(&binder.query(&query.query)?.optimized()),
-            Statement::Subscribe(subscribe) => self.explain_query(&binder.query(&subscribe.query)?.optimized()),
-            Statement::Write(write) => self.explain_query(&binder.write(&write.ast)?.rows.optimized()),
+            Statement::Query(query) => self.explain_query(&binder.query(&query.query)?.optimized(), remarks),
+            Statement::Subscribe(subscribe) => {
+                self.explain_query(&binder.query(&subscribe.query)?.optimized(), remarks)
+            }
+            Statement::Write(write) => self.explain_query(&binder.write(&write.ast)?.rows.optimized(), remarks),
             Statement::Alter(alter) => {
                 let altered = self.alter(alter)?;
                 let created = altered.catalog.as_ref().zip(altered.created);
                 let (catalog, id) =
                     created.ok_or_else(|| Error::unsupported("EXPLAIN of a statement that creates nothing"))?;
-                catalog.explain_relation(&catalog.relations[&id])
+                catalog.explain_relation(&catalog.relations[&id], remarks)
             }
             _ => Err(Error::unsupported("EXPLAIN of this statement")),
         }
     }
 
-    fn explain_query(&self, bound: &Bound) -> Result<Vec<String>> {
+    fn explain_query(&self, bound: &Bound, remarks: &Remarks) -> Result<Vec<String>> {
         let (mut lines, mut read) = (bound.tree.lines(), Vec::<&Arc<Relation>>::new());
         for operator in bound.tree.operators() {
             if let Tree::Filter { input, predicates } = operator
@@ -40,6 +46,8 @@ impl Catalog {
                 && let Some(keys) = scan.keys()
             {
                 lines.push(format!("Lookup of {} key(s) in {}", keys[0].len(), scan.through().name));
+                let of_index = remarks.get(&scan.arrangement()).filter(|_| scan.through().id != relation.id);
+                lines.extend(of_index.map(|remark| format!("  {remark}")));
             }
             if let Tree::Get { origin: tree::Origin::Relation(relation), .. } = operator
                 && read.iter().all(|other| other.id != relation.id)
@@ -49,12 +57,12 @@ impl Catalog {
         }
         for relation in read {
             lines.push(String::new());
-            lines.extend(self.explain_relation(relation)?);
+            lines.extend(self.explain_relation(relation, remarks)?);
         }
         Ok(lines)
     }
 
-    fn explain_relation(&self, relation: &Relation) -> Result<Vec<String>> {
+    fn explain_relation(&self, relation: &Relation, remarks: &Remarks) -> Result<Vec<String>> {
         let key =
             relation.layout.iter().flat_map(|layout| &layout.key).map(|&column| relation.schema.field(column).name());
         let mut lines = vec![format!("{} {}, with key ({})", relation.kind.noun(), relation.name, listed(key, ", "))];
@@ -64,11 +72,15 @@ impl Catalog {
             let tree = Binder::new(self, None).query(&view.query)?.optimized().tree;
             lines.extend(tree.lines().into_iter().map(|line| format!("  {line}")));
         }
-        if let Some(layout) = relation.layout.as_ref().filter(|_| !relation.is_table()) {
-            lines.push("Arrangements:".to_owned());
-            lines.extend(
-                self.plan.upstream(layout.arrangement).into_iter().filter_map(|id| self.describe(id, relation)),
-            );
+        let Some(layout) = &relation.layout else { return Ok(lines) };
+        if relation.is_table() {
+            lines.extend(remarks.get(&layout.arrangement).map(|remark| format!("  {remark}")));
+            return Ok(lines);
+        }
+        lines.push("Arrangements:".to_owned());
+        for id in self.plan.upstream(layout.arrangement) {
+            lines.extend(self.describe(id, relation));
+            lines.extend(remarks.get(&id).map(|remark| format!("    {remark}")));
         }
         Ok(lines)
     }

@@ -117,7 +117,7 @@ impl Engine {
                 Ok(Vec::new())
             }
             Statement::Explain(subject) => {
-                Ok(self.catalog.explain(subject)?.into_iter().map(|line| vec![line]).collect())
+                Ok(self.catalog.explain(subject, &Default::default())?.into_iter().map(|line| vec![line]).collect())
             }
             _ => self.run_prepared(&self.session.prepare(&self.catalog, statement, &[])?, parameters),
         }

@@ -3,7 +3,7 @@
 use crate::reference::*;
 use crate::spines::{numbers, numbers_schema};
 use arrow::array::*;
-use arrow::datatypes::{DataType, Int64Type};
+use arrow::datatypes::DataType;
 use proptest::proptest;
 use proptest::test_runner::{Config, RngSeed};
 use rand::prelude::*;
@@ -144,12 +144,11 @@ fn a_merge_takes_few_long_strings_at_a_time_even_right_after_short_ones() {
 }
 
 #[test]
-fn heavy_keys_are_found_with_their_sizes() {
-    let batch = numbers(0..50_000, |id| if id < 15_000 { id / 10_000 } else { 2 + id / 999 }, 1, 1);
-    let heavy = batch.heavy_keys(1000).unwrap();
-    let mut found = Vec::from_iter(heavy.columns[0].as_primitive::<Int64Type>().values().iter().zip(&heavy.diffs));
-    found.sort();
-    assert_eq!(found, [(&0, &10_000), (&1, &5000)]);
+fn only_heavy_keys_fill_chunks() {
+    let batch = numbers(0..50_000, |id| if id < 30_000 { 0 } else { 1 + id / 99 }, 1, 1);
+    let snapshot = Snapshot::of(&batch.schema().clone(), [batch]);
+    let filled: usize = snapshot.filled_chunks(&Read::all()).map(|chunk| chunk.len()).sum();
+    assert!((15_000..=30_100).contains(&filled), "{filled}");
 }
 
 #[test]

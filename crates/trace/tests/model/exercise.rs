@@ -28,7 +28,6 @@ pub fn exercise(schema: &Schema, mut bytes: Vec<u8>) -> bool {
     drop(chunk.slice(middle));
     let updates = chunk.updates(None);
     let Ok(batch) = Batch::from_chunks(schema, vec![chunk]) else { return true };
-    drop(batch.heavy_keys(64));
     let mut batches = batch.split(PlaceRange::ALL.split(4).zip([0, 1, 0, 1]), 2);
     batches.push(batch);
     drop(Batch::merge(schema, &batches));

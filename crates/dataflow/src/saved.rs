@@ -1,0 +1,56 @@
+//! What is saved of a table: its rows, and if it can have hot keys, their pieces and the record of their spells.
+//!
+//! Each is a spine of plain updates in order of place, so logs, copies and snapshots need not tell them apart.
+
+use serde::{Deserialize, Serialize};
+use trace::Schema;
+
+use crate::hot;
+use crate::plan::{ArrangementId, Origin, Plan};
+use crate::program::in_pieces;
+use crate::shards::Part;
+
+/// A table's id has at most this many bits.
+pub(crate) const TABLE_BITS: u32 = 56;
+
+/// One of a table's spines. That of its rows has the table's own id. This is part of the stored format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct SpineId(pub u64);
+
+impl SpineId {
+    pub(crate) fn new(table: ArrangementId, part: Part) -> SpineId {
+        SpineId(table.0 | u64::from(part.0) << TABLE_BITS)
+    }
+
+    pub fn table(self) -> ArrangementId {
+        ArrangementId(self.0 & ((1 << TABLE_BITS) - 1))
+    }
+
+    pub(crate) fn part(self) -> Part {
+        Part((self.0 >> TABLE_BITS) as u8)
+    }
+}
+
+impl Plan {
+    /// The spines that are saved of an arrangement: none unless it is a table.
+    pub(crate) fn saved_spines(&self, id: ArrangementId) -> impl Iterator<Item = SpineId> {
+        let parts: &[Part] = match self.arrangement(id) {
+            Some(table) if matches!(table.origin, Origin::Derived { .. }) => &[],
+            Some(table) if table.may_spread => &[Part::ROWS, Part::SPREAD, Part::SPELLS],
+            Some(_) => &[Part::ROWS],
+            None => &[],
+        };
+        parts.iter().map(move |&part| SpineId::new(id, part))
+    }
+
+    /// The schema of a saved spine's batches, or `None` if its table has been dropped.
+    pub fn saved_schema(&self, spine: SpineId) -> Option<Schema> {
+        self.saved_spines(spine.table()).find(|&saved| saved == spine)?;
+        let rows = &self.arrangement(spine.table())?.schema;
+        match spine.part() {
+            Part::SPREAD => in_pieces(rows).ok(),
+            Part::SPELLS => Some(hot::record::schema()),
+            _ => Some(rows.clone()),
+        }
+    }
+}
