@@ -16,7 +16,7 @@ use larchmont::workload::{Format, Mix};
 use trace::{Batch, PlaceRange, Time};
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: heap::Allocator = heap::Allocator;
 
 const CREDIT_BYTES: usize = 4 << 20;
 const TICK_MS: u64 = 25;

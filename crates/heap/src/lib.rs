@@ -1,0 +1,186 @@
+//! The allocator: resident memory stays close to what is in use, and a busy worker takes few page faults.
+//!
+//! Nearly all of a node's memory is chunks and Arrow buffers, of every size from tens of kilobytes up, made on one
+//! thread and freed on another. Size classes and heaps for each thread strand much of that, so large blocks come from
+//! one best-fit heap of whole pages. All that is small, that heap's own records included, comes from mimalloc.
+//!
+//! Freed pages stay *warm*, and are used again first. They go back to the system only when the node says so.
+
+mod pages;
+mod ranges;
+
+use std::alloc::{GlobalAlloc, Layout};
+use std::ptr;
+use std::sync::{Mutex, MutexGuard, PoisonError};
+
+use mimalloc::MiMalloc;
+
+use pages::{HUGE_PAGE_BYTES, page_bytes};
+use ranges::Ranges;
+
+/// Rounding to whole pages wastes at most an eighth of this.
+const LARGE_BYTES: usize = 32 << 10;
+const MAPPED_BYTES: usize = 256 << 20;
+/// This much, and an eighth of what is in use, stays warm however long it is idle.
+const ALWAYS_WARM_BYTES: usize = 8 << 20;
+
+static HEAP: Mutex<Heap> = Mutex::new(Heap::new());
+
+/// Every mapped page is in exactly one of `warm`, `cold`, a block that is in use, or a call to [`give_back`].
+struct Heap {
+    warm: Ranges,
+    cold: Ranges,
+    used_bytes: usize,
+    most_used_bytes: usize,
+    /// The least that has been warm since [`give_back_idle`], and so was not needed in that time.
+    idle_bytes: usize,
+}
+
+impl Heap {
+    const fn new() -> Self {
+        Self { warm: Ranges::new(), cold: Ranges::new(), used_bytes: 0, most_used_bytes: 0, idle_bytes: 0 }
+    }
+
+    fn lock() -> MutexGuard<'static, Self> {
+        HEAP.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn take(&mut self, bytes: usize) -> Option<usize> {
+        let start = self.warm.take(bytes).or_else(|| self.cold.take(bytes)).or_else(|| {
+            self.cold.add(pages::map(bytes.max(MAPPED_BYTES))?);
+            self.cold.take(bytes)
+        })?;
+        self.used_bytes += bytes;
+        self.most_used_bytes = self.most_used_bytes.max(self.used_bytes);
+        self.idle_bytes = self.idle_bytes.min(self.warm.total_bytes());
+        Some(start)
+    }
+
+    fn put_back(&mut self, start: usize, bytes: usize) {
+        self.warm.add(start..start + bytes);
+        self.used_bytes -= bytes;
+    }
+}
+
+/// For `#[global_allocator]`.
+pub struct Allocator;
+
+/// What a large block takes, or `None` if the block is mimalloc's.
+fn large_bytes(size: usize, align: usize) -> Option<usize> {
+    (size >= LARGE_BYTES && align <= page_bytes()).then(|| size.next_multiple_of(page_bytes()))
+}
+
+// SAFETY: a block's layout alone says which heap it belongs to. A large one is whole mapped pages that no other block
+// has. The records that are allocated under the lock are all small, so the lock is never taken twice.
+unsafe impl GlobalAlloc for Allocator {
+    #[inline]
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        match large_bytes(layout.size(), layout.align()) {
+            Some(bytes) => Heap::lock().take(bytes).map_or(ptr::null_mut(), ptr::with_exposed_provenance_mut),
+            // SAFETY: the caller's.
+            None => unsafe { MiMalloc.alloc(layout) },
+        }
+    }
+
+    #[inline]
+    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        match large_bytes(layout.size(), layout.align()) {
+            Some(bytes) => Heap::lock().put_back(block.addr(), bytes),
+            // SAFETY: the caller's.
+            None => unsafe { MiMalloc.dealloc(block, layout) },
+        }
+    }
+
+    unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
+        match (large_bytes(layout.size(), layout.align()), large_bytes(size, layout.align())) {
+            // SAFETY: the caller's.
+            (None, None) => unsafe { MiMalloc.realloc(block, layout, size) },
+            (Some(old), Some(new)) if new <= old => {
+                if new < old {
+                    Heap::lock().put_back(block.addr() + new, old - new);
+                }
+                block
+            }
+            // SAFETY: the caller promises that the new layout is valid, and both blocks hold the bytes copied.
+            _ => unsafe {
+                let moved = self.alloc(Layout::from_size_align_unchecked(size, layout.align()));
+                if !moved.is_null() {
+                    ptr::copy_nonoverlapping(block, moved, size.min(layout.size()));
+                    self.dealloc(block, layout);
+                }
+                moved
+            },
+        }
+    }
+}
+
+/// Memory that is resident, but free.
+pub fn warm_bytes() -> usize {
+    Heap::lock().warm.total_bytes()
+}
+
+/// Returns about `bytes` of freed memory to the system, or all of it if there is less.
+pub fn give_back(mut bytes: usize) {
+    bytes = bytes.min(warm_bytes());
+    while bytes > 0 {
+        let Some(pages) = Heap::lock().warm.take_last(bytes.next_multiple_of(page_bytes()).min(4 * HUGE_PAGE_BYTES))
+        else {
+            return;
+        };
+        // SAFETY: they were free, and are now in neither set, so no block can have them.
+        unsafe { pages::release(&pages) };
+        bytes = bytes.saturating_sub(pages.len());
+        Heap::lock().cold.add(pages);
+    }
+}
+
+/// Returns all freed memory, mimalloc's too.
+pub fn give_back_all() {
+    give_back(usize::MAX);
+    // SAFETY: any thread may call this at any time.
+    unsafe { libmimalloc_sys::mi_collect(true) };
+}
+
+/// Returns the freed memory that has not been needed since the last call.
+pub fn give_back_idle() {
+    let heap = Heap::lock();
+    let bytes = heap.idle_bytes.min(heap.warm.total_bytes()).saturating_sub(ALWAYS_WARM_BYTES + heap.used_bytes / 8);
+    drop(heap);
+    give_back(bytes);
+    let mut heap = Heap::lock();
+    heap.idle_bytes = heap.warm.total_bytes();
+}
+
+/// Uses huge pages only if the process is not `short` of memory, and the heap is not mostly holes.
+pub fn choose_pages(short: bool) {
+    let heap = Heap::lock();
+    let is_dense = 2 * (heap.used_bytes + heap.warm.total_bytes()) >= heap.most_used_bytes;
+    drop(heap);
+    pages::allow_huge_pages(is_dense && !short);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[global_allocator]
+    static ALLOCATOR: Allocator = Allocator;
+
+    #[test]
+    fn blocks_keep_their_contents_while_others_grow_shrink_and_go_back_to_the_system() {
+        let churn = |thread: usize| {
+            let mut blocks = vec![Vec::<u8>::new(); 16];
+            for step in 0..2_000 {
+                let slot = (step * 7 + thread) % blocks.len();
+                let (block, mark) = (&mut blocks[slot], (16 * thread + slot + 1) as u8);
+                assert!(block.iter().all(|byte| *byte == mark));
+                block.resize((step * step * 31 + thread) % (4 * LARGE_BYTES), mark);
+                block.shrink_to_fit();
+                if step % 50 == 0 {
+                    give_back_all();
+                }
+            }
+        };
+        std::thread::scope(|scope| (0..4).for_each(|thread| drop(scope.spawn(move || churn(thread)))));
+    }
+}
