@@ -30,4 +30,4 @@ mod tree;
 
 pub use era::{Catalog, Ends, Era, Goal, Holds, Incarnation, Member, NodeId, Owner, Shard, ShardCopy};
 pub use handle::{Config, Control, Error, View, Witnessed};
-pub use tick::{Commit, Demand, Directive, Open, Order, Pressure, Trouble, Vote};
+pub use tick::{Commit, Demand, Directive, Open, Order, Pressure, Resource, Room, Trouble, Vote};

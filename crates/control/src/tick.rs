@@ -54,7 +54,7 @@ pub struct Commit {
     pub since: Time,
     /// The least of every member's holds, in this tick's votes or a later tick's.
     pub holds: Holds,
-    /// What any member is short of.
+    /// The least room that any member has.
     pub pressure: Pressure,
     /// What the members have admitted, as of this tick's votes or a later tick's. Only people look at it.
     pub demand: Demand,
@@ -62,11 +62,47 @@ pub struct Commit {
     pub catalog: Option<Catalog>,
 }
 
-/// What a node is short of.
+/// How much room a node has left for writes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Pressure {
-    pub memory_full: bool,
-    pub disk_full: bool,
+    pub inserts: Room,
+    /// For writes that only delete.
+    pub deletes: Room,
+}
+
+/// Less room sorts first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Room {
+    /// There is none, and waiting won't make any.
+    Full(Resource),
+    BytesAWorker(u64),
+}
+
+impl Room {
+    /// There is none, but waiting may make some.
+    pub const NONE_YET: Room = Room::BytesAWorker(0);
+
+    pub fn full(self) -> Option<Resource> {
+        if let Room::Full(resource) = self { Some(resource) } else { None }
+    }
+}
+
+impl Default for Room {
+    fn default() -> Room {
+        Room::BytesAWorker(u64::MAX)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Resource {
+    Memory,
+    Disk,
+}
+
+impl std::fmt::Display for Resource {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str(if *self == Resource::Memory { "memory" } else { "disk" })
+    }
 }
 
 /// The whole cluster's input, from its [`Vote`]s.
@@ -101,8 +137,8 @@ impl Vote {
         for (held, time) in &other.holds {
             self.holds.entry(*held).and_modify(|least| *least = (*least).min(*time)).or_insert(*time);
         }
-        self.pressure.memory_full |= other.pressure.memory_full;
-        self.pressure.disk_full |= other.pressure.disk_full;
+        self.pressure.inserts = self.pressure.inserts.min(other.pressure.inserts);
+        self.pressure.deletes = self.pressure.deletes.min(other.pressure.deletes);
         self.updates = self.updates.saturating_add(other.updates);
         self.backlog |= other.backlog;
         self.waited_ms = self.waited_ms.max(other.waited_ms);
@@ -121,4 +157,7 @@ pub enum Trouble {
     /// No node within reach has all of these shards. Keep trying, and report the list again when it changes or is empty.
     /// Meanwhile the cluster waits, and starts a new generation whenever a node arrives.
     Missing { ranges: Vec<PlaceRange> },
+    /// This node hasn't the memory to load these shards. It is reported and waited for as `Missing` is, and the shards
+    /// go to a node that arrives if that holds them too.
+    TooLarge { ranges: Vec<PlaceRange> },
 }

@@ -3,6 +3,9 @@
 use arrow::error::ArrowError;
 use datafusion::error::DataFusionError;
 
+/// How the failure of a view that has outgrown its node begins.
+pub const OUT_OF_MEMORY: &str = "out of memory: ";
+
 /// Fails one view, which is later built afresh, or for a table or a frame fails the generation.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{0}")]

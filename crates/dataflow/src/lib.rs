@@ -21,6 +21,7 @@ mod span;
 mod worker;
 
 pub use exchange::{Exchange, Frame, Received, Round, Stream};
+pub use fault::OUT_OF_MEMORY;
 pub use flow::{Expression, Flow, Operator};
 pub use hot::HotKeys;
 pub use plan::{Arrangement, ArrangementId, Extreme, Order, Origin, Plan, PlanError, Ranking, Reducer, Top};
@@ -28,4 +29,4 @@ pub use reader::{HotKey, Reader, error_place};
 pub use reduce::Exact;
 pub use routes::{Routes, WorkerId};
 pub use saved::SpineId;
-pub use worker::{ArrangementStats, Event, Input, Step, Tuning, Worker};
+pub use worker::{ArrangementStats, Event, Input, Shortage, Step, Tuning, Worker};

@@ -3,7 +3,7 @@
 //! An arrangement can only be derived from ones that the plan already has, so there are no cycles,
 //! and its stage is later than that of everything it reads.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::Arc;
 
@@ -139,6 +139,7 @@ pub enum Ranking {
 #[derive(Clone, Debug, Default)]
 pub struct Plan {
     arrangements: BTreeMap<ArrangementId, Arc<Arrangement>>,
+    schedules: BTreeSet<ArrangementId>,
 }
 
 impl Plan {
@@ -229,6 +230,7 @@ impl Plan {
         let schedule = self.derive(crate::schedule::of(flow, from, until)?, crate::schedule::KEY_COLUMNS, None)?;
         // Its buckets spread it already.
         self.keep_keys_whole(schedule);
+        self.schedules.insert(schedule);
         Ok(Flow::new(Operator::Due(schedule), columns))
     }
 
@@ -254,6 +256,11 @@ impl Plan {
             visited += 1;
         }
         found
+    }
+
+    /// Whether an arrangement can change with no input, by a filter on the tick's time.
+    pub fn follows_the_clock(&self, id: ArrangementId) -> bool {
+        self.upstream(id).iter().any(|id| self.schedules.contains(id))
     }
 
     fn known(&self, id: ArrangementId) -> Result<&Arrangement, PlanError> {

@@ -79,6 +79,11 @@ impl Reader {
         homes.into_iter().take(most).filter_map(name).collect()
     }
 
+    /// Why the arrangement, or one upstream of it, has been emptied. Its rows then mean nothing.
+    pub fn failure(&self) -> Option<&str> {
+        self.failure.as_deref()
+    }
+
     /// The message of an error row that is present at `time`, here or upstream, if this worker has one.
     pub fn error_at(&self, time: Time) -> Option<String> {
         if self.failure.is_some() {

@@ -133,6 +133,14 @@ impl Pass {
         Ok(Progress::Moved)
     }
 
+    /// What has arrived for each arrangement, and is not yet in its spines.
+    pub fn unfinished_bytes(&self) -> Vec<(ArrangementId, usize)> {
+        let (Phase::Sending(Sending { piles, .. }) | Phase::Landing(Landing { piles, .. })) = &self.phase else {
+            return Vec::new();
+        };
+        piles.iter().map(|((id, _), pile)| (*id, pile.size_bytes())).collect()
+    }
+
     fn hear(&mut self, note: &Note, workers: u32, shelf: &mut Shelf) {
         self.members.remove(note.left.clone(), shelf);
         self.members.changed.extend(&note.changed);

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use trace::{Batch, Fuel, PlaceSet, Schema, Snapshot, Spine, SpineStats, Time};
+use trace::{Batch, Fuel, PlaceSet, Schema, Snapshot, Spine, SpineStats, Thrift, Time};
 
 use crate::fault::{Fault, Result};
 use crate::hot::{HotKeys, Rows};
@@ -138,8 +138,8 @@ impl Shards {
     }
 
     /// Does one step of merging, unless there is none to do.
-    fn merge(&mut self, pressed: bool) -> bool {
-        self.spines.iter_mut().any(|spine| if pressed { spine.tidy(STEP_FUEL) } else { spine.work(STEP_FUEL) })
+    fn merge(&mut self, thrift: Thrift) -> bool {
+        self.spines.iter_mut().any(|spine| spine.merge(STEP_FUEL, thrift))
     }
 }
 
@@ -260,11 +260,11 @@ impl Shelf {
     }
 
     /// Does one step of the merging that must come before the next tick, unless there is none.
-    pub fn pay(&mut self, pressed: bool) -> bool {
-        let paid = if pressed { STEP_FUEL.0 / PRESSED_FUEL_FACTOR } else { STEP_FUEL.0 };
+    pub fn pay(&mut self, thrift: Thrift) -> bool {
+        let paid = if thrift == Thrift::Time { STEP_FUEL.0 } else { STEP_FUEL.0 / PRESSED_FUEL_FACTOR };
         self.shards.values_mut().any(|shards| {
             let due = shards.owed.0 > 0 || shards.spines.iter().any(Spine::is_behind);
-            let more = due && shards.merge(pressed);
+            let more = due && shards.merge(thrift);
             if due {
                 shards.owed.0 = if more { shards.owed.0.saturating_sub(paid) } else { 0 };
             }
@@ -273,10 +273,10 @@ impl Shelf {
     }
 
     /// Does one step of any merging that is worth an idle moment, unless there is none.
-    pub fn merge(&mut self, pressed: bool) -> bool {
+    pub fn merge(&mut self, thrift: Thrift) -> bool {
         self.shards.values_mut().any(|shards| {
             shards.owed.0 = shards.owed.0.saturating_sub(STEP_FUEL.0);
-            shards.merge(pressed)
+            shards.merge(thrift)
         })
     }
 }

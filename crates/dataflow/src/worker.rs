@@ -5,12 +5,13 @@
 //! for the last committed time, whatever was under way.
 
 mod reviews;
+mod shedding;
 mod standings;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use trace::{Batch, PlaceSet, Snapshot, SpineStats, Time, Updates};
+use trace::{Batch, PlaceSet, Snapshot, SpineStats, Thrift, Time, Updates};
 
 use crate::exchange::{Exchange, Round};
 use crate::fault::{Fault, Result};
@@ -21,6 +22,8 @@ use crate::routes::{Routes, WorkerId};
 use crate::saved::SpineId;
 use crate::shards::{Part, Shelf, Standing};
 use reviews::Review;
+use shedding::Shed;
+pub use shedding::Shortage;
 
 /// While ticks keep a worker busy, one step in this many goes to trailing views.
 const BACKGROUND_TURN: u64 = 3;
@@ -70,6 +73,8 @@ pub struct ArrangementStats {
     pub trailing: bool,
     /// How many of its keys are spread over all workers.
     pub hot_keys: usize,
+    /// Why it can't be read, if it has failed.
+    pub failure: Option<String>,
     /// The updates that this worker has computed for it.
     pub computed_updates: u64,
     /// About how much of it has been built, from zero to one.
@@ -112,7 +117,8 @@ pub struct Worker {
     /// `None` before the first generation, and after a failure.
     rounds: Option<Rounds>,
     events: VecDeque<Event>,
-    pressed: bool,
+    thrift: Thrift,
+    shed: Shed,
     tuning: Tuning,
 }
 
@@ -177,7 +183,7 @@ impl Worker {
 
     /// Discards every row. For a worker that missed a generation, before it enters the next.
     pub fn clear(&mut self) {
-        *self = Worker { pressed: self.pressed, ..Worker::new(self.tuning) };
+        *self = Worker { thrift: self.thrift, ..Worker::new(self.tuning) };
     }
 
     /// The places for which every table must be loaded before `rebuild`.
@@ -234,7 +240,7 @@ impl Worker {
             self.fail(fault);
             true
         });
-        if moved || self.shelf.merge(self.pressed) { Step::Busy } else { Step::Idle }
+        if moved || self.shelf.merge(self.thrift) { Step::Busy } else { Step::Idle }
     }
 
     /// The next event, in order.
@@ -243,8 +249,15 @@ impl Worker {
     }
 
     /// Under memory pressure, merges come before ticks, and are done for small gains too.
-    pub fn set_pressure(&mut self, pressed: bool) {
-        self.pressed = pressed;
+    pub fn set_thrift(&mut self, thrift: Thrift) {
+        self.thrift = thrift;
+    }
+
+    /// Fails the view that is to blame for a shortage, if one is, and says whether it did. Its memory is freed by
+    /// the next tick.
+    pub fn shed(&mut self, shortage: Shortage) -> bool {
+        let passes = self.rounds.iter().flat_map(|rounds| rounds.foreground.iter().chain(&rounds.background));
+        shedding::shed(shortage, passes, &mut self.shelf)
     }
 
     /// The latest time at which an arrangement can be read, or `None` while it is unknown or not built.
@@ -273,6 +286,7 @@ impl Worker {
             spines: shards.stats(),
             trailing: !matches!(shards.standing, Standing::Live { .. }),
             hot_keys: shards.hot.current().count(),
+            failure: self.failure(id),
             computed_updates: shards.computed_updates,
             built_share: if shards.frontier.is_some() { 1.0 } else { shards.built_share },
         });
@@ -334,6 +348,7 @@ impl Worker {
                 self.events.push_back(Event::Tables { time, batches: tables });
                 rounds.background_is_free = !note.in_background;
                 standings::enter_tick(pass, &note, self.tuning.allowance_updates, shelf);
+                self.shed.hear(&note, self.time, &self.plan, shelf);
                 rounds.review = Review::due(self.time, time, rounds.links.workers, self.tuning).zip(Some(note));
             }
             (Round::Tick(time), Milestone::Ended) => {
@@ -358,7 +373,7 @@ impl Worker {
     /// Takes up what is queued next, once the merges that it must wait for are paid.
     fn start_next(&mut self) -> Result<bool> {
         let Some(rounds) = self.rounds.as_mut().filter(|rounds| !rounds.queue.is_empty()) else { return Ok(false) };
-        if self.shelf.pay(self.pressed) {
+        if self.shelf.pay(self.thrift) {
             return Ok(true);
         }
         let (shelf, mut note) = (&mut self.shelf, Note::default());
@@ -368,6 +383,7 @@ impl Worker {
                     review.act(&seen, time, shelf);
                 }
                 note.faults = shelf.iter().filter_map(|(id, shards)| Some((id, shards.fault.clone()?.0))).collect();
+                self.shed.write(&mut note, time, shelf);
                 note.in_background = rounds.background.is_some();
                 note.input_updates = inputs.iter().map(|input| input.updates.len()).sum();
                 if let Some(review) = Review::due(self.time, time, rounds.links.workers, self.tuning) {

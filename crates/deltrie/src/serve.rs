@@ -14,9 +14,6 @@ use tracing_subscriber::EnvFilter;
 use crate::process;
 use crate::size::Size;
 
-/// What queries and open transactions may hold when the node has no limit. Otherwise they get a quarter of it.
-const QUERY_MEMORY_BYTES: u64 = 4 << 30;
-
 #[derive(clap::Args)]
 pub struct Arguments {
     /// Where this node keeps its data
@@ -43,7 +40,7 @@ pub struct Arguments {
     /// Copies of each shard [default: 3, or 2 on two machines]
     #[arg(long, env = "DELTRIE_COPIES", value_parser = clap::value_parser!(u32).range(1..))]
     copies: Option<u32>,
-    /// The limit on the whole process's memory, such as 2GiB
+    /// The limit on the whole process's memory, such as 2GiB [default: the container's limit, or the machine's memory]
     #[arg(long, env = "DELTRIE_MEMORY")]
     memory: Option<Size>,
     /// The folder made by `deltrie credentials`. Turns on TLS and passwords
@@ -76,7 +73,6 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let limits = Limits {
         connections: arguments.max_connections as usize,
         query_time: Duration::from_secs(arguments.max_query_seconds.into()),
-        query_memory_bytes: arguments.memory.map_or(QUERY_MEMORY_BYTES, |memory| memory.bytes / 4) as usize,
     };
     let (secure, sql_runtime) = (credentials.is_some(), process::sql_runtime()?);
     let interface = if arguments.listen_everywhere { "0.0.0.0" } else { &arguments.host };

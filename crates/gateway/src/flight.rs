@@ -33,14 +33,16 @@ use crate::Gateway;
 use crate::access::{Caller, NOT_AUTHENTICATED};
 use crate::listener::Socket;
 
-/// What a stream may send ahead of being read: its share of memory, and its most for each round trip.
-const STREAM_WINDOW_BYTES: u32 = 2 << 20;
+/// What a stream may send ahead of being read, which is also its most for each round trip.
+const LEAST_STREAM_WINDOW_BYTES: u64 = 64 << 10;
+const MOST_STREAM_WINDOW_BYTES: u64 = 2 << 20;
+/// Between those, this many windows would fill the node's memory.
+const STREAM_WINDOWS_IN_MEMORY: u64 = 2048;
 /// Larger than all its streams' windows, so that a slowed producer never holds up its neighbours on a connection.
 const CONNECTION_WINDOW_BYTES: u32 = i32::MAX as u32;
 const STREAMS_PER_CONNECTION: u32 = 4096;
-const FRAME_BYTES: u32 = 1 << 20;
 /// For all large batches that are being received, or are waiting to be admitted.
-const INBOX_BYTES: usize = 256 << 20;
+const INBOX_BYTES: u64 = 256 << 20;
 /// Clients drop a status whose header is over 8 KiB, and escaping can triple a message.
 const MESSAGE_LIMIT_BYTES: usize = 2000;
 
@@ -53,14 +55,17 @@ struct Service {
 }
 
 pub async fn serve(gateway: Arc<Gateway>, sockets: BoxStream<'static, Socket>) -> io::Result<()> {
-    let room = Room::new(INBOX_BYTES.min(gateway.limits.query_memory_bytes / 4));
+    let memory = gateway.node.memory();
+    let window_bytes = memory.limit_bytes() / STREAM_WINDOWS_IN_MEMORY;
+    let window_bytes = window_bytes.clamp(LEAST_STREAM_WINDOW_BYTES, MOST_STREAM_WINDOW_BYTES);
+    let room = Room::new(INBOX_BYTES.min(memory.limit_bytes() / 16) as usize, window_bytes as usize, memory.clone());
     let server = FlightServiceServer::new(Service { gateway: gateway.clone(), room });
     let service = tower::service_fn(move |request| admit(gateway.clone(), server.clone(), request));
     tonic::transport::Server::builder()
-        .initial_stream_window_size(STREAM_WINDOW_BYTES)
+        .initial_stream_window_size(window_bytes as u32)
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
         .max_concurrent_streams(STREAMS_PER_CONNECTION)
-        .max_frame_size(FRAME_BYTES)
+        .max_frame_size(window_bytes as u32 / 2)
         .http2_keepalive_interval(Some(Duration::from_secs(60)))
         .http2_keepalive_timeout(Some(Duration::from_secs(120)))
         .serve_with_incoming(service, sockets.map(io::Result::Ok))

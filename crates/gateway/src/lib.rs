@@ -9,6 +9,7 @@ mod flight;
 mod http;
 mod introspection;
 mod listener;
+mod memory;
 mod postgres;
 
 use std::io;
@@ -17,7 +18,7 @@ use std::time::Duration;
 
 pub use access::{ADMINISTRATOR, basic_authorization};
 pub use credentials::{ClientCredentials, Credentials};
-use datafusion::execution::memory_pool::{GreedyMemoryPool, MemoryConsumer, MemoryPool, MemoryReservation};
+use datafusion::execution::memory_pool::{MemoryConsumer, MemoryPool, MemoryReservation};
 use listener::Listener;
 use node::{Address, Node};
 use tokio::runtime::Handle;
@@ -40,8 +41,6 @@ pub struct Limits {
     pub connections: usize,
     /// For one query or write. Subscriptions and the building of views have no limit.
     pub query_time: Duration,
-    /// For all queries' sorts, joins and groups, and all open transactions' writes.
-    pub query_memory_bytes: usize,
 }
 
 /// The ports, bound and not yet served. Binding comes first, so that a node that can't listen touches nothing.
@@ -78,7 +77,7 @@ impl Ports {
     pub async fn serve(self, node: Node) -> io::Result<()> {
         let Config { credentials, limits, sql_runtime } = self.config;
         let tls = |protocol| credentials.as_ref().map(|credentials| credentials.acceptor(protocol));
-        let memory: Arc<dyn MemoryPool> = Arc::new(GreedyMemoryPool::new(limits.query_memory_bytes));
+        let memory: Arc<dyn MemoryPool> = Arc::new(memory::Pool::new(node.clone()));
         let access = access::Access::new(node.clone(), credentials.as_ref());
         let session = sql::Session::new(memory.clone());
         let gateway = Arc::new(Gateway { node, access, session, memory, limits, sql_runtime });

@@ -5,7 +5,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use control::{Control, Era, NodeId, Pressure};
+use control::{Control, Era, NodeId, Pressure, Room};
 use exchange::Network;
 use parking_lot::Mutex;
 use sql::{Catalog, Result};
@@ -16,6 +16,7 @@ use trace::{PlaceSet, Time};
 use crate::Config;
 use crate::errors::{PATIENCE, from_control, unavailable};
 use crate::history::History;
+use crate::memory::Memory;
 use crate::read::{Feeds, Holds, Relay, Scans};
 use crate::status::Meters;
 use crate::workers::Workers;
@@ -34,9 +35,12 @@ pub struct Core {
     /// Only the tick's driver changes it, and only after the workers have been told.
     pub progress: watch::Sender<Progress>,
     pub admission: Mutex<Admission>,
+    pub memory: Arc<Memory>,
     /// Bounds the bytes of writes that are not yet answered.
     pub room: Arc<Semaphore>,
     pub room_bytes: u32,
+    /// Bounds the threads that read rows, each of which has buffers of its own.
+    pub scanning: Semaphore,
     pub holds: Holds,
     pub feeds: Feeds,
     pub relay: Relay,
@@ -95,7 +99,7 @@ impl Default for Progress {
             shown: Time::MIN,
             catalog: Arc::default(),
             catalog_version: 0,
-            pressure: Pressure::default(),
+            pressure: Pressure { inserts: Room::NONE_YET, deletes: Room::NONE_YET },
             failure: None,
         }
     }

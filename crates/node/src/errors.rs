@@ -3,6 +3,7 @@
 use std::fmt::Display;
 use std::time::Duration;
 
+use control::Resource;
 use sql::{Error, SqlState};
 use trace::Time;
 
@@ -34,6 +35,16 @@ pub(crate) fn too_old(time: Time, since: Time) -> Error {
 
 pub(crate) fn dropped(name: &str) -> Error {
     Error::new(SqlState::UNDEFINED_TABLE, format!("relation \"{name}\" has been dropped"))
+}
+
+pub(crate) fn full(resource: Resource, inserts: bool) -> Error {
+    let sqlstate = if resource == Resource::Memory { SqlState::OUT_OF_MEMORY } else { SqlState::DISK_FULL };
+    Error::new(sqlstate, format!("a node's {resource} is full, so nothing in this write was applied")).with_hint(
+        match inserts {
+            true => "Delete rows, drop a table, a view or an index, or add nodes. Writes that only delete still work.",
+            false => "Deleting has not made room either. Drop a table, a view or an index, or add nodes.",
+        },
+    )
 }
 
 pub(crate) fn from_control(error: control::Error) -> Error {

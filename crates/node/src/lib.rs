@@ -9,6 +9,7 @@ mod core;
 mod errors;
 mod history;
 mod hot_keys;
+mod memory;
 mod read;
 mod start;
 mod status;
@@ -28,6 +29,7 @@ pub use errors::{OUT_OF_RANGE, OUT_OF_SEQUENCE, SUPERSEDED, UNAVAILABLE};
 pub use exchange::{Address, Tls};
 pub use history::{Event, Sample, Severity};
 pub use hot_keys::{HotKeyStatus, HotKeysStatus};
+pub use memory::{Mark, Memory};
 pub use read::{Change, Reading, Start};
 pub use status::{ArrangementStatus, NodeStatus, Status, WorkerStatus};
 pub use trace::Time;
@@ -49,7 +51,7 @@ pub struct Config {
     pub machine: String,
     pub workers: usize,
     pub copies: Option<u32>,
-    /// A bound on the whole process.
+    /// A bound on the whole process. By default it is all that the system lets the process have.
     pub memory_bytes: Option<u64>,
     /// Whether to listen for peers on every interface, and not only on the address's host.
     pub listen_everywhere: bool,
@@ -134,6 +136,10 @@ impl Node {
     /// Takes over the producer called `name`, ending its older streams on every node.
     pub async fn producer(&self, name: &str) -> Result<Producer> {
         Producer::claim(self.0.clone(), name).await
+    }
+
+    pub fn memory(&self) -> &Arc<Memory> {
+        &self.0.memory
     }
 
     /// The number and time of a producer's last saved batch.

@@ -11,10 +11,11 @@ use store::{Folder, Store};
 use tokio::sync::{Semaphore, mpsc, watch};
 
 use crate::core::{Core, Progress, blocking};
+use crate::memory::Memory;
 use crate::tick::{Driver, Report};
 use crate::workers::Workers;
 use crate::write::Admission;
-use crate::{Config, copies, history, read, status};
+use crate::{Config, copies, history, read, status, system};
 
 /// Enough for two full ticks that are open and one that is filling.
 const ROOM_BYTES_A_WORKER: u64 = 96 << 20;
@@ -37,13 +38,16 @@ pub async fn start(config: Config) -> Result<Arc<Core>> {
     let (reports, heard) = mpsc::unbounded_channel();
     let reporting = reports.clone();
     let report = move |generation, event| _ = reporting.send((generation, Report::Worker(event)));
-    let room_bytes = room_bytes(&config);
+    let memory = Arc::new(Memory::new(config.memory_bytes.unwrap_or_else(system::available_bytes)));
+    let room_bytes = room_bytes(&config, &memory);
     let core = Arc::new(Core {
-        workers: Workers::start(config.workers.max(1), report).map_err(fatal)?,
+        workers: Workers::start(config.workers.max(1), &memory, report).map_err(fatal)?,
         progress: watch::Sender::new(Progress::default()),
         admission: Mutex::new(Admission::new(&config.address.to_string())),
         room: Arc::new(Semaphore::new(room_bytes as usize)),
         room_bytes,
+        scanning: Semaphore::new(config.workers + 1),
+        memory,
         holds: Default::default(),
         feeds: Default::default(),
         relay: Default::default(),
@@ -56,6 +60,7 @@ pub async fn start(config: Config) -> Result<Arc<Core>> {
         folder,
         store,
     });
+    tokio::spawn(core.memory.clone().give_back_idle());
     copies::serve(&core);
     read::serve(&core);
     status::serve(&core);
@@ -100,9 +105,9 @@ fn control_config(config: &Config, folder: &Folder, store: &Store) -> store::Res
 }
 
 /// How many bytes of writes may be unanswered at once.
-fn room_bytes(config: &Config) -> u32 {
+fn room_bytes(config: &Config, memory: &Memory) -> u32 {
     let wanted = ROOM_BYTES_A_WORKER * config.workers.max(1) as u64;
-    wanted.min(config.memory_bytes.map_or(u64::MAX, |limit| limit / 16)).clamp(1 << 20, u32::MAX.into()) as u32
+    wanted.min(memory.limit_bytes() / 16).clamp(1 << 20, u32::MAX.into()) as u32
 }
 
 fn fatal(why: impl Display) -> Error {

@@ -8,6 +8,7 @@ use control::Member;
 use dataflow::ArrangementId;
 use exchange::{Call, Traffic};
 use futures::future::join_all;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use sql::{Catalog, Relation};
 
@@ -105,6 +106,8 @@ pub struct ArrangementStatus {
     pub batches: usize,
     /// The time through which it is complete. It is `None` while it is being built.
     pub frontier: Option<u64>,
+    /// Why it can't be read, if it has failed.
+    pub failure: Option<String>,
     /// Whether it is being built or caught up outside the tick.
     pub trailing: bool,
     /// About how much of it has been built, from zero to one.
@@ -120,6 +123,8 @@ pub(crate) struct Meters {
     pub last_tick_micros: AtomicU64,
     pub last_sync_micros: AtomicU64,
     pub subscribers: AtomicUsize,
+    /// As of the last tick's record.
+    pub disk: Mutex<store::Usage>,
 }
 
 pub(crate) fn serve(core: &Arc<Core>) {
@@ -149,7 +154,7 @@ impl Core {
             up: true,
             draining: false,
             resident_bytes: resident_bytes(),
-            memory_limit_bytes: self.config.memory_bytes,
+            memory_limit_bytes: Some(self.memory.limit_bytes()),
             disk_bytes: self.store.usage().map_or(0, |usage| usage.log_bytes + usage.snapshot_bytes),
             queued_bytes: u64::from(self.room_bytes) - self.room.available_permits() as u64,
             acknowledged_updates: admission.acknowledged_updates,
@@ -174,13 +179,15 @@ impl Core {
         };
         let Some(era) = view.era else { return alone };
         let read_only = || (!era.writable).then(|| "too few machines are up to save writes".to_owned());
+        let full = self.progress.borrow().pressure.inserts.full();
+        let full = full.map(|resource| format!("a node's {resource} is full, so only writes that delete are taken"));
         Status {
             generation: era.generation.0,
             shards_short_of_copies: era.shards_short_of_copies(),
             shards: era.shards.len(),
             copies: era.copies,
             coordinator: Some(era.coordinator.to_string()),
-            waiting: alone.waiting.clone().or_else(read_only),
+            waiting: alone.waiting.clone().or_else(read_only).or(full),
             ..alone
         }
     }
@@ -239,6 +246,7 @@ fn worker_status(desk: &Desk, catalog: &Catalog) -> WorkerStatus {
         built_share: stats.built_share,
         hot_keys: stats.hot_keys,
         frontier: desk.worker.frontier(stats.id).map(|time| time.0),
+        failure: stats.failure,
     };
     let arrangements = Vec::from_iter(desk.worker.stats().into_iter().map(describe));
     let (cpu_share, busy_share) = desk.effort.shares();

@@ -1,5 +1,9 @@
 //! What the operating system knows about this process.
 
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
 /// How hard a thread has worked lately. What it did counts for less and less as it recedes.
@@ -42,8 +46,29 @@ pub fn thread_cpu_time() -> Duration {
 
 /// The process's resident memory, or zero on a system that has no `/proc`.
 pub fn resident_bytes() -> u64 {
-    let statm = std::fs::read_to_string("/proc/self/statm").unwrap_or_default();
-    let pages = statm.split(' ').nth(1).and_then(|pages| pages.parse::<u64>().ok()).unwrap_or(0);
-    // SAFETY: `sysconf` only reads a constant.
-    pages * unsafe { libc::sysconf(libc::_SC_PAGESIZE) } as u64
+    static STATM: LazyLock<Option<File>> = LazyLock::new(|| File::open("/proc/self/statm").ok());
+    let mut line = [0; 128];
+    let length = STATM.as_ref().and_then(|file| file.read_at(&mut line, 0).ok()).unwrap_or(0);
+    let pages = str::from_utf8(&line[..length]).ok().and_then(|line| line.split(' ').nth(1)?.parse::<u64>().ok());
+    pages.unwrap_or(0) * configured(libc::_SC_PAGESIZE)
+}
+
+/// The memory that this process may use: its machine's, or the least limit of the control groups that it is in.
+pub fn available_bytes() -> u64 {
+    let groups = fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
+    let limits = groups.lines().flat_map(|line| {
+        let (root, file, group) = match line.splitn(3, ':').collect::<Vec<_>>()[..] {
+            [_, "", group] => ("/sys/fs/cgroup", "memory.max", group),
+            [_, "memory", group] => ("/sys/fs/cgroup/memory", "memory.limit_in_bytes", group),
+            _ => return Vec::new(),
+        };
+        let limit = |group: &Path| fs::read_to_string(Path::new(root).join(group).join(file)).ok()?.trim().parse().ok();
+        Path::new(group.trim_start_matches('/')).ancestors().filter_map(limit).collect()
+    });
+    limits.fold(configured(libc::_SC_PHYS_PAGES).saturating_mul(configured(libc::_SC_PAGESIZE)), u64::min)
+}
+
+fn configured(name: libc::c_int) -> u64 {
+    // SAFETY: `sysconf` takes and gives only integers.
+    unsafe { libc::sysconf(name) as u64 }
 }

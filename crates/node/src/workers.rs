@@ -7,11 +7,12 @@ use std::sync::{Arc, mpsc};
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
-use dataflow::{ArrangementId, Event, Plan, Reader, Step, Worker};
+use dataflow::{ArrangementId, Event, Plan, Reader, Shortage, Step, Worker};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
-use trace::{Generation, Time};
+use trace::{Generation, Thrift, Time};
 
+use crate::memory::{Mark, Memory};
 use crate::system::{Effort, thread_cpu_time};
 
 /// What a worker's thread owns.
@@ -50,13 +51,17 @@ struct Handle {
 
 impl Workers {
     /// `report` is called on a worker's own thread.
-    pub fn start(count: usize, report: impl Fn(Generation, Event) + Clone + Send + 'static) -> std::io::Result<Self> {
+    pub fn start(
+        count: usize,
+        memory: &Arc<Memory>,
+        report: impl Fn(Generation, Event) + Clone + Send + 'static,
+    ) -> std::io::Result<Self> {
         let start = |index: usize| {
             let (jobs, queue) = mpsc::channel();
-            let report = report.clone();
+            let (memory, report) = (memory.clone(), report.clone());
             let step_began = Arc::<Mutex<_>>::default();
             let began = step_began.clone();
-            let work = move || run(&queue, &began, report);
+            let work = move || run(&queue, &began, |desk| desk.mind(&memory, count), report);
             let thread = thread::Builder::new().name(format!("worker {index}")).spawn(work)?.thread().clone();
             Ok(Handle { jobs, thread, step_began })
         };
@@ -115,6 +120,19 @@ impl Workers {
 }
 
 impl Desk {
+    /// A view can grow by gigabytes within one round, so each of a node's `workers` looks at memory before every step.
+    fn mind(&mut self, memory: &Memory, workers: usize) {
+        if !memory.is_past(Mark::Inserts) {
+            self.worker.set_thrift(if memory.is_past(Mark::Tidy) { Thrift::Memory } else { Thrift::Time });
+        } else {
+            self.worker.set_thrift(Thrift::LastBytes);
+            let share_bytes = memory.limit_bytes() as usize / workers;
+            if self.worker.shed(Shortage { share_bytes, is_acute: memory.is_past(Mark::Views) }) {
+                tracing::warn!("a view has outgrown this node's memory, and fails; /status says which");
+            }
+        }
+    }
+
     fn answer_readers(&mut self) {
         for waiting in std::mem::take(&mut self.readers) {
             if waiting.generation != self.generation || waiting.reply.is_closed() {
@@ -140,7 +158,12 @@ impl Drop for AbortOnPanic {
     }
 }
 
-fn run(queue: &mpsc::Receiver<Job>, step_began: &Mutex<Option<Instant>>, report: impl Fn(Generation, Event)) {
+fn run(
+    queue: &mpsc::Receiver<Job>,
+    step_began: &Mutex<Option<Instant>>,
+    before_step: impl Fn(&mut Desk),
+    report: impl Fn(Generation, Event),
+) {
     let _guard = AbortOnPanic;
     let mut desk = Desk::default();
     loop {
@@ -154,6 +177,7 @@ fn run(queue: &mpsc::Receiver<Job>, step_began: &Mutex<Option<Instant>>, report:
             }
         }
         desk.answer_readers();
+        before_step(&mut desk);
         let step = desk.worker.step();
         while let Some(event) = desk.worker.poll() {
             desk.rebuilt |= matches!(event, Event::Rebuilt);

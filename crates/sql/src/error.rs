@@ -102,6 +102,11 @@ impl Error {
 
     /// The error that a read of `view` gives while it has an error row with this text.
     pub fn from_error_row(view: &str, text: &str) -> Self {
+        if let Some(taken) = text.strip_prefix(dataflow::OUT_OF_MEMORY) {
+            return Self::new(SqlState::OUT_OF_MEMORY, format!("\"{view}\" has outgrown a node's memory"))
+                .with_detail(format!("Arrangement {taken}, and was emptied. Tables and other views are unharmed."))
+                .with_hint("It is built again once its tables shrink. Or drop it, or give the nodes more --memory.");
+        }
         Self::from_text(text)
             .with_detail(format!("A row makes an expression of view \"{view}\" fail."))
             .with_hint("Retract or correct that row, and the view can be read again.")

@@ -16,7 +16,7 @@ use arrow::datatypes::{DataType, Schema, SchemaRef};
 
 use datafusion::common::ScalarValue;
 use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
-use datafusion::execution::memory_pool::MemoryPool;
+use datafusion::execution::memory_pool::{MemoryConsumer, MemoryPool};
 use datafusion::execution::runtime_env::RuntimeEnvBuilder;
 use datafusion::execution::{SessionState, SessionStateBuilder};
 use datafusion::prelude::SessionConfig;
@@ -195,6 +195,7 @@ impl Prepared {
         };
         let mut batches = self.query(source, parameters).await?;
         let (mut removed, mut added, mut rows, mut bytes) = (Vec::new(), Vec::new(), 0, 0);
+        let memory = MemoryConsumer::new("changes").register(&self.state.runtime_env().memory_pool);
         while let Some(batch) = batches.try_next().await? {
             let signed = |columns: &[ArrayRef], diff| {
                 table.constrained([columns, &[Arc::new(Int64Array::from_value(diff, batch.num_rows()))]].concat())
@@ -218,6 +219,10 @@ impl Prepared {
                 let message = format!("the statement changes more than {} MiB", limit_bytes >> 20);
                 return Err(Error::new(SqlState::LIMIT_EXCEEDED, message).with_hint("Change fewer rows at a time."));
             }
+            memory.try_resize(bytes).map_err(|_| {
+                Error::new(SqlState::OUT_OF_MEMORY, "the statement changes more rows than this node has memory for")
+                    .with_hint("Nothing was applied. Change fewer rows at a time.")
+            })?;
         }
         // All old rows go before any new one comes, so that a new key may be another row's old one.
         removed.append(&mut added);

@@ -3,16 +3,21 @@
 //! The aim is a disk within three times the live data plus 32 MiB. Snapshots fall due at twice the
 //! live data plus 16 MiB, which leaves room for the one being written and for the log meanwhile.
 //! At that point the log is about as large as the snapshots, so each byte is written about twice.
+//! A disk that is nearly full is rewritten for much smaller gains.
 
 use trace::{PlaceRange, PlaceSet, Time};
 
 use crate::index::{Index, Kind, Listing};
+use crate::space::Usage;
 
 const SLACK_BYTES: u64 = 16 << 20;
 /// A tiny tick costs more to replay than its bytes suggest.
 const MIN_TICK_BYTES: u64 = 512;
 /// However low the estimates, a snapshot is not rewritten for its own size more often than this.
 const MIN_SNAPSHOT_LIFE_MS: u64 = 20_000;
+const MIN_SNAPSHOT_LIFE_WHEN_SHORT_MS: u64 = 4_000;
+/// A snapshot may be this much larger than its estimate without any garbage.
+const SNAPSHOT_OVERHEAD_BYTES: u64 = 16 << 10;
 const MIN_SEGMENT_BYTES: u64 = 2 << 20;
 const MAX_SEGMENT_BYTES: u64 = 128 << 20;
 
@@ -27,7 +32,7 @@ fn weight_bytes(listing: &Listing) -> u64 {
 }
 
 /// The ranges of `live` whose snapshots would free the most.
-pub(crate) fn due(index: &Index, live: &[(PlaceRange, u64)]) -> Vec<PlaceRange> {
+pub(crate) fn due(index: &Index, live: &[(PlaceRange, u64)], usage: Usage) -> Vec<PlaceRange> {
     let places: PlaceSet = live.iter().map(|(range, _)| *range).collect();
     // A file that is kept only for other places can't be freed by any of these snapshots.
     let [segments, snapshots] = [Kind::Segment, Kind::Snapshot].map(|kind| {
@@ -36,18 +41,25 @@ pub(crate) fn due(index: &Index, live: &[(PlaceRange, u64)]) -> Vec<PlaceRange> 
     let [log_bytes, snapshot_bytes] =
         [&segments, &snapshots].map(|files| files.iter().map(|listing| weight_bytes(listing)).sum::<u64>());
     let live_bytes = share_bytes(live, &places);
-    if log_bytes + snapshot_bytes <= live_bytes.saturating_mul(2).saturating_add(SLACK_BYTES) {
-        return Vec::new();
-    }
-    let pinned = if log_bytes > (live_bytes + SLACK_BYTES) / 2 {
+    let is_overgrown = log_bytes + snapshot_bytes > live_bytes.saturating_mul(2).saturating_add(SLACK_BYTES);
+    let is_wasteful = usage.is_short() && log_bytes + snapshot_bytes > live_bytes.saturating_add(live_bytes / 8);
+    // The log is freed only once every shard has a snapshot, so those must be written while they still fit beside it.
+    let is_crowding = log_bytes > usage.free_bytes / 2 && log_bytes.min(live_bytes) < usage.free_bytes;
+    let log_is_due = is_overgrown && log_bytes > (live_bytes + SLACK_BYTES) / 2;
+    let pinned = if log_is_due || ((is_wasteful || is_crowding) && segments.len() > 1) {
         segments[0].spans.places()
-    } else {
+    } else if is_overgrown || is_wasteful {
         let now = segments.iter().map(|segment| segment.spans.through()).max().unwrap_or(Time::MIN);
+        let (life_ms, waste_one_in) =
+            if is_wasteful { (MIN_SNAPSHOT_LIFE_WHEN_SHORT_MS, 8) } else { (MIN_SNAPSHOT_LIFE_MS, 3) };
         let bloated = snapshots.iter().filter(|snapshot| {
-            let age_ms = now.0.saturating_sub(snapshot.spans.through().0);
-            age_ms >= MIN_SNAPSHOT_LIFE_MS && snapshot.bytes / 3 * 2 > share_bytes(live, &snapshot.spans.places())
+            let needed_bytes = share_bytes(live, &snapshot.spans.places()).saturating_add(SNAPSHOT_OVERHEAD_BYTES);
+            now.0.saturating_sub(snapshot.spans.through().0) >= life_ms
+                && snapshot.bytes - snapshot.bytes / waste_one_in > needed_bytes
         });
         bloated.flat_map(|snapshot| Vec::from(snapshot.spans.places())).collect()
+    } else {
+        PlaceSet::empty()
     };
     live.iter().map(|(range, _)| *range).filter(|range| pinned.overlaps(*range)).collect()
 }

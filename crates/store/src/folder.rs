@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 
 use crate::disk;
 use crate::error::{Error, Result, during};
+use crate::space::{self, Usage};
 
 /// Covers everything in the folder.
 const FORMAT: u32 = 1;
@@ -19,6 +20,7 @@ const IDENTITY_FILES: [&str; 2] = ["identity", "identity.spare"];
 pub struct Folder {
     path: PathBuf,
     cluster: Mutex<Option<u128>>,
+    has_ballast: Mutex<Option<bool>>,
     _lock: File,
 }
 
@@ -47,7 +49,7 @@ impl Folder {
         if found != [Some(identity); 2] {
             identity.write(&path)?;
         }
-        Ok(Self { path, cluster: Mutex::new(identity.cluster), _lock: lock })
+        Ok(Self { path, cluster: Mutex::new(identity.cluster), has_ballast: Mutex::default(), _lock: lock })
     }
 
     pub fn path(&self) -> &Path {
@@ -71,6 +73,11 @@ impl Folder {
                 Ok(())
             }
         }
+    }
+
+    /// Sets a little room aside while the disk has plenty, and gives it up when the disk has none.
+    pub fn trim_ballast(&self, usage: Usage) {
+        space::trim_ballast(&self.path, usage, &mut self.has_ballast.lock());
     }
 
     /// A directory within the folder, durably created if need be.

@@ -18,6 +18,7 @@ mod log;
 mod read;
 mod record;
 mod snapshot;
+mod space;
 mod span;
 mod store;
 #[cfg(test)]
@@ -29,4 +30,5 @@ pub use folder::Folder;
 pub use log::{Part, TickRecord};
 pub use read::{Entries, Entry};
 pub use snapshot::SnapshotWriter;
-pub use store::{Store, Usage};
+pub use space::Usage;
+pub use store::Store;

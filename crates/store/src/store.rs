@@ -23,6 +23,7 @@ use crate::log::{self, Segment, TickRecord};
 use crate::read::{Entries, Position, Scan};
 use crate::record::RecordFile;
 use crate::snapshot::{self, Description, SnapshotWriter};
+use crate::space::Usage;
 use crate::span::Span;
 
 /// Cheap to clone.
@@ -43,15 +44,6 @@ struct Tail {
     segment: Option<Segment>,
     /// Of the last append that was tried, whether or not it succeeded.
     time: Time,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Usage {
-    pub log_bytes: u64,
-    pub snapshot_bytes: u64,
-    /// Of the file system.
-    pub free_bytes: u64,
-    pub capacity_bytes: u64,
 }
 
 impl Store {
@@ -226,9 +218,10 @@ impl Store {
     }
 
     /// Which ranges to snapshot now, given about how many bytes a snapshot of each would take.
-    /// Writing them one at a time keeps the disk within three times those bytes plus 32 MiB.
-    pub fn due(&self, live_bytes: &[(PlaceRange, u64)]) -> Vec<PlaceRange> {
-        self.change(|index| due::due(index, live_bytes))
+    /// Writing them one at a time keeps the disk within three times those bytes plus 32 MiB, and
+    /// much closer to them if `usage` says that it is nearly full.
+    pub fn due(&self, live_bytes: &[(PlaceRange, u64)], usage: Usage) -> Vec<PlaceRange> {
+        self.change(|index| due::due(index, live_bytes, usage))
     }
 
     /// Gives up all that is held of `places`, unless the store has left `generation`, which made them

@@ -48,6 +48,11 @@ impl Merge {
         self.sweep.runs().iter().map(Run::len).sum()
     }
 
+    /// The size of the inputs whose next chunk someone else has too, so that merging it would not free it.
+    pub(crate) fn shared_bytes(&self) -> usize {
+        self.sweep.runs().iter().filter(|run| run.is_shared()).map(|run| run.tally.bytes).sum()
+    }
+
     /// Runs that hold each of the merge's updates once.
     pub(crate) fn runs(&self) -> impl Iterator<Item = &Run> {
         [&self.merged].into_iter().chain(self.sweep.runs())

@@ -91,6 +91,11 @@ impl Run {
         self.chunks.is_empty()
     }
 
+    /// Whether anything else keeps the first chunk alive.
+    pub fn is_shared(&self) -> bool {
+        Arc::strong_count(&self.chunks) > 1 || self.chunks.front().is_some_and(Chunk::is_shared)
+    }
+
     /// Whether the run may hold times that `read` asks for.
     pub fn concerns(&self, read: &Read) -> bool {
         !self.is_empty() && read.overlaps(self.min_time, self.max_time)

@@ -65,7 +65,7 @@ impl Coordinator {
 
         self.moves.last_step = None;
         draft.shards = if !is_same_site(old, &draft) {
-            placement::repair(old, &site(&draft))
+            placement::repair(old, &site(&draft), &self.concerns.stall.unloadable())
         } else if !failed && placement::can_switch(old) {
             placement::switch(old, *self.moves.last_step.insert(self.moves.next_step.max(1)))
         } else {

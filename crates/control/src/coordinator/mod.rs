@@ -256,6 +256,7 @@ impl Coordinator {
                 }
             }
             Request::Trouble(Trouble::Missing { ranges }) => self.concerns.stall.missing(awake, from, ranges),
+            Request::Trouble(Trouble::TooLarge { ranges }) => self.concerns.stall.too_large(awake, sender, ranges),
         }
     }
 

@@ -47,6 +47,8 @@ pub(super) struct Stall {
     given_up: u32,
     /// What each node has said that it lacks, and when.
     missing: BTreeMap<NodeId, (Duration, Vec<PlaceRange>)>,
+    /// Likewise, what each has no memory for.
+    too_large: BTreeMap<Address, (Duration, Vec<PlaceRange>)>,
 }
 
 impl Stall {
@@ -58,9 +60,18 @@ impl Stall {
         self.missing.insert(from, (now, ranges));
     }
 
-    /// Whether recovery waits for data that no member has.
+    pub fn too_large(&mut self, now: Duration, from: &Address, ranges: Vec<PlaceRange>) {
+        self.too_large.insert(from.clone(), (now, ranges));
+    }
+
+    /// The places whose owners have no memory for them.
+    pub fn unloadable(&self) -> PlaceSet {
+        self.too_large.values().flat_map(|(_, ranges)| ranges.iter().copied()).collect()
+    }
+
+    /// Whether recovery waits for data that no member has, or that its owner can't load.
     pub fn lacks_data(&self) -> bool {
-        self.missing.values().any(|(_, ranges)| !ranges.is_empty())
+        self.missing.values().chain(self.too_large.values()).any(|(_, ranges)| !ranges.is_empty())
     }
 
     /// Whether the generation should be started afresh.
@@ -78,6 +89,7 @@ impl Stall {
     ) {
         let recovering = awaited.is_some_and(|awaited| awaited.time == era.start);
         self.missing.retain(|_, (at, _)| recovering && now < *at + MISSING_LIFE);
+        self.too_large.retain(|_, (at, _)| recovering && now < *at + MISSING_LIFE);
         if awaited.is_none() {
             self.given_up = 0;
         }
@@ -122,6 +134,10 @@ impl Stall {
     pub fn explain(&self, generation: Generation) -> (String, Vec<PlaceRange>) {
         let named: Vec<_> = self.laggards.iter().take(MOST_NAMED).map(Address::to_string).collect();
         let missing: PlaceSet = self.missing.values().flat_map(|(_, ranges)| ranges.iter().copied()).collect();
+        if let Some((node, _)) = self.too_large.iter().find(|(_, (_, ranges))| !ranges.is_empty()) {
+            let advice = "start any nodes that are down, or restart it with more --memory";
+            return (format!("the shards of {node} don't fit in its memory; {advice}"), missing.into());
+        }
         let reason = match (missing.ranges(), self.laggards.len()) {
             ([first, ..], _) => {
                 format!("no node within reach has all the data of shard {first}; start any that are down")

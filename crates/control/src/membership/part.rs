@@ -91,7 +91,7 @@ impl Part {
         match report {
             Report::Ready => {
                 self.voted = self.voted.or(Some(self.era().start));
-                self.troubles.retain(|trouble| !matches!(trouble, Trouble::Missing { .. }));
+                self.troubles.retain(|trouble| !matches!(trouble, Trouble::Missing { .. } | Trouble::TooLarge { .. }));
                 let claims: Vec<_> = self.unheard_claims().collect();
                 out.extend((!claims.is_empty()).then(|| self.request(Request::Claims(claims))));
             }

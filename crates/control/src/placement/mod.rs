@@ -1,7 +1,7 @@
 //! Decides where shards live in the next generation.
 //!
 //! No node that may hold data is ever dropped from a shard: it stays as a copy, or is remembered as a former
-//! holder. An owner changes only when its node is gone, or when all the copies of the shard's goal are whole.
+//! holder. An owner changes only when its node is gone or too small, or when all the copies of the shard's goal are whole.
 //! Copies are on different machines, except that a moving shard keeps its old ones until it switches.
 
 mod balance;
@@ -12,7 +12,7 @@ mod tests;
 use std::collections::{BTreeMap, BTreeSet};
 
 use exchange::Address;
-use trace::PlaceRange;
+use trace::{PlaceRange, PlaceSet};
 
 use crate::{Era, Goal, Member, NodeId, Owner, Shard, ShardCopy};
 use balance::Loads;
@@ -46,7 +46,8 @@ pub(crate) fn found(site: &Site) -> Vec<Shard> {
 }
 
 /// The shards of `old` after a change of members. Each must have a copy or a former holder among them.
-pub(crate) fn repair(old: &Era, site: &Site) -> Vec<Shard> {
+/// Those in `unloadable` did not fit their owners, and are given out again.
+pub(crate) fn repair(old: &Era, site: &Site, unloadable: &PlaceSet) -> Vec<Shard> {
     let ring = Ring::new(site);
     let ids: BTreeMap<_, _> = site.members.iter().zip(0..).map(|(member, id)| (&member.address, NodeId(id))).collect();
     let renamed: Vec<_> = old.members.iter().map(|member| ids.get(&member.address).copied()).collect();
@@ -61,7 +62,7 @@ pub(crate) fn repair(old: &Era, site: &Site) -> Vec<Shard> {
     let holders: Vec<_> = old.shards.iter().map(holders).collect();
 
     let mut loads = Loads::new(site);
-    let owners = take_over(old, site, &renamed, &holders, &mut loads);
+    let owners = take_over(old, site, &renamed, &holders, unloadable, &mut loads);
     let count = ring.copies_now();
     let mut sets: Vec<_> =
         owners.iter().zip(&holders).map(|(owner, held)| ring.apart(owner.node, held.best_first(), count)).collect();
@@ -143,9 +144,16 @@ impl Holders {
 }
 
 /// Keeps each owner that is still there, and gives the other shards to the least loaded of their heirs.
-fn take_over(old: &Era, site: &Site, renamed: &[Option<NodeId>], holders: &[Holders], loads: &mut Loads) -> Vec<Owner> {
+fn take_over(
+    old: &Era,
+    site: &Site,
+    renamed: &[Option<NodeId>],
+    holders: &[Holders],
+    unloadable: &PlaceSet,
+    loads: &mut Loads,
+) -> Vec<Owner> {
     let mut survivor = |shard: &Shard| {
-        let node = renamed[shard.owner.node.index()]?;
+        let node = renamed[shard.owner.node.index()].filter(|_| !unloadable.overlaps(shard.range))?;
         let owner = Owner { node, worker: shard.owner.worker % site.members[node.index()].workers };
         loads.add(owner, shard.range);
         Some(owner)
@@ -153,7 +161,8 @@ fn take_over(old: &Era, site: &Site, renamed: &[Option<NodeId>], holders: &[Hold
     let survivors: Vec<_> = old.shards.iter().map(&mut survivor).collect();
     let owner = |((shard, survivor), held): ((&Shard, Option<Owner>), &Holders)| {
         survivor.unwrap_or_else(|| {
-            let heir = loads.least_loaded_of(&held.heirs());
+            let heirs = if unloadable.overlaps(shard.range) { held.best_first().collect() } else { held.heirs() };
+            let heir = loads.least_loaded_of(&heirs);
             loads.add(heir, shard.range);
             heir
         })

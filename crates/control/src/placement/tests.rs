@@ -40,7 +40,7 @@ fn era(members: Vec<Member>, copies: u32, place: impl FnOnce(&Site) -> Vec<Shard
 
 /// The era after a change of members, once every copy has been filled and every move made.
 fn settle(old: &Era, members: Vec<Member>) -> Era {
-    let mut era = era(members, old.copies, |site| repair(old, site));
+    let mut era = era(members, old.copies, |site| repair(old, site, &Default::default()));
     era.shards.iter_mut().flat_map(|shard| &mut shard.copies).for_each(|copy| copy.whole = true);
     era.shards = switch(&era, usize::MAX);
     era.shards.iter_mut().for_each(|shard| shard.former.clear());
@@ -72,7 +72,9 @@ fn widest_neighbourhood(era: &Era) -> usize {
 fn a_dead_nodes_shards_go_in_nearly_equal_shares_to_whole_copies() {
     for (nodes, copies) in [(3, 3), (4, 2), (4, 3), (8, 2), (8, 3), (128, 2), (128, 3)] {
         let before = era(members(0..nodes, 1, 1), copies, found);
-        let after = era(members((0..nodes).filter(|node| *node != 1), 1, 1), copies, |site| repair(&before, site));
+        let after = era(members((0..nodes).filter(|node| *node != 1), 1, 1), copies, |site| {
+            repair(&before, site, &Default::default())
+        });
         let heirs = f64::from(nodes - 1).min(8.0);
         let load = worst_load(&after) * f64::from(nodes) / f64::from(nodes - 1);
         println!("{nodes} nodes, {copies} copies: the busiest heir owns {load:.3} of what it did");
@@ -95,7 +97,7 @@ fn a_node_that_returns_gets_back_the_ranges_that_it_left() {
 #[test]
 fn adding_a_node_moves_only_its_share() {
     let before = era(members(0..128, 1, 1), 3, found);
-    let moving = era(members(0..129, 1, 1), 3, |site| repair(&before, site));
+    let moving = era(members(0..129, 1, 1), 3, |site| repair(&before, site, &Default::default()));
     let copied = moving.shards.iter().flat_map(|shard| &shard.copies).filter(|copy| !copy.whole).count();
     let moved = owners(&settle(&before, members(0..129, 1, 1))).into_iter().zip(owners(&before));
     let moved = moved.filter(|(now, then)| now != then).count();
@@ -106,7 +108,7 @@ fn adding_a_node_moves_only_its_share() {
 #[test]
 fn a_step_of_a_move_gives_no_worker_more_than_it_allows() {
     let before = era(members(0..4, 1, 1), 3, found);
-    let mut moving = era(members(0..8, 1, 1), 3, |site| repair(&before, site));
+    let mut moving = era(members(0..8, 1, 1), 3, |site| repair(&before, site, &Default::default()));
     assert!(!can_switch(&moving));
     moving.shards.iter_mut().flat_map(|shard| &mut shard.copies).for_each(|copy| copy.whole = true);
     let switched = switch(&moving, 2);

@@ -23,6 +23,8 @@ pub(crate) struct Note {
     pub floors: BTreeMap<ArrangementId, Time>,
     /// A tick's first stage: the views that have had a fault.
     pub faults: BTreeMap<ArrangementId, String>,
+    /// A tick's first stage: the views that failed for lack of memory, and that some worker would try again.
+    pub might_fit: BTreeSet<ArrangementId>,
     /// A tick's first stage: whether some worker is still in a background round.
     pub in_background: bool,
     /// A tick's first stage: the most input that one worker admitted.
@@ -47,6 +49,7 @@ impl Note {
         self.left.extend(other.left);
         merge_by(&mut self.floors, other.floors, Ord::max);
         merge_by(&mut self.faults, other.faults, Ord::min);
+        self.might_fit.extend(other.might_fit);
         self.in_background |= other.in_background;
         self.input_updates = self.input_updates.max(other.input_updates);
         self.missing = self.missing.union(&other.missing);

@@ -15,15 +15,21 @@ pub(super) struct Pile {
     tiers: Vec<Vec<Batch>>,
     /// The merge under way, and the tier that its result joins.
     merging: Option<(Merge, usize)>,
+    /// What that merge began with.
+    merging_bytes: usize,
 }
 
 impl Pile {
     pub fn new(schema: &Schema) -> Pile {
-        Pile { schema: schema.clone(), tiers: Vec::new(), merging: None }
+        Pile { schema: schema.clone(), tiers: Vec::new(), merging: None, merging_bytes: 0 }
     }
 
     pub fn push(&mut self, batch: Batch) {
         self.add(batch, 0);
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        self.tiers.iter().flatten().map(Batch::size_bytes).sum::<usize>() + self.merging_bytes
     }
 
     fn add(&mut self, batch: Batch, tier: usize) {
@@ -35,12 +41,14 @@ impl Pile {
     pub fn work(&mut self) -> Result<bool> {
         let merging = self.merging.take().or_else(|| {
             let full = self.tiers.iter().position(|tier| tier.len() >= FAN_IN)?;
+            self.merging_bytes = self.tiers[full].iter().map(Batch::size_bytes).sum();
             Some((Merge::new(&self.schema, std::mem::take(&mut self.tiers[full])), full + 1))
         });
         let Some((mut merge, tier)) = merging else { return Ok(false) };
         if merge.work(STEP_FUEL) {
             self.merging = Some((merge, tier));
         } else {
+            self.merging_bytes = 0;
             self.add(merge.finish(), tier);
         }
         Ok(true)
@@ -55,6 +63,7 @@ impl Pile {
         if batches.len() <= 1 {
             return Ok(Some(batches.pop().unwrap_or_else(|| Batch::empty(&self.schema))));
         }
+        self.merging_bytes = batches.iter().map(Batch::size_bytes).sum();
         self.merging = Some((Merge::new(&self.schema, batches), 0));
         Ok(None)
     }

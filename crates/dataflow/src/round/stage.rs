@@ -24,13 +24,13 @@ pub(super) struct Sending {
     jobs: VecDeque<(ArrangementId, Job)>,
     tuning: Tuning,
     shuffle: Shuffle,
-    piles: BTreeMap<Target, Pile>,
+    pub piles: BTreeMap<Target, Pile>,
 }
 
 /// The second half.
 pub(super) struct Landing {
     pub note: Note,
-    piles: BTreeMap<Target, Pile>,
+    pub piles: BTreeMap<Target, Pile>,
     reduction: Option<(ArrangementId, Reduction)>,
     /// What was added to tables.
     pub tables: Vec<(SpineId, Batch)>,
@@ -53,6 +53,7 @@ impl Sending {
         for (target, batch) in self.shuffle.arrived.drain(..) {
             self.piles.entry(target).or_insert_with(|| Pile::new(batch.schema())).push(batch);
         }
+        self.piles.retain(|(id, _), _| members.shards(*id, shelf).is_some());
         Ok(if self.shuffle.is_done() {
             let (note, piles) = (std::mem::take(&mut self.shuffle.note), std::mem::take(&mut self.piles));
             Progress::Done(Landing { note, piles, reduction: None, tables: Vec::new() })

@@ -12,12 +12,13 @@ use axum::body::{Body, BodyDataStream};
 use axum::http::Request;
 use bytes::{Buf, Bytes};
 use futures::StreamExt;
+use node::{Mark, Memory};
 use parking_lot::Mutex;
 use prost::Message;
 use sql::{Error, Result};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use super::{STREAM_WINDOW_BYTES, invalid, ipc};
+use super::{invalid, ipc};
 
 const PATH: &str = "/arrow.flight.protocol.FlightService/DoPut";
 /// A flag for compression, and a length.
@@ -31,6 +32,9 @@ const SILENCE: Duration = Duration::from_secs(10);
 pub struct Room {
     free: Arc<Semaphore>,
     total_bytes: usize,
+    /// A stream may have sent this much anyway, so a message that is no larger needs no turn.
+    window_bytes: usize,
+    memory: Arc<Memory>,
 }
 
 /// A request's body, on its way past tonic.
@@ -47,8 +51,8 @@ pub struct Inbox {
 
 impl Room {
     /// A message that is larger than all of it takes all of it.
-    pub fn new(total_bytes: usize) -> Self {
-        Self { free: Arc::new(Semaphore::new(total_bytes)), total_bytes }
+    pub fn new(total_bytes: usize, window_bytes: usize, memory: Arc<Memory>) -> Self {
+        Self { free: Arc::new(Semaphore::new(total_bytes)), total_bytes, window_bytes, memory }
     }
 }
 
@@ -85,9 +89,12 @@ impl Inbox {
         if length > ipc::MESSAGE_LIMIT_BYTES {
             return Err(ipc::too_large());
         }
-        if length > STREAM_WINDOW_BYTES as usize {
+        if length > self.room.window_bytes {
             let turn = self.room.free.clone().acquire_many_owned(length.min(self.room.total_bytes) as u32);
             self.turn = Some(turn.await.map_err(Error::internal)?);
+        }
+        if length > self.room.total_bytes {
+            self.room.memory.wait_for(length, Mark::Statements, "so large a batch").await?;
         }
         // Arrow's data comes last and is padded, so it starts on a boundary if the message ends on one.
         let mut message = Vec::<u8>::with_capacity(length + ALIGNMENT_BYTES);
@@ -133,7 +140,11 @@ mod tests {
 
     use super::*;
 
-    const LARGE: usize = 2 * STREAM_WINDOW_BYTES as usize;
+    const LARGE: usize = 4096;
+
+    fn room() -> Room {
+        Room::new(LARGE, LARGE / 2, Arc::new(Memory::new(u64::MAX)))
+    }
 
     fn framed(body_bytes: usize) -> (FlightData, Vec<u8>) {
         let data = FlightData::new().with_app_metadata("{}").with_data_body(vec![7; body_bytes]);
@@ -151,7 +162,7 @@ mod tests {
     async fn messages_arrive_whole_and_aligned_however_they_are_cut() {
         let (data, bytes) = framed(48);
         for frame_bytes in 1..200 {
-            let mut inbox = inbox(&bytes.repeat(3), frame_bytes, &Room::new(1));
+            let mut inbox = inbox(&bytes.repeat(3), frame_bytes, &room());
             for _ in 0..3 {
                 let received = inbox.next().await.unwrap().unwrap();
                 assert_eq!((received.data_body.as_ptr().addr() % 16, received), (0, data.clone()));
@@ -161,7 +172,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_large_message_waits_for_room_which_a_silent_client_loses() {
-        let (room, (_, large), (_, small)) = (Room::new(LARGE), framed(LARGE), framed(8));
+        let (room, (_, large), (_, small)) = (room(), framed(LARGE), framed(8));
         let mut silent = inbox(&large[..100], 100, &room);
         let mut reading = Box::pin(silent.next());
         assert!((&mut reading).now_or_never().is_none());

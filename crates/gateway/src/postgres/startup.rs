@@ -35,7 +35,7 @@ pub async fn serve(port: Arc<Port>, socket: Socket) {
     };
     let (key, interrupt) = port.cancellers.register();
     let settings = initial_settings(&parameters);
-    wire.set_limit(MESSAGE_LIMIT_BYTES.min(port.gateway.limits.query_memory_bytes));
+    wire.set_limit(MESSAGE_LIMIT_BYTES.min(port.gateway.node.memory().limit_bytes() as usize / 8));
     wire.put(Authentication::Ok);
     for (name, value) in settings.reported() {
         wire.put(ParameterStatus::new(name.into(), value.into()));

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use control::NodeId;
 use futures::StreamExt;
@@ -58,8 +58,11 @@ async fn tend_once(core: &Core, generation: Generation) -> Result<()> {
         tokio::time::sleep(started.elapsed()).await;
     }
     let (store, sizes) = (core.store.clone(), snapshot_sizes(core, &seat).await?);
-    for range in blocking(move || store.due(&sizes)).await {
-        outcome = outcome.and(pull_snapshot(core, &seat, range).await);
+    let (due, sizes) = blocking(move || store.usage().map(|usage| (store.due(&sizes, usage), sizes))).await?;
+    for (range, bytes) in sizes.into_iter().filter(|(range, _)| due.contains(range)) {
+        if core.store.usage()?.fits(bytes) {
+            outcome = outcome.and(pull_snapshot(core, &seat, range).await);
+        }
     }
     outcome
 }
@@ -96,6 +99,7 @@ async fn pull_snapshot(core: &Core, Seat { era, .. }: &Seat, range: PlaceRange) 
             Page::End => return Ok(blocking(move || writer.finish()).await?),
             Page::Begin { .. } => bail!("the snapshot begins twice"),
         };
+        ensure!(core.store.usage()?.fits(chunks.iter().map(|chunk| chunk.len() as u64).sum()), "the disk is full");
         writer = blocking(move || writer.write_chunks(table, &chunks, last).map(|()| writer)).await?;
     }
 }

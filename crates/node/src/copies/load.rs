@@ -2,14 +2,14 @@
 //!
 //! A shard goes to its worker only when all of it has been read and verified, so a source that fails half-way leaves
 //! nothing behind. Where no disk within reach has all of a shard, loading says so and keeps trying: it never goes on
-//! without the data.
+//! without the data. Where the shards don't fit in memory, it says so and waits.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use control::Shard;
+use control::{Era, Shard, Trouble};
 use dataflow::{Plan, SpineId};
 use exchange::Address;
 use futures::future::join_all;
@@ -20,6 +20,7 @@ use trace::{Batch, PlaceRange, PlaceSet, Time};
 
 use super::supply::{self, HOLDINGS, READ, TIMEOUT};
 use crate::core::{Core, Seat, blocking};
+use crate::memory::Mark;
 
 const SHARDS_AT_ONCE_A_WORKER: usize = 2;
 /// Other nodes answer only once they too have entered the generation, so a gap is believed only after a while.
@@ -29,23 +30,26 @@ const HOLDINGS_TIMEOUT: Duration = Duration::from_secs(2);
 /// Chunks are verified and decoded this much at a time.
 const DECODE_BYTES: usize = 4 << 20;
 
-/// Loads each worker's `missing` places. `unreachable` hears of those that can't be had, whenever they change.
+/// Loads each worker's `missing` places. `trouble` hears of those that can't be had or don't fit, whenever they change.
 pub async fn load(
     core: &Core,
     seat: &Seat,
     plan: &Arc<Plan>,
     missing: Vec<PlaceSet>,
-    unreachable: impl Fn(Vec<PlaceRange>) + Sync,
+    trouble: &(impl Fn(Trouble) + Sync),
 ) {
     let mut wanted = Vec::new();
     for shard in seat.era.shards.iter().filter(|shard| shard.owner.node == seat.me && seat.era.start > Time::MIN) {
         let places = missing[shard.owner.worker as usize].intersection(&shard.range.into());
         wanted.extend(places.ranges().iter().map(|range| (shard.clone(), *range)));
     }
+    let all = Vec::from_iter(wanted.iter().map(|(_, range)| *range));
+    let too_large = |is: bool| trouble(Trouble::TooLarge { ranges: if is { all.clone() } else { Vec::new() } });
+    let unreachable = |ranges| trouble(Trouble::Missing { ranges });
     let (started, mut reported) = (Instant::now(), Vec::new());
     loop {
         let attempt = async |(shard, range): (Shard, PlaceRange)| {
-            load_range(core, seat, plan, &shard, range).await.err().map(|why| (shard, range, why))
+            load_range(core, seat, plan, &shard, range, &too_large).await.err().map(|why| (shard, range, why))
         };
         let attempts = Vec::from_iter(wanted.into_iter().map(attempt));
         let attempts = stream::iter(attempts).buffer_unordered(SHARDS_AT_ONCE_A_WORKER * core.workers.count());
@@ -75,9 +79,11 @@ async fn load_range(
     plan: &Arc<Plan>,
     shard: &Shard,
     range: PlaceRange,
+    too_large: &(impl Fn(bool) + Sync),
 ) -> Result<(), String> {
     let generation = seat.era.generation;
-    let mut tables = Tables::new(plan.clone());
+    let (mut tables, floor) = (Tables::new(plan.clone()), oldest_needed(&seat.era, plan));
+    make_room(core, too_large).await;
     for (source, piece) in find_pieces(core, seat, shard, range).await? {
         let mut entries: BoxStream<Result<Entry, String>> = if source == core.config.address {
             supply::read_disk(core.store.clone(), generation, piece).boxed()
@@ -88,17 +94,35 @@ async fn load_range(
         while let Some(entry) = entries.try_next().await? {
             if tables.add(entry) >= DECODE_BYTES {
                 tables = blocking(move || tables.decode()).await?;
+                make_room(core, too_large).await;
             }
         }
     }
     let Tables { batches, since, .. } = blocking(move || tables.decode()).await?;
     let loaded = core.workers.ask(shard.owner.worker as usize, move |desk| {
         for (table, batch) in batches.into_iter().filter(|_| desk.generation == generation) {
-            desk.worker.load(table, batch, since.get(&table.0).copied().unwrap_or(Time::MIN));
+            desk.worker.load(table, batch, since.get(&table.0).map_or(floor, |since| floor.max(*since)));
         }
     });
     loaded.await;
     Ok(())
+}
+
+/// Waits until more can be read. What is loaded already merges meanwhile, which may be enough.
+async fn make_room(core: &Core, too_large: &(impl Fn(bool) + Sync)) {
+    let room = || core.memory.wait_for(DECODE_BYTES, Mark::Deletes, "its shards");
+    if let Err(error) = room().await {
+        tracing::error!(%error, "recovery doesn't fit; waiting for other nodes, or a restart with more --memory");
+        too_large(true);
+        while room().await.is_err() {}
+        too_large(false);
+    }
+}
+
+/// Nothing reads earlier than this, so a log's updates up to it may cancel as soon as they are loaded.
+fn oldest_needed(era: &Era, plan: &Plan) -> Time {
+    let retained = plan.arrangements().map(|(_, arrangement)| Time(era.start.0.saturating_sub(arrangement.retain_ms)));
+    retained.chain(era.holds.values().copied()).fold(era.since, Time::min)
 }
 
 /// What to read from which node. Other nodes are asked only if this node's own disk is not enough.

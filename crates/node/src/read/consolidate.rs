@@ -14,15 +14,14 @@ use trace::{Batch, Column, Fuel, Read, Schema, Spine, Time, Updates};
 
 use crate::core::blocking;
 use crate::errors::from_trace;
-
-const LIMIT_BYTES: usize = 256 << 20;
+use crate::memory::{Mark, Memory};
 
 /// `rows` have `schema`, whose last column is the count.
-pub fn consolidate(schema: SchemaRef, mut rows: SignedStream) -> SignedStream {
+pub fn consolidate(memory: Arc<Memory>, schema: SchemaRef, mut rows: SignedStream) -> SignedStream {
     let consolidated = async_stream::try_stream! {
         let mut tally = Tally::new(schema)?;
         while let Some(batch) = rows.try_next().await? {
-            tally = tally.add(batch).await?;
+            tally = tally.add(batch, &memory).await?;
         }
         for rows in tally.into_rows() {
             yield rows?;
@@ -44,7 +43,11 @@ impl Tally {
         Ok(Self { spine: Spine::new(&Schema::new(key.collect(), Vec::new()).map_err(from_trace)?), schema })
     }
 
-    pub async fn add(self, rows: RecordBatch) -> Result<Self> {
+    pub async fn add(self, rows: RecordBatch, memory: &Memory) -> Result<Self> {
+        let allowed_bytes = memory.limit_bytes() / if memory.is_past(Mark::Statements) { 256 } else { 8 };
+        if self.spine.stats().stored_bytes as u64 > allowed_bytes {
+            return Err(too_many());
+        }
         blocking(move || Ok(Self { spine: add(self.spine, &rows)?, schema: self.schema })).await
     }
 
@@ -63,12 +66,10 @@ fn add(mut spine: Spine, rows: &RecordBatch) -> Result<Spine> {
     spine.push(Batch::sort(spine.schema(), &[updates]).map_err(from_trace)?);
     spine.commit(Time::MIN);
     while spine.work(Fuel(rows.num_rows().max(1))) {}
-    if spine.stats().stored_bytes > LIMIT_BYTES {
-        return Err(Error::new(
-            SqlState::OUT_OF_MEMORY,
-            "too many rows of this subscription have to be added up at once",
-        )
-        .with_hint("Select all the columns, or make the projection a materialized view and subscribe to that."));
-    }
     Ok(spine)
+}
+
+fn too_many() -> Error {
+    Error::new(SqlState::OUT_OF_MEMORY, "too many rows of this subscription have to be added up at once")
+        .with_hint("Select all the columns, or make the projection a materialized view and subscribe to that.")
 }

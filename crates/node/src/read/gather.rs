@@ -13,12 +13,15 @@ use exchange::Address;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use sql::{Relation, Result, Scan, SignedStream};
-use trace::{Generation, PlaceRange, PlaceSet};
+use trace::{Generation, PlaceRange, PlaceSet, Time};
 
 use super::consolidate::Tally;
+use super::owner::STEP_BYTES;
 use super::protocol::{FETCH, Fetch, Rows, Span, Subject, Want, homes};
+use super::ticks;
 use crate::core::Core;
 use crate::errors::{PATIENCE, UNAVAILABLE, dropped, unavailable};
+use crate::memory::Mark;
 use crate::write::saved::{self, Saved};
 
 /// An owner speaks every second, even if it has nothing to say.
@@ -80,8 +83,11 @@ impl Core {
                 let mut moved = moves.then(|| Tally::new(scan.schema())).transpose()?;
                 while let Some(answer) = answers.try_next().await? {
                     match (answer, moved.take()) {
-                        (Rows::Scanned(rows), Some(tally)) => moved = Some(tally.add(rows.unpack()?).await?),
+                        (Rows::Scanned(rows), Some(tally)) => moved = Some(tally.add(rows.unpack()?, &core.memory).await?),
                         (Rows::Scanned(rows), None) => {
+                            if scan.keys().is_none() {
+                                core.memory.wait_for(STEP_BYTES, Mark::Reads, "this read").await?;
+                            }
                             delivered = true;
                             yield rows.unpack()?;
                         }
@@ -121,6 +127,16 @@ impl Core {
             .into_iter()
             .flat_map(|rows| if let Rows::Saved(saved) = rows { saved } else { Vec::new() })
             .collect())
+    }
+
+    /// The last tick at or before `time`, which is committed.
+    pub(super) async fn tick_at(self: &Arc<Self>, time: Time) -> Result<Time> {
+        let (span, want) = (Span::contents(time), Want::Tick);
+        let question = Question { arrangement: ticks::TABLE, name: "ticks".into(), span, want };
+        match self.clone().ask_owners(question, ticks::place().into()).try_next().await? {
+            Some(Rows::Tick(tick)) => Ok(tick),
+            _ => Err(sql::Error::internal("an owner did not say when the last tick was")),
+        }
     }
 
     fn ask_owners(self: Arc<Self>, question: Question, mut places: PlaceSet) -> BoxStream<'static, Result<Rows>> {

@@ -6,12 +6,17 @@
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
+use control::Room;
 use dataflow::ArrangementId;
 use parking_lot::Mutex;
 use trace::Time;
 
+use crate::core::Core;
+
 /// How long a hold outlasts its reader's last progress.
-pub const LEASE: Duration = Duration::from_secs(20);
+const LEASE: Duration = Duration::from_secs(20);
+/// The same while writes have no room, which the history may be taking.
+const SHORT_LEASE: Duration = Duration::from_secs(3);
 /// How long one time can be held, however busy its reader.
 const LONGEST: Duration = Duration::from_secs(600);
 /// In a vote, the hold that applies to every arrangement. No arrangement has this id.
@@ -39,6 +44,14 @@ impl Lease {
     }
 }
 
+impl Core {
+    /// How long a reader may now stall before it loses what it holds.
+    pub(crate) fn lease(&self) -> Duration {
+        let progress = self.progress.borrow();
+        if progress.ticking && progress.pressure.inserts <= Room::NONE_YET { SHORT_LEASE } else { LEASE }
+    }
+}
+
 impl Holds {
     /// Holds one arrangement, or all of them, at `time`.
     pub fn hold(&self, arrangement: Option<ArrangementId>, time: Time) -> Arc<Hold> {
@@ -49,12 +62,12 @@ impl Holds {
     }
 
     /// The oldest time held of each thing, for a vote.
-    pub fn oldest(&self, now: Instant) -> control::Holds {
+    pub fn oldest(&self, now: Instant, length: Duration) -> control::Holds {
         let mut oldest = control::Holds::new();
         self.0.lock().retain(|hold| {
             let Some(hold) = hold.upgrade() else { return false };
             let lease = hold.lease.lock();
-            if now < lease.renewed + LEASE && now < lease.taken + LONGEST {
+            if now < lease.renewed + length && now < lease.taken + LONGEST {
                 oldest.entry(hold.what).and_modify(|time| *time = lease.time.min(*time)).or_insert(lease.time);
             }
             true
@@ -73,7 +86,7 @@ impl Hold {
         let mut wait = std::pin::pin!(wait);
         loop {
             self.renew();
-            if let Ok(outcome) = tokio::time::timeout(LEASE / 4, &mut wait).await {
+            if let Ok(outcome) = tokio::time::timeout(SHORT_LEASE / 3, &mut wait).await {
                 return outcome;
             }
         }
@@ -93,9 +106,9 @@ mod tests {
     fn a_hold_ends_when_it_is_dropped_or_its_reader_stalls() {
         let holds = Holds::default();
         let (early, _late) = (holds.hold(None, Time(5)), holds.hold(None, Time(9)));
-        assert_eq!(holds.oldest(Instant::now())[&EVERYTHING], Time(5));
+        assert_eq!(holds.oldest(Instant::now(), LEASE)[&EVERYTHING], Time(5));
         drop(early);
-        assert_eq!(holds.oldest(Instant::now())[&EVERYTHING], Time(9));
-        assert!(holds.oldest(Instant::now() + LEASE).is_empty());
+        assert_eq!(holds.oldest(Instant::now(), LEASE)[&EVERYTHING], Time(9));
+        assert!(holds.oldest(Instant::now() + LEASE, LEASE).is_empty());
     }
 }

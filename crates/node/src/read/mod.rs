@@ -14,6 +14,7 @@ mod protocol;
 mod relay;
 mod sieve;
 mod subscribe;
+pub(crate) mod ticks;
 
 use std::sync::Arc;
 
@@ -33,6 +34,8 @@ use crate::errors::OUT_OF_RANGE;
 /// One complete time, held while it is being read. The hold is a lease, which lapses if no rows are taken for 20 s.
 pub struct Reading {
     core: Arc<Core>,
+    /// The time that was asked for, and the last tick at or before it.
+    asked: Time,
     time: Time,
     catalog: Arc<Catalog>,
     hold: Arc<holds::Hold>,
@@ -41,8 +44,11 @@ pub struct Reading {
 impl Reading {
     pub(crate) async fn begin(core: Arc<Core>, as_of: Option<Time>) -> Result<Self> {
         let latest = core.latest().await?;
-        let time = as_of.map_or(Ok(latest.committed), |time| complete(time, latest.committed))?;
-        Ok(Self { hold: core.holds.hold(None, time), core, time, catalog: latest.catalog })
+        let asked = as_of.map_or(Ok(latest.committed), |time| complete(time, latest.committed))?;
+        let hold = core.holds.hold(None, asked);
+        let time = if asked == latest.committed { asked } else { hold.during(core.tick_at(asked)).await? };
+        hold.advance(time);
+        Ok(Self { hold, core, asked, time, catalog: latest.catalog })
     }
 
     /// The catalog when the reading began.
@@ -57,7 +63,9 @@ impl Source for Reading {
     }
 
     fn scan(&self, scan: Arc<Scan>) -> SignedStream {
-        let (hold, mut rows) = (self.hold.clone(), self.core.gather(scan, protocol::Span::contents(self.time)));
+        // All else is the same at both times, and the later may be retained when the tick's own no longer is.
+        let time = if self.catalog.plan().follows_the_clock(scan.arrangement()) { self.time } else { self.asked };
+        let (hold, mut rows) = (self.hold.clone(), self.core.gather(scan, protocol::Span::contents(time)));
         let held = async_stream::stream! {
             while let Some(batch) = hold.during(rows.next()).await {
                 yield batch;

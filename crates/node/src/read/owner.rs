@@ -15,22 +15,26 @@ use dataflow::Reader;
 use futures::{FutureExt, Stream, StreamExt};
 use parking_lot::Mutex;
 use sql::{Error, Result, Scan};
+use tokio::sync::mpsc;
 use tokio::time::timeout;
 use trace::{PlaceRange, PlaceSet, Read, Time, Updates};
 
 use super::bundle::{Bundle, Changed, Polled};
-use super::holds::LEASE;
 use super::protocol::{Ask, FETCH, Fetch, POLL, POLL_BYTES, Packed, Rows, Span, Subject, Want};
 use super::relay::Answers;
 use super::sieve::{Needle, Sieve};
+use super::ticks;
 use crate::core::{Core, Seat, blocking};
 use crate::errors::{OUT_OF_RANGE, dropped, from_trace, too_old, unavailable};
+use crate::memory::Mark;
 use crate::write::saved;
 
 /// How long an asker goes without a word.
 const SILENCE: Duration = Duration::from_secs(1);
 const STEP_TIME: Duration = Duration::from_millis(5);
-const STEP_BYTES: usize = 1 << 20;
+pub const STEP_BYTES: usize = 512 << 10;
+/// On a small node an answer to a poll is smaller, so that this many would fit.
+const POLLS_IN_MEMORY: u64 = 128;
 const REMEMBERED_SCANS: usize = 4096;
 
 pub fn serve(core: &Arc<Core>) {
@@ -88,7 +92,8 @@ impl Core {
             async move { Ok((reader.await.ok_or_else(moved)?, owned.intersection(wanted))) }
         };
         let gone = self.until(|progress| {
-            subject.arrangement != saved::TABLE && progress.catalog.plan().arrangement(subject.arrangement).is_none()
+            ![saved::TABLE, ticks::TABLE].contains(&subject.arrangement)
+                && progress.catalog.plan().arrangement(subject.arrangement).is_none()
         });
         tokio::select! {
             readers = futures::future::try_join_all(places.into_iter().map(reader)) => readers,
@@ -106,6 +111,9 @@ impl Core {
                     Err(_) => yield None,
                 }
             };
+            if let Some(why) = readers.iter().find_map(|(reader, _)| reader.failure()) {
+                Err(Error::from_error_row(&subject.name, why))?;
+            }
             if !matches!(want, Want::Complete) {
                 check_history(&readers, span.oldest())?;
             }
@@ -117,16 +125,19 @@ impl Core {
                         yield Some(Rows::Saved(saved::read(reader, &producer, span.through).map_err(from_trace)?));
                     }
                 }
+                Want::Tick => {
+                    for (reader, _) in &readers {
+                        yield Some(Rows::Tick(ticks::read(reader, span.through).map_err(from_trace)?));
+                    }
+                }
                 Want::Scan(scan, expected) => {
-                    // A view with no fallible expression can still fail as a whole, and then has no rows.
-                    check_errors(&readers, &subject.name, span.through)?;
                     let scan = self.decode_scan(&scan)?;
                     let hot = readers.iter().map(|(reader, _)| span.hot_keys(reader, &scan));
                     if let Some(hot) = hot.collect::<Result<Vec<_>>>()?.into_iter().find(|hot| *hot != expected) {
                         yield Some(Rows::HotKeys(hot));
                         return;
                     }
-                    for await rows in stream_scan(scan, span, readers) {
+                    for await rows in self.clone().stream_scan(scan, span, readers) {
                         yield rows?.map(Rows::Scanned);
                     }
                 }
@@ -150,10 +161,11 @@ impl Core {
         let readers = readers?;
         let scans =
             asks.iter().map(|ask| Ok((self.decode_scan(&ask.scan)?, ask.clone()))).collect::<Result<Vec<_>>>()?;
+        let room_bytes = POLL_BYTES.min((self.memory.limit_bytes() / POLLS_IN_MEMORY) as usize);
         blocking(move || {
-            check_history(&readers, through)?;
             check_errors(&readers, &subject.name, through)?;
-            changes_for_all(&readers, &scans, through).map(Some)
+            check_history(&readers, through)?;
+            changes_for_all(&readers, &scans, through, room_bytes).map(Some)
         })
         .await
     }
@@ -187,32 +199,48 @@ fn cursor(readers: &[(Reader, PlaceSet)], scan: &Scan, span: Span) -> Result<Cur
     Ok(Box::new(cursors.into_iter().flatten()))
 }
 
-/// A scan's rows. The cursor keeps chunks alive that merges have replaced, so an asker that stalls loses it.
-fn stream_scan(
-    scan: Arc<Scan>,
-    span: Span,
-    readers: Vec<(Reader, PlaceSet)>,
-) -> impl Stream<Item = Result<Option<Packed>>> {
-    let (sender, mut steps) = tokio::sync::mpsc::channel(1);
-    let produce = tokio::spawn(async move {
-        let mut remaining = Some(cursor(&readers, &scan, span)?);
-        drop(readers);
-        while let Some(mut cursor) = remaining {
-            let scan = scan.clone();
-            let step = blocking(move || step(&mut cursor, &scan).map(|(rows, more)| (rows, more.then_some(cursor))));
-            let rows;
-            (rows, remaining) = step.await?;
-            sender.send_timeout(rows, 3 * LEASE).await.map_err(|_| {
-                Error::new(OUT_OF_RANGE, "the answer was not read for a minute, so the rest of it was let go")
-            })?;
+impl Core {
+    /// A scan's rows. The cursor keeps chunks alive that merges have replaced, so an asker that stalls loses it.
+    fn stream_scan(
+        self: Arc<Self>,
+        scan: Arc<Scan>,
+        span: Span,
+        readers: Vec<(Reader, PlaceSet)>,
+    ) -> impl Stream<Item = Result<Option<Packed>>> {
+        let (sender, mut steps) = mpsc::channel(1);
+        let produce = tokio::spawn(async move {
+            let mut remaining = Some(cursor(&readers, &scan, span)?);
+            drop(readers);
+            while let Some(mut cursor) = remaining {
+                let place = self.wait_for_asker(&sender).await?;
+                if scan.keys().is_none() {
+                    self.memory.wait_for(STEP_BYTES, Mark::Reads, "this read").await?;
+                }
+                let (scan, _turn) = (scan.clone(), self.scanning.acquire().await);
+                let step = move || step(&mut cursor, &scan).map(|(rows, more)| (rows, more.then_some(cursor)));
+                let rows;
+                (rows, remaining) = blocking(step).await?;
+                place.send(rows);
+            }
+            Ok::<_, Error>(())
+        });
+        async_stream::try_stream! {
+            while let Some(rows) = steps.recv().await {
+                yield rows;
+            }
+            produce.await.map_err(Error::internal)??;
         }
-        Ok::<_, Error>(())
-    });
-    async_stream::try_stream! {
-        while let Some(rows) = steps.recv().await {
-            yield rows;
+    }
+
+    /// Waits until the asker has taken the last step's rows, for twice as long as its hold would last.
+    async fn wait_for_asker<'a, T>(&self, sender: &'a mpsc::Sender<T>) -> Result<mpsc::Permit<'a, T>> {
+        let stalled = Instant::now();
+        while stalled.elapsed() < 2 * self.lease() && !sender.is_closed() {
+            if let Ok(Ok(place)) = timeout(SILENCE, sender.reserve()).await {
+                return Ok(place);
+            }
         }
-        produce.await.map_err(Error::internal)??;
+        Err(Error::new(OUT_OF_RANGE, "the answer was not read for a long while, so the rest of it was let go"))
     }
 }
 
@@ -278,8 +306,13 @@ fn can_poll(readers: &[(Reader, PlaceSet)], scan: &Scan, places: &PlaceSet, span
 }
 
 /// Answers each scan, decoding the changes once for all that stand at the same time.
-fn changes_for_all(readers: &[(Reader, PlaceSet)], scans: &[(Arc<Scan>, Ask)], through: Time) -> Result<Vec<Polled>> {
-    let room_bytes = Cell::new(POLL_BYTES);
+fn changes_for_all(
+    readers: &[(Reader, PlaceSet)],
+    scans: &[(Arc<Scan>, Ask)],
+    through: Time,
+    room_bytes: usize,
+) -> Result<Vec<Polled>> {
+    let room_bytes = Cell::new(room_bytes);
     let mut selections = Vec::from_iter(scans.iter().map(|(scan, Ask { after, places, .. })| Selection {
         scan,
         after: *after,

@@ -85,7 +85,7 @@ pub struct Fetch {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Want {
-    /// Only that the arrangement is complete.
+    /// Only that the arrangement is complete, and has not failed.
     Complete,
     /// That, and that it has no error rows.
     NoErrors,
@@ -93,6 +93,8 @@ pub enum Want {
     Scan(Bytes, HotKeys),
     /// A producer's saved batches.
     Saved(String),
+    /// The time of the last tick.
+    Tick,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -100,6 +102,7 @@ pub enum Rows {
     Scanned(Packed),
     HotKeys(HotKeys),
     Saved(Vec<Saved>),
+    Tick(Time),
 }
 
 /// The changes for many subscribers at once, so that an owner reads them once. It is answered with `None` while the

@@ -16,7 +16,7 @@ use super::consolidate::consolidate;
 use super::feed::{Interest, News};
 use super::holds::Hold;
 use super::protocol::Span;
-use crate::core::Core;
+use crate::core::{Core, Progress};
 
 /// Up to this many changed rows go out as one batch.
 const ONE_BATCH_ROWS: usize = 16_384;
@@ -59,9 +59,12 @@ impl Core {
         scan: Arc<Scan>,
         start: Start,
     ) -> Result<BoxStream<'static, Result<Change>>> {
-        let latest = self.latest().await?.committed;
+        let Progress { committed: latest, catalog, .. } = self.latest().await?;
         let position = match start {
             Start::Snapshot | Start::Now => latest,
+            Start::After(time) if catalog.plan().follows_the_clock(scan.arrangement()) => {
+                self.tick_at(super::complete(time, latest)?).await?
+            }
             Start::After(time) => super::complete(time, latest)?,
         };
         let interest = Arc::new(Interest {
@@ -109,7 +112,11 @@ impl Subscription {
     /// `rows` as the changes at `time`, each row once, with the last batch marked.
     fn one_time(&self, time: Time, rows: SignedStream) -> BoxStream<'static, Result<Change>> {
         let (schema, hold) = (self.scan.schema(), self.hold.clone());
-        let mut rows = if self.scan.keeps_rows_distinct() { rows } else { consolidate(schema.clone(), rows) };
+        let mut rows = if self.scan.keeps_rows_distinct() {
+            rows
+        } else {
+            consolidate(self.core.memory.clone(), schema.clone(), rows)
+        };
         let changes = async_stream::try_stream! {
             let mut last = None;
             while let Some(next) = hold.during(rows.try_next()).await? {

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use control::{Commit, Directive, Era, Open, Trouble, Vote};
+use control::{Commit, Directive, Era, Open, Room, Trouble, Vote};
 use dataflow::{ArrangementId, Event, Plan, SpineId};
 use sql::{Catalog, Result};
 use tokio::sync::mpsc;
@@ -23,8 +23,8 @@ use trace::{Batch, Generation, Time};
 
 use crate::core::{Core, Seat, blocking};
 use crate::history::Timing;
-use crate::read::{self, EVERYTHING};
-use crate::write::{self, Sealed, saved};
+use crate::read::{self, EVERYTHING, ticks};
+use crate::write::{self, Quota, Sealed, saved};
 use intake::Intake;
 use pressure::Gauge;
 
@@ -89,7 +89,7 @@ impl Driver {
             intake: Intake::new(core.workers.count()),
             gauge: Gauge::default(),
             oldest_step: (None, 0),
-            plan: saved::added_to(&catalog.plan()),
+            plan: plan_of(&catalog),
             catalog,
             catalog_version: 0,
             generation: None,
@@ -175,7 +175,7 @@ impl Driver {
             let bytes = catalog.bytes.clone();
             self.catalog = Arc::new(blocking(move || Catalog::decode(&bytes)).await?);
             self.catalog_version = catalog.version;
-            self.plan = saved::added_to(&self.catalog.plan());
+            self.plan = plan_of(&self.catalog);
         }
         Ok(())
     }
@@ -183,9 +183,13 @@ impl Driver {
     fn open(&mut self, tick: &Open) {
         let Some(run) = &mut self.run else { return };
         let refusal = |table: &sql::Relation| write::refusal(&self.catalog, run.seat.era.writable, table);
-        let limit = self.gauge.throttle(self.intake.limit());
-        let Sealed { inputs, updates, backlog, waited } = self.core.admission.lock().open(tick, limit, refusal);
+        let pressure = self.core.progress.borrow().pressure;
+        let quota = Quota { updates: self.intake.limit(), pressure, workers: self.core.workers.count() };
+        let Sealed { mut inputs, updates, backlog, waited, .. } = self.core.admission.lock().open(tick, quota, refusal);
         let Open { time, previous, .. } = *tick;
+        if run.seat.era.shards_in(ticks::place()).iter().any(|shard| shard.owner.node == run.seat.me) {
+            inputs.push(ticks::input(previous, time));
+        }
         for (worker, inputs) in self.intake.share(inputs).into_iter().enumerate() {
             self.core.workers.tell(worker, move |desk| desk.worker.open(time, inputs));
         }
@@ -209,8 +213,11 @@ impl Driver {
         let Commit { time, since, holds, pressure, demand, catalog } = commit;
         let Some(tick) = self.run.as_mut().and_then(|run| run.open.pop_front()) else { return Ok(()) };
         assert!(tick.time == time && tick.voted, "tick {time} was committed without this node's vote");
+        self.gauge.since = since;
         let since = oldest_readable(since, &holds);
-        let holds = Arc::new(holds.into_iter().map(|(id, time)| (ArrangementId(id), time)).collect());
+        // Whatever is held can be read `AS OF` a time, which takes the record of ticks.
+        let for_ticks = holds.values().min().map(|time| (ticks::TABLE, *time));
+        let holds = Arc::new(holds.into_iter().map(|(id, time)| (ArrangementId(id), time)).chain(for_ticks).collect());
         self.core.workers.tell_all(move |desk| {
             desk.worker.commit(time, since, &holds);
             desk.committed = time;
@@ -223,6 +230,7 @@ impl Driver {
                 desk.plan = plan;
             });
         }
+        let had_no_room = self.core.progress.borrow().pressure.inserts == Room::NONE_YET;
         self.core.progress.send_modify(|progress| {
             (progress.committed, progress.committed_at, progress.pressure) = (time, Instant::now(), pressure);
             let members = progress.seat.as_ref().map_or(1, |seat| seat.era.members.len());
@@ -233,6 +241,9 @@ impl Driver {
         });
         self.core.admission.lock().commit(time);
         self.core.history.lock().count(demand, Timing { committed: tick.opened.elapsed(), ..tick.timing });
+        if had_no_room && pressure.inserts != Room::NONE_YET {
+            self.core.control.wake();
+        }
         self.core.meters.ticks.fetch_add(1, Relaxed);
         self.core.meters.last_tick_micros.store(tick.opened.elapsed().as_micros() as u64, Relaxed);
         Ok(())
@@ -283,14 +294,15 @@ impl Driver {
         let unvoted = run.open.iter_mut().filter(|tick| !tick.voted);
         for tick in unvoted.take_while(|tick| tick.synced && tick.workers_done == workers) {
             (tick.voted, tick.timing.voted) = (true, tick.opened.elapsed());
-            let (holds, pressure) = (self.core.holds.oldest(Instant::now()), self.gauge.pressure());
+            let (holds, pressure) =
+                (self.core.holds.oldest(Instant::now(), self.core.lease()), self.gauge.read(&self.core));
             let (updates, waited_ms) = (tick.updates as u64, tick.timing.waited.as_millis() as u32);
             control.vote(generation, tick.time, Vote { holds, pressure, updates, backlog: tick.backlog, waited_ms });
         }
     }
 
     fn watch(&mut self) {
-        self.gauge.read(&self.core);
+        self.gauge.watch(&self.core);
         // Counted in looks, not in seconds, so that a pause of the whole process is not blamed on a worker.
         let step = self.core.workers.oldest_step();
         self.oldest_step =
@@ -303,6 +315,14 @@ impl Driver {
         let last_commit = self.core.progress.borrow().committed_at;
         self.core.admission.lock().give_up_if_stalled(Instant::now(), last_commit, || self.core.why_waiting());
     }
+}
+
+/// The catalog's plan, with the node's own tables added.
+fn plan_of(catalog: &Catalog) -> Arc<Plan> {
+    let mut plan = Plan::clone(&catalog.plan());
+    saved::add_to(&mut plan);
+    ticks::add_to(&mut plan);
+    Arc::new(plan)
 }
 
 /// The committed `since`, or an earlier time at which some reader holds everything.

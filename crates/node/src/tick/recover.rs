@@ -87,7 +87,7 @@ async fn recover(
     if let Err(error) = copies::enter(&core, &seat).await {
         return trouble(Trouble::Unfit { reason: error.to_string() });
     }
-    copies::load(&core, &seat, &plan, missing.await, |ranges| trouble(Trouble::Missing { ranges })).await;
+    copies::load(&core, &seat, &plan, missing.await, &trouble).await;
     let (generation, since) = (seat.era.generation, super::oldest_readable(seat.era.since, &seat.era.holds));
     core.workers.tell_all(move |desk| {
         if desk.generation == generation {

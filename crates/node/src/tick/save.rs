@@ -79,7 +79,7 @@ fn address(owned: &[(PlaceRange, Vec<usize>)], tables: &[(SpineId, Batch)]) -> B
 }
 
 async fn log_ticks(
-    core: &Core,
+    core: &Arc<Core>,
     seat: &Seat,
     post: &Post,
     mut ticks: UnboundedReceiver<(Time, Time)>,
@@ -105,12 +105,21 @@ async fn log_ticks(
             parts.extend(unfold(time, letter).ok_or_else(|| format!("a letter for tick {time} can't be read"))?);
         }
         let record = TickRecord { generation, previous, time, held: held.clone(), parts };
-        let (store, started) = (core.store.clone(), Instant::now());
-        blocking(move || store.append(&record)).await.map_err(|error| error.to_string())?;
+        let (saving, started) = (core.clone(), Instant::now());
+        blocking(move || append(&saving, &record)).await.map_err(|error| error.to_string())?;
         core.meters.last_sync_micros.store(started.elapsed().as_micros() as u64, Relaxed);
         _ = reports.send((generation, Report::Synced(time)));
     }
     Ok(())
+}
+
+/// Also weighs the disk, for the tick's vote. If a full one made this fail, the next attempt finds some room.
+fn append(core: &Core, record: &TickRecord) -> store::Result<()> {
+    let appended = core.store.append(record);
+    let usage = core.store.usage()?;
+    core.folder.trim_ballast(usage);
+    *core.meters.disk.lock() = usage;
+    appended
 }
 
 /// A letter's first piece. The rest are the parts' chunks, which are never copied.

@@ -11,7 +11,7 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use control::{NodeId, Open};
+use control::{NodeId, Open, Pressure, Room};
 use dataflow::{ArrangementId, Input};
 use serde::{Deserialize, Serialize};
 use sql::{Error, Relation, RelationId, Result, SqlState};
@@ -20,7 +20,12 @@ use trace::{Generation, Time, Updates};
 
 use super::locks::{Locks, Ticket};
 use super::saved::{self, Saved};
-use crate::errors::{PATIENCE, SUPERSEDED, dropped, outcome_unknown, unavailable};
+use crate::errors::{PATIENCE, SUPERSEDED, dropped, full, outcome_unknown, unavailable};
+
+/// A tick takes at most this share of the room that is left. Three ticks are sealed before the first is seen to have
+/// taken any, and on its way a row is held several times over.
+const TICKS_TO_FILL: u64 = 12;
+const LEAST_TICK_BYTES_A_WORKER: u64 = 64 << 10;
 
 /// The right of one stream to write as a producer.
 pub struct Claim {
@@ -85,6 +90,9 @@ pub enum Author {
 /// Updates that take effect at one time, or not at all.
 pub struct Write {
     pub parts: Vec<(Arc<Relation>, Updates)>,
+    /// Whether any count is positive.
+    pub inserts: bool,
+    pub size_bytes: usize,
     pub author: Author,
     pub arrived: Instant,
     pub reply: oneshot::Sender<Result<Time>>,
@@ -104,11 +112,33 @@ impl Write {
     }
 }
 
+/// How much this node may put into one tick. The write that reaches a bound still goes in whole.
+#[derive(Clone, Copy)]
+pub struct Quota {
+    pub updates: usize,
+    pub pressure: Pressure,
+    pub workers: usize,
+}
+
+impl Quota {
+    /// The bytes at which the tick is too full for `write`.
+    fn bytes_for(&self, write: &Write) -> Result<u64> {
+        match if write.inserts { self.pressure.inserts } else { self.pressure.deletes } {
+            Room::Full(resource) => Err(full(resource, write.inserts)),
+            Room::NONE_YET => Ok(0),
+            Room::BytesAWorker(room) => {
+                Ok((room / TICKS_TO_FILL).max(LEAST_TICK_BYTES_A_WORKER).saturating_mul(self.workers as u64))
+            }
+        }
+    }
+}
+
 /// This node's input to one tick.
 #[derive(Default)]
 pub struct Sealed {
     pub inputs: Vec<Input>,
     pub updates: usize,
+    pub bytes: u64,
     /// Whether writes were left waiting because the tick was full.
     pub backlog: bool,
     /// How long the oldest of the sealed writes had waited.
@@ -192,28 +222,32 @@ impl Admission {
         }
     }
 
-    /// Follows a tick's orders, and seals writes into it until they hold `limit` updates. `refusal` says why a table
+    /// Follows a tick's orders, and seals writes into it until they reach the `quota`. `refusal` says why a table
     /// can't be written, if it can't.
-    pub fn open(&mut self, tick: &Open, limit: usize, refusal: impl Fn(&Relation) -> Option<Error>) -> Sealed {
+    pub fn open(&mut self, tick: &Open, quota: Quota, refusal: impl Fn(&Relation) -> Option<Error>) -> Sealed {
         let Some((_, me)) = self.seat else { return Sealed::default() };
         self.locks.expire(tick.time);
         let mut granted = self.follow(&tick.orders, me);
 
         let (mut sealed, mut writes, mut held_back) = (Sealed::default(), Vec::new(), Vec::new());
-        while sealed.updates < limit
+        while sealed.updates < quota.updates
             && let Some(write) = self.waiting.pop_front()
         {
-            match self.may_seal(&write, &refusal) {
-                Ok(true) => {
+            match quota.bytes_for(&write).and_then(|bytes| Ok((self.may_seal(&write, &refusal)?, bytes))) {
+                Ok((true, bytes)) if sealed.bytes >= bytes => {
+                    self.waiting.push_front(write);
+                    break;
+                }
+                Ok((true, _)) => {
                     self.seal(&write, &mut sealed);
                     writes.push(write);
                 }
-                Ok(false) => held_back.push(write),
+                Ok((false, _)) => held_back.push(write),
                 Err(why) => write.fail(why),
             }
         }
         sealed.waited = writes.iter().map(|write| write.arrived).min().map_or(Duration::ZERO, |at| at.elapsed());
-        sealed.backlog = !self.waiting.is_empty();
+        sealed.backlog = !self.waiting.is_empty() && !writes.is_empty();
         held_back.into_iter().rev().for_each(|write| self.waiting.push_front(write));
         sealed.inputs.extend(record(tick.time, &writes));
 
@@ -314,6 +348,7 @@ impl Admission {
             sealed.inputs.push(Input { table, updates: updates.clone(), producer: producer.clone(), ordinal });
             sealed.updates += updates.len();
         }
+        sealed.bytes += write.size_bytes as u64;
     }
 }
 

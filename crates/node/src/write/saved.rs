@@ -27,12 +27,9 @@ fn schema() -> Schema {
     Schema::new(vec![Column::new(DataType::Utf8, false)], vec![number; 3]).expect("these types are supported")
 }
 
-/// The catalog's plan, with this table added.
-pub fn added_to(plan: &Plan) -> Arc<Plan> {
-    let mut plan = plan.clone();
+pub fn add_to(plan: &mut Plan) {
     plan.add_table(TABLE, schema()).expect("catalogs leave the lowest ids free");
     plan.keep_keys_whole(TABLE);
-    Arc::new(plan)
 }
 
 /// Signed rows of this table.

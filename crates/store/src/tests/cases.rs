@@ -164,7 +164,7 @@ fn a_damaged_snapshot_costs_its_range_and_stays_on_disk_until_it_is_replaced() {
         flip(&damaged, "<snapshot>", before);
         let store = open(&directory);
         store.scrub(u64::MAX).unwrap();
-        store.due(&[]);
+        store.due(&[], store.usage().unwrap());
         assert!(holdings(&store).is_empty() && harms(&store) == [Harm::Corrupt] && damaged.exists());
         begin_snapshot(&store, LEFT, 5).finish().unwrap();
         assert!(holdings(&store) == [(LEFT, 0, 5)] && !damaged.exists());
@@ -248,7 +248,9 @@ impl Churn {
             self.time = time.0;
             let parts = ALL.split(4).map(|range| Part { range, table: 1, batch: vec![vec![1; part_bytes].into()] });
             self.store.append(&TickRecord { previous, time, parts: parts.collect(), ..tick(1) }).unwrap();
-            if let Some(&range) = self.store.due(&live).first() {
+            if let Some(&range) =
+                self.store.due(&live, crate::Usage { free_bytes: u64::MAX, ..Default::default() }).first()
+            {
                 let mut writer = self.store.snapshot(range, time, BTreeMap::new()).unwrap();
                 writer.write(1, &vec![Bytes::from(vec![2; shard_bytes / 16]); 16]).unwrap();
                 watch(disk_bytes());

@@ -98,6 +98,11 @@ impl Chunk {
         size_of::<Self>() + size_of::<Trie>() + size_of_val(&*self.trie.lanes) + self.trie.bytes.len()
     }
 
+    /// Whether it has a clone.
+    pub(crate) fn is_shared(&self) -> bool {
+        Arc::strong_count(&self.trie) > 1
+    }
+
     /// The places of the first and the last update.
     pub fn places(&self) -> PlaceRange {
         self.places

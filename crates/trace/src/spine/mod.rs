@@ -8,7 +8,11 @@ mod policy;
 use crate::run::{Run, Tally};
 use crate::snapshot::chunks_through;
 use crate::{Batch, Fuel, Merge, PlaceSet, Read, Schema, Snapshot, Time};
-use policy::{Choice, Thrift};
+use policy::Choice;
+pub use policy::Thrift;
+
+/// A merge with less than this left never waits for a reader.
+const SMALL_MERGE_BYTES: usize = 1 << 20;
 
 /// What a spine holds.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -39,6 +43,12 @@ struct Stored {
 struct Merging {
     merge: Merge,
     settles: bool,
+}
+
+impl Merging {
+    fn may_go(&self, thrift: Thrift) -> bool {
+        thrift != Thrift::LastBytes || self.merge.shared_bytes() < SMALL_MERGE_BYTES
+    }
 }
 
 /// The updates of one arrangement on one worker. Batches may hold any times, and arrive in any order.
@@ -115,11 +125,6 @@ impl Spine {
         self.merge(fuel, Thrift::Time)
     }
 
-    /// Like [`Spine::work`], but spends several times the work to leave little garbage: for when memory is short.
-    pub fn tidy(&mut self, fuel: Fuel) -> bool {
-        self.merge(fuel, Thrift::Memory)
-    }
-
     /// Whether merging is so far behind that it should come before new input.
     pub fn is_behind(&self) -> bool {
         policy::is_behind(self) && self.has_work(Thrift::Time)
@@ -183,17 +188,19 @@ impl Spine {
     }
 
     fn has_work(&self, thrift: Thrift) -> bool {
-        !self.merges.is_empty() || policy::choose(self, thrift).is_some()
+        self.merges.iter().any(|merging| merging.may_go(thrift)) || policy::choose(self, thrift).is_some()
     }
 
-    /// One step of the merge that is nearest its end, so that small batches don't pile up behind a large merge.
-    fn merge(&mut self, fuel: Fuel, thrift: Thrift) -> bool {
+    /// Like [`Spine::work`], for any thrift. The step goes to the merge that is nearest its end, so that small batches
+    /// don't pile up behind a large merge.
+    pub fn merge(&mut self, fuel: Fuel, thrift: Thrift) -> bool {
         while let Some(Choice { mut batches, settles }) = policy::choose(self, thrift) {
             batches.sort_unstable();
             let runs = Vec::from_iter(batches.iter().rev().map(|&index| self.batches.swap_remove(index).run));
             self.merges.push(Merging { merge: Merge::of_runs(&self.schema, runs, self.floor()), settles });
         }
-        let Some(index) = (0..self.merges.len()).min_by_key(|&index| self.merges[index].merge.updates_left()) else {
+        let going = (0..self.merges.len()).filter(|&index| self.merges[index].may_go(thrift));
+        let Some(index) = going.min_by_key(|&index| self.merges[index].merge.updates_left()) else {
             return false;
         };
         let merge = &mut self.merges[index].merge;

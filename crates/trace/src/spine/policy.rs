@@ -25,11 +25,15 @@ const QUIET_MS: u64 = 1000;
 /// A larger spine waits a millisecond longer for each so many updates, which keeps such merges to a few percent of a core.
 const QUIET_UPDATES_PER_MS: usize = 4000;
 
-/// What to save.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Thrift {
+/// What merging should save.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Thrift {
+    #[default]
     Time,
+    /// Several times the work is spent to leave little garbage.
     Memory,
+    /// The same, and a large merge waits while a reader has its inputs, since it would double them and free nothing.
+    LastBytes,
 }
 
 pub(super) struct Choice {
@@ -89,7 +93,7 @@ fn should_settle(spine: &Spine, old: &[usize], thrift: Thrift) -> bool {
     quiet_ms >= QUIET_MS + (tally.updates / QUIET_UPDATES_PER_MS) as u64
         || match thrift {
             Thrift::Time => 5 * garbage > 2 * tally.updates || grown > 2 * largest.run.len(),
-            Thrift::Memory => 8 * garbage.max(grown) > tally.updates,
+            Thrift::Memory | Thrift::LastBytes => 8 * garbage.max(grown) > tally.updates,
         }
 }
 

@@ -40,7 +40,7 @@ impl Pair {
                 self.spine.set_since(Time(self.since));
             }
             12..15 => drop(self.spine.work(Fuel(rng.random_range(0..6000)))),
-            15..18 => drop(self.spine.tidy(Fuel(rng.random_range(0..6000)))),
+            15..18 => drop(self.spine.merge(Fuel(rng.random_range(0..6000)), Thrift::Memory)),
             18 => {
                 self.now = rng.random_range(self.since..=self.now);
                 self.committed = self.committed.min(self.now);
@@ -250,7 +250,22 @@ fn a_quiet_spine_ends_with_its_live_rows_only_and_then_rests() {
     settle(&mut spine, 5000);
     let stats = spine.stats();
     assert_eq!((stats.batches, stats.stored_updates, stats.negative_rows), (1, 9998, 3));
-    assert_eq!((settle(&mut spine, 100_000), spine.tidy(Fuel(1)), spine.stats()), (0, false, stats));
+    assert_eq!((settle(&mut spine, 100_000), spine.merge(Fuel(1), Thrift::Memory), spine.stats()), (0, false, stats));
+}
+
+#[test]
+fn with_no_memory_to_spare_a_large_merge_waits_for_a_reader_of_its_inputs() {
+    let mut spine = Spine::new(&numbers_schema());
+    spine.push(numbers(0..500_000, |id| id, 1, 1));
+    spine.push(numbers(0..400_000, |id| id, 2, -1));
+    spine.commit(Time(2));
+    spine.set_since(Time(2));
+    let reader = spine.snapshot().read(Read::contents(Time(2)));
+    while spine.merge(Fuel(50_000), Thrift::LastBytes) {}
+    assert_eq!(spine.stats().stored_updates, 900_000);
+    drop(reader);
+    while spine.merge(Fuel(50_000), Thrift::LastBytes) {}
+    assert_eq!(spine.stats().stored_updates, 100_000);
 }
 
 #[test]

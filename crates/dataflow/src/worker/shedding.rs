@@ -1,0 +1,127 @@
+//! Fails the view that is to blame when its node runs short of memory, and decides when to try it again.
+//!
+//! Most views grow with their tables. They are not to blame, and the node refuses writes instead. One that has failed
+//! is emptied on all workers like any faulty view, and stays so until there is reason to think that it would fit.
+
+use std::collections::BTreeMap;
+
+use trace::Time;
+
+use crate::exchange::Round;
+use crate::fault::{Fault, OUT_OF_MEMORY};
+use crate::plan::{ArrangementId, Plan};
+use crate::round::{Note, Pass};
+use crate::shards::{Shelf, Standing};
+
+/// With no sign that it would now fit, a view is tried again after this long.
+const RETRY_MS: u64 = 300_000;
+/// Less than this, freed on one worker, is no such sign.
+const LEAST_RELIEF_BYTES: usize = 1 << 20;
+
+/// How short of memory a node is.
+#[derive(Clone, Copy, Debug)]
+pub struct Shortage {
+    /// One worker's share of the node's limit.
+    pub share_bytes: usize,
+    /// Whether the node is about to pass its limit, and not only too full for more input.
+    pub is_acute: bool,
+}
+
+/// Gives the view that is most to blame a fault, if any is, and says whether it did.
+pub(super) fn shed<'a>(shortage: Shortage, passes: impl Iterator<Item = &'a Pass>, shelf: &mut Shelf) -> bool {
+    let (mut unfinished, mut rebuilding) = (BTreeMap::<ArrangementId, usize>::new(), false);
+    for pass in passes {
+        rebuilding |= pass.members.round == Round::Rebuild;
+        pass.unfinished_bytes().into_iter().for_each(|(id, bytes)| *unfinished.entry(id).or_default() += bytes);
+    }
+    let unfinished = |id| unfinished.get(&id).copied().unwrap_or(0);
+    let sizes = Vec::from_iter(shelf.iter().map(|(id, shards)| (id, shards.stats().live_bytes + unfinished(id))));
+    let all_bytes: usize = sizes.iter().map(|(_, bytes)| bytes).sum();
+    let (tables, views): (Vec<_>, Vec<_>) = sizes.into_iter().partition(|(id, _)| shelf[*id].program.is_table());
+    let table_bytes: usize = tables.iter().map(|(_, bytes)| bytes).sum();
+
+    let Shortage { share_bytes, is_acute } = shortage;
+    let is_to_blame = |&(id, bytes): &(ArrangementId, usize)| {
+        let has_exploded = bytes > (all_bytes / 2).max(3 * table_bytes).max(share_bytes / 8);
+        let is_new = shelf[id].frontier.is_none() && !rebuilding;
+        let allowed_bytes = if is_acute { Some(share_bytes / 64) } else { is_new.then_some(share_bytes / 16) };
+        shelf[id].fault.is_none() && (has_exploded || allowed_bytes.is_some_and(|allowed| unfinished(id) > allowed))
+    };
+    let Some((id, bytes)) = views.into_iter().filter(is_to_blame).max_by_key(|(_, bytes)| *bytes) else { return false };
+    let (taken, share) = (bytes.div_ceil(1 << 20), share_bytes >> 20);
+    shelf[id].fault = Some(Fault(format!("{OUT_OF_MEMORY}{id} had taken {taken} of one worker's {share} MiB")));
+    true
+}
+
+/// The views that have failed for lack of memory and are not yet built again.
+#[derive(Default)]
+pub(super) struct Shed(BTreeMap<ArrangementId, Attempt>);
+
+/// What this worker held when a view did not fit.
+struct Attempt {
+    not_before: Time,
+    live_bytes: usize,
+    table_rows: Vec<(ArrangementId, usize)>,
+}
+
+impl Shed {
+    /// Names the views that might fit now: one of their tables has shrunk here, or else all that the worker holds.
+    pub fn write(&mut self, note: &mut Note, time: Time, shelf: &Shelf) {
+        self.0.retain(|id, _| shelf.get(*id).is_some_and(|view| view.failure.is_some()));
+        let has_shrunk = |was: usize, is: usize| is < was - was / 8;
+        for (id, then) in self.0.iter().filter(|(id, then)| then.not_before <= time && has_failed(**id, shelf)) {
+            let fewer_rows = then.table_rows.iter().any(|(table, was)| has_shrunk(*was, rows(*table, shelf)));
+            if fewer_rows || has_shrunk(then.live_bytes, live_bytes(shelf) + LEAST_RELIEF_BYTES) {
+                note.might_fit.insert(*id);
+            }
+        }
+    }
+
+    /// Puts off, or brings forward, the next attempts. Comes once the tick after `previous` has taken in the note's faults.
+    pub fn hear(&mut self, note: &Note, previous: Time, plan: &Plan, shelf: &mut Shelf) {
+        for (&id, attempt) in &mut self.0 {
+            if !has_failed(id, shelf) {
+                continue;
+            }
+            // Reads of these times fail anyway, and their history may be just what did not fit.
+            shelf[id].set_since(previous);
+            if note.might_fit.contains(&id) {
+                shelf[id].standing = Standing::Failed { retry: previous };
+                attempt.table_rows.iter_mut().for_each(|(table, was)| *was = rows(*table, shelf));
+            }
+        }
+        for (&id, _) in note.faults.iter().filter(|(_, why)| why.starts_with(OUT_OF_MEMORY)) {
+            let Some(Standing::Failed { retry }) = shelf.get_mut(id).map(|view| &mut view.standing) else { continue };
+            let not_before = std::mem::replace(retry, Time(previous.0.saturating_add(RETRY_MS)));
+            // What counts is the rows that the attempt began with, some of which may have been retracted since.
+            let table_rows = match self.0.remove(&id) {
+                Some(last) => last.table_rows.iter().map(|&(id, was)| (id, was.max(rows(id, shelf)))).collect(),
+                None => {
+                    let is_table = |id: &ArrangementId| shelf.get(*id).is_some_and(|it| it.program.is_table());
+                    plan.upstream(id).into_iter().filter(is_table).map(|id| (id, insertions(id, shelf))).collect()
+                }
+            };
+            self.0.insert(id, Attempt { not_before, live_bytes: live_bytes(shelf), table_rows });
+        }
+    }
+}
+
+fn has_failed(view: ArrangementId, shelf: &Shelf) -> bool {
+    shelf.get(view).is_some_and(|view| matches!(view.standing, Standing::Failed { .. }))
+}
+
+fn live_bytes(shelf: &Shelf) -> usize {
+    shelf.iter().map(|(_, shards)| shards.stats().live_bytes).sum()
+}
+
+/// About how many rows a table has here, taking each retraction to cancel one.
+fn rows(table: ArrangementId, shelf: &Shelf) -> usize {
+    let stats = shelf.get(table).map(|table| table.stats()).unwrap_or_default();
+    stats.stored_updates.saturating_sub(2 * stats.negative_updates)
+}
+
+/// Those, and the rows whose retractions have yet to meet them.
+fn insertions(table: ArrangementId, shelf: &Shelf) -> usize {
+    let stats = shelf.get(table).map(|table| table.stats()).unwrap_or_default();
+    stats.stored_updates.saturating_sub(stats.negative_updates)
+}

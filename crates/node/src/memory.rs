@@ -1,0 +1,135 @@
+//! The node's one memory budget.
+//!
+//! What counts is the process's resident size, as the system reports it, so nothing can be left out: spines, queues,
+//! libraries' buffers and what the allocator keeps. Each kind of growth stops at its own [`Mark`]. What a user needs
+//! to get out, deleting and reading, stops last.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use sql::{Error, Result, SqlState};
+
+use crate::core::blocking;
+use crate::system::resident_bytes;
+
+/// A reading serves for this long. Claims are added to it meanwhile.
+const READING_LIFE: Duration = Duration::from_millis(2);
+const GIVE_BACK_SPACING: Duration = Duration::from_millis(10);
+/// Otherwise freed memory goes back once it has been idle for this long, which a busy worker's never is.
+const IDLE: Duration = Duration::from_secs(8);
+/// Below this limit, memory that comes two megabytes at a time is too coarse.
+const LEAST_LIMIT_FOR_HUGE_PAGES: u64 = 1 << 30;
+/// Long enough for what is stored to pass `since` and cancel, and shorter than an asker waits for an owner.
+const LONGEST_WAIT: Duration = Duration::from_secs(6);
+const WAIT_STEP: Duration = Duration::from_millis(20);
+
+/// A percentage of the limit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Mark {
+    /// Spines merge for small gains too.
+    Tidy = 55,
+    /// Freed memory goes back to the system at once. Below this the allocator keeps it for a while, to use again.
+    GiveBack = 66,
+    /// Writes that insert stop, a view that has outgrown the node fails, and merges wait for readers of their inputs.
+    Inserts = 75,
+    /// Queries, transactions and large batches get no more.
+    Statements = 86,
+    /// Writes that only delete stop, and so does loading shards.
+    Deletes = 88,
+    /// Any view that has much under way fails.
+    Views = 90,
+    /// Streamed reads wait.
+    Reads = 92,
+}
+
+pub struct Memory {
+    limit_bytes: u64,
+    reading: Mutex<Reading>,
+}
+
+struct Reading {
+    used_bytes: u64,
+    taken: Instant,
+    given_back: Instant,
+}
+
+impl Memory {
+    pub fn new(limit_bytes: u64) -> Self {
+        let now = Instant::now();
+        Self { limit_bytes, reading: Mutex::new(Reading { used_bytes: resident_bytes(), taken: now, given_back: now }) }
+    }
+
+    pub fn limit_bytes(&self) -> u64 {
+        self.limit_bytes
+    }
+
+    pub(crate) fn bytes_at(&self, mark: Mark) -> u64 {
+        self.limit_bytes / 100 * mark as u64
+    }
+
+    pub(crate) fn used_bytes(&self) -> u64 {
+        let (mut reading, now) = (self.reading.lock(), Instant::now());
+        if now >= reading.taken + READING_LIFE {
+            (reading.used_bytes, reading.taken) = (resident_bytes(), now);
+            let excess_bytes = reading.used_bytes.saturating_sub(self.bytes_at(Mark::GiveBack));
+            if excess_bytes > 0 && now >= reading.given_back + GIVE_BACK_SPACING {
+                heap::choose_pages(true);
+                heap::give_back(excess_bytes as usize);
+                if resident_bytes() >= self.bytes_at(Mark::Inserts) {
+                    heap::give_back_all();
+                }
+                (reading.used_bytes, reading.given_back) = (resident_bytes(), now);
+            }
+        }
+        reading.used_bytes
+    }
+
+    /// Runs for as long as the node.
+    pub(crate) async fn give_back_idle(self: Arc<Self>) {
+        loop {
+            heap::choose_pages(self.limit_bytes < LEAST_LIMIT_FOR_HUGE_PAGES || self.is_past(Mark::Tidy));
+            tokio::time::sleep(IDLE).await;
+            blocking(heap::give_back_idle).await;
+        }
+    }
+
+    pub(crate) fn is_past(&self, mark: Mark) -> bool {
+        // Freed memory is no reason to merge harder. Past the higher marks there is none.
+        let (used_bytes, mark_bytes) = (self.used_bytes(), self.bytes_at(mark));
+        used_bytes >= mark_bytes && (mark != Mark::Tidy || used_bytes >= mark_bytes + heap::warm_bytes() as u64)
+    }
+
+    /// Whether `bytes` more, which the caller is about to use, fit below `mark`.
+    pub fn claim(&self, bytes: usize, mark: Mark) -> bool {
+        let fits = || self.used_bytes().saturating_add(bytes as u64) <= self.bytes_at(mark);
+        let fits = fits() || {
+            // The reading counts freed memory, and claims that may have been used already.
+            heap::give_back(bytes);
+            self.reading.lock().used_bytes = resident_bytes();
+            fits()
+        };
+        if fits {
+            self.reading.lock().used_bytes += bytes as u64;
+        }
+        fits
+    }
+
+    /// Like [`Self::claim`], but gives merges and other requests a few seconds to make room for `what`.
+    pub async fn wait_for(&self, bytes: usize, mark: Mark, what: &str) -> Result<()> {
+        let deadline = Instant::now() + LONGEST_WAIT;
+        while !self.claim(bytes, mark) {
+            if Instant::now() >= deadline {
+                let (used, limit) = (self.used_bytes() >> 20, self.limit_bytes >> 20);
+                return Err(Error::new(SqlState::OUT_OF_MEMORY, format!("a node has no memory to spare for {what}"))
+                    .with_detail(format!(
+                        "It uses {used} of its {limit} MiB, and {} more are needed.",
+                        bytes.div_ceil(1 << 20)
+                    ))
+                    .with_hint("Try again with fewer rows at a time, or give the nodes more --memory."));
+            }
+            tokio::time::sleep(WAIT_STEP).await;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,41 @@
+//! The record of the ticks' times, by which `AS OF` a time between two ticks reads the earlier one.
+//!
+//! It is a table with no columns and one row. Each tick adds to that row's count the time since the tick before, so
+//! the count as of any time is the time of the last tick. Being a table, it is saved, moved and compacted like any.
+
+use std::sync::LazyLock;
+
+use dataflow::{ArrangementId, Input, Plan, Reader};
+use trace::{PlaceRange, Read, Schema, Time, Updates};
+
+pub const TABLE: ArrangementId = ArrangementId(2);
+
+fn schema() -> Schema {
+    Schema::new(Vec::new(), Vec::new()).expect("a schema may be empty")
+}
+
+/// Adds this table, with as much history as anything else retains.
+pub fn add_to(plan: &mut Plan) {
+    let longest_ms = plan.arrangements().map(|(_, arrangement)| arrangement.retain_ms).max();
+    plan.add_table(TABLE, schema()).expect("catalogs leave the lowest ids free");
+    plan.keep_keys_whole(TABLE);
+    plan.retain(TABLE, longest_ms.unwrap_or(0));
+}
+
+/// What one node adds to the tick at `time`.
+pub fn input(previous: Time, time: Time) -> Input {
+    let updates = Updates::new(Vec::new(), Time::MIN, vec![(time.0 - previous.0).cast_signed()]);
+    Input { table: TABLE, updates, producer: "".into(), ordinal: 0 }
+}
+
+/// Where the row is.
+pub fn place() -> PlaceRange {
+    static PLACE: LazyLock<u64> = LazyLock::new(|| schema().places(&[], 1).expect("an empty key fits one")[0]);
+    PlaceRange::new(*PLACE, *PLACE)
+}
+
+/// The last tick at or before `time`.
+pub fn read(table: &Reader, time: Time) -> trace::Result<Time> {
+    let counts = table.read(Read::contents(time)).map(|updates| Ok(updates?.diffs.iter().sum::<i64>()));
+    Ok(Time(counts.sum::<trace::Result<i64>>()?.cast_unsigned()))
+}
