@@ -10,6 +10,11 @@ from harness import Cluster  # noqa: E402
 from harness.faults import Audit  # noqa: E402
 
 
+def pytest_addoption(parser):
+    parser.addoption("--size", choices=["small", "wide", "deep"], default="small", help="of the clusters that are weighed")
+    parser.addoption("--seconds", type=int, help="how long their load lasts, instead of what --size says")
+
+
 @pytest.fixture
 def start_cluster(tmp_path):
     """A function that takes `Cluster`'s options, and returns one that is ready unless `wait` is false."""

@@ -149,3 +149,24 @@ def test_as_of_reads_retained_times_and_refuses_the_rest(cluster, db):
         read(cluster[2], "SELECT * FROM brief", as_of=first)
     with expect_status("OUT_OF_RANGE"), Subscriber(cluster[2], "SELECT * FROM brief", after=first) as subscriber:
         subscriber.next()
+
+
+def test_as_of_a_time_between_two_ticks_reads_the_earlier_one_even_in_a_rebuilt_view(start_cluster):
+    cluster = start_cluster(nodes=1, flags=["--copies", 1])
+    (node,) = cluster.nodes
+    node.sql("CREATE TABLE alarms (due BIGINT NOT NULL)")
+    rung = "SELECT max(due) AS last FROM alarms WHERE due <= current_tick()"
+    node.sql(f"CREATE MATERIALIZED VIEW rung WITH (retain = '1 hour') AS {rung}")
+    with Producer(node, "alarms") as producer:
+        start = tick(node)
+        first = producer.write(1, {"due": range(start, start + 300_000)})["time"]
+    eventually(lambda: tick(node) > first + 1000)
+
+    def answers():
+        return [read(node, "SELECT last FROM rung", as_of=time) for time in range(first, first + 1000, 50)]
+
+    before = answers()
+    assert all(table["last"].to_pylist() == [time] for time, table in before)
+    assert len({time for time, _ in before}) < len(before), "no time fell between two ticks"
+    cluster.restart_all()
+    assert answers() == before

@@ -1,0 +1,160 @@
+"""What happens at the limits of memory and disk: the one to blame fails and says why, and there is always a way out."""
+
+import contextlib
+import itertools
+import json
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import psycopg
+import pyarrow.flight as flight
+import pytest
+from harness import Producer, Subscriber, eventually, expect_status, read
+from harness.network import in_namespace, shell
+from harness.scales import MIB, resident_bytes
+
+LIMIT_MIB = 384
+BATCH_ROWS = 100_000
+TABLE = "CREATE TABLE t (a BIGINT NOT NULL, b BIGINT NOT NULL)"
+
+
+@pytest.fixture
+def start_small(start_cluster):
+    """Like `start_cluster`, with little memory, which no node may have passed when the test ends."""
+    nodes = []
+
+    def start(count=1):
+        cluster = start_cluster(nodes=count, flags=["--copies", count, "--memory", f"{LIMIT_MIB}MiB"])
+        nodes.extend(cluster.nodes)
+        return cluster
+
+    yield start
+    print("peaks, MiB:", peaks := [node.peak_memory_bytes() // MIB for node in nodes])
+    assert max(peaks) < LIMIT_MIB
+
+
+def batch(number, diff=1):
+    a, b = np.random.default_rng(number).integers(0, 2**62, (2, BATCH_ROWS))
+    return {"a": a, "b": b, "_diff": np.full(BATCH_ROWS, diff)}
+
+
+def write(node, numbers, diff=1):
+    with Producer(node, "t") as producer:
+        for seq, number in enumerate(numbers, 1):
+            producer.write(seq, batch(number, diff))
+
+
+def fill(node, resource):
+    """Returns how many batches were taken."""
+    with Producer(node, "t") as producer, expect_status("RESOURCE_EXHAUSTED", resource):
+        for seq in itertools.count(1):
+            producer.write(seq, batch(seq))
+    return seq - 1
+
+
+def gets_out_by_deleting(cluster, resource):
+    cluster[0].sql(TABLE)
+    batches = fill(cluster[0], resource)
+    assert resource in cluster[-1].status()["waiting"]
+    with pytest.raises(psycopg.OperationalError, match="full"):
+        cluster[-1].sql("INSERT INTO t VALUES (1, 1)")
+    assert cluster[-1].sql("SELECT count(*) FROM t") == [(batches * BATCH_ROWS,)]
+    cluster[-1].sql(f"DELETE FROM t WHERE a = {batch(1)['a'][0]}")
+    write(cluster[-1], range(2, batches + 1), -1)
+    eventually(lambda: cluster[0].sql("INSERT INTO t VALUES (1, 1)") is None)
+    assert cluster[0].sql("SELECT count(*) FROM t") == [(BATCH_ROWS,)]
+
+
+def test_deleting_is_a_way_out_of_full_memory(start_small):
+    gets_out_by_deleting(start_small(2), "memory")
+
+
+@in_namespace
+def test_deleting_is_a_way_out_of_a_full_disk(start_cluster, request, tmp_path):
+    shell("ip", "link", "set", "lo", "up")
+    (disk := tmp_path / "cluster" / "node-1").mkdir(parents=True)
+    shell("mount", "-t", "tmpfs", "-o", "size=160m", "disk", disk)
+    gets_out_by_deleting(start_cluster(nodes=2), "disk")
+
+
+@pytest.mark.parametrize("created", ["before", "after"])
+def test_a_view_that_outgrows_memory_fails_alone_and_returns_when_it_fits(start_small, created):
+    first, second = start_small(2).nodes
+    pairs = "CREATE MATERIALIZED VIEW pairs AS SELECT x.a AS x, y.a AS y FROM t x JOIN t y ON x.b = y.b"
+    first.sql(f"{TABLE}; CREATE MATERIALIZED VIEW total AS SELECT count(*) AS n FROM t")
+    if created == "before":
+        first.sql(pairs)
+    with Producer(first, "t") as producer:
+        producer.write(1, {"a": batch(1)["a"], "b": np.arange(BATCH_ROWS) % 10})
+    with pytest.raises(psycopg.errors.OutOfMemory, match='"pairs" has outgrown'):
+        second.sql("SELECT count(*) FROM pairs" if created == "before" else pairs)
+
+    first.sql("INSERT INTO t VALUES (1, -1), (2, -1)")
+    assert second.sql("SELECT n FROM total") == [(BATCH_ROWS + 2,)]
+    first.sql("DELETE FROM t WHERE b >= 0")
+    if created == "after":
+        eventually(lambda: first.sql(pairs) is None)
+    assert eventually(lambda: second.sql("SELECT count(*) FROM pairs")) == [(4,)]
+
+
+def test_queries_that_are_too_large_fail_alone(start_small):
+    (node,) = start_small().nodes
+    node.sql(TABLE)
+    write(node, range(40))
+    greedy = [
+        "SELECT count(*) FROM (SELECT a, b, repeat(a::text, 9) FROM t GROUP BY 1, 2, 3) AS groups",
+        "SELECT a, repeat(b::text, 9) AS long FROM t ORDER BY long",
+        "UPDATE t SET b = b + 1",
+    ]
+
+    def refused(statement):
+        with pytest.raises((psycopg.errors.OutOfMemory, psycopg.errors.ProgramLimitExceeded)):
+            node.sql(statement)
+
+    with ThreadPoolExecutor(8) as pool:
+        list(pool.map(refused, greedy * 2))
+        assert set(pool.map(lambda _: read(node, "SELECT a FROM t")[1].num_rows, range(16))) == {40 * BATCH_ROWS}
+
+
+def test_readers_that_stall_keep_no_memory_from_writers(start_small):
+    (node,) = start_small().nodes
+    node.sql(TABLE)
+    write(node, range(20))
+    with contextlib.ExitStack() as stalled:
+        for _ in range(10):
+            stalled.enter_context(node.flight()).do_get(flight.Ticket(json.dumps({"sql": "SELECT * FROM t"}))).read_chunk()
+            stalled.enter_context(Subscriber(node, "SELECT * FROM t")).reader.read_chunk()
+        stalled.enter_context(node.connect()).execute("BEGIN; SELECT count(*) FROM t")
+        # More history than the node could hold.
+        for number in range(120):
+            write(node, [number + 20])
+            write(node, [number], -1)
+    assert node.sql("SELECT count(*) FROM t") == [(20 * BATCH_ROWS,)]
+
+
+def test_recovery_that_does_not_fit_says_so_and_waits_for_more_memory(start_cluster):
+    cluster = start_cluster(nodes=1, flags=["--copies", 1])
+    (node,), batches = cluster.nodes, 220
+    node.sql(TABLE)
+    write(node, range(batches))
+    node.flags += ["--memory", f"{LIMIT_MIB}MiB"]
+    node.restart()
+    stuck = eventually(lambda: "more --memory" in ((status := node.status())["waiting"] or "") and status)
+    time.sleep(5)
+    assert (node.status()["ready"], node.status()["generation"]) == (False, stuck["generation"])
+    assert node.peak_memory_bytes() < LIMIT_MIB * MIB
+
+    node.flags[-1] = "1GiB"
+    node.restart()
+    assert cluster.wait_ready()[0].sql("SELECT count(*) FROM t") == [(batches * BATCH_ROWS,)]
+
+
+def test_a_dropped_tables_memory_goes_back_to_the_system(start_cluster):
+    (node,) = start_cluster(nodes=1, flags=["--copies", 1]).nodes
+    empty = resident_bytes(node)
+    node.sql(TABLE)
+    write(node, range(150))
+    assert resident_bytes(node) > empty + 200 * MIB
+    node.sql("DROP TABLE t")
+    eventually(lambda: resident_bytes(node) < empty + 100 * MIB)
