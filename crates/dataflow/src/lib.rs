@@ -24,6 +24,7 @@ pub use exchange::{Exchange, Frame, Received, Round, Stream};
 pub use fault::OUT_OF_MEMORY;
 pub use flow::{Expression, Flow, Operator};
 pub use hot::HotKeys;
+pub use linear::panic_is_contained;
 pub use plan::{Arrangement, ArrangementId, Extreme, Order, Origin, Plan, PlanError, Ranking, Reducer, Top};
 pub use reader::{HotKey, Reader, error_place};
 pub use reduce::Exact;

@@ -8,6 +8,8 @@ mod join;
 mod piece;
 mod source;
 
+pub use expression::panic_is_contained;
+
 pub(crate) use piece::{Piece, hash_rows, in_places};
 pub(crate) use source::{Context, Source};
 

@@ -42,13 +42,13 @@ fn runtime_named(name: &str) -> anyhow::Result<Runtime> {
 }
 
 /// A node that has lost a worker or its disk's thread must die, so that the cluster goes on without it. A panic in a
-/// task ends only that request.
+/// task ends only that request, and one in a view's expression only fails that view.
 pub fn abort_on_panic() {
     std::panic::set_hook(Box::new(|panic| {
         let thread = std::thread::current();
         let backtrace = std::backtrace::Backtrace::capture();
         tracing::error!(thread = thread.name(), %backtrace, "{panic}");
-        if !matches!(thread.name(), Some(IO_THREAD | SQL_THREAD)) {
+        if !matches!(thread.name(), Some(IO_THREAD | SQL_THREAD)) && !node::panic_is_contained() {
             std::process::abort();
         }
     }));

@@ -25,6 +25,7 @@ use arrow::array::RecordBatch;
 use futures::stream::BoxStream;
 use sql::{Altered, Catalog, Relation, Result, Scan};
 
+pub use dataflow::panic_is_contained;
 pub use errors::{OUT_OF_RANGE, OUT_OF_SEQUENCE, SUPERSEDED, UNAVAILABLE};
 pub use exchange::{Address, Tls};
 pub use history::{Event, Sample, Severity};

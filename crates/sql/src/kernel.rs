@@ -8,6 +8,7 @@ mod calendar;
 mod convert;
 pub mod decimal;
 mod pattern;
+mod fill;
 mod spread;
 mod template;
 mod text;
@@ -26,6 +27,7 @@ pub use arithmetic::Arithmetic;
 pub use calendar::{MICROS_PER_DAY, Period};
 pub use convert::{STRICT, convert};
 pub use pattern::compile_regex;
+pub use fill::Fill;
 pub use spread::{FLOAT_PIECES, Spread};
 pub use template::check_template;
 
@@ -46,6 +48,8 @@ pub enum Kernel {
     },
     /// A float as a `BIGINT` that sorts as it does, with NaN last, or such a `BIGINT` as the float again.
     Ordinal,
+    /// Of a filler, a count and a text.
+    Fill(Fill),
     /// Of a count and a value: the value, or an error if the count is above one.
     Only,
     /// Of a start and an end that count characters from 1, and a text.
@@ -96,6 +100,7 @@ impl Kernel {
             (Self::Finite, [arguments @ .., value]) => finite(arguments, value),
             (Self::FirstWhole { strictly }, [value]) => Ok(first_whole(value, strictly)),
             (Self::Ordinal, [value]) => Ok(ordinal(value)),
+            (Self::Fill(fill), [filler, count, text]) => fill.apply(filler, count, text),
             (Self::Only, [count, value]) => only(count, value),
             (Self::Substring, [start, end, text]) => text::substring(start, end, text),
             (Self::Captured { group }, [pattern, text]) => pattern::captured(pattern, text, group),

@@ -3,6 +3,7 @@
 //! Arrow's kernels fail a whole array at once, so the failing rows are found by bisection. A row's
 //! error comes from evaluating it alone, so its retraction gives the same error and cancels it.
 
+use std::cell::Cell;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
@@ -17,6 +18,16 @@ use super::piece::Piece;
 use crate::fault::Result;
 use crate::flow::Expression;
 use crate::reader::error_rows;
+
+thread_local! {
+    static IS_EVALUATING: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Whether a panic on this thread would only become an error row. A panic hook must not end the process for it: the
+/// row is durable, so every node that took over would die of it in turn.
+pub fn panic_is_contained() -> bool {
+    IS_EVALUATING.get()
+}
 
 /// An expression, rewritten to read a batch of only the columns that it uses.
 #[derive(Clone)]
@@ -79,7 +90,10 @@ impl Evaluator {
     fn attempt(&self, batch: &RecordBatch) -> Result<ArrayRef, String> {
         // A client's row must not stop a worker, even through a bug in a scalar function.
         let evaluate = AssertUnwindSafe(|| self.expression.evaluate(batch)?.into_array(batch.num_rows()));
-        let outcome = catch_unwind(evaluate).map_err(|_| format!("{} failed unexpectedly", self.expression))?;
+        IS_EVALUATING.set(true);
+        let outcome = catch_unwind(evaluate);
+        IS_EVALUATING.set(false);
+        let outcome = outcome.map_err(|_| format!("{} failed unexpectedly", self.expression))?;
         outcome.map_err(|error| error.strip_backtrace())
     }
 

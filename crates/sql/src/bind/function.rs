@@ -9,7 +9,7 @@ use datafusion::logical_expr::{Operator, ReturnFieldArgs};
 
 use super::{Binder, last_name, refuse};
 use crate::kernel::decimal::Decimal;
-use crate::kernel::{Arithmetic, Kernel};
+use crate::kernel::{Arithmetic, Fill, Kernel};
 use crate::scalar::{Op, Scalar, build, builtin, listed};
 use crate::types::{self, Digits};
 use crate::{Error, Result, SqlState, ast};
@@ -22,8 +22,7 @@ const BORROWED: &[(&str, &[&str])] = &[
     ("t", &["octet_length", "reverse", "upper"]),
     ("tt", &["btrim", "ltrim", "rtrim", "starts_with", "strpos"]),
     ("ttt", &["replace", "translate"]),
-    ("ti", &["left", "repeat", "right"]),
-    ("tit", &["lpad", "rpad"]),
+    ("ti", &["left", "right"]),
     ("tti", &["split_part"]),
     ("ttii", &["overlay"]),
     ("i", &["chr", "to_hex"]),
@@ -166,6 +165,10 @@ impl Binder<'_> {
                     vec![start, self.implicit(end, &DataType::Int64)?, self.implicit(text.clone(), &DataType::Utf8)?];
                 Ok(build::kernel(Kernel::Substring, args, DataType::Utf8))
             }
+            ("repeat", [text, count]) => self.fill(Fill::Repeat, text, count, None),
+            ("lpad" | "rpad", [text, count, filler @ ..]) if filler.len() < 2 => {
+                self.fill(if name == "lpad" { Fill::Before } else { Fill::After }, text, count, filler.first())
+            }
             ("concat" | "concat_ws", [_, ..]) => {
                 let texts = args.into_iter().map(|arg| Ok(as_output(self.decide(arg, &DataType::Utf8)?)));
                 borrowed(name, texts.collect::<Result<_>>()?)
@@ -201,6 +204,15 @@ impl Binder<'_> {
             DataType::Float64 => build::kernel(Kernel::Finite, [args, vec![result]].concat(), DataType::Float64),
             _ => result,
         })
+    }
+
+    fn fill(&mut self, fill: Fill, text: &Scalar, count: &Scalar, filler: Option<&Scalar>) -> Result<Scalar> {
+        let args = vec![
+            self.implicit(filler.cloned().unwrap_or_else(|| build::literal(" ")), &DataType::Utf8)?,
+            self.implicit(count.clone(), &DataType::Int64)?,
+            self.implicit(text.clone(), &DataType::Utf8)?,
+        ];
+        Ok(build::kernel(Kernel::Fill(fill), args, DataType::Utf8))
     }
 
     /// `abs`, `sign`, and the functions that drop digits. An exact number stays exact.

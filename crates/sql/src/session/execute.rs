@@ -279,6 +279,11 @@ impl<'a> Executor<'a> {
     }
 
     fn top(&mut self, input: &Tree, top: &Top, needed: &Columns) -> Result<LogicalPlan> {
+        if top.limit == Some(0) {
+            // DataFusion would move the limit into a sort, which panics on it.
+            let columns = Vec::from_iter(input.columns().into_iter().chain(top.rank.clone()));
+            return table(Arc::new(MemTable::try_new(schema_of(&columns), vec![Vec::new()])?));
+        }
         let reach = top.limit.map(|limit| limit.saturating_add(top.offset).min(i64::MAX as u64) as i64);
         if top.partition.is_empty() && top.rank.is_none() && top.ranking == Ranking::RowNumber {
             let rows =
@@ -348,7 +353,7 @@ fn sort(rows: LogicalPlan, order: &Order, fetch: Option<usize>) -> LogicalPlan {
         return rows;
     }
     let expr = order.iter().map(|(column, direction)| sort_expr(column.expr(), *direction)).collect();
-    LogicalPlan::Sort(logical::Sort { expr, input: Arc::new(rows), fetch: fetch.filter(|&fetch| fetch > 0) })
+    LogicalPlan::Sort(logical::Sort { expr, input: Arc::new(rows), fetch })
 }
 
 fn sort_expr(key: Expr, direction: Direction) -> SortExpr {

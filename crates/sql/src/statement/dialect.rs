@@ -1,4 +1,4 @@
-//! PostgreSQL's dialect, with a bound on the parser's work and `IS DISTINCT FROM` put right.
+//! PostgreSQL's dialect, with a bound on the parser's work and some of its misreadings put right.
 //!
 //! The parser backtracks, and on some short texts would take longer than the node has to live. It starts each operand
 //! by asking its dialect, which is where that is stopped.
@@ -9,6 +9,7 @@ use std::cell::Cell;
 use datafusion::sql::sqlparser::dialect::{Dialect, PostgreSqlDialect, Precedence};
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
+use datafusion::sql::sqlparser::tokenizer::Token;
 
 use crate::ast::Expr;
 
@@ -25,6 +26,29 @@ impl Bounded {
     }
 }
 
+/// Whether the parser is just inside `((SELECT ...) UNION ...)` or the like, which it would take for an expression.
+fn is_at_compound_query(parser: &Parser) -> bool {
+    use Keyword::{EXCEPT, FETCH, INTERSECT, LIMIT, OFFSET, ORDER, SELECT, UNION, VALUES, WITH};
+    let is_among = |token: &Token, keywords: &[Keyword]| matches!(token, Token::Word(w) if keywords.contains(&w.keyword));
+    let written = |index| Some(&parser.token_at(index).token).filter(|token| !matches!(token, Token::Whitespace(_)));
+    let ahead = (parser.index()..).filter_map(written).take_while(|token| **token != Token::EOF);
+    let mut behind = (0..parser.index()).rev().filter_map(written);
+    let first_word = ahead.clone().enumerate().find(|(_, token)| **token != Token::LParen);
+    if !first_word.is_some_and(|(depth, token)| depth > 0 && is_among(token, &[SELECT, WITH, VALUES]))
+        || behind.next() != Some(&Token::LParen)
+        // In `array_agg((SELECT ...) ORDER BY ...)` the order is the aggregate's.
+        || matches!(behind.next(), Some(Token::Word(word)) if word.value.to_lowercase().ends_with("_agg"))
+    {
+        return false;
+    }
+    let mut depth = 0;
+    let mut after = ahead.skip_while(|token| {
+        depth += i32::from(**token == Token::LParen) - i32::from(**token == Token::RParen);
+        depth > 0
+    });
+    after.nth(1).is_some_and(|token| is_among(token, &[UNION, INTERSECT, EXCEPT, ORDER, LIMIT, OFFSET, FETCH]))
+}
+
 macro_rules! as_in_postgres {
     ($($feature:ident)*) => { $(fn $feature(&self) -> bool { POSTGRES.$feature() })* };
 }
@@ -34,9 +58,11 @@ impl Dialect for Bounded {
         POSTGRES.dialect()
     }
 
-    fn parse_prefix(&self, _: &mut Parser) -> Option<Result<Expr, ParserError>> {
-        let left = self.operands_left.replace(self.operands_left.get().saturating_sub(1));
-        (left == 0).then_some(Err(ParserError::RecursionLimitExceeded))
+    fn parse_prefix(&self, parser: &mut Parser) -> Option<Result<Expr, ParserError>> {
+        if self.operands_left.replace(self.operands_left.get().saturating_sub(1)) == 0 {
+            return Some(Err(ParserError::RecursionLimitExceeded));
+        }
+        is_at_compound_query(parser).then(|| parser.parse_query().map(Expr::Subquery))
     }
 
     /// The parser itself reads `a IS DISTINCT FROM b AND c` as `a IS DISTINCT FROM (b AND c)`.
