@@ -40,7 +40,7 @@ struct Saved {
     users: Vec<User>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 struct Definition {
     id: RelationId,
     name: String,
@@ -86,6 +86,11 @@ impl Catalog {
 
     /// No bytes at all are the empty catalog.
     pub fn decode(bytes: &[u8]) -> Result<Self> {
+        Self::default().followed_by(bytes)
+    }
+
+    /// The same as [`Self::decode`], but if relations have only been added to these, it plans only the new ones.
+    pub fn followed_by(&self, bytes: &[u8]) -> Result<Self> {
         if bytes.is_empty() {
             return Ok(Self::default());
         }
@@ -95,12 +100,13 @@ impl Catalog {
         if saved.format != FORMAT {
             return Err(unreadable(format!("its format is {}, and this version knows {FORMAT}", saved.format)));
         }
-        Self::replay(saved)
+        self.replay(saved)
     }
 
-    fn replay(mut saved: Saved) -> Result<Self> {
-        let definitions = std::mem::take(&mut saved.definitions);
-        let mut catalog = Self { saved, ..Self::default() };
+    fn replay(&self, mut saved: Saved) -> Result<Self> {
+        let start = if saved.definitions.starts_with(&self.saved.definitions) { self.clone() } else { Self::default() };
+        let definitions = saved.definitions.split_off(start.saved.definitions.len());
+        let mut catalog = Self { saved, ..start };
         for definition in definitions {
             match parse(&definition.sql)?.pop() {
                 Some(Statement::Alter(statement)) => catalog.create(definition, &statement.ast)?,
@@ -190,7 +196,7 @@ impl Catalog {
         }
         let mut saved = self.saved.clone();
         saved.definitions.retain(|definition| !dropped.contains(&definition.id));
-        Ok(Altered { catalog: (!dropped.is_empty()).then(|| Self::replay(saved)).transpose()?, created: None, notices })
+        Ok(Altered { catalog: (!dropped.is_empty()).then(|| self.replay(saved)).transpose()?, created: None, notices })
     }
 
     pub fn users(&self) -> impl Iterator<Item = &User> {

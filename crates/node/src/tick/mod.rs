@@ -172,8 +172,8 @@ impl Driver {
 
     async fn adopt(&mut self, catalog: &control::Catalog) -> Result<()> {
         if catalog.version != self.catalog_version {
-            let bytes = catalog.bytes.clone();
-            self.catalog = Arc::new(blocking(move || Catalog::decode(&bytes)).await?);
+            let (known, bytes) = (self.catalog.clone(), catalog.bytes.clone());
+            self.catalog = Arc::new(blocking(move || known.followed_by(&bytes)).await?);
             self.catalog_version = catalog.version;
             self.plan = plan_of(&self.catalog);
         }

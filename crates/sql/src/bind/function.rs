@@ -165,6 +165,7 @@ impl Binder<'_> {
                     vec![start, self.implicit(end, &DataType::Int64)?, self.implicit(text.clone(), &DataType::Utf8)?];
                 Ok(build::kernel(Kernel::Substring, args, DataType::Utf8))
             }
+            ("log", [_]) => self.library_function("log10", args),
             ("repeat", [text, count]) => self.fill(Fill::Repeat, text, count, None),
             ("lpad" | "rpad", [text, count, filler @ ..]) if filler.len() < 2 => {
                 self.fill(if name == "lpad" { Fill::Before } else { Fill::After }, text, count, filler.first())

@@ -29,7 +29,8 @@ impl Bounded {
 /// Whether the parser is just inside `((SELECT ...) UNION ...)` or the like, which it would take for an expression.
 fn is_at_compound_query(parser: &Parser) -> bool {
     use Keyword::{EXCEPT, FETCH, INTERSECT, LIMIT, OFFSET, ORDER, SELECT, UNION, VALUES, WITH};
-    let is_among = |token: &Token, keywords: &[Keyword]| matches!(token, Token::Word(w) if keywords.contains(&w.keyword));
+    let is_among =
+        |token: &Token, keywords: &[Keyword]| matches!(token, Token::Word(w) if keywords.contains(&w.keyword));
     let written = |index| Some(&parser.token_at(index).token).filter(|token| !matches!(token, Token::Whitespace(_)));
     let ahead = (parser.index()..).filter_map(written).take_while(|token| **token != Token::EOF);
     let mut behind = (0..parser.index()).rev().filter_map(written);
