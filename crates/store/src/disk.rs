@@ -22,7 +22,69 @@ pub(crate) fn create(path: &Path) -> Result<File> {
     injected_failure().and_then(|()| File::create(path)).map_err(during("create", path))
 }
 
-pub(crate) fn write_all(mut file: &File, mut slices: &mut [IoSlice<'_>]) -> io::Result<()> {
+/// A direct write starts and ends on a multiple of this, in the file and in memory.
+pub(crate) const BLOCK_BYTES: usize = 4096;
+/// The most in one direct write.
+const STAGED_BYTES: usize = 2 << 20;
+
+/// Like [`write_all`] on a file that is `offset` bytes long, but whole blocks go past the page cache where the file
+/// system allows that. They still need a sync. Nothing reads them soon, and finding them pages costs more than the copy.
+pub(crate) fn write_direct(mut file: &File, offset: u64, pieces: &[&[u8]]) -> io::Result<()> {
+    let mut left: usize = pieces.iter().map(|piece| piece.len()).sum();
+    let mut staged = Vec::<u8>::with_capacity(left.min(STAGED_BYTES) + BLOCK_BYTES);
+    let start = staged.as_ptr().addr().wrapping_neg() % BLOCK_BYTES;
+    staged.resize(start, 0);
+    let (mut pieces, mut piece) = (pieces.iter(), &[][..]);
+    let mut ragged = offset.wrapping_neg() as usize % BLOCK_BYTES;
+    while left > 0 {
+        let is_whole = ragged == 0 && left >= BLOCK_BYTES;
+        let bytes = match std::mem::take(&mut ragged) {
+            0 if is_whole => (left - left % BLOCK_BYTES).min(STAGED_BYTES),
+            0 => left,
+            ragged => ragged.min(left),
+        };
+        staged.truncate(start);
+        while staged.len() < start + bytes {
+            if piece.is_empty() {
+                piece = pieces.next().expect("the pieces hold what is left");
+            }
+            let (now, later) = piece.split_at(piece.len().min(start + bytes - staged.len()));
+            staged.extend_from_slice(now);
+            piece = later;
+        }
+        let written = if is_whole { try_direct(file, &staged[start..])? } else { 0 };
+        file.write_all(&staged[start + written..])?;
+        left -= bytes;
+    }
+    injected_failure()
+}
+
+/// How many of `blocks` one direct write took: none, if the file system has no such writes or wants larger blocks.
+#[cfg(target_os = "linux")]
+fn try_direct(mut file: &File, blocks: &[u8]) -> io::Result<usize> {
+    let descriptor = file.as_raw_fd();
+    // SAFETY: this call takes only integers, and the descriptor is open. `create` sets no flag that it would clear.
+    let set_flags = |flags: libc::c_int| unsafe { libc::fcntl(descriptor, libc::F_SETFL, flags) } == 0;
+    if !set_flags(libc::O_DIRECT) {
+        return Ok(0);
+    }
+    let written = file.write(blocks);
+    if !set_flags(0) {
+        return Err(io::Error::last_os_error());
+    }
+    match written {
+        Err(error) if matches!(error.kind(), io::ErrorKind::InvalidInput | io::ErrorKind::Interrupted) => Ok(0),
+        written => written,
+    }
+}
+
+#[cfg(not(target_os = "linux"))]
+fn try_direct(_: &File, _: &[u8]) -> io::Result<usize> {
+    Ok(0)
+}
+
+pub(crate) fn write_all(mut file: &File, pieces: &[&[u8]]) -> io::Result<()> {
+    let mut slices = &mut Vec::from_iter(pieces.iter().map(|piece| IoSlice::new(piece)))[..];
     IoSlice::advance_slices(&mut slices, 0);
     while !slices.is_empty() {
         match file.write_vectored(slices) {
@@ -121,4 +183,25 @@ pub(crate) fn hint(file: &File, hint: Hint, bytes: Range<u64>) -> io::Result<()>
 #[cfg(not(target_os = "linux"))]
 pub(crate) fn hint(_: &File, _: Hint, _: Range<u64>) -> io::Result<()> {
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn direct_writes_of_any_length_at_any_offset_give_the_same_file() {
+        let bytes = Vec::from_iter((0..5u32 << 20).map(|at| (at % 251) as u8));
+        let directory = tempfile::tempdir_in(".").unwrap();
+        for cuts in [&[0, 1, 4096, 8192][..], &[5, 4095, 3 << 20, (3 << 20) + 4097], &[4096, 4096, 5 << 20]] {
+            let path = directory.path().join("file");
+            let (file, mut offset) = (create(&path).unwrap(), 0);
+            for &end in cuts {
+                let (first, second) = bytes[offset..end].split_at((end - offset) / 3);
+                write_direct(&file, offset as u64, &[first, &[], second]).unwrap();
+                offset = end;
+            }
+            assert!(fs::read(&path).unwrap() == bytes[..offset], "{cuts:?}");
+        }
+    }
 }

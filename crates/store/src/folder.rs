@@ -3,7 +3,7 @@
 //! The folder's identity is one checksummed line. It is kept in two files, so damage to one is mended.
 
 use std::fs::{self, File, TryLockError};
-use std::io::{ErrorKind, IoSlice};
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use parking_lot::Mutex;
@@ -112,7 +112,7 @@ impl Identity {
         let draft = folder.join("identity.partial");
         IDENTITY_FILES.iter().try_for_each(|name| {
             let file = disk::create(&draft)?;
-            disk::write_all(&file, &mut [IoSlice::new(text.as_bytes())]).map_err(during("write", &draft))?;
+            disk::write_all(&file, &[text.as_bytes()]).map_err(during("write", &draft))?;
             disk::sync(&file, &draft)?;
             disk::publish(&draft, &folder.join(name))
         })

@@ -8,10 +8,12 @@
 //! The marker is drawn at random for each file and kept in its name, and a head's checksum covers its
 //! offset. So after damage the next record can be found again, and neither a user's data nor a block
 //! that landed in the wrong place can pass for one.
+//!
+//! A large record's head ends in zeros, so that the record ends with a block and can go past the page cache.
 
 use std::fs::{self, File};
 use std::hash::{BuildHasher, RandomState};
-use std::io::{self, IoSlice};
+use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
@@ -28,6 +30,8 @@ use crate::error::{Result, during};
 const PREFIX_BYTES: usize = 16;
 /// Small reads are served from a buffer of this size.
 const WINDOW_BYTES: usize = 8 << 10;
+/// Records with this much in their chunks are large.
+const LARGE_BYTES: usize = 256 << 10;
 
 /// A file of records. Once discarded, it is deleted when its last reader lets go.
 pub(crate) struct RecordFile {
@@ -74,16 +78,24 @@ impl RecordFile {
     /// Writes a record to `file`, which is `offset` bytes long, and returns its new length.
     pub fn append(&self, file: &File, offset: u64, head: &impl Serialize, chunks: &[&Bytes]) -> Result<u64> {
         let sums: Vec<_> = chunks.iter().map(|chunk| (chunk.len() as u64, checksum(chunk))).collect();
-        let head = postcard::to_stdvec(&(head, sums)).expect("heads are plain data");
+        let mut head = postcard::to_stdvec(&(head, sums)).expect("heads are plain data");
+        let chunk_bytes: usize = chunks.iter().map(|chunk| chunk.len()).sum();
+        let mut end = offset + (PREFIX_BYTES + head.len() + chunk_bytes) as u64;
+        if chunk_bytes >= LARGE_BYTES {
+            let padding = end.wrapping_neg() % disk::BLOCK_BYTES as u64;
+            head.resize(head.len() + padding as usize, 0);
+            end += padding;
+        }
         let mut prefix = Vec::with_capacity(PREFIX_BYTES);
         prefix.put_u64_le(self.marker);
         prefix.put_u32_le(head.len() as u32);
         prefix.put_u32_le(head_checksum(&head, offset));
-        let pieces = [&prefix[..], &head].into_iter().chain(chunks.iter().map(|chunk| &chunk[..]));
-        let mut slices: Vec<_> = pieces.map(IoSlice::new).collect();
-        let bytes: usize = slices.iter().map(|slice| slice.len()).sum();
-        disk::write_all(file, &mut slices).map_err(during("write", &self.path))?;
-        Ok(offset + bytes as u64)
+        let pieces = Vec::from_iter([&prefix[..], &head].into_iter().chain(chunks.iter().map(|chunk| &chunk[..])));
+        let written = match chunk_bytes {
+            LARGE_BYTES.. => disk::write_direct(file, offset, &pieces),
+            _ => disk::write_all(file, &pieces),
+        };
+        written.map(|()| end).map_err(during("write", &self.path))
     }
 
     /// A file that has vanished reads as an empty one.
