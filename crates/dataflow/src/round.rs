@@ -5,6 +5,7 @@
 //! tick is one exchange of empty notes.
 
 mod duty;
+mod entry;
 mod job;
 mod members;
 mod note;
@@ -12,11 +13,12 @@ mod pile;
 mod shuffle;
 mod stage;
 
+pub(crate) use entry::Entry;
 use members::Members;
 pub(crate) use note::Note;
 pub(crate) use shuffle::Links;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 
 use trace::{Batch, PlaceSet, Time};
 
@@ -27,7 +29,7 @@ use crate::plan::ArrangementId;
 use crate::routes::WorkerId;
 use crate::saved::SpineId;
 use crate::shards::Shelf;
-use crate::worker::{Input, Tuning};
+use crate::worker::Tuning;
 use duty::Duty;
 use job::Job;
 use members::Member;
@@ -73,19 +75,15 @@ impl Pass {
     }
 
     /// Makes the round start at stage zero, with this worker's input and note.
-    pub fn open(self, inputs: Vec<Input>, note: Note, shelf: &Shelf, links: &Links) -> Pass {
-        let mut pass = self;
+    pub fn open(mut self, mut entry: Entry, note: Note, shelf: &Shelf, links: &Links) -> Pass {
         for (id, _) in shelf.iter().filter(|(_, shards)| shards.program.is_table()) {
-            pass.members.add(id, shelf);
+            self.members.add(id, shelf);
         }
-        let mut by_table = BTreeMap::<ArrangementId, Vec<Input>>::new();
-        inputs.into_iter().for_each(|input| by_table.entry(input.table).or_default().push(input));
-        let moving = pass.members.changed.iter();
-        moving.for_each(|&id| _ = by_table.entry(id).or_default());
-        let job = |(id, inputs)| Some((id, Job::admit(&pass.context(id, shelf, links)?, inputs)));
-        let jobs = by_table.into_iter().filter_map(job).collect();
-        pass.send(jobs, note, links);
-        pass
+        let tables = BTreeSet::from_iter(entry.tables().chain(self.members.changed.iter().copied()));
+        let job = |id| Some((id, entry.take_job(&self.context(id, shelf, links)?)));
+        let jobs = tables.into_iter().filter_map(job).collect();
+        self.send(jobs, note, links);
+        self
     }
 
     /// What a member's jobs read, if this worker can still advance it.

@@ -13,9 +13,11 @@ use crate::hot::{HotKeys, Rows};
 use crate::plan::{ArrangementId, Plan};
 use crate::program::Program;
 
-/// The merging that each new update pays for before the next tick. More than a spine needs, so
-/// that merges keep up on a worker that is never idle.
-const FUEL_PER_UPDATE: usize = 8;
+/// The merging that each new update owes. More than a spine needs, so that merges keep up on a worker
+/// that is never idle, but not much more: what is left over fills the waits for other workers.
+const FUEL_PER_UPDATE: usize = 5;
+/// For the same reason an arrangement may owe one update of merging for each so many that it stores.
+const STORED_PER_OWED: usize = 4;
 /// Merging harder under memory pressure.
 const PRESSED_FUEL_FACTOR: usize = 4;
 const STEP_FUEL: Fuel = Fuel(50_000);
@@ -263,7 +265,9 @@ impl Shelf {
     pub fn pay(&mut self, thrift: Thrift) -> bool {
         let paid = if thrift == Thrift::Time { STEP_FUEL.0 } else { STEP_FUEL.0 / PRESSED_FUEL_FACTOR };
         self.shards.values_mut().any(|shards| {
-            let due = shards.owed.0 > 0 || shards.spines.iter().any(Spine::is_behind);
+            let is_over_credit =
+                |owed| thrift != Thrift::Time || owed > shards.stats().stored_updates / STORED_PER_OWED;
+            let due = shards.owed.0 > 0 && is_over_credit(shards.owed.0) || shards.spines.iter().any(Spine::is_behind);
             let more = due && shards.merge(thrift);
             if due {
                 shards.owed.0 = if more { shards.owed.0.saturating_sub(paid) } else { 0 };
@@ -275,8 +279,9 @@ impl Shelf {
     /// Does one step of any merging that is worth an idle moment, unless there is none.
     pub fn merge(&mut self, thrift: Thrift) -> bool {
         self.shards.values_mut().any(|shards| {
-            shards.owed.0 = shards.owed.0.saturating_sub(STEP_FUEL.0);
-            shards.merge(thrift)
+            let more = shards.merge(thrift);
+            shards.owed.0 = if more { shards.owed.0.saturating_sub(STEP_FUEL.0) } else { 0 };
+            more
         })
     }
 }

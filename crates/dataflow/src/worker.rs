@@ -17,7 +17,7 @@ use crate::exchange::{Exchange, Round};
 use crate::fault::{Fault, Result};
 use crate::plan::{ArrangementId, Plan};
 use crate::reader::Reader;
-use crate::round::{Links, Milestone, Note, Pass, Progress};
+use crate::round::{Entry, Links, Milestone, Note, Pass, Progress};
 use crate::routes::{Routes, WorkerId};
 use crate::saved::SpineId;
 use crate::shards::{Part, Shelf, Standing};
@@ -141,7 +141,7 @@ struct Rounds {
 enum Queued {
     Rebuild { since: Time },
     Plan(Arc<Plan>),
-    Tick(Time, Vec<Input>),
+    Tick(Time, Entry),
 }
 
 impl Worker {
@@ -225,7 +225,7 @@ impl Worker {
 
     /// Queues a tick. Input for a table that the plan doesn't have is left out.
     pub fn open(&mut self, time: Time, inputs: Vec<Input>) {
-        self.queue(Queued::Tick(time, inputs));
+        self.queue(Queued::Tick(time, Entry::new(time, inputs)));
     }
 
     /// Says that `time` is committed, and that history before `since` may go, except what `retain_ms`,
@@ -321,7 +321,16 @@ impl Worker {
         let Some(rounds) = &mut self.rounds else { return Ok(false) };
         rounds.steps += 1;
         let background_first = rounds.steps.is_multiple_of(BACKGROUND_TURN);
-        Ok(background_first && self.step_background()? || self.step_foreground()? || self.step_background()?)
+        let moved = background_first && self.step_background()? || self.step_foreground()? || self.step_background()?;
+        Ok(moved || self.prepare_next()?)
+    }
+
+    /// Fills a wait for other workers with sorting the next tick's input.
+    fn prepare_next(&mut self) -> Result<bool> {
+        match self.rounds.as_mut().and_then(|rounds| rounds.queue.front_mut()) {
+            Some(Queued::Tick(_, entry)) => entry.prepare(&self.shelf),
+            _ => Ok(false),
+        }
     }
 
     fn step_background(&mut self) -> Result<bool> {
@@ -378,19 +387,19 @@ impl Worker {
         }
         let (shelf, mut note) = (&mut self.shelf, Note::default());
         match rounds.queue.pop_front() {
-            Some(Queued::Tick(time, inputs)) => {
+            Some(Queued::Tick(time, entry)) => {
                 if let Some((review, seen)) = rounds.review.take() {
                     review.act(&seen, time, shelf);
                 }
                 note.faults = shelf.iter().filter_map(|(id, shards)| Some((id, shards.fault.clone()?.0))).collect();
                 self.shed.write(&mut note, time, shelf);
                 note.in_background = rounds.background.is_some();
-                note.input_updates = inputs.iter().map(|input| input.updates.len()).sum();
+                note.input_updates = entry.updates;
                 if let Some(review) = Review::due(self.time, time, rounds.links.workers, self.tuning) {
                     review.write(&mut note, self.tuning, shelf);
                 }
                 let tick = Pass::new(Round::Tick(time), time, self.tuning);
-                rounds.foreground = Some(tick.open(inputs, note, shelf, &rounds.links));
+                rounds.foreground = Some(tick.open(entry, note, shelf, &rounds.links));
             }
             Some(Queued::Rebuild { since }) => {
                 note.missing = self.owned.difference(&self.built);
@@ -401,7 +410,7 @@ impl Worker {
                 };
                 reviews::recall(&mut note, self.time, shelf)?;
                 let rebuild = Pass::new(Round::Rebuild, self.time, self.tuning);
-                rounds.foreground = Some(rebuild.open(Vec::new(), note, shelf, &rounds.links));
+                rounds.foreground = Some(rebuild.open(Entry::default(), note, shelf, &rounds.links));
             }
             Some(Queued::Plan(plan)) => self.follow(plan),
             None => {}

@@ -1,9 +1,9 @@
 //! The sending side of a stage: computes one arrangement's updates, and sorts them into batches.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use trace::{Batch, PlaceSet, Schema, Updates};
+use trace::{Batch, PlaceSet, Schema, Time, Updates};
 
 use crate::fault::Result;
 use crate::hot::{self, HotKeys, Sample};
@@ -40,6 +40,8 @@ pub(super) struct Job {
     yields: Option<Yields>,
     combiner: Option<Combiner>,
     sorters: BTreeMap<Part, Sorter>,
+    /// What was sorted before the job's stage began.
+    ready: VecDeque<(Part, Batch)>,
     /// In a rebuild, the only places for which updates are wanted.
     pub wanted: Option<PlaceSet>,
     /// What it has cost, with each piece counted as some work.
@@ -61,6 +63,7 @@ impl Job {
             yields,
             combiner: None,
             sorters: BTreeMap::new(),
+            ready: VecDeque::new(),
             wanted: None,
             read_updates: 0,
             rows_in: 0,
@@ -73,20 +76,20 @@ impl Job {
     /// Takes a table's input into a tick, and puts its hot keys' rows where they belong.
     pub fn admit(context: &Context, inputs: Vec<Input>) -> Job {
         let (program, span) = (&context.own.program, context.span);
-        let (upsert, time, placing) = (program.method.is_some(), span.upper, Placing::of(context));
-        let slices = inputs.into_iter().flat_map(move |Input { updates, producer, ordinal, .. }| {
-            let rows = (updates.len() / (text_bytes(&updates) / SLICE_TEXT_BYTES + 1)).clamp(1, SLICE_UPDATES);
-            (0..updates.len()).step_by(rows).map(move |first| {
-                let slice = Updates { times: time.into(), ..updates.slice(first, rows.min(updates.len() - first)) };
-                if upsert { ordered_writes(slice, &producer, ordinal.saturating_add(first as u64)) } else { slice }
-            })
-        });
+        let (time, placing) = (span.upper, Placing::of(context));
+        let slices = slices(program, inputs, time);
         let slices = slices.map(move |slice| Ok(Yield { read_updates: slice.len(), outputs: placing.place(slice)? }));
         let record =
             context.hot.get(&context.id).filter(|_| context.is_first_worker).map(|hot| {
                 Ok(Yield { read_updates: 0, outputs: vec![(Part::SPELLS, hot::record::changes(hot, time))] })
             });
         Job::new(program, slices.chain(moves(context)).chain(record))
+    }
+
+    /// What [`Job::admit`] gives for a table that has no spells, which can be made before its tick begins.
+    pub fn admit_unspread(program: &Arc<Program>, inputs: Vec<Input>, time: Time) -> Job {
+        let whole = |slice: Updates| Ok(Yield { read_updates: slice.len(), outputs: vec![(Part::ROWS, slice)] });
+        Job::new(program, slices(program, inputs, time).map(whole))
     }
 
     /// Runs a derived arrangement's flow, and puts its hot keys' rows where they belong.
@@ -169,11 +172,26 @@ impl Job {
     }
 
     pub fn is_done(&self) -> bool {
-        self.yields.is_none() && self.sorters.values().all(Sorter::is_empty)
+        self.ready.is_empty() && !self.has_work()
     }
 
-    /// Sorts one batch, or else reads some thousands of rows.
+    pub fn has_work(&self) -> bool {
+        self.yields.is_some() || !self.sorters.values().all(Sorter::is_empty)
+    }
+
+    /// Does a step ahead of time, and keeps its batch.
+    pub fn prepare(&mut self) -> Result<()> {
+        let sorted = self.work()?;
+        self.ready.extend(sorted);
+        Ok(())
+    }
+
+    /// Gives one batch, or else reads some thousands of rows.
     pub fn step(&mut self) -> Result<Option<(Part, Batch)>> {
+        self.ready.pop_front().map_or_else(|| self.work(), |ready| Ok(Some(ready)))
+    }
+
+    fn work(&mut self) -> Result<Option<(Part, Batch)>> {
         let used_up = self.yields.is_none();
         let mut ripe = self.sorters.iter_mut().filter(|(_, sorter)| sorter.is_full() || used_up && !sorter.is_empty());
         if let Some((part, sorter)) = ripe.next() {
@@ -224,6 +242,18 @@ impl Job {
         let schema = self.program.exchanged(part).expect("a job writes only its own arrangement's parts");
         self.sorters.entry(part).or_insert_with(|| Sorter::new(schema)).push(updates);
     }
+}
+
+/// A table's input, in slices that take a short step each.
+fn slices(program: &Program, inputs: Vec<Input>, time: Time) -> impl Iterator<Item = Updates> + use<> {
+    let upsert = program.method.is_some();
+    inputs.into_iter().flat_map(move |Input { updates, producer, ordinal, .. }| {
+        let rows = (updates.len() / (text_bytes(&updates) / SLICE_TEXT_BYTES + 1)).clamp(1, SLICE_UPDATES);
+        (0..updates.len()).step_by(rows).map(move |first| {
+            let slice = Updates { times: time.into(), ..updates.slice(first, rows.min(updates.len() - first)) };
+            if upsert { ordered_writes(slice, &producer, ordinal.saturating_add(first as u64)) } else { slice }
+        })
+    })
 }
 
 /// What decides where an arrangement's new rows go.
