@@ -74,7 +74,7 @@ impl Reduction {
 
     /// Reduces some thousands of updates, or sorts what has gathered. At the end, gives the batches.
     pub fn step(&mut self) -> Result<Option<Vec<(Part, Batch)>>> {
-        if let Some((_, sorter, chunks)) = self.outputs.iter_mut().find(|(_, sorter, _)| sorter.is_full()) {
+        if let Some((_, sorter, chunks)) = self.outputs.iter_mut().find(|(_, sorter, _)| sorter.fills_a_chunk()) {
             chunks.extend_from_slice(sorter.flush()?.chunks());
             return Ok(None);
         }

@@ -6,6 +6,7 @@ use trace::{Batch, Schema, Updates};
 use crate::fault::Result;
 
 const FULL_UPDATES: usize = 120_000;
+const CHUNK_UPDATES: usize = 3_000;
 const FULL_TEXT_BYTES: usize = 8 << 20;
 
 /// Updates that wait to be sorted.
@@ -35,6 +36,11 @@ impl Sorter {
 
     pub fn is_full(&self) -> bool {
         self.updates >= FULL_UPDATES || self.text_bytes >= FULL_TEXT_BYTES
+    }
+
+    /// Whether there is enough for a chunk or two, which is sorted at the least cost an update.
+    pub fn fills_a_chunk(&self) -> bool {
+        self.updates >= CHUNK_UPDATES || self.is_full()
     }
 
     pub fn is_empty(&self) -> bool {

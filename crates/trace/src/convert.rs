@@ -58,7 +58,7 @@ impl Schema {
 }
 
 /// Appends `len` rows, fills the lanes of the leading `columns`, and returns the first new row.
-fn import_columns(
+pub(crate) fn import_columns(
     schema: &Schema,
     columns: &[Column],
     arrays: &[ArrayRef],
@@ -142,7 +142,8 @@ impl Writer<'_> {
     }
 
     fn primitive<T: ArrowPrimitiveType>(&mut self, array: &dyn Array, lane: usize, word: impl Fn(T::Native) -> u64) {
-        self.fill(lane, array.as_primitive::<T>().values().iter().map(|&value| word(value)));
+        let values = array.as_primitive::<T>().values();
+        map(values, &mut self.rows.lane_mut(self.first + lane)[self.start..], word);
     }
 
     fn bytes<T: ByteArrayType<Offset = i32>>(&mut self, array: &GenericByteArray<T>) {
@@ -261,6 +262,9 @@ impl Reader<'_> {
 
     fn bits(&self, set_if_zero: bool) -> BooleanBuffer {
         let words = self.rows.lane(self.first);
+        if self.order.is_none() {
+            return BooleanBuffer::new(zero_bits(words, set_if_zero).into(), 0, words.len());
+        }
         BooleanBuffer::collect_bool(self.len(), |at| (words[self.row(at)] == 0) == set_if_zero)
     }
 
@@ -279,8 +283,8 @@ impl Reader<'_> {
     ) -> ScalarBuffer<T> {
         let len = self.rows.len();
         let lanes: [&[u64]; LANES] = std::array::from_fn(|lane| &self.rows.lane(self.first + first + lane)[..len]);
+        let Some(order) = self.order else { return zip_lanes(lanes, len, value).into() };
         let value = |row: usize| value(std::array::from_fn(|lane| lanes[lane][row]));
-        let Some(order) = self.order else { return Vec::from_iter((0..len).map(value)).into() };
         let mut values = vec![T::default(); order.len()];
         gather(order, &mut values, value);
         values.into()
@@ -312,7 +316,7 @@ impl Reader<'_> {
     }
 }
 
-fn export_column(schema: &Schema, rows: &Rows, order: Option<&[u32]>, index: usize) -> Result<ArrayRef> {
+pub(crate) fn export_column(schema: &Schema, rows: &Rows, order: Option<&[u32]>, index: usize) -> Result<ArrayRef> {
     let Column { data_type, nullable } =
         schema.columns().get(index).ok_or_else(|| Error::Mismatch(format!("there is no column {index}")))?;
     let mut from = Reader { rows, order, first: schema.column_lanes(index).start, nulls: None };
@@ -343,4 +347,47 @@ fn export_column(schema: &Schema, rows: &Rows, order: Option<&[u32]>, index: usi
         DataType::Binary => from.bytes::<BinaryType>()?,
         other => unreachable!("a schema has no column of type {other}"),
     })
+}
+
+vectorised! {
+    fn map<T: Copy, F: Fn(T) -> u64>(values: &[T], words: &mut [u64], word: F) {
+        for (out, &value) in words.iter_mut().zip(values) {
+            *out = word(value);
+        }
+    }
+
+    /// `value` of each of the first `len` rows of `lanes`.
+    fn zip_lanes<T: ArrowNativeType, F: Fn([u64; LANES]) -> T, const LANES: usize>(
+        lanes: [&[u64]; LANES],
+        len: usize,
+        value: F,
+    ) -> Vec<T> {
+        let mut values = Vec::with_capacity(len);
+        for lane in lanes {
+            assert_eq!(lane.len(), len);
+        }
+        for (row, out) in values.spare_capacity_mut()[..len].iter_mut().enumerate() {
+            let mut words = [0; LANES];
+            for lane in 0..LANES {
+                words[lane] = lanes[lane][row];
+            }
+            out.write(value(words));
+        }
+        // SAFETY: the loop has written that many.
+        unsafe { values.set_len(len) };
+        values
+    }
+
+    /// A bit for each word, in Arrow's order.
+    fn zero_bits(words: &[u64], set_if_zero: bool) -> Vec<u64> {
+        let mut all = Vec::with_capacity(words.len().div_ceil(64));
+        for words in words.chunks(64) {
+            let mut bits = 0u64;
+            for (bit, &word) in words.iter().enumerate() {
+                bits |= u64::from((word == 0) == set_if_zero) << bit;
+            }
+            all.push(bits.to_le());
+        }
+        all
+    }
 }

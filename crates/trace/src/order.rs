@@ -4,6 +4,9 @@
 //! value's hash, and its index. Rows whose words agree in the first part, or in the first two, may still be out of
 //! order among themselves; the caller checks for that, and it is rare. Whatever the input, the result is a permutation.
 
+#[cfg(target_arch = "x86_64")]
+mod wide;
+
 use std::hint::select_unpredictable;
 
 const DIGIT_BITS: u32 = 11;
@@ -153,6 +156,8 @@ fn merge_tree(words: &mut [u64], spare: &mut [u64], runs: &[usize], to_spare: bo
 
 /// Works from both ends at once and without branches, since each step waits for the comparison before it.
 fn merge_two<'a>(mut left: &'a [u64], mut right: &'a [u64], mut out: &mut [u64]) {
+    #[cfg(target_arch = "x86_64")]
+    wide::merge_ends(&mut left, &mut right, &mut out);
     loop {
         // With this few steps neither end can run out, or meet the other.
         let steps = left.len().min(right.len()) / 2;
@@ -196,7 +201,7 @@ mod tests {
     proptest::proptest! {
         #[test]
         fn merging_gives_what_sorting_does_and_loses_nothing_of_unsorted_runs(
-            mut runs in vec(vec(0..1000u64, 0..80), 1..10),
+            mut runs in vec(vec(0..1000u64, 0..200), 1..10),
             is_sorted: bool,
         ) {
             runs.iter_mut().filter(|_| is_sorted).for_each(|run| run.sort());

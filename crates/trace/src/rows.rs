@@ -138,6 +138,12 @@ impl Rows {
         a != b && self.tail(a) != self.tail(b)
     }
 
+    /// Whether the tail of `word` differs from that of `other_word` in `other`.
+    #[inline]
+    pub fn tails_differ_from(&self, word: u64, other: &Rows, other_word: u64) -> bool {
+        (word != 0 || other_word != 0) && self.tail(word) != other.tail(other_word)
+    }
+
     #[inline]
     pub fn row(&self, index: usize) -> impl Row + '_ {
         RowAt { rows: self, index }
@@ -151,7 +157,7 @@ impl Rows {
     /// Appends the rows of `from` at `order`. The lanes that `varying` doesn't mark must be constant in `from`.
     pub fn gather(&mut self, schema: &Schema, from: &Rows, varying: &[bool], order: &[u32]) {
         let start = self.grow(order.len()).start;
-        for (lane, kind) in schema.lanes().iter().enumerate() {
+        for (lane, kind) in schema.lanes()[..self.width].iter().enumerate() {
             let source = from.lane(lane);
             if *kind == Lane::Tail && from.has_tails() {
                 let (out, heap) = self.writer(lane, start);

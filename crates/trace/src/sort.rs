@@ -26,6 +26,8 @@ pub(crate) fn sort(schema: &Schema, parts: &[Updates]) -> Result<Vec<Vec<Chunk>>
             scratch.builder.flush(schema, &mut chunks);
             return Ok(vec![chunks]);
         }
+        let last_places = last_places(schema, parts)?;
+        blocks.last_places = last_places;
         let blocks_a_piece = len.div_ceil(MAX_ROWS).div_ceil(len.div_ceil(MAX_BLOCKS * MAX_ROWS));
         for part in parts {
             let mut start = 0;
@@ -37,7 +39,8 @@ pub(crate) fn sort(schema: &Schema, parts: &[Updates]) -> Result<Vec<Vec<Chunk>>
                     blocks.add(schema, scratch);
                 }
                 if blocks.blocks.len() >= blocks_a_piece || blocks.size_bytes >= MAX_BLOCKS_BYTES {
-                    pieces.push(std::mem::take(&mut blocks).sort(schema, scratch));
+                    let next = Blocks { last_places, ..Blocks::default() };
+                    pieces.push(std::mem::replace(&mut blocks, next).sort(schema, scratch));
                 }
             }
         }
@@ -45,6 +48,14 @@ pub(crate) fn sort(schema: &Schema, parts: &[Updates]) -> Result<Vec<Vec<Chunk>>
         pieces.push(blocks.sort(schema, scratch));
         Ok(pieces)
     })
+}
+
+/// The least and the greatest place of the last few rows. If input is in order, its first block shows only one end.
+fn last_places(schema: &Schema, parts: &[Updates]) -> Result<(u64, u64)> {
+    let last = parts.iter().rfind(|part| !part.is_empty()).expect("there are rows");
+    let last = last.slice(last.len().saturating_sub(16), last.len().min(16));
+    let keys = &last.columns[..schema.key().len().min(last.columns.len())];
+    Ok(order::bounds(&schema.places(keys, last.len())?))
 }
 
 fn sort_window(schema: &Schema, Scratch { window, builder }: &mut Scratch, chunks: &mut Vec<Chunk>) {
@@ -58,7 +69,8 @@ struct Blocks {
     /// Rows that are packed as a chunk is but only ordered by bucket, and where each bucket starts.
     blocks: Vec<(Chunk, [u16; BUCKETS + 1])>,
     size_bytes: usize,
-    /// The least place of the first block, and the bits that its spread has beyond a bucket's number.
+    last_places: (u64, u64),
+    /// The least of those places and the first block's, and the bits that their spread has beyond a bucket's number.
     scale: Option<(u64, u32)>,
     places: Vec<u64>,
 }
@@ -73,6 +85,7 @@ impl Blocks {
         hash::places(schema, &window.rows, &mut self.places);
         let (least, shift) = *self.scale.get_or_insert_with(|| {
             let (least, greatest) = order::bounds(&self.places);
+            let (least, greatest) = (least.min(self.last_places.0), greatest.max(self.last_places.1));
             (least, ((greatest - least) / BUCKETS as u64).checked_ilog2().map_or(0, |bits| bits + 1))
         });
         let bucket = |place: u64| (place.saturating_sub(least) >> shift).min(BUCKETS as u64 - 1) as usize;

@@ -6,13 +6,8 @@
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, BinaryArray, Decimal128Array, Int64Array, PrimitiveArray, UInt64Array};
-use arrow::datatypes::{
-    ArrowPrimitiveType, DataType, Decimal128Type, Field, Int16Type, Int32Type, Int64Type, Schema, UInt64Type,
-};
-use datafusion::logical_expr::EmitTo;
-use datafusion::physical_plan::aggregates::group_values::{GroupValues, new_group_values};
-use datafusion::physical_plan::aggregates::order::GroupOrdering;
-use trace::{Times, Updates};
+use arrow::datatypes::{ArrowPrimitiveType, DataType, Decimal128Type, Int16Type, Int32Type, Int64Type, UInt64Type};
+use trace::{Column, Grouping, Times, Updates};
 
 use super::accumulate::{Sums, Term, Total, add_column};
 use super::exact::Exact;
@@ -26,8 +21,7 @@ const FULL_BYTES: usize = 16 << 20;
 pub(crate) struct Combiner {
     sums: Arc<Sums>,
     span: Span,
-    /// `None` if there is only one group.
-    groups: Option<Box<dyn GroupValues>>,
+    groups: Grouping,
     partials: Vec<Partials>,
     /// How many more rows may be added, by the absolute values of their counts.
     room: u128,
@@ -41,13 +35,10 @@ enum Partials {
 
 impl Combiner {
     pub fn new(sums: Arc<Sums>, span: Span) -> Result<Combiner> {
-        let keys = sums.partials.key().iter().map(|column| (column.data_type.clone(), column.nullable));
-        let keys = keys.chain((!span.is_instant()).then_some((DataType::UInt64, false)));
-        let fields: Vec<Field> = keys.map(|(data_type, nullable)| Field::new("", data_type, nullable)).collect();
-        let groups =
-            (!fields.is_empty()).then(|| new_group_values(Arc::new(Schema::new(fields)), &GroupOrdering::None));
+        let time = (!span.is_instant()).then(|| Column::new(DataType::UInt64, false));
+        let groups = Grouping::new(sums.partials.key().iter().cloned().chain(time).collect())?;
         let partials = sums.totals.iter().map(Partials::new).collect();
-        Ok(Combiner { sums, span, groups: groups.transpose()?, partials, room: u128::MAX })
+        Ok(Combiner { sums, span, groups, partials, room: u128::MAX })
     }
 
     /// Takes the flow's rows, and adds to `out` any partial sums that it can't keep.
@@ -64,15 +55,12 @@ impl Combiner {
         }
         self.room = self.room.min(room) - weight;
 
-        let mut of_row = vec![0; rows.len()];
-        if let Some(groups) = &mut self.groups {
-            let mut keys = keys.to_vec();
-            if !self.span.is_instant() {
-                keys.push(Arc::new(UInt64Array::from_iter_values((0..rows.len()).map(|row| rows.times.get(row).0))));
-            }
-            groups.intern(&keys, &mut of_row)?;
+        let mut keys = keys.to_vec();
+        if !self.span.is_instant() {
+            keys.push(Arc::new(UInt64Array::from_iter_values((0..rows.len()).map(|row| rows.times.get(row).0))));
         }
-        let (count, bytes) = self.groups.as_ref().map_or((1, 0), |groups| (groups.len(), groups.size()));
+        let of_row = self.groups.number(&keys, rows.len())?;
+        let (count, bytes) = (self.groups.len(), self.groups.size_bytes());
         for (total, partials) in self.sums.totals.iter().zip(&mut self.partials) {
             partials.add(total.term, values, &of_row, &rows.diffs, count)?;
         }
@@ -90,7 +78,7 @@ impl Combiner {
         if count == 0 {
             return Ok(());
         }
-        let mut columns = groups.map_or(Ok(Vec::new()), |mut groups| groups.emit(EmitTo::All))?;
+        let mut columns = groups.keys()?;
         let times = match columns.pop_if(|_| !span.is_instant()) {
             Some(times) => Times::Each(times.as_primitive::<UInt64Type>().values().clone()),
             None => Times::One(span.upper),
@@ -105,7 +93,7 @@ impl Combiner {
     /// Each row as the partial sums of one copy of it.
     fn uncombined(&self, rows: &Updates) -> Result<Updates> {
         let (keys, values) = rows.columns.split_at(self.sums.partials.key().len());
-        let (each, once) = (Vec::from_iter(0..rows.len()), vec![1; rows.len()]);
+        let (each, once) = (Vec::from_iter(0..rows.len() as u32), vec![1; rows.len()]);
         let mut columns = keys.to_vec();
         for total in &self.sums.totals {
             let mut partials = Partials::new(total);
@@ -141,21 +129,24 @@ impl Partials {
         }
     }
 
-    fn add(&mut self, term: Term, values: &[ArrayRef], of_row: &[usize], diffs: &[i64], groups: usize) -> Result<()> {
+    fn add(&mut self, term: Term, values: &[ArrayRef], of_row: &[u32], diffs: &[i64], groups: usize) -> Result<()> {
         let sums = match (self, term) {
             (Partials::Integers(sums), _) => sums,
             (Partials::Exact(sums), Term::Values(column)) => {
                 sums.resize(groups, Exact::default());
-                return add_column(sums, &values[column], &Vec::from_iter(of_row.iter().map(|&at| at as u32)), diffs);
+                return add_column(sums, &values[column], of_row, diffs);
             }
             (Partials::Exact(_), _) => return Err(Fault("counts are integers".into())),
         };
         sums.resize(groups, 0);
         match term {
-            Term::Rows => of_row.iter().zip(diffs).for_each(|(&group, &diff)| sums[group] += i128::from(diff)),
+            Term::Rows => of_row.iter().zip(diffs).for_each(|(&group, &diff)| sums[group as usize] += i128::from(diff)),
             Term::Present(column) => {
-                let present = (0..diffs.len()).filter(|&row| values[column].is_valid(row));
-                present.for_each(|row| sums[of_row[row]] += i128::from(diffs[row]));
+                let add = |row: usize| sums[of_row[row] as usize] += i128::from(diffs[row]);
+                match values[column].nulls() {
+                    Some(nulls) => nulls.valid_indices().for_each(add),
+                    None => (0..diffs.len()).for_each(add),
+                }
             }
             Term::Values(column) => match (&values[column], values[column].data_type()) {
                 (values, DataType::Int16) => add_products(sums, values.as_primitive::<Int16Type>(), of_row, diffs),
@@ -192,11 +183,11 @@ impl Partials {
     }
 }
 
-fn add_products<T>(sums: &mut [i128], values: &PrimitiveArray<T>, of_row: &[usize], diffs: &[i64])
+fn add_products<T>(sums: &mut [i128], values: &PrimitiveArray<T>, of_row: &[u32], diffs: &[i64])
 where
     T: ArrowPrimitiveType<Native: Into<i128>>,
 {
-    let mut add = |row: usize| sums[of_row[row]] += values.values()[row].into() * i128::from(diffs[row]);
+    let mut add = |row: usize| sums[of_row[row] as usize] += values.values()[row].into() * i128::from(diffs[row]);
     match values.nulls() {
         Some(nulls) => nulls.valid_indices().for_each(add),
         None => (0..values.len()).for_each(&mut add),

@@ -20,8 +20,27 @@ fn map_of(schema: &Schema, parts: &[Updates]) -> Map {
     map
 }
 
+fn assert_numbers_stand_for_keys(grouping: &mut Grouping, keys: &[ArrayRef], len: usize) {
+    let numbers = grouping.number(keys, len).unwrap();
+    let numbered = encode(&grouping.keys().unwrap(), grouping.len());
+    assert!(numbers.iter().map(|&number| &numbered[number as usize]).eq(&encode(keys, len)));
+}
+
 proptest! {
     #![proptest_config(Config { cases: 48, rng_seed: RngSeed::Fixed(1), failure_persistence: None, max_shrink_iters: 0, ..Config::default() })]
+
+    #[test]
+    fn a_grouping_gives_each_key_one_number(seed: u64) {
+        let mut source = Source::new(seed);
+        let (key, mut distinct) = (source.schema.key().to_vec(), std::collections::BTreeSet::new());
+        let mut grouping = Grouping::new(key.clone()).unwrap();
+        for len in [1, 0, 3, 5000, 1, 12_000] {
+            let keys = &source.updates(len, 0, 0).columns[..key.len()];
+            assert_numbers_stand_for_keys(&mut grouping, keys, len);
+            distinct.extend(encode(keys, len));
+            assert_eq!(grouping.len(), distinct.len());
+        }
+    }
 
     #[test]
     fn sorting_merging_and_splitting_keep_every_update(seed: u64) {
@@ -75,6 +94,7 @@ fn keys_and_values_whose_hashes_collide_stay_apart() {
 
     let snapshot = Snapshot::of(&schema, parts.map(|part| Batch::sort(&schema, &[part]).unwrap()));
     assert!(observed(&schema, snapshot.read(Read::all())) == map);
+    assert_numbers_stand_for_keys(&mut Grouping::new(schema.key().to_vec()).unwrap(), &colliding(9000, 40), 9000);
     let keys = colliding(6, 40);
     let mut found = vec![Map::new(); 6];
     for Matches { probes, updates } in snapshot.probe(&keys, 6, Read::all()).unwrap().map(Result::unwrap) {
