@@ -5,9 +5,11 @@
 
 mod aggregate;
 mod array;
+mod conflict;
 mod expr;
 mod from;
 mod function;
+mod group;
 mod naming;
 mod operator;
 mod pattern;

@@ -152,6 +152,12 @@ impl Catalog {
             if if_not_exists {
                 return Ok(Altered { catalog: None, created: None, notices: vec![format!("{message}, skipping")] });
             }
+            if let ast::Statement::CreateView(view @ ast::CreateView { or_replace: true, .. }) = &*statement.ast {
+                let refusal = |error: Error| error.with_hint("Only a view that nothing depends on can be replaced.");
+                crate::bind::refuse(&[(view.materialized, "replacing a materialized view")])?;
+                let dropped = self.drop("view", std::slice::from_ref(&view.name), false, false).map_err(refusal)?;
+                return dropped.catalog.ok_or_else(|| Error::internal(&name))?.alter(statement);
+            }
             return Err(Error::new(SqlState::DUPLICATE_TABLE, message));
         }
         let (mut catalog, id) = (self.clone(), self.saved.next_id);

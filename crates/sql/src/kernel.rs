@@ -50,8 +50,10 @@ pub enum Kernel {
     Ordinal,
     /// Of a filler, a count and a text.
     Fill(Fill),
-    /// Of a count and a value: the value, or an error if the count is above one.
-    Only,
+    /// Of a count and a value: the value, or an error if the count, of a subquery's rows or a key's, is above one.
+    Only {
+        of_key: bool,
+    },
     /// Of a start and an end that count characters from 1, and a text.
     Substring,
     /// Of a pattern and a text: that group of its first match. `None` is the first group, or else the whole match.
@@ -101,7 +103,7 @@ impl Kernel {
             (Self::FirstWhole { strictly }, [value]) => Ok(first_whole(value, strictly)),
             (Self::Ordinal, [value]) => Ok(ordinal(value)),
             (Self::Fill(fill), [filler, count, text]) => fill.apply(filler, count, text),
-            (Self::Only, [count, value]) => only(count, value),
+            (Self::Only { of_key }, [count, value]) => only(count, value, of_key),
             (Self::Substring, [start, end, text]) => text::substring(start, end, text),
             (Self::Captured { group }, [pattern, text]) => pattern::captured(pattern, text, group),
             (Self::Replace { all }, [pattern, replacement, text]) => pattern::replace(pattern, replacement, text, all),
@@ -144,9 +146,13 @@ fn ordinal(values: &ArrayRef) -> ArrayRef {
     }
 }
 
-fn only(count: &ArrayRef, value: &ArrayRef) -> Result<ArrayRef> {
+fn only(count: &ArrayRef, value: &ArrayRef, of_key: bool) -> Result<ArrayRef> {
     if count.as_primitive::<Int64Type>().iter().flatten().any(|count| count > 1) {
-        let message = "more than one row returned by a subquery used as an expression";
+        let message = if of_key {
+            "ON CONFLICT DO UPDATE command cannot affect row a second time"
+        } else {
+            "more than one row returned by a subquery used as an expression"
+        };
         return Err(Error::new(SqlState::CARDINALITY_VIOLATION, message));
     }
     Ok(value.clone())

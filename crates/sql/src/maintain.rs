@@ -4,11 +4,14 @@
 //! work that they do for a change follows the size of the change and of its effect. What can't be maintained is
 //! refused.
 
+mod clock;
 mod join;
 mod reduce;
 mod rows;
 mod sharing;
 mod temporal;
+mod threshold;
+mod window;
 
 use arrow::array::{RecordBatch, RecordBatchOptions};
 use dataflow::{Flow, Origin as Stored, Plan, PlanError, Reducer};
@@ -75,9 +78,10 @@ impl<'a> Maintainer<'a> {
             Tree::Get { .. } => Err(unmaintainable("negative_rows()")),
             Tree::Rows { columns, rows } => Ok(Rows::of(constant(columns, rows)?, columns).single_if(rows.len() == 1)),
             Tree::Map { input, computed } => {
-                let computed: Vec<_> = computed.iter().filter(|(column, _)| needed.contains(column)).collect();
-                let rows = self.lower(input, &with_used(needed, computed.iter().map(|(_, scalar)| scalar)))?;
-                Ok(rows.define(computed.into_iter().cloned()))
+                let wanted = computed.iter().filter(|(column, _)| needed.contains(column));
+                let (columns, mut scalars): (Vec<_>, Vec<_>) = wanted.cloned().unzip();
+                let rows = self.lower(input, &with_used(needed, &scalars))?;
+                Ok(self.without_now(rows, &mut scalars, needed)?.define(columns.into_iter().zip(scalars)))
             }
             Tree::Filter { input, predicates } => {
                 let rows = self.lower(input, &with_used(needed, predicates))?;
@@ -97,10 +101,7 @@ impl<'a> Maintainer<'a> {
                 Ok(Rows::stored(self.plan, id)?.naming(columns.iter().zip(0..)))
             }
             Tree::Top { input, top } => self.top(input, top, needed),
-            Tree::Window { window, .. } => {
-                Err(unmaintainable(format!("the window function {}()", window.function.name()))
-                    .with_hint("A view may use row_number(), rank() and dense_rank()."))
-            }
+            Tree::Window { .. } => self.windows(tree, needed),
         }
     }
 

@@ -29,7 +29,7 @@ use crate::kernel::convert;
 use crate::scalar::{Scalar, build};
 
 use crate::tree::{Origin, Tree};
-use crate::{Catalog, Error, Moment, Relation, Result, Scan, Source, SqlState, Statement, Verb, types};
+use crate::{Catalog, Error, Moment, Relation, Result, Scan, Source, SqlState, Statement, Verb, Write, ast, types};
 use execute::Executor;
 
 pub type RowStream = BoxStream<'static, Result<RecordBatch>>;
@@ -60,6 +60,8 @@ pub struct Changes {
     pub batches: Vec<RecordBatch>,
     /// The number of rows to report to the client.
     pub rows: u64,
+    /// The answer, if the statement has `RETURNING`.
+    pub returned: Vec<RecordBatch>,
 }
 
 impl Session {
@@ -131,9 +133,25 @@ fn bind(binder: &mut Binder, statement: &Statement) -> Result<(Bound, Option<Arc
 }
 
 impl Prepared {
-    /// The answer's columns: none for a write, and for a subscription neither `_time` nor `_diff`.
+    /// The answer's columns: for a write those of `RETURNING`, and for a subscription neither `_time` nor `_diff`.
     pub fn schema(&self) -> SchemaRef {
-        if self.target.is_some() { Arc::new(Schema::empty()) } else { self.bound.schema() }
+        Arc::new(Schema::new(&self.bound.schema().fields()[self.written_columns()..]))
+    }
+
+    /// How many of the bound columns say what to write.
+    fn written_columns(&self) -> usize {
+        let width = self.target.as_ref().map_or(0, |table| table.schema.fields().len());
+        match &self.statement {
+            Statement::Write(Write { verb: Verb::Insert, .. }) => width + 1,
+            Statement::Write(Write { verb: Verb::Update, .. }) => 2 * width,
+            _ => width,
+        }
+    }
+
+    /// Whether what it writes depends on what its table holds, so that nobody else may write meanwhile.
+    pub fn needs_lock(&self) -> bool {
+        let Statement::Write(write) = &self.statement else { return false };
+        !matches!(&*write.ast, ast::Statement::Insert(insert) if insert.on.is_none() || self.reads.is_empty())
     }
 
     /// A value may be given in this type, as a decimal of any scale, or as text, which is read as a quoted literal is.
@@ -196,18 +214,23 @@ impl Prepared {
         let mut batches = self.query(source, parameters).await?;
         let (mut removed, mut added, mut rows, mut bytes) = (Vec::new(), Vec::new(), 0, 0);
         let memory = MemoryConsumer::new("changes").register(&self.state.runtime_env().memory_pool);
+        let mut returned = Vec::new();
         while let Some(batch) = batches.try_next().await? {
             let signed = |columns: &[ArrayRef], diff| {
                 table.constrained([columns, &[Arc::new(Int64Array::from_value(diff, batch.num_rows()))]].concat())
             };
-            let (old, new) = batch.columns().split_at(table.schema.fields().len());
+            let (written, answer) = batch.columns().split_at(self.written_columns());
+            if !answer.is_empty() {
+                returned.push(RecordBatch::try_new(self.schema(), answer.to_vec())?);
+            }
+            let (old, new) = written.split_at(table.schema.fields().len());
             match write.verb {
-                Verb::Insert => added.push(table.constrained(batch.columns().to_vec())?),
+                Verb::Insert => added.push(table.constrained(written.to_vec())?),
                 Verb::Update => {
                     removed.push(signed(old, -1)?);
                     added.push(signed(new, 1)?);
                 }
-                Verb::Delete => removed.push(signed(old, -1)?),
+                Verb::Delete | Verb::Truncate => removed.push(signed(old, -1)?),
             }
             rows += batch.num_rows() as u64;
             bytes += batch
@@ -226,7 +249,7 @@ impl Prepared {
         }
         // All old rows go before any new one comes, so that a new key may be another row's old one.
         removed.append(&mut added);
-        Ok(Changes { batches: removed, rows })
+        Ok(Changes { batches: removed, rows, returned })
     }
 
     pub fn subscription(&self, parameters: &[ScalarValue]) -> Result<Scan> {

@@ -61,6 +61,20 @@ pub enum Verb {
     Insert,
     Update,
     Delete,
+    /// A `DELETE` of every row, by another name.
+    Truncate,
+}
+
+impl Verb {
+    /// The command's tag in the Postgres protocol.
+    pub fn tag(self, rows: u64) -> String {
+        match self {
+            Self::Insert => format!("INSERT 0 {rows}"),
+            Self::Update => format!("UPDATE {rows}"),
+            Self::Delete => format!("DELETE {rows}"),
+            Self::Truncate => "TRUNCATE TABLE".to_owned(),
+        }
+    }
 }
 
 /// A `CREATE` or `DROP` of a table, a view or an index.
@@ -154,6 +168,15 @@ fn parse_one(text: &str, tokens: &[TokenWithSpan]) -> Result<Statement> {
         [first, rest @ ..] if is_word(first, "subscribe") => parse_subscribe(text, rest),
         [first, rest @ ..] if is_word(first, "explain") => parse_explain(text, rest),
         [first, open, rest @ ..] if is_word(first, "copy") && open.token == Token::LParen => parse_copy_to(text, rest),
+        [first, ..] if is_word(first, "refresh") => {
+            Err(Error::unsupported("REFRESH").with_hint("A materialized view is always up to date."))
+        }
+        [view @ .., with, data] if is_word(with, "with") && is_word(data, "data") => {
+            Statement::classify(parse_standard(view.to_vec())?, || source_text(text, view))
+        }
+        [first, name @ ..] if is_word(first, "table") => {
+            Ok(Statement::Query(Query { query: select_all(text, name)?, as_of: None }))
+        }
         [query @ .., r#as, of, time] if is_word(r#as, "as") && is_word(of, "of") => match parse_one(text, query)? {
             Statement::Query(Query { query, as_of: None }) => {
                 Ok(Statement::Query(Query { query, as_of: Some(Moment::from_token(&time.token)?) }))
@@ -252,6 +275,14 @@ impl Statement {
             Ast::Insert(_) => return Ok(Self::Write(Write { verb: Verb::Insert, ast: Arc::new(statement) })),
             Ast::Update(_) => return Ok(Self::Write(Write { verb: Verb::Update, ast: Arc::new(statement) })),
             Ast::Delete(_) => return Ok(Self::Write(Write { verb: Verb::Delete, ast: Arc::new(statement) })),
+            Ast::Truncate(ast::Truncate { table_names, partitions: None, if_exists: false, .. })
+                if table_names.len() == 1 =>
+            {
+                let delete = Parser::new(&PostgreSqlDialect {})
+                    .try_with_sql(&format!("DELETE FROM {}", table_names[0].name))?
+                    .parse_statement()?;
+                return Ok(Self::Write(Write { verb: Verb::Truncate, ast: Arc::new(delete) }));
+            }
             Ast::Copy { source, target, options, legacy_options, .. } => {
                 return Self::copy(source, &target, CopyOptions { options, legacy_options });
             }

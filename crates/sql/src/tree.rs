@@ -218,6 +218,12 @@ impl Tree {
         Self::Reduce { input: Box::new(self), keys, aggregates }
     }
 
+    /// The first row of each partition.
+    pub fn first(self, partition: Vec<Column>, order: Order) -> Self {
+        let top = Top { partition, order, ranking: Ranking::RowNumber, offset: 0, limit: Some(1), rank: None };
+        Self::Top { input: Box::new(self), top }
+    }
+
     /// The same rows, for less work.
     pub fn optimized(mut self, outputs: &[Column]) -> Self {
         let tops = self.operators().into_iter().filter(|operator| matches!(operator, Self::Top { .. }));

@@ -12,9 +12,7 @@ use datafusion::common::ScalarValue;
 use futures::StreamExt;
 use node::{Node, Reading, Start};
 use pgwire::messages::copy::{CopyDone, CopyInResponse, CopyOutResponse};
-use sql::{
-    Alter, Altered, CopyFrom, CopyTo, Error, Prepared, Relation, Result, Rights, Source, SqlState, Statement, Verb,
-};
+use sql::{Alter, Altered, CopyFrom, CopyTo, Error, Prepared, Relation, Result, Rights, Source, SqlState, Statement};
 
 use super::connection::Connection;
 use super::copy::{Dialect, Reader};
@@ -79,7 +77,7 @@ impl Connection {
             plan = self.plan_confirmed(parsed, subject).await?;
         }
         let schema = match subject {
-            Statement::Write(_) => None,
+            Statement::Write(_) => Some(plan.schema()).filter(|returned| !returned.fields().is_empty()),
             Statement::Subscribe(_) => Some(subscription_schema(&plan.schema())),
             _ => Some(plan.schema()),
         };
@@ -104,12 +102,9 @@ impl Connection {
                 Rows::text("EXPLAIN", vec![(PLAN_COLUMN.to_owned(), lines)]).map(Outcome::Rows)
             }
             Statement::Write(write) => {
-                let rows = self.write_with_retries(parsed, statement, write.verb, parameters, is_last).await?;
-                Ok(Outcome::Done(match write.verb {
-                    Verb::Insert => format!("INSERT 0 {rows}"),
-                    Verb::Update => format!("UPDATE {rows}"),
-                    Verb::Delete => format!("DELETE {rows}"),
-                }))
+                let (rows, answer) = self.write_with_retries(parsed, statement, parameters, is_last).await?;
+                Ok(answer
+                    .map_or_else(|| Outcome::Done(write.verb.tag(rows)), |answer| Outcome::Rows(answer.of(write.verb))))
             }
         }
     }
@@ -215,7 +210,7 @@ impl Connection {
         for piece in pieces {
             let _memory = self.gateway.memory_for(&piece)?;
             for statement in sql::parse(&piece)? {
-                rows += self.write(&Parsed::new(None, &[]), &statement, Verb::Insert, &[]).await?;
+                rows += self.write(&Parsed::new(None, &[]), &statement, &[]).await?.0;
             }
             tokio::task::yield_now().await;
         }
@@ -226,17 +221,16 @@ impl Connection {
         &mut self,
         parsed: &Parsed,
         subject: &Statement,
-        verb: Verb,
         parameters: &[ScalarValue],
         is_last: bool,
-    ) -> Result<u64> {
+    ) -> Result<(u64, Option<Rows>)> {
         self.begin_change(Rights::Write)?;
         if !(is_last && self.transaction.is_blank()) {
-            return self.write(parsed, subject, verb, parameters).await;
+            return self.write(parsed, subject, parameters).await;
         }
         let mut attempt = 1;
         loop {
-            let rows = self.write(parsed, subject, verb, parameters).await?;
+            let rows = self.write(parsed, subject, parameters).await?;
             match self.transaction.commit().await {
                 Err(error) if error.sqlstate == SqlState::SERIALIZATION_FAILURE && attempt < ATTEMPTS => attempt += 1,
                 outcome => return outcome.map(|()| rows),
@@ -244,20 +238,20 @@ impl Connection {
         }
     }
 
+    /// The number of rows, and the answer if there is a `RETURNING`.
     async fn write(
         &mut self,
         parsed: &Parsed,
         subject: &Statement,
-        verb: Verb,
         parameters: &[ScalarValue],
-    ) -> Result<u64> {
+    ) -> Result<(u64, Option<Rows>)> {
         let (mut plan, mut source) = (self.plan_confirmed(parsed, subject).await?, None);
-        if plan.needs_source() || verb != Verb::Insert {
+        if plan.needs_source() || plan.needs_lock() {
             let catalog = self.gateway.node.known_catalog();
             if self.transaction.stale_view(&catalog, &plan).is_some() {
                 self.transaction.commit_if_implicit().await?;
             }
-            if verb != Verb::Insert {
+            if plan.needs_lock() {
                 self.interrupt.guard(&mut self.wire, self.transaction.lock(&catalog, &plan)).await?;
             }
             let (latest, over) = self.read(parsed, subject).await?;
@@ -270,7 +264,8 @@ impl Connection {
         let changes = plan.write(source, parameters, self.transaction.room_bytes());
         let changes = self.interrupt.guard(&mut self.wire, changes).await?;
         changes.batches.into_iter().try_for_each(|batch| self.transaction.write(table, batch))?;
-        Ok(changes.rows)
+        let returned = futures::stream::iter(changes.returned).map(Ok).boxed();
+        Ok((changes.rows, (!plan.schema().fields().is_empty()).then(|| Rows::new(plan.schema(), returned))))
     }
 
     async fn alter(&mut self, statement: &Alter) -> Result<()> {

@@ -11,7 +11,7 @@ use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use node::Change;
 use pgwire::messages::data::{FieldDescription, RowDescription};
-use sql::{Error, Result, RowStream};
+use sql::{Error, Result, RowStream, Verb};
 
 use super::copy::Dialect;
 use super::interrupt::Interrupt;
@@ -31,6 +31,7 @@ pub struct Rows {
 enum Kind {
     Query,
     Subscription,
+    Returning(Verb),
     /// The answer of a command with this tag.
     Text(&'static str),
 }
@@ -65,6 +66,11 @@ impl Rows {
         Self { kind: Kind::Subscription, ..Self::new(schema, batches.try_flatten().chain(cut_short).boxed()) }
     }
 
+    /// The same rows, as what a write returns.
+    pub fn of(self, verb: Verb) -> Self {
+        Self { kind: Kind::Returning(verb), ..self }
+    }
+
     pub fn schema(&self) -> &SchemaRef {
         &self.schema
     }
@@ -76,6 +82,7 @@ impl Rows {
     pub fn tag(&self, count: u64) -> String {
         match self.kind {
             Kind::Text(tag) => tag.to_owned(),
+            Kind::Returning(verb) => verb.tag(count),
             Kind::Query | Kind::Subscription => format!("SELECT {count}"),
         }
     }

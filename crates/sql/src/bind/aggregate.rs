@@ -19,7 +19,8 @@ use crate::{Error, Result, SqlState, ast};
 const SPREADS: [&str; 6] = ["variance", "var_samp", "var_pop", "stddev", "stddev_samp", "stddev_pop"];
 
 pub fn is_aggregate(name: &str) -> bool {
-    let plain = ["count", "sum", "avg", "min", "max", "bool_and", "bool_or", "every", "string_agg", "array_agg"];
+    let plain =
+        ["count", "sum", "avg", "min", "max", "bool_and", "bool_or", "every", "any_value", "string_agg", "array_agg"];
     plain.contains(&name) || SPREADS.contains(&name)
 }
 
@@ -93,13 +94,14 @@ impl Call {
             ("sum", [value]) => Ok(restored(parts.sum(value)?, value)),
             ("avg", [value]) => Ok(restored(parts.average(value)?, value)),
             ("min", [value]) => parts.extreme(Aggregator::Min, value),
+            ("any_value", [value]) => parts.extreme(Aggregator::Min, value),
             ("max", [value]) => parts.extreme(Aggregator::Max, value),
             ("bool_and" | "every" | "bool_or", [value]) if value.data_type() == DataType::Boolean => {
                 parts.distinct = false;
                 parts.connect(value, name == "bool_or")
             }
             (_, [value]) if SPREADS.contains(&name) && value.data_type().is_numeric() => {
-                refuse(&[(distinct, "DISTINCT with a variance or a standard deviation")])?;
+                refuse(&[(distinct && value.data_type() == DataType::Float64, "DISTINCT with a variance of floats")])?;
                 let variance = parts.variance(value, !name.ends_with("_pop"))?;
                 if name.starts_with("stddev") { borrowed("sqrt", vec![variance]) } else { Ok(variance) }
             }
@@ -194,6 +196,14 @@ impl Parts<'_, '_> {
         let mut args = vec![self.count(summed[0].clone())?];
         for each in &summed {
             args.push(self.sum(each)?);
+        }
+        if self.distinct {
+            // A value and its opposite have one square, so the sides of zero are summed apart.
+            let below = build::compare(value.clone(), Operator::Lt, build::literal(0))?;
+            args.truncate(2);
+            for side in [below.clone(), build::not(below)] {
+                args.push(self.sum(&build::only_if(side, summed[1].clone()))?);
+            }
         }
         Ok(build::kernel(Kernel::Spread(Spread::Variance { sample }), args, DataType::Float64))
     }

@@ -47,6 +47,7 @@ impl Binder<'_> {
         }
         let args = match &function.args {
             ast::FunctionArguments::None => Vec::new(),
+            ast::FunctionArguments::List(list) if name == "grouping" => return self.grouping_bits(&list.args),
             ast::FunctionArguments::List(list)
                 if list.clauses.is_empty() && list.duplicate_treatment.is_none() && function.filter.is_none() =>
             {
@@ -90,9 +91,6 @@ impl Binder<'_> {
                 self.extract(field.to_string().to_lowercase().trim_matches('\''), value)
             }
             Expr::AtTimeZone { timestamp, time_zone } => self.call_with("timezone", [&**time_zone, timestamp]),
-            Expr::Rollup(_) | Expr::Cube(_) | Expr::GroupingSets(_) => {
-                Err(Error::unsupported("ROLLUP, CUBE or GROUPING SETS"))
-            }
             _ => Err(Error::unsupported(format!("the expression {expr}"))),
         }
     }

@@ -33,6 +33,8 @@ pub struct Scope {
 #[derive(Default)]
 pub struct Grouping {
     pub aggregates: Vec<(Column, Aggregate)>,
+    /// The calls of `GROUPING`, with their arguments.
+    pub bits: Vec<(Column, Vec<Scalar>)>,
     /// Those that keys and the arguments of aggregates use.
     pub subqueries: Vec<Subquery>,
 }

@@ -1,15 +1,14 @@
 //! One `SELECT`, clause by clause: `FROM`, `WHERE`, groups, windows, `DISTINCT` and `ORDER BY`.
 
 use arrow::datatypes::DataType;
-use dataflow::Ranking;
 
 use super::naming::output_name;
 use super::scope::{Grouping, Scope, name_all};
 use super::{Binder, Bound, last_name, refuse, syntax};
 use crate::scalar::{Column, Columns, Scalar, build};
 use crate::statement::identifier;
-use crate::tree::{Direction, Order, Origin, Top, Tree};
-use crate::{Error, Kind, Result, SqlState, ast};
+use crate::tree::{Direction, Order, Tree};
+use crate::{Error, Result, SqlState, ast};
 
 /// A query whose outputs are still expressions.
 pub struct Selection {
@@ -65,6 +64,11 @@ impl Binder<'_> {
 
     fn project(&mut self, mut tree: Tree, select: &ast::Select, order_by: &[ast::OrderByExpr]) -> Result<Selection> {
         let mut clauses = Clauses::default();
+        let has_sets =
+            |key: &ast::Expr| matches!(key, ast::Expr::Rollup(_) | ast::Expr::Cube(_) | ast::Expr::GroupingSets(_));
+        if matches!(&select.group_by, ast::GroupByExpr::Expressions(keys, _) if keys.iter().any(has_sets)) {
+            self.scope().non_null.clear();
+        }
         (self.scope().grouping, self.scope().windows) = (Some(Grouping::default()), Some(Vec::new()));
         for item in &select.projection {
             clauses.outputs.extend(self.outputs(item)?);
@@ -77,13 +81,15 @@ impl Binder<'_> {
         clauses.having = select.having.iter().map(|having| self.condition(having)).collect::<Result<_>>()?;
         let mut grouping = self.scope().grouping.take().unwrap_or_default();
         let mut subqueries = std::mem::take(&mut self.scope().subqueries);
-        let keys = self.group_keys(&select.group_by, &clauses.outputs)?;
+        let sets = self.grouping_sets(&select.group_by, &clauses.outputs)?;
 
-        if !keys.is_empty() || !grouping.aggregates.is_empty() || select.having.is_some() {
-            grouping.subqueries.append(&mut self.scope().subqueries);
-            grouping.subqueries.extend(subqueries.extract_if(.., |each| keys.iter().any(|key| each.is_used_by(key))));
-            let input = self.attach(tree, grouping.subqueries)?;
-            let (ungrouped, mut keys) = (input.columns(), self.define_keys(keys, &input.columns())?);
+        if sets.is_some() || !grouping.aggregates.is_empty() || !grouping.bits.is_empty() || select.having.is_some() {
+            let (sets, mut below) =
+                (sets.unwrap_or_else(|| vec![Vec::new()]), std::mem::take(&mut grouping.subqueries));
+            below.append(&mut self.scope().subqueries);
+            below.extend(subqueries.extract_if(.., |each| sets.iter().flatten().any(|key| each.is_used_by(key))));
+            let input = self.attach(tree, below)?;
+            let (ungrouped, keys) = (input.columns(), self.define_keys(&sets, &input.columns())?);
             let grouped = |scalar: &Scalar| {
                 scalar.rewrite(&|part| keys.iter().find(|(_, key)| key == part).map(|(column, _)| column.scalar()))
             };
@@ -96,9 +102,7 @@ impl Binder<'_> {
                 subquery.rows.tree.rewrite(&grouped);
                 used.extend(subquery.rows.tree.free_columns());
             }
-            let determined = &(&determined_by(&keys, &input) & &used) & &ungrouped;
-            keys.extend(determined.into_iter().map(|column| (column.clone(), column.scalar())));
-            tree = input.reduce(keys, grouping.aggregates);
+            tree = self.group(input, &sets, keys, grouping, &used)?;
             check_grouped(&used, &(&ungrouped - &tree.columns()))?;
         }
         let tree = self.attach(tree, subqueries)?.filter(std::mem::take(&mut clauses.having));
@@ -109,7 +113,7 @@ impl Binder<'_> {
         }
     }
 
-    fn outputs(&mut self, item: &ast::SelectItem) -> Result<Vec<(String, Scalar)>> {
+    pub(super) fn outputs(&mut self, item: &ast::SelectItem) -> Result<Vec<(String, Scalar)>> {
         use ast::{SelectItem, SelectItemQualifiedWildcardKind::ObjectName};
         let table = match item {
             SelectItem::UnnamedExpr(expr) => return Ok(vec![(output_name(expr), self.expr(expr)?)]),
@@ -129,40 +133,6 @@ impl Binder<'_> {
         Ok(outputs)
     }
 
-    /// A name means a column of the input before one of the output, and a number means one of the output.
-    fn group_keys(&mut self, group_by: &ast::GroupByExpr, outputs: &[(String, Scalar)]) -> Result<Vec<Scalar>> {
-        let listed = match group_by {
-            ast::GroupByExpr::Expressions(listed, modifiers) if modifiers.is_empty() => listed,
-            other => return Err(Error::unsupported(other)),
-        };
-        let mut keys = Vec::new();
-        for key in listed
-            .iter()
-            .flat_map(|key| if let ast::Expr::Tuple(keys) = key { keys } else { std::slice::from_ref(key) })
-        {
-            let is_input =
-                matches!(key, ast::Expr::Identifier(name) if self.scope().find(None, &identifier(name))?.is_some());
-            keys.push(if is_input { self.expr(key)? } else { self.sort_key(key, outputs)? });
-        }
-        Ok(keys)
-    }
-
-    fn define_keys(&mut self, keys: Vec<Scalar>, available: &Columns) -> Result<Vec<(Column, Scalar)>> {
-        let enclosing: Columns =
-            self.scopes.iter().rev().skip(1).flat_map(|scope| &scope.names).map(|n| n.column.clone()).collect();
-        let mut defined: Vec<(Column, Scalar)> = Vec::new();
-        for key in keys {
-            if !key.uses_only(&(available | &enclosing)) {
-                return Err(Error::new(SqlState::GROUPING_ERROR, "aggregates and windows are not allowed in GROUP BY"));
-            }
-            if defined.iter().all(|(_, other)| *other != key) {
-                let own = key.as_column().filter(|column| available.contains(column)).cloned();
-                defined.push((own.unwrap_or_else(|| self.ids.column(&key.to_string(), key.data_type())), key));
-            }
-        }
-        Ok(defined)
-    }
-
     fn order_by(
         &mut self,
         order_by: &[ast::OrderByExpr],
@@ -172,7 +142,7 @@ impl Binder<'_> {
     }
 
     /// A name or a number means a column of the output, if there is one.
-    fn sort_key(&mut self, key: &ast::Expr, outputs: &[(String, Scalar)]) -> Result<Scalar> {
+    pub(super) fn sort_key(&mut self, key: &ast::Expr, outputs: &[(String, Scalar)]) -> Result<Scalar> {
         let found = match key {
             ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Number(number, _), .. }) => {
                 let output = number.parse::<usize>().ok().and_then(|number| outputs.get(number.checked_sub(1)?));
@@ -237,18 +207,8 @@ impl Binder<'_> {
                 *output = column.scalar();
             }
         }
-        let mut tree = tree.map(computed);
-        if !partition.is_empty() {
-            let top = Top {
-                partition,
-                order: order.clone(),
-                ranking: Ranking::RowNumber,
-                offset: 0,
-                limit: Some(1),
-                rank: None,
-            };
-            tree = Tree::Top { input: Box::new(tree), top };
-        }
+        let tree = tree.map(computed);
+        let tree = if partition.is_empty() { tree } else { tree.first(partition, order.clone()) };
         Selection { tree, outputs, order }
     }
 }
@@ -257,21 +217,6 @@ impl Binder<'_> {
 pub fn direction(order: &ast::OrderByExpr) -> Direction {
     let descending = order.options.asc == Some(false);
     Direction { descending, nulls_first: order.options.nulls_first.unwrap_or(descending) }
-}
-
-/// The other columns of the tables whose primary keys are among `keys`.
-fn determined_by(keys: &[(Column, Scalar)], input: &Tree) -> Columns {
-    let is_key = |column: &Column| keys.iter().any(|(key, _)| key == column);
-    let columns = input.operators().into_iter().flat_map(|operator| match operator {
-        Tree::Get { origin: Origin::Relation(table), columns }
-            if table.kind == Kind::UpsertTable
-                && table.layout.iter().flat_map(|layout| &layout.key).all(|&key| is_key(&columns[key])) =>
-        {
-            &columns[..]
-        }
-        _ => &[],
-    });
-    columns.filter(|column| !is_key(column)).cloned().collect()
 }
 
 fn check_grouped(used: &Columns, ungrouped: &Columns) -> Result<()> {

@@ -16,45 +16,44 @@ pub struct BoundWrite {
     pub table: Arc<Relation>,
     /// For `INSERT`, all of the table's columns and then `_diff`. For `DELETE`, all columns. For `UPDATE`, all columns
     /// as they are, and then all as they will be.
+    /// What `RETURNING` asks for comes after these.
     pub rows: Bound,
 }
 
 impl Binder<'_> {
     pub fn write(&mut self, statement: &ast::Statement) -> Result<BoundWrite> {
+        use ast::UpdateTableFromKind::{AfterSet, BeforeSet};
         match statement {
             ast::Statement::Insert(insert) => self.insert(insert),
             ast::Statement::Update(update) => {
                 let ordered = update.limit.is_some() || !update.order_by.is_empty();
-                refuse(&[
-                    (update.returning.is_some(), "RETURNING"),
-                    (update.from.is_some(), "UPDATE ... FROM"),
-                    (ordered, "UPDATE ... LIMIT"),
-                ])?;
-                self.change(&update.table, &[], update.selection.as_ref(), Some(&update.assignments))
+                refuse(&[(ordered, "UPDATE ... LIMIT")])?;
+                let from = update.from.as_ref().map_or(&[][..], |(BeforeSet(from) | AfterSet(from))| from);
+                let returning = update.returning.as_deref().unwrap_or_default();
+                self.change(&update.table, from, update.selection.as_ref(), Some(&update.assignments), returning)
             }
             ast::Statement::Delete(delete) => {
                 let ordered = delete.limit.is_some() || !delete.order_by.is_empty();
-                refuse(&[(delete.returning.is_some(), "RETURNING"), (ordered, "DELETE ... LIMIT")])?;
+                refuse(&[(ordered, "DELETE ... LIMIT")])?;
                 let (ast::FromTable::WithFromKeyword(from) | ast::FromTable::WithoutKeyword(from)) = &delete.from;
                 let ([table], []) = (&from[..], &delete.tables[..]) else {
                     return Err(Error::unsupported("DELETE from several tables"));
                 };
-                self.change(table, delete.using.as_deref().unwrap_or_default(), delete.selection.as_ref(), None)
+                let (using, returning) = (delete.using.as_deref(), delete.returning.as_deref());
+                self.change(
+                    table,
+                    using.unwrap_or_default(),
+                    delete.selection.as_ref(),
+                    None,
+                    returning.unwrap_or_default(),
+                )
             }
             _ => Err(Error::internal("not a write")),
         }
     }
 
     fn insert(&mut self, insert: &ast::Insert) -> Result<BoundWrite> {
-        refuse(&[
-            (insert.returning.is_some(), "RETURNING"),
-            (insert.overwrite || insert.or.is_some(), "INSERT OVERWRITE"),
-        ])?;
-        if insert.on.is_some() {
-            return Err(
-                Error::unsupported("ON CONFLICT").with_hint("A row always replaces the one with its PRIMARY KEY.")
-            );
-        }
+        refuse(&[(insert.overwrite || insert.or.is_some(), "INSERT OVERWRITE")])?;
         let ast::TableObject::TableName(name) = &insert.table else { return Err(Error::unsupported(&insert.table)) };
         let table = self.catalog.table(&relation_name(name)?)?.clone();
         let mut targets = Vec::new();
@@ -84,7 +83,38 @@ impl Binder<'_> {
             };
             row.push((String::new(), self.assigned(value, &table, position)?));
         }
-        Ok(BoundWrite { rows: self.present(Selection { tree, outputs: row, order })?, table })
+        let name = insert.table_alias.as_ref().map_or_else(|| table.name.clone(), |alias| identifier(&alias.alias));
+        let rows = self.present(Selection { tree, outputs: row, order })?;
+        let rows = match &insert.on {
+            None => rows,
+            Some(ast::OnInsert::OnConflict(clause)) => self.on_conflict(&table, name.clone(), rows, clause)?,
+            Some(other) => return Err(Error::unsupported(other)),
+        };
+        self.returning(table, name, rows, 0, insert.returning.as_deref().unwrap_or_default())
+    }
+
+    /// Adds `items` to `rows`, in which the table's columns, under its `name`, start at `first`.
+    fn returning(
+        &mut self,
+        table: Arc<Relation>,
+        name: String,
+        rows: Bound,
+        first: usize,
+        items: &[ast::SelectItem],
+    ) -> Result<BoundWrite> {
+        if items.is_empty() {
+            return Ok(BoundWrite { table, rows });
+        }
+        let names = table.schema.fields().iter().map(|field| field.name().clone());
+        let names = name_all(Some(name), None, names.zip(rows.columns().split_off(first)).collect())?;
+        self.within(Scope::of(names), |binder| {
+            let mut outputs = Vec::from_iter(rows.columns().iter().map(|column| (String::new(), column.scalar())));
+            for item in items {
+                outputs.extend(binder.outputs(item)?);
+            }
+            refuse(&[(!binder.scope().subqueries.is_empty(), "a subquery in RETURNING")])?;
+            Ok(BoundWrite { table, rows: binder.present(Selection { tree: rows.tree, outputs, order: rows.order })? })
+        })
     }
 
     /// Each cell takes its column's type, whatever the cells above and below it are.
@@ -114,6 +144,7 @@ impl Binder<'_> {
         using: &[ast::TableWithJoins],
         condition: Option<&ast::Expr>,
         assignments: Option<&[ast::Assignment]>,
+        returning: &[ast::SelectItem],
     ) -> Result<BoundWrite> {
         let (ast::TableFactor::Table { name, alias, args: None, .. }, []) = (&target.relation, &target.joins[..])
         else {
@@ -124,12 +155,29 @@ impl Binder<'_> {
         let old: Vec<_> = outputs.iter().map(|(_, column)| column.clone()).collect();
         let scope = Scope::of(name_all(Some(last_name(name)), alias.as_ref(), outputs)?);
         let rows = self.within(Scope { non_null: tree.non_null(), ..scope }, |binder| {
-            let tree = if using.is_empty() {
-                binder.filter(tree, condition)?
+            let (tree, new) = if using.is_empty() {
+                let tree = binder.filter(tree, condition)?;
+                (tree, assignments.map(|assignments| binder.updated(&table, &old, assignments)).transpose()?)
             } else {
-                binder.matched(tree, using, condition)?
+                let (others, names) = binder.from(using)?;
+                let Branch { tree: others, columns } = binder.within(Scope::of(names), |binder| {
+                    let others = binder.filter(others, condition)?;
+                    let new = assignments.map(|assignments| binder.updated(&table, &old, assignments)).transpose()?;
+                    let outputs = new.into_iter().flatten().map(|value| (String::new(), value)).collect();
+                    let subqueries = std::mem::take(&mut binder.scope().subqueries);
+                    let tree = binder.attach(others, subqueries)?;
+                    binder.present(Selection { tree, outputs, order: Vec::new() }).map(Bound::into_branch)
+                })?;
+                // A row that has several matches is changed once, by any one of them.
+                let (kind, others) = if assignments.is_some() {
+                    (JoinKind::Inner, others.first(Vec::new(), Vec::new()))
+                } else {
+                    (JoinKind::Semi, others)
+                };
+                let matched =
+                    Dependent { ids: &mut binder.ids, source: &tree }.join(tree.clone(), kind, others, Vec::new());
+                (matched, Some(columns.iter().map(Column::scalar).collect()))
             };
-            let new = assignments.map(|assignments| binder.updated(&table, &old, assignments)).transpose()?;
             let subqueries = std::mem::take(&mut binder.scope().subqueries);
             let outputs =
                 old.iter().map(Column::scalar).chain(new.into_iter().flatten()).map(|value| (String::new(), value));
@@ -137,16 +185,16 @@ impl Binder<'_> {
                 Selection { tree: binder.attach(tree, subqueries)?, outputs: outputs.collect(), order: Vec::new() };
             binder.present(selection)
         })?;
-        Ok(BoundWrite { table, rows })
+        let name = alias.as_ref().map_or_else(|| last_name(name), |alias| identifier(&alias.name));
+        self.returning(table, name, rows, if assignments.is_some() { old.len() } else { 0 }, returning)
     }
 
-    fn matched(&mut self, tree: Tree, using: &[ast::TableWithJoins], condition: Option<&ast::Expr>) -> Result<Tree> {
-        let (others, names) = self.from(using)?;
-        let others = self.within(Scope::of(names), |binder| binder.filter(others, condition))?;
-        Ok(Dependent { ids: &mut self.ids, source: &tree }.join(tree.clone(), JoinKind::Semi, others, Vec::new()))
-    }
-
-    fn updated(&mut self, table: &Relation, old: &[Column], assignments: &[ast::Assignment]) -> Result<Vec<Scalar>> {
+    pub(super) fn updated(
+        &mut self,
+        table: &Relation,
+        old: &[Column],
+        assignments: &[ast::Assignment],
+    ) -> Result<Vec<Scalar>> {
         let mut new = vec![None; old.len()];
         for assignment in assignments {
             let (names, values) = match (&assignment.target, &assignment.value) {

@@ -25,11 +25,7 @@ impl Catalog {
     pub(super) fn name_to_create(&self, statement: &ast::Statement) -> Result<(String, bool)> {
         match statement {
             ast::Statement::CreateTable(table) => Ok((relation_name(&table.name)?, table.if_not_exists)),
-            ast::Statement::CreateView(view) => {
-                let name = relation_name(&view.name)?;
-                refuse(&[(view.or_replace && self.relation(&name).is_ok(), "replacing a view")])?;
-                Ok((name, view.if_not_exists))
-            }
+            ast::Statement::CreateView(view) => Ok((relation_name(&view.name)?, view.if_not_exists)),
             ast::Statement::CreateIndex(ast::CreateIndex { name: Some(name), if_not_exists, .. }) => {
                 Ok((relation_name(name)?, *if_not_exists))
             }

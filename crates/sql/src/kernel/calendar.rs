@@ -48,6 +48,15 @@ impl Period {
         })
     }
 
+    pub fn length(self) -> IntervalMonthDayNano {
+        match self {
+            Self::Micros { length, .. } => {
+                IntervalMonthDayNano::new(0, (length / MICROS_PER_DAY) as i32, length % MICROS_PER_DAY * 1000)
+            }
+            Self::Months { length, .. } => IntervalMonthDayNano::new(length, 0, 0),
+        }
+    }
+
     /// The start of the period that each timestamp is in.
     pub(super) fn starts(self, stamps: &ArrayRef) -> Result<ArrayRef> {
         let start = |micros: i64| match self {

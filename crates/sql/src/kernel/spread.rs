@@ -23,7 +23,7 @@ pub enum Spread {
     Square,
     /// One of the [`FLOAT_PIECES`].
     Piece(u8),
-    /// Of a count, then either the sums of decimals and of their squares, or the sums of all pieces.
+    /// Of a count, then either a sum of decimals and one or two of their squares, or the sums of all pieces.
     Variance { sample: bool },
 }
 
@@ -45,11 +45,9 @@ impl Spread {
                     let Some(count) = count.filter(|&count| count > i64::from(sample) && sums[0].is_valid(row)) else {
                         return Ok(None);
                     };
-                    let scaled = if let [sum, squares] = sums {
-                        exact(count, sum, squares, row)?
-                    } else {
-                        float(count, sums, row)
-                    };
+                    let is_exact = sums.len() < FLOAT_PIECES.into();
+                    let scaled =
+                        if is_exact { exact(count, &sums[0], &sums[1..], row)? } else { float(count, sums, row) };
                     Ok(Some(scaled / count as f64 / (count - i64::from(sample)) as f64))
                 };
                 let counts = counts.as_primitive::<Int64Type>().iter().enumerate();
@@ -61,9 +59,12 @@ impl Spread {
 }
 
 /// The count times the sum of squares, less the square of the sum.
-fn exact(count: i64, sums: &ArrayRef, squares: &ArrayRef, row: usize) -> Result<f64> {
+fn exact(count: i64, sums: &ArrayRef, squares: &[ArrayRef], row: usize) -> Result<f64> {
     let sum = i256::from_i128(sums.as_primitive::<Decimal128Type>().value(row));
-    let scaled = squares.as_primitive::<Decimal256Type>().value(row).checked_mul(i256::from(count));
+    let parts =
+        squares.iter().filter(|part| part.is_valid(row)).map(|part| part.as_primitive::<Decimal256Type>().value(row));
+    let (total, squares) = (parts.fold(i256::ZERO, i256::wrapping_add), &squares[0]);
+    let scaled = total.checked_mul(i256::from(count));
     let units = scaled.and_then(|scaled| scaled.checked_sub(sum.wrapping_mul(sum)));
     let units = units.ok_or_else(|| out_of_range(squares.data_type()))?;
     Ok(Decimal { units: units.max(i256::ZERO), scale: scale_of(squares.data_type()).into() }.to_float())

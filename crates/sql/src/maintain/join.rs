@@ -11,16 +11,18 @@ use super::rows::Rows;
 use super::sharing::known_order;
 use super::{Maintainer, constant};
 use crate::scalar::{Column, Columns, Scalar, build};
-use crate::tree::{Join, JoinKey, JoinKind, with_used};
+use crate::tree::{Join, JoinKey, JoinKind, Tree, with_used};
 use crate::{Error, Result};
 
 /// Over how many keys rows are spread that are all joined to one row.
 const SPREAD: i32 = 64;
+/// A cross join with at most so many literal rows stores nothing.
+const MAX_COPIES: usize = 64;
 
 /// What pairs the rows of two sides.
-struct Condition {
-    keys: Vec<JoinKey>,
-    rest: Vec<Scalar>,
+pub struct Condition {
+    pub keys: Vec<JoinKey>,
+    pub rest: Vec<Scalar>,
 }
 
 impl Condition {
@@ -35,6 +37,14 @@ impl Maintainer<'_> {
         let (left_columns, right_columns) = (join.left.columns(), join.right.columns());
         let (keys, rest) = JoinKey::split(&join.on, &left_columns, &right_columns);
         let (mut condition, used) = (Condition { keys, rest }, with_used(needed, &join.on));
+        for (many, few) in [(&join.left, &join.right), (&join.right, &join.left)] {
+            if let Tree::Rows { columns, rows } = few
+                && (join.kind == JoinKind::Inner && condition.keys.is_empty() && rows.len() <= MAX_COPIES)
+            {
+                let many = self.lower(many, &(&used & &many.columns()))?;
+                return self.filter(copies(&many, columns, rows, &used)?, &join.on, needed);
+            }
+        }
         let left = self.lower(&join.left, &(&used & &left_columns))?;
         let right = self.lower(&join.right, &(&used & &right_columns))?;
         let mut outputs = left.among(needed);
@@ -135,13 +145,19 @@ impl Maintainer<'_> {
         self.ids.column("", data_type.clone())
     }
 
-    fn inner(&mut self, left: Rows, right: Rows, condition: &Condition, needed: &Columns) -> Result<Rows> {
+    pub(super) fn inner(&mut self, left: Rows, right: Rows, condition: &Condition, needed: &Columns) -> Result<Rows> {
         let mut rest = condition.rest.clone();
         let mut own_tests = |side: Rows| {
             let columns = side.defined.keys().cloned().collect();
             side.filter(&Vec::from_iter(rest.extract_if(.., |test| test.uses_only(&columns) && !test.uses_now())))
         };
         let (left, right) = (own_tests(left), own_tests(right));
+        if condition.keys.is_empty() && left.is_single() != right.is_single() {
+            let (many, single) = if right.is_single() { (&left, &right) } else { (&right, &left) };
+            if let Some(passing) = self.against_threshold(many, single, &rest, needed)? {
+                return Ok(passing);
+            }
+        }
         let carried = with_used(needed, &rest);
         let pairs = match (&condition.keys[..], left.is_single(), right.is_single()) {
             ([], false, true) => self.with_single(&left, &right, &carried)?,
@@ -192,6 +208,15 @@ impl Maintainer<'_> {
         });
         Ok(Rows { key, unique: false, ..pairs })
     }
+}
+
+/// `many` once for each of some literal `rows`.
+fn copies(many: &Rows, columns: &[Column], rows: &[Vec<ScalarValue>], needed: &Columns) -> Result<Rows> {
+    let own = many.among(needed);
+    let copy = |row: &Vec<ScalarValue>| {
+        many.flow(&Vec::from_iter(scalars(&own).into_iter().chain(row.iter().cloned().map(Scalar::Literal))))
+    };
+    Ok(Rows::of(Flow::union(rows.iter().map(copy).collect::<Result<_>>()?)?, own.iter().chain(columns)))
 }
 
 /// `keys` in the order in which one side is arranged already, or else in that of the left side's columns.

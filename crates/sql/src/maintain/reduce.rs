@@ -19,7 +19,7 @@ use crate::tree::{Aggregate, Aggregator, JoinKey, Top, Tree, with_used};
 /// How many buckets a group has at each level below the last. Each divides the one before.
 const LEVELS: [i32; 2] = [1 << 16, 1 << 8];
 
-type Wanted<'a> = &'a (Column, Aggregate);
+pub type Wanted<'a> = &'a (Column, Aggregate);
 
 impl Maintainer<'_> {
     pub(super) fn reduce(
@@ -34,8 +34,13 @@ impl Maintainer<'_> {
             return Err(unmaintainable(format!("the aggregate {}()", other.function.name())));
         }
         let (columns, keys): (Vec<_>, Vec<_>) = keys.iter().cloned().unzip();
-        let used = with_used(&Columns::new(), keys.iter().chain(aggregates.iter().flat_map(|(_, each)| &each.args)));
-        let rows = self.lower(input, &used)?;
+        let mut used = Vec::from_iter(keys.iter().chain(aggregates.iter().flat_map(|(_, each)| &each.args)).cloned());
+        let rows = self.lower(input, &with_used(&Columns::new(), &used))?;
+        let rows = self.without_now(rows, &mut used, &Columns::new())?;
+        let (mut used, mut settled) = (used.into_iter(), Vec::from_iter(aggregates.into_iter().cloned()));
+        let keys = Vec::from_iter(used.by_ref().take(keys.len()));
+        settled.iter_mut().flat_map(|(_, each)| &mut each.args).zip(used).for_each(|(arg, value)| *arg = value);
+        let aggregates = Vec::from_iter(&settled);
         if aggregates.is_empty() && !keys.is_empty() {
             return Ok(self.distinct(&rows, &keys)?.0.naming(columns.iter().zip(0..)));
         }
@@ -47,7 +52,7 @@ impl Maintainer<'_> {
     }
 
     /// Each kind of aggregate is reduced apart, and the results are joined on the keys, which come first.
-    fn aggregate(&mut self, rows: &Rows, keys: &[Scalar], aggregates: &[Wanted]) -> Result<Rows> {
+    pub(super) fn aggregate(&mut self, rows: &Rows, keys: &[Scalar], aggregates: &[Wanted]) -> Result<Rows> {
         let is_extreme = |(_, each): &Wanted| matches!(each.function, Aggregator::Min | Aggregator::Max);
         let (extremes, rest): (Vec<Wanted>, Vec<Wanted>) = aggregates.iter().partition(|each| is_extreme(each));
         let (mut distinct, plain): (Vec<Wanted>, Vec<Wanted>) = rest.into_iter().partition(|(_, each)| each.distinct);

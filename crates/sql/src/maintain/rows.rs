@@ -145,7 +145,7 @@ impl Rows {
 
     fn compile(&self, resolved: &Scalar) -> Result<Expression> {
         if resolved.uses_now() {
-            return Err(unmaintainable("now(), other than in a filter,").with_hint(super::temporal::HINT));
+            return Err(unmaintainable("now(), other than in a comparison,").with_hint(super::temporal::HINT));
         }
         let field = |(position, field): (usize, &Arc<Field>)| {
             field.as_ref().clone().with_name(Column::at(position, field.data_type()).field_name())

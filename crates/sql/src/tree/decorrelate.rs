@@ -74,7 +74,11 @@ impl Dependent<'_> {
             }
             _ => {
                 let (count, least) = (self.ids.column("rows", DataType::Int64), self.ids.copy(&column));
-                let only = build::kernel(Kernel::Only, vec![count.scalar(), least.scalar()], value.data_type());
+                let only = build::kernel(
+                    Kernel::Only { of_key: false },
+                    vec![count.scalar(), least.scalar()],
+                    value.data_type(),
+                );
                 let aggregates = vec![
                     (count, Aggregate::of(Aggregator::Count, Vec::new())),
                     (least, Aggregate::of(Aggregator::Min, vec![value])),

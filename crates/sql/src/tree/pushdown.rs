@@ -8,7 +8,7 @@ use datafusion::common::ScalarValue;
 use datafusion::logical_expr::Operator;
 
 use super::{Join, JoinKind, Top, Tree, definitions, join_order};
-use crate::scalar::{Column, Columns, Scalar, build};
+use crate::scalar::{Column, Columns, Op, Scalar, build};
 
 pub(super) fn optimize(tree: Tree) -> Tree {
     push(tree, Vec::new())
@@ -104,6 +104,9 @@ fn push_join(mut join: Join, mut predicates: Vec<Scalar>) -> Tree {
         let mut inputs = Vec::new();
         flatten(Tree::Join(Box::new(join)), &mut inputs, &mut predicates);
         predicates.extend(implied_constants(&predicates));
+        let implied =
+            Vec::from_iter(inputs.iter().flat_map(|input| implied_by_alternatives(&predicates, &input.columns())));
+        predicates.extend(implied);
         return join_order::order(inputs, predicates);
     }
     let Join { kind, left, right, mut on } = join;
@@ -138,6 +141,19 @@ fn flatten(tree: Tree, inputs: &mut Vec<Tree>, predicates: &mut Vec<Scalar>) {
         }
         other => inputs.push(other),
     }
+}
+
+/// What each `OR` that spans several inputs asks of the one that has `columns`, if all its alternatives ask something.
+fn implied_by_alternatives(predicates: &[Scalar], columns: &Columns) -> Vec<Scalar> {
+    let is_own =
+        |test: &Scalar| test.uses_any(columns) && test.uses_only(columns) && !test.can_fail() && !test.uses_now();
+    let implied = |predicate: &Scalar| {
+        let (Op::Or, alternatives) = predicate.as_call().filter(|_| !predicate.uses_only(columns))? else {
+            return None;
+        };
+        Some(build::or(alternatives.iter().map(|each| build::and(each.conjuncts().into_iter().filter(is_own)))))
+    };
+    predicates.iter().filter_map(implied).flat_map(|implied| implied.conjuncts()).collect()
 }
 
 /// From `a = b` and `a = 1` follows `b = 1`, which may be a lookup.

@@ -137,7 +137,10 @@ impl Engine {
             ordinal: (index as u64) << 32,
         };
         self.tick(changes.batches.iter().enumerate().map(input).collect());
-        Ok(vec![vec![changes.rows.to_string()]])
+        if prepared.schema().fields().is_empty() {
+            return Ok(vec![vec![changes.rows.to_string()]]);
+        }
+        Ok(changes.returned.iter().flat_map(cells).collect())
     }
 
     fn contents(&self, prepared: &Prepared) -> Arc<dyn Source> {

@@ -75,6 +75,7 @@ fn sums_and_joins_carry_negative_counts_and_the_rest_pass_over_them_in_views_and
         ("SELECT k, count(*), sum(v), min(v), count(DISTINCT v) AS d FROM n GROUP BY k", "1|2|26|10|1"),
         ("SELECT count(*), sum(v) FROM n WHERE k = 2", "0|NULL"),
         ("SELECT DISTINCT v FROM n", "1; 10"),
+        ("SELECT sum(v) FROM n WHERE k < 3 AND k > (SELECT min(k) - 1 FROM n)", "19"),
         ("SELECT count(*), sum(a.v::float8) FROM n a JOIN n b USING (k) WHERE k < 3", "5|59.0"),
     ]
     .into_iter()

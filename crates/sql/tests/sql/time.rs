@@ -46,6 +46,15 @@ fn filters_on_the_time_equal_their_queries_on_both_sides_of_every_bound() {
         "at IS NULL OR at > now()",
         "at < now() AND day > current_date AND ms < current_tick()",
         "now() > '2030-01-01 02:00'",
+        "now() NOT BETWEEN at AND at + INTERVAL '1 day'",
+        "at <> now() AND (day = current_date OR ms < current_tick())",
+        "(at < now()) IS NULL",
+        "CASE WHEN at < now() THEN id ELSE 3 END < 3",
+        "at >= date_trunc('hour', now()) - INTERVAL '1 hour'",
+        "date_trunc('day', at) = date_trunc('day', now())",
+        "day >= date_trunc('month', current_date + 30)",
+        "date_bin('2 hours', now(), '2030-01-01 01:00') > at",
+        "mz_now() <= at + INTERVAL '1 hour' AND ms - 5 < mz_now()",
         "NOT EXISTS (SELECT 1 FROM e o WHERE o.id = e.id + 1 AND o.at < now())",
     ];
     for (number, filter) in filters.iter().enumerate() {
@@ -59,6 +68,30 @@ fn filters_on_the_time_equal_their_queries_on_both_sides_of_every_bound() {
             assert_eq!(engine.rows(&format!("SELECT * FROM v{number}")), expected, "{filter} after {after_ms} ms");
         }
     }
-    let by_months = "CREATE MATERIALIZED VIEW m AS SELECT id FROM e WHERE at < now() - INTERVAL '1 month'";
-    assert!(engine.refusal(by_months).starts_with("0A000"));
+    let by_fields = "CREATE MATERIALIZED VIEW m AS SELECT id FROM e WHERE id < extract(hour FROM now())";
+    assert!(engine.refusal(by_fields).starts_with("0A000"));
+}
+
+#[test]
+fn views_follow_a_time_that_is_moved_by_months_through_the_ends_of_months() {
+    let mut engine = Engine::new(
+        "CREATE TABLE e (at TIMESTAMPTZ);
+         INSERT INTO e SELECT * FROM generate_series(TIMESTAMPTZ '2030-01-27', '2030-03-03', '15 hours') UNION SELECT NULL",
+    );
+    let queries = [
+        "SELECT at FROM e WHERE at > now() - INTERVAL '1 month'",
+        "SELECT at FROM e WHERE now() + INTERVAL '1 month 2 hours' >= at",
+        "SELECT at FROM e WHERE at <= current_date - INTERVAL '1 month'",
+        "SELECT at, CASE WHEN at < now() THEN 'late' ELSE 'due' END, at = now() - INTERVAL '1 month' FROM e",
+        "SELECT at < now() AS late, count(*) FILTER (WHERE at > now() - INTERVAL '1 day') FROM e GROUP BY 1",
+    ];
+    for (number, query) in queries.iter().enumerate() {
+        engine.run(&format!("CREATE MATERIALIZED VIEW v{number} AS {query}")).unwrap();
+    }
+    for hours in [26, 56, 85].into_iter().flat_map(|day| (day * 24..(day + 7) * 24).step_by(7)) {
+        engine.advance_to(Time(START.0 + hours * HOUR_MS));
+        for (number, query) in queries.iter().enumerate() {
+            assert_eq!(engine.rows(&format!("SELECT * FROM v{number}")), engine.rows(query), "{query} after {hours} h");
+        }
+    }
 }

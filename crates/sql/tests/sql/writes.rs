@@ -79,3 +79,30 @@ fn an_update_may_move_every_primary_key_onto_the_next() {
     );
     assert_eq!(engine.rows("DELETE FROM u USING u o WHERE o.id = u.id + 2; SELECT * FROM u"), "x|4");
 }
+
+/// The answers are PostgreSQL's.
+#[test]
+fn on_conflict_update_from_and_returning_change_each_row_once() {
+    let mut engine = Engine::new(
+        "CREATE TABLE u (id INTEGER PRIMARY KEY, n INTEGER DEFAULT 0); INSERT INTO u VALUES (1, 10), (2, 20);
+         CREATE TABLE bag (id INTEGER, n INTEGER); INSERT INTO bag VALUES (1, 5), (1, 5), (9, 9)",
+    );
+    for (statement, returned) in [
+        ("INSERT INTO u VALUES (2, 0), (3, 31), (3, 30) ON CONFLICT DO NOTHING RETURNING *", "3|31"),
+        (
+            "INSERT INTO u AS o VALUES (1, 1), (2, 2), (4, 4) ON CONFLICT (id) DO UPDATE SET n = o.n + excluded.n WHERE o.n < 20 RETURNING n, id",
+            "11|1; 4|4",
+        ),
+        ("UPDATE u SET n = u.n + bag.n FROM bag WHERE bag.id = u.id RETURNING u.n * 2", "32"),
+        ("UPDATE bag b SET n = u.n FROM u WHERE u.id = b.id RETURNING b.*", "1|16; 1|16"),
+        ("DELETE FROM u WHERE id > 2 RETURNING n", "31; 4"),
+        ("TABLE u", "1|16; 2|20"),
+        ("TRUNCATE bag; SELECT count(*) FROM bag", "0"),
+    ] {
+        assert_eq!(engine.rows(statement), returned, "{statement}");
+    }
+    let twice = "INSERT INTO u VALUES (7), (7) ON CONFLICT (id) DO UPDATE SET n = 1";
+    assert!(engine.refusal(twice).starts_with("21000") && engine.prepare(twice).unwrap().needs_lock());
+    assert!(engine.rows(&format!("EXPLAIN {twice}")).contains("Lookup of 1 key"));
+    assert!(engine.refusal("INSERT INTO u VALUES (7) ON CONFLICT (n) DO NOTHING").starts_with("42P10"));
+}

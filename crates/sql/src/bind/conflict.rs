@@ -1,0 +1,112 @@
+//! `INSERT ... ON CONFLICT`, as a join of the new rows with the table. What comes out replaces by key like any row.
+
+use arrow::datatypes::DataType;
+use datafusion::functions_window::row_number::row_number_udwf;
+use datafusion::logical_expr::{Operator, WindowFrame};
+
+use super::scope::{Scope, name_all};
+use super::select::Selection;
+use super::{Binder, Bound, refuse};
+use crate::kernel::Kernel;
+use crate::scalar::{Column, Op, Scalar, build};
+use crate::statement::identifier;
+use crate::tree::{Aggregator, Direction, JoinKind, Tree, Window, WindowFunction};
+use crate::{Error, Kind, Relation, Result, SqlState, ast};
+
+impl Binder<'_> {
+    /// `new` has the table's columns and then `_diff`, and so has the result. `name` is what the table is called.
+    pub(super) fn on_conflict(
+        &mut self,
+        table: &std::sync::Arc<Relation>,
+        name: String,
+        new: Bound,
+        clause: &ast::OnConflict,
+    ) -> Result<Bound> {
+        let Some(key) = conflict_key(table, clause)? else { return Ok(new) };
+        let (old, columns) = (self.relation(table)?, new.columns());
+        let (old_columns, new_key) = (old.columns(), Vec::from_iter(key.iter().map(|&at| columns[at].clone())));
+        let equal = |&at: &usize| build::test(columns[at].scalar(), Operator::Eq, old_columns[at].scalar());
+        let on = key.iter().map(equal).collect();
+        let listed = key.iter().filter_map(|&at| among_literals(&new.tree, &columns[at], &old_columns[at]));
+        let existing = old.tree.filter(listed.collect());
+        let ast::OnConflictAction::DoUpdate(update) = &clause.action else {
+            return Ok(Bound { tree: self.first_of_each(new.tree, new_key).join(JoinKind::Anti, existing, on), ..new });
+        };
+        let excluded = table.schema.fields().iter().map(|field| field.name().clone()).zip(columns.clone());
+        let names = [
+            name_all(Some(name), None, old.outputs)?,
+            name_all(Some("excluded".to_owned()), None, excluded.collect())?,
+        ];
+        self.within(Scope::of(names.concat()), |binder| {
+            let updated = binder.updated(table, &old_columns, &update.assignments)?;
+            let condition = update.selection.as_ref().map(|condition| binder.condition(condition)).transpose()?;
+            let keeps_key =
+                key.iter().all(|&at| [columns[at].scalar(), old_columns[at].scalar()].contains(&updated[at]));
+            refuse(&[(!keeps_key, "changing the key in ON CONFLICT")])?;
+            let is_new = build::is_null(old_columns[key[0]].scalar());
+            let choose = |(new, updated): (&Column, Scalar)| build::case([(is_new.clone(), new.scalar())], updated);
+            let mut values = Vec::from_iter(columns.iter().zip(updated).map(choose));
+            let (count, diff) = (binder.ids.column("rows", DataType::Int64), columns[values.len()].scalar());
+            values.push(build::kernel(Kernel::Only { of_key: true }, vec![count.scalar(), diff], DataType::Int64));
+            let function = WindowFunction::Aggregate(Aggregator::Count);
+            let window = Window {
+                function,
+                args: Vec::new(),
+                partition: new_key,
+                order: Vec::new(),
+                frame: WindowFrame::new(None),
+            };
+            let counted = Tree::Window { input: Box::new(new.tree), column: count, window: Box::new(window) };
+            let subqueries = std::mem::take(&mut binder.scope().subqueries);
+            let tree = binder.attach(counted.join(JoinKind::Left, existing, on), subqueries)?;
+            let tree = tree.filter(Vec::from_iter(condition.map(|condition| build::or([is_new.clone(), condition]))));
+            let outputs = values.into_iter().map(|value| (String::new(), value)).collect();
+            binder.present(Selection { tree, outputs, order: Vec::new() })
+        })
+    }
+
+    /// Of the rows that have one key, the one that comes first.
+    fn first_of_each(&mut self, rows: Tree, partition: Vec<Column>) -> Tree {
+        let number = self.ids.column("row", DataType::Int64);
+        let (function, frame) = (WindowFunction::Other(row_number_udwf()), WindowFrame::new(None));
+        let window = Box::new(Window { function, args: Vec::new(), partition: Vec::new(), order: Vec::new(), frame });
+        let order = vec![(number.clone(), Direction { descending: false, nulls_first: false })];
+        Tree::Window { input: Box::new(rows), column: number, window }.first(partition, order)
+    }
+}
+
+/// The primary key, or `None` if nothing can conflict.
+fn conflict_key(table: &Relation, clause: &ast::OnConflict) -> Result<Option<Vec<usize>>> {
+    let key = table.layout.as_ref().filter(|_| table.kind == Kind::UpsertTable).map(|layout| layout.key.clone());
+    let matches = match (&clause.conflict_target, &key) {
+        (None, _) => clause.action == ast::OnConflictAction::DoNothing,
+        (Some(ast::ConflictTarget::Columns(names)), Some(key)) => {
+            let named = names.iter().map(|name| table.position(&identifier(name))).collect::<Result<Vec<_>>>()?;
+            named.iter().all(|at| key.contains(at)) && key.iter().all(|at| named.contains(at))
+        }
+        (Some(ast::ConflictTarget::OnConstraint(name)), Some(_)) => {
+            super::last_name(name) == format!("{}_pkey", table.name)
+        }
+        (Some(_), None) => false,
+    };
+    let mismatch =
+        || Error::new(SqlState::new(b"42P10"), format!("ON CONFLICT must name the PRIMARY KEY of \"{}\"", table.name));
+    matches.then_some(key).ok_or_else(mismatch)
+}
+
+/// That `stored` has one of the literal values of `column` in `rows`, which makes reading the table a lookup.
+fn among_literals(rows: &Tree, column: &Column, stored: &Column) -> Option<Scalar> {
+    let values = match rows {
+        Tree::Rows { columns, rows } => {
+            let at = columns.iter().position(|each| each == column)?;
+            rows.iter().map(|row| Scalar::Literal(row[at].clone())).collect()
+        }
+        Tree::Map { input, computed } => match computed.iter().find(|(defined, _)| defined == column) {
+            Some((_, value)) => vec![Scalar::Literal(value.as_literal()?.clone())],
+            None => return among_literals(input, column, stored),
+        },
+        _ => return None,
+    };
+    let list = [vec![stored.scalar()], values].concat();
+    (stored.data_type != DataType::Float64).then(|| build::call(Op::In, list, DataType::Boolean))
+}

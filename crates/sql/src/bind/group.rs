@@ -1,0 +1,138 @@
+//! `GROUP BY`. Several grouping sets are a union of one `Reduce` for each, with NULL for the keys that it lacks.
+
+use arrow::datatypes::DataType;
+
+use super::function::arguments;
+use super::scope::Grouping;
+use super::{Binder, check_size, refuse};
+use crate::scalar::{Column, Columns, Scalar, build};
+use crate::statement::identifier;
+use crate::tree::{Branch, Origin, Tree};
+use crate::{Error, Kind, Result, SqlState, ast};
+
+const MAX_SETS: usize = 64;
+
+/// The keys of each grouping set. There is at least one set.
+pub type Sets = Vec<Vec<Scalar>>;
+
+impl Binder<'_> {
+    /// `None` if there is no `GROUP BY`.
+    pub(super) fn grouping_sets(
+        &mut self,
+        group_by: &ast::GroupByExpr,
+        outputs: &[(String, Scalar)],
+    ) -> Result<Option<Sets>> {
+        let listed = match group_by {
+            ast::GroupByExpr::Expressions(listed, modifiers) if modifiers.is_empty() => listed,
+            other => return Err(Error::unsupported(other)),
+        };
+        let mut sets = vec![Vec::new()];
+        for item in listed {
+            let mut bind = |lists: &[Vec<ast::Expr>]| -> Result<Sets> {
+                lists.iter().map(|list| list.iter().map(|key| self.group_key(key, outputs)).collect()).collect()
+            };
+            let choices = match item {
+                ast::Expr::GroupingSets(lists) => bind(lists)?,
+                ast::Expr::Rollup(lists) => {
+                    bind(lists).map(|all| Vec::from_iter((0..=all.len()).map(|n| all[..n].concat())))?
+                }
+                ast::Expr::Cube(lists) => bind(lists)?
+                    .iter()
+                    .try_fold(vec![Vec::new()], |so_far, list| product(&so_far, &[list.clone(), Vec::new()]))?,
+                ast::Expr::Tuple(keys) => bind(std::slice::from_ref(keys))?,
+                key => vec![vec![self.group_key(key, outputs)?]],
+            };
+            sets = product(&sets, &choices)?;
+        }
+        Ok((!listed.is_empty()).then_some(sets))
+    }
+
+    /// A name means a column of the input before one of the output, and a number means one of the output.
+    fn group_key(&mut self, key: &ast::Expr, outputs: &[(String, Scalar)]) -> Result<Scalar> {
+        let is_input =
+            matches!(key, ast::Expr::Identifier(name) if self.scope().find(None, &identifier(name))?.is_some());
+        if is_input { self.expr(key) } else { self.sort_key(key, outputs) }
+    }
+
+    /// `GROUPING(a, b)`, which has a bit set for each argument that the row's set lacks.
+    pub(super) fn grouping_bits(&mut self, args: &[ast::FunctionArg]) -> Result<Scalar> {
+        let args = arguments(args)?.into_iter().map(|arg| self.decided(arg)).collect::<Result<Vec<_>>>()?;
+        let column = self.ids.column("grouping", DataType::Int32);
+        let grouping = self.scope().grouping.as_mut().filter(|_| args.len() < 32);
+        let grouping = grouping.ok_or_else(|| Error::new(SqlState::GROUPING_ERROR, "GROUPING is not allowed here"))?;
+        let known = grouping.bits.iter().find(|(_, other)| *other == args).map(|(known, _)| known.scalar());
+        grouping.bits.extend(known.is_none().then(|| (column.clone(), args)));
+        Ok(known.unwrap_or_else(|| column.scalar()))
+    }
+
+    /// A column for each distinct key. With only one set, a key that is a column keeps it.
+    pub(super) fn define_keys(&mut self, sets: &Sets, available: &Columns) -> Result<Vec<(Column, Scalar)>> {
+        let enclosing: Columns =
+            self.scopes.iter().rev().skip(1).flat_map(|scope| &scope.names).map(|n| n.column.clone()).collect();
+        let mut defined: Vec<(Column, Scalar)> = Vec::new();
+        for key in sets.iter().flatten() {
+            if !key.uses_only(&(available | &enclosing)) {
+                return Err(Error::new(SqlState::GROUPING_ERROR, "aggregates and windows are not allowed in GROUP BY"));
+            }
+            if defined.iter().all(|(_, other)| other != key) {
+                let own = key.as_column().filter(|column| available.contains(column) && sets.len() == 1).cloned();
+                defined.push((own.unwrap_or_else(|| self.ids.column(&key.to_string(), key.data_type())), key.clone()));
+            }
+        }
+        Ok(defined)
+    }
+
+    /// Forms the groups. Those of `used` that a primary key among `keys` determines are kept too.
+    pub(super) fn group(
+        &mut self,
+        input: Tree,
+        sets: &Sets,
+        mut keys: Vec<(Column, Scalar)>,
+        grouping: Grouping,
+        used: &Columns,
+    ) -> Result<Tree> {
+        if grouping.bits.iter().flat_map(|(_, args)| args).any(|arg| keys.iter().all(|(_, key)| key != arg)) {
+            return Err(Error::new(SqlState::GROUPING_ERROR, "arguments to GROUPING must be grouping expressions"));
+        }
+        let bits = |set: &[Scalar]| {
+            let value = |args: &[Scalar]| args.iter().fold(0, |bits, arg| 2 * bits + i32::from(!set.contains(arg)));
+            Vec::from_iter(grouping.bits.iter().map(|(column, args)| (column.clone(), build::literal(value(args)))))
+        };
+        if let [set] = &sets[..] {
+            let determined = &(&determined_by(&keys, &input) & used) & &input.columns();
+            keys.extend(determined.into_iter().map(|column| (column.clone(), column.scalar())));
+            return Ok(input.reduce(keys, grouping.aggregates.clone()).map(bits(set)));
+        }
+        let columns = keys.iter().map(|(column, _)| column).chain(grouping.aggregates.iter().map(|(column, _)| column));
+        let columns = Vec::from_iter(columns.chain(grouping.bits.iter().map(|(column, _)| column)).cloned());
+        let branch = |set: &Vec<Scalar>| {
+            let (present, absent): (Vec<_>, Vec<_>) = keys.iter().cloned().partition(|(_, key)| set.contains(key));
+            let nulls = absent.into_iter().map(|(column, key)| (column, build::null(&key.data_type())));
+            let tree = input.clone().reduce(present, grouping.aggregates.clone()).map(nulls.chain(bits(set)).collect());
+            Branch { tree, columns: columns.clone() }
+        };
+        let tree = Tree::Union { branches: sets.iter().map(branch).collect(), columns };
+        check_size(&tree).map(|()| tree)
+    }
+}
+
+fn product(firsts: &[Vec<Scalar>], seconds: &[Vec<Scalar>]) -> Result<Sets> {
+    let count = firsts.len() * seconds.len();
+    refuse(&[(!(1..=MAX_SETS).contains(&count), &format!("grouping by more than {MAX_SETS} sets, or none,"))])?;
+    Ok(firsts.iter().flat_map(|first| seconds.iter().map(move |second| [&first[..], second].concat())).collect())
+}
+
+/// The other columns of the tables whose primary keys are among `keys`.
+fn determined_by(keys: &[(Column, Scalar)], input: &Tree) -> Columns {
+    let is_key = |column: &Column| keys.iter().any(|(key, _)| key == column);
+    let columns = input.operators().into_iter().flat_map(|operator| match operator {
+        Tree::Get { origin: Origin::Relation(table), columns }
+            if table.kind == Kind::UpsertTable
+                && table.layout.iter().flat_map(|layout| &layout.key).all(|&key| is_key(&columns[key])) =>
+        {
+            &columns[..]
+        }
+        _ => &[],
+    });
+    columns.filter(|column| !is_key(column)).cloned().collect()
+}

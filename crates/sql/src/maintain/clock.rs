@@ -1,0 +1,166 @@
+//! Solves a comparison with `now()` for the ticks at which it starts and stops holding, as expressions of the row.
+
+use arrow::datatypes::{DataType, IntervalMonthDayNano};
+use datafusion::common::ScalarValue;
+use datafusion::logical_expr::Operator;
+
+use crate::kernel::Arithmetic::{Add, Divide, Multiply, Subtract};
+use crate::kernel::{Kernel, MICROS_PER_DAY, Period};
+use crate::scalar::{Op, Scalar, build};
+use crate::types::{self, Digits};
+
+/// `test`, with each comparison of the time cut to a period, or moved by months, said in plainer comparisons.
+pub fn without_calendar(test: &Scalar) -> Scalar {
+    test.rewrite(&|part| {
+        let uses_calendar = |clock: &Scalar| clock.any(&mut |part| part.uses_now() && is_calendar(part));
+        let (clock, operator, bound) = part.comparisons().into_iter().find(|(clock, _, bound)| {
+            matches!(clock.data_type(), DataType::Timestamp(..)) && uses_calendar(clock) && !bound.uses_now()
+        })?;
+        let (reached, passed) = (reaches(clock, bound.clone())?, reaches(clock, moved(bound, 0, 0, 1)?)?);
+        Some(match operator {
+            Operator::GtEq => reached,
+            Operator::Gt => passed,
+            Operator::Lt => build::not(reached),
+            Operator::LtEq => build::not(passed),
+            Operator::Eq => build::and([reached, build::not(passed)]),
+            Operator::NotEq => build::or([build::not(reached), passed]),
+            _ => return None,
+        })
+    })
+}
+
+fn is_calendar(part: &Scalar) -> bool {
+    matches!(part.as_call(), Some((Op::Kernel(Kernel::Truncate(_)), _)))
+        || shift(part).is_some_and(|(_, by)| by.months != 0)
+}
+
+/// The timestamp that `clock` adds a literal interval to, and that interval.
+fn shift(clock: &Scalar) -> Option<(&Scalar, IntervalMonthDayNano)> {
+    match clock.as_call()? {
+        (Op::Kernel(Kernel::Arithmetic(op)), [inner, Scalar::Literal(ScalarValue::IntervalMonthDayNano(Some(by)))]) => {
+            Some((inner, if *op == Add { *by } else { by.checked_neg()? }))
+        }
+        _ => None,
+    }
+}
+
+fn moved(stamp: &Scalar, months: i32, days: i32, micros: i64) -> Option<Scalar> {
+    let by = ScalarValue::new_interval_mdn(months, days, micros.checked_mul(1000)?);
+    build::arithmetic(stamp.clone(), Add, Scalar::Literal(by)).ok()
+}
+
+/// That the timestamp `clock` is at least `bound`.
+fn reaches(clock: &Scalar, bound: Scalar) -> Option<Scalar> {
+    match (clock.as_call()?, shift(clock)) {
+        ((Op::Kernel(Kernel::Cast), [inner]), _) if matches!(inner.data_type(), DataType::Timestamp(..)) => {
+            reaches(inner, build::cast(bound, &inner.data_type()))
+        }
+        ((&Op::Kernel(Kernel::Truncate(period)), [inner]), _) => {
+            let (before, length) = (build::truncated(moved(&bound, 0, 0, -1)?, period), period.length());
+            reaches(inner, moved(&before, length.months, length.days, length.nanoseconds / 1000)?)
+        }
+        (_, Some((inner, by))) => {
+            let bound = moved(&bound, 0, by.days.checked_neg()?, -(by.nanoseconds / 1000))?;
+            if by.months == 0 { reaches(inner, bound) } else { reaches_by_months(inner, by.months, bound) }
+        }
+        _ => Some(build::test(clock.clone(), Operator::GtEq, bound)),
+    }
+}
+
+/// Adding months keeps the time of day, and up to four days land on the last of a month. So the sum can go back: on
+/// each of those days it is below `bound` again until the bound's time of day.
+fn reaches_by_months(clock: &Scalar, months: i32, bound: Scalar) -> Option<Scalar> {
+    let day_of = |stamp| build::truncated(stamp, Period::Micros { length: MICROS_PER_DAY, origin: 0 });
+    let (back, last) = (moved(&bound, months.checked_neg()?, 0, 0)?, day_of(bound));
+    let lands = |stamp: &Scalar| Some(build::test(day_of(moved(stamp, months, 0, 0)?), Operator::Eq, last.clone()));
+    let first = build::case([(lands(&back)?, back.clone())], moved(&day_of(back.clone()), 0, 1, 0)?);
+    let mut tests = vec![reaches(clock, first)?];
+    for days in 1..=3 {
+        let again = moved(&back, 0, days, 0)?;
+        let again = build::only_if(lands(&again)?, again);
+        let early = build::and([reaches(clock, day_of(again.clone()))?, build::not(reaches(clock, again)?)]);
+        tests.push(build::not(build::coalesce(early, build::boolean(false))));
+    }
+    Some(build::and(tests))
+}
+
+/// The first tick at which `test` holds, and the first at which it no longer does.
+pub fn bounds(test: &Scalar) -> Option<(Option<Scalar>, Option<Scalar>)> {
+    let (test, negated) = if let Some((Op::Not, [test])) = test.as_call() { (test, true) } else { (test, false) };
+    let (clock, operator, bound) = test.comparisons().into_iter().find(|(_, _, bound)| !bound.uses_now())?;
+    let first = |strictly| first_tick(clock, amount(bound)?, strictly);
+    Some(match if negated { operator.negate()? } else { operator } {
+        Operator::GtEq => (Some(first(false)?), None),
+        Operator::Gt => (Some(first(true)?), None),
+        Operator::Lt => (None, Some(first(false)?)),
+        Operator::LtEq => (None, Some(first(true)?)),
+        Operator::Eq => (Some(first(false)?), Some(first(true)?)),
+        _ => return None,
+    })
+}
+
+/// A value as a decimal: a timestamp's or an interval's microseconds, or a date's days.
+fn amount(value: &Scalar) -> Option<Scalar> {
+    let number = match (value.data_type(), value.as_literal()) {
+        (DataType::Timestamp(..), _) => build::cast(value.clone(), &DataType::Int64),
+        (DataType::Date32, _) => build::cast(value.clone(), &DataType::Int32),
+        (_, Some(ScalarValue::IntervalMonthDayNano(Some(interval)))) if interval.months == 0 => build::literal(
+            i64::from(interval.days).checked_mul(MICROS_PER_DAY)?.checked_add(interval.nanoseconds / 1000)?,
+        ),
+        _ => value.clone(),
+    };
+    let decimal = Digits::of(&number.data_type())?.data_type();
+    Some(build::cast(number, &decimal))
+}
+
+/// The first tick at which `clock` is at least `bound`, or `strictly` above it. Undoes one operation at a time.
+fn first_tick(clock: &Scalar, bound: Scalar, strictly: bool) -> Option<Scalar> {
+    use DataType::{Date32, Interval, Timestamp};
+    let apply = |bound, op, by: Scalar| build::arithmetic(bound, op, amount(&by)?).ok();
+    let whole = |bound| build::kernel(Kernel::FirstWhole { strictly }, vec![bound], DataType::Int64);
+    // A clock that counts whole units passes the bound when it reaches the first whole number that does.
+    let counted =
+        |inner, unit: Scalar| first_tick(inner, apply(amount(&whole(bound.clone()))?, Multiply, unit)?, false);
+    let thousandth = build::literal(ScalarValue::Decimal128(Some(1), 3, 3));
+    let is_positive =
+        |factor: &Scalar| build::compare(factor.clone(), Operator::Gt, build::literal(0)) == Ok(build::boolean(true));
+    match clock.as_call()? {
+        (Op::Now, _) => Some(whole(apply(bound, Multiply, thousandth)?)),
+        (Op::Kernel(Kernel::Cast), [inner]) => match (inner.data_type(), clock.data_type()) {
+            (Timestamp(..), Date32) => counted(inner, build::literal(MICROS_PER_DAY)),
+            (Date32, Timestamp(..)) => {
+                first_tick(inner, apply(bound, Divide, build::literal(MICROS_PER_DAY))?, strictly)
+            }
+            (Interval(_), DataType::Decimal128(..)) => first_tick(inner, apply(bound, Multiply, thousandth)?, strictly),
+            (Timestamp(..), DataType::Int64) | (Date32, DataType::Int32) | (DataType::Int32, Date32) => {
+                first_tick(inner, bound, strictly)
+            }
+            (from, to) if types::always_converts(&from, &to) && amount(clock).is_some() => {
+                first_tick(inner, bound, strictly)
+            }
+            _ => None,
+        },
+        (&Op::Kernel(Kernel::Arithmetic(op)), [left, right]) => {
+            let (inner, other) = if left.uses_now() { (left, right) } else { (right, left) };
+            match op {
+                _ if other.uses_now() => None,
+                Add => first_tick(inner, apply(bound, Subtract, other.clone())?, strictly),
+                Subtract if inner == left => first_tick(inner, apply(bound, Add, other.clone())?, strictly),
+                Multiply if is_positive(other) && clock.data_type().is_numeric() => {
+                    first_tick(inner, apply(bound, Divide, other.clone())?, strictly)
+                }
+                Divide if inner == left && is_positive(other) && is_never_negative(inner) => {
+                    counted(inner, other.clone())
+                }
+                _ => None,
+            }
+        }
+        _ => None,
+    }
+}
+
+/// Whether it is the time in some whole unit. Division rounds such a number down, and others towards zero.
+fn is_never_negative(clock: &Scalar) -> bool {
+    let now = build::call(Op::Now, Vec::new(), types::timestamptz());
+    *clock == build::cast(now.clone(), &DataType::Int64) || *clock == build::tick_of(now)
+}
