@@ -2,8 +2,6 @@
 
 import argparse
 import contextlib
-import decimal
-import math
 import os
 import tempfile
 import time
@@ -11,9 +9,10 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import duckdb
+import numpy as np
 import pyarrow as pa
 
-from harness import Cluster, Producer, read, rows_of
+from harness import Cluster, Producer, read
 
 BATCH_ROWS = 20_000
 BATCHES_IN_FLIGHT = 8
@@ -73,34 +72,30 @@ class Rig:
         return updates, time.monotonic() - start, self.cpu_seconds() - cpu
 
     def answer(self, query):
-        return ordered(self.duck.execute(query).fetchall())
+        return self.duck.sql(f"FROM ({query}) ORDER BY ALL").to_arrow_table()
 
-    def check(self, query, expected):
-        """Exact numbers must be equal. Where DuckDB gives a float, they must be so to nine digits."""
-        got = ordered(rows_of(read(self.cluster[-1], query)[1]))
-        assert len(got) == len(expected), f"{query} has {len(got)} rows, and DuckDB {len(expected)}"
-        for ours, theirs in zip(got, expected):
-            assert all(map(same, ours, theirs)), f"{query} has {ours} where DuckDB has {theirs}"
+    def check(self, view, expected):
+        """Values must be equal. Where DuckDB gives a float, they must be so to nine digits."""
+        _, rows = read(self.cluster[-1], f"SELECT * FROM {view}")
+        rows = self.duck.from_arrow(rows).order("ALL").to_arrow_table()
+        assert rows.shape == expected.shape, f"{view} has the shape {rows.shape}, and DuckDB {expected.shape}"
+        for name, ours, theirs in zip(rows.column_names, rows.columns, expected.columns):
+            ours = ours.cast(theirs.type)
+            if pa.types.is_floating(theirs.type):
+                np.testing.assert_allclose(ours, theirs, rtol=1e-9, err_msg=f"{view}.{name}")
+            else:
+                assert ours.equals(theirs), f"{view}.{name} is {ours}, and in DuckDB {theirs}"
 
-    def stored_bytes(self):
-        """Of all workers, once the reports of merges have had time to settle."""
-        time.sleep(3)
-        return sum(worker["stored_bytes"] for node in self.cluster[0].status()["nodes"] for worker in node["workers"])
+    def stored_bytes(self, without=()):
+        """What all workers hold in memory, `without` some tables."""
+        time.sleep(2)
+        workers = [worker for node in self.cluster[0].status()["nodes"] for worker in node["workers"]]
+        held = [arrangement for worker in workers for arrangement in worker["arrangements"]]
+        return sum(arrangement["stored_bytes"] for arrangement in held if arrangement["relation"] not in without)
 
     def cpu_seconds(self):
         stats = (Path(f"/proc/{node.process.pid}/stat").read_text().split() for node in self.cluster.nodes)
         return sum(int(stat[13]) + int(stat[14]) for stat in stats) / os.sysconf("SC_CLK_TCK")
-
-
-def ordered(rows):
-    def key(value):
-        return (value is None, float(value) if isinstance(value, decimal.Decimal) else value)
-
-    return sorted(rows, key=lambda row: [*map(key, row)])
-
-
-def same(ours, theirs):
-    return math.isclose(ours, theirs, rel_tol=1e-9) if isinstance(theirs, float) and ours is not None else ours == theirs
 
 
 def print_row(*cells):

@@ -65,17 +65,12 @@ def measure_each(rig, views):
         start = time.monotonic()
         create(rig, view)
         built = time.monotonic() - start
-        rig.check(f"SELECT * FROM {view}", whole)
-        # The tables' own size changes as they merge, so the view is weighed by dropping it.
-        stored = rig.stored_bytes()
-        rig.sql(f"DROP MATERIALIZED VIEW {view}")
-        stored -= rig.stored_bytes()
-
-        create(rig, view)
+        rig.check(view, whole)
+        stored = rig.stored_bytes(without=TABLES)
         phases = []
         for changes, expected in [(out, thinned), (back, whole)]:
             phases.append(rig.timed([(table, changes[table]) for table in tables], [view]))
-            rig.check(f"SELECT * FROM {view}", expected)
+            rig.check(view, expected)
         rig.sql(f"DROP MATERIALIZED VIEW {view}")
         updates, seconds, cpu = map(sum, zip(*phases))
         print_row(view, f"{built:.1f}", f"{stored / 1e6:.0f}", f"{updates:,}", f"{updates / seconds:,.0f}", f"{cpu / updates * 1e6:.1f}")  # fmt: skip
@@ -99,7 +94,7 @@ def change(rig, table, round):
 def check_all(rig, rounds):
     def check():
         for view, query in QUERIES.items():
-            rig.check(f"SELECT * FROM {view}", rig.answer(query))
+            rig.check(view, rig.answer(query))
 
     for view in QUERIES:
         create(rig, view)
