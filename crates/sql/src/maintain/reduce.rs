@@ -92,7 +92,8 @@ impl Maintainer<'_> {
         let find = |summed: &[(Scalar, DataType)], value: &Scalar| summed.iter().position(|(each, _)| each == value);
         let presence = |value: &Scalar| build::cast(build::not(build::is_null(value.clone())), &DataType::Int32);
         for value in aggregates.iter().flat_map(|(_, each)| &each.args) {
-            if rows.is_nullable(&rows.resolve(value)) && find(&summed, value).is_none() {
+            let resolved = rows.resolve(value);
+            if (rows.is_nullable(&resolved) || resolved.can_fail()) && find(&summed, value).is_none() {
                 summed.push((presence(value), DataType::Int64));
             }
         }

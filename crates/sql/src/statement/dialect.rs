@@ -50,6 +50,20 @@ fn is_at_compound_query(parser: &Parser) -> bool {
     after.nth(1).is_some_and(|token| is_among(token, &[UNION, INTERSECT, EXCEPT, ORDER, LIMIT, OFFSET, FETCH]))
 }
 
+fn parse_in(parser: &mut Parser, expr: Box<Expr>, negated: bool) -> Result<Expr, ParserError> {
+    parser.expect_token(&Token::LParen)?;
+    let list = parser.parse_comma_separated(Parser::parse_expr)?;
+    parser.expect_token(&Token::RParen)?;
+    let mut first = &list[0];
+    while let Expr::Nested(inner) = first {
+        first = inner;
+    }
+    Ok(match first {
+        Expr::Subquery(query) if list.len() == 1 => Expr::InSubquery { expr, subquery: query.clone(), negated },
+        _ => Expr::InList { expr, list, negated },
+    })
+}
+
 macro_rules! as_in_postgres {
     ($($feature:ident)*) => { $(fn $feature(&self) -> bool { POSTGRES.$feature() })* };
 }
@@ -66,9 +80,15 @@ impl Dialect for Bounded {
         is_at_compound_query(parser).then(|| parser.parse_query().map(Expr::Subquery))
     }
 
-    /// The parser itself reads `a IS DISTINCT FROM b AND c` as `a IS DISTINCT FROM (b AND c)`.
+    /// The parser itself takes `IN ((SELECT ...), b)` for a subquery, and reads `a IS DISTINCT FROM b AND c` as
+    /// `a IS DISTINCT FROM (b AND c)`.
     fn parse_infix(&self, parser: &mut Parser, left: &Expr, precedence: u8) -> Option<Result<Expr, ParserError>> {
-        use Keyword::{DISTINCT, FROM, IS, NOT};
+        use Keyword::{DISTINCT, FROM, IN, IS, NOT};
+        let negated = parser.peek_keyword(NOT);
+        let is_paren = |ahead| parser.peek_nth_token_ref(usize::from(negated) + ahead).token == Token::LParen;
+        if is_paren(1) && is_paren(2) && parser.parse_keywords(if negated { &[NOT, IN] } else { &[IN] }) {
+            return Some(parse_in(parser, Box::new(left.clone()), negated));
+        }
         let test = if parser.parse_keywords(&[IS, DISTINCT, FROM]) {
             Expr::IsDistinctFrom
         } else {

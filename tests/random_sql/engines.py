@@ -1,0 +1,120 @@
+"""Connections that give answers as the text on the wire, and a PostgreSQL server of the tester's own."""
+
+import contextlib
+import glob
+import os
+import select
+import shutil
+import signal
+import subprocess
+import tempfile
+import time
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from harness import eventually
+from psycopg import OperationalError, pq
+
+PATIENCE_SECONDS = 60
+NUMERIC, DOUBLE, TEXT, VARCHAR = 1700, 701, 25, 1043
+
+
+class Lost(Exception):
+    """The engine hung, or the connection broke."""
+
+
+@dataclass
+class Answer:
+    rows: list = field(default_factory=list)
+    types: tuple = ()
+    code: str | None = None
+    message: str = ""
+
+
+def _text(value, type):
+    """Equal numbers have equal texts."""
+    if value is None:
+        return "NULL"
+    text = value.decode()
+    if type == NUMERIC and "." in text:
+        return text.rstrip("0").rstrip(".")
+    return "0" if type == DOUBLE and text == "-0" else text or "(empty)"
+
+
+class Connection:
+    def __init__(self, address):
+        self.address, self.wire = address, pq.PGconn.connect(address.encode())
+        if self.wire.status != pq.ConnStatus.OK:
+            raise OperationalError(self.wire.get_error_message())
+
+    def send(self, statement):
+        self.wire.send_query(statement.encode())
+
+    def receive(self):
+        """The next result, or `None` after the last."""
+        deadline = time.monotonic() + PATIENCE_SECONDS
+        try:
+            while self.wire.is_busy():
+                if not select.select([self.wire.socket], [], [], max(deadline - time.monotonic(), 0))[0]:
+                    raise Lost(f"no answer in {PATIENCE_SECONDS} s")
+                self.wire.consume_input()
+        except OperationalError as error:
+            raise Lost("the connection broke") from error
+        if (result := self.wire.get_result()) is None:
+            return None
+        if result.status == pq.ExecStatus.FATAL_ERROR:
+            code, message = map(result.error_field, (pq.DiagnosticField.SQLSTATE, pq.DiagnosticField.MESSAGE_PRIMARY))
+            if not code:
+                raise Lost("the connection broke")
+            return Answer(code=code.decode(), message=message.decode())
+        types = [result.ftype(column) for column in range(result.nfields)]
+        rows = [
+            tuple(_text(result.get_value(row, column), type) for column, type in enumerate(types))
+            for row in range(result.ntuples)
+        ]
+        return Answer(rows, tuple(TEXT if type == VARCHAR else type for type in types))
+
+    def run(self, statement):
+        self.send(statement)
+        return list(iter(self.receive, None))[-1]
+
+    def must(self, statement):
+        answer = self.run(statement)
+        assert not answer.code, f"{statement}: {answer.message}"
+        return answer.rows
+
+    def close(self):
+        self.wire.finish()
+
+
+def connect(node):
+    return Connection(f"host={node.host} port={node.port} user=deltrie dbname=deltrie")
+
+
+def postgres_programs():
+    """The folder of PostgreSQL's server, if it is installed. Debian keeps it off the path."""
+    found = shutil.which("initdb") or max(glob.glob("/usr/lib/postgresql/*/bin/initdb"), default=None)
+    return found and Path(found).resolve().parent
+
+
+@contextlib.contextmanager
+def postgres():
+    """The address of a new server, which sorts text by bytes and keeps time in UTC."""
+    # It refuses to run as root.
+    user = "nobody" if os.geteuid() == 0 else None
+    with tempfile.TemporaryDirectory(prefix="postgres-") as folder:
+        if user:
+            shutil.chown(folder, user)
+        programs, quiet = postgres_programs(), {"user": user, "cwd": folder, "stdout": subprocess.DEVNULL}
+        setup = ["--no-sync", "--auth=trust", "--username=postgres", "--encoding=UTF8", "--locale=C"]
+        subprocess.run([programs / "initdb", *setup, "--lc-ctype=C.UTF-8", "data"], check=True, **quiet)
+        settings = ["listen_addresses=", f"unix_socket_directories={folder}", "fsync=off", "jit=off", "timezone=UTC"]
+        settings += ["statement_timeout=5s", "max_wal_size=64MB"]
+        command = [programs / "postgres", "-D", "data", *(f"--{setting}" for setting in settings)]
+        with subprocess.Popen(command, stderr=subprocess.DEVNULL, **quiet) as server:
+            try:
+                address = f"host={folder} user=postgres dbname=postgres"
+                eventually(lambda: Connection(address), what="PostgreSQL").close()
+                yield address
+            finally:
+                server.send_signal(signal.SIGQUIT)

@@ -1,0 +1,289 @@
+"""Random queries, each of which has exactly one right answer: whatever cuts rows off orders them by every column."""
+
+import itertools
+from dataclasses import dataclass, replace
+
+from .expressions import MOST_ROWS, Draw
+from .operations import COMPARISONS, MayFail, narrower, one_of
+from .syntax import NOTHING, Node, clause, listed, optional
+from .values import BIG, BOOL, INT, TIMES, family
+
+DIRECTIONS = ["", "", " DESC", " DESC", " NULLS FIRST", " DESC NULLS LAST"]
+# No value is near the present, so it does not matter that the engines ask at different times.
+CLOCKED = ["({0} < now())", "({0} >= now() - INTERVAL '1 hour')", "(now() <= {0} + INTERVAL '2 days')"]
+CLOCKED += ["({0} > current_date OR {0} IS NULL)", "({0} BETWEEN now() - INTERVAL '30000 days' AND now())"]
+
+
+@dataclass(frozen=True)
+class Context:
+    depth: int
+    outer: tuple = ()  # The columns of enclosing queries.
+    named: tuple = ()  # What WITH has defined: a name, and its columns.
+
+    def deeper(self, **changes):
+        return replace(self, depth=self.depth - 1, **changes)
+
+
+def column_like(value, text):
+    return Node(value.sort, text, size=value.size, scale=value.scale, padded=value.padded)
+
+
+class Queries:
+    """Each method gives a node and its columns. Where `want` is given, it is the names and types of those."""
+
+    def __init__(self, chance, tables):
+        self.chance, self.tables, self.numbers, self.views = chance, tables, itertools.count(), []
+
+    def odds(self, probability):
+        return self.chance.random() < probability
+
+    def name(self, prefix):
+        return f"{prefix}{next(self.numbers)}"
+
+    def any(self):
+        if self.odds(0.1):
+            return self.failing()
+        if self.odds(0.15):
+            source, columns = self.table(Context(0))
+            draw = Draw(self.chance, columns, self.chance.randint(1, 3))
+            items, _ = self.items([draw.operation(draw.some_type()) for _ in range(4)])
+            return Node("query", "SELECT {0} FROM {1}", (items, source))
+        return self.query(Context(self.chance.choice([1, 1, 2, 2, 3])))[0]
+
+    def failing(self):
+        """The expression that may fail is where SQL says which rows it meets: in the outermost SELECT list."""
+        source, columns = self.join(Context(0)) if self.odds(0.3) else self.table(Context(0))
+        draw = Draw(self.chance, columns, 1)
+        value, where = draw.failing(), optional(" WHERE {0}", draw.of(BOOL)) if self.odds(0.6) else NOTHING
+        if self.odds(0.15):
+            inner, own = self.table(Context(0))
+            parts = draw.pick(own), inner, self.link(own, columns)
+            value = Node(parts[0].sort, "(SELECT {0} FROM {1} WHERE {2})", parts)
+        elif self.odds(0.2):
+            value = Node(BIG, "count({0})", (value,))
+        return Node("query", "SELECT {0} AS c FROM {1}{2}", (value, source, where))
+
+    def query(self, context, want=None):
+        if context.depth > 0 and self.odds(0.1):
+            name, (definition, columns) = self.name("w"), self.query(context.deeper())
+            body, columns = self.query(replace(context.deeper(), named=(*context.named, (name, columns))), want)
+            return Node("query", f"WITH {name} AS ({{0}}) SELECT * FROM ({{1}}) {name}_", (definition, body)), columns
+        combines = context.depth > 0 and self.odds(0.17)
+        node, columns = self.set_operation(context, want) if combines else self.select(context, want)
+        return (self.limited(node, columns) if self.odds(0.13) else node), columns
+
+    def order(self, columns, prefix=""):
+        shuffled = self.chance.sample(columns, len(columns))
+        return listed(clause(prefix + c.text + self.chance.choice(DIRECTIONS), column=c.text) for c in shuffled)
+
+    def limited(self, node, columns, cuts=None):
+        cuts = cuts or ["LIMIT 1", "LIMIT 2", "LIMIT 3", "LIMIT 5", "LIMIT 0", "LIMIT 2 OFFSET 1", "OFFSET 2"]
+        cut = self.chance.choice(cuts)
+        if "ORDER BY" in node.text:
+            node = Node("query", f"SELECT * FROM ({{0}}) {self.name('a')}", (node,))
+        return Node("query", f"{{0}} ORDER BY {{1}} {cut}", (node, self.order(columns)))
+
+    def set_operation(self, context, want):
+        left, columns = self.query(context.deeper(), want)
+        types = [self.chance.choice(narrower(c.sort)) if self.odds(0.15) else c.sort for c in columns]
+        right, others = self.query(context.deeper(), [(c.text, type) for c, type in zip(columns, types)])
+        try:
+            merged = [one_of(c.sort, c.text, (), (c, other)) for c, other in zip(columns, others)]
+        except MayFail:
+            return left, columns
+        operator = self.chance.choice(["UNION", "INTERSECT", "EXCEPT"]) + self.chance.choice(["", " ALL"])
+        return Node("query", f"({{0}}) {operator} ({{1}})", (left, right)), merged
+
+    def items(self, values, names=None):
+        names = names or [self.name("c") for _ in values]
+        items = listed(clause(f"{{0}} AS {name}", value, column=name) for value, name in zip(values, names))
+        return items, [column_like(value, name) for value, name in zip(values, names)]
+
+    def draw(self, context, columns, depth, visible=None):
+        """Expressions over `columns`, with subqueries that can see those that are `visible`."""
+        visible = [c for c in (columns if visible is None else visible) if "." in c.text and not c.parts]
+        inner = context.deeper(outer=(*context.outer, *visible))
+        subquery = (lambda draw, type: self.subquery(inner, draw, type)) if context.depth > 0 else None
+        outer = self.chance.sample(context.outer, min(len(context.outer), 2)) if self.odds(0.3) else []
+        return Draw(self.chance, [*columns, *outer], depth, subquery)
+
+    def select(self, context, want, aggregated=False):
+        source, columns, conditions = self.sources(context)
+        if context.outer and self.odds(0.7):
+            conditions.append(self.link(columns, context.outer))
+        while self.odds(0.35):
+            conditions.append(self.draw(context, columns, 2).of(BOOL))
+        if (times := [column for column in columns if column.sort in TIMES]) and self.odds(0.06):
+            conditions.append(Node(BOOL, self.chance.choice(CLOCKED), (self.chance.choice(times),)))
+        if context.depth > 0 and self.odds(0.2):
+            draw = self.draw(context, columns, 0)
+            conditions.append(draw.subquery(replace(draw, subquery=None), BOOL))
+        where = listed((optional("{0}", condition) for condition in conditions), " AND ")
+        rest = [optional(" WHERE {0}", where) if conditions else NOTHING]
+
+        draw, favoured = self.draw(context, columns, 2), []
+        if aggregated or self.odds(0.35):
+            keys = [] if aggregated else self.keys(columns, self.chance.choice([0, 1, 1, 1, 2, 3]))
+            inputs = replace(self.draw(context, columns, 1), subquery=None)
+            favoured = [inputs.aggregate(columns) for _ in range(self.chance.randint(0 if keys else 1, 3))] + keys
+            draw = self.draw(context, favoured, 1, visible=keys)
+            rest.append(clause(" GROUP BY {0}", listed(optional("{0}", key) for key in keys)) if keys else NOTHING)
+            # Without keys, the query must mention an aggregate to be one.
+            if self.odds(0.25) or (want and not keys and all(type != favoured[0].sort for _, type in want)):
+                rest.append(
+                    optional(" HAVING {0} OR count(*) {1}", draw.of(BOOL), draw.argument([">= 0", "> 1", "= 0"]))
+                )
+
+        if want:
+            values = [next((v for v in favoured if v.sort == type), None) or draw.of(type) for _, type in want]
+        else:
+            values = [value for value in favoured if self.odds(0.85)]
+            values += [draw.any() for _ in range(self.chance.randint(0 if values else 1, 1 if favoured else 4))]
+        items, columns = self.items(values, want and [name for name, _ in want])
+        rest = listed(rest, "")
+        if self.odds(0.03):
+            first, *others = columns
+            order = listed([clause(first.text), *self.order(others).parts])
+            text = f"SELECT DISTINCT ON ({first.text}) {{0}} FROM {{1}}{{2}} ORDER BY {{3}}"
+            return Node("query", text, (items, source, rest, order)), columns
+        distinct = optional("DISTINCT ") if self.odds(0.12) else NOTHING
+        return Node("query", "SELECT {3}{0} FROM {1}{2}", (items, source, rest, distinct)), columns
+
+    def keys(self, columns, count):
+        keys = [Draw(self.chance, columns, int(self.odds(0.4))).any() for _ in range(count)]
+        return [key if any(node in columns for node in key.walk()) else self.chance.choice(columns) for key in keys]
+
+    def link(self, left, right, operators=("=",) * 14 + tuple(COMPARISONS)):
+        """A comparison of a column of each side, most often of one type."""
+        pairs = [(a, b) for a in left for b in right if b.sort in family(a.sort)]
+        if alike := [(a, b) for a, b in pairs if a.sort == b.sort and self.odds(0.7)]:
+            pairs = alike if self.odds(0.8) else pairs
+        if not pairs:
+            return Node(BOOL, "(({0} IS NULL) = ({1} IS NULL))", (self.chance.choice(left), self.chance.choice(right)))
+        a, b = self.chance.choice(pairs)
+        if self.odds(0.15):
+            a = Draw(self.chance, [a], 1).operation(a.sort)
+        return Node(BOOL, f"({{0}} {self.chance.choice(operators)} {{1}})", tuple(self.chance.sample([a, b], 2)))
+
+    def subquery(self, context, draw, type):
+        if self.odds(0.25):
+            context = replace(context, outer=())
+        if type == BOOL and self.odds(0.35):
+            return Node(BOOL, draw.pick(["(EXISTS ({0}))", "(NOT EXISTS ({0}))"]), (self.query(context)[0],))
+        if type == BOOL and self.odds(0.7):
+            values = [draw.any() for _ in range(2 if self.odds(0.15) else 1)]
+            inner, _ = self.query(context, [(self.name("c"), value.sort) for value in values])
+            tests = ["IN", "NOT IN"] * 3 + ["> ALL", "<= ANY", "= ALL", "<> ANY", "< SOME"] * (len(values) == 1)
+            return Node(BOOL, f"(({{0}}) {draw.pick(tests)} ({{1}}))", (listed(values), inner))
+        if type == BOOL:
+            value = draw.any()
+            return Node(BOOL, f"({{0}} {draw.pick(COMPARISONS)} {{1}})", (value, self.scalar(context, value.sort)))
+        return self.scalar(context, type)
+
+    def scalar(self, context, type):
+        want = [(self.name("c"), type)]
+        if self.odds(0.65):
+            inner, columns = self.select(context, want, aggregated=True)
+        else:
+            inner, columns = self.query(context, want)
+            inner = self.limited(inner, columns, ["LIMIT 1", "LIMIT 1", "LIMIT 1 OFFSET 1"])
+        return one_of(type, "({0})", [inner], columns)
+
+    def sources(self, context):
+        """What follows FROM, and the conditions that join its parts if commas separate them."""
+        if self.odds(0.85):
+            return *self.source(context), []
+        parts, columns, conditions = [], [], []
+        for _ in range(self.chance.randint(2, 3)):
+            part, more = self.single(context.deeper())
+            conditions += [self.link(columns, more)] if columns and self.odds(0.9) else []
+            parts.append(optional("{0}", part))
+            columns = columns + more
+        return listed(parts), columns, conditions
+
+    def source(self, context):
+        return self.join(context) if self.odds(0.4 if context.depth > 0 else 0.1) else self.single(context)
+
+    def join(self, context):
+        kind = self.chance.choice(["JOIN", "JOIN", "LEFT JOIN", "LEFT JOIN", "RIGHT JOIN", "FULL JOIN"])
+        left, ours = self.source(context.deeper())
+        ours = [column for column in ours if "." in column.text]
+        if kind in ("JOIN", "LEFT JOIN") and context.depth > 0 and self.odds(0.12):
+            inner, columns = self.query(context.deeper(outer=(*context.outer, *ours)))
+            right, theirs = self.aliased("LATERAL ({0})", inner, columns)
+            on = Draw(self.chance, ours + theirs, 1).of(BOOL) if self.odds(0.3) else Node(BOOL, "true")
+            return Node("source", f"({{0}} {kind} {{1}} ON {{2}})", (left, right, on)), ours + theirs
+        right, theirs = self.source(context.deeper()) if self.odds(0.3) else self.single(context.deeper())
+        theirs = [column for column in theirs if "." in column.text]
+        columns = ours + theirs
+        if self.odds(0.06):
+            return Node("source", "({0} CROSS JOIN {1})", (left, right)), columns
+        names = [column.text.split(".")[1] for column in columns]
+        shared = [name for name in names[: len(ours)] if names.count(name) == 2 and name in names[len(ours) :]]
+        if shared and self.odds(0.15):
+            name = self.chance.choice(shared)
+            pair = [column for column in columns if column.text.endswith("." + name)]
+            try:
+                merged = [one_of(pair[0].sort, name, (), pair)]
+                return Node("source", f"({{0}} {kind} {{1}} USING ({name}))", (left, right)), columns + merged
+            except MayFail:
+                pass
+        # PostgreSQL can't run a full join that has no equality.
+        conditions = [self.link(ours, theirs, ["="]) if kind == "FULL JOIN" else self.link(ours, theirs)]
+        while self.odds(0.3):
+            draw = self.draw(context if self.odds(0.3) else replace(context, depth=0), columns, 2)
+            conditions.append(self.link(ours, theirs) if self.odds(0.4) else draw.of(BOOL))
+        on = listed((optional("{0}", condition) for condition in conditions), " AND ")
+        return Node("source", f"({{0}} {kind} {{1}} ON {{2}})", (left, right, on)), columns
+
+    def single(self, context):
+        if context.named and self.odds(0.6):
+            name, columns = self.chance.choice(context.named)
+            return self.aliased("{0}", clause(name), columns)
+        if self.odds(0.02):
+            return self.constant_rows()
+        if context.depth <= 0 or self.odds(0.5):
+            return self.table(context)
+        if self.odds(0.2):
+            return self.ranked(context)
+        if self.odds(0.25):
+            return self.aliased("{0}", *self.view(context))
+        return self.aliased("({0})", *self.query(context.deeper()))
+
+    def aliased(self, text, node, columns):
+        alias = self.name("a")
+        return Node("source", f"{text} {alias}", (node,)), [c.but(text=f"{alias}.{c.text}") for c in columns]
+
+    def table(self, _):
+        table = self.chance.choice(self.tables)
+        return self.aliased("{0}", clause(table.name), [c.domain.node(c.name) for c in table.columns])
+
+    def view(self, context):
+        """A materialized view or a plain one, which other queries may read too."""
+        if not self.views or self.odds(0.6):
+            query, columns = self.query(Context(min(context.depth - 1, 1)))
+            self.views.append(
+                (Node("view", self.name(self.chance.choice(["kept", "kept", "plain"])), (query,)), columns)
+            )
+            return self.views[-1]
+        return self.chance.choice(self.views)
+
+    def constant_rows(self):
+        alias, name = self.name("a"), self.name("c")
+        rows = self.chance.choice(["(VALUES (1), (2), (2), (NULL))", "(VALUES (0))", "generate_series(-1, 3)"])
+        return Node("source", f"{rows} {alias}({name})"), [Node(INT, f"{alias}.{name}", size=3)]
+
+    def ranked(self, context):
+        """The first rows of each group."""
+        inner, columns = self.query(context.deeper())
+        alias, rank = self.name("a"), self.name("c")
+        function = self.chance.choice(["row_number", "rank", "dense_rank"])
+        some = self.chance.sample(columns, self.chance.randint(1, len(columns)))
+        order = self.order(columns if function == "row_number" else some, f"{alias}.")
+        keys = self.chance.sample(columns, min(len(columns), self.chance.choice([0, 1, 1, 2])))
+        partition = optional("PARTITION BY {0} ", listed(optional(key.text) for key in keys)) if keys else NOTHING
+        cut = self.chance.choice(["@ = 1", "@ <= 1", "@ <= 2", "@ < 4", "@ = 2", "3 >= @", "@ BETWEEN 2 AND 3"])
+        numbered = f"SELECT *, {function}() OVER ({{1}}ORDER BY {{2}}) AS {rank} FROM ({{0}}) {alias}"
+        where = optional(" WHERE " + cut.replace("@", rank)) if self.odds(0.9) else NOTHING
+        node = Node("query", f"SELECT * FROM ({numbered}) {alias}_{{3}}", (inner, partition, order, where))
+        return self.aliased("({0})", node, [*columns, Node(BIG, rank, size=MOST_ROWS)])

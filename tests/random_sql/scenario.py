@@ -1,0 +1,150 @@
+"""What one seed makes: tables, a history of writes to them, and the queries to be watched through it."""
+
+import random
+from dataclasses import dataclass
+
+from .expressions import Draw
+from .operations import narrower
+from .queries import Queries
+from .syntax import Node, clause
+from .values import BIG, BOOL, DATE, DECIMAL, DOUBLE, INT, NUMBERS, SMALL, TEXT, TIMESTAMP, TIMESTAMPTZ, Domain, domain
+
+# Tables share names of columns, for USING.
+COLUMNS = {"i": INT, "j": INT, "s": SMALL, "b": BIG, "d": DECIMAL, "e": DECIMAL, "f": DOUBLE, "x": TEXT, "y": TEXT}
+COLUMNS |= {"ok": BOOL, "dt": DATE, "ts": TIMESTAMP, "tz": TIMESTAMPTZ}
+STEPS = 7
+
+
+@dataclass(frozen=True)
+class Column:
+    name: str
+    domain: Domain
+    required: bool
+
+
+@dataclass(frozen=True)
+class Table:
+    name: str
+    columns: tuple
+    key: tuple = ()
+    is_upsert: bool = False
+    index: tuple = ()
+
+    def definitions(self, for_reference=False):
+        parts = [f"{c.name} {c.domain.declared}{' NOT NULL' * c.required}" for c in self.columns]
+        parts += [f"PRIMARY KEY ({', '.join(self.key)})"] * self.is_upsert
+        create = f"TABLE {self.name} ({', '.join(parts)})"
+        if for_reference:
+            return [f"CREATE TEMPORARY {create}"]
+        options = f" WITH (key = '{', '.join(self.key)}')" if self.key and not self.is_upsert else ""
+        index = [f"CREATE INDEX {self.name}_index ON {self.name} ({', '.join(self.index)})"] * bool(self.index)
+        return [f"CREATE {create}{options}", *index]
+
+
+@dataclass(frozen=True)
+class Write:
+    """Signed rows, each a tuple of texts and a count, or else an UPDATE or a DELETE."""
+
+    table: str
+    updates: tuple = ()
+    statement: Node | None = None
+
+
+@dataclass(frozen=True)
+class Watch:
+    name: str
+    query: Node
+    way: str  # "view", "select", "subscribe", or "as of" for a view that is read only after the last step.
+    start: int  # How many steps come before it is created.
+
+
+@dataclass(frozen=True)
+class Scenario:
+    tables: tuple
+    steps: tuple  # Each is a transaction: a tuple of writes.
+    watches: tuple
+
+
+def make(seed, queries):
+    chance = random.Random(seed)
+    tables = tuple(_table(chance, f"t{number}") for number in range(chance.randint(2, 4)))
+    history = _History(chance, tables)
+    steps = tuple(history.step(number) for number in range(STEPS))
+    maker, ways = Queries(chance, tables), ["view"] * 14 + ["select"] * 3 + ["subscribe"] * 2 + ["as of"]
+    watches = [
+        Watch(f"v{number}", maker.any(), chance.choice(ways), chance.choice([0, 0, 0, 1, 1, 3]))
+        for number in range(queries)
+    ]
+    return Scenario(tables, steps, tuple(watches))
+
+
+def _table(chance, name):
+    names = ["i", *chance.sample(sorted(set(COLUMNS) - {"i"}), chance.randint(2, 6))]
+    chance.shuffle(names)
+    is_upsert = chance.random() < 0.25
+    key = tuple(chance.sample(names, chance.randint(is_upsert, 2)))
+    columns = [
+        Column(n, domain(chance, COLUMNS[n], chance.random() < 0.3), (is_upsert and n in key) or chance.random() < 0.15)
+        for n in names
+    ]
+    return Table(name, tuple(columns), key, is_upsert, tuple(chance.sample(names, chance.choice([0, 0, 1, 2]))))
+
+
+class _History:
+    def __init__(self, chance, tables):
+        self.chance, self.tables = chance, tables
+        self.live = {table.name: [] for table in tables}  # Rows that are certainly there.
+        self.owed = []  # Insertions whose retractions have already been written.
+
+    def step(self, number):
+        chance, writes, self.owed = self.chance, self.owed, []
+        for table in self.tables:
+            if number == 0 or chance.random() < 0.6:
+                writes.append(self.statement(table) if number and chance.random() < 0.2 else self.rows(table, number))
+        bags = [table for table in self.tables if not table.is_upsert]
+        if bags and number < STEPS - 1 and chance.random() < 0.12:
+            table = chance.choice(bags)
+            early = [(self.row(table), chance.choice([1, 1, 2])) for _ in range(chance.randint(1, 3))]
+            writes.append(Write(table.name, tuple((row, -count) for row, count in early)))
+            self.owed.append(Write(table.name, tuple(early)))
+        return tuple(writes)
+
+    def row(self, table):
+        return tuple(
+            None if not c.required and self.chance.random() < 0.2 else self.chance.choice(c.domain.values)
+            for c in table.columns
+        )
+
+    def rows(self, table, number):
+        chance, live = self.chance, self.live[table.name]
+        chance.shuffle(live)
+        gone = len(live) if chance.random() < 0.12 else chance.randint(len(live) // 4, (len(live) + 1) // 2)
+        updates = [(live.pop(), -1) for _ in range(gone)]
+        for _ in range(chance.randint(0, 4) if number else chance.randint(3, 8)):
+            row, count = self.row(table), chance.choice([1, 1, 1, 1, 2, 3])
+            if live and chance.random() < 0.3:
+                row = tuple(chance.choice([old, old, new]) for old, new in zip(chance.choice(live), row))
+            live += [row] * count
+            updates.append((row, count))
+        if table.is_upsert:
+            chance.shuffle(updates)
+        return Write(table.name, tuple(updates))
+
+    def statement(self, table):
+        chance = self.chance
+        self.live[table.name] = []
+        columns = [c.domain.node(c.name) for c in table.columns]
+        draw = Draw(chance, columns, 1)
+        condition = draw.of(BOOL)
+        targets = [c for c in table.columns if not c.required]
+        if not targets or chance.random() < 0.4:
+            return Write(table.name, statement=clause(f"DELETE FROM {table.name} WHERE {{0}}", condition))
+        # The queries count on the sizes of a column's values.
+        target = chance.choice(targets)
+        limit = target.domain.node(target.name)
+        values = (draw.of(chance.choice(narrower(limit.sort))) for _ in range(20))
+        fitting = (v for v in values if v.sort in NUMBERS and v.size < limit.size and v.scale <= min(limit.scale, 1))
+        value = next((v for v in fitting if limit.sort != DOUBLE or v.sort != DECIMAL), None)
+        value = value or clause(chance.choice(["NULL", *(f"$${text}$$" for text in target.domain.values)]))
+        statement = clause(f"UPDATE {table.name} SET {target.name} = {{0}} WHERE {{1}}", value, condition)
+        return Write(table.name, statement=statement)

@@ -1,0 +1,238 @@
+"""Runs a scenario on a cluster, through all of its nodes, and says where it differs from PostgreSQL.
+
+Rows, their counts, the columns' types and the class of an error must all agree. While a count is negative PostgreSQL
+has no answer, so reads need only end. They are compared again once the insertion has come.
+"""
+
+import collections
+import contextlib
+import itertools
+import re
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+
+from harness import Cluster
+from psycopg import OperationalError
+
+from . import reference
+from .engines import Answer, Lost, connect
+from .scenario import Watch
+from .values import quoted
+
+# What docs/sql.md says is refused, and the generator sometimes writes. Such a query is not counted.
+REFUSALS = (
+    "the statement is too complex",
+    "a subquery that refers to both sides of an outer join is not supported",
+    "DISTINCT with a variance or a standard deviation is not supported",
+)
+CREATORS = 6
+
+
+@dataclass
+class Failure:
+    watch: Watch | None  # `None` if no one query is to blame.
+    kind: str  # Stays the same while the failure is shrunk.
+    detail: str = ""
+
+
+def _gist(answer):
+    """An error without its names and numbers."""
+    return f"{answer.code} " + re.sub("[0-9]+", "N", re.sub("[\"'].*", "", answer.message))[:70]
+
+
+def difference(ours, theirs, ordered=False):
+    """A failure's kind and detail, if the answers differ."""
+    if ours.code and ours.code[:2] != (theirs.code or "")[:2]:
+        return f"error {_gist(ours)}", ours.message
+    if theirs.code and not ours.code:
+        return f"no error {_gist(theirs)}", theirs.message
+    if ours.types != theirs.types:
+        return "wrong types", f"{ours.types} for {theirs.types}"
+    got, wanted = collections.Counter(ours.rows), collections.Counter(theirs.rows)
+    if got != wanted:
+        return "wrong rows", f"extra {list((got - wanted).items())[:4]}, missing {list((wanted - got).items())[:4]}"
+    return ("wrong order", "") if ordered and ours.rows != theirs.rows else None
+
+
+def writing(scenario, step):
+    """A step as one transaction."""
+    statements = []
+    for write in step:
+        if write.statement:
+            statements.append(write.statement.sql())
+        elif write.updates:
+            table = next(table for table in scenario.tables if table.name == write.table)
+            rows = ", ".join(f"({', '.join(map(quoted, row))}, {count})" for row, count in write.updates)
+            statements.append(
+                f"INSERT INTO {table.name} ({', '.join(c.name for c in table.columns)}, _diff) VALUES {rows}"
+            )
+    return "; ".join(statements)
+
+
+def creating(watch):
+    """The statements that a watch needs, by the name of what each creates."""
+    statements = {
+        view.text: f"CREATE {'MATERIALIZED ' * view.text.startswith('kept')}VIEW {view.text} AS {view.parts[0].sql()}"
+        for view in watch.query.views()
+    }
+    if watch.way != "select":
+        retain = " WITH (retain = '10 minutes')" * (watch.way == "as of")
+        statements[watch.name] = f"CREATE MATERIALIZED VIEW {watch.name}{retain} AS {watch.query.sql()}"
+    return statements
+
+
+def reading(watch):
+    return watch.query.sql() if watch.way == "select" else f"SELECT * FROM {watch.name}"
+
+
+class Rig:
+    """A cluster, which is replaced if it breaks, and the address of PostgreSQL."""
+
+    def __init__(self, folder, postgres):
+        self.folder, self.postgres, self.cluster, self.numbers = folder, postgres, None, itertools.count()
+        self.counts = collections.Counter()
+
+    def run(self, scenario):
+        expected = reference.answers(self.postgres, scenario)
+        self.cluster = self.cluster or Cluster(self.folder / str(next(self.numbers))).wait_ready()
+        with contextlib.ExitStack() as connections:
+            trial = _Trial(scenario, expected, self.cluster, connections, self.counts)
+            try:
+                trial.run()
+            except (Lost, OperationalError) as error:
+                panic = re.search(r"panicked at (.*)\n(.*)", "".join(node.log() for node in self.cluster.nodes))
+                kind = f"panic at {panic[1]}" if panic else str(error)
+                trial.failures.append(Failure(None, kind, f"{panic[2] if panic else ''} after {trial.last[:300]}"))
+                self.close()
+        return trial.failures
+
+    def close(self):
+        if self.cluster:
+            for node in self.cluster.nodes:
+                node.kill()
+            self.cluster.stop()
+        self.cluster = None
+
+
+class _Trial:
+    def __init__(self, scenario, expected, cluster, connections, counts):
+        self.scenario, self.expected, self.counts = scenario, expected, counts
+        self.nodes, self.connections = itertools.cycle(cluster.nodes), connections
+        self.dbs = itertools.cycle([self.connect() for _ in cluster.nodes])
+        self.watches = [watch for watch in scenario.watches if watch.name in expected]
+        self.failures, self.created, self.times, self.streams, self.last = [], set(), [], {}, ""
+
+    def connect(self):
+        return self.connections.enter_context(contextlib.closing(connect(next(self.nodes))))
+
+    def ask(self, statement):
+        self.last = statement
+        return next(self.dbs).run(statement)
+
+    def must(self, statement):
+        if (answer := self.ask(statement)).code:
+            raise Lost(f"refused {_gist(answer)}")
+        return answer.rows
+
+    def fail(self, watch, kind, detail):
+        if detail in REFUSALS:
+            self.counts.update({"queries": -1, f"refusals ({detail})": 1})
+        else:
+            self.failures.append(Failure(watch, kind, detail))
+        self.watches = [other for other in self.watches if other is not watch]
+
+    def compare(self, watch, ours, theirs):
+        self.counts["answers"] += 1
+        self.counts["answers with rows"] += bool(theirs.rows)
+        self.counts["answers that are errors"] += bool(theirs.code)
+        if found := difference(ours, theirs, watch.way == "select" and "ORDER BY {1}" in watch.query.text[:16]):
+            self.fail(watch, *found)
+        return not found
+
+    def run(self):
+        self.counts["queries"] += len(self.watches)
+        for table in self.scenario.tables:
+            for statement in table.definitions():
+                self.must(statement)
+        for number, step in enumerate([(), *self.scenario.steps]):
+            if statements := writing(self.scenario, step):
+                self.must(statements)
+            self.create([watch for watch in self.watches if watch.start == number])
+            self.times.append(int(self.must("SELECT current_tick()")[0][0]))
+            for watch in self.watches:
+                if watch.start <= number and watch.way != "as of":
+                    self.read(watch, self.expected[watch.name][number])
+        for watch in self.watches:
+            if watch.way == "as of":
+                self.read_the_past(watch)
+            elif watch.name in self.streams:
+                self.follow(watch)
+        if tables := [table.name for table in self.scenario.tables]:
+            self.must(f"DROP TABLE {', '.join(tables)} CASCADE")
+        # These may read no table.
+        for noun in ("VIEW", "MATERIALIZED VIEW"):
+            if names := [name for name in self.created if name.startswith("plain") == (noun == "VIEW")]:
+                self.must(f"DROP {noun} IF EXISTS {', '.join(names)} CASCADE")
+
+    def create(self, watches):
+        """Several at once, since each mostly waits for a tick."""
+        locks = {name: threading.Lock() for watch in watches for name in creating(watch)}
+
+        def refusal(watch, node):
+            with contextlib.closing(connect(node)) as db:
+                for name, statement in creating(watch).items():
+                    with locks[name]:
+                        self.last = statement
+                        if name not in self.created and (answer := db.run(statement)).code:
+                            return answer
+                        self.created.add(name)
+            return None
+
+        with ThreadPoolExecutor(CREATORS) as pool:
+            refusals = list(pool.map(refusal, watches, self.nodes))
+        for watch, answer in zip(watches, refusals):
+            if answer:
+                self.fail(watch, f"refused {_gist(answer)}", answer.message)
+            elif watch.way == "subscribe":
+                stream = self.connect()
+                stream.send(f"SUBSCRIBE {watch.name}")
+                stream.wire.set_single_row_mode()
+                self.streams[watch.name] = stream, stream.receive()
+
+    def read(self, watch, theirs):
+        ours = self.ask(reading(watch))
+        if theirs:
+            self.compare(watch, ours, theirs)
+        elif ours.code and ours.code[:2] not in ("21", "22"):
+            self.fail(watch, f"error {_gist(ours)}", ours.message)
+
+    def read_the_past(self, watch):
+        for time, theirs in list(zip(self.times, self.expected[watch.name]))[watch.start :]:
+            if theirs and not self.compare(watch, self.ask(f"{reading(watch)} AS OF {time}"), theirs):
+                return
+
+    def follow(self, watch):
+        """At each complete time, the changes so far add up to the answer of the step before it or the one after."""
+        (stream, answer), contents, expected = (
+            self.streams[watch.name],
+            collections.Counter(),
+            self.expected[watch.name],
+        )
+        self.last = f"SUBSCRIBE {watch.name}"
+        while not answer.code:
+            ((time, is_complete, diff, *row),) = answer.rows
+            if is_complete == "f":
+                contents[tuple(row)] += int(diff)
+            else:
+                after = next((n for n, at in enumerate(self.times) if at >= int(time)), len(self.times) - 1)
+                allowed = expected[after if int(time) >= self.times[after] else max(after - 1, 0) : after + 1]
+                ours = Answer(list(contents.elements()), answer.types[3:])
+                if all(allowed) and (-contents or all(difference(ours, theirs) for theirs in allowed)):
+                    return self.fail(watch, "wrong changes", f"{dict(contents)} by step {after}")
+                self.counts["times of subscriptions"] += 1
+                if int(time) >= self.times[-1]:
+                    return
+            answer = stream.receive()
+        if all(theirs and not theirs.code for theirs in expected):
+            self.fail(watch, f"subscription ended {_gist(answer)}", answer.message)

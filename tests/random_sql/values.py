@@ -1,0 +1,107 @@
+"""Types, and the few values of each that tables and literals are drawn from, so that duplicates and matches abound."""
+
+import math
+from dataclasses import dataclass
+from decimal import Decimal
+
+from .syntax import Node
+
+BOOL, SMALL, INT, BIG, DECIMAL, DOUBLE = "boolean", "smallint", "integer", "bigint", "numeric", "double precision"
+TEXT, DATE, TIMESTAMP, TIMESTAMPTZ = "text", "date", "timestamp", "timestamptz"
+INTEGERS = [SMALL, INT, BIG]
+NUMBERS = [*INTEGERS, DECIMAL, DOUBLE]
+TIMES = [DATE, TIMESTAMP, TIMESTAMPTZ]
+TYPES = [BOOL, *NUMBERS, TEXT, *TIMES]
+LARGEST = {SMALL: 2**15 - 1, INT: 2**31 - 1, BIG: 2**63 - 1, DOUBLE: 1e300}
+# The scale of a double that is not a short binary fraction, so that PostgreSQL's sum of it depends on the order.
+INEXACT = 99
+
+WORDS = ["", "a", "b", "ab", "A", "abc", "a b", " a ", "é", "1"]
+ODD_WORDS = ["%", "a_c", "it's", "\\", "-12", " 7 ", "1.5", "1e2", "true", "NaN", "2024-02-29", "日本語", "🙂", "Éa"]
+ODD_WORDS += ["a,b,,c", "abcdefgh", "abcdefghi", "abcdefghijklmnopq", "abcdefghijklmnopr", "z" * 70, "99999999999"]
+DOUBLES = ["0", "1", "-1", "2", "0.5", "1.5", "2.5", "-2.5", "0.25", "3"]
+ODD_DOUBLES = ["NaN", "Infinity", "-Infinity", "-0", "1.7976931348623157e308", "-1e308", "5e-324", "0.1", "1e15"]
+ODD_DOUBLES += ["9007199254740993", "2147483647.5", "9223372036854775807", "1e-5", "123456.789"]
+DAYS = ["2024-01-31", "2024-02-29", "2024-03-01", "2023-12-31", "2024-01-01", "2021-01-03"]
+ODD_DAYS = [
+    "0001-01-01",
+    "9999-12-31",
+    "1969-12-31",
+    "1970-01-01",
+    "2000-01-01",
+    "1900-02-28",
+    "1582-10-10",
+    "2262-04-12",
+]
+HOURS = ["00:00:00", "00:00:00", "12:30:00", "23:59:59.999999", "00:00:00.000001", "07:14:59.5"]
+
+
+def family(type):
+    """The types that it can be compared with, narrowest first."""
+    return next((kin for kin in (NUMBERS, TIMES) if type in kin), [type])
+
+
+def quoted(value):
+    return "NULL" if value is None else "'" + value.replace("'", "''") + "'"
+
+
+@dataclass(frozen=True)
+class Domain:
+    """A declared type and some values of it, as text."""
+
+    type: str
+    declared: str
+    values: tuple
+    scale: int = 0
+
+    def node(self, text, values=None):
+        size = max(map(_size, values or self.values)) if self.type in NUMBERS else 0
+        return Node(self.type, text, size=size, scale=self.scale)
+
+
+def _size(value):
+    number = Decimal(value).copy_abs()
+    return math.ceil(number) if number.is_finite() and number < 10**39 else math.inf
+
+
+def domain(chance, type, extreme):
+    def some(ordinary, odd):
+        return tuple(
+            map(str, chance.sample(ordinary, min(len(ordinary), 5)) + (chance.sample(odd, 4) if extreme else []))
+        )
+
+    if type == BOOL:
+        return Domain(type, type, ("true", "false"))
+    if type in INTEGERS:
+        top = LARGEST[type]
+        return Domain(type, type, some([0, 1, 2, 3, -1, 7], [top, -top - 1, top - 1, -top, top // 2 + 1, 256, -129]))
+    if type == DECIMAL:
+        digits, scale = chance.choice([(5, 2), (10, 0), (12, 4), (18, 1), (19, 3), (38, 0), (38, 10), (38, 30)])
+        top, step = "9" * (digits - scale) + "." + "9" * scale, f"{Decimal(1).scaleb(-scale):f}"
+        ordinary = ["0", "1", "2", "-1", "3"] + ["0.5", "1.5", "-2.5"] * (scale > 0) + ["0.25", "1.05"] * (scale > 1)
+        odd = [top, "-" + top, step, "-" + step, "5" + top[1:], "127"]
+        return Domain(type, f"decimal({digits}, {scale})", some(ordinary, odd), scale)
+    if type == DOUBLE:
+        return Domain(type, type, some(DOUBLES, ODD_DOUBLES), INEXACT if extreme else 2)
+    if type == TEXT:
+        return Domain(type, chance.choice(["text", "text", "varchar", "varchar(80)"]), some(WORDS, ODD_WORDS))
+    days = some(DAYS, ODD_DAYS)
+    if type == DATE:
+        return Domain(type, type, days)
+    zones = ["", "+00", "+05:30", "-08"] if type == TIMESTAMPTZ else [""]
+    return Domain(type, type, tuple(f"{day} {chance.choice(HOURS)}{chance.choice(zones)}" for day in days))
+
+
+def literal(chance, type):
+    source = domain(chance, type, extreme=chance.random() < 0.15)
+    value = chance.choice(source.values)
+    if chance.random() < 0.06:
+        return source.node(f"NULL::{source.declared}", ["0"])
+    if type == BOOL or (type == INT and abs(int(value)) <= LARGEST[INT]):
+        return source.node(f"({value})" if value[0] == "-" else value, [value])
+    if type == DECIMAL and value.partition(".")[2] and chance.random() < 0.7:
+        return source.node(f"({value})", [value]).but(scale=len(value.partition(".")[2]))
+    if type == TEXT:
+        return source.node(quoted(value))
+    form = chance.choice(["{0}::{1}", "CAST({0} AS {1})"] + ["{1} {0}"] * (type in TIMES))
+    return source.node(form.format(quoted(value), source.declared), [value])
