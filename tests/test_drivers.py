@@ -1,11 +1,15 @@
-"""The tools that people already have: psql, SQLAlchemy with pandas, node-postgres and JDBC."""
+"""The tools that people already have: psql, SQLAlchemy with pandas, node-postgres, JDBC and ADBC."""
 
+import datetime
+import decimal
 import os
 import signal
 import subprocess
 from pathlib import Path
 
+import adbc_driver_flightsql.dbapi as adbc
 import pandas
+import pyarrow as pa
 import pytest
 import sqlalchemy
 from harness import ROOT, require
@@ -126,3 +130,50 @@ def test_jdbc_writes_reads_and_lists(node):
     require("javac")
     require("the JDBC driver for PostgreSQL", JDBC.exists())
     run("java", "-ea", "-Duser.timezone=Asia/Tokyo", "-cp", JDBC, DRIVERS / "Jdbc.java", node.address)
+
+
+@pytest.fixture
+def flight_sql(node):
+    with adbc.connect(f"grpc://{node.host}:{node.port + 1}", autocommit=True) as connection:
+        with connection.cursor() as cursor:
+            yield cursor
+
+
+def test_adbc_writes_and_reads_with_parameters(flight_sql):
+    due, price = datetime.datetime(2027, 1, 4, 9, 30, tzinfo=datetime.UTC), decimal.Decimal("12.50")
+    flight_sql.execute("INSERT INTO parcels VALUES (1, 'north', 3, NULL)")
+    rows = [(2, "north", price, due), (3, "south", None, None), (4, "west", None, None)]
+    flight_sql.executemany("INSERT INTO parcels VALUES ($1, $2, $3, $4)", rows)
+    assert flight_sql.rowcount == 3
+    flight_sql.execute("UPDATE parcels SET depot = $1 WHERE id = $2", ("north", 3))
+    flight_sql.executemany("DELETE FROM parcels WHERE id = $1", [(4,), (4,)])
+    assert flight_sql.rowcount == 1
+    flight_sql.execute("SELECT * FROM totals")
+    assert flight_sql.fetch_arrow_table().to_pylist() == [{"depot": "north", "n": 3}]
+    for wanted in rows[0], (1, "north", 3, None):
+        flight_sql.execute("SELECT * FROM parcels WHERE id = $1", wanted[:1])
+        assert flight_sql.fetchall() == [wanted]
+    with pytest.raises(adbc.Error, match='relation "nowhere" does not exist'):
+        flight_sql.execute("SELECT * FROM nowhere")
+    with pytest.raises(adbc.Error, match="NOT NULL"):
+        flight_sql.executemany("INSERT INTO parcels (id, depot) VALUES ($1, $2)", [(5, "east"), (6, None)])
+    flight_sql.execute("SELECT count(*) FROM parcels")
+    assert flight_sql.fetchone() == (3,)
+
+
+def test_adbc_creates_ingests_and_lists(flight_sql):
+    rows = pa.table({"n": range(50_000), "half": [n / 2 for n in range(50_000)], "The name": ["x"] * 50_000})
+    assert flight_sql.adbc_ingest("numbers", rows) == 50_000
+    flight_sql.execute("CREATE MATERIALIZED VIEW total AS SELECT sum(half) AS half FROM numbers")
+    flight_sql.adbc_ingest("numbers", rows, mode="append")
+    with pytest.raises(adbc.Error, match="already exists"):
+        flight_sql.adbc_ingest("numbers", rows)
+    assert pandas.read_sql("SELECT * FROM total", flight_sql.connection)["half"][0] == sum(range(50_000))
+
+    connection = flight_sql.connection
+    assert connection.adbc_get_info()["vendor_name"] == "Deltrie"
+    assert connection.adbc_get_table_schema("numbers").types == rows.schema.types
+    ((catalog,),) = [each["catalog_db_schemas"] for each in connection.adbc_get_objects().read_all().to_pylist()]
+    kinds = {table["table_name"]: table["table_type"] for table in catalog["db_schema_tables"]}
+    assert [kinds[name] for name in ("parcels", "dear", "totals")] == ["TABLE", "VIEW", "MATERIALIZED VIEW"]
+    assert set(connection.adbc_get_table_types()) == set(kinds.values())

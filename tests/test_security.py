@@ -7,7 +7,9 @@ import stat
 import urllib.error
 from pathlib import Path
 
+import adbc_driver_flightsql.dbapi as adbc
 import psycopg
+import pyarrow
 import pyarrow.flight as flight
 import pytest
 from harness import Cluster, Node, Producer, Subscriber, deltrie, eventually, expect_status, read
@@ -93,6 +95,34 @@ def test_http_needs_a_password_for_all_but_its_checks(secure):
     assert secure[1].http("/ready", login=False)
     assert deltrie("status", "--at", secure[1].address, "--credentials", secure.credentials).stdout.startswith("Ready")
     assert "--credentials" in deltrie("status", "--at", secure[1].address).stderr
+
+
+def test_flight_sql_checks_passwords_and_rights(secure):
+    def run(user, password, statement):
+        options = {"username": user, "password": password}
+        options["adbc.flight.sql.client_option.tls_root_certs"] = (secure.credentials / "ca.pem").read_text()
+        with adbc.connect(f"grpc+tls://{secure[1].host}:{secure[1].port + 1}", options, autocommit=True) as connection:
+            with connection.cursor() as cursor:
+                cursor.execute(statement) if isinstance(statement, str) else cursor.adbc_ingest("t", statement, "append")
+
+    run("reader", "reader secret", "SELECT * FROM t")
+    with pytest.raises(adbc.Error, match="UNAUTHENTICATED"):
+        run("reader", "wrong", "SELECT * FROM t")
+    rows = pyarrow.table({"a": [1]})
+    for user, statement in [("reader", "INSERT INTO t VALUES (1)"), ("reader", rows), ("writer", "DROP TABLE t")]:
+        with pytest.raises(adbc.Error, match="PERMISSION_DENIED"):
+            run(user, f"{user} secret", statement)
+
+
+def test_a_writer_can_load_and_a_reader_can_only_dump(secure, tmp_path):
+    secure[0].sql("CREATE TABLE loaded (a INTEGER)")
+    (tmp_path / "ca.pem").write_bytes((secure.credentials / "ca.pem").read_bytes())
+    (tmp_path / "in.csv").write_text("a\n1\n")
+    for user, command, file, status in [("reader", "load", "in", 1), ("writer", "load", "in", 0), ("reader", "dump", "out", 0)]:
+        (tmp_path / "password").write_text(f"{user} secret")
+        login = ["--at", secure[0].address, "--credentials", tmp_path, "--user", user]
+        assert deltrie(command, tmp_path / f"{file}.csv", "--table", "loaded", *login).returncode == status
+    assert (tmp_path / "out.csv").read_text() == "a\n1\n"
 
 
 def test_only_an_administrator_can_drain_a_node(secure, tmp_path):

@@ -243,6 +243,22 @@ class Cluster:
         eventually(whole, seconds, "a whole cluster")
         return self.wait_ready()
 
+    def wait_settled(self, seconds=120):
+        """Waits until the cluster is whole, and no shard is on its way to another node."""
+
+        def settled():
+            status = self.wait_whole(seconds).running()[0].status()
+            return status["shards_moving"] == status["shards_short_of_copies"] == 0
+
+        self.wait_ready(seconds=seconds)
+        eventually(settled, seconds, "the end of all moves")
+        return self
+
+    def drain(self, node, at=None):
+        """Starts `deltrie drain`, and returns its process."""
+        command = [BINARY, "drain", node.address, "--at", (at or node).address]
+        return subprocess.Popen(command, stdout=subprocess.DEVNULL)
+
     def restart_all(self):
         """Kills every node before starting any."""
         for node in self.nodes:

@@ -68,6 +68,8 @@ pub(crate) struct Heard {
     sign_of_cluster: Option<Instant>,
     met_own_cluster: bool,
     seeds_of_other_clusters: BTreeSet<Address>,
+    /// Why each node that was last found to have another version, or other credentials, can't be spoken to.
+    incompatible: BTreeMap<Address, String>,
 }
 
 impl Heard {
@@ -91,6 +93,7 @@ impl Heard {
             sign_of_cluster: None,
             met_own_cluster: false,
             seeds_of_other_clusters: BTreeSet::new(),
+            incompatible: BTreeMap::new(),
         }
     }
 
@@ -214,8 +217,16 @@ impl Shared {
             Ok(answer) => answer.cluster.zip(self.cluster()).is_some_and(|(theirs, mine)| theirs != mine),
             Err(error) => matches!(error, exchange::Error::OtherCluster { .. }),
         };
-        let answer = answer.ok();
         let mut heard = self.heard.lock();
+        match &answer {
+            Err(error @ exchange::Error::Rejected { .. }) => {
+                if heard.incompatible.insert(to.clone(), error.to_string()).is_none() {
+                    tracing::warn!("{error}");
+                }
+            }
+            _ => drop(heard.incompatible.remove(&to)),
+        }
+        let answer = answer.ok();
         if let Ok(position) = heard.seeds.binary_search(&to) {
             heard.seeds_of_other_clusters.remove(&to);
             if foreign {
@@ -240,6 +251,7 @@ impl Shared {
             }
             status.leader = heard.leader(self.fresh(&heard)).map(|(leader, _)| leader);
             status.seats = heard.confirmed.as_ref().map(|seating| seating.seats.clone()).unwrap_or_default();
+            status.incompatible = heard.incompatible.values().next().filter(|_| status.leader.is_none()).cloned();
             if let Some(seed) = outvoted_by {
                 status.failure = Some(Error::OtherCluster { dir: self.config.dir.clone(), seed });
             }

@@ -93,6 +93,8 @@ pub struct Status {
     pub seats: seats::Seats,
     /// What keeps this node from founding a cluster or taking its seat, in words for an operator.
     pub waiting_for: Option<String>,
+    /// While no leader is known: why some node that might know one can't be spoken to.
+    pub incompatible: Option<String>,
     /// Set if the node must exit.
     pub failure: Option<Error>,
 }

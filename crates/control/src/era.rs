@@ -163,6 +163,11 @@ impl Era {
         &self.members[node.index()]
     }
 
+    /// The shard that holds `place`.
+    pub fn shard_at(&self, place: u64) -> &Shard {
+        &self.shards[self.shards.partition_point(|shard| shard.range.last < place)]
+    }
+
     /// The id of every member, in order.
     pub fn nodes(&self) -> impl Iterator<Item = NodeId> + use<> {
         (0..self.members.len() as u32).map(NodeId)
@@ -189,6 +194,11 @@ impl Era {
     /// How many shards have whole copies on fewer machines than they should.
     pub fn shards_short_of_copies(&self) -> usize {
         self.shards.iter().filter(|shard| self.is_short_of_copies(shard)).count()
+    }
+
+    /// How many shards have yet to reach the owner and the copies that they are to have.
+    pub fn shards_moving(&self) -> usize {
+        self.shards.iter().filter(|shard| shard.goal.is_some()).count()
     }
 
     /// Whether the former holders of `shard` are of no more use. When there are too few machines for all its copies,

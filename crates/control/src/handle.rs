@@ -62,6 +62,8 @@ pub struct View {
     pub waiting: Option<String>,
     /// Shards of which no good copy can be reached.
     pub missing: Vec<PlaceRange>,
+    /// The nodes of which a majority must be up, as last heard.
+    pub voters: Vec<Address>,
 }
 
 /// Why a request failed.

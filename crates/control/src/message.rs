@@ -186,6 +186,8 @@ pub(crate) struct Notice {
     pub generation: Generation,
     /// Whether `generation` goes on without the receiver.
     pub excluded: bool,
+    /// Whether that is because it was asked to leave.
+    pub drained: bool,
     pub reason: String,
     pub missing: Vec<PlaceRange>,
     /// Nodes that the receiver must reach before it is let in again.

@@ -128,8 +128,10 @@ impl Shell {
 
     pub fn view(&self) -> View {
         let mut view = self.state.lock().membership.view(self.now());
+        let log = self.log.status().borrow().clone();
+        view.voters = log.seats.voters().cloned().collect();
         if !view.ready {
-            view.waiting = self.log.status().borrow().waiting_for.clone().or(view.waiting);
+            view.waiting = log.incompatible.or(log.waiting_for).or(view.waiting);
         }
         view
     }

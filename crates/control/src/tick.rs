@@ -25,8 +25,8 @@ pub enum Directive {
     /// The oldest open tick is saved, and may be acknowledged and shown.
     Commit(Commit),
     /// The cluster goes on without this node. Stop work, refuse requests, and wait for the next `Enter`, which says
-    /// what became of the open ticks.
-    Excluded { reason: String },
+    /// what became of the open ticks. For a node that has been `drained`, none is expected.
+    Excluded { reason: String, drained: bool },
 }
 
 /// The start of a tick.

@@ -30,4 +30,4 @@ pub use reader::{HotKey, Reader, error_place};
 pub use reduce::Exact;
 pub use routes::{Routes, WorkerId};
 pub use saved::SpineId;
-pub use worker::{ArrangementStats, Event, Input, Shortage, Step, Tuning, Worker};
+pub use worker::{ArrangementStats, Event, Handover, Input, Inventory, Shortage, Slot, Step, Tuning, Worker};

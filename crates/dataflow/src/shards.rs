@@ -97,6 +97,17 @@ impl Shards {
         }
     }
 
+    /// Adds a batch whose merging another worker has paid for.
+    pub fn push_merged(&mut self, part: Part, batch: Batch) {
+        self.spines[part.index()].push(batch);
+    }
+
+    /// Whether it was in the tick at the committed `time`, and so is the same on every worker.
+    pub fn was_complete_at(&self, time: Time) -> bool {
+        let was_live = matches!(self.standing, Standing::Live { joined } if joined <= time);
+        self.program.is_table() || was_live && self.fault.is_none() && self.frontier >= Some(time)
+    }
+
     pub fn since(&self) -> Time {
         self.spines[Part::ROWS.index()].since()
     }

@@ -4,6 +4,7 @@
 //! over the tables, at every time from its `since` to that tick. Entering a generation restores that
 //! for the last committed time, whatever was under way.
 
+mod handover;
 mod reviews;
 mod shedding;
 mod standings;
@@ -21,6 +22,7 @@ use crate::round::{Entry, Links, Milestone, Note, Pass, Progress};
 use crate::routes::{Routes, WorkerId};
 use crate::saved::SpineId;
 use crate::shards::{Part, Shelf, Standing};
+pub use handover::{Handover, Inventory, Slot};
 use reviews::Review;
 use shedding::Shed;
 pub use shedding::Shortage;
@@ -101,8 +103,8 @@ impl Default for Tuning {
 
 /// A worker, with no threads, sockets or clocks of its own.
 ///
-/// A generation goes: `enter`, `load` what is `missing`, `rebuild`, then `open` and `commit` ticks.
-/// `enter` may come at any moment. Calls only queue work, and `step` does it.
+/// A generation goes: `enter`, `take_over` or `load` what is `missing`, `rebuild`, then `open` and `commit`
+/// ticks. `enter` may come at any moment. Calls only queue work, and `step` does it.
 #[derive(Default)]
 pub struct Worker {
     plan: Arc<Plan>,
@@ -112,6 +114,10 @@ pub struct Worker {
     loaded: PlaceSet,
     /// The places whose views it has in full.
     built: PlaceSet,
+    /// The places that were handed over to it, which count as loaded and built once `rebuild` is called.
+    taken: PlaceSet,
+    /// What it had built and no longer owns, until the new owners have had their chance to fetch it.
+    given_up: Handover,
     /// The last tick that it finished, or else the generation's start.
     time: Time,
     /// `None` before the first generation, and after a failure.
@@ -160,6 +166,8 @@ impl Worker {
         self.time = start;
         self.owned = routes.owned(me);
         self.shelf.owned = Arc::new(self.owned.clone());
+        let lost = self.built.difference(&self.owned);
+        self.taken = PlaceSet::empty();
         self.loaded = self.loaded.intersection(&self.owned);
         self.built = self.built.intersection(&self.loaded);
         self.rounds = Some(Rounds {
@@ -173,6 +181,7 @@ impl Worker {
             steps: 0,
         });
         self.follow(plan);
+        self.given_up = Handover::of(&self.shelf, lost, start);
         for id in self.shelf.order() {
             if self.shelf[id].program.is_table() {
                 self.shelf[id].cut(start, &self.loaded);
@@ -188,7 +197,7 @@ impl Worker {
 
     /// The places for which every table must be loaded before `rebuild`.
     pub fn missing(&self) -> PlaceSet {
-        self.owned.difference(&self.loaded)
+        self.owned.difference(&self.loaded).difference(&self.taken)
     }
 
     /// Adds committed updates of a table, in any order, whose times are exact from `since` on. What lies
@@ -211,6 +220,7 @@ impl Worker {
     /// generation. What it rebuilds is readable from `since`, less each arrangement's `retain_ms`.
     pub fn rebuild(&mut self, since: Time) {
         self.loaded = self.owned.clone();
+        self.built = self.built.union(&std::mem::take(&mut self.taken));
         self.queue(Queued::Rebuild { since });
     }
 
@@ -373,6 +383,7 @@ impl Worker {
             (_, Milestone::Ended) => {
                 standings::leave_rebuild(pass, shelf);
                 (self.built, rounds.foreground) = (self.owned.clone(), None);
+                self.given_up = Handover::default();
                 self.events.push_back(Event::Rebuilt);
             }
         }

@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use arrow::util::pretty::pretty_format_batches;
+use client::{Client, Cluster};
 use larchmont::bench::{Monitor, Phase, Rate, Report, Run, Settings, Stage, count, grouped};
-use larchmont::client::{Client, Cluster};
 use larchmont::workload::{Format, Mix, Workload};
 
 use crate::local_cluster::{Layout, LocalCluster};

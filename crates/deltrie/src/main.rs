@@ -4,17 +4,19 @@ mod bench;
 mod credentials;
 mod demo;
 mod drain;
+mod files;
 mod local_cluster;
 mod process;
 mod remote;
 mod serve;
+mod settings;
 mod size;
 mod status;
 mod up;
 
 use std::process::ExitCode;
 
-use clap::{Parser, Subcommand};
+use clap::{CommandFactory, Parser, Subcommand};
 
 #[global_allocator]
 static ALLOCATOR: heap::Allocator = heap::Allocator;
@@ -25,6 +27,9 @@ static ALLOCATOR: heap::Allocator = heap::Allocator;
 struct CommandLine {
     #[command(subcommand)]
     command: Command,
+    /// A file of lines like DELTRIE_PORT=7400. Flags and the environment take precedence over it
+    #[arg(long, global = true, env = settings::VARIABLE, value_name = "FILE")]
+    config: Option<std::path::PathBuf>,
 }
 
 #[derive(Subcommand)]
@@ -39,6 +44,10 @@ enum Command {
     Status(status::Arguments),
     /// Move everything off a node, so that it can be stopped
     Drain(drain::Arguments),
+    /// Load CSV, JSON lines or Parquet into a table, or restore a dump
+    Load(files::load::Arguments),
+    /// Write all tables at one time, with the schema, or one table or view
+    Dump(files::dump::Arguments),
     /// Make the certificates and the first password for a secure cluster
     Credentials(credentials::Arguments),
     /// Measure rate, freshness and size, and check every answer
@@ -53,6 +62,8 @@ impl Command {
             Self::Node(arguments) => serve::run(arguments).await,
             Self::Status(arguments) => status::run(arguments).await,
             Self::Drain(arguments) => drain::run(arguments).await,
+            Self::Load(arguments) => files::load::run(arguments).await,
+            Self::Dump(arguments) => files::dump::run(arguments).await,
             Self::Credentials(arguments) => credentials::run(&arguments),
             Self::Bench(arguments) => bench::run(arguments).await,
         }
@@ -60,8 +71,8 @@ impl Command {
 }
 
 fn main() -> ExitCode {
-    let command = CommandLine::parse().command;
-    let outcome = process::runtime().and_then(|runtime| {
+    let outcome = settings::adopt(CommandLine::command()).and_then(|()| {
+        let (command, runtime) = (CommandLine::parse().command, process::runtime()?);
         let outcome = runtime.block_on(command.run());
         // Everything that was acknowledged is already synced, so nothing is worth waiting for.
         runtime.shutdown_background();

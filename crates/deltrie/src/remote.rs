@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail};
 use gateway::{ADMINISTRATOR, ClientCredentials, HTTP_PORT_OFFSET, basic_authorization};
 use serde_json::Value;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -32,9 +32,24 @@ pub struct Login {
     user: String,
 }
 
+/// An answer that asking again won't change.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct Refused(String);
+
 impl Remote {
     pub fn login(&self) -> anyhow::Result<Option<Login>> {
         self.credentials.as_ref().map(|dir| Login::load(dir, &self.user)).transpose()
+    }
+
+    /// The nodes that are up, the one that was named first.
+    pub async fn cluster(&self) -> anyhow::Result<client::Cluster> {
+        let status = call(&self.at, self.login()?.as_ref(), "/status", None).await?;
+        let nodes = status["nodes"].as_array().into_iter().flatten().filter(|node| node["up"] == true);
+        let others = nodes.filter_map(|node| node["address"].as_str()).filter(|address| *address != self.at);
+        let addresses = Vec::from_iter([self.at.as_str()].into_iter().chain(others).map(str::to_owned));
+        let login = self.credentials.as_ref().map(|dir| client::Login::load(dir, &self.user)).transpose()?;
+        client::Cluster::new(&addresses, login)
     }
 }
 
@@ -68,7 +83,11 @@ async fn text(address: &str, login: Option<&Login>, path: &str, body: Option<&Va
     let (head, body) = response.split_once("\r\n\r\n").with_context(|| {
         format!("port {port} does not speak plain HTTP. If the cluster is secure, give --credentials")
     })?;
-    ensure!(head.split(' ').nth(1) == Some("200"), "node {address} refused: {}", body.trim());
+    match (head.split(' ').nth(1), format!("node {address} refused: {}", body.trim())) {
+        (Some("200"), _) => {}
+        (Some("503"), why) => bail!(why),
+        (_, why) => bail!(Refused(why)),
+    }
     Ok(body.to_owned())
 }
 

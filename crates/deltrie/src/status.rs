@@ -33,6 +33,9 @@ fn print_table(status: &Value) {
     let state = if status["ready"] == true { "Ready" } else { "Not ready" };
     let (time, generation, short) = (&status["time"], &status["generation"], &status["shards_short_of_copies"]);
     println!("{state}: time {time}, generation {generation}, {short} shards short of copies");
+    if let Some(moving @ 1..) = status["shards_moving"].as_u64() {
+        println!("Moving: {moving} of {} shards", status["shards"]);
+    }
     if let Some(waiting) = status["waiting"].as_str() {
         println!("Waiting: {waiting}");
     }

@@ -4,7 +4,7 @@ use std::io::{BufRead, BufReader};
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 
-use larchmont::client::Cluster;
+use client::Cluster;
 use serde_json::Value;
 
 const SMALL: &str = "bench larchmont --parcels-per-worker 10k --rate 5k --check-every-s 1 --check-rows 1k";

@@ -1,7 +1,8 @@
-//! The Arrow Flight port. Commands, tickets and metadata are JSON.
+//! The Arrow Flight port. Commands, tickets and metadata are JSON, or else they are Flight SQL.
 //!
 //! Every error's message starts with its status's name, since some clients raise one exception for several statuses.
 
+mod flight_sql;
 mod get;
 mod inbox;
 mod ipc;
@@ -18,6 +19,7 @@ use arrow_flight::{
     PollInfo, PutResult, SchemaResult, Ticket,
 };
 use axum::http;
+use flight_sql::Call;
 use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt, TryStreamExt};
 use inbox::{Inbox, Room};
@@ -96,6 +98,10 @@ impl Service {
         self.gateway.access.require(caller, rights).map(|()| caller.clone()).map_err(status)
     }
 
+    fn call(&self, extensions: &tonic::Extensions) -> std::result::Result<Call, Status> {
+        Ok(Call { gateway: self.gateway.clone(), caller: self.caller(extensions, Rights::Read)? })
+    }
+
     async fn act(&self, caller: &Caller, action: Action) -> Result<serde_json::Value> {
         #[derive(Deserialize)]
         struct Producer {
@@ -132,16 +138,35 @@ impl FlightService for Service {
     }
 
     async fn do_put(&self, request: Request<Streaming<FlightData>>) -> Answer<Self::DoPutStream> {
-        let caller = self.caller(request.extensions(), Rights::Write)?;
-        answers(put::acknowledgements(self.gateway.clone(), caller, Inbox::of(request.extensions(), self.room.clone())))
+        let (call, mut input) = (self.call(request.extensions())?, Inbox::of(request.extensions(), self.room.clone()));
+        answers(async_stream::try_stream! {
+            let first = input.next().await?.unwrap_or_default();
+            match first.flight_descriptor.as_ref().and_then(|descriptor| flight_sql::command(&descriptor.cmd)) {
+                Some(command) => yield call.put(command, first, input).await?,
+                None => {
+                    call.gateway.access.require(&call.caller, Rights::Write)?;
+                    for await acknowledgement in put::acknowledgements(call.gateway, call.caller, first, input) {
+                        yield acknowledgement?;
+                    }
+                }
+            }
+        })
     }
 
     async fn do_get(&self, request: Request<Ticket>) -> Answer<Self::DoGetStream> {
-        let caller = self.caller(request.extensions(), Rights::Read)?;
-        answers(get::answer(self.gateway.clone(), caller, &request.get_ref().ticket).map_err(status)?)
+        let (call, ticket) = (self.call(request.extensions())?, &request.get_ref().ticket);
+        let answer = match flight_sql::command(ticket) {
+            Some(command) => call.get(command).await,
+            None => get::answer(call.gateway, call.caller, ticket),
+        };
+        answers(answer.map_err(status)?)
     }
 
     async fn do_action(&self, request: Request<Action>) -> Answer<Self::DoActionStream> {
+        if let Some(command) = flight_sql::command(&request.get_ref().body) {
+            let body = self.call(request.extensions())?.act(command).await.map_err(status)?;
+            return answers(stream::iter(body.map(|body| Ok(arrow_flight::Result::new(body)))));
+        }
         let caller = self.caller(request.extensions(), Rights::Write)?;
         let body = self.act(&caller, request.into_inner()).await.map_err(status)?;
         answers(stream::iter([Ok(arrow_flight::Result::new(body.to_string()))]))
@@ -156,8 +181,11 @@ impl FlightService for Service {
         unimplemented_call("ListFlights")
     }
 
-    async fn get_flight_info(&self, _: Request<FlightDescriptor>) -> Answer<FlightInfo> {
-        unimplemented_call("GetFlightInfo")
+    async fn get_flight_info(&self, request: Request<FlightDescriptor>) -> Answer<FlightInfo> {
+        let Some(command) = flight_sql::command(&request.get_ref().cmd) else {
+            return unimplemented_call("GetFlightInfo, but for Flight SQL,");
+        };
+        self.call(request.extensions())?.info(command).await.map(Response::new).map_err(status)
     }
 
     async fn poll_flight_info(&self, _: Request<FlightDescriptor>) -> Answer<PollInfo> {

@@ -23,6 +23,12 @@ use listener::Listener;
 use node::{Address, Node};
 use tokio::runtime::Handle;
 
+/// Values as PostgreSQL writes and reads them, for programs that keep them in files.
+pub mod text {
+    pub use crate::postgres::copy::{Dialect, Reader};
+    pub use crate::postgres::value::Column;
+}
+
 /// Flight listens this far above a node's own port.
 pub const FLIGHT_PORT_OFFSET: u16 = 1;
 pub const HTTP_PORT_OFFSET: u16 = 2;

@@ -4,7 +4,7 @@
 //! [`execute`] runs each within a [`transaction`], and [`rows`] streams what they answer.
 
 mod connection;
-mod copy;
+pub mod copy;
 mod execute;
 mod interrupt;
 mod long_insert;
@@ -14,7 +14,7 @@ mod session_commands;
 mod settings;
 mod startup;
 mod statement;
-mod transaction;
+pub mod transaction;
 pub mod value;
 mod wire;
 

@@ -34,6 +34,9 @@ pub struct Core {
     pub workers: Workers,
     /// Only the tick's driver changes it, and only after the workers have been told.
     pub progress: watch::Sender<Progress>,
+    /// Whether this node has left the cluster on purpose, so that requests are refused at once. It is apart from
+    /// `progress` because every request waits on it.
+    pub drained: watch::Sender<bool>,
     pub admission: Mutex<Admission>,
     pub memory: Arc<Memory>,
     /// Bounds the bytes of writes that are not yet answered.
@@ -109,10 +112,13 @@ impl Core {
     /// Waits for `work` for as long as the cluster commits ticks, and through a failure for a bounded time.
     pub async fn patiently<T>(&self, work: impl Future<Output = T>) -> Result<T> {
         let mut work = pin!(work);
-        let mut from = Instant::now();
+        let (mut from, mut drained) = (Instant::now(), self.drained.subscribe());
         loop {
-            if let Ok(outcome) = tokio::time::timeout_at((from + PATIENCE).into(), &mut work).await {
-                return Ok(outcome);
+            tokio::select! {
+                biased;
+                outcome = &mut work => return Ok(outcome),
+                _ = drained.wait_for(|drained| *drained) => return Err(unavailable(self.why_waiting())),
+                () = tokio::time::sleep_until((from + PATIENCE).into()) => {}
             }
             let last_commit = self.progress.borrow().committed_at;
             if last_commit <= from {

@@ -43,6 +43,7 @@ pub async fn start(config: Config) -> Result<Arc<Core>> {
     let core = Arc::new(Core {
         workers: Workers::start(config.workers.max(1), &memory, report).map_err(fatal)?,
         progress: watch::Sender::new(Progress::default()),
+        drained: watch::Sender::new(false),
         admission: Mutex::new(Admission::new(&config.address.to_string())),
         room: Arc::new(Semaphore::new(room_bytes as usize)),
         room_bytes,

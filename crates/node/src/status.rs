@@ -31,11 +31,15 @@ pub struct Status {
     pub time: u64,
     pub generation: u64,
     pub shards_short_of_copies: usize,
+    /// Shards on their way to other nodes, after a join or during a drain.
+    pub shards_moving: usize,
     pub shards: usize,
     /// How many copies each shard should have.
     pub copies: u32,
     /// The node that runs the ticks.
     pub coordinator: Option<String>,
+    /// The nodes of which a majority must be up.
+    pub voters: Vec<String>,
     /// Why this node is not ready, or why writes are refused.
     pub waiting: Option<String>,
     /// Shards of which no good copy can be reached.
@@ -174,6 +178,7 @@ impl Core {
             ready: self.is_ready(),
             time: self.progress.borrow().committed.0,
             waiting: view.waiting,
+            voters: view.voters.iter().map(ToString::to_string).collect(),
             missing: view.missing.iter().map(|range| format!("{range:?}")).collect(),
             ..Status::default()
         };
@@ -184,6 +189,7 @@ impl Core {
         Status {
             generation: era.generation.0,
             shards_short_of_copies: era.shards_short_of_copies(),
+            shards_moving: era.shards_moving(),
             shards: era.shards.len(),
             copies: era.copies,
             coordinator: Some(era.coordinator.to_string()),

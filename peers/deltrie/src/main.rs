@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use clap::Parser;
 use dataflow::local::LocalExchange;
-use dataflow::{ArrangementId, ArrangementStats, Event, Routes, Step, Worker, WorkerId};
+use dataflow::{ArrangementStats, Event, Routes, Step, Worker, WorkerId};
 use harness::{Input, Meter, Params, Share, Usage};
 use job::Job;
 use larchmont::workload::{Format, Mix};

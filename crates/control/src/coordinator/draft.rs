@@ -13,7 +13,7 @@ use crate::placement::{self, Site};
 use crate::{Era, Member, NodeId};
 
 /// How long one step of a move should keep ticks waiting.
-const MOVE_PAUSE: Duration = Duration::from_millis(1500);
+const MOVE_PAUSE: Duration = Duration::from_millis(600);
 const LONGEST_REST: Duration = Duration::from_secs(20);
 const MOST_ABSENT: usize = 256;
 

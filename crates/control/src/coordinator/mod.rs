@@ -275,7 +275,7 @@ impl Coordinator {
         let is_gone = |member: &&Member| era.node_at(&member.address).is_none();
         let last = last.era.as_deref();
         out.extend(last.iter().flat_map(|last| &last.members).filter(is_gone).map(|member| self.notice_for(member)));
-        out.push(Action::Seat(standings(&era, last)));
+        out.push(Action::Seat(standings(&era, last, self.clocks.voters())));
         // What made this node a bad member, a slow disk for one, makes it a bad leader too.
         let me = &self.settings.address;
         if era.node_at(me).is_none() && last.is_some_and(|last| last.node_at(me).is_some() && last.coordinator == *me) {
@@ -289,6 +289,7 @@ impl Coordinator {
         let excluded = self.ledger.era.is_some() && !self.roster.is_member(member);
         let mut notice = Notice { generation, excluded, ..Notice::default() };
         if self.ledger.drained.contains(&member.incarnation) {
+            notice.drained = true;
             notice.reason = "this node has been drained; stop it, or restart it to join again".into();
         } else if let Some(blocked) = &self.concerns.blocked {
             (notice.reason, notice.missing) = (blocked.reason.clone(), blocked.missing.clone());
@@ -312,15 +313,16 @@ fn suspect(roster: &mut Roster, awake: Duration, era: &Era, node: NodeId, out: &
     }
 }
 
-/// The log hears once more of the nodes that only the `last` era knew, so that it takes their seats away.
-fn standings(era: &Era, last: Option<&Era>) -> Vec<(Node, Standing)> {
+/// The log hears of the nodes that only the `last` era knew, and of `voters` that none does, so that it unseats them.
+fn standings(era: &Era, last: Option<&Era>, voters: &[Address]) -> Vec<(Node, Standing)> {
     let present = |address| if era.draining.contains(address) { Standing::Leaving } else { Standing::Up };
     let known = last.into_iter().flat_map(|last| last.members.iter().chain(&last.absent));
-    let all = known
+    let known = known
         .map(|member| (member, Standing::Leaving))
         .chain(era.absent.iter().map(|member| (member, Standing::Evicted)))
-        .chain(era.members.iter().map(|member| (member, present(&member.address))));
-    let latest: BTreeMap<_, _> = all.map(|(member, standing)| (&member.address, (member, standing))).collect();
-    let node = |member: &Member| Node { address: member.address.clone(), machine: member.machine.to_string() };
-    latest.into_values().map(|(member, standing)| (node(member), standing)).collect()
+        .chain(era.members.iter().map(|member| (member, present(&member.address))))
+        .map(|(member, standing)| (&member.address, (&*member.machine, standing)));
+    let latest = BTreeMap::from_iter(voters.iter().map(|voter| (voter, ("", Standing::Leaving))).chain(known));
+    let node = |address: &Address, machine: &str| Node { address: address.clone(), machine: machine.to_owned() };
+    latest.into_iter().map(|(address, (machine, standing))| (node(address, machine), standing)).collect()
 }

@@ -146,8 +146,10 @@ impl Coordinator {
         if retry && members == era.members {
             self.concerns.retried(now);
         }
-        self.failed |= failed;
-        Ok(Some(self.draft_next(era, members, failed)))
+        let draft = self.draft_next(era, members, failed);
+        // A drained node's subscribers must resume elsewhere, as a dead one's do.
+        self.failed |= failed || !draft.drained.is_empty();
+        Ok(Some(draft))
     }
 
     fn with_health<'a>(&self, now: Duration, era: &'a Era, health: Health) -> impl Iterator<Item = &'a Member> {

@@ -141,6 +141,7 @@ impl Membership {
             ready,
             time: self.witnessed.time,
             era: self.era.clone(),
+            voters: Vec::new(),
             waiting: (!ready).then(|| self.why_waiting(now)),
             missing: notice.map(|notice| notice.missing.clone()).unwrap_or_default(),
         }
@@ -222,7 +223,7 @@ impl Membership {
     fn take_notice(&mut self, now: Now, notice: Notice, out: &mut Vec<Action>) {
         if notice.excluded && self.part.take_if(|part| part.era().generation < notice.generation).is_some() {
             self.committed_at = None;
-            out.push(Action::Direct(Directive::Excluded { reason: notice.reason.clone() }));
+            out.push(Action::Direct(Directive::Excluded { reason: notice.reason.clone(), drained: notice.drained }));
         }
         for peer in &notice.must_reach {
             out.push(Action::Send(peer.clone(), Message::Member(ToMember::Ping { from: self.me.address.clone() })));

@@ -95,8 +95,7 @@ pub(super) fn cut_views(start: Time, kept: &PlaceSet, shelf: &mut Shelf) {
             continue;
         }
         shards.failure = None;
-        let was_live = matches!(shards.standing, Standing::Live { joined } if joined <= start);
-        if was_live && shards.fault.is_none() && shards.frontier >= Some(start) {
+        if shards.was_complete_at(start) {
             shards.cut(start, kept);
             continue;
         }

@@ -32,7 +32,7 @@ fn views_are_right_in_any_order_of_steps_over_any_hops_and_credits() {
 
 #[test]
 fn views_are_right_when_workers_are_lost_and_shards_move_in_mid_round() {
-    assert!(run(Weather { failures: true, new_views: false, tuning: Tuning::default() }).generations > 0);
+    assert!(run(Weather { failures: true, new_views: false, tuning: Tuning::default() }).handovers > 0);
 }
 
 #[test]

@@ -31,7 +31,7 @@ pub struct Seen {
     pub answers: usize,
     pub errors: usize,
     pub trailing: usize,
-    pub generations: usize,
+    pub handovers: usize,
     pub spread: usize,
     pub gathered: usize,
     pub spread_in_tables: usize,
@@ -191,7 +191,6 @@ impl Simulation<'_> {
 
     /// Some workers go, some come with nothing, and shards move.
     fn new_generation(&mut self) {
-        self.seen.generations += 1;
         let mut unsaved = self.uncommitted.iter().flat_map(|tick| &tick.batches);
         self.seen.cut_switches += usize::from(unsaved.any(|(_, batch)| batch.schema().key().is_empty()));
         self.uncommitted.clear();
@@ -214,6 +213,15 @@ impl Simulation<'_> {
                 worker.clear();
             }
             worker.enter(routes.clone(), WorkerId(me), Box::new(exchange), start, self.plan.clone());
+        }
+        let handing_over = *[0.0, 0.7, 1.0].choose(&mut self.random).unwrap();
+        for range in PlaceRange::ALL.split(12).filter(|_| self.random.random_bool(handing_over)) {
+            if let Some(handover) = self.workers.iter().find_map(|worker| worker.hand_over(range)) {
+                self.workers.iter_mut().for_each(|worker| worker.take_over(handover.clone()));
+                self.seen.handovers += 1;
+            }
+        }
+        for worker in &mut self.workers {
             self.saved.iter().for_each(|(spine, batch, since)| worker.load(*spine, batch.clone(), *since));
             worker.rebuild(since);
         }

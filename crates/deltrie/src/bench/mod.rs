@@ -12,8 +12,8 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use client::{Cluster, Login};
 use larchmont::bench::{Monitor, Process, Record, Report, Run};
-use larchmont::client::{Cluster, Login};
 use serde::Serialize;
 use serde_json::Value;
 
@@ -116,7 +116,8 @@ async fn measure(flags: &Flags, target: &Target) -> Result<()> {
     }
     let phases = flags.phases(target.workers)?;
     let monitor = Monitor::new(flags.settings(target.addresses.len() as u32, target.workers, &phases))?;
-    let cluster = Cluster::new(&target.addresses, flags.credentials.as_deref().map(Login::load).transpose()?)?;
+    let login = flags.credentials.as_ref().map(|dir| Login::load(dir, gateway::ADMINISTRATOR)).transpose()?;
+    let cluster = Cluster::new(&target.addresses, login)?;
     let drive = async {
         let mut run = Run::prepare(cluster, &monitor, target.processes.clone()).await?;
         if flags.search {

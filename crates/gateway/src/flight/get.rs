@@ -5,6 +5,7 @@
 use std::sync::Arc;
 
 use arrow_flight::FlightData;
+use datafusion::common::ScalarValue;
 use futures::stream::BoxStream;
 use futures::{Stream, StreamExt};
 use node::{Start, Time};
@@ -13,6 +14,7 @@ use sql::{Error, Result, Rights, Source, Statement};
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 
+use super::flight_sql::types;
 use super::ipc::Encoder;
 use super::{from_json, invalid};
 use crate::access::Caller;
@@ -30,7 +32,7 @@ struct Ticket {
 pub fn answer(gateway: Arc<Gateway>, caller: Caller, ticket: &[u8]) -> Result<BoxStream<'static, Result<FlightData>>> {
     match from_json("the ticket", ticket)? {
         Ticket { sql: Some(text), as_of, subscribe: None, after: None, .. } => {
-            Ok(query(gateway, text, as_of.map(Time)).boxed())
+            Ok(query(gateway, text, Vec::new(), as_of.map(Time)).boxed())
         }
         Ticket { subscribe: Some(text), after, snapshot, sql: None, as_of: None } => {
             let fresh = if snapshot == Some(false) { Start::Now } else { Start::Snapshot };
@@ -42,11 +44,18 @@ pub fn answer(gateway: Arc<Gateway>, caller: Caller, ticket: &[u8]) -> Result<Bo
     }
 }
 
-fn query(gateway: Arc<Gateway>, text: String, as_of: Option<Time>) -> impl Stream<Item = Result<FlightData>> {
+pub fn query(
+    gateway: Arc<Gateway>,
+    text: String,
+    parameters: Vec<ScalarValue>,
+    as_of: Option<Time>,
+) -> impl Stream<Item = Result<FlightData>> {
     let (sender, mut messages) = mpsc::channel(1);
     let task = AbortOnDropHandle::new(gateway.sql_runtime.clone().spawn(async move {
         let limit = gateway.limits.query_time;
-        tokio::time::timeout(limit, send_rows(&gateway, &text, as_of, sender)).await.map_err(|_| timed_out(limit))?
+        tokio::time::timeout(limit, send_rows(&gateway, &text, &parameters, as_of, sender))
+            .await
+            .map_err(|_| timed_out(limit))?
     }));
     async_stream::try_stream! {
         while let Some(message) = messages.recv().await {
@@ -56,17 +65,23 @@ fn query(gateway: Arc<Gateway>, text: String, as_of: Option<Time>) -> impl Strea
     }
 }
 
-async fn send_rows(gateway: &Gateway, text: &str, as_of: Option<Time>, sender: mpsc::Sender<FlightData>) -> Result<()> {
+async fn send_rows(
+    gateway: &Gateway,
+    text: &str,
+    parameters: &[ScalarValue],
+    as_of: Option<Time>,
+    sender: mpsc::Sender<FlightData>,
+) -> Result<()> {
     let _memory = gateway.memory_for(text)?;
     let query = only_select(text)?;
-    let as_of = match (as_of, query.as_of.map(|moment| moment.time(&[])).transpose()?) {
+    let as_of = match (as_of, query.as_of.map(|moment| moment.time(parameters)).transpose()?) {
         (Some(ticket), Some(query)) if ticket != query => return Err(invalid("as_of and AS OF name different times")),
         (ticket, query) => ticket.or(query),
     };
     let reading = gateway.node.read(as_of).await?;
-    let prepared = gateway.session.prepare(reading.catalog(), &Statement::Query(query), &[])?;
+    let prepared = gateway.session.prepare(reading.catalog(), &Statement::Query(query), &types(parameters))?;
     let metadata = [("time".to_owned(), reading.time().0.to_string())].into();
-    let mut rows = prepared.query(Some(reading), &[]).await?;
+    let mut rows = prepared.query(Some(reading), parameters).await?;
 
     let (mut encoder, schema) = Encoder::new(&prepared.schema().as_ref().clone().with_metadata(metadata));
     sender.send(schema).await.ok();

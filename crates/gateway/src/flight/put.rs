@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use arrow_flight::PutResult;
+use arrow_flight::{FlightData, PutResult};
 use futures::{FutureExt, Stream};
 use node::{Ack, Receipt};
 use serde::Deserialize;
@@ -33,11 +33,16 @@ struct Numbered {
     seq: u64,
 }
 
-pub fn acknowledgements(gateway: Arc<Gateway>, caller: Caller, input: Inbox) -> impl Stream<Item = Result<PutResult>> {
+pub fn acknowledgements(
+    gateway: Arc<Gateway>,
+    caller: Caller,
+    first: FlightData,
+    input: Inbox,
+) -> impl Stream<Item = Result<PutResult>> {
     let (receipts, mut unanswered) = mpsc::channel(BATCHES_AHEAD - 1);
     let reader = AbortOnDropHandle::new(tokio::spawn(async move {
         let mut producer = None;
-        if let Err(error) = read(&gateway, &caller, input, &mut producer, &receipts).await {
+        if let Err(error) = read(&gateway, &caller, first, input, &mut producer, &receipts).await {
             receipts.send(std::future::ready(Err(error)).boxed()).await.ok();
         }
         // The stream keeps its claim until the last receipt has been awaited.
@@ -56,17 +61,18 @@ pub fn acknowledgements(gateway: Arc<Gateway>, caller: Caller, input: Inbox) -> 
 async fn read(
     gateway: &Gateway,
     caller: &Caller,
+    first: FlightData,
     mut input: Inbox,
     producer: &mut Option<node::Producer>,
     receipts: &mpsc::Sender<Receipt>,
 ) -> Result<()> {
-    let mut message = input.next().await?;
-    let descriptor = message.as_ref().and_then(|first| first.flight_descriptor.as_ref());
+    let descriptor = first.flight_descriptor.as_ref();
     let command: Command = from_json("the descriptor's command", descriptor.map_or(&[], |descriptor| &descriptor.cmd))?;
     let table = gateway.node.catalog().await?.table(&command.table)?.clone();
     let producer = producer.insert(gateway.node.producer(&caller.producer(&command.producer)?).await?);
     let (mut decoder, mut ended) = (Decoder::default(), producer.ended());
 
+    let mut message = Some(first);
     while let Some(data) = message {
         if let Some(batch) = decoder.decode(&data)? {
             gateway.access.require(caller, Rights::Write)?;

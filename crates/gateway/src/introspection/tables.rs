@@ -119,6 +119,9 @@ fn relations(classes: &[Class]) -> Vec<Column> {
         column::<Int16Array, _, _>("column_count", classes, |class| class.fields().len() as i16),
         column::<BooleanArray, _, _>("has_index", classes, has_index),
         column::<StringArray, _, _>("options", classes, Class::options),
+        column::<StringArray, _, _>("sql", classes, |class| {
+            (!class.is_primary_key()).then(|| class.relation.sql.clone())
+        }),
     ]
 }
 

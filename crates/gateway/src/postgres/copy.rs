@@ -58,7 +58,12 @@ impl Dialect {
         Ok(Self { syntax, delimiter: delimiter.unwrap_or(usual_delimiter), null, header })
     }
 
-    pub fn format(&self) -> Format {
+    /// As `WITH (FORMAT csv, HEADER)`.
+    pub fn csv() -> Self {
+        Self { syntax: Syntax::Csv { quote: b'"', escape: b'"' }, delimiter: b',', null: String::new(), header: true }
+    }
+
+    pub(super) fn format(&self) -> Format {
         if self.syntax == Syntax::Binary { Format::Binary } else { Format::Text }
     }
 

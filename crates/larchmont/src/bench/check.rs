@@ -21,8 +21,8 @@ use super::scope::Scope;
 use super::tally::{Tally, for_each_row};
 use super::watch::{Interest, Watcher};
 use super::{Settings, Stage};
-use crate::client::{Cluster, Failure};
 use crate::workload::{Answers, DEPOTS, Digest, Etas, Generator, Oracle, Order, Relation};
+use client::{Cluster, Failure};
 
 /// Of each relation, unless that would take more than half the interval between checks.
 const ROWS_PER_S_UNDER_LOAD: u64 = 500_000;

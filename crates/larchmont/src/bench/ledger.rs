@@ -9,7 +9,7 @@ use tokio::time::Instant;
 
 use super::record::Second;
 use super::{Phase, Record, Settings};
-use crate::client::Failure;
+use client::Failure;
 
 const POLL: Duration = Duration::from_millis(10);
 const INTERRUPTION_SHOWN_MS: u64 = 3_000;

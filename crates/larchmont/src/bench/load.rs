@@ -13,8 +13,8 @@ use tokio::sync::mpsc;
 
 use super::ledger::{Ledger, until};
 use super::{Background, Phase, Rate};
-use crate::client::{Acknowledgements, Cluster, Failure, Producer};
 use crate::workload::{Batch, Digest, Generator, Order, Relation, Route, depots};
+use client::{Acknowledgements, Cluster, Failure, Producer};
 
 /// The size of a batch when nothing sets its pace, and the most that any has.
 const FULL_BATCH_UPDATES: u64 = 50_000;
@@ -63,7 +63,10 @@ impl<T> Clone for Drawer<T> {
     }
 }
 
-impl<T> Acknowledgements for (Drawer<T>, Arc<Ledger>) {
+/// Files one producer's acknowledgements.
+struct Clerk<T>(Drawer<T>, Arc<Ledger>);
+
+impl<T> Acknowledgements for Clerk<T> {
     type Tag = Receipt<T>;
 
     fn acknowledged(&mut self, receipt: Receipt<T>, time: u64) {
@@ -96,7 +99,7 @@ impl Launcher<'_> {
     fn outlet<T: Send + Sync + 'static>(&mut self, table: &str, number: u32, example: RecordBatch) -> Outlet<T> {
         let receipts = Drawer(Arc::new(Receipts { unanswered: 0, last_time: 0, acknowledged: VecDeque::new() }.into()));
         let name = format!("larchmont-{}-{table}-{number}", self.ledger.epoch_ms);
-        let listener = (receipts.clone(), Arc::clone(self.ledger));
+        let listener = Clerk(receipts.clone(), Arc::clone(self.ledger));
         let producer = Producer::new(self.cluster.client(number as usize), name, table, &example.schema(), listener);
         let (batches, input) = mpsc::channel(1);
         self.background.spawn(producer.run(input));

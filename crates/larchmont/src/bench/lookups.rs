@@ -9,7 +9,7 @@ use tokio::time::MissedTickBehavior;
 
 use super::Stage;
 use super::ledger::Ledger;
-use crate::client::{Client, Failure};
+use client::{Client, Failure};
 
 /// A prime, so that successive ids are far apart and don't repeat.
 const STRIDE: u64 = 2_654_435_761;

@@ -7,7 +7,7 @@ use anyhow::{Result, bail, ensure};
 
 use super::ledger::Ledger;
 use super::tally::for_each_row;
-use crate::client::{Client, Cluster};
+use client::{Client, Cluster};
 
 pub const TABLE: &str =
     "CREATE TABLE load_machines (meeting INTEGER, machine INTEGER, arrived_ms BIGINT, seen BIGINT, parcels BIGINT)";

@@ -30,9 +30,9 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use tokio::task::JoinSet;
 
-use crate::client::Cluster;
 use crate::workload::statements;
 use check::Checker;
+use client::Cluster;
 use ledger::{Ledger, until};
 use load::Load;
 use record::{PhaseRecord, Sample};

@@ -9,8 +9,8 @@ use arrow::array::RecordBatch;
 use super::ledger::Ledger;
 use super::tally::Tally;
 use super::{Background, Settings};
-use crate::client::{Changes, Cluster, Failure, subscribe};
 use crate::workload::{DEPOTS, Digest, Relation};
+use client::{Changes, Cluster, Failure, subscribe};
 
 /// Complete times that a subscriber remembers, for the checks to look at.
 const REMEMBERED_TIMES: usize = 2_048;

@@ -1,8 +1,10 @@
 //! The copies on this node's disk: loading shards from them, and keeping them whole and small.
 //!
-//! Data moves between nodes here in two ways. A new owner reads what other *disks* hold (`load`). A copy that needs
-//! a snapshot pulls it from the owner's *memory* (`keeper`, answered by `supply`).
+//! Data moves between nodes here in three ways. A new owner takes a shard from its last owner's *memory* if that is
+//! alive (`handover`), and otherwise reads what *disks* hold (`load`). A copy that needs a snapshot pulls it from the
+//! owner's memory (`keeper`, answered by `supply`).
 
+mod handover;
 mod keeper;
 mod load;
 mod supply;
@@ -13,6 +15,7 @@ use control::Era;
 use store::{Holding, cover};
 use trace::{PlaceRange, Time};
 
+pub use handover::take_over;
 pub use keeper::keep;
 pub use load::load;
 pub use supply::serve;

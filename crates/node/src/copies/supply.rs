@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use store::{Entry, Holding, Piece};
 use trace::{Chunk, Generation, PlaceRange, Snapshot, Time};
 
+use super::handover::{self, HANDOVER};
 use crate::core::{Core, blocking};
 use crate::workers::Desk;
 
@@ -49,6 +50,8 @@ pub fn serve(core: &Arc<Core>) {
     core.network.serve_stream(READ, move |_, (generation, piece)| read_disk(store.clone(), generation, piece));
     let owner = core.clone();
     core.network.serve_stream(SNAPSHOT, move |_, (generation, range)| snapshot(owner.clone(), generation, range));
+    let owner = core.clone();
+    core.network.serve_stream(HANDOVER, move |_, what| handover::give(owner.clone(), what));
     let owner = core.clone();
     core.network.serve(SIZES, move |_, (generation, ranges)| sizes(owner.clone(), generation, ranges));
 }
@@ -102,7 +105,7 @@ struct Tables {
 fn owning_worker(core: &Core, generation: Generation, range: PlaceRange) -> Result<usize, String> {
     let seat = core.progress.borrow().seat.clone().filter(|seat| seat.era.generation == generation);
     let owner = seat.and_then(|seat| {
-        let shard = seat.era.shards.get(seat.era.shards.partition_point(|shard| shard.range.last < range.first))?;
+        let shard = seat.era.shard_at(range.first);
         (shard.range.covers(range) && shard.owner.node == seat.me).then_some(shard.owner.worker as usize)
     });
     owner.ok_or_else(|| format!("this node doesn't own {range} in generation {generation}"))
@@ -134,20 +137,26 @@ fn snapshot(core: Arc<Core>, generation: Generation, range: PlaceRange) -> impl 
         let batches = blocking(move || Vec::from_iter(spines.into_iter().flat_map(cut))).await;
         yield Page::Begin { through, since };
         for (table, batch) in batches {
-            let (mut rest, mut chunks, mut bytes) = (batch.into_iter().peekable(), Vec::new(), 0);
-            while let Some(chunk) = rest.next() {
-                bytes += chunk.len();
-                chunks.push(chunk);
-                let last = rest.peek().is_none();
-                if last || bytes >= PAGE_BYTES {
-                    bytes = 0;
-                    yield Page::Chunks { table, chunks: std::mem::take(&mut chunks), last };
-                }
+            for (chunks, last) in pages(batch) {
+                yield Page::Chunks { table, chunks, last };
             }
         }
         yield Page::End;
     };
     pages.boxed()
+}
+
+/// A batch's chunks, about a page at a time, and whether each page is its last.
+pub fn pages(batch: Vec<Bytes>) -> impl Iterator<Item = (Vec<Bytes>, bool)> {
+    let mut rest = batch.into_iter().peekable();
+    std::iter::from_fn(move || {
+        let (mut chunks, mut bytes) = (Vec::new(), 0);
+        while let Some(chunk) = rest.next_if(|_| bytes < PAGE_BYTES) {
+            bytes += chunk.len();
+            chunks.push(chunk);
+        }
+        (!chunks.is_empty()).then(|| (chunks, rest.peek().is_none()))
+    })
 }
 
 async fn sizes(core: Arc<Core>, generation: Generation, ranges: Vec<PlaceRange>) -> Result<Vec<u64>, String> {

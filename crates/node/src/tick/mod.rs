@@ -22,6 +22,7 @@ use tokio::task::JoinSet;
 use trace::{Batch, Generation, Time};
 
 use crate::core::{Core, Seat, blocking};
+use crate::errors::PATIENCE;
 use crate::history::Timing;
 use crate::read::{self, EVERYTHING, ticks};
 use crate::write::{self, Quota, Sealed, saved};
@@ -130,9 +131,10 @@ impl Driver {
             }),
             Directive::Open(tick) => self.open(&tick),
             Directive::Commit(commit) => self.commit(commit).await?,
-            Directive::Excluded { reason } => {
+            Directive::Excluded { reason, drained } => {
                 tracing::warn!(reason, "the cluster goes on without this node");
                 self.leave();
+                self.core.drained.send_replace(drained);
             }
         }
         Ok(())
@@ -144,7 +146,9 @@ impl Driver {
     }
 
     async fn enter(&mut self, era: Arc<Era>) -> Result<()> {
+        let before = self.run.as_ref().map(|run| run.seat.era.clone());
         self.leave();
+        self.core.drained.send_if_modified(std::mem::take);
         let core = self.core.clone();
         let me = era.node_at(&core.config.address).ok_or_else(|| sql::Error::internal("told to enter as no member"))?;
         tracing::info!(generation = %era.generation, start = %era.start, members = era.members.len(), "entering");
@@ -155,7 +159,7 @@ impl Driver {
         let missed_ticks = ended != Some(era.start);
         let seat = Seat::new(era, me);
         let mut tasks = JoinSet::new();
-        let post = recover::begin(&core, &seat, &self.plan, missed_ticks, &self.reports, &mut tasks)?;
+        let post = recover::begin(&core, &seat, before, &self.plan, missed_ticks, &self.reports, &mut tasks)?;
         let saver = save::Saver::start(&core, &seat, post, &self.reports, &mut tasks);
 
         core.progress.send_modify(|progress| {
@@ -313,7 +317,11 @@ impl Driver {
             self.hear(generation, Report::Trouble(Trouble::Unfit { reason: "a worker is stuck".into() }));
         }
         let last_commit = self.core.progress.borrow().committed_at;
-        self.core.admission.lock().give_up_if_stalled(Instant::now(), last_commit, || self.core.why_waiting());
+        let patience = if *self.core.drained.borrow() { Duration::ZERO } else { PATIENCE };
+        self.core
+            .admission
+            .lock()
+            .give_up_if_stalled(Instant::now(), last_commit, patience, || self.core.why_waiting());
     }
 }
 

@@ -1,17 +1,17 @@
 //! Brings a node into a generation. A new cluster, a restart, a failover and a planned move are all this procedure.
 //!
-//! The workers discard what is uncommitted and say which of their places are missing. Those are loaded from disks,
-//! and the rebuild round recomputes what follows from them. A later generation may cut in at any point.
+//! The workers discard what is uncommitted and say which of their places are missing. Those that a living owner
+//! can't hand over are loaded from disks, and the rebuild round recomputes what follows from them. A later
+//! generation may cut in at any point.
 
 use std::sync::Arc;
 
-use control::Trouble;
+use control::{Era, Trouble};
 use dataflow::{Plan, Routes, WorkerId};
 use exchange::{Mesh, Post};
 use futures::future::join_all;
 use sql::{Error, Result};
 use tokio::task::JoinSet;
-use trace::PlaceSet;
 
 use super::{Report, Reports};
 use crate::copies;
@@ -22,6 +22,7 @@ use crate::core::{Core, Seat};
 pub fn begin(
     core: &Arc<Core>,
     seat: &Seat,
+    before: Option<Arc<Era>>,
     plan: &Arc<Plan>,
     missed_ticks: bool,
     reports: &Reports,
@@ -37,25 +38,23 @@ pub fn begin(
     let members = Vec::from_iter(era.members.iter().map(member));
     let (mesh, exchanges) = Mesh::start(&core.network, generation, &members, core.workers.waker());
 
-    let enter = |(worker, exchange)| {
+    for (worker, exchange) in exchanges.into_iter().enumerate() {
         let (routes, plan, start) = (routes.clone(), plan.clone(), era.start);
-        core.workers.ask(worker, move |desk| {
+        core.workers.tell(worker, move |desk| {
             if missed_ticks {
                 desk.worker.clear();
             }
             desk.worker.enter(routes, WorkerId(first_worker + worker as u32), Box::new(exchange), start, plan.clone());
             (desk.generation, desk.rebuilt, desk.committed, desk.plan) = (generation, false, start, plan);
-            desk.worker.missing()
-        })
-    };
-    let missing = join_all(exchanges.into_iter().enumerate().map(enter));
+        });
+    }
 
     let trouble = {
         let reports = reports.clone();
         move |trouble| _ = reports.send((generation, Report::Trouble(trouble)))
     };
     let post = mesh.post();
-    tasks.spawn(recover(core.clone(), seat.clone(), plan.clone(), missing, trouble.clone()));
+    tasks.spawn(recover(core.clone(), seat.clone(), before, plan.clone(), trouble.clone()));
     tasks.spawn(async move {
         let (peer, error) = mesh.broken().await;
         // A peer that has entered the next generation first closes its links too.
@@ -80,13 +79,18 @@ fn routes(Seat { era, me, .. }: &Seat) -> Result<(Routes, u32)> {
 async fn recover(
     core: Arc<Core>,
     seat: Seat,
+    before: Option<Arc<Era>>,
     plan: Arc<Plan>,
-    missing: impl Future<Output = Vec<PlaceSet>>,
     trouble: impl Fn(Trouble) + Sync,
 ) {
     if let Err(error) = copies::enter(&core, &seat).await {
         return trouble(Trouble::Unfit { reason: error.to_string() });
     }
+    if let Some(before) = before {
+        copies::take_over(&core, &seat, &before, &plan).await;
+    }
+    let missing =
+        join_all((0..core.workers.count()).map(|worker| core.workers.ask(worker, |desk| desk.worker.missing())));
     copies::load(&core, &seat, &plan, missing.await, &trouble).await;
     let (generation, since) = (seat.era.generation, super::oldest_readable(seat.era.since, &seat.era.holds));
     core.workers.tell_all(move |desk| {

@@ -20,7 +20,7 @@ use trace::{Generation, Time, Updates};
 
 use super::locks::{Locks, Ticket};
 use super::saved::{self, Saved};
-use crate::errors::{PATIENCE, SUPERSEDED, dropped, full, outcome_unknown, unavailable};
+use crate::errors::{SUPERSEDED, dropped, full, outcome_unknown, unavailable};
 
 /// A tick takes at most this share of the room that is left. Three ticks are sealed before the first is seen to have
 /// taken any, and on its way a row is held several times over.
@@ -269,10 +269,16 @@ impl Admission {
     }
 
     /// Answers every write with an error, if one of them has waited too long for a commit.
-    pub fn give_up_if_stalled(&mut self, now: Instant, last_commit: Instant, why: impl Fn() -> String) {
+    pub fn give_up_if_stalled(
+        &mut self,
+        now: Instant,
+        last_commit: Instant,
+        patience: Duration,
+        why: impl Fn() -> String,
+    ) {
         self.claims.retain(|_, claim| claim.strong_count() > 0);
         let writes = self.open.iter().flat_map(|tick| &tick.writes).chain(&self.waiting);
-        if writes.map(|write| write.arrived).min().is_none_or(|oldest| now < oldest.max(last_commit) + PATIENCE) {
+        if writes.map(|write| write.arrived).min().is_none_or(|oldest| now < oldest.max(last_commit) + patience) {
             return;
         }
         let why = why();

@@ -70,7 +70,7 @@ impl Column {
     }
 
     /// Writes a value after its length, as rows and arrays hold it.
-    pub fn put_field(&self, row: usize, format: Format, output: &mut BytesMut) {
+    pub(crate) fn put_field(&self, row: usize, format: Format, output: &mut BytesMut) {
         match format {
             _ if self.is_null(row) => output.put_i32(-1),
             Format::Text => with_length(output, 0, |output| self.put_text(row, output)),

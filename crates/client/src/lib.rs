@@ -1,4 +1,6 @@
 //! A cluster as any client sees it: Postgres for statements, and Arrow Flight for everything else.
+//!
+//! It shares no code with the engine. The benchmark, `deltrie load` and `deltrie dump` are built on it.
 
 mod failure;
 mod login;
@@ -15,14 +17,16 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use arrow::array::RecordBatch;
-use arrow_flight::Ticket;
+use arrow::datatypes::SchemaRef;
 use arrow_flight::decode::{DecodedPayload, FlightDataDecoder};
 use arrow_flight::flight_service_client::FlightServiceClient;
+use arrow_flight::{Action, Ticket};
 use futures::TryStreamExt;
 use serde_json::{Value, json};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::time::Instant;
+use tokio_postgres::SimpleQueryMessage;
 use tonic::transport::{Channel, Endpoint};
 
 const USER: &str = "deltrie";
@@ -91,14 +95,55 @@ impl Client {
         tokio::time::sleep(RETRY_PAUSE).await;
     }
 
-    /// Runs one statement over the Postgres protocol.
-    pub async fn execute(&self, statement: &str) -> Result<()> {
+    /// Runs one statement over the Postgres protocol. Its rows come back as text, with NULL as empty text.
+    pub async fn execute(&self, statement: &str) -> Result<Vec<Vec<String>>> {
         let (host, port) = &self.cluster.nodes[self.node];
         let socket = tokio::time::timeout(DEAD_AFTER, TcpStream::connect(format!("{host}:{port}"))).await;
         let socket = socket?.with_context(|| format!("cannot reach {host}:{port}"))?;
         match &self.cluster.login {
-            Some(login) => execute(login.secure_postgres(socket, host).await?, &login.password, statement).await,
-            None => execute(socket, "", statement).await,
+            Some(login) => {
+                execute(login.secure_postgres(socket, host).await?, (&login.user, &login.password), statement).await
+            }
+            None => execute(socket, (USER, ""), statement).await,
+        }
+    }
+
+    /// Tries each node in turn, so the statement must be one that can be run twice.
+    pub async fn execute_anywhere(&mut self, statement: &str) -> Result<Vec<Vec<String>>> {
+        for _ in 1..self.cluster.nodes.len() {
+            match self.execute(statement).await {
+                Ok(rows) => return Ok(rows),
+                Err(_) => self.move_on().await,
+            }
+        }
+        self.execute(statement).await
+    }
+
+    /// The number of a producer's last saved batch, or 0.
+    pub async fn last_saved(&mut self, producer: &str) -> Result<u64> {
+        let started = Instant::now();
+        loop {
+            match self.ask_last_saved(producer).await {
+                Err(Failure::Refused(_) | Failure::Broken(_)) if started.elapsed() < PATIENCE => self.move_on().await,
+                outcome => return Ok(outcome?),
+            }
+        }
+    }
+
+    async fn ask_last_saved(&mut self, producer: &str) -> Result<u64, Failure> {
+        let request = self.request(Action::new("producer", json!({"producer": producer}).to_string()));
+        let mut answers = tokio::time::timeout(SILENCE, self.flight().await?.do_action(request)).await??.into_inner();
+        let answer = answers.message().await?.and_then(|answer| serde_json::from_slice::<Value>(&answer.body).ok());
+        Ok(answer.and_then(|answer| answer["seq"].as_u64()).context("cannot read a producer's number")?)
+    }
+
+    /// The columns and the rows of `sql`, at the time `as_of` or else the latest.
+    pub async fn read(&mut self, sql: &str, as_of: Option<u64>) -> Result<(SchemaRef, Answer), Failure> {
+        let ticket = as_of.map_or_else(|| json!({"sql": sql}), |time| json!({"sql": sql, "as_of": time}));
+        let mut messages = self.get(ticket).await?;
+        match messages.try_next().await?.map(|message| message.payload) {
+            Some(DecodedPayload::Schema(schema)) => Ok((schema, Answer(messages))),
+            _ => Err(Failure::Broken("a node's answer did not begin with its columns".to_owned())),
         }
     }
 
@@ -109,17 +154,14 @@ impl Client {
         as_of: Option<u64>,
         mut each: impl FnMut(RecordBatch) -> Result<()>,
     ) -> Result<(), Failure> {
-        let ticket = as_of.map_or_else(|| json!({"sql": sql}), |time| json!({"sql": sql, "as_of": time}));
-        let mut answer = self.get(ticket).await?;
+        let (_, mut answer) = self.read(sql, as_of).await?;
         let (started, mut rows) = (Instant::now(), 0);
-        while let Some(message) = answer.try_next().await? {
-            if let DecodedPayload::RecordBatch(batch) = message.payload {
-                rows += batch.num_rows() as u64;
-                each(batch)?;
-                let due = started + Duration::from_millis(rows * 1_000 / self.rows_per_s);
-                if due > Instant::now() {
-                    tokio::time::sleep_until(due).await;
-                }
+        while let Some(batch) = answer.next().await? {
+            rows += batch.num_rows() as u64;
+            each(batch)?;
+            let due = started + Duration::from_millis(rows * 1_000 / self.rows_per_s);
+            if due > Instant::now() {
+                tokio::time::sleep_until(due).await;
             }
         }
         Ok(())
@@ -160,14 +202,32 @@ impl Client {
     }
 }
 
+/// A query's rows. One that is cut short ends in an error.
+pub struct Answer(FlightDataDecoder);
+
+impl Answer {
+    pub async fn next(&mut self) -> Result<Option<RecordBatch>, Failure> {
+        while let Some(message) = self.0.try_next().await? {
+            if let DecodedPayload::RecordBatch(batch) = message.payload {
+                return Ok(Some(batch));
+            }
+        }
+        Ok(None)
+    }
+}
+
 async fn execute(
     socket: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
-    password: &str,
+    (user, password): (&str, &str),
     sql: &str,
-) -> Result<()> {
+) -> Result<Vec<Vec<String>>> {
     let mut config = tokio_postgres::Config::new();
-    config.user(USER).dbname("deltrie").password(password);
+    config.user(user).dbname("deltrie").password(password);
     let (session, connection) = config.connect_raw(socket, tokio_postgres::NoTls).await?;
     tokio::spawn(connection);
-    Ok(session.batch_execute(sql).await?)
+    let row = |message| match message {
+        SimpleQueryMessage::Row(row) => Some((0..row.len()).map(|at| row.get(at).unwrap_or("").to_owned()).collect()),
+        _ => None,
+    };
+    Ok(session.simple_query(sql).await?.into_iter().filter_map(row).collect())
 }

@@ -18,8 +18,9 @@ use tonic::transport::{Certificate, ClientTlsConfig};
 /// The Postgres protocol's request for TLS: its length, and its code.
 const SSL_REQUEST: u64 = (8 << 32) | 80_877_103;
 
-/// The administrator's way in. The nodes' certificate must name the hosts in their addresses.
+/// A user's way in. The nodes' certificate must name the hosts in their addresses.
 pub struct Login {
+    pub(super) user: String,
     pub(super) password: String,
     pub(super) authorization: AsciiMetadataValue,
     pub(super) for_flight: ClientTlsConfig,
@@ -28,7 +29,7 @@ pub struct Login {
 
 impl Login {
     /// From the files `ca.pem` and `password` in `dir`.
-    pub fn load(dir: &Path) -> Result<Self> {
+    pub fn load(dir: &Path, user: &str) -> Result<Self> {
         let read = |name| {
             std::fs::read_to_string(dir.join(name)).with_context(|| format!("cannot read {name} in {}", dir.display()))
         };
@@ -39,8 +40,8 @@ impl Login {
         let config = ClientConfig::builder_with_provider(Arc::new(crypto::ring::default_provider()));
         let config = config.with_safe_default_protocol_versions()?.with_root_certificates(roots).with_no_client_auth();
         Ok(Self {
-            authorization: format!("Basic {}", BASE64_STANDARD.encode(format!("{}:{password}", super::USER)))
-                .parse()?,
+            authorization: format!("Basic {}", BASE64_STANDARD.encode(format!("{user}:{password}"))).parse()?,
+            user: user.to_owned(),
             password,
             for_flight: ClientTlsConfig::new().ca_certificate(Certificate::from_pem(authority)),
             for_postgres: TlsConnector::from(Arc::new(config)),

@@ -52,7 +52,7 @@ pub struct Producer<A: Acknowledgements> {
 }
 
 impl<A: Acknowledgements> Producer<A> {
-    /// The cluster must not have seen `name` before.
+    /// Its first batch is number 1.
     pub fn new(client: Client, name: String, table: &str, schema: &SchemaRef, listener: A) -> Self {
         let descriptor = FlightDescriptor::new_cmd(json!({"table": table, "producer": name}).to_string());
         let opening = FlightData::from(SchemaAsIpc::new(schema, &IpcWriteOptions::default()));
@@ -66,6 +66,11 @@ impl<A: Acknowledgements> Producer<A> {
             unanswered_bytes: 0,
             progress: Instant::now(),
         }
+    }
+
+    /// Goes on from an earlier run, whose batches up to number `seq` are saved. See [`Client::last_saved`].
+    pub fn after(self, seq: u64) -> Self {
+        Self { answered: Answer { seq, time: 0 }, ..self }
     }
 
     /// Sends what comes from `input`, taking it only as fast as the cluster does, until `input`

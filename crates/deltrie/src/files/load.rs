@@ -1,0 +1,206 @@
+//! `deltrie load`: files into a table, or a dump into a cluster. Running it again finishes it, and doubles nothing.
+//!
+//! Each file is a producer, named after its table, its own name and its first rows, and its batches are numbered in
+//! order. So the cluster itself remembers how far a load came. The last batch that it saved is sent once more, and is
+//! refused if the file is no longer the same there.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail, ensure};
+use arrow::array::RecordBatch;
+use client::{Acknowledgements, Cluster, Failure, Producer};
+use indicatif::{HumanCount, ProgressBar};
+use sql::{Catalog, Relation, Statement};
+use tokio::sync::mpsc;
+use xxhash_rust::xxh3::Xxh3;
+
+use super::read::{self, Piece, Pieces};
+use super::{Definition, Format, Manifest, definitions, progress_bar};
+use crate::remote::Remote;
+
+/// A file's progress bar has this many steps.
+const STEPS: u64 = 10_000;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The folder that `deltrie dump` made, or with --table any number of files
+    #[arg(required = true)]
+    paths: Vec<PathBuf>,
+    /// The table that the files' rows go into. Columns are matched by name, and _diff is a row's signed count
+    #[arg(long)]
+    table: Option<String>,
+    /// [default: what each file's name says]
+    #[arg(long, value_enum, requires = "table")]
+    format: Option<Format>,
+    /// A file is loaded once. To load it again on purpose, give a label that it has not been loaded with
+    #[arg(long, default_value = "", hide_default_value = true)]
+    label: String,
+    #[command(flatten)]
+    remote: Remote,
+}
+
+struct Loader {
+    cluster: Cluster,
+    label: String,
+}
+
+pub async fn run(Arguments { paths, table, format, label, remote }: Arguments) -> Result<()> {
+    let loader = Loader { cluster: remote.cluster().await?, label };
+    let Some(name) = table else {
+        let [dir] = &paths[..] else { bail!("give one dump's folder, or --table and files") };
+        return loader.restore(dir).await;
+    };
+    let known = definitions(&mut loader.cluster.client(0)).await?;
+    let table = known.iter().find(|it| it.name == name && it.is_table);
+    let table = table.with_context(|| format!("there is no table \"{name}\"; create it first"))?;
+    for path in paths {
+        loader.load(table, &path, format).await?;
+    }
+    Ok(())
+}
+
+impl Loader {
+    /// Views and indexes come last, since building one is quicker than keeping it up to date through the load.
+    async fn restore(&self, dir: &Path) -> Result<()> {
+        let Manifest { mut relations, time, .. } = manifest(dir)?;
+        let mut client = self.cluster.client(0);
+        let present = definitions(&mut client).await?;
+        let clashes = |it: &&Definition| present.iter().any(|other| other.name == it.name && other.sql != it.sql);
+        if let Some(clash) = relations.iter().find(clashes) {
+            bail!(
+                "the cluster has another \"{}\" than the dump has, so nothing was restored; drop it first",
+                clash.name
+            );
+        }
+        relations.sort_by_key(|relation| !relation.is_table);
+        for relation in &relations {
+            if !present.iter().any(|other| other.name == relation.name) {
+                println!("Creating {}", relation.name);
+                client.execute(&relation.sql).await.with_context(|| format!("cannot create {}", relation.name))?;
+            }
+            let created = definitions(&mut client).await?.into_iter().find(|it| it.name == relation.name);
+            let created = created.with_context(|| format!("{} has just been dropped", relation.name))?;
+            for file in &relation.files {
+                self.load(&created, &dir.join(file), None).await?;
+            }
+        }
+        println!("Restored the dump of time {time}.");
+        Ok(())
+    }
+
+    async fn load(&self, table: &Definition, path: &Path, format: Option<Format>) -> Result<()> {
+        let bar = progress_bar("{prefix} {wide_bar} {percent}%  {msg}  {eta} left").with_prefix(table.name.clone());
+        bar.set_length(STEPS);
+        let outcome = self.send(table, path, format.map_or_else(|| Format::of(path), Ok)?, &bar).await;
+        bar.finish_and_clear();
+        let Tally { before, now } = outcome.with_context(|| format!("cannot load {}", path.display()))?;
+        let earlier =
+            if before > 0 { format!(", after {} that were loaded before", HumanCount(before)) } else { "".into() };
+        println!("Loaded {} rows of {} into {}{earlier}", HumanCount(now), path.display(), table.name);
+        Ok(())
+    }
+
+    async fn send(&self, definition: &Definition, path: &Path, format: Format, bar: &ProgressBar) -> Result<Tally> {
+        let table = relation(definition)?;
+        let mut pieces = read::pieces(path, format, &table)?;
+        let Some(first) = pieces.next().transpose()? else { return Ok(Tally::default()) };
+        let name = format!("load {} {:032x}", definition.oid, identity(path, &self.label, &first.rows)?);
+        let mut client = self.cluster.client(0);
+        let saved = client.last_saved(&name).await?;
+
+        let (batches, input) = mpsc::channel(2);
+        let producer = Producer::new(client, name, &table.name, &table.signed_schema(), Progress(bar.clone()));
+        let pieces: Pieces = Box::new(std::iter::once(Ok(first)).chain(pieces));
+        let reading = tokio::task::spawn_blocking(move || feed(pieces, &table, saved, &batches));
+        match producer.after(saved.saturating_sub(1)).run(input).await {
+            Err(error) if format!("{error:#}").contains("FAILED_PRECONDITION") => Err(error.context(changed())),
+            outcome => outcome,
+        }?;
+        reading.await?
+    }
+}
+
+/// Rows that earlier runs loaded, and that this one did.
+#[derive(Clone, Copy, Default)]
+struct Tally {
+    before: u64,
+    now: u64,
+}
+
+/// Converts and passes on the batches from number `saved` on.
+fn feed(
+    pieces: Pieces,
+    table: &Relation,
+    saved: u64,
+    batches: &mpsc::Sender<(RecordBatch, (f64, u64))>,
+) -> Result<Tally> {
+    let (mut tally, mut seq) = (Tally::default(), 0);
+    for piece in pieces {
+        let done = tally.before + tally.now;
+        let so_far = || format!("{} rows are in; correct what follows them, and run this again", HumanCount(done));
+        let Piece { rows, share } = piece.with_context(so_far)?;
+        let count = rows.num_rows() as u64;
+        seq += 1;
+        *(if seq <= saved { &mut tally.before } else { &mut tally.now }) += count;
+        if seq >= saved {
+            let signed =
+                table.assign(&rows).with_context(|| format!("{}. Counting rows from there, from 0", so_far()))?;
+            batches.blocking_send((signed, (share, done + count))).ok().context("the producer has stopped")?;
+        }
+    }
+    ensure!(seq >= saved, changed());
+    Ok(tally)
+}
+
+fn changed() -> &'static str {
+    "a file with this name and these first rows was loaded before, but went on differently. \
+     To load all of this one as well, give it a --label"
+}
+
+/// Tells one file from another, wherever it is kept, and though a bad row further on has been corrected.
+fn identity(path: &Path, label: &str, first_rows: &RecordBatch) -> Result<u128> {
+    let (mut hash, mut text) = (Xxh3::new(), bytes::BytesMut::new());
+    hash.update(format!("{:?} {label:?}", path.file_name()).as_bytes());
+    let columns = first_rows.columns().iter().map(gateway::text::Column::new).collect::<Result<Vec<_>, _>>()?;
+    for row in 0..first_rows.num_rows() {
+        gateway::text::Dialect::csv().put_row(&columns, row, 0, &mut bytes::BytesMut::new(), &mut text);
+    }
+    hash.update(&text);
+    Ok(hash.digest128())
+}
+
+/// The table as the cluster knows it, so that values are converted here just as `COPY` would convert them there.
+fn relation(definition: &Definition) -> Result<Arc<Relation>> {
+    let Some(Statement::Alter(create)) = sql::parse(&definition.sql)?.pop() else { bail!("it creates nothing") };
+    let catalog = Catalog::default().alter(&create)?.catalog.context("it creates nothing")?;
+    Ok(catalog.table(&definition.name)?.clone())
+}
+
+fn manifest(dir: &Path) -> Result<Manifest> {
+    let path = dir.join(Manifest::FILE);
+    let bytes = std::fs::read(&path).with_context(|| {
+        format!("{} is not a whole dump, as it has no {}. To load a file, give --table", dir.display(), Manifest::FILE)
+    })?;
+    let json: serde_json::Value =
+        serde_json::from_slice(&bytes).with_context(|| format!("{} is damaged", path.display()))?;
+    let (found, known) = (&json["format"], Manifest::FORMAT);
+    ensure!(*found == known, "the dump has format {found}, and this version reads {known}; use the one that wrote it");
+    serde_json::from_value(json).with_context(|| format!("{} is damaged", path.display()))
+}
+
+struct Progress(ProgressBar);
+
+impl Acknowledgements for Progress {
+    /// The share of the file, and the rows, that are in with a batch.
+    type Tag = (f64, u64);
+
+    fn acknowledged(&mut self, (share, rows): Self::Tag, _time: u64) {
+        self.0.set_position((share * STEPS as f64) as u64);
+        self.0.set_message(format!("{} rows", HumanCount(rows)));
+    }
+
+    fn interrupted(&mut self, failure: &Failure) {
+        self.0.suspend(|| eprintln!("{failure}; trying another node"));
+    }
+}

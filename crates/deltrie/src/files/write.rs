@@ -1,0 +1,129 @@
+//! Writes rows to a file, which gets its name only once it is whole and synced.
+
+use std::fs::File;
+use std::io::Write;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use arrow::array::RecordBatch;
+use arrow::datatypes::{DataType, SchemaRef};
+use bytes::{BufMut, BytesMut};
+use gateway::text::{Column, Dialect};
+use parquet::arrow::ArrowWriter;
+use parquet::basic::Compression;
+use parquet::file::properties::WriterProperties;
+use tempfile::NamedTempFile;
+
+use super::Format;
+
+const ROW_GROUP_BYTES: usize = 64 << 20;
+
+/// A file that is removed unless it is published.
+pub struct Draft {
+    file: NamedTempFile,
+    path: PathBuf,
+}
+
+impl Draft {
+    pub fn new(path: &Path) -> Result<Self> {
+        let path = std::path::absolute(path)?;
+        let file = tempfile::Builder::new().suffix(".partial").tempfile_in(path.parent().unwrap_or(&path));
+        Ok(Self { file: file.with_context(|| format!("cannot write {}", path.display()))?, path })
+    }
+
+    pub fn file(&self) -> &File {
+        self.file.as_file()
+    }
+
+    pub fn publish(self) -> Result<()> {
+        self.file().sync_all()?;
+        self.file.persist(&self.path)?;
+        Ok(File::open(self.path.parent().unwrap_or(&self.path))?.sync_all()?)
+    }
+}
+
+pub struct Writer {
+    draft: Draft,
+    encoder: Encoder,
+}
+
+enum Encoder {
+    Csv(Dialect),
+    Jsonl,
+    Parquet(Box<ArrowWriter<File>>),
+}
+
+impl Writer {
+    pub fn new(path: &Path, format: Format, schema: &SchemaRef) -> Result<Self> {
+        let draft = Draft::new(path)?;
+        let encoder = match format {
+            Format::Csv => {
+                let dialect = Dialect::csv();
+                let header = dialect.header(schema.fields().iter().map(|field| field.name().as_str()));
+                draft.file().write_all(&header.unwrap_or_default())?;
+                Encoder::Csv(dialect)
+            }
+            Format::Jsonl => Encoder::Jsonl,
+            Format::Parquet => {
+                let properties = WriterProperties::builder().set_compression(Compression::SNAPPY).build();
+                let writer = ArrowWriter::try_new(draft.file().try_clone()?, schema.clone(), Some(properties))?;
+                Encoder::Parquet(Box::new(writer))
+            }
+        };
+        Ok(Self { draft, encoder })
+    }
+
+    pub fn write(&mut self, rows: &RecordBatch) -> Result<()> {
+        let (mut output, mut scratch) = (BytesMut::new(), BytesMut::new());
+        let columns = || rows.columns().iter().map(Column::new).collect::<Result<Vec<_>, _>>();
+        match &mut self.encoder {
+            Encoder::Csv(dialect) => {
+                let columns = columns()?;
+                (0..rows.num_rows()).for_each(|row| dialect.put_row(&columns, row, 0, &mut scratch, &mut output));
+            }
+            Encoder::Jsonl => put_objects(rows, &columns()?, &mut output)?,
+            Encoder::Parquet(writer) => {
+                writer.write(rows)?;
+                if writer.memory_size() > ROW_GROUP_BYTES {
+                    writer.flush()?;
+                }
+            }
+        }
+        Ok(self.draft.file().write_all(&output)?)
+    }
+
+    pub fn finish(self) -> Result<()> {
+        if let Encoder::Parquet(writer) = self.encoder {
+            writer.close()?;
+        }
+        self.draft.publish()
+    }
+}
+
+/// Numbers keep all their digits. What JSON has no type for, such as a date or NaN, is text as PostgreSQL writes it.
+fn put_objects(rows: &RecordBatch, columns: &[Column], output: &mut BytesMut) -> Result<()> {
+    let fields = rows.schema_ref().fields();
+    let keys = fields.iter().map(|field| serde_json::to_string(field.name())).collect::<Result<Vec<_>, _>>()?;
+    let mut text = BytesMut::new();
+    for row in 0..rows.num_rows() {
+        output.put_u8(b'{');
+        for (index, column) in columns.iter().enumerate() {
+            output.extend((index > 0).then_some(b','));
+            output.put_slice(keys[index].as_bytes());
+            output.put_u8(b':');
+            if column.is_null(row) {
+                output.put_slice(b"null");
+                continue;
+            }
+            text.clear();
+            column.put_text(row, &mut text);
+            match fields[index].data_type() {
+                DataType::Boolean => output.put_slice(if text[..] == *b"t" { b"true" } else { b"false" }),
+                number if number.is_numeric() && text.last().is_some_and(u8::is_ascii_digit) => output.put_slice(&text),
+                _ => serde_json::to_writer(output.writer(), str::from_utf8(&text)?)?,
+            }
+        }
+        output.put_slice(b"}\n");
+    }
+    Ok(())
+}

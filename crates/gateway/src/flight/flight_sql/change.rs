@@ -1,0 +1,99 @@
+//! The Flight SQL calls that change data or the catalog. All the rows of one call take effect at one time.
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::{DataType, Schema};
+use arrow_flight::sql::{CommandStatementIngest, TableExistsOption, TableNotExistOption};
+use datafusion::common::ScalarValue;
+use futures::stream::BoxStream;
+use futures::{Stream, TryStreamExt};
+use sql::ast::Ident;
+use sql::{Altered, Error, Result, Rights, SqlState, Statement, Verb};
+
+use super::{Call, only_statement, types};
+use crate::postgres::transaction::Transaction;
+use crate::postgres::value::postgres_type;
+
+impl Call {
+    /// Runs a write once for each row of `parameters`, or a `CREATE` or a `DROP`. Returns how many rows changed.
+    pub(super) async fn change(
+        &self,
+        statement: &Statement,
+        mut parameters: impl Stream<Item = Result<Vec<ScalarValue>>> + Unpin,
+    ) -> Result<u64> {
+        let Statement::Write(write) = statement else { return self.alter(statement).await.map(|()| 0) };
+        self.gateway.access.require(&self.caller, Rights::Write)?;
+        let (mut transaction, mut rows) = (Transaction::new(&self.gateway), 0);
+        while let Some(values) = parameters.try_next().await? {
+            let catalog = transaction.catalog().await?;
+            let plan = self.gateway.session.prepare(&catalog, statement, &types(&values))?;
+            let table = plan.target().ok_or_else(|| Error::internal("a write has no table"))?;
+            let mut source = None;
+            if write.verb != Verb::Insert || plan.reads().iter().any(|read| read.id == table.id) {
+                transaction.lock(&catalog, &plan).await?;
+            }
+            if plan.needs_source() {
+                let reading = transaction.reading().await?;
+                source = Some(transaction.source(reading, &plan)?);
+            }
+            let changes = plan.write(source, &values, transaction.room_bytes()).await?;
+            changes.batches.into_iter().try_for_each(|batch| transaction.write(table, batch))?;
+            rows += changes.rows;
+        }
+        transaction.commit().await.map(|()| rows)
+    }
+
+    async fn alter(&self, statement: &Statement) -> Result<()> {
+        let Statement::Alter(alter) = statement else {
+            let hint = "It runs SELECT, INSERT, UPDATE, DELETE, CREATE and DROP. The rest go to the Postgres port.";
+            return Err(Error::unsupported("this statement, in Flight SQL,").with_hint(hint));
+        };
+        self.gateway.access.require(&self.caller, Rights::Administer)?;
+        let Altered { catalog, created, .. } = self.gateway.node.alter(|catalog| catalog.alter(alter)).await?;
+        match created.and_then(|id| catalog?.by_id(id).cloned()) {
+            Some(relation) => self.gateway.node.built(&relation).await,
+            None => Ok(()),
+        }
+    }
+
+    pub(super) async fn ingest(
+        &self,
+        ingest: CommandStatementIngest,
+        mut batches: BoxStream<'static, Result<RecordBatch>>,
+    ) -> Result<u64> {
+        self.gateway.access.require(&self.caller, Rights::Write)?;
+        let (name, options) = (&ingest.table, ingest.table_definition_options.unwrap_or_default());
+        let mut batch = batches.try_next().await?;
+        match (self.gateway.node.catalog().await?.relation(name).is_ok(), &batch) {
+            _ if ingest.temporary => return Err(Error::unsupported("a temporary table")),
+            (true, _) if options.if_exists() == TableExistsOption::Replace => {
+                return Err(Error::unsupported("replacing a table").with_hint("Drop it first."));
+            }
+            (true, _) if options.if_exists() != TableExistsOption::Append => {
+                return Err(Error::new(SqlState::DUPLICATE_TABLE, format!("relation \"{name}\" already exists")));
+            }
+            (false, Some(first)) if options.if_not_exist() == TableNotExistOption::Create => {
+                self.alter(&only_statement(&create_table(name, &first.schema()))?).await?;
+            }
+            _ => {}
+        }
+        let (mut transaction, mut rows) = (Transaction::new(&self.gateway), 0);
+        let table = transaction.catalog().await?.table(name)?.clone();
+        while let Some(some) = batch {
+            rows += some.num_rows() as u64;
+            transaction.write(&table, table.assign(&some)?)?;
+            batch = batches.try_next().await?;
+        }
+        transaction.commit().await.map(|()| rows)
+    }
+}
+
+fn create_table(name: &str, schema: &Schema) -> String {
+    let columns = schema.fields().iter().filter(|field| field.name() != sql::DIFF).map(|field| {
+        let kind = match field.data_type() {
+            DataType::Decimal128(precision, scale) => format!("DECIMAL({precision}, {scale})"),
+            other => postgres_type(other).name().to_owned(),
+        };
+        format!("{} {kind}", Ident::with_quote('"', field.name()))
+    });
+    format!("CREATE TABLE {} ({})", Ident::with_quote('"', name), Vec::from_iter(columns).join(", "))
+}

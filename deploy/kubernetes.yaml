@@ -1,0 +1,109 @@
+# Three nodes in the namespace "deltrie". Build the image from the Dockerfile beside this, and name it below. Then:
+#
+#   deltrie credentials --dir secrets --hosts '*.deltrie.deltrie.svc,deltrie-clients.deltrie.svc'
+#   kubectl create namespace deltrie
+#   kubectl -n deltrie create secret generic deltrie-credentials --from-file=secrets/ca.pem \
+#       --from-file=secrets/node.pem --from-file=secrets/node.key --from-file=secrets/password.scram
+#   kubectl -n deltrie apply -f deploy/kubernetes.yaml
+#
+# To grow, raise `replicas`. To shrink, first `deltrie drain` the pods with the highest numbers.
+#
+# How far this is tested: it fits the schemas of Kubernetes' API, and the tests start three nodes with its environment
+# and the secret's files, and call its probes. It has not been run on Kubernetes.
+
+apiVersion: v1
+kind: Service
+metadata: {name: deltrie}
+spec:
+  clusterIP: None
+  # Nodes must find each other before any of them is ready.
+  publishNotReadyAddresses: true
+  selector: {app: deltrie}
+  ports:
+    - {name: peers, port: 7403}
+---
+apiVersion: v1
+kind: Service
+metadata: {name: deltrie-clients}
+spec:
+  selector: {app: deltrie}
+  ports:
+    - {name: postgres, port: 7400}
+    - {name: flight, port: 7401}
+    - {name: https, port: 7402}
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata: {name: deltrie}
+spec:
+  maxUnavailable: 1
+  selector:
+    matchLabels: {app: deltrie}
+---
+apiVersion: apps/v1
+kind: StatefulSet
+metadata: {name: deltrie}
+spec:
+  serviceName: deltrie
+  replicas: 3
+  podManagementPolicy: Parallel
+  # Time for a restarted node's copies to become whole before the next is restarted. Raise it with the data's size.
+  minReadySeconds: 120
+  selector:
+    matchLabels: {app: deltrie}
+  template:
+    metadata:
+      labels: {app: deltrie}
+    spec:
+      # Kubernetes' own variables for services would be taken for flags.
+      enableServiceLinks: false
+      securityContext: {runAsUser: 7400, fsGroup: 7400, runAsNonRoot: true}
+      affinity:
+        podAntiAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - topologyKey: kubernetes.io/hostname
+              labelSelector:
+                matchLabels: {app: deltrie}
+      containers:
+        - name: deltrie
+          image: deltrie
+          args: [node]
+          env:
+            - name: POD
+              valueFrom:
+                fieldRef: {fieldPath: metadata.name}
+            - name: DELTRIE_MACHINE
+              valueFrom:
+                fieldRef: {fieldPath: spec.nodeName}
+            - {name: DELTRIE_HOST, value: $(POD).deltrie.deltrie.svc}
+            - name: DELTRIE_SEEDS
+              value: deltrie-0.deltrie.deltrie.svc:7400,deltrie-1.deltrie.deltrie.svc:7400,deltrie-2.deltrie.deltrie.svc:7400
+            - {name: DELTRIE_EXPECT, value: "3"}
+            - {name: DELTRIE_DIR, value: /data}
+            - {name: DELTRIE_CREDENTIALS, value: /credentials}
+            - {name: DELTRIE_WORKERS, value: "4"}
+            - {name: DELTRIE_MEMORY, value: 15GiB}
+            - {name: DELTRIE_LOG_JSON, value: "true"}
+          resources:
+            # No limit on CPU: every tick waits for a node that is throttled.
+            requests: {cpu: "4", memory: 16Gi}
+            limits: {memory: 16Gi}
+          livenessProbe:
+            httpGet: {scheme: HTTPS, port: 7402, path: /health}
+            timeoutSeconds: 5
+            failureThreshold: 6
+          readinessProbe:
+            httpGet: {scheme: HTTPS, port: 7402, path: /ready}
+            periodSeconds: 5
+          volumeMounts:
+            - {name: data, mountPath: /data}
+            - {name: credentials, mountPath: /credentials, readOnly: true}
+      volumes:
+        - name: credentials
+          secret: {secretName: deltrie-credentials, defaultMode: 0440}
+  volumeClaimTemplates:
+    - metadata: {name: data}
+      spec:
+        accessModes: [ReadWriteOnce]
+        resources:
+          requests: {storage: 100Gi}

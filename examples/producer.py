@@ -1,0 +1,53 @@
+"""A producer that survives the loss of any node, and its own restart. Every order is written exactly once.
+
+    python examples/producer.py BATCHES NODE...
+
+Two rules make that so. Batch number n always holds the same rows, and a batch that got no answer is sent again.
+"""
+
+import itertools
+import json
+import sys
+import time
+
+import pyarrow as pa
+import pyarrow.flight as flight
+
+TABLE, PRODUCER, ROWS = "orders", "till-python", 1_000
+# A node that doesn't answer a ping within 3 s is given up on.
+PINGS = [("grpc.keepalive_time_ms", 1_000), ("grpc.http2.ping_timeout_ms", 3_000), ("grpc.http2.max_pings_without_data", 0)]
+
+
+def batch(seq):
+    """In real use this reads from something that can be read again, such as a file or a queue, at a position."""
+    ids = range(seq * ROWS, (seq + 1) * ROWS)
+    return pa.record_batch({"id": ids, "customer_id": [1 + id % 2 for id in ids], "cents": [100] * ROWS})
+
+
+def send_the_rest(node, last_seq):
+    host, port = node.rsplit(":", 1)
+    with flight.connect(f"grpc://{host}:{int(port) + 1}", generic_options=PINGS) as client:
+        (answer,) = client.do_action(flight.Action("producer", json.dumps({"producer": PRODUCER}).encode()))
+        saved = json.loads(answer.body.to_pybytes())["seq"]
+        command = flight.FlightDescriptor.for_command(json.dumps({"table": TABLE, "producer": PRODUCER}))
+        writer, acknowledgements = client.do_put(command, batch(1).schema)
+        with writer:  # Closing it raises the error that ended the stream, if one did.
+            for seq in range(saved + 1, last_seq + 1):
+                writer.write_with_metadata(batch(seq), json.dumps({"seq": seq}).encode())
+                # For more speed, send up to 1,024 batches ahead, and read their acknowledgements on another thread.
+                if acknowledgements.read() is None:
+                    raise ConnectionError("the stream ended with a batch unanswered")
+
+
+def main(last_seq, nodes):
+    for node in itertools.cycle(nodes):
+        try:
+            send_the_rest(node, last_seq)
+            return print(f"All {last_seq} batches are saved.")
+        except (flight.FlightUnavailableError, flight.FlightInternalError, flight.FlightCancelledError, ConnectionError) as error:
+            print(f"{node} failed, so trying the next: {str(error)[:100]}", file=sys.stderr)
+            time.sleep(0.1)
+
+
+if __name__ == "__main__":
+    main(int(sys.argv[1]), sys.argv[2:])

@@ -1,0 +1,101 @@
+"""Nodes join and are drained under the audit's load, and others fail meanwhile. Each test checks every promise."""
+
+import time
+
+import pytest
+from harness import eventually
+
+DRAIN_S = 120
+
+
+def add(run, count):
+    added = []
+    for _ in range(count):
+        run.recorder.fault("add a node")
+        added.append(run.cluster.add_node())
+        run.recorder.add_node(added[-1].address)
+    return added
+
+
+def start_drains(run, *nodes):
+    """Each is asked of a node that stays."""
+    run.recorder.fault(f"drain {[node.address for node in nodes]}")
+    at = run.others(*nodes)[-1]
+    return [(node, run.cluster.drain(node, at)) for node in nodes]
+
+
+def finish_drains(run, drains):
+    """Destroys each node at the moment when its drain says that it may be stopped."""
+    for node, drain in drains:
+        assert drain.wait(DRAIN_S) == 0
+        run.do("wipe", node)
+        run.recorder.remove_node(node.address)
+
+
+def until_moving(run):
+    eventually(lambda: run.cluster.running()[0].status()["shards_moving"], what="a move")
+
+
+def settle(run):
+    run.repaired()
+    run.cluster.wait_settled()
+
+
+@pytest.mark.parametrize("copies", [2, 3])
+def test_a_cluster_can_double_and_then_lose_most_of_its_voters_to_drains(audited, copies):
+    with audited(nodes=4, workers=1, flags=["--copies", copies]) as run:
+        add(run, 4)
+        settle(run)
+        finish_drains(run, start_drains(run, *run.cluster.nodes[:5]))
+        settle(run)
+
+
+def test_nodes_that_give_and_take_shards_can_fail_during_the_move(audited):
+    with audited(nodes=3, workers=2, flags=["--copies", 2]) as run:
+        for stop, go in [("kill", "start"), ("pause", "resume"), ("wipe", "start")]:
+            (new,) = add(run, 1)
+            until_moving(run)
+            for victim in (run.random.choice(run.others(new)), new):
+                time.sleep(run.random.uniform(0, 1))
+                run.do(stop, victim)
+                run.serve(0)
+                run.do(go, victim)
+                run.repaired() if stop == "wipe" else until_moving(run)
+            settle(run)
+
+
+def test_a_drain_outlives_the_leader_and_the_draining_node(audited):
+    with audited(nodes=5, workers=1, flags=["--copies", 2]) as run:
+        for choose in (run.leader, None):
+            leaving = run.follower()
+            drains = start_drains(run, leaving)
+            until_moving(run)
+            run.do("kill", victim := choose() if choose else leaving)
+            run.serve(0)
+            if victim is not leaving:
+                run.do("start", victim)
+            finish_drains(run, drains)
+            settle(run)
+
+
+def test_all_nodes_can_be_killed_while_some_join_and_one_leaves(audited):
+    with audited(nodes=4, workers=1, flags=["--copies", 2]) as run:
+        add(run, 2)
+        run.repaired()
+        drains = start_drains(run, run.cluster[1])
+        for _ in range(2):
+            time.sleep(run.random.uniform(0.5, 1.5))
+            run.do("kill", *run.cluster.nodes)
+            run.do("start", *run.cluster.nodes)
+            run.serve(0)
+        finish_drains(run, drains)
+        settle(run)
+
+
+def test_every_node_can_be_drained_and_restarted_in_turn(audited):
+    with audited() as run:
+        for node in run.cluster.nodes:
+            ((_, drain),) = start_drains(run, node)
+            assert drain.wait(DRAIN_S) == 0
+            run.do("restart", node)
+            settle(run)

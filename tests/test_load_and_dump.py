@@ -1,0 +1,190 @@
+"""`deltrie load` and `deltrie dump`."""
+
+import contextlib
+import json
+import os
+import pty
+import subprocess
+import threading
+
+import pyarrow as pa
+import pyarrow.parquet
+import pytest
+from harness import BINARY, deltrie, eventually
+
+FORMATS = ["csv", "jsonl", "parquet"]
+SCHEMA = """
+    CREATE TABLE "All/types" (b BOOLEAN, s SMALLINT, i INTEGER, n BIGINT, d DECIMAL(38, 9), f DOUBLE PRECISION,
+        "the text" TEXT, v VARCHAR(5), day DATE, at TIMESTAMP, atz TIMESTAMPTZ) WITH (key = 'n');
+    CREATE MATERIALIZED VIEW sums AS SELECT b, sum(i) AS total FROM "All/types" GROUP BY b;
+    CREATE TABLE latest (id BIGINT PRIMARY KEY, note TEXT NOT NULL DEFAULT 'none') WITH (retain = '1 minute');
+    CREATE TABLE empty (a TEXT);
+    CREATE TABLE lines (a TEXT);
+    CREATE INDEX by_note ON latest (note);
+    CREATE VIEW noted AS SELECT id FROM latest WHERE note <> 'none'"""
+ROWS = r"""
+    INSERT INTO "All/types" VALUES
+        (true, -32768, 2147483647, -9223372036854775808, 12345678901234567890123456789.123456789, 0.1,
+            E'a,"b"\n\\N é', '', '0001-01-01', '2027-01-04 09:30:00.000001', '1969-12-31 23:59:59.999999+00'),
+        (false, 0, 1, 2, -0.000000001, 'NaN', '', '\.', '9999-12-31', '2000-01-01', '2000-01-01 12:00+02'),
+        (false, 0, 1, 3, 0, '-Infinity', 'null', ' ', NULL, NULL, NULL),
+        (false, 0, 1, 4, 0, 1.2345678901234567e300, '12', NULL, NULL, NULL, NULL),
+        (NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL);
+    INSERT INTO "All/types" (b, i, _diff) VALUES (true, 5, 3), (true, 7, -2);
+    INSERT INTO latest VALUES (1, 'old'), (2, 'two'), (1, 'new');
+    INSERT INTO lines VALUES (NULL), (''), ('\.'), (NULL)"""
+QUERIES = [
+    'SELECT * FROM "All/types"',
+    "SELECT * FROM negative_rows('All/types')",
+    *(f"SELECT * FROM {name}" for name in ["sums", "latest", "empty", "lines", "noted"]),
+    "SELECT name, definition FROM pg_definitions",
+]
+
+
+def run(node, *arguments):
+    done = deltrie(*arguments, "--at", node.address)
+    assert done.returncode == 0, done.stderr
+    return done.stdout
+
+
+def refusal(node, *arguments):
+    done = deltrie(*arguments, "--at", node.address)
+    assert done.returncode == 1, done.stdout
+    return done.stderr
+
+
+def contents(node):
+    return [sorted(map(repr, node.sql(query))) for query in QUERIES]
+
+
+def write_numbers(path, numbers):
+    """A file with one column, n."""
+    if path.suffix == ".parquet":
+        pyarrow.parquet.write_table(pa.table({"n": numbers}), path)
+    elif path.suffix == ".csv":
+        path.write_text("n\n" + "".join(f"{n}\n" for n in numbers))
+    else:
+        path.write_text("".join(f'{{"n": {n}}}\n' for n in numbers))
+    return path
+
+
+@pytest.mark.parametrize("format", FORMATS)
+def test_a_dump_restores_every_value_and_definition_into_a_cluster_of_another_size(
+    cluster, start_cluster, tmp_path, format
+):
+    cluster[0].sql(SCHEMA + ";" + ROWS)
+    run(cluster[1], "dump", tmp_path / "dump", "--format", format)
+    other = start_cluster(nodes=1, workers=3, flags=["--copies", 1])[0]
+    for _ in range(2):
+        run(other, "load", tmp_path / "dump")
+        assert contents(other) == contents(cluster[0])
+    assert other.sql("SELECT i, _diff FROM negative_rows('All/types')") == [(7, -2)]
+
+
+def test_all_tables_are_dumped_at_one_time(cluster, tmp_path):
+    cluster[0].sql("CREATE TABLE a (n BIGINT); CREATE TABLE b (n BIGINT)")
+    stop = threading.Event()
+
+    def write_both():
+        with cluster[0].connect() as db:
+            while not stop.is_set():
+                db.execute("INSERT INTO a VALUES (1); INSERT INTO b VALUES (1)")
+
+    (writer := threading.Thread(target=write_both)).start()
+    try:
+        counts = []
+        for attempt in range(5):
+            run(cluster[1], "dump", dump := tmp_path / str(attempt))
+            counts.append({pyarrow.parquet.read_table(file).num_rows for file in dump.glob("*.parquet")})
+    finally:
+        stop.set()
+        writer.join()
+    assert all(len(each) == 1 for each in counts) and counts[0] != counts[-1]
+
+
+@pytest.mark.parametrize("format", FORMATS)
+def test_a_load_that_is_killed_again_and_again_doubles_nothing(cluster, tmp_path, format):
+    rows = 1_500_000
+    cluster[0].sql("CREATE TABLE t (n BIGINT); CREATE MATERIALIZED VIEW v AS SELECT count(*) AS c, sum(n) AS s FROM t")
+    path, loaded = write_numbers(tmp_path / f"numbers.{format}", range(rows)), 0
+
+    def count():
+        return cluster[0].sql("SELECT c FROM v")[0][0]
+
+    for node in cluster.nodes:
+        with subprocess.Popen([BINARY, "load", path, "--table", "t", "--at", node.address]) as load:
+            eventually(lambda: count() > loaded or load.poll() is not None)
+            load.kill()
+        loaded = count()
+    run(cluster[0], "load", path, "--table", "t")
+    assert cluster[0].sql("SELECT * FROM v") == [(rows, sum(range(rows)))]
+
+
+def test_a_load_outlives_the_node_that_it_talks_to(start_cluster, tmp_path):
+    cluster, rows = start_cluster(workers=1), 3_000_000
+    cluster[0].sql("CREATE TABLE t (n BIGINT); CREATE MATERIALIZED VIEW v AS SELECT count(*) AS c FROM t")
+    path = write_numbers(tmp_path / "numbers.csv", range(rows))
+    with subprocess.Popen([BINARY, "load", path, "--table", "t", "--at", cluster[0].address]) as load:
+        eventually(lambda: cluster[1].sql("SELECT c FROM v") != [(0,)])
+        cluster[0].kill()
+    assert load.returncode == 0 and cluster[1].sql("SELECT c FROM v") == [(rows,)]
+
+
+def test_a_load_stops_at_a_bad_row_and_goes_on_once_that_is_corrected(cluster, tmp_path):
+    node, numbers = cluster[0], list(range(100_000))
+    node.sql("CREATE TABLE t (n INTEGER)")
+    path = write_numbers(tmp_path / "t.csv", [*numbers[:70_000], "seventy", *numbers[70_001:]])
+    message = refusal(node, "load", path, "--table", "t")
+    assert "65,536 rows are in" in message and "row 4464 holds seventy" in message
+    assert "after 65,536 that were loaded before" in run(node, "load", write_numbers(path, numbers), "--table", "t")
+    assert node.sql("SELECT count(*), sum(n) FROM t") == [(len(numbers), sum(numbers))]
+
+
+def test_a_file_is_loaded_once_unless_it_has_a_new_label_or_the_table_is_new(cluster, tmp_path):
+    node, path = cluster[0], write_numbers(tmp_path / "t.csv", range(40_000))
+    for _ in range(2):
+        node.sql("DROP TABLE IF EXISTS t; CREATE TABLE t (n INTEGER)")
+        for label, times in [("", 1), ("", 1), ("again", 2), ("again", 2)]:
+            run(node, "load", path, "--table", "t", "--label", label)
+            assert node.sql("SELECT count(*) FROM t") == [(40_000 * times,)]
+    for length in (35_000, 45_000, 32_768):
+        assert "went on differently" in refusal(node, "load", write_numbers(path, range(length)), "--table", "t")
+    assert node.sql("SELECT count(*) FROM t") == [(80_000,)]
+
+
+def test_files_name_their_columns_and_may_retract(cluster, tmp_path):
+    node = cluster[0]
+    node.sql("CREATE TABLE t (a INTEGER, b TEXT, c INTEGER DEFAULT 7)")
+    (tmp_path / "in.csv").write_text('b,a\r\nx,1\r\n"",2\r\n,3')
+    (tmp_path / "out.jsonl").write_text('{"a": 1, "b": "x", "c": 7, "_diff": -1}\n{"a": 4}\n')
+    run(node, "load", tmp_path / "in.csv", tmp_path / "out.jsonl", "--table", "t")
+    run(node, "dump", tmp_path / "t.jsonl", "--table", "t")
+    rows = sorted(tuple(json.loads(line).values()) for line in (tmp_path / "t.jsonl").read_text().splitlines())
+    assert rows == [(2, "", 7), (3, None, 7), (4, None, None)]
+
+
+def test_a_dump_that_is_unfinished_or_of_another_format_or_in_the_way_touches_nothing(cluster, tmp_path):
+    node, dump = cluster[0], tmp_path / "dump"
+    node.sql("CREATE TABLE a (n INTEGER); CREATE TABLE b (n INTEGER)")
+    run(node, "dump", dump)
+    assert "not empty" in refusal(node, "dump", dump)
+    node.sql("DROP TABLE a; DROP TABLE b; CREATE TABLE b (n TEXT)")
+    assert 'another "b"' in refusal(node, "load", dump)
+    (dump / "dump.json").write_text('{"format": 2}')
+    assert "has format 2, and this version reads 1" in refusal(node, "load", dump)
+    (dump / "dump.json").unlink()
+    assert "not a whole dump" in refusal(node, "load", dump)
+    assert node.sql("SELECT name FROM pg_definitions") == [("b",)]
+
+
+def test_a_terminal_is_shown_a_progress_bar(cluster, tmp_path):
+    cluster[0].sql("CREATE TABLE t (n INTEGER)")
+    path, shown = write_numbers(tmp_path / "t.csv", range(100_000)), b""
+    screen, terminal = pty.openpty()
+    command = [BINARY, "load", path, "--table", "t", "--at", cluster[0].address]
+    with subprocess.Popen(command, stderr=terminal, env=os.environ | {"TERM": "xterm"}), contextlib.suppress(OSError):
+        os.close(terminal)
+        while more := os.read(screen, 4096):
+            shown += more
+    os.close(screen)
+    assert b"%" in shown and b"left" in shown

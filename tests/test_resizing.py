@@ -1,0 +1,106 @@
+"""Growing, shrinking and upgrading. `resize.py` measures the same at size, and `test_faults_resizing.py` adds faults."""
+
+import contextlib
+import os
+import socket
+import struct
+import threading
+
+import resize
+from harness import Producer, Subscriber, deltrie, eventually, expect_status, read
+
+
+def test_answers_stay_right_from_four_nodes_to_eight_to_three_and_end_evenly_spread(start_cluster):
+    cluster = start_cluster(nodes=4, workers=1)
+    flags = ["--parcels-per-worker", "100k", "--rate", "10k"]
+    outcomes, report = resize.measure(cluster, [resize.grow, resize.shrink], 30, flags, rest_s=0)
+    assert report["answers"]["right"] and not any(phase["restarted_subscribers"] for phase in report["phases"])
+    assert all(outcome["unevenness"] < 1.25 for outcome in outcomes), outcomes
+    assert not any("will be rebuilt" in node.log() for node in cluster.nodes)
+
+
+def test_a_drained_node_sends_its_clients_away_and_they_go_on_elsewhere(start_cluster):
+    cluster = start_cluster(nodes=4, workers=1)
+    cluster[0].sql("CREATE TABLE t (a BIGINT)")
+    with Producer(cluster[3], "t", "p") as producer, Subscriber(cluster[3], "SELECT * FROM t") as subscriber:
+        subscriber.through(producer.write(1, {"a": [1]})["time"])
+        drain = cluster.drain(cluster[3])
+        with expect_status("UNAVAILABLE", "drained"):
+            while True:
+                subscriber.next()
+        with expect_status("UNAVAILABLE", "drained"):
+            producer.write(2, {"a": [2]})
+        with expect_status("UNAVAILABLE", "drained"):
+            read(cluster[3], "SELECT * FROM t")
+    with Producer(cluster[0], "t", "p") as producer, Subscriber(cluster[1], "SELECT * FROM t", after=subscriber.time) as resumed:
+        assert resumed.through(producer.write(2, {"a": [2]})["time"]) == {(2,): 1}
+    assert drain.wait(60) == 0
+
+
+def test_a_drain_that_would_leave_too_little_memory_is_refused(start_cluster):
+    cluster = start_cluster(nodes=2, workers=1, flags=["--copies", 1, "--memory", "400MiB"])
+    cluster[0].sql("CREATE TABLE t (a TEXT)")
+    with Producer(cluster[0], "t") as producer:
+        for seq in range(1, 56):
+            producer.write(seq, {"a": [os.urandom(2000).hex() for _ in range(1000)]})
+    done = deltrie("drain", cluster[1].address, "--at", cluster[0].address)
+    assert done.returncode == 1 and "Add a node" in done.stderr
+    assert not any(node["draining"] for node in cluster[0].status()["nodes"])
+
+
+def crc32c(data):
+    crc = 0xFFFFFFFF
+    for byte in data:
+        crc ^= byte
+        for _ in range(8):
+            crc = crc >> 1 ^ 0x82F63B78 * (crc & 1)
+    return crc ^ 0xFFFFFFFF
+
+
+def everything_in(dir):
+    return {path: (path.stat().st_mtime_ns, path.is_file() and path.read_bytes()) for path in dir.rglob("*")}
+
+
+def test_a_folder_in_a_later_format_is_refused_and_left_untouched(start_cluster):
+    node = start_cluster(nodes=1, flags=["--copies", 1])[0]
+    node.sql("CREATE TABLE t (a INTEGER); INSERT INTO t VALUES (1)")
+    node.kill()
+    for path in node.dir.glob("identity*"):
+        line = b"deltrie format 999 and whatever else"
+        path.write_bytes(b"%s checksum %08x\n" % (line, crc32c(line)))
+    before = everything_in(node.dir)
+    done = deltrie(*node.arguments())
+    assert done.returncode == 1 and "format 999" in done.stderr
+    assert everything_in(node.dir) == before
+
+
+@contextlib.contextmanager
+def peer_of_a_later_release(node):
+    """Greets whoever connects to the peers' port of `node`, which must be stopped, in protocol 99."""
+    head = bytes([99, 0])
+
+    def greet():
+        with contextlib.suppress(OSError), contextlib.ExitStack() as connections:
+            while connection := connections.enter_context(server.accept()[0]):
+                connection.sendall(struct.pack("<II", len(head), crc32c(head)) + head)
+
+    with socket.create_server((node.host, node.port + 3)) as server:
+        threading.Thread(target=greet, daemon=True).start()
+        yield
+        server.shutdown(socket.SHUT_RDWR)
+
+
+def test_a_node_that_cannot_speak_to_its_peers_says_so_and_leaves_its_tables_untouched(start_cluster):
+    cluster = start_cluster(workers=1)
+    cluster[0].sql("CREATE TABLE t (a INTEGER); INSERT INTO t VALUES (1)")
+    for node in cluster.nodes:
+        node.kill()
+    before = {path: path.read_bytes().rstrip(b"\0") for path in cluster[0].dir.glob("tables/*")}
+    with peer_of_a_later_release(cluster[1]), peer_of_a_later_release(cluster[2]):
+        cluster[0].start()
+        eventually(lambda: "it speaks protocol 99" in (cluster[0].status()["waiting"] or ""), what="the reason")
+        assert "it speaks protocol 99" in cluster[0].log() and not cluster[0].status()["ready"]
+        assert {path: path.read_bytes().rstrip(b"\0") for path in before} == before
+    for node in cluster.nodes[1:]:
+        node.start()
+    assert cluster.wait_ready()[0].sql("SELECT * FROM t") == [(1,)]
