@@ -25,7 +25,9 @@ pub use fault::OUT_OF_MEMORY;
 pub use flow::{Expression, Flow, Operator};
 pub use hot::HotKeys;
 pub use linear::panic_is_contained;
-pub use plan::{Arrangement, ArrangementId, Extreme, Order, Origin, Plan, PlanError, Ranking, Reducer, Top};
+pub use plan::{
+    Arrangement, ArrangementId, Extreme, MOST_CONCATENATED_BYTES, Order, Origin, Plan, PlanError, Ranking, Reducer, Top,
+};
 pub use reader::{HotKey, Reader, error_place};
 pub use reduce::Exact;
 pub use routes::{Routes, WorkerId};

@@ -18,6 +18,8 @@ use crate::flow::{Flow, Operator};
 /// These keep a stage's number within 16 bits, and a spine's within 8.
 const MOST_STAGES: u16 = 10_000;
 const MOST_JOINS: usize = 100;
+/// The longest text that [`Reducer::Concatenate`] makes.
+pub const MOST_CONCATENATED_BYTES: i64 = 16 << 20;
 
 /// A table's catalog id, or a hash of a derived arrangement's definition with the top bit set.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -98,6 +100,9 @@ pub enum Reducer {
     Extremes(Vec<Extreme>),
     /// The first rows in an order.
     Top(Top),
+    /// One row for a key that has any. The first two values are a text and the delimiter to put before it. Gives the
+    /// texts that are not NULL, joined in this order, and then their bytes. Too long a text is NULL.
+    Concatenate(Vec<Order>),
 }
 
 /// The least or greatest value of a column that is not NULL.
@@ -299,6 +304,13 @@ impl Reducer {
             Reducer::Distinct | Reducer::Positive => Ok(values.to_vec()),
             Reducer::Extremes(extremes) => {
                 extremes.iter().map(|&(Extreme::Min(index) | Extreme::Max(index))| value(index)).collect()
+            }
+            Reducer::Concatenate(order) => {
+                order.iter().try_for_each(|order| value(order.column).map(drop))?;
+                if value(0)?.data_type != DataType::Utf8 || value(1)?.data_type != DataType::Utf8 {
+                    return Err(PlanError::new("only texts can be concatenated"));
+                }
+                Ok(vec![Column::new(DataType::Utf8, true), count])
             }
             Reducer::Top(top) => {
                 top.order.iter().try_for_each(|order| value(order.column).map(drop))?;

@@ -5,6 +5,7 @@
 
 mod accumulate;
 mod combine;
+mod concatenate;
 mod exact;
 mod keys;
 mod select;

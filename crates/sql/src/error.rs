@@ -22,6 +22,7 @@ impl SqlState {
     pub const DATA_EXCEPTION: Self = Self(*b"22000");
     pub const STRING_TOO_LONG: Self = Self(*b"22001");
     pub const NUMERIC_OUT_OF_RANGE: Self = Self(*b"22003");
+    pub const INVALID_TIME: Self = Self(*b"22007");
     pub const DATETIME_OVERFLOW: Self = Self(*b"22008");
     pub const DIVISION_BY_ZERO: Self = Self(*b"22012");
     pub const INVALID_PARAMETER_VALUE: Self = Self(*b"22023");

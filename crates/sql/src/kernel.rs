@@ -8,6 +8,7 @@ mod calendar;
 mod convert;
 pub mod decimal;
 mod fill;
+mod packed;
 mod pattern;
 mod spread;
 mod template;
@@ -27,6 +28,7 @@ pub use arithmetic::Arithmetic;
 pub use calendar::{MICROS_PER_DAY, Period};
 pub use convert::{STRICT, convert};
 pub use fill::Fill;
+pub use packed::PACKED;
 pub use pattern::compile_regex;
 pub use spread::{FLOAT_PIECES, Spread};
 pub use template::check_template;
@@ -50,10 +52,10 @@ pub enum Kernel {
     Ordinal,
     /// Of a filler, a count and a text.
     Fill(Fill),
-    /// Of a count and a value: the value, or an error if the count, of a subquery's rows or a key's, is above one.
-    Only {
-        of_key: bool,
-    },
+    /// Of an amount and a value: the value, or an error if the amount is above the limit.
+    Within(Limit),
+    /// An interval as a number of the type [`PACKED`], or such a number as the interval again.
+    Pack,
     /// Of a start and an end that count characters from 1, and a text.
     Substring,
     /// Of a pattern and a text: that group of its first match. `None` is the first group, or else the whole match.
@@ -75,6 +77,13 @@ pub enum Kernel {
     /// Of a template and a text.
     Read,
     Spread(Spread),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Limit {
+    SubqueryRows,
+    RowsOfKey,
+    TextBytes,
 }
 
 impl Kernel {
@@ -103,7 +112,8 @@ impl Kernel {
             (Self::FirstWhole { strictly }, [value]) => Ok(first_whole(value, strictly)),
             (Self::Ordinal, [value]) => Ok(ordinal(value)),
             (Self::Fill(fill), [filler, count, text]) => fill.apply(filler, count, text),
-            (Self::Only { of_key }, [count, value]) => only(count, value, of_key),
+            (Self::Within(limit), [amount, value]) => limit.check(amount).map(|()| value.clone()),
+            (Self::Pack, [value]) => packed::apply(value),
             (Self::Substring, [start, end, text]) => text::substring(start, end, text),
             (Self::Captured { group }, [pattern, text]) => pattern::captured(pattern, text, group),
             (Self::Replace { all }, [pattern, replacement, text]) => pattern::replace(pattern, replacement, text, all),
@@ -146,16 +156,19 @@ fn ordinal(values: &ArrayRef) -> ArrayRef {
     }
 }
 
-fn only(count: &ArrayRef, value: &ArrayRef, of_key: bool) -> Result<ArrayRef> {
-    if count.as_primitive::<Int64Type>().iter().flatten().any(|count| count > 1) {
-        let message = if of_key {
-            "ON CONFLICT DO UPDATE command cannot affect row a second time"
-        } else {
-            "more than one row returned by a subquery used as an expression"
+impl Limit {
+    fn check(self, amounts: &ArrayRef) -> Result<()> {
+        let many = SqlState::CARDINALITY_VIOLATION;
+        let (most, sqlstate, message) = match self {
+            Self::SubqueryRows => (1, many, "more than one row returned by a subquery used as an expression"),
+            Self::RowsOfKey => (1, many, "ON CONFLICT DO UPDATE command cannot affect row a second time"),
+            Self::TextBytes => {
+                (dataflow::MOST_CONCATENATED_BYTES, SqlState::LIMIT_EXCEEDED, "string_agg() in a view is over 16 MiB")
+            }
         };
-        return Err(Error::new(SqlState::CARDINALITY_VIOLATION, message));
+        let passed = amounts.as_primitive::<Int64Type>().iter().flatten().any(|amount| amount > most);
+        if passed { Err(Error::new(sqlstate, message)) } else { Ok(()) }
     }
-    Ok(value.clone())
 }
 
 pub fn out_of_range(data_type: &DataType) -> Error {

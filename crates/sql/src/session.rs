@@ -28,6 +28,7 @@ use crate::bind::{Binder, Bound, BoundWrite};
 use crate::kernel::convert;
 use crate::scalar::{Scalar, build};
 
+use crate::statement::write_in;
 use crate::tree::{Origin, Tree};
 use crate::{Catalog, Error, Moment, Relation, Result, Scan, Source, SqlState, Statement, Verb, Write, ast, types};
 use execute::Executor;
@@ -151,7 +152,8 @@ impl Prepared {
     /// Whether what it writes depends on what its table holds, so that nobody else may write meanwhile.
     pub fn needs_lock(&self) -> bool {
         let Statement::Write(write) = &self.statement else { return false };
-        !matches!(&*write.ast, ast::Statement::Insert(insert) if insert.on.is_none() || self.reads.is_empty())
+        let inner = if let ast::Statement::Query(query) = &*write.ast { write_in(query) } else { None };
+        !matches!(inner.unwrap_or(&write.ast), ast::Statement::Insert(insert) if insert.on.is_none() || self.reads.is_empty())
     }
 
     /// A value may be given in this type, as a decimal of any scale, or as text, which is read as a quoted literal is.

@@ -65,7 +65,23 @@ pub enum Verb {
     Truncate,
 }
 
+/// The write that follows a `WITH`.
+pub(crate) fn write_in(query: &ast::Query) -> Option<&ast::Statement> {
+    use ast::SetExpr::{Delete, Insert, Update};
+    if let Insert(write) | Update(write) | Delete(write) = &*query.body { Some(write) } else { None }
+}
+
 impl Verb {
+    fn of(statement: &ast::Statement) -> Option<Self> {
+        match statement {
+            ast::Statement::Insert(_) => Some(Self::Insert),
+            ast::Statement::Update(_) => Some(Self::Update),
+            ast::Statement::Delete(_) => Some(Self::Delete),
+            ast::Statement::Query(query) => Self::of(write_in(query)?),
+            _ => None,
+        }
+    }
+
     /// The command's tag in the Postgres protocol.
     pub fn tag(self, rows: u64) -> String {
         match self {
@@ -271,10 +287,10 @@ impl Statement {
         use ast::{ObjectType, Statement as Ast};
 
         let tag = match statement {
+            _ if let Some(verb) = Verb::of(&statement) => {
+                return Ok(Self::Write(Write { verb, ast: Arc::new(statement) }));
+            }
             Ast::Query(query) => return Ok(Self::Query(Query { query, as_of: None })),
-            Ast::Insert(_) => return Ok(Self::Write(Write { verb: Verb::Insert, ast: Arc::new(statement) })),
-            Ast::Update(_) => return Ok(Self::Write(Write { verb: Verb::Update, ast: Arc::new(statement) })),
-            Ast::Delete(_) => return Ok(Self::Write(Write { verb: Verb::Delete, ast: Arc::new(statement) })),
             Ast::Truncate(ast::Truncate { table_names, partitions: None, if_exists: false, .. })
                 if table_names.len() == 1 =>
             {

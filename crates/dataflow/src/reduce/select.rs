@@ -1,4 +1,4 @@
-//! Reducers that choose among a key's rows: distinct, extremes and top-k.
+//! Reducers that choose among a key's rows: distinct, extremes, top-k and concatenation.
 //!
 //! They keep their whole input. For a changed key, the output is computed from it before the span and
 //! at each time of change, and the differences are the updates. No candidate is ever forgotten.
@@ -12,6 +12,7 @@ use arrow::compute::{SortOptions, take};
 use trace::{Batch, Read, Snapshot, Time, Updates};
 
 use super::Reduced;
+use super::concatenate::Concatenated;
 use super::keys::{Groups, WholeKeys, runs, take_all};
 use crate::fault::Result;
 use crate::plan::{Extreme, Order, Ranking, Reducer, Top};
@@ -52,6 +53,7 @@ struct Chosen {
     rows: Vec<u32>,
     extremes: Vec<Vec<u32>>,
     ranks: Vec<i64>,
+    texts: Concatenated,
     times: Vec<u64>,
     diffs: Vec<i64>,
 }
@@ -59,6 +61,7 @@ struct Chosen {
 /// A reducer, with comparisons for the rows at hand.
 struct Chooser<'a> {
     reducer: &'a Reducer,
+    values: &'a [ArrayRef],
     /// One for each extreme; or a top's order, followed by all values.
     comparisons: Vec<DynComparator>,
 }
@@ -76,7 +79,7 @@ pub(super) fn apply(reducer: &Reducer, groups: &Groups, span: Span) -> Result<Re
     for group in &groups.ranges {
         let own = rest.iter().take_while(|row| row.start < group.end).count();
         let rows = rest.split_off_mut(..own).unwrap_or_default();
-        if matches!(reducer, Reducer::Top(_)) {
+        if matches!(reducer, Reducer::Top(_) | Reducer::Concatenate(_)) {
             rows.sort_unstable_by(|first, second| chooser.compare(usize::MAX, first.start, second.start));
         }
         times.clear();
@@ -110,10 +113,12 @@ fn present_at(time: Time, rows: &[Range<usize>], updates: &Updates, present: &mu
 }
 
 impl Chooser<'_> {
-    fn new<'a>(reducer: &'a Reducer, values: &[ArrayRef]) -> Result<Chooser<'a>> {
+    fn new<'a>(reducer: &'a Reducer, values: &'a [ArrayRef]) -> Result<Chooser<'a>> {
         let order = |column, descending| Order { column, descending, nulls_first: false };
         let orders: Vec<Order> = match reducer {
-            Reducer::Top(top) => top.order.iter().copied().chain((0..values.len()).map(|c| order(c, false))).collect(),
+            Reducer::Top(Top { order: first, .. }) | Reducer::Concatenate(first) => {
+                first.iter().copied().chain((0..values.len()).map(|c| order(c, false))).collect()
+            }
             Reducer::Extremes(extremes) => Vec::from_iter(extremes.iter().map(|extreme| match *extreme {
                 Extreme::Min(column) => order(column, false),
                 Extreme::Max(column) => order(column, true),
@@ -123,7 +128,7 @@ impl Chooser<'_> {
         let comparisons = orders.into_iter().map(|Order { column, descending, nulls_first }| {
             make_comparator(&values[column], &values[column], SortOptions { descending, nulls_first })
         });
-        Ok(Chooser { reducer, comparisons: comparisons.collect::<Result<_, _>>()? })
+        Ok(Chooser { reducer, values, comparisons: comparisons.collect::<Result<_, _>>()? })
     }
 
     /// Compares two rows by the first `columns` comparisons.
@@ -142,6 +147,10 @@ impl Chooser<'_> {
                     let best = present.iter().map(|each| each.row).min_by(|&first, &second| compare(first, second));
                     extremes.extend(best.map(|row| row as u32));
                 }
+            }
+            (Reducer::Concatenate(_), Some(first)) => {
+                chosen.push(first.row, time, sign);
+                chosen.texts.push(self.values, present.iter().map(|each| (each.row, each.count)))?;
             }
             (Reducer::Positive, _) => present.iter().for_each(|each| chosen.push(each.row, time, sign * each.count)),
             _ => present.iter().for_each(|each| chosen.push(each.row, time, sign)),
@@ -198,6 +207,8 @@ impl Chosen {
             for (&(Extreme::Min(column) | Extreme::Max(column)), rows) in extremes.iter().zip(self.extremes) {
                 columns.push(take(&groups.values()[column], &arrow::array::UInt32Array::from(rows), None)?);
             }
+        } else if let Reducer::Concatenate(_) = reducer {
+            columns.extend(self.texts.finish());
         } else {
             columns.extend(take_all(groups.values(), &rows)?);
         }

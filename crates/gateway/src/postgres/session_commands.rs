@@ -68,6 +68,9 @@ impl Connection {
             Ast::Fetch { name, direction, into: None, .. } => {
                 return Ok(Outcome::Fetch { cursor: identifier(name), row_limit: fetch_limit(direction)? });
             }
+            // There are no statistics to gather, and merges need no asking.
+            Ast::Analyze(_) => "ANALYZE",
+            Ast::Vacuum(_) => "VACUUM",
             // Pools send it to reset a connection.
             Ast::UNLISTEN { .. } => "UNLISTEN",
             _ => self.let_go(command)?,

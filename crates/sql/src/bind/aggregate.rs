@@ -10,7 +10,7 @@ use datafusion::logical_expr::Operator;
 use super::function::{arguments, borrowed, no_function};
 use super::select::direction;
 use super::{Binder, refuse};
-use crate::kernel::{Arithmetic, FLOAT_PIECES, Kernel, Spread};
+use crate::kernel::{Arithmetic, FLOAT_PIECES, Kernel, PACKED, Spread};
 use crate::scalar::{Scalar, build};
 use crate::tree::{Aggregate, Aggregator, Direction};
 use crate::types::{Digits, INTERVAL, MAX_DIGITS};
@@ -60,10 +60,28 @@ impl Binder<'_> {
         result
     }
 
+    /// A text that is never NULL, and is equal for two rows only if they are not distinct.
+    fn spelled_out(&mut self, fields: Vec<Scalar>) -> Result<Scalar> {
+        let mut parts = Vec::new();
+        for field in fields {
+            let text = build::cast(build::sortable(self.decide(field, &DataType::Utf8)?), &DataType::Utf8);
+            parts.extend([
+                self.call("octet_length", vec![text.clone()])?,
+                build::literal(":"),
+                text,
+                build::literal(","),
+            ]);
+        }
+        self.call("concat", parts)
+    }
+
     pub(super) fn aggregate_call(&mut self, name: &str, function: &ast::Function) -> Result<Call> {
         let ast::FunctionArguments::List(list) = &function.args else { return Err(Error::unsupported(function)) };
         let args = match &list.args[..] {
             [ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Wildcard)] if name == "count" => Vec::new(),
+            [ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(row @ ast::Expr::Tuple(_)))] if name == "count" => {
+                vec![self.row(row).and_then(|fields| self.spelled_out(fields))?]
+            }
             args => arguments(args)?.into_iter().map(|arg| self.decided(arg)).collect::<Result<_>>()?,
         };
         let mut order = Vec::new();
@@ -91,8 +109,17 @@ impl Call {
         match (name, &args[..]) {
             ("count", []) => parts.of(Aggregator::Count, Vec::new(), DataType::Int64),
             ("count", [value]) => parts.count(build::sortable(value.clone())),
-            ("sum", [value]) => Ok(restored(parts.sum(value)?, value)),
-            ("avg", [value]) => Ok(restored(parts.average(value)?, value)),
+            ("sum" | "avg", [value]) if value.data_type() == INTERVAL => {
+                refuse(&[(distinct, "DISTINCT with a sum of intervals")])?;
+                let sum = build::packed(parts.sum(&build::packed(value.clone()))?);
+                if name == "sum" {
+                    Ok(sum)
+                } else {
+                    build::arithmetic(sum, Arithmetic::Divide, parts.count(value.clone())?)
+                }
+            }
+            ("sum", [value]) => parts.sum(value),
+            ("avg", [value]) => parts.average(value),
             ("min", [value]) => parts.extreme(Aggregator::Min, value),
             ("any_value", [value]) => parts.extreme(Aggregator::Min, value),
             ("max", [value]) => parts.extreme(Aggregator::Max, value),
@@ -105,21 +132,22 @@ impl Call {
                 let variance = parts.variance(value, !name.ends_with("_pop"))?;
                 if name.starts_with("stddev") { borrowed("sqrt", vec![variance]) } else { Ok(variance) }
             }
+            ("string_agg", [_, _]) if args.iter().any(|arg| arg.data_type() != DataType::Utf8) => {
+                Err(no_function(name, &args))
+            }
             ("string_agg", [_, _]) | ("array_agg", [_]) => {
                 let udaf = if name == "string_agg" { string_agg_udaf() } else { array_agg_udaf() };
                 let data_type = udaf.return_type(&Vec::from_iter(args.iter().map(Scalar::data_type)))?;
                 let (keys, directions): (Vec<_>, _) = order.into_iter().unzip();
-                let result = parts.of(Aggregator::Other(udaf, directions), [args, keys].concat(), data_type.clone())?;
-                Ok(build::cast(result, &crate::types::canonical(&data_type)))
+                parts.of(
+                    Aggregator::Other(udaf, directions),
+                    [args, keys].concat(),
+                    crate::types::canonical(&data_type),
+                )
             }
             _ => Err(no_function(name, &args)),
         }
     }
-}
-
-/// Intervals are aggregated as their spans.
-fn restored(result: Scalar, argument: &Scalar) -> Scalar {
-    if argument.data_type() == INTERVAL { build::cast(build::cast(result, &build::SPAN), &INTERVAL) } else { result }
 }
 
 struct Parts<'a, 'b> {
@@ -137,7 +165,7 @@ impl Parts<'_, '_> {
     }
 
     fn sum(&mut self, value: &Scalar) -> Result<Scalar> {
-        let value = build::sortable(value.clone());
+        let value = value.clone();
         let data_type = match value.data_type() {
             DataType::Int16 | DataType::Int32 => DataType::Int64,
             DataType::Int64 => DataType::Decimal128(MAX_DIGITS, 0),
@@ -156,14 +184,15 @@ impl Parts<'_, '_> {
             let extreme = self.of(function, vec![ordinal], DataType::Int64)?;
             return Ok(build::kernel(Kernel::Ordinal, vec![extreme], DataType::Float64));
         }
-        let key = build::sortable(value.clone());
-        Ok(restored(self.of(function, vec![key.clone()], key.data_type())?, value))
+        if value.data_type() == INTERVAL {
+            return self.of(function, vec![build::packed(value.clone())], PACKED).map(build::packed);
+        }
+        self.of(function, vec![value.clone()], value.data_type())
     }
 
     /// An exact average has from 12 to 16 places as there is room, and at least six more than its argument.
     fn average(&mut self, value: &Scalar) -> Result<Scalar> {
-        let value = build::sortable(value.clone());
-        let (sum, count) = (self.sum(&value)?, self.count(value.clone())?);
+        let (sum, count) = (self.sum(value)?, self.count(value.clone())?);
         let (sum, count, data_type) = match Digits::of(&value.data_type()) {
             Some(Digits { whole, scale }) => {
                 let result = Digits { whole, scale: MAX_DIGITS.saturating_sub(whole).clamp(12, 16).max(scale + 6) };

@@ -7,7 +7,7 @@ use datafusion::logical_expr::{Operator, WindowFrame};
 use super::scope::{Scope, name_all};
 use super::select::Selection;
 use super::{Binder, Bound, refuse};
-use crate::kernel::Kernel;
+use crate::kernel::{Kernel, Limit};
 use crate::scalar::{Column, Op, Scalar, build};
 use crate::statement::identifier;
 use crate::tree::{Aggregator, Direction, JoinKind, Tree, Window, WindowFunction};
@@ -47,7 +47,7 @@ impl Binder<'_> {
             let choose = |(new, updated): (&Column, Scalar)| build::case([(is_new.clone(), new.scalar())], updated);
             let mut values = Vec::from_iter(columns.iter().zip(updated).map(choose));
             let (count, diff) = (binder.ids.column("rows", DataType::Int64), columns[values.len()].scalar());
-            values.push(build::kernel(Kernel::Only { of_key: true }, vec![count.scalar(), diff], DataType::Int64));
+            values.push(build::kernel(Kernel::Within(Limit::RowsOfKey), vec![count.scalar(), diff], DataType::Int64));
             let function = WindowFunction::Aggregate(Aggregator::Count);
             let window = Window {
                 function,

@@ -75,7 +75,8 @@ impl Binder<'_> {
             match (free.is_disjoint(&left.columns()), free.is_disjoint(&right.columns())) {
                 (true, _) => right = self.attach(right, vec![subquery])?,
                 (_, true) => left = self.attach(left, vec![subquery])?,
-                _ => return Err(Error::unsupported("a subquery that refers to both sides of an outer join")),
+                _ if kind == JoinKind::Left => right = self.attach(right, vec![subquery])?,
+                _ => return Err(Error::unsupported("a subquery that refers to both sides of a FULL join")),
             }
         }
         self.lateral_join(left, kind, right, vec![condition])
@@ -126,7 +127,8 @@ impl Binder<'_> {
                 (self.named(name)?, Some(last_name(name)), alias)
             }
             Table { name, alias, args: Some(args), with_ordinality: false, .. } => {
-                let bound = self.table_function(&last_name(name), &args.args)?;
+                let bound = self
+                    .within(Scope::of(before.to_vec()), |binder| binder.table_function(&last_name(name), &args.args))?;
                 let windowed = args.args.first().filter(|_| ["tumble", "hop"].contains(&&*last_name(name)));
                 let table = windowed.map_or_else(|| last_name(name), |rows| rows.to_string().to_lowercase());
                 (named_after(bound, &table, alias.as_ref()), Some(table), alias)

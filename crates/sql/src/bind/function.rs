@@ -47,6 +47,7 @@ impl Binder<'_> {
         }
         let args = match &function.args {
             ast::FunctionArguments::None => Vec::new(),
+            ast::FunctionArguments::List(list) if name == "generate_series" => return self.listed_series(&list.args),
             ast::FunctionArguments::List(list) if name == "grouping" => return self.grouping_bits(&list.args),
             ast::FunctionArguments::List(list)
                 if list.clauses.is_empty() && list.duplicate_treatment.is_none() && function.filter.is_none() =>
@@ -146,6 +147,13 @@ impl Binder<'_> {
                 let unsigned = vec![build::cast(value.clone(), &DataType::Int64), build::literal(i64::from(u32::MAX))];
                 borrowed(name, vec![build::call(Op::Infix(Operator::BitwiseAnd), unsigned, DataType::Int64)])
             }
+            ("power" | "pow", [base, Scalar::Literal(ScalarValue::Int32(Some(exponent @ 1..=4)))])
+                if matches!(base.data_type(), DataType::Decimal128(..)) =>
+            {
+                (1..*exponent)
+                    .try_fold(base.clone(), |power, _| build::arithmetic(power, Arithmetic::Multiply, base.clone()))
+            }
+            ("width_bucket", [value, low, high, count]) => self.width_bucket(value, low, high, count),
             ("format", [template, values @ ..]) => self.format(template, values),
             ("abs" | "sign" | "ceil" | "ceiling" | "floor" | "round" | "trunc", [value, places @ ..])
                 if places.len() < 2 =>
@@ -176,6 +184,23 @@ impl Binder<'_> {
         }
     }
 
+    fn width_bucket(&mut self, value: &Scalar, low: &Scalar, high: &Scalar, count: &Scalar) -> Result<Scalar> {
+        use Arithmetic::{Add, Divide, Multiply, Subtract};
+        let rising = self.compare(low.clone(), Operator::Lt, high.clone())? == build::boolean(true);
+        let positive = self.compare(count.clone(), Operator::Gt, build::literal(0))? == build::boolean(true);
+        refuse(&[(!rising || !positive, "width_bucket() without rising literal bounds and a positive literal count")])?;
+        let mut reals = self.unify("width_bucket", vec![value.clone(), low.clone(), high.clone()])?;
+        if reals[0].data_type().is_integer() {
+            reals = reals.into_iter().map(|whole| build::cast(whole, &DataType::Float64)).collect();
+        }
+        let from_low = |at: usize| build::arithmetic(reals[at].clone(), Subtract, reals[1].clone());
+        let share = build::arithmetic(build::arithmetic(from_low(0)?, Multiply, count.clone())?, Divide, from_low(2)?)?;
+        let after = |number: Scalar| build::arithmetic(build::cast(number, &DataType::Int32), Add, build::literal(1));
+        let below = (build::test(reals[0].clone(), Operator::Lt, reals[1].clone()), build::literal(0));
+        let above = (build::test(reals[0].clone(), Operator::GtEq, reals[2].clone()), after(count.clone())?);
+        Ok(build::case([below, above], after(self.call("floor", vec![share])?)?))
+    }
+
     fn format(&mut self, template: &Scalar, values: &[Scalar]) -> Result<Scalar> {
         let refusal = || Error::unsupported("format() with anything but a literal that has one %s for each value");
         let (mut parts, mut values) = (Vec::new(), values.iter());
@@ -197,7 +222,15 @@ impl Binder<'_> {
             'i' => self.implicit(arg, &DataType::Int64),
             _ => self.implicit(arg, &DataType::Float64),
         };
-        let args = args.into_iter().zip(kinds.chars()).map(convert).collect::<Result<Vec<_>>>()?;
+        let mistyped = |error: Error| {
+            if error.sqlstate == SqlState::DATATYPE_MISMATCH {
+                no_function(name, &args).with_hint("Add a cast.")
+            } else {
+                error
+            }
+        };
+        let args =
+            args.iter().cloned().zip(kinds.chars()).map(convert).collect::<Result<Vec<_>>>().map_err(mistyped)?;
         let result = borrowed(name, args.clone())?;
         Ok(match result.data_type() {
             DataType::Float64 => build::kernel(Kernel::Finite, [args, vec![result]].concat(), DataType::Float64),

@@ -5,9 +5,11 @@ use arrow::datatypes::DataType;
 use super::function::arguments;
 use super::scope::Grouping;
 use super::{Binder, check_size, refuse};
+use crate::kernel::PACKED;
 use crate::scalar::{Column, Columns, Scalar, build};
 use crate::statement::identifier;
-use crate::tree::{Branch, Origin, Tree};
+use crate::tree::{Aggregate, Aggregator, Branch, Origin, Tree};
+use crate::types::INTERVAL;
 use crate::{Error, Kind, Result, SqlState, ast};
 
 const MAX_SETS: usize = 64;
@@ -101,18 +103,36 @@ impl Binder<'_> {
         if let [set] = &sets[..] {
             let determined = &(&determined_by(&keys, &input) & used) & &input.columns();
             keys.extend(determined.into_iter().map(|column| (column.clone(), column.scalar())));
-            return Ok(input.reduce(keys, grouping.aggregates.clone()).map(bits(set)));
+            return Ok(self.reduce(input, keys, grouping.aggregates.clone()).map(bits(set)));
         }
         let columns = keys.iter().map(|(column, _)| column).chain(grouping.aggregates.iter().map(|(column, _)| column));
         let columns = Vec::from_iter(columns.chain(grouping.bits.iter().map(|(column, _)| column)).cloned());
-        let branch = |set: &Vec<Scalar>| {
+        let mut branch = |set: &Vec<Scalar>| {
             let (present, absent): (Vec<_>, Vec<_>) = keys.iter().cloned().partition(|(_, key)| set.contains(key));
             let nulls = absent.into_iter().map(|(column, key)| (column, build::null(&key.data_type())));
-            let tree = input.clone().reduce(present, grouping.aggregates.clone()).map(nulls.chain(bits(set)).collect());
+            let tree =
+                self.reduce(input.clone(), present, grouping.aggregates.clone()).map(nulls.chain(bits(set)).collect());
             Branch { tree, columns: columns.clone() }
         };
-        let tree = Tree::Union { branches: sets.iter().map(branch).collect(), columns };
+        let tree = Tree::Union { branches: sets.iter().map(&mut branch).collect(), columns };
         check_size(&tree).map(|()| tree)
+    }
+
+    /// Groups by `keys`. Intervals that differ can be equal, so they are grouped by span and one of them is shown.
+    pub(super) fn reduce(
+        &mut self,
+        input: Tree,
+        mut keys: Vec<(Column, Scalar)>,
+        mut aggregates: Vec<(Column, Aggregate)>,
+    ) -> Tree {
+        let mut shown = Vec::new();
+        for (column, key) in keys.iter_mut().filter(|(column, _)| column.data_type == INTERVAL) {
+            let (span, least) = (self.ids.column("span", build::SPAN), self.ids.column("least", PACKED));
+            aggregates.push((least.clone(), Aggregate::of(Aggregator::Min, vec![build::packed(key.clone())])));
+            shown.push((std::mem::replace(column, span), build::packed(least.scalar())));
+            *key = build::sortable(key.clone());
+        }
+        input.reduce(keys, aggregates).map(shown)
     }
 }
 

@@ -4,7 +4,8 @@ use arrow::datatypes::DataType;
 use datafusion::logical_expr::Operator;
 
 use super::expr::number;
-use super::{Binder, syntax};
+use super::function::arguments;
+use super::{Binder, last_name, syntax};
 use crate::kernel::Arithmetic;
 use crate::scalar::{Op, Scalar, build};
 use crate::types::{self, INTERVAL};
@@ -29,8 +30,10 @@ impl Binder<'_> {
                 let (left, right) = (self.expr(left)?, self.expr(right)?);
                 self.binary(left, op, right)?
             }
-            Expr::IsNull(value) | Expr::IsUnknown(value) => build::is_null(self.decided(value)?),
-            Expr::IsNotNull(value) | Expr::IsNotUnknown(value) => build::not(build::is_null(self.decided(value)?)),
+            Expr::IsNull(value) | Expr::IsUnknown(value) => build::and(self.nulls(value)?),
+            Expr::IsNotNull(value) | Expr::IsNotUnknown(value) => {
+                build::and(self.nulls(value)?.into_iter().map(build::not))
+            }
             Expr::IsTrue(value) => is(self.condition(value)?, true),
             Expr::IsFalse(value) => is(self.condition(value)?, false),
             Expr::IsNotTrue(value) => build::not(is(self.condition(value)?, true)),
@@ -74,6 +77,11 @@ impl Binder<'_> {
     pub(super) fn decided(&mut self, expr: &ast::Expr) -> Result<Scalar> {
         let scalar = self.expr(expr)?;
         self.decide(scalar, &DataType::Utf8)
+    }
+
+    /// Whether each field of a row is NULL.
+    fn nulls(&mut self, row: &ast::Expr) -> Result<Vec<Scalar>> {
+        self.row(row)?.into_iter().map(|field| self.decide(field, &DataType::Utf8).map(build::is_null)).collect()
     }
 
     fn unary(&mut self, op: &ast::UnaryOperator, operand: &ast::Expr) -> Result<Scalar> {
@@ -175,8 +183,16 @@ impl Binder<'_> {
 
     /// The fields of `(a, b, ...)`, or the one value of any other expression.
     pub(super) fn row(&mut self, expr: &ast::Expr) -> Result<Vec<Scalar>> {
-        let fields = if let ast::Expr::Tuple(fields) = expr { &fields[..] } else { std::slice::from_ref(expr) };
-        fields.iter().map(|field| self.expr(field)).collect()
+        let fields = match expr {
+            ast::Expr::Tuple(fields) => fields.iter().collect(),
+            ast::Expr::Function(ast::Function { name, args: ast::FunctionArguments::List(list), .. })
+                if last_name(name) == "row" =>
+            {
+                arguments(&list.args)?
+            }
+            _ => vec![expr],
+        };
+        fields.into_iter().map(|field| self.expr(field)).collect()
     }
 
     /// Rows are equal if all their fields are, and are otherwise ordered by the first that is not.

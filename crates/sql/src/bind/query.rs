@@ -37,14 +37,19 @@ impl Binder<'_> {
             (!query.locks.is_empty(), "FOR UPDATE or FOR SHARE"),
             (query.for_clause.is_some() || query.settings.is_some() || query.format_clause.is_some(), "this clause"),
         ])?;
+        self.under_with(query, |binder| binder.limited(query))
+    }
+
+    /// Runs `bind` where the `WITH` of `query` is seen.
+    pub(super) fn under_with<T>(&mut self, query: &ast::Query, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
         let enclosing = self.with.len();
         for (with, cte) in query.with.iter().flat_map(|with| with.cte_tables.iter().map(move |cte| (with, cte))) {
             let definition = Arc::new(cte.clone());
             self.with.push(Named { definition, scopes: self.scopes.len(), recursive: with.recursive });
         }
-        let selection = self.nested(|binder| binder.limited(query));
+        let bound = self.nested(bind);
         self.with.truncate(enclosing);
-        selection
+        bound
     }
 
     /// The rows of the innermost `WITH` query called `name`, if there is one.
@@ -110,7 +115,7 @@ impl Binder<'_> {
             return Ok(Some(1));
         }
         let ScalarValue::Int64(Some(count)) = Evaluator::constant(&count)? else { return Ok(None) };
-        let negative = || Error::new(SqlState::INVALID_PARAMETER_VALUE, "LIMIT and OFFSET must not be negative");
+        let negative = || Error::new(SqlState::new(b"2201W"), "LIMIT and OFFSET must not be negative");
         count.try_into().map(Some).map_err(|_| negative())
     }
 
@@ -118,7 +123,7 @@ impl Binder<'_> {
         match body {
             ast::SetExpr::Select(select) => self.select(select, &[]),
             ast::SetExpr::Query(query) => self.selection(query),
-            ast::SetExpr::Values(values) => self.values(values),
+            ast::SetExpr::Values(values) => self.within(Scope::default(), |binder| binder.values(values)),
             ast::SetExpr::SetOperation { left, op, set_quantifier, right } => {
                 let all = match set_quantifier {
                     ast::SetQuantifier::All => true,
@@ -142,11 +147,11 @@ impl Binder<'_> {
                 return Err(syntax("VALUES lists must all be the same length"));
             }
             for (column, cell) in cells.iter_mut().zip(&row.content) {
-                column.push(self.cell(cell)?);
+                column.push(self.expr(cell)?);
             }
         }
         let cells = cells.into_iter().map(|column| self.unify("VALUES", column)).collect::<Result<Vec<_>>>()?;
-        let Branch { tree, columns } = self.rows(cells);
+        let Branch { tree, columns } = self.rows_with_subqueries(cells)?;
         let outputs = columns.iter().map(|column| (column.name.to_string(), column.scalar())).collect();
         Ok(Selection { tree, outputs, order: Vec::new() })
     }
@@ -154,9 +159,16 @@ impl Binder<'_> {
     pub(super) fn cell(&mut self, cell: &ast::Expr) -> Result<Scalar> {
         self.within(Scope::default(), |binder| {
             let scalar = binder.expr(cell)?;
-            refuse(&[(!binder.scope().subqueries.is_empty(), "a subquery in VALUES")])?;
+            refuse(&[(!binder.scope().subqueries.is_empty(), "a subquery here")])?;
             Ok(scalar)
         })
+    }
+
+    /// As [`Self::rows`], for cells that were bound in the innermost scope, and may have left subqueries there.
+    pub(super) fn rows_with_subqueries(&mut self, cells: Vec<Vec<Scalar>>) -> Result<Branch> {
+        let (Branch { tree, columns }, subqueries) = (self.rows(cells), std::mem::take(&mut self.scope().subqueries));
+        let Tree::Map { input, computed } = tree else { return Ok(Branch { tree, columns }) };
+        Ok(Branch { tree: self.attach(*input, subqueries)?.map(computed), columns })
     }
 
     /// The rows whose cells are given column by column. There is at least one.
@@ -197,8 +209,8 @@ impl Binder<'_> {
             let both = self.unify(&op.to_string(), vec![first.clone(), second.clone()])?;
             (*first, *second) = (both[0].clone(), both[1].clone());
             refuse(&[(
-                first.data_type() == types::INTERVAL && !(all && op == ast::SetOperator::Union),
-                "comparing rows of intervals",
+                first.data_type() == types::INTERVAL && op != ast::SetOperator::Union,
+                "INTERSECT or EXCEPT of intervals",
             )])?;
             columns.push(self.ids.column(name, first.data_type()));
         }
@@ -206,9 +218,11 @@ impl Binder<'_> {
         let branches = vec![self.present(left)?.into_branch(), self.present(right)?.into_branch()];
         let tree = match (op, all) {
             (ast::SetOperator::Union, true) => Tree::Union { columns, branches },
-            (ast::SetOperator::Union, false) => {
-                Tree::Union { columns: columns.clone(), branches }.reduce(definitions(&columns, &columns), Vec::new())
-            }
+            (ast::SetOperator::Union, false) => self.reduce(
+                Tree::Union { columns: columns.clone(), branches },
+                definitions(&columns, &columns),
+                Vec::new(),
+            ),
             (ast::SetOperator::Intersect, true) => {
                 let (left, missing) = (branches[0].clone(), Vec::from_iter(columns.iter().map(|c| self.ids.copy(c))));
                 let missing = Branch { tree: Tree::Except { columns: missing.clone(), branches }, columns: missing };

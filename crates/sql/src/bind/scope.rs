@@ -5,7 +5,7 @@ use super::window::Windowed;
 use super::{Binder, syntax};
 use crate::scalar::{Column, Columns, Scalar};
 use crate::statement::identifier;
-use crate::tree::Aggregate;
+use crate::tree::{Aggregate, Tree};
 use crate::{Error, Result, SqlState, ast};
 
 #[derive(Clone, Debug)]
@@ -27,6 +27,8 @@ pub struct Scope {
     pub grouping: Option<Grouping>,
     /// `None` where window functions are not allowed.
     pub windows: Option<Vec<Windowed>>,
+    /// The rows of a `generate_series` in the select list.
+    pub series: Option<Tree>,
     pub named_windows: Vec<ast::NamedWindowDefinition>,
 }
 
@@ -102,8 +104,14 @@ impl Binder<'_> {
                 return Ok(column.scalar());
             }
             if table.is_some() && scope.names.iter().any(|each| each.table.as_deref() == table) {
-                break;
+                return Err(no_column(&parts.join(".")));
             }
+        }
+        if let Some(table) = table {
+            return Err(Error::new(
+                SqlState::UNDEFINED_TABLE,
+                format!("missing FROM-clause entry for table \"{table}\""),
+            ));
         }
         Err(no_column(&parts.join(".")))
     }

@@ -4,10 +4,10 @@ use arrow::datatypes::DataType;
 
 use super::naming::output_name;
 use super::scope::{Grouping, Scope, name_all};
-use super::{Binder, Bound, last_name, refuse, syntax};
+use super::{Binder, Bound, last_name, refuse};
 use crate::scalar::{Column, Columns, Scalar, build};
 use crate::statement::identifier;
-use crate::tree::{Direction, Order, Tree};
+use crate::tree::{Direction, JoinKind, Order, Tree};
 use crate::{Error, Result, SqlState, ast};
 
 /// A query whose outputs are still expressions.
@@ -76,7 +76,14 @@ impl Binder<'_> {
         clauses.order = self.order_by(order_by, &clauses.outputs)?;
         if let Some(ast::Distinct::On(keys)) = &select.distinct {
             clauses.distinct_on = keys.iter().map(|key| self.sort_key(key, &clauses.outputs)).collect::<Result<_>>()?;
+            let leading = Vec::from_iter(
+                clauses.order.iter().map(|(key, _)| key).take_while(|key| clauses.distinct_on.contains(key)),
+            );
+            if leading.len() < clauses.order.len() && !clauses.distinct_on.iter().all(|key| leading.contains(&key)) {
+                return Err(not_listed("SELECT DISTINCT ON expressions must match initial ORDER BY expressions"));
+            }
         }
+        let series = self.scope().series.take();
         let mut windows = self.scope().windows.take().unwrap_or_default();
         clauses.having = select.having.iter().map(|having| self.condition(having)).collect::<Result<_>>()?;
         let mut grouping = self.scope().grouping.take().unwrap_or_default();
@@ -107,6 +114,7 @@ impl Binder<'_> {
         }
         let tree = self.attach(tree, subqueries)?.filter(std::mem::take(&mut clauses.having));
         let tree = windows.into_iter().fold(tree, |tree, window| self.add_window(tree, window));
+        let tree = series.into_iter().fold(tree, |tree, series| tree.join(JoinKind::Inner, series, Vec::new()));
         match &select.distinct {
             Some(ast::Distinct::Distinct) => self.distinct(tree, clauses),
             _ => Ok(self.arrange(tree, clauses)),
@@ -146,7 +154,7 @@ impl Binder<'_> {
         let found = match key {
             ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Number(number, _), .. }) => {
                 let output = number.parse::<usize>().ok().and_then(|number| outputs.get(number.checked_sub(1)?));
-                Some(&output.ok_or_else(|| syntax(format!("position {number} is not in the select list")))?.1)
+                Some(&output.ok_or_else(|| not_listed(format!("position {number} is not in the select list")))?.1)
             }
             ast::Expr::Identifier(name) => {
                 let mut named = outputs.iter().filter(|(each, _)| *each == identifier(name)).map(|(_, scalar)| scalar);
@@ -188,11 +196,12 @@ impl Binder<'_> {
             *output = own.scalar();
         }
         for (key, _) in &mut clauses.order {
-            let not_listed = || syntax("for SELECT DISTINCT, ORDER BY expressions must appear in the select list");
-            *key = keys.iter().find(|(_, listed)| listed == key).ok_or_else(not_listed)?.0.scalar();
+            let missing = || not_listed("for SELECT DISTINCT, ORDER BY expressions must appear in the select list");
+            *key = keys.iter().find(|(_, listed)| listed == key).ok_or_else(missing)?.0.scalar();
         }
         refuse(&[(keys.is_empty(), "SELECT DISTINCT of no columns")])?;
-        Ok(self.arrange(tree.reduce(keys, Vec::new()), clauses))
+        let rows = self.reduce(tree, keys, Vec::new());
+        Ok(self.arrange(rows, clauses))
     }
 
     /// Computes what the rows are ordered by, and applies `DISTINCT ON`.
@@ -217,6 +226,10 @@ impl Binder<'_> {
 pub fn direction(order: &ast::OrderByExpr) -> Direction {
     let descending = order.options.asc == Some(false);
     Direction { descending, nulls_first: order.options.nulls_first.unwrap_or(descending) }
+}
+
+fn not_listed(message: impl Into<String>) -> Error {
+    Error::new(SqlState::new(b"42P10"), message)
 }
 
 fn check_grouped(used: &Columns, ungrouped: &Columns) -> Result<()> {

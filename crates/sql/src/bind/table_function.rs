@@ -36,6 +36,15 @@ impl Binder<'_> {
         }
     }
 
+    /// A series in a select list, which repeats each row once for each of its values.
+    pub(super) fn listed_series(&mut self, args: &[ast::FunctionArg]) -> Result<Scalar> {
+        let Bound { tree, outputs, .. } = self.table_function("generate_series", args)?;
+        let scope = self.scope();
+        let misplaced = scope.windows.is_none() || scope.grouping.is_none() || scope.series.replace(tree).is_some();
+        refuse(&[(misplaced, "generate_series(), other than in FROM or once in a select list,")])?;
+        Ok(outputs[0].1.scalar())
+    }
+
     pub(super) fn unnest(&mut self, array: &ast::Expr) -> Result<Bound> {
         let items = self.within(Scope::default(), |binder| binder.array_items(array, &DataType::Null))?;
         let items = self.unify("ARRAY", items)?;

@@ -48,6 +48,9 @@ impl Binder<'_> {
                     returning.unwrap_or_default(),
                 )
             }
+            ast::Statement::Query(query) if let Some(write) = crate::statement::write_in(query) => {
+                self.under_with(query, |binder| binder.write(write))
+            }
             _ => Err(Error::internal("not a write")),
         }
     }
@@ -69,7 +72,7 @@ impl Binder<'_> {
         }
         let Selection { tree, outputs, order } = match insert.source.as_deref() {
             Some(query) if let Some(values) = bare_values(query) => {
-                self.inserted_values(&table, &mut targets, values)?
+                self.within(Scope::default(), |binder| binder.inserted_values(&table, &mut targets, values))?
             }
             Some(query) => self.selection(query)?,
             None => Selection { tree: Tree::unit(), outputs: Vec::new(), order: Vec::new() },
@@ -128,11 +131,11 @@ impl Binder<'_> {
         for row in &values.rows {
             settle_targets(table, targets, row.content.len())?;
             for ((cell, &position), column) in row.content.iter().zip(targets.iter()).zip(&mut cells) {
-                let value = if is_default(cell) { self.default(table, position)? } else { self.cell(cell)? };
+                let value = if is_default(cell) { self.default(table, position)? } else { self.expr(cell)? };
                 column.push(self.assigned(value, table, position)?);
             }
         }
-        let Branch { tree, columns } = self.rows(cells);
+        let Branch { tree, columns } = self.rows_with_subqueries(cells)?;
         let outputs = columns.iter().map(|column| (String::new(), column.scalar())).collect();
         Ok(Selection { tree, outputs, order: Vec::new() })
     }

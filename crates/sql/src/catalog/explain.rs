@@ -97,6 +97,7 @@ impl Catalog {
             Origin::Derived { reducer: Some(Reducer::Positive), .. } => "positive rows",
             Origin::Derived { reducer: Some(Reducer::Extremes(_)), .. } => "extremes",
             Origin::Derived { reducer: Some(Reducer::Top(_)), .. } => "top rows",
+            Origin::Derived { reducer: Some(Reducer::Concatenate(_)), .. } => "concatenated texts",
         };
         let types =
             |columns: &[trace::Column]| listed(columns.iter().map(|column| types::name(&column.data_type)), ", ");

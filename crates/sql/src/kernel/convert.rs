@@ -66,7 +66,7 @@ pub fn convert(array: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
     }
 }
 
-fn span_of(interval: IntervalMonthDayNano) -> i128 {
+pub(super) fn span_of(interval: IntervalMonthDayNano) -> i128 {
     let days = i128::from(interval.months) * 30 + i128::from(interval.days);
     days * i128::from(NANOS_PER_DAY) + i128::from(interval.nanoseconds)
 }

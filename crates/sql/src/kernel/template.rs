@@ -106,8 +106,7 @@ pub(super) fn read(templates: &ArrayRef, texts: &ArrayRef, result: &DataType) ->
         let _ = (fields.set_ampm(false), fields.set_hour12(12), fields.set_minute(0), fields.set_second(0));
         fields.to_naive_datetime_with_offset(0).ok().map(micros_of)
     };
-    let invalid =
-        |text: &str| Error::new(SqlState::new(b"22007"), format!("\"{text:.100}\" does not fit the template"));
+    let invalid = |text: &str| Error::new(SqlState::INVALID_TIME, format!("\"{text:.100}\" does not fit the template"));
     let stamps = texts.as_string::<i32>().iter().map(|text| text.map(|text| read(text).ok_or_else(|| invalid(text))));
     let stamps = stamps.map(Option::transpose).collect::<Result<TimestampMicrosecondArray>>()?;
     Ok(Arc::new(stamps.with_data_type(result.clone())))

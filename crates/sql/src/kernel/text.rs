@@ -35,9 +35,9 @@ pub fn parse(texts: &StringArray, to: &DataType) -> Result<ArrayRef> {
             value if value.is_infinite() && text.ends_with(|c: char| c.is_ascii_digit()) => Some(Err(out_of_range(to))),
             value => Some(Ok(if value.is_nan() { f64::NAN } else { value + 0.0 })),
         }),
-        DataType::Date32 => {
-            parse_each::<Date32Type>(texts, to, to, |text| Date32Type::parse(without_time(text)).map(Ok))
-        }
+        DataType::Date32 => parse_each::<Date32Type>(texts, to, to, |text| {
+            Date32Type::parse(&without_time(text).replace('/', "-")).map(Ok)
+        }),
         DataType::Timestamp(_, zone) => {
             let utc: Tz = "+00:00".parse()?;
             parse_each::<TimestampMicrosecondType>(texts, to, to, |text| timestamp(text, zone.is_some(), utc).map(Ok))
@@ -62,7 +62,7 @@ fn parse_each<T: ArrowPrimitiveType>(
 fn invalid(text: &str, to: &DataType) -> Error {
     let text: String = text.chars().take(100).collect();
     let message = format!("invalid input syntax for type {}: \"{text}\"", types::name(to).to_lowercase());
-    Error::new(SqlState::INVALID_TEXT, message)
+    Error::new(if to.is_temporal() { SqlState::INVALID_TIME } else { SqlState::INVALID_TEXT }, message)
 }
 
 fn boolean(text: &str) -> Option<bool> {
@@ -77,17 +77,29 @@ fn without_time(text: &str) -> &str {
     text.split([' ', 'T']).next().unwrap_or(text)
 }
 
+/// Fields of one digit are given two.
+fn padded(text: &str, separators: [char; 2], joint: &str) -> String {
+    let pad = |field: &str| {
+        if field.split('.').next().is_some_and(|whole| whole.len() == 1) {
+            format!("0{field}")
+        } else {
+            field.to_owned()
+        }
+    };
+    Vec::from_iter(text.split(separators).map(pad)).join(joint)
+}
+
 /// A timestamp without a time zone ignores the one that its text names.
 fn timestamp(text: &str, zoned: bool, utc: Tz) -> Option<i64> {
     let date = without_time(text);
     let rest = text[date.len()..].trim_start_matches([' ', 'T']);
     let (time, zone) =
         rest.split_at(rest.find(|c: char| !c.is_ascii_digit() && c != ':' && c != '.').unwrap_or(rest.len()));
-    let time = match time.matches(':').count() {
-        0 if time.is_empty() => "00:00:00".to_owned(),
-        1 => format!("{time}:00"),
-        _ => time.to_owned(),
-    };
+    let (date, time) = (
+        padded(date, ['-', '/'], "-"),
+        if time.is_empty() { "00:00:00".to_owned() } else { padded(time, [':', ':'], ":") },
+    );
+    let time = if time.matches(':').count() == 1 { format!("{time}:00") } else { time };
     let stated = string_to_datetime(&utc, &format!("{date} {time}{zone}")).ok()?;
     let instant =
         if zoned || zone.is_empty() { stated } else { string_to_datetime(&utc, &format!("{date} {time}")).ok()? };
@@ -96,6 +108,9 @@ fn timestamp(text: &str, zoned: bool, utc: Tz) -> Option<i64> {
 
 /// Arrow reads amounts with units. PostgreSQL also ends an interval with a clock's `h:m:s`.
 fn interval(text: &str) -> Option<IntervalMonthDayNano> {
+    if let Some(opposite) = text.strip_suffix(" ago").filter(|rest| !rest.ends_with("ago")) {
+        return interval(opposite)?.checked_neg();
+    }
     let (amounts, last) = text.rsplit_once(' ').unwrap_or(("", text));
     let spelled = match last.trim_start_matches(['+', '-']).split(':').collect::<Vec<_>>()[..] {
         [hours, minutes, ref seconds @ ..] if seconds.len() < 2 => {

@@ -12,9 +12,9 @@ use super::join::scalars;
 use super::rows::Rows;
 use super::{Maintainer, constant, unmaintainable};
 use crate::Result;
-use crate::kernel::Arithmetic;
+use crate::kernel::{Arithmetic, Kernel, Limit};
 use crate::scalar::{Column, Columns, Scalar, build};
-use crate::tree::{Aggregate, Aggregator, JoinKey, Top, Tree, with_used};
+use crate::tree::{Aggregate, Aggregator, Direction, JoinKey, Top, Tree, with_used};
 
 /// How many buckets a group has at each level below the last. Each divides the one before.
 const LEVELS: [i32; 2] = [1 << 16, 1 << 8];
@@ -30,7 +30,7 @@ impl Maintainer<'_> {
         needed: &Columns,
     ) -> Result<Rows> {
         let aggregates: Vec<Wanted> = aggregates.iter().filter(|(column, _)| needed.contains(column)).collect();
-        if let Some((_, other)) = aggregates.iter().find(|(_, each)| matches!(each.function, Aggregator::Other(..))) {
+        if let Some((_, other)) = aggregates.iter().find(|(_, each)| each.function.name() == "array_agg") {
             return Err(unmaintainable(format!("the aggregate {}()", other.function.name())));
         }
         let (columns, keys): (Vec<_>, Vec<_>) = keys.iter().cloned().unzip();
@@ -54,12 +54,16 @@ impl Maintainer<'_> {
     /// Each kind of aggregate is reduced apart, and the results are joined on the keys, which come first.
     pub(super) fn aggregate(&mut self, rows: &Rows, keys: &[Scalar], aggregates: &[Wanted]) -> Result<Rows> {
         let is_extreme = |(_, each): &Wanted| matches!(each.function, Aggregator::Min | Aggregator::Max);
-        let (extremes, rest): (Vec<Wanted>, Vec<Wanted>) = aggregates.iter().partition(|each| is_extreme(each));
+        let (extremes, mut rest): (Vec<Wanted>, Vec<Wanted>) = aggregates.iter().partition(|each| is_extreme(each));
+        let texts = Vec::from_iter(rest.extract_if(.., |(_, each)| matches!(each.function, Aggregator::Other(..))));
         let (mut distinct, plain): (Vec<Wanted>, Vec<Wanted>) = rest.into_iter().partition(|(_, each)| each.distinct);
         // This part is always there, since its count decides whether a group has a row.
         let mut parts = vec![self.accumulate(rows, keys, &plain)?];
         if !extremes.is_empty() {
             parts.push(self.extremes(rows, keys, &extremes)?);
+        }
+        for wanted in texts {
+            parts.push(self.concatenate(rows, keys, wanted)?);
         }
         while let Some(args) = distinct.first().map(|(_, each)| each.args.clone()) {
             let (values, columns) = self.distinct(rows, &[keys, &args].concat())?;
@@ -125,6 +129,25 @@ impl Maintainer<'_> {
         let winners = self.winners(rows.flow(&[keys, &values].concat())?, keys.len(), &reducer)?;
         let id = self.plan.derive(winners, keys.len(), Some(reducer))?;
         Ok(Rows::stored(self.plan, id)?.naming(aggregates.iter().map(|(column, _)| column).zip(keys.len()..)))
+    }
+
+    /// `string_agg`. A change reads all of its group, and so does whoever reads the new text.
+    fn concatenate(&mut self, rows: &Rows, keys: &[Scalar], (column, aggregate): Wanted) -> Result<Rows> {
+        let (all, mut order) = ([keys, &aggregate.args].concat(), Vec::new());
+        if let Aggregator::Other(_, directions) = &aggregate.function {
+            let by = |(way, column): (&Direction, usize)| dataflow::Order {
+                column,
+                descending: way.descending,
+                nulls_first: way.nulls_first,
+            };
+            order.extend(directions.iter().zip(2..).map(by));
+        }
+        let flow = if aggregate.distinct { self.distinct(rows, &all)?.0.base } else { rows.flow(&all)? };
+        let id = self.plan.derive(flow, keys.len(), Some(Reducer::Concatenate(order)))?;
+        let mut texts = Rows::stored(self.plan, id)?;
+        let checked = vec![texts.at(keys.len() + 1), texts.at(keys.len())];
+        texts.defined.insert(column.clone(), build::kernel(Kernel::Within(Limit::TextBytes), checked, DataType::Utf8));
+        Ok(texts)
     }
 
     /// Thins out each key's rows by applying `reducer`, which must keep their columns, to ever fewer buckets of them.

@@ -40,9 +40,11 @@ impl Rows {
         let rows = Self::of(plan.get(id)?, []);
         let Some(arrangement) = plan.arrangement(id) else { return Ok(rows) };
         let unique = match &arrangement.origin {
-            Origin::Upsert | Origin::Derived { reducer: Some(Reducer::Accumulate(_) | Reducer::Extremes(_)), .. } => {
-                true
-            }
+            Origin::Upsert
+            | Origin::Derived {
+                reducer: Some(Reducer::Accumulate(_) | Reducer::Extremes(_) | Reducer::Concatenate(_)),
+                ..
+            } => true,
             Origin::Derived { reducer: Some(Reducer::Distinct), .. } => arrangement.schema.value().is_empty(),
             _ => false,
         };

@@ -10,7 +10,7 @@ use datafusion::common::ScalarValue;
 use datafusion::logical_expr::Operator;
 
 use super::{Call, Evaluator, Op, Scalar};
-use crate::kernel::{Arithmetic, Kernel, Period};
+use crate::kernel::{Arithmetic, Kernel, PACKED, Period};
 use crate::types::{self, Digits, INTERVAL, MAX_DIGITS, TIMESTAMP};
 use crate::{Error, Result, SqlState};
 
@@ -111,6 +111,12 @@ pub fn test(left: Scalar, operator: Operator, right: Scalar) -> Scalar {
 /// Something that Arrow orders as PostgreSQL orders `value`.
 pub fn sortable(value: Scalar) -> Scalar {
     if value.data_type() == INTERVAL { cast(value, &SPAN) } else { value }
+}
+
+/// An interval as a number that can be summed and compared, or that number as an interval.
+pub fn packed(value: Scalar) -> Scalar {
+    let result = if value.data_type() == INTERVAL { PACKED } else { INTERVAL };
+    kernel(Kernel::Pack, vec![value], result)
 }
 
 /// The literal as a value of type `to`, if it is exactly one.

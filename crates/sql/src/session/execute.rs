@@ -248,6 +248,12 @@ impl<'a> Executor<'a> {
         };
         let argument = |arg: &Scalar| match build::cast(arg.clone(), &roomy(arg)) {
             Scalar::Literal(value) if matches!(function, Aggregator::Other(..)) => lit(value),
+            value
+                if let Some((column, _)) =
+                    computed.iter().find(|(_, known)| *known == value && !value.is_volatile()) =>
+            {
+                column.expr()
+            }
             value => {
                 let column = self.scratch(&value.data_type());
                 computed.push((column.clone(), value));

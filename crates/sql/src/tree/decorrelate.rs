@@ -11,7 +11,7 @@ use arrow::datatypes::DataType;
 use datafusion::logical_expr::Operator;
 
 use super::{Aggregate, Aggregator, Branch, Ids, Join, JoinKind, Tree, definitions, same};
-use crate::kernel::Kernel;
+use crate::kernel::{Kernel, Limit};
 use crate::scalar::{Column, Columns, Scalar, build};
 
 /// Joins subqueries to the rows that they refer to.
@@ -75,7 +75,7 @@ impl Dependent<'_> {
             _ => {
                 let (count, least) = (self.ids.column("rows", DataType::Int64), self.ids.copy(&column));
                 let only = build::kernel(
-                    Kernel::Only { of_key: false },
+                    Kernel::Within(Limit::SubqueryRows),
                     vec![count.scalar(), least.scalar()],
                     value.data_type(),
                 );

@@ -106,7 +106,7 @@ fn what_is_not_supported_is_refused_by_name() {
         (view("SELECT random() FROM parcels"), "random()"),
         (view("SELECT now() FROM parcels"), "now()"),
         (view("SELECT lag(id) OVER (ORDER BY id) FROM parcels"), "lag()"),
-        (view("SELECT string_agg(note, ',') FROM parcels"), "string_agg()"),
+        (view("SELECT array_agg(note) FROM parcels"), "array_agg()"),
         (view("WITH RECURSIVE r AS (SELECT 1 UNION SELECT * FROM r) SELECT * FROM r"), "RECURSIVE"),
         (view("SELECT to_char(id, '999') FROM parcels"), "to_char"),
         ("CREATE TABLE t (a INTEGER UNIQUE)".into(), "UNIQUE"),

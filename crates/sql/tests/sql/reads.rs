@@ -114,3 +114,13 @@ fn sums_of_floats_are_exact_and_sums_of_decimals_never_wrap() {
         assert!(engine.refusal(query).starts_with("22003"));
     }
 }
+
+#[test]
+fn too_long_a_string_agg_fails_its_view_until_it_is_shorter() {
+    let mut engine = Engine::new(
+        "CREATE TABLE w (s TEXT); CREATE MATERIALIZED VIEW v AS SELECT string_agg(s, '-') FROM w;
+         INSERT INTO w (s, _diff) VALUES ('a', 1000000000000)",
+    );
+    assert!(engine.refusal("SELECT * FROM v").starts_with("54000"));
+    assert_eq!(engine.rows("INSERT INTO w (s, _diff) VALUES ('a', -999999999998); SELECT * FROM v"), "a-a");
+}

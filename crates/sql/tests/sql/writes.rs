@@ -96,6 +96,8 @@ fn on_conflict_update_from_and_returning_change_each_row_once() {
         ("UPDATE u SET n = u.n + bag.n FROM bag WHERE bag.id = u.id RETURNING u.n * 2", "32"),
         ("UPDATE bag b SET n = u.n FROM u WHERE u.id = b.id RETURNING b.*", "1|16; 1|16"),
         ("DELETE FROM u WHERE id > 2 RETURNING n", "31; 4"),
+        ("WITH w AS (SELECT 8 AS id) INSERT INTO u VALUES ((SELECT id FROM w)) RETURNING *", "8|0"),
+        ("WITH w AS (SELECT 8 AS id) DELETE FROM u WHERE id IN (SELECT id FROM w)", "1"),
         ("TABLE u", "1|16; 2|20"),
         ("TRUNCATE bag; SELECT count(*) FROM bag", "0"),
     ] {

@@ -1,0 +1,38 @@
+//! Intervals as single numbers, which add as intervals do, sort as they do, and turn back into the same intervals.
+//!
+//! From its highest signed digit down, the number holds the interval's span, its months and its days.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray, Decimal256Array, IntervalMonthDayNanoArray};
+use arrow::datatypes::{DataType, Decimal256Type, IntervalMonthDayNano, IntervalMonthDayNanoType, i256};
+
+use super::convert::span_of;
+use super::out_of_range;
+use crate::Result;
+use crate::types::INTERVAL;
+
+pub const PACKED: DataType = DataType::Decimal256(76, 0);
+
+/// Packs intervals, or unpacks them.
+pub(super) fn apply(values: &ArrayRef) -> Result<ArrayRef> {
+    if let Some(intervals) = values.as_primitive_opt::<IntervalMonthDayNanoType>() {
+        let pack = |interval: IntervalMonthDayNano| {
+            let fields = (i128::from(interval.months) << 64) + i128::from(interval.days);
+            i256::from_parts(0, span_of(interval)).wrapping_add(i256::from_i128(fields))
+        };
+        let packed: Decimal256Array = intervals.unary(pack);
+        return Ok(Arc::new(packed.with_data_type(PACKED)));
+    }
+    let unpack = |packed: i256| {
+        let fields = packed.to_parts().0.cast_signed();
+        let (span, days) = (packed.wrapping_sub(i256::from_i128(fields)).to_parts().1, fields as i64);
+        let months = fields.wrapping_sub(days.into()) >> 64;
+        let whole = IntervalMonthDayNano::new(months.try_into().ok()?, days.try_into().ok()?, 0);
+        Some(IntervalMonthDayNano { nanoseconds: span.checked_sub(span_of(whole))?.try_into().ok()?, ..whole })
+    };
+    let intervals: IntervalMonthDayNanoArray = values
+        .as_primitive::<Decimal256Type>()
+        .try_unary(|packed| unpack(packed).ok_or_else(|| out_of_range(&INTERVAL)))?;
+    Ok(Arc::new(intervals))
+}
