@@ -22,10 +22,8 @@ VIEWS = {
     "not-in": ("SELECT v FROM t WHERE v + 1 NOT IN (SELECT v FROM t)", lambda top: top),
     "left-join": ("SELECT a.v FROM t a LEFT JOIN t b ON b.v = a.v + 1 WHERE b.v IS NULL", lambda top: top),
     "threshold": ("SELECT count(*) FROM t WHERE v > (SELECT avg(v) FROM t)", lambda top: (top + 1) // 2),
-    "inequality": (
-        "SELECT count(*) FROM t a WHERE EXISTS (SELECT FROM t b WHERE b.g = a.g AND b.v > a.v)",
-        lambda top: top,
-    ),
+    "all": ("SELECT v FROM t WHERE v >= ALL (SELECT v FROM t)", lambda top: top),
+    "range": ("SELECT count(*) FROM t a JOIN t b ON b.v > a.v AND b.v <= a.v + 2", lambda top: 2 * top - 1),
 }
 
 

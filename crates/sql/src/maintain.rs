@@ -6,6 +6,7 @@
 
 mod clock;
 mod join;
+mod range;
 mod reduce;
 mod rows;
 mod sharing;

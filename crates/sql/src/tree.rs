@@ -9,6 +9,7 @@ mod display;
 mod join_order;
 mod pushdown;
 mod weigh;
+mod witness;
 
 use std::sync::Arc;
 

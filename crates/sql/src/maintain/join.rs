@@ -101,11 +101,12 @@ impl Maintainer<'_> {
     /// The rows of `left` that have a match, each as often as `left` has it.
     fn matched(&mut self, left: Rows, right: &Rows, condition: &Condition, needed: &Columns) -> Result<Rows> {
         let left_columns: Columns = left.defined.keys().cloned().collect();
+        let right_keys = Vec::from_iter(condition.keys.iter().map(|key| key.right.clone()));
+        let is_met = |&position: &usize| right_keys.iter().any(|key| right.resolve(key) == right.at(position));
+        if right.unique && right.key.as_ref().is_some_and(|key| key.iter().all(is_met)) {
+            return self.inner(left, right.clone(), condition, needed);
+        }
         if condition.rest.iter().all(|test| test.uses_only(&left_columns)) {
-            let right_keys = Vec::from_iter(condition.keys.iter().map(|key| key.right.clone()));
-            if right.unique && (right.is_single() || known_order(right, &right_keys).is_some()) {
-                return self.inner(left, right.clone(), condition, needed);
-            }
             let present =
                 Vec::from_iter(condition.keys.iter().filter(|key| !key.nulls_match).map(|key| key.right.clone()));
             let (found, columns) = self.distinct(&without_nulls(right.clone(), &present), &right_keys)?;
@@ -162,6 +163,7 @@ impl Maintainer<'_> {
         let pairs = match (&condition.keys[..], left.is_single(), right.is_single()) {
             ([], false, true) => self.with_single(&left, &right, &carried)?,
             ([], true, false) => self.with_single(&right, &left, &carried)?,
+            ([], false, false) if let Some(near) = self.within_range(&left, &right, &rest, &carried)? => near,
             (keys, ..) => self.equijoin(left, right, keys, &carried)?,
         };
         self.filter(pairs, &rest, needed)

@@ -47,6 +47,11 @@ impl Dependent<'_> {
             (inner, copies) = self.over(inner, &domain);
             on.extend(same(&domain.columns, &copies));
         }
+        if !kind.keeps_right()
+            && let Some(fewer) = super::witness::extremes(self.ids, &outer.columns(), &inner, &on)
+        {
+            (inner, on) = fewer;
+        }
         outer.join(kind, inner, on)
     }
 
