@@ -1,8 +1,9 @@
 //! Collects consolidated rows into full chunks: [`MAX_ROWS`] updates, or fewer if they hold long strings.
 
 use crate::chunk::{self, MAX_ROWS};
-use crate::rows::{Rows, tail_bytes};
+use crate::rows::Rows;
 use crate::schema::Lane;
+use crate::tails::tail_bytes;
 use crate::window::Window;
 use crate::{Chunk, Schema};
 use std::ops::Range;
@@ -72,6 +73,7 @@ impl Builder {
             return order.len();
         }
         let tail_lanes = (0..schema.time_lane()).filter(|&lane| schema.lanes()[lane] == Lane::Tail);
+        let tail_lanes = tail_lanes.filter(|&lane| from.constant(lane) != Some(0));
         let tails = Vec::from_iter(tail_lanes.map(|lane| from.lane(lane)));
         let mut bytes = self.rows.heap_bytes();
         let last = order.iter().position(|&row| {

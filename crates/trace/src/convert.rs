@@ -4,7 +4,8 @@
 //! into signed 64-bit digits, so that small ones of either sign leave the upper lanes constant. A string is two words
 //! with its first sixteen bytes, their number, and a tail, so that short strings are handled as numbers are.
 
-use crate::rows::{Rows, gather, tail_bytes};
+use crate::rows::{Rows, gather};
+use crate::tails::tail_bytes;
 use crate::{Column, Error, Result, Schema, Times, Updates, hash};
 use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, GenericByteArray, PrimitiveArray};
 use arrow::buffer::{BooleanBuffer, NullBuffer, OffsetBuffer, ScalarBuffer};
@@ -150,7 +151,7 @@ impl Writer<'_> {
         let data = array.value_data();
         let spans =
             || array.value_offsets().array_windows().map(|&[start, end]| (start as usize, (end - start) as usize));
-        let (shortest, longest) = spans().fold((usize::MAX, 0), |(min, max), (_, len)| (min.min(len), max.max(len)));
+        let (shortest, longest) = length_bounds(array.value_offsets());
         self.fill(0, spans().map(|(start, len)| leading_word(data, start, len)));
         if longest <= 8 {
             self.rows.fill(self.first + 1, self.start, 0);
@@ -167,7 +168,7 @@ impl Writer<'_> {
         }
         let (tails, heap) = self.rows.writer(self.first + 3, self.start);
         for (word, (start, len)) in tails.iter_mut().zip(spans()) {
-            *word = if len > INLINE_BYTES { heap.push(&data[start + INLINE_BYTES..start + len]) } else { 0 };
+            *word = heap.push(&data[start + len.min(INLINE_BYTES)..], len.saturating_sub(INLINE_BYTES));
         }
     }
 }
@@ -354,6 +355,14 @@ vectorised! {
         for (out, &value) in words.iter_mut().zip(values) {
             *out = word(value);
         }
+    }
+
+    fn length_bounds(offsets: &[i32]) -> (usize, usize) {
+        let (mut shortest, mut longest) = (i32::MAX, 0);
+        for (start, end) in offsets.iter().zip(&offsets[1..]) {
+            (shortest, longest) = (shortest.min(end.wrapping_sub(*start)), longest.max(end.wrapping_sub(*start)));
+        }
+        (shortest as usize, longest as usize)
     }
 
     /// `value` of each of the first `len` rows of `lanes`.

@@ -143,14 +143,15 @@ impl Grouping {
         for (lane, &kind) in lanes.iter().enumerate() {
             let (own, known) = (rows.lane(lane), self.keys.lane(lane));
             let has_tails = kind == Lane::Tail && (rows.has_tails() || self.keys.has_tails());
-            if !has_tails && rows.constant(lane).is_some() && rows.constant(lane) == self.keys.constant(lane) {
+            let is_shared = |word: u64| self.keys.constant(lane) == Some(word) && (word == 0 || !has_tails);
+            if rows.constant(lane).is_some_and(is_shared) {
                 continue;
             }
             gather(numbers, &mut words, |number| known[number]);
             if has_tails {
                 strays.extend(
                     (0..own.len())
-                        .filter(|&row| rows.tails_differ_from(own[row], &self.keys, words[row]))
+                        .filter(|&row| rows.tails.differ(own[row], &self.keys.tails, words[row]))
                         .map(|row| row as u32),
                 );
             } else if words != own {

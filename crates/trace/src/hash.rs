@@ -110,6 +110,18 @@ pub(crate) fn hashes(schema: &Schema, lanes: Range<usize>, rows: &Rows, states: 
     hash_stretches(schema, lanes, rows, states);
 }
 
+/// Lists the rows that have a tail first, since a branch for each row would often be mispredicted.
+fn step_tails(states: &mut [u64], words: &[u64], rows: &Rows) {
+    for (states, words) in states.chunks_mut(64).zip(words.chunks(64)) {
+        let mut present = (0..states.len()).fold(0u64, |bits, at| bits | u64::from(words[at] != 0) << at);
+        while present != 0 {
+            let at = present.trailing_zeros() as usize;
+            states[at] = step_tail(states[at], rows.tail(words[at]));
+            present &= present - 1;
+        }
+    }
+}
+
 vectorised! {
     fn hash_stretches(schema: &Schema, lanes: Range<usize>, rows: &Rows, states: &mut [u64]) {
         // A stretch's states stay in the first-level cache while the lanes pass.
@@ -129,9 +141,7 @@ vectorised! {
                     (Lane::Word, None) => for (state, &word) in states.iter_mut().zip(words) {
                         *state = step(*state, word);
                     },
-                    (Lane::Tail, _) => for (state, &word) in states.iter_mut().zip(words) {
-                        *state = step_tail(*state, rows.tail(word));
-                    },
+                    (Lane::Tail, _) => step_tails(states, words, rows),
                 }
             }
             for state in states {

@@ -43,6 +43,7 @@ mod snapshot;
 mod sort;
 mod spine;
 mod sweep;
+mod tails;
 mod time;
 mod updates;
 mod window;

@@ -214,7 +214,11 @@ vectorised! {
         padded[..rest.len()].copy_from_slice(rest);
         let (bits, mut filled) = (u32::from(packing.bits), 0);
         let mut block = [0u64; GROUP];
-        let mut emit = |block: [u64; GROUP]| bytes.extend_from_slice(block.map(u64::to_le_bytes).as_flattened());
+        let mut emit = |block: [u64; GROUP]| {
+            // A new chunk's memory is seldom in the cache.
+            prefetch(bytes.as_ptr().wrapping_add(bytes.len() + 16 * BLOCK_BYTES));
+            bytes.extend_from_slice(block.map(u64::to_le_bytes).as_flattened());
+        };
         for index in 0..words.len().div_ceil(GROUP) {
             let group = groups.get(index).unwrap_or(&padded);
             let mut stored = [0; GROUP];
@@ -251,7 +255,7 @@ vectorised! {
 }
 
 #[inline(always)]
-fn prefetch(_address: *const u8) {
+pub(crate) fn prefetch(_address: *const u8) {
     #[cfg(target_arch = "x86_64")]
     // SAFETY: every x86-64 processor has this instruction, which reads nothing and takes any address.
     unsafe {

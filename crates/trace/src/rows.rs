@@ -1,12 +1,13 @@
 //! Rows unpacked into lanes of words: the working form between Arrow arrays and chunks.
 //!
-//! A tail lane's word locates bytes in the heap, and is 0 for none. Buffers only grow, so reuse costs nothing.
+//! A tail lane's word locates bytes in [`Tails`]. Buffers only grow, so reuse costs nothing.
 //! A lane remembers being filled with one word, so that constant lanes, which are common, are never touched again.
 
 use crate::Schema;
 use crate::hash::Row;
 use crate::packing::GROUP;
 use crate::schema::Lane;
+use crate::tails::Tails;
 use std::ops::Range;
 
 #[derive(Default)]
@@ -17,30 +18,7 @@ pub(crate) struct Rows {
     filled: Vec<(u64, usize)>,
     width: usize,
     len: usize,
-    heap: Heap,
-}
-
-/// The bytes that tail lanes refer to. Callers keep it under 4 GiB by working on bounded pieces.
-#[derive(Default)]
-pub(crate) struct Heap(Vec<u8>);
-
-impl Heap {
-    /// Keeps `tail`, and returns the word that refers to it.
-    #[inline]
-    pub fn push(&mut self, tail: &[u8]) -> u64 {
-        if tail.is_empty() {
-            return 0;
-        }
-        let word = (self.0.len() as u64) << 32 | tail.len() as u64;
-        self.0.extend_from_slice(tail);
-        word
-    }
-}
-
-/// The length of the tail that `word` refers to.
-#[inline]
-pub(crate) fn tail_bytes(word: u64) -> usize {
-    word as u32 as usize
+    pub tails: Tails,
 }
 
 impl Rows {
@@ -51,7 +29,7 @@ impl Rows {
             self.filled.resize(width, (0, 0));
         }
         (self.width, self.len) = (width, 0);
-        self.heap.0.clear();
+        self.tails.clear();
     }
 
     /// Adds `rows` rows, whose words the caller must then write, and returns where they are.
@@ -70,15 +48,15 @@ impl Rows {
     }
 
     pub fn has_tails(&self) -> bool {
-        !self.heap.0.is_empty()
+        self.tails.len() > 0
     }
 
     pub fn heap_bytes(&self) -> usize {
-        self.heap.0.len()
+        self.tails.len()
     }
 
     pub fn capacity_bytes(&self) -> usize {
-        self.lanes.iter().map(|lane| lane.capacity() * 8).sum::<usize>() + self.heap.0.capacity()
+        self.lanes.iter().map(|lane| lane.capacity() * 8).sum::<usize>() + self.tails.capacity_bytes()
     }
 
     #[inline]
@@ -122,26 +100,20 @@ impl Rows {
 
     /// A lane from row `start` on, with [`GROUP`] spare words past the last row, and the heap.
     #[inline]
-    pub fn writer(&mut self, lane: usize, start: usize) -> (&mut [u64], &mut Heap) {
+    pub fn writer(&mut self, lane: usize, start: usize) -> (&mut [u64], &mut Tails) {
         self.filled[lane].1 = self.filled[lane].1.min(start);
-        (&mut self.lanes[lane][start..self.len + GROUP], &mut self.heap)
+        (&mut self.lanes[lane][start..self.len + GROUP], &mut self.tails)
     }
 
     #[inline]
     pub fn tail(&self, word: u64) -> &[u8] {
-        &self.heap.0[(word >> 32) as usize..][..tail_bytes(word)]
+        self.tails.get(word)
     }
 
     /// Whether the tails that two words refer to are different bytes.
     #[inline]
     pub fn tails_differ(&self, a: u64, b: u64) -> bool {
-        a != b && self.tail(a) != self.tail(b)
-    }
-
-    /// Whether the tail of `word` differs from that of `other_word` in `other`.
-    #[inline]
-    pub fn tails_differ_from(&self, word: u64, other: &Rows, other_word: u64) -> bool {
-        (word != 0 || other_word != 0) && self.tail(word) != other.tail(other_word)
+        self.tails.differ(a, &self.tails, b)
     }
 
     #[inline]
@@ -159,9 +131,11 @@ impl Rows {
         let start = self.grow(order.len()).start;
         for (lane, kind) in schema.lanes()[..self.width].iter().enumerate() {
             let source = from.lane(lane);
-            if *kind == Lane::Tail && from.has_tails() {
+            if *kind == Lane::Tail && (varying[lane] || source.first().is_some_and(|&word| word != 0)) {
                 let (out, heap) = self.writer(lane, start);
-                out.iter_mut().zip(order).for_each(|(word, &row)| *word = heap.push(from.tail(source[row as usize])));
+                out.iter_mut()
+                    .zip(order)
+                    .for_each(|(word, &row)| *word = heap.push_from(&from.tails, source[row as usize]));
             } else if varying[lane] {
                 gather(order, self.writer(lane, start).0, |row| source[row]);
             } else if let Some(&constant) = source.first() {

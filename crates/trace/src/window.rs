@@ -8,8 +8,9 @@
 
 use crate::hash::{self, Row};
 use crate::order::{Fields, Order};
-use crate::rows::{Rows, count_nonzero, gather, tail_bytes};
+use crate::rows::{Rows, count_nonzero, gather};
 use crate::schema::Lane;
+use crate::tails::tail_bytes;
 use crate::{Error, Read, Result, Schema, Time, Updates, convert};
 use std::ops::Range;
 

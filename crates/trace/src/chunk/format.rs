@@ -14,8 +14,9 @@
 
 use super::{Chunk, Layer, PackedLane, Trie};
 use crate::packing::{GROUP, Packing};
-use crate::rows::{Rows, count_nonzero, tail_bytes};
+use crate::rows::{Rows, count_nonzero};
 use crate::schema::Lane;
+use crate::tails::tail_bytes;
 use crate::{Error, PlaceRange, Result, Schema, Time};
 use bytes::{Buf, BufMut, Bytes};
 use std::borrow::Cow;
@@ -62,6 +63,7 @@ pub(crate) fn encode(schema: &Schema, rows: &mut Rows, changes: &mut Vec<u64>) -
     lanes.extend(layered.map(|(layer, lane)| {
         let words = &rows.lane(lane)[..entries[layer as usize]];
         match rows.constant(lane) {
+            Some(0) => Unpacked::new(&[0]),
             _ if schema.lanes()[lane] == Lane::Tail && rows.has_tails() => Unpacked::tails(words),
             Some(_) => Unpacked::new(&words[..1]),
             None => Unpacked::new(words),
@@ -79,7 +81,7 @@ pub(crate) fn encode(schema: &Schema, rows: &mut Rows, changes: &mut Vec<u64>) -
     }
     for lane in &lanes {
         lane.packing.pack(&lane.dictionary, &lane.words, &mut bytes);
-        lane.tails.iter().for_each(|&tail| bytes.put_slice(rows.tail(tail)));
+        rows.tails.write(lane.tails, &mut bytes);
     }
     let sum = checksum(&bytes[CHECKSUM_BYTES..]);
     bytes[..CHECKSUM_BYTES].copy_from_slice(&sum);

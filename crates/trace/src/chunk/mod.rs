@@ -12,7 +12,7 @@ mod unpack;
 pub(crate) use format::{MAX_ROWS, encode};
 
 use crate::hash::Row;
-use crate::packing::Packing;
+use crate::packing::{Packing, prefetch};
 use crate::scratch::Scratch;
 use crate::{PlaceRange, Result, Schema, Time, Updates, convert};
 use bytes::Bytes;
@@ -230,6 +230,21 @@ impl Chunk {
         let keys_per_place = self.keys() as f64 / self.places.last.wrapping_sub(self.places.first) as f64;
         let guess = place.saturating_sub(self.places.first) as f64 * keys_per_place;
         ((guess as usize).min(self.keys() - 1), keys_per_place)
+    }
+
+    /// Asks for the chunk's header, from which [`Chunk::prefetch_lanes`] learns what to ask for.
+    #[inline]
+    pub(crate) fn prefetch_header(&self) {
+        (0..size_of::<Trie>())
+            .step_by(48)
+            .for_each(|at| prefetch(Arc::as_ptr(&self.trie).cast::<u8>().wrapping_add(at)));
+    }
+
+    /// Asks for the list of lanes, from which [`Chunk::prefetch_key`] does.
+    #[inline]
+    pub(crate) fn prefetch_lanes(&self) {
+        let lanes = &*self.trie.lanes;
+        (0..size_of_val(lanes)).step_by(64).for_each(|at| prefetch(lanes.as_ptr().cast::<u8>().wrapping_add(at)));
     }
 
     /// Asks for what a search for `place` will probably read, so that the misses of many searches overlap.

@@ -4,6 +4,7 @@ use super::{Chunk, Layer};
 use crate::packing::GROUP;
 use crate::rows::{Rows, gather};
 use crate::schema::Lane;
+use crate::tails::Tails;
 use std::ops::Range;
 
 impl Chunk {
@@ -77,7 +78,7 @@ impl Chunk {
                 if self.has_tails(lane) {
                     out.iter_mut()
                         .zip(entries)
-                        .for_each(|(word, &entry)| *word = heap.push(self.tail(lane, entry as usize)));
+                        .for_each(|(word, &entry)| *word = self.keep_tail(lane, entry as usize, heap));
                 } else if is_dense {
                     words.resize(span.len() + GROUP, 0);
                     packing.unpack(packed, span.clone(), &mut words);
@@ -116,14 +117,15 @@ impl Chunk {
         let ((packing, packed), (out, heap)) = (self.packed(lane), rows.writer(lane, start));
         packing.unpack(packed, entries.clone(), out);
         if self.has_tails(lane) {
-            let tails = self.tails(lane);
-            let mut from = entries.start.checked_sub(1).map_or(0, |before| packing.get(packed, before)) as usize;
-            for word in &mut out[..entries.len()] {
-                let to = *word as usize;
-                *word = heap.push(&tails[from..to]);
-                from = to;
-            }
+            let start = entries.start.checked_sub(1).map_or(0, |before| packing.get(packed, before)) as usize;
+            heap.push_all(self.tails(lane), start, &mut out[..entries.len()]);
         }
+    }
+
+    #[inline]
+    fn keep_tail(&self, lane: usize, entry: usize, tails: &mut Tails) -> u64 {
+        let start = entry.checked_sub(1).map_or(0, |before| self.word(lane, before));
+        tails.push(&self.tails(lane)[start as usize..], (self.word(lane, entry) - start) as usize)
     }
 
     /// Writes each entry of `layer` once for each of its updates in `range`.
@@ -153,7 +155,7 @@ impl Chunk {
                 entries
                     .iter_mut()
                     .zip(first..=last)
-                    .for_each(|(word, entry)| *word = heap.push(self.tail(lane, entry)));
+                    .for_each(|(word, entry)| *word = self.keep_tail(lane, entry, heap));
             } else {
                 packing.unpack(packed, first..last + 1, &mut entries);
             }

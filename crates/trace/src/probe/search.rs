@@ -82,6 +82,8 @@ impl Search {
                 places.truncate(kept);
             }
             let mut chunks = Vec::from_iter(chunks_asked(run, &places));
+            chunks.iter().for_each(|(index, _)| run.chunks()[*index].prefetch_header());
+            chunks.iter().for_each(|(index, _)| run.chunks()[*index].prefetch_lanes());
             chunks.iter().for_each(|(index, asked)| run.chunks()[*index].prefetch_key(places[asked.start]));
             chunks.retain(|&(index, _)| read.overlaps(run.chunks()[index].min_time(), run.chunks()[index].max_time()));
             for (index, asked) in chunks {

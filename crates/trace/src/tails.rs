@@ -1,0 +1,144 @@
+//! The bytes that the tail lanes of unpacked rows refer to. A word is where a tail starts and its length, or 0 for none.
+//!
+//! Most tails are short, and of lengths that can't be predicted. So they are copied and compared as blocks of one size,
+//! with no call and no branch, and there is always a block of spare bytes after the last.
+
+use std::hint::select_unpredictable;
+
+const SHORT_BYTES: usize = 48;
+
+/// Callers keep it under 4 GiB by working on bounded pieces.
+#[derive(Default)]
+pub(crate) struct Tails {
+    bytes: Vec<u8>,
+    len: usize,
+}
+
+/// The length of the tail that `word` refers to.
+#[inline]
+pub(crate) fn tail_bytes(word: u64) -> usize {
+    word as u32 as usize
+}
+
+#[inline]
+fn start_of(word: u64) -> usize {
+    (word >> 32) as usize
+}
+
+#[inline]
+fn word_for(start: usize, len: usize) -> u64 {
+    select_unpredictable(len == 0, 0, (start as u64) << 32 | len as u64)
+}
+
+impl Tails {
+    pub fn clear(&mut self) {
+        self.len = 0;
+    }
+
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    pub fn capacity_bytes(&self) -> usize {
+        self.bytes.capacity()
+    }
+
+    #[inline]
+    pub fn get(&self, word: u64) -> &[u8] {
+        &self.bytes[start_of(word)..][..tail_bytes(word)]
+    }
+
+    /// Keeps the first `len` bytes of `source`, and returns the word that refers to them.
+    #[inline]
+    pub fn push(&mut self, source: &[u8], len: usize) -> u64 {
+        let start = self.len;
+        self.len += len;
+        if self.bytes.len() < self.len + SHORT_BYTES {
+            self.grow();
+        }
+        match source.first_chunk::<SHORT_BYTES>() {
+            Some(block) if len <= SHORT_BYTES => self.bytes[start..][..SHORT_BYTES].copy_from_slice(block),
+            _ => self.bytes[start..self.len].copy_from_slice(&source[..len]),
+        }
+        word_for(start, len)
+    }
+
+    /// Keeps a tail of `other`.
+    #[inline]
+    pub fn push_from(&mut self, other: &Tails, word: u64) -> u64 {
+        self.push(&other.bytes[start_of(word)..], tail_bytes(word))
+    }
+
+    /// Keeps the tails that follow one another in `source` from `start` on, and replaces their `ends` with their words.
+    pub fn push_all(&mut self, source: &[u8], mut start: usize, ends: &mut [u64]) {
+        let (moved_by, last) = (self.len.wrapping_sub(start), ends.last().map_or(start, |&end| end as usize));
+        self.push(&source[start..], last - start);
+        for word in ends {
+            let end = *word as usize;
+            (*word, start) = (word_for(start.wrapping_add(moved_by), end - start), end);
+        }
+    }
+
+    /// Appends the tails of `words` to `out`. They are usually next to each other.
+    pub fn write(&self, words: &[u64], out: &mut Vec<u8>) {
+        let (mut start, mut end) = (0, 0);
+        for &word in words {
+            if select_unpredictable(word == 0, end, start_of(word)) != end {
+                out.extend_from_slice(&self.bytes[start..end]);
+                (start, end) = (start_of(word), start_of(word));
+            }
+            end += tail_bytes(word);
+        }
+        out.extend_from_slice(&self.bytes[start..end]);
+    }
+
+    /// Whether the tail of `word` differs from that of `other_word` in `other`.
+    #[inline]
+    pub fn differ(&self, word: u64, other: &Tails, other_word: u64) -> bool {
+        const MASKS: [[u8; SHORT_BYTES]; 2] = [[0xff; SHORT_BYTES], [0; SHORT_BYTES]];
+        let len = tail_bytes(word);
+        let own = self.bytes[start_of(word)..].first_chunk::<SHORT_BYTES>();
+        let others = other.bytes[start_of(other_word)..].first_chunk::<SHORT_BYTES>();
+        let Some((own, others)) = own.zip(others).filter(|_| len <= SHORT_BYTES) else {
+            return (word | other_word) != 0 && self.get(word) != other.get(other_word);
+        };
+        let mask = &MASKS.as_flattened()[SHORT_BYTES - len..][..SHORT_BYTES];
+        let at = |bytes: &[u8], index: usize| u64::from_ne_bytes(bytes.as_chunks().0[index]);
+        let differing = (0..SHORT_BYTES / 8).fold(0, |all, i| all | (at(own, i) ^ at(others, i)) & at(mask, i));
+        (differing != 0) | (len != tail_bytes(other_word))
+    }
+
+    #[cold]
+    fn grow(&mut self) {
+        self.bytes.resize(self.len + self.len / 8 + SHORT_BYTES, 0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use proptest::collection::vec;
+
+    proptest::proptest! {
+        #[test]
+        fn tails_of_any_length_are_kept_compared_and_written_as_slices_are(
+            lens in vec(0..2 * SHORT_BYTES, 0..20),
+            odd_one in 0..2 * SHORT_BYTES,
+        ) {
+            let mut all = Vec::from_iter(lens.iter().flat_map(|&len| [vec![0; len], vec![0; len], Vec::new()]));
+            all.iter_mut().step_by(3).filter_map(|tail| tail.get_mut(odd_one)).for_each(|byte| *byte = 1);
+            let mut words = Vec::from_iter((1..=all.len()).map(|count| 1 + all[..count].concat().len() as u64));
+            let (mut first, mut second) = (Tails::default(), Tails::default());
+            first.push_all(&[vec![9], all.concat()].concat(), 1, &mut words);
+            let copies = Vec::from_iter(words.iter().map(|&word| second.push_from(&first, word)));
+            for (tail, &word) in all.iter().zip(&words) {
+                for (other, &copy) in all.iter().zip(&copies) {
+                    assert_eq!((first.differ(word, &second, copy), second.get(copy)), (tail != other, &other[..]));
+                }
+            }
+            let mut written = Vec::new();
+            second.write(&Vec::from_iter(copies.iter().chain(copies.iter().step_by(2)).copied()), &mut written);
+            assert!(written.iter().eq(all.iter().chain(all.iter().step_by(2)).flatten()));
+        }
+    }
+}
