@@ -11,8 +11,10 @@ const EXPONENT_LIMIT: u32 = 4096;
 /// An exact sum. It stays a machine integer for as long as it can.
 #[derive(Clone, Debug, Default)]
 pub struct Exact {
+    /// Times 2^`exponent`. That is 0 in a sum of integers, and floats of a similar size share one.
     small: i128,
-    /// Added to `small`.
+    exponent: i32,
+    /// Added to that.
     large: Option<Box<Large>>,
 }
 
@@ -43,10 +45,25 @@ impl Large {
 impl Exact {
     #[inline]
     pub fn add_integer(&mut self, value: i128, times: i64) {
+        self.add_scaled(value, 0, times);
+    }
+
+    /// Adds `value` × 2^`exponent`, `times` over.
+    #[inline]
+    fn add_scaled(&mut self, value: i128, exponent: i32, times: i64) {
         let term = if times == 1 { Some(value) } else { value.checked_mul(times.into()) };
-        match term.and_then(|term| self.small.checked_add(term)) {
-            Some(sum) => self.small = sum,
-            None => self.add_large(&Large { mantissa: value.into(), ..Large::default() }, times),
+        let sum = term.and_then(|term| match (self.small, term) {
+            _ if exponent == self.exponent => Some((self.small.checked_add(term)?, exponent)),
+            (0, _) => Some((term, exponent)),
+            (_, 0) => Some((self.small, self.exponent)),
+            _ if exponent > self.exponent => {
+                Some((self.small.checked_add(shifted(term, exponent.abs_diff(self.exponent))?)?, self.exponent))
+            }
+            _ => Some((shifted(self.small, exponent.abs_diff(self.exponent))?.checked_add(term)?, exponent)),
+        });
+        match sum {
+            Some(sum) => (self.small, self.exponent) = sum,
+            None => self.add_large(&Large { mantissa: value.into(), exponent, ..Large::default() }, times),
         }
     }
 
@@ -61,20 +78,18 @@ impl Exact {
     }
 
     pub fn add_float(&mut self, value: f64, times: i64) {
-        let mut term = Large::default();
-        if value.is_finite() {
-            let (biased, fraction) = ((value.to_bits() >> 52) as i32 & 0x7ff, value.to_bits() & ((1 << 52) - 1));
-            let magnitude = (fraction | u64::from(biased > 0) << 52).cast_signed();
-            term.mantissa = BigInt::from(if value < 0.0 { -magnitude } else { magnitude });
-            term.exponent = biased.max(1) - 1075;
-        } else {
-            term.special = [value.is_nan(), value > 0.0, value < 0.0].map(i128::from);
+        if !value.is_finite() {
+            let special = [value.is_nan(), value > 0.0, value < 0.0].map(i128::from);
+            return self.add_large(&Large { special, ..Large::default() }, times);
         }
-        self.add_large(&term, times);
+        let (biased, fraction) = ((value.to_bits() >> 52) as i32 & 0x7ff, value.to_bits() & ((1 << 52) - 1));
+        let magnitude = (fraction | u64::from(biased > 0) << 52).cast_signed();
+        let term = i128::from(if value < 0.0 { -magnitude } else { magnitude }) * i128::from(times);
+        self.add_scaled(term, biased.max(1) - 1075, 1);
     }
 
     pub fn add(&mut self, other: &Exact, times: i64) {
-        self.add_integer(other.small, times);
+        self.add_scaled(other.small, other.exponent, times);
         if let Some(large) = &other.large {
             self.add_large(large, times);
         }
@@ -88,7 +103,7 @@ impl Exact {
     /// The whole sum, with an odd or zero mantissa.
     fn normal(&self) -> Large {
         let mut sum = self.large.as_deref().cloned().unwrap_or_default();
-        sum.add(&Large { mantissa: self.small.into(), ..Large::default() }, 1);
+        sum.add(&Large { mantissa: self.small.into(), exponent: self.exponent, ..Large::default() }, 1);
         match sum.mantissa.trailing_zeros() {
             Some(zeros) => (sum.mantissa, sum.exponent) = (sum.mantissa >> zeros, sum.exponent + zeros as i32),
             None => sum.exponent = 0,
@@ -113,7 +128,7 @@ impl Exact {
     /// The sum of integers, if it fits.
     #[inline]
     pub fn to_i128(&self) -> Option<i128> {
-        if self.large.is_none() { Some(self.small) } else { self.to_i256()?.to_i128() }
+        if self.large.is_none() && self.exponent == 0 { Some(self.small) } else { self.to_i256()?.to_i128() }
     }
 
     pub fn to_i256(&self) -> Option<i256> {
@@ -127,6 +142,9 @@ impl Exact {
 
     /// The nearest float, unless finite terms add up to more than any.
     pub fn to_f64(&self) -> Option<f64> {
+        if self.large.is_none() {
+            return scaled(self.small as f64, self.exponent);
+        }
         let sum = self.normal();
         match sum.special.map(|count| count > 0) {
             [true, ..] | [_, true, true] => return Some(f64::NAN),
@@ -137,28 +155,53 @@ impl Exact {
         // The mantissa is odd, so setting the last bit kept stands for all dropped bits in rounding.
         let dropped = sum.mantissa.bits().saturating_sub(64);
         let leading = u64::try_from(sum.mantissa.magnitude() >> dropped).ok()? | u64::from(dropped > 0);
-        let exponent = (sum.exponent + dropped as i32).clamp(-2000, 2000);
-        let power = |exponent: i32| f64::from_bits(u64::from((exponent + 1023).unsigned_abs()) << 52);
-        let magnitude = leading as f64 * power(exponent / 2) * power(exponent - exponent / 2);
-        magnitude.is_finite().then_some(if sum.mantissa.sign() == Sign::Minus { -magnitude } else { magnitude })
+        let magnitude = scaled(leading as f64, sum.exponent + dropped as i32)?;
+        Some(if sum.mantissa.sign() == Sign::Minus { -magnitude } else { magnitude })
     }
 
     /// Equal sums have equal bytes.
     pub fn encode(&self) -> Vec<u8> {
-        let sum = self.normal();
-        postcard::to_stdvec(&(sum.mantissa.to_signed_bytes_le(), sum.exponent, sum.special))
-            .expect("bytes and integers serialise")
+        let encode = |parts: (&[u8], i32, [i128; 3])| postcard::to_extend(&parts, Vec::with_capacity(32));
+        let encoded = if self.large.is_none() && self.small != 0 {
+            let odd = self.small >> self.small.trailing_zeros();
+            let bytes = (128 - (odd ^ odd >> 127).leading_zeros() as usize) / 8 + 1;
+            encode((&odd.to_le_bytes()[..bytes], self.exponent + self.small.trailing_zeros() as i32, [0; 3]))
+        } else {
+            let sum = self.normal();
+            encode((&sum.mantissa.to_signed_bytes_le(), sum.exponent, sum.special))
+        };
+        encoded.expect("bytes and integers serialise")
     }
 
     pub(super) fn decode(bytes: &[u8]) -> Result<Exact> {
         match postcard::from_bytes::<(&[u8], i32, [i128; 3])>(bytes) {
+            Ok((mantissa @ [.., top], exponent, [0, 0, 0]))
+                if mantissa.len() <= 16 && exponent.unsigned_abs() <= EXPONENT_LIMIT =>
+            {
+                let mut bytes = [(top.cast_signed() >> 7).cast_unsigned(); 16];
+                bytes[..mantissa.len()].copy_from_slice(mantissa);
+                Ok(Exact { small: i128::from_le_bytes(bytes), exponent, large: None })
+            }
             Ok((mantissa, exponent, special)) if exponent.unsigned_abs() <= EXPONENT_LIMIT => {
                 let large = Large { mantissa: BigInt::from_signed_bytes_le(mantissa), exponent, special };
-                Ok(Exact { small: 0, large: Some(Box::new(large)) })
+                Ok(Exact { large: Some(Box::new(large)), ..Exact::default() })
             }
             _ => Err(Fault("a partial sum is damaged".into())),
         }
     }
+}
+
+/// `value` × 2^`bits`, if that fits.
+#[inline]
+fn shifted(value: i128, bits: u32) -> Option<i128> {
+    value.checked_shl(bits).filter(|shifted| shifted >> bits == value)
+}
+
+/// `value` × 2^`exponent`, if that is finite.
+fn scaled(value: f64, exponent: i32) -> Option<f64> {
+    let exponent = exponent.clamp(-2000, 2000);
+    let power = |exponent: i32| f64::from_bits(u64::from((exponent + 1023).unsigned_abs()) << 52);
+    Some(value * power(exponent / 2) * power(exponent - exponent / 2)).filter(|scaled| scaled.is_finite())
 }
 
 #[cfg(test)]
@@ -182,6 +225,22 @@ mod tests {
             prop_assume!(second.is_finite());
             let exact = sum(&[(other, times), (first, 1), (second, 1), (other, -times)]);
             prop_assert_eq!(exact.to_f64(), Some(first + second).filter(|sum| sum.is_finite()));
+        }
+
+        #[test]
+        fn a_sum_is_the_same_whether_or_not_it_has_left_machine_integers(
+            terms in proptest::collection::vec((-1e3..1e3_f64, -40..40, -3..3_i64), 0..20), scale in -1070..900,
+        ) {
+            let (mut small, mut large) = (Exact::default(), Exact::default());
+            for (value, exponent, times) in terms {
+                let value = scaled(value, exponent + scale).unwrap();
+                small.add_float(value, times);
+                let mut term = Exact::default();
+                term.add_float(value, 1);
+                large.add_large(&term.normal(), times);
+            }
+            prop_assert_eq!((small.encode(), small.to_f64()), (large.encode(), large.to_f64()));
+            prop_assert_eq!(Exact::decode(&small.encode()).unwrap().to_f64(), large.to_f64());
         }
 
         #[test]
