@@ -1,7 +1,7 @@
 //! Deals with nodes that are alive, and yet keep a tick or a recovery waiting.
 //!
 //! The tree says only that somebody is late. Once a step is overdue, every member is asked how far it is. If a
-//! minority stays behind the rest for long, it is at fault. But one node can hold up a round for all, so if most
+//! minority is behind the rest for long, or again and again, it is at fault. But one node can hold up a round for all, so if most
 //! are behind, those with a slow disk are at fault. Failing that, the work may just be large, and
 //! the generation is started afresh only after a much longer wait, which doubles each time.
 
@@ -32,6 +32,8 @@ fn limits(time: Time, era: &Era) -> Limits {
 const OVERDUE: Duration = Duration::from_millis(1500);
 /// Nodes repeat that data is missing for as long as it is.
 const MISSING_LIFE: Duration = Duration::from_secs(2);
+/// A node that keeps nobody waiting for this long is cleared of all blame.
+const FORGIVENESS: Duration = Duration::from_secs(30);
 const MOST_NAMED: usize = 4;
 
 #[derive(Default)]
@@ -40,8 +42,8 @@ pub(super) struct Stall {
     /// The step that was overdue at the last roll call.
     asked_about: Option<Time>,
     laggards: Vec<Address>,
-    /// Since when each node has been blamed at every roll call, be it for one step or for several.
-    blamed: BTreeMap<Address, Duration>,
+    /// The share of its limit for which each node has kept the others waiting, in whatever steps and generations.
+    blamed: BTreeMap<Address, f64>,
     hopeless: bool,
     /// How many generations in a row were given up with nobody to blame.
     given_up: u32,
@@ -53,7 +55,8 @@ pub(super) struct Stall {
 
 impl Stall {
     pub fn begin(&mut self) {
-        *self = Self { given_up: self.given_up + u32::from(self.hopeless), ..Self::default() };
+        let (given_up, blamed) = (self.given_up + u32::from(self.hopeless), std::mem::take(&mut self.blamed));
+        *self = Self { given_up, blamed, ..Self::default() };
     }
 
     pub fn missing(&mut self, now: Duration, from: NodeId, ranges: Vec<PlaceRange>) {
@@ -96,10 +99,13 @@ impl Stall {
         if !self.roll_call.due(now, roster.patience() / 2) {
             return;
         }
+        let forgiven = (roster.patience() / 2).div_duration_f64(FORGIVENESS);
+        self.blamed.values_mut().for_each(|share| *share -= forgiven);
         match self.asked_about.take() {
-            Some(time) => self.judge(now, time, era, roster),
-            None => (self.laggards, self.blamed) = Default::default(),
+            Some(time) => self.judge(now, time, era, roster, forgiven),
+            None => self.laggards.clear(),
         }
+        self.blamed.retain(|_, share| (0.0..1.0).contains(share));
         let Some(overdue) = awaited.filter(|awaited| now >= awaited.since + OVERDUE) else {
             return self.hopeless = false;
         };
@@ -110,7 +116,7 @@ impl Stall {
     }
 
     /// Weighs the answers to the last roll call, which asked who had finished the step at `time`.
-    fn judge(&mut self, now: Duration, time: Time, era: &Era, roster: &mut Roster) {
+    fn judge(&mut self, now: Duration, time: Time, era: &Era, roster: &mut Roster, forgiven: f64) {
         let addresses = era.members.iter().map(|member| &member.address);
         let is_behind = |it: &Status| it.entered != Some(era.generation) || it.voted < Some(time);
         self.laggards = addresses.filter(|it| roster.answer(it).is_none_or(is_behind)).cloned().collect();
@@ -123,10 +129,12 @@ impl Stall {
         if !is_minority(&suspects) || self.lacks_data() {
             suspects.clear();
         }
-        let since = |address: &Address| (address.clone(), self.blamed.get(address).copied().unwrap_or(now));
-        self.blamed = suspects.into_iter().map(since).collect();
-        for (address, _) in self.blamed.iter().filter(|(_, since)| now >= **since + limits(time, era).minority) {
-            roster.ban(now, address, Offence::Stalled);
+        let waited = (roster.patience() / 2).div_duration_f64(limits(time, era).minority);
+        for address in suspects {
+            let share = self.blamed.entry(address.clone()).and_modify(|share| *share += forgiven + waited).or_default();
+            if *share >= 1.0 {
+                roster.ban(now, address, Offence::Stalled);
+            }
         }
     }
 
