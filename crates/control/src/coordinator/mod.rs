@@ -7,6 +7,7 @@ mod clocks;
 mod draft;
 mod links;
 mod pace;
+mod retention;
 mod review;
 mod roster;
 mod run;
@@ -25,12 +26,11 @@ use crate::message::{Message, Notice, Request, ToCoordinator, ToMember};
 use crate::{Era, Member, NodeId, Trouble, tree};
 use clocks::Clocks;
 use draft::Moves;
+use retention::Retention;
 use review::Concerns;
 use roster::{Health, Offence, Roster};
 use run::Run;
 
-/// How long `since` stands still once the cluster is ready after a failure, so that subscribers can resume.
-const RESUME_WINDOW: Duration = Duration::from_secs(16);
 /// How often the voters' clocks are read.
 const CLOCK_PERIOD: Duration = Duration::from_millis(500);
 /// News of a failure comes in bursts. This is how long to wait for the rest, before deciding ahead of the next beat.
@@ -89,9 +89,7 @@ pub(crate) struct Coordinator {
     moves: Moves,
     /// Nodes that have been asked to leave, since the last generation was drafted.
     drains: BTreeSet<Address>,
-    /// Whether there has been a failure since the cluster was last ready.
-    failed: bool,
-    since_still_until: Duration,
+    retention: Retention,
     heartbeat: Every,
     read_clocks: Every,
     review_is_timed: bool,
@@ -111,7 +109,7 @@ impl Coordinator {
         Self {
             settings,
             roster: Roster::new(ledger.era.as_deref()),
-            failed: ledger.era.is_some(),
+            retention: Retention::new(ledger.since),
             ledger,
             awake: Awake::default(),
             clocks: Clocks::default(),
@@ -119,7 +117,6 @@ impl Coordinator {
             concerns: Concerns::default(),
             moves: Moves::default(),
             drains: BTreeSet::new(),
-            since_still_until: Duration::ZERO,
             heartbeat: Every::default(),
             read_clocks: Every::default(),
             review_is_timed: false,
@@ -154,12 +151,8 @@ impl Coordinator {
         if let Phase::Running(run) = &mut self.phase {
             if let Some(took) = run.became_ready(awake) {
                 self.moves.recovered(awake, took);
-                if std::mem::take(&mut self.failed) {
-                    self.since_still_until = awake + RESUME_WINDOW;
-                }
             }
-            let hold_since = self.failed || awake < self.since_still_until;
-            run.advance(awake, &self.ledger, || self.clocks.median(now), hold_since, &mut out);
+            run.advance(awake, &self.ledger, || self.clocks.median(now), self.retention.since(), &mut out);
             run.send(awake, heartbeat, &mut out);
         }
         out
@@ -264,6 +257,9 @@ impl Coordinator {
         let last = std::mem::replace(&mut self.ledger, ledger);
         let Some(era) = self.ledger.era.clone() else { return };
         if era.generation == last.generation() {
+            if self.ledger.committed > last.committed {
+                self.retention.committed(awake, self.ledger.committed);
+            }
             if let Phase::Running(run) = &mut self.phase {
                 run.decided(awake, &self.ledger);
             }

@@ -148,7 +148,9 @@ impl Coordinator {
         }
         let draft = self.draft_next(era, members, failed);
         // A drained node's subscribers must resume elsewhere, as a dead one's do.
-        self.failed |= failed || !draft.drained.is_empty();
+        if failed || !draft.drained.is_empty() {
+            self.retention.failed();
+        }
         Ok(Some(draft))
     }
 

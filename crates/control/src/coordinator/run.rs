@@ -20,8 +20,6 @@ use crate::{Catalog, Commit, Era, NodeId, Open, Order};
 
 const MOST_OPEN_TICKS: usize = 2;
 const MOST_ORDERS_A_TICK: usize = 16_384;
-/// How far `since` trails the commits: a subscriber may be 2 s behind and still resume.
-const SINCE_LAG: Duration = Duration::from_secs(3);
 
 pub(super) struct Run {
     feed: Feed,
@@ -36,9 +34,6 @@ pub(super) struct Run {
     /// When each open tick was opened.
     opened_at: VecDeque<Duration>,
     proposing: bool,
-    /// The commits of the last [`SINCE_LAG`], on the monotonic clock: tick times may jump, or barely move.
-    recent: VecDeque<(Duration, Time)>,
-    old_enough: Time,
     orders: Vec<Order>,
     /// For each member, the number of its next order.
     orders_taken: Vec<u64>,
@@ -70,8 +65,6 @@ impl Run {
             timer: None,
             opened_at: VecDeque::new(),
             proposing: false,
-            recent: VecDeque::new(),
-            old_enough: era.since,
             orders: Vec::new(),
             orders_taken: vec![0; era.members.len()],
             change: None,
@@ -153,7 +146,6 @@ impl Run {
             return;
         };
         self.pace.committed(now, now - opened_at, self.tally.vote.updates);
-        self.recent.push_back((now, ledger.committed));
         let (time, since, holds) = (ledger.committed, ledger.since, ledger.holds.clone());
         let (pressure, demand) = (self.tally.vote.pressure, self.tally.vote.demand());
         self.feed.commit = Some(Commit { time, since, holds, pressure, demand, catalog: None });
@@ -165,11 +157,11 @@ impl Run {
         now: Duration,
         ledger: &Ledger,
         wall: impl FnOnce() -> Time,
-        hold_since: bool,
+        since: Time,
         out: &mut Vec<Action>,
     ) {
         if !self.proposing {
-            let command = self.revision(now).or_else(|| self.commit(now, ledger, hold_since));
+            let command = self.revision(now).or_else(|| self.commit(ledger, since));
             self.proposing = command.is_some();
             out.extend(command.map(Action::Propose));
         }
@@ -208,16 +200,13 @@ impl Run {
         Some(Command::Revise { generation: self.era().generation, claims, release })
     }
 
-    fn commit(&mut self, now: Duration, ledger: &Ledger, hold_since: bool) -> Option<Command> {
+    fn commit(&self, ledger: &Ledger, since: Time) -> Option<Command> {
         let tick = self.feed.ticks.iter().rfind(|tick| Some(tick.open.time) <= self.tally.voted)?;
-        while let Some((_, time)) = self.recent.pop_front_if(|(at, _)| *at + SINCE_LAG <= now) {
-            self.old_enough = time;
-        }
         Some(Command::Commit {
             generation: self.era().generation,
             previous: ledger.committed,
             time: tick.open.time,
-            since: if hold_since { ledger.since } else { self.old_enough },
+            since,
             holds: self.tally.vote.holds.clone(),
             catalog: tick.change.as_ref().map(|change| change.catalog.clone()),
         })
