@@ -14,9 +14,10 @@ use tokio::sync::{Semaphore, watch};
 use trace::{PlaceSet, Time};
 
 use crate::Config;
-use crate::errors::{PATIENCE, from_control, unavailable};
+use crate::errors::{from_control, unavailable};
 use crate::history::History;
 use crate::memory::Memory;
+use crate::patience::{self, Stalls};
 use crate::read::{Feeds, Holds, Relay, Scans};
 use crate::status::Meters;
 use crate::workers::Workers;
@@ -37,6 +38,7 @@ pub struct Core {
     /// Whether this node has left the cluster on purpose, so that requests are refused at once. It is apart from
     /// `progress` because every request waits on it.
     pub drained: watch::Sender<bool>,
+    pub stalls: Mutex<Stalls>,
     pub admission: Mutex<Admission>,
     pub memory: Arc<Memory>,
     /// Bounds the bytes of writes that are not yet answered.
@@ -60,7 +62,6 @@ pub struct Progress {
     /// Whether that generation's ticks have begun, which says that every member has rebuilt its shards.
     pub ticking: bool,
     pub committed: Time,
-    pub committed_at: Instant,
     /// The last committed time that subscribers are to be shown.
     pub shown: Time,
     pub catalog: Arc<Catalog>,
@@ -98,7 +99,6 @@ impl Default for Progress {
             seat: None,
             ticking: false,
             committed: Time::MIN,
-            committed_at: Instant::now(),
             shown: Time::MIN,
             catalog: Arc::default(),
             catalog_version: 0,
@@ -111,20 +111,18 @@ impl Default for Progress {
 impl Core {
     /// Waits for `work` for as long as the cluster commits ticks, and through a failure for a bounded time.
     pub async fn patiently<T>(&self, work: impl Future<Output = T>) -> Result<T> {
-        let mut work = pin!(work);
-        let (mut from, mut drained) = (Instant::now(), self.drained.subscribe());
+        let (mut work, began) = (pin!(work), patience::began());
+        let (deadline, mut drained) = (|| self.stalls.lock().deadline(began), self.drained.subscribe());
         loop {
             tokio::select! {
                 biased;
                 outcome = &mut work => return Ok(outcome),
                 _ = drained.wait_for(|drained| *drained) => return Err(unavailable(self.why_waiting())),
-                () = tokio::time::sleep_until((from + PATIENCE).into()) => {}
+                () = tokio::time::sleep_until(deadline().into()) => {}
             }
-            let last_commit = self.progress.borrow().committed_at;
-            if last_commit <= from {
+            if deadline() <= Instant::now() {
                 return Err(unavailable(self.why_waiting()));
             }
-            from = last_commit;
         }
     }
 

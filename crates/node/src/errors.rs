@@ -1,7 +1,6 @@
-//! The errors that only a running node gives, and how long a request waits before it gives one.
+//! The errors that only a running node gives.
 
 use std::fmt::Display;
-use std::time::Duration;
 
 use control::Resource;
 use sql::{Error, SqlState};
@@ -15,9 +14,6 @@ pub const SUPERSEDED: SqlState = SqlState::new(b"57P01");
 pub const OUT_OF_SEQUENCE: SqlState = SqlState::new(b"55000");
 /// A time that can't be read: it is too old, or not yet complete.
 pub const OUT_OF_RANGE: SqlState = SqlState::SNAPSHOT_TOO_OLD;
-
-/// How long a request waits for a failure to be handled. Clients are promised 15 s.
-pub(crate) const PATIENCE: Duration = Duration::from_secs(13);
 
 pub(crate) fn unavailable(why: impl Display) -> Error {
     Error::new(UNAVAILABLE, format!("the cluster is unavailable: {why}")).with_hint("Try again, on any node.")

@@ -91,7 +91,7 @@ pub(crate) async fn keep(core: Arc<Core>) {
                 core.history.lock().note(severity, what);
             }
         }
-        let since_commit = core.progress.borrow().committed_at.elapsed();
+        let since_commit = core.stalls.lock().last_commit.elapsed();
         core.history.lock().end_sample(began.elapsed(), since_commit);
     }
 }

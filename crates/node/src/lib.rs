@@ -10,6 +10,7 @@ mod errors;
 mod history;
 mod hot_keys;
 mod memory;
+mod patience;
 mod read;
 mod start;
 mod status;
@@ -31,13 +32,14 @@ pub use exchange::{Address, Tls};
 pub use history::{Event, Sample, Severity};
 pub use hot_keys::{HotKeyStatus, HotKeysStatus};
 pub use memory::{Mark, Memory};
+pub use patience::request;
 pub use read::{Change, Reading, Start};
 pub use status::{ArrangementStatus, NodeStatus, Status, WorkerStatus};
 pub use trace::Time;
 pub use write::{Ack, Lock, Producer, Receipt};
 
 use crate::core::Core;
-use crate::errors::from_control;
+use crate::errors::{from_control, outcome_unknown};
 
 /// How a node is started.
 #[derive(Clone)]
@@ -91,7 +93,8 @@ impl Node {
             let latest = self.0.latest().await?;
             let altered = change(&latest.catalog)?;
             let Some(catalog) = &altered.catalog else { return Ok(altered) };
-            match self.0.control.change_catalog(latest.catalog_version, catalog.encode().into()).await {
+            let change = self.0.control.change_catalog(latest.catalog_version, catalog.encode().into());
+            match self.0.patiently(change).await.map_err(|_| outcome_unknown(self.0.why_waiting()))? {
                 Ok(time) => self.0.until(|progress| progress.committed >= time).await,
                 Err(control::Error::Conflict) => continue,
                 Err(error) => return Err(from_control(error)),

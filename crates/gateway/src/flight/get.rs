@@ -3,6 +3,7 @@
 //! An answer that is cut short, for whatever reason, ends in an error.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use arrow_flight::FlightData;
 use datafusion::common::ScalarValue;
@@ -53,9 +54,8 @@ pub fn query(
     let (sender, mut messages) = mpsc::channel(1);
     let task = AbortOnDropHandle::new(gateway.sql_runtime.clone().spawn(async move {
         let limit = gateway.limits.query_time;
-        tokio::time::timeout(limit, send_rows(&gateway, &text, &parameters, as_of, sender))
-            .await
-            .map_err(|_| timed_out(limit))?
+        let sending = node::request(Instant::now(), send_rows(&gateway, &text, &parameters, as_of, sender));
+        tokio::time::timeout(limit, sending).await.map_err(|_| timed_out(limit))?
     }));
     async_stream::try_stream! {
         while let Some(message) = messages.recv().await {

@@ -4,6 +4,7 @@
 //! error takes its batch's place in that order, so all before it are answered first and nothing after it is read.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use arrow_flight::{FlightData, PutResult};
 use futures::{FutureExt, Stream};
@@ -42,7 +43,8 @@ pub fn acknowledgements(
     let (receipts, mut unanswered) = mpsc::channel(BATCHES_AHEAD - 1);
     let reader = AbortOnDropHandle::new(tokio::spawn(async move {
         let mut producer = None;
-        if let Err(error) = read(&gateway, &caller, first, input, &mut producer, &receipts).await {
+        let reading = read(&gateway, &caller, first, input, &mut producer, &receipts);
+        if let Err(error) = node::request(Instant::now(), reading).await {
             receipts.send(std::future::ready(Err(error)).boxed()).await.ok();
         }
         // The stream keeps its claim until the last receipt has been awaited.

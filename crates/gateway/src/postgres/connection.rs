@@ -5,6 +5,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::Instant;
 
 use datafusion::common::ScalarValue;
 use pgwire::messages::data::{NoData, ParameterDescription};
@@ -66,11 +67,12 @@ impl Connection {
     /// Returns when the client says goodbye, or with what ended the connection.
     pub async fn run(&mut self) -> Result<()> {
         self.put_ready();
-        let (mut idle, mut skipping) = (true, false);
+        let (mut idle, mut skipping, mut began) = (true, false, Instant::now());
         loop {
             let frame = self.wire.frame().await?;
             if std::mem::take(&mut idle) {
                 self.interrupt.forget_requests();
+                began = Instant::now();
             }
             let ends_exchange = matches!(frame.tag, b'Q' | b'S');
             if skipping && !matches!(frame.tag, b'S' | b'X') {
@@ -78,7 +80,7 @@ impl Connection {
             }
             let outcome = match frame.decode() {
                 Ok(Request::Terminate) => return Ok(()),
-                Ok(request) => self.answer(request).await,
+                Ok(request) => node::request(began, self.answer(request)).await,
                 Err(error) => Err(error),
             };
             if let Err(error) = outcome {

@@ -20,8 +20,9 @@ use super::owner::STEP_BYTES;
 use super::protocol::{FETCH, Fetch, Rows, Span, Subject, Want, homes};
 use super::ticks;
 use crate::core::Core;
-use crate::errors::{PATIENCE, UNAVAILABLE, dropped, unavailable};
+use crate::errors::{UNAVAILABLE, dropped, unavailable};
 use crate::memory::Mark;
+use crate::patience::{self, PATIENCE};
 use crate::write::saved::{self, Saved};
 
 /// An owner speaks every second, even if it has nothing to say.
@@ -182,6 +183,7 @@ impl Core {
         places: PlaceSet,
         Question { arrangement, name, span, want }: Question,
     ) -> BoxStream<'static, Result<Answer>> {
+        let began = patience::began();
         let answers = async_stream::stream! {
             let catalog_version = self.progress.borrow().catalog_version;
             let subject = Subject { generation, catalog_version, arrangement, name };
@@ -207,7 +209,7 @@ impl Core {
                     }
                     Err(error) => break error,
                 }
-                if !delivered && self.progress.borrow().committed_at.elapsed() > PATIENCE {
+                if !delivered && self.stalls.lock().deadline(began) <= Instant::now() {
                     yield Err(unavailable(self.why_waiting()));
                     return;
                 }

@@ -22,7 +22,6 @@ use tokio::task::JoinSet;
 use trace::{Batch, Generation, Time};
 
 use crate::core::{Core, Seat, blocking};
-use crate::errors::PATIENCE;
 use crate::history::Timing;
 use crate::read::{self, EVERYTHING, ticks};
 use crate::write::{self, Quota, Sealed, saved};
@@ -141,6 +140,7 @@ impl Driver {
     }
 
     fn leave(&mut self) {
+        self.core.stalls.lock().generation_ended();
         self.run = None;
         self.core.progress.send_modify(|progress| (progress.seat, progress.ticking) = (None, false));
     }
@@ -234,9 +234,10 @@ impl Driver {
                 desk.plan = plan;
             });
         }
+        self.core.stalls.lock().committed(Instant::now());
         let had_no_room = self.core.progress.borrow().pressure.inserts == Room::NONE_YET;
         self.core.progress.send_modify(|progress| {
-            (progress.committed, progress.committed_at, progress.pressure) = (time, Instant::now(), pressure);
+            (progress.committed, progress.pressure) = (time, pressure);
             let members = progress.seat.as_ref().map_or(1, |seat| seat.era.members.len());
             if read::is_shown(tick.previous, time, members) {
                 progress.shown = time;
@@ -316,12 +317,9 @@ impl Driver {
         {
             self.hear(generation, Report::Trouble(Trouble::Unfit { reason: "a worker is stuck".into() }));
         }
-        let last_commit = self.core.progress.borrow().committed_at;
-        let patience = if *self.core.drained.borrow() { Duration::ZERO } else { PATIENCE };
-        self.core
-            .admission
-            .lock()
-            .give_up_if_stalled(Instant::now(), last_commit, patience, || self.core.why_waiting());
+        let is_overdue =
+            |began| *self.core.drained.borrow() || self.core.stalls.lock().deadline(began) <= Instant::now();
+        self.core.admission.lock().give_up_if_stalled(is_overdue, || self.core.why_waiting());
     }
 }
 

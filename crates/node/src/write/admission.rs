@@ -94,6 +94,8 @@ pub struct Write {
     pub inserts: bool,
     pub size_bytes: usize,
     pub author: Author,
+    /// When the request began that it is part of.
+    pub began: Instant,
     pub arrived: Instant,
     pub reply: oneshot::Sender<Result<Time>>,
     pub _room: OwnedSemaphorePermit,
@@ -269,16 +271,10 @@ impl Admission {
     }
 
     /// Answers every write with an error, if one of them has waited too long for a commit.
-    pub fn give_up_if_stalled(
-        &mut self,
-        now: Instant,
-        last_commit: Instant,
-        patience: Duration,
-        why: impl Fn() -> String,
-    ) {
+    pub fn give_up_if_stalled(&mut self, is_overdue: impl Fn(Instant) -> bool, why: impl Fn() -> String) {
         self.claims.retain(|_, claim| claim.strong_count() > 0);
         let writes = self.open.iter().flat_map(|tick| &tick.writes).chain(&self.waiting);
-        if writes.map(|write| write.arrived).min().is_none_or(|oldest| now < oldest.max(last_commit) + patience) {
+        if !writes.map(|write| write.began).min().is_some_and(is_overdue) {
             return;
         }
         let why = why();
