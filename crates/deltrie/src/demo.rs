@@ -104,6 +104,7 @@ fn settings(parcels: u64) -> Settings {
         workload: Workload { seed: 1, parcels, shares: NODES, even_depots: false },
         format: Format::Integers,
         hot: false,
+        keyed_by_depot: false,
         subscribers: 9,
         workers: NODES,
         cores: NODES,

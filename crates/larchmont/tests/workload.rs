@@ -95,6 +95,15 @@ fn the_hot_depot_moves_each_minute_and_most_of_its_updates_are_taken_back_within
 }
 
 #[test]
+fn in_the_tenfold_mix_one_depot_takes_three_updates_in_ten_and_keeps_none() {
+    let mut generator = Generator::new(Workload { parcels: 2_000_000, ..WORKLOAD }, 0);
+    let mut batch = |due_ms| generator.batch(Order { mix: Mix::Tenfold, updates: 2_000, due_ms }).parcels;
+    let updates = Vec::from_iter((0..400).flat_map(|number| batch(number * 50)));
+    assert_percent(&updates, |(parcel, _)| parcel.depot_id == 399, 30.0, 1.0);
+    assert!(generator.parcels().filter(|parcel| parcel.depot_id == 399).count() < updates.len() * 3 / 10 / 50);
+}
+
+#[test]
 fn with_even_depots_none_is_hot() {
     let mut generator = Generator::new(Workload { even_depots: true, ..WORKLOAD }, 0);
     let updates = parcels(&run(&mut generator, Mix::Hot, 0..50));

@@ -12,7 +12,7 @@ use dataflow::local::LocalExchange;
 use dataflow::{ArrangementStats, Event, Routes, Step, Worker, WorkerId};
 use harness::{Input, Meter, Params, Share, Usage};
 use job::Job;
-use larchmont::workload::{Format, Mix};
+use larchmont::workload::Format;
 use trace::{Batch, PlaceRange, Time};
 
 #[global_allocator]
@@ -158,7 +158,7 @@ impl Driver<'_> {
 
 fn main() -> ExitCode {
     let args = Args::parse();
-    let job = Job::new(args.format, args.params.mix == Mix::Hot).expect("the job can be planned");
+    let job = Job::new(args.format, args.params.mix.is_hot()).expect("the job can be planned");
     let mut input = Input::generate_as(&args.params, args.format, |batch| job.inputs(&batch));
     input.shares[0].preload[0].extend(job.depots());
     let workers = args.params.workers as u32;

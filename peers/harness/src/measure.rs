@@ -1,7 +1,7 @@
 //! Time, CPU and memory accounting (Linux only), and the JSON report.
 
 use crate::{Input, Params};
-use larchmont::workload::{Answers, Mix, Relation};
+use larchmont::workload::{Answers, Relation};
 use rayon::prelude::*;
 use serde_json::json;
 use std::fs;
@@ -74,7 +74,7 @@ impl Meter {
 pub fn report<T>(engine: &str, params: &Params, input: &Input<T>, usage: Usage, answers: Answers) -> ExitCode {
     let expected = input.expected;
     let checked = [Relation::Parcels, Relation::DepotInventory, Relation::LateParcels, Relation::CustomerTotals];
-    let hot = (params.mix == Mix::Hot && engine == "deltrie").then_some(Relation::Worklist);
+    let hot = (params.mix.is_hot() && engine == "deltrie").then_some(Relation::Worklist);
     let correct = checked.into_iter().chain(hot).all(|relation| answers[relation] == expected[relation]);
     if !correct {
         eprintln!("expected {expected:?}\n     got {answers:?}");

@@ -56,6 +56,9 @@ pub struct Flags {
     /// Spread parcels evenly over depots, to see what the hot one costs
     #[arg(long, help_heading = "Load")]
     even_depots: bool,
+    /// Make the depot the key of the parcels table, and look no parcels up
+    #[arg(long, help_heading = "Load")]
+    keyed_by_depot: bool,
     /// The types of the columns
     #[arg(long, help_heading = "Load", value_enum, default_value_t = Format::Integers)]
     format: Format,
@@ -166,7 +169,8 @@ impl Flags {
                 even_depots: self.even_depots,
             },
             format: self.format,
-            hot: phases.iter().any(|phase| phase.mix == Mix::Hot),
+            hot: phases.iter().any(|phase| phase.mix.is_hot()),
+            keyed_by_depot: self.keyed_by_depot,
             subscribers: self.subscribers.unwrap_or(subscribers),
             workers,
             cores: pinned.or(self.cluster_cores).unwrap_or(workers),
@@ -175,7 +179,7 @@ impl Flags {
             batch_ms: self.batch_ms.into(),
             check_every_s: self.check_every_s.map_or((seconds / 2 + 1).min(60), u64::from),
             check_rows: self.check_rows,
-            lookups_per_s: self.lookups_per_s,
+            lookups_per_s: if self.keyed_by_depot { 0 } else { self.lookups_per_s },
         }
     }
 }

@@ -18,6 +18,8 @@ pub struct Settings {
     pub format: Format,
     /// Whether the statements that keep rows by depot are there.
     pub hot: bool,
+    /// Whether the key of `parcels` is the depot, so that the table itself has a hot key.
+    pub keyed_by_depot: bool,
     pub subscribers: u32,
     /// The cluster's workers.
     pub workers: u32,

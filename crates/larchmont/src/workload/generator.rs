@@ -18,6 +18,9 @@ const YOUNG_RETRACTION_PERCENT: u64 = 80;
 /// in four spent on them, that makes 27% of all updates; new parcels bring it to about 30%.
 const DETOUR_EIGHTHS: u64 = 3;
 const DETOUR_MS: u64 = 3_000;
+/// Five corrections in six are spent on detours, which makes 30% of all updates.
+const TENFOLD_TWELFTHS: u64 = 5;
+const TENFOLD_DETOUR_MS: u64 = 300;
 const HOT_DEPOT_MS: u64 = 60_000;
 /// Slots that are drawn ahead at one go.
 const DRAWS: usize = 64;
@@ -28,7 +31,7 @@ pub struct Order {
     pub mix: Mix,
     /// The batch may have one more, to finish a correction.
     pub updates: u32,
-    /// When the batch is due, counted from the start of the run. Only the hot mix depends on it.
+    /// When the batch is due, counted from the start of the run. Only the hot mixes depend on it.
     pub due_ms: u64,
 }
 
@@ -124,12 +127,15 @@ impl Generator {
                 }
                 event if event < inserts => self.insert(order, &mut batch),
                 event if event < inserts + deletes => self.delete(&mut batch),
-                _ if order.mix != Mix::Hot => self.correct(&mut batch),
-                _ => match event % 8 / DETOUR_EIGHTHS {
-                    0 => self.start_detour(order, &mut batch),
-                    1 => {} // The share of the detours' ends, which come when they are due.
-                    _ => self.correct(&mut batch),
-                },
+                _ if !order.mix.is_hot() => self.correct(&mut batch),
+                _ => {
+                    match if order.mix == Mix::Hot { event % 8 / DETOUR_EIGHTHS } else { event % 12 / TENFOLD_TWELFTHS }
+                    {
+                        0 => self.start_detour(order, &mut batch),
+                        1 => {} // The share of the detours' ends, which come when they are due.
+                        _ => self.correct(&mut batch),
+                    }
+                }
             }
         }
         batch
@@ -186,8 +192,12 @@ impl Generator {
 
     fn start_detour(&mut self, order: Order, batch: &mut Batch) {
         let Some((slot, version)) = self.pick() else { return };
-        let depot = if self.workload.even_depots { self.dice.below(DEPOTS.into()) as u32 } else { hot_depot(order) };
-        let detour = Detour { slot, version, depot_id: depot as i32, until_ms: order.due_ms + DETOUR_MS };
+        let (hot, lasts_ms) = match order.mix {
+            Mix::Tenfold => (DEPOTS - 1, TENFOLD_DETOUR_MS),
+            _ => (hot_depot(order), DETOUR_MS),
+        };
+        let depot = if self.workload.even_depots { self.dice.below(DEPOTS.into()) as u32 } else { hot };
+        let detour = Detour { slot, version, depot_id: depot as i32, until_ms: order.due_ms + lasts_ms };
         let old = self.parcel(slot, version);
         if old.depot_id != detour.depot_id {
             batch.parcels.extend([(old, -1), (self.detoured(&detour), 1)]);
@@ -254,7 +264,7 @@ fn first_routes(workload: &Workload) -> u64 {
 /// Depot 0, except in the hot mix, which visits the quieter half of the depots, one a minute.
 fn hot_depot(order: Order) -> u32 {
     match order.mix {
-        Mix::Standard | Mix::Steady => 0,
+        Mix::Standard | Mix::Steady | Mix::Tenfold => 0,
         Mix::Hot => DEPOTS - 1 - (order.due_ms / HOT_DEPOT_MS % u64::from(DEPOTS / 2)) as u32,
     }
 }

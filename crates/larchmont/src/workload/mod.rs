@@ -68,6 +68,15 @@ pub enum Mix {
     Steady,
     /// As steady, but the hot depot moves every minute, and most of its updates are soon taken back.
     Hot,
+    /// As steady, but a depot with few parcels takes 30% of the updates, and all are taken back after 300 ms.
+    Tenfold,
+}
+
+impl Mix {
+    /// Whether it comes with the statements that keep rows by depot.
+    pub fn is_hot(self) -> bool {
+        matches!(self, Self::Hot | Self::Tenfold)
+    }
 }
 
 impl std::fmt::Display for Mix {
@@ -76,6 +85,7 @@ impl std::fmt::Display for Mix {
             Self::Standard => "standard",
             Self::Steady => "steady",
             Self::Hot => "hot",
+            Self::Tenfold => "tenfold",
         })
     }
 }

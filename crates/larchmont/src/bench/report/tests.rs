@@ -10,6 +10,7 @@ fn record(machine: u32, machines: u32, lag_ms: impl Fn(u64) -> u64) -> Record {
         workload: Workload { seed: 1, parcels: 1_000, shares: 2, even_depots: false },
         format: Format::Integers,
         hot: false,
+        keyed_by_depot: false,
         subscribers: 2,
         workers: 1,
         cores: 1,
