@@ -27,8 +27,10 @@ use reviews::Review;
 use shedding::Shed;
 pub use shedding::Shortage;
 
-/// While ticks keep a worker busy, one step in this many goes to trailing views.
-const BACKGROUND_TURN: u64 = 3;
+/// Trailing views get the time in which a tick waits. So that they catch up on a worker that never waits, they also
+/// get a turn for each so many updates of a tick's input, and one step in `BACKGROUND_SPACING` takes such a turn.
+const UPDATES_PER_BACKGROUND_TURN: usize = 8_000;
+const BACKGROUND_SPACING: u64 = 3;
 
 /// Rows written to a table.
 #[derive(Clone, Debug)]
@@ -142,6 +144,8 @@ struct Rounds {
     /// The last tick's review, with what all workers saw.
     review: Option<(Review, Box<Note>)>,
     steps: u64,
+    /// The steps that the background round may still take ahead of the current tick.
+    background_turns: usize,
 }
 
 enum Queued {
@@ -179,6 +183,7 @@ impl Worker {
             backgrounds: 0,
             review: None,
             steps: 0,
+            background_turns: 0,
         });
         self.follow(plan);
         self.given_up = Handover::of(&self.shelf, lost, start);
@@ -330,7 +335,8 @@ impl Worker {
     fn step_rounds(&mut self) -> Result<bool> {
         let Some(rounds) = &mut self.rounds else { return Ok(false) };
         rounds.steps += 1;
-        let background_first = rounds.steps.is_multiple_of(BACKGROUND_TURN);
+        let background_first = rounds.background_turns > 0 && rounds.steps.is_multiple_of(BACKGROUND_SPACING);
+        rounds.background_turns -= usize::from(background_first);
         let moved = background_first && self.step_background()? || self.step_foreground()? || self.step_background()?;
         Ok(moved || self.prepare_next()?)
     }
@@ -366,6 +372,7 @@ impl Worker {
             (Round::Tick(time), Milestone::Opened { note, tables }) => {
                 self.events.push_back(Event::Tables { time, batches: tables });
                 rounds.background_is_free = !note.in_background;
+                rounds.background_turns = 1 + note.input_updates / UPDATES_PER_BACKGROUND_TURN;
                 standings::enter_tick(pass, &note, self.tuning.allowance_updates, shelf);
                 self.shed.hear(&note, self.time, &self.plan, shelf);
                 rounds.review = Review::due(self.time, time, rounds.links.workers, self.tuning).zip(Some(note));
