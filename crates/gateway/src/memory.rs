@@ -37,7 +37,9 @@ impl MemoryPool for Pool {
 
     fn try_grow(&self, reservation: &MemoryReservation, bytes: usize) -> Result<()> {
         let is_assured = self.reserved().saturating_add(bytes) <= self.assured_bytes;
-        if !is_assured && !self.node.memory().claim(bytes, Mark::Statements) {
+        // A hash table or a vector doubles first and reports afterwards, so its next doubling must fit too.
+        let (memory, doubling_bytes) = (self.node.memory(), reservation.size().saturating_add(bytes));
+        if !(is_assured || memory.has_room(doubling_bytes, Mark::Statements) && memory.claim(bytes, Mark::Statements)) {
             return Err(DataFusionError::ResourcesExhausted("this node has no more memory to spare".into()));
         }
         self.share.try_grow(reservation, bytes)

@@ -100,15 +100,20 @@ impl Memory {
         used_bytes >= mark_bytes && (mark != Mark::Tidy || used_bytes >= mark_bytes + heap::warm_bytes() as u64)
     }
 
-    /// Whether `bytes` more, which the caller is about to use, fit below `mark`.
-    pub fn claim(&self, bytes: usize, mark: Mark) -> bool {
+    /// Whether `bytes` more would fit below `mark`.
+    pub fn has_room(&self, bytes: usize, mark: Mark) -> bool {
         let fits = || self.used_bytes().saturating_add(bytes as u64) <= self.bytes_at(mark);
-        let fits = fits() || {
+        fits() || {
             // The reading counts freed memory, and claims that may have been used already.
             heap::give_back(bytes);
             self.reading.lock().used_bytes = resident_bytes();
             fits()
-        };
+        }
+    }
+
+    /// The same, for a caller that is about to use them.
+    pub fn claim(&self, bytes: usize, mark: Mark) -> bool {
+        let fits = self.has_room(bytes, mark);
         if fits {
             self.reading.lock().used_bytes += bytes as u64;
         }

@@ -44,9 +44,10 @@ pub(crate) fn due(index: &Index, live: &[(PlaceRange, u64)], usage: Usage) -> Ve
     let is_overgrown = log_bytes + snapshot_bytes > live_bytes.saturating_mul(2).saturating_add(SLACK_BYTES);
     let is_wasteful = usage.is_short() && log_bytes + snapshot_bytes > live_bytes.saturating_add(live_bytes / 8);
     // The log is freed only once every shard has a snapshot, so those must be written while they still fit beside it.
-    let is_crowding = log_bytes > usage.free_bytes / 2 && log_bytes.min(live_bytes) < usage.free_bytes;
+    let is_crowding = log_bytes > usage.free_bytes / 3;
+    let can_replace_log = log_bytes.min(live_bytes.saturating_sub(snapshot_bytes)) < usage.free_bytes;
     let log_is_due = is_overgrown && log_bytes > (live_bytes + SLACK_BYTES) / 2;
-    let pinned = if log_is_due || ((is_wasteful || is_crowding) && segments.len() > 1) {
+    let pinned = if can_replace_log && (log_is_due || ((usage.is_short() || is_crowding) && segments.len() > 1)) {
         segments[0].spans.places()
     } else if is_overgrown || is_wasteful {
         let now = segments.iter().map(|segment| segment.spans.through()).max().unwrap_or(Time::MIN);

@@ -21,9 +21,9 @@ pub struct Usage {
 }
 
 impl Usage {
-    /// What is free, less what it takes to turn the log into snapshots.
+    /// What is free, less the most that it can take to turn the log into snapshots.
     pub fn spare_bytes(&self) -> u64 {
-        self.free_bytes - self.log_bytes.min(self.free_bytes / 2)
+        self.free_bytes.saturating_sub(self.log_bytes)
     }
 
     /// How much of [`Usage::spare_bytes`] to keep for deleting.

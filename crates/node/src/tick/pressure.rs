@@ -98,12 +98,12 @@ impl Gauge {
             level(Resource::Memory, room_bytes, memory.limit_bytes() / 100 * enough_percent)
         };
         let disk = *core.meters.disk.lock();
-        let on_disk = |kept_bytes| level(Resource::Disk, disk.spare_bytes().saturating_sub(kept_bytes), kept_bytes / 4);
+        let on_disk = |bytes: u64, kept_bytes| level(Resource::Disk, bytes.saturating_sub(kept_bytes), kept_bytes / 4);
         let turn = |[first, second]: &mut [Valve; 2], memory, disk| {
             first.turn(memory, core.workers.count()).min(second.turn(disk, core.workers.count()))
         };
-        let inserts = turn(&mut self.inserts, in_memory(Mark::Inserts, 6), on_disk(disk.reserve_bytes()));
-        let deletes = turn(&mut self.deletes, in_memory(Mark::Deletes, 3), on_disk(disk.reserve_bytes() / 4));
+        let inserts = turn(&mut self.inserts, in_memory(Mark::Inserts, 6), on_disk(disk.spare_bytes(), disk.reserve_bytes()));
+        let deletes = turn(&mut self.deletes, in_memory(Mark::Deletes, 3), on_disk(disk.free_bytes, disk.reserve_bytes() / 4));
 
         let refused = inserts.full();
         match (std::mem::replace(&mut self.refused, refused), refused) {
