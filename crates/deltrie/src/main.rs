@@ -72,7 +72,9 @@ impl Command {
 
 fn main() -> ExitCode {
     let outcome = settings::adopt(CommandLine::command()).and_then(|()| {
-        let (command, runtime) = (CommandLine::parse().command, process::runtime()?);
+        let command = CommandLine::parse().command;
+        let runtime =
+            process::runtime(if let Command::Node(node) = &command { node.cores() } else { process::cores() })?;
         let outcome = runtime.block_on(command.run());
         // Everything that was acknowledged is already synced, so nothing is worth waiting for.
         runtime.shutdown_background();

@@ -2,6 +2,7 @@
 
 use std::io::Read;
 use std::num::NonZeroUsize;
+use std::time::Duration;
 
 use anyhow::Context;
 use tokio::runtime::{Handle, Runtime};
@@ -14,26 +15,30 @@ const IO_THREAD: &str = "io";
 const SQL_THREAD: &str = "sql";
 /// Planning SQL recurses as deep as the statement nests.
 const STACK_BYTES: usize = 16 << 20;
+/// Spare threads take turns, so even an idle node's syncs would keep dozens alive for longer, each with its buffers.
+const SPARE_THREAD_LIFE: Duration = Duration::from_millis(500);
 
 /// The cores that this process may use, after pinning and container quotas.
 pub fn cores() -> usize {
     std::thread::available_parallelism().map_or(1, NonZeroUsize::get)
 }
 
-pub fn runtime() -> anyhow::Result<Runtime> {
+pub fn runtime(cores: usize) -> anyhow::Result<Runtime> {
     allow_many_open_files();
-    runtime_named(IO_THREAD)
+    runtime_named(IO_THREAD, cores)
 }
 
 /// A second runtime, which lasts as long as the process.
-pub fn sql_runtime() -> anyhow::Result<Handle> {
-    Ok(Box::leak(Box::new(runtime_named(SQL_THREAD)?)).handle().clone())
+pub fn sql_runtime(cores: usize) -> anyhow::Result<Handle> {
+    Ok(Box::leak(Box::new(runtime_named(SQL_THREAD, cores)?)).handle().clone())
 }
 
 /// It has a thread for each core, and at least two, so that one long poll can't silence all other tasks.
-fn runtime_named(name: &str) -> anyhow::Result<Runtime> {
+fn runtime_named(name: &str, cores: usize) -> anyhow::Result<Runtime> {
     tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(cores().clamp(2, 16))
+        .worker_threads(cores.clamp(2, 16))
+        .thread_keep_alive(SPARE_THREAD_LIFE)
+        .on_thread_park(heap::tidy_this_thread)
         .thread_name(name)
         .thread_stack_size(STACK_BYTES)
         .enable_all()

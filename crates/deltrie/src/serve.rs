@@ -63,6 +63,13 @@ pub struct Arguments {
     log_json: bool,
 }
 
+impl Arguments {
+    /// The cores to size pools of threads for. Each thread keeps some memory, so a node with few workers has few.
+    pub fn cores(&self) -> usize {
+        process::cores().min(self.workers.map_or(usize::MAX, |workers| 2 * usize::from(workers)))
+    }
+}
+
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let stop = process::told_to_stop()?;
     start_log(arguments.log_json);
@@ -74,7 +81,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         connections: arguments.max_connections as usize,
         query_time: Duration::from_secs(arguments.max_query_seconds.into()),
     };
-    let (secure, sql_runtime) = (credentials.is_some(), process::sql_runtime()?);
+    let (secure, sql_runtime) = (credentials.is_some(), process::sql_runtime(arguments.cores())?);
     let interface = if arguments.listen_everywhere { "0.0.0.0" } else { &arguments.host };
     let ports = Ports::bind(interface, &address, gateway::Config { credentials, limits, sql_runtime }).await?;
     let node = Node::start(config).await.map_err(in_full)?;

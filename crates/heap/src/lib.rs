@@ -10,8 +10,10 @@ mod pages;
 mod ranges;
 
 use std::alloc::{GlobalAlloc, Layout};
+use std::cell::Cell;
 use std::ptr;
 use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
 
 use mimalloc::MiMalloc;
 
@@ -23,6 +25,7 @@ const LARGE_BYTES: usize = 32 << 10;
 const MAPPED_BYTES: usize = 256 << 20;
 /// This much, and an eighth of what is in use, stays warm however long it is idle.
 const ALWAYS_WARM_BYTES: usize = 8 << 20;
+const TIDY_SPACING: Duration = Duration::from_secs(4);
 
 static HEAP: Mutex<Heap> = Mutex::new(Heap::new());
 
@@ -137,26 +140,57 @@ pub fn give_back(mut bytes: usize) {
 /// Returns all freed memory, mimalloc's too.
 pub fn give_back_all() {
     give_back(usize::MAX);
-    // SAFETY: any thread may call this at any time.
-    unsafe { libmimalloc_sys::mi_collect(true) };
+    collect_small_blocks(true);
 }
 
-/// Returns the freed memory that has not been needed since the last call.
-pub fn give_back_idle() {
+/// Returns the freed memory that has not been needed since the last call. Until the next, huge pages are used only if
+/// the process is not short of memory, and the heap has few holes for the system to fill in.
+pub fn give_back_idle(is_short: bool) {
     let heap = Heap::lock();
     let bytes = heap.idle_bytes.min(heap.warm.total_bytes()).saturating_sub(ALWAYS_WARM_BYTES + heap.used_bytes / 8);
+    let kept_bytes = heap.used_bytes + heap.warm.total_bytes() - bytes;
+    let has_holes = heap.most_used_bytes > kept_bytes + kept_bytes / 2;
     drop(heap);
+    let had_huge_pages = pages::allow_huge_pages(!is_short && !has_holes);
     give_back(bytes);
+    if had_huge_pages && has_holes {
+        empty_holes();
+    }
+    collect_small_blocks(true);
     let mut heap = Heap::lock();
     heap.idle_bytes = heap.warm.total_bytes();
 }
 
-/// Uses huge pages only if the process is not `short` of memory, and the heap is not mostly holes.
-pub fn choose_pages(short: bool) {
-    let heap = Heap::lock();
-    let is_dense = 2 * (heap.used_bytes + heap.warm.total_bytes()) >= heap.most_used_bytes;
-    drop(heap);
-    pages::allow_huge_pages(is_dense && !short);
+/// Until the next [`give_back_idle`].
+pub fn forbid_huge_pages() {
+    pages::allow_huge_pages(false);
+}
+
+/// Gives back again what the system may have filled in to make huge pages.
+fn empty_holes() {
+    let mut after = 0;
+    loop {
+        let heap = Heap::lock();
+        let Some(hole) = heap.cold.first_from(after) else { return };
+        // SAFETY: no block has them, and none can while the lock is held.
+        unsafe { pages::release(&hole) };
+        after = hole.end;
+    }
+}
+
+/// For a thread that is about to sleep. Small blocks that others have freed stay its own until it looks.
+pub fn tidy_this_thread() {
+    thread_local!(static LAST: Cell<Option<Instant>> = const { Cell::new(None) });
+    if LAST.get().is_none_or(|last| last.elapsed() >= TIDY_SPACING) {
+        LAST.set(Some(Instant::now()));
+        collect_small_blocks(false);
+    }
+}
+
+/// Frees this thread's empty pages of small blocks. With `at_once`, all such pages go back to the system now.
+fn collect_small_blocks(at_once: bool) {
+    // SAFETY: any thread may call this at any time.
+    unsafe { libmimalloc_sys::mi_collect(at_once) };
 }
 
 #[cfg(test)]

@@ -3,6 +3,8 @@
 use std::ops::Range;
 use std::ptr;
 use std::sync::LazyLock;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 pub const HUGE_PAGE_BYTES: usize = 2 << 20;
 
@@ -39,10 +41,13 @@ pub unsafe fn release(pages: &Range<usize>) {
 }
 
 /// Huge pages save most page faults. But while they are allowed, the system fills in the holes that `release` makes.
-pub fn allow_huge_pages(_allowed: bool) {
+/// Returns whether they were allowed before.
+pub fn allow_huge_pages(allowed: bool) -> bool {
+    static ALLOWED: AtomicBool = AtomicBool::new(true);
     #[cfg(target_os = "linux")]
     // SAFETY: the call takes only integers.
     unsafe {
-        libc::prctl(libc::PR_SET_THP_DISABLE, libc::c_ulong::from(!_allowed), 0_usize, 0_usize, 0_usize)
+        libc::prctl(libc::PR_SET_THP_DISABLE, libc::c_ulong::from(!allowed), 0_usize, 0_usize, 0_usize)
     };
+    ALLOWED.swap(allowed, Relaxed)
 }

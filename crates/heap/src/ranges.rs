@@ -19,6 +19,11 @@ impl Ranges {
         self.total_bytes
     }
 
+    /// The first range that starts at `address` or later.
+    pub fn first_from(&self, address: usize) -> Option<Range<usize>> {
+        self.ends_by_start.range(address..).next().map(|(start, end)| *start..*end)
+    }
+
     /// Adds addresses, none of which the set has.
     pub fn add(&mut self, Range { mut start, mut end }: Range<usize>) {
         self.total_bytes += end - start;

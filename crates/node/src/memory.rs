@@ -74,7 +74,7 @@ impl Memory {
             (reading.used_bytes, reading.taken) = (resident_bytes(), now);
             let excess_bytes = reading.used_bytes.saturating_sub(self.bytes_at(Mark::GiveBack));
             if excess_bytes > 0 && now >= reading.given_back + GIVE_BACK_SPACING {
-                heap::choose_pages(true);
+                heap::forbid_huge_pages();
                 heap::give_back(excess_bytes as usize);
                 if resident_bytes() >= self.bytes_at(Mark::Inserts) {
                     heap::give_back_all();
@@ -88,9 +88,9 @@ impl Memory {
     /// Runs for as long as the node.
     pub(crate) async fn give_back_idle(self: Arc<Self>) {
         loop {
-            heap::choose_pages(self.limit_bytes < LEAST_LIMIT_FOR_HUGE_PAGES || self.is_past(Mark::Tidy));
+            let is_short = self.limit_bytes < LEAST_LIMIT_FOR_HUGE_PAGES || self.is_past(Mark::GiveBack);
+            blocking(move || heap::give_back_idle(is_short)).await;
             tokio::time::sleep(IDLE).await;
-            blocking(heap::give_back_idle).await;
         }
     }
 

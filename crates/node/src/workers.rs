@@ -189,6 +189,7 @@ fn run(
         desk.effort.add(began, cpu);
         if step == Step::Idle {
             *step_began.lock() = None;
+            heap::tidy_this_thread();
             thread::park();
         }
     }

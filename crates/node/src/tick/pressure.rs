@@ -102,8 +102,10 @@ impl Gauge {
         let turn = |[first, second]: &mut [Valve; 2], memory, disk| {
             first.turn(memory, core.workers.count()).min(second.turn(disk, core.workers.count()))
         };
-        let inserts = turn(&mut self.inserts, in_memory(Mark::Inserts, 6), on_disk(disk.spare_bytes(), disk.reserve_bytes()));
-        let deletes = turn(&mut self.deletes, in_memory(Mark::Deletes, 3), on_disk(disk.free_bytes, disk.reserve_bytes() / 4));
+        let inserts =
+            turn(&mut self.inserts, in_memory(Mark::Inserts, 6), on_disk(disk.spare_bytes(), disk.reserve_bytes()));
+        let deletes =
+            turn(&mut self.deletes, in_memory(Mark::Deletes, 3), on_disk(disk.free_bytes, disk.reserve_bytes() / 4));
 
         let refused = inserts.full();
         match (std::mem::replace(&mut self.refused, refused), refused) {
