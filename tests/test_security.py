@@ -1,9 +1,13 @@
 """With credentials, each port refuses a client with none, with wrong ones, or with too few rights."""
 
 import base64
+import contextlib
+import json
+import resource
 import socket
 import ssl
 import stat
+import time
 import urllib.error
 from pathlib import Path
 
@@ -67,7 +71,9 @@ def test_postgres_needs_tls_and_the_right_password(secure):
         ("writer", "ALTER USER reader PASSWORD 'mine'"),
     ],
 )
-def test_postgres_refuses_what_a_user_may_not_do(secure, user, statement):
+def test_postgres_and_http_refuse_what_a_user_may_not_do(secure, user, statement):
+    with pytest.raises(urllib.error.HTTPError, match="403"):
+        secure[1].http("/sql", (user, f"{user} secret"), {"sql": statement})
     with connect(secure[2], user) as connection:
         connection.execute("SELECT * FROM t")
         with pytest.raises(errors.InsufficientPrivilege):
@@ -87,7 +93,7 @@ def test_flight_needs_tls_a_password_and_rights(secure):
 
 
 def test_http_needs_a_password_for_all_but_its_checks(secure):
-    for path in ("/status", "/metrics"):
+    for path in ("/", "/console/facts", "/status", "/metrics"):
         for login in (False, ("reader", "wrong")):
             with pytest.raises(urllib.error.HTTPError, match="401"):
                 secure[1].http(path, login)
@@ -123,6 +129,86 @@ def test_a_writer_can_load_and_a_reader_can_only_dump(secure, tmp_path):
         login = ["--at", secure[0].address, "--credentials", tmp_path, "--user", user]
         assert deltrie(command, tmp_path / f"{file}.csv", "--table", "loaded", *login).returncode == status
     assert (tmp_path / "out.csv").read_text() == "a\n1\n"
+
+
+def test_sql_over_http_runs_as_its_user(secure):
+    for login in (False, ("writer", "wrong"), ("nobody", "writer secret")):
+        with pytest.raises(urllib.error.HTTPError, match="401"):
+            secure[1].http("/sql", login, {"sql": "SELECT 1"})
+    answer = secure[1].http("/sql", ("writer", "writer secret"), {"sql": "SELECT current_user, NULL; DROP TABLE t"})
+    _, row, done, error = map(json.loads, answer.splitlines())
+    assert (row, done, error["error"]["sqlstate"]) == ({"row": ["writer", None]}, {"done": "SELECT 1"}, "42501")
+    assert "refused a sign-in" in secure[1].log()
+
+
+def test_another_site_cannot_use_a_browser_against_a_node_on_loopback(cluster):
+    for code, headers in [("415", {"Content-Type": "text/plain"}), ("421", {"Host": "attacker.example:7402"})]:
+        with pytest.raises(urllib.error.HTTPError, match=code):
+            cluster[0].http("/sql", post={"sql": "SELECT 1"}, headers=headers)
+    assert cluster[0].http("/sql", post={"sql": "SELECT 1"}, headers={"Host": "localhost:9999"})
+
+
+def test_a_wrong_password_is_told_even_to_a_producer_that_sends_much(secure):
+    with Producer(secure[1], "t", options=as_user("writer", "wrong")) as producer, expect_status("UNAUTHENTICATED"):
+        producer.write(1, {"a": range(2_000_000)})
+
+
+def test_strangers_who_say_nothing_keep_no_user_and_no_node_out(start_cluster, tmp_path):
+    resource.setrlimit(resource.RLIMIT_NOFILE, (min(8192, (most := resource.getrlimit(resource.RLIMIT_NOFILE)[1])), most))
+    credentials = make_credentials(tmp_path / "credentials")
+    cluster = start_cluster(workers=1, credentials=credentials, flags=["--max-connections", 8])
+    with contextlib.ExitStack() as stack:
+
+        def idle(offset, count):
+            return [stack.enter_context(socket.create_connection((cluster[0].host, cluster[0].port + offset))) for _ in range(count)]
+
+        known = stack.enter_context(cluster[0].connect())
+        for offset in range(3):
+            idle(offset, 100)
+        assert known.execute("SELECT 1") and cluster[0].sql("SELECT 1") and cluster[0].status()["ready"]
+        assert read(cluster[0], "SELECT 1", as_user("deltrie", cluster[0].password()))[1].num_rows == 1
+        # The oldest is closed to make way, long before its handshake's 10 s are up.
+        oldest, *_ = idle(3, 1100)
+        oldest.settimeout(8)
+        assert oldest.recv(1) == b""
+
+
+def test_a_new_password_or_a_new_user_of_the_same_name_shuts_out_the_old(secure):
+    secure[0].sql("CREATE USER twice PASSWORD 'twice secret'")
+    with connect(secure[1], "twice") as stolen, connect(secure[1], "twice") as own:
+        assert secure[1].http("/status", ("twice", "twice secret"))
+        own.execute("ALTER USER twice PASSWORD 'another'")
+        own.execute("SELECT * FROM t")
+        with pytest.raises(errors.InsufficientPrivilege):
+            stolen.execute("SELECT * FROM t")
+        with pytest.raises(urllib.error.HTTPError, match="401"):
+            secure[1].http("/status", ("twice", "twice secret"))
+        secure[1].sql("DROP USER twice; CREATE USER twice PASSWORD 'another'; GRANT ADMINISTER TO twice")
+        with pytest.raises(errors.InsufficientPrivilege):
+            own.execute("SELECT * FROM t")
+
+
+def test_a_node_of_another_cluster_cannot_join(secure, tmp_path):
+    def on_its_own(name, credentials):
+        cluster = Cluster(tmp_path / name, nodes=1, workers=1, flags=["--copies", 1], credentials=credentials)
+        stack.callback(cluster.stop)
+        return cluster.wait_ready()[0]
+
+    with contextlib.ExitStack() as stack:
+        others = [("plain", None), ("own", make_credentials(tmp_path / "other")), ("same", secure.credentials)]
+        outsiders = [on_its_own(*other) for other in others]
+        for node in outsiders:
+            node.kill()
+            if node.credentials != secure.credentials:
+                node.wipe()
+            node.flags = secure.flags
+            node.start()
+        time.sleep(3)
+        assert [node["address"] for node in secure[0].status()["nodes"]] == [node.address for node in secure.nodes]
+        for node in outsiders:
+            if not node.has_died():
+                assert [member["address"] for member in eventually(node.status)["nodes"]] == [node.address]
+            node.kill()
 
 
 def test_only_an_administrator_can_drain_a_node(secure, tmp_path):
@@ -195,3 +281,31 @@ def test_connections_and_query_time_are_limited(start_cluster):
     assert eventually(lambda: node.sql("SELECT 1"))
     with expect_status("DEADLINE_EXCEEDED"):
         read(node, endless)
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT repeat('x', 2000000000)",
+        "SELECT range(0, 1000000000) FROM pg_class",
+        "SELECT 'a' ~ repeat('(a*)*', 20000)",
+        "SELECT " + "nullif(" * 30 + "a" + ", 2)" * 30 + " FROM t",
+        "SELECT " + "CAST(" * 40 + "1" + ")" * 40,
+        *(
+            f"WITH c0 AS (SELECT * FROM {table})"
+            + "".join(f", c{n + 1} AS (SELECT * FROM c{n} UNION ALL SELECT * FROM c{n})" for n in range(30))
+            + " SELECT * FROM c30"
+            for table in ("t", "pg_class")
+        ),
+        "SELECT * FROM '/etc/passwd', pg_class",
+        "SELECT pg_read_file('/etc/passwd')",
+        "COPY t TO '/tmp/t'",
+    ],
+    ids=lambda query: query[:40],
+)
+def test_a_reader_cannot_reach_files_or_make_a_short_query_cost_gigabytes(secure, query):
+    with connect(secure[0], "reader") as reader:
+        with pytest.raises(psycopg.Error):
+            reader.execute(query)
+        assert reader.execute("SELECT 1").fetchone() == (1,)
+    assert secure[0].peak_memory_bytes() < 1 << 30

@@ -168,9 +168,11 @@ class Node:
         scheme = "grpc+tls" if self.credentials else "grpc"
         return pyarrow.flight.connect(f"{scheme}://{self.host}:{self.port + 1}", **options)
 
-    def http(self, path, login=None):
-        """The body at `path`. `login` is a user and a password, or `False` for none."""
-        request = urllib.request.Request(f"http{'s' if self.credentials else ''}://{self.host}:{self.port + 2}{path}")
+    def http(self, path, login=None, post=None, headers=None):
+        """The body at `path`. `login` is a user and a password, or `False` for none. `post` is sent as JSON."""
+        url = f"http{'s' if self.credentials else ''}://{self.host}:{self.port + 2}{path}"
+        headers = {"Content-Type": "application/json"} | (headers or {})
+        request = urllib.request.Request(url, post and json.dumps(post).encode(), headers)
         handlers = [urllib.request.ProxyHandler({})]
         if self.credentials:
             context = ssl.create_default_context(cafile=self.credentials / "ca.pem")

@@ -3,17 +3,17 @@
 //! Links are made when first needed, made again by the next request after a failure, and closed
 //! when idle. A node reaches itself in the same way as any peer, but through memory.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::{FutureExt, Stream, StreamExt};
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::{oneshot, watch};
 use tokio::task::JoinHandle;
 
 use crate::connection::{self, ClusterId, Connection, Hello, Purpose, Tls, clusters_differ};
@@ -25,6 +25,8 @@ use crate::{Address, Error};
 /// A link is closed after one to two such periods without a request.
 const IDLE_PERIOD: Duration = Duration::from_secs(30);
 const MAX_HANDSHAKES: usize = 1024;
+/// How long a handshake is left alone, however many others wait.
+const ASSURED_HANDSHAKE: Duration = Duration::from_secs(1);
 const ACCEPT_RETRY: Duration = Duration::from_millis(50);
 
 #[derive(Clone)]
@@ -326,11 +328,24 @@ impl Network {
         }
     }
 
+    /// Strangers that connect and say nothing can't keep a node out: the oldest handshake makes way for the newest.
     async fn accept_all(self, listener: TcpListener) {
-        let handshakes = Arc::new(Semaphore::new(MAX_HANDSHAKES));
-        while let Ok(slot) = handshakes.clone().acquire_owned().await {
+        // Each with the time at which it began, and a sender that ends it by being dropped.
+        let mut handshakes = VecDeque::<(Instant, oneshot::Sender<()>)>::new();
+        loop {
+            handshakes.retain(|(_, handshake)| !handshake.is_closed());
+            if handshakes.len() >= MAX_HANDSHAKES
+                && handshakes.pop_front_if(|(began, _)| began.elapsed() >= ASSURED_HANDSHAKE).is_none()
+            {
+                tokio::time::sleep(ACCEPT_RETRY).await;
+                continue;
+            }
             match listener.accept().await {
-                Ok((stream, _)) => drop(tokio::spawn(self.clone().accept(stream, slot))),
+                Ok((stream, _)) => {
+                    let (handshake, ended) = oneshot::channel();
+                    handshakes.push_back((Instant::now(), handshake));
+                    tokio::spawn(self.clone().accept(stream, ended));
+                }
                 Err(error) => {
                     tracing::warn!(%error, "can't accept a peer's connection");
                     tokio::time::sleep(ACCEPT_RETRY).await;
@@ -339,9 +354,13 @@ impl Network {
         }
     }
 
-    async fn accept(self, stream: TcpStream, slot: tokio::sync::OwnedSemaphorePermit) {
-        let accepted = connection::accept(stream, &self.hello(Purpose::Requests), self.0.tls.as_ref()).await;
-        drop(slot);
+    async fn accept(self, stream: TcpStream, ended: oneshot::Receiver<()>) {
+        let hello = self.hello(Purpose::Requests);
+        let accepted = tokio::select! {
+            biased;
+            accepted = connection::accept(stream, &hello, self.0.tls.as_ref()) => accepted,
+            _ = ended => return,
+        };
         match accepted {
             Ok(connection) => self.receive(connection).await,
             Err(error) => tracing::debug!(%error, "turned a connection away"),

@@ -1,26 +1,38 @@
 //! Who a client is, and what it may do.
 //!
-//! Rights are looked up for each request and not kept with a connection, so taking them away reaches connections that
-//! are already open. A wrong password and an unknown user look the same, and take as long.
+//! Rights are looked up for each request and not kept with a connection, so taking them away, or changing a password,
+//! reaches connections that are already open. A wrong password and an unknown user look the same, and take as long.
+//! However many strangers try passwords, they get one core between them, and never delay a user who was here before.
 
+use std::collections::HashMap;
 use std::fmt;
 use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
 use node::Node;
+use parking_lot::Mutex;
 use pgwire::api::auth::Password;
 use pgwire::api::auth::sasl::scram::{SCRAM_ITERATIONS, gen_salted_password};
 use sql::{Error, Result, Rights, SqlState};
 use subtle::ConstantTimeEq;
+use tokio::sync::Semaphore;
 
 use crate::Credentials;
+use crate::listener::Guest;
 
 /// The user that always exists and may do everything. Its password comes with the cluster's credentials.
 pub const ADMINISTRATOR: &str = "deltrie";
 
 pub const NOT_AUTHENTICATED: SqlState = SqlState::new(b"28P01");
+
+const MOST_WAITING_STRANGERS: usize = 16_384;
+/// How long a request that only watches the node waits for the cluster's latest list of users.
+const WATCHERS_PATIENCE: Duration = Duration::from_secs(1);
+const REFUSAL_LOG_SPACING: Duration = Duration::from_secs(1);
 
 pub struct Access {
     node: Node,
@@ -28,12 +40,28 @@ pub struct Access {
     administrator: Option<Verifier>,
     /// Gives each unknown user a salt that stays the same, as a real user's does.
     decoys: RandomState,
+    /// For each user, a quick hash of the last password that was right, so that each request need not pay for a slow one.
+    proven: Mutex<HashMap<String, Vec<u8>>>,
+    hashing: Semaphore,
+    waiting_strangers: Semaphore,
+    refusals: AtomicU64,
+    refusal_logged: Mutex<Option<Instant>>,
 }
 
 /// A user whose password has been checked.
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub struct Caller {
     pub name: Arc<str>,
+    /// What it was checked against, which tells it from a later user of the same name.
+    verifier: Arc<str>,
+}
+
+/// What a request is for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Purpose {
+    Data,
+    /// Only the node's figures. They matter most while the cluster is down, so the last known users are let in then.
+    Watching,
 }
 
 /// What SCRAM-SHA-256 keeps of a password.
@@ -45,56 +73,116 @@ pub struct Verifier {
 
 impl Access {
     pub fn new(node: Node, credentials: Option<&Credentials>) -> Self {
-        let administrator = credentials.map(|credentials| credentials.administrator.clone());
-        Self { node, administrator, decoys: RandomState::new() }
+        Self {
+            node,
+            administrator: credentials.map(|credentials| credentials.administrator.clone()),
+            decoys: RandomState::new(),
+            proven: Mutex::default(),
+            hashing: Semaphore::new(1),
+            waiting_strangers: Semaphore::new(MOST_WAITING_STRANGERS),
+            refusals: AtomicU64::new(0),
+            refusal_logged: Mutex::default(),
+        }
     }
 
     /// What every client is, if the node has no credentials.
     pub fn anyone(&self) -> Option<Caller> {
-        self.administrator.is_none().then(|| Caller { name: ADMINISTRATOR.into() })
+        self.administrator.is_none().then(|| Caller { name: ADMINISTRATOR.into(), verifier: Arc::default() })
     }
 
     /// For an unknown user, one that no password matches.
-    pub async fn verifier(&self, name: &str) -> Result<Verifier> {
+    pub async fn verifier(&self, name: &str, purpose: Purpose) -> Result<Verifier> {
         if let Some(administrator) = self.administrator.as_ref().filter(|_| name == ADMINISTRATOR) {
             return Ok(administrator.clone());
         }
-        let known = self.node.catalog().await?.user(name).and_then(|user| Verifier::parse(&user.verifier));
-        Ok(known.unwrap_or_else(|| Verifier {
+        let catalog = tokio::select! {
+            latest = self.node.catalog() => latest?,
+            () = tokio::time::sleep(WATCHERS_PATIENCE), if purpose == Purpose::Watching => self.node.known_catalog(),
+        };
+        Ok(catalog.user(name).and_then(|user| Verifier::parse(&user.verifier)).unwrap_or_else(|| Verifier {
             salt: [0, 1].map(|half| self.decoys.hash_one((half, name)).to_le_bytes()).concat(),
             salted_password: rand::random::<[u8; 32]>().into(),
         }))
     }
 
-    /// Checks the `authorization` header of an HTTP or Flight request, and that its user has `rights`.
-    pub async fn admit(&self, header: Option<&[u8]>, rights: Rights) -> Result<Caller> {
-        if let Some(anyone) = self.anyone() {
-            return Ok(anyone);
-        }
+    /// Checks the `authorization` header of an HTTP or Flight request. Every user may read.
+    pub async fn admit(&self, guest: &Guest, header: Option<&[u8]>, purpose: Purpose) -> Result<Caller> {
+        let caller = match self.anyone() {
+            Some(anyone) => anyone,
+            None => self.sign_in(guest, header, purpose).await?,
+        };
+        guest.recognise();
+        Ok(caller)
+    }
+
+    async fn sign_in(&self, guest: &Guest, header: Option<&[u8]>, purpose: Purpose) -> Result<Caller> {
         let (name, password) = header.and_then(parse_authorization).ok_or_else(|| {
             Error::new(NOT_AUTHENTICATED, "this node needs a user and a password, in a Basic authorization header")
         })?;
-        let verifier = self.verifier(&name).await?;
-        // Hashing is slow by design, and anyone can ask for it.
-        if !tokio::task::spawn_blocking(move || verifier.matches(&password)).await.map_err(Error::internal)? {
-            return Err(wrong_password(&name));
+        let _waiting = guest.is_stranger().then(|| self.waiting_strangers.try_acquire()).transpose().map_err(|_| {
+            Error::new(node::UNAVAILABLE, "too many clients are signing in at once").with_hint("Try again.")
+        })?;
+        let verifier = self.verifier(&name, purpose).await?;
+        let (caller, quick) = (Caller::new(&name, &verifier), verifier.quick_hash(&password));
+        let is_proven = || self.proven.lock().get(&name).is_some_and(|proven| proven.ct_eq(&quick).into());
+        if is_proven() {
+            return Ok(caller);
         }
-        let caller = Caller { name: name.into() };
-        self.require(&caller, rights).map(|()| caller)
+        let turn = self.hashing.acquire().await.map_err(Error::internal)?;
+        if is_proven() {
+            return Ok(caller);
+        }
+        // Not on a thread of its own, which would go on hashing after its client had left and its turn had passed.
+        if !tokio::task::block_in_place(|| verifier.matches(&password)) {
+            return Err(self.refuse(guest, &name));
+        }
+        self.proven.lock().insert(name, quick);
+        drop(turn);
+        Ok(caller)
+    }
+
+    /// Counts a wrong password. The log names only users that exist, since people type passwords into the wrong box.
+    pub fn refuse(&self, guest: &Guest, name: &str) -> Error {
+        let refusals = self.refusals.fetch_add(1, Relaxed) + 1;
+        let mut logged = self.refusal_logged.lock();
+        if logged.is_none_or(|at| at.elapsed() >= REFUSAL_LOG_SPACING) {
+            *logged = Some(Instant::now());
+            let user = Some(name).filter(|_| name == ADMINISTRATOR || self.node.known_catalog().user(name).is_some());
+            tracing::warn!(protocol = guest.protocol, client = %guest.client, user, refusals, "refused a sign-in");
+        }
+        Error::new(NOT_AUTHENTICATED, format!("password authentication failed for user \"{name}\""))
+    }
+
+    /// How many wrong passwords and unknown users there have been.
+    pub fn refusals(&self) -> u64 {
+        self.refusals.load(Relaxed)
     }
 
     pub fn require(&self, caller: &Caller, needed: Rights) -> Result<()> {
         let name = &*caller.name;
-        if name == ADMINISTRATOR || self.node.known_catalog().user(name).is_some_and(|user| user.rights >= needed) {
+        if name == ADMINISTRATOR {
             return Ok(());
         }
-        let right = format!("{needed:?}").to_uppercase();
-        Err(Error::new(SqlState::INSUFFICIENT_PRIVILEGE, format!("permission denied: user \"{name}\" lacks {right}"))
-            .with_hint(format!("An administrator can GRANT {right} TO {name}.")))
+        let denied =
+            |why| Error::new(SqlState::INSUFFICIENT_PRIVILEGE, format!("permission denied: user \"{name}\" {why}"));
+        match self.node.known_catalog().user(name).filter(|user| user.verifier == *caller.verifier) {
+            Some(user) if user.rights >= needed => Ok(()),
+            Some(_) => {
+                let right = format!("{needed:?}").to_uppercase();
+                Err(denied(format!("lacks {right}"))
+                    .with_hint(format!("An administrator can GRANT {right} TO {name}.")))
+            }
+            None => Err(denied("was dropped, or has a new password".into()).with_hint("Sign in again.")),
+        }
     }
 }
 
 impl Caller {
+    /// For one who has just shown the password that `verifier` was made from.
+    pub fn new(name: &str, verifier: &Verifier) -> Self {
+        Self { name: name.into(), verifier: verifier.to_string().into() }
+    }
+
     /// The name under which the cluster knows this user's producer `name`. No other user can reach it, and the
     /// separator sorts before all that a name may hold, so producers keep the order of their names.
     pub fn producer(&self, name: &str) -> Result<String> {
@@ -123,6 +211,11 @@ impl Verifier {
         Password::new(Some(self.salt), self.salted_password)
     }
 
+    /// Differs from one verifier to the next, even for the same password.
+    fn quick_hash(&self, password: &str) -> Vec<u8> {
+        gen_salted_password(password, &self.salted_password, 1)
+    }
+
     fn matches(&self, password: &str) -> bool {
         gen_salted_password(password, &self.salt, SCRAM_ITERATIONS).ct_eq(&self.salted_password).into()
     }
@@ -132,10 +225,6 @@ impl fmt::Display for Verifier {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         write!(formatter, "{}${}${}", Self::SCHEME, BASE64.encode(&self.salt), BASE64.encode(&self.salted_password))
     }
-}
-
-pub fn wrong_password(name: &str) -> Error {
-    Error::new(NOT_AUTHENTICATED, format!("password authentication failed for user \"{name}\""))
 }
 
 /// The value of the `authorization` header that names `user`.

@@ -32,8 +32,8 @@ use tonic::{Code, Request, Response, Status, Streaming};
 use tower::ServiceExt;
 
 use crate::Gateway;
-use crate::access::{Caller, NOT_AUTHENTICATED};
-use crate::listener::Socket;
+use crate::access::{Caller, NOT_AUTHENTICATED, Purpose};
+use crate::listener::{Guest, Socket};
 
 /// What a stream may send ahead of being read, which is also its most for each round trip.
 const LEAST_STREAM_WINDOW_BYTES: u64 = 64 << 10;
@@ -42,6 +42,8 @@ const MOST_STREAM_WINDOW_BYTES: u64 = 2 << 20;
 const STREAM_WINDOWS_IN_MEMORY: u64 = 2048;
 /// Larger than all its streams' windows, so that a slowed producer never holds up its neighbours on a connection.
 const CONNECTION_WINDOW_BYTES: u32 = i32::MAX as u32;
+/// Enough for a handshake and a call's headers. The windows would let a stranger make the node hold gigabytes.
+pub const STRANGER_BYTES: usize = 64 << 10;
 const STREAMS_PER_CONNECTION: u32 = 4096;
 /// For all large batches that are being received, or are waiting to be admitted.
 const INBOX_BYTES: u64 = 256 << 20;
@@ -82,7 +84,8 @@ async fn admit(
     mut request: http::Request<Body>,
 ) -> std::result::Result<http::Response<Body>, Infallible> {
     let authorization = request.headers().get(http::header::AUTHORIZATION).map(|value| value.as_bytes());
-    match gateway.access.admit(authorization, Rights::Read).await {
+    let guest = request.extensions().get::<Arc<Guest>>().expect("every socket has a guest");
+    match gateway.access.admit(guest, authorization, Purpose::Data).await {
         Ok(caller) => {
             request.extensions_mut().insert(caller);
             server.oneshot(inbox::divert(request)).await

@@ -1,56 +1,88 @@
-//! The HTTP port: `/status` for people and tools, `/metrics` for Prometheus, and two checks for whatever runs the node.
+//! The HTTP port: the console, `/status` and `/metrics` to watch with, `/sql`, and two checks for whatever runs the node.
 //!
-//! The checks tell nothing about the data, and need no password. All else needs the right to read, and `/drain` the
-//! right to administer.
+//! The checks tell nothing about the data, and need no password. All else needs a user, with the rights that the same
+//! request would need on any port. A page from another site can make a browser do none of it: what has an effect must
+//! be marked as JSON, and a node that only loopback protects answers only to its own names.
 
+mod console;
 mod metrics;
 
+use std::convert::Infallible;
 use std::io;
+use std::net::IpAddr;
 use std::sync::Arc;
 
-use axum::extract::{Request, State};
+use axum::body::Body;
+use axum::extract::{DefaultBodyLimit, Request, State};
+use axum::http::uri::Authority;
 use axum::http::{StatusCode, header};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
 use futures::StreamExt;
-use futures::stream::BoxStream;
+use futures::stream::{self, BoxStream};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-use sql::{Error, Rights, SqlState};
+use serde_json::json;
+use sql::{Error, Result, Rights, SqlState};
+use tower::Layer;
 
 use crate::Gateway;
-use crate::access::{Caller, NOT_AUTHENTICATED};
-use crate::listener::{GREETING_TIME, Socket};
+use crate::access::{Caller, NOT_AUTHENTICATED, Purpose};
+use crate::listener::{GREETING_TIME, Guest, Socket};
+use crate::postgres::{self, Reply};
 
 const HEAD_LIMIT_BYTES: usize = 64 << 10;
+const BODY_LIMIT_BYTES: usize = 256 << 10;
+const REPLIES_A_WRITE: usize = 256;
 
 #[derive(serde::Deserialize)]
 struct Drain {
     node: String,
 }
 
-pub async fn serve(gateway: Arc<Gateway>, mut sockets: BoxStream<'static, Socket>) -> io::Result<()> {
+#[derive(serde::Deserialize)]
+struct Statements {
+    sql: String,
+}
+
+pub async fn serve(
+    gateway: Arc<Gateway>,
+    mut sockets: BoxStream<'static, Socket>,
+    local_host: Option<String>,
+) -> io::Result<()> {
+    let admitting = |purpose| middleware::from_fn_with_state((gateway.clone(), purpose), admit);
+    let acting = Router::new().route("/sql", post(run_sql)).route("/drain", post(drain));
+    let for_browsers = (acting.route_layer(admitting(Purpose::Data)))
+        .merge(console::routes().route_layer(admitting(Purpose::Watching)))
+        .route_layer(middleware::from_fn_with_state(local_host, check_host));
     let router = Router::new()
         .route("/status", get(status))
         .route("/metrics", get(metrics))
-        .route("/drain", post(drain))
-        .layer(middleware::from_fn_with_state(gateway.clone(), admit_readers))
+        .route_layer(admitting(Purpose::Watching))
+        .merge(for_browsers)
         .route("/health", get(async || "alive\n"))
         .route("/ready", get(ready))
+        .layer(DefaultBodyLimit::max(BODY_LIMIT_BYTES))
         .with_state(gateway);
     let mut http = hyper::server::conn::http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(GREETING_TIME).max_buf_size(HEAD_LIMIT_BYTES);
     while let Some(socket) = sockets.next().await {
-        tokio::spawn(http.serve_connection(TokioIo::new(socket), TowerToHyperService::new(router.clone())));
+        let service = Extension(socket.guest.clone()).layer(router.clone());
+        tokio::spawn(http.serve_connection(TokioIo::new(socket), TowerToHyperService::new(service)));
     }
     Ok(())
 }
 
-async fn admit_readers(State(gateway): State<Arc<Gateway>>, mut request: Request, next: Next) -> Response {
+async fn admit(
+    State((gateway, purpose)): State<(Arc<Gateway>, Purpose)>,
+    Extension(guest): Extension<Arc<Guest>>,
+    mut request: Request,
+    next: Next,
+) -> Response {
     let authorization = request.headers().get(header::AUTHORIZATION).map(|value| value.as_bytes());
-    match gateway.access.admit(authorization, Rights::Read).await {
+    match gateway.access.admit(&guest, authorization, purpose).await {
         Ok(caller) => {
             request.extensions_mut().insert(caller);
             next.run(request).await
@@ -59,20 +91,58 @@ async fn admit_readers(State(gateway): State<Arc<Gateway>>, mut request: Request
     }
 }
 
-fn refusal(error: Error) -> Response {
-    let code = match error.sqlstate {
-        NOT_AUTHENTICATED => {
-            let challenge = [(header::WWW_AUTHENTICATE, "Basic realm=\"Deltrie\", charset=\"UTF-8\"")];
-            return (StatusCode::UNAUTHORIZED, challenge, error.message).into_response();
+/// Any site can point its own name at 127.0.0.1, and a browser would then take this node for part of that site.
+async fn check_host(State(local_host): State<Option<String>>, request: Request, next: Next) -> Response {
+    let asked = request.headers().get(header::HOST).map(|host| Authority::try_from(host.as_bytes()));
+    let is_own = |local: &str, host: &str| {
+        [local, "localhost"].iter().any(|own| host.eq_ignore_ascii_case(own))
+            || host.trim_matches(['[', ']']).parse::<IpAddr>().is_ok()
+    };
+    match local_host.zip(asked) {
+        Some((local, asked)) if !asked.as_ref().is_ok_and(|asked| is_own(&local, asked.host())) => {
+            let advice = "a node without credentials answers only to its own address, or to localhost\n";
+            (StatusCode::MISDIRECTED_REQUEST, advice).into_response()
         }
+        _ => next.run(request).await,
+    }
+}
+
+fn refusal(error: Error) -> Response {
+    if error.sqlstate == NOT_AUTHENTICATED {
+        let challenge = [(header::WWW_AUTHENTICATE, "Basic realm=\"Deltrie\", charset=\"UTF-8\"")];
+        return (StatusCode::UNAUTHORIZED, challenge, error.message).into_response();
+    }
+    (status_code(&error), error.message).into_response()
+}
+
+fn status_code(error: &Error) -> StatusCode {
+    match error.sqlstate {
         SqlState::INSUFFICIENT_PRIVILEGE => StatusCode::FORBIDDEN,
         node::UNAVAILABLE | SqlState::OUTCOME_UNKNOWN => StatusCode::SERVICE_UNAVAILABLE,
         _ => StatusCode::BAD_REQUEST,
-    };
-    (code, error.message).into_response()
+    }
 }
 
-/// The body must be marked as JSON, which a page from another site can't make a browser do.
+/// Answers with a line of JSON for each [`Reply`], and one for an error. An error that comes first also sets the status.
+async fn run_sql(
+    State(gateway): State<Arc<Gateway>>,
+    Extension(caller): Extension<Caller>,
+    Extension(guest): Extension<Arc<Guest>>,
+    Json(Statements { sql }): Json<Statements>,
+) -> Response {
+    let mut replies = postgres::ask(gateway, caller, guest, sql).boxed().fuse();
+    let first = replies.next().await;
+    let code = first.as_ref().and_then(|first| first.as_ref().err()).map_or(StatusCode::OK, status_code);
+    let lines = stream::iter(first).chain(replies).map(line).ready_chunks(REPLIES_A_WRITE);
+    let body = Body::from_stream(lines.map(|lines| Ok::<_, Infallible>(lines.concat())));
+    (code, [(header::CONTENT_TYPE, "application/x-ndjson")], body).into_response()
+}
+
+fn line(reply: Result<Reply>) -> String {
+    let failure = |Error { sqlstate, message, detail, hint }| json!({ "error": { "sqlstate": sqlstate.as_str(), "message": message, "detail": detail, "hint": hint } });
+    format!("{}\n", reply.map_or_else(failure, |reply| json!(reply)))
+}
+
 async fn drain(
     State(gateway): State<Arc<Gateway>>,
     Extension(caller): Extension<Caller>,
@@ -81,9 +151,9 @@ async fn drain(
     let decided = async {
         gateway.access.require(&caller, Rights::Administer)?;
         let address = node.parse().map_err(|why| Error::new(SqlState::INVALID_PARAMETER_VALUE, format!("{why}")))?;
-        gateway.node.drain(address).await
+        gateway.node.drain(address).await.inspect(|()| tracing::info!(by = &*caller.name, node, "draining a node"))
     };
-    decided.await.map_or_else(refusal, |()| Json(serde_json::json!({ "draining": node })).into_response())
+    decided.await.map_or_else(refusal, |()| Json(json!({ "draining": node })).into_response())
 }
 
 async fn status(State(gateway): State<Arc<Gateway>>) -> Json<node::Status> {

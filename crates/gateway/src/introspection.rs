@@ -1,4 +1,4 @@
-//! Answers what tools ask of `pg_catalog` and `information_schema`.
+//! Answers what tools ask of `pg_catalog` and `information_schema`, and what people ask of `system`.
 //!
 //! Such queries use corners of PostgreSQL that no view needs, so they are planned apart from the engine's SQL, over a
 //! copy of the catalog, and can't reach data or files. `views.sql` defines the tables that describe the cluster; those
@@ -6,6 +6,7 @@
 
 mod functions;
 mod rewrite;
+mod system;
 mod tables;
 
 use std::ops::ControlFlow;
@@ -15,6 +16,7 @@ use arrow::array::{RecordBatch, RecordBatchOptions};
 use arrow::datatypes::{DataType, Schema, SchemaRef};
 use datafusion::catalog::{CatalogProvider, CatalogProviderList, MemoryCatalogProvider, MemoryCatalogProviderList};
 use datafusion::common::ScalarValue;
+use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
 use datafusion::execution::memory_pool::MemoryPool;
 use datafusion::execution::runtime_env::RuntimeEnvBuilder;
 use datafusion::execution::{SessionState, SessionStateBuilder};
@@ -24,6 +26,8 @@ use datafusion_pg_catalog::pg_catalog::context::EmptyContextProvider;
 use futures::StreamExt;
 use sql::ast::{self, visit_expressions, visit_relations};
 use sql::{Catalog, Error, Result, RowStream, identifier};
+
+use crate::monitor::Facts;
 
 const DATABASE: &str = "deltrie";
 
@@ -41,17 +45,28 @@ pub enum Subject {
     /// The user, the settings or the server's version.
     Connection,
     Catalog,
+    /// How the cluster is doing. That can be asked even while it is down.
+    System,
 }
 
 /// All that these queries can see.
 pub struct Context {
     pub catalog: Arc<Catalog>,
+    /// For the `system` schema.
+    pub facts: Option<Facts>,
     pub user: Arc<str>,
     pub settings: Vec<(&'static str, String)>,
     pub memory: Arc<dyn MemoryPool>,
 }
 
 pub fn subject(query: &ast::Query, catalog: &Catalog) -> Subject {
+    let in_system = |name: &ast::ObjectName| match &parts(name)[..] {
+        [.., schema, _] if schema == system::SCHEMA => ControlFlow::Break(()),
+        _ => ControlFlow::Continue(()),
+    };
+    if visit_relations(query, in_system).is_break() {
+        return Subject::System;
+    }
     let mut names_a_relation = false;
     let system_table = visit_relations(query, |name| {
         names_a_relation = true;
@@ -122,10 +137,15 @@ impl Context {
         let database = MemoryCatalogProvider::new();
         database.register_schema("pg_catalog", shared.ok_or_else(|| Error::internal("pg_catalog is missing"))?)?;
         database.register_schema("own", tables::of(&self)?)?;
+        if let Some(facts) = &self.facts {
+            database.register_schema(system::SCHEMA, system::of(facts)?)?;
+        }
         let databases = MemoryCatalogProviderList::new();
         databases.register_catalog(DATABASE.into(), Arc::new(database));
 
-        let runtime = RuntimeEnvBuilder::new().with_memory_pool(self.memory.clone()).build_arc()?;
+        let no_disk = DiskManagerBuilder::default().with_mode(DiskManagerMode::Disabled);
+        let runtime = RuntimeEnvBuilder::new().with_memory_pool(self.memory.clone());
+        let runtime = runtime.with_disk_manager_builder(no_disk).build_arc()?;
         let builder = SessionStateBuilder::new_from_existing(library).with_catalog_list(Arc::new(databases));
         let mut builder = builder.with_runtime_env(runtime);
         builder.scalar_functions().get_or_insert_default().extend(functions::of(self));

@@ -10,6 +10,7 @@ mod http;
 mod introspection;
 mod listener;
 mod memory;
+mod monitor;
 mod postgres;
 
 use std::io;
@@ -55,12 +56,15 @@ pub struct Ports {
     flight: Listener,
     http: Listener,
     config: Config,
+    /// The node's host, if all that protects it is that it listens on loopback.
+    local_host: Option<String>,
 }
 
 /// What every connection shares.
 struct Gateway {
     node: Node,
     access: access::Access,
+    monitor: monitor::Monitor,
     session: sql::Session,
     memory: Arc<dyn MemoryPool>,
     limits: Limits,
@@ -74,9 +78,10 @@ impl Ports {
             Listener::bind(protocol, host, address.port() + offset, config.limits.connections + spare)
         };
         let postgres = bind("Postgres", 0, postgres::SPARE_CONNECTIONS).await?;
-        let flight = bind("Flight", FLIGHT_PORT_OFFSET, 0).await?;
+        let flight = bind("Flight", FLIGHT_PORT_OFFSET, 0).await?.reading_from_strangers(flight::STRANGER_BYTES);
         let http = bind("HTTP", HTTP_PORT_OFFSET, 0).await?;
-        Ok(Self { postgres, flight, http, config })
+        let local_host = (config.credentials.is_none() && http.is_loopback()).then(|| host.to_owned());
+        Ok(Self { postgres, flight, http, config, local_host })
     }
 
     /// Serves until dropped, or until a port fails.
@@ -86,11 +91,12 @@ impl Ports {
         let memory: Arc<dyn MemoryPool> = Arc::new(memory::Pool::new(node.clone()));
         let access = access::Access::new(node.clone(), credentials.as_ref());
         let session = sql::Session::new(memory.clone());
-        let gateway = Arc::new(Gateway { node, access, session, memory, limits, sql_runtime });
+        let (monitor, local_host) = (monitor::Monitor::new(node.clone()), self.local_host);
+        let gateway = Arc::new(Gateway { node, access, monitor, session, memory, limits, sql_runtime });
         tokio::select! {
             never = postgres::serve(gateway.clone(), self.postgres, tls("postgresql")) => match never {},
             outcome = flight::serve(gateway.clone(), self.flight.sockets(tls("h2"))) => outcome,
-            outcome = http::serve(gateway, self.http.sockets(tls("http/1.1"))) => outcome,
+            outcome = http::serve(gateway, self.http.sockets(tls("http/1.1")), local_host) => outcome,
         }
     }
 }
@@ -99,15 +105,24 @@ impl Gateway {
     /// Sets aside what parsing and planning `text` will take. Short statements are free, so that a way out always is.
     fn memory_for(&self, text: &str) -> sql::Result<MemoryReservation> {
         const FREE_BYTES: usize = 16 << 10;
+        if text.len() > FREE_BYTES { self.charge_for(text) } else { self.charge(0) }
+    }
+
+    /// As [`Self::memory_for`], however short `text` is.
+    fn charge_for(&self, text: &str) -> sql::Result<MemoryReservation> {
         const BYTES_PER_SEPARATOR: usize = 1000;
         const COPIES_OF_TEXT: usize = 8;
+        let unquoted = text.split('\'').step_by(2).flat_map(str::bytes);
+        let separators = unquoted.filter(|byte| !byte.is_ascii_alphanumeric()).count();
+        self.charge(separators * BYTES_PER_SEPARATOR + text.len() * COPIES_OF_TEXT)
+    }
+
+    fn charge(&self, bytes: usize) -> sql::Result<MemoryReservation> {
         let reservation = MemoryConsumer::new("statement").register(&self.memory);
-        if text.len() > FREE_BYTES {
-            let unquoted = text.split('\'').step_by(2).flat_map(str::bytes);
-            let separators = unquoted.filter(|byte| !byte.is_ascii_alphanumeric()).count();
-            reservation.try_grow(separators * BYTES_PER_SEPARATOR + text.len() * COPIES_OF_TEXT).map_err(|_| {
+        if bytes > 0 {
+            reservation.try_grow(bytes).map_err(|_| {
                 sql::Error::new(sql::SqlState::OUT_OF_MEMORY, "the statement is too long for this node's memory")
-                    .with_hint("Send many rows with COPY, or through Flight.")
+                    .with_hint("Send many rows with COPY or through Flight, and close statements that are not needed.")
             })?;
         }
         Ok(reservation)

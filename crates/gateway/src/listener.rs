@@ -1,16 +1,22 @@
 //! Accepts a bounded number of connections on one port, with or without TLS.
 //!
-//! A client that is slow to shake hands delays no other, and loses its place after [`GREETING_TIME`].
+//! A client is a stranger until it has signed in. Strangers can't keep others out: when the port is full, the oldest of
+//! them gives its place to the newcomer. One that is slow to shake hands delays no other.
 
+mod guest;
+
+use std::collections::VecDeque;
 use std::io;
 use std::pin::Pin;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
 use futures::stream::{self, BoxStream, StreamExt};
+pub use guest::Guest;
+use guest::Watched;
 use socket2::{SockRef, TcpKeepalive};
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::io::{AsyncRead, AsyncWrite, DuplexStream, ReadBuf};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_rustls::TlsAcceptor;
@@ -24,6 +30,10 @@ pub struct Listener {
     protocol: &'static str,
     listener: TcpListener,
     places: Arc<Semaphore>,
+    connections: usize,
+    /// Oldest first. Some have since signed in, or left.
+    strangers: VecDeque<Weak<Guest>>,
+    stranger_bytes: usize,
 }
 
 trait Io: AsyncRead + AsyncWrite + Send + Sync + Unpin {}
@@ -32,7 +42,7 @@ impl<T: AsyncRead + AsyncWrite + Send + Sync + Unpin> Io for T {}
 /// A client's connection, which holds one of its port's places.
 pub struct Socket {
     io: Box<dyn Io>,
-    place: OwnedSemaphorePermit,
+    pub guest: Arc<Guest>,
 }
 
 impl Listener {
@@ -44,16 +54,31 @@ impl Listener {
             };
             io::Error::new(error.kind(), format!("cannot listen for {protocol} on {host}:{port}: {error}. {advice}"))
         })?;
-        Ok(Self { protocol, listener, places: Arc::new(Semaphore::new(connections)) })
+        let places = Arc::new(Semaphore::new(connections));
+        Ok(Self { protocol, listener, places, connections, strangers: VecDeque::new(), stranger_bytes: usize::MAX })
     }
 
-    /// Connections beyond the limit are closed at once.
-    pub async fn accept(&self) -> Socket {
+    pub fn is_loopback(&self) -> bool {
+        self.listener.local_addr().is_ok_and(|local| local.ip().is_loopback())
+    }
+
+    /// For a protocol that would otherwise buffer whatever a client sends before it has signed in.
+    pub fn reading_from_strangers(self, stranger_bytes: usize) -> Self {
+        Self { stranger_bytes, ..self }
+    }
+
+    /// A connection is closed at once if all places belong to clients that have signed in.
+    pub async fn accept(&mut self) -> Socket {
         loop {
             match self.listener.accept().await {
-                Ok((stream, client)) => match self.places.clone().try_acquire_owned() {
-                    Ok(place) => return Socket { io: Box::new(tuned(stream)), place },
-                    Err(_) => tracing::debug!(protocol = self.protocol, %client, "too many connections"),
+                Ok((stream, client)) => match self.place() {
+                    Some(place) => {
+                        let guest = Guest::new(self.protocol, client, place);
+                        self.strangers.push_back(Arc::downgrade(&guest));
+                        let io = Box::new(Watched::new(tuned(stream), guest.clone(), self.stranger_bytes));
+                        return Socket { io, guest };
+                    }
+                    None => tracing::debug!(protocol = self.protocol, %client, "too many connections"),
                 },
                 Err(error) => {
                     tracing::warn!(protocol = self.protocol, %error, "cannot accept a connection");
@@ -63,9 +88,17 @@ impl Listener {
         }
     }
 
+    fn place(&mut self) -> Option<OwnedSemaphorePermit> {
+        if self.strangers.len() > 2 * self.connections {
+            self.strangers.retain(|guest| guest.upgrade().is_some_and(|guest| guest.is_stranger()));
+        }
+        let mut oldest_first = std::iter::from_fn(|| self.strangers.pop_front());
+        self.places.clone().try_acquire_owned().ok().or_else(|| oldest_first.find_map(|guest| guest.upgrade()?.oust()))
+    }
+
     /// For protocols that start with TLS if they use it.
     pub fn sockets(self, tls: Option<TlsAcceptor>) -> BoxStream<'static, Socket> {
-        let accepted = stream::unfold(self, async |listener| Some((listener.accept().await, listener)));
+        let accepted = stream::unfold(self, async |mut listener| Some((listener.accept().await, listener)));
         let Some(tls) = tls else { return accepted.boxed() };
         let handshakes = accepted.map(move |socket| {
             let tls = tls.clone();
@@ -95,7 +128,12 @@ fn tuned(stream: TcpStream) -> TcpStream {
 
 impl Socket {
     pub async fn encrypt(self, tls: &TlsAcceptor) -> io::Result<Self> {
-        Ok(Self { io: Box::new(tls.accept(self.io).await?), place: self.place })
+        Ok(Self { io: Box::new(tls.accept(self.io).await?), guest: self.guest })
+    }
+
+    /// A connection within the process, on behalf of a client that has a place on another port.
+    pub fn within(pipe: DuplexStream, guest: Arc<Guest>) -> Self {
+        Self { io: Box::new(pipe), guest }
     }
 }
 
@@ -132,7 +170,9 @@ impl AsyncWrite for Socket {
 }
 
 impl tonic::transport::server::Connected for Socket {
-    type ConnectInfo = ();
+    type ConnectInfo = Arc<Guest>;
 
-    fn connect_info(&self) {}
+    fn connect_info(&self) -> Arc<Guest> {
+        self.guest.clone()
+    }
 }

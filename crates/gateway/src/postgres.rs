@@ -6,6 +6,7 @@
 mod connection;
 pub mod copy;
 mod execute;
+mod inner_client;
 mod interrupt;
 mod long_insert;
 mod overlay;
@@ -21,6 +22,7 @@ mod wire;
 use std::convert::Infallible;
 use std::sync::Arc;
 
+pub use inner_client::{Reply, ask};
 pub use settings::SERVER_VERSION;
 use tokio::sync::Semaphore;
 use tokio_rustls::TlsAcceptor;
@@ -36,12 +38,17 @@ struct Port {
     gateway: Arc<Gateway>,
     tls: Option<TlsAcceptor>,
     places: Semaphore,
+    /// The bytes of all long messages that are arriving or being answered.
+    room: Arc<Semaphore>,
+    room_bytes: usize,
     cancellers: interrupt::Cancellers,
 }
 
-pub async fn serve(gateway: Arc<Gateway>, listener: Listener, tls: Option<TlsAcceptor>) -> Infallible {
+pub async fn serve(gateway: Arc<Gateway>, mut listener: Listener, tls: Option<TlsAcceptor>) -> Infallible {
     let places = Semaphore::new(gateway.limits.connections);
-    let port = Arc::new(Port { gateway, tls, places, cancellers: interrupt::Cancellers::default() });
+    let room_bytes = gateway.node.memory().limit_bytes() as usize / 8;
+    let room = Arc::new(Semaphore::new(room_bytes));
+    let port = Arc::new(Port { gateway, tls, places, room, room_bytes, cancellers: interrupt::Cancellers::default() });
     loop {
         let socket = listener.accept().await;
         port.gateway.sql_runtime.spawn(startup::serve(port.clone(), socket));

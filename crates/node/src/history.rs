@@ -87,11 +87,13 @@ pub(crate) async fn keep(core: Arc<Core>) {
         let began = Instant::now();
         for _ in 0..LOOKS_A_SAMPLE {
             tokio::time::sleep(SAMPLE_PERIOD / LOOKS_A_SAMPLE as u32).await;
-            for (severity, what) in watch.look(Instant::now(), core.outline()) {
+            let last_commit = core.stalls.lock().last_commit;
+            for (severity, what) in watch.look(Instant::now(), last_commit, core.outline()) {
                 core.history.lock().note(severity, what);
             }
         }
-        let since_commit = core.stalls.lock().last_commit.elapsed();
+        let last_commit = core.stalls.lock().last_commit;
+        let since_commit = if watch.has_been_ready { last_commit.elapsed() } else { Duration::ZERO };
         core.history.lock().end_sample(began.elapsed(), since_commit);
     }
 }
@@ -158,7 +160,7 @@ struct Watch {
 }
 
 impl Watch {
-    fn look(&mut self, now: Instant, status: Status) -> Vec<(Severity, String)> {
+    fn look(&mut self, now: Instant, last_commit: Instant, status: Status) -> Vec<(Severity, String)> {
         use Severity::{Critical, Good, Warning};
         self.has_been_ready |= status.ready;
         let (short, missing) = (status.shards_short_of_copies, status.missing.len());
@@ -173,7 +175,7 @@ impl Watch {
         let mut events = Vec::new();
         for ((present, severity, beginning, end), since) in troubles.into_iter().zip(&mut self.since) {
             if present && since.is_none() {
-                *since = Some(now);
+                *since = Some(if status.ready { now } else { last_commit });
                 events.push((severity, beginning));
             } else if let Some(began) = since.take_if(|_| !present) {
                 events.push((Good, format!("{end}, after {:.1} s", (now - began).as_secs_f64())));
@@ -221,7 +223,8 @@ mod tests {
         let (mut watch, start) = (Watch::default(), Instant::now());
         let look = |(second, shards_short_of_copies)| {
             let status = Status { ready: second > 0, shards_short_of_copies, ..Status::default() };
-            watch.look(start + Duration::from_secs(second), status)
+            let now = start + Duration::from_secs(second);
+            watch.look(now, now, status)
         };
         let told = Vec::from_iter((0..).zip([0, 0, 8, 3, 0, 0]).flat_map(look).map(|(_, what)| what));
         assert_eq!(told, ["8 shards are short of copies", "Every shard has all its copies, after 2.0 s"]);

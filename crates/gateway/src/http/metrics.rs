@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use node::{ArrangementStatus, NodeStatus, Status, WorkerStatus};
+use node::{ArrangementStatus, NodeStatus, Sample, Status, WorkerStatus};
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, text};
 use prometheus_client::metrics::MetricType::{self, Counter, Gauge};
@@ -14,7 +14,10 @@ use crate::Gateway;
 type Metric<T> = (&'static str, MetricType, &'static str, fn(&T) -> f64);
 type Labels = Vec<(&'static str, String)>;
 
-const CLUSTER: [Metric<Status>; 5] = [
+const CLUSTER: [Metric<Status>; 6] = [
+    ("taking_writes", Gauge, "1 if it is ready, and has the room and the machines", |status| {
+        u8::from(status.ready && status.waiting.is_none()).into()
+    }),
     ("ready", Gauge, "1 if this node is in a cluster that commits ticks", |status| u8::from(status.ready).into()),
     ("committed_time_seconds", Gauge, "The last committed time", |status| status.time as f64 / 1e3),
     ("generation", Gauge, "Rises with each change of members or owners", |status| status.generation as f64),
@@ -22,48 +25,71 @@ const CLUSTER: [Metric<Status>; 5] = [
     ("shards_missing", Gauge, "Shards with no good copy in reach", |status| status.missing.len() as f64),
 ];
 
-const NODE: [Metric<NodeStatus>; 10] = [
+const NODE: [Metric<NodeStatus>; 11] = [
+    ("sent_bytes", Counter, "Sent to other nodes", |node| node.traffic.bytes as f64),
     ("acknowledged_updates", Counter, "Updates acknowledged here", |node| node.acknowledged_updates as f64),
     ("ticks", Counter, "Ticks committed", |node| node.ticks as f64),
     ("last_tick_seconds", Gauge, "From the last tick's opening to its commit", |node| node.last_tick_ms / 1e3),
     ("last_sync_seconds", Gauge, "The last tick's write and sync", |node| node.last_sync_ms / 1e3),
     ("queued_bytes", Gauge, "Input that is not yet acknowledged", |node| node.queued_bytes as f64),
     ("resident_bytes", Gauge, "The process's memory", |node| node.resident_bytes as f64),
-    ("memory_limit_bytes", Gauge, "The limit, or 0", |node| node.memory_limit_bytes.unwrap_or(0) as f64),
+    ("memory_limit_bytes", Gauge, "The limit on it", |node| node.memory_limit_bytes.unwrap_or(0) as f64),
     ("disk_bytes", Gauge, "Logs and snapshots", |node| node.disk_bytes as f64),
     ("producers", Gauge, "Open streams of producers", |node| node.producers as f64),
     ("subscribers", Gauge, "Open subscriptions", |node| node.subscribers as f64),
 ];
 
-const WORKER: [Metric<WorkerStatus>; 5] = [
+const WORKER: [Metric<WorkerStatus>; 6] = [
     ("worker_stored_bytes", Gauge, "Bytes in all arrangements", |worker| worker.stored_bytes as f64),
     ("worker_stored_updates", Gauge, "Updates in all arrangements", |worker| worker.stored_updates as f64),
     ("worker_live_bytes", Gauge, "Bytes once all is merged, estimated", |worker| worker.live_bytes as f64),
     ("worker_longest_step_seconds", Gauge, "The longest step's CPU time", |worker| worker.longest_step_ms / 1e3),
     ("worker_cpu_seconds", Counter, "CPU time used", |worker| worker.cpu_seconds),
+    ("worker_busy_ratio", Gauge, "The share of the last few seconds in which it had work", |worker| worker.busy_share),
 ];
 
-const ARRANGEMENT: [Metric<ArrangementStatus>; 4] = [
+const ARRANGEMENT: [Metric<ArrangementStatus>; 7] = [
+    ("arrangement_trailing", Gauge, "1 while it is built or caught up", |part| u8::from(part.trailing).into()),
+    ("arrangement_failed", Gauge, "1 if it can't be read", |part| u8::from(part.failure.is_some()).into()),
+    ("arrangement_hot_keys", Gauge, "Keys spread over all workers", |part| part.hot_keys as f64),
     ("arrangement_stored_bytes", Gauge, "Bytes stored", |part| part.stored_bytes as f64),
     ("arrangement_stored_updates", Gauge, "Updates stored", |part| part.stored_updates as f64),
     ("arrangement_batches", Gauge, "Batches in the spine", |part| part.batches as f64),
     ("negative_rows", Gauge, "Negative rows, as of the last full merge", |part| part.negative_rows as f64),
 ];
 
-const QUERIES: [Metric<usize>; 1] =
-    [("query_memory_bytes", Gauge, "Held by queries and open transactions", |bytes| *bytes as f64)];
+/// A scrape that comes at least this often misses no slow second.
+const RECENT_SAMPLES: usize = 15;
+
+const RECENT: [Metric<Vec<Sample>>; 2] = [
+    ("freshness_seconds", Gauge, "The longest from a write's arrival to its commit, in the last 15 s", |samples| {
+        samples.iter().map(|sample| sample.freshness_ms / 1e3).fold(0.0, f64::max)
+    }),
+    ("cluster_updates_per_second", Gauge, "The whole cluster's rate, in the last 15 s", |samples| {
+        samples.iter().map(|sample| sample.updates_per_s).sum::<f64>() / samples.len().max(1) as f64
+    }),
+];
+
+const PORTS: [Metric<Scrape>; 2] = [
+    ("query_memory_bytes", Gauge, "Held by queries and open transactions", |scrape| scrape.query_memory_bytes as f64),
+    ("refused_sign_ins", Counter, "Wrong passwords and unknown users", |scrape| scrape.refused_sign_ins as f64),
+];
 
 #[derive(Debug)]
 struct Scrape {
     cluster: Status,
     node: NodeStatus,
+    recent: Vec<Sample>,
     query_memory_bytes: usize,
+    refused_sign_ins: u64,
 }
 
 pub async fn render(gateway: &Gateway) -> String {
     let (cluster, node) = (gateway.node.outline(), gateway.node.own_status().await);
     let mut registry = Registry::with_prefix("deltrie");
-    registry.register_collector(Box::new(Scrape { cluster, node, query_memory_bytes: gateway.memory.reserved() }));
+    let recent = gateway.node.samples().into_iter().rev().take(RECENT_SAMPLES).collect();
+    let (query_memory_bytes, refused_sign_ins) = (gateway.memory.reserved(), gateway.access.refusals());
+    registry.register_collector(Box::new(Scrape { cluster, node, recent, query_memory_bytes, refused_sign_ins }));
     let mut page = String::new();
     text::encode(&mut page, &registry).expect("a string takes what is written");
     page
@@ -83,7 +109,8 @@ impl Collector for Scrape {
         }
         put(&mut encoder, &CLUSTER, &[(Vec::new(), &self.cluster)])?;
         put(&mut encoder, &NODE, &[(Vec::new(), &self.node)])?;
-        put(&mut encoder, &QUERIES, &[(Vec::new(), &self.query_memory_bytes)])?;
+        put(&mut encoder, &RECENT, &[(Vec::new(), &self.recent)])?;
+        put(&mut encoder, &PORTS, &[(Vec::new(), self)])?;
         put(&mut encoder, &WORKER, &workers)?;
         put(&mut encoder, &ARRANGEMENT, &arrangements)
     }

@@ -68,6 +68,7 @@ pub fn for_datafusion(
     declared: &[Option<DataType>],
     parameters: &[ScalarValue],
 ) -> Result<(Box<Query>, usize)> {
+    check_size(query)?;
     let (mut query, mut rewriter) = (Box::new(query.clone()), Rewriter { declared, parameters, parameter_count: 0 });
     if let ControlFlow::Break(error) =
         ast::visit_expressions_mut(&mut query, |expression| flow(rewriter.bind(expression)))
@@ -75,6 +76,31 @@ pub fn for_datafusion(
         return Err(error);
     }
     query.visit(&mut rewriter).break_value().map_or(Ok((query, rewriter.parameter_count)), Err)
+}
+
+/// DataFusion counts neither the values that a function makes, nor the copies of a `WITH` query that planning makes.
+fn check_size(query: &Query) -> Result<()> {
+    const GROWING: [&str; 8] =
+        ["repeat", "lpad", "rpad", "range", "array_repeat", "list_repeat", "array_resize", "list_resize"];
+    const MOST_COPIES: usize = 1000;
+    let growing = ast::visit_expressions(query, |expression| {
+        let name = function_name(expression).filter(|name| GROWING.contains(&name.as_str()));
+        name.map_or(ControlFlow::Continue(()), ControlFlow::Break)
+    });
+    if let ControlFlow::Break(name) = growing {
+        return Err(Error::unsupported(format!("{name}() in a query about the catalog")));
+    }
+    let mut uses = HashMap::<String, usize>::new();
+    _ = ast::visit_relations(query, |name| {
+        if let [name] = &parts(name)[..] {
+            *uses.entry(name.clone()).or_default() += 1;
+        }
+        ControlFlow::<()>::Continue(())
+    });
+    if uses.into_values().fold(1, usize::saturating_mul) > MOST_COPIES {
+        return Err(Error::new(sql::SqlState::LIMIT_EXCEEDED, "the statement is too complex"));
+    }
+    Ok(())
 }
 
 pub fn client_name(column: &str) -> &str {

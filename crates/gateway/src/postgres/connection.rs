@@ -7,7 +7,9 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Instant;
 
+use bytes::Bytes;
 use datafusion::common::ScalarValue;
+use datafusion::execution::memory_pool::MemoryReservation;
 use pgwire::messages::data::{NoData, ParameterDescription};
 use pgwire::messages::extendedquery::{BindComplete, CloseComplete, ParseComplete, PortalSuspended};
 use pgwire::messages::response::{CommandComplete, EmptyQueryResponse, ReadyForQuery};
@@ -27,6 +29,8 @@ use crate::access::Caller;
 
 const MOST_STATEMENTS: usize = 10_000;
 const MOST_PORTALS: usize = 256;
+/// How much text a connection's named statements may have before they count against the memory for queries.
+const FREE_KEPT_BYTES: usize = 64 << 10;
 
 const NO_SUCH_STATEMENT: SqlState = SqlState::new(b"26000");
 const NO_SUCH_PORTAL: SqlState = SqlState::new(b"34000");
@@ -49,6 +53,8 @@ pub struct Portal {
     pub parameters: Vec<ScalarValue>,
     pub formats: Formats,
     pub progress: Progress,
+    /// What the parameters take, if the portal has a name and so outlasts the next.
+    pub _memory: Option<MemoryReservation>,
 }
 
 pub enum Progress {
@@ -189,7 +195,9 @@ impl Connection {
         } else if self.statements.len() >= MOST_STATEMENTS {
             return Err(too_many(MOST_STATEMENTS, "prepared statements"));
         }
-        let memory = self.gateway.memory_for(text)?;
+        let kept_bytes = || self.statements.values().map(|parsed| parsed.text_bytes).sum::<usize>();
+        let is_free = name.is_empty() || kept_bytes() < FREE_KEPT_BYTES;
+        let memory = if is_free { self.gateway.memory_for(text) } else { self.gateway.charge_for(text) }?;
         let mut statements = sql::parse(text)?;
         if statements.len() > 1 {
             return Err(Error::new(
@@ -198,7 +206,7 @@ impl Connection {
             ));
         }
         let mut parsed = Parsed::new(statements.pop(), parameter_oids);
-        parsed.memory = Some(memory);
+        (parsed.memory, parsed.text_bytes) = (Some(memory), text.len());
         self.find_types(&mut parsed).await?;
         self.statements.insert(name, Arc::new(parsed));
         self.wire.put(ParseComplete::new());
@@ -213,11 +221,13 @@ impl Connection {
                 "bind message supplies {given} parameters, but the statement requires {needed}"
             )));
         }
+        let bytes = bind.parameters.iter().map(|bytes| size_of::<ScalarValue>() + bytes.as_ref().map_or(0, Bytes::len));
+        let _memory = (!bind.portal.is_empty()).then(|| self.gateway.charge(bytes.sum())).transpose()?;
         let parameters = bind.parameters.into_iter().zip(&parsed.parameter_types).enumerate();
         let parameters = parameters
             .map(|(index, (bytes, postgres))| decode_parameter(postgres, bind.parameter_formats.of(index), bytes))
             .collect::<Result<_>>()?;
-        let portal = Portal { parsed, parameters, formats: bind.result_formats, progress: Progress::Bound };
+        let portal = Portal { parsed, parameters, formats: bind.result_formats, progress: Progress::Bound, _memory };
         self.open_portal(bind.portal, portal)?;
         self.wire.put(BindComplete::new());
         Ok(())

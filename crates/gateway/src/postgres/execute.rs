@@ -126,16 +126,19 @@ impl Connection {
     /// What to answer from, if `subject` asks about the catalog or the connection and not about data.
     async fn introspection<'a>(&mut self, subject: &'a Statement) -> Result<Option<(Context, &'a sql::ast::Query)>> {
         let Statement::Query(sql::Query { query, .. }) = subject else { return Ok(None) };
-        let catalog = match introspection::subject(query, &self.gateway.node.known_catalog()) {
+        let (gateway, mut facts) = (&self.gateway, None);
+        let catalog = match introspection::subject(query, &gateway.node.known_catalog()) {
             introspection::Subject::Data => return Ok(None),
-            introspection::Subject::Connection => self.gateway.node.known_catalog(),
-            introspection::Subject::Catalog => {
-                self.interrupt.guard(&mut self.wire, self.gateway.node.catalog()).await?
+            introspection::Subject::Connection => gateway.node.known_catalog(),
+            introspection::Subject::Catalog => self.interrupt.guard(&mut self.wire, gateway.node.catalog()).await?,
+            introspection::Subject::System => {
+                facts = Some(gateway.monitor.facts().await);
+                gateway.node.known_catalog()
             }
         };
         let settings = self.settings.all().map(|(name, value)| (name, value.to_owned())).collect();
         let context =
-            Context { catalog, user: self.caller.name.clone(), settings, memory: self.gateway.memory.clone() };
+            Context { catalog, facts, user: self.caller.name.clone(), settings, memory: self.gateway.memory.clone() };
         Ok(Some((context, query)))
     }
 
@@ -275,6 +278,9 @@ impl Connection {
         let Altered { catalog, created, notices } = node.alter(|catalog| catalog.alter(statement)).await?;
         notices.iter().for_each(|notice| self.wire.put_notice("NOTICE", notice));
         let Some(catalog) = catalog else { return Ok(()) };
+        let named = created.and_then(|id| catalog.by_id(id)).map(|relation| relation.name.clone());
+        let named = named.unwrap_or_else(|| statement.ast.to_string());
+        tracing::info!(by = &*self.caller.name, command = statement.tag, what = named, "changed the catalog");
         if self.transaction.is_explicit() {
             self.wire.put_notice("NOTICE", &format!("{} has taken effect, and ROLLBACK won't undo it", statement.tag));
         }

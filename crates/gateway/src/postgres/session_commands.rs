@@ -16,7 +16,7 @@ use super::settings::Settings;
 use super::statement::Parsed;
 use super::transaction::{Isolation, Mode};
 use super::wire::Formats;
-use crate::access::{ADMINISTRATOR, Verifier};
+use crate::access::{ADMINISTRATOR, Caller, Verifier};
 
 const DEFAULT_ISOLATION: &str = "default_transaction_isolation";
 const DEFAULT_READ_ONLY: &str = "default_transaction_read_only";
@@ -187,7 +187,10 @@ impl Connection {
         let mut parsed = Parsed::new(Some(query), &[]);
         parsed.schema = Some(rows.schema().clone());
         let (parsed, progress) = (Arc::new(parsed), Progress::Suspended(rows));
-        self.open_portal(name, Portal { parsed, parameters: Vec::new(), formats: Formats::default(), progress })
+        self.open_portal(
+            name,
+            Portal { parsed, parameters: Vec::new(), formats: Formats::default(), progress, _memory: None },
+        )
     }
 
     pub async fn change_user(&mut self, change: &UserChange) -> Result<String> {
@@ -198,15 +201,18 @@ impl Connection {
             return Err(Error::unsupported(format!("changing the user \"{ADMINISTRATOR}\""))
                 .with_hint("Its password is part of the cluster's credentials."));
         }
+        let verifier = match action {
+            UserAction::Create(password) | UserAction::SetPassword(password) => Some(Verifier::new(&password.0)),
+            _ => None,
+        };
+        let saved = || verifier.as_ref().map(Verifier::to_string).unwrap_or_default();
         let altered = self.gateway.node.alter(|catalog| {
             let user = match (action, catalog.user(name).cloned()) {
-                (UserAction::Create(password), None) => {
-                    Some(User { name: name.clone(), verifier: password_verifier(password), rights: Rights::Read })
+                (UserAction::Create(_), None) => {
+                    Some(User { name: name.clone(), verifier: saved(), rights: Rights::Read })
                 }
                 (UserAction::Create(_), Some(_)) => return Err(user_error(b"42710", name, "already exists")),
-                (UserAction::SetPassword(password), Some(user)) => {
-                    Some(User { verifier: password_verifier(password), ..user })
-                }
+                (UserAction::SetPassword(_), Some(user)) => Some(User { verifier: saved(), ..user }),
                 (UserAction::Grant(rights), Some(user)) => Some(User { rights: user.rights.max(*rights), ..user }),
                 (UserAction::Limit(rights), Some(user)) => Some(User { rights: user.rights.min(*rights), ..user }),
                 (UserAction::Drop { .. }, Some(_)) | (UserAction::Drop { if_exists: true }, None) => None,
@@ -215,12 +221,13 @@ impl Connection {
             let catalog = user.map_or_else(|| catalog.without_user(name), |user| catalog.with_user(user));
             Ok(Altered { catalog: Some(catalog), created: None, notices: Vec::new() })
         });
-        altered.await.map(|_| (*tag).to_owned())
+        altered.await?;
+        tracing::info!(by = &*self.caller.name, user = name, ?action, "changed a user");
+        if let Some(verifier) = verifier.filter(|_| own_password) {
+            self.caller = Caller::new(name, &verifier);
+        }
+        Ok((*tag).to_owned())
     }
-}
-
-fn password_verifier(password: &sql::Password) -> String {
-    Verifier::new(&password.0).to_string()
 }
 
 fn user_error(code: &[u8; 5], name: &str, what: &str) -> Error {

@@ -14,7 +14,7 @@ use super::Port;
 use super::connection::Connection;
 use super::settings::Settings;
 use super::wire::{Fields, Greeting, Request, Wire, violation};
-use crate::access::{Caller, wrong_password};
+use crate::access::{Caller, Purpose};
 use crate::listener::{GREETING_TIME, Socket};
 
 const MESSAGE_LIMIT_BYTES: usize = 512 << 20;
@@ -29,13 +29,14 @@ pub async fn serve(port: Arc<Port>, socket: Socket) {
     else {
         return;
     };
+    wire.guest().recognise();
     let Ok(_place) = port.places.try_acquire() else {
         let message = format!("too many connections: this node allows {}", port.gateway.limits.connections);
         return refuse(wire, Error::new(TOO_MANY_CONNECTIONS, message)).await;
     };
     let (key, interrupt) = port.cancellers.register();
     let settings = initial_settings(&parameters);
-    wire.set_limit(MESSAGE_LIMIT_BYTES.min(port.gateway.node.memory().limit_bytes() as usize / 8));
+    wire.set_limit(MESSAGE_LIMIT_BYTES.min(port.room_bytes), Some(port.room.clone()));
     wire.put(Authentication::Ok);
     for (name, value) in settings.reported() {
         wire.put(ParameterStatus::new(name.into(), value.into()));
@@ -94,13 +95,14 @@ async fn authenticate(port: &Port, wire: &mut Wire, name: &str) -> Result<Caller
     if mechanism != MECHANISM {
         return Err(violation(format!("the only way to give a password is {MECHANISM}")));
     }
-    let verifier = access.verifier(name).await?.for_scram();
+    let (verifier, guest) = (access.verifier(name, Purpose::Data).await?, wire.guest());
+    let (caller, wrong) = (Caller::new(name, &verifier), |_| access.refuse(&guest, name));
     let (challenge, scram) =
-        ScramServerAuth::new().on_client_first_message(&first, verifier).map_err(|_| wrong_password(name))?;
+        ScramServerAuth::new().on_client_first_message(&first, verifier.for_scram()).map_err(wrong)?;
     wire.put(Authentication::SASLContinue(challenge.into()));
-    let signature = scram.on_client_final_message(&password_message(wire).await?).map_err(|_| wrong_password(name))?;
+    let signature = scram.on_client_final_message(&password_message(wire).await?).map_err(wrong)?;
     wire.put(Authentication::SASLFinal(signature.into()));
-    Ok(Caller { name: name.into() })
+    Ok(caller)
 }
 
 async fn password_message(wire: &mut Wire) -> Result<Bytes> {

@@ -20,6 +20,7 @@ pub struct Parsed {
     pub declared: Vec<Option<DataType>>,
     /// What a long statement takes, for as long as it is kept.
     pub memory: Option<MemoryReservation>,
+    pub text_bytes: usize,
     plan: Mutex<Option<(Arc<Catalog>, Arc<Prepared>)>>,
 }
 
@@ -28,7 +29,7 @@ impl Parsed {
         let known = |oid: &u32| Type::from_oid(*oid).filter(|postgres| arrow_type(postgres).is_some());
         let parameter_types: Vec<_> = parameter_oids.iter().map(|oid| known(oid).unwrap_or(Type::UNKNOWN)).collect();
         let declared = parameter_types.iter().map(arrow_type).collect();
-        Self { statement, parameter_types, schema: None, declared, memory: None, plan: Mutex::default() }
+        Self { statement, parameter_types, schema: None, declared, memory: None, text_bytes: 0, plan: Mutex::default() }
     }
 
     /// Fills in the types of parameters that the client left open.

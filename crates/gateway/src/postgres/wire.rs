@@ -5,19 +5,26 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use pgwire::messages::Message;
 use pgwire::messages::response::{ErrorResponse, NoticeResponse};
 use sql::{Error, Result, SqlState};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use crate::listener::Socket;
+use crate::listener::{Guest, Socket};
 
 /// The longest message from a client that has not yet proved who it is.
 pub const GREETING_LIMIT_BYTES: usize = 10_000;
 /// Output is sent when this much has gathered, and whenever the connection waits for something else.
 const BUFFER_BYTES: usize = 64 << 10;
+/// A longer message waits for room before it is read.
+const LONG_BYTES: usize = 256 << 10;
+/// How long a client may fall silent in the middle of a message that others may be waiting behind.
+const SILENCE: Duration = Duration::from_secs(20);
 
 pub const CONNECTION_FAILURE: SqlState = SqlState::new(b"08006");
 const INVALID_ENCODING: SqlState = SqlState::new(b"22021");
@@ -90,7 +97,7 @@ impl Formats {
 /// A message that has arrived whole. If it can't be decoded, the next one still can.
 pub struct Frame {
     pub tag: u8,
-    body: Fields,
+    pub body: Fields,
 }
 
 pub struct Wire {
@@ -98,15 +105,25 @@ pub struct Wire {
     input: BytesMut,
     output: BytesMut,
     limit_bytes: usize,
+    room: Option<Arc<Semaphore>>,
+    /// The room of a long message that is arriving, and of the last one until the next is asked for.
+    arriving: Option<OwnedSemaphorePermit>,
+    arrived: Option<OwnedSemaphorePermit>,
 }
 
 impl Wire {
     pub fn new(socket: Socket) -> Self {
-        Self { socket, input: BytesMut::new(), output: BytesMut::new(), limit_bytes: GREETING_LIMIT_BYTES }
+        let (input, output) = (BytesMut::new(), BytesMut::new());
+        Self { socket, input, output, limit_bytes: GREETING_LIMIT_BYTES, room: None, arriving: None, arrived: None }
     }
 
-    pub fn set_limit(&mut self, limit_bytes: usize) {
-        self.limit_bytes = limit_bytes;
+    /// Long messages share `room`, which must be able to hold the longest.
+    pub fn set_limit(&mut self, limit_bytes: usize, room: Option<Arc<Semaphore>>) {
+        (self.limit_bytes, self.room) = (limit_bytes, room);
+    }
+
+    pub fn guest(&self) -> Arc<Guest> {
+        self.socket.guest.clone()
     }
 
     /// Fails if the client has sent more, which would otherwise pass for part of the encrypted session.
@@ -143,6 +160,7 @@ impl Wire {
     }
 
     async fn frame_after(&mut self, tag_bytes: usize) -> Result<Bytes> {
+        self.arrived = None;
         loop {
             if let Some(mut header) = self.input.get(tag_bytes..tag_bytes + 4) {
                 let length = header.get_u32() as usize;
@@ -156,13 +174,22 @@ impl Wire {
                         // Or an idle connection would keep its largest message's memory.
                         self.input = BytesMut::from(&self.input[..]);
                     }
+                    self.arrived = self.arriving.take();
                     return Ok(frame);
+                }
+                if let Some(room) = self.room.clone().filter(|_| length > LONG_BYTES && self.arriving.is_none()) {
+                    self.flush().await?;
+                    self.arriving = room.acquire_many_owned(length as u32).await.ok();
                 }
                 // Growing by doubling would take three times the memory. Pages are taken only as they are filled.
                 self.input.reserve(tag_bytes + length + BUFFER_BYTES / 8 - self.input.len());
             }
             self.flush().await?;
-            self.read().await?;
+            if self.arriving.is_some() {
+                tokio::time::timeout(SILENCE, self.read()).await.map_err(|silent| broken(silent.into()))??;
+            } else {
+                self.read().await?;
+            }
         }
     }
 
@@ -309,7 +336,7 @@ impl Fields {
         }
     }
 
-    fn list<T>(&mut self, mut item: impl FnMut(&mut Self) -> Result<T>) -> Result<Vec<T>> {
+    pub fn list<T>(&mut self, mut item: impl FnMut(&mut Self) -> Result<T>) -> Result<Vec<T>> {
         (0..self.i16()? as u16).map(|_| item(self)).collect()
     }
 

@@ -50,7 +50,9 @@ impl Core {
     pub(super) async fn answer_poll(self: Arc<Self>, poll: Poll) -> Answers {
         let Poll { subject, members, through, asks } = poll;
         let seat = self.caught_up_with(&subject).await?;
-        if seat.era.generation != subject.generation || seat.era.members.get(members.clone()).is_none() {
+        if seat.era.generation != subject.generation
+            || seat.era.members.get(members.clone()).is_none_or(<[_]>::is_empty)
+        {
             return Err(unavailable("nodes have joined or left"));
         }
         if members.len() == 1 {

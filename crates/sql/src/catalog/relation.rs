@@ -121,7 +121,8 @@ impl Relation {
 }
 
 impl Kind {
-    pub(crate) fn noun(self) -> &'static str {
+    /// What it is called in SQL.
+    pub fn noun(self) -> &'static str {
         match self {
             Self::Table | Self::UpsertTable => "table",
             Self::MaterializedView => "materialized view",

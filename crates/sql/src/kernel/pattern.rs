@@ -7,7 +7,13 @@ use regex::{Captures, Regex};
 
 use crate::{Error, Result, SqlState};
 
+/// Matching takes memory as the square of the number of groups.
+const MAX_PATTERN_GROUPS: usize = 500;
+
 pub fn compile_regex(pattern: &str) -> Result<Regex> {
+    if pattern.matches('(').count() > MAX_PATTERN_GROUPS {
+        return Err(Error::new(SqlState::new(b"2201B"), "invalid regular expression: it has too many groups"));
+    }
     Regex::new(pattern).map_err(|error| {
         let why = error.to_string();
         Error::new(

@@ -1,0 +1,69 @@
+//! How the cluster is doing, for the console and the `system` tables.
+//!
+//! History and events are this node's own, and cost nothing. Only the [`Survey`] asks the other nodes. It is taken only
+//! when someone looks, everyone who looks shares it, and the larger the cluster the longer it serves.
+
+mod findings;
+mod survey;
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+pub use findings::Finding;
+use node::{Event, Node, Sample, Status};
+use parking_lot::Mutex;
+pub use survey::Survey;
+use tokio::sync::watch;
+
+const LEAST_SURVEY_LIFE: Duration = Duration::from_millis(900);
+/// So however many people watch through one node, it asks at most a hundred others a second.
+const SURVEY_LIFE_A_NODE: Duration = Duration::from_millis(10);
+/// A silent node holds a survey up, just when the rest of the facts matter most. After this the last one has to do.
+const PATIENCE: Duration = Duration::from_millis(1500);
+
+pub struct Monitor {
+    node: Node,
+    survey: watch::Sender<Arc<Survey>>,
+    /// When the next is due, or `None` while one is being taken.
+    due: Arc<Mutex<Option<Instant>>>,
+}
+
+pub struct Facts {
+    /// It lists no nodes.
+    pub cluster: Status,
+    pub survey: Arc<Survey>,
+    pub samples: Vec<Sample>,
+    pub events: Vec<Event>,
+    /// The worst first. There is always one.
+    pub findings: Vec<Finding>,
+}
+
+impl Monitor {
+    pub fn new(node: Node) -> Self {
+        Self { node, survey: watch::Sender::default(), due: Arc::new(Mutex::new(Some(Instant::now()))) }
+    }
+
+    pub async fn facts(&self) -> Facts {
+        let survey = self.survey().await;
+        let (cluster, samples) = (self.node.outline(), self.node.samples());
+        let findings = findings::of(&cluster, &survey, &samples);
+        Facts { cluster, survey, samples, events: self.node.events(), findings }
+    }
+
+    async fn survey(&self) -> Arc<Survey> {
+        let mut surveys = self.survey.subscribe();
+        if self.due.lock().take_if(|due| *due <= Instant::now()).is_some() {
+            let (node, latest, due) = (self.node.clone(), self.survey.clone(), self.due.clone());
+            tokio::spawn(async move {
+                let survey = Survey::of(node.status().await, &node.known_catalog());
+                let life = LEAST_SURVEY_LIFE.max(SURVEY_LIFE_A_NODE * survey.nodes.len() as u32);
+                *due.lock() = Some(Instant::now() + life);
+                latest.send_replace(Arc::new(survey));
+            });
+        }
+        if self.due.lock().is_none() {
+            tokio::time::timeout(PATIENCE, surveys.changed()).await.ok();
+        }
+        surveys.borrow().clone()
+    }
+}

@@ -1,0 +1,257 @@
+//! Answers "why am I behind?": what is wrong with the cluster, where, and what to do about it.
+//!
+//! A tick is as slow as its slowest part, and every node waits for that part, so all nodes look equally late. The cause
+//! is found among the figures that waiting does not raise: a disk's own sync, and a worker's own work.
+
+use node::{NodeStatus, Sample, Severity, Status};
+use serde::Serialize;
+
+use super::survey::{Arrangement, Survey, Worker};
+
+/// The cluster is behind when its freshness has been over this for most of the last few seconds.
+const BEHIND_MS: f64 = 1000.0;
+const RECENT_SAMPLES: usize = 5;
+/// For this long after a pause, being behind is put down to the pause.
+const CATCH_UP_SAMPLES: usize = 10;
+const BUSY_SHARE: f64 = 0.6;
+const MEMORY_SHARE: f64 = 0.7;
+/// Below this, a worker's unmerged updates are not worth a word.
+const LEAST_BACKLOG_BYTES: u64 = 64 << 20;
+const NAMES_LISTED: usize = 3;
+
+#[derive(Debug, Serialize)]
+pub struct Finding {
+    pub severity: Severity,
+    pub what: String,
+    /// Where it is, and what to do.
+    pub detail: String,
+}
+
+/// The worst first. If nothing is wrong, the first says so.
+pub fn of(cluster: &Status, survey: &Survey, samples: &[Sample]) -> Vec<Finding> {
+    let mut findings = Vec::from_iter(availability(cluster));
+    findings.extend(lateness(survey, samples).filter(|_| cluster.ready));
+    findings.extend([members(cluster, survey), memory(survey), merging(survey)].into_iter().flatten());
+    findings.extend(arrangements(survey, is_idle(samples)));
+    findings.sort_by_key(|finding| std::cmp::Reverse(finding.severity));
+    if findings.iter().all(|finding| finding.severity < Severity::Warning) {
+        findings.insert(0, all_is_well(survey, samples));
+    }
+    findings
+}
+
+fn finding(severity: Severity, what: impl Into<String>, detail: impl Into<String>) -> Finding {
+    Finding { severity, what: what.into(), detail: detail.into() }
+}
+
+fn is_idle(samples: &[Sample]) -> bool {
+    last(samples, RECENT_SAMPLES).iter().all(|sample| sample.updates_per_s == 0.0)
+}
+
+fn all_is_well(survey: &Survey, samples: &[Sample]) -> Finding {
+    if is_idle(samples) {
+        return finding(Severity::Good, "Idle and up to date", "No updates are arriving.");
+    }
+    let freshness_ms = last(samples, RECENT_SAMPLES).iter().map(|sample| sample.freshness_ms).fold(0.0, f64::max);
+    let busiest = percent(survey.workers.iter().map(|worker| worker.busy_share).fold(0.0, f64::max));
+    let detail = format!("Every write is committed within {freshness_ms:.0} ms. The busiest worker is {busiest} busy.");
+    finding(Severity::Good, "Keeping up", detail)
+}
+
+fn availability(cluster: &Status) -> Option<Finding> {
+    let why = format!("Waiting, because {}.", cluster.waiting.as_deref().unwrap_or("shards are being loaded"));
+    if !cluster.missing.is_empty() {
+        let what = format!("No good copy of {} can be reached", counted(cluster.missing.len(), "shard"));
+        Some(finding(Severity::Critical, what, "Nothing commits until one can. Bring back a node that held them."))
+    } else if !cluster.ready {
+        Some(finding(Severity::Critical, "Ticks have stopped", why))
+    } else {
+        cluster.waiting.as_ref().map(|_| finding(Severity::Critical, "Writes are refused", why))
+    }
+}
+
+fn lateness(survey: &Survey, samples: &[Sample]) -> Option<Finding> {
+    let late = last(samples, RECENT_SAMPLES).iter().filter(|sample| sample.freshness_ms > BEHIND_MS);
+    if 2 * late.count() <= RECENT_SAMPLES {
+        return None;
+    }
+    let (cause, detail) = cause_of_lateness(survey, samples);
+    Some(finding(Severity::Warning, format!("Behind: {cause}"), detail))
+}
+
+fn cause_of_lateness(survey: &Survey, samples: &[Sample]) -> (&'static str, String) {
+    if let Some(memory) = memory(survey) {
+        return ("writes are held back for want of memory", memory.detail);
+    }
+    let mut workers = Vec::from_iter(&survey.workers);
+    workers.sort_by(|one, other| one.busy_share.total_cmp(&other.busy_share));
+    let slowest_disk = survey.nodes.iter().max_by(|one, other| one.last_sync_ms.total_cmp(&other.last_sync_ms));
+    let recent = last(samples, CATCH_UP_SAMPLES);
+    let has_paused = recent.iter().any(|sample| sample.ticks == 0 && sample.stalled_ms > 2.0 * longest_tick_ms(recent));
+
+    if let Some(node) = slowest_disk.filter(|node| 2.0 * node.last_sync_ms > node.last_tick_ms) {
+        let NodeStatus { address, last_sync_ms, .. } = node;
+        let detail = format!("{address} took {last_sync_ms:.0} ms to save a tick. Give it a faster disk, or drain it.");
+        return ("a disk is slow", detail);
+    }
+    let median = workers.get(workers.len().saturating_sub(1) / 2);
+    match workers.last().filter(|busiest| busiest.busy_share > BUSY_SHARE).zip(median) {
+        _ if has_paused => ("catching up after a pause", "Input piled up while ticks had stopped.".into()),
+        Some((busiest, _)) if busiest.cpu_share < BUSY_SHARE * busiest.busy_share => {
+            let (busy, cpu) = (percent(busiest.busy_share), percent(busiest.cpu_share));
+            let advice = "Stop what else runs on its machine, or run fewer workers there.";
+            (
+                "workers are waiting for cores",
+                format!("{} has work {busy} of the time, but runs {cpu}. {advice}", name(busiest)),
+            )
+        }
+        Some((busiest, median)) if busiest.busy_share > 2.0 * median.busy_share => {
+            let (most, usual) = (percent(busiest.busy_share), percent(median.busy_share));
+            let advice = "Look for a hot key, and spread producers over all nodes.";
+            (
+                "one worker has most of the work",
+                format!("{} is {most} busy, and the median {usual}. {advice}", name(busiest)),
+            )
+        }
+        Some((_, median)) => {
+            let detail =
+                format!("The median worker is {} busy. Add nodes, or drop a view.", percent(median.busy_share));
+            ("more is arriving than the workers can do", detail)
+        }
+        None => {
+            let detail =
+                "Workers and disks have time to spare. Check the links between nodes, and the coordinator's disk.";
+            ("ticks are waiting for the network or the commit", detail.into())
+        }
+    }
+}
+
+/// A second with no commit is a pause only if ticks don't simply take that long.
+fn longest_tick_ms(samples: &[Sample]) -> f64 {
+    samples.iter().map(|sample| sample.computing_ms + sample.saving_ms + sample.committing_ms).fold(0.0, f64::max)
+}
+
+fn members(cluster: &Status, survey: &Survey) -> Option<Finding> {
+    let addresses = |is: fn(&NodeStatus) -> bool| {
+        Vec::from_iter(survey.nodes.iter().filter(|node| is(node)).map(|node| node.address.as_str()))
+    };
+    let (down, draining) = (addresses(|node| !node.up), addresses(|node| node.draining));
+    let short = format!("{} of {} shards are short of copies.", cluster.shards_short_of_copies, cluster.shards);
+    match (&down[..], cluster.shards_short_of_copies) {
+        ([], 0) if draining.is_empty() => None,
+        ([], 0) => Some(finding(Severity::Notice, "Draining", format!("Shards are moving off {}.", listed(&draining)))),
+        ([], _) => Some(finding(Severity::Warning, "Repairing", format!("{short} They are being filled."))),
+        (_, shards_short) => {
+            let copies = if shards_short > 0 { &short } else { "Every shard has all its copies." };
+            let detail =
+                format!("No answer from {}. {copies} Start it again, or drain it to forget it.", listed(&down));
+            Some(finding(Severity::Warning, format!("{} down", counted(down.len(), "node")), detail))
+        }
+    }
+}
+
+fn memory(survey: &Survey) -> Option<Finding> {
+    let share = |node: &NodeStatus| Some(node.resident_bytes as f64 / node.memory_limit_bytes? as f64);
+    let shares = survey.nodes.iter().filter_map(|node| Some((share(node)?, &node.address)));
+    let (share, address) =
+        shares.max_by(|one, other| one.0.total_cmp(&other.0)).filter(|most| most.0 > MEMORY_SHARE)?;
+    let detail = format!("{address} uses {} of its limit. Add nodes, or delete rows or views.", percent(share));
+    Some(finding(Severity::Warning, "Memory is running out", detail))
+}
+
+fn merging(survey: &Survey) -> Option<Finding> {
+    let excess_bytes = |worker: &&Worker| worker.stored_bytes.saturating_sub(3 * worker.live_bytes);
+    let worker =
+        survey.workers.iter().max_by_key(excess_bytes).filter(|most| excess_bytes(most) > LEAST_BACKLOG_BYTES)?;
+    let times = worker.stored_bytes as f64 / worker.live_bytes.max(1) as f64;
+    let detail =
+        format!("{} stores {times:.1} times what is live. A slow reader may be holding an old time.", name(worker));
+    Some(finding(Severity::Warning, "Merging is behind", detail))
+}
+
+/// Under load some rows are always negative for a moment, their retractions having come first.
+fn arrangements(survey: &Survey, is_idle: bool) -> impl Iterator<Item = Finding> {
+    let named = |is: fn(&Arrangement) -> bool| {
+        let names = survey.arrangements.iter().filter(|each| is(each)).filter_map(|each| each.relation.as_deref());
+        Some(listed(&Vec::from_iter(names))).filter(|names| !names.is_empty())
+    };
+    let trailing = named(|each| each.trailing).map(|names| {
+        finding(
+            Severity::Notice,
+            format!("Building or catching up: {names}"),
+            "Its readers wait. Writes and other views don't.",
+        )
+    });
+    let negative = named(|each| each.negative_rows > 0 && each.inputs.is_empty()).filter(|_| is_idle).map(|names| {
+        let detail = "Rows were retracted more often than inserted. SELECT * FROM negative_rows('table') lists them.";
+        finding(Severity::Notice, format!("Negative rows in {names}"), detail)
+    });
+    let failed = survey.arrangements.iter().find_map(|each| {
+        let users = Vec::from_iter(each.used_by.iter().map(String::as_str));
+        Some(finding(Severity::Critical, format!("{} can't be read", listed(&users)), each.failure.clone()?))
+    });
+    [trailing, negative, failed].into_iter().flatten()
+}
+
+fn last(samples: &[Sample], count: usize) -> &[Sample] {
+    &samples[samples.len().saturating_sub(count)..]
+}
+
+fn name(worker: &Worker) -> String {
+    format!("Worker {} of {}", worker.worker, worker.node)
+}
+
+fn percent(share: f64) -> String {
+    format!("{:.0}%", 100.0 * share)
+}
+
+fn counted(count: usize, noun: &str) -> String {
+    format!("{count} {noun}{}", if count == 1 { "" } else { "s" })
+}
+
+fn listed(names: &[&str]) -> String {
+    match names.split_at_checked(NAMES_LISTED) {
+        Some((first, rest @ [_, ..])) => format!("{} and {} more", first.join(", "), rest.len()),
+        _ => names.join(", "),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Four nodes of one worker, each given as its share of time with work, its share of a core, and its last sync.
+    fn verdict(freshness_ms: f64, nodes: [(f64, f64, f64); 4]) -> String {
+        let mut survey = Survey::default();
+        for (index, (busy_share, cpu_share, last_sync_ms)) in nodes.into_iter().enumerate() {
+            let address = format!("host:{index}");
+            survey.workers.push(Worker { node: address.clone(), busy_share, cpu_share, ..Worker::default() });
+            survey.nodes.push(NodeStatus {
+                address,
+                up: true,
+                last_tick_ms: 900.0,
+                last_sync_ms,
+                ..NodeStatus::default()
+            });
+        }
+        let samples = [Sample { freshness_ms, updates_per_s: 1e6, ticks: 2, ..Sample::default() }; 20];
+        let first = of(&Status { ready: true, ..Status::default() }, &survey, &samples).remove(0);
+        format!("{}. {}", first.what, first.detail)
+    }
+
+    #[test]
+    fn lateness_is_put_down_to_its_cause_and_its_place() {
+        let (idle, busy, starved, slow_disk) = ((0.1, 0.1, 2.0), (0.95, 0.9, 2.0), (0.95, 0.3, 2.0), (0.1, 0.1, 800.0));
+        for (freshness_ms, nodes, beginning) in [
+            (200.0, [busy; 4], "Keeping up"),
+            (2000.0, [busy; 4], "Behind: more is arriving than the workers can do"),
+            (2000.0, [idle, busy, idle, idle], "Behind: one worker has most of the work. Worker 0 of host:1"),
+            (2000.0, [idle, idle, starved, idle], "Behind: workers are waiting for cores. Worker 0 of host:2"),
+            (2000.0, [idle, idle, idle, slow_disk], "Behind: a disk is slow. host:3"),
+            (2000.0, [idle; 4], "Behind: ticks are waiting for the network"),
+        ] {
+            let verdict = verdict(freshness_ms, nodes);
+            assert!(verdict.starts_with(beginning), "{verdict}");
+        }
+    }
+}
