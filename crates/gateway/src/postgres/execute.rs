@@ -1,7 +1,8 @@
 //! Runs the statements that read or change data, or the catalog.
 //!
 //! A statement is planned with the catalog that the node already has, and again if the cluster turns out to have a
-//! newer one. Changes to the catalog take effect at once, in or out of a transaction.
+//! newer one. Rights are checked again then too, since they may have just been taken away through another node.
+//! Changes to the catalog take effect at once, in or out of a transaction.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -45,7 +46,11 @@ impl Connection {
             self.transaction.set_mode(self.default_mode());
         }
         self.transaction.check_alive()?;
-        self.gateway.access.require(&self.caller, Rights::Read)
+        self.require(Rights::Read)
+    }
+
+    pub fn require(&self, rights: Rights) -> Result<()> {
+        self.gateway.access.require(&self.caller, rights)
     }
 
     /// Finds the types of a statement's parameters and answer, without running it.
@@ -145,6 +150,7 @@ impl Connection {
     /// The time to read, and a plan for the catalog of that time.
     async fn read(&mut self, parsed: &Parsed, subject: &Statement) -> Result<(Arc<Prepared>, Arc<dyn Source>)> {
         let mut reading = self.interrupt.guard(&mut self.wire, self.transaction.reading()).await?;
+        self.require(Rights::Read)?;
         let mut plan = parsed.plan(&self.gateway.session, reading.catalog(), subject).await?;
         if !self.transaction.is_explicit() && self.transaction.stale_view(reading.catalog(), &plan).is_some() {
             // No transaction was asked for, so the writes so far need not wait for those to come.
@@ -172,6 +178,7 @@ impl Connection {
             Statement::Query(sql::Query { as_of: Some(moment), .. }) => {
                 let reading = self.gateway.node.read(Some(moment.time(parameters)?));
                 let reading: Arc<Reading> = self.interrupt.guard(&mut self.wire, reading).await?;
+                self.require(Rights::Read)?;
                 (parsed.plan(&self.gateway.session, reading.catalog(), subject).await?, Some(reading as _))
             }
             _ => match self.plan(parsed, subject).await? {
@@ -202,7 +209,7 @@ impl Connection {
 
     pub fn begin_change(&mut self, rights: Rights) -> Result<()> {
         self.begin_statement(rights == Rights::Administer)?;
-        self.gateway.access.require(&self.caller, rights)?;
+        self.require(rights)?;
         self.transaction.check_writable()
     }
 
@@ -249,6 +256,7 @@ impl Connection {
         parameters: &[ScalarValue],
     ) -> Result<(u64, Option<Rows>)> {
         let (mut plan, mut source) = (self.plan_confirmed(parsed, subject).await?, None);
+        self.require(Rights::Write)?;
         if plan.needs_source() || plan.needs_lock() {
             let catalog = self.gateway.node.known_catalog();
             if self.transaction.stale_view(&catalog, &plan).is_some() {
@@ -274,8 +282,11 @@ impl Connection {
     async fn alter(&mut self, statement: &Alter) -> Result<()> {
         self.begin_change(Rights::Administer)?;
         self.transaction.commit_if_implicit().await?;
+        let (access, caller) = (&self.gateway.access, &self.caller);
         let node = self.gateway.node.clone();
-        let Altered { catalog, created, notices } = node.alter(|catalog| catalog.alter(statement)).await?;
+        let Altered { catalog, created, notices } = node
+            .alter(|catalog| access.require(caller, Rights::Administer).and_then(|()| catalog.alter(statement)))
+            .await?;
         notices.iter().for_each(|notice| self.wire.put_notice("NOTICE", notice));
         let Some(catalog) = catalog else { return Ok(()) };
         let named = created.and_then(|id| catalog.by_id(id)).map(|relation| relation.name.clone());
@@ -318,6 +329,7 @@ impl Connection {
         let dialect = Dialect::new(&copy.options)?;
         let table =
             self.interrupt.guard(&mut self.wire, self.gateway.node.catalog()).await?.table(&copy.table)?.clone();
+        self.require(Rights::Write)?;
         let (format, fields) = (dialect.format(), copied_fields(&table, &copy.columns)?);
         self.wire.put(CopyInResponse::new(format as i8, fields.len() as i16, vec![format as i16; fields.len()]));
         let (mut reader, mut ended) = (Reader::new(dialect, &fields), false);

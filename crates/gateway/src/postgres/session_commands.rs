@@ -196,7 +196,8 @@ impl Connection {
     pub async fn change_user(&mut self, change: &UserChange) -> Result<String> {
         let UserChange { tag, name, action } = change;
         let own_password = matches!(action, UserAction::SetPassword(_)) && **name == *self.caller.name;
-        self.begin_change(if own_password { Rights::Read } else { Rights::Administer })?;
+        let needed = if own_password { Rights::Read } else { Rights::Administer };
+        self.begin_change(needed)?;
         if name == ADMINISTRATOR {
             return Err(Error::unsupported(format!("changing the user \"{ADMINISTRATOR}\""))
                 .with_hint("Its password is part of the cluster's credentials."));
@@ -206,7 +207,9 @@ impl Connection {
             _ => None,
         };
         let saved = || verifier.as_ref().map(Verifier::to_string).unwrap_or_default();
+        let (access, caller) = (&self.gateway.access, &self.caller);
         let altered = self.gateway.node.alter(|catalog| {
+            access.require(caller, needed)?;
             let user = match (action, catalog.user(name).cloned()) {
                 (UserAction::Create(_), None) => {
                     Some(User { name: name.clone(), verifier: saved(), rights: Rights::Read })
