@@ -257,7 +257,7 @@ def converse(node, offset, chance):
 @pytest.mark.timeout(300 + SECONDS)
 def test_nonsense_behind_the_handshakes_harms_nothing(start_cluster, tmp_path):
     deltrie("credentials", "--dir", tmp_path / "credentials")
-    cluster = start_cluster(workers=1, credentials=tmp_path / "credentials", flags=["--max-query-seconds", 20])
+    cluster = start_cluster(workers=1, credentials=tmp_path / "credentials", flags=["--max-query-seconds", 20, "--memory", "1GiB"])
     cluster[0].sql(f"""
         CREATE TABLE noise (a INTEGER, b DECIMAL(10, 2), c TEXT, d TIMESTAMPTZ); CREATE TABLE quiet (a INTEGER);
         CREATE MATERIALIZED VIEW totals AS SELECT a, sum(b) FROM noise GROUP BY a;
