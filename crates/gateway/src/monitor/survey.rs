@@ -168,6 +168,7 @@ fn kind(origin: &Origin) -> &'static str {
         Origin::Derived { reducer: Some(Reducer::Positive), .. } => "positive rows",
         Origin::Derived { reducer: Some(Reducer::Extremes(_)), .. } => "extremes",
         Origin::Derived { reducer: Some(Reducer::Top(_)), .. } => "top rows",
+        Origin::Derived { reducer: Some(Reducer::Concatenate(_)), .. } => "concatenated texts",
     }
 }
 
