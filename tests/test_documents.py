@@ -140,3 +140,10 @@ def test_the_stateful_set_gives_its_pods_what_they_need_to_form_a_cluster(tmp_pa
             for probe in ("livenessProbe", "readinessProbe"):
                 eventually(lambda: node.http(container[probe]["httpGet"]["path"], login=False) is not None)
         nodes[0].sql("CREATE TABLE t (a INTEGER); INSERT INTO t VALUES (1)")
+
+
+def test_the_page_on_clients_has_a_working_example_of_adbc(cluster, capsys):
+    cluster[0].sql("CREATE TABLE totals (name TEXT); INSERT INTO totals VALUES ('ada'), ('bo')")
+    (program,) = [text for label, text in blocks("docs/clients.md") if label == "python"]
+    exec(program.replace("7401", str(cluster[0].port + 1)))
+    assert 'name: [["ada"]]' in capsys.readouterr().out

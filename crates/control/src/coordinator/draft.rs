@@ -14,13 +14,15 @@ use crate::{Era, Member, NodeId};
 
 /// How long one step of a move should keep ticks waiting.
 const MOVE_PAUSE: Duration = Duration::from_millis(600);
+/// A step is at most this many times the last, whose pause may have been short by luck.
+const MOST_GROWTH: usize = 4;
 const LONGEST_REST: Duration = Duration::from_secs(20);
 const MOST_ABSENT: usize = 256;
 
 /// Sizes the steps in which moving shards switch owners, by how long the last step took.
 #[derive(Default)]
 pub(super) struct Moves {
-    /// How many shards a worker gained at most in the current generation, if it is a step.
+    /// How many shards a node gained or gave at most in the current generation, if it is a step.
     last_step: Option<usize>,
     next_step: usize,
     not_before: Duration,
@@ -29,7 +31,11 @@ pub(super) struct Moves {
 impl Moves {
     pub fn recovered(&mut self, now: Duration, took: Duration) {
         let scaled = |step: usize| (step as u128 * MOVE_PAUSE.as_millis() / took.as_millis().max(1)).min(1 << 16);
-        self.next_step = self.last_step.take().map_or(0, scaled) as usize;
+        // Much of a short pause is the same for any step, so one that was short enough always grows.
+        let next = |step: usize| {
+            (scaled(step) as usize).clamp(if took < MOVE_PAUSE { step + 1 } else { 0 }, MOST_GROWTH * step)
+        };
+        self.next_step = self.last_step.take().map_or(0, next);
         // Input piles up during a pause, and should be worked off before the next.
         self.not_before = now + (2 * took).min(LONGEST_REST);
     }

@@ -89,16 +89,18 @@ pub(crate) fn can_switch(era: &Era) -> bool {
         && era.shards.iter().all(|shard| shard.goal.is_none() || is_filled(shard))
 }
 
-/// Switches filled shards to their goals. Each worker gains at most `step`, since ticks wait while it loads them.
+/// Switches filled shards to their goals. A node gains at most `step`, and gives at most `step`, since ticks wait
+/// while they cross its network.
 pub(crate) fn switch(era: &Era, step: usize) -> Vec<Shard> {
-    let mut gained = BTreeMap::<Owner, usize>::new();
+    let (mut gained, mut given) = (vec![0; era.members.len()], vec![0; era.members.len()]);
     let mut shards = era.shards.clone();
     for shard in shards.iter_mut().filter(|shard| is_filled(shard)) {
         let owner = shard.owner;
         let has_room = |goal: &mut Goal| {
-            let gained = gained.entry(goal.owner).or_default();
-            *gained += usize::from(goal.owner != owner);
-            goal.owner == owner || *gained <= step
+            let (gained, given) = (&mut gained[goal.owner.node.index()], &mut given[owner.node.index()]);
+            let moves = goal.owner != owner && *gained < step && *given < step;
+            (*gained, *given) = (*gained + usize::from(moves), *given + usize::from(moves));
+            moves || goal.owner == owner
         };
         if let Some(goal) = shard.goal.take_if(has_room) {
             shard.owner = goal.owner;

@@ -7,7 +7,7 @@ use datafusion::common::ScalarValue;
 use futures::stream::BoxStream;
 use futures::{Stream, TryStreamExt};
 use sql::ast::Ident;
-use sql::{Altered, Error, Result, Rights, SqlState, Statement, Verb};
+use sql::{Altered, Error, Result, Rights, SqlState, Statement};
 
 use super::{Call, only_statement, types};
 use crate::postgres::transaction::Transaction;
@@ -20,15 +20,18 @@ impl Call {
         statement: &Statement,
         mut parameters: impl Stream<Item = Result<Vec<ScalarValue>>> + Unpin,
     ) -> Result<u64> {
-        let Statement::Write(write) = statement else { return self.alter(statement).await.map(|()| 0) };
+        let Statement::Write(_) = statement else { return self.alter(statement).await.map(|()| 0) };
         self.gateway.access.require(&self.caller, Rights::Write)?;
         let (mut transaction, mut rows) = (Transaction::new(&self.gateway), 0);
         while let Some(values) = parameters.try_next().await? {
             let catalog = transaction.catalog().await?;
             let plan = self.gateway.session.prepare(&catalog, statement, &types(&values))?;
             let table = plan.target().ok_or_else(|| Error::internal("a write has no table"))?;
+            if !plan.schema().fields().is_empty() {
+                return Err(Error::unsupported("RETURNING, in Flight SQL,"));
+            }
             let mut source = None;
-            if write.verb != Verb::Insert || plan.reads().iter().any(|read| read.id == table.id) {
+            if plan.needs_lock() {
                 transaction.lock(&catalog, &plan).await?;
             }
             if plan.needs_source() {
