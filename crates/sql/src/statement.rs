@@ -6,6 +6,7 @@ mod depth;
 mod dialect;
 mod user;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use datafusion::common::ScalarValue;
@@ -203,7 +204,16 @@ fn parse_one(text: &str, tokens: &[TokenWithSpan]) -> Result<Statement> {
     }
 }
 
-fn parse_standard(tokens: Vec<TokenWithSpan>) -> Result<ast::Statement> {
+fn parse_standard(mut tokens: Vec<TokenWithSpan>) -> Result<ast::Statement> {
+    // The parser knows `TRIM(LEADING FROM text)` only without its `FROM`.
+    let is_idle = |at: &usize| {
+        let sides = ["leading", "trailing", "both"];
+        is_word(&tokens[*at], "from")
+            && is_word(&tokens[at - 3], "trim")
+            && sides.iter().any(|side| is_word(&tokens[at - 1], side))
+    };
+    let (idle, mut at) = (BTreeSet::from_iter((3..tokens.len()).filter(is_idle)), 0..);
+    tokens.retain(|_| at.next().is_some_and(|at| !idle.contains(&at)));
     let dialect = dialect::Bounded::for_tokens(tokens.len());
     let mut parser = Parser::new(&dialect).with_tokens_with_locations(tokens);
     let statement = parser.parse_statement()?;

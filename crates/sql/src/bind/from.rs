@@ -43,6 +43,9 @@ impl Binder<'_> {
                 FullOuter(on) => (JoinKind::Full, on),
                 _ => return Err(Error::unsupported(join.to_string().trim())),
             };
+            if *constraint == ast::JoinConstraint::None && !matches!(join.join_operator, CrossJoin(_)) {
+                return Err(super::syntax("syntax error: JOIN needs ON or USING"));
+            }
             let swapped = matches!(join.join_operator, Right(_) | RightOuter(_));
             if swapped || kind == JoinKind::Full {
                 refuse(&[(!right.free_columns().is_disjoint(&tree.columns()), "LATERAL in a RIGHT or FULL join")])?;

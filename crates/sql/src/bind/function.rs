@@ -257,7 +257,12 @@ impl Binder<'_> {
             ("sign", None, _) => {
                 let signs = [(Operator::Lt, -1), (Operator::Gt, 1), (Operator::Eq, 0)];
                 let arms = signs.into_iter().map(|(operator, sign)| Ok((against_zero(operator)?, constant(sign))));
-                let sign = build::case(arms.collect::<Result<Vec<_>>>()?, build::null(&DataType::Int32));
+                let not_a_number = (data_type == DataType::Float64)
+                    .then(|| Ok((build::test(value.clone(), Operator::Eq, build::literal(f64::NAN)), constant(0))));
+                let sign = build::case(
+                    not_a_number.into_iter().chain(arms).collect::<Result<Vec<_>>>()?,
+                    build::null(&DataType::Int32),
+                );
                 let is_decimal = matches!(data_type, DataType::Decimal128(..));
                 Ok(build::cast(sign, if is_decimal { &DataType::Decimal128(1, 0) } else { &DataType::Float64 }))
             }

@@ -22,6 +22,7 @@ pub fn output_name(expr: &ast::Expr) -> String {
             Some(ast::SelectItem::ExprWithAlias { alias, .. }) => identifier(alias),
             _ => UNNAMED.to_owned(),
         },
+        Expr::Case { else_result: Some(last), .. } if !is_named_by_default(last) => output_name(last),
         Expr::Case { .. } => "case".to_owned(),
         Expr::Exists { negated: false, .. } => "exists".to_owned(),
         Expr::Extract { .. } => "extract".to_owned(),
@@ -43,7 +44,8 @@ pub fn output_name(expr: &ast::Expr) -> String {
 fn is_named_by_default(expr: &ast::Expr) -> bool {
     match expr {
         ast::Expr::Nested(inner) | ast::Expr::Cast { expr: inner, .. } => is_named_by_default(inner),
-        ast::Expr::TypedString(_) | ast::Expr::Interval(_) | ast::Expr::Case { .. } => true,
+        ast::Expr::Case { else_result, .. } => else_result.as_deref().is_none_or(is_named_by_default),
+        ast::Expr::TypedString(_) | ast::Expr::Interval(_) => true,
         _ => output_name(expr) == UNNAMED,
     }
 }

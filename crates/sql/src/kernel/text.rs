@@ -91,6 +91,9 @@ fn padded(text: &str, separators: [char; 2], joint: &str) -> String {
 
 /// A timestamp without a time zone ignores the one that its text names.
 fn timestamp(text: &str, zoned: bool, utc: Tz) -> Option<i64> {
+    if text.eq_ignore_ascii_case("epoch") {
+        return Some(0);
+    }
     let date = without_time(text);
     let rest = text[date.len()..].trim_start_matches([' ', 'T']);
     let (time, zone) =

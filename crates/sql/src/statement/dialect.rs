@@ -11,7 +11,7 @@ use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::Token;
 
-use crate::ast::Expr;
+use crate::ast::{Expr, UnaryOperator};
 
 const POSTGRES: PostgreSqlDialect = PostgreSqlDialect {};
 
@@ -76,6 +76,11 @@ impl Dialect for Bounded {
     fn parse_prefix(&self, parser: &mut Parser) -> Option<Result<Expr, ParserError>> {
         if self.operands_left.replace(self.operands_left.get().saturating_sub(1)) == 0 {
             return Some(Err(ParserError::RecursionLimitExceeded));
+        }
+        // The parser itself reads `-2 ^ 2` as `-(2 ^ 2)`.
+        if parser.consume_token(&Token::Minus) {
+            let operand = parser.parse_subexpr(self.prec_value(Precedence::Caret));
+            return Some(operand.map(|operand| Expr::UnaryOp { op: UnaryOperator::Minus, expr: Box::new(operand) }));
         }
         is_at_compound_query(parser).then(|| parser.parse_query().map(Expr::Subquery))
     }
