@@ -123,3 +123,24 @@ def test_full_disks_cost_only_refusals_until_there_is_room(audited, request, tmp
         # A node may stop rather than trust a write that failed. Whatever supervises it then starts it again.
         run.do("restart", *(node for node in run.cluster.nodes[:full] if node.has_died()))
         run.repaired()
+
+
+@pytest.mark.parametrize("saved_while", ["all_ran", "one_was_down"])
+def test_an_old_disk_and_a_node_that_was_down_do_not_outvote_the_only_one_that_knows(audited, saved_while):
+    with audited() as run:
+        old, absent, witness = run.cluster.nodes
+        if saved_while == "one_was_down":
+            run.do("kill", absent)
+            run.serve()
+        run.do("kill", old)
+        roll_back = saved(old)
+        run.do("start", old)
+        run.serve(5)
+        run.do("kill", absent)
+        run.serve(3)
+        run.do("kill", old, witness)
+        run.do(roll_back, old)
+        run.do("start", old, absent)
+        time.sleep(10)
+        run.do("start", witness)
+        run.repaired()
