@@ -5,6 +5,7 @@ import json
 import signal
 import sys
 import threading
+from pathlib import Path
 
 from . import Recorder, check, load, summarize
 
@@ -17,6 +18,7 @@ def main():
     recording.add_argument("nodes", nargs="+", metavar="H:P", help="all must be running again at the end")
     recording.add_argument("--seconds", type=float, help="how long to keep up the load; by default, until SIGTERM")
     recording.add_argument("--seed", type=int, default=0)
+    recording.add_argument("--credentials", type=Path, metavar="DIR", help="a secure cluster's ca.pem and password")
     commands.add_parser("check", help="check a record").add_argument("file")
     arguments = parser.parse_args()
 
@@ -24,7 +26,7 @@ def main():
         stop = threading.Event()
         for number in (signal.SIGTERM, signal.SIGINT):
             signal.signal(number, lambda *_: stop.set())
-        with Recorder(arguments.file, arguments.nodes, arguments.seed) as recorder:
+        with Recorder(arguments.file, arguments.nodes, arguments.seed, arguments.credentials) as recorder:
             stop.wait(arguments.seconds)
             recorder.finish(compaction=True)
 

@@ -38,19 +38,6 @@ def ticket(**fields):
     return flight.Ticket(json.dumps(fields))
 
 
-def connect_flight(node):
-    host, port = node.rsplit(":", 1)
-    own_connection = [("grpc.use_local_subchannel_pool", 1), ("grpc.enable_http_proxy", 0)]
-    return flight.connect(f"grpc://{host}:{int(port) + 1}", generic_options=own_connection)
-
-
-def connect_postgres(node):
-    host, port = node.rsplit(":", 1)
-    return psycopg.connect(
-        host=host, port=port, user="deltrie", dbname="deltrie", autocommit=True, connect_timeout=HASTY_S
-    )
-
-
 def hang_up(connection):
     """Ends a Postgres connection that another thread is waiting on."""
     with contextlib.suppress(*FAILURES), socket.fromfd(connection.fileno(), socket.AF_INET, socket.SOCK_STREAM) as twin:
@@ -127,8 +114,8 @@ class Client(threading.Thread):
 
     def ask(self, sql, meaning, patience_s=PATIENT_S, **as_of):
         """One query over Flight. Returns whether it was answered."""
-        with self.attempt("read", sql=sql, **as_of), connect_flight(self.node) as client:
-            table = client.do_get(ticket(sql=sql, **as_of), flight.FlightCallOptions(timeout=patience_s)).read_all()
+        with self.attempt("read", sql=sql, **as_of), self.nodes.flight(self.node) as client:
+            table = client.do_get(ticket(sql=sql, **as_of), self.nodes.call(patience_s)).read_all()
             time = int(table.schema.metadata[b"time"])
             self.note("answer", sql=sql, meaning=meaning, time=time, rows=rows_of(table), **as_of)
         return not self.failure

@@ -1,15 +1,13 @@
 """Clients that read. They record what is on the wire, and neither consolidate nor judge it."""
 
 import contextlib
-import http.client
 import json
 import select
 
 import psycopg
-import pyarrow.flight as flight
 
 from . import workload
-from .client import HASTY_S, Client, connect_flight, connect_postgres, deadline, hang_up, rows_of, ticket
+from .client import Client, deadline, hang_up, rows_of, ticket
 
 
 class Reader(Client):
@@ -40,7 +38,7 @@ class TransactionReader(Client):
     pause_s = 0.3
 
     def step(self):
-        with self.attempt("read"), contextlib.closing(connect_postgres(self.node)) as connection:
+        with self.attempt("read"), contextlib.closing(self.nodes.postgres(self.node)) as connection:
             self.execute(connection, "BEGIN")
             ((time,),) = self.execute(connection, "SELECT current_tick()")
             fixed = self.start_s
@@ -78,9 +76,9 @@ class Subscriber(Client):
 
     def times(self, after, patience_s):
         """Gives each complete time, its rows, and the times with which its parts were labelled."""
-        with connect_flight(self.node) as client:
+        with self.nodes.flight(self.node) as client:
             # Until the schema has come there is nothing to cancel, so only the call's own deadline can end the wait.
-            options = flight.FlightCallOptions(timeout=12 + patience_s)
+            options = self.nodes.call(12 + patience_s)
             stream = client.do_get(ticket(subscribe=self.sql, **after), options)
             try:
                 while True:
@@ -101,7 +99,7 @@ class Subscriber(Client):
 class PostgresSubscriber(Subscriber):
     def times(self, after, patience_s):
         sql = f"SUBSCRIBE ({self.sql})" + (f" AFTER {after['after']}" if after else "")
-        with contextlib.closing(connect_postgres(self.node)) as connection:
+        with contextlib.closing(self.nodes.postgres(self.node)) as connection:
             # libpq is driven directly, since psycopg's streams wait for the server when they are closed.
             connection.pgconn.send_query(sql.encode())
             connection.pgconn.set_single_row_mode()
@@ -136,19 +134,16 @@ class Watcher(Client):
 
     pause_s = 0.25
 
-    def __init__(self, name, record, node, path):
-        super().__init__(name, record, [node], 0)
-        self.path, self.status = path, None
+    def __init__(self, name, record, nodes, watched, path):
+        super().__init__(name, record, nodes, 0)
+        self.watched, self.path, self.status = watched, path, None
+
+    def choose_node(self):
+        return self.watched
 
     def step(self):
-        host, port = self.node.rsplit(":", 1)
         self.begin()
-        try:
-            with contextlib.closing(http.client.HTTPConnection(host, int(port) + 2, timeout=HASTY_S)) as connection:
-                connection.request("GET", self.path)
-                body = connection.getresponse().read()
-        except (OSError, http.client.HTTPException):
-            body = None
+        body = self.nodes.get(self.node, self.path)
         if self.path == "/health":
             self.note("pulse", alive=body is not None)
         elif body:
@@ -158,6 +153,7 @@ class Watcher(Client):
                 "ready": status["ready"],
                 "generation": status["generation"],
                 "short": status["shards_short_of_copies"],
+                "hot_keys": status.get("hot_keys"),
                 "up": [node["address"] for node in up],
                 "stored_updates": [worker["stored_updates"] for node in up for worker in node["workers"]],
             }

@@ -5,7 +5,8 @@ import itertools
 import time
 
 from . import workload
-from .client import Client, connect_postgres
+from .client import Client
+from .nodes import Nodes
 from .readers import Historian, PostgresSubscriber, Reader, Subscriber, TransactionReader, Watcher
 from .record import Record, load
 from .reference import stored_updates_allowed
@@ -18,8 +19,8 @@ COMPACTION_S = 90
 
 
 class Recorder:
-    def __init__(self, path, nodes, seed=0):
-        self.path, self.record, self.nodes = path, Record(path), []
+    def __init__(self, path, nodes, seed=0, credentials=None):
+        self.path, self.record, self.nodes = path, Record(path), Nodes(credentials)
         self.watchers, self.writers, self.readers = [], [], []
         self.seed, self.own = seed, Client("recorder", self.record, self.nodes, seed)
         for node in nodes:
@@ -27,7 +28,7 @@ class Recorder:
 
     def __enter__(self):
         self.own.node = self.nodes[0]
-        with contextlib.closing(connect_postgres(self.own.node)) as connection:
+        with contextlib.closing(self.nodes.postgres(self.own.node)) as connection:
             for statement in [*workload.definitions(), *workload.OPENING]:
                 self.own.execute(connection, statement, SERVICE_S)
             ((self.record.time,),) = self.own.execute(connection, "SELECT current_tick()")
@@ -56,12 +57,12 @@ class Recorder:
     def add_node(self, node):
         self.nodes.append(node)
         for path in ("/health", "/status"):
-            self.watchers.append(Watcher(f"watcher {node}{path}", self.record, node, path))
+            self.watchers.append(Watcher(f"watcher {node}{path}", self.record, self.nodes, node, path))
             self.watchers[-1].start()
 
     def remove_node(self, node):
         self.nodes.remove(node)
-        for watcher in [watcher for watcher in self.watchers if watcher.nodes == [node]]:
+        for watcher in [watcher for watcher in self.watchers if watcher.watched == node]:
             watcher.stopping.set()
             watcher.join()
             self.watchers.remove(watcher)
@@ -105,9 +106,9 @@ class Recorder:
         return returned
 
     def _await_compaction(self):
-        allowed, until = stored_updates_allowed(load(self.path)), self.record.now() + COMPACTION_S
+        events, until = load(self.path), self.record.now() + COMPACTION_S
         while self.record.now() < until:
             time.sleep(1)
             stored = [watcher.status["stored_updates"] for watcher in self.watchers if watcher.status]
-            if all(workers and max(workers) <= allowed / len(workers) for workers in stored):
+            if all(workers and max(workers) <= stored_updates_allowed(events, len(workers)) for workers in stored):
                 return

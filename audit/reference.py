@@ -14,7 +14,7 @@ class Reference:
         # A bag's row is stored once for each count, so that plain SQL has the right meaning.
         self.rowids = collections.defaultdict(list)
         for name, (columns, _) in workload.TABLES.items():
-            self.db.execute(f"CREATE TABLE {name} ({'lot, n, total' if name == 'bulk' else columns})")
+            self.db.execute(f"CREATE TABLE {name} ({workload.LOT_COLUMNS if name == 'bulk' else columns})")
         self.run(workload.OPENING)
 
     def run(self, statements):
@@ -42,13 +42,17 @@ class Reference:
     def answer(self, meaning):
         """From row to count."""
         if meaning not in self.answers:
-            sql = "SELECT * FROM bulk" if meaning == workload.LOTS else meaning
+            sql = workload.IN_LOTS.get(meaning, meaning)
             self.answers[meaning] = dict(collections.Counter(self.db.execute(sql)))
         return self.answers[meaning]
 
 
-def stored_updates_allowed(events):
-    """Three times all live records. Only `bulk` and the producers' numbers are counted, which is strict."""
+def stored_updates_allowed(events, workers):
+    """Three times one worker's live records: its even share, and the rows of the hot key, which it may hold alone.
+
+    Only `bulk` and the producers' numbers are counted, so this is stricter than the promise.
+    """
     sent = [event for event in events if event["kind"] == "sent"]
-    bulk = sum(rows * diff for event in sent if event["table"] == "bulk" for _, rows, _, diff in event["rows"])
-    return 3 * (bulk + sum(event["seq"] <= REMEMBERED_BATCHES for event in sent))
+    lots = [lot for event in sent if event["table"] == "bulk" for lot in event["rows"]]
+    shared = sum(n * diff for _, n, *_, diff in lots) + sum(event["seq"] <= REMEMBERED_BATCHES for event in sent)
+    return 3 * (shared // max(1, workers) + sum(hot_rows * diff for *_, hot_rows, diff in lots))

@@ -124,10 +124,10 @@ def times_increase(history):
 
 
 def storage_is_within_three_times_live(history):
-    """After input has stopped, the worst worker stores at most three times an even share of the live records."""
+    """After input has stopped, the worst worker stores at most three times its live records."""
     if any(end["compacted"] for end in history.of("end")):
         status = history.of("status")[-1]
-        allowed = stored_updates_allowed(history.events) // max(1, len(status["stored_updates"]))
+        allowed = stored_updates_allowed(history.events, len(status["stored_updates"]))
         if max(status["stored_updates"], default=math.inf) > allowed:
             yield status, f"a worker may store {allowed} updates"
 

@@ -7,6 +7,7 @@ Each part is there to make one kind of mistake visible:
 - `prices`: upserts by two producers to the same few keys, so a wrong order shows.
 - `checking`, `savings`, `receipts`: SQL transactions move money between two tables and leave a receipt in a third.
 - `bulk`: random bytes, mostly retracted soon, so that logs are trimmed and the rest survives only in snapshots.
+  Half of its updates are on one account, which changes every few seconds, and are joined row by row.
 
 Every batch of a bag also replaces its producer's counter row, so a batch that is lost or applied twice shows for ever.
 """
@@ -28,10 +29,11 @@ TABLES = {
     "checking": ("owner INTEGER NOT NULL, balance INTEGER", "key = 'owner'"),
     "savings": ("owner INTEGER PRIMARY KEY, balance INTEGER", None),
     "receipts": ("receipt INTEGER NOT NULL", None),
-    "bulk": ("lot INTEGER NOT NULL, a BIGINT, b BIGINT, c BIGINT, d BIGINT", "key = 'a'"),
+    "bulk": ("lot INTEGER NOT NULL, account INTEGER, a BIGINT, b BIGINT, c BIGINT, d BIGINT", "key = 'a'"),
 }
 
 LOTS = "SELECT lot, count(*) AS n, sum(a % 1000 + b % 1000 + c % 1000 + d % 1000) AS total FROM bulk GROUP BY lot"
+HOT = "SELECT b.lot, a.branch, {} AS n FROM bulk b JOIN accounts a ON b.account = a.account GROUP BY b.lot, a.branch"
 VIEWS = {
     "balances": "SELECT account, count(*) AS n, sum(amount) AS total FROM entries GROUP BY account",
     "grand_total": "SELECT count(*) AS n, sum(amount) AS total FROM entries",
@@ -44,7 +46,11 @@ VIEWS = {
     "bank": "SELECT 1 AS part, owner AS id, balance FROM checking UNION ALL SELECT 2, owner, balance FROM savings"
     " UNION ALL SELECT 3, receipt, 0 FROM receipts",
     "lots": LOTS,
+    "hot": HOT.format("count(*)"),
 }
+# The reference holds one row for each lot of `bulk`, with these columns, so it is asked in other words.
+LOT_COLUMNS = "lot, n, total, account, hot_rows"
+IN_LOTS = {LOTS: "SELECT lot, n, total FROM bulk", VIEWS["hot"]: HOT.format("sum(b.hot_rows)")}
 RECEIPT_PART = 3
 RETAINED = ("entries", "balances")
 SUBSCRIBED = [*VIEWS, "entries", "prices"]
@@ -135,20 +141,25 @@ def prices(random, _producer):
 def bulk(random, _producer, lot_rows=8_000, life=4):
     """Lot n arrives in batch n and leaves `life` batches later, but one in eight stays, and so do the first few.
 
-    A lot is recorded as the row that it should have in `LOTS`.
+    A lot is recorded as one row of `LOT_COLUMNS`.
     """
     seed = random.getrandbits(40)
+
+    def stays(number):
+        return number <= life or number % 8 == 0
 
     def lot(number, diff):
         draws = [pc.random(lot_rows, initializer=seed + 4 * number + index) for index in range(4)]
         noise = [pc.multiply(draw, 2.0**53).cast(pa.int64(), safe=False) for draw in draws]
         total = sum(pc.sum(pc.subtract(n, pc.multiply(pc.divide(n, 1000), 1000))).as_py() for n in noise)
-        columns = [pa.repeat(pa.scalar(number, pa.int32()), lot_rows), *noise, pa.repeat(diff, lot_rows)]
-        return (number, lot_rows, total, diff), pa.record_batch(columns, ["lot", *"abcd", "_diff"])
+        account, hot_rows = (None, 0) if stays(number) else (number // 40 % ACCOUNTS, lot_rows // 2)
+        keys = [[number] * lot_rows, [account] * hot_rows + [None] * (lot_rows - hot_rows)]
+        columns = [*(pa.array(key, pa.int32()) for key in keys), *noise, pa.repeat(diff, lot_rows)]
+        batch = pa.record_batch(columns, ["lot", "account", *"abcd", "_diff"])
+        return (number, lot_rows, total, account, hot_rows, diff), batch
 
     for seq in itertools.count(1):
-        old = seq - life
-        rows, batches = zip(lot(seq, 1), *([lot(old, -1)] if old > life and old % 8 else []))
+        rows, batches = zip(lot(seq, 1), *([] if stays(seq - life) else [lot(seq - life, -1)]))
         yield list(rows), pa.concat_batches(batches)
 
 

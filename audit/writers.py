@@ -8,7 +8,7 @@ import random
 import pyarrow.flight as flight
 
 from . import workload
-from .client import DISCONNECTED, FAILURES, Client, connect_flight, connect_postgres
+from .client import DISCONNECTED, FAILURES, Client
 
 STREAM_S = 2
 WINDOW = 4
@@ -55,8 +55,8 @@ class Producer(Client):
     @contextlib.contextmanager
     def stream(self, seconds):
         command = flight.FlightDescriptor.for_command(json.dumps({"table": self.table, "producer": self.name}))
-        with connect_flight(self.node) as client:
-            options = flight.FlightCallOptions(timeout=seconds)
+        with self.nodes.flight(self.node) as client:
+            options = self.nodes.call(seconds)
             writer, acks = client.do_put(command, self.unanswered[0][1].schema, options)
             try:
                 yield writer, acks
@@ -110,7 +110,7 @@ class Teller(Client):
         receipt, start = next(self.receipts), self.record.now()
         statements, outcome = workload.transfer(self.random, receipt), "refused"
         last = "ROLLBACK" if self.random.random() < 0.1 else "COMMIT"
-        with self.attempt("transaction"), contextlib.closing(connect_postgres(self.node)) as connection:
+        with self.attempt("transaction"), contextlib.closing(self.nodes.postgres(self.node)) as connection:
             for statement in ["BEGIN", *statements]:
                 self.execute(connection, statement)
             outcome = "in doubt" if last == "COMMIT" else "refused"
@@ -145,6 +145,6 @@ class Builder(Client):
                 self.stopping.wait(0.2)
 
     def alter(self, sql):
-        with self.attempt("alter", sql=sql), contextlib.closing(connect_postgres(self.node)) as connection:
+        with self.attempt("alter", sql=sql), contextlib.closing(self.nodes.postgres(self.node)) as connection:
             self.execute(connection, sql)
         return not self.failure

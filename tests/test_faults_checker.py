@@ -128,7 +128,7 @@ def a_subscriber_sees_a_time_twice(events):
 def one_worker_keeps_its_garbage(events):
     status = [event for event in events if event["kind"] == "status"][-1]
     status["stored_updates"][0] = sum(event["updates"] for event in events if event["kind"] == "sent") * 4
-    events[-1]["compacted"] = True
+    pick(events, "end")["compacted"] = True
 
 
 @caught_by("errors_are_documented")

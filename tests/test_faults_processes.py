@@ -4,6 +4,8 @@ import time
 
 import pytest
 
+from harness import deltrie
+
 # Longer than any request may wait, so that one which hangs is caught.
 LONG_OUTAGE_S = 20
 
@@ -101,13 +103,24 @@ def test_added_nodes_can_replace_the_first_ones(audited):
             run.repaired()
 
 
+def kill_and_pause_at_random(run):
+    for _ in range(10):
+        victims = run.random.sample(run.cluster.nodes, run.random.choice([1, 1, 2, len(run.cluster.nodes)]))
+        stop, go = run.random.choice([("kill", "start"), ("pause", "resume")])
+        run.do(stop, *victims)
+        time.sleep(run.random.uniform(0, 3))
+        run.do(go, *victims)
+        time.sleep(run.random.uniform(0, 3))
+
+
 @pytest.mark.parametrize("nodes, copies", [(3, 3), (5, 2)])
 def test_kills_and_pauses_at_random_cost_only_time(audited, nodes, copies):
     with audited(nodes=nodes, workers=1, flags=["--copies", copies]) as run:
-        for _ in range(10):
-            victims = run.random.sample(run.cluster.nodes, run.random.choice([1, 1, 2, nodes]))
-            stop, go = run.random.choice([("kill", "start"), ("pause", "resume")])
-            run.do(stop, *victims)
-            time.sleep(run.random.uniform(0, 3))
-            run.do(go, *victims)
-            time.sleep(run.random.uniform(0, 3))
+        kill_and_pause_at_random(run)
+
+
+def test_the_promises_hold_with_tls_little_memory_a_new_node_and_faults_at_once(audited, tmp_path):
+    assert deltrie("credentials", "--dir", tmp_path / "secrets", "--hosts", "127.0.0.1").returncode == 0
+    with audited(credentials=tmp_path / "secrets", flags=["--memory", "512MiB"]) as run:
+        run.recorder.add_node(run.cluster.add_node().address)
+        kill_and_pause_at_random(run)

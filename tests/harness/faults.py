@@ -19,7 +19,7 @@ class Audit(contextlib.ExitStack):
     def __init__(self, cluster, seed):
         super().__init__()
         self.cluster, self.random, self.path = cluster, random.Random(seed), cluster.dir / "record.jsonl"
-        self.recorder = audit.Recorder(self.path, [node.address for node in cluster.nodes], seed)
+        self.recorder = audit.Recorder(self.path, [node.address for node in cluster.nodes], seed, cluster.credentials)
         self.compaction = False
 
     def __enter__(self):

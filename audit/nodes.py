@@ -1,0 +1,54 @@
+"""The addresses that clients may use, and how to connect to each of a node's ports."""
+
+import base64
+import contextlib
+import http.client
+import ssl
+
+import psycopg
+import pyarrow.flight as flight
+
+USER = "deltrie"
+CONNECT_S = 3
+
+
+class Nodes(list):
+    """A list of H:P. With `credentials`, a folder that holds `ca.pem` and `password`, every connection uses TLS."""
+
+    def __init__(self, credentials):
+        self.authority, self.password, self.headers = None, None, {}
+        if credentials:
+            self.authority, self.password = credentials / "ca.pem", (credentials / "password").read_text().strip()
+            self.headers["authorization"] = "Basic " + base64.b64encode(f"{USER}:{self.password}".encode()).decode()
+
+    def postgres(self, node):
+        host, port = node.rsplit(":", 1)
+        secure = {"sslmode": "verify-full", "sslrootcert": str(self.authority)} if self.authority else {}
+        login = {"user": USER, "dbname": "deltrie", "password": self.password}
+        return psycopg.connect(host=host, port=port, autocommit=True, connect_timeout=CONNECT_S, **login, **secure)
+
+    def flight(self, node):
+        """A client with a connection of its own, so that it is not held back by another's failures."""
+        host, port = node.rsplit(":", 1)
+        return flight.connect(
+            f"grpc{'+tls' if self.authority else ''}://{host}:{int(port) + 1}",
+            tls_root_certs=self.authority and self.authority.read_bytes(),
+            generic_options=[("grpc.use_local_subchannel_pool", 1), ("grpc.enable_http_proxy", 0)],
+        )
+
+    def call(self, timeout_s):
+        headers = [(name.encode(), value.encode()) for name, value in self.headers.items()]
+        return flight.FlightCallOptions(timeout=timeout_s, headers=headers)
+
+    def get(self, node, path):
+        """The body of a page, or `None` if the node did not give it."""
+        host, port = node.rsplit(":", 1)
+        if self.authority:
+            context = ssl.create_default_context(cafile=self.authority)
+            connection = http.client.HTTPSConnection(host, int(port) + 2, timeout=CONNECT_S, context=context)
+        else:
+            connection = http.client.HTTPConnection(host, int(port) + 2, timeout=CONNECT_S)
+        with contextlib.suppress(OSError, http.client.HTTPException), contextlib.closing(connection):
+            connection.request("GET", path, headers=self.headers)
+            response = connection.getresponse()
+            return response.read() if response.status == 200 else None
