@@ -57,6 +57,14 @@ def refusals_need_a_failure(history):
             yield error, "nothing had failed"
 
 
+def full_memory_is_full_of_data(history):
+    """Nothing is refused for want of memory if no node's arrangements ever took a tenth of its limit."""
+    if max(status["stored_share_of_memory"] for status in history.of("status")) < 0.1:
+        for error in history.of("error"):
+            if error["status"] in FULL and "memory" in error["message"]:
+                yield error, "the nodes hold hardly any data"
+
+
 def subscribers_can_resume(history):
     """One that was at most 2 s behind can resume, and after a failure has 15 s from when the cluster is ready."""
     statuses, last = history.of("status"), {}
@@ -112,6 +120,7 @@ CHECKS = [
     errors_are_documented,
     no_request_hangs,
     refusals_need_a_failure,
+    full_memory_is_full_of_data,
     subscribers_can_resume,
     service_returns,
     every_client_was_served,

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import math
 import select
 
 import psycopg
@@ -129,6 +130,10 @@ def next_row(connection):
     return [words[value] if value in words else int(value) for value in values]
 
 
+def stored_share_of_memory(node):
+    return sum(worker["stored_bytes"] for worker in node["workers"]) / (node.get("memory_limit_bytes") or math.inf)
+
+
 class Watcher(Client):
     """Polls one node's HTTP port. `/health` needs no cluster, so it shows whether the node itself runs."""
 
@@ -153,7 +158,7 @@ class Watcher(Client):
                 "ready": status["ready"],
                 "generation": status["generation"],
                 "short": status["shards_short_of_copies"],
-                "hot_keys": status.get("hot_keys"),
+                "stored_share_of_memory": max(map(stored_share_of_memory, up), default=0),
                 "up": [node["address"] for node in up],
                 "stored_updates": [worker["stored_updates"] for node in up for worker in node["workers"]],
             }

@@ -156,6 +156,11 @@ def load_is_shed(events):
     add_error(events, pick(events, "ack"), action="write", status="UNAVAILABLE", start=-21, end=-20)
 
 
+@caught_by("full_memory_is_full_of_data")
+def an_empty_node_is_out_of_memory(events):
+    add_error(events, pick(events, "ack"), action="write", status="RESOURCE_EXHAUSTED", message="memory is full")
+
+
 @caught_by("subscribers_can_resume")
 def a_fresh_subscriber_can_not_resume(events):
     answer = last_answer(events, "entries")
