@@ -5,6 +5,7 @@ import json
 import signal
 import sys
 import threading
+import time
 from pathlib import Path
 
 from . import Recorder, check, load, summarize
@@ -27,6 +28,7 @@ def main():
         for number in (signal.SIGTERM, signal.SIGINT):
             signal.signal(number, lambda *_: stop.set())
         with Recorder(arguments.file, arguments.nodes, arguments.seed, arguments.credentials) as recorder:
+            print(f"The record's clock started at {time.time() - recorder.record.now():.3f}.", flush=True)
             stop.wait(arguments.seconds)
             recorder.finish(compaction=True)
 

@@ -1,5 +1,7 @@
 """Promises about what a failure may look like, and that it ends. Each check gives events, each with the reason."""
 
+import bisect
+import itertools
 import math
 
 from . import workload
@@ -38,7 +40,7 @@ def errors_are_documented(history):
 def no_request_hangs(history):
     """No request waits more than 15 s on a node that runs and that the client can reach."""
     pulses = history.of("pulse")
-    for event in history.of("ack", "answer", "changes", "waited", "error"):
+    for event in history.of("ack", "answer", "changes", "saved", "waited", "error"):
         if "node" in event and event["end"] - event["start"] > WAIT_S + DELIVERY_S:
             during = [p for p in pulses if p["node"] == event["node"] and event["start"] - 1 < p["end"]]
             during = [p for p in during if p["start"] < event["end"]]
@@ -47,14 +49,16 @@ def no_request_hangs(history):
 
 
 def refusals_need_a_failure(history):
-    """Nothing is refused as unavailable before the first sign of any failure."""
+    """Nothing is refused as unavailable unless there is some sign of a failure within 15 s of it."""
     statuses = history.of("status")
-    signs = [status for status in statuses if not status["ready"] or status["generation"] != statuses[0]["generation"]]
+    signs = [now for last, now in itertools.pairwise(statuses) if now["generation"] != last["generation"]]
+    signs += [status for status in statuses if not status["ready"]]
     signs += [pulse for pulse in history.of("pulse") if not pulse["alive"]] + history.of("fault")
-    first = min((sign["end"] for sign in signs), default=math.inf)
+    moments = [*sorted(sign["end"] for sign in signs), math.inf]
     for error in history.of("error"):
-        if error["status"] in OUTAGES and error["end"] < first - WAIT_S:
-            yield error, "nothing had failed"
+        if error["status"] in OUTAGES:
+            if moments[bisect.bisect_left(moments, error["start"] - WAIT_S)] > error["end"] + WAIT_S:
+                yield error, "nothing had failed"
 
 
 def full_memory_is_full_of_data(history):

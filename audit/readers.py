@@ -54,9 +54,9 @@ class Subscriber(Client):
 
     pause_s = 0.02
 
-    def __init__(self, name, record, nodes, seed, relation, dawdle_s=0):
+    def __init__(self, name, record, nodes, seed, subject, dawdle_s=0):
         super().__init__(name, record, nodes, seed)
-        self.sql, self.dawdle_s, self.time = f"SELECT * FROM {relation}", dawdle_s, None
+        self.sql, self.dawdle_s, self.time = workload.SUBSCRIBED[subject], dawdle_s, None
 
     def step(self):
         after = {"after": self.time} if self.time else {}

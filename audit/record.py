@@ -5,6 +5,7 @@ are seconds on the recorder's own monotonic clock; `time` is always a time of th
 
     sent          a batch, before its first attempt: table, seq, rows (each ends in its count), updates
     ack           seq, time, duplicate; and the number that was expected, and when the attempt was sent
+    saved         what a node says that a producer's last saved batch is: reply
     accepted      a batch that was bad on purpose, and was not refused: expected, reply
     transaction   statements, receipt, outcome (committed, refused or in doubt)
     answer        sql, meaning, time, rows, and as_of if the time was chosen

@@ -95,7 +95,7 @@ class Recorder:
         return self._expect("every client's last answer", lambda: not any(client.is_alive() for client in clients))
 
     def _read_everything(self, node):
-        self.own.node, questions = node, [*workload.QUESTIONS.items(), (workload.LOTS, workload.LOTS)]
+        self.own.node, questions = node, [*workload.QUESTIONS.items(), *((sql, sql) for sql in workload.SCANS)]
         return self._expect(f"answers from {node}", lambda: all(self.own.ask(*each) for each in questions))
 
     def _expect(self, what, condition):

@@ -13,8 +13,10 @@ class Reference:
         self.db, self.answers = sqlite3.connect(":memory:", isolation_level=None), {}
         # A bag's row is stored once for each count, so that plain SQL has the right meaning.
         self.rowids = collections.defaultdict(list)
+        self.notes = collections.Counter()
         for name, (columns, _) in workload.TABLES.items():
-            self.db.execute(f"CREATE TABLE {name} ({workload.LOT_COLUMNS if name == 'bulk' else columns})")
+            self.db.execute(f"CREATE TABLE {name} ({workload.LOT_COLUMNS if name in workload.LOT_TABLES else columns})")
+        self.db.execute("ALTER TABLE notes ADD COLUMN n")
         self.run(workload.OPENING)
 
     def run(self, statements):
@@ -30,6 +32,11 @@ class Reference:
                 if diff > 0:
                     self.db.execute("INSERT INTO prices VALUES (?, ?)", [account, price])
             return
+        if table == "notes":
+            self.notes.update({(label, amount): diff for label, amount, diff in rows})
+            self.db.execute("DELETE FROM notes")
+            self.db.executemany("INSERT INTO notes VALUES (?, ?, ?)", [(*row, n) for row, n in self.notes.items()])
+            return
         for *row, diff in sorted(rows, key=lambda row: -row[-1]):
             rowids = self.rowids[table, *row]
             if diff > 0:
@@ -42,7 +49,7 @@ class Reference:
     def answer(self, meaning):
         """From row to count."""
         if meaning not in self.answers:
-            sql = workload.IN_LOTS.get(meaning, meaning)
+            sql = workload.IN_OTHER_WORDS.get(meaning, meaning)
             self.answers[meaning] = dict(collections.Counter(self.db.execute(sql)))
         return self.answers[meaning]
 
@@ -50,9 +57,9 @@ class Reference:
 def stored_updates_allowed(events, workers):
     """Three times one worker's live records: its even share, and the rows of the hot key, which it may hold alone.
 
-    Only `bulk` and the producers' numbers are counted, so this is stricter than the promise.
+    Only `bulk`, `piles` and the producers' numbers are counted, so this is stricter than the promise.
     """
     sent = [event for event in events if event["kind"] == "sent"]
-    lots = [lot for event in sent if event["table"] == "bulk" for lot in event["rows"]]
+    lots = [lot for event in sent if event["table"] in workload.LOT_TABLES for lot in event["rows"]]
     shared = sum(n * diff for _, n, *_, diff in lots) + sum(event["seq"] <= REMEMBERED_BATCHES for event in sent)
     return 3 * (shared // max(1, workers) + sum(hot_rows * diff for *_, hot_rows, diff in lots))

@@ -65,6 +65,19 @@ def batches_take_effect_once_in_order(history):
         first.setdefault(key, ack["time"])
 
 
+def producers_can_find_out_what_is_saved(history):
+    """The last saved batch is no older than the last acknowledged one, was sent, and has its true time."""
+    times, acknowledged = history.batch_times(), collections.Counter()
+    for event in history.of("ack", "saved"):
+        client = event["client"]
+        if event["kind"] == "ack":
+            acknowledged[client] = max(acknowledged[client], event["seq"])
+        elif event["reply"]["seq"] < acknowledged[client]:
+            yield event, f"number {acknowledged[client]} had been acknowledged"
+        elif event["reply"].get("time") != times.get((client, event["reply"]["seq"])):
+            yield event, "that is not the time at which the batch was acknowledged"
+
+
 def complete_times_are_final(history):
     """No write takes effect at or before a time that somebody had seen before it was sent."""
     times, receipts = history.batch_times(), history.receipt_times()
@@ -135,6 +148,7 @@ def storage_is_within_three_times_live(history):
 CHECKS = [
     answers_equal_recomputation,
     batches_take_effect_once_in_order,
+    producers_can_find_out_what_is_saved,
     complete_times_are_final,
     transactions_end_as_told,
     bad_batches_are_refused,

@@ -8,6 +8,8 @@ Each part is there to make one kind of mistake visible:
 - `checking`, `savings`, `receipts`: SQL transactions move money between two tables and leave a receipt in a third.
 - `bulk`: random bytes, mostly retracted soon, so that logs are trimmed and the rest survives only in snapshots.
   Half of its updates are on one account, which changes every few seconds, and are joined row by row.
+- `piles`: the same, but the account is the table's own key, and the same three accounts are hot in turn.
+- `notes`: text, and retractions that come before their insertions.
 
 Every batch of a bag also replaces its producer's counter row, so a batch that is lost or applied twice shows for ever.
 """
@@ -21,6 +23,9 @@ RETAIN_MS = 20_000
 RETAIN = f"retain = '{RETAIN_MS // 1000} seconds'"
 ACCOUNTS, OWNERS, COUNTER = 30, 6, -1
 
+BULK_COLUMNS = "lot INTEGER NOT NULL, account INTEGER, a BIGINT, b BIGINT, c BIGINT, d BIGINT"
+HOT_PILES = 3
+
 # Name: columns, options.
 TABLES = {
     "entries": ("producer INTEGER NOT NULL, seq INTEGER, account INTEGER, amount INTEGER", f"key='account', {RETAIN}"),
@@ -29,11 +34,14 @@ TABLES = {
     "checking": ("owner INTEGER NOT NULL, balance INTEGER", "key = 'owner'"),
     "savings": ("owner INTEGER PRIMARY KEY, balance INTEGER", None),
     "receipts": ("receipt INTEGER NOT NULL", None),
-    "bulk": ("lot INTEGER NOT NULL, account INTEGER, a BIGINT, b BIGINT, c BIGINT, d BIGINT", "key = 'a'"),
+    "bulk": (BULK_COLUMNS, "key = 'a'"),
+    "piles": (BULK_COLUMNS, "key = 'account'"),
+    "notes": ("label TEXT, amount INTEGER", "key = 'label'"),
 }
 
 LOTS = "SELECT lot, count(*) AS n, sum(a % 1000 + b % 1000 + c % 1000 + d % 1000) AS total FROM bulk GROUP BY lot"
 HOT = "SELECT b.lot, a.branch, {} AS n FROM bulk b JOIN accounts a ON b.account = a.account GROUP BY b.lot, a.branch"
+PILE = "SELECT lot, count(*) AS n FROM piles WHERE account = {} GROUP BY lot"
 VIEWS = {
     "balances": "SELECT account, count(*) AS n, sum(amount) AS total FROM entries GROUP BY account",
     "grand_total": "SELECT count(*) AS n, sum(amount) AS total FROM entries",
@@ -47,13 +55,25 @@ VIEWS = {
     " UNION ALL SELECT 3, receipt, 0 FROM receipts",
     "lots": LOTS,
     "hot": HOT.format("count(*)"),
+    "piled": LOTS.replace("bulk", "piles"),
+    "hot_piles": HOT.format("count(*)").replace("bulk", "piles"),
+    "pile_ends": f"SELECT account, min(lot) AS low, max(lot) AS high FROM piles WHERE account < {HOT_PILES} GROUP BY 1",
+    "note_totals": "SELECT label, count(*) AS n, sum(amount) AS total FROM notes GROUP BY label",
+    "note_kinds": "SELECT DISTINCT label, amount FROM notes",
 }
-# The reference holds one row for each lot of `bulk`, with these columns, so it is asked in other words.
-LOT_COLUMNS = "lot, n, total, account, hot_rows"
-IN_LOTS = {LOTS: "SELECT lot, n, total FROM bulk", VIEWS["hot"]: HOT.format("sum(b.hot_rows)")}
+# The reference holds one row for each lot, and notes with their signed counts, so it is asked in other words.
+LOT_TABLES, LOT_COLUMNS = ("bulk", "piles"), "lot, n, total, account, hot_rows"
+IN_OTHER_WORDS = {
+    LOTS: "SELECT lot, n, total FROM bulk",
+    VIEWS["hot"]: HOT.format("sum(b.hot_rows)"),
+    VIEWS["piled"]: "SELECT lot, n, total FROM piles",
+    VIEWS["hot_piles"]: HOT.format("sum(b.hot_rows)").replace("bulk", "piles"),
+    VIEWS["note_totals"]: "SELECT label, sum(n), sum(n * amount) FROM notes GROUP BY label HAVING sum(n) > 0",
+    VIEWS["note_kinds"]: "SELECT label, amount FROM notes WHERE n > 0",
+    **{PILE.format(hot): f"SELECT lot, hot_rows FROM piles WHERE account = {hot}" for hot in range(HOT_PILES)},
+}
 RECEIPT_PART = 3
 RETAINED = ("entries", "balances")
-SUBSCRIBED = [*VIEWS, "entries", "prices"]
 
 # A question is the SQL that is sent, and its meaning in terms of tables alone.
 QUESTIONS = {f"SELECT * FROM {name}": meaning for name, meaning in VIEWS.items()}
@@ -62,6 +82,16 @@ QUESTIONS |= {sql: sql for sql in (VIEWS["bank"], VIEWS["branches"], "SELECT * F
 QUESTIONS["SELECT n FROM grand_total UNION ALL SELECT n FROM branches"] = (
     f"SELECT count(*) FROM entries UNION ALL SELECT n FROM ({VIEWS['branches']})"
 )
+QUESTIONS |= {sql: sql for sql in map(PILE.format, range(HOT_PILES))}
+# Rows of different workers become equal in the first of these, so they must be added up before they are sent.
+FILTERS = {
+    "signs": "SELECT producer FROM entries WHERE amount > 0",
+    "one-account": "SELECT * FROM entries WHERE account = 0",
+}
+# Too heavy to ask all the time.
+SCANS = (VIEWS["lots"], VIEWS["piled"])
+SUBSCRIBED = {name: f"SELECT * FROM {name}" for name in (*VIEWS, "entries", "prices")} | FILTERS
+QUESTIONS |= {sql: sql for sql in FILTERS.values()}
 
 OPENING = [
     f"INSERT INTO {table} VALUES " + ", ".join(f"({owner}, 1000)" for owner in range(OWNERS))
@@ -84,6 +114,11 @@ def new_view(number):
     )
 
 
+def new_index(number):
+    """An index changes no answer, but gives questions and new views another way to theirs."""
+    return ("entries (amount)", "bulk (account)", "entries (producer, seq)", "piles (lot)")[number % 4]
+
+
 def transfer(random, receipt):
     amount = random.randrange(-50, 50)
     return [
@@ -94,9 +129,9 @@ def transfer(random, receipt):
 
 
 def arrow(table, rows):
-    """Rows of integers, each ending in its signed count."""
-    names = [column.split()[0] for column in TABLES[table][0].split(",")]
-    types = [pa.int32()] * len(names) + [pa.int64()]
+    """Rows that each end in their signed count."""
+    names, types = zip(*(column.split()[:2] for column in TABLES[table][0].split(",")))
+    types = [pa.string() if name == "TEXT" else pa.int32() for name in types] + [pa.int64()]
     return pa.record_batch([pa.array(*column) for column in zip(zip(*rows), types)], [*names, "_diff"])
 
 
@@ -138,7 +173,23 @@ def prices(random, _producer):
         yield rows, arrow("prices", rows)
 
 
-def bulk(random, _producer, lot_rows=8_000, life=4):
+def notes(random, _producer):
+    """Counts wander between -2 and 2. The labels are alike for longer than a key's prefix."""
+    labels = [None, "", *(f"a note about parcels, {ending}" for ending in ("", " ", "a", "b", "é", "ü" * 40))]
+    counts = dict.fromkeys(itertools.product(labels, (-1, 0, 1, 7)), 0)
+    while True:
+        rows = [(*row, random.randrange(-2, 3) - counts[row]) for row in random.sample(list(counts), 5)]
+        for *row, diff in rows:
+            counts[tuple(row)] += diff
+        if rows := [row for row in rows if row[-1]]:
+            yield rows, arrow("notes", rows)
+
+
+def piles(random, producer):
+    return bulk(random, producer, 6_000, 8, lambda number: number // 20 % HOT_PILES, cold=range(100, 300))
+
+
+def bulk(random, _producer, lot_rows=8_000, life=4, hot=lambda number: number // 40 % ACCOUNTS, cold=(None,)):
     """Lot n arrives in batch n and leaves `life` batches later, but one in eight stays, and so do the first few.
 
     A lot is recorded as one row of `LOT_COLUMNS`.
@@ -152,8 +203,9 @@ def bulk(random, _producer, lot_rows=8_000, life=4):
         draws = [pc.random(lot_rows, initializer=seed + 4 * number + index) for index in range(4)]
         noise = [pc.multiply(draw, 2.0**53).cast(pa.int64(), safe=False) for draw in draws]
         total = sum(pc.sum(pc.subtract(n, pc.multiply(pc.divide(n, 1000), 1000))).as_py() for n in noise)
-        account, hot_rows = (None, 0) if stays(number) else (number // 40 % ACCOUNTS, lot_rows // 2)
-        keys = [[number] * lot_rows, [account] * hot_rows + [None] * (lot_rows - hot_rows)]
+        account, hot_rows = (None, 0) if stays(number) else (hot(number), lot_rows // 2)
+        others = itertools.islice(itertools.cycle(cold), lot_rows - hot_rows)
+        keys = [[number] * lot_rows, [*[account] * hot_rows, *others]]
         columns = [*(pa.array(key, pa.int32()) for key in keys), *noise, pa.repeat(diff, lot_rows)]
         batch = pa.record_batch(columns, ["lot", "account", *"abcd", "_diff"])
         return (number, lot_rows, total, account, hot_rows, diff), batch
@@ -172,4 +224,6 @@ PRODUCERS = {
     "prices-a": ("prices", prices, 0.08),
     "prices-b": ("prices", prices, 0.08),
     "bulk": ("bulk", bulk, 0.2),
+    "piles": ("piles", piles, 0.4),
+    "notes": ("notes", notes, 0.15),
 }

@@ -8,7 +8,7 @@ import random
 import pyarrow.flight as flight
 
 from . import workload
-from .client import DISCONNECTED, FAILURES, Client
+from .client import DISCONNECTED, FAILURES, PATIENT_S, Client, deadline, hang_up
 
 STREAM_S = 2
 WINDOW = 4
@@ -33,6 +33,8 @@ class Producer(Client):
             self.draw()
         if self.table == "entries" and self.random.random() < 0.15:
             self.send_bad_batch()
+        if self.random.random() < 0.3:
+            self.ask_what_is_saved()
         with self.attempt("write"), self.stream(STREAM_S + self.patience_s()) as (writer, acks):
             until = self.record.now() + STREAM_S
             # Batches that were acknowledged are sent again too, as if the replies had been lost.
@@ -44,6 +46,12 @@ class Producer(Client):
                 self.exchange(writer, acks, [self.draw() for _ in range(count)])
             if not self.stopping.is_set() and self.random.random() < 0.5:
                 self.put(writer, *self.draw())
+
+    def ask_what_is_saved(self):
+        question = flight.Action("producer", json.dumps({"producer": self.name}).encode())
+        with self.attempt("read"), self.nodes.flight(self.node) as client:
+            (reply,) = client.do_action(question, self.nodes.call(self.patience_s()))
+            self.note("saved", reply=json.loads(reply.body.to_pybytes()))
 
     def draw(self):
         rows, batch = next(self.batches)
@@ -111,8 +119,12 @@ class Teller(Client):
         statements, outcome = workload.transfer(self.random, receipt), "refused"
         last = "ROLLBACK" if self.random.random() < 0.1 else "COMMIT"
         with self.attempt("transaction"), contextlib.closing(self.nodes.postgres(self.node)) as connection:
-            for statement in ["BEGIN", *statements]:
+            for statement in ["BEGIN", *statements[:-1]]:
                 self.execute(connection, statement)
+            if receipt % 3:
+                self.execute(connection, statements[-1])
+            else:
+                self.copy(connection, receipt)
             outcome = "in doubt" if last == "COMMIT" else "refused"
             self.execute(connection, last)
             outcome = "committed" if last == "COMMIT" else "refused"
@@ -120,9 +132,15 @@ class Teller(Client):
             outcome = "refused"
         self.record.add("transaction", self.name, start=start, receipt=receipt, statements=statements, outcome=outcome)
 
+    def copy(self, connection, receipt):
+        self.begin()
+        with deadline(PATIENT_S, lambda: hang_up(connection)):
+            with connection.cursor().copy("COPY receipts FROM STDIN") as rows:
+                rows.write_row([receipt])
+
 
 class Builder(Client):
-    """Creates a view, reads it from several nodes, and drops it."""
+    """Creates an index and a view, reads the view from several nodes, and drops both."""
 
     pause_s = 1.0
 
@@ -131,13 +149,16 @@ class Builder(Client):
         self.number, self.undropped = 0, []
 
     def step(self):
-        for name in list(self.undropped):
-            if not self.alter(f"DROP MATERIALIZED VIEW IF EXISTS {name}"):
+        while self.undropped:
+            if not self.alter("DROP {} IF EXISTS {}".format(*self.undropped[-1])):
                 return
-            self.undropped.remove(name)
+            self.undropped.pop()
         self.number += 1
         name, query = f"new_{self.number}", workload.new_view(self.number)
-        self.undropped.append(name)
+        if self.number % 3 == 0:
+            self.undropped.append(("INDEX", f"{name}_index"))
+            self.alter(f"CREATE INDEX {name}_index ON {workload.new_index(self.number)}")
+        self.undropped.append(("MATERIALIZED VIEW", name))
         if self.alter(f"CREATE MATERIALIZED VIEW {name} AS {query}"):
             for _ in range(4):
                 self.node = self.choose_node()

@@ -80,6 +80,12 @@ def a_resend_is_taken_for_new(events):
     events.append(again | {"duplicate": False, "end": events[-1]["end"]})
 
 
+@caught_by("producers_can_find_out_what_is_saved")
+def a_node_forgets_a_producer(events):
+    ack = pick(events, "ack")
+    add_error(events, ack, kind="saved", reply={"seq": 0})
+
+
 @caught_by("complete_times_are_final")
 def a_batch_lands_in_the_past(events):
     pick(events, "ack", duplicate=False)["time"] = min(event["time"] for event in events if "time" in event)
