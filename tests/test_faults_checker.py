@@ -176,7 +176,7 @@ def a_fresh_subscriber_can_not_resume(events):
 
 @caught_by("subscribers_can_resume")
 def a_subscriber_can_not_resume_after_a_failure(events):
-    failure = pick(events, "fault")["end"]
+    failure = pick(events, "fault", lambda fault: "kill" in fault["what"])["end"]
     ready = next(e for e in events if e["kind"] == "status" and e["end"] > failure and e["ready"] and len(e["up"]) < 3)
     time = max(event["time"] for event in events if "time" in event and event["end"] < ready["end"])
     add_error(events, ready, action="subscribe", status="OUT_OF_RANGE", client="late", end=ready["end"] + 10)

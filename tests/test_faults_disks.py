@@ -1,4 +1,4 @@
-"""Disks are emptied, rolled back, torn, damaged and filled under the audit's load, and every promise is checked."""
+"""Disks are emptied, rolled back, torn, damaged, slowed and filled under the audit's load, and every promise is checked."""
 
 import shutil
 import time
@@ -6,7 +6,7 @@ import time
 import pytest
 
 from harness import eventually, expect_status, read
-from harness.faults import damage, files, saved, tear
+from harness.faults import damage, files, saved, tear, with_slow_disk_switch
 from harness.network import in_namespace, shell
 
 
@@ -100,6 +100,20 @@ def test_with_no_copy_of_some_data_the_cluster_says_so_and_waits(audited):
             read(empty[0], "SELECT * FROM lots")
         assert not empty[0].status()["ready"]
         run.do("start", keeper)
+        run.repaired()
+
+
+@pytest.mark.parametrize("nodes, copies", [(3, 3), (5, 2)])
+def test_a_slow_disk_makes_no_request_wait_longer_than_promised(audited, nodes, copies):
+    with audited(nodes=nodes, workers=1, flags=["--copies", copies]) as run:
+        switch = with_slow_disk_switch(victim := run.follower())
+        run.do("restart", victim)
+        # Shards are now on their way back to it.
+        run.cluster.wait_ready()
+        run.recorder.fault("a slow disk")
+        switch.touch()
+        time.sleep(30)
+        switch.unlink()
         run.repaired()
 
 

@@ -1,10 +1,13 @@
 """Nodes are killed, paused and added under the audit's load. Each test ends by checking every promise in `audit`."""
 
+import json
+import subprocess
 import time
 
+import pyarrow.parquet
 import pytest
 
-from harness import deltrie
+from harness import BINARY, deltrie, expect_status, read, rows_of
 
 # Longer than any request may wait, so that one which hangs is caught.
 LONG_OUTAGE_S = 20
@@ -71,6 +74,43 @@ def test_a_node_that_flaps_does_not_stop_the_others(audited):
                 run.do(go, victim)
                 time.sleep(run.random.uniform(0, 1.5))
             run.serve(0)
+
+
+def test_failures_that_never_let_up_do_not_keep_history_for_ever(audited):
+    with audited(nodes=4, workers=1) as run:
+        victim, first_time = run.follower(), run.recorder.record.time
+        for _ in range(7):
+            run.do("restart", victim)
+            run.serve(4)
+        with expect_status("OUT_OF_RANGE"):
+            read(run.others(victim)[0], "SELECT * FROM lots", as_of=first_time)
+
+
+def record_dump(run, folder):
+    """Has the checker hold the dump's small tables against its time."""
+    contents, reader = json.loads((folder / "dump.json").read_text()), run.recorder.own
+    for relation in contents["relations"]:
+        if relation["name"] in ("entries", "accounts", "prices"):
+            rows = [row for file in relation["files"] for row in rows_of(pyarrow.parquet.read_table(folder / file))]
+            sql, time = f"SELECT * FROM {relation['name']}", contents["time"]
+            reader.begin()
+            reader.note("answer", sql=sql, meaning=sql, time=time, as_of=time, rows=rows)
+
+
+def test_a_dump_during_a_failure_is_right_or_does_not_pass_for_finished(audited, tmp_path):
+    with audited() as run:
+        for index, victim in enumerate(run.cluster.nodes):
+            folder = tmp_path / f"dump-{index}"
+            with subprocess.Popen([BINARY, "dump", folder, "--at", run.cluster[0].address]) as dump:
+                time.sleep(run.random.uniform(0, 0.5))
+                run.do("restart", victim)
+            if dump.returncode == 0:
+                record_dump(run, folder)
+            else:
+                assert not (folder / "dump.json").exists()
+            run.repaired()
+        assert deltrie("dump", tmp_path / "dump", "--at", run.cluster[0].address).returncode == 0
+        record_dump(run, tmp_path / "dump")
 
 
 def test_a_machine_with_several_nodes_can_be_destroyed(audited):

@@ -4,11 +4,14 @@ import contextlib
 import os
 import random
 import shutil
+import subprocess
+import sys
 import time
+from pathlib import Path
 
 import audit
 
-from .cluster import eventually
+from .cluster import eventually, require
 
 WARM_UP_S = 3
 
@@ -88,6 +91,16 @@ def saved(node, folder=""):
         copy.rename(node.dir / folder)
 
     return roll_back
+
+
+def with_slow_disk_switch(node):
+    """From the node's next start, its syncs are slow whenever the returned file exists."""
+    require("cc")
+    require("LD_PRELOAD", sys.platform == "linux")
+    library, switch = node.dir.with_suffix(".so"), node.dir.with_suffix(".slow")
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", library, Path(__file__).with_name("slow_disk.c")], check=True)
+    node.prefix = ("env", f"LD_PRELOAD={library}", f"SLOW_DISK={switch}")
+    return switch
 
 
 def written_bytes(path):
