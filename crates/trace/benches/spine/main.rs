@@ -1,6 +1,4 @@
 //! Measures sorting, merging and probing on one thread: `cargo bench -p trace --bench spine -- --help`.
-//!
-//! Run it with `MIMALLOC_PURGE_DELAY=-1`, or the longest step is the allocator returning memory to the system.
 
 mod meter;
 mod parcels;

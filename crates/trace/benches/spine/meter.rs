@@ -1,6 +1,6 @@
 //! CPU time and allocated bytes.
 
-use mimalloc::MiMalloc;
+use heap::Allocator;
 use std::alloc::{GlobalAlloc, Layout};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
@@ -20,13 +20,13 @@ unsafe impl GlobalAlloc for Counting {
         BYTES.store(bytes, Relaxed);
         PEAK_BYTES.store(PEAK_BYTES.load(Relaxed).max(bytes), Relaxed);
         // SAFETY: as the caller promises.
-        unsafe { MiMalloc.alloc(layout) }
+        unsafe { Allocator.alloc(layout) }
     }
 
     unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
         BYTES.store(BYTES.load(Relaxed) - layout.size(), Relaxed);
         // SAFETY: as the caller promises.
-        unsafe { MiMalloc.dealloc(pointer, layout) }
+        unsafe { Allocator.dealloc(pointer, layout) }
     }
 }
 
