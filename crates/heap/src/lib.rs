@@ -20,8 +20,8 @@ use mimalloc::MiMalloc;
 use pages::{HUGE_PAGE_BYTES, page_bytes};
 use ranges::Ranges;
 
-/// Rounding to whole pages wastes at most an eighth of this.
-const LARGE_BYTES: usize = 32 << 10;
+/// Rounding to whole pages wastes at most an eighth of this. One chunk's column of words, the commonest buffer, is less.
+const LARGE_BYTES: usize = 33 << 10;
 const MAPPED_BYTES: usize = 256 << 20;
 /// This much, and an eighth of what is in use, stays warm however long it is idle.
 const ALWAYS_WARM_BYTES: usize = 8 << 20;

@@ -10,7 +10,7 @@ use crate::{Column, Result, Schema, convert, hash};
 use arrow::array::ArrayRef;
 
 /// The slots that a key may take, from the one that its place names.
-const MOST_PROBES: usize = 16;
+const MOST_PROBES: usize = 64;
 /// Rows are looked up this many at a time, with no branch and no write to the slots, so that their misses overlap.
 const STRETCH: usize = 512;
 const EMPTY: u32 = u32::MAX;
@@ -20,7 +20,7 @@ pub struct Grouping {
     schema: Schema,
     keys: Rows,
     places: Vec<u64>,
-    /// Numbers. There are a power of two of them, and at most a quarter are in use.
+    /// Numbers. There are a power of two of them, and at most half are in use.
     slots: Vec<u32>,
 }
 
@@ -81,16 +81,11 @@ impl Grouping {
         self.reserve(places.len());
         let (shift, mut missed, mut misses) = (self.shift(), [0u16; STRETCH], 0);
         let (slots, known) = (&self.slots[..], &self.places[..]);
-        for (at, (&place, number)) in places.iter().zip(&mut *numbers).enumerate() {
-            *number = slots[(place >> shift) as usize];
-            let other = !place;
-            let found = std::hint::select_unpredictable(
-                (*number as usize) < known.len(),
-                known.get((*number as usize).min(known.len().saturating_sub(1))).copied().unwrap_or(other),
-                other,
-            );
+        places.iter().zip(&mut *numbers).for_each(|(place, number)| *number = slots[(place >> shift) as usize]);
+        for (at, (&place, &number)) in places.iter().zip(&*numbers).enumerate() {
+            let nearest = known.get((number as usize).min(known.len().wrapping_sub(1)));
             missed[misses % STRETCH] = at as u16;
-            misses += usize::from(found != place);
+            misses += usize::from((number == EMPTY) | (nearest != Some(&place)));
         }
         for at in missed[..misses].iter().map(|&at| usize::from(at)) {
             numbers[at] = self.find_or_add(places[at], self.len() as u32);
@@ -121,7 +116,7 @@ impl Grouping {
     }
 
     fn reserve(&mut self, more: usize) {
-        if 4 * (self.len() + more) > self.slots.len() {
+        if 2 * (self.len() + more) > self.slots.len() {
             self.slots = vec![EMPTY; (4 * (self.len() + more)).next_power_of_two().max(4 * self.slots.len())];
             (0..self.len()).for_each(|number| _ = self.find_or_add(self.places[number], number as u32));
         }
@@ -136,7 +131,7 @@ impl Grouping {
     fn strays(&self, rows: &Rows, numbers: &[u32]) -> Vec<u32> {
         let lanes = &self.schema.lanes()[self.schema.key_lanes()];
         let mut strays = Vec::new();
-        if matches!(lanes, [] | [Lane::Word]) {
+        if hash::places_tell_keys_apart(&self.schema) {
             return strays;
         }
         let mut words = vec![0; numbers.len()];

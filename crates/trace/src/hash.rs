@@ -12,6 +12,7 @@ use std::cmp::Ordering;
 use std::ops::Range;
 
 const SEED: u64 = 0x243f_6a88_85a3_08d3;
+const NULL_WORD: u64 = 0xa409_3822_299f_31d1;
 
 #[inline(always)]
 fn step(state: u64, word: u64) -> u64 {
@@ -22,7 +23,7 @@ fn step(state: u64, word: u64) -> u64 {
 /// Leaves the state alone unless the column is NULL, so that a place doesn't depend on nullability.
 #[inline(always)]
 fn step_null(state: u64, is_null: u64) -> u64 {
-    state ^ is_null.wrapping_neg() & 0xa409_3822_299f_31d1
+    state ^ is_null.wrapping_neg() & NULL_WORD
 }
 
 #[inline(always)]
@@ -46,6 +47,24 @@ pub(crate) fn offset_by_piece(place: u64, piece: u64) -> u64 {
 fn place_lanes(schema: &Schema) -> (Range<usize>, Option<usize>) {
     let hashed = schema.key_lanes().end - usize::from(schema.has_piece());
     (0..hashed, schema.has_piece().then_some(hashed))
+}
+
+/// Whether keys with the same place are sure to be equal. A NULL has the place of one word, which narrow types can't be.
+pub(crate) fn places_tell_keys_apart(schema: &Schema) -> bool {
+    use arrow::datatypes::DataType::{Boolean, Date32, Int16, Int32};
+    match schema.lanes()[schema.key_lanes()] {
+        [] | [Lane::Word] => true,
+        [Lane::Null, Lane::Word] => matches!(schema.key()[0].data_type, Boolean | Int16 | Int32 | Date32),
+        _ => false,
+    }
+}
+
+/// Whether only an equal key can have the place of one of `keys`.
+pub(crate) fn places_identify(schema: &Schema, keys: &Rows) -> bool {
+    places_tell_keys_apart(schema)
+        || schema.lanes()[schema.key_lanes()] == [Lane::Null, Lane::Word]
+            && keys.constant(0) == Some(0)
+            && !keys.lane(1).contains(&NULL_WORD)
 }
 
 /// One row, wherever it is kept.

@@ -3,7 +3,6 @@
 use crate::hash::{self, Row};
 use crate::order::Order;
 use crate::rows::Rows;
-use crate::schema::Lane;
 use crate::window::Window;
 use crate::{PlaceRange, PlaceSet, Schema};
 use arrow::buffer::NullBuffer;
@@ -31,7 +30,12 @@ impl Keys {
         let mut places = Vec::new();
         hash::places(schema, &rows, &mut places);
         let mut probes = Vec::from_iter(0..rows.len() as u32);
-        if !places.is_sorted() {
+        let (is_sorted, is_exact) = (places.is_sorted(), hash::places_identify(schema, &rows));
+        if is_sorted && is_exact && possible.is_none() && within.covers(PlaceRange::ALL) {
+            let starts = dedup(&mut places);
+            return Self { probes, rows, places, starts, is_exact, next: 0 };
+        }
+        if !is_sorted {
             let mut order = Order::default();
             order.pack(&places, None);
             order.sort();
@@ -44,7 +48,6 @@ impl Keys {
         if let Some(possible) = possible {
             probes.retain(|&probe| possible.is_valid(probe as usize));
         }
-        let is_exact = matches!(schema.lanes()[schema.key_lanes()], [] | [Lane::Word]);
         let compare =
             |a: u32, b: u32| rows.row(a as usize).compare_lanes(&rows.row(b as usize), schema, schema.key_lanes());
         let is_misplaced =
@@ -92,4 +95,19 @@ impl Keys {
         self.next = next;
         keys
     }
+}
+
+/// Keeps the first of each stretch of equal `places`. Returns where those were, and then how many there were in all.
+fn dedup(places: &mut Vec<u64>) -> Vec<u32> {
+    let (len, mut kept) = (places.len(), places.len().min(1));
+    let (mut starts, mut previous) = (vec![0; len + 1], places.first().copied().unwrap_or(0));
+    for at in 1..len {
+        let place = places[at];
+        (starts[kept], places[kept]) = (at as u32, place);
+        kept += usize::from(place != std::mem::replace(&mut previous, place));
+    }
+    starts[kept] = len as u32;
+    starts.truncate(kept + 1);
+    places.truncate(kept);
+    starts
 }

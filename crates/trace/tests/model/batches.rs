@@ -110,6 +110,20 @@ fn keys_and_values_whose_hashes_collide_stay_apart() {
 }
 
 #[test]
+fn a_null_key_stays_apart_from_the_number_that_has_its_place() {
+    let schema = Schema::new(vec![Column::new(DataType::UInt64, true)], vec![]).unwrap();
+    let both: ArrayRef = Arc::new(UInt64Array::from(vec![None, Some(0xa409_3822_299f_31d1)]));
+    let places = schema.places(std::slice::from_ref(&both), 2).unwrap();
+    assert_eq!(places[0], places[1]);
+    let batch = Batch::sort(&schema, &[Updates::new(vec![both.clone()], Time(1), vec![1, 2])]).unwrap();
+    for (row, count) in [(0, 1), (1, 2)] {
+        let found = Snapshot::of(&schema, [batch.clone()]).probe(&[both.slice(row, 1)], 1, Read::all()).unwrap();
+        assert_eq!(Vec::from_iter(found.flat_map(|found| found.unwrap().updates.diffs.to_vec())), [count]);
+    }
+    assert_numbers_stand_for_keys(&mut Grouping::new(schema.key().to_vec()).unwrap(), &[both], 2);
+}
+
+#[test]
 fn there_is_one_nan_and_one_zero() {
     let schema = Schema::new(vec![Column::new(DataType::Float64, false)], vec![]).unwrap();
     let floats = Float64Array::from(vec![0.0, -0.0, f64::NAN, -f64::NAN, f64::from_bits(u64::MAX)]);
