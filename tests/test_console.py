@@ -129,7 +129,7 @@ def test_one_bad_worker_in_a_thousand_is_named_on_one_screen(cluster, visit):
     page = visit(cluster[0])
     page.route("**/facts?*", lambda route: route.fulfill(json=facts))
     expect(page.locator(".map").first).to_contain_text(f"most 99% on {addresses[777]}")
-    expect(page.locator(".map").first.locator(".cells .heat7")).to_be_in_viewport()
+    expect(page.locator(".map").first.locator(".cells .bright")).to_be_in_viewport()
     assert page.locator(".cells i").first.bounding_box()["width"] >= 5
 
 

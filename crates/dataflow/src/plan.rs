@@ -273,6 +273,22 @@ impl Plan {
     }
 }
 
+impl Origin {
+    /// What such an arrangement keeps, in words for a person.
+    pub fn noun(&self) -> &'static str {
+        match self {
+            Origin::Table | Origin::Upsert => "table",
+            Origin::Derived { reducer: None, .. } => "rows",
+            Origin::Derived { reducer: Some(Reducer::Accumulate(_)), .. } => "counts and sums",
+            Origin::Derived { reducer: Some(Reducer::Distinct), .. } => "distinct rows",
+            Origin::Derived { reducer: Some(Reducer::Positive), .. } => "positive rows",
+            Origin::Derived { reducer: Some(Reducer::Extremes(_)), .. } => "extremes",
+            Origin::Derived { reducer: Some(Reducer::Top(_)), .. } => "top rows",
+            Origin::Derived { reducer: Some(Reducer::Concatenate(_)), .. } => "concatenated texts",
+        }
+    }
+}
+
 impl Arrangement {
     /// The arrangements that this one reads directly.
     pub fn inputs(&self) -> Vec<ArrangementId> {

@@ -15,6 +15,8 @@ use crate::core::Core;
 
 const SAMPLE_PERIOD: Duration = Duration::from_secs(1);
 const LOOKS_A_SAMPLE: usize = 5;
+/// Each step of a move stops the ticks for a moment. Only a longer pause is an event.
+const LEAST_PAUSE: Duration = Duration::from_secs(1);
 const MOST_SAMPLES: usize = 900;
 const MOST_EVENTS: usize = 200;
 
@@ -164,18 +166,22 @@ impl Watch {
         use Severity::{Critical, Good, Warning};
         self.has_been_ready |= status.ready;
         let (short, missing) = (status.shards_short_of_copies, status.missing.len());
+        let has_stopped = self.has_been_ready && !status.ready && now >= last_commit + LEAST_PAUSE;
         let refuses = status.ready && status.waiting.is_some();
         let why = status.waiting.unwrap_or_else(|| "shards are being loaded".into());
         let troubles = [
-            (self.has_been_ready && !status.ready, Warning, format!("Ticks have stopped: {why}"), "Ticks resumed"),
+            (has_stopped, Warning, format!("Ticks have stopped: {why}"), "Ticks resumed"),
             (short > 0, Warning, format!("{short} shards are short of copies"), "Every shard has all its copies"),
             (missing > 0, Critical, format!("{missing} shards are out of reach"), "Every shard is within reach"),
             (refuses, Critical, format!("Writes are refused: {why}"), "Writes are taken again"),
         ];
         let mut events = Vec::new();
-        for ((present, severity, beginning, end), since) in troubles.into_iter().zip(&mut self.since) {
+        let beginnings = [last_commit, now, now, now];
+        for (((present, severity, beginning, end), since), began) in
+            troubles.into_iter().zip(&mut self.since).zip(beginnings)
+        {
             if present && since.is_none() {
-                *since = Some(if status.ready { now } else { last_commit });
+                *since = Some(began);
                 events.push((severity, beginning));
             } else if let Some(began) = since.take_if(|_| !present) {
                 events.push((Good, format!("{end}, after {:.1} s", (now - began).as_secs_f64())));

@@ -14,7 +14,8 @@ use crate::Gateway;
 type Metric<T> = (&'static str, MetricType, &'static str, fn(&T) -> f64);
 type Labels = Vec<(&'static str, String)>;
 
-const CLUSTER: [Metric<Status>; 6] = [
+const CLUSTER: [Metric<Status>; 7] = [
+    ("shards_moving", Gauge, "Shards on their way to other nodes", |status| status.shards_moving as f64),
     ("taking_writes", Gauge, "1 if it is ready, and has the room and the machines", |status| {
         u8::from(status.ready && status.waiting.is_none()).into()
     }),

@@ -22,7 +22,7 @@ pub fn of(facts: &Facts) -> Result<Arc<dyn SchemaProvider>> {
     let tables = [
         ("cluster", table(&[cluster], &[
             (Boolean, "ready"),
-            (Int64, "time generation shards shards_short_of_copies copies"),
+            (Int64, "time generation shards shards_short_of_copies shards_moving copies"),
             (Utf8, "coordinator waiting"),
         ])?),
         ("findings", table(findings, &[(Utf8, "severity what detail")])?),

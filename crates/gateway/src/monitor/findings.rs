@@ -10,10 +10,13 @@ use super::survey::{Arrangement, Survey, Worker};
 
 /// The cluster is behind when its freshness has been over this for most of the last few seconds.
 const BEHIND_MS: f64 = 1000.0;
-const RECENT_SAMPLES: usize = 5;
+const RECENT_SAMPLES: usize = 3;
 /// For this long after a pause, being behind is put down to the pause.
 const CATCH_UP_SAMPLES: usize = 10;
 const BUSY_SHARE: f64 = 0.6;
+const FULL_SHARE: f64 = 0.9;
+/// A disk is blamed when one sync takes this long, and a quarter of a tick. A tick may also wait for the last one's.
+const SLOW_SYNC_MS: f64 = 100.0;
 const MEMORY_SHARE: f64 = 0.7;
 /// Below this, a worker's unmerged updates are not worth a word.
 const LEAST_BACKLOG_BYTES: u64 = 64 << 20;
@@ -72,11 +75,12 @@ fn availability(cluster: &Status) -> Option<Finding> {
 
 fn lateness(survey: &Survey, samples: &[Sample]) -> Option<Finding> {
     let late = last(samples, RECENT_SAMPLES).iter().filter(|sample| sample.freshness_ms > BEHIND_MS);
-    if 2 * late.count() <= RECENT_SAMPLES {
+    let is_behind = 2 * late.count() > RECENT_SAMPLES;
+    if !is_behind && survey.workers.iter().all(|worker| worker.busy_share < FULL_SHARE) {
         return None;
     }
     let (cause, detail) = cause_of_lateness(survey, samples);
-    Some(finding(Severity::Warning, format!("Behind: {cause}"), detail))
+    Some(finding(Severity::Warning, format!("{}: {cause}", if is_behind { "Behind" } else { "At its limit" }), detail))
 }
 
 fn cause_of_lateness(survey: &Survey, samples: &[Sample]) -> (&'static str, String) {
@@ -89,7 +93,7 @@ fn cause_of_lateness(survey: &Survey, samples: &[Sample]) -> (&'static str, Stri
     let recent = last(samples, CATCH_UP_SAMPLES);
     let has_paused = recent.iter().any(|sample| sample.ticks == 0 && sample.stalled_ms > 2.0 * longest_tick_ms(recent));
 
-    if let Some(node) = slowest_disk.filter(|node| 2.0 * node.last_sync_ms > node.last_tick_ms) {
+    if let Some(node) = slowest_disk.filter(|node| node.last_sync_ms > SLOW_SYNC_MS.max(node.last_tick_ms / 4.0)) {
         let NodeStatus { address, last_sync_ms, .. } = node;
         let detail = format!("{address} took {last_sync_ms:.0} ms to save a tick. Give it a faster disk, or drain it.");
         return ("a disk is slow", detail);
@@ -116,7 +120,7 @@ fn cause_of_lateness(survey: &Survey, samples: &[Sample]) -> (&'static str, Stri
         Some((_, median)) => {
             let detail =
                 format!("The median worker is {} busy. Add nodes, or drop a view.", percent(median.busy_share));
-            ("more is arriving than the workers can do", detail)
+            ("all workers are busy", detail)
         }
         None => {
             let detail =
@@ -136,9 +140,15 @@ fn members(cluster: &Status, survey: &Survey) -> Option<Finding> {
         Vec::from_iter(survey.nodes.iter().filter(|node| is(node)).map(|node| node.address.as_str()))
     };
     let (down, draining) = (addresses(|node| !node.up), addresses(|node| node.draining));
-    let short = format!("{} of {} shards are short of copies.", cluster.shards_short_of_copies, cluster.shards);
+    let short = format!("Shards short of copies: {} of {}.", cluster.shards_short_of_copies, cluster.shards);
     match (&down[..], cluster.shards_short_of_copies) {
-        ([], 0) if draining.is_empty() => None,
+        ([], 0) if draining.is_empty() => (cluster.shards_moving > 0).then(|| {
+            finding(
+                Severity::Notice,
+                "Rebalancing",
+                format!("{} still to move.", counted(cluster.shards_moving, "shard")),
+            )
+        }),
         ([], 0) => Some(finding(Severity::Notice, "Draining", format!("Shards are moving off {}.", listed(&draining)))),
         ([], _) => Some(finding(Severity::Warning, "Repairing", format!("{short} They are being filled."))),
         (_, shards_short) => {
@@ -241,10 +251,11 @@ mod tests {
 
     #[test]
     fn lateness_is_put_down_to_its_cause_and_its_place() {
-        let (idle, busy, starved, slow_disk) = ((0.1, 0.1, 2.0), (0.95, 0.9, 2.0), (0.95, 0.3, 2.0), (0.1, 0.1, 800.0));
+        let (idle, busy, starved, slow_disk) = ((0.1, 0.1, 2.0), (0.95, 0.9, 2.0), (0.95, 0.3, 2.0), (0.1, 0.1, 400.0));
         for (freshness_ms, nodes, beginning) in [
-            (200.0, [busy; 4], "Keeping up"),
-            (2000.0, [busy; 4], "Behind: more is arriving than the workers can do"),
+            (200.0, [idle; 4], "Keeping up"),
+            (200.0, [busy; 4], "At its limit: all workers are busy"),
+            (2000.0, [busy; 4], "Behind: all workers are busy"),
             (2000.0, [idle, busy, idle, idle], "Behind: one worker has most of the work. Worker 0 of host:1"),
             (2000.0, [idle, idle, starved, idle], "Behind: workers are waiting for cores. Worker 0 of host:2"),
             (2000.0, [idle, idle, idle, slow_disk], "Behind: a disk is slow. host:3"),

@@ -3,7 +3,6 @@
 use std::collections::HashMap;
 use std::time::SystemTime;
 
-use dataflow::{Origin, Reducer};
 use node::{ArrangementStatus, NodeStatus, Status};
 use serde::Serialize;
 use sql::Catalog;
@@ -149,7 +148,7 @@ fn arrangements(catalog: &Catalog) -> Vec<Arrangement> {
     planned.sort_by_key(|(_, arrangement)| arrangement.stage);
     let describe = |(id, arrangement): (dataflow::ArrangementId, &dataflow::Arrangement)| Arrangement {
         id: id.to_string(),
-        kind: kind(&arrangement.origin),
+        kind: arrangement.origin.noun(),
         inputs: arrangement.inputs().iter().map(ToString::to_string).collect(),
         relation: names.remove(&id),
         used_by: users.remove(&id).unwrap_or_default(),
@@ -157,19 +156,6 @@ fn arrangements(catalog: &Catalog) -> Vec<Arrangement> {
         ..Arrangement::default()
     };
     planned.into_iter().map(describe).collect()
-}
-
-fn kind(origin: &Origin) -> &'static str {
-    match origin {
-        Origin::Table | Origin::Upsert => "table",
-        Origin::Derived { reducer: None, .. } => "rows",
-        Origin::Derived { reducer: Some(Reducer::Accumulate(_)), .. } => "counts and sums",
-        Origin::Derived { reducer: Some(Reducer::Distinct), .. } => "distinct rows",
-        Origin::Derived { reducer: Some(Reducer::Positive), .. } => "positive rows",
-        Origin::Derived { reducer: Some(Reducer::Extremes(_)), .. } => "extremes",
-        Origin::Derived { reducer: Some(Reducer::Top(_)), .. } => "top rows",
-        Origin::Derived { reducer: Some(Reducer::Concatenate(_)), .. } => "concatenated texts",
-    }
 }
 
 /// Further digits would only lengthen the answer.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use dataflow::{ArrangementId, Origin, Reducer};
+use dataflow::{ArrangementId, Origin};
 use datafusion::execution::SessionStateBuilder;
 
 use super::{Catalog, Kind, Relation};
@@ -91,13 +91,7 @@ impl Catalog {
             Origin::Table | Origin::Upsert => {
                 return Some(format!("  {id} table {}", self.by_id(super::RelationId(id.0))?.name));
             }
-            Origin::Derived { reducer: None, .. } => "rows",
-            Origin::Derived { reducer: Some(Reducer::Accumulate(_)), .. } => "counts and sums",
-            Origin::Derived { reducer: Some(Reducer::Distinct), .. } => "distinct rows",
-            Origin::Derived { reducer: Some(Reducer::Positive), .. } => "positive rows",
-            Origin::Derived { reducer: Some(Reducer::Extremes(_)), .. } => "extremes",
-            Origin::Derived { reducer: Some(Reducer::Top(_)), .. } => "top rows",
-            Origin::Derived { reducer: Some(Reducer::Concatenate(_)), .. } => "concatenated texts",
+            derived => derived.noun(),
         };
         let types =
             |columns: &[trace::Column]| listed(columns.iter().map(|column| types::name(&column.data_type)), ", ");

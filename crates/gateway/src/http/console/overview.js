@@ -4,7 +4,8 @@ import { drawChart } from "./chart.js";
 import { bytes, clock, count, counted, duration, element, find, link, meter, most, percent, sum, table } from "./page.js";
 import { drawWorkers } from "./workers.js";
 
-const MOST_ROWS = 8;
+const MOST_NODES = 8;
+const MOST_HOT_KEYS = 6;
 const RECENT_SAMPLES = 3;
 const FRESHNESS = [
   { field: "queued_ms", name: "Queued", colour: "queued" },
@@ -74,8 +75,8 @@ function drawNodes({ cluster, survey }) {
   const busiest = new Map();
   survey.workers.forEach(({ node, busy_share }) => busiest.set(node, Math.max(busiest.get(node) ?? 0, busy_share)));
   const concern = (node) => (node.up ? Number(node.draining) + (busiest.get(node.address) ?? 0) : 3);
-  const isAll = survey.nodes.length <= MOST_ROWS;
-  const listed = isAll ? survey.nodes : survey.nodes.toSorted((a, b) => concern(b) - concern(a)).slice(0, MOST_ROWS);
+  const isAll = survey.nodes.length <= MOST_NODES;
+  const listed = isAll ? survey.nodes : survey.nodes.toSorted((a, b) => concern(b) - concern(a)).slice(0, MOST_NODES);
   const row = (node) => {
     const severity = !node.up ? "critical" : node.draining ? "notice" : "good";
     const role = !node.up ? "down" : node.draining ? "draining" : node.address === cluster.coordinator && "coordinator";
@@ -99,7 +100,7 @@ function drawHotKeys({ arrangements, hot_keys }) {
     const name = relation ?? arrangements.find(({ id }) => id === arrangement)?.used_by[0] ?? arrangement;
     return [element("code", key), link(`#dataflow/${encodeURIComponent(name)}`, "a", name), count(stored_updates)];
   };
-  const rows = hot_keys.toSorted((a, b) => b.stored_updates - a.stored_updates).slice(0, MOST_ROWS).map(row);
+  const rows = hot_keys.toSorted((a, b) => b.stored_updates - a.stored_updates).slice(0, MOST_HOT_KEYS).map(row);
   const none = element("p.empty", "No key is large or busy enough to unbalance a worker.");
   find("#hot .rows").replaceChildren(rows.length ? table(["Key", "In", "#Updates"], rows) : none);
 }

@@ -57,18 +57,24 @@ function describe({ node, worker }) {
   ];
 }
 
+function heat(share, text) {
+  const position = Math.min(share, 0.999) * (STEPS - 1);
+  const [step, cell] = [Math.floor(position), element(share > 0.65 ? "i.bright" : "i", text)];
+  cell.style.background = `color-mix(in oklab, var(--heat${step}), var(--heat${step + 1}) ${percent(position - step)})`;
+  return cell;
+}
+
 function map({ name, note, value, from, to, format }, all, workers, { size, columns }) {
-  const step = (worker) => Math.min(STEPS - 1, Math.floor((STEPS * (value(worker) - from)) / (to - from)));
-  const text = (words) => size >= LEAST_CELL_WITH_TEXT && words;
+  const text = (words) => size >= LEAST_CELL_WITH_TEXT && words.replace(" ", "\n");
   const cells = all.map(({ worker }) =>
-    worker ? element(`i.heat${step(worker)}`, text(format(value(worker)).replace(" ", "\n"))) : element("i.down", text("down")));
+    worker ? heat((value(worker) - from) / (to - from), text(format(value(worker)))) : element("i.down", text("down")));
   const gap = size > 20 ? 3 : 1;
   const grid = element("div.cells", cells);
   Object.assign(grid.style, { gridTemplateColumns: `repeat(${columns}, ${size - gap}px)`, gridAutoRows: `${size - gap}px`, gap: `${gap}px` });
   explain(grid, ({ target }) => (cells.includes(target) ? describe(all[cells.indexOf(target)]) : null));
 
   const worst = workers.reduce((worst, worker) => (value(worker) > value(worst) ? worker : worst), workers[0]);
-  const ramp = element("span.ramp", Array.from({ length: STEPS }, (_, index) => element(`i.heat${index}`)));
+  const ramp = element("span.ramp", Array.from({ length: STEPS }, (_, index) => heat(index / (STEPS - 1))));
   return element("div.map",
     element("h3", name, note && element("small", note), element("span.scale", format(from), ramp, format(to))),
     grid,
