@@ -1,10 +1,10 @@
 //! What a node says about itself and its cluster. `/status` is [`Status`] as JSON.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use control::Member;
+use control::{Era, Member};
 use dataflow::ArrangementId;
 use exchange::{Call, Traffic};
 use futures::future::join_all;
@@ -127,8 +127,21 @@ pub(crate) struct Meters {
     pub last_tick_micros: AtomicU64,
     pub last_sync_micros: AtomicU64,
     pub subscribers: AtomicUsize,
+    /// The era whose shards were last counted, and its counts.
+    counted: Mutex<(Weak<Era>, (usize, usize))>,
     /// As of the last tick's record.
     pub disk: Mutex<store::Usage>,
+}
+
+impl Meters {
+    /// Counted once for each era, since they are asked for several times a second and a large cluster has many shards.
+    fn shards_short_and_moving(&self, era: &Arc<Era>) -> (usize, usize) {
+        let mut counted = self.counted.lock();
+        if counted.0.as_ptr() != Arc::as_ptr(era) {
+            *counted = (Arc::downgrade(era), (era.shards_short_of_copies(), era.shards_moving()));
+        }
+        counted.1
+    }
 }
 
 pub(crate) fn serve(core: &Arc<Core>) {
@@ -186,10 +199,11 @@ impl Core {
         let read_only = || (!era.writable).then(|| "too few machines are up to save writes".to_owned());
         let full = self.progress.borrow().pressure.inserts.full();
         let full = full.map(|resource| format!("a node's {resource} is full, so only writes that delete are taken"));
+        let (shards_short_of_copies, shards_moving) = self.meters.shards_short_and_moving(&era);
         Status {
             generation: era.generation.0,
-            shards_short_of_copies: era.shards_short_of_copies(),
-            shards_moving: era.shards_moving(),
+            shards_short_of_copies,
+            shards_moving,
             shards: era.shards.len(),
             copies: era.copies,
             coordinator: Some(era.coordinator.to_string()),

@@ -59,7 +59,7 @@ function drawFigures({ cluster, samples, survey }) {
     figure("Freshness", duration(freshnessMs), `${count(mean((sample) => sample.ticks))} ticks a second`, freshnessMs > 1000),
     figure("Updates a second", count(mean((sample) => sample.updates_per_s)), `from ${counted(total("producers"), "producer")}`),
     figure("Nodes up", `${up.length} of ${survey.nodes.length}`, `generation ${cluster.generation}`, up.length < survey.nodes.length),
-    figure("Shards whole", `${count(whole)} of ${count(cluster.shards)}`, `with ${cluster.copies} ${cluster.copies === 1 ? "copy" : "copies"} each`, whole < cluster.shards),
+    figure("Shards whole", `${whole} of ${cluster.shards}`, `with ${cluster.copies} ${cluster.copies === 1 ? "copy" : "copies"} each`, whole < cluster.shards),
     figure("Stored", bytes(sum(survey.workers, (worker) => worker.stored_bytes)), `${count(sum(survey.workers, (worker) => worker.stored_updates))} updates`),
     figure("Views", String(views), `with ${counted(total("subscribers"), "subscriber")}`),
   );
