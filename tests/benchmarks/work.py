@@ -12,6 +12,7 @@ from .rig import parser, print_heading, print_row, started
 
 # A table has one group, whose values count up from 0. Beside each view is its answer when the greatest is `top`.
 VIEWS = {
+    "count": ("SELECT count(*) FROM t GROUP BY g", lambda top: top + 1),
     "max": ("SELECT max(v) FROM t GROUP BY g", lambda top: top),
     "top-10": ("SELECT min(v) FROM (SELECT v FROM t ORDER BY v DESC LIMIT 10) x", lambda top: top - 9),
     "rank": (
@@ -22,19 +23,25 @@ VIEWS = {
     "not-in": ("SELECT v FROM t WHERE v + 1 NOT IN (SELECT v FROM t)", lambda top: top),
     "left-join": ("SELECT a.v FROM t a LEFT JOIN t b ON b.v = a.v + 1 WHERE b.v IS NULL", lambda top: top),
     "threshold": ("SELECT count(*) FROM t WHERE v > (SELECT avg(v) FROM t)", lambda top: (top + 1) // 2),
+    "correlated": (
+        "SELECT count(*) FROM t WHERE v > (SELECT avg(v) FROM t o WHERE o.g = t.g)",
+        lambda top: (top + 1) // 2,
+    ),
     "all": ("SELECT v FROM t WHERE v >= ALL (SELECT v FROM t)", lambda top: top),
     "range": ("SELECT count(*) FROM t a JOIN t b ON b.v > a.v AND b.v <= a.v + 2", lambda top: 2 * top - 1),
 }
 
 
 def retract(rig, values, answer):
-    """Retracts one value a tick, and reads the view after each. Returns the median and the CPU of that, in ms."""
-    seconds, cpu = [], rig.cpu_seconds()
+    """For each of `values`, retracts a step of values from it down in one tick, and reads the view.
+
+    Returns the median time and the CPU of that, in ms."""
+    seconds, cpu, step = [], rig.cpu_seconds(), -values.step
     with Producer(rig.cluster[0], "t") as producer, rig.cluster[0].connect() as connection:
         for seq, value in enumerate(values, 1):
             start = time.monotonic()
-            producer.write(seq, {"g": [1], "v": [value], "_diff": [-1]})
-            assert connection.execute("SELECT * FROM answer").fetchall() == [(answer(value - 1),)]
+            producer.write(seq, {"g": [1] * step, "v": [value - n for n in range(step)], "_diff": [-1] * step})
+            assert connection.execute("SELECT * FROM answer").fetchall() == [(answer(value - step),)]
             seconds.append(time.monotonic() - start)
     return statistics.median(seconds) * 1e3, (rig.cpu_seconds() - cpu) / len(values) * 1e3
 
@@ -44,8 +51,9 @@ def measure(rig, view, size, flags):
     rig.sql("CREATE TABLE t (g BIGINT NOT NULL, v BIGINT NOT NULL)")
     rig.send([("t", pa.table({"g": np.ones(size, np.int64), "v": np.arange(size)}))])
     rig.sql(f"CREATE MATERIALIZED VIEW answer AS {query}")
-    stored, tops = rig.stored_bytes(without=["t"]), range(size - 1, 0, -flags.retractions)[: flags.turns]
-    turns = [retract(rig, range(top, top - flags.retractions, -1), answer) for top in tops]
+    stored, each_turn = rig.stored_bytes(without=["t"]), flags.ticks * flags.step
+    tops = range(size - 1, 0, -each_turn)[: flags.turns]
+    turns = [retract(rig, range(top, top - each_turn, -flags.step), answer) for top in tops]
     rig.sql("DROP TABLE t CASCADE")
     print_row(view, f"{size:,}", f"{stored / 1e6:.0f}", *(", ".join(f"{ms:.1f}" for ms in each) for each in zip(*turns)))
 
@@ -54,7 +62,8 @@ def main():
     flags = parser(__doc__)
     flags.add_argument("--each", nargs="+", default=[*VIEWS], choices=VIEWS)
     flags.add_argument("--sizes", type=int, nargs="+", default=[10_000, 10_000_000])
-    flags.add_argument("--retractions", type=int, default=300, help="in each turn")
+    flags.add_argument("--ticks", type=int, default=300, help="in each turn")
+    flags.add_argument("--step", type=int, default=1, help="rows retracted in each tick")
     flags.add_argument("--turns", type=int, default=3)
     flags = flags.parse_args()
     with started(flags) as rig:

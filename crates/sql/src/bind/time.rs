@@ -25,11 +25,12 @@ impl Binder<'_> {
             ("current_date", []) => build::cast(self.now(), &DataType::Date32),
             ("current_tick", []) => build::tick_of(self.now()),
             ("mz_now", []) => build::call(Op::Now, Vec::new(), DataType::Null),
-            ("date_part", [field, value]) => {
-                build::cast(self.extract(&word(field)?, value.clone())?, &DataType::Float64)
-            }
+            ("date_part", [field, value]) => build::cast(
+                self.word(field, "day").and_then(|field| self.extract(&field.to_lowercase(), value.clone()))?,
+                &DataType::Float64,
+            ),
             ("date_trunc", [unit, value]) => {
-                let (unit, value) = (word(unit)?, self.instant(value)?);
+                let (unit, value) = (self.word(unit, "day")?.to_lowercase(), self.instant(value)?);
                 let unknown =
                     || Error::new(SqlState::INVALID_PARAMETER_VALUE, format!("unit \"{unit}\" not recognized"));
                 build::truncated(value, Period::named(&unit).ok_or_else(unknown)?)
@@ -49,10 +50,10 @@ impl Binder<'_> {
                 build::kernel(Kernel::Age, vec![self.instant(end)?, self.instant(start)?], INTERVAL)
             }
             ("to_char", [value, template]) if value.data_type().is_temporal() && value.data_type() != INTERVAL => {
-                build::kernel(Kernel::Print, vec![checked(template)?, self.instant(value)?], DataType::Utf8)
+                build::kernel(Kernel::Print, vec![self.template(template)?, self.instant(value)?], DataType::Utf8)
             }
             ("to_timestamp" | "to_date", [text, template]) => {
-                let args = vec![checked(template)?, self.implicit(text.clone(), &DataType::Utf8)?];
+                let args = vec![self.template(template)?, self.implicit(text.clone(), &DataType::Utf8)?];
                 let instant = build::kernel(Kernel::Read, args, timestamptz());
                 if name == "to_date" { build::cast(instant, &DataType::Date32) } else { instant }
             }
@@ -205,14 +206,16 @@ impl Binder<'_> {
             _ => Err(Error::unsupported(format!("extracting {field} from {}", types::name(&value.data_type())))),
         }
     }
-}
 
-/// A quoted word, such as a unit's name.
-fn word(scalar: &Scalar) -> Result<String> {
-    scalar.as_text().map(str::to_lowercase).ok_or_else(|| Error::unsupported("a unit of time that is not a literal"))
-}
+    /// A literal text, such as a unit's name. For a parameter whose value is not known yet, it is `stand_in`.
+    fn word(&mut self, word: &Scalar, stand_in: &str) -> Result<String> {
+        let word = self.implicit(word.clone(), &DataType::Utf8)?;
+        let text = if let Some((Op::Parameter(_), _)) = word.as_call() { Some(stand_in) } else { word.as_text() };
+        text.map(str::to_owned).ok_or_else(|| Error::unsupported("a unit or a template that is not a literal"))
+    }
 
-fn checked(template: &Scalar) -> Result<Scalar> {
-    let text = template.as_text().ok_or_else(|| Error::unsupported("a template that is not a literal"))?;
-    check_template(text).map(|()| build::literal(text))
+    fn template(&mut self, template: &Scalar) -> Result<Scalar> {
+        let text = self.word(template, "")?;
+        check_template(&text).map(|()| build::literal(text.as_str()))
+    }
 }

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, AsArray, StringArray, TimestampMicrosecondArray};
 use arrow::datatypes::DataType;
 use chrono::format::{Parsed, StrftimeItems};
+use chrono::{Datelike, NaiveDateTime, Timelike};
 
 use super::calendar::{civil, micros, micros_of};
 use crate::{Error, Result, SqlState};
@@ -60,10 +61,28 @@ fn first(templates: &ArrayRef) -> Result<Vec<Piece<'_>>> {
     pieces(templates.as_string::<i32>().iter().flatten().next().unwrap_or_default())
 }
 
+/// A field that is a number, and how many digits it is padded to.
+fn number(at: NaiveDateTime, format: &str) -> Option<(i64, usize)> {
+    Some(match format {
+        "%Y" => (at.year().into(), 4),
+        "%G" => (at.iso_week().year().into(), 4),
+        "%y" => ((at.year() % 100).into(), 2),
+        "%m" => (at.month().into(), 2),
+        "%V" => (at.iso_week().week().into(), 2),
+        "%j" => (at.ordinal().into(), 3),
+        "%d" => (at.day().into(), 2),
+        "%H" => (at.hour().into(), 2),
+        "%I" => (at.hour12().1.into(), 2),
+        "%M" => (at.minute().into(), 2),
+        "%S" => (at.second().into(), 2),
+        _ => return None,
+    })
+}
+
 pub(super) fn print(templates: &ArrayRef, stamps: &ArrayRef) -> Result<ArrayRef> {
     let pieces = first(templates)?;
     let print = |micros| {
-        let (at, mut text) = (civil(micros)?, String::new());
+        let (at, mut text) = (civil(micros)?, String::with_capacity(32));
         for piece in &pieces {
             let (written, format, padded) = match *piece {
                 Piece::Field { written, format, padded } => (written, format, padded),
@@ -72,11 +91,12 @@ pub(super) fn print(templates: &ArrayRef, stamps: &ArrayRef) -> Result<ArrayRef>
                     continue;
                 }
             };
+            if let Some((number, digits)) = number(at, format) {
+                let _ = write!(text, "{number:0digits$}", digits = if padded { digits } else { 0 });
+                continue;
+            }
             let value = at.format(format).to_string();
             let value = match written.bytes().filter(u8::is_ascii_uppercase).count() {
-                _ if !is_name(format) && !padded && !format.ends_with('f') => {
-                    value.parse::<i64>().map_or(value, |number| number.to_string())
-                }
                 0 => value.to_lowercase(),
                 1 => value,
                 _ => value.to_uppercase(),

@@ -102,8 +102,7 @@ impl Maintainer<'_> {
     fn matched(&mut self, left: Rows, right: &Rows, condition: &Condition, needed: &Columns) -> Result<Rows> {
         let left_columns: Columns = left.defined.keys().cloned().collect();
         let right_keys = Vec::from_iter(condition.keys.iter().map(|key| key.right.clone()));
-        let is_met = |&position: &usize| right_keys.iter().any(|key| right.resolve(key) == right.at(position));
-        if right.unique && right.key.as_ref().is_some_and(|key| key.iter().all(is_met)) {
+        if right.is_unique_on(&right_keys) {
             return self.inner(left, right.clone(), condition, needed);
         }
         if condition.rest.iter().all(|test| test.uses_only(&left_columns)) {
@@ -153,9 +152,9 @@ impl Maintainer<'_> {
             side.filter(&Vec::from_iter(rest.extract_if(.., |test| test.uses_only(&columns) && !test.uses_now())))
         };
         let (left, right) = (own_tests(left), own_tests(right));
-        if condition.keys.is_empty() && left.is_single() != right.is_single() {
-            let (many, single) = if right.is_single() { (&left, &right) } else { (&right, &left) };
-            if let Some(passing) = self.against_threshold(many, single, &rest, needed)? {
+        let across = Condition { keys: condition.keys.clone(), rest: rest.clone() };
+        for (many, groups, condition) in [(&left, &right, &across), (&right, &left, &across.swapped())] {
+            if let Some(passing) = self.against_threshold(many, groups, condition, needed)? {
                 return Ok(passing);
             }
         }
@@ -189,7 +188,12 @@ impl Maintainer<'_> {
     fn pair(&self, left: &Rows, right: &Rows, keys: usize) -> Result<Rows> {
         let (first, second) = left.stored.zip(right.stored).ok_or_else(|| Error::internal("a join of flows"))?;
         let joined = Rows::of(self.plan.join(first, second)?, []);
-        let joined = Rows { key: Some((0..keys).collect()), unique: left.unique && right.unique, ..joined };
+        let joined = Rows {
+            key: Some((0..keys).collect()),
+            unique: left.unique && right.unique,
+            aggregated: left.aggregated && right.aggregated,
+            ..joined
+        };
         let after_left = |position| Some(if position < keys { position } else { position - keys + left.width() });
         Ok(right.moved_to(left.moved_to(joined, Some), after_left))
     }

@@ -10,6 +10,7 @@ use datafusion::logical_expr::Operator;
 use super::Maintainer;
 use super::join::scalars;
 use super::rows::Rows;
+use super::threshold::inequality;
 use crate::Result;
 use crate::kernel::{Arithmetic, Kernel, MICROS_PER_DAY};
 use crate::scalar::{Columns, Op, Scalar, build};
@@ -33,8 +34,7 @@ impl Maintainer<'_> {
         tests: &[Scalar],
         needed: &Columns,
     ) -> Result<Option<Rows>> {
-        let sides: [Columns; 2] = [left, right].map(|side| side.defined.keys().cloned().collect());
-        let bounds = Vec::from_iter(tests.iter().filter_map(|test| bound(test, &sides)));
+        let bounds = Vec::from_iter(tests.iter().filter_map(|test| bound(test, left, right)));
         let mut pairs = bounds.iter().flat_map(|lower| bounds.iter().map(move |upper| (lower, upper)));
         let is_range = |(a, b): &(&Bound, &Bound)| a.is_lower && !b.is_lower && a.value == b.value && a.base == b.base;
         let Some((lower, upper)) = pairs.find(is_range) else { return Ok(None) };
@@ -60,14 +60,9 @@ impl Maintainer<'_> {
     }
 }
 
-fn bound<'a>(test: &'a Scalar, [left, right]: &[Columns; 2]) -> Option<Bound<'a>> {
-    let mut sides = test.comparisons().into_iter().filter(|_| !test.uses_now());
-    let (value, operator, base) = sides.find(|(a, _, b)| a.uses_only(left) && b.uses_only(right))?;
-    let is_lower = match operator {
-        Operator::Gt | Operator::GtEq => true,
-        Operator::Lt | Operator::LtEq => false,
-        _ => return None,
-    };
+fn bound<'a>(test: &'a Scalar, left: &Rows, right: &Rows) -> Option<Bound<'a>> {
+    let (value, operator, base) = inequality(test, left, right)?;
+    let is_lower = operator == Operator::Gt;
     let ((value, less), (base, more)) = (without_offset(value), without_offset(base));
     let is_whole = matches!(
         value.data_type(),

@@ -26,12 +26,22 @@ pub struct Rows {
     pub key: Option<Vec<usize>>,
     /// Whether no two rows have the same `key`, and each has a count of one.
     pub unique: bool,
+    /// Whether each row sums up a group, and so may change whenever any of the group does.
+    pub aggregated: bool,
 }
 
 impl Rows {
     /// A flow whose first columns are `columns`.
     pub fn of<'a>(base: Flow, columns: impl IntoIterator<Item = &'a Column>) -> Self {
-        let rows = Self { base, filters: Vec::new(), defined: BTreeMap::new(), stored: None, key: None, unique: false };
+        let rows = Self {
+            base,
+            filters: Vec::new(),
+            defined: BTreeMap::new(),
+            stored: None,
+            key: None,
+            unique: false,
+            aggregated: false,
+        };
         rows.naming(columns.into_iter().zip(0..))
     }
 
@@ -48,7 +58,14 @@ impl Rows {
             Origin::Derived { reducer: Some(Reducer::Distinct), .. } => arrangement.schema.value().is_empty(),
             _ => false,
         };
-        Ok(Self { stored: Some(id), key: Some((0..arrangement.schema.key().len()).collect()), unique, ..rows })
+        let aggregated = unique && !matches!(arrangement.origin, Origin::Upsert);
+        Ok(Self {
+            stored: Some(id),
+            aggregated,
+            key: Some((0..arrangement.schema.key().len()).collect()),
+            unique,
+            ..rows
+        })
     }
 
     /// Marks that there is at most one row.
@@ -58,6 +75,12 @@ impl Rows {
 
     pub fn is_single(&self) -> bool {
         self.unique && self.key.as_ref().is_some_and(Vec::is_empty)
+    }
+
+    /// Whether at most one row has any given values of `keys`.
+    pub fn is_unique_on(&self, keys: &[Scalar]) -> bool {
+        let is_among = |&position: &usize| keys.iter().any(|key| self.resolve(key) == self.at(position));
+        self.unique && self.key.as_ref().is_some_and(|key| key.iter().all(is_among))
     }
 
     pub fn width(&self) -> usize {

@@ -1,14 +1,15 @@
-//! Compares many rows with one that keeps changing, as in `balance > (SELECT avg(balance) ...)`.
+//! Compares many rows with an aggregate that keeps changing, as in `balance > (SELECT avg(balance) ...)`.
 //!
-//! A plain join would test every row again at each change. So the rows are arranged by *band*, a short range of the
-//! value that they compare. Those in the threshold's own band are tested. The others pass or fail with their band, which
-//! is decided again only when the threshold moves to another.
+//! A plain join would test every row of the group again at each change. So the rows are arranged by *band*, a short
+//! range of the value that they compare. Those in the threshold's own band are tested. The others pass or fail with
+//! their band, which is decided again only when the threshold moves to another.
 
 use arrow::datatypes::DataType;
 use dataflow::{Flow, Reducer};
 use datafusion::logical_expr::Operator;
 
 use super::Maintainer;
+use super::join::{Condition, scalars};
 use super::rows::Rows;
 use crate::Result;
 use crate::kernel::Kernel;
@@ -19,50 +20,65 @@ use crate::tree::{JoinKey, with_used};
 const BAND_BITS: i64 = 40;
 
 impl Maintainer<'_> {
-    /// The `needed` columns of the rows of `many` that pass `tests`, if the only use of `single` is one comparison.
+    /// The `needed` columns of the rows of `many` that have a match, if each meets one row of `groups`, and the only
+    /// use of that row is one comparison.
     pub(super) fn against_threshold(
         &mut self,
         many: &Rows,
-        single: &Rows,
-        tests: &[Scalar],
+        groups: &Rows,
+        condition: &Condition,
         needed: &Columns,
     ) -> Result<Option<Rows>> {
-        let (own, other): (Columns, Columns) =
-            (many.defined.keys().cloned().collect(), single.defined.keys().cloned().collect());
-        let ([test], []) = (tests, &single.among(needed)[..]) else { return Ok(None) };
-        let mut sides = test.comparisons().into_iter().filter(|_| !test.uses_now());
-        let Some((value, operator, threshold)) = sides.find(|(a, _, b)| a.uses_only(&own) && b.uses_only(&other))
-        else {
+        let (values, group_keys): (Vec<_>, Vec<_>) =
+            condition.keys.iter().map(|key| (key.left.clone(), key.right.clone())).unzip();
+        let is_threshold = (groups.is_single() || groups.aggregated)
+            && groups.is_unique_on(&group_keys)
+            && !many.is_unique_on(&values);
+        let ([test], [], true) = (&condition.rest[..], &groups.among(needed)[..], is_threshold) else {
             return Ok(None);
         };
-        let beyond = match operator {
-            Operator::Gt | Operator::GtEq => Operator::Gt,
-            Operator::Lt | Operator::LtEq => Operator::Lt,
-            _ => return Ok(None),
+        let Some((value, beyond, threshold)) = inequality(test, many, groups) else { return Ok(None) };
+        // What could fail must not be evaluated for rows that meet no group.
+        let bands = band(value).zip(band(threshold)).filter(|_| values.is_empty() || !value.can_fail());
+        let Some((band, edge)) = bands else { return Ok(None) };
+
+        // The rows are arranged by their join's keys and then their band, under these columns.
+        let (values, width) = ([values, vec![band]].concat(), group_keys.len());
+        let own = Vec::from_iter(values.iter().map(|value| self.scratch(&value.data_type())));
+        let on = |lefts: &[Column], rights: &[Scalar]| {
+            let nulls_match = |index: usize| condition.keys.get(index).is_none_or(|key| key.nulls_match);
+            let key = |(index, (left, right)): (usize, (&Column, &Scalar))| JoinKey {
+                left: left.scalar(),
+                right: right.clone(),
+                nulls_match: nulls_match(index),
+            };
+            Vec::from_iter(lefts.iter().zip(rights).enumerate().map(key))
         };
-        let Some((band, edge)) = band(value).zip(band(threshold)) else { return Ok(None) };
-        let (key, edge_column) = (self.scratch(&DataType::Int64), self.scratch(&DataType::Int64));
-        let on = |right: &Scalar| [JoinKey { left: key.scalar(), right: right.clone(), nulls_match: true }];
-        let (outputs, carried) = (many.among(needed), with_used(needed, [test]));
+        let (outputs, carried) = (many.among(needed), with_used(needed, group_keys.iter().chain([test])));
         let present = many.clone().filter([&build::not(build::is_null(value.clone()))]);
-        let banded = self.arrange(&present, &[band], &carried, false)?.naming([(&key, 0)]);
-        let (bands, columns) = self.occupied(&banded, many.unique)?;
-        let mut single = single.clone();
+        let banded = self.arrange(&present, &values, &carried, false)?.naming(own.iter().zip(0..));
+        let (bands, occupied) = self.occupied(&banded, width + 1, many.unique)?;
+        let mut groups = groups.clone();
         if threshold.can_fail() {
-            let (any_row, _) = self.distinct(&bands, &[])?;
-            single = self.equijoin(single, any_row, &[], &carried)?;
+            let (met, columns) = self.distinct(&bands, &scalars(&occupied[..width]))?;
+            groups = self.equijoin(met, groups, &on(&columns, &group_keys), &carried)?;
         }
-        let near = self.equijoin(banded.clone(), single.clone(), &on(&edge), &carried)?.filter([test]);
-        let edges = Rows::of(single.flow(&[edge])?, [&edge_column]);
-        let passes = build::test(columns[0].scalar(), beyond, edge_column.scalar());
-        let passing = self.equijoin(bands, edges, &[], &passes.columns())?.filter([&passes]);
-        let far = self.equijoin(banded, passing, &on(&columns[0].scalar()), needed)?;
+        let places = [group_keys, vec![edge]].concat();
+        let near = self.equijoin(banded.clone(), groups.clone(), &on(&own, &places), &carried)?.filter([test]);
+
+        let columns = Vec::from_iter(places.iter().map(|place| self.scratch(&place.data_type())));
+        let edges = Rows::of(groups.flow(&places)?, &columns);
+        let passes = build::test(occupied[width].scalar(), beyond, columns[width].scalar());
+        let kept = with_used(&occupied.iter().cloned().collect(), [&passes]);
+        let passing =
+            self.equijoin(bands, edges, &on(&occupied[..width], &scalars(&columns)), &kept)?.filter([&passes]);
+        let far = self.equijoin(banded, passing, &on(&own, &scalars(&occupied)), needed)?;
         let flow = Flow::union(vec![near.flow_of(&outputs)?, far.flow_of(&outputs)?])?;
         Ok(Some(Rows { key: many.key_among(&outputs), ..Rows::of(flow, &outputs) }))
     }
 
-    /// The bands that have rows. Unless counts are all `positive`, those of different rows could add up to none.
-    fn occupied(&mut self, banded: &Rows, positive: bool) -> Result<(Rows, Vec<Column>)> {
+    /// The first `keys` columns of some row. Unless counts are all `positive`, those of a band could add up to none.
+    fn occupied(&mut self, banded: &Rows, keys: usize, positive: bool) -> Result<(Rows, Vec<Column>)> {
         let mut rows =
             banded.flow_resolved(&Vec::from_iter((0..banded.width()).map(|position| banded.at(position))))?;
         if !positive {
@@ -72,8 +88,19 @@ impl Maintainer<'_> {
             };
             rows = Flow::union(vec![present(rows.clone())?, present(rows.negate())?])?;
         }
-        let band = self.scratch(&DataType::Int64);
-        self.distinct(&Rows::of(rows, [&band]), &[band.scalar()])
+        let columns = Vec::from_iter((0..keys).map(|position| self.scratch(&banded.at(position).data_type())));
+        self.distinct(&Rows::of(rows, &columns), &scalars(&columns))
+    }
+}
+
+/// What `test` compares of each side, and the strict form of its operator.
+pub fn inequality<'a>(test: &'a Scalar, left: &Rows, right: &Rows) -> Option<(&'a Scalar, Operator, &'a Scalar)> {
+    let [left, right]: [Columns; 2] = [left, right].map(|side| side.defined.keys().cloned().collect());
+    let mut sides = test.comparisons().into_iter().filter(|_| !test.uses_now());
+    match sides.find(|(a, _, b)| a.uses_only(&left) && b.uses_only(&right))? {
+        (a, Operator::Gt | Operator::GtEq, b) => Some((a, Operator::Gt, b)),
+        (a, Operator::Lt | Operator::LtEq, b) => Some((a, Operator::Lt, b)),
+        _ => None,
     }
 }
 

@@ -37,6 +37,9 @@ fn parameters_take_their_types_from_their_context_and_keep_all_their_digits() {
     let list = ScalarValue::List(ScalarValue::new_list(&["x".into(), "q".into()], &DataType::Utf8, true));
     let rows = engine.run_with(query, &[1.into(), list, "1.255".into(), ScalarValue::Null, 0_i64.into()]);
     assert_eq!(rows.unwrap(), [["21"]]);
+    let rows =
+        engine.run_with("SELECT to_char(date_trunc($1, DATE '2024-05-17'), $2)", &["quarter".into(), "MM".into()]);
+    assert_eq!(rows.unwrap(), [["04"]]);
 }
 
 #[test]
