@@ -55,8 +55,8 @@ fn next_pair(parts: &[Part], predicates: &[Scalar]) -> Option<(usize, usize)> {
         let both = &a.columns | &b.columns;
         let relates = |p: &Scalar| p.uses_only(&both) && p.uses_any(&a.columns) && p.uses_any(&b.columns);
         match (a.is_met_on_key(b, predicates), b.is_met_on_key(a, predicates)) {
-            (_, true) => (1, 0.0_f64),
-            (true, _) => (1, 0.0),
+            (_, true) => (0, a.rows * a.kept * b.kept),
+            (true, _) => (0, b.rows * a.kept * b.kept),
             _ if !JoinKey::split(predicates, &a.columns, &b.columns).0.is_empty() => (1, 0.0),
             _ if predicates.iter().any(relates) => (2, 0.0),
             _ => (3, 0.0),

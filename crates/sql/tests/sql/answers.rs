@@ -232,37 +232,3 @@ fn aggregates_equal_postgresql_through_changes() {
 fn set_operations_limits_and_ranks_equal_postgresql_through_changes() {
     check_small("sets");
 }
-
-/// Counts how many of the recorded queries DataFusion's own planner answers as PostgreSQL does.
-#[test]
-#[ignore = "a measurement"]
-fn datafusion_alone() {
-    let steps = Vec::from_iter(include_str!("answers/steps.sql").split("\n\n"));
-    let config = datafusion::prelude::SessionConfig::new()
-        .with_target_partitions(1)
-        .set_str("datafusion.execution.time_zone", "+00:00")
-        .set_str("datafusion.sql_parser.dialect", "postgresql")
-        .set_bool("datafusion.sql_parser.parse_float_as_decimal", true);
-    let context = datafusion::prelude::SessionContext::new_with_config(config);
-    let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
-    let run = |text: &str| runtime.block_on(async { context.sql(text).await?.collect().await });
-    for statement in steps[..2].iter().flat_map(|step| step.split(';')).filter(|each| !each.contains("INDEX")) {
-        run(statement).unwrap();
-    }
-    for name in ["expressions", "functions", "joins", "subqueries", "aggregates", "sets"] {
-        let (mut same, mut refused, mut other) = (0, 0, 0);
-        let cases = read(&format!("{}/tests/sql/answers/{name}.txt", env!("CARGO_MANIFEST_DIR")));
-        for case in cases.iter().filter(|case| case.answers.get(1).is_some_and(|rows| !rows.starts_with("ERROR"))) {
-            let rows = run(case.query()).map(|batches| batches.iter().flat_map(crate::engine::cells).collect());
-            match rows.map(|rows| answer(Ok(rows), case.is_sorted())) {
-                Ok(rows) if rows == case.answers[1] => same += 1,
-                Ok(rows) => {
-                    other += 1;
-                    println!("  {}\n    {rows}\n    {}", case.query(), case.answers[1]);
-                }
-                Err(_) => refused += 1,
-            }
-        }
-        println!("{name}: {same} the same, {refused} refused, {other} with other rows");
-    }
-}
