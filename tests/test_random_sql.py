@@ -3,14 +3,20 @@
 For more seeds than these, see `random_sql/__main__.py`.
 """
 
-import contextlib
+import itertools
+import random
+import time
+from contextlib import closing
+from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
 import pytest
 from harness import require
 from random_sql import engines, scenario, slt
+from random_sql.queries import Queries
 from random_sql.shrink import shrink
-from random_sql.trial import Rig
+from random_sql.trial import Rig, difference
+from random_sql.values import INT, TIMESTAMPTZ, Domain, quoted
 
 FOUND = sorted(Path(slt.__file__).parent.glob("found/*.slt"))
 SEEDS, QUERIES = range(12), 30
@@ -25,7 +31,7 @@ def postgres():
 
 @pytest.mark.parametrize("seeds", [SEEDS[first::4] for first in range(4)], ids=str)
 def test_random_queries_agree_with_postgresql_after_every_change(postgres, tmp_path, seeds):
-    with contextlib.closing(Rig(tmp_path, postgres)) as rig:
+    with closing(Rig(tmp_path, postgres)) as rig:
         for seed in seeds:
             whole = scenario.make(seed, QUERIES)
             for failure in rig.run(whole):
@@ -37,5 +43,35 @@ def test_random_queries_agree_with_postgresql_after_every_change(postgres, tmp_p
 
 @pytest.mark.parametrize("path", FOUND, ids=lambda path: path.stem)
 def test_what_was_found_stays_fixed(cluster, path):
-    with contextlib.closing(engines.connect(cluster[0])) as db:
+    with closing(engines.connect(cluster[0])) as db:
         slt.run(path.read_text(), db)
+
+
+def test_random_queries_of_now_agree_with_postgresql_while_their_rows_fall_due(postgres, cluster):
+    """PostgreSQL is given each tick's time in the place of `now()`."""
+    chance, began = random.Random(0), datetime.now(UTC)
+    # Some rows fall due while the views are being built, and some afterwards, however long that takes.
+    moments = [began + timedelta(milliseconds=int(100 * 1.25**step)) for step in range(26)]
+    texts = [str(moment + timedelta(hours=hours)) for moment in moments for hours in (0, 0, -1, -48)]
+    columns = [("i", Domain(INT, INT, ("1", "2", "3"))), ("tz", Domain(TIMESTAMPTZ, TIMESTAMPTZ, tuple(texts)))]
+    table = scenario.Table("t", tuple(scenario.Column(name, domain, False) for name, domain in columns))
+    rows = ", ".join(f"({chance.randint(1, 3)}, {quoted(text)})" for text in [None, *chance.sample(texts, 30)])
+    candidates = (query for query in iter(Queries(chance, [table]).any, None) if not query.views())
+    queries = itertools.islice((q for q in candidates if "now()" in q.sql() and len(q.sql()) < 500), 20)
+
+    with closing(engines.connect(cluster[0])) as ours, closing(engines.Connection(postgres)) as theirs:
+        for db in (ours, theirs):
+            db.must(*table.definitions(for_reference=db is theirs))
+            db.must(f"INSERT INTO t VALUES {rows}")
+        views = {f"v{n}": query for n, query in enumerate(queries) if not theirs.run(query.sql(True)).code}
+        for name, query in views.items():
+            ours.must(f"CREATE MATERIALIZED VIEW {name} AS {query.sql()}")
+        for _ in range(10):
+            ours.must("BEGIN")
+            ((now,),) = ours.must("SELECT now()")
+            for name, query in views.items():
+                timed = query.sql(True).replace("now()", f"'{now}'::timestamptz").replace("current_date", f"'{now}'::date")
+                assert not difference(ours.run(f"SELECT * FROM {name}"), theirs.run(timed)), timed
+            ours.must("COMMIT")
+            time.sleep(0.3)
+        ours.must(f"DROP MATERIALIZED VIEW {', '.join(views)}")

@@ -16,8 +16,8 @@ from . import engines, scenario, slt
 from .shrink import shrink
 from .trial import Rig
 
-# Failures of one kind that each job shrinks. The rest are only counted.
-MOST_OF_A_KIND = 3
+# Failures of one kind that each job prints and shrinks. The rest are only counted.
+MOST_OF_A_KIND = 2
 
 
 def job(options, postgres, seeds):
@@ -31,9 +31,10 @@ def job(options, postgres, seeds):
                 for failure in failures:
                     name = f"{seed}-{failure.watch.name if failure.watch else 'all'}"
                     kinds[failure.kind] += 1
+                    if failure.kind != "wrong rows" and kinds[failure.kind] > MOST_OF_A_KIND:
+                        continue
                     print(f"{name}: {failure.kind}: {failure.detail[:200]}", flush=True)
-                    is_new = failure.kind == "wrong rows" or kinds[failure.kind] <= MOST_OF_A_KIND
-                    if is_new and re.search(options.shrink, failure.kind):
+                    if re.search(options.shrink, failure.kind):
                         text = slt.write(postgres, *shrink(rig, whole, failure), f"Seed {seed}")
                         (options.out / f"{name}.slt").write_text(text)
         finally:

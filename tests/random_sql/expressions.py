@@ -77,28 +77,28 @@ class Draw:
                     guarded = Node(type, "CASE WHEN {1} THEN {0} END", (node, self.of(BOOL)))
                     return guarded if self.chance.random() < 0.3 else node
 
-    def aggregate(self, own):
-        """A call of an aggregate function. Unless it is `count(*)`, it reads one of the columns `own`."""
+    def aggregate(self, own, over=NOTHING):
+        """A call of an aggregate function, perhaps `over` a window. Any argument reads one of the columns `own`."""
         while True:
             value = self.any()
             if any(node in own for node in value.walk()):
                 try:
-                    return self._aggregate(value)
+                    return self._aggregate(value, over)
                 except MayFail:
                     continue
 
-    def _aggregate(self, value):
+    def _aggregate(self, value, over):
         type = value.sort
         names = ["count", "count(*)"] + (["bool_and", "bool_or", "every"] if type == BOOL else ["min", "max"])
         if type in NUMBERS:
             names += ["sum", "sum", "sum", "avg", self.pick(["var_pop", "var_samp", "variance"])]
             names += [self.pick(["stddev_pop", "stddev_samp", "stddev"])]
         name = self.pick(names)
-        distinct = optional("DISTINCT ") if self.chance.random() < 0.2 else NOTHING
+        distinct = optional("DISTINCT ") if over is NOTHING and self.chance.random() < 0.2 else NOTHING
         only = optional(" FILTER (WHERE {0})", self.operation(BOOL)) if self.chance.random() < 0.2 else NOTHING
         if name == "count(*)":
-            return Node(BIG, "count(*){0}", (only,), size=MOST_ROWS)
-        text, parts = name + "({1}{0}){2}", (value, distinct, only)
+            return Node(BIG, "count(*){0}{1}", (only, over), size=MOST_ROWS)
+        text, parts = name + "({1}{0}){2}{3}", (value, distinct, only, over)
         if name == "count":
             return Node(BIG, text, parts, size=MOST_ROWS)
         if name not in ("sum", "avg") and name[:3] not in ("var", "std"):

@@ -7,10 +7,10 @@ limit and picks a scale for each value, so quotients are rounded, and results st
 import collections
 import math
 
-from .syntax import Node
+from .syntax import Node, clause
 from .values import (
     BIG, BOOL, DATE, DECIMAL, DOUBLE, INEXACT, INT, INTEGERS, LARGEST, NUMBERS, SMALL, TEXT, TIMES, TIMESTAMP,
-    TIMESTAMPTZ, TYPES, family, quoted,
+    TIMESTAMPTZ, TYPES, domain, family, quoted,
 )  # fmt: skip
 
 OPERATIONS = collections.defaultdict(list)
@@ -79,6 +79,7 @@ def simple(type, *templates, size=0, weight=1):
 FEW, COUNT = "few", ["0", "1", "2", "5"]
 PATTERN, REGEX = list(map(quoted, PATTERNS)), list(map(quoted, REGEXES))
 INTERVAL = [f"INTERVAL '{interval}'" for interval in INTERVALS] + ["INTERVAL '3' DAY", "2 * INTERVAL '1 hour'"]
+ZONE = ["'UTC'", "'America/New_York'", "'Asia/Kolkata'"]
 UNIT, STRIDE = list(map(quoted, UNITS)), ["'15 minutes'", "INTERVAL '1 hour'", "INTERVAL '7 days'", "'10 seconds'"]
 
 simple(BOOL, ("({0} AND {1})", BOOL, BOOL), ("({0} OR {1})", BOOL, BOOL), ("(NOT {0})", BOOL), weight=5)
@@ -93,6 +94,11 @@ simple(
     ("starts_with({0}, {1})", TEXT, TEXT),
     ("{0}::boolean", INT),
     ("(({0}, {1}) {4} ({2}, {3}))", INT, TEXT, BIG, TEXT, ["=", "<>", "<", ">="]),
+    # No value is near the present, so it does not matter that the engines ask at different times.
+    ("({0} {1} now() - {2})", TIMESTAMPTZ, ["<", "<=", ">", ">=", "=", "<>"], INTERVAL),
+    ("(date_trunc({1}, now()) <= {0})", TIMESTAMP, ["'day'", "'hour'", "'month'"]),
+    ("({0} {1} (ARRAY[{2}, {3}]))", INT, ["> ALL", "<= ANY", "<> ALL"], INT, INT),
+    ("({0} = ANY ('{{1, 2, NULL}}'))", BIG),
     # Precedence.
     ("({0} OR {1} AND NOT {2})", BOOL, BOOL, BOOL),
     ("(NOT {0} = {1} IS NULL)", INT, INT),
@@ -106,6 +112,9 @@ simple(
     ("position({0} IN {1})", TEXT, TEXT),
     ("strpos({0}, {1})", TEXT, TEXT),
     ("{0}::integer", BOOL),
+    ("regexp_count({0}, {1})", TEXT, REGEX),
+    ("num_nulls({0}, {1})", TEXT, INT),
+    ("({0} {2} {1})", FEW, COUNT, ["<<", ">>"]),
     ("({0} - {1} * {2} % 5)", FEW, FEW, FEW),
     size=20_000,
 )
@@ -124,15 +133,22 @@ simple(
     ("split_part({0}, {1}, {2})", TEXT, TEXT, ["1", "2", "-1"]),
     ("regexp_replace({0}, {1}, {2})", TEXT, REGEX, ["'x'", "'', 'g'", "'<\\&>', 'gi'"]),
     ("chr(100 + {0})", FEW),
+    ("substring({0} FROM {1})", TEXT, REGEX),
+    ("overlay({0} PLACING {1} FROM {2} FOR {3})", TEXT, TEXT, ["1", "2", "9"], FEW),
+    ("format('%s-%s', {0}, {1})", TEXT, BOOL),
+    ("to_hex({0})", INT),
+    ("age({0}, {1})::text", TIMESTAMP, TIMESTAMP),
+    ("({0} - {1})::text", TIMESTAMP, TIMESTAMP),
+    ("({0} * {1})::text", INTERVAL, FEW),
     ("{0}::varchar(2)", TEXT),
     ("to_char({0}, {1})", TIMESTAMP, list(map(quoted, FORMATS))),
 )
 simple(DATE, ("({0} {2} {1})", DATE, FEW, ["+", "-"]), ("{0}::date", TIMESTAMP), ("CAST({0} AS date)", TIMESTAMPTZ))
 simple(DATE, ("make_date(2000 + {0}, 2, 28)", FEW))
 simple(TIMESTAMP, ("({0} {2} {1})", DATE, INTERVAL, ["+", "-"]), ("{0}::timestamp", DATE))
-simple(TIMESTAMP, ("{0}::timestamp", TIMESTAMPTZ), ("({0} AT TIME ZONE 'UTC')", TIMESTAMPTZ))
+simple(TIMESTAMP, ("{0}::timestamp", TIMESTAMPTZ), ("({0} AT TIME ZONE {1})", TIMESTAMPTZ, ZONE))
 simple(TIMESTAMPTZ, ("{0}::timestamptz", DATE), ("{0}::timestamptz", TIMESTAMP), ("to_timestamp({0})", INT))
-simple(TIMESTAMPTZ, ("date_trunc({1}, {0})", DATE, UNIT))
+simple(TIMESTAMPTZ, ("date_trunc({1}, {0})", DATE, UNIT), ("({0} AT TIME ZONE {1})", TIMESTAMP, ZONE))
 for _type in (TIMESTAMP, TIMESTAMPTZ):
     simple(
         _type,
@@ -147,6 +163,13 @@ for _type in (TIMESTAMP, TIMESTAMPTZ):
 def compare(draw, _):
     left = draw.any()
     return Node(BOOL, f"({{0}} {draw.pick(COMPARISONS)} {{1}})", (left, draw.comparable(left.sort)))
+
+
+@gives(BOOL, weight=4)
+def compare_with_untyped(draw, _):
+    left = draw.any()
+    text = draw.pick([None, *domain(draw.chance, left.sort, draw.chance.random() < 0.2).values * 3])
+    return Node(BOOL, f"({{0}} {draw.pick(COMPARISONS)} {{1}})", (left, clause(quoted(text))))
 
 
 @gives(BOOL, weight=4)

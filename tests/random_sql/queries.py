@@ -1,12 +1,13 @@
 """Random queries, each of which has exactly one right answer: whatever cuts rows off orders them by every column."""
 
+import contextlib
 import itertools
 from dataclasses import dataclass, replace
 
 from .expressions import MOST_ROWS, Draw
 from .operations import COMPARISONS, MayFail, narrower, one_of
 from .syntax import NOTHING, Node, clause, listed, optional
-from .values import BIG, BOOL, INT, TIMES, family
+from .values import BIG, BOOL, INT, TIMES, family, quoted
 
 DIRECTIONS = ["", "", " DESC", " DESC", " NULLS FIRST", " DESC NULLS LAST"]
 # No value is near the present, so it does not matter that the engines ask at different times.
@@ -41,22 +42,47 @@ class Queries:
         return f"{prefix}{next(self.numbers)}"
 
     def any(self):
+        while True:
+            with contextlib.suppress(MayFail):
+                return self._any()
+
+    def _any(self):
         if self.odds(0.1):
             return self.failing()
         if self.odds(0.15):
-            source, columns = self.table(Context(0))
+            source, columns = self.table()
             draw = Draw(self.chance, columns, self.chance.randint(1, 3))
             items, _ = self.items([draw.operation(draw.some_type()) for _ in range(4)])
             return Node("query", "SELECT {0} FROM {1}", (items, source))
-        return self.query(Context(self.chance.choice([1, 1, 2, 2, 3])))[0]
+        node, columns = self.query(Context(self.chance.choice([1, 1, 2, 2, 3])))
+        return self.limited(node, columns, [""]) if self.odds(0.05) else node
+
+    def lookup(self):
+        """A filter and a projection of one relation, which can be subscribed to as it is, and may use a key."""
+        table = self.chance.choice(self.tables)
+        source, columns = self.table(table)
+        conditions, names = [], self.chance.choice([table.key, table.index, ["i"]])
+        for column in (column for column in table.columns if column.name in names):
+            first, second = (quoted(self.chance.choice([None, *column.domain.values * 3])) for _ in range(2))
+            forms = [f"= {first}", f"= {first}", f"IN ({first}, {second})", f"IS NOT DISTINCT FROM {first}", "IS NULL"]
+            conditions.append(optional(f"{column.name} {self.chance.choice(forms)}"))
+        if self.odds(0.3):
+            with contextlib.suppress(MayFail):
+                (source, columns), conditions = self.aliased("{0}", *self.view(Context(2), "kept")), []
+        draw = Draw(self.chance, columns, 1)
+        while not conditions or self.odds(0.3):
+            conditions.append(optional("{0}", draw.of(BOOL)))
+        items, _ = self.items([draw.any() for _ in range(self.chance.randint(1, 3))])
+        query = Node("query", "SELECT {0} FROM {1} WHERE {2}", (items, source, listed(conditions, " AND ")))
+        return self.lookup() if "now()" in query.sql() else query
 
     def failing(self):
         """The expression that may fail is where SQL says which rows it meets: in the outermost SELECT list."""
-        source, columns = self.join(Context(0)) if self.odds(0.3) else self.table(Context(0))
+        source, columns = self.join(Context(0)) if self.odds(0.3) else self.table()
         draw = Draw(self.chance, columns, 1)
         value, where = draw.failing(), optional(" WHERE {0}", draw.of(BOOL)) if self.odds(0.6) else NOTHING
         if self.odds(0.15):
-            inner, own = self.table(Context(0))
+            inner, own = self.table()
             parts = draw.pick(own), inner, self.link(own, columns)
             value = Node(parts[0].sort, "(SELECT {0} FROM {1} WHERE {2})", parts)
         elif self.odds(0.2):
@@ -78,6 +104,7 @@ class Queries:
 
     def limited(self, node, columns, cuts=None):
         cuts = cuts or ["LIMIT 1", "LIMIT 2", "LIMIT 3", "LIMIT 5", "LIMIT 0", "LIMIT 2 OFFSET 1", "OFFSET 2"]
+        cuts = cuts + ["FETCH FIRST 2 ROWS WITH TIES"] * (len(cuts) > 3)
         cut = self.chance.choice(cuts)
         if "ORDER BY" in node.text:
             node = Node("query", f"SELECT * FROM ({{0}}) {self.name('a')}", (node,))
@@ -115,6 +142,10 @@ class Queries:
             conditions.append(self.draw(context, columns, 2).of(BOOL))
         if (times := [column for column in columns if column.sort in TIMES]) and self.odds(0.06):
             conditions.append(Node(BOOL, self.chance.choice(CLOCKED), (self.chance.choice(times),)))
+        if context.depth > 0 and self.odds(0.06):
+            value = self.chance.choice(columns)
+            parts = value, self.scalar(context.deeper(outer=()), self.chance.choice(narrower(value.sort)))
+            conditions.append(Node(BOOL, f"({{0}} {self.chance.choice(['<', '<=', '>', '>='])} {{1}})", parts))
         if context.depth > 0 and self.odds(0.2):
             draw = self.draw(context, columns, 0)
             conditions.append(draw.subquery(replace(draw, subquery=None), BOOL))
@@ -127,13 +158,18 @@ class Queries:
             inputs = replace(self.draw(context, columns, 1), subquery=None)
             favoured = [inputs.aggregate(columns) for _ in range(self.chance.randint(0 if keys else 1, 3))] + keys
             draw = self.draw(context, favoured, 1, visible=keys)
-            rest.append(clause(" GROUP BY {0}", listed(optional("{0}", key) for key in keys)) if keys else NOTHING)
+            grouping = self.chance.choice(["{0}"] * 12 + ["ROLLUP ({0})", "CUBE ({0})", "GROUPING SETS ({0}, ())"])
+            rest.append(clause(f" GROUP BY {grouping}", listed(optional("{0}", k) for k in keys)) if keys else NOTHING)
+            if keys and grouping != "{0}" and self.odds(0.5):
+                favoured.append(Node(INT, "grouping({0})", (keys[0],), size=1))
             # Without keys, the query must mention an aggregate to be one.
             if self.odds(0.25) or (want and not keys and all(type != favoured[0].sort for _, type in want)):
                 rest.append(
                     optional(" HAVING {0} OR count(*) {1}", draw.of(BOOL), draw.argument([">= 0", "> 1", "= 0"]))
                 )
 
+        if not aggregated and self.odds(0.08):
+            favoured = [self.window(favoured or columns), *favoured]
         if want:
             values = [next((v for v in favoured if v.sort == type), None) or draw.of(type) for _, type in want]
         else:
@@ -148,6 +184,15 @@ class Queries:
             return Node("query", text, (items, source, rest, order)), columns
         distinct = optional("DISTINCT ") if self.odds(0.12) else NOTHING
         return Node("query", "SELECT {3}{0} FROM {1}{2}", (items, source, rest, distinct)), columns
+
+    def window(self, columns):
+        """A rank, or an aggregate of a whole partition."""
+        keys = self.chance.sample(columns, min(len(columns), self.chance.randint(0, 2)))
+        partition = optional("PARTITION BY {0} ", listed(optional("{0}", key) for key in keys)) if keys else NOTHING
+        if self.odds(0.6):
+            return Draw(self.chance, columns, 0).aggregate(columns, clause(" OVER ({0})", partition))
+        text = f"{self.chance.choice(['rank', 'dense_rank'])}() OVER ({{0}}ORDER BY {{1}}{self.chance.choice(DIRECTIONS)})"
+        return Node(BIG, text, (partition, self.chance.choice(columns)), size=MOST_ROWS)
 
     def keys(self, columns, count):
         keys = [Draw(self.chance, columns, int(self.odds(0.4))).any() for _ in range(count)]
@@ -243,7 +288,7 @@ class Queries:
         if self.odds(0.02):
             return self.constant_rows()
         if context.depth <= 0 or self.odds(0.5):
-            return self.table(context)
+            return self.table()
         if self.odds(0.2):
             return self.ranked(context)
         if self.odds(0.25):
@@ -254,23 +299,23 @@ class Queries:
         alias = self.name("a")
         return Node("source", f"{text} {alias}", (node,)), [c.but(text=f"{alias}.{c.text}") for c in columns]
 
-    def table(self, _):
-        table = self.chance.choice(self.tables)
+    def table(self, table=None):
+        table = table or self.chance.choice(self.tables)
         return self.aliased("{0}", clause(table.name), [c.domain.node(c.name) for c in table.columns])
 
-    def view(self, context):
+    def view(self, context, kind=None):
         """A materialized view or a plain one, which other queries may read too."""
-        if not self.views or self.odds(0.6):
+        if kind or not self.views or self.odds(0.6):
             query, columns = self.query(Context(min(context.depth - 1, 1)))
             self.views.append(
-                (Node("view", self.name(self.chance.choice(["kept", "kept", "plain"])), (query,)), columns)
+                (Node("view", self.name(kind or self.chance.choice(["kept", "kept", "plain"])), (query,)), columns)
             )
             return self.views[-1]
         return self.chance.choice(self.views)
 
     def constant_rows(self):
         alias, name = self.name("a"), self.name("c")
-        rows = self.chance.choice(["(VALUES (1), (2), (2), (NULL))", "(VALUES (0))", "generate_series(-1, 3)"])
+        rows = self.chance.choice(["(VALUES (1), (2), (2), (NULL))", "(VALUES (0))", "generate_series(-1, 3)", "unnest(ARRAY[1, 1, 3])"])
         return Node("source", f"{rows} {alias}({name})"), [Node(INT, f"{alias}.{name}", size=3)]
 
     def ranked(self, context):

@@ -6,7 +6,7 @@ import contextlib
 from .engines import Connection
 from .values import quoted
 
-MOST_ROWS = 2000
+MOST_ROWS = 12_000
 
 
 def answers(address, scenario):
@@ -24,7 +24,7 @@ def answers(address, scenario):
                 if not write.statement:
                     for row, count in write.updates:
                         _apply(db, tables[write.table], row, count, owed)
-                elif any(table == write.table for table, _ in +owed) or db.run(write.statement.sql(True)).code:
+                elif +owed or db.run(write.statement.sql(True)).code:
                     return {}
             for name in list(found):
                 answer = None if +owed else db.run(queries[name])

@@ -1,18 +1,20 @@
 """What one seed makes: tables, a history of writes to them, and the queries to be watched through it."""
 
 import random
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from .expressions import Draw
 from .operations import narrower
 from .queries import Queries
 from .syntax import Node, clause
-from .values import BIG, BOOL, DATE, DECIMAL, DOUBLE, INT, NUMBERS, SMALL, TEXT, TIMESTAMP, TIMESTAMPTZ, Domain, domain
+from .values import BIG, BOOL, DATE, DECIMAL, DOUBLE, INT, NUMBERS, SMALL, TEXT, TIMESTAMP, TIMESTAMPTZ, Domain, domain, quoted
 
 # Tables share names of columns, for USING.
 COLUMNS = {"i": INT, "j": INT, "s": SMALL, "b": BIG, "d": DECIMAL, "e": DECIMAL, "f": DOUBLE, "x": TEXT, "y": TEXT}
 COLUMNS |= {"ok": BOOL, "dt": DATE, "ts": TIMESTAMP, "tz": TIMESTAMPTZ}
 STEPS = 7
+# Enough for several chunks.
+LARGE_ROWS = 10_000
 
 
 @dataclass(frozen=True)
@@ -43,7 +45,7 @@ class Table:
 
 @dataclass(frozen=True)
 class Write:
-    """Signed rows, each a tuple of texts and a count, or else an UPDATE or a DELETE."""
+    """Signed rows, each a tuple of texts and a count, or else a statement that both engines run."""
 
     table: str
     updates: tuple = ()
@@ -54,7 +56,7 @@ class Write:
 class Watch:
     name: str
     query: Node
-    way: str  # "view", "select", "subscribe", or "as of" for a view that is read only after the last step.
+    way: str  # "view", "select", "subscribe" to a view, "follow" the query itself, or read a view "as of" past times.
     start: int  # How many steps come before it is created.
 
 
@@ -63,19 +65,28 @@ class Scenario:
     tables: tuple
     steps: tuple  # Each is a transaction: a tuple of writes.
     watches: tuple
+    crash: int | None = None  # How many steps come before a node is killed and started again.
 
 
 def make(seed, queries):
     chance = random.Random(seed)
     tables = tuple(_table(chance, f"t{number}") for number in range(chance.randint(2, 4)))
-    history = _History(chance, tables)
+    if is_large := chance.random() < 0.1:
+        wide = Column("n", Domain(INT, INT, ("0", "1", "1500", str(LARGE_ROWS))), required=tables[0].is_upsert)
+        key = (*tables[0].key, "n") if tables[0].is_upsert else tables[0].key
+        tables = (replace(tables[0], columns=(*tables[0].columns, wide), key=key), *tables[1:])
+    history = _History(chance, tables, is_large)
     steps = tuple(history.step(number) for number in range(STEPS))
-    maker, ways = Queries(chance, tables), ["view"] * 14 + ["select"] * 3 + ["subscribe"] * 2 + ["as of"]
-    watches = [
-        Watch(f"v{number}", maker.any(), chance.choice(ways), chance.choice([0, 0, 0, 1, 1, 3]))
-        for number in range(queries)
-    ]
-    return Scenario(tables, steps, tuple(watches))
+    maker, ways, watches = Queries(chance, tables), ["view"] * 14 + ["select"] * 3 + ["subscribe"] * 2 + ["as of"], []
+    while len(watches) < queries:
+        if chance.random() < 0.06:
+            query, way = maker.lookup(), chance.choice(["select", "follow"])
+        else:
+            query, way = maker.any(), chance.choice(ways)
+        # A large table that met itself would take too long.
+        if not is_large or (query.sql(for_reference=True).count("t0 ") == 1 and len(query.sql()) < 600):
+            watches.append(Watch(f"v{len(watches)}", query, way, chance.choice([0, 0, 0, 1, 1, 3])))
+    return Scenario(tables, steps, tuple(watches), chance.randint(1, STEPS) if chance.random() < 0.05 else None)
 
 
 def _table(chance, name):
@@ -91,8 +102,8 @@ def _table(chance, name):
 
 
 class _History:
-    def __init__(self, chance, tables):
-        self.chance, self.tables = chance, tables
+    def __init__(self, chance, tables, is_large):
+        self.chance, self.tables, self.is_large = chance, tables, is_large
         self.live = {table.name: [] for table in tables}  # Rows that are certainly there.
         self.owed = []  # Insertions whose retractions have already been written.
 
@@ -101,6 +112,8 @@ class _History:
         for table in self.tables:
             if number == 0 or chance.random() < 0.6:
                 writes.append(self.statement(table) if number and chance.random() < 0.2 else self.rows(table, number))
+        if self.is_large and number in (1, 2, 4):
+            writes.append(self.bulk(self.tables[0], number))
         bags = [table for table in self.tables if not table.is_upsert]
         if bags and number < STEPS - 1 and chance.random() < 0.12:
             table = chance.choice(bags)
@@ -130,12 +143,34 @@ class _History:
             chance.shuffle(updates)
         return Write(table.name, tuple(updates))
 
+    def bulk(self, table, number):
+        self.live[table.name] = []
+        if number > 1:
+            condition = self.chance.choice(["n % 3 = 0", "n > 1500", "n < 9000", "n <> 77"])
+            return Write(table.name, statement=clause(f"DELETE FROM {table.name} WHERE {condition}"))
+        cells = []
+        for column, prime in zip(table.columns[:-1], [7, 11, 13, 17, 19, 23, 29]):
+            values = [f"{quoted(value)}::{column.domain.declared}" for value in column.domain.values]
+            arms = " ".join(f"WHEN {index + 1} THEN {value}" for index, value in enumerate(values))
+            cells.append(f"CASE n % {prime} {arms} ELSE {values[0] if column.required or prime % 3 == 1 else 'NULL'} END")
+        rows = f"SELECT {', '.join(cells)}, n FROM generate_series(2, {LARGE_ROWS - 1}) n WHERE n <> 1500"
+        return Write(table.name, statement=clause(f"INSERT INTO {table.name} {rows}"))
+
     def statement(self, table):
         chance = self.chance
         self.live[table.name] = []
+        if table.is_upsert and chance.random() < 0.4:
+            name = chance.choice([column.name for column in table.columns])
+            update = f"UPDATE SET {name} = coalesce(excluded.{name}, {table.name}.{name})"
+            action = "NOTHING" if name in table.key else update
+            insert = f"INSERT INTO {table.name} VALUES ({', '.join(map(quoted, self.row(table)))})"
+            return Write(table.name, statement=clause(f"{insert} ON CONFLICT ({', '.join(table.key)}) DO {action}"))
         columns = [c.domain.node(c.name) for c in table.columns]
         draw = Draw(chance, columns, 1)
-        condition = draw.of(BOOL)
+        condition, other = draw.of(BOOL), chance.choice(self.tables)
+        if chance.random() < 0.3:
+            test = f"EXISTS (SELECT FROM {other.name} o WHERE o.i {chance.choice('=<>')} {table.name}.i)"
+            condition = clause(f"{{0}} {chance.choice(['AND', 'OR NOT'])} {test}", condition)
         targets = [c for c in table.columns if not c.required]
         if not targets or chance.random() < 0.4:
             return Write(table.name, statement=clause(f"DELETE FROM {table.name} WHERE {{0}}", condition))

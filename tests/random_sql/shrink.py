@@ -24,6 +24,7 @@ def shrink(rig, scenario, failure):
         _thin(scenario.watches, lambda watches: fails(replace(scenario, watches=watches)))
     if len(scenario.watches) == 1:
         fails(replace(scenario, watches=(replace(scenario.watches[0], start=0),)))
+    fails(replace(scenario, crash=None))
     for _ in range(2):
         _thin(scenario.steps, lambda steps: fails(replace(scenario, steps=steps)))
         while len(scenario.watches) == 1:

@@ -13,6 +13,7 @@ def write(postgres, scenario, failure, origin):
     records = [f"# {origin}: {failure.kind}\n# {failure.detail[:116]}".rstrip("# \n")]
     records += [f"statement ok\n{statement}" for table in scenario.tables for statement in table.definitions()]
     for number, step in enumerate([(), *scenario.steps]):
+        records += ["# A node was killed and started again after this step."] * (number == scenario.crash)
         needed = {k: v for watch in watches if watch.start == number for k, v in creating(watch).items()}
         statements = [statement for statement in (writing(scenario, step), *needed.values()) if statement]
         records += [f"statement ok\n{statement}" for statement in statements]

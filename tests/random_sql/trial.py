@@ -12,7 +12,7 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 
-from harness import Cluster
+from harness import Cluster, eventually
 from psycopg import OperationalError
 
 from . import reference
@@ -24,7 +24,6 @@ from .values import quoted
 REFUSALS = (
     "the statement is too complex",
     "a subquery that refers to both sides of an outer join is not supported",
-    "DISTINCT with a variance or a standard deviation is not supported",
 )
 CREATORS = 6
 
@@ -76,14 +75,14 @@ def creating(watch):
         view.text: f"CREATE {'MATERIALIZED ' * view.text.startswith('kept')}VIEW {view.text} AS {view.parts[0].sql()}"
         for view in watch.query.views()
     }
-    if watch.way != "select":
+    if watch.way not in ("select", "follow"):
         retain = " WITH (retain = '10 minutes')" * (watch.way == "as of")
         statements[watch.name] = f"CREATE MATERIALIZED VIEW {watch.name}{retain} AS {watch.query.sql()}"
     return statements
 
 
 def reading(watch):
-    return watch.query.sql() if watch.way == "select" else f"SELECT * FROM {watch.name}"
+    return watch.query.sql() if watch.way in ("select", "follow") else f"SELECT * FROM {watch.name}"
 
 
 class Rig:
@@ -100,9 +99,9 @@ class Rig:
             trial = _Trial(scenario, expected, self.cluster, connections, self.counts)
             try:
                 trial.run()
-            except (Lost, OperationalError) as error:
+            except (Lost, OperationalError, AssertionError) as error:
                 panic = re.search(r"panicked at (.*)\n(.*)", "".join(node.log() for node in self.cluster.nodes))
-                kind = f"panic at {panic[1]}" if panic else str(error)
+                kind = f"panic at {panic[1]}" if panic else str(error).partition("\n")[0]
                 trial.failures.append(Failure(None, kind, f"{panic[2] if panic else ''} after {trial.last[:300]}"))
                 self.close()
         return trial.failures
@@ -119,7 +118,7 @@ class _Trial:
     def __init__(self, scenario, expected, cluster, connections, counts):
         self.scenario, self.expected, self.counts = scenario, expected, counts
         self.nodes, self.connections = itertools.cycle(cluster.nodes), connections
-        self.dbs = itertools.cycle([self.connect() for _ in cluster.nodes])
+        self.cluster, self.dbs = cluster, itertools.cycle([self.connect() for _ in cluster.nodes])
         self.watches = [watch for watch in scenario.watches if watch.name in expected]
         self.failures, self.created, self.times, self.streams, self.last = [], set(), [], {}, ""
 
@@ -159,6 +158,8 @@ class _Trial:
             if statements := writing(self.scenario, step):
                 self.must(statements)
             self.create([watch for watch in self.watches if watch.start == number])
+            if number == self.scenario.crash:
+                self.crash()
             self.times.append(int(self.must("SELECT current_tick()")[0][0]))
             for watch in self.watches:
                 if watch.start <= number and watch.way != "as of":
@@ -174,6 +175,18 @@ class _Trial:
         for noun in ("VIEW", "MATERIALIZED VIEW"):
             if names := [name for name in self.created if name.startswith("plain") == (noun == "VIEW")]:
                 self.must(f"DROP {noun} IF EXISTS {', '.join(names)} CASCADE")
+
+    def crash(self):
+        """The other nodes rebuild what it had of every view, and their subscriptions go on."""
+        victim = self.cluster[self.scenario.crash % len(self.cluster.nodes)]
+        victim.kill()
+        self.streams = {name: kept for name, kept in self.streams.items() if f"={victim.port} " not in kept[0].address}
+        survivor = next(node for node in self.cluster.nodes if node is not victim)
+        eventually(lambda: survivor.sql("SELECT current_tick()") and not all(n["up"] for n in survivor.status()["nodes"]))
+        victim.start()
+        self.cluster.wait_whole()
+        self.dbs = itertools.cycle([self.connect() for _ in self.cluster.nodes])
+        self.counts["crashes"] += 1
 
     def create(self, watches):
         """Several at once, since each mostly waits for a tick."""
@@ -194,9 +207,9 @@ class _Trial:
         for watch, answer in zip(watches, refusals):
             if answer:
                 self.fail(watch, f"refused {_gist(answer)}", answer.message)
-            elif watch.way == "subscribe":
+            elif watch.way in ("subscribe", "follow"):
                 stream = self.connect()
-                stream.send(f"SUBSCRIBE {watch.name}")
+                stream.send(f"SUBSCRIBE {watch.name if watch.way == 'subscribe' else f'({watch.query.sql()})'}")
                 stream.wire.set_single_row_mode()
                 self.streams[watch.name] = stream, stream.receive()
 
