@@ -70,7 +70,9 @@ def test_random_queries_of_now_agree_with_postgresql_while_their_rows_fall_due(p
             ours.must("BEGIN")
             ((now,),) = ours.must("SELECT now()")
             for name, query in views.items():
-                timed = query.sql(True).replace("now()", f"'{now}'::timestamptz").replace("current_date", f"'{now}'::date")
+                timed = (
+                    query.sql(True).replace("now()", f"'{now}'::timestamptz").replace("current_date", f"'{now}'::date")
+                )
                 assert not difference(ours.run(f"SELECT * FROM {name}"), theirs.run(timed)), timed
             ours.must("COMMIT")
             time.sleep(0.3)

@@ -5,7 +5,9 @@ PYTHONPATH=.:tests target/venv/bin/python -m random_sql 0..2000 --jobs 8
 
 import argparse
 import collections
+import contextlib
 import multiprocessing
+import queue
 import re
 import sys
 import tempfile
@@ -20,14 +22,14 @@ from .trial import Rig
 MOST_OF_A_KIND = 2
 
 
-def job(options, postgres, seeds):
-    counts, kinds = collections.Counter(), collections.Counter()
+def job(options, postgres, seeds, results):
+    kinds = collections.Counter()
     with tempfile.TemporaryDirectory(prefix="random-sql-") as folder:
-        rig = Rig(Path(folder), postgres)
-        try:
-            for seed in seeds:
-                whole, rig.counts = scenario.make(seed, options.queries), counts
-                failures, rig.counts = rig.run(whole), collections.Counter()
+        with contextlib.closing(Rig(Path(folder), postgres, options.workers)) as rig:
+            for seed in iter(seeds.get, None):
+                whole, rig.counts = scenario.make(seed, options.queries), collections.Counter()
+                failures = rig.run(whole)
+                counts = rig.counts + collections.Counter(seeds=1, failures=len(failures))
                 for failure in failures:
                     name = f"{seed}-{failure.watch.name if failure.watch else 'all'}"
                     kinds[failure.kind] += 1
@@ -37,9 +39,7 @@ def job(options, postgres, seeds):
                     if re.search(options.shrink, failure.kind):
                         text = slt.write(postgres, *shrink(rig, whole, failure), f"Seed {seed}")
                         (options.out / f"{name}.slt").write_text(text)
-        finally:
-            rig.close()
-    return counts + collections.Counter(failures=kinds.total())
+                results.put(counts)
 
 
 def main():
@@ -49,13 +49,25 @@ def main():
     parser.add_argument("--jobs", type=int, default=1, help="clusters at once")
     parser.add_argument("--out", type=Path, default=Path("target/random-sql"))
     parser.add_argument("--shrink", default="", metavar="PATTERN", help="only failures of such a kind")
+    parser.add_argument("--workers", type=int, default=2, help="on each of a cluster's three nodes")
     options, began = parser.parse_args(), time.monotonic()
     options.out.mkdir(parents=True, exist_ok=True)
-    with engines.postgres() as postgres, multiprocessing.Pool(options.jobs) as pool:
-        shares = [(options, postgres, options.seeds[first :: options.jobs]) for first in range(options.jobs)]
-        counts = sum(pool.starmap(job, shares), collections.Counter())
-    print(*(f"{count:,} {name}" for name, count in counts.items()), f"{time.monotonic() - began:.0f} s", sep=", ")
-    sys.exit(bool(counts["failures"]))
+    seeds, results, counts = multiprocessing.Queue(), multiprocessing.Queue(), collections.Counter()
+    for seed in [*options.seeds, *[None] * options.jobs]:
+        seeds.put(seed)
+    with engines.postgres() as postgres:
+        jobs = [
+            multiprocessing.Process(target=job, args=(options, postgres, seeds, results)) for _ in range(options.jobs)
+        ]
+        for process in jobs:
+            process.start()
+        while any(process.is_alive() for process in jobs) or not results.empty():
+            with contextlib.suppress(queue.Empty):
+                counts += results.get(timeout=1)
+                if counts["seeds"] % 100 == 0 or counts["seeds"] == len(options.seeds):
+                    totals = (f"{count:,} {name}" for name, count in counts.items())
+                    print(f"{time.monotonic() - began:.0f} s", *totals, sep=", ", flush=True)
+    sys.exit(counts["failures"] > 0 or counts["seeds"] < len(options.seeds))
 
 
 if __name__ == "__main__":

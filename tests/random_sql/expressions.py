@@ -71,7 +71,7 @@ class Draw:
         while True:
             try:
                 type = self.pick([*NUMBERS, *NUMBERS, BOOL])
-                self.pick(OPERATIONS[type])(replace(self, depth=0, may_fail=True), type)
+                self.pick(OPERATIONS[type])(replace(self, depth=self.pick([0, 0, 1]), may_fail=True), type)
             except MayFail as raised:
                 if node := raised.args[0]:
                     guarded = Node(type, "CASE WHEN {1} THEN {0} END", (node, self.of(BOOL)))

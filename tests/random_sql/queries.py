@@ -7,7 +7,7 @@ from dataclasses import dataclass, replace
 from .expressions import MOST_ROWS, Draw
 from .operations import COMPARISONS, MayFail, narrower, one_of
 from .syntax import NOTHING, Node, clause, listed, optional
-from .values import BIG, BOOL, INT, TIMES, family, quoted
+from .values import BIG, BOOL, DECIMAL, INT, TIMES, family, quoted
 
 DIRECTIONS = ["", "", " DESC", " DESC", " NULLS FIRST", " DESC NULLS LAST"]
 # No value is near the present, so it does not matter that the engines ask at different times.
@@ -78,13 +78,16 @@ class Queries:
 
     def failing(self):
         """The expression that may fail is where SQL says which rows it meets: in the outermost SELECT list."""
-        source, columns = self.join(Context(0)) if self.odds(0.3) else self.table()
+        source, columns = self.source(Context(self.chance.choice([0, 0, 1, 2])))
         draw = Draw(self.chance, columns, 1)
         value, where = draw.failing(), optional(" WHERE {0}", draw.of(BOOL)) if self.odds(0.6) else NOTHING
         if self.odds(0.15):
             inner, own = self.table()
             parts = draw.pick(own), inner, self.link(own, columns)
             value = Node(parts[0].sort, "(SELECT {0} FROM {1} WHERE {2})", parts)
+        elif (decimals := [column for column in columns if column.sort == DECIMAL]) and self.odds(0.3):
+            summed = draw.pick(decimals)
+            value = Node(DECIMAL, f"sum({{0}})::decimal(38, {summed.scale})", (summed,))
         elif self.odds(0.2):
             value = Node(BIG, "count({0})", (value,))
         return Node("query", "SELECT {0} AS c FROM {1}{2}", (value, source, where))
@@ -191,7 +194,9 @@ class Queries:
         partition = optional("PARTITION BY {0} ", listed(optional("{0}", key) for key in keys)) if keys else NOTHING
         if self.odds(0.6):
             return Draw(self.chance, columns, 0).aggregate(columns, clause(" OVER ({0})", partition))
-        text = f"{self.chance.choice(['rank', 'dense_rank'])}() OVER ({{0}}ORDER BY {{1}}{self.chance.choice(DIRECTIONS)})"
+        text = (
+            f"{self.chance.choice(['rank', 'dense_rank'])}() OVER ({{0}}ORDER BY {{1}}{self.chance.choice(DIRECTIONS)})"
+        )
         return Node(BIG, text, (partition, self.chance.choice(columns)), size=MOST_ROWS)
 
     def keys(self, columns, count):
@@ -287,6 +292,8 @@ class Queries:
             return self.aliased("{0}", clause(name), columns)
         if self.odds(0.02):
             return self.constant_rows()
+        if self.odds(0.04):
+            return self.guarded()
         if context.depth <= 0 or self.odds(0.5):
             return self.table()
         if self.odds(0.2):
@@ -313,9 +320,18 @@ class Queries:
             return self.views[-1]
         return self.chance.choice(self.views)
 
+    def guarded(self):
+        """A table with a quotient, which fails if anything that uses it is moved in front of its filter."""
+        table, name = self.chance.choice(self.tables), self.name("c")
+        guard = self.chance.choice(["i <> 0", "i > 0", "i % 2 <> 0", "i IN (1, 2, 3)"])
+        rows = clause(f"(SELECT *, 6 / i AS {name} FROM {table.name} WHERE {guard})")
+        return self.aliased("{0}", rows, [*(c.domain.node(c.name) for c in table.columns), Node(INT, name, size=6)])
+
     def constant_rows(self):
         alias, name = self.name("a"), self.name("c")
-        rows = self.chance.choice(["(VALUES (1), (2), (2), (NULL))", "(VALUES (0))", "generate_series(-1, 3)", "unnest(ARRAY[1, 1, 3])"])
+        rows = self.chance.choice(
+            ["(VALUES (1), (2), (2), (NULL))", "(VALUES (0))", "generate_series(-1, 3)", "unnest(ARRAY[1, 1, 3])"]
+        )
         return Node("source", f"{rows} {alias}({name})"), [Node(INT, f"{alias}.{name}", size=3)]
 
     def ranked(self, context):

@@ -7,7 +7,22 @@ from .expressions import Draw
 from .operations import narrower
 from .queries import Queries
 from .syntax import Node, clause
-from .values import BIG, BOOL, DATE, DECIMAL, DOUBLE, INT, NUMBERS, SMALL, TEXT, TIMESTAMP, TIMESTAMPTZ, Domain, domain, quoted
+from .values import (
+    BIG,
+    BOOL,
+    DATE,
+    DECIMAL,
+    DOUBLE,
+    INT,
+    NUMBERS,
+    SMALL,
+    TEXT,
+    TIMESTAMP,
+    TIMESTAMPTZ,
+    Domain,
+    domain,
+    quoted,
+)
 
 # Tables share names of columns, for USING.
 COLUMNS = {"i": INT, "j": INT, "s": SMALL, "b": BIG, "d": DECIMAL, "e": DECIMAL, "f": DOUBLE, "x": TEXT, "y": TEXT}
@@ -152,7 +167,9 @@ class _History:
         for column, prime in zip(table.columns[:-1], [7, 11, 13, 17, 19, 23, 29]):
             values = [f"{quoted(value)}::{column.domain.declared}" for value in column.domain.values]
             arms = " ".join(f"WHEN {index + 1} THEN {value}" for index, value in enumerate(values))
-            cells.append(f"CASE n % {prime} {arms} ELSE {values[0] if column.required or prime % 3 == 1 else 'NULL'} END")
+            cells.append(
+                f"CASE n % {prime} {arms} ELSE {values[0] if column.required or prime % 3 == 1 else 'NULL'} END"
+            )
         rows = f"SELECT {', '.join(cells)}, n FROM generate_series(2, {LARGE_ROWS - 1}) n WHERE n <> 1500"
         return Write(table.name, statement=clause(f"INSERT INTO {table.name} {rows}"))
 

@@ -24,6 +24,7 @@ from .values import quoted
 REFUSALS = (
     "the statement is too complex",
     "a subquery that refers to both sides of an outer join is not supported",
+    "DISTINCT with a variance of floats is not supported",
 )
 CREATORS = 6
 
@@ -88,19 +89,22 @@ def reading(watch):
 class Rig:
     """A cluster, which is replaced if it breaks, and the address of PostgreSQL."""
 
-    def __init__(self, folder, postgres):
+    def __init__(self, folder, postgres, workers=2):
         self.folder, self.postgres, self.cluster, self.numbers = folder, postgres, None, itertools.count()
-        self.counts = collections.Counter()
+        self.workers, self.counts = workers, collections.Counter()
 
     def run(self, scenario):
         expected = reference.answers(self.postgres, scenario)
-        self.cluster = self.cluster or Cluster(self.folder / str(next(self.numbers))).wait_ready()
+        if not self.cluster:
+            self.cluster = Cluster(self.folder / str(next(self.numbers)), workers=self.workers).wait_ready()
         with contextlib.ExitStack() as connections:
             trial = _Trial(scenario, expected, self.cluster, connections, self.counts)
             try:
                 trial.run()
             except (Lost, OperationalError, AssertionError) as error:
-                panic = re.search(r"panicked at (.*)\n(.*)", "".join(node.log() for node in self.cluster.nodes))
+                panic = re.search(
+                    r"panicked at (.*)\n(.*?) thread=", "".join(node.log() for node in self.cluster.nodes)
+                )
                 kind = f"panic at {panic[1]}" if panic else str(error).partition("\n")[0]
                 trial.failures.append(Failure(None, kind, f"{panic[2] if panic else ''} after {trial.last[:300]}"))
                 self.close()
@@ -182,7 +186,9 @@ class _Trial:
         victim.kill()
         self.streams = {name: kept for name, kept in self.streams.items() if f"={victim.port} " not in kept[0].address}
         survivor = next(node for node in self.cluster.nodes if node is not victim)
-        eventually(lambda: survivor.sql("SELECT current_tick()") and not all(n["up"] for n in survivor.status()["nodes"]))
+        eventually(
+            lambda: survivor.sql("SELECT current_tick()") and not all(n["up"] for n in survivor.status()["nodes"])
+        )
         victim.start()
         self.cluster.wait_whole()
         self.dbs = itertools.cycle([self.connect() for _ in self.cluster.nodes])

@@ -119,20 +119,27 @@ fn zone(name: &str) -> Result<Tz> {
     known.ok_or_else(|| Error::new(SqlState::INVALID_PARAMETER_VALUE, message()))
 }
 
+/// Past the end of the zones' tables, clocks change as they do in a late year that has the same calendar.
+fn in_a_known_year(at: NaiveDateTime) -> Option<NaiveDateTime> {
+    if at.year() < END_OF_ZONES {
+        return Some(at);
+    }
+    let mut late = (END_OF_ZONES - 40..END_OF_ZONES).filter_map(|year| at.with_year(year));
+    late.find(|other| (other.weekday(), other.date().leap_year()) == (at.weekday(), at.date().leap_year()))
+}
+
 /// `AT TIME ZONE`: instants as the clocks of a zone show them, or such readings as instants, as `result` asks.
 pub(super) fn at_zones(zones: &ArrayRef, stamps: &ArrayRef, result: &DataType) -> Result<ArrayRef> {
     let shifted = |(name, micros): (&str, i64)| {
         let (zone, at) = (zone(name)?, civil(micros)?);
-        if name.contains('/') && !(1..END_OF_ZONES).contains(&at.year()) {
-            return Err(out_of_range(result));
-        }
+        let at = in_a_known_year(at).ok_or_else(|| out_of_range(result))?;
         let ahead = |instant| i64::from(zone.offset_from_utc_datetime(&instant).fix().local_minus_utc()) * 1_000_000;
         if *result == TIMESTAMP {
             return Ok(micros + ahead(at));
         }
         // A reading that comes twice is the later instant, and one that is skipped counts as before the change.
         Ok(match zone.from_local_datetime(&at).latest() {
-            Some(instant) => instant.timestamp_micros(),
+            Some(instant) => micros - ahead(instant.naive_utc()),
             None => micros - ahead(at - TimeDelta::days(1)),
         })
     };

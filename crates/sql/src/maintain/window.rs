@@ -38,6 +38,13 @@ impl Maintainer<'_> {
         if aggregates.is_empty() {
             return Ok(rows);
         }
+        let mut args = Vec::from_iter(aggregates.iter().flat_map(|(_, each)| each.args.clone()));
+        let rows = self.without_now(rows, &mut args, &with_used(needed, &keys))?;
+        aggregates
+            .iter_mut()
+            .flat_map(|(_, each)| &mut each.args)
+            .zip(args)
+            .for_each(|(arg, timeless)| *arg = timeless);
         let copies = Vec::from_iter(keys.iter().map(|key| self.scratch(&key.data_type())));
         let groups = self.aggregate(&rows, &keys, &Vec::from_iter(&aggregates))?.naming(copies.iter().zip(0..));
         let keys =
