@@ -10,7 +10,7 @@ from typing import Any
 
 from .operations import FEW, OPERATIONS, MayFail, checked, narrower, one_of
 from .syntax import NOTHING, Node, clause, optional
-from .values import BIG, BOOL, DECIMAL, DOUBLE, INEXACT, INT, INTEGERS, NUMBERS, TYPES, family, literal
+from .values import BIG, BOOL, DECIMAL, DOUBLE, INEXACT, INT, INTEGERS, NUMBERS, TEXT, TIMESTAMP, TYPES, family, literal
 
 MOST_ROWS = 10**6
 
@@ -93,6 +93,10 @@ class Draw:
         if type in NUMBERS:
             names += ["sum", "sum", "sum", "avg", self.pick(["var_pop", "var_samp", "variance"])]
             names += [self.pick(["stddev_pop", "stddev_samp", "stddev"])]
+        if over is NOTHING and type in (TEXT, TIMESTAMP) and self.chance.random() < 0.2:
+            forms = ["string_agg({0}, ',' ORDER BY {0})", "string_agg(DISTINCT {0}, '' ORDER BY {0} DESC)"]
+            durations = [f"{name}({{0}} - TIMESTAMP '2024-01-01')::text" for name in ("min", "max", "sum")]
+            return Node(TEXT, self.pick(forms if type == TEXT else durations), (value,))
         name = self.pick(names)
         distinct = optional("DISTINCT ") if over is NOTHING and self.chance.random() < 0.2 else NOTHING
         only = optional(" FILTER (WHERE {0})", self.operation(BOOL)) if self.chance.random() < 0.2 else NOTHING

@@ -7,12 +7,13 @@ from dataclasses import dataclass, replace
 from .expressions import MOST_ROWS, Draw
 from .operations import COMPARISONS, MayFail, narrower, one_of
 from .syntax import NOTHING, Node, clause, listed, optional
-from .values import BIG, BOOL, DECIMAL, INT, TIMES, family, quoted
+from .values import BIG, BOOL, DECIMAL, INT, INTEGERS, TIMES, TIMESTAMP, family, quoted
 
 DIRECTIONS = ["", "", " DESC", " DESC", " NULLS FIRST", " DESC NULLS LAST"]
 # No value is near the present, so it does not matter that the engines ask at different times.
 CLOCKED = ["({0} < now())", "({0} >= now() - INTERVAL '1 hour')", "(now() <= {0} + INTERVAL '2 days')"]
 CLOCKED += ["({0} > current_date OR {0} IS NULL)", "({0} BETWEEN now() - INTERVAL '30000 days' AND now())"]
+NEAR = ["({0} BETWEEN {1} - 1 AND {1} + 2)", "({0} > {1} AND {0} <= {1} + 3)", "({1} - 2 < {0} AND {1} >= {0})"]
 
 
 @dataclass(frozen=True)
@@ -203,7 +204,7 @@ class Queries:
         keys = [Draw(self.chance, columns, int(self.odds(0.4))).any() for _ in range(count)]
         return [key if any(node in columns for node in key.walk()) else self.chance.choice(columns) for key in keys]
 
-    def link(self, left, right, operators=("=",) * 14 + tuple(COMPARISONS)):
+    def link(self, left, right, operators=("=",) * 10 + tuple(COMPARISONS)):
         """A comparison of a column of each side, most often of one type."""
         pairs = [(a, b) for a in left for b in right if b.sort in family(a.sort)]
         if alike := [(a, b) for a, b in pairs if a.sort == b.sort and self.odds(0.7)]:
@@ -211,6 +212,11 @@ class Queries:
         if not pairs:
             return Node(BOOL, "(({0} IS NULL) = ({1} IS NULL))", (self.chance.choice(left), self.chance.choice(right)))
         a, b = self.chance.choice(pairs)
+        if len(operators) > 1 and self.odds(0.08):
+            if a.sort in TIMES and b.sort in TIMES:
+                return Node(BOOL, "({0} BETWEEN {1} - INTERVAL '1 day' AND {1} + INTERVAL '30 days')", (a, b))
+            if a.sort in INTEGERS and b.sort in INTEGERS and b.size < 100:
+                return Node(BOOL, self.chance.choice(NEAR), (a, b))
         if self.odds(0.15):
             a = Draw(self.chance, [a], 1).operation(a.sort)
         return Node(BOOL, f"({{0}} {self.chance.choice(operators)} {{1}})", tuple(self.chance.sample([a, b], 2)))
@@ -294,6 +300,8 @@ class Queries:
             return self.constant_rows()
         if self.odds(0.04):
             return self.guarded()
+        if self.odds(0.02) and (timed := [t for t in self.tables if any(c.name == "ts" for c in t.columns)]):
+            return self.hopping(self.chance.choice(timed))
         if context.depth <= 0 or self.odds(0.5):
             return self.table()
         if self.odds(0.2):
@@ -326,6 +334,16 @@ class Queries:
         guard = self.chance.choice(["i <> 0", "i > 0", "i % 2 <> 0", "i IN (1, 2, 3)"])
         rows = clause(f"(SELECT *, 6 / i AS {name} FROM {table.name} WHERE {guard})")
         return self.aliased("{0}", rows, [*(c.domain.node(c.name) for c in table.columns), Node(INT, name, size=6)])
+
+    def hopping(self, table):
+        """Each row once for each window of time that it is in, which PostgreSQL must be told the long way."""
+        hours = self.chance.choice([1, 3])
+        call = "TUMBLE(@, ts, INTERVAL '1 hour')" if hours == 1 else "HOP(@, ts, INTERVAL '1 hour', INTERVAL '3 hours')"
+        start = f"generate_series(date_trunc('hour', ts) - INTERVAL '{hours - 1} hours', ts, '1 hour') window_start"
+        ours = f"(SELECT * FROM {call.replace('@', table.name)} WHERE ts IS NOT NULL)"
+        rows = clause(ours, reference=f"(SELECT * FROM {table.name} , {start})")
+        columns = [c.domain.node(c.name) for c in table.columns]
+        return self.aliased("{0}", rows, [*columns, Node(TIMESTAMP, "window_start")])
 
     def constant_rows(self):
         alias, name = self.name("a"), self.name("c")

@@ -23,7 +23,7 @@ from .values import quoted
 # What docs/sql.md says is refused, and the generator sometimes writes. Such a query is not counted.
 REFUSALS = (
     "the statement is too complex",
-    "a subquery that refers to both sides of an outer join is not supported",
+    "a subquery that refers to both sides of a FULL join is not supported",
     "DISTINCT with a variance of floats is not supported",
 )
 CREATORS = 6

@@ -138,12 +138,14 @@ impl<'a> Binder<'a> {
     ) -> Column {
         let own = scalar.as_column().filter(|column| available.contains(column));
         let known = computed.iter().find(|(_, other)| *other == scalar && !scalar.is_volatile());
-        own.or(known.map(|(column, _)| column)).cloned().unwrap_or_else(|| {
-            let column = self.ids.column(name, scalar.data_type());
-            self.extents.insert(column.id, self.extent(&scalar));
-            computed.push((column.clone(), scalar));
-            column
-        })
+        own.or(known.map(|(column, _)| column)).cloned().unwrap_or_else(|| self.new_column(scalar, name, computed))
+    }
+
+    fn new_column(&mut self, scalar: Scalar, name: &str, computed: &mut Vec<(Column, Scalar)>) -> Column {
+        let column = self.ids.column(name, scalar.data_type());
+        self.extents.insert(column.id, self.extent(&scalar));
+        computed.push((column.clone(), scalar));
+        column
     }
 }
 

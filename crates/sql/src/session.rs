@@ -6,6 +6,7 @@
 mod execute;
 mod float_sum;
 mod source;
+mod stage;
 
 use std::collections::BTreeMap;
 
@@ -189,7 +190,7 @@ impl Prepared {
     pub async fn query(&self, source: Option<Arc<dyn Source>>, parameters: &[ScalarValue]) -> Result<RowStream> {
         let bound = self.with_values(source.as_ref().map(|source| source.time()), parameters)?;
         let state = &*self.state;
-        let plan = Executor::new(&self.catalog, source).plan(bound)?;
+        let plan = Executor::new(&self.catalog, &self.state, source).plan(bound)?;
         let plan = state.query_planner().create_physical_plan(&plan, state).await?;
         let batches = datafusion::physical_plan::execute_stream(plan, state.task_ctx())?;
         // A decimal parameter's scale is known only now, so a result's may not be the one that was promised.

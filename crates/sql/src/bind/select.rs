@@ -39,7 +39,11 @@ impl Binder<'_> {
         let (available, mut computed, mut columns) = (tree.columns(), Vec::new(), Vec::new());
         for (name, scalar) in outputs {
             let scalar = self.decide(scalar, &DataType::Utf8)?;
-            let column = self.column_for(scalar, &name, &available, &mut computed);
+            let mut column = self.column_for(scalar.clone(), &name, &available, &mut computed);
+            // Equal outputs are still two: a grouping set further out may make just one of them NULL.
+            if columns.iter().any(|(_, earlier)| *earlier == column) {
+                column = self.new_column(scalar, &name, &mut computed);
+            }
             columns.push((name, column));
         }
         Ok(Bound { tree: tree.map(computed), outputs: columns, order })

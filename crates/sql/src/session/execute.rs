@@ -11,6 +11,7 @@ use datafusion::catalog::streaming::StreamingTable;
 use datafusion::catalog::{MemTable, TableProvider};
 use datafusion::common::{JoinConstraint, JoinType, NullEquality};
 use datafusion::datasource::provider_as_source;
+use datafusion::execution::SessionState;
 use datafusion::functions_aggregate::{count::count_udaf, min_max, sum::sum_udaf};
 use datafusion::functions_window::{rank, row_number};
 use datafusion::logical_expr::expr::{AggregateFunction, WindowFunction as WindowCall};
@@ -18,6 +19,7 @@ use datafusion::logical_expr::{self as logical, AggregateUDF, Expr, LogicalPlan,
 
 use super::float_sum;
 use super::source::Scanned;
+use super::stage::Stage;
 use crate::bind::Bound;
 use crate::kernel::Kernel;
 use crate::kernel::decimal::scale_of;
@@ -29,20 +31,22 @@ use crate::{Catalog, Error, Relation, Result, Scan, Source};
 
 pub struct Executor<'a> {
     catalog: &'a Catalog,
+    state: &'a Arc<SessionState>,
     source: Option<Arc<dyn Source>>,
     ids: Ids,
 }
 
 impl<'a> Executor<'a> {
-    pub fn new(catalog: &'a Catalog, source: Option<Arc<dyn Source>>) -> Self {
-        Self { catalog, source, ids: Ids::apart() }
+    pub fn new(catalog: &'a Catalog, state: &'a Arc<SessionState>, source: Option<Arc<dyn Source>>) -> Self {
+        Self { catalog, state, source, ids: Ids::apart() }
     }
 
     pub fn plan(&mut self, mut bound: Bound) -> Result<LogicalPlan> {
         bound.tree.weigh_groups(&mut self.ids)?;
         let columns = bound.columns();
         let needed = columns.iter().chain(bound.order.iter().map(|(column, _)| column)).cloned().collect();
-        let rows = sort(self.lower(&bound.tree, &needed)?, &bound.order, None);
+        let rows = self.lower(&bound.tree, &needed)?;
+        let rows = self.sort(rows, &bound.order, None)?;
         let outputs = Vec::from_iter(columns.iter().map(|column| (self.scratch(&column.data_type), column.expr())));
         self.project(rows, outputs)
     }
@@ -284,6 +288,19 @@ impl<'a> Executor<'a> {
         left.join(JoinKind::Anti, right, tree::same(&left_columns, &right_columns))
     }
 
+    fn staged(&self, plan: LogicalPlan) -> Result<LogicalPlan> {
+        let schema = plan.schema().inner().clone();
+        table(Arc::new(StreamingTable::try_new(schema, vec![Arc::new(Stage { plan, state: self.state.clone() })])?))
+    }
+
+    fn sort(&self, rows: LogicalPlan, order: &Order, fetch: Option<usize>) -> Result<LogicalPlan> {
+        if order.is_empty() {
+            return Ok(rows);
+        }
+        let expr = order.iter().map(|(column, direction)| sort_expr(column.expr(), *direction)).collect();
+        Ok(LogicalPlan::Sort(logical::Sort { expr, input: Arc::new(self.staged(rows)?), fetch }))
+    }
+
     fn top(&mut self, input: &Tree, top: &Top, needed: &Columns) -> Result<LogicalPlan> {
         if top.limit == Some(0) {
             // DataFusion would move the limit into a sort, which panics on it.
@@ -294,13 +311,11 @@ impl<'a> Executor<'a> {
         if top.partition.is_empty() && top.rank.is_none() && top.ranking == Ranking::RowNumber {
             let rows =
                 self.lower(input, &needed.iter().chain(top.order.iter().map(|(column, _)| column)).cloned().collect())?;
-            let rows = sort(rows, &top.order, reach.map(|reach| reach as usize));
+            let rows = self.sort(rows, &top.order, reach.map(|reach| reach as usize))?;
             let count = |count: u64| Box::new(lit(count as i64));
-            return Ok(LogicalPlan::Limit(logical::Limit {
-                skip: Some(count(top.offset)),
-                fetch: top.limit.map(count),
-                input: Arc::new(rows),
-            }));
+            let (skip, fetch) = (Some(count(top.offset)), top.limit.map(count));
+            let rows = LogicalPlan::Limit(logical::Limit { skip, fetch, input: Arc::new(rows) });
+            return if top.order.is_empty() { Ok(rows) } else { self.staged(rows) };
         }
         let function = match top.ranking {
             Ranking::RowNumber => row_number::row_number_udwf(),
@@ -328,7 +343,7 @@ impl<'a> Executor<'a> {
                 WindowCall::new(udwf.clone(), window.args.iter().map(Scalar::expr).collect::<Result<_>>()?)
             }
         };
-        call.params.partition_by = window.partition.iter().map(Column::expr).collect();
+        call.params.partition_by = Columns::from_iter(window.partition.clone()).iter().map(Column::expr).collect();
         call.params.order_by = window.order.iter().map(|(key, direction)| sort_expr(key.expr(), *direction)).collect();
         call.params.window_frame = window.frame.clone();
         let keys = window
@@ -338,6 +353,7 @@ impl<'a> Executor<'a> {
             .chain(computed.iter().map(|(arg, _)| arg));
         let carried = with_used(&needed.iter().chain(keys).cloned().collect(), &window.args);
         let rows = self.lower(&input.clone().map(computed), &carried)?;
+        let rows = self.staged(rows)?;
         let call = Expr::from(call).alias(self.scratch(&column.data_type).field_name());
         self.name_last(LogicalPlan::Window(logical::Window::try_new(vec![call], Arc::new(rows))?), column)
     }
@@ -352,14 +368,6 @@ fn filter(rows: LogicalPlan, predicates: Vec<Scalar>) -> Result<LogicalPlan> {
         return Ok(rows);
     }
     Ok(LogicalPlan::Filter(logical::Filter::try_new(build::and(predicates).expr()?, Arc::new(rows))?))
-}
-
-fn sort(rows: LogicalPlan, order: &Order, fetch: Option<usize>) -> LogicalPlan {
-    if order.is_empty() {
-        return rows;
-    }
-    let expr = order.iter().map(|(column, direction)| sort_expr(column.expr(), *direction)).collect();
-    LogicalPlan::Sort(logical::Sort { expr, input: Arc::new(rows), fetch })
 }
 
 fn sort_expr(key: Expr, direction: Direction) -> SortExpr {

@@ -50,6 +50,29 @@ fn is_at_compound_query(parser: &Parser) -> bool {
     after.nth(1).is_some_and(|token| is_among(token, &[UNION, INTERSECT, EXCEPT, ORDER, LIMIT, OFFSET, FETCH]))
 }
 
+/// Consumes the start of `ROLLUP (...)` or the like. The parser itself fails on a key such as `(a + b) * 2` in one.
+fn grouping_sets(parser: &mut Parser) -> Option<fn(Vec<Vec<Expr>>) -> Expr> {
+    if parser.parse_keyword_with_tokens(Keyword::ROLLUP, &[Token::LParen]) {
+        return Some(Expr::Rollup);
+    }
+    if parser.parse_keyword_with_tokens(Keyword::CUBE, &[Token::LParen]) {
+        return Some(Expr::Cube);
+    }
+    let is_sets = parser.parse_keywords(&[Keyword::GROUPING, Keyword::SETS]) && parser.consume_token(&Token::LParen);
+    is_sets.then_some(Expr::GroupingSets)
+}
+
+fn parse_lists(parser: &mut Parser) -> Result<Vec<Vec<Expr>>, ParserError> {
+    let lists = parser.parse_comma_separated(Parser::parse_expr)?;
+    parser.expect_token(&Token::RParen)?;
+    let keys = |list| match list {
+        Expr::Tuple(keys) => keys,
+        Expr::Nested(key) => vec![*key],
+        key => vec![key],
+    };
+    Ok(lists.into_iter().map(keys).collect())
+}
+
 fn parse_in(parser: &mut Parser, expr: Box<Expr>, negated: bool) -> Result<Expr, ParserError> {
     parser.expect_token(&Token::LParen)?;
     let list = parser.parse_comma_separated(Parser::parse_expr)?;
@@ -81,6 +104,12 @@ impl Dialect for Bounded {
         if parser.consume_token(&Token::Minus) {
             let operand = parser.parse_subexpr(self.prec_value(Precedence::Caret));
             return Some(operand.map(|operand| Expr::UnaryOp { op: UnaryOperator::Minus, expr: Box::new(operand) }));
+        }
+        if let Some(sets) = grouping_sets(parser) {
+            return Some(parse_lists(parser).map(sets));
+        }
+        if parser.consume_tokens(&[Token::LParen, Token::RParen]) {
+            return Some(Ok(Expr::Tuple(Vec::new())));
         }
         is_at_compound_query(parser).then(|| parser.parse_query().map(Expr::Subquery))
     }
@@ -122,9 +151,9 @@ impl Dialect for Bounded {
         POSTGRES.prec_value(precedence)
     }
 
-    // All but named arguments, to find which the parser would read every argument twice.
+    // All but grouping sets, and named arguments, to find which the parser would read every argument twice.
     as_in_postgres! {
-        supports_unicode_string_literal supports_filter_during_aggregation supports_group_by_expr allow_extract_custom
+        supports_unicode_string_literal supports_filter_during_aggregation allow_extract_custom
         allow_extract_single_quotes supports_create_index_with_clause supports_explain_with_utility_options
         supports_listen_notify supports_factorial_operator supports_bitwise_shift_operators supports_comment_on
         supports_load_extension supports_named_fn_args_with_colon_operator supports_empty_projections
