@@ -140,7 +140,10 @@ def test_every_column_of_the_system_tables_has_values(cluster, db):
     for table in ("cluster", "findings", "events", "history", "nodes", "workers", "arrangements"):
         cursor = db.execute(f"SELECT * FROM system.{table}")
         columns = zip(cursor.description, zip(*cursor.fetchall()), strict=True)
-        assert {column.name for column, values in columns if all(value is None for value in values)} <= {"waiting", "failure"}
+        assert {column.name for column, values in columns if all(value is None for value in values)} <= {
+            "waiting",
+            "failure",
+        }
     joined = "SELECT address, count(*) FROM system.nodes JOIN system.workers ON node = address GROUP BY 1 ORDER BY 1"
     assert db.execute(joined).fetchall() == [(node.address, 2) for node in cluster.nodes]
 
@@ -160,7 +163,9 @@ def test_a_metric_counts_negative_rows_and_not_retractions_that_cancel(cluster):
     def negative_rows():
         counts = collections.Counter()
         for node in cluster.nodes:
-            for name, value in re.findall(r'^deltrie_negative_rows{.*relation="(\w+)"} (\S+)', node.http("/metrics"), re.M):
+            for name, value in re.findall(
+                r'^deltrie_negative_rows{.*relation="(\w+)"} (\S+)', node.http("/metrics"), re.M
+            ):
                 counts[name] += float(value)
         return counts["t"]
 

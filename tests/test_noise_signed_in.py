@@ -39,7 +39,9 @@ STATEMENTS = [
     "EXPLAIN SELECT * FROM totals UNION ALL SELECT a, 1 FROM quiet",
     "SELECT node, max(cpu_share), relname::regclass FROM system.workers, pg_class WHERE relname ~ '^n' GROUP BY 1, 3",
 ]
-ODD_WORDS = "NULL '' 0 -1 1e308 2147483647 9223372036854775807 'NaN' 'infinity' '9999999-01-01' $1 $65535 * ( ) , é".split()
+ODD_WORDS = (
+    "NULL '' 0 -1 1e308 2147483647 9223372036854775807 'NaN' 'infinity' '9999999-01-01' $1 $65535 * ( ) , é".split()
+)
 WORDS = re.compile(r"'[^']*'|[\w.]+|<>|::|\S")
 
 
@@ -99,7 +101,12 @@ def to_postgres(client, chance):
     sign_in_with_scram(client)
     if chance.random() < 0.02:
         body = oversized(chance)
-        return chance.choice([b"Q", b"P", b"B"]) + struct.pack("!I", chance.choice([len(body) + 5, 1 << 26, 1 << 31])) + body + b"\0"
+        return (
+            chance.choice([b"Q", b"P", b"B"])
+            + struct.pack("!I", chance.choice([len(body) + 5, 1 << 26, 1 << 31]))
+            + body
+            + b"\0"
+        )
     if chance.random() < 0.5:
         return postgres(b"Q", odd_statement(chance) + b"\0")
     real, messages = chance.choice(list(postgres_conversations())), []
@@ -116,7 +123,9 @@ def to_flight(_, chance):
     def frame(kind, flags, body, stream=1):
         return struct.pack("!I", len(body))[1:] + struct.pack("!BBI", kind, flags, stream) + body
 
-    method = chance.choice([b"DoPut"] * 6 + [b"DoGet"] * 3 + [b"DoAction", b"Handshake", b"GetFlightInfo", b"ListFlights"])
+    method = chance.choice(
+        [b"DoPut"] * 6 + [b"DoGet"] * 3 + [b"DoAction", b"Handshake", b"GetFlightInfo", b"ListFlights"]
+    )
     if method == b"DoPut":
         real = chance.choice(list(flight_conversations(str(chance.random())))[1:])
         real, messages = real[real.index(b"application/grpc") + len(b"application/grpc") + 9 :], []
@@ -125,10 +134,19 @@ def to_flight(_, chance):
             messages.append(real[5:end])
             real = real[end:]
     else:
-        times = {chance.choice(["as_of", "after", "other"]): chance.choice([0, 2**64 - 1, -1, int(time.time() * 1000) - 500])}
-        ticket = json.dumps({chance.choice(["sql", "sql", "subscribe"]): odd_statement(chance).decode(), **times}).encode()
-        query = field(1, b"type.googleapis.com/arrow.flight.protocol.sql.CommandStatementQuery") + field(2, field(1, odd_statement(chance)))
-        other = {b"DoAction": field(1, b"producer") + field(2, b'{"producer": "a"}'), b"GetFlightInfo": b"\x08\x02" + field(2, query)}
+        times = {
+            chance.choice(["as_of", "after", "other"]): chance.choice([0, 2**64 - 1, -1, int(time.time() * 1000) - 500])
+        }
+        ticket = json.dumps(
+            {chance.choice(["sql", "sql", "subscribe"]): odd_statement(chance).decode(), **times}
+        ).encode()
+        query = field(1, b"type.googleapis.com/arrow.flight.protocol.sql.CommandStatementQuery") + field(
+            2, field(1, odd_statement(chance))
+        )
+        other = {
+            b"DoAction": field(1, b"producer") + field(2, b'{"producer": "a"}'),
+            b"GetFlightInfo": b"\x08\x02" + field(2, query),
+        }
         messages = [other.get(method, field(1, ticket))]
     messages = [damaged(message, chance) if chance.random() < 0.35 else message for message in messages]
     body = b"".join(struct.pack("!BI", 0, len(message)) + message for message in messages)
@@ -137,9 +155,18 @@ def to_flight(_, chance):
     headers = {b":method": b"POST", b":scheme": b"https", b":path": b"/arrow.flight.protocol.FlightService/" + method}
     headers |= {b"content-type": b"application/grpc", b"authorization": AUTHORIZATION}
     block = b"".join(b"\0" + bytes([len(name)]) + name + bytes([len(value)]) + value for name, value in headers.items())
-    frames = [frame(4, 0, b"", 0), frame(1, 4, block), *(frame(0, 0, body[at : at + 16384]) for at in range(0, len(body), 16384))]
+    frames = [
+        frame(4, 0, b"", 0),
+        frame(1, 4, block),
+        *(frame(0, 0, body[at : at + 16384]) for at in range(0, len(body), 16384)),
+    ]
     if chance.random() < 0.1:
-        odd = frame(chance.randrange(11), chance.randrange(64), chance.randbytes(chance.choice([0, 4, 5, 6, 8])), chance.randrange(4))
+        odd = frame(
+            chance.randrange(11),
+            chance.randrange(64),
+            chance.randbytes(chance.choice([0, 4, 5, 6, 8])),
+            chance.randrange(4),
+        )
         frames.insert(chance.randint(1, len(frames)), odd * chance.choice([1, 5000]))
     return b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + b"".join(frames) + frame(0, 1, b"")
 
@@ -154,7 +181,9 @@ def to_http(_, chance):
     at = chance.randrange(len(parts))
     parts[at] = chance.choices([parts[at], damaged(parts[at], chance), parts[at] + oversized(chance)], [50, 48, 2])[0]
     length = chance.choice([len(parts[3])] * 20 + [0, 2**63])
-    framing = chance.choice([b"Content-Length: %d\r\n\r\n%s", b"Transfer-Encoding: chunked\r\n\r\n%x\r\n%s\r\n0\r\n\r\n"])
+    framing = chance.choice(
+        [b"Content-Length: %d\r\n\r\n%s", b"Transfer-Encoding: chunked\r\n\r\n%x\r\n%s\r\n0\r\n\r\n"]
+    )
     head = b"%s HTTP/1.1\r\nHost: %s\r\nAuthorization: %s\r\nContent-Type: application/json\r\n" % tuple(parts[:3])
     return head + framing % (length, parts[3])
 
@@ -195,7 +224,9 @@ def to_peer(client, chance):
     stranger, now = (b"127.0.0.1", 1), int(time.time() * 1000)
 
     def odd():
-        return chance.choice([0, 0, 0, 1, 1, 1, 2, 3, 4, 16, now - 500, 2**32 - 1, 2**63, 2**64 - 1, stranger, b"noise"])
+        return chance.choice(
+            [0, 0, 0, 1, 1, 1, 2, 3, 4, 16, now - 500, 2**32 - 1, 2**63, 2**64 - 1, stranger, b"noise"]
+        )
 
     def mostly(value):
         if isinstance(value, tuple):
@@ -241,9 +272,13 @@ def converse(node, offset, chance):
             client.recv(1)
         if chance.random() < 0.03:
             return client.sendall(b"\x16\3\1" + chance.choice([chance.randbytes(300), oversized(chance)]))
-        client = stack.enter_context(tls(node.credentials, offset == 3).wrap_socket(client, server_hostname="localhost"))
+        client = stack.enter_context(
+            tls(node.credentials, offset == 3).wrap_socket(client, server_hostname="localhost")
+        )
         if chance.random() < 0.07:
-            return client.sendall(damaged(chance.choice([*postgres_conversations(), *flight_conversations("a")]), chance))
+            return client.sendall(
+                damaged(chance.choice([*postgres_conversations(), *flight_conversations("a")]), chance)
+            )
         client.sendall([to_postgres, to_flight, to_http, to_peer][offset](client, chance))
         client.settimeout(0.1)
         answer, deadline = b"", time.monotonic() + 0.3
@@ -257,7 +292,9 @@ def converse(node, offset, chance):
 @pytest.mark.timeout(300 + SECONDS)
 def test_nonsense_behind_the_handshakes_harms_nothing(start_cluster, tmp_path):
     deltrie("credentials", "--dir", tmp_path / "credentials")
-    cluster = start_cluster(workers=1, credentials=tmp_path / "credentials", flags=["--max-query-seconds", 20, "--memory", "1GiB"])
+    cluster = start_cluster(
+        workers=1, credentials=tmp_path / "credentials", flags=["--max-query-seconds", 20, "--memory", "1GiB"]
+    )
     cluster[0].sql(f"""
         CREATE TABLE noise (a INTEGER, b DECIMAL(10, 2), c TEXT, d TIMESTAMPTZ); CREATE TABLE quiet (a INTEGER);
         CREATE MATERIALIZED VIEW totals AS SELECT a, sum(b) FROM noise GROUP BY a;

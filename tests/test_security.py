@@ -109,7 +109,9 @@ def test_flight_sql_checks_passwords_and_rights(secure):
         options["adbc.flight.sql.client_option.tls_root_certs"] = (secure.credentials / "ca.pem").read_text()
         with adbc.connect(f"grpc+tls://{secure[1].host}:{secure[1].port + 1}", options, autocommit=True) as connection:
             with connection.cursor() as cursor:
-                cursor.execute(statement) if isinstance(statement, str) else cursor.adbc_ingest("t", statement, "append")
+                cursor.execute(statement) if isinstance(statement, str) else cursor.adbc_ingest(
+                    "t", statement, "append"
+                )
 
     run("reader", "reader secret", "SELECT * FROM t")
     with pytest.raises(adbc.Error, match="UNAUTHENTICATED"):
@@ -124,7 +126,11 @@ def test_a_writer_can_load_and_a_reader_can_only_dump(secure, tmp_path):
     secure[0].sql("CREATE TABLE loaded (a INTEGER)")
     (tmp_path / "ca.pem").write_bytes((secure.credentials / "ca.pem").read_bytes())
     (tmp_path / "in.csv").write_text("a\n1\n")
-    for user, command, file, status in [("reader", "load", "in", 1), ("writer", "load", "in", 0), ("reader", "dump", "out", 0)]:
+    for user, command, file, status in [
+        ("reader", "load", "in", 1),
+        ("writer", "load", "in", 0),
+        ("reader", "dump", "out", 0),
+    ]:
         (tmp_path / "password").write_text(f"{user} secret")
         login = ["--at", secure[0].address, "--credentials", tmp_path, "--user", user]
         assert deltrie(command, tmp_path / f"{file}.csv", "--table", "loaded", *login).returncode == status
@@ -154,13 +160,18 @@ def test_a_wrong_password_is_told_even_to_a_producer_that_sends_much(secure):
 
 
 def test_strangers_who_say_nothing_keep_no_user_and_no_node_out(start_cluster, tmp_path):
-    resource.setrlimit(resource.RLIMIT_NOFILE, (min(8192, (most := resource.getrlimit(resource.RLIMIT_NOFILE)[1])), most))
+    resource.setrlimit(
+        resource.RLIMIT_NOFILE, (min(8192, (most := resource.getrlimit(resource.RLIMIT_NOFILE)[1])), most)
+    )
     credentials = make_credentials(tmp_path / "credentials")
     cluster = start_cluster(workers=1, credentials=credentials, flags=["--max-connections", 8])
     with contextlib.ExitStack() as stack:
 
         def idle(offset, count):
-            return [stack.enter_context(socket.create_connection((cluster[0].host, cluster[0].port + offset))) for _ in range(count)]
+            return [
+                stack.enter_context(socket.create_connection((cluster[0].host, cluster[0].port + offset)))
+                for _ in range(count)
+            ]
 
         known = stack.enter_context(cluster[0].connect())
         for offset in range(3):

@@ -23,24 +23,41 @@ export function drawChart(card, { samples, events, spanSeconds, series, format, 
   const stacked = (sample, layers) => sum(series.slice(0, layers), ({ field }) => sample[field]);
   const top = roundAbove(Math.max(least, 1.05 * most(shown, (sample) => stacked(sample, series.length))));
   const x = (time) => MARGIN.left + ((time - start) / (end - start)) * (width - MARGIN.left - MARGIN.right);
-  const y = (value) => height - MARGIN.bottom - (value / top) ** (isRoot ? 0.5 : 1) * (height - MARGIN.top - MARGIN.bottom);
-  const outline = (layers) => shown.map((sample) => `${x(sample.time).toFixed(1)},${y(stacked(sample, layers)).toFixed(1)}`);
+  const y = (value) =>
+    height - MARGIN.bottom - (value / top) ** (isRoot ? 0.5 : 1) * (height - MARGIN.top - MARGIN.bottom);
+  const outline = (layers) =>
+    shown.map((sample) => `${x(sample.time).toFixed(1)},${y(stacked(sample, layers)).toFixed(1)}`);
 
   const grid = (isRoot ? [0, 0.05, 0.25, 0.5, 1] : [0, 0.25, 0.5, 0.75, 1]).flatMap((share) => [
     shape("line", { class: "grid", x1: x(start), x2: x(end), y1: y(share * top), y2: y(share * top) }),
-    shape("text", { x: MARGIN.left - 8, y: y(share * top) + 4, "text-anchor": "end" }, share ? format(share * top) : "0"),
+    shape(
+      "text",
+      { x: MARGIN.left - 8, y: y(share * top) + 4, "text-anchor": "end" },
+      share ? format(share * top) : "0",
+    ),
   ]);
   const stepMs = (1000 * spanSeconds) / (spanSeconds === 60 ? 4 : 5);
   for (let time = Math.ceil(start / stepMs) * stepMs; x(time) < width - 28; time += stepMs) {
     grid.push(shape("text", { x: x(time), y: height - 4, "text-anchor": "middle" }, clock(time)));
   }
   const areas = series.map(({ colour }, index) =>
-    shape("polygon", { class: `area ${colour}`, points: [...outline(index + 1), ...outline(index).reverse()].join(" ") }));
-  const line = series.length === 1 ? [shape("polyline", { class: `line ${series[0].colour}`, points: outline(1).join(" ") })] : [];
-  const marks = events.filter(({ time }) => start <= time && time <= end).map(({ time, severity }) =>
-    shape("g", { class: `mark ${severity}` },
-      shape("line", { x1: x(time), x2: x(time), y1: y(top), y2: y(0) }),
-      shape("circle", { cx: x(time), cy: y(top), r: 3 })));
+    shape("polygon", {
+      class: `area ${colour}`,
+      points: [...outline(index + 1), ...outline(index).reverse()].join(" "),
+    }),
+  );
+  const line =
+    series.length === 1 ? [shape("polyline", { class: `line ${series[0].colour}`, points: outline(1).join(" ") })] : [];
+  const marks = events
+    .filter(({ time }) => start <= time && time <= end)
+    .map(({ time, severity }) =>
+      shape(
+        "g",
+        { class: `mark ${severity}` },
+        shape("line", { x1: x(time), x2: x(time), y1: y(top), y2: y(0) }),
+        shape("circle", { cx: x(time), cy: y(top), r: 3 }),
+      ),
+    );
   plot.replaceChildren(shape("svg", { width, height }, ...grid, ...areas, ...line, ...marks));
 
   const key = ({ name, colour }) => element("span", element(`i.${colour}`), name);
@@ -48,6 +65,8 @@ export function drawChart(card, { samples, events, spanSeconds, series, format, 
   explain(plot, (event) => {
     const distance = (sample) => Math.abs(x(sample.time) - (event.clientX - plot.getBoundingClientRect().left));
     const near = shown.filter((sample) => distance(sample) < 8).sort((a, b) => distance(a) - distance(b))[0];
-    return near && [clock(near.time), ...series.map(({ name, field }) => [name, format(near[field])]), ["Ticks", near.ticks]];
+    return (
+      near && [clock(near.time), ...series.map(({ name, field }) => [name, format(near[field])]), ["Ticks", near.ticks]]
+    );
   });
 }

@@ -30,11 +30,17 @@ function draw() {
 async function refresh() {
   const known = new URLSearchParams({ sample: facts?.samples.at(-1)?.time ?? 0, survey: facts?.survey.time ?? 0 });
   try {
-    const response = await fetch(new URL(`facts?${known}`, import.meta.url), { signal: AbortSignal.timeout(PATIENCE_MS) });
+    const response = await fetch(new URL(`facts?${known}`, import.meta.url), {
+      signal: AbortSignal.timeout(PATIENCE_MS),
+    });
     if (!response.ok) throw new Error(await response.text());
     const news = await response.json();
     const earlier = facts?.samples.filter((sample) => sample.time < (news.samples[0]?.time ?? Infinity)) ?? [];
-    facts = { ...news, survey: news.survey ?? facts.survey, samples: [...earlier, ...news.samples].slice(-MOST_SAMPLES) };
+    facts = {
+      ...news,
+      survey: news.survey ?? facts.survey,
+      samples: [...earlier, ...news.samples].slice(-MOST_SAMPLES),
+    };
     document.body.classList.remove("stale");
   } catch (error) {
     const detail = `What is shown is the last that it said. Any other node serves the same console. (${error.message})`;

@@ -1,7 +1,21 @@
 // The first tab: the verdict, the figures behind it, and what has happened.
 
 import { drawChart } from "./chart.js";
-import { bytes, clock, count, counted, duration, element, find, link, meter, most, percent, sum, table } from "./page.js";
+import {
+  bytes,
+  clock,
+  count,
+  counted,
+  duration,
+  element,
+  find,
+  link,
+  meter,
+  most,
+  percent,
+  sum,
+  table,
+} from "./page.js";
 import { drawWorkers } from "./workers.js";
 
 const MOST_NODES = 8;
@@ -29,7 +43,15 @@ export function draw(facts) {
   drawVerdict(facts.findings);
   drawFigures(facts);
   for (const button of find("#spans").children) button.classList.toggle("chosen", Number(button.value) === spanSeconds);
-  drawChart(find("#freshness"), { samples, events, spanSeconds, series: FRESHNESS, format: duration, least: 20, isRoot: true });
+  drawChart(find("#freshness"), {
+    samples,
+    events,
+    spanSeconds,
+    series: FRESHNESS,
+    format: duration,
+    least: 20,
+    isRoot: true,
+  });
   drawChart(find("#rate"), { samples, events, spanSeconds, series: RATE, format: count, least: 100 });
   drawEvents(events);
   if (drawn.survey !== survey || drawn.width !== innerWidth) {
@@ -43,7 +65,11 @@ export function draw(facts) {
 function drawVerdict([first, ...others]) {
   const other = ({ severity, what, detail }) => element("li", element(`span.state.${severity}`, what), detail);
   find("#verdict").className = first.severity;
-  find("#verdict").replaceChildren(element("h1", first.what), element("p", first.detail), element("ul", others.map(other)));
+  find("#verdict").replaceChildren(
+    element("h1", first.what),
+    element("p", first.detail),
+    element("ul", others.map(other)),
+  );
 }
 
 function drawFigures({ cluster, samples, survey }) {
@@ -56,17 +82,41 @@ function drawFigures({ cluster, samples, survey }) {
   const whole = cluster.shards - cluster.shards_short_of_copies;
   const freshnessMs = most(recent, (sample) => sample.freshness_ms);
   find("#figures").replaceChildren(
-    figure("Freshness", duration(freshnessMs), `${count(mean((sample) => sample.ticks))} ticks a second`, freshnessMs > 1000),
-    figure("Updates a second", count(mean((sample) => sample.updates_per_s)), `from ${counted(total("producers"), "producer")}`),
-    figure("Nodes up", `${up.length} of ${survey.nodes.length}`, `generation ${cluster.generation}`, up.length < survey.nodes.length),
-    figure("Shards whole", `${whole} of ${cluster.shards}`, `with ${cluster.copies} ${cluster.copies === 1 ? "copy" : "copies"} each`, whole < cluster.shards),
-    figure("Stored", bytes(sum(survey.workers, (worker) => worker.stored_bytes)), `${count(sum(survey.workers, (worker) => worker.stored_updates))} updates`),
+    figure(
+      "Freshness",
+      duration(freshnessMs),
+      `${count(mean((sample) => sample.ticks))} ticks a second`,
+      freshnessMs > 1000,
+    ),
+    figure(
+      "Updates a second",
+      count(mean((sample) => sample.updates_per_s)),
+      `from ${counted(total("producers"), "producer")}`,
+    ),
+    figure(
+      "Nodes up",
+      `${up.length} of ${survey.nodes.length}`,
+      `generation ${cluster.generation}`,
+      up.length < survey.nodes.length,
+    ),
+    figure(
+      "Shards whole",
+      `${whole} of ${cluster.shards}`,
+      `with ${cluster.copies} ${cluster.copies === 1 ? "copy" : "copies"} each`,
+      whole < cluster.shards,
+    ),
+    figure(
+      "Stored",
+      bytes(sum(survey.workers, (worker) => worker.stored_bytes)),
+      `${count(sum(survey.workers, (worker) => worker.stored_updates))} updates`,
+    ),
     figure("Views", String(views), `with ${counted(total("subscribers"), "subscriber")}`),
   );
 }
 
 function drawEvents(events) {
-  const item = ({ time, severity, what }) => element(`li.${severity}`, element("time", clock(time)), element("span", what));
+  const item = ({ time, severity, what }) =>
+    element(`li.${severity}`, element("time", clock(time)), element("span", what));
   find("#events ol").replaceChildren(...events.toReversed().map(item));
 }
 
@@ -91,8 +141,12 @@ function drawNodes({ cluster, survey }) {
     ];
     return [name, node.machine, ...figures.map((figure) => (node.up ? figure : ""))];
   };
-  find("#nodes h2 small").textContent = isAll ? "" : `those that are down or busiest; system.nodes has all ${survey.nodes.length}`;
-  find("#nodes .rows").replaceChildren(table(["Node", "Machine", "#Busiest worker", "#Memory", "#Disk", "#Queued", "#Last sync"], listed.map(row)));
+  find("#nodes h2 small").textContent = isAll
+    ? ""
+    : `those that are down or busiest; system.nodes has all ${survey.nodes.length}`;
+  find("#nodes .rows").replaceChildren(
+    table(["Node", "Machine", "#Busiest worker", "#Memory", "#Disk", "#Queued", "#Last sync"], listed.map(row)),
+  );
 }
 
 function drawHotKeys({ arrangements, hot_keys }) {
@@ -100,7 +154,10 @@ function drawHotKeys({ arrangements, hot_keys }) {
     const name = relation ?? arrangements.find(({ id }) => id === arrangement)?.used_by[0] ?? arrangement;
     return [element("code", key), link(`#dataflow/${encodeURIComponent(name)}`, "a", name), count(stored_updates)];
   };
-  const rows = hot_keys.toSorted((a, b) => b.stored_updates - a.stored_updates).slice(0, MOST_HOT_KEYS).map(row);
+  const rows = hot_keys
+    .toSorted((a, b) => b.stored_updates - a.stored_updates)
+    .slice(0, MOST_HOT_KEYS)
+    .map(row);
   const none = element("p.empty", "No key is large or busy enough to unbalance a worker.");
   find("#hot .rows").replaceChildren(rows.length ? table(["Key", "In", "#Updates"], rows) : none);
 }

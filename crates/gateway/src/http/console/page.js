@@ -23,8 +23,16 @@ export const link = (href, tag, ...children) => Object.assign(element(tag, ...ch
 /** A heading that starts with "#" is that of a column of numbers. */
 export function table(headings, rows) {
   const cell = (tag, index, content) => element(tag + (headings[index][0] === "#" ? ".number" : ""), content);
-  const head = element("tr", headings.map((heading, index) => cell("th", index, heading.replace("#", ""))));
-  const body = rows.map((row) => element("tr", row.map((content, index) => cell("td", index, content))));
+  const head = element(
+    "tr",
+    headings.map((heading, index) => cell("th", index, heading.replace("#", ""))),
+  );
+  const body = rows.map((row) =>
+    element(
+      "tr",
+      row.map((content, index) => cell("td", index, content)),
+    ),
+  );
   return element("table", element("thead", head), element("tbody", body));
 }
 
@@ -41,7 +49,10 @@ export function explain(target, describe) {
   target.onpointermove = (event) => {
     const [title, ...lines] = describe(event) ?? [];
     tip.hidden = !title;
-    tip.replaceChildren(element("b", title), ...lines.map(([name, value]) => element("p", element("span", name), value)));
+    tip.replaceChildren(
+      element("b", title),
+      ...lines.map(([name, value]) => element("p", element("span", name), value)),
+    );
     tip.style.left = `${Math.min(event.clientX + 14, innerWidth - tip.offsetWidth - 8)}px`;
     tip.style.top = `${Math.min(event.clientY + 14, innerHeight - tip.offsetHeight - 8)}px`;
   };

@@ -31,16 +31,22 @@ export function draw({ survey }, name) {
   const names = [...views.map((view) => quoted(view.name)), "system.nodes", "system.arrangements"];
   if (offered === names.join()) return;
   offered = names.join();
-  const example = (name) => Object.assign(element("button", name), { onclick: () => (statement.value = `SELECT * FROM ${name}`) });
+  const example = (name) =>
+    Object.assign(element("button", name), { onclick: () => (statement.value = `SELECT * FROM ${name}`) });
   find("#examples").replaceChildren(...names.map(example));
 }
 
 async function* replies(sql, signal) {
-  const request = { method: "POST", headers: { "content-type": "application/json" }, body: JSON.stringify({ sql }), signal };
+  const request = {
+    method: "POST",
+    headers: { "content-type": "application/json" },
+    body: JSON.stringify({ sql }),
+    signal,
+  };
   const response = await fetch(new URL("../sql", import.meta.url), request);
   if (response.headers.get("content-type") !== "application/x-ndjson") throw new Error(await response.text());
   const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
-  for (let rest = "", piece; !(piece = await reader.read()).done; ) {
+  for (let rest = "", piece; !(piece = await reader.read()).done;) {
     const lines = (rest + piece.value).split("\n");
     rest = lines.pop();
     yield* lines.map((line) => JSON.parse(line));
@@ -71,7 +77,12 @@ async function run(sql) {
     if (running !== mine) return;
     if (mine.signal.aborted) return say("notice", "Stopped");
     say("critical", error.sqlstate ? `Error ${error.sqlstate}` : "No answer");
-    find("#results").prepend(element("div.error", [error.message, error.detail, error.hint].filter(Boolean).map((line) => element("p", line))));
+    find("#results").prepend(
+      element(
+        "div.error",
+        [error.message, error.detail, error.hint].filter(Boolean).map((line) => element("p", line)),
+      ),
+    );
   } finally {
     mine.abort();
     if (running === mine) find("#stop").disabled = true;
@@ -85,7 +96,10 @@ function say(severity, what, note) {
 function drawRows(columns, rows, isNew = () => false) {
   const aligned = (tag, index) => tag + (NUMBERS.includes(columns[index].type) ? ".number" : "");
   const cell = (value, index) => element(aligned("td", index), value ?? element("small", "NULL"));
-  const head = element("tr", columns.map(({ name, type }, index) => element(aligned("th", index), name, element("small", type))));
+  const head = element(
+    "tr",
+    columns.map(({ name, type }, index) => element(aligned("th", index), name, element("small", type))),
+  );
   const body = rows.map((row) => element(isNew(row) ? "tr.new" : "tr", row.map(cell)));
   find("#results").replaceChildren(element("table", element("thead", head), element("tbody", body)));
 }
@@ -101,7 +115,11 @@ class Answer {
   take(row) {
     if (this.rows.length < MOST_ROWS_READ) return this.rows.push(row);
     this.draw();
-    say("notice", `The first ${counted(MOST_ROWS_READ, "row")}`, "the rest was not read, and no later statement was run");
+    say(
+      "notice",
+      `The first ${counted(MOST_ROWS_READ, "row")}`,
+      "the rest was not read, and no later statement was run",
+    );
     return false;
   }
 
@@ -136,10 +154,16 @@ class Following {
   /** Sorted by its columns, so that a row stays in its place as its last ones change. */
   draw(time) {
     const rows = [...this.rows.values()].filter(({ count }) => count > 0n).sort((a, b) => this.compare(a, b));
-    const repeated = rows.slice(0, MOST_ROWS_SHOWN).flatMap((row) => Array(Math.min(Number(row.count), MOST_ROWS_SHOWN)).fill(row));
+    const repeated = rows
+      .slice(0, MOST_ROWS_SHOWN)
+      .flatMap((row) => Array(Math.min(Number(row.count), MOST_ROWS_SHOWN)).fill(row));
     const total = rows.reduce((total, { count }) => total + Number(count), 0);
     drawRows(this.columns, repeated.slice(0, MOST_ROWS_SHOWN), (row) => row.time > this.drawn.time);
-    say("good", "Live", `${counted(total, "row")} at ${clock(time)}${total > MOST_ROWS_SHOWN ? `, the first ${MOST_ROWS_SHOWN} shown` : ""}`);
+    say(
+      "good",
+      "Live",
+      `${counted(total, "row")} at ${clock(time)}${total > MOST_ROWS_SHOWN ? `, the first ${MOST_ROWS_SHOWN} shown` : ""}`,
+    );
     this.drawn = { time, at: performance.now() };
   }
 

@@ -28,7 +28,11 @@ function measures(workers) {
 function seats(survey) {
   const byNode = new Map(survey.nodes.map((node) => [node.address, []]));
   survey.workers.forEach((worker) => byNode.get(worker.node).push(worker));
-  const usual = median([...byNode.values()].filter((own) => own.length), (own) => own.length) || 1;
+  const usual =
+    median(
+      [...byNode.values()].filter((own) => own.length),
+      (own) => own.length,
+    ) || 1;
   return survey.nodes.flatMap((node) => {
     const own = node.up ? byNode.get(node.address) : Array(usual).fill(null);
     return own.map((worker) => ({ node, worker }));
@@ -67,24 +71,43 @@ function heat(share, text) {
 function map({ name, note, value, from, to, format }, all, workers, { size, columns }) {
   const text = (words) => size >= LEAST_CELL_WITH_TEXT && words.replace(" ", "\n");
   const cells = all.map(({ worker }) =>
-    worker ? heat((value(worker) - from) / (to - from), text(format(value(worker)))) : element("i.down", text("down")));
+    worker ? heat((value(worker) - from) / (to - from), text(format(value(worker)))) : element("i.down", text("down")),
+  );
   const gap = size > 20 ? 3 : 1;
   const grid = element("div.cells", cells);
-  Object.assign(grid.style, { gridTemplateColumns: `repeat(${columns}, ${size - gap}px)`, gridAutoRows: `${size - gap}px`, gap: `${gap}px` });
+  Object.assign(grid.style, {
+    gridTemplateColumns: `repeat(${columns}, ${size - gap}px)`,
+    gridAutoRows: `${size - gap}px`,
+    gap: `${gap}px`,
+  });
   explain(grid, ({ target }) => (cells.includes(target) ? describe(all[cells.indexOf(target)]) : null));
 
   const worst = workers.reduce((worst, worker) => (value(worker) > value(worst) ? worker : worst), workers[0]);
-  const ramp = element("span.ramp", Array.from({ length: STEPS }, (_, index) => heat(index / (STEPS - 1))));
-  return element("div.map",
+  const ramp = element(
+    "span.ramp",
+    Array.from({ length: STEPS }, (_, index) => heat(index / (STEPS - 1))),
+  );
+  return element(
+    "div.map",
     element("h3", name, note && element("small", note), element("span.scale", format(from), ramp, format(to))),
     grid,
-    worst && element("p", "Median ", element("b", format(median(workers, value))), ", most ", element("b", format(value(worst))), ` on ${worst.node}`));
+    worst &&
+      element(
+        "p",
+        "Median ",
+        element("b", format(median(workers, value))),
+        ", most ",
+        element("b", format(value(worst))),
+        ` on ${worst.node}`,
+      ),
+  );
 }
 
 export function drawWorkers(survey) {
   const [maps, all, { workers }] = [find("#workers .maps"), seats(survey), survey];
   const widths = getComputedStyle(maps).gridTemplateColumns.split(" ").map(parseFloat);
   const fit = layout(all.length, widths[0], most(workers, (worker) => worker.worker) + 1);
-  find("#workers h2 small").textContent = `${counted(workers.length, "worker")} on ${counted(survey.nodes.filter((node) => node.up).length, "node")}`;
+  find("#workers h2 small").textContent =
+    `${counted(workers.length, "worker")} on ${counted(survey.nodes.filter((node) => node.up).length, "node")}`;
   maps.replaceChildren(...measures(workers).map((measure) => map(measure, all, workers, fit)));
 }
