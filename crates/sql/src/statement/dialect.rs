@@ -50,8 +50,10 @@ fn is_at_compound_query(parser: &Parser) -> bool {
     after.nth(1).is_some_and(|token| is_among(token, &[UNION, INTERSECT, EXCEPT, ORDER, LIMIT, OFFSET, FETCH]))
 }
 
+type Lists = Vec<Vec<Expr>>;
+
 /// Consumes the start of `ROLLUP (...)` or the like. The parser itself fails on a key such as `(a + b) * 2` in one.
-fn grouping_sets(parser: &mut Parser) -> Option<fn(Vec<Vec<Expr>>) -> Expr> {
+fn grouping_sets(parser: &mut Parser) -> Option<fn(Lists) -> Expr> {
     if parser.parse_keyword_with_tokens(Keyword::ROLLUP, &[Token::LParen]) {
         return Some(Expr::Rollup);
     }
@@ -62,7 +64,7 @@ fn grouping_sets(parser: &mut Parser) -> Option<fn(Vec<Vec<Expr>>) -> Expr> {
     is_sets.then_some(Expr::GroupingSets)
 }
 
-fn parse_lists(parser: &mut Parser) -> Result<Vec<Vec<Expr>>, ParserError> {
+fn parse_lists(parser: &mut Parser) -> Result<Lists, ParserError> {
     let lists = parser.parse_comma_separated(Parser::parse_expr)?;
     parser.expect_token(&Token::RParen)?;
     let keys = |list| match list {
