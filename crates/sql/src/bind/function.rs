@@ -171,6 +171,9 @@ impl Binder<'_> {
                     vec![start, self.implicit(end, &DataType::Int64)?, self.implicit(text.clone(), &DataType::Utf8)?];
                 Ok(build::kernel(Kernel::Substring, args, DataType::Utf8))
             }
+            ("gcd" | "lcm", [_, _]) if args.iter().all(|arg| arg.data_type() != DataType::Int64) => {
+                Ok(build::cast(self.library_function(name, args)?, &DataType::Int32))
+            }
             ("log", [_]) => self.library_function("log10", args),
             ("repeat", [text, count]) => self.fill(Fill::Repeat, text, count, None),
             ("lpad" | "rpad", [text, count, filler @ ..]) if filler.len() < 2 => {
