@@ -28,6 +28,11 @@ returns all of it inside one `free`. With `MIMALLOC_PURGE_DELAY=0` the longest s
 process fell to 3.3–4.0 million updates a second, from 3.7–4.3 by default and 3.7–4.6 without purging. So memory should be
 returned, but not from a worker's step.
 
+The heap that nodes now use does that. With it, and no setting (fabf231), the longest steps of the five cases were 1.0 to 3.4 ms
+on a core of its own, and 1.8 to 4.3 and 1.4 to 6.2 ms on one that was also running fault tests. Memory added was as above.
+
+**Damaged chunks.** The fuzz target ran for 611 s on one core at d43c835: 1.19 million inputs, and no failure.
+
 ## The layout
 
 - Lanes are packed to the bit, relative to their chunk's least word, in eight interleaved streams. The compiler
