@@ -10,6 +10,9 @@ use std::time::Duration;
 const IDLE_TICK: Duration = Duration::from_millis(250);
 /// Times are whole milliseconds and rise strictly, so faster ticks would run ahead of the clocks.
 const SHORTEST_TICK: Duration = Duration::from_millis(1);
+/// How long before a long tick is expected to commit the next one opens.
+const OVERLAP: Duration = Duration::from_millis(100);
+const LONGEST_GAP: Duration = Duration::from_secs(1);
 /// The rate is averaged over about this long.
 const MEMORY_MS: u64 = 1000;
 
@@ -62,7 +65,9 @@ impl Pace {
                 // 40 ms at 50,000 updates a second a worker, and 195 ms at a million.
                 let for_rate = Duration::from_millis(((self.updates_a_second / workers).isqrt() / 5).saturating_sub(5));
                 // Two open ticks overlap best when they are evenly staggered.
-                for_rate.max(self.latency / 2).clamp(SHORTEST_TICK, IDLE_TICK)
+                let staggered = for_rate.max(self.latency / 2).clamp(SHORTEST_TICK, IDLE_TICK);
+                // A long tick is nearly all round, and the next round can't start sooner by being opened sooner.
+                if idle { staggered } else { staggered.max(self.latency.saturating_sub(OVERLAP).min(LONGEST_GAP)) }
             }
         };
         Some(last_open + gap)
