@@ -257,11 +257,10 @@ impl Coordinator {
         let last = std::mem::replace(&mut self.ledger, ledger);
         let Some(era) = self.ledger.era.clone() else { return };
         if era.generation == last.generation() {
-            if self.ledger.committed > last.committed {
-                self.retention.committed(awake, self.ledger.committed);
-            }
-            if let Phase::Running(run) = &mut self.phase {
-                run.decided(awake, &self.ledger);
+            if let Phase::Running(run) = &mut self.phase
+                && let Some(opened) = run.decided(awake, &self.ledger)
+            {
+                self.retention.committed(opened, self.ledger.committed);
             }
             return;
         }

@@ -13,12 +13,12 @@ use trace::Time;
 const LAG: Duration = Duration::from_secs(3);
 /// After a failure it has 15 s to do so.
 const RESUME_WINDOW: Duration = Duration::from_secs(16);
-/// Of a longer gap between commits, only this much counts.
+/// Of a longer gap between ticks, only this much counts.
 const LONGEST_GAP: Duration = Duration::from_secs(1);
 
 pub(super) struct Retention {
     served: Duration,
-    last_commit: Option<Duration>,
+    last_opened: Option<Duration>,
     /// The commits of the last [`LAG`], by `served`.
     recent: VecDeque<(Duration, Time)>,
     old_enough: Time,
@@ -29,19 +29,20 @@ pub(super) struct Retention {
 impl Retention {
     pub fn new(since: Time) -> Self {
         let (recent, pins) = Default::default();
-        Self { served: Duration::ZERO, last_commit: None, recent, old_enough: since, pins }
+        Self { served: Duration::ZERO, last_opened: None, recent, old_enough: since, pins }
     }
 
     pub fn failed(&mut self) {
-        self.last_commit = None;
+        self.last_opened = None;
         // With no commit in between, the last failure has already pinned the same.
         if self.pins.back().is_none_or(|(until, _)| *until < self.served + RESUME_WINDOW) {
             self.pins.push_back((self.served + RESUME_WINDOW, self.old_enough));
         }
     }
 
-    pub fn committed(&mut self, now: Duration, time: Time) {
-        self.served += self.last_commit.replace(now).map_or(Duration::ZERO, |last| LONGEST_GAP.min(now - last));
+    /// Goes by when the tick was opened, as its time does.
+    pub fn committed(&mut self, opened: Duration, time: Time) {
+        self.served += self.last_opened.replace(opened).map_or(Duration::ZERO, |last| LONGEST_GAP.min(opened - last));
         self.recent.push_back((self.served, time));
         while let Some((_, time)) = self.recent.pop_front_if(|(at, _)| *at + LAG <= self.served) {
             self.old_enough = time;

@@ -138,17 +138,17 @@ impl Run {
         self.children.answer_reads(self.feed.known().committed);
     }
 
-    pub fn decided(&mut self, now: Duration, ledger: &Ledger) {
+    /// If ticks have committed, returns when the last of them was opened.
+    pub fn decided(&mut self, now: Duration, ledger: &Ledger) -> Option<Duration> {
         self.proposing = false;
         self.feed.era = ledger.era.clone().unwrap_or_else(|| self.era().clone());
         self.feed.ticks.retain(|tick| tick.open.time > ledger.committed);
-        let Some(opened_at) = self.opened_at.drain(..self.opened_at.len() - self.feed.ticks.len()).next() else {
-            return;
-        };
-        self.pace.committed(now, now - opened_at, self.tally.vote.updates);
+        let opened = Vec::from_iter(self.opened_at.drain(..self.opened_at.len() - self.feed.ticks.len()));
+        self.pace.committed(now, now - *opened.first()?, self.tally.vote.updates);
         let (time, since, holds) = (ledger.committed, ledger.since, ledger.holds.clone());
         let (pressure, demand) = (self.tally.vote.pressure, self.tally.vote.demand());
         self.feed.commit = Some(Commit { time, since, holds, pressure, demand, catalog: None });
+        opened.last().copied()
     }
 
     /// Proposes, opens and confirms whatever is due.
