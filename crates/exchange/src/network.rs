@@ -22,8 +22,11 @@ use crate::outbox::Counters;
 use crate::request::{self, Call, Handler, Items, Lane, Link, Notice, Payload, Streaming, decode, encode};
 use crate::{Address, Error};
 
-/// A link is closed after one to two such periods without a request.
-const IDLE_PERIOD: Duration = Duration::from_secs(30);
+const IDLE_PERIOD: Duration = Duration::from_secs(1);
+/// A link is closed after this many periods without a request.
+const IDLE_PERIODS: u32 = 45;
+/// With more links than this, two are enough. A scan makes one to every owner, and each costs keep-alives.
+const MANY_LINKS: usize = 96;
 const MAX_HANDSHAKES: usize = 1024;
 /// How long a handshake is left alone, however many others wait.
 const ASSURED_HANDSHAKE: Duration = Duration::from_secs(1);
@@ -309,11 +312,14 @@ impl Network {
             }
         };
         let retire = async {
+            let mut idle_periods = 0;
             loop {
                 tokio::time::sleep(IDLE_PERIOD).await;
                 let mut links = self.0.links.lock();
                 // Every request holds a reference, besides the map's and this task's.
-                if link.was_idle() && Arc::strong_count(&link) == 2 {
+                idle_periods = if link.was_idle() && Arc::strong_count(&link) == 2 { idle_periods + 1 } else { 0 };
+                let is_spare = key.1 == Lane::Bulk && links.len() > MANY_LINKS;
+                if idle_periods >= if is_spare { 2 } else { IDLE_PERIODS } {
                     return links.remove(&key);
                 }
             }
