@@ -76,6 +76,8 @@ pub struct Progress {
 pub struct Seat {
     pub era: Arc<Era>,
     pub me: NodeId,
+    /// This one included.
+    pub nodes_on_machine: usize,
     /// Each member's places. Polls need them too often to search the shards.
     owned: Arc<[PlaceSet]>,
 }
@@ -84,7 +86,8 @@ impl Seat {
     pub fn new(era: Arc<Era>, me: NodeId) -> Self {
         let mut owned = vec![Vec::new(); era.members.len()];
         era.shards.iter().for_each(|shard| owned[shard.owner.node.index()].push(shard.range));
-        Self { era, me, owned: owned.into_iter().map(PlaceSet::from).collect() }
+        let nodes_on_machine = era.members.iter().filter(|member| member.machine == era.member(me).machine).count();
+        Self { era, me, nodes_on_machine, owned: owned.into_iter().map(PlaceSet::from).collect() }
     }
 
     /// The places that the members at these positions own between them.

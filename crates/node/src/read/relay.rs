@@ -24,6 +24,7 @@ use crate::errors::unavailable;
 
 /// The most nodes that one node polls at one level.
 pub const FAN_OUT: usize = 16;
+const MOST_NODES_A_RELAY: usize = 4;
 /// How long a relay waits for more polls like the first. Nodes hear of a commit at slightly different moments.
 const COMPANY: Duration = Duration::from_millis(25);
 
@@ -43,6 +44,13 @@ fn groups(members: Range<usize>) -> impl Iterator<Item = Range<usize>> {
     let levels = (1..).find(|levels| FAN_OUT.pow(*levels) >= len).expect("some power is large enough");
     let count = (1..).find(|count: &usize| count.pow(levels) >= len).expect("some root is large enough");
     (0..count).map(move |group| start + group * len / count..start + (group + 1) * len / count)
+}
+
+/// Which of so many members passes on this node's polls. Where nodes share machines, only some of each machine's do:
+/// the machines still work alike, and more polls go on as one.
+fn relay_among(members: usize, seat: &Seat) -> usize {
+    let stride = seat.nodes_on_machine.min(MOST_NODES_A_RELAY).min(members);
+    seat.me.index() / stride % (members / stride) * stride
 }
 
 impl Core {
@@ -90,7 +98,7 @@ impl Core {
                 }
             }
             let (asks, positions): (Vec<_>, Vec<_>) = alike.into_iter().unzip();
-            let relay = &seat.era.members[members.start + seat.me.index() % members.len()].address;
+            let relay = &seat.era.members[members.start + relay_among(members.len(), seat)].address;
             let part = Poll { subject: poll.subject.clone(), members, through: poll.through, asks };
             let wanted = !positions.is_empty() || owned.contains(dataflow::error_place());
             let answers = wanted.then(|| self.network.call(relay, POLL, &part, OWNER_TIMEOUT))?;
