@@ -41,7 +41,9 @@ pub(crate) fn due(index: &Index, live: &[(PlaceRange, u64)], usage: Usage) -> Ve
     let [log_bytes, snapshot_bytes] =
         [&segments, &snapshots].map(|files| files.iter().map(|listing| weight_bytes(listing)).sum::<u64>());
     let live_bytes = share_bytes(live, &places);
-    let is_overgrown = log_bytes + snapshot_bytes > live_bytes.saturating_mul(2).saturating_add(SLACK_BYTES);
+    // Snapshots that replace none free nothing until the last is written, so most of their room counts already.
+    let is_overgrown =
+        log_bytes + snapshot_bytes.max(live_bytes / 4 * 3) > live_bytes.saturating_mul(2).saturating_add(SLACK_BYTES);
     let is_wasteful = usage.is_short() && log_bytes + snapshot_bytes > live_bytes.saturating_add(live_bytes / 8);
     // The log is freed only once every shard has a snapshot, so those must be written while they still fit beside it.
     let is_crowding = log_bytes > usage.free_bytes / 3;
