@@ -1,8 +1,9 @@
 //! Decides when the next tick opens.
 //!
 //! Input that finds the cluster idle gets a tick at once. Input that arrives while a tick is open shows that more is
-//! coming, so it waits for company: the higher the rate, the longer. The wait grows as the square root of the rate,
-//! so that a trickle stays fresh and a flood pays each tick's fixed costs only a few times a second.
+//! coming, so it waits for company: the higher the rate and the larger the cluster, the longer. The wait grows as the
+//! square root of the rate, so that a trickle stays fresh and a flood pays each tick's fixed costs only a few times a
+//! second.
 
 use std::time::Duration;
 
@@ -13,6 +14,7 @@ const SHORTEST_TICK: Duration = Duration::from_millis(1);
 /// How long before a long tick is expected to commit the next one opens.
 const OVERLAP: Duration = Duration::from_millis(100);
 const LONGEST_GAP: Duration = Duration::from_secs(1);
+const SMALL_WORKERS: u64 = 16;
 /// The rate is averaged over about this long.
 const MEMORY_MS: u64 = 1000;
 
@@ -64,8 +66,10 @@ impl Pace {
             Some(false) => {
                 // 40 ms at 50,000 updates a second a worker, and 195 ms at a million.
                 let for_rate = Duration::from_millis(((self.updates_a_second / workers).isqrt() / 5).saturating_sub(5));
+                // In a large cluster a tick is thousands of packets, however little it carries.
+                let for_size = Duration::from_millis(workers.saturating_sub(SMALL_WORKERS) * 3 / 2);
                 // Two open ticks overlap best when they are evenly staggered.
-                let staggered = for_rate.max(self.latency / 2).clamp(SHORTEST_TICK, IDLE_TICK);
+                let staggered = for_rate.max(for_size).max(self.latency / 2).clamp(SHORTEST_TICK, IDLE_TICK);
                 // A long tick is nearly all round, and the next round can't start sooner by being opened sooner.
                 if idle { staggered } else { staggered.max(self.latency.saturating_sub(OVERLAP).min(LONGEST_GAP)) }
             }
