@@ -146,12 +146,9 @@ impl Coordinator {
         if retry && members == era.members {
             self.concerns.retried(now);
         }
-        let draft = self.draft_next(era, members, failed);
-        // A drained node's subscribers must resume elsewhere, as a dead one's do.
-        if failed || !draft.drained.is_empty() {
-            self.retention.failed();
-        }
-        Ok(Some(draft))
+        // A subscriber can't tell a planned pause from a failure, so each gives it the same time to resume.
+        self.retention.failed();
+        Ok(Some(self.draft_next(era, members, failed)))
     }
 
     fn with_health<'a>(&self, now: Duration, era: &'a Era, health: Health) -> impl Iterator<Item = &'a Member> {
