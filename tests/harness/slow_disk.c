@@ -1,12 +1,16 @@
-// Preloaded into a node, this makes every sync take 1.5 s for as long as the file named by SLOW_DISK exists.
+// Preloaded into a node, this makes syncs queue, and take a second each, for as long as the file named by SLOW_DISK exists.
 
 #define _GNU_SOURCE
+#include <pthread.h>
 #include <stdlib.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
 static int slowly(long call, int file) {
-    if (access(getenv("SLOW_DISK"), F_OK) == 0) usleep(1500000);
+    static pthread_mutex_t disk = PTHREAD_MUTEX_INITIALIZER;
+    pthread_mutex_lock(&disk);
+    if (access(getenv("SLOW_DISK"), F_OK) == 0) sleep(1);
+    pthread_mutex_unlock(&disk);
     return syscall(call, file);
 }
 
