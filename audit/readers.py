@@ -6,6 +6,7 @@ import math
 import select
 
 import psycopg
+import pyarrow as pa
 
 from . import workload
 from .client import Client, deadline, hang_up, rows_of, ticket
@@ -28,9 +29,24 @@ class Historian(Client):
         self.first_time = self.record.time
 
     def step(self):
-        sql = f"SELECT * FROM {self.random.choice(workload.RETAINED)}"
         as_of = max(self.first_time, self.record.time - self.random.choice([0, self.random.randrange(12_000)]))
-        self.ask(sql, workload.QUESTIONS[sql], self.patience_s(), as_of=as_of)
+        if self.random.random() < 0.3:
+            self.ask_for_ratios(as_of)
+        else:
+            sql = f"SELECT * FROM {self.random.choice(workload.RETAINED)}"
+            self.ask(sql, workload.QUESTIONS[sql], self.patience_s(), as_of=as_of)
+
+    def ask_for_ratios(self, as_of):
+        """An error does not say at which time it was read, so only a read of a given time can be checked."""
+        sql, rows = "SELECT * FROM ratios", [(None, None)]
+        with self.attempt("read", sql=sql, as_of=as_of), self.nodes.flight(self.node) as client:
+            try:
+                answer = client.do_get(ticket(sql=sql, as_of=as_of), self.nodes.call(self.patience_s()))
+                rows = rows_of(answer.read_all())
+            except pa.ArrowException as error:
+                if workload.RATIOS_ERROR not in str(error):
+                    raise
+            self.note("answer", sql=sql, meaning=workload.RATIOS, time=as_of, as_of=as_of, rows=rows)
 
 
 class TransactionReader(Client):

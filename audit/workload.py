@@ -61,10 +61,14 @@ VIEWS = {
     "note_totals": "SELECT label, count(*) AS n, sum(amount) AS total FROM notes GROUP BY label",
     "note_kinds": "SELECT DISTINCT label, amount FROM notes",
 }
+# This view can't be read about half of the time. An answer of one row of NULLs stands for its error.
+RATIOS, RATIOS_ERROR = "SELECT account, 1000 / (price % 16) AS ratio FROM prices", "division by zero"
+DIVIDES_BY_ZERO = "EXISTS (SELECT * FROM prices WHERE price % 16 = 0)"
 # The reference holds one row for each lot, and notes with their signed counts, so it is asked in other words.
 LOT_TABLES, LOT_COLUMNS = ("bulk", "piles"), "lot, n, total, account, hot_rows"
 IN_OTHER_WORDS = {
     LOTS: "SELECT lot, n, total FROM bulk",
+    RATIOS: f"{RATIOS} WHERE NOT {DIVIDES_BY_ZERO} UNION ALL SELECT NULL, NULL WHERE {DIVIDES_BY_ZERO}",
     VIEWS["hot"]: HOT.format("sum(b.hot_rows)"),
     VIEWS["piled"]: "SELECT lot, n, total FROM piles",
     VIEWS["hot_piles"]: HOT.format("sum(b.hot_rows)").replace("bulk", "piles"),
@@ -104,6 +108,7 @@ def definitions():
         yield f"CREATE TABLE {name} ({columns})" + (f" WITH ({options})" if options else "")
     for name, query in VIEWS.items():
         yield f"CREATE MATERIALIZED VIEW {name}{f' WITH ({RETAIN})' if name in RETAINED else ''} AS {query}"
+    yield f"CREATE MATERIALIZED VIEW ratios WITH ({RETAIN}) AS {RATIOS}"
 
 
 def new_view(number):

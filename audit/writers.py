@@ -12,6 +12,8 @@ from .client import DISCONNECTED, FAILURES, PATIENT_S, Client, deadline, hang_up
 
 STREAM_S = 2
 WINDOW = 4
+# Of the 1,024 batches that a cluster remembers, some may be saved and not yet acknowledged.
+REMEMBERED = 1000
 
 
 class Producer(Client):
@@ -24,6 +26,7 @@ class Producer(Client):
         self.table, generate, self.gap_s = workload.PRODUCERS[name]
         self.batches = generate(random.Random(f"{seed} {name} rows"), list(workload.PRODUCERS).index(name))
         self.seq, self.unanswered, self.answered = 0, collections.deque(), collections.deque(maxlen=WINDOW)
+        self.remembered = collections.deque(maxlen=WINDOW if self.table in workload.LOT_TABLES else REMEMBERED)
 
     def has_work(self):
         return bool(self.unanswered)
@@ -39,6 +42,8 @@ class Producer(Client):
             until = self.record.now() + STREAM_S
             # Batches that were acknowledged are sent again too, as if the replies had been lost.
             repeats = list(self.answered) if self.random.random() < 0.3 else []
+            if self.remembered and self.random.random() < 0.2:
+                repeats.insert(0, self.remembered[0])
             self.exchange(writer, acks, repeats + list(self.unanswered))
             while self.record.now() < until and not self.stopping.is_set():
                 count = self.random.choice([1, 1, WINDOW])
@@ -90,6 +95,7 @@ class Producer(Client):
             self.note("ack", expected=seq, sent=sent_s, **self.take_ack(writer, acks))
             self.begin()
             if self.unanswered and self.unanswered[0][0] == seq:
+                self.remembered.append(self.unanswered[0])
                 self.answered.append(self.unanswered.popleft())
 
     def send_bad_batch(self):

@@ -164,3 +164,5 @@ def test_the_promises_hold_with_tls_little_memory_a_new_node_and_faults_at_once(
     with audited(credentials=tmp_path / "secrets", flags=["--memory", "512MiB"]) as run:
         run.recorder.add_node(run.cluster.add_node().address)
         kill_and_pause_at_random(run)
+        run.serve()
+        assert all(node.peak_memory_bytes() <= 512 << 20 for node in run.cluster.nodes)
