@@ -4,10 +4,12 @@ import json
 import subprocess
 import time
 
+import pyarrow as pa
+import pyarrow.compute as pc
 import pyarrow.parquet
 import pytest
 
-from harness import BINARY, deltrie, expect_status, read, rows_of
+from harness import BINARY, Producer, deltrie, expect_status, read, rows_of
 
 # Longer than any request may wait, so that one which hangs is caught.
 LONG_OUTAGE_S = 20
@@ -166,3 +168,25 @@ def test_the_promises_hold_with_tls_little_memory_a_new_node_and_faults_at_once(
         kill_and_pause_at_random(run)
         run.serve()
         assert all(node.peak_memory_bytes() <= 512 << 20 for node in run.cluster.nodes)
+
+
+def fill_memory(node):
+    """Inserts noise into a table that the audit knows nothing of, until that is refused."""
+    node.sql("CREATE TABLE ballast (a DOUBLE PRECISION, b DOUBLE PRECISION, c DOUBLE PRECISION, d DOUBLE PRECISION)")
+    with expect_status("RESOURCE_EXHAUSTED"), Producer(node, "ballast", "ballast") as producer:
+        for seq in range(1, 1000):
+            producer.write(seq, pa.record_batch([pc.random(100_000) for _ in "abcd"], list("abcd")))
+
+
+def test_a_cluster_whose_memory_is_full_outlives_failures_and_can_be_emptied(audited):
+    with audited(workers=1, flags=["--memory", "384MiB"]) as run:
+        fill_memory(run.cluster[0])
+        for victims in ([run.follower()], run.cluster.nodes):
+            run.do("kill", *victims)
+            time.sleep(8)
+            assert all(node.peak_memory_bytes() <= 384 << 20 for node in run.cluster.running())
+            run.do("start", *victims)
+            run.cluster.wait_ready()
+        run.cluster[0].sql("DROP TABLE ballast")
+        run.repaired()
+        assert all(node.peak_memory_bytes() <= 384 << 20 for node in run.cluster.nodes)
