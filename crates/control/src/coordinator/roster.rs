@@ -16,6 +16,8 @@ use crate::{Era, Member};
 
 /// A member that has caused no trouble for this long is forgiven.
 pub(super) const GOOD_STANDING: Duration = Duration::from_secs(30);
+/// A coordinator that has not resigned is replaced only after at least this long without a word.
+const ELECTION_SILENCE: Duration = Duration::from_secs(1);
 /// A node that is not a member is forgotten after this long without a word.
 const FORGET: Duration = Duration::from_secs(120);
 
@@ -53,6 +55,8 @@ struct Contact {
     answer_asked: Duration,
     unanswered_since: Option<Duration>,
     refused: bool,
+    /// How long it had been silent before it was first probed.
+    head_start: Duration,
     probe_again: Every,
     strikes: u32,
     ban: Option<(Duration, Offence)>,
@@ -63,7 +67,9 @@ impl Roster {
     pub fn new(era: Option<&Era>) -> Self {
         let members = era.map_or(&[][..], |era| &era.members);
         let contact = |member: &Member| {
-            let doubtful = Contact { unanswered_since: Some(Duration::ZERO), ..Contact::default() };
+            let led = era.is_some_and(|era| era.coordinator == member.address);
+            let head_start = if led { ELECTION_SILENCE } else { Duration::ZERO };
+            let doubtful = Contact { unanswered_since: Some(Duration::ZERO), head_start, ..Contact::default() };
             (member.address.clone(), Contact { member: Some(member.clone()), ..doubtful })
         };
         let contacts = members.iter().map(contact).collect();
@@ -116,7 +122,7 @@ impl Roster {
         if status.member.workers == 0 || !(contact.answer_asked..=now).contains(&asked) {
             return;
         }
-        contact.answer_asked = asked;
+        (contact.answer_asked, contact.head_start) = (asked, Duration::ZERO);
         if contact.answer.as_ref().is_none_or(|(_, last)| last.member != status.member) {
             self.last_arrival = now;
         }
@@ -212,7 +218,7 @@ impl Contact {
     fn health(&self, now: Duration, patience: Duration) -> Health {
         match self.unanswered_since {
             None => Health::Alive,
-            Some(since) if self.refused || now >= since + patience => Health::Dead,
+            Some(since) if self.refused || now + self.head_start >= since + patience => Health::Dead,
             Some(_) => Health::Doubtful,
         }
     }
