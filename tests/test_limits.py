@@ -158,3 +158,25 @@ def test_a_dropped_tables_memory_goes_back_to_the_system(start_cluster):
     assert resident_bytes(node) > empty + 200 * MIB
     node.sql("DROP TABLE t")
     eventually(lambda: resident_bytes(node) < empty + 100 * MIB)
+
+
+@in_namespace
+def test_reads_and_drop_go_on_when_another_program_fills_every_disk_at_once(start_cluster, request, tmp_path):
+    shell("ip", "link", "set", "lo", "up")
+    for disk in (disks := [tmp_path / "cluster" / f"node-{index}" for index in range(3)]):
+        disk.mkdir(parents=True)
+        shell("mount", "-t", "tmpfs", "-o", "size=200m", "disk", disk)
+    cluster = start_cluster()
+    cluster[0].sql(TABLE)
+    write(cluster[0], range(30))
+    for disk in disks:
+        with contextlib.suppress(OSError), open(disk / "filler", "wb", buffering=0) as filler:
+            while True:
+                filler.write(bytes(MIB))
+
+    with expect_status("RESOURCE_EXHAUSTED", "disk"):
+        write(cluster[0], [30])
+    for node in cluster.nodes:
+        assert node.sql("SELECT count(*) FROM t") == [(30 * BATCH_ROWS,)]
+    cluster[1].sql("DROP TABLE t; CREATE TABLE t (a INTEGER)")
+    eventually(lambda: cluster[2].sql("INSERT INTO t VALUES (1)") is None)

@@ -64,6 +64,7 @@ pub async fn start(config: Config) -> Result<Arc<Core>> {
         store,
     });
     tokio::spawn(core.memory.clone().give_back_idle());
+    tokio::spawn(core.clone().watch_disk());
     copies::serve(&core);
     read::serve(&core);
     status::serve(&core);

@@ -8,7 +8,7 @@ use std::path::Path;
 
 const USUAL_RESERVE_BYTES: u64 = 256 << 20;
 /// Enough for some minutes of empty ticks, which keep reads and `DROP` working.
-const BALLAST_BYTES: u64 = 2 << 20;
+const BALLAST_BYTES: u64 = 4 << 20;
 const BALLAST_FILE: &str = "ballast";
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -45,7 +45,7 @@ impl Usage {
 /// Gives up the ballast in `folder` if the disk is about to run out, and takes it back once there is room.
 pub(crate) fn trim_ballast(folder: &Path, usage: Usage, has_ballast: &mut Option<bool>) {
     let path = folder.join(BALLAST_FILE);
-    if usage.free_bytes < BALLAST_BYTES / 2 && *has_ballast != Some(false) {
+    if usage.free_bytes < BALLAST_BYTES / 4 && *has_ballast != Some(false) {
         _ = fs::remove_file(path);
         *has_ballast = Some(false);
     } else if usage.spare_bytes() > usage.reserve_bytes() + BALLAST_BYTES && *has_ballast != Some(true) {

@@ -162,7 +162,13 @@ impl Driver {
         let post = recover::begin(&core, &seat, before, &self.plan, missed_ticks, &self.reports, &mut tasks)?;
         let saver = save::Saver::start(&core, &seat, post, &self.reports, &mut tasks);
 
+        let is_disk_full = core.meters.disk.lock().spare_bytes() == 0;
         core.progress.send_modify(|progress| {
+            // The writes that a full disk failed must not fill it again before a vote has said so.
+            if is_disk_full {
+                progress.pressure.inserts = progress.pressure.inserts.min(Room::NONE_YET);
+                progress.pressure.deletes = progress.pressure.deletes.min(Room::NONE_YET);
+            }
             (progress.seat, progress.committed) = (Some(seat.clone()), seat.era.start);
             (progress.catalog, progress.catalog_version) = (self.catalog.clone(), self.catalog_version);
         });

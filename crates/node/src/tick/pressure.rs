@@ -4,12 +4,13 @@
 //! the least. With no room left writes wait, while history passes and merges and snapshots free what they can. Only
 //! if that was not enough are they refused. Writes that only delete have room of their own, beyond that for inserts.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use control::{Pressure, Resource, Room};
 use trace::Time;
 
-use crate::core::Core;
+use crate::core::{Core, blocking};
 use crate::memory::Mark;
 
 /// How far `since` must pass the last write before a quiet spine has merged away all that cancels.
@@ -20,6 +21,7 @@ const LONGEST_WAIT: Duration = Duration::from_secs(12);
 const SNAPSHOT_WAIT: Duration = Duration::from_secs(10);
 /// A refusal lasts at least this long unless much has been freed, so that it doesn't come and go with the queues.
 const STEADY_REFUSAL: Duration = Duration::from_secs(15);
+const DISK_WATCH_PERIOD: Duration = Duration::from_millis(250);
 
 /// Lets one kind of write into one resource.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -114,6 +116,25 @@ impl Gauge {
             _ => {}
         }
         Pressure { inserts, deletes }
+    }
+}
+
+impl Core {
+    /// If the disk is full, this frees the ballast, so that a write that has failed finds room the next time.
+    pub(super) fn weigh_disk(&self) -> store::Result<()> {
+        let usage = self.store.usage()?;
+        self.folder.trim_ballast(usage);
+        *self.meters.disk.lock() = usage;
+        Ok(())
+    }
+
+    /// Runs for as long as the node. A disk that is too full for the consensus log gets no ticks to weigh it by.
+    pub(crate) async fn watch_disk(self: Arc<Self>) {
+        loop {
+            let core = self.clone();
+            _ = blocking(move || core.weigh_disk()).await;
+            tokio::time::sleep(DISK_WATCH_PERIOD).await;
+        }
     }
 }
 

@@ -113,13 +113,10 @@ async fn log_ticks(
     Ok(())
 }
 
-/// Also weighs the disk, for the tick's vote. If a full one made this fail, the next attempt finds some room.
+/// Also weighs the disk, for the tick's vote.
 fn append(core: &Core, record: &TickRecord) -> store::Result<()> {
     let appended = core.store.append(record);
-    let usage = core.store.usage()?;
-    core.folder.trim_ballast(usage);
-    *core.meters.disk.lock() = usage;
-    appended
+    appended.and(core.weigh_disk())
 }
 
 /// A letter's first piece. The rest are the parts' chunks, which are never copied.
