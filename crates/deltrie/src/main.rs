@@ -1,5 +1,6 @@
 //! The command line. Each command is a module with an `Arguments` and a `run`.
 
+mod allocators;
 mod bench;
 mod credentials;
 mod demo;
@@ -19,7 +20,7 @@ use std::process::ExitCode;
 use clap::{CommandFactory, Parser, Subcommand};
 
 #[global_allocator]
-static ALLOCATOR: heap::Allocator = heap::Allocator;
+static ALLOCATOR: allocators::Chosen = allocators::Chosen;
 
 /// Keeps SQL views exactly up to date over a durable stream of signed updates.
 #[derive(Parser)]
