@@ -1,6 +1,5 @@
 //! The command line. Each command is a module with an `Arguments` and a `run`.
 
-mod allocators;
 mod bench;
 mod credentials;
 mod demo;
@@ -20,7 +19,7 @@ use std::process::ExitCode;
 use clap::{CommandFactory, Parser, Subcommand};
 
 #[global_allocator]
-static ALLOCATOR: allocators::Chosen = allocators::Chosen;
+static ALLOCATOR: heap::Allocator = heap::Allocator;
 
 /// Keeps SQL views exactly up to date over a durable stream of signed updates.
 #[derive(Parser)]
