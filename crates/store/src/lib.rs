@@ -25,6 +25,7 @@ mod store;
 mod tests;
 
 pub use cover::{Gap, Holding, Piece, cover};
+pub use due::ShardSize;
 pub use error::{Damage, Error, Harm, Result};
 pub use folder::Folder;
 pub use log::{Part, TickRecord};

@@ -17,6 +17,7 @@ use trace::{Generation, PlaceRange, PlaceSet, Time};
 use crate::cover::{Gap, Holding};
 use crate::disk::{self, Hint};
 use crate::due;
+use crate::due::ShardSize;
 use crate::error::{Damage, Error, Result, during};
 use crate::index::{Index, Kind, Listing, Origin};
 use crate::log::{self, Segment, TickRecord};
@@ -217,11 +218,11 @@ impl Store {
         SnapshotWriter::create(self.clone(), file, Description { generation, range, since, through })
     }
 
-    /// Which ranges to snapshot now, given about how many bytes a snapshot of each would take.
-    /// Writing them one at a time keeps the disk within three times those bytes plus 32 MiB, and
+    /// Which of `shards` to snapshot now.
+    /// Writing them one at a time keeps the disk within three times their live bytes plus 32 MiB, and
     /// much closer to them if `usage` says that it is nearly full.
-    pub fn due(&self, live_bytes: &[(PlaceRange, u64)], usage: Usage) -> Vec<PlaceRange> {
-        self.change(|index| due::due(index, live_bytes, usage))
+    pub fn due(&self, shards: &[ShardSize], usage: Usage) -> Vec<ShardSize> {
+        self.change(|index| due::due(index, shards, usage))
     }
 
     /// Gives up all that is held of `places`, unless the store has left `generation`, which made them

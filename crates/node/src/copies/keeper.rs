@@ -13,6 +13,7 @@ use bytes::Bytes;
 use control::NodeId;
 use futures::StreamExt;
 use futures::future::join_all;
+use store::ShardSize;
 use trace::{Generation, PlaceRange, PlaceSet};
 
 use super::report_copies;
@@ -58,9 +59,9 @@ async fn tend_once(core: &Core, generation: Generation) -> Result<()> {
         tokio::time::sleep(started.elapsed()).await;
     }
     let (store, sizes) = (core.store.clone(), snapshot_sizes(core, &seat).await?);
-    let (due, sizes) = blocking(move || store.usage().map(|usage| (store.due(&sizes, usage), sizes))).await?;
-    for (range, bytes) in sizes.into_iter().filter(|(range, _)| due.contains(range)) {
-        if core.store.usage()?.fits(bytes) {
+    let due = blocking(move || store.usage().map(|usage| store.due(&sizes, usage))).await?;
+    for ShardSize { range, stored_bytes, .. } in due {
+        if core.store.usage()?.fits(stored_bytes) {
             outcome = outcome.and(pull_snapshot(core, &seat, range).await);
         }
     }
@@ -68,7 +69,7 @@ async fn tend_once(core: &Core, generation: Generation) -> Result<()> {
 }
 
 /// How large a snapshot of each of this node's copies would be, according to its owner.
-async fn snapshot_sizes(core: &Core, Seat { era, me, .. }: &Seat) -> Result<Vec<(PlaceRange, u64)>> {
+async fn snapshot_sizes(core: &Core, Seat { era, me, .. }: &Seat) -> Result<Vec<ShardSize>> {
     let mut by_owner = BTreeMap::<NodeId, Vec<PlaceRange>>::new();
     for shard in era.shards.iter().filter(|shard| shard.copy_on(*me).is_some()) {
         by_owner.entry(shard.owner.node).or_default().push(shard.range);
@@ -78,8 +79,8 @@ async fn snapshot_sizes(core: &Core, Seat { era, me, .. }: &Seat) -> Result<Vec<
     };
     let answers = join_all(by_owner.iter().map(ask)).await;
     let mut sizes = Vec::new();
-    for (ranges, answer) in by_owner.into_values().zip(answers) {
-        sizes.extend(ranges.into_iter().zip(answer?.map_err(|why| anyhow!(why))?));
+    for answer in answers {
+        sizes.extend(answer?.map_err(|why| anyhow!(why))?);
     }
     Ok(sizes)
 }

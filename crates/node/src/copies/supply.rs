@@ -9,7 +9,7 @@ use dataflow::{Origin, SpineId};
 use exchange::{Call, Streaming};
 use futures::{Stream, StreamExt};
 use serde::{Deserialize, Serialize};
-use store::{Entry, Holding, Piece};
+use store::{Entry, Holding, Piece, ShardSize};
 use trace::{Chunk, Generation, PlaceRange, Snapshot, Time};
 
 use super::handover::{self, HANDOVER};
@@ -19,8 +19,7 @@ use crate::workers::Desk;
 pub const HOLDINGS: Call<Generation, Result<Vec<Holding>, String>> = Call::bulk("node.holdings");
 pub const READ: Streaming<(Generation, Piece), Result<Entry, String>> = Streaming::new("node.read-disk");
 pub const SNAPSHOT: Streaming<(Generation, PlaceRange), Result<Page, String>> = Streaming::new("node.snapshot");
-/// About how many bytes a snapshot of each shard would take.
-pub const SIZES: Call<(Generation, Vec<PlaceRange>), Result<Vec<u64>, String>> = Call::new("node.sizes");
+pub const SIZES: Call<(Generation, Vec<PlaceRange>), Result<Vec<ShardSize>, String>> = Call::new("node.sizes");
 
 pub const TIMEOUT: Duration = Duration::from_secs(10);
 const PAGE_BYTES: usize = 1 << 20;
@@ -159,20 +158,20 @@ pub fn pages(batch: Vec<Bytes>) -> impl Iterator<Item = (Vec<Bytes>, bool)> {
     })
 }
 
-async fn sizes(core: Arc<Core>, generation: Generation, ranges: Vec<PlaceRange>) -> Result<Vec<u64>, String> {
+async fn sizes(core: Arc<Core>, generation: Generation, ranges: Vec<PlaceRange>) -> Result<Vec<ShardSize>, String> {
     let mut by_worker = BTreeMap::<usize, Vec<(usize, PlaceRange)>>::new();
     for (position, range) in ranges.iter().enumerate() {
         by_worker.entry(owning_worker(&core, generation, *range)?).or_default().push((position, *range));
     }
-    let mut sizes = vec![0; ranges.len()];
+    let mut sizes = Vec::from_iter(ranges.iter().map(|&range| ShardSize { range, stored_bytes: 0, live_bytes: 0 }));
     for (worker, asked) in by_worker {
         let tables = core.workers.ask(worker, move |desk| tables(desk, generation)).await?;
-        // Between the live size and the stored: a snapshot takes the one, and the bound is on the other.
-        let scale = (1.0 + tables.live_share) / 2.0;
         let batches = tables.spines.iter().flat_map(|(_, spine)| spine.batches(PlaceRange::ALL, Time::MAX));
         for batch in batches {
             for (position, range) in &asked {
-                sizes[*position] += (bytes_within(batch.chunks(), *range) * scale) as u64;
+                let bytes = bytes_within(batch.chunks(), *range);
+                sizes[*position].stored_bytes += bytes as u64;
+                sizes[*position].live_bytes += (bytes * tables.live_share) as u64;
             }
         }
     }

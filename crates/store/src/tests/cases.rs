@@ -1,5 +1,6 @@
 //! What the model leaves open: exactly what damage costs, what a tick costs, and how much disk is used.
 
+use crate::ShardSize;
 use std::collections::BTreeMap;
 use std::fs;
 use std::ops::RangeInclusive;
@@ -240,7 +241,8 @@ struct Churn {
 
 impl Churn {
     fn run(&mut self, ticks: u64, part_bytes: usize, shard_bytes: usize, mut watch: impl FnMut(usize)) {
-        let live: Vec<_> = ALL.split(4).map(|range| (range, shard_bytes as u64)).collect();
+        let size = |range| ShardSize { range, stored_bytes: shard_bytes as u64, live_bytes: shard_bytes as u64 };
+        let live = Vec::from_iter(ALL.split(4).map(size));
         let directory = self.directory.path();
         let disk_bytes = || files(directory).iter().map(|path| fs::metadata(path).unwrap().len() as usize).sum();
         for _ in 0..ticks {
@@ -248,7 +250,7 @@ impl Churn {
             self.time = time.0;
             let parts = ALL.split(4).map(|range| Part { range, table: 1, batch: vec![vec![1; part_bytes].into()] });
             self.store.append(&TickRecord { previous, time, parts: parts.collect(), ..tick(1) }).unwrap();
-            if let Some(&range) =
+            if let Some(&ShardSize { range, .. }) =
                 self.store.due(&live, crate::Usage { free_bytes: u64::MAX, ..Default::default() }).first()
             {
                 let mut writer = self.store.snapshot(range, time, BTreeMap::new()).unwrap();
