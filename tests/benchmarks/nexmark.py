@@ -42,7 +42,7 @@ def generate(rig, generator, events):
 def main():
     flags = parser(__doc__)
     flags.add_argument("--generator", default="target/tools/bin/nexmark", help="the program of the nexmark crate")
-    flags.add_argument("--events", type=int, default=5_000_000)
+    flags.add_argument("--events", type=int, default=2_000_000)
     flags.add_argument("--each", nargs="*", default=[*QUERIES], help="the views to measure, such as q5")
     flags = flags.parse_args()
     with started(flags) as rig:
