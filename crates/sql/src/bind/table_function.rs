@@ -1,5 +1,7 @@
 //! Functions in `FROM`: series, written-out arrays, windows of time, and `negative_rows`.
 
+use std::cmp::Ordering;
+
 use arrow::datatypes::DataType;
 use datafusion::catalog::TableFunctionArgs;
 use datafusion::common::ScalarValue;
@@ -97,13 +99,9 @@ impl Binder<'_> {
         if self.session.is_some() && data_type.is_integer() {
             return self.streamed_series(&values, &data_type);
         }
-        let within = if holds(&step, Operator::Gt, &zero)? {
-            values[0].le(&values[1]).then_some(std::cmp::Ordering::Greater)
-        } else {
-            values[0].ge(&values[1]).then_some(std::cmp::Ordering::Less)
-        };
+        let past = if holds(&step, Operator::Gt, &zero)? { Ordering::Greater } else { Ordering::Less };
         let (mut next, mut series) = (Scalar::Literal(values[0].clone()), Vec::new());
-        while next.as_literal().is_some_and(|value| within.is_some() && value.partial_cmp(&values[1]) != within) {
+        while next.as_literal().is_some_and(|value| value.partial_cmp(&values[1]) != Some(past)) {
             refuse(&[(series.len() == MAX_SERIES, &format!("here, a series of more than {MAX_SERIES} rows"))])?;
             series.push(next.clone());
             next = build::cast(build::arithmetic(next, Add, step.clone())?, &data_type);
