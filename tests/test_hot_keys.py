@@ -1,11 +1,14 @@
 """A key with most of a table's or an index's rows is spread over the workers, and nobody can tell from the answers."""
 
+import os
+import subprocess
+import sys
 from collections import Counter
 
 import pytest
 from psycopg import errors
 
-from harness import Subscriber, eventually
+from harness import BINARY, ROOT, Subscriber, eventually
 
 HOT_ROWS = 60_000
 
@@ -161,3 +164,11 @@ def test_a_long_build_reports_progress_lets_other_views_go_on_and_can_be_cancell
     assert notices[0][0].startswith('"pairs" is about ') and notices[0][1] == [(200_001,)]
     eventually(lambda: set(stored(cluster)) == before)
     db.execute("CREATE MATERIALIZED VIEW pairs AS SELECT max(id) FROM parcels")
+
+
+def test_the_tenfold_mix_is_right_in_a_table_whose_own_key_is_hot(tmp_path):
+    load = "--nodes 3 --parcels-per-worker 100k --mix tenfold --keyed-by-depot --rate 50k --seconds 12"
+    command = [sys.executable, "-m", "benchmarks.hot_keys", "--", *load.split(), "--dir", tmp_path]
+    environment = os.environ | {"DELTRIE_TEST_BINARY": str(BINARY.resolve())}
+    output = subprocess.run(command, cwd=ROOT / "tests", env=environment, stdout=subprocess.PIPE, text=True, check=True)
+    assert "right=true" in output.stdout
