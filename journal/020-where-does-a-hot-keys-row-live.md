@@ -37,7 +37,8 @@ whose key turns hot polls every place from then on; before, it fell back to a st
 
 `cargo test -p dataflow --test recomputation` spreads almost any key, while workers are lost, shards move, views trail and
 views are created, and compares every readable time with a recomputation. It counts the generations that began in the
-middle of a table's switch, and fails if there were none.
+middle of a table's switch, and fails if there were none. With `FIRST_SEED=1000 SEEDS=400`, at ad74b64, 792 generations began so,
+and all 76,236 answers were right.
 
 ## The cost
 
