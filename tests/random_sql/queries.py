@@ -332,7 +332,9 @@ class Queries:
         """A table with a quotient, which fails if anything that uses it is moved in front of its filter."""
         table, name = self.chance.choice(self.tables), self.name("c")
         guard = self.chance.choice(["i <> 0", "i > 0", "i % 2 <> 0", "i IN (1, 2, 3)"])
-        rows = clause(f"(SELECT *, 6 / i AS {name} FROM {table.name} WHERE {guard})")
+        query = f"SELECT *, 6 / i AS {name} FROM {table.name} WHERE {guard}"
+        # PostgreSQL itself would put a cheap test of the quotient first.
+        rows = clause(f"({query})", reference=f"({query} OFFSET 0)")
         return self.aliased("{0}", rows, [*(c.domain.node(c.name) for c in table.columns), Node(INT, name, size=6)])
 
     def hopping(self, table):
