@@ -38,7 +38,7 @@ def _text(value, type):
     text = value.decode()
     if type == NUMERIC and "." in text:
         return text.rstrip("0").rstrip(".")
-    return "0" if type == DOUBLE and text == "-0" else text or "(empty)"
+    return repr(float(text) + 0).removesuffix(".0") if type == DOUBLE else text or "(empty)"
 
 
 class Connection:

@@ -97,7 +97,8 @@ class Queries:
         if context.depth > 0 and self.odds(0.1):
             name, (definition, columns) = self.name("w"), self.query(context.deeper())
             body, columns = self.query(replace(context.deeper(), named=(*context.named, (name, columns))), want)
-            return Node("query", f"WITH {name} AS ({{0}}) SELECT * FROM ({{1}}) {name}_", (definition, body)), columns
+            text = f"WITH {name} AS ({{0}}) SELECT * FROM ({{1}}) {name}_"
+            return Node("query", text, (definition, body), text.replace(" AS ", " AS MATERIALIZED ")), columns
         combines = context.depth > 0 and self.odds(0.17)
         node, columns = self.set_operation(context, want) if combines else self.select(context, want)
         return (self.limited(node, columns) if self.odds(0.13) else node), columns
@@ -159,10 +160,14 @@ class Queries:
         draw, favoured = self.draw(context, columns, 2), []
         if aggregated or self.odds(0.35):
             keys = [] if aggregated else self.keys(columns, self.chance.choice([0, 1, 1, 1, 2, 3]))
+            grouping = self.chance.choice(["{0}"] * 12 + ["ROLLUP ({0})", "CUBE ({0})", "GROUPING SETS ({0}, ())"])
+            if grouping != "{0}":
+                # PostgreSQL 15 gives wrong answers for a key of a grouping set that it finds to be constant.
+                plain = self.chance.sample(columns, min(len(keys), len(columns)))
+                keys = [Node(BOOL, "({0} IS NULL)::integer::boolean", (c,)) if self.odds(0.15) else c for c in plain]
             inputs = replace(self.draw(context, columns, 1), subquery=None)
             favoured = [inputs.aggregate(columns) for _ in range(self.chance.randint(0 if keys else 1, 3))] + keys
             draw = self.draw(context, favoured, 1, visible=keys)
-            grouping = self.chance.choice(["{0}"] * 12 + ["ROLLUP ({0})", "CUBE ({0})", "GROUPING SETS ({0}, ())"])
             rest.append(clause(f" GROUP BY {grouping}", listed(optional("{0}", k) for k in keys)) if keys else NOTHING)
             if keys and grouping != "{0}" and self.odds(0.5):
                 favoured.append(Node(INT, "grouping({0})", (keys[0],), size=1))
@@ -312,7 +317,11 @@ class Queries:
 
     def aliased(self, text, node, columns):
         alias = self.name("a")
-        return Node("source", f"{text} {alias}", (node,)), [c.but(text=f"{alias}.{c.text}") for c in columns]
+        # PostgreSQL is kept from merging a subquery with what is around it. It would then evaluate expressions in
+        # front of their filters, and confuse equal columns in grouping sets.
+        fenced = text.replace("({0})", "{0}").replace("{0}", "(SELECT * FROM ({0}) fence OFFSET 0)")
+        reference = f"{fenced} {alias}" if node.sort in ("query", "view") else None
+        return Node("source", f"{text} {alias}", (node,), reference), [c.but(text=f"{alias}.{c.text}") for c in columns]
 
     def table(self, table=None):
         table = table or self.chance.choice(self.tables)
@@ -333,9 +342,9 @@ class Queries:
         table, name = self.chance.choice(self.tables), self.name("c")
         guard = self.chance.choice(["i <> 0", "i > 0", "i % 2 <> 0", "i IN (1, 2, 3)"])
         query = f"SELECT *, 6 / i AS {name} FROM {table.name} WHERE {guard}"
-        # PostgreSQL itself would put a cheap test of the quotient first.
-        rows = clause(f"({query})", reference=f"({query} OFFSET 0)")
-        return self.aliased("{0}", rows, [*(c.domain.node(c.name) for c in table.columns), Node(INT, name, size=6)])
+        return self.aliased(
+            "({0})", Node("query", query), [*(c.domain.node(c.name) for c in table.columns), Node(INT, name, size=6)]
+        )
 
     def hopping(self, table):
         """Each row once for each window of time that it is in, which PostgreSQL must be told the long way."""

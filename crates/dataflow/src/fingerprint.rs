@@ -42,7 +42,9 @@ fn describe_flow(flow: &Flow) -> Result<String, PlanError> {
         Operator::Bucket { input, of, count } => format!("bucket({} {of:?} {count})", describe_flow(input)?),
         Operator::Negate(input) => format!("negate({})", describe_flow(input)?),
         Operator::Union(inputs) => {
-            format!("union({:?})", inputs.iter().map(describe_flow).collect::<Result<Vec<_>, _>>()?)
+            // Quoting the inputs' texts would double their escapes at each level of unions.
+            let digest = |input| describe_flow(input).map(|text| xxhash_rust::xxh3::xxh3_128(text.as_bytes()));
+            format!("union({:?})", inputs.iter().map(digest).collect::<Result<Vec<_>, _>>()?)
         }
     })
 }

@@ -5,7 +5,7 @@ use arrow::datatypes::DataType;
 use super::naming::output_name;
 use super::scope::{Grouping, Scope, name_all};
 use super::{Binder, Bound, last_name, refuse};
-use crate::scalar::{Column, Columns, Scalar, build};
+use crate::scalar::{Column, Columns, Op, Scalar, build};
 use crate::statement::identifier;
 use crate::tree::{Direction, JoinKind, Order, Tree};
 use crate::{Error, Result, SqlState, ast};
@@ -101,8 +101,12 @@ impl Binder<'_> {
             below.extend(subqueries.extract_if(.., |each| sets.iter().flatten().any(|key| each.is_used_by(key))));
             let input = self.attach(tree, below)?;
             let (ungrouped, keys) = (input.columns(), self.define_keys(&sets, &input.columns())?);
+            // Two `NOT`s cancel as they are bound, so the negation of a key may no longer contain it.
+            let negated = keys.iter().filter(|(_, key)| sets.len() == 1 && matches!(key.as_call(), Some((Op::Not, _))));
+            let negated = negated.map(|(column, key)| (build::not(column.scalar()), build::not(key.clone())));
+            let known = Vec::from_iter(keys.iter().map(|(column, key)| (column.scalar(), key.clone())).chain(negated));
             let grouped = |scalar: &Scalar| {
-                scalar.rewrite(&|part| keys.iter().find(|(_, key)| key == part).map(|(column, _)| column.scalar()))
+                scalar.rewrite(&|part| known.iter().find(|(_, key)| key == part).map(|(value, _)| value.clone()))
             };
             let mut used = Columns::new();
             for scalar in clauses.scalars_mut().chain(windows.iter_mut().flat_map(|window| window.scalars_mut())) {
