@@ -190,7 +190,7 @@ class _Trial:
             lambda: survivor.sql("SELECT current_tick()") and not all(n["up"] for n in survivor.status()["nodes"])
         )
         victim.start()
-        self.cluster.wait_whole()
+        self.cluster.wait_settled()
         self.dbs = itertools.cycle([self.connect() for _ in self.cluster.nodes])
         self.counts["crashes"] += 1
 
