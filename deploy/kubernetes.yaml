@@ -7,6 +7,7 @@
 #   kubectl -n deltrie apply -f deploy/kubernetes.yaml
 #
 # To grow, raise `replicas`. To shrink, first `deltrie drain` the pods with the highest numbers.
+# A rolling update restarts pods without draining them, so each pauses the cluster as a failure does.
 #
 # How far this is tested: it fits the schemas of Kubernetes' API, and the tests start three nodes with its environment
 # and the secret's files, and call its probes. It has not been run on Kubernetes.

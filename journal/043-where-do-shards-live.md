@@ -32,6 +32,7 @@ A node that joins first fills its copies in the background. Switching owners the
 and rebuilds. Switching a whole share at once would put on one worker what a failure spreads over eight, so shards switch
 in steps: one shard for each worker first, and then as many as should fit in 1.5 s, with a rest of twice the last pause.
 In the real runs of journal 042, a returning node took three or four steps, 1 to 3.5 s apart.
+[Journal 145](145-how-should-a-shard-move.md) has since replaced the loading and rebuilding, and shortened the steps.
 
 ## Never giving up on data
 

@@ -50,6 +50,8 @@ pub struct Simulation<'a> {
     weather: Weather,
     seen: &'a mut Seen,
     workers: Vec<Worker>,
+    /// Of each shard.
+    owners: [u32; 12],
     rebuilding: usize,
     plan: Arc<Plan>,
     /// Each view in the plan, with its arrangement and the time from which it must be readable.
@@ -68,6 +70,7 @@ impl Simulation<'_> {
             weather,
             seen,
             workers: Vec::new(),
+            owners: [0; 12],
             rebuilding: 0,
             plan: Arc::default(),
             views: BTreeMap::new(),
@@ -200,12 +203,16 @@ impl Simulation<'_> {
         self.workers.resize_with(exchanges.len(), || Worker::new(self.weather.tuning));
         self.rebuilding = exchanges.len();
         let count = exchanges.len() as u32;
-        let shards = PlaceRange::ALL.split(12).zip(0..).map(|(range, shard)| {
-            (
-                range,
-                WorkerId(if self.random.random_bool(0.7) { shard % count } else { self.random.random_range(0..count) }),
-            )
-        });
+        // Sometimes no worker keeps any of its shards, so that all it knows is what it is handed.
+        let all_move = self.random.random_bool(0.25);
+        for (shard, owner) in (0..).zip(&mut self.owners) {
+            *owner = match all_move {
+                true => (*owner + 1) % count,
+                false if self.random.random_bool(0.7) => shard % count,
+                false => self.random.random_range(0..count),
+            };
+        }
+        let shards = PlaceRange::ALL.split(12).zip(self.owners.map(WorkerId));
         let routes = Routes::new(shards).unwrap();
         let (start, since) = (self.time(), self.since());
         for ((me, exchange), worker) in (0..).zip(exchanges).zip(&mut self.workers) {
