@@ -144,6 +144,7 @@ def test_every_column_of_the_system_tables_has_values(cluster, db):
             "waiting",
             "failure",
         }
+    assert db.execute("SELECT key, time, trailing FROM system.hot_keys, system.cluster, system.arrangements") is not None
     joined = "SELECT address, count(*) FROM system.nodes JOIN system.workers ON node = address GROUP BY 1 ORDER BY 1"
     assert db.execute(joined).fetchall() == [(node.address, 2) for node in cluster.nodes]
 

@@ -15,7 +15,7 @@ const RECENT_SAMPLES: usize = 3;
 const CATCH_UP_SAMPLES: usize = 10;
 const BUSY_SHARE: f64 = 0.6;
 const FULL_SHARE: f64 = 0.9;
-/// A disk is blamed when one sync takes this long, and a quarter of a tick. A tick may also wait for the last one's.
+/// A disk is blamed when one sync takes this long, and either a quarter of its tick or no worker is busy.
 const SLOW_SYNC_MS: f64 = 100.0;
 const MEMORY_SHARE: f64 = 0.7;
 /// Below this, a worker's unmerged updates are not worth a word.
@@ -93,7 +93,11 @@ fn cause_of_lateness(survey: &Survey, samples: &[Sample]) -> (&'static str, Stri
     let recent = last(samples, CATCH_UP_SAMPLES);
     let has_paused = recent.iter().any(|sample| sample.ticks == 0 && sample.stalled_ms > 2.0 * longest_tick_ms(recent));
 
-    if let Some(node) = slowest_disk.filter(|node| node.last_sync_ms > SLOW_SYNC_MS.max(node.last_tick_ms / 4.0)) {
+    let are_workers_idle = workers.iter().all(|worker| worker.busy_share <= BUSY_SHARE);
+    let is_to_blame = |node: &&NodeStatus| {
+        node.last_sync_ms > SLOW_SYNC_MS && (are_workers_idle || node.last_sync_ms > node.last_tick_ms / 4.0)
+    };
+    if let Some(node) = slowest_disk.filter(is_to_blame) {
         let NodeStatus { address, last_sync_ms, .. } = node;
         let detail = format!("{address} took {last_sync_ms:.0} ms to save a tick. Give it a faster disk, or drain it.");
         return ("a disk is slow", detail);
@@ -251,7 +255,7 @@ mod tests {
 
     #[test]
     fn lateness_is_put_down_to_its_cause_and_its_place() {
-        let (idle, busy, starved, slow_disk) = ((0.1, 0.1, 2.0), (0.95, 0.9, 2.0), (0.95, 0.3, 2.0), (0.1, 0.1, 400.0));
+        let (idle, busy, starved, slow_disk) = ((0.1, 0.1, 2.0), (0.95, 0.9, 2.0), (0.95, 0.3, 2.0), (0.1, 0.1, 200.0));
         for (freshness_ms, nodes, beginning) in [
             (200.0, [idle; 4], "Keeping up"),
             (200.0, [busy; 4], "At its limit: all workers are busy"),
