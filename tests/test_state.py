@@ -37,7 +37,7 @@ SIZES = {
 @pytest.fixture
 def size(request):
     size = SIZES[request.config.getoption("--size")]
-    return size._replace(seconds=request.config.getoption("--seconds") or size.seconds)
+    return size._replace(**{name: given for name in ("nodes", "seconds") if (given := request.config.getoption(name))})
 
 
 def larchmont(cluster, size, *flags):
@@ -105,7 +105,7 @@ def longest_gap(node):
 
 @pytest.mark.parametrize("format", ["integers", "text"])
 def test_state_is_within_3x_under_churn_and_soon_after_most_rows_are_deleted(start_cluster, size, format):
-    cluster = start_cluster(nodes=size.nodes, workers=1, flags=["--copies", 2, "--memory", "4GiB"])
+    cluster = start_cluster(nodes=size.nodes, workers=1, flags=["--copies", min(2, size.nodes), "--memory", "4GiB"])
     scales = Scales(cluster)
     with scales.heaviest() as heaviest, longest_gap(cluster[-1]):
         larchmont(cluster, size, "--format", format)
@@ -126,7 +126,7 @@ def test_state_is_within_3x_under_churn_and_soon_after_most_rows_are_deleted(sta
 
 
 def test_long_text_is_within_3x_too(start_cluster, size):
-    cluster = start_cluster(nodes=size.nodes, workers=1, flags=["--copies", 2, "--memory", "4GiB"])
+    cluster = start_cluster(nodes=size.nodes, workers=1, flags=["--copies", min(2, size.nodes), "--memory", "4GiB"])
     scales, lot_rows, lots = Scales(cluster), 100, size.parcels // 20_000
     cluster[0].sql("CREATE TABLE notes (id BIGINT NOT NULL, topic INTEGER NOT NULL, body TEXT) WITH (key = 'id')")
     cluster[0].sql("CREATE INDEX notes_by_topic ON notes (topic)")
@@ -219,6 +219,7 @@ def test_a_storm_that_cancels_is_slowed_and_passes_no_limit(start_cluster, size)
         f"took {sum(saved) * 2 * Storm.LOT / taken_s:,.0f} updates a second, of {taken_s / made_s:.0f} times as many on offer,"
         f" with {sum(storm.refusals for storm in storms)} refusals; peak {peak_mib:.0f} of {limit_mib} MiB"
     )
+    print(f"live size afterwards {Scales(cluster).live(count(cluster, 'parcels', 'routes'))[0].stored / MIB:.0f} MiB")
     in_view = f"SELECT parcels, charge_cents FROM customer_totals WHERE customer_id = {Storm.CUSTOMER}"
     in_table = f"SELECT count(*), sum(charge_cents) FROM parcels WHERE parcel_id >= {Storm.FIRST_ID}"
     assert cluster[0].sql(in_view) == cluster[-1].sql(in_table) == [expected]
