@@ -11,7 +11,9 @@ from harness.faults import Audit  # noqa: E402
 
 
 def pytest_addoption(parser):
-    parser.addoption("--size", choices=["small", "wide", "deep"], default="small", help="of the clusters that are weighed")
+    parser.addoption(
+        "--size", choices=["small", "wide", "deep"], default="small", help="of the clusters that are weighed"
+    )
     parser.addoption("--nodes", type=int, help="how many nodes they have, instead of what --size says")
     parser.addoption("--seconds", type=int, help="how long their load lasts, instead of what --size says")
 

@@ -123,7 +123,9 @@ def test_readers_that_stall_keep_no_memory_from_writers(start_small):
     write(node, range(20))
     with contextlib.ExitStack() as stalled:
         for _ in range(10):
-            stalled.enter_context(node.flight()).do_get(flight.Ticket(json.dumps({"sql": "SELECT * FROM t"}))).read_chunk()
+            stalled.enter_context(node.flight()).do_get(
+                flight.Ticket(json.dumps({"sql": "SELECT * FROM t"}))
+            ).read_chunk()
             stalled.enter_context(Subscriber(node, "SELECT * FROM t")).reader.read_chunk()
         stalled.enter_context(node.connect()).execute("BEGIN; SELECT count(*) FROM t")
         # More history than the node could hold.

@@ -137,7 +137,9 @@ def test_long_text_is_within_3x_too(start_cluster, size):
         random, ids = np.random.default_rng(number), np.arange(lot_rows) + number * lot_rows
         spans = zip(ids, random.integers(0, 7 * MIB, lot_rows), np.geomspace(100, 32 << 10, lot_rows).astype(int))
         bodies = [f"{id} {letters[start : start + length]}" for id, start, length in spans]
-        return pa.record_batch({"id": ids, "topic": pa.array(ids % 997, pa.int32()), "body": bodies, "_diff": [diff] * lot_rows})
+        return pa.record_batch(
+            {"id": ids, "topic": pa.array(ids % 997, pa.int32()), "body": bodies, "_diff": [diff] * lot_rows}
+        )
 
     def churn(index):
         """Replaces a twentieth of its rows each second."""
@@ -161,27 +163,30 @@ def test_long_text_is_within_3x_too(start_cluster, size):
 class Storm:
     """One producer's batches. Batch n adds a lot of parcels, and retracts 99% of the lot of batch n - `LAG`."""
 
-    LOT, LAG, FIRST_ID, CUSTOMER = 10_000, 16, 1 << 40, -1
+    LOT, LAG, FIRST_ID, CUSTOMER = 10_000, 16, 1 << 27, -1
 
     def __init__(self, number):
-        random, self.first_id = np.random.default_rng(number), self.FIRST_ID * (number + 1)
+        random, self.first_id = np.random.default_rng(number), self.FIRST_ID + (number << 23)
         kept = self.LOT // 100
         self.positions = np.concatenate([np.arange(self.LOT), np.arange(kept, self.LOT) - self.LAG * self.LOT])
-        ranges = {"depot_id": 400, "route_id": 1000, "status": 4, "weight_g": 30_000, "promised_at": 1 << 20}
+        ranges = {"depot_id": 400, "route_id": 1000, "status": 4, "weight_g": 30_000}
         lot = {name: random.integers(0, end, self.LOT) for name, end in ranges.items()}
+        lot["promised_at"] = random.integers(1_800_000_000, 1_800_400_000, self.LOT)
         lot["customer_id"] = np.full(self.LOT, self.CUSTOMER)
         self.columns = {name: pa.array(np.concatenate([column, column[kept:]])) for name, column in lot.items()}
         self.columns["_diff"] = pa.array(np.where(self.positions >= 0, 1, -1))
 
     def batch(self, seq):
         ids = self.positions + seq * self.LOT
-        batch = pa.record_batch(self.columns | {"parcel_id": ids + self.first_id, "charge_cents": ids})
+        batch = pa.record_batch(self.columns | {"parcel_id": ids + self.first_id, "charge_cents": ids % 9973})
         return batch if seq > self.LAG else batch.slice(0, self.LOT)
 
     def totals(self, last_seq):
         """The parcels that are left, and their charges."""
         batches = map(self.batch, range(1, last_seq + 1))
-        sums = [(pc.sum(b["_diff"]).as_py(), pc.sum(pc.multiply(b["_diff"], b["charge_cents"])).as_py()) for b in batches]
+        sums = [
+            (pc.sum(b["_diff"]).as_py(), pc.sum(pc.multiply(b["_diff"], b["charge_cents"])).as_py()) for b in batches
+        ]
         return np.array(sums, object).sum(axis=0)
 
     def blow(self, node, until):
@@ -211,7 +216,9 @@ def test_a_storm_that_cancels_is_slowed_and_passes_no_limit(start_cluster, size)
     storms = [Storm(number) for number in range(4 * size.nodes)]
     started = time.monotonic()
     with ThreadPoolExecutor(len(storms)) as pool:
-        saved = list(pool.map(Storm.blow, storms, itertools.cycle(cluster.nodes), itertools.repeat(started + size.seconds)))
+        saved = list(
+            pool.map(Storm.blow, storms, itertools.cycle(cluster.nodes), itertools.repeat(started + size.seconds))
+        )
     taken_s, started = time.monotonic() - started, time.monotonic()
     expected = tuple(sum(map(Storm.totals, storms, saved)))
     made_s, peak_mib = time.monotonic() - started, max(node.peak_memory_bytes() for node in cluster.nodes) / MIB
@@ -219,7 +226,6 @@ def test_a_storm_that_cancels_is_slowed_and_passes_no_limit(start_cluster, size)
         f"took {sum(saved) * 2 * Storm.LOT / taken_s:,.0f} updates a second, of {taken_s / made_s:.0f} times as many on offer,"
         f" with {sum(storm.refusals for storm in storms)} refusals; peak {peak_mib:.0f} of {limit_mib} MiB"
     )
-    print(f"live size afterwards {Scales(cluster).live(count(cluster, 'parcels', 'routes'))[0].stored / MIB:.0f} MiB")
     in_view = f"SELECT parcels, charge_cents FROM customer_totals WHERE customer_id = {Storm.CUSTOMER}"
     in_table = f"SELECT count(*), sum(charge_cents) FROM parcels WHERE parcel_id >= {Storm.FIRST_ID}"
     assert cluster[0].sql(in_view) == cluster[-1].sql(in_table) == [expected]

@@ -92,7 +92,9 @@ class Scales:
         def consolidated():
             workers = self.workers()
             parts = [part for worker in workers if worker for part in worker["arrangements"]]
-            stored = {table: sum(part["stored_updates"] for part in parts if part["relation"] == table) for table in rows}
+            stored = {
+                table: sum(part["stored_updates"] for part in parts if part["relation"] == table) for table in rows
+            }
             return all(workers) and stored == rows and not any(part["negative_updates"] for part in parts) and workers
 
         workers = eventually(lambda: time.sleep(0.5) or consolidated(), what="consolidation")

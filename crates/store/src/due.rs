@@ -18,6 +18,8 @@ const MIN_TICK_BYTES: u64 = 512;
 /// However low the estimates, a snapshot is not rewritten for its own size more often than this.
 const MIN_SNAPSHOT_LIFE_MS: u64 = 20_000;
 const MIN_SNAPSHOT_LIFE_WHEN_SHORT_MS: u64 = 4_000;
+/// The log goes on growing for about this long after snapshots fall due.
+const SNAPSHOTS_TAKE_MS: u64 = 3_000;
 /// A snapshot may be this much larger than its estimate without any garbage.
 const SNAPSHOT_OVERHEAD_BYTES: u64 = 16 << 10;
 const MIN_SEGMENT_BYTES: u64 = 2 << 20;
@@ -54,17 +56,19 @@ pub(crate) fn due(index: &Index, shards: &[ShardSize], usage: Usage) -> Vec<Shar
     let stored_bytes = share_bytes(shards, &places);
     // Any more than this is history that is retained or held, and that no snapshot would be rid of.
     let live_bytes = shards.iter().map(|shard| shard.live_bytes).fold(0, u64::saturating_add).max(stored_bytes / 2);
-    let peak_bytes = log_bytes.saturating_add(snapshot_bytes.max(stored_bytes));
+    let now = segments.iter().map(|segment| segment.spans.through()).max().unwrap_or(Time::MIN);
+    let recent = segments.iter().filter(|segment| now.0 - segment.spans.through().0 < SNAPSHOTS_TAKE_MS);
+    let coming_bytes: u64 = recent.skip(1).map(|segment| segment.bytes).sum();
+    let peak_bytes = (log_bytes + coming_bytes).saturating_add(snapshot_bytes.max(stored_bytes));
     let is_overgrown = peak_bytes > (live_bytes / 2).saturating_mul(5).saturating_add(SLACK_BYTES);
     let is_wasteful = usage.is_short() && snapshot_bytes > stored_bytes;
     // Snapshots must be written while they still fit beside the log.
     let is_crowding = log_bytes > usage.free_bytes / 3;
     let can_replace_log = log_bytes.min(stored_bytes.saturating_sub(snapshot_bytes)) < usage.free_bytes;
-    let log_is_due = is_overgrown && log_bytes > live_bytes / 2 + SLACK_BYTES / 2;
+    let log_is_due = is_overgrown && log_bytes + coming_bytes > live_bytes / 2 + SLACK_BYTES / 2;
     let pinned = if can_replace_log && (log_is_due || ((usage.is_short() || is_crowding) && segments.len() > 1)) {
         segments[0].spans.places()
     } else if is_overgrown || is_wasteful {
-        let now = segments.iter().map(|segment| segment.spans.through()).max().unwrap_or(Time::MIN);
         let (life_ms, waste_one_in) =
             if is_wasteful { (MIN_SNAPSHOT_LIFE_WHEN_SHORT_MS, 8) } else { (MIN_SNAPSHOT_LIFE_MS, 3) };
         let bloated = snapshots.iter().filter(|snapshot| {
