@@ -71,35 +71,21 @@ def full_memory_is_full_of_data(history):
 
 def subscribers_can_resume(history):
     """One that was at most 2 s behind can resume, and after a failure has 15 s from when the cluster is ready."""
-    statuses, last, cut_off = history.of("status"), {}, {}
-    changes = [(was, now) for was, now in successive(statuses) if now["generation"] > was["generation"]]
-    losses = [now for was, now in changes if set(was["up"]) - set(now["up"])]
-    losses += [now for was, now in successive(history.of("pulse")) if was["alive"] and not now["alive"]]
+    statuses, last = history.of("status"), {}
     for event in history.of("changes", "error"):
-        client = event["client"]
         if event["kind"] == "changes":
-            last[client], cut_off[client] = event, False
-        elif event["status"] not in TOO_OLD:
-            cut_off[client] = True
-        elif heard := last.get(client):
+            last[event["client"]] = event
+        elif event["status"] in TOO_OLD and (heard := last.get(event["client"])):
             if history.ceiling(event["end"]) - heard["time"] <= RESUME_BEHIND_MS:
                 yield event, f"its last time, {heard['time']}, was at most 2 s behind"
-            elif generation := next_generation(statuses, heard["end"]):
-                noticed, ready = generation
-                # A join or a move that disturbs nobody is not a failure.
-                failed = cut_off[client] or any(heard["end"] <= loss["end"] <= noticed for loss in losses)
+            elif failure := next_failure(statuses, heard["end"]):
+                noticed, ready = failure
                 fresh = history.floor(noticed) - heard["time"] <= RESUME_BEHIND_MS
-                if failed and fresh and noticed < event["end"] < ready + RESUME_S - DELIVERY_S:
+                if fresh and noticed < event["end"] < ready + RESUME_S - DELIVERY_S:
                     yield event, f"it had {heard['time']} at the failure, and the cluster was ready at {ready:.1f} s"
 
 
-def successive(polls):
-    """Each poll with the next one of the same node."""
-    pairs = itertools.pairwise(sorted(polls, key=lambda poll: poll["node"]))
-    return [(was, now) for was, now in pairs if was["node"] == now["node"]]
-
-
-def next_generation(statuses, moment):
+def next_failure(statuses, moment):
     """When the first new generation after `moment` was noticed, and the last poll before it was seen ready."""
     generation = max((status["generation"] for status in statuses if status["end"] <= moment), default=math.inf)
     noticed, before = None, moment

@@ -29,11 +29,13 @@ and service returned in the end. We saw it in the logs.
 **"Reads go on" was tested only with a disk that fills slowly.** When another program took all the space at once, no
 generation could start, and a read needs one.
 
+**A join looks like a failure from outside.** The check gives subscribers 15 s after any new generation, and objected five
+times when one that had dawdled for 6 s resumed just after a plain join or move. The promise speaks only of failures, so we
+first narrowed the check. But a client can't tell the two apart, and the narrow check took three tries to get right. The
+engine now gives that time after every generation (ad74b64), and the check is as it was.
+
 ## Where the audit itself was wrong
 
-- It gave subscribers 15 s after any new generation, and so objected five times when one that had dawdled for 6 s hung up
-  by itself during a plain join or move. The promise is about failures. The check now needs a lost node, or a subscriber
-  that was cut off. The forgery that tested this check had the same mistake: it used a restart for its failure.
-- gRPC's own resolver took 1 to 4 s for each connection on machines with no name server. That thinned the readers' load in
-  the first 103 faults, and counted against the 15 s. The later runs have `GRPC_DNS_RESOLVER=native`, and showed the long
-  waits again.
+gRPC's own resolver took 1 to 4 s for each connection on machines with no name server. That thinned the readers' load in
+the first 103 faults, and counted against the 15 s. The later runs have `GRPC_DNS_RESOLVER=native`, and showed the long
+waits again.
