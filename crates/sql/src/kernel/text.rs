@@ -1,5 +1,6 @@
 //! Values to and from text, spelled as PostgreSQL spells them with the time zone set to UTC.
 
+use std::borrow::Cow;
 use std::fmt::Write;
 use std::sync::Arc;
 
@@ -11,11 +12,15 @@ use arrow::datatypes::{
     DataType, Date32Type, Decimal128Type, Float64Type, Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType,
     TimestampMicrosecondType,
 };
-use arrow::temporal_conversions::timestamp_us_to_datetime;
+use arrow::temporal_conversions::{date32_to_datetime, timestamp_us_to_datetime};
+use chrono::{Datelike, NaiveDateTime};
 
 use super::decimal::Decimal;
-use super::{STRICT, convert, out_of_range};
+use super::{MICROS_PER_DAY, STRICT, convert, out_of_range};
 use crate::{Error, Result, SqlState, types};
+
+/// Microseconds of this many years fit in 63 bits.
+const MAX_YEAR: i32 = 262_000;
 
 pub fn parse(texts: &StringArray, to: &DataType) -> Result<ArrayRef> {
     match to {
@@ -36,11 +41,15 @@ pub fn parse(texts: &StringArray, to: &DataType) -> Result<ArrayRef> {
             value => Some(Ok(if value.is_nan() { f64::NAN } else { value + 0.0 })),
         }),
         DataType::Date32 => parse_each::<Date32Type>(texts, to, to, |text| {
-            Date32Type::parse(&without_time(text).replace('/', "-")).map(Ok)
+            let (text, days) = in_this_era(text)?;
+            Date32Type::parse(&without_time(&text).replace('/', "-")).map(|date| Ok(date + days))
         }),
         DataType::Timestamp(_, zone) => {
             let utc: Tz = "+00:00".parse()?;
-            parse_each::<TimestampMicrosecondType>(texts, to, to, |text| timestamp(text, zone.is_some(), utc).map(Ok))
+            parse_each::<TimestampMicrosecondType>(texts, to, to, |text| {
+                let (text, days) = in_this_era(text)?;
+                Some(Ok(timestamp(&text, zone.is_some(), utc)? + i64::from(days) * MICROS_PER_DAY))
+            })
         }
         DataType::Interval(_) => parse_each::<IntervalMonthDayNanoType>(texts, to, to, |text| interval(text).map(Ok)),
         _ => Ok(cast_with_options(texts, to, &STRICT)?),
@@ -71,6 +80,21 @@ fn boolean(text: &str) -> Option<bool> {
         "f" | "false" | "n" | "no" | "off" | "0" => Some(false),
         _ => None,
     }
+}
+
+/// Arrow reads only years of four digits. The calendar repeats every 400 years, so any other is replaced by one that
+/// is like it, and comes with the days to add.
+fn in_this_era(text: &str) -> Option<(Cow<'_, str>, i32)> {
+    let before_christ = text.strip_suffix(" BC").or_else(|| text.strip_suffix(" bc"));
+    let text = before_christ.unwrap_or(text);
+    let (year, rest) = text.split_at(text.find(|c: char| !c.is_ascii_digit()).unwrap_or(0));
+    if before_christ.is_none() && (year.len() <= 4 || !rest.starts_with(['-', '/'])) {
+        return Some((text.into(), 0));
+    }
+    let year = year.parse::<i32>().ok().filter(|year| (1..=MAX_YEAR).contains(year))?;
+    let year = if before_christ.is_some() { 1 - year } else { year };
+    let like = 2000 + year.rem_euclid(400);
+    Some((format!("{like}{rest}").into(), (year - like) / 400 * 146_097))
 }
 
 fn without_time(text: &str) -> &str {
@@ -132,6 +156,11 @@ pub fn print(array: &ArrayRef) -> Result<ArrayRef> {
         DataType::Interval(_) => {
             array.as_primitive::<IntervalMonthDayNanoType>().iter().map(|value| value.map(print_interval)).collect()
         }
+        date @ DataType::Date32 => {
+            let print = |days| date32_to_datetime(days).map(|at| print_day(at, "")).ok_or_else(|| out_of_range(date));
+            let values = array.as_primitive::<Date32Type>().iter();
+            values.map(|value| value.map(print).transpose()).collect::<Result<_>>()?
+        }
         stamp @ DataType::Timestamp(_, zone) => {
             let print = |micros| print_timestamp(micros, zone.is_some()).ok_or_else(|| out_of_range(stamp));
             let values = array.as_primitive::<TimestampMicrosecondType>().iter();
@@ -156,8 +185,13 @@ fn print_fraction(micros: u64) -> String {
 }
 
 fn print_timestamp(micros: i64, zoned: bool) -> Option<String> {
-    let seconds = timestamp_us_to_datetime(micros)?.format("%Y-%m-%d %H:%M:%S");
-    Some(format!("{seconds}{}{}", print_fraction(micros.rem_euclid(1_000_000) as u64), if zoned { "+00" } else { "" }))
+    let (at, fraction) = (timestamp_us_to_datetime(micros)?, print_fraction(micros.rem_euclid(1_000_000) as u64));
+    Some(print_day(at, &format!("{}{fraction}{}", at.format(" %H:%M:%S"), if zoned { "+00" } else { "" })))
+}
+
+fn print_day(at: NaiveDateTime, time: &str) -> String {
+    let (is_common_era, year) = at.year_ce();
+    format!("{year:04}-{:02}-{:02}{time}{}", at.month(), at.day(), if is_common_era { "" } else { " BC" })
 }
 
 fn print_interval(interval: IntervalMonthDayNano) -> String {
