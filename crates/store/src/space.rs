@@ -37,7 +37,7 @@ impl Usage {
     }
 
     /// Whether to rewrite snapshots for small gains too.
-    pub(crate) fn is_short(&self) -> bool {
+    pub fn is_short(&self) -> bool {
         self.spare_bytes() < 2 * self.reserve_bytes()
     }
 }

@@ -61,8 +61,13 @@ async fn tend_once(core: &Core, generation: Generation) -> Result<()> {
     let (store, sizes) = (core.store.clone(), snapshot_sizes(core, &seat).await?);
     let due = blocking(move || store.usage().map(|usage| store.due(&sizes, usage))).await?;
     for ShardSize { range, stored_bytes, .. } in due {
-        if core.store.usage()?.fits(stored_bytes) {
+        let (usage, started) = (core.store.usage()?, Instant::now());
+        if usage.fits(stored_bytes) {
             outcome = outcome.and(pull_snapshot(core, &seat, range).await);
+        }
+        // Under an even load every node's log falls due at once, and all would fill the network together.
+        if !usage.is_short() {
+            tokio::time::sleep(started.elapsed()).await;
         }
     }
     outcome
