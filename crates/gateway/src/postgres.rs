@@ -51,6 +51,6 @@ pub async fn serve(gateway: Arc<Gateway>, mut listener: Listener, tls: Option<Tl
     let port = Arc::new(Port { gateway, tls, places, room, room_bytes, cancellers: interrupt::Cancellers::default() });
     loop {
         let socket = listener.accept().await;
-        port.gateway.sql_runtime.spawn(startup::serve(port.clone(), socket));
+        port.gateway.sql_runtime.spawn(node::request(startup::serve(port.clone(), socket)));
     }
 }

@@ -17,7 +17,7 @@ use crate::Config;
 use crate::errors::{from_control, unavailable};
 use crate::history::History;
 use crate::memory::Memory;
-use crate::patience::{self, Stalls};
+use crate::patience::{PATIENCE, Pulse, Wait};
 use crate::read::{Feeds, Holds, Relay, Scans};
 use crate::status::Meters;
 use crate::workers::Workers;
@@ -38,7 +38,7 @@ pub struct Core {
     /// Whether this node has left the cluster on purpose, so that requests are refused at once. It is apart from
     /// `progress` because every request waits on it.
     pub drained: watch::Sender<bool>,
-    pub stalls: Mutex<Stalls>,
+    pub pulse: Mutex<Pulse>,
     pub admission: Mutex<Admission>,
     pub memory: Arc<Memory>,
     /// Bounds the bytes of writes that are not yet answered.
@@ -114,16 +114,16 @@ impl Default for Progress {
 impl Core {
     /// Waits for `work` for as long as the cluster commits ticks, and through a failure for a bounded time.
     pub async fn patiently<T>(&self, work: impl Future<Output = T>) -> Result<T> {
-        let (mut work, began) = (pin!(work), patience::began());
-        let (deadline, mut drained) = (|| self.stalls.lock().deadline(began), self.drained.subscribe());
+        let (mut work, wait, mut drained) = (pin!(work), Wait::begin(), self.drained.subscribe());
         loop {
+            let next_look = (wait.began + PATIENCE).max(Instant::now() + 4 * RETRY_PAUSE);
             tokio::select! {
                 biased;
                 outcome = &mut work => return Ok(outcome),
                 _ = drained.wait_for(|drained| *drained) => return Err(unavailable(self.why_waiting())),
-                () = tokio::time::sleep_until(deadline().into()) => {}
+                () = tokio::time::sleep_until(next_look.into()) => {}
             }
-            if deadline() <= Instant::now() {
+            if self.pulse.lock().is_overdue(wait.began, Instant::now()) {
                 return Err(unavailable(self.why_waiting()));
             }
         }

@@ -89,12 +89,12 @@ pub(crate) async fn keep(core: Arc<Core>) {
         let began = Instant::now();
         for _ in 0..LOOKS_A_SAMPLE {
             tokio::time::sleep(SAMPLE_PERIOD / LOOKS_A_SAMPLE as u32).await;
-            let last_commit = core.stalls.lock().last_commit;
+            let last_commit = core.pulse.lock().committed;
             for (severity, what) in watch.look(Instant::now(), last_commit, core.outline()) {
                 core.history.lock().note(severity, what);
             }
         }
-        let last_commit = core.stalls.lock().last_commit;
+        let last_commit = core.pulse.lock().committed;
         let since_commit = if watch.has_been_ready { last_commit.elapsed() } else { Duration::ZERO };
         core.history.lock().end_sample(began.elapsed(), since_commit);
     }

@@ -12,7 +12,7 @@ use tokio::sync::{Semaphore, mpsc, watch};
 
 use crate::core::{Core, Progress, blocking};
 use crate::memory::Memory;
-use crate::patience::Stalls;
+use crate::patience::Pulse;
 use crate::tick::{Driver, Report};
 use crate::workers::Workers;
 use crate::write::Admission;
@@ -45,7 +45,7 @@ pub async fn start(config: Config) -> Result<Arc<Core>> {
         workers: Workers::start(config.workers.max(1), &memory, report).map_err(fatal)?,
         progress: watch::Sender::new(Progress::default()),
         drained: watch::Sender::new(false),
-        stalls: Mutex::new(Stalls::new(std::time::Instant::now())),
+        pulse: Mutex::new(Pulse::new(std::time::Instant::now())),
         admission: Mutex::new(Admission::new(&config.address.to_string())),
         room: Arc::new(Semaphore::new(room_bytes as usize)),
         room_bytes,

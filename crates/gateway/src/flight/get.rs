@@ -3,7 +3,6 @@
 //! An answer that is cut short, for whatever reason, ends in an error.
 
 use std::sync::Arc;
-use std::time::Instant;
 
 use arrow_flight::FlightData;
 use datafusion::common::ScalarValue;
@@ -54,7 +53,7 @@ pub fn query(
     let (sender, mut messages) = mpsc::channel(1);
     let task = AbortOnDropHandle::new(gateway.sql_runtime.clone().spawn(async move {
         let limit = gateway.limits.query_time;
-        let sending = node::request(Instant::now(), send_rows(&gateway, &text, &parameters, as_of, sender));
+        let sending = node::request(send_rows(&gateway, &text, &parameters, as_of, sender));
         tokio::time::timeout(limit, sending).await.map_err(|_| timed_out(limit))?
     }));
     async_stream::try_stream! {

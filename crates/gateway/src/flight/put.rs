@@ -4,7 +4,6 @@
 //! error takes its batch's place in that order, so all before it are answered first and nothing after it is read.
 
 use std::sync::Arc;
-use std::time::Instant;
 
 use arrow_flight::{FlightData, PutResult};
 use futures::{FutureExt, Stream};
@@ -44,7 +43,7 @@ pub fn acknowledgements(
     let reader = AbortOnDropHandle::new(tokio::spawn(async move {
         let mut producer = None;
         let reading = read(&gateway, &caller, first, input, &mut producer, &receipts);
-        if let Err(error) = node::request(Instant::now(), reading).await {
+        if let Err(error) = node::request(reading).await {
             receipts.send(std::future::ready(Err(error)).boxed()).await.ok();
         }
         // The stream keeps its claim until the last receipt has been awaited.
@@ -87,6 +86,7 @@ async fn read(
             })?;
             let Ok(place) = receipts.reserve().await else { return Ok(()) };
             place.send(producer.send(seq, &table, signed).await?);
+            node::next_request();
         }
         message = tokio::select! {
             biased;

@@ -5,7 +5,6 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::Instant;
 
 use bytes::Bytes;
 use datafusion::common::ScalarValue;
@@ -73,12 +72,12 @@ impl Connection {
     /// Returns when the client says goodbye, or with what ended the connection.
     pub async fn run(&mut self) -> Result<()> {
         self.put_ready();
-        let (mut idle, mut skipping, mut began) = (true, false, Instant::now());
+        let (mut idle, mut skipping) = (true, false);
         loop {
             let frame = self.wire.frame().await?;
             if std::mem::take(&mut idle) {
                 self.interrupt.forget_requests();
-                began = Instant::now();
+                node::next_request();
             }
             let ends_exchange = matches!(frame.tag, b'Q' | b'S');
             if skipping && !matches!(frame.tag, b'S' | b'X') {
@@ -86,7 +85,7 @@ impl Connection {
             }
             let outcome = match frame.decode() {
                 Ok(Request::Terminate) => return Ok(()),
-                Ok(request) => node::request(began, self.answer(request)).await,
+                Ok(request) => self.answer(request).await,
                 Err(error) => Err(error),
             };
             if let Err(error) = outcome {

@@ -64,7 +64,7 @@ impl Core {
         };
         let ticket = Ticket { interest: interest.clone(), after, reply };
         self.feeds.0.lock().entry(interest.arrangement).or_insert_with(feed).push(ticket);
-        match patience::request(Instant::now(), self.patiently(news)).await?.map_err(unavailable)? {
+        match patience::request(self.patiently(news)).await?.map_err(unavailable)? {
             (through, Polled::Changed(changed)) => Ok(News { through, rows: Some(changed.rows) }),
             (through, Polled::Many) => Ok(News { through, rows: None }),
             (through, Polled::Spread) => {

@@ -22,7 +22,7 @@ use super::ticks;
 use crate::core::Core;
 use crate::errors::{UNAVAILABLE, dropped, unavailable};
 use crate::memory::Mark;
-use crate::patience::{self, PATIENCE};
+use crate::patience::PATIENCE;
 use crate::write::saved::{self, Saved};
 
 /// An owner speaks every second, even if it has nothing to say.
@@ -183,7 +183,6 @@ impl Core {
         places: PlaceSet,
         Question { arrangement, name, span, want }: Question,
     ) -> BoxStream<'static, Result<Answer>> {
-        let began = patience::began();
         let answers = async_stream::stream! {
             let catalog_version = self.progress.borrow().catalog_version;
             let subject = Subject { generation, catalog_version, arrangement, name };
@@ -209,7 +208,7 @@ impl Core {
                     }
                     Err(error) => break error,
                 }
-                if !delivered && self.stalls.lock().deadline(began) <= Instant::now() {
+                if !delivered && self.pulse.lock().committed.elapsed() > PATIENCE {
                     yield Err(unavailable(self.why_waiting()));
                     return;
                 }

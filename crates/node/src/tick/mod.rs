@@ -140,7 +140,7 @@ impl Driver {
     }
 
     fn leave(&mut self) {
-        self.core.stalls.lock().generation_ended();
+        self.core.pulse.lock().generation_ended = Instant::now();
         self.run = None;
         self.core.progress.send_modify(|progress| (progress.seat, progress.ticking) = (None, false));
     }
@@ -240,7 +240,7 @@ impl Driver {
                 desk.plan = plan;
             });
         }
-        self.core.stalls.lock().committed(Instant::now());
+        self.core.pulse.lock().committed = Instant::now();
         let had_no_room = self.core.progress.borrow().pressure.inserts == Room::NONE_YET;
         self.core.progress.send_modify(|progress| {
             (progress.committed, progress.pressure) = (time, pressure);
@@ -324,7 +324,7 @@ impl Driver {
             self.hear(generation, Report::Trouble(Trouble::Unfit { reason: "a worker is stuck".into() }));
         }
         let is_overdue =
-            |began| *self.core.drained.borrow() || self.core.stalls.lock().deadline(began) <= Instant::now();
+            |began| *self.core.drained.borrow() || self.core.pulse.lock().is_overdue(began, Instant::now());
         self.core.admission.lock().give_up_if_stalled(is_overdue, || self.core.why_waiting());
     }
 }

@@ -23,7 +23,7 @@ pub use statement::Lock;
 use crate::core::Core;
 use crate::errors::unavailable;
 use crate::memory::Mark;
-use crate::patience;
+use crate::patience::Wait;
 
 impl Core {
     /// Queues a write for the next tick with room, waiting while too much is queued. An error means that it was not
@@ -33,7 +33,7 @@ impl Core {
         batches: &[(Arc<Relation>, RecordBatch)],
         author: Author,
     ) -> Result<oneshot::Receiver<Result<Time>>> {
-        let (began, arrived) = (patience::began(), Instant::now());
+        let (began, arrived) = (Wait::begin().began, Instant::now());
         let parts = Vec::from_iter(batches.iter().map(|(table, rows)| (table.clone(), table.updates(rows, Time::MIN))));
         let inserts = parts.iter().any(|(_, updates)| updates.diffs.iter().any(|diff| *diff > 0));
         let size_bytes = batches.iter().map(|(_, rows)| size_bytes(rows)).sum::<usize>();
