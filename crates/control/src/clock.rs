@@ -12,7 +12,7 @@ pub(crate) const HEARTBEAT: Duration = Duration::from_millis(200);
 pub(crate) const SILENCE: Duration = Duration::from_millis(600);
 
 /// A disk that takes longer than this to sync one block can't keep up with ticks.
-pub(crate) const SLOW_SYNC: Duration = Duration::from_secs(1);
+pub(crate) const SLOW_SYNC: Duration = Duration::from_millis(750);
 
 /// How long a probed node has to answer before it is taken for dead. Large clusters put many nodes on a core.
 pub(crate) fn patience(nodes: usize) -> Duration {

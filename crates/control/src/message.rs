@@ -208,7 +208,7 @@ pub(crate) enum Request {
     },
     Claims(Vec<Claim>),
     Trouble(Trouble),
-    /// Neighbours in the tree that have not been heard from.
+    /// Neighbours in the tree that have not been heard from, or the sender itself if its disk is slow.
     Silent(Vec<NodeId>),
     Drain(Address),
 }

@@ -158,14 +158,10 @@ impl Shell {
         }
     }
 
-    /// When a round is stuck on every node, this is how the coordinator can tell whose disk is the cause.
+    /// When ticks are slow or stuck on every node, this is how the coordinator can tell whose disk is the cause.
     async fn test_disk(self: &Arc<Self>, scratch: PathBuf) {
         loop {
             tokio::time::sleep(SLOW_SYNC).await;
-            if self.view().ready {
-                self.tell(membership::Event::DiskTested { slow: false });
-                continue;
-            }
             let path = scratch.clone();
             // Only the time matters. The store reports a disk that fails, or is full.
             let mut test = tokio::task::spawn_blocking(move || {

@@ -1,9 +1,9 @@
 //! Deals with nodes that are alive, and yet keep a tick or a recovery waiting.
 //!
-//! The tree says only that somebody is late. Once a step is overdue, every member is asked how far it is. If a
-//! minority is behind the rest for long, or again and again, it is at fault. But one node can hold up a round for all, so if most
-//! are behind, those with a slow disk are at fault. Failing that, the work may just be large, and
-//! the generation is started afresh only after a much longer wait, which doubles each time.
+//! The tree says only that somebody is late. Once a step is overdue, every member is asked how far it is. If a minority
+//! is behind the rest for long, or again and again, it is at fault. So is a minority whose disks are slow, whether they
+//! hold up a round for all or only drag every tick out. Failing that, the work may just be large, and the generation is
+//! started afresh only after a much longer wait, which doubles each time.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -23,9 +23,8 @@ struct Limits {
     everybody: Duration,
 }
 
-/// The limits for the step at `time`, which is recovery if that is the era's start.
-fn limits(time: Time, era: &Era) -> Limits {
-    let [minority, everybody] = if time == era.start { [20, 120] } else { [6, 30] }.map(Duration::from_secs);
+fn limits(recovering: bool) -> Limits {
+    let [minority, everybody] = if recovering { [20, 120] } else { [6, 30] }.map(Duration::from_secs);
     Limits { minority, everybody }
 }
 
@@ -99,43 +98,37 @@ impl Stall {
         if !self.roll_call.due(now, roster.patience() / 2) {
             return;
         }
-        let forgiven = (roster.patience() / 2).div_duration_f64(FORGIVENESS);
-        self.blamed.values_mut().for_each(|share| *share -= forgiven);
-        match self.asked_about.take() {
-            Some(time) => self.judge(now, time, era, roster, forgiven),
-            None => self.laggards.clear(),
-        }
-        self.blamed.retain(|_, share| (0.0..1.0).contains(share));
+        let asked_about = self.asked_about.take();
+        self.laggards = asked_about.map(|time| laggards(time, era, roster)).unwrap_or_default();
+        let addresses = era.members.iter().map(|member| &member.address);
+        let slow = Vec::from_iter(addresses.filter(|it| roster.answer(it).is_some_and(|it| it.slow_disk)).cloned());
+        slow.iter().for_each(|address| roster.probe(now, address, out));
+        self.blame(now, &slow, limits(recovering).minority, era, roster);
+
         let Some(overdue) = awaited.filter(|awaited| now >= awaited.since + OVERDUE) else {
             return self.hopeless = false;
         };
         self.asked_about = Some(overdue.time);
         era.members.iter().for_each(|member| roster.probe(now, &member.address, out));
-        let limit = limits(overdue.time, era).everybody * (1 << self.given_up.min(5));
+        let limit = limits(recovering).everybody * (1 << self.given_up.min(5));
         self.hopeless = now >= overdue.since + limit && !self.lacks_data();
     }
 
-    /// Weighs the answers to the last roll call, which asked who had finished the step at `time`.
-    fn judge(&mut self, now: Duration, time: Time, era: &Era, roster: &mut Roster, forgiven: f64) {
-        let addresses = era.members.iter().map(|member| &member.address);
-        let is_behind = |it: &Status| it.entered != Some(era.generation) || it.voted < Some(time);
-        self.laggards = addresses.filter(|it| roster.answer(it).is_none_or(is_behind)).cloned().collect();
-
-        let is_minority = |nodes: &[&Address]| nodes.len() <= era.members.len() / 2;
-        let mut suspects: Vec<_> = self.laggards.iter().collect();
-        if !is_minority(&suspects) {
-            suspects.retain(|address| roster.answer(address).is_some_and(|status| status.slow_disk));
+    /// Blames the laggards if they are a minority, and otherwise the nodes with a `slow` disk if they are.
+    fn blame(&mut self, now: Duration, slow: &[Address], limit: Duration, era: &Era, roster: &mut Roster) {
+        let is_minority = |nodes: &&[Address]| (1..=era.members.len() / 2).contains(&nodes.len());
+        let suspects = [&self.laggards, slow].into_iter().find(is_minority).filter(|_| !self.lacks_data());
+        let (suspects, period) = (suspects.unwrap_or_default(), roster.patience() / 2);
+        for (_, share) in self.blamed.iter_mut().filter(|(address, _)| !suspects.contains(address)) {
+            *share -= period.div_duration_f64(FORGIVENESS);
         }
-        if !is_minority(&suspects) || self.lacks_data() {
-            suspects.clear();
-        }
-        let waited = (roster.patience() / 2).div_duration_f64(limits(time, era).minority);
         for address in suspects {
-            let share = self.blamed.entry(address.clone()).and_modify(|share| *share += forgiven + waited).or_default();
-            if *share >= 1.0 {
+            let share = self.blamed.entry(address.clone()).and_modify(|share| *share += period.div_duration_f64(limit));
+            if *share.or_default() >= 1.0 {
                 roster.ban(now, address, Offence::Stalled);
             }
         }
+        self.blamed.retain(|_, share| (0.0..1.0).contains(share));
     }
 
     /// What the generation is waiting for, and which shards are missing.
@@ -157,4 +150,11 @@ impl Stall {
         };
         (reason, missing.into())
     }
+}
+
+/// The members that, by their answers to the last roll call, had not finished the step at `time`.
+fn laggards(time: Time, era: &Era, roster: &Roster) -> Vec<Address> {
+    let is_behind = |it: &Status| it.entered != Some(era.generation) || it.voted < Some(time);
+    let addresses = era.members.iter().map(|member| &member.address);
+    addresses.filter(|it| roster.answer(it).is_none_or(is_behind)).cloned().collect()
 }

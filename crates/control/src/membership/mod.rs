@@ -111,7 +111,10 @@ impl Membership {
             }
             Event::Message(message) => self.receive(now, awake, message, &mut out),
             Event::Wake => self.has_input = true,
-            Event::DiskTested { slow } => self.slow_disk = slow,
+            Event::DiskTested { slow } => {
+                self.slow_disk = slow;
+                out.extend(self.part.as_ref().filter(|_| slow).map(Part::ask_to_be_probed));
+            }
             Event::Call(id, call) => self.calls.add(now.uptime + CALL_LIMIT, id, call, self.era.as_deref(), &mut out),
             Event::Report(generation, report) => {
                 if let Some(part) = self.part_in(generation) {

@@ -122,6 +122,10 @@ impl Part {
         out.push(self.request(Request::Trouble(trouble)));
     }
 
+    pub fn ask_to_be_probed(&self) -> Action {
+        self.request(Request::Silent(vec![self.me]))
+    }
+
     fn request(&self, request: Request) -> Action {
         let message = ToCoordinator::Request { generation: self.era().generation, from: self.me, request };
         Action::Send(self.era().coordinator.clone(), Message::Coordinator(message))
