@@ -17,6 +17,8 @@ use crate::Member;
 /// Up to this many workers, a second pass over the bytes costs more than the packets that it saves.
 const MAX_FULL_MESH: u32 = 32;
 const MAX_RADIX: u32 = 16;
+/// With more workers than this, each has so little for a neighbour that one more hop saves more than it costs.
+const MAX_FEWEST_HOPS: u32 = 512;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Shape {
@@ -33,7 +35,7 @@ impl Shape {
         Self { workers, unit: 1, radices: radices.iter().map(|&radix| radix.max(1)).collect() }
     }
 
-    /// The fewest hops that keep every worker's neighbours few. Where members are listed machine by
+    /// Enough hops to keep every worker's neighbours few. Where members are listed machine by
     /// machine and machines are alike, the last hop stays within a machine or a few.
     pub fn choose(members: &[Member]) -> Self {
         let workers: u32 = members.iter().map(|member| member.workers).sum();
@@ -47,7 +49,7 @@ impl Shape {
         let machine_unit = machines.map(|nodes| nodes.iter().map(|node| node.workers).sum()).fold(0, gcd);
         let node_unit = members.iter().map(|member| member.workers).fold(0, gcd);
         let unit = [machine_unit, node_unit].into_iter().find(|&unit| unit <= MAX_FULL_MESH).unwrap_or(1);
-        let hops = (workers - 1).ilog(MAX_RADIX) + 1;
+        let hops = (workers - 1).ilog(MAX_RADIX) + 1 + u32::from(workers > MAX_FEWEST_HOPS);
         let last_group_units = ((root(workers, hops) + unit / 2) / unit).max(1);
         let mut groups = (workers / unit).div_ceil(last_group_units);
         let radices = (1..hops).rev().map(|hops_left| {
@@ -183,7 +185,7 @@ mod tests {
 
     #[test]
     fn no_worker_has_many_neighbours_whatever_the_size() {
-        for (machines, nodes, hops) in [(4, 1, 1), (127, 1, 2), (128, 1, 2), (16, 8, 2), (997, 1, 3), (124, 8, 3)] {
+        for (machines, nodes, hops) in [(4, 1, 1), (127, 1, 2), (128, 1, 2), (16, 8, 2), (997, 1, 4), (124, 8, 4)] {
             let shape = Shape::choose(&members(&vec![vec![1; nodes]; machines]));
             assert_eq!(shape.hops(), hops);
             for (hop, worker) in (0..hops).flat_map(|hop| (0..shape.workers).map(move |w| (hop, WorkerId(w)))) {
@@ -196,7 +198,7 @@ mod tests {
     fn the_last_hop_stays_within_a_machine_of_eight() {
         let shape = Shape::choose(&members(&vec![vec![1; 8]; 125]));
         for from in 0..1000 {
-            assert!(shape.outward(2, WorkerId(from)).iter().all(|(_, to)| to.0 / 8 == from / 8));
+            assert!(shape.outward(shape.hops() - 1, WorkerId(from)).iter().all(|(_, to)| to.0 / 8 == from / 8));
         }
     }
 }
