@@ -18,8 +18,9 @@ pub const SUBSCRIBED: u8 = 2;
 pub const DRAINED: u8 = 3;
 
 const POLL: Duration = Duration::from_millis(250);
-/// Long enough for every machine to learn that all have arrived.
+/// Long enough for every machine to learn that all have arrived. To look, it asks every node.
 const NOTICE_MS: u64 = 2_000;
+const NOTICE_MS_A_WORKER: u64 = 20;
 const PATIENCE_MS: u64 = 3_600_000;
 
 /// What all load machines agree on when they part.
@@ -66,7 +67,10 @@ pub async fn attend(cluster: &Cluster, ledger: &Ledger, meeting: u8) -> Result<O
                     |a: Arrival, b: Arrival| Arrival { at_ms: a.at_ms.max(b.at_ms), time: a.time.max(b.time), ..a };
                 let agree = arrivals.values().all(|arrival| arrival.parcels == mine.parcels);
                 ensure!(agree, "the load machines have different flags, or found different nodes up");
-                return Ok(arrivals.into_values().fold(mine, later).outcome(NOTICE_MS));
+                return Ok(arrivals
+                    .into_values()
+                    .fold(mine, later)
+                    .outcome(NOTICE_MS + NOTICE_MS_A_WORKER * u64::from(settings.workers)));
             }
             Ok(arrivals) => trouble = format!("only {:?} came", arrivals.keys()),
             Err(error) => {
