@@ -39,9 +39,6 @@ impl Shape {
     /// machine and machines are alike, the last hop stays within a machine or a few.
     pub fn choose(members: &[Member]) -> Self {
         let workers: u32 = members.iter().map(|member| member.workers).sum();
-        if let Ok(radices) = std::env::var("DELTRIE_TRY_RADICES") {
-            return Self::new(workers, &Vec::from_iter(radices.split(',').filter_map(|radix| radix.parse().ok())));
-        }
         if workers <= MAX_FULL_MESH {
             return Self::new(workers, &[]);
         }

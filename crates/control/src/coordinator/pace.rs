@@ -18,9 +18,6 @@ const SMALL_WORKERS: u64 = 16;
 /// The rate is averaged over about this long.
 const MEMORY_MS: u64 = 1000;
 
-static FIXED_MS: std::sync::LazyLock<Option<u64>> =
-    std::sync::LazyLock::new(|| std::env::var("DELTRIE_TRY_TICK_MS").ok()?.parse().ok());
-
 #[derive(Default)]
 pub(super) struct Pace {
     last_open: Option<Duration>,
@@ -55,9 +52,6 @@ impl Pace {
     /// When the next tick should open, as things stand. With a `backlog`, waiting would not make it any larger.
     pub fn next_open(&self, idle: bool, backlog: bool, workers: u64) -> Option<Duration> {
         let Some(last_open) = self.last_open else { return Some(Duration::ZERO) };
-        if let Some(gap_ms) = *FIXED_MS {
-            return Some(last_open + Duration::from_millis(gap_ms));
-        }
         let gap = match self.wanted_while_idle {
             None if idle => IDLE_TICK,
             None => return None,
