@@ -32,11 +32,14 @@ impl Retention {
         Self { served: Duration::ZERO, last_opened: None, recent, old_enough: since, pins }
     }
 
-    pub fn failed(&mut self) {
+    /// `since` is the committed one.
+    pub fn failed(&mut self, since: Time) {
         self.last_opened = None;
+        // Unless an earlier failure holds it back, it stands still from here.
+        let pinned = if self.pins.is_empty() { since } else { self.old_enough };
         // With no commit in between, the last failure has already pinned the same.
         if self.pins.back().is_none_or(|(until, _)| *until < self.served + RESUME_WINDOW) {
-            self.pins.push_back((self.served + RESUME_WINDOW, self.old_enough));
+            self.pins.push_back((self.served + RESUME_WINDOW, pinned));
         }
     }
 
@@ -62,14 +65,14 @@ mod tests {
     #[test]
     fn since_keeps_moving_while_a_node_fails_every_five_seconds_and_covers_each_failure() {
         let mut retention = Retention::new(Time::MIN);
-        retention.failed();
+        retention.failed(retention.since());
         for ms in (100..100_000).step_by(100) {
             retention.committed(Duration::from_millis(ms), Time(ms));
             let oldest_open_failure = ms.saturating_sub(15_000).next_multiple_of(5_000);
             assert!(retention.since().0 <= oldest_open_failure.saturating_sub(2_000));
             assert!(retention.since().0 + 21_000 > ms);
             if ms % 5_000 == 0 {
-                retention.failed();
+                retention.failed(retention.since());
             }
         }
     }

@@ -147,7 +147,7 @@ impl Coordinator {
             self.concerns.retried(now);
         }
         // A subscriber can't tell a planned pause from a failure, so each gives it the same time to resume.
-        self.retention.failed();
+        self.retention.failed(self.ledger.since);
         Ok(Some(self.draft_next(era, members, failed)))
     }
 
