@@ -86,10 +86,13 @@ impl Client {
         Self { rows_per_s, ..self }
     }
 
-    /// Leaves this node for another. The clients of one node go to different ones.
+    /// Leaves this node for another, on another host if there is one. The clients of one node go to different ones.
     pub async fn move_on(&mut self) {
-        let nodes = self.cluster.nodes.len();
-        self.node = (self.node + 1 + self.turn % (nodes - 1).max(1)) % nodes;
+        let nodes = &self.cluster.nodes;
+        let others = || (1..nodes.len()).map(|step| (self.node + step) % nodes.len());
+        let elsewhere = Vec::from_iter(others().filter(|&other| nodes[other].0 != nodes[self.node].0));
+        let choices = if elsewhere.is_empty() { others().collect() } else { elsewhere };
+        self.node = choices.get(self.turn % choices.len().max(1)).copied().unwrap_or(self.node);
         self.turn += 1;
         self.flight = None;
         tokio::time::sleep(RETRY_PAUSE).await;
