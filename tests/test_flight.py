@@ -188,6 +188,16 @@ def test_a_subscription_gives_a_snapshot_then_changes_and_resumes_on_another_nod
         assert resumed.through(time) == {(3,): 1}
 
 
+def test_a_subscriber_that_only_lost_its_connection_can_resume_seconds_later(cluster, db, counters):
+    with Subscriber(cluster[0], "SELECT a FROM t") as first:
+        first.next()
+    db.execute("INSERT INTO t (a) VALUES (7)")
+    with Subscriber(cluster[1], "SELECT a FROM t", snapshot=False) as clock:
+        clock.through(first.time + 6_000)
+    with Subscriber(cluster[2], "SELECT a FROM t", after=first.time) as resumed:
+        assert resumed.through(clock.time) == {(7,): 1}
+
+
 def test_an_idle_subscription_keeps_completing_times(cluster, counters):
     with Subscriber(cluster[0], "SELECT * FROM t") as subscriber:
         assert [subscriber.next() for _ in range(5)] == [{}] * 5

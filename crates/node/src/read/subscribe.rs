@@ -5,10 +5,11 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use futures::stream::{self, BoxStream};
-use futures::{StreamExt, TryStreamExt};
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use sql::{Result, Scan, SignedStream};
 use trace::Time;
 
@@ -18,6 +19,9 @@ use super::holds::Hold;
 use super::protocol::Span;
 use crate::core::{Core, Progress};
 
+/// A subscriber that was up to this far behind when it left can come back within the window.
+const RESUMABLE_MS: u64 = 3_000;
+const RESUME_WINDOW: Duration = Duration::from_secs(15);
 /// Up to this many changed rows go out as one batch.
 const ONE_BATCH_ROWS: usize = 16_384;
 
@@ -50,6 +54,12 @@ struct Subscription {
 impl Drop for Subscription {
     fn drop(&mut self) {
         self.core.meters.subscribers.fetch_sub(1, Ordering::Relaxed);
+        // Only the connection may have failed, which the coordinator does not hear of.
+        let recent = Time(self.core.progress.borrow().committed.0.saturating_sub(RESUMABLE_MS));
+        let hold = self.core.holds.hold(Some(self.interest.arrangement), recent);
+        if let Ok(runtime) = tokio::runtime::Handle::try_current() {
+            runtime.spawn(tokio::time::sleep(RESUME_WINDOW).map(move |()| drop(hold)));
+        }
     }
 }
 
