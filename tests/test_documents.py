@@ -77,6 +77,12 @@ def test_the_readmes_sql_runs(cluster):
     assert "ada|2|2000" in cluster[0].psql("-At", input=re.sub("^COPY .SUBSCRIBE.*", "", sql, flags=re.M))
 
 
+def test_links_between_the_documents_lead_somewhere():
+    for page in [*ROOT.glob("*.md"), *ROOT.glob("docs/*.md")]:
+        for target in re.findall(r"\]\((?!http)([^)#]+)", re.sub(r"```.*?```|`[^`\n]*`", "", page.read_text(), flags=re.S)):
+            assert (page.parent / target).exists(), f"{page.name} links to {target}"
+
+
 @pytest.mark.parametrize("language", EXAMPLES)
 def test_the_example_producer_writes_once_though_it_and_its_nodes_fail(start_cluster, language):
     cluster, batches = start_cluster(nodes=5, workers=1), {"python": 300, "rust": 6_000}[language]
