@@ -25,6 +25,8 @@ REFUSALS = (
     "the statement is too complex",
     "a subquery that refers to both sides of a FULL join is not supported",
     "DISTINCT with a variance of floats is not supported",
+    "an aggregate of the columns of an enclosing query is not supported",
+    "Conflicting ordering requirements in aggregate functions is not supported",
 )
 CREATORS = 6
 

@@ -178,27 +178,23 @@ impl Binder<'_> {
                 };
                 Ok(build::cast(shifted(nanos, places + 3)?, &DataType::Decimal128(14, places)))
             }
-            name @ ("decade" | "century" | "millennium") if !is_interval => {
-                let (years, ahead) = if name == "decade" {
-                    (10, 0)
-                } else if name == "century" {
-                    (100, 99)
-                } else {
-                    (1000, 999)
+            // There is no year 0: the year before 1 is -1, and so is its century.
+            name @ ("year" | "isoyear" | "decade" | "century" | "millennium") if !is_interval => {
+                let (years, after, before) = match name {
+                    "decade" => (10, 0, -9),
+                    "century" => (100, 99, -100),
+                    "millennium" => (1000, 999, -1000),
+                    _ => (1, 0, -1),
                 };
-                build::arithmetic(
-                    build::arithmetic(part("year")?, Add, build::literal(ahead))?,
-                    Divide,
-                    build::literal(years),
-                )
-                .map(whole)
+                let year = part(if name == "isoyear" { name } else { "year" })?;
+                let is_after = build::compare(year.clone(), Operator::Gt, build::literal(0))?;
+                let ahead = build::case([(is_after, build::literal(after))], build::literal(before));
+                build::arithmetic(build::arithmetic(year, Add, ahead)?, Divide, build::literal(years)).map(whole)
             }
             "second" if !is_interval => shifted(part("microsecond")?, 6),
             "millisecond" if !is_interval => shifted(part("microsecond")?, 3),
             name @ ("year" | "month" | "day" | "hour" | "minute") => part(name).map(whole),
-            name @ ("microsecond" | "quarter" | "week" | "dow" | "doy" | "isoyear") if !is_interval => {
-                part(name).map(whole)
-            }
+            name @ ("microsecond" | "quarter" | "week" | "dow" | "doy") if !is_interval => part(name).map(whole),
             "isodow" if !is_interval => {
                 let sunday = build::test(part("dow")?, Operator::Eq, build::literal(0));
                 Ok(whole(build::case([(sunday, build::literal(7))], part("dow")?)))

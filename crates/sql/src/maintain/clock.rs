@@ -12,6 +12,14 @@ use crate::types::{self, Digits};
 /// `test`, with each comparison of the time cut to a period, or moved by months, said in plainer comparisons.
 pub fn without_calendar(test: &Scalar) -> Scalar {
     test.rewrite(&|part| {
+        let is_unknown = |(clock, operator, bound): (&Scalar, Operator, &Scalar)| {
+            operator != Operator::IsNotDistinctFrom
+                && clock.uses_now()
+                && bound.as_literal().is_some_and(ScalarValue::is_null)
+        };
+        if part.comparisons().into_iter().any(is_unknown) {
+            return Some(build::null(&DataType::Boolean));
+        }
         let uses_calendar = |clock: &Scalar| clock.any(&mut |part| part.uses_now() && is_calendar(part));
         let (clock, operator, bound) = part.comparisons().into_iter().find(|(clock, _, bound)| {
             matches!(clock.data_type(), DataType::Timestamp(..)) && uses_calendar(clock) && !bound.uses_now()

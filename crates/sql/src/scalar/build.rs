@@ -105,13 +105,6 @@ pub fn coalesce(first: Scalar, second: Scalar) -> Scalar {
 
 /// Both operands must have one type.
 pub fn test(left: Scalar, operator: Operator, right: Scalar) -> Scalar {
-    let is_null = |side: &Scalar| side.as_literal().is_some_and(ScalarValue::is_null);
-    // A view can use the time in few ways, so it is dropped where it makes no difference.
-    if operator != Operator::IsNotDistinctFrom
-        && (is_null(&left) && right.uses_now() || is_null(&right) && left.uses_now())
-    {
-        return null(&DataType::Boolean);
-    }
     call(Op::Infix(operator), vec![left, right], DataType::Boolean)
 }
 
