@@ -13,7 +13,7 @@ The figure is the worst node's peak, less 32 MiB, over the live size of its copi
 | Snapshots are due when | Larchmont, 30 minutes | Long text, 5% replaced each second |
 | --- | --- | --- |
 | Log and present snapshots pass twice a size halfway between live and stored (5f3d419) | **3.09** | |
-| The log and the snapshots *to be written* pass 2.5 times the live size (d977508) |  | **3.03** |
+| The log and the snapshots *to be written* pass 2.5 times the live size (d977508) | 2.66 | **3.03** |
 | The same, counting the last 3 s of log twice (e226746) | | 2.71 |
 
 The first rule forgot that a snapshot is the shard's chunks as they are, garbage and all, which is up to 1.8 times the
