@@ -16,7 +16,7 @@ subscriptions, and 210 crashes of a node. Another 562 queries met a documented r
 | --- | --- | --- |
 | `tz <> now() - INTERVAL '1 month'` stopped all ticks for 17 s, and once for over 60 | Ours: naming nested unions took exponential time | Fixed |
 | The century of 1 BC was 0, and year 10000 was cast to `+10000` | Ours, wrong answers | Fixed |
-| A one-off sum of 38 digits overflowed on the way | Ours, a needless error | See `tree/weigh.rs` |
+| A one-off sum of 38 digits overflowed on the way | Ours, a needless error | Fixed |
 | `NOT` of a key "must appear in GROUP BY"; `now()` compared with NULL | Ours, needless refusals | Fixed |
 | Grouping sets whose keys are equal or constant once simplified | PostgreSQL's in some, ours in others | Documented |
 | `asin` of an infinity, and a tie in printing a float | Ours | Documented |
@@ -25,8 +25,10 @@ subscriptions, and 210 crashes of a node. Another 562 queries met a documented r
 | PostgreSQL failing on a guarded quotient, about 15; a lock lost while shards moved after a crash, 3 | The tester's | Fixed |
 
 No join, aggregate, set operation or subscription gave a wrong answer. 5,880 more queries on a debug build of ce03369 found a
-refusal that one of those fixes had brought in (fixed), and a last bit of `date_part` (documented). In the seeds after them, one
-of six concurrent `CREATE`s failed with "has been dropped" (seed 10227 with 30 queries). **That is not explained.**
+refusal that one of those fixes had brought in (fixed), and a last bit of `date_part` (documented). In the seeds after them, a
+`CREATE` failed with "has been dropped". The program had just been rebuilt with another way to extract a year, which that view
+did, and two crashes had restarted nodes from the new file. The seed passes on one build. So **nodes of builds that plan
+differently can join one cluster**, and nothing says so.
 
 ## Before it
 

@@ -115,7 +115,9 @@ impl Sums<'_> {
     fn terms(&self, value: &Scalar) -> Vec<Scalar> {
         let (wide, whole) = match value.data_type() {
             DataType::Float64 => return vec![value.clone(), self.weight.clone()],
-            DataType::Decimal256(_, scale) => (DataType::Decimal256(76, scale), DataType::Decimal256(19, 0)),
+            DataType::Decimal128(29.., scale) | DataType::Decimal256(_, scale) => {
+                (DataType::Decimal256(76, scale), DataType::Decimal256(19, 0))
+            }
             exact => (DataType::Decimal128(38, scale_of(&exact)), DataType::Decimal128(19, 0)),
         };
         let factors = vec![build::cast(value.clone(), &wide), build::cast(self.weight.clone(), &whole)];
