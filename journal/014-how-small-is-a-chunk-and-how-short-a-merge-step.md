@@ -30,6 +30,7 @@ returned, but not from a worker's step.
 
 The heap that nodes now use does that. With it, and no setting (fabf231), the longest steps of the five cases were 1.0 to 3.4 ms
 on a core of its own, and 1.8 to 4.3 and 1.4 to 6.2 ms on one that was also running fault tests. Memory added was as above.
+On another machine, at 684e79f, the longest of all in three runs were 4.98, 4.49 and 4.23 ms, each with one key that cancels.
 
 **Damaged chunks.** The fuzz target ran for 611 s on one core at d43c835: 1.19 million inputs, and no failure.
 
