@@ -15,7 +15,7 @@ compiling. One program's rate varied by 30% from run to run, so we trusted share
 | With the changes of 26794b1 and 82589e4, below | 8.0 | 76% | 20% | 3% | 108 |
 | With the new heap, and journal 122 (ead04b0) | 8.7 | 72% | 21% | 6% | 68 |
 
-These rates overstate the gain. Run alternately on quieter machines, it is about a fifth at full speed (journal 123).
+These rates overstate the gain. Run alternately on quieter machines, it is about 15% at full speed (journal 123).
 
 ## Waiting
 
