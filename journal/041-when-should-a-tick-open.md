@@ -41,4 +41,4 @@ last run, marked *). Each cell has two runs. Every answer was right.
 By rate. It took 23% to 56% of the CPU that opening at once did, and kept p99 under 200 ms in seven runs of
 eight, where the fixed interval managed 250 ms once. It costs about a tenth of a core a node more than the fixed interval
 at the low rate, where there is CPU to spare. The constants were chosen before these runs and not tuned. Rates near a
-core's limit, and large clusters, were not compared.
+core's limit, and large clusters, were compared [later](004-how-many-hops-and-how-long-a-tick.md).

@@ -24,7 +24,7 @@ Half failures have rules of their own, each with a test in `crates/control/src/s
 | --- | --- |
 | A link between healthy nodes breaks | A new generation with both. If it breaks again within a minute, one is left out until it can reach the other |
 | A minority keeps ticks waiting for 6 s, or recovery for 20 s | It is left out for 8 s, doubling to 64 s |
-| Everybody is late | Nodes time a sync of their own disk, and the slow ones are blamed. They stay out until it is quick again |
+| Everybody is late, or [every tick is slow](005-what-does-a-cluster-owe-while-it-limps.md) | Nodes time a sync of their own disk, and the slow ones are blamed. They stay out until it is quick again |
 | Everybody is late and no disk is slow | A new generation after 30 s (120 s in recovery), doubling |
 | A node flaps | It is let in at once twice, and then after 1 s, doubling to 16 s |
 | The cluster can't do without the culprit | It stays, and the status says what is being waited for |

@@ -70,4 +70,5 @@ three up to 4,096. The shape depends only on the members, not on the load.
 
 Credit is 1 MiB for each stream and pair of workers, so a worker with 31 neighbours can have 31 MiB waiting in one stream.
 The prototype found four hops better than three at 1,024 nodes, on a network where packets were very costly; we choose
-three, to merge less. The threshold of 32 and that choice are judgements from these tables, not from the whole engine.
+three, to merge less. The threshold of 32 and that choice were judgements from these tables. On the whole engine
+[the first held, and the second did not](004-how-many-hops-and-how-long-a-tick.md).
