@@ -1,0 +1,84 @@
+# The journal
+
+One entry for each key decision: the problem, the options with their numbers and commits, the choice, and what we got
+wrong. An entry describes the commit that it names, and is not kept up to date.
+
+**Writes and reads**
+
+- [001](001-how-does-a-batch-take-effect-exactly-once.md) How does a producer's batch take effect exactly once?
+- [002](002-where-do-update-and-delete-run.md) Where do UPDATE and DELETE run?
+- [003](003-how-do-a-thousand-subscribers-hear-from-a-thousand-owners.md) How do a thousand subscribers hear from a thousand owners?
+- [065](065-who-runs-the-postgres-conversation.md) Who runs the Postgres conversation: pgwire's handlers, or a loop of our own?
+- [066](066-what-does-a-transaction-see.md) What does a transaction see of its own writes?
+- [093](093-how-is-a-time-between-two-ticks-read.md) How is a time between two ticks read?
+
+**Batches and spines**
+
+- [010](010-how-should-rows-be-sorted-and-merged.md) How should rows be sorted and merged?
+- [011](011-how-many-batches-should-merge-at-once.md) How many batches should merge at once?
+- [012](012-one-spine-a-worker-or-one-a-shard.md) One spine a worker, or one a shard?
+- [013](013-when-should-a-spine-merge.md) When should a spine merge?
+- [014](014-how-small-is-a-chunk-and-how-short-a-merge-step.md) How small is a chunk, and how short a merge step?
+
+**Hot keys and large changes**
+
+- [020](020-where-does-a-hot-keys-row-live.md) Where does a hot key's row live?
+- [021](021-how-is-a-tables-hot-key-saved.md) How is a table's hot key saved?
+- [022](022-how-heavy-must-a-key-be.md) How heavy must a key be to be spread?
+- [023](023-how-much-time-does-a-trailing-view-get.md) How much of a worker does a trailing view get?
+- [024](024-what-should-a-joins-input-keep.md) What should a join's input keep?
+
+**SQL**
+
+- [030](030-who-gives-a-query-its-meaning.md) Who gives a query its meaning?
+- [031](031-how-does-a-maximum-stay-cheap.md) How does a maximum stay cheap?
+- [032](032-in-what-order-are-tables-joined.md) In what order are tables joined?
+- [033](033-must-an-inequality-meet-every-row.md) Must an inequality meet every row?
+- [034](034-how-does-a-view-follow-the-clock.md) How does a view follow the clock?
+- [100](100-how-can-a-random-query-have-one-right-answer.md) How can a random query have one right answer?
+- [101](101-what-did-the-random-tester-find.md) What did the random tester find, and what does it miss?
+- [102](102-how-far-can-datafusions-sorts-be-trusted.md) How far can DataFusion's sorts be trusted?
+
+**Ticks, failures and consensus**
+
+- [004](004-how-many-hops-and-how-long-a-tick.md) How many hops, and how long a tick?
+- [005](005-what-does-a-cluster-owe-while-it-limps.md) What does a cluster owe while it limps?
+- [040](040-one-tick-or-a-separate-ingest-log.md) One tick, or a separate ingest log?
+- [041](041-when-should-a-tick-open.md) When should a tick open?
+- [042](042-when-is-a-node-evicted.md) When is a node evicted?
+- [043](043-where-do-shards-live.md) Where do shards live, and how do they move?
+- [044](044-does-the-simulation-catch-bugs.md) Does the simulation catch bugs?
+- [050](050-how-does-raft-survive-an-old-disk.md) How does Raft survive a disk that goes back in time?
+- [051](051-when-may-an-empty-node-found-a-cluster.md) When may a node with an empty folder found a cluster?
+- [052](052-how-long-does-the-coordinator-stall.md) How long does the coordinator's log stall?
+- [055](055-why-not-timely-dataflows-exchange.md) Why is the exchange ours, and what shape is it?
+- [056](056-what-may-a-disk-claim.md) What may a disk claim, and how does it know?
+- [145](145-how-should-a-shard-move.md) How should a shard move?
+
+**Memory and disk**
+
+- [090](090-which-allocator.md) Which allocator?
+- [091](091-what-does-the-memory-budget-count.md) What does the memory budget count, and what happens when it is spent?
+- [092](092-when-are-snapshots-due.md) When are snapshots due, and how much of a disk must stay free?
+
+**Measuring and speed**
+
+- [070](070-how-can-billions-of-rows-be-generated-and-checked.md) How can billions of rows be generated, and checked?
+- [071](071-how-are-answers-checked-under-load.md) How are answers checked under load?
+- [072](072-how-are-the-peers-given-their-best.md) How are the peers given their best?
+- [120](120-what-does-the-baseline-do.md) What does the baseline do?
+- [121](121-where-does-a-cluster-spend-its-cores.md) Where does a cluster spend its cores?
+- [122](122-what-is-left-in-a-workers-kernels.md) What is left in a worker's kernels?
+- [123](123-which-aims-for-speed-were-missed.md) Which aims for speed were missed?
+
+**Audits**
+
+- [080](080-do-the-promises-hold-on-real-machines.md) Do the promises hold on real machines?
+- [081](081-does-an-hour-of-faults-leak-anything.md) Does an hour of faults leak anything?
+
+**Operating it**
+
+- [140](140-how-does-the-console-know-why-it-is-behind.md) How does the console know why the cluster is behind?
+- [141](141-what-can-an-attacker-do.md) What can an attacker do?
+- [142](142-what-does-tls-cost.md) What does TLS cost?
+- [146](146-how-does-a-load-know-where-it-stopped.md) How does a load know where it stopped?
