@@ -30,7 +30,8 @@ Medians of the second quarter hour and of the last, weighed from outside every 5
 
 **The soak failed its own test**, which allows a disk a tenth and 16 MiB more: node 2 was about 1 MiB over. We left the limit
 as it is, and did not run it again. We don't think that it is a leak. That node's disk was emptied again and again, its
-five-minute medians wander between 71 and 117 MiB with no trend, and the disks that were never emptied held steady.
+five-minute medians range from 71 to 117 MiB and had reached 113 within ten minutes, and the disks that were never emptied
+held steady.
 
 Memory is less clear. The two old nodes grew by a fifth in the first 20 minutes, stood still for 20, rose by about 20 MiB,
 and stood still again. That is within the limit of a tenth and 8 MiB, and about 100 MiB above the nodes that restart. One
