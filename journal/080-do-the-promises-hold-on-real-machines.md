@@ -39,3 +39,18 @@ engine now gives that time after every generation (ad74b64), and the check is as
 gRPC's own resolver took 1 to 4 s for each connection on machines with no name server. That thinned the readers' load in
 the first 103 faults, and counted against the 15 s. The later runs have `GRPC_DNS_RESOLVER=native`, and showed the long
 waits again.
+
+## Again after the fixes, at 4f31ff6
+
+One record of 17 minutes for each cluster, with TLS, tight memory, joins, drains and 101 faults. Nothing was lost, doubled
+or wrong, no node died, and the highest peak was 576 of 768 MiB. Capped disks made no request wait too long, reads
+went on with every disk full, and every subscriber that should could resume.
+
+Two things remain. Two `CREATE MATERIALIZED VIEW`s waited 17.9 s and over 20 s, each through several failures in a row.
+
+And recovery still feeds on itself. The local test of that fix restarts only a follower, and passes. Here the last 85
+faults came 6 s apart, against 7 and 8 s before, and hit coordinators and whole clusters too. One cluster's stored updates
+went from 2.2 to 12 million, and its rebuilds from about 1.5 s to 15 s. Once a rebuild takes longer than the gap between
+faults, nothing commits: for up to 79 s in the recorded clusters, and for 300 s in the benchmark's, whose subscribers then
+gave up before its final check. That is worse than the first round. We take the cause to be the history that each new
+coordinator keeps, but did not confirm it. All five clusters were whole 9 s after the last fault.
