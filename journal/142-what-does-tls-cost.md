@@ -1,13 +1,33 @@
 # What does TLS cost?
 
-The aim is at most 10% of the rate. **By the profile it takes 6-7% of the nodes' CPU. Comparing rates could neither
-confirm nor refute that**, because the machine was shared and equal runs differed by a factor of two.
+The aim is at most 10% of the rate. **On a quiet machine it cost 9.6% by the medians of six runs each.** That is at the
+limit, and the runs spread too far to say on which side. By the profile it takes 6-7% of the nodes' CPU.
 
-All runs are of b72a6af, on a processor with VAES, and every answer was right:
+## On a quiet machine
+
+At f985566, on a virtual machine with 32 AMD EPYC cores and VAES that ran nothing else, though its host had other guests:
+
+    deltrie bench larchmont --nodes 4 --copies 2 --cores 0-3 --load-cores 4-7 --parcels-per-worker 5M \
+        --mix steady --rate max --seconds 15 --check-every-s 0 [--credentials DIR]
+
+Two plain runs and two with TLS took turns, with a profile for journal 123 after each two. Every answer was right.
+
+| Million a second | Plain | TLS | Cost |
+| --- | --- | --- | --- |
+| First turn | 7.99, 8.06 | 7.23, 7.55 | 8% |
+| Second | 8.55, 8.61 | 7.07, 7.07 | 18% |
+| Third | 7.06, 7.50 | 7.28, 7.43 | -1% |
+| Median | 8.02 | 7.25 | **9.6%** |
+| Mean | 7.96 | 7.27 | 8.7% |
+
+## Before that, on a shared machine
+
+Comparing rates could neither confirm nor refute the profile, because equal runs differed by a factor of two.
+All runs from here on are of b72a6af, on a processor with VAES, and every answer was right:
 
     deltrie bench larchmont --nodes 4 --parcels-per-worker 4M --mix steady --rate max --seconds 20 [--credentials DIR]
 
-## Rates, in millions of updates a second
+### Rates, in millions of updates a second
 
 | Setting | Plain | TLS | Of the medians |
 | --- | --- | --- | --- |
@@ -19,7 +39,7 @@ All runs are of b72a6af, on a processor with VAES, and every answer was right:
 We guessed that CPU time for each update would be steadier. It was not: 470 to 1,050 ns without TLS. Six pairs run side
 by side at `--rate 2M`, so that both had the same neighbours, gave TLS +6%, 0%, +8%, 0%, -3% and +18%.
 
-## The profile
+### The profile
 
 A share within one run does not depend on the neighbours. From `perf record -e cpu-clock` on all four nodes, with 3
 copies, twice each:
@@ -30,5 +50,4 @@ copies, twice each:
 | libc, and copying | 10.2%, 9.9% | 10.9%, 11.9% |
 | The kernel | 17.4%, 16.1% | 15.7%, 16.1% |
 
-Nothing was changed for it. Expect more on a processor without VAES, and as the engine gets faster. The rates should be
-compared again on a quiet machine.
+Nothing was changed for it. Expect more on a processor without VAES, and as the engine gets faster.
