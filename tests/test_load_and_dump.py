@@ -152,6 +152,16 @@ def test_a_file_is_loaded_once_unless_it_has_a_new_label_or_the_table_is_new(clu
     assert node.sql("SELECT count(*) FROM t") == [(80_000,)]
 
 
+def test_neither_a_longer_file_nor_a_restore_over_the_dumped_tables_doubles_rows(cluster, tmp_path):
+    node, path = cluster[0], tmp_path / "t.csv"
+    node.sql("CREATE TABLE t (n INTEGER)")
+    run(node, "load", write_numbers(path, range(2)), "--table", "t")
+    assert "went on differently" in refusal(node, "load", write_numbers(path, range(3)), "--table", "t")
+    run(node, "dump", tmp_path / "dump")
+    assert "already has rows" in refusal(node, "load", tmp_path / "dump")
+    assert node.sql("SELECT count(*) FROM t") == [(2,)]
+
+
 def test_files_name_their_columns_and_may_retract(cluster, tmp_path):
     node = cluster[0]
     node.sql("CREATE TABLE t (a INTEGER, b TEXT, c INTEGER DEFAULT 7)")

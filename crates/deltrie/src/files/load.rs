@@ -1,6 +1,6 @@
 //! `deltrie load`: files into a table, or a dump into a cluster. Running it again finishes it, and doubles nothing.
 //!
-//! Each file is a producer, named after its table, its own name and its first rows, and its batches are numbered in
+//! Each file is a producer, named after its table, its own name and its first row, and its batches are numbered in
 //! order. So the cluster itself remembers how far a load came. The last batch that it saved is sent once more, and is
 //! refused if the file is no longer the same there.
 
@@ -73,6 +73,15 @@ impl Loader {
                 clash.name
             );
         }
+        for table in relations.iter().filter(|relation| relation.is_table) {
+            let Some(existing) = present.iter().find(|other| other.name == table.name) else { continue };
+            let any_row = format!("SELECT 1 FROM \"{}\" LIMIT 1", table.name.replace('"', "\"\""));
+            ensure!(
+                client.execute(&any_row).await?.is_empty() || self.has_begun(existing, dir, table).await?,
+                "\"{}\" already has rows that are not from this dump, so nothing was restored; drop it first",
+                table.name
+            );
+        }
         relations.sort_by_key(|relation| !relation.is_table);
         for relation in &relations {
             if !present.iter().any(|other| other.name == relation.name) {
@@ -87,6 +96,20 @@ impl Loader {
         }
         println!("Restored the dump of time {time}.");
         Ok(())
+    }
+
+    /// Whether an earlier run has loaded some of the `dumped` table into the `existing` one.
+    async fn has_begun(&self, existing: &Definition, dir: &Path, dumped: &Definition) -> Result<bool> {
+        let Some(path) = dumped.files.first().map(|file| dir.join(file)) else { return Ok(true) };
+        let first = read::pieces(&path, Format::of(&path)?, &*relation(existing)?)?.next().transpose()?;
+        // A dump of no rows can double none.
+        let Some(first) = first else { return Ok(true) };
+        Ok(self.cluster.client(0).last_saved(&self.producer(existing, &path, &first)?).await? > 0)
+    }
+
+    fn producer(&self, table: &Definition, path: &Path, first: &Piece) -> Result<String> {
+        let first_row = first.rows.slice(0, first.rows.num_rows().min(1));
+        Ok(format!("load {} {:032x}", table.oid, identity(path, &self.label, &first_row)?))
     }
 
     async fn load(&self, table: &Definition, path: &Path, format: Option<Format>) -> Result<()> {
@@ -105,7 +128,7 @@ impl Loader {
         let table = relation(definition)?;
         let mut pieces = read::pieces(path, format, &table)?;
         let Some(first) = pieces.next().transpose()? else { return Ok(Tally::default()) };
-        let name = format!("load {} {:032x}", definition.oid, identity(path, &self.label, &first.rows)?);
+        let name = self.producer(definition, path, &first)?;
         let mut client = self.cluster.client(0);
         let saved = client.last_saved(&name).await?;
 
@@ -154,11 +177,11 @@ fn feed(
 }
 
 fn changed() -> &'static str {
-    "a file with this name and these first rows was loaded before, but went on differently. \
+    "a file with this name and this first row was loaded before, but went on differently. \
      To load all of this one as well, give it a --label"
 }
 
-/// Tells one file from another, wherever it is kept, and though a bad row further on has been corrected.
+/// Tells one file from another, wherever it is kept, and though rows further on have been corrected or added.
 fn identity(path: &Path, label: &str, first_rows: &RecordBatch) -> Result<u128> {
     let (mut hash, mut text) = (Xxh3::new(), bytes::BytesMut::new());
     hash.update(format!("{:?} {label:?}", path.file_name()).as_bytes());
