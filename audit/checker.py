@@ -55,6 +55,10 @@ def summarize(events):
         "most hot keys": max(status["hot_keys"] for status in statuses),
         "most stored updates": max(sum(status["stored_updates"]) for status in statuses),
         "new views read": len({answer["sql"] for answer in history.of("answer") if answer["client"] == "builder"}),
+        "large new views read": len({each["sql"] for each in history.of("answer") if "new_large" in each["sql"]}),
+        "repeats that were too old": sum(
+            (error["action"], error["status"]) == ("write", "FAILED_PRECONDITION") for error in history.of("error")
+        ),
         "seconds full": round(sum(end - start for start, end in full)),
         "answers while full": sum(start < each["end"] < end for start, end in full for each in history.of("answer")),
         "a guest's reads": len(history.of("guest")),

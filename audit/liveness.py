@@ -76,7 +76,7 @@ def full_memory_is_full_of_data(history):
     """Nothing is refused for want of memory if no node's arrangements ever took a tenth of its limit."""
     if max(status["stored_share_of_memory"] for status in history.of("status")) < 0.1:
         for error in history.of("error"):
-            if error["status"] in FULL and "memory" in error["message"]:
+            if error["status"] in FULL - {error.get("expected")} and "memory" in error["message"]:
                 yield error, "the nodes hold hardly any data"
 
 
@@ -133,7 +133,10 @@ def next_failure(statuses, moment):
 
 
 def service_returns(history):
-    """Once faults allow it, service is back within a minute, and in the end every batch is acknowledged."""
+    """Once faults allow it, service is back within a minute, and in the end every batch is acknowledged.
+
+    They allow it when a quorum runs. After a cold start of five machines or fewer, that may be all of them.
+    """
     for event in history.of("service"):
         if not event["returned"]:
             yield event, f"{event['what']} did not come in {event['limit_s']} s"
@@ -146,7 +149,7 @@ def service_returns(history):
 
 
 def no_outage_lasts_a_minute(history):
-    """No fault of an audit keeps a majority away for long, so a longer outage is a recovery that never catches up."""
+    """No fault of an audit keeps a quorum away for long, so a longer outage is a recovery that never catches up."""
     firsts = [ack for ack in history.of("ack") if not ack["duplicate"]]
     for last, ack in itertools.pairwise(firsts):
         if ack["end"] - last["end"] > SERVICE_S:

@@ -9,7 +9,7 @@ import psycopg
 import pyarrow as pa
 
 from . import workload
-from .client import Client, deadline, hang_up, rows_of, ticket
+from .client import HASTY_S, Client, deadline, hang_up, rows_of, ticket
 
 
 class Reader(Client):
@@ -62,6 +62,21 @@ class Prophet(Historian):
             self.ask(sql, workload.QUESTIONS[sql], self.patience_s(), action, as_of=as_of)
 
 
+class GreedyReader(Client):
+    """Asks for what fits in no node's memory. That must be refused, and cost no other client anything."""
+
+    pause_s = 2
+
+    def patience_s(self):
+        """A query may compute for longer than a request may wait for a failure, so this one is given up before."""
+        return 10
+
+    def step(self):
+        # The second question shows that a refusal has left the node able to answer.
+        self.ask_in_vain(self.random.choice(workload.GREEDY), "RESOURCE_EXHAUSTED")
+        self.ask(*self.random.choice(list(workload.QUESTIONS.items())), HASTY_S)
+
+
 class TransactionReader(Client):
     """Reads several things over Postgres in one transaction, which all share the time of the first."""
 
@@ -85,15 +100,17 @@ class Subscriber(Client):
 
     def __init__(self, name, record, nodes, seed, subject, dawdle_s=0):
         super().__init__(name, record, nodes, seed)
-        self.sql, self.dawdle_s, self.time = workload.SUBSCRIBED[subject], dawdle_s, None
+        self.sql = workload.FILTERS.get(subject, f"SELECT * FROM {subject}")
+        self.meaning = workload.RATIOS if subject == "ratios" else workload.QUESTIONS[self.sql]
+        self.dawdle_s = dawdle_s
+        self.time = None
 
     def step(self):
         after = {"after": self.time} if self.time else {}
         until = self.record.now() + self.random.uniform(2, 12)
         with self.attempt("subscribe", **after), contextlib.closing(self.times(after, self.patience_s())) as times:
             for time, rows, labels in times:
-                meaning = workload.QUESTIONS[self.sql]
-                self.note("changes", meaning=meaning, time=time, rows=rows, labels=labels, snapshot=not self.time)
+                self.note("changes", meaning=self.meaning, time=time, rows=rows, labels=labels, snapshot=not self.time)
                 self.time = time
                 if self.dawdle_s and self.random.random() < 0.02:
                     self.stopping.wait(self.dawdle_s)

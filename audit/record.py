@@ -8,7 +8,7 @@ are seconds on the recorder's own monotonic clock; `time` is always a time of th
     saved         what a node says that a producer's last saved batch is: reply
     accepted      a request that was bad on purpose, and was not refused: expected
     guest         a user who may only read has read
-    transaction   statements, receipt, outcome (committed, refused or in doubt)
+    transaction   statements, receipt, outcome (committed, refused or in doubt), and any tickets that it counted
     answer        sql, meaning, time, rows, and as_of if the time was chosen
     changes       one time of a subscription, exactly as it came: meaning, time, rows, snapshot, labels
     waited        a slow SQL statement that succeeded: sql

@@ -5,11 +5,20 @@ import itertools
 import random
 import time
 
-from . import intruder, workload
+from . import intruder, isolation, lingering, reuse, workload
 from .client import Client
 from .liveness import SERVICE_S
 from .nodes import Nodes
-from .readers import Historian, PostgresSubscriber, Prophet, Reader, Subscriber, TransactionReader, Watcher
+from .readers import (
+    GreedyReader,
+    Historian,
+    PostgresSubscriber,
+    Prophet,
+    Reader,
+    Subscriber,
+    TransactionReader,
+    Watcher,
+)
 from .record import Record, load
 from .reference import bytes_allowed, stored_updates_allowed
 from .writers import Builder, Dieter, Glutton, Producer, Teller
@@ -17,12 +26,15 @@ from .writers import Builder, Dieter, Glutton, Producer, Teller
 # Compaction stands still for 15 s after a failure, and the workload retains 20 s of history.
 COMPACTION_S = 90
 CALM_S, FILLING_S, FULL_S = 10, 300, 15
+# Short beside the life of a producer's stream, so that most streams carry several batches.
+GROWTH_GAP_S = 0.4
 
 
 class Recorder:
     def __init__(self, path, nodes, seed=0, credentials=None):
         self.path, self.record, self.nodes = path, Record(path), Nodes(credentials)
         self.watchers, self.writers, self.readers = [], [], []
+        self.receipts = itertools.count(1)
         self.seed, self.own = seed, Client("recorder", self.record, self.nodes, seed)
         for node in nodes:
             self.add_node(node)
@@ -37,7 +49,7 @@ class Recorder:
             ]:
                 self.own.execute(connection, statement, SERVICE_S)
             ((self.record.time,),) = self.own.execute(connection, "SELECT current_tick()")
-        shared, receipts = (self.record, self.nodes, self.seed), itertools.count(1)
+        shared, receipts = (self.record, self.nodes, self.seed), self.receipts
         for index, (name, (table, generate, gap_s)) in enumerate(workload.PRODUCERS.items()):
             batches = generate(random.Random(f"{self.seed} {name} rows"), index)
             self.writers.append(Producer(name, *shared, table, batches, gap_s))
@@ -63,6 +75,38 @@ class Recorder:
         for client in clients:
             client.join()
         self.record.close()
+
+    def add_clients_for_long_runs(self, rows_per_s):
+        """Clients that seldom get through between faults, and one that makes the state grow by `rows_per_s`."""
+        shared = self.record, self.nodes, self.seed
+        tickets = itertools.count(isolation.FIRST_TICKET)
+        added = [
+            Producer("grower", *shared, "stuffing", workload.stuffing(1, int(rows_per_s * GROWTH_GAP_S)), GROWTH_GAP_S),
+            *(isolation.Transferrer(f"transferrer-{index}", *shared, self.receipts) for index in range(2)),
+            *(isolation.TicketTaker(f"ticket-taker-{index}", *shared, tickets) for index in range(2)),
+            reuse.DroppedProducer(*shared),
+            reuse.Recreator("recreator", *shared),
+        ]
+        self.writers += added
+        for client in added:
+            client.start()
+
+    def add_lingering_clients(self):
+        """Clients that take minutes to show anything. They are stopped with the writers."""
+        shared = self.record, self.nodes, self.seed
+        added = [
+            lingering.PersistentBuilder("persistent-builder", *shared),
+            lingering.RatiosSubscriber("subscriber-ratios", *shared),
+            *(lingering.IdleProducer(f"idle-producer-{index}", *shared) for index in range(8)),
+        ]
+        self.writers += added
+        for client in added:
+            client.start()
+
+    def add_greedy_reader(self):
+        """Only for nodes whose `--memory` their machine can spare."""
+        self.readers.append(GreedyReader("greedy-reader", self.record, self.nodes, self.seed))
+        self.readers[-1].start()
 
     def add_node(self, node):
         self.nodes.append(node)

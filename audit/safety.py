@@ -109,6 +109,15 @@ def transactions_end_as_told(history):
                 yield answer, f"it lacks the committed transactions {sorted(lost)[:6]}"
 
 
+def serializable_transactions_see_all_before_them(history):
+    """Each counted the tickets before it added its own, so those that took effect counted 0, 1, 2 and so on."""
+    receipts = history.receipt_times()
+    taken = [each for each in history.of("transaction") if "counted" in each and each["receipt"] in receipts]
+    for earlier, transaction in enumerate(sorted(taken, key=lambda each: (receipts[each["receipt"]], each["counted"]))):
+        if transaction["counted"] != earlier:
+            yield transaction, f"{earlier} took effect before it"
+
+
 def bad_requests_are_refused(history):
     """That no row of a bad batch took effect is part of `answers_equal_recomputation`."""
     for event in history.of("accepted"):
@@ -189,6 +198,7 @@ CHECKS = [
     producers_can_find_out_what_is_saved,
     complete_times_are_final,
     transactions_end_as_told,
+    serializable_transactions_see_all_before_them,
     bad_requests_are_refused,
     changes_are_consolidated,
     times_increase,

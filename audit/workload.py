@@ -11,7 +11,7 @@ Each part is there to make one kind of mistake visible:
 - `piles`: the same, but the account is the table's own key, and the same three accounts are hot in turn.
 - `notes`: text, and retractions that come before their insertions.
 - `tally`: every batch is the same as the last, so one that is taken for a duplicate by its content shows.
-- `stuffing`: empty, but for when it is filled until memory is full.
+- `stuffing`: empty, but for when it grows through a long run, or is filled until memory is full.
 
 Every batch of a bag also replaces its producer's counter row, so a batch that is lost or applied twice shows for ever.
 """
@@ -101,6 +101,13 @@ FILTERS = {
 }
 # Too heavy to ask all the time.
 SCANS = (VIEWS["lots"], VIEWS["piled"])
+# Each would hold a terabyte: in a sort, in one value, and in a hash table.
+LONG_TEXTS = "(SELECT repeat((a + g)::text, 100) AS s FROM bulk, generate_series(1, 100000) g) texts"
+GREEDY = [
+    f"SELECT s FROM {LONG_TEXTS} ORDER BY s",
+    f"SELECT array_agg(s) FROM {LONG_TEXTS}",
+    f"SELECT count(DISTINCT s) FROM {LONG_TEXTS}",
+]
 SUBSCRIBED = {name: f"SELECT * FROM {name}" for name in (*VIEWS, "entries", "prices")} | FILTERS
 QUESTIONS |= {sql: sql for sql in FILTERS.values()}
 
@@ -129,6 +136,12 @@ def new_view(number):
         f"SELECT a.branch, count(*) AS n, max(e.amount) AS high FROM entries e JOIN accounts a"
         f" ON e.account = a.account WHERE e.amount <> {number} GROUP BY a.branch"
     )
+
+
+def new_large_view(number):
+    """A query, and its meaning. No lot is negative, so the condition only keeps it from sharing an earlier result."""
+    meaning = VIEWS[("weighed", "hot_piles", "weighed", "hot", "weighed", "piled")[number % 6]]
+    return meaning.replace(" GROUP BY", f" WHERE lot <> -{number} GROUP BY"), meaning
 
 
 def new_index(number):
@@ -225,9 +238,9 @@ def bulk(random, _producer, lot_rows=8_000, life=4, hot=lambda number: number //
         yield list(rows), pa.concat_batches(batches)
 
 
-def stuffing(diff):
+def stuffing(diff, lot_rows=100_000):
     for number in itertools.count(1):
-        row, batch = lot(0, number, 100_000, diff)
+        row, batch = lot(0, number, lot_rows, diff)
         yield [row], batch
 
 

@@ -27,6 +27,7 @@ class Producer(Client):
     def __init__(self, name, record, nodes, seed, table, batches, gap_s):
         super().__init__(name, record, nodes, seed)
         self.table, self.batches, self.gap_s, self.offered = table, batches, gap_s, 0
+        self.name_on_wire = name
         self.seq, self.unanswered, self.answered = 0, collections.deque(), collections.deque(maxlen=WINDOW)
         self.remembered = collections.deque(maxlen=WINDOW if self.table in workload.LOT_TABLES else REMEMBERED)
 
@@ -55,7 +56,7 @@ class Producer(Client):
                 self.put(writer, *self.draw())
 
     def ask_what_is_saved(self):
-        question = flight.Action("producer", json.dumps({"producer": self.name}).encode())
+        question = flight.Action("producer", json.dumps({"producer": self.name_on_wire}).encode())
         with self.attempt("read"), self.nodes.flight(self.node) as client:
             (reply,) = client.do_action(question, self.nodes.call(self.patience_s()))
             self.note("saved", reply=json.loads(reply.body.to_pybytes()))
@@ -69,12 +70,11 @@ class Producer(Client):
 
     @contextlib.contextmanager
     def stream(self, seconds, producer=None):
-        command = json.dumps({"table": self.table, "producer": producer or self.name})
+        command = json.dumps({"table": self.table, "producer": producer or self.name_on_wire})
         with self.nodes.flight(self.node) as client:
             options = self.nodes.call(seconds)
-            writer, acks = client.do_put(
-                flight.FlightDescriptor.for_command(command), self.unanswered[0][1].schema, options
-            )
+            _, example = (self.unanswered or self.answered)[0]
+            writer, acks = client.do_put(flight.FlightDescriptor.for_command(command), example.schema, options)
             try:
                 yield writer, acks
             finally:
@@ -198,12 +198,16 @@ class Builder(Client):
     def has_work(self):
         return bool(self.undropped)
 
-    def step(self):
+    def drop_all(self):
+        """Says whether it could."""
         while self.undropped:
             if not self.alter("DROP {} IF EXISTS {}".format(*self.undropped[-1])):
-                return
+                return False
             self.undropped.pop()
-        if self.stopping.is_set():
+        return True
+
+    def step(self):
+        if not self.drop_all() or self.stopping.is_set():
             return
         if self.created:
             self.node = self.choose_node()

@@ -13,8 +13,14 @@ import pyarrow as pa
 import pyarrow.flight as flight
 
 TABLE, PRODUCER, ROWS = "orders", "till-python", 1_000
-# A node that doesn't answer a ping within 3 s is given up on.
-PINGS = [("grpc.keepalive_time_ms", 1_000), ("grpc.http2.ping_timeout_ms", 3_000), ("grpc.http2.max_pings_without_data", 0)]
+# A node that leaves a ping or a new connection unanswered for a second is given up on, which is about when the cluster
+# evicts it. Leaving a node that was only busy costs no more than sending a batch again.
+PINGS = [
+    ("grpc.keepalive_time_ms", 250),
+    ("grpc.http2.ping_timeout_ms", 1_000),
+    ("grpc.http2.max_pings_without_data", 0),
+    ("grpc.min_reconnect_backoff_ms", 1_000),
+]
 
 
 def batch(seq):

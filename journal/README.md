@@ -28,6 +28,10 @@ wrong. An entry describes the commit that it names, and is not kept up to date.
 - [023](023-how-much-time-does-a-trailing-view-get.md) How much of a worker does a trailing view get?
 - [024](024-what-should-a-joins-input-keep.md) What should a join's input keep?
 - [025](025-must-a-top-store-its-winners-twice.md) Must a top store its winners twice?
+- [155](155-what-should-a-long-history-cost.md) What should a long history cost a reducer or a join?
+- [156](156-how-is-a-step-bounded-when-rows-say-nothing.md) How is a step bounded when a count of rows says nothing?
+- [157](157-what-may-all-of-a-ticks-views-cost-together.md) What may all of a tick's views cost together?
+- [158](158-how-is-one-rows-history-read.md) How is one huge row's history read?
 
 **SQL**
 
@@ -41,6 +45,9 @@ wrong. An entry describes the commit that it names, and is not kept up to date.
 - [100](100-how-can-a-random-query-have-one-right-answer.md) How can a random query have one right answer?
 - [101](101-what-did-the-random-tester-find.md) What did the random tester find, and what does it miss?
 - [102](102-how-far-can-datafusions-sorts-be-trusted.md) How far can DataFusion's sorts be trusted?
+- [175](175-how-do-two-uses-of-one-query-agree.md) How do two uses of one query agree?
+- [176](176-how-does-case-skip-a-subquery-that-is-a-join.md) How does CASE skip a subquery that is a join?
+- [177](177-how-is-no-clause-passed-over.md) How is no clause passed over?
 
 **Ticks, failures and consensus**
 
@@ -50,6 +57,8 @@ wrong. An entry describes the commit that it names, and is not kept up to date.
 - [007](007-why-did-one-link-go-deaf.md) Why did one link go deaf?
 - [040](040-one-tick-or-a-separate-ingest-log.md) One tick, or a separate ingest log?
 - [041](041-when-should-a-tick-open.md) When should a tick open?
+- [265](265-what-sizes-a-tick.md) What sizes a tick?
+- [266](266-how-few-steps-can-a-tick-take.md) How few steps can a tick take?
 - [042](042-when-is-a-node-evicted.md) When is a node evicted?
 - [043](043-where-do-shards-live.md) Where do shards live, and how do they move?
 - [044](044-does-the-simulation-catch-bugs.md) Does the simulation catch bugs?
@@ -57,6 +66,7 @@ wrong. An entry describes the commit that it names, and is not kept up to date.
 - [051](051-when-may-an-empty-node-found-a-cluster.md) When may a node with an empty folder found a cluster?
 - [052](052-how-long-does-the-coordinator-stall.md) How long does the coordinator's log stall?
 - [053](053-can-an-old-disk-be-told-by-looking-at-it.md) Can an old disk be told by looking at it?
+- [150](150-what-quorum-survives-old-disks.md) What quorum survives old disks?
 - [055](055-why-not-timely-dataflows-exchange.md) Why is the exchange ours, and what shape is it?
 - [056](056-what-may-a-disk-claim.md) What may a disk claim, and how does it know?
 - [145](145-how-should-a-shard-move.md) How should a shard move?
@@ -91,3 +101,37 @@ wrong. An entry describes the commit that it names, and is not kept up to date.
 - [141](141-what-can-an-attacker-do.md) What can an attacker do?
 - [142](142-what-does-tls-cost.md) What does TLS cost?
 - [146](146-how-does-a-load-know-where-it-stopped.md) How does a load know where it stopped?
+- [170](170-how-is-an-isolation-level-kept.md) How is an isolation level kept?
+- [171](171-what-may-a-write-wait-for.md) What may a write wait for?
+- [172](172-how-large-is-a-batch.md) How large is a batch?
+- [165](165-how-does-a-reader-know-it-is-the-same-relation.md) How does a reader know that it is the same relation?
+- [166](166-what-has-a-silent-subscriber-received.md) What has a silent subscriber received?
+- [167](167-how-does-a-restore-know-it-restored.md) How does a restore know that it restored?
+- [190](190-how-does-compaction-catch-up-under-a-stream.md) How does compaction catch up under a stream that never rests?
+- [191](191-what-does-a-catalog-change-cost.md) What does a change of the catalog cost, and what if a view kills every node?
+- [173](173-when-is-a-producer-forgotten.md) When is a producer forgotten?
+- [160](160-what-may-a-returning-worker-keep.md) What may a returning worker keep?
+- [161](161-what-must-wait-for-a-rebuild.md) What must wait for a rebuild?
+- [162](162-when-is-a-key-too-large-to-spread.md) When is a key too large to spread?
+- [180](180-what-does-a-query-of-the-catalog-mean.md) What does a query of the catalog mean?
+- [181](181-when-are-two-values-the-same.md) When are two values the same, and can each be read back?
+- [185](185-what-may-one-statement-take.md) What may one statement take?
+- [192](192-what-should-a-replica-hold.md) What should a replica hold?
+- [193](193-what-did-independent-searches-find.md) What did independent searches find, once the known faults were mended?
+- [195](195-how-soon-is-a-node-taken-for-dead.md) How soon is a node taken for dead?
+- [230](230-where-does-a-shared-joins-filter-run.md) Where does the filter of a shared join's side run?
+- [231](231-what-does-the-search-for-hot-keys-count-on.md) What does the search for hot keys count on?
+- [232](232-when-does-a-new-node-plan-the-catalog.md) When does a new node plan the catalog?
+- [250](250-where-does-a-checkpoint-spend-its-time.md) Where does a checkpoint spend its time?
+- [281](281-what-did-the-long-simulation-find.md) What did 200,000 seeds of the whole-node simulation find?
+- [280](280-what-does-a-takeover-wait-for.md) What does a takeover wait for, on separate machines?
+- [255](255-how-does-a-rebuild-outlast-failures.md) How does a rebuild outlast failures?
+- [256](256-whose-rows-does-an-upgrade-leave.md) Whose rows does an upgrade leave?
+- [270](270-how-is-a-straggler-found.md) How is a straggler found, and what is done about it?
+- [271](271-what-need-not-reach-every-node.md) What need not reach every node?
+- [275](275-where-did-a-workers-cpu-go.md) Where did a worker's CPU go, and what could it leave undone?
+- [260](260-how-can-whole-nodes-be-simulated.md) How can whole nodes be simulated?
+- [245](245-why-did-acknowledgements-wait-beside-hostile-users.md) Why did acknowledgements wait beside hostile users?
+- [246](246-how-small-can-an-idle-producers-record-be.md) How small can an idle producer's record be?
+- [240](240-how-is-a-statement-stopped-at-its-memory.md) How is a statement stopped at its memory?
+- [285](285-why-did-leaders-resign-on-an-overloaded-machine.md) Why did leaders resign on an overloaded machine?

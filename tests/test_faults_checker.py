@@ -101,6 +101,12 @@ def a_committed_transaction_is_lost(events):
     events.append(pick(events, "transaction", outcome="committed") | {"receipt": -1})
 
 
+@caught_by("serializable_transactions_see_all_before_them")
+def two_transactions_each_miss_the_other(events):
+    for _ in range(2):
+        pick(events, "transaction", lambda event: "counted" not in event, outcome="committed")["counted"] = 0
+
+
 @caught_by("bad_requests_are_refused")
 def a_bad_batch_is_acknowledged(events):
     add_error(events, pick(events, "ack"), kind="accepted")

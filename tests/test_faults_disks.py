@@ -5,7 +5,7 @@ import time
 
 import pytest
 
-from harness import eventually, expect_status, read
+from harness import deltrie, eventually, expect_status, read
 from harness.faults import damage, files, saved, tear, with_slow_disk_switch
 from harness.network import in_namespace, shell
 
@@ -53,33 +53,76 @@ def test_a_node_that_returns_with_an_old_disk_misleads_nobody(audited, folder):
             run.repaired()
 
 
-def test_a_folder_restored_to_when_another_node_stopped_does_not_go_on_with_that_node(audited):
+def lose_power_and_a_machine(run):
+    lost = run.leader()
+    others = run.others(lost)
+    run.do("kill", *run.cluster.nodes)
+    run.do("wipe", lost)
+    run.do("start", *others)
+    return lost
+
+
+def test_a_small_cluster_goes_on_after_a_cold_start_only_once_the_lost_machine_is_replaced(audited):
     with audited() as run:
-        restored, truthful, behind = run.cluster.nodes
-        run.do("kill", *run.cluster.nodes)
-        roll_back = saved(restored, as_copies=True)
-        run.do("start", restored, truthful)
-        run.serve(2)
-        run.do("kill", restored, truthful)
-        run.do(roll_back, restored)
-        run.do("start", restored, behind)
-        # Longer than a cold start waits for a node that may have been destroyed.
-        time.sleep(15)
-        assert truthful.address in behind.status()["waiting"]
-        run.do("start", truthful)
-        run.repaired()
-
-
-def test_nodes_told_to_wait_for_all_voters_go_on_after_a_cold_start_only_once_the_lost_one_is_replaced(audited):
-    with audited(flags=["--wait-for-all-voters"]) as run:
-        lost, *others = run.cluster.nodes
-        run.do("kill", *run.cluster.nodes)
-        run.do("wipe", lost)
-        run.do("start", *others)
-        time.sleep(15)
-        assert lost.address in others[0].status()["waiting"]
+        run.waits_for(lost := lose_power_and_a_machine(run))
+        with expect_status("UNAVAILABLE", lost.address):
+            read(run.others(lost)[0], "SELECT * FROM lots")
         run.do("start", lost)
         run.repaired()
+
+
+@pytest.mark.parametrize("nodes, flags", [(6, []), (3, ["--disk-never-goes-back"])], ids=["six", "trusted_disks"])
+def test_a_larger_cluster_or_one_that_trusts_its_disks_goes_on_without_that_machine(audited, nodes, flags):
+    with audited(nodes=nodes, workers=1, flags=flags) as run:
+        lost = lose_power_and_a_machine(run)
+        run.serve(2)
+        run.do("start", lost)
+        run.repaired()
+
+
+@pytest.mark.parametrize("nodes, stopped, old", [(3, 0, 2), (3, 1, 1), (4, 1, 2), (5, 1, 2)])
+def test_disks_that_go_back_to_one_snapshot_wait_for_the_nodes_that_went_on(audited, nodes, stopped, old):
+    with audited(nodes=nodes, workers=1) as run:
+        majority, truthful = run.cluster.nodes[: stopped + old], run.cluster.nodes[stopped + old :]
+        run.do("pause", *run.cluster.nodes)
+        roll_backs = {node: saved(node) for node in majority[stopped:]}
+        run.do("kill", *majority[:stopped])
+        run.do("resume", *roll_backs, *truthful)
+        run.serve(3)
+        run.do("kill", *roll_backs, *truthful)
+        for node, roll_back in roll_backs.items():
+            run.do(roll_back, node)
+        run.do("start", *majority)
+        run.waits_for(*truthful)
+        run.do("start", *truthful)
+        run.repaired()
+
+
+def test_a_node_stops_rather_than_give_up_writes_that_wrongly_trusted_disks_have_lost(start_cluster):
+    cluster = start_cluster(workers=1, flags=["--disk-never-goes-back"])
+    *old, truthful = cluster.nodes
+    truthful.sql("CREATE TABLE t (a INTEGER)")
+    for node in old:
+        node.pause()
+    roll_backs = [saved(node) for node in old]
+    for node in old:
+        node.resume()
+    for row in range(10):
+        cluster.wait_ready()[2].sql(f"INSERT INTO t VALUES ({row})")
+    for node in cluster.nodes:
+        node.kill()
+    for node, roll_back in zip(old, roll_backs):
+        roll_back(node)
+        node.start()
+    cluster.wait_ready()
+    done = deltrie(*truthful.arguments())
+    assert done.returncode == 1 and "history has forked" in done.stderr
+
+    for node in old:
+        node.wipe()
+    for node in cluster.nodes:
+        node.start()
+    assert cluster.wait_ready()[0].sql("SELECT count(*) FROM t") == [(10,)]
 
 
 def test_a_torn_tail_is_made_good_from_other_copies(audited):
@@ -119,7 +162,8 @@ def test_the_scrub_repairs_damage_in_data_that_nobody_reads(audited):
 
 
 def test_with_no_copy_of_some_data_the_cluster_says_so_and_waits(audited):
-    with audited() as run:
+    # Without the flag, the two would wait for the third's vote before they ever looked for the data.
+    with audited(flags=["--disk-never-goes-back"]) as run:
         run.until_snapshots(keeper := run.cluster[0])
         run.do("kill", *run.cluster.nodes)
         run.do(lose_tables, *(empty := run.cluster.nodes[1:]))
@@ -175,15 +219,17 @@ def test_an_old_disk_and_a_node_that_was_down_do_not_outvote_the_only_one_that_k
         if saved_while == "one_was_down":
             run.do("kill", absent)
             run.serve()
-        run.do("kill", old)
+        # While one is down, a node that restarted would wait for it.
+        stop, go = ("pause", "resume") if saved_while == "one_was_down" else ("kill", "start")
+        run.do(stop, old)
         roll_back = saved(old)
-        run.do("start", old)
+        run.do(go, old)
         run.serve(5)
         run.do("kill", absent)
         run.serve(3)
         run.do("kill", old, witness)
         run.do(roll_back, old)
         run.do("start", old, absent)
-        time.sleep(10)
+        run.waits_for(witness)
         run.do("start", witness)
         run.repaired()

@@ -1,5 +1,6 @@
 """Packets between nodes are dropped under the audit's load, while clients still reach every node."""
 
+import os
 import time
 
 import pytest
@@ -69,3 +70,29 @@ def test_no_node_reaching_any_other_costs_only_time(audited, request, tmp_path):
         time.sleep(CUT_S)
         network.heal(run.cluster.nodes)
         run.repaired()
+
+
+@in_namespace
+def test_a_catalog_that_takes_seconds_to_arrive_keeps_no_node_out(start_cluster, request, tmp_path):
+    network = Network()
+    cluster = start_cluster(workers=1, network=network, flags=["--insecure"])
+    cluster[0].sql("CREATE TABLE t (s TEXT); INSERT INTO t VALUES ('a')")
+    for number in range(30):
+        cluster[0].sql(f"CREATE VIEW v{number} AS SELECT s FROM t WHERE s <> '{os.urandom(50_000).hex()}'")
+    cluster[2].kill()
+    network.slow_down(2, "8mbit")
+    cluster[2].start()
+    assert cluster.wait_whole()[2].sql("SELECT s FROM v29") == [("a",)]
+
+
+@in_namespace
+def test_a_node_that_missed_megabytes_of_changes_catches_up_over_a_slow_link(start_cluster, request, tmp_path):
+    network = Network()
+    cluster = start_cluster(workers=1, network=network, flags=["--insecure"])
+    cluster[2].kill()
+    cluster.wait_ready()[0].sql("CREATE TABLE t (s TEXT); INSERT INTO t VALUES ('a')")
+    for number in range(30):
+        cluster[0].sql(f"CREATE VIEW v{number} AS SELECT s FROM t WHERE s <> '{os.urandom(50_000).hex()}'")
+    network.slow_down(2, "8mbit")
+    cluster[2].start()
+    assert cluster.wait_whole()[2].sql("SELECT s FROM v29") == [("a",)]

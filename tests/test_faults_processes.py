@@ -13,6 +13,7 @@ from harness import BINARY, Producer, deltrie, expect_status, read, rows_of
 
 # Longer than any request may wait, so that one which hangs is caught.
 LONG_OUTAGE_S = 20
+CREATE_BALLAST = "CREATE TABLE ballast (a DOUBLE PRECISION, b DOUBLE PRECISION, c DOUBLE PRECISION, d DOUBLE PRECISION)"
 
 
 @pytest.mark.parametrize("copies", [2, 3])
@@ -103,7 +104,9 @@ def record_dump(run, folder):
     contents, reader = json.loads((folder / "dump.json").read_text()), run.recorder.own
     for relation in contents["relations"]:
         if relation["name"] in ("entries", "accounts", "prices"):
-            rows = [row for file in relation["files"] for row in rows_of(pyarrow.parquet.read_table(folder / file))]
+            signed = [row for file in relation["files"] for row in rows_of(pyarrow.parquet.read_table(folder / file))]
+            assert all(row[-1] > 0 for row in signed), "these tables have no negative counts"
+            rows = [row[:-1] for row in signed for _ in range(row[-1])]
             sql, time = f"SELECT * FROM {relation['name']}", contents["time"]
             reader.begin()
             reader.note("answer", sql=sql, meaning=sql, time=time, as_of=time, rows=rows)
@@ -182,10 +185,31 @@ def test_the_promises_hold_with_tls_little_memory_a_new_node_and_faults_at_once(
 
 def fill_memory(node):
     """Inserts noise into a table that the audit knows nothing of, until that is refused."""
-    node.sql("CREATE TABLE ballast (a DOUBLE PRECISION, b DOUBLE PRECISION, c DOUBLE PRECISION, d DOUBLE PRECISION)")
+    node.sql(CREATE_BALLAST)
     with expect_status("RESOURCE_EXHAUSTED"), Producer(node, "ballast", "ballast") as producer:
         for seq in range(1, 1000):
-            producer.write(seq, pa.record_batch([pc.random(100_000) for _ in "abcd"], list("abcd")))
+            producer.write(seq, noise(100_000))
+
+
+def noise(rows):
+    return pa.record_batch([pc.random(rows) for _ in "abcd"], list("abcd"))
+
+
+def test_a_cold_start_gives_shards_that_do_not_fit_to_the_node_that_was_away(start_cluster):
+    cluster = start_cluster(workers=1)
+    cluster[0].sql(CREATE_BALLAST)
+    # About 500 MiB: a third of it fits in the memory that is given below, and half does not.
+    with Producer(cluster[0], "ballast", "ballast") as producer:
+        for seq in range(1, 181):
+            producer.write(seq, noise(100_000))
+    cluster[2].kill()
+    cluster[0].sql("INSERT INTO ballast VALUES (2, 2, 2, 2)")
+    for node in cluster.nodes:
+        node.flags += ["--memory", "320MiB"]
+    cluster.restart_all()
+    assert "some shards don't fit in their owner's memory" in cluster.logs(1000)
+    assert cluster[2].sql("SELECT count(*) FROM ballast") == [(18_000_001,)]
+    assert all(node.peak_memory_bytes() <= 320 << 20 for node in cluster.nodes)
 
 
 def test_a_cluster_whose_memory_is_full_outlives_failures_and_can_be_emptied(audited):

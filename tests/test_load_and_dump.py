@@ -95,7 +95,7 @@ def test_all_tables_are_dumped_at_one_time(cluster, tmp_path):
         counts = []
         for attempt in range(5):
             run(cluster[1], "dump", dump := tmp_path / str(attempt))
-            counts.append({pyarrow.parquet.read_table(file).num_rows for file in dump.glob("*.parquet")})
+            counts.append({sum(pyarrow.parquet.read_table(it)["_diff"].to_pylist()) for it in dump.glob("*.parquet")})
     finally:
         stop.set()
         writer.join()
@@ -234,3 +234,11 @@ def test_a_terminal_is_shown_a_progress_bar(cluster, tmp_path):
             shown += more
     os.close(screen)
     assert b"%" in shown and b"left" in shown
+
+
+def test_a_load_can_be_run_again_though_its_table_has_a_default_of_now(cluster, tmp_path):
+    cluster[0].sql("CREATE TABLE t (a INTEGER, at TIMESTAMPTZ DEFAULT now())")
+    (tmp_path / "t.csv").write_text("a\n1\n2\n")
+    for _ in range(2):
+        run(cluster[0], "load", tmp_path / "t.csv", "--table", "t")
+    assert cluster[0].sql("SELECT a FROM t WHERE at <= now() ORDER BY a") == [(1,), (2,)]

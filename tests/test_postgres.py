@@ -123,7 +123,7 @@ def test_an_error_has_its_sqlstate_and_changes_nothing(db, statement, sqlstate):
         "CREATE EXTERNAL TABLE e STORED AS CSV LOCATION '/etc/passwd'",
         "SELECT " + "(" * 10_000 + "1" + ")" * 10_000,
         "SELECT " + " + ".join(["1"] * 500_000),
-        "SELECT oid FROM pg_class WHERE " + " OR ".join(["oid = 1"] * 200_000),
+        "SELECT oid FROM pg_class WHERE " + " OR ".join(f"oid = {n}" for n in range(200_000)),
         " UNION ALL ".join(["SELECT 1"] * 200_000),
     ],
     ids=["file", "file beside catalog", "external table", "nested", "long sum", "long condition", "long union"],
@@ -133,6 +133,10 @@ def test_hostile_sql_is_refused_and_harms_nothing(db, statement):
         db.execute(statement)
     assert raised.value.sqlstate
     assert db.execute("SELECT 1").fetchone() == (1,)
+
+
+def test_a_condition_that_is_repeated_200_000_times_is_answered(db):
+    assert db.execute("SELECT oid FROM pg_class WHERE " + " OR ".join(["oid = 1"] * 200_000)).fetchall() == []
 
 
 def test_a_prepared_statement_follows_its_table_through_a_drop(cluster, db):
@@ -153,6 +157,16 @@ def test_a_list_is_a_parameter_of_any(db):
     assert db.execute("SELECT a FROM t WHERE b = ANY(%s)", [['y, "z"']]).fetchall() == [(2,)]
 
 
+def test_a_cursor_or_a_statement_that_does_not_exist_cannot_be_freed(db):
+    with pytest.raises(errors.InvalidCursorName):
+        db.execute("CLOSE missing")
+    with pytest.raises(errors.InvalidSqlStatementName):
+        db.execute("DEALLOCATE missing")
+    db.pgconn.prepare(b"known", b"SELECT 1")
+    db.execute("DEALLOCATE known")
+    db.execute("BEGIN; DECLARE known CURSOR FOR SELECT 1; FETCH ALL FROM known; CLOSE known; COMMIT")
+
+
 def test_a_cursor_gives_an_answer_in_pieces(db):
     db.execute("CREATE TABLE t (a INTEGER); INSERT INTO t SELECT * FROM generate_series(1, 250)")
     with db.transaction(), db.cursor("pieces") as cursor:
@@ -169,6 +183,16 @@ def test_settings_that_drivers_send_are_kept(db):
         "deltrie", "deltrie", "public",
     )  # fmt: skip
     assert "Deltrie" in db.execute("SELECT version()").fetchone()[0]
+
+
+@pytest.mark.parametrize("end", ["COMMIT", "ROLLBACK"])
+def test_set_local_lasts_until_its_transaction_ends(db, end):
+    db.execute("SET application_name = 'depot'")
+    db.execute("BEGIN; SET LOCAL application_name = 'audit'")
+    assert db.execute("SHOW application_name").fetchone() == ("audit",)
+    db.execute(end)
+    assert db.execute("SHOW application_name").fetchone() == ("depot",)
+    assert db.info.parameter_status("application_name") == "depot"
 
 
 ENDLESS = "SELECT count(*) FROM generate_series(1, 1000000000000)"

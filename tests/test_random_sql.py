@@ -15,6 +15,7 @@ from harness import require
 from random_sql import engines, scenario, slt
 from random_sql.queries import Queries
 from random_sql.shrink import shrink
+from random_sql.structure import ONLY_ONCE
 from random_sql.trial import Rig, difference
 from random_sql.values import INT, TIMESTAMPTZ, Domain, quoted
 
@@ -57,6 +58,7 @@ def test_random_queries_of_now_agree_with_postgresql_while_their_rows_fall_due(p
     table = scenario.Table("t", tuple(scenario.Column(name, domain, False) for name, domain in columns))
     rows = ", ".join(f"({chance.randint(1, 3)}, {quoted(text)})" for text in [None, *chance.sample(texts, 30)])
     candidates = (query for query in iter(Queries(chance, [table]).any, None) if not query.views())
+    candidates = (query for query in candidates if not any(call in query.sql() for call in ONLY_ONCE))
     queries = itertools.islice((q for q in candidates if "now()" in q.sql() and len(q.sql()) < 500), 20)
 
     with closing(engines.connect(cluster[0])) as ours, closing(engines.Connection(postgres)) as theirs:

@@ -230,3 +230,39 @@ def test_a_storm_that_cancels_is_slowed_and_passes_no_limit(start_cluster, size)
     in_table = f"SELECT count(*), sum(charge_cents) FROM parcels WHERE parcel_id >= {Storm.FIRST_ID}"
     assert cluster[0].sql(in_view) == cluster[-1].sql(in_table) == [expected]
     assert max(node.peak_memory_bytes() for node in cluster.nodes) < limit_mib * MIB
+
+
+@pytest.mark.parametrize("garbage", ["large rows", "early retractions"])
+def test_garbage_goes_although_a_trickle_of_writes_never_stops(start_cluster, garbage):
+    cluster = start_cluster(workers=1)
+    small = "INSERT INTO {} (id, body) SELECT g, 'small' FROM generate_series(1, 100000) g"
+    with cluster[0].connect() as db:
+        for table in ("t", "only_live"):
+            db.execute(f"CREATE TABLE {table} (id INT, body TEXT) WITH (key = 'id'); {small.format(table)}")
+        rows, copies, signs = (1000, 1000, (1, -1)) if garbage == "large rows" else (400_000, 1, (-1, 1))
+        for sign in signs:
+            fill = f"SELECT -g, repeat(md5(g::text), {copies}), {sign} FROM generate_series(1, {rows}) g"
+            db.execute(f"INSERT INTO t (id, body, _diff) {fill}")
+            time.sleep(5)
+
+        def sizes(table):
+            parts = [part for node in cluster[0].status()["nodes"] for part in node["workers"][0]["arrangements"]]
+            return [part["stored_bytes"] for part in parts if part["relation"] == table]
+
+        for second in range(RECLAIM_S):
+            for table in ("t", "only_live"):
+                db.execute(f"INSERT INTO {table} SELECT 200000 + 30 * {second} + g, '' FROM generate_series(1, 30) g")
+            if all(stored <= 3 * live for stored, live in zip(sizes("t"), sizes("only_live"), strict=True)):
+                return
+            time.sleep(1)
+        pytest.fail(f"{sizes('t')} bytes are stored for {sizes('only_live')}")
+
+
+def test_an_idle_worker_with_a_few_wide_rows_stays_within_3x_in_records(start_cluster):
+    """The rows are large enough to call for a checkpoint. After that only the record of ticks changes."""
+    node = start_cluster(nodes=1, workers=1, flags=["--copies", 1])[0]
+    rows = 30
+    node.sql("CREATE TABLE t (id INT PRIMARY KEY, body TEXT)")
+    node.sql(f"INSERT INTO t SELECT g, repeat(md5(g::text), 10000) FROM generate_series(1, {rows}) g")
+    time.sleep(25)
+    assert node.status()["nodes"][0]["workers"][0]["stored_updates"] <= 3 * rows

@@ -52,6 +52,13 @@ def test_a_savepoint_undoes_only_what_came_after_it(db):
     assert rows(db, "SELECT * FROM t") == [(1,), (3,)]
 
 
+@pytest.mark.parametrize("ending", ["ROLLBACK TO s", "RELEASE s"])
+def test_read_only_that_is_set_after_a_savepoint_ends_with_it(db, ending):
+    db.execute("CREATE TABLE t (a INTEGER)")
+    db.execute(f"BEGIN; SAVEPOINT s; SET TRANSACTION READ ONLY; {ending}; INSERT INTO t VALUES (1); COMMIT")
+    assert rows(db, "SELECT * FROM t") == [(1,)]
+
+
 def test_a_read_only_transaction_reads_one_time_and_refuses_writes(cluster, db):
     db.execute("CREATE TABLE t (a INTEGER); INSERT INTO t VALUES (1)")
     db.execute("BEGIN READ ONLY")
@@ -114,13 +121,6 @@ def test_no_reader_sees_half_of_a_transfer_between_tables(cluster, db):
     assert [done.result() for done in transfers] and rows(db, "SELECT a.n, b.n FROM a, b") == [(70, 30)]
 
 
-def test_an_isolation_level_that_cannot_be_kept_is_refused(db):
-    db.execute("CREATE TABLE t (a INTEGER)")
-    with pytest.raises(errors.FeatureNotSupported, match="SERIALIZABLE"):
-        db.execute("BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT * FROM t; INSERT INTO t VALUES (1); COMMIT")
-    assert rows(db, "SELECT * FROM t") == []
-
-
 def test_a_copy_of_256_mib_takes_effect_at_one_time(cluster, db):
     db.execute("CREATE TABLE t (a INTEGER, b TEXT) WITH (key = 'a')")
     db.execute("CREATE MATERIALIZED VIEW v AS SELECT count(*) AS n FROM t")
@@ -150,3 +150,14 @@ def test_a_cursor_that_has_failed_stays_failed_after_a_rollback_to_a_savepoint(d
     with pytest.raises(errors.DuplicateCursor):
         db.execute("DECLARE c CURSOR FOR SELECT 1")
     db.execute("ROLLBACK")
+
+
+def test_a_write_that_joins_draws_at_random_for_each_row(db):
+    db.execute("CREATE TABLE t (k INTEGER, x DOUBLE PRECISION); CREATE TABLE other (k INTEGER)")
+    db.execute("INSERT INTO t SELECT 1, 0 FROM generate_series(1, 200); INSERT INTO other VALUES (1)")
+    assert 0 < db.execute("DELETE FROM t USING other WHERE other.k = t.k AND random() < 0.5").rowcount < 200
+    ((left,),) = rows(db, "SELECT count(*) FROM t")
+    db.execute("INSERT INTO other VALUES (1)")
+    assert db.execute("UPDATE t SET x = 1 FROM other WHERE other.k = t.k AND random() < 2").rowcount == left
+    db.execute("UPDATE t SET x = random() FROM other WHERE other.k = t.k")
+    assert rows(db, "SELECT count(*), count(DISTINCT x) FROM t") == [(left, left)]

@@ -53,15 +53,22 @@ def require(name, present=None):
         (pytest.fail if os.environ.get("DELTRIE_TEST_NO_SKIPS") else pytest.skip)(f"{name} is not installed")
 
 
+def first_outgoing_port():
+    setting = Path("/proc/sys/net/ipv4/ip_local_port_range")
+    return max(16_384, int(setting.read_text().split()[0])) if setting.exists() else 49_152
+
+
 class Ports:
     """A run of free ports, below those of outgoing connections, that no other test takes until it is closed."""
 
     BLOCK = 64
+    BLOCKS = 190
 
     def __init__(self, count=BLOCK):
         blocks = -(-count // self.BLOCK)
+        lowest = min(20_000, first_outgoing_port() - self.BLOCKS * self.BLOCK)
         while True:
-            self.first = 20_000 + self.BLOCK * random.SystemRandom().randrange(190 - blocks)
+            self.first = lowest + self.BLOCK * random.SystemRandom().randrange(self.BLOCKS - blocks)
             self._locks = []
             try:
                 self._claim(range(self.first, self.first + blocks * self.BLOCK))
@@ -87,7 +94,7 @@ class Node:
     def __init__(self, port, dir=None, flags=(), credentials=None, host=HOST, prefix=()):
         self.host, self.port, self.address, self.prefix = host, port, f"{host}:{port}", prefix
         self.dir, self.flags, self.credentials = dir, list(flags), credentials
-        self.process = None
+        self.binary, self.process = BINARY, None
 
     def arguments(self):
         secure = ["--credentials", self.credentials] if self.credentials else []
@@ -97,7 +104,7 @@ class Node:
         """Does not wait until the node is ready."""
         with open(self.dir.with_suffix(".log"), "a") as log:
             environment = os.environ | {"DELTRIE_SUPERVISED": "1"}
-            command = [*self.prefix, BINARY, *self.arguments()]
+            command = [*self.prefix, self.binary, *self.arguments()]
             self.process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=log, stderr=log, env=environment)
 
     def kill(self):
@@ -250,16 +257,17 @@ class Cluster:
 
         def settled():
             status = self.wait_whole(seconds).running()[0].status()
-            return status["shards_moving"] == status["shards_short_of_copies"] == 0
+            # Shards stop counting as moving when their generation is decided, and have arrived when it is ready.
+            return status["ready"] and status["shards_moving"] == status["shards_short_of_copies"] == 0
 
         self.wait_ready(seconds=seconds)
         eventually(settled, seconds, "the end of all moves")
         return self
 
-    def drain(self, node, at=None):
+    def drain(self, node, at=None, stdout=subprocess.DEVNULL):
         """Starts `deltrie drain`, and returns its process."""
         command = [BINARY, "drain", node.address, "--at", (at or node).address]
-        return subprocess.Popen(command, stdout=subprocess.DEVNULL)
+        return subprocess.Popen(command, stdout=stdout)
 
     def restart_all(self):
         """Kills every node before starting any."""

@@ -6,6 +6,7 @@ import random
 import shutil
 import subprocess
 import sys
+import threading
 import time
 from pathlib import Path
 
@@ -14,6 +15,8 @@ import audit
 from .cluster import eventually, require
 
 WARM_UP_S = 3
+# Many times what an election takes, so that a cluster that would go on has done so.
+WAIT_FOR_VOTERS_S = 15
 
 
 class Audit(contextlib.ExitStack):
@@ -61,6 +64,16 @@ class Audit(contextlib.ExitStack):
             self.recorder.fault(f"{getattr(action, '__name__', action)} {node.address}")
             getattr(node, action)() if isinstance(action, str) else action(node)
 
+    def waits_for(self, *absent):
+        """Service is not due. Every node that runs must refuse it, and say whom to start and how."""
+        time.sleep(WAIT_FOR_VOTERS_S)
+        for node in self.others(*absent):
+            status = node.status()
+            assert not status["ready"]
+            for said in (status["waiting"], node.log()):
+                assert "with its own disk, and on an empty folder only if that disk is gone for good" in said
+                assert all(voter.address in said for voter in absent)
+
     def leader(self):
         address = eventually(lambda: self.cluster.running()[0].status()["coordinator"], what="a coordinator")
         return next(node for node in self.cluster.nodes if node.address == address)
@@ -81,15 +94,14 @@ def files(node, pattern):
     return sorted(path for path in node.dir.glob(pattern) if path.is_file())
 
 
-def saved(node, folder="", as_copies=False):
-    """Returns a function that puts a folder of a stopped node back as it is now.
+def saved(node, folder=""):
+    """Returns a function that puts a folder of a stopped or paused node back as it is now.
 
-    A node knows copies of its files by their times of birth. So unless they are asked for, the very files get their old
-    bytes back, as from a snapshot of the whole disk.
+    The very files get their old bytes back, as from a snapshot of the whole disk, so nothing shows them to be old.
     """
     copy, links = (node.dir.with_suffix(f".{name}-{folder}") for name in ("saved", "linked"))
     shutil.copytree(node.dir / folder, copy)
-    shutil.copytree(node.dir / folder, links, copy_function=shutil.copy if as_copies else os.link)
+    shutil.copytree(node.dir / folder, links, copy_function=os.link)
 
     def roll_back(_node):
         shutil.rmtree(node.dir / folder, ignore_errors=True)
@@ -106,8 +118,28 @@ def with_slow_disk_switch(node):
     require("LD_PRELOAD", sys.platform == "linux")
     library, switch = node.dir.with_suffix(".so"), node.dir.with_suffix(".slow")
     subprocess.run(["cc", "-shared", "-fPIC", "-o", library, Path(__file__).with_name("slow_disk.c")], check=True)
-    node.prefix = ("env", f"LD_PRELOAD={library}", f"SLOW_DISK={switch}")
+    node.prefix = (*node.prefix, "env", f"LD_PRELOAD={library}", f"SLOW_DISK={switch}")
     return switch
+
+
+@contextlib.contextmanager
+def pausing(node):
+    """The node stands still for four fifths of the time, but never for long enough to be taken for dead."""
+    done = threading.Event()
+
+    def pulse():
+        while not done.wait(0.1):
+            node.pause()
+            time.sleep(0.4)
+            node.resume()
+
+    thread = threading.Thread(target=pulse)
+    thread.start()
+    try:
+        yield
+    finally:
+        done.set()
+        thread.join()
 
 
 def written_bytes(path):

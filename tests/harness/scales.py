@@ -98,8 +98,7 @@ class Scales:
             return all(workers) and stored == rows and not any(part["negative_updates"] for part in parts) and workers
 
         workers = eventually(lambda: time.sleep(0.5) or consolidated(), what="consolidation")
-        tables = [sum(p["stored_bytes"] for p in worker["arrangements"] if p["relation"] in rows) for worker in workers]
-        copies = min(tables) * self.cluster[0].status()["copies"]
+        copies = min(worker["stored_bytes"] for worker in workers) * self.cluster[0].status()["copies"]
         return [Live(worker["stored_bytes"], copies) for worker in workers]
 
 

@@ -3,6 +3,7 @@
 import contextlib
 import glob
 import os
+import re
 import select
 import shutil
 import signal
@@ -10,13 +11,14 @@ import subprocess
 import tempfile
 import time
 from dataclasses import dataclass, field
+from decimal import Decimal
 from pathlib import Path
 
 from harness import eventually
 from psycopg import OperationalError, pq
 
 PATIENCE_SECONDS = 60
-NUMERIC, DOUBLE, TEXT, VARCHAR = 1700, 701, 25, 1043
+NUMERIC, DOUBLE, TEXT, VARCHAR, INTERVAL = 1700, 701, 25, 1043, 1186
 
 
 class Lost(Exception):
@@ -31,11 +33,20 @@ class Answer:
     message: str = ""
 
 
+def _seconds(interval):
+    """How long a printed interval is, if a month has 30 days."""
+    days = sum(int(n) * {"y": 360, "m": 30, "d": 1}[unit] for n, unit in re.findall(r"(-?\d+) ([ymd])", interval))
+    sign, hours, minutes, seconds = (re.findall(r"(-?)(\d+):(\d+):(.+)", interval) or [("", 0, 0, 0)])[0]
+    return days * 86400 + (-1 if sign else 1) * (int(hours) * 3600 + int(minutes) * 60 + Decimal(seconds))
+
+
 def _text(value, type):
-    """Equal numbers have equal texts."""
+    """Equal numbers, and equal intervals, have equal texts."""
     if value is None:
         return "NULL"
     text = value.decode()
+    if type == INTERVAL:
+        return f"{_seconds(text):.6f} seconds"
     if type == NUMERIC and "." in text:
         return text.rstrip("0").rstrip(".")
     return repr(float(text) + 0).removesuffix(".0") if type == DOUBLE else text or "(empty)"
@@ -47,8 +58,13 @@ class Connection:
         if self.wire.status != pq.ConnStatus.OK:
             raise OperationalError(self.wire.get_error_message())
 
-    def send(self, statement):
-        self.wire.send_query(statement.encode())
+    def send(self, statement, parameters=()):
+        """A parameter is the number of its type, and its text."""
+        if parameters:
+            texts = [None if text is None else text.encode() for _, text in parameters]
+            self.wire.send_query_params(statement.encode(), texts, [type for type, _ in parameters])
+        else:
+            self.wire.send_query(statement.encode())
 
     def receive(self):
         """The next result, or `None` after the last."""
@@ -74,8 +90,8 @@ class Connection:
         ]
         return Answer(rows, tuple(TEXT if type == VARCHAR else type for type in types))
 
-    def run(self, statement):
-        self.send(statement)
+    def run(self, statement, parameters=()):
+        self.send(statement, parameters)
         return list(iter(self.receive, None))[-1]
 
     def must(self, statement):

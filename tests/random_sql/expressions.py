@@ -10,7 +10,7 @@ from typing import Any
 
 from .operations import FEW, OPERATIONS, MayFail, checked, narrower, one_of
 from .syntax import NOTHING, Node, clause, optional
-from .values import BIG, BOOL, DECIMAL, DOUBLE, INEXACT, INT, INTEGERS, NUMBERS, TEXT, TIMESTAMP, TYPES, family, literal
+from .values import BIG, BOOL, DECIMAL, DOUBLE, DURATION, INEXACT, INT, INTEGERS, NUMBERS, TEXT, TIMESTAMP, TYPES, family, literal
 
 MOST_ROWS = 10**6
 
@@ -44,6 +44,8 @@ class Draw:
     def argument(self, kind):
         if isinstance(kind, list):
             return clause(self.pick(kind))
+        if callable(kind):
+            return clause(kind(self.chance))
         if kind == FEW:
             value = self.of(INT)
             return value if value.size <= 10 else Node(INT, "({0} % 10)", (value,), size=10)
@@ -90,6 +92,7 @@ class Draw:
     def _aggregate(self, value, over):
         type = value.sort
         names = ["count", "count(*)"] + (["bool_and", "bool_or", "every"] if type == BOOL else ["min", "max"])
+        names += ["sum"] * (type == DURATION)
         if type in NUMBERS:
             names += ["sum", "sum", "sum", "avg", self.pick(["var_pop", "var_samp", "variance"])]
             names += [self.pick(["stddev_pop", "stddev_samp", "stddev"])]
@@ -105,7 +108,7 @@ class Draw:
         text, parts = name + "({1}{0}){2}{3}", (value, distinct, only, over)
         if name == "count":
             return Node(BIG, text, parts, size=MOST_ROWS)
-        if name not in ("sum", "avg") and name[:3] not in ("var", "std"):
+        if type == DURATION or (name not in ("sum", "avg") and name[:3] not in ("var", "std")):
             return one_of(type, text, parts, [value])
 
         # PostgreSQL's sum of doubles depends on their order, unless it is exact.

@@ -7,10 +7,11 @@ limit and picks a scale for each value, so quotients are rounded, and results st
 import collections
 import math
 
+from . import spellings
 from .syntax import Node, clause
 from .values import (
-    BIG, BOOL, DATE, DECIMAL, DOUBLE, INEXACT, INT, INTEGERS, LARGEST, NUMBERS, SMALL, TEXT, TIMES, TIMESTAMP,
-    TIMESTAMPTZ, TYPES, domain, family, quoted,
+    BIG, BOOL, DATE, DECIMAL, DOUBLE, DURATION, INEXACT, INT, INTEGERS, LARGEST, NUMBERS, SMALL, TEXT, TIMES, TIMESTAMP,
+    TIMESTAMPTZ, TYPES, array, domain, family, literal, quoted,
 )  # fmt: skip
 
 OPERATIONS = collections.defaultdict(list)
@@ -75,7 +76,7 @@ def simple(type, *templates, size=0, weight=1):
         gives(type, weight=weight)(operation)
 
 
-# An argument may also be a small number, or a literal out of a list.
+# An argument may also be a small number, a literal out of a list, or what a function spells.
 FEW, COUNT = "few", ["0", "1", "2", "5"]
 PATTERN, REGEX = list(map(quoted, PATTERNS)), list(map(quoted, REGEXES))
 INTERVAL = [f"INTERVAL '{interval}'" for interval in INTERVALS] + ["INTERVAL '3' DAY", "2 * INTERVAL '1 hour'"]
@@ -162,6 +163,21 @@ for _type in (TIMESTAMP, TIMESTAMPTZ):
     )
 
 
+# Equal intervals may differ in their parts, so only a literal is printed, taken apart or added to a time.
+SPELLED = spellings.interval
+PARTS = ["epoch", "century", "decade", "year", "month", "day", "hour", "minute", "second", "milliseconds"]
+simple(DURATION, ("({0} {2} {1})", DURATION, DURATION, ["+", "-"]), ("(-{0})", DURATION), ("({0} * {1})", DURATION, FEW))
+simple(DURATION, ("({0} - {1})", TIMESTAMP, TIMESTAMP), ("({0} * INTERVAL '12 hours')", FEW))
+simple(
+    TEXT,
+    ("({0} {1} {2})::text", SPELLED, ["*", "/"], ["1", "-3", "0.7", "7", "1.0000001"]),
+    ("extract({1} FROM {0} - {2})::decimal(30, 6)::text", SPELLED, PARTS, INTERVAL),
+    ("({0} - {1})::text::interval::text", SPELLED, INTERVAL),
+    ("{0}::{1}::text", lambda chance: quoted(spellings.moment(chance)), TIMES),
+    ("{0}::float8::text", spellings.number),
+)
+
+
 @gives(BOOL, weight=24)
 def compare(draw, _):
     left = draw.any()
@@ -190,6 +206,24 @@ def among(draw, _):
     return Node(BOOL, f"({{0}} {draw.pick(forms)})", (left, *others))
 
 
+@gives(BOOL, weight=3)
+def among_mixed(draw, _):
+    """Quoted items take the type that the whole list has in common, which may be wider than that of the value."""
+    left = draw.any()
+    type = draw.pick(family(left.sort))
+    typed = literal(draw.chance, type)
+    untyped = clause(quoted(draw.pick(domain(draw.chance, type, extreme=False).values)))
+    forms = ["IN ({1}, {2})", "NOT IN ({2}, {1})", "= ANY (ARRAY[{2}, {1}])", "< ALL (ARRAY[{1}, {2}])"]
+    return Node(BOOL, f"({{0}} {draw.pick(forms)})", (left, typed, untyped))
+
+
+@gives(BOOL, weight=4)
+def quantified(draw, _):
+    left = draw.any()
+    test = f"{draw.pick(COMPARISONS[:7])} {draw.pick(['ANY', 'ALL'])}"
+    return Node(BOOL, f"({{0}} {test} ({{1}}))", (left, array(draw.chance, draw.pick(family(left.sort)))))
+
+
 @gives(BOOL)
 def compare_durations(draw, _):
     type = draw.pick([TIMESTAMP, TIMESTAMPTZ])
@@ -212,8 +246,12 @@ def choose(draw, type):
 
 @gives(*TYPES)
 def null_if(draw, type):
-    value = draw.of(type)
-    return one_of(type, "nullif({0}, {1})", (value, draw.of(type)), [value])
+    """An integer beside a decimal or a double becomes one. Otherwise the first argument keeps its type."""
+    if type in (DECIMAL, DOUBLE):
+        value, other = draw.mixed(type)
+    else:
+        value, other = draw.of(type), draw.of(draw.pick(INTEGERS if type in INTEGERS else family(type)))
+    return one_of(type, "nullif({0}, {1})", (value, other), [value])
 
 
 @gives(*NUMBERS, weight=6)
@@ -303,7 +341,7 @@ def convert(draw, type):
 @gives(TEXT, weight=3)
 def printed(draw, _):
     value = draw.any()
-    if value.sort == DECIMAL and value.padded:
+    if value.sort == DURATION or (value.sort == DECIMAL and value.padded):
         raise MayFail(None)
     if value.sort == DOUBLE:
         # Which of 0 and -0 stands for both is anyone's choice.
@@ -316,7 +354,7 @@ def parsed(draw, type):
     raise MayFail(Node(type, f"{{0}}::{type}", (draw.of(TEXT),)))
 
 
-@gives(BOOL, *INTEGERS, *TIMES)
+@gives(BOOL, *INTEGERS, *TIMES, DURATION)
 def printed_and_parsed(draw, type):
     value = draw.of(type)
     return one_of(type, f"{{0}}::text::{type}", [value], [value])

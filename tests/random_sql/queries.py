@@ -4,6 +4,7 @@ import contextlib
 import itertools
 from dataclasses import dataclass, replace
 
+from . import structure
 from .expressions import MOST_ROWS, Draw
 from .operations import COMPARISONS, MayFail, narrower, one_of
 from .syntax import NOTHING, Node, clause, listed, optional
@@ -50,6 +51,8 @@ class Queries:
     def _any(self):
         if self.odds(0.1):
             return self.failing()
+        if self.odds(0.14):
+            return self.chance.choice(structure.WHOLE_QUERIES)(self, Context(self.chance.choice([0, 0, 1])))
         if self.odds(0.15):
             source, columns = self.table()
             draw = Draw(self.chance, columns, self.chance.randint(1, 3))
@@ -99,13 +102,16 @@ class Queries:
             body, columns = self.query(replace(context.deeper(), named=(*context.named, (name, columns))), want)
             text = f"WITH {name} AS ({{0}}) SELECT * FROM ({{1}}) {name}_"
             return Node("query", text, (definition, body), text.replace(" AS ", " AS MATERIALIZED ")), columns
+        if context.depth > 0 and self.odds(0.06):
+            return structure.in_given_order(self, context.deeper(), want)
         combines = context.depth > 0 and self.odds(0.17)
         node, columns = self.set_operation(context, want) if combines else self.select(context, want)
         return (self.limited(node, columns) if self.odds(0.13) else node), columns
 
     def order(self, columns, prefix=""):
         shuffled = self.chance.sample(columns, len(columns))
-        return listed(clause(prefix + c.text + self.chance.choice(DIRECTIONS), column=c.text) for c in shuffled)
+        keys = {c.text: self.chance.choice(["{}", "{}", "{}", "({})"]).format(prefix + c.text) for c in shuffled}
+        return listed(clause(key + self.chance.choice(DIRECTIONS), column=name) for name, key in keys.items())
 
     def limited(self, node, columns, cuts=None):
         cuts = cuts or ["LIMIT 1", "LIMIT 2", "LIMIT 3", "LIMIT 5", "LIMIT 0", "LIMIT 2 OFFSET 1", "OFFSET 2"]
@@ -162,11 +168,18 @@ class Queries:
             keys = [] if aggregated else self.keys(columns, self.chance.choice([0, 1, 1, 1, 2, 3]))
             grouping = self.chance.choice(["{0}"] * 12 + ["ROLLUP ({0})", "CUBE ({0})", "GROUPING SETS ({0}, ())"])
             if grouping != "{0}":
+                # PostgreSQL 15 takes an equality in WHERE to hold even of keys that are rolled up, and so leaves them
+                # out of a later DISTINCT or sort. It does not look into this form.
+                rest[0] = rest[0].but(reference=" WHERE ({0}) IS TRUE") if conditions else NOTHING
                 # PostgreSQL 15 gives wrong answers for a key of a grouping set that it finds to be constant.
                 plain = self.chance.sample(columns, min(len(keys), len(columns)))
                 keys = [Node(BOOL, "({0} IS NULL)::integer::boolean", (c,)) if self.odds(0.15) else c for c in plain]
             inputs = replace(self.draw(context, columns, 1), subquery=None)
             favoured = [inputs.aggregate(columns) for _ in range(self.chance.randint(0 if keys else 1, 3))] + keys
+            # An aggregate belongs to the query whose columns it uses, wherever it is written.
+            for at, value in enumerate(favoured[: len(favoured) - len(keys)]):
+                if "count(*)" not in value.text and self.odds(0.08):
+                    favoured[at] = one_of(value.sort, "(SELECT {0})", [value], [value])
             draw = self.draw(context, favoured, 1, visible=keys)
             rest.append(clause(f" GROUP BY {grouping}", listed(optional("{0}", k) for k in keys)) if keys else NOTHING)
             if keys and grouping != "{0}" and self.odds(0.5):
@@ -227,6 +240,8 @@ class Queries:
         return Node(BOOL, f"({{0}} {self.chance.choice(operators)} {{1}})", tuple(self.chance.sample([a, b], 2)))
 
     def subquery(self, context, draw, type):
+        if self.odds(0.15) and (node := structure.skipped(self, context, type)):
+            return node
         if self.odds(0.25):
             context = replace(context, outer=())
         if type == BOOL and self.odds(0.35):

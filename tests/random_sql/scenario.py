@@ -3,9 +3,11 @@
 import random
 from dataclasses import dataclass, replace
 
+from . import frames
 from .expressions import Draw
 from .operations import narrower
 from .queries import Queries
+from .structure import ONLY_ONCE
 from .syntax import Node, clause
 from .values import (
     BIG,
@@ -13,6 +15,7 @@ from .values import (
     DATE,
     DECIMAL,
     DOUBLE,
+    DURATION,
     INT,
     NUMBERS,
     SMALL,
@@ -26,7 +29,7 @@ from .values import (
 
 # Tables share names of columns, for USING.
 COLUMNS = {"i": INT, "j": INT, "s": SMALL, "b": BIG, "d": DECIMAL, "e": DECIMAL, "f": DOUBLE, "x": TEXT, "y": TEXT}
-COLUMNS |= {"ok": BOOL, "dt": DATE, "ts": TIMESTAMP, "tz": TIMESTAMPTZ}
+COLUMNS |= {"ok": BOOL, "dt": DATE, "ts": TIMESTAMP, "tz": TIMESTAMPTZ, "iv": DURATION}
 STEPS = 7
 # Enough for several chunks.
 LARGE_ROWS = 10_000
@@ -73,6 +76,7 @@ class Watch:
     query: Node
     way: str  # "view", "select", "subscribe" to a view, "follow" the query itself, or read a view "as of" past times.
     start: int  # How many steps come before it is created.
+    has_parameters: bool = False  # Whether a "select" sends its constants apart.
 
 
 @dataclass(frozen=True)
@@ -96,11 +100,15 @@ def make(seed, queries):
     while len(watches) < queries:
         if chance.random() < 0.06:
             query, way = maker.lookup(), chance.choice(["select", "follow"])
+        elif chance.random() < 0.06:
+            query, way = frames.query(chance, chance.choice(tables[is_large:])), "select"
         else:
             query, way = maker.any(), chance.choice(ways)
+        way = "select" if any(call in query.sql() for call in ONLY_ONCE) else way
         # A large table that met itself would take too long.
         if not is_large or (query.sql(for_reference=True).count("t0 ") == 1 and len(query.sql()) < 600):
-            watches.append(Watch(f"v{len(watches)}", query, way, chance.choice([0, 0, 0, 1, 1, 3])))
+            start, has_parameters = chance.choice([0, 0, 0, 1, 1, 3]), way == "select" and chance.random() < 0.6
+            watches.append(Watch(f"v{len(watches)}", query, way, start, has_parameters))
     return Scenario(tables, steps, tuple(watches), chance.randint(1, STEPS) if chance.random() < 0.05 else None)
 
 
@@ -109,6 +117,7 @@ def _table(chance, name):
     chance.shuffle(names)
     is_upsert = chance.random() < 0.25
     key = tuple(chance.sample(names, chance.randint(is_upsert, 2)))
+    is_upsert = is_upsert and "iv" not in key
     columns = [
         Column(n, domain(chance, COLUMNS[n], chance.random() < 0.3), (is_upsert and n in key) or chance.random() < 0.15)
         for n in names
@@ -189,6 +198,10 @@ class _History:
             test = f"EXISTS (SELECT FROM {other.name} o WHERE o.i {chance.choice('=<>')} {table.name}.i)"
             condition = clause(f"{{0}} {chance.choice(['AND', 'OR NOT'])} {test}", condition)
         targets = [c for c in table.columns if not c.required]
+        if chance.random() < 0.15:
+            least = f"WITH least_two AS (SELECT * FROM (SELECT i AS o FROM {other.name} ORDER BY i) s LIMIT 2)"
+            text = f"{least} DELETE FROM {table.name} USING least_two WHERE o = i AND ({{0}})"
+            return Write(table.name, statement=clause(text, condition))
         if not targets or chance.random() < 0.4:
             return Write(table.name, statement=clause(f"DELETE FROM {table.name} WHERE {{0}}", condition))
         # The queries count on the sizes of a column's values.

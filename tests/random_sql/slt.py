@@ -1,6 +1,7 @@
 """Writes and runs `sqllogictest` files. Each row is one line, with tabs between its values."""
 
 import contextlib
+from dataclasses import replace
 
 from . import reference
 from .trial import creating, reading, writing
@@ -24,6 +25,8 @@ def write(postgres, scenario, failure, origin):
 
 
 def _reading(watch, answer):
+    if watch.has_parameters:
+        return f"# With parameters: {watch.query.with_parameters()}\n" + _reading(replace(watch, has_parameters=False), answer)
     if not answer:
         return f"statement ok\n{reading(watch)}"
     if answer.code:

@@ -11,6 +11,7 @@ class Node:
     reference: str | None = None  # PostgreSQL's template, where it needs another to give the documented answer.
     optional: bool = False  # The query means something definite without it.
     column: str | None = None  # The output column that it is there for.
+    parameter: tuple = ()  # For a constant that a client could send apart: its type, its text, and what stands for it.
 
     # What is known of an expression's values, so that the generator can tell whether an operation may fail.
     size: float = 0  # No number is further from 0. Infinite if it may be NaN.
@@ -35,6 +36,18 @@ class Node:
             return self.text.join(parts)
         template = self.reference if for_reference and self.reference else self.text
         return template.format(*parts) if parts else template
+
+    def with_parameters(self):
+        """The statement with its constants sent apart, and the type and the text of each."""
+        numbers = {}
+
+        def placeholder(node):
+            if not node.parameter:
+                return node
+            number = numbers.setdefault(node.parameter[:2], len(numbers) + 1)
+            return Node(node.sort, node.parameter[2].replace("@", f"${number}"))
+
+        return self.rewritten(placeholder).sql(), list(numbers)
 
     def views(self):
         """The views that it reads, each after those that it needs."""

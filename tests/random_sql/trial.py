@@ -24,9 +24,10 @@ from .values import quoted
 REFUSALS = (
     "the statement is too complex",
     "a subquery that refers to both sides of a FULL join is not supported",
+    "INTERSECT ALL or EXCEPT ALL of intervals is not supported",
+    "a RANGE that ends before it starts is not supported",
+    "DISTINCT with a sum of intervals is not supported",
     "DISTINCT with a variance of floats is not supported",
-    "an aggregate of the columns of an enclosing query is not supported",
-    "Conflicting ordering requirements in aggregate functions is not supported",
 )
 CREATORS = 6
 
@@ -131,9 +132,9 @@ class _Trial:
     def connect(self):
         return self.connections.enter_context(contextlib.closing(connect(next(self.nodes))))
 
-    def ask(self, statement):
+    def ask(self, statement, parameters=()):
         self.last = statement
-        return next(self.dbs).run(statement)
+        return next(self.dbs).run(statement, parameters)
 
     def must(self, statement):
         if (answer := self.ask(statement)).code:
@@ -222,7 +223,7 @@ class _Trial:
                 self.streams[watch.name] = stream, stream.receive()
 
     def read(self, watch, theirs):
-        ours = self.ask(reading(watch))
+        ours = self.ask(*watch.query.with_parameters()) if watch.has_parameters else self.ask(reading(watch))
         if theirs:
             self.compare(watch, ours, theirs)
         elif ours.code and ours.code[:2] not in ("21", "22"):

@@ -8,10 +8,15 @@ from .syntax import Node
 
 BOOL, SMALL, INT, BIG, DECIMAL, DOUBLE = "boolean", "smallint", "integer", "bigint", "numeric", "double precision"
 TEXT, DATE, TIMESTAMP, TIMESTAMPTZ = "text", "date", "timestamp", "timestamptz"
+DURATION = "interval"
 INTEGERS = [SMALL, INT, BIG]
 NUMBERS = [*INTEGERS, DECIMAL, DOUBLE]
 TIMES = [DATE, TIMESTAMP, TIMESTAMPTZ]
-TYPES = [BOOL, *NUMBERS, TEXT, *TIMES]
+TYPES = [BOOL, *NUMBERS, TEXT, *TIMES, DURATION]
+# PostgreSQL's numbers for each type, and for an array of it.
+OIDS = {BOOL: (16, 1000), SMALL: (21, 1005), INT: (23, 1007), BIG: (20, 1016), DECIMAL: (1700, 1231)}
+OIDS |= {DOUBLE: (701, 1022), TEXT: (25, 1009), DATE: (1082, 1182), TIMESTAMP: (1114, 1115)}
+OIDS |= {TIMESTAMPTZ: (1184, 1185), DURATION: (1186, 1187)}
 LARGEST = {SMALL: 2**15 - 1, INT: 2**31 - 1, BIG: 2**63 - 1, DOUBLE: 1e300}
 # The scale of a double that is not a short binary fraction, so that PostgreSQL's sum of it depends on the order.
 INEXACT = 99
@@ -33,6 +38,9 @@ ODD_DAYS = [
     "1582-10-10",
     "2262-04-12",
 ]
+# Some are equal, and yet not the same. Which of them stands for both is anyone's choice, so answers are compared by length.
+DURATIONS = ["1 day", "24 hours", "1 mon", "30 days", "0", "1 day -24 hours", "90 minutes"]
+ODD_DURATIONS = ["-1 mons +3 days", "1 year", "360 days", "0.000001 seconds", "-00:00:00.5", "1000 years", "720 hours"]
 HOURS = ["00:00:00", "00:00:00", "12:30:00", "23:59:59.999999", "00:00:00.000001", "07:14:59.5"]
 
 
@@ -85,6 +93,8 @@ def domain(chance, type, extreme):
         return Domain(type, type, some(DOUBLES, ODD_DOUBLES), INEXACT if extreme else 2)
     if type == TEXT:
         return Domain(type, chance.choice(["text", "text", "varchar", "varchar(80)"]), some(WORDS, ODD_WORDS))
+    if type == DURATION:
+        return Domain(type, type, some(DURATIONS, ODD_DURATIONS))
     days = some(DAYS, ODD_DAYS)
     if type == DATE:
         return Domain(type, type, days)
@@ -96,12 +106,26 @@ def literal(chance, type):
     source = domain(chance, type, extreme=chance.random() < 0.15)
     value = chance.choice(source.values)
     if chance.random() < 0.06:
-        return source.node(f"NULL::{source.declared}", ["0"])
+        return source.node(f"NULL::{source.declared}", ["0"]).but(parameter=(OIDS[type][0], None, f"@::{source.declared}"))
+    bare = OIDS[type][0], value, "@"
     if type == BOOL or (type == INT and abs(int(value)) <= LARGEST[INT]):
-        return source.node(f"({value})" if value[0] == "-" else value, [value])
+        return source.node(f"({value})" if value[0] == "-" else value, [value]).but(parameter=bare)
     if type == DECIMAL and value.partition(".")[2] and chance.random() < 0.7:
-        return source.node(f"({value})", [value]).but(scale=len(value.partition(".")[2]))
+        return source.node(f"({value})", [value]).but(scale=len(value.partition(".")[2]), parameter=bare)
     if type == TEXT:
-        return source.node(quoted(value))
+        return source.node(quoted(value)).but(parameter=bare)
     form = chance.choice(["{0}::{1}", "CAST({0} AS {1})"] + ["{1} {0}"] * (type in TIMES))
-    return source.node(form.format(quoted(value), source.declared), [value])
+    parameter = OIDS[type][0], value, f"@::{source.declared}" if type == DECIMAL else "@"
+    return source.node(form.format(quoted(value), source.declared), [value]).but(parameter=parameter)
+
+
+def array(chance, type):
+    """An array of some values, which may be empty or NULL."""
+    values = [None, *domain(chance, type, extreme=chance.random() < 0.15).values * 2]
+    # The items of an array of decimals have one scale here.
+    items = chance.sample([v for v in values if type != DECIMAL or len(v or "") < 19], chance.choice([0, 1, 2, 3]))
+    if chance.random() < 0.05:
+        return Node("clause", f"NULL::{type}[]", parameter=(OIDS[type][1], None, "@"))
+    escaped = (item.replace("\\", "\\\\") if item else item for item in items)
+    text = "{" + ",".join("NULL" if item is None else f'"{item}"' for item in escaped) + "}"
+    return Node("clause", f"ARRAY[{', '.join(map(quoted, items))}]::{type}[]", parameter=(OIDS[type][1], text, "@"))

@@ -2,6 +2,7 @@
 //!
 //! It shares no code with the engine. The benchmark, `deltrie load` and `deltrie dump` are built on it.
 
+mod evictions;
 mod failure;
 mod login;
 mod producer;
@@ -29,8 +30,11 @@ use tokio::time::{Instant, timeout};
 use tokio_postgres::{SimpleQueryMessage, SimpleQueryRow};
 use tonic::transport::{Channel, Endpoint};
 
+use crate::evictions::{Evictions, unless};
+
 const USER: &str = "deltrie";
-/// How long a node may leave a connection attempt or a ping unanswered before it is taken for dead.
+/// How long a node may leave a connection attempt or a ping unanswered before it is taken for dead. Producers and
+/// subscribers leave sooner if the cluster evicts it.
 const DEAD_AFTER: Duration = Duration::from_secs(3);
 /// How long signing in to the Postgres port may take. A node that is paused still accepts connections.
 const GREETING: Duration = Duration::from_secs(20);
@@ -46,6 +50,7 @@ const WINDOW_BYTES: u32 = 4 << 20;
 pub struct Cluster {
     nodes: Arc<[(String, u16)]>,
     login: Option<Arc<Login>>,
+    evictions: Arc<Evictions>,
 }
 
 impl Cluster {
@@ -58,7 +63,7 @@ impl Cluster {
         };
         let nodes =
             addresses.iter().map(|address| node(address).with_context(|| format!("{address} is not HOST:PORT")));
-        Ok(Self { nodes: nodes.collect::<Result<_>>()?, login: login.map(Arc::new) })
+        Ok(Self { nodes: nodes.collect::<Result<_>>()?, login: login.map(Arc::new), evictions: Arc::default() })
     }
 
     /// Client number `client` starts at its own node, so that clients are spread evenly.
@@ -90,6 +95,11 @@ impl Client {
 
     /// Leaves this node for another, on another host if there is one. The clients of one node go to different ones.
     pub async fn move_on(&mut self) {
+        self.choose_another_node();
+        tokio::time::sleep(RETRY_PAUSE).await;
+    }
+
+    fn choose_another_node(&mut self) {
         let nodes = &self.cluster.nodes;
         let others = || (1..nodes.len()).map(|step| (self.node + step) % nodes.len());
         let elsewhere = Vec::from_iter(others().filter(|&other| nodes[other].0 != nodes[self.node].0));
@@ -97,7 +107,6 @@ impl Client {
         self.node = choices.get(self.turn % choices.len().max(1)).copied().unwrap_or(self.node);
         self.turn += 1;
         self.flight = None;
-        tokio::time::sleep(RETRY_PAUSE).await;
     }
 
     /// Runs one statement over the Postgres protocol. Its rows come back as text, with NULL as empty text.
@@ -134,7 +143,7 @@ impl Client {
     pub async fn last_saved(&mut self, producer: &str) -> Result<u64> {
         let started = Instant::now();
         loop {
-            match self.ask_last_saved(producer).await {
+            match unless(self.until_evicted(Instant::now()), self.ask_last_saved(producer)).await {
                 Err(Failure::Refused(_) | Failure::Broken(_)) if started.elapsed() < PATIENCE => self.move_on().await,
                 outcome => return Ok(outcome?),
             }
@@ -142,10 +151,15 @@ impl Client {
     }
 
     async fn ask_last_saved(&mut self, producer: &str) -> Result<u64, Failure> {
-        let request = self.request(Action::new("producer", json!({"producer": producer}).to_string()));
+        let answer = self.act("producer", json!({"producer": producer}).to_string()).await?;
+        Ok(answer["seq"].as_u64().context("cannot read a producer's number")?)
+    }
+
+    async fn act(&mut self, action: &str, body: String) -> Result<Value, Failure> {
+        let request = self.request(Action::new(action, body));
         let mut answers = timeout(SILENCE, self.flight().await?.do_action(request)).await??.into_inner();
         let answer = answers.message().await?.and_then(|answer| serde_json::from_slice::<Value>(&answer.body).ok());
-        Ok(answer.and_then(|answer| answer["seq"].as_u64()).context("cannot read a producer's number")?)
+        Ok(answer.unwrap_or_default())
     }
 
     /// The columns and the rows of `sql`, at the time `as_of` or else the latest.

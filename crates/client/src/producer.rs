@@ -22,6 +22,7 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until, timeout};
 use tokio_stream::wrappers::ReceiverStream;
 
+use super::evictions::unless;
 use super::{Client, Failure, PATIENCE, SILENCE, Superseded};
 
 /// A node recognises a producer's last 1,024 batches.
@@ -131,10 +132,12 @@ impl<A: Acknowledgements> Producer<A> {
     ) -> Result<(), Failure> {
         let (outgoing, messages) = mpsc::channel(1);
         outgoing.try_send(self.opening.clone()).expect("a new channel has room");
-        let mut flight = self.client.flight().await?;
+        let started = Instant::now();
+        let mut flight = unless(self.client.until_evicted(started), self.client.flight()).await?;
         let request = self.client.request(ReceiverStream::new(messages));
         *claim = Claim::Requested;
-        let mut answers = timeout(SILENCE, flight.do_put(request)).await??.into_inner();
+        let opening = async { Ok(timeout(SILENCE, flight.do_put(request)).await??) };
+        let mut answers = unless(self.client.until_evicted(started), opening).await?.into_inner();
         let opened = Instant::now();
         let (mut sent, mut more) = (0, true);
         while more || !self.unanswered.is_empty() {
@@ -155,6 +158,9 @@ impl<A: Acknowledgements> Producer<A> {
                     Some((batch, tag)) => self.number(batch, tag)?,
                     None => more = false,
                 },
+                failure = self.client.until_evicted(self.progress.max(opened)), if !self.unanswered.is_empty() => {
+                    return Err(failure);
+                }
                 () = sleep_until(self.progress.max(opened) + SILENCE), if !self.unanswered.is_empty() => {
                     return Err(Failure::Broken("a node stopped answering a producer".to_owned()));
                 }

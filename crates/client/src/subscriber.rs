@@ -13,6 +13,7 @@ use serde::Deserialize;
 use serde_json::json;
 use tokio::time::{Instant, timeout};
 
+use super::evictions::unless;
 use super::{Client, Failure, PATIENCE, SILENCE};
 
 /// Accumulates a subscription's changes.
@@ -63,8 +64,10 @@ impl<C: Changes> Subscription<C> {
         if !self.needs_snapshot {
             ticket["after"] = self.held.into();
         }
-        let mut messages = self.client.get(ticket).await?;
-        while let Some(message) = timeout(SILENCE, messages.try_next()).await?? {
+        let mut messages = unless(self.client.until_evicted(Instant::now()), self.client.get(ticket)).await?;
+        loop {
+            let next = async { Ok(timeout(SILENCE, messages.try_next()).await??) };
+            let Some(message) = unless(self.client.until_evicted(Instant::now()), next).await? else { break };
             let DecodedPayload::RecordBatch(rows) = &message.payload else { continue };
             let Label { time, complete } =
                 serde_json::from_slice(&message.app_metadata()).context("cannot read a batch's time")?;

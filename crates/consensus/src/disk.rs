@@ -19,9 +19,10 @@ use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::{
-    folder::{Contents, Edit, Folder, Snapshot},
+    folder::{Contents, Edit, Folder, LoadId, Snapshot},
     frames::Writer,
     raft::{Entry, Position, Types, Vote},
+    trim,
 };
 
 /// A disk this far behind counts as failed.
@@ -53,7 +54,8 @@ impl Disk {
     pub(crate) async fn create(folder: Folder, contents: Arc<Mutex<Contents>>) -> io::Result<Self> {
         let (jobs, queue) = mpsc::channel(QUEUED_JOBS);
         let first = contents.lock().clone();
-        std::thread::Builder::new().name("consensus-log".into()).spawn(move || write(&folder, &first, queue))?;
+        let thread = std::thread::Builder::new().name("consensus-log".into());
+        host::spawn_thread(thread, async move { write(&folder, &first, queue).await })?;
         let disk = Self { contents, jobs, election_ends: Arc::new(Mutex::new(Instant::now())) };
         disk.flush().await?;
         Ok(disk)
@@ -63,8 +65,16 @@ impl Disk {
         synced(|done| self.submit(Work::Flush, done)).await
     }
 
-    pub(crate) async fn edit(&self, edit: Edit) -> io::Result<()> {
+    async fn edit(&self, edit: Edit) -> io::Result<()> {
         synced(|done| self.start_edit(edit, done)).await
+    }
+
+    /// The caller has made sure that the log holds a confirmed entry that was written after `load`.
+    pub(crate) fn warm_up(&self, load: LoadId) {
+        let mut contents = self.contents.lock();
+        if contents.load == load && !contents.is_warm && self.submit(Work::Edit(Edit::Warm), Box::new(drop)).is_ok() {
+            contents.apply(Edit::Warm);
+        }
     }
 
     /// Keeps the snapshot unless a later one is kept already. This is when trimmed entries leave the file.
@@ -74,7 +84,9 @@ impl Disk {
             if contents.snapshot.as_ref().is_some_and(|kept| kept.last >= snapshot.last) {
                 return self.submit(Work::Flush, done);
             }
-            let next = Contents { snapshot: Some(snapshot), ..contents.clone() };
+            let mut next = contents.clone();
+            next.note_confirmed(snapshot.last.clone());
+            next.snapshot = Some(snapshot);
             self.submit(Work::Rewrite(Box::new(next.clone())), done)?;
             *contents = next;
             Ok(())
@@ -116,10 +128,11 @@ async fn synced(start: impl FnOnce(Done) -> io::Result<()>) -> io::Result<()> {
     result.await.map_err(|_| failed())?
 }
 
-fn write(folder: &Folder, first: &Contents, mut queue: mpsc::Receiver<(Work, Done)>) {
+async fn write(folder: &Folder, first: &Contents, mut queue: mpsc::Receiver<(Work, Done)>) {
     let mut writer = folder.write_log(first);
     let (mut jobs, mut closing) = (Vec::new(), false);
-    while !closing && queue.blocking_recv_many(&mut jobs, QUEUED_JOBS) > 0 {
+    while !closing && queue.recv_many(&mut jobs, QUEUED_JOBS).await > 0 {
+        host::take_time().await;
         let (works, dones): (Vec<_>, Vec<_>) = jobs.drain(..).unzip();
         closing = works.iter().any(|work| matches!(work, Work::Close));
         writer = writer.and_then(|writer| perform(folder, writer, works));
@@ -127,7 +140,7 @@ fn write(folder: &Folder, first: &Contents, mut queue: mpsc::Receiver<(Work, Don
             tracing::error!(%error, "cannot write the consensus log");
             queue.close();
             closing = true;
-            while let Some((_, done)) = queue.blocking_recv() {
+            while let Some((_, done)) = queue.recv().await {
                 done(Err(failed()));
             }
         }
@@ -161,6 +174,12 @@ impl RaftLogReader<Types> for Disk {
             Bound::Unbounded => 0,
         };
         Ok(entries.range(first..).filter(|entry| range.contains(&entry.log_id.index)).cloned().collect())
+    }
+
+    async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<Entry>> {
+        let mut entries = self.try_get_log_entries(start..end).await?;
+        entries.truncate(trim::count_within(trim::MAX_APPEND_BYTES, &entries).max(1));
+        Ok(entries)
     }
 
     async fn read_vote(&mut self) -> io::Result<Option<Vote>> {

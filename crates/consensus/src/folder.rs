@@ -1,4 +1,4 @@
-//! What a node keeps on disk: which cluster it belongs to and, while it has a seat, the log.
+//! What a node keeps on disk: which cluster it belongs to and, if it has ever had a seat, the log.
 //!
 //! The log is one file: a frame with all its [`Contents`], snapshot included, and then frames of [`Edit`]s. So the
 //! vote, the snapshot and the entries can only go back in time together. All calls here block.
@@ -15,14 +15,13 @@ use openraft::EntryPayload;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
-    Error,
-    frames::{self, Birth, Writer},
+    Config, Error,
+    frames::{self, Writer},
     raft::{self, Ballot, Entry, Position, StoredMembership, Vote},
-    roll_call::{Testimony, Trust},
     seats::{Seating, Seats},
 };
 
-const FORMAT: u32 = 4;
+const FORMAT: u32 = 5;
 
 /// A cluster that has confirmed an entry, and the last confirmed seating that this node has heard of.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,10 +38,26 @@ pub(crate) struct Snapshot {
     pub state: Bytes,
 }
 
+/// Names one reading of the disk, so that a leader's word about an earlier one is not taken for it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct LoadId(u64);
+
+impl Default for LoadId {
+    fn default() -> Self {
+        Self(rand::random())
+    }
+}
+
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Contents {
     pub cluster: Option<ClusterId>,
-    pub trust: Trust,
+    #[serde(skip)]
+    pub load: LoadId,
+    /// See [`crate::quorum`].
+    #[serde(skip)]
+    pub is_warm: bool,
+    /// Whether the node has been warm since the log was last found empty or damaged.
+    pub was_filled: bool,
     pub vote: Option<Vote>,
     /// Saved along with the next entries, so on disk it trails a little.
     pub confirmed: Option<Position>,
@@ -58,7 +73,7 @@ pub(crate) enum Edit {
     Append { entries: Vec<Entry>, confirmed: Option<Position> },
     DropAfter(Option<Position>),
     TrimThrough(Position),
-    CaughtUp,
+    Warm,
 }
 
 impl Contents {
@@ -68,7 +83,6 @@ impl Contents {
         let payload = EntryPayload::Membership(raft::membership(seats)?);
         Some(Self {
             cluster: Some(ClusterId::random()),
-            trust: Trust::Live,
             entries: [Entry { log_id: Position::new(vote.leader_id.clone(), 0), payload }].into(),
             vote: Some(vote),
             ..Self::default()
@@ -89,7 +103,10 @@ impl Contents {
                 self.entries.retain(|entry| entry.log_id.index > last.index);
                 self.trimmed = Some(last);
             }
-            Edit::CaughtUp => self.trust = Trust::Live,
+            Edit::Warm => {
+                self.is_warm = true;
+                self.was_filled = true;
+            }
         }
     }
 
@@ -97,23 +114,44 @@ impl Contents {
         self.confirmed = position.max(self.confirmed.take());
     }
 
+    /// Believes the leader that this node follows, and only as far as their logs are seen to match. So `confirmed`
+    /// only moves along one history, and remains to contradict another.
+    pub(crate) fn hear_commit(&mut self, leader: &Vote, previous: Option<&Position>, commit: Option<&Position>) {
+        let matching = previous.filter(|previous| self.position_at(previous.index) == Some(previous));
+        if self.vote.as_ref() == Some(leader) {
+            self.note_confirmed(matching.min(commit).cloned());
+        }
+    }
+
+    /// Whether it has got any further than a founding, which may have failed.
+    pub(crate) fn has_had_leader(&self) -> bool {
+        self.last().is_some_and(|last| last.index > 0)
+    }
+
     pub(crate) fn last(&self) -> Option<&Position> {
         self.entries.back().map(|entry| &entry.log_id).or(self.trimmed.as_ref())
     }
 
-    pub(crate) fn testimony(&self) -> Testimony {
+    /// Whether a log that holds `theirs` must lack the last entry that this node knows to be confirmed.
+    pub(crate) fn is_contradicted_by(&self, theirs: &Position) -> bool {
+        let Some(confirmed) = &self.confirmed else { return false };
+        let holds_confirmed = self.position_at(confirmed.index) == Some(confirmed);
+        let mine = self.position_at(theirs.index).filter(|mine| holds_confirmed && mine.index <= confirmed.index);
+        raft::diverge(mine.unwrap_or(confirmed), theirs)
+    }
+
+    fn position_at(&self, index: u64) -> Option<&Position> {
+        let found = self.entries.binary_search_by_key(&index, |entry| entry.log_id.index).ok();
+        found.map(|at| &self.entries[at].log_id).or(self.trimmed.as_ref().filter(|trimmed| trimmed.index == index))
+    }
+
+    /// The last seating in the log, confirmed or not.
+    pub(crate) fn seating(&self) -> Option<Seating> {
         let logged = self.entries.iter().rev().find_map(|entry| match &entry.payload {
             EntryPayload::Membership(membership) => Some(raft::seating(entry.log_id.clone(), membership)),
             _ => None,
         });
-        let seating = logged.or_else(|| raft::stored_seating(&self.snapshot.as_ref()?.membership));
-        Testimony {
-            trust: self.trust,
-            vote: self.vote.clone(),
-            last: self.last().cloned(),
-            confirmed: self.confirmed.clone(),
-            seating,
-        }
+        logged.or_else(|| raft::stored_seating(&self.snapshot.as_ref()?.membership))
     }
 
     /// Finishes taking a leader's snapshot, if a crash came before the entries that it replaces were dropped.
@@ -130,29 +168,31 @@ impl Contents {
 pub(crate) struct Folder {
     dir: PathBuf,
     owner: Address,
+    never_goes_back: bool,
 }
 
 impl Folder {
-    pub(crate) fn open(dir: &Path, owner: &Address) -> Result<Self, Error> {
+    pub(crate) fn open(config: &Config) -> Result<Self, Error> {
+        let dir = &config.dir;
         fs::create_dir_all(dir).and_then(|()| frames::sync_entry(dir)).map_err(|error| unusable(dir, error))?;
-        Ok(Self { dir: dir.to_owned(), owner: owner.clone() })
+        Ok(Self { dir: dir.clone(), owner: config.me.address.clone(), never_goes_back: config.disk_never_goes_back })
     }
 
     pub(crate) fn read_charter(&self) -> Result<Option<Charter>, Error> {
         let Some(file) = self.read("charter")? else { return Ok(None) };
-        frames::parse(&file).0.first().map(|frame| Ok(self.decode_first("charter", frame)?.1)).transpose()
+        frames::parse(&file).0.first().map(|frame| self.decode_first("charter", frame)).transpose()
     }
 
     pub(crate) fn write_charter(&self, charter: &Charter) -> io::Result<()> {
         self.create("charter", charter).map(drop)
     }
 
-    /// Reads as much of the log as is good. Nothing read from a disk is more than [`Trust::Cold`].
+    /// Reads as much of the log as is good. It is cold, unless the disk is known never to go back in time.
     pub(crate) fn read_log(&self) -> Result<Contents, Error> {
         let Some(file) = self.read("log")? else { return Ok(Contents::default()) };
         let (frames, damaged) = frames::parse(&file);
         let first = frames.first().map(|frame| self.decode_first::<Contents>("log", frame));
-        let (birth, mut contents) = first.transpose()?.unwrap_or_default();
+        let mut contents = first.transpose()?.unwrap_or_default();
         for frame in frames.iter().skip(1) {
             let edits: Vec<Edit> = postcard::from_bytes(frame).map_err(|error| unusable(&self.dir, error))?;
             edits.into_iter().for_each(|edit| contents.apply(edit));
@@ -161,25 +201,13 @@ impl Folder {
         if damaged {
             tracing::warn!(dir = %self.dir.display(), "the consensus log is damaged, and must be refilled by a peer");
         }
-        let is_copy = birth.zip(frames::birth(&self.dir.join("log"))).is_some_and(|(written, found)| written != found);
-        contents.trust = match contents.trust {
-            _ if damaged => Trust::Partial,
-            Trust::Cold | Trust::Live if is_copy => Trust::Copied,
-            Trust::Live => Trust::Cold,
-            trust => trust,
-        };
+        contents.was_filled &= !damaged;
+        contents.is_warm = contents.was_filled && self.never_goes_back;
         Ok(contents)
     }
 
     pub(crate) fn write_log(&self, contents: &Contents) -> io::Result<Writer> {
         self.create("log", contents)
-    }
-
-    pub(crate) fn remove_log(&self) -> io::Result<()> {
-        match fs::remove_file(self.dir.join("log")) {
-            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
-            _ => Ok(()),
-        }
     }
 
     /// Whether a cluster has left anything here, however damaged.
@@ -197,23 +225,22 @@ impl Folder {
     }
 
     fn create(&self, name: &str, value: &impl Serialize) -> io::Result<Writer> {
-        let first = |birth| postcard::to_stdvec(&(FORMAT, &self.owner, birth, value)).map_err(io::Error::other);
-        Writer::create(&self.dir.join(name), first)
+        let first = postcard::to_stdvec(&(FORMAT, &self.owner, value)).map_err(io::Error::other)?;
+        Writer::create(&self.dir.join(name), &first)
     }
 
-    fn decode_first<T: DeserializeOwned>(&self, name: &str, frame: &[u8]) -> Result<(Birth, T), Error> {
+    fn decode_first<T: DeserializeOwned>(&self, name: &str, frame: &[u8]) -> Result<T, Error> {
         let path = self.dir.join(name);
         let (format, rest) = postcard::take_from_bytes::<u32>(frame).map_err(|error| unusable(&path, error))?;
         if format != FORMAT {
             let problem = format!("it has format {format}, and this version reads {FORMAT}; run the one that wrote it");
             return Err(unusable(&path, problem));
         }
-        let (owner, birth, value) =
-            postcard::from_bytes::<(Address, Birth, T)>(rest).map_err(|error| unusable(&path, error))?;
+        let (owner, value) = postcard::from_bytes::<(Address, T)>(rest).map_err(|error| unusable(&path, error))?;
         if owner != self.owner {
             return Err(Error::OtherNode { dir: self.dir.clone(), owner });
         }
-        Ok((birth, value))
+        Ok(value)
     }
 }
 

@@ -8,7 +8,6 @@ use std::{
     fs::{self, File},
     io::{self, Write},
     path::Path,
-    time::{Duration, UNIX_EPOCH},
 };
 
 /// The payload's length, its checksum, and a checksum of both and of the frame's offset, so that a payload that
@@ -41,13 +40,6 @@ pub(crate) fn parse(file: &[u8]) -> (Vec<&[u8]>, bool) {
     (payloads, damaged)
 }
 
-/// When a file was made, if its file system says. Writing and renaming keep it, and no copy of the file has the same.
-pub(crate) type Birth = Option<Duration>;
-
-pub(crate) fn birth(path: &Path) -> Birth {
-    fs::metadata(path).and_then(|file| file.created()).ok()?.duration_since(UNIX_EPOCH).ok()
-}
-
 /// An open file. An error consumes it, so that a failed sync cannot be tried again.
 pub(crate) struct Writer {
     file: File,
@@ -55,11 +47,10 @@ pub(crate) struct Writer {
 }
 
 impl Writer {
-    /// Replaces the file, atomically and durably, with one of a single frame, which may tell of the new file's birth.
-    pub(crate) fn create(path: &Path, payload: impl FnOnce(Birth) -> io::Result<Vec<u8>>) -> io::Result<Self> {
+    /// Replaces the file, atomically and durably, with one of a single frame.
+    pub(crate) fn create(path: &Path, payload: &[u8]) -> io::Result<Self> {
         let draft = path.with_extension("draft");
-        let file = File::create(&draft)?;
-        let writer = Self { file, offset: 0 }.append(&payload(birth(&draft))?)?;
+        let writer = Self { file: File::create(&draft)?, offset: 0 }.append(payload)?;
         fs::rename(&draft, path)?;
         sync_entry(path)?;
         Ok(writer)
@@ -92,12 +83,7 @@ mod tests {
     fn written() -> Vec<u8> {
         let dir = tempfile::tempdir().unwrap();
         let path = dir.path().join("log");
-        Writer::create(&path, |_| Ok(PAYLOADS[0].to_vec()))
-            .unwrap()
-            .append(PAYLOADS[1])
-            .unwrap()
-            .append(PAYLOADS[2])
-            .unwrap();
+        Writer::create(&path, PAYLOADS[0]).unwrap().append(PAYLOADS[1]).unwrap().append(PAYLOADS[2]).unwrap();
         fs::read(path).unwrap()
     }
 

@@ -19,8 +19,8 @@ use crate::{
     folder::Charter,
     founding::{self, Applicant},
     log::Shared,
-    roll_call::Testimony,
     seats::Seating,
+    waiting::{Presence, Report},
 };
 
 pub(crate) const GREET: Call<Greeting, Greeting> = Call::new("consensus.greet");
@@ -34,7 +34,7 @@ const QUESTIONS: usize = 64;
 const LISTEN: Duration = Duration::from_secs(1);
 /// How long an application, an invitation or a sign of a cluster counts.
 const MEMORY: Duration = Duration::from_secs(5);
-pub(crate) const SEEDS_GREETED: usize = 5;
+const SEEDS_GREETED: usize = 5;
 /// Greetings a round, when all of a cluster's nodes are searching at once. Each sends at least one.
 const SEARCH_GREETINGS: usize = 200;
 const MAX_APPLICANTS: usize = 100_000;
@@ -43,27 +43,30 @@ const MAX_APPLICANTS: usize = 100_000;
 pub(crate) struct Greeting {
     from: Node,
     /// Perhaps one that is still being founded.
-    pub cluster: Option<ClusterId>,
+    cluster: Option<ClusterId>,
     /// Present only if the sender's folder is empty.
     first_seed: Option<Address>,
     confirmed: Option<Seating>,
     /// With the time since it last vouched for itself.
     leader: Option<(Leader, Duration)>,
-    pub log: Testimony,
+    /// The last seating in the sender's log, confirmed or not.
+    logged: Option<Seating>,
+    report: Report,
 }
 
 /// What this node has heard.
 pub(crate) struct Heard {
     started: Instant,
     /// Sorted, and named as they name themselves once they have answered.
-    pub seeds: Vec<Address>,
+    seeds: Vec<Address>,
     /// The folder has been a member's, even if it no longer says of what.
     used: bool,
     pub cluster: Option<ClusterId>,
     pub confirmed: Option<Seating>,
     leader: Option<(Leader, Instant)>,
     applicants: BTreeMap<Address, (Applicant, Instant)>,
-    /// The seats of a cluster that has no charter yet, if they include this node.
+    pub presence: Presence,
+    /// Seats that include this node, and are later than any that it knows to be confirmed.
     invitation: Option<(ClusterId, Seating, Instant)>,
     sign_of_cluster: Option<Instant>,
     met_own_cluster: bool,
@@ -89,6 +92,7 @@ impl Heard {
             confirmed: seating,
             leader: None,
             applicants: BTreeMap::new(),
+            presence: Presence::new(),
             invitation: None,
             sign_of_cluster: None,
             met_own_cluster: false,
@@ -103,13 +107,17 @@ impl Heard {
 
     pub(crate) fn invitation(&self) -> Option<(ClusterId, &Seating)> {
         let (cluster, seating, _) = self.invitation.as_ref().filter(|(.., at)| at.elapsed() < MEMORY)?;
-        Some((*cluster, seating))
+        self.is_later_than_charter(seating).then_some((*cluster, seating))
+    }
+
+    pub(crate) fn is_later_than_charter(&self, seating: &Seating) -> bool {
+        self.confirmed.as_ref().is_none_or(|known| known.at < seating.at)
     }
 
     pub(crate) fn note_charter(&mut self, cluster: ClusterId, seating: Seating) {
         self.cluster = Some(cluster);
         self.applicants.clear();
-        if self.confirmed.as_ref().is_none_or(|known| known.at < seating.at) {
+        if self.is_later_than_charter(&seating) {
             self.confirmed = Some(seating);
         }
     }
@@ -119,10 +127,6 @@ impl Heard {
         if self.leader.as_ref().is_none_or(|(known, since)| (known.term, *since) < (leader.term, at)) {
             self.leader = Some((leader, at));
         }
-    }
-
-    pub(crate) fn last_leader(&self) -> Option<&Address> {
-        self.leader.as_ref().map(|(leader, _)| &leader.address)
     }
 
     fn leader(&self, fresh: Duration) -> Option<(Leader, Duration)> {
@@ -165,21 +169,24 @@ impl Shared {
 
     pub(crate) fn greeting(&self) -> Greeting {
         let cluster = self.cluster();
-        let mut log = self.contents.lock().testimony();
+        let logged = self.contents.lock().seating();
+        let report = self.report();
         let heard = self.heard.lock();
-        log.confirmed = log.confirmed.max(heard.confirmed.as_ref().map(|seating| seating.at.clone()));
         Greeting {
             from: self.config.me.clone(),
             cluster,
             first_seed: heard.seeds.first().filter(|_| cluster.is_none() && !heard.used).cloned(),
             confirmed: heard.confirmed.clone(),
             leader: heard.leader(self.fresh(&heard)),
-            log,
+            logged,
+            report,
         }
     }
 
     pub(crate) fn hear(&self, greeting: &Greeting) {
         let (mine, from, now) = (self.cluster(), &greeting.from.address, Instant::now());
+        // A founding that has elected nobody gives way to a cluster that exists.
+        let gives_way = greeting.confirmed.is_some() && !self.contents.lock().has_had_leader();
         let mut heard = self.heard.lock();
         heard.applicants.remove(from);
         let Some(cluster) = greeting.cluster else {
@@ -193,15 +200,21 @@ impl Shared {
             }
             return;
         };
-        if heard.cluster.or(mine).is_some_and(|mine| mine != cluster) {
+        if heard.cluster.or(mine.filter(|_| !gives_way)).is_some_and(|mine| mine != cluster) {
             return;
         }
         heard.sign_of_cluster = Some(now);
         heard.met_own_cluster |= from != self.me();
         if let Some(seating) = &greeting.confirmed {
             heard.note_charter(cluster, seating.clone());
-        } else if let Some(seating) = greeting.log.seating.as_ref().filter(|it| it.seats.role(self.me()).is_some()) {
+        }
+        let invites =
+            |seating: &&Seating| seating.seats.role(self.me()).is_some() && heard.is_later_than_charter(seating);
+        if let Some(seating) = greeting.logged.as_ref().filter(invites) {
             heard.invitation = Some((cluster, seating.clone(), now));
+        }
+        if greeting.logged.iter().chain(&greeting.confirmed).any(|seating| seating.seats.role(from).is_some()) {
+            heard.presence.note(from, greeting.report.clone());
         }
         if let Some((leader, age)) = &greeting.leader {
             heard.note_leader(leader.clone(), *age);
@@ -210,8 +223,7 @@ impl Shared {
         self.publish();
     }
 
-    /// Greets one node, and returns its answer, whichever cluster that is from.
-    pub(crate) async fn greet(self: Arc<Self>, to: Address) -> Option<Greeting> {
+    async fn greet(self: Arc<Self>, to: Address) {
         let answer = self.network.call(&to, GREET, &self.greeting(), GREETING_TIMEOUT).await;
         let foreign = match &answer {
             Ok(answer) => answer.cluster.zip(self.cluster()).is_some_and(|(theirs, mine)| theirs != mine),
@@ -238,11 +250,12 @@ impl Shared {
             }
         }
         drop(heard);
-        answer.inspect(|answer| self.hear(answer))
+        answer.inspect(|answer| self.hear(answer));
     }
 
     /// Copies what has been heard to the status.
     pub(crate) fn publish(&self) {
+        let is_warm = self.contents.lock().is_warm;
         let heard = self.heard.lock();
         let outvoted_by = heard.outvoted_by(self.me()).cloned();
         self.update_status(|status| {
@@ -251,6 +264,7 @@ impl Shared {
             }
             status.leader = heard.leader(self.fresh(&heard)).map(|(leader, _)| leader);
             status.seats = heard.confirmed.as_ref().map(|seating| seating.seats.clone()).unwrap_or_default();
+            status.is_cold_voter = !is_warm && status.seats.voters().any(|voter| voter == self.me());
             status.incompatible = heard.incompatible.values().next().filter(|_| status.leader.is_none()).cloned();
             if let Some(seed) = outvoted_by {
                 status.failure = Some(Error::OtherCluster { dir: self.config.dir.clone(), seed });
@@ -260,11 +274,13 @@ impl Shared {
 
     /// Whom to greet in this round.
     fn targets(&self, round: usize) -> BTreeSet<Address> {
-        let logged = self.contents.lock().testimony().seating;
+        let logged = self.contents.lock().seating();
         let leading = self.status.borrow().leading.is_some();
         let heard = self.heard.lock();
+        let logged = logged.filter(|logged| heard.is_later_than_charter(logged));
         let seated = heard.confirmed.iter().chain(&logged).flat_map(|seating| seating.seats.0.keys());
-        let seated: BTreeSet<_> = seated.filter(|address| *address != self.me()).cloned().collect();
+        let mut seated: BTreeSet<_> = seated.cloned().collect();
+        let is_seated = seated.remove(self.me());
         let in_turn = |from: Vec<&Address>, count: usize| -> BTreeSet<Address> {
             let first = round.wrapping_mul(count).checked_rem(from.len()).unwrap_or(0);
             from.into_iter().cycle().skip(first).take(count).cloned().collect()
@@ -278,10 +294,14 @@ impl Shared {
                 let count = (SEARCH_GREETINGS / self.config.expect.max(1)).clamp(1, 2 * SEEDS_GREETED);
                 let mut targets = in_turn(seated.iter().chain(&heard.seeds).collect(), count);
                 targets.extend(heard.seeds.first().filter(|_| heard.cluster.is_none()).cloned());
-                targets.extend(seated.iter().filter(|_| logged.is_some()).cloned());
+                targets.extend(seated.iter().filter(|_| is_seated).cloned());
                 targets
             }
         };
+        // A leader greets the seats in every round. If it has stopped, the founder may be about to take its place.
+        if is_seated && heard.leader(fresh).is_none_or(|(_, age)| age > LISTEN / 2) {
+            targets.extend(heard.seeds.first().cloned());
+        }
         targets.remove(self.me());
         targets
     }
@@ -297,5 +317,15 @@ pub(crate) async fn run(shared: Arc<Shared>) {
         shared.publish();
         round += 1;
         let _ = tokio::time::timeout(ROUND, shared.news.notified()).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_encoding_is_that_of_the_samples() {
+        samples::Samples::default().of::<Greeting>("greeting").assert_unchanged("gossip");
     }
 }

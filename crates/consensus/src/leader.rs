@@ -12,32 +12,34 @@ use bytes::Bytes;
 use exchange::Address;
 use futures::StreamExt;
 use openraft::{
-    Instant as _,
+    EntryPayload, Instant as _,
     async_runtime::WatchReceiver,
     errors::{ClientWriteError, RaftError},
     raft::WriteOption,
 };
 use tokio::{
     sync::{Notify, mpsc, oneshot, watch},
+    task::JoinHandle,
     time::{sleep, timeout},
 };
 
 use crate::{
-    Leader, Term,
+    Leader, Standing, Term,
+    answers::{self, Followers, VoterState},
     log::Shared,
+    quorum::Warmth,
     raft::{self, Command, Metrics, Position, Vote},
     replica::Confirmed,
-    seats::{Pace, Seating, Seats, Wanted},
+    seats::{Role, Seating, Seats, Wanted},
     voter::Voter,
     wire::confirmed_as_leader,
 };
 
-/// A witness that is silent, or behind the log, for this long is excused.
-const LATE: Duration = Duration::from_secs(1);
-/// The last leader has usually been silent for longer than that by the time there is a new one.
-const LATE_FOR_LAST_LEADER: Duration = Duration::from_millis(200);
-const PROMPT: Duration = Duration::from_millis(400);
-/// A leader that has not heard from a majority for this long resigns, so that its heartbeats hold up no election.
+/// A node that is silent, or behind the log, for longer than this does not keep up. It is five heartbeats, and less
+/// than it takes to evict a node, so waiting this long for one adds nothing to an outage.
+const LATE: Duration = Duration::from_millis(500);
+/// A leader that has not heard from a quorum for this long resigns, so that its heartbeats hold up no election.
+/// It waits longer by its own recent lateness, since it hears nobody while it stands still itself.
 const CUT_OFF: Duration = Duration::from_millis(1500);
 const POLL: Duration = Duration::from_millis(20);
 /// More than this many waiting proposals end the term.
@@ -49,6 +51,7 @@ pub(crate) type Proposal = (Command, oneshot::Sender<(Position, Bytes)>);
 #[derive(Clone)]
 pub(crate) struct Office {
     pub term: Term,
+    pub vote: Vote,
     pub voter: Arc<Voter>,
     pub proposals: mpsc::Sender<Proposal>,
     pub confirmed: watch::Receiver<Option<Position>>,
@@ -60,7 +63,6 @@ pub(crate) async fn lead(shared: &Shared, voter: &Arc<Voter>, vote: Vote) {
     confirmed_as_leader(&voter.confirmed);
     let (proposals, queue) = mpsc::channel(QUEUED_PROPOSALS);
     let resign = Arc::new(Notify::new());
-    let last_leader = shared.heard.lock().last_leader().cloned();
     let mut chair = Chair {
         shared,
         voter,
@@ -69,8 +71,9 @@ pub(crate) async fn lead(shared: &Shared, voter: &Arc<Voter>, vote: Vote) {
         resign: resign.clone(),
         confirmed: watch::Sender::new(None),
         term: None,
-        paces: Paces { me: shared.me().clone(), last_leader, elected: Instant::now(), growth: VecDeque::new() },
+        paces: Paces { me: shared.me().clone(), elected: Instant::now(), growth: VecDeque::new() },
         wanted: None,
+        blank: None,
     };
     let hand_over = tokio::select! {
         hand_over = chair.preside() => hand_over,
@@ -119,45 +122,118 @@ struct Chair<'a> {
     paces: Paces,
     /// With the seating and the list of nodes that it was worked out from, since that list may be long.
     wanted: Option<(Position, u64, Wanted)>,
+    /// The last blank entry that was written for cold followers.
+    blank: Option<JoinHandle<()>>,
 }
 
 impl Chair<'_> {
     /// Returns when this node should stop leading, and says whether to hand over.
     async fn preside(&mut self) -> bool {
         let mut watched = self.voter.raft.metrics();
+        let mut answers = self.voter.followers.subscribe();
+        let mut polled = Instant::now();
         loop {
             let metrics = watched.borrow_watched().clone();
+            let gap = std::mem::replace(&mut polled, Instant::now()).elapsed();
+            let max_silence = CUT_OFF + self.shared.leader_watch.lock().ran_late(gap.saturating_sub(POLL));
             let Some(seating) = raft::stored_seating(&metrics.membership_config) else { return false };
-            let heard = seating.seats.voters().filter(|voter| self.paces.silence(&metrics, voter) < CUT_OFF).count();
             let deposed = metrics.running_state.is_err() || !metrics.state.is_leader() || metrics.vote != self.vote;
-            if deposed || (heard < seating.seats.majority() && !self.voter.disk.election_needs_time()) {
+            let is_cut_off = !self.hears_quorum(&metrics, &seating.seats, max_silence);
+            if deposed || (is_cut_off && !self.voter.disk.election_needs_time()) {
                 return false;
             }
             self.paces.observe(&metrics);
+            let warm_ups_due = self.warm_ups_due(&seating.seats);
             self.confirm(&metrics, &seating);
+            if self.warm_ups_due(&seating.seats) > warm_ups_due {
+                let _ = self.voter.raft.trigger().heartbeat().await;
+            }
+            self.write_for_cold_followers(&metrics, &seating.seats);
 
-            let (me, wanted) = (self.shared.me(), self.wanted(&seating));
-            let confirmed = self.confirmed.borrow().clone();
-            // Raft changes seats only once the last change and an entry of this term are committed.
-            let committed = metrics.last_applied.as_ref().filter(|last| last.leader_id == self.vote.leader_id);
-            if let Some(committed) = committed.filter(|committed| **committed >= seating.at) {
-                let pace = |node: &Address| self.paces.pace(&metrics, node);
-                let next = seating.next(me, &wanted, committed, confirmed.as_ref(), pace);
-                let should_lead = wanted.contains_key(me) && seating.seats.witnesses().any(|witness| witness == me);
+            let me = self.shared.me();
+            let wanted = self.wanted(&seating);
+            if self.confirmed.borrow().as_ref() >= Some(&seating.at) {
+                let next = seating.seats.next(me, &wanted, |node| self.is_warm_and_prompt(&metrics, node));
+                let should_lead = wanted.contains_key(me) && seating.seats.role(me) != Some(Role::Leaving);
                 match next {
                     Some(seats) if self.change(&seating.seats, &seats).await.is_none() => return false,
                     None if !should_lead && self.successor().is_some() => return true,
                     _ => {}
                 }
             }
-            let _ = timeout(POLL, watched.changed()).await;
+            // Usually a majority is a quorum, and Raft's commit is the only news to wake for.
+            let awaits_answers = *self.confirmed.borrow() < metrics.last_applied;
+            tokio::select! {
+                _ = timeout(POLL, watched.changed()) => {}
+                _ = answers.changed(), if awaits_answers => {}
+            }
         }
     }
 
+    /// The node's state as of its latest answer.
+    fn state(&self, node: &Address) -> Option<VoterState> {
+        if node == self.shared.me() {
+            return Some(self.shared.voter_state());
+        }
+        Some(self.voter.followers.borrow().get(&self.vote, node)?.latest.state)
+    }
+
+    /// This is only for noticing that the term is useless, so a voter of which nothing is known passes for warm.
+    fn hears_quorum(&self, metrics: &Metrics, seats: &Seats, max_silence: Duration) -> bool {
+        seats.is_quorum(self.shared.config.bad_disks, |voter| {
+            let is_heard = self.paces.silence(metrics, voter) < max_silence;
+            is_heard.then(|| self.state(voter).map_or(Warmth::Warm, VoterState::warmth))
+        })
+    }
+
+    fn is_warm_and_prompt(&self, metrics: &Metrics, node: &Address) -> bool {
+        self.state(node).is_some_and(|state| state.warmth() == Warmth::Warm) && self.paces.keeps_up(metrics, node)
+    }
+
+    /// For each cold follower, the entry whose confirmation would warm it.
+    fn warming_entries(&self, seats: &Seats) -> Vec<u64> {
+        let followers = self.voter.followers.borrow();
+        seats.0.keys().filter_map(|node| Some(followers.get(&self.vote, node)?.warm_up?.index)).collect()
+    }
+
+    fn warm_ups_due(&self, seats: &Seats) -> usize {
+        let confirmed = self.confirmed.borrow().as_ref().map(|confirmed| confirmed.index);
+        self.warming_entries(seats).into_iter().filter(|index| Some(*index) <= confirmed).count()
+    }
+
+    /// A follower is warmed only by a new entry, so in an idle cluster one is written for it.
+    fn write_for_cold_followers(&mut self, metrics: &Metrics, seats: &Seats) {
+        let is_needed = self.warming_entries(seats).into_iter().max() > metrics.last_log_index;
+        if is_needed && self.blank.as_ref().is_none_or(JoinHandle::is_finished) {
+            let raft = self.voter.raft.clone();
+            self.blank = Some(tokio::spawn(async move {
+                if raft.write_blank().await.is_err() {
+                    sleep(POLL).await;
+                }
+            }));
+        }
+    }
+
+    fn synced_by_quorum(
+        &self,
+        metrics: &Metrics,
+        seats: &Seats,
+        own: VoterState,
+        followers: &Followers,
+    ) -> Option<Position> {
+        let me = self.shared.me();
+        let synced = |node: &Address| {
+            if node == me { Some((matched(metrics, me)?, own)) } else { followers.get(&self.vote, node)?.synced() }
+        };
+        answers::synced_by_quorum(seats, own.bad_disks, synced, |voter| self.paces.keeps_up(metrics, voter)).cloned()
+    }
+
     fn confirm(&mut self, metrics: &Metrics, seating: &Seating) {
-        let applied = metrics.last_applied.as_ref().filter(|last| last.leader_id == self.vote.leader_id);
-        let confirmable = applied.and_then(|applied| seating.confirmable(applied, |node| synced(metrics, node)));
-        if let Some(last) = confirmable.filter(|last| last.leader_id == self.vote.leader_id)
+        let own = self.shared.voter_state();
+        let synced = self.synced_by_quorum(metrics, &seating.seats, own, &self.voter.followers.borrow());
+        // Earlier entries are confirmed only along with one of this term, and of these seats.
+        let confirmable = synced.min(metrics.last_applied.clone());
+        if let Some(last) = confirmable.filter(|last| last.leader_id == self.vote.leader_id && *last >= seating.at)
             && Some(&last) > self.confirmed.borrow().as_ref()
         {
             let is_news = self.confirmed.send_replace(Some(last.clone())).as_ref() < Some(&seating.at);
@@ -169,6 +245,12 @@ impl Chair<'_> {
         }
         if let Some(term) = self.term {
             self.shared.heard.lock().note_leader(Leader { address: self.shared.me().clone(), term }, Duration::ZERO);
+            // This node wrote the term's first confirmed entry itself, so it did so after reading its disk.
+            let holds_it = matched(metrics, self.shared.me()).is_some_and(|synced| synced.index >= term.0);
+            if let Some(load) = own.cold_since.filter(|_| holds_it) {
+                self.voter.disk.warm_up(load);
+                self.shared.publish();
+            }
         }
     }
 
@@ -185,6 +267,7 @@ impl Chair<'_> {
             tracing::info!(term = term.0, "leading");
             self.shared.begin_term(Office {
                 term,
+                vote: self.vote.clone(),
                 voter: self.voter.clone(),
                 proposals: self.proposals.clone(),
                 confirmed: self.confirmed.subscribe(),
@@ -205,14 +288,26 @@ impl Chair<'_> {
     /// Succeeds if the metrics now show the change, or if Raft refused it and logged nothing.
     async fn change(&self, from: &Seats, seats: &Seats) -> Option<()> {
         let raft = &self.voter.raft;
-        let change = raft.change_membership(raft::change(from, seats), false);
+        let membership = raft::membership(seats)?;
+        let change = async {
+            if from.is_joint() || seats.is_joint() {
+                raft.append_membership(membership, EntryPayload::Blank, []).await
+            } else {
+                raft.change_membership(raft::change_of_learners(from, seats), false).await
+            }
+        };
         match timeout(CUT_OFF, change).await.ok()? {
             Ok(written) => {
                 tracing::info!(seats = ?seats.0, "changed the seats");
                 let shown = |metrics: &Metrics| metrics.membership_config.log_id().as_ref() >= Some(&written.log_id);
                 raft.wait(Some(CUT_OFF)).metrics(shown, "changing seats").await.ok().map(drop)
             }
-            Err(RaftError::APIError(ClientWriteError::ForwardToLeader(_))) => Some(()),
+            Err(RaftError::APIError(ClientWriteError::ForwardToLeader(_))) => {
+                // Raft refuses until a quorum renews its lease. Even a refusal publishes metrics, which would wake
+                // the caller to ask again at once.
+                sleep(POLL).await;
+                Some(())
+            }
             Err(error) => {
                 tracing::warn!(%error, "could not change the seats");
                 None
@@ -223,19 +318,26 @@ impl Chair<'_> {
     fn successor(&self) -> Option<Address> {
         let metrics = self.voter.raft.metrics().borrow_watched().clone();
         let (seats, (.., wanted)) = (raft::stored_seating(&metrics.membership_config)?.seats, self.wanted.as_ref()?);
-        let fit = |node: &&Address| wanted.contains_key(node) && self.paces.pace(&metrics, node) == Pace::Prompt;
-        seats.witnesses().filter(|node| *node != self.shared.me()).find(fit).cloned()
+        let [_, new_voters] = seats.voter_sets();
+        let others = new_voters.map(|(node, _)| node).filter(|node| *node != self.shared.me());
+        let fit = others.filter(|node| wanted.contains_key(node) && self.is_warm_and_prompt(&metrics, node));
+        // A voter that was evicted for being slow keeps its vote, but would slow every commit if it led.
+        let nodes = self.shared.nodes.lock();
+        let is_evicted = |voter: &&Address| {
+            nodes.1.iter().any(|(node, standing)| node.address == **voter && *standing == Standing::Evicted)
+        };
+        fit.min_by_key(is_evicted).cloned()
     }
 }
 
-fn synced(metrics: &Metrics, node: &Address) -> Option<Position> {
-    metrics.replication.as_ref()?.get(node)?.clone()
+/// How far Raft takes the node to have synced. Of a follower, that may be out of date.
+fn matched<'a>(metrics: &'a Metrics, node: &Address) -> Option<&'a Position> {
+    metrics.replication.as_ref()?.get(node)?.as_ref()
 }
 
 /// Times the seated nodes against the leader's log.
 struct Paces {
     me: Address,
-    last_leader: Option<Address>,
     elected: Instant,
     /// When the log reached which index, at most once a [`POLL`] and back to just over [`LATE`] ago.
     growth: VecDeque<(Instant, u64)>,
@@ -262,17 +364,9 @@ impl Paces {
         self.answered(metrics, node).unwrap_or_else(|| self.elected.elapsed())
     }
 
-    fn pace(&self, metrics: &Metrics, node: &Address) -> Pace {
-        let synced = synced(metrics, node).map(|last| last.index);
-        let lag = self.growth.iter().find(|(_, index)| Some(*index) > synced).map(|(at, _)| at.elapsed());
-        let delay = lag.unwrap_or_default().max(self.silence(metrics, node));
-        let answered = self.answered(metrics, node).is_some();
-        if delay > LATE || (!answered && self.last_leader.as_ref() == Some(node) && delay > LATE_FOR_LAST_LEADER) {
-            Pace::Late
-        } else if delay < PROMPT && answered && synced.is_some() {
-            Pace::Prompt
-        } else {
-            Pace::Slow
-        }
+    fn keeps_up(&self, metrics: &Metrics, node: &Address) -> bool {
+        let Some(synced) = matched(metrics, node) else { return false };
+        let lag = self.growth.iter().find(|(_, index)| *index > synced.index).map(|(at, _)| at.elapsed());
+        self.answered(metrics, node).is_some_and(|silence| silence.max(lag.unwrap_or_default()) < LATE)
     }
 }

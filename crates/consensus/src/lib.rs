@@ -1,31 +1,36 @@
 //! A replicated log that stays right when a disk goes back in time.
 //!
-//! Every node starts a [`Log`]. Up to five of them, on different machines if there are enough, hold *seats* and run Raft; the rest
-//! only learn which cluster they belong to and who leads it.
+//! Every node starts a [`Log`]. One on each machine, up to seven, holds a *seat* and runs Raft; the rest only learn
+//! which cluster they belong to and who leads it.
 //!
-//! Raft trusts each disk to remember, and ours may come back old, empty or damaged. Two rules make up for that:
+//! Raft trusts each disk to remember, and ours may come back old, empty or damaged. So every election, commit and read
+//! needs a [`quorum`] that allows for that. A command is *confirmed* once such a quorum has synced it, and callers are
+//! shown nothing less. If more disks go bad than was allowed for, a node that is told to discard a confirmed entry
+//! stops with [`Error::Fork`].
 //!
-//! - A command is *confirmed* only once every *witness* has synced it, a witness being any voter that the log has not
-//!   excused for lateness ([`seats`]). Callers are shown nothing less.
-//! - A voter that has just read its disk takes part only after it has compared logs with the others ([`roll_call`]).
-//!
-//! Those two modules and [`founding`] decide, without I/O. `gossip`, `voter` and `leader` act on them.
+//! [`quorum`], [`seats`] and [`founding`] decide, without I/O. `gossip`, `voter`, `wire` and `leader` act on them.
+//! `succession` chooses when to replace a leader.
 
+mod answers;
 mod disk;
 mod folder;
 pub mod founding;
 mod frames;
 mod gossip;
+pub mod lateness;
 mod leader;
 mod log;
+pub mod quorum;
 mod raft;
 mod replica;
-pub mod roll_call;
 pub mod seats;
+mod succession;
+mod trim;
 mod voter;
+mod waiting;
 mod wire;
 
-use std::path::PathBuf;
+use std::{path::PathBuf, time::Duration};
 
 use exchange::Address;
 pub use exchange::ClusterId;
@@ -50,8 +55,10 @@ pub struct Config {
     pub seeds: Vec<Address>,
     /// How many nodes with empty folders, this one included, it takes to found a cluster.
     pub expect: usize,
-    /// Whether a roll call waits for absent voters without end, unless a majority has kept running.
-    pub wait_for_all_voters: bool,
+    /// How many machines' disks may be old, empty or damaged at once.
+    pub bad_disks: usize,
+    /// Whether a log that is read back undamaged is taken to be complete, so that this node starts warm.
+    pub disk_never_goes_back: bool,
     /// The cluster that the rest of the node's folder belongs to, if any.
     pub cluster: Option<ClusterId>,
 }
@@ -66,7 +73,7 @@ pub struct Node {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Standing {
     Up,
-    /// Loses its seat once the cluster is better off without it.
+    /// Loses its seat to another machine, or once the cluster could not outlive another failure if it stayed.
     Evicted,
     /// Gives up its seat, and the lead, even if nobody can take it.
     Leaving,
@@ -91,9 +98,13 @@ pub struct Status {
     pub leader: Option<Leader>,
     /// Set while this node leads and everything that earlier leaders wrote is confirmed or gone for good.
     pub leading: Option<Term>,
+    /// How long the last leader had been silent when this node was last elected. It is zero after a handover.
+    pub predecessor_silence: Duration,
     /// The nodes that hold a seat or are about to, as last heard.
     pub seats: seats::Seats,
-    /// What keeps this node from founding a cluster or taking its seat, in words for an operator.
+    /// Whether this node is a voter that does not yet count towards a warm majority.
+    pub is_cold_voter: bool,
+    /// What keeps a cluster from being founded or a leader from being elected, in words for an operator.
     pub waiting_for: Option<String>,
     /// While no leader is known: why some node that might know one can't be spoken to.
     pub incompatible: Option<String>,
@@ -110,6 +121,11 @@ pub enum Error {
     OtherCluster { dir: PathBuf, seed: Address },
     #[error("{dir} belongs to {owner}, a node of this or another cluster; use that address, or an empty folder")]
     OtherNode { dir: PathBuf, owner: Address },
+    #[error(
+        "the cluster's history has forked: {0}. More disks were lost or went back in time than the cluster allows for. \
+         This node has stopped, and its folder still holds what the others have lost: keep it"
+    )]
+    Fork(String),
     #[error("cannot use {path}: {problem}")]
     Folder { path: PathBuf, problem: String },
 }

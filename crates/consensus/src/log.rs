@@ -1,9 +1,14 @@
 //! The handle that the rest of the node holds, and what its tasks share.
 
-use std::{any::Any, marker::PhantomData, sync::Arc, time::Duration};
+use std::{
+    any::Any,
+    marker::PhantomData,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use exchange::{Address, ClusterId, Network};
-use openraft::ReadPolicy;
+use openraft::{ReadPolicy, async_runtime::WatchReceiver};
 use parking_lot::Mutex;
 use tokio::{
     sync::{Notify, oneshot, watch},
@@ -12,11 +17,13 @@ use tokio::{
 
 use crate::{
     Config, Error, Machine, Node, Standing, Status, Term,
+    answers::{self, VoterState},
     folder::{Charter, Contents, Folder},
     gossip::{self, GREET, Heard},
     leader::Office,
-    raft::{Command, Position},
-    replica::State,
+    raft::{self, Command, Position, Vote},
+    replica::{self, State},
+    succession::LeaderWatch,
     voter::{self, Voter},
     wire::RAFT,
 };
@@ -33,9 +40,10 @@ pub(crate) struct Shared {
     pub heard: Mutex<Heard>,
     /// Starts a round of greetings at once.
     pub news: Notify,
-    /// Empty on a node without a seat.
+    /// Empty on a node that has never had a seat.
     pub contents: Arc<Mutex<Contents>>,
     pub voter: Mutex<Option<Arc<Voter>>>,
+    pub leader_watch: Mutex<LeaderWatch>,
     /// The nodes that may be seated, and how many times the list has changed.
     pub nodes: Mutex<(u64, Vec<(Node, Standing)>)>,
     office: Mutex<Option<Office>>,
@@ -69,11 +77,29 @@ impl Shared {
 
     pub(crate) fn wait_for(&self, what: Option<String>) {
         self.update_status(|status| {
-            if let Some(what) = what.as_ref().filter(|_| status.waiting_for != what) {
-                tracing::info!("waiting for {what}");
+            match what.as_ref().filter(|_| status.waiting_for != what) {
+                Some(what) if status.cluster.is_none() => tracing::info!("waiting for {what}"),
+                Some(what) => tracing::warn!("waiting for {what}"),
+                None => {}
             }
             status.waiting_for = what;
         });
+    }
+
+    /// Ends this node's part in the log, and has the node exit.
+    pub(crate) fn fail(&self, error: Error) {
+        self.update_status(|status| status.failure = status.failure.take().or(Some(error)));
+    }
+
+    /// A log that ends before this lacks a confirmed entry, so it must not win an election.
+    pub(crate) fn known_confirmed(&self) -> Option<Position> {
+        let logged = self.contents.lock().confirmed.clone();
+        logged.max(self.heard.lock().confirmed.as_ref().map(|seating| seating.at.clone()))
+    }
+
+    pub(crate) fn voter_state(&self) -> VoterState {
+        let contents = self.contents.lock();
+        VoterState { cold_since: (!contents.is_warm).then_some(contents.load), bad_disks: self.config.bad_disks }
     }
 
     pub(crate) fn begin_term(&self, office: Office) {
@@ -95,7 +121,7 @@ impl Shared {
         work: impl FnOnce(&Folder) -> T + Send + 'static,
     ) -> Option<T> {
         let folder = self.folder.clone();
-        tokio::task::spawn_blocking(move || work(&folder)).await.ok()
+        host::spawn_blocking(move || work(&folder)).await.ok()
     }
 }
 
@@ -127,10 +153,10 @@ impl<M> Clone for Log<M> {
 }
 
 fn read_folder(config: &Config) -> Result<(Folder, Option<Charter>, Contents, Heard), Error> {
-    let folder = Folder::open(&config.dir, &config.me.address)?;
+    let folder = Folder::open(config)?;
     let (charter, contents) = (folder.read_charter()?, folder.read_log()?);
     let cluster = charter.as_ref().map(|charter| charter.cluster).or(config.cluster);
-    let claims = [config.cluster, contents.last().and(contents.cluster)];
+    let claims = [config.cluster, contents.cluster.filter(|_| contents.has_had_leader())];
     if cluster.is_some() && claims.iter().any(|claim| claim.is_some() && *claim != cluster) {
         let problem = "it holds files of two clusters; restore the whole folder from one, or empty it".to_owned();
         return Err(Error::Folder { path: config.dir.clone(), problem });
@@ -144,7 +170,7 @@ impl<M: Machine> Log<M> {
     /// Reads the folder and returns at once. Founding, joining and recovery go on in the background.
     pub async fn start(config: Config, network: Network) -> Result<Self, Error> {
         let reading = config.clone();
-        let read = tokio::task::spawn_blocking(move || read_folder(&reading)).await;
+        let read = host::spawn_blocking(move || read_folder(&reading)).await;
         let (folder, charter, contents, heard) =
             read.map_err(|error| Error::Folder { path: config.dir.clone(), problem: error.to_string() })??;
         let shared = Arc::new(Shared {
@@ -157,6 +183,7 @@ impl<M: Machine> Log<M> {
             news: Notify::new(),
             contents: Arc::new(Mutex::new(contents)),
             voter: Mutex::default(),
+            leader_watch: Mutex::new(LeaderWatch::new()),
             nodes: Mutex::default(),
             office: Mutex::default(),
             stopping: watch::Sender::default(),
@@ -170,6 +197,13 @@ impl<M: Machine> Log<M> {
             tokio::spawn(voter::run(shared.clone())),
         ];
         Ok(Self { shared, tasks: Arc::new(Mutex::new(tasks)), machine: PhantomData })
+    }
+
+    /// A state that this node's own log shows to have been confirmed. It may be far behind, but every later leader's
+    /// must follow from it.
+    pub fn last_known(&self) -> Result<M, Error> {
+        let state = replica::confirmed_state(&self.shared.contents.lock());
+        state.map_err(|error| Error::Folder { path: self.shared.config.dir.clone(), problem: error.to_string() })
     }
 
     /// Waits until the node belongs to a cluster.
@@ -189,7 +223,7 @@ impl<M: Machine> Log<M> {
     }
 
     /// Queues the command at once, so that commands are logged in the order of the calls, and resolves when it is
-    /// confirmed. None takes effect unless all earlier ones of its term do. A dead voter costs about a second.
+    /// confirmed. None takes effect unless all earlier ones of its term do.
     pub fn propose(
         &self,
         term: Term,
@@ -212,12 +246,17 @@ impl<M: Machine> Log<M> {
     }
 
     /// Looks at a confirmed state that includes every command confirmed before the call. Costs one round trip to a
-    /// majority and no write.
+    /// quorum and no write.
     pub async fn read<T>(&self, term: Term, look: impl FnOnce(&M) -> T) -> Result<T, Error> {
-        let Office { voter, confirmed, proposals, .. } = self.office(term)?;
+        let Office { voter, vote, confirmed, proposals, .. } = self.office(term)?;
         let still_leading = async {
+            let called = Instant::now();
             while voter.raft.ensure_linearizable(ReadPolicy::ReadIndex).await.is_err() {
                 tokio::time::sleep(READ_RETRY).await;
+            }
+            let mut followers = voter.followers.subscribe();
+            while !self.has_led_since(&voter, &vote, called) {
+                let _ = tokio::time::timeout(READ_RETRY, followers.changed()).await;
             }
         };
         tokio::select! {
@@ -231,6 +270,22 @@ impl<M: Machine> Log<M> {
         };
         await_confirmation(confirmed, last).await?;
         Ok(seen)
+    }
+
+    /// Whether a quorum has accepted requests that were sent after `moment`.
+    fn has_led_since(&self, voter: &Voter, vote: &Vote, moment: Instant) -> bool {
+        let membership = voter.raft.metrics().borrow_watched().membership_config.clone();
+        let own = self.shared.voter_state();
+        let followers = voter.followers.borrow();
+        let accepted = |node: &Address| {
+            if node == self.shared.me() { Some(own) } else { followers.get(vote, node)?.accepted_since(moment) }
+        };
+        raft::stored_seating(&membership).is_some_and(|seating| answers::is_quorum(&seating.seats, accepted))
+    }
+
+    /// Stops this node because the leader contradicts what it knows to be committed. `evidence` says how.
+    pub fn report_fork(&self, evidence: String) {
+        self.shared.fail(Error::Fork(evidence));
     }
 
     /// Ends the term, and hands over to another voter if one is fit.
@@ -274,6 +329,7 @@ fn serve(shared: &Arc<Shared>) {
     let asked = shared.clone();
     shared.network.serve(RAFT, move |_, (cluster, request)| {
         let voter = asked.voter.lock().clone().filter(|voter| voter.cluster == cluster);
-        async move { voter?.answer(request).await }
+        let shared = asked.clone();
+        async move { voter?.answer(&shared, request).await }
     });
 }

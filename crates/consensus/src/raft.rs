@@ -1,6 +1,11 @@
 //! The types and timings that openraft runs with.
 
-use std::{fmt, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+    sync::Arc,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use exchange::Address;
@@ -9,15 +14,16 @@ use serde::{Deserialize, Serialize};
 
 use crate::seats::{Role, Seat, Seating, Seats};
 
+// All that Raft keeps of a node is its machine.
 openraft::declare_raft_types!(
-    pub Types: D = Command, R = Bytes, NodeId = Address, Node = Seat, Term = Ballot,
+    pub Types: D = Command, R = Bytes, NodeId = Address, Node = String, Term = Ballot,
 );
 
 /// Names one entry for good. Later entries of one log compare greater, and so do logs that Raft prefers.
 pub type Position = alias::LogIdOf<Types>;
 pub type Vote = alias::VoteOf<Types>;
 pub(crate) type Entry = alias::EntryOf<Types>;
-pub(crate) type Membership = openraft::Membership<Address, Seat>;
+pub(crate) type Membership = openraft::Membership<Address, String>;
 pub(crate) type StoredMembership = alias::StoredMembershipOf<Types>;
 pub(crate) type Metrics = openraft::RaftMetrics<Types>;
 pub(crate) type Raft = openraft::Raft<Types, crate::replica::Replica>;
@@ -58,16 +64,18 @@ impl fmt::Display for Ballot {
 
 pub(crate) const HEARTBEAT: Duration = Duration::from_millis(100);
 
-/// A follower stands for election after the longer of these plus a random time between them: 1.2 to 1.6 s.
-const ELECTION_TIMEOUT_MS: (u64, u64) = (400, 800);
+/// A follower votes for nobody else for this long after a request from its leader, which is eight heartbeats.
+pub(crate) const LEADER_LEASE: Duration = Duration::from_millis(800);
+/// An election that chooses nobody is held again after a random time between this and [`LEADER_LEASE`].
+const MIN_ELECTION_TIMEOUT: Duration = Duration::from_millis(400);
 const ENTRIES_BETWEEN_SNAPSHOTS: u64 = 2000;
 const ENTRIES_KEPT_BEHIND_SNAPSHOT: u64 = 500;
 
 pub(crate) fn config() -> Arc<openraft::Config> {
     Arc::new(openraft::Config {
         heartbeat_interval: HEARTBEAT.as_millis() as u64,
-        election_timeout_min: ELECTION_TIMEOUT_MS.0,
-        election_timeout_max: ELECTION_TIMEOUT_MS.1,
+        election_timeout_min: MIN_ELECTION_TIMEOUT.as_millis() as u64,
+        election_timeout_max: LEADER_LEASE.as_millis() as u64,
         snapshot_policy: SnapshotPolicy::LogsSinceLast(ENTRIES_BETWEEN_SNAPSHOTS),
         max_in_snapshot_log_to_keep: ENTRIES_KEPT_BEHIND_SNAPSHOT,
         max_payload_entries: 64,
@@ -75,7 +83,7 @@ pub(crate) fn config() -> Arc<openraft::Config> {
         backoff: Some("50ms".into()),
         enable_pre_vote: Some(true),
         allow_log_reversion: Some(true),
-        // A voter stands for election only once it has caught up.
+        // `succession` says when a voter may stand for election.
         enable_elect: false,
         enable_leader_restore: Some(false),
         // The leader's sync and its followers' then run side by side.
@@ -84,22 +92,46 @@ pub(crate) fn config() -> Arc<openraft::Config> {
     })
 }
 
-pub(crate) fn membership(seats: &Seats) -> Option<Membership> {
-    Membership::new(vec![seats.voters().cloned().collect()], seats.0.clone()).ok()
+/// Whether no log can hold both entries.
+pub(crate) fn diverge(a: &Position, b: &Position) -> bool {
+    let earlier = a.min(b);
+    let later = a.max(b);
+    earlier != later && earlier.index >= later.index
 }
 
-/// The voters of the two differ by at most one, so Raft logs this as one entry, with no joint step.
-pub(crate) fn change(from: &Seats, to: &Seats) -> ChangeMembers<Address, Seat> {
-    let dropped_learners = from.0.keys().filter(|it| from.role(it) == Some(Role::Learner) && to.role(it).is_none());
+/// While the voters change, this is a joint configuration of the old and the new.
+pub(crate) fn membership(seats: &Seats) -> Option<Membership> {
+    let mut configs =
+        Vec::from(seats.voter_sets().map(|set| set.map(|(voter, _)| voter.clone()).collect::<BTreeSet<_>>()));
+    configs.dedup();
+    Membership::new(configs, machines(seats)).ok()
+}
+
+/// A change that leaves the voters as they are.
+pub(crate) fn change_of_learners(from: &Seats, to: &Seats) -> ChangeMembers<Address, String> {
+    let dropped = from.0.keys().filter(|node| to.role(node).is_none());
     ChangeMembers::Batch(vec![
-        ChangeMembers::SetNodes(to.0.clone()),
-        ChangeMembers::ReplaceAllVoters(to.voters().cloned().collect()),
-        ChangeMembers::RemoveNodes(dropped_learners.cloned().collect()),
+        ChangeMembers::SetNodes(machines(to)),
+        ChangeMembers::RemoveNodes(dropped.cloned().collect()),
     ])
 }
 
+fn machines(seats: &Seats) -> BTreeMap<Address, String> {
+    seats.0.iter().map(|(node, seat)| (node.clone(), seat.machine.clone())).collect()
+}
+
 pub(crate) fn seating(at: Position, membership: &Membership) -> Seating {
-    Seating { at, seats: Seats(membership.nodes().map(|(address, seat)| (address.clone(), seat.clone())).collect()) }
+    let configs = membership.get_joint_config();
+    let seat = |(node, machine): (&Address, &String)| {
+        let role = match [configs.first(), configs.last()].map(|set| set.is_some_and(|set| set.contains(node))) {
+            [true, true] => Role::Voter,
+            [false, true] => Role::Joining,
+            [true, false] => Role::Leaving,
+            [false, false] => Role::Learner,
+        };
+        (node.clone(), Seat { machine: machine.clone(), role })
+    };
+    Seating { at, seats: Seats(membership.nodes().map(seat).collect()) }
 }
 
 pub(crate) fn stored_seating(stored: &StoredMembership) -> Option<Seating> {

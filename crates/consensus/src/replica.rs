@@ -3,7 +3,7 @@
 //! Raft commits on a majority, which an old disk can undo, so a leader's replica may run ahead of what is confirmed.
 //! Such a state is never saved or sent: a snapshot waits until its last entry is confirmed.
 
-use std::{any::Any, io, sync::Arc};
+use std::{any::Any, collections::VecDeque, io, sync::Arc};
 
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
@@ -18,9 +18,12 @@ use tokio::sync::watch;
 use crate::{
     Machine,
     disk::Disk,
-    folder::Snapshot,
+    folder::{Contents, Snapshot},
     raft::{Position, StoredMembership, Types},
 };
+
+/// Two for each change of leader. A fork that is older than these is found only by the callers' own records.
+const MAX_TERM_BOUNDARIES: usize = 512;
 
 /// A [`Machine`] behind its encoding, so that the rest of the crate need not be generic.
 pub(crate) trait State: Any + Send + Sync {
@@ -47,15 +50,46 @@ pub(crate) struct Applied {
     pub last: Option<Position>,
     pub membership: StoredMembership,
     pub state: Box<dyn State>,
+    /// The entries on both sides of each change of leader. They tell a snapshot of another history from a later one.
+    term_boundaries: VecDeque<Position>,
 }
 
 impl Applied {
     fn restore(&mut self, snapshot: &Snapshot) -> io::Result<()> {
-        self.state.restore(&snapshot.state).map_err(io::Error::other)?;
+        let (term_boundaries, state) = postcard::take_from_bytes(&snapshot.state).map_err(io::Error::other)?;
+        self.state.restore(state).map_err(io::Error::other)?;
+        self.term_boundaries = term_boundaries;
         self.last.clone_from(&snapshot.last);
         self.membership.clone_from(&snapshot.membership);
         Ok(())
     }
+
+    fn encode(&self) -> postcard::Result<Bytes> {
+        Ok([postcard::to_stdvec(&self.term_boundaries)?, self.state.encode()?].concat().into())
+    }
+
+    fn advance_to(&mut self, next: Position) {
+        if let Some(last) = self.last.replace(next.clone()).filter(|last| last.leader_id != next.leader_id) {
+            self.term_boundaries.extend([last, next]);
+            self.term_boundaries.drain(..self.term_boundaries.len().saturating_sub(MAX_TERM_BOUNDARIES));
+        }
+    }
+}
+
+/// The machine as of the last entry that a log knows to be confirmed.
+pub(crate) fn confirmed_state<M: Machine>(contents: &Contents) -> postcard::Result<M> {
+    let mut state = M::default();
+    if let Some(snapshot) = &contents.snapshot {
+        (_, state) = postcard::from_bytes::<(Vec<Position>, M)>(&snapshot.state)?;
+    }
+    let applied = contents.snapshot.as_ref().and_then(|snapshot| snapshot.last.as_ref());
+    for entry in &contents.entries {
+        let is_due = applied < Some(&entry.log_id) && Some(&entry.log_id) <= contents.confirmed.as_ref();
+        if is_due && let EntryPayload::Normal(command) = &entry.payload {
+            state.apply(postcard::from_bytes(&command.0)?);
+        }
+    }
+    Ok(state)
 }
 
 /// How much of what a replica has applied is confirmed.
@@ -85,7 +119,8 @@ pub(crate) struct Replica {
 
 impl Replica {
     pub(crate) fn new(state: Box<dyn State>, disk: Disk, confirmed: watch::Receiver<Confirmed>) -> io::Result<Self> {
-        let mut applied = Applied { last: None, membership: StoredMembership::default(), state };
+        let mut applied =
+            Applied { last: None, membership: StoredMembership::default(), state, term_boundaries: VecDeque::new() };
         if let Some(snapshot) = &disk.contents.lock().snapshot {
             applied.restore(snapshot)?;
         }
@@ -97,6 +132,12 @@ pub(crate) type RaftSnapshot = alias::SnapshotOf<Types, Bytes>;
 type Meta = alias::SnapshotMetaOf<Types>;
 
 impl Snapshot {
+    /// Some of the entries that this replaces.
+    pub(crate) fn known_entries(&self) -> Vec<Position> {
+        let term_boundaries = postcard::from_bytes::<Vec<Position>>(&self.state).unwrap_or_default();
+        term_boundaries.into_iter().chain(self.last.clone()).collect()
+    }
+
     pub(crate) fn into_raft(self) -> RaftSnapshot {
         RaftSnapshot { meta: Meta { last_log_id: self.last, last_membership: self.membership }, snapshot: self.state }
     }
@@ -112,7 +153,7 @@ impl RaftSnapshotBuilder<Types> for Replica {
     async fn build_snapshot(&mut self) -> io::Result<RaftSnapshot> {
         let snapshot = {
             let applied = self.applied.read();
-            let state = applied.state.encode().map_err(io::Error::other)?.into();
+            let state = applied.encode().map_err(io::Error::other)?;
             Snapshot { last: applied.last.clone(), membership: applied.membership.clone(), state }
         };
         self.confirmed
@@ -149,7 +190,7 @@ impl RaftStateMachine<Types> for Replica {
                     applied.membership = StoredMembership::new(Some(entry.log_id.clone()), membership);
                 }
             }
-            applied.last = Some(entry.log_id);
+            applied.advance_to(entry.log_id);
             if let Some(responder) = responder {
                 responder.send(reply.into());
             }

@@ -9,12 +9,15 @@ pub(crate) const BEAT: Duration = Duration::from_millis(100);
 /// How often neighbours in the tree repeat themselves. This is also what makes up for a lost message.
 pub(crate) const HEARTBEAT: Duration = Duration::from_millis(200);
 /// A neighbour that is silent for this long is probed. That costs one message, so it may be a false alarm.
-pub(crate) const SILENCE: Duration = Duration::from_millis(600);
+pub(crate) const SILENCE: Duration = Duration::from_millis(400);
 
-/// A disk that takes longer than this to sync one block can't keep up with ticks.
-pub(crate) const SLOW_SYNC: Duration = Duration::from_millis(750);
+/// A node is taken for dead after this much silence, plus the recent lateness of living ones. It is probed for all but
+/// the first [`SILENCE`] of that. Large clusters put many nodes on a core.
+pub(crate) fn min_silence_of_dead(nodes: usize) -> Duration {
+    Duration::from_millis(1000 + 2 * nodes as u64)
+}
 
-/// How long a probed node has to answer before it is taken for dead. Large clusters put many nodes on a core.
+/// The time within which a question to every member should be answered. It paces what is costly to repeat.
 pub(crate) fn patience(nodes: usize) -> Duration {
     Duration::from_millis(1400 + 2 * nodes as u64)
 }

@@ -7,10 +7,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use bytes::Bytes;
 use exchange::Address;
 use serde::{Deserialize, Serialize};
 use trace::{Generation, PlaceRange, Time};
+
+use crate::{Catalog, Checkpoints, Slowness};
 
 /// A position in [`Era::members`]. It means nothing in another generation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -82,12 +83,13 @@ impl Shard {
     }
 }
 
-/// The catalog, which this crate never looks into.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Catalog {
-    /// The number of changes so far. At 0 the bytes are empty.
-    pub version: u64,
-    pub bytes: Bytes,
+/// A process that is left out because it held ticks up.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Shed {
+    pub member: Member,
+    pub slowness: Slowness,
+    /// For how long it must be well before it returns.
+    pub probation_s: u32,
 }
 
 /// For each thing held, such as an arrangement, the oldest time that some node still reads.
@@ -128,7 +130,11 @@ pub struct Era {
     /// As committed at `start`.
     pub holds: Holds,
     /// As committed at `start`.
+    pub checkpoints: Checkpoints,
+    /// As committed at `start`.
     pub catalog: Catalog,
+    /// The views that nodes keep dying in, and that are not to be planned or computed.
+    pub set_aside: BTreeSet<u64>,
     pub ends: Ends,
     /// The node that runs this generation's ticks. It need not be a member.
     pub coordinator: Address,
@@ -138,6 +144,8 @@ pub struct Era {
     pub members: Vec<Member>,
     /// Nodes that were evicted and have not come back.
     pub absent: Vec<Member>,
+    /// Those of the absent that were alive, but too slow.
+    pub shed: Vec<Shed>,
     /// Members whose shards are moving away, so that they can leave.
     pub draining: BTreeSet<Address>,
     pub shards: Vec<Shard>,
@@ -158,6 +166,11 @@ impl Era {
     /// The member at `address`, if there is one.
     pub fn node_at(&self, address: &Address) -> Option<NodeId> {
         self.nodes().find(|node| self.member(*node).address == *address)
+    }
+
+    /// The node at `address`, if it is shed.
+    pub fn shed_at(&self, address: &Address) -> Option<&Shed> {
+        self.shed.iter().find(|shed| shed.member.address == *address)
     }
 
     /// The member with an id from this era.

@@ -12,10 +12,11 @@ use tokio_util::task::AbortOnDropHandle;
 use trace::{Generation, PlaceRange, Time};
 
 use crate::coordinator::Settings;
+use crate::ledger::Ledger;
 use crate::membership::{Call, Event, Membership, Report};
 use crate::shell::Shell;
 use crate::tree::FAN_OUT;
-use crate::{Directive, Era, Incarnation, Member, Trouble, Vote};
+use crate::{Directive, EditedEntries, Era, Incarnation, Measurements, Member, Space, Straggler, Trouble, Vote};
 
 /// Ticks wait for the node, so only one that is stuck for good falls this far behind.
 const MOST_DIRECTIVES: usize = 4096;
@@ -32,8 +33,8 @@ pub struct Config {
     pub seeds: Vec<Address>,
     /// How many nodes a new cluster waits for.
     pub expect: usize,
-    /// See [`consensus::Config::wait_for_all_voters`].
-    pub wait_for_all_voters: bool,
+    /// See [`consensus::Config::disk_never_goes_back`].
+    pub disk_never_goes_back: bool,
     /// By default 3, or 2 on two machines. The cluster keeps the most that any of its nodes asks for.
     pub copies: Option<u32>,
     /// What this node's disk proves about the cluster's past.
@@ -64,8 +65,12 @@ pub struct Outlook {
     pub waiting: Option<String>,
     /// Shards of which no good copy can be reached.
     pub missing: Vec<PlaceRange>,
-    /// The nodes of which a majority must be up, as last heard.
+    /// The nodes of which a quorum must be up, as last heard.
     pub voters: Vec<Address>,
+    /// The members that hold ticks up, the worst first. Those that were shed for it are in the era.
+    pub stragglers: Vec<Straggler>,
+    /// This node's own.
+    pub measurements: Measurements,
 }
 
 /// Why a request failed.
@@ -104,9 +109,17 @@ impl Control {
     pub async fn start(config: Config, network: Network) -> Result<(Control, mpsc::Receiver<Directive>), Error> {
         let me = consensus::Node { address: config.address.clone(), machine: config.machine.clone() };
         let scratch = config.dir.join("sync-test");
-        let Config { dir, seeds, expect, wait_for_all_voters, cluster, .. } = config;
-        let log = consensus::Config { dir, me, seeds, expect, wait_for_all_voters, cluster };
-        let log = Log::start(log, network.clone()).await?;
+        let Config { dir, seeds, expect, disk_never_goes_back, cluster, .. } = config;
+        // On two machines the default is one copy fewer, but their quorums are the same either way.
+        let bad_disks = config.copies.unwrap_or(3).saturating_sub(1) as usize;
+        let log = consensus::Config { dir, me, seeds, expect, bad_disks, disk_never_goes_back, cluster };
+        let log = Log::<Ledger>::start(log, network.clone()).await?;
+        // The store knows only where generations began. A voter also knows how far the last one came.
+        let known = log.last_known()?;
+        let witnessed = Witnessed {
+            generation: config.witnessed.generation.max(known.generation()),
+            time: config.witnessed.time.max(known.committed),
+        };
         let member = Member {
             address: config.address.clone(),
             machine: config.machine.into(),
@@ -115,7 +128,7 @@ impl Control {
             incarnation: Incarnation(rand::random()),
         };
         let (directives, received) = mpsc::channel(MOST_DIRECTIVES);
-        let shell = Shell::new(log, network, Membership::new(member, config.witnessed), directives);
+        let shell = Shell::new(log, network, Membership::new(member, witnessed), directives);
         let settings = Settings { address: config.address, expect, fan_out: FAN_OUT };
         let task = tokio::spawn(shell.clone().run(settings, scratch));
         Ok((Self { shell, task: Arc::new(AbortOnDropHandle::new(task)) }, received))
@@ -142,6 +155,11 @@ impl Control {
         self.shell.log.stop().await;
     }
 
+    /// Says that this node has carried out a [`Directive::Prepare`].
+    pub fn prepared(&self) {
+        self.shell.tell(Event::Prepared);
+    }
+
     /// Says that this node has loaded and rebuilt its shards. Call [`Self::copy_lost`] first where it applies.
     pub fn ready(&self, generation: Generation) {
         self.shell.tell(Event::Report(generation, Report::Ready));
@@ -166,10 +184,10 @@ impl Control {
         self.shell.order(generation, bytes)
     }
 
-    /// Replaces the catalog if its version is still `expected_version`, and returns the time of the tick that did
-    /// so. By then the directive with the new catalog has been sent. Waits through failures, for under 15 s.
-    pub async fn change_catalog(&self, expected_version: u64, bytes: Bytes) -> Result<Time, Error> {
-        self.shell.call(Call::ChangeCatalog { expected_version, bytes }).await
+    /// Edits the catalog if its version is still `expected_version`, and returns the time of the tick that did
+    /// so. By then the directive with the edit has been sent. Waits through failures, for under 15 s.
+    pub async fn change_catalog(&self, expected_version: u64, entries: EditedEntries) -> Result<Time, Error> {
+        self.shell.call(Call::ChangeCatalog { expected_version, entries }).await
     }
 
     /// A committed time no earlier than any that a node acknowledged or showed before this call. By then the
@@ -192,6 +210,17 @@ impl Control {
     /// Says why this node can't do its part in `generation`.
     pub fn report(&self, generation: Generation, trouble: Trouble) {
         self.shell.tell(Event::Report(generation, Report::Trouble(trouble)));
+    }
+
+    /// Says which view was under way, for each time that this node has lately crashed or been stuck. One that is
+    /// blamed twice, by any nodes, is in [`Era::set_aside`] from then on.
+    pub fn blame(&self, views: Vec<u64>) {
+        self.shell.tell(Event::Blame(views));
+    }
+
+    /// Says how full this node is, so that it is given no straggler's shards that would not fit. Say so a few times a second.
+    pub fn set_space(&self, memory: Space, disk: Space) {
+        *self.shell.meter.space.lock() = (memory, disk);
     }
 
     /// Starts moving the shards off the node at `address`, which is then left out until its process restarts. An

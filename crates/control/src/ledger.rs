@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use trace::{Generation, Time};
 
 use crate::retention::Retention;
-use crate::{Catalog, Era, Holds, Incarnation, Member, NodeId, Shard};
+use crate::{Catalog, Checkpoints, Edit, Era, Holds, Incarnation, Member, NodeId, Shard, Shed};
 
 /// How many drained processes are remembered, so as not to let them in again.
 const DRAINED_REMEMBERED: usize = 1024;
@@ -24,8 +24,11 @@ pub(crate) struct Ledger {
     pub committed: Time,
     pub retention: Retention,
     pub holds: Holds,
+    pub checkpoints: Checkpoints,
     pub catalog: Catalog,
     pub drained: Arc<Vec<Incarnation>>,
+    /// How many commands have taken effect.
+    pub applied: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -39,7 +42,8 @@ pub(crate) enum Command {
         /// From the opening of the tick at `previous` to that of the one at `time`, or zero in a generation's first.
         gap: Duration,
         holds: Holds,
-        catalog: Option<Catalog>,
+        checkpoints: Checkpoints,
+        catalog: Option<Edit>,
     },
     /// With `release`, shards that have all their whole copies forget their former holders.
     Revise {
@@ -59,9 +63,11 @@ pub(crate) struct Draft {
     pub fan_out: u32,
     pub members: Vec<Member>,
     pub absent: Vec<Member>,
+    pub shed: Vec<Shed>,
     pub draining: BTreeSet<Address>,
     /// Members of the last era that have finished draining.
     pub drained: Vec<Incarnation>,
+    pub set_aside: BTreeSet<u64>,
     pub shards: Vec<Shard>,
     pub copies: u32,
     pub writable: bool,
@@ -97,12 +103,15 @@ impl Ledger {
             start: self.committed,
             since: self.retention.since(),
             holds: self.holds.clone(),
+            checkpoints: self.checkpoints,
             catalog: self.catalog.clone(),
+            set_aside: draft.set_aside,
             ends,
             coordinator: draft.coordinator,
             fan_out: draft.fan_out,
             members: draft.members,
             absent: draft.absent,
+            shed: draft.shed,
             draining: draft.draining,
             shards: draft.shards,
             copies: draft.copies,
@@ -126,21 +135,22 @@ fn revise(era: &mut Era, copy_reports: &[(NodeId, CopyReport)], release: bool) {
 
 impl consensus::Machine for Ledger {
     type Command = Command;
-    /// The state after the command, or nothing if the command was out of date.
-    type Reply = Option<Ledger>;
+    /// [`Ledger::applied`] after the command, or nothing if the command was out of date.
+    type Reply = Option<u64>;
 
-    fn apply(&mut self, command: Command) -> Option<Ledger> {
+    fn apply(&mut self, command: Command) -> Option<u64> {
         let current = self.generation();
         match command {
             Command::Begin(draft) if draft.generation == current.next() => self.begin(*draft),
-            Command::Commit { generation, previous, time, gap, holds, catalog }
+            Command::Commit { generation, previous, time, gap, holds, checkpoints, catalog }
                 if generation == current && previous == self.committed && previous < time =>
             {
                 self.committed = time;
                 self.retention.commit(previous, time, gap);
                 self.holds = holds;
-                if let Some(catalog) = catalog {
-                    self.catalog = catalog;
+                self.checkpoints = checkpoints;
+                if let Some(edit) = catalog {
+                    self.catalog.apply(&edit, time);
                 }
             }
             Command::Revise { generation, copy_reports, release } if generation == current => {
@@ -148,6 +158,17 @@ impl consensus::Machine for Ledger {
             }
             _ => return None,
         }
-        Some(self.clone())
+        self.applied += 1;
+        Some(self.applied)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_encoding_is_that_of_the_samples() {
+        samples::Samples::default().of::<Command>("command").of::<Ledger>("ledger").assert_unchanged("ledger");
     }
 }

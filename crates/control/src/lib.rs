@@ -6,29 +6,40 @@
 //!
 //! | Module | Holds |
 //! | --- | --- |
-//! | `era`, `tick`, `handle` | what a node sees |
-//! | `ledger`, `retention` | the replicated state, where commits are decided, and how much history they keep |
+//! | `era`, `tick`, `catalog`, `handle` | what a node sees |
+//! | `ledger`, `retention`, `checkpoint` | the replicated state: commits, the history that they keep, and what is saved |
 //! | `coordinator`, `membership` | the two sides of the protocol, with no I/O or clock |
 //! | `message`, `tree` | what they say, and along which links |
 //! | `placement` | which node holds which shard |
-//! | `shell` | the network, the log and the clocks |
+//! | `measurements` | what a node measures of itself, by which stragglers are found |
+//! | `shell`, `meter` | the network, the log, the clocks and the operating system |
 //! | `simulation` | the state machines under seeded faults, in tests |
 
+mod catalog;
+mod checkpoint;
 mod clock;
 mod coordinator;
 mod era;
 mod handle;
 mod ledger;
+mod measurements;
 mod membership;
 mod message;
+mod meter;
 mod placement;
 mod retention;
 mod shell;
 #[cfg(test)]
 mod simulation;
 mod tick;
+mod transfers;
 mod tree;
 
-pub use era::{Catalog, Ends, Era, Goal, Holds, Incarnation, Member, NodeId, Owner, Shard, ShardCopy};
+pub use catalog::{Catalog, CatalogEntry, Edit, EditedEntries};
+pub use checkpoint::{CheckpointVote, Checkpoints};
+pub use era::{Ends, Era, Goal, Holds, Incarnation, Member, NodeId, Owner, Shard, ShardCopy, Shed};
 pub use handle::{Config, Control, Error, Outlook, Witnessed};
-pub use tick::{Commit, Demand, Directive, Open, Order, Pressure, Resource, Room, Trouble, Vote};
+pub use measurements::{Measurements, Remedy, Slowness, Space, Straggler};
+pub use tick::{
+    Commit, Demand, Directive, Open, Order, Preparation, Pressure, Resource, Room, RoundCost, Trouble, Vote,
+};

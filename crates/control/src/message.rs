@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use trace::{Generation, PlaceRange, Time};
 
 use crate::ledger::CopyReport;
-use crate::{Catalog, Commit, Era, Member, NodeId, Open, Trouble, Vote, Witnessed};
+use crate::{Commit, Edit, Era, Measurements, Member, NodeId, Open, Preparation, Straggler, Trouble, Vote, Witnessed};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Message {
@@ -31,12 +31,16 @@ pub(crate) enum ToMember {
         asked: Duration,
     },
     Notice(Notice),
-    /// From a node that must show that it can reach this one.
+    /// For a node that is left out until it has planned the catalog.
+    Prepare(CatalogAt, Preparation),
+    /// From a node that must show that it can reach this one, or that measures how far it is. `sent` is its uptime.
     Ping {
         from: Address,
+        sent: Duration,
     },
     Pong {
         from: Address,
+        sent: Duration,
     },
 }
 
@@ -62,11 +66,15 @@ pub(crate) enum ToCoordinator {
 pub(crate) struct Down {
     pub generation: Generation,
     pub era: Option<Arc<Era>>,
+    /// Whether `era` has only its catalog's version. A child without that version waits for the era to be repeated.
+    pub omits_catalog: bool,
     pub marks: Option<Marks>,
     /// The latest commit, which implies the earlier ones. Its catalog came with the tick, and is left out.
     pub commit: Option<Commit>,
     pub ticks: Vec<Tick>,
     pub read: Read,
+    /// The members that hold ticks up. Only heartbeats say.
+    pub stragglers: Option<Vec<Straggler>>,
 }
 
 /// From a child to its parent.
@@ -78,6 +86,8 @@ pub(crate) struct Up {
     pub tally: Tally,
     /// Raised to ask for the committed time.
     pub read_ticket: u64,
+    /// Those of the sender and all below it that are new since it last spoke. They are not repeated.
+    pub measured: Vec<(NodeId, Measurements)>,
 }
 
 /// How much of a generation one node has heard.
@@ -121,12 +131,12 @@ pub(crate) struct Tick {
     pub change: Option<Change>,
 }
 
-/// A new catalog, and who asked for it.
+/// An edit of the catalog, and who asked for it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Change {
     pub from: NodeId,
     pub call: CallId,
-    pub catalog: Catalog,
+    pub catalog: Edit,
 }
 
 /// Names a call that awaits its answer, within one process.
@@ -174,10 +184,22 @@ pub(crate) struct Status {
     pub entered: Option<Generation>,
     /// As in [`Tally`], for this node alone.
     pub voted: Option<Time>,
-    /// Whether its last test sync took longer than [`crate::clock::SLOW_SYNC`].
-    pub slow_disk: bool,
+    pub measurements: Measurements,
     /// Those of [`Notice::must_reach`] that have just answered.
     pub reached: Vec<Address>,
+    /// The view that was under way, for each time that the node has lately crashed or been stuck.
+    pub blamed_views: Vec<u64>,
+    /// The last catalog that it has planned outside a generation, and whether it is planning another.
+    pub prepared: CatalogAt,
+    pub is_preparing: bool,
+}
+
+/// Which catalog the cluster had at a committed time. The default is a new cluster's.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct CatalogAt {
+    pub generation: Generation,
+    pub time: Time,
+    pub version: u64,
 }
 
 /// Why a node sees no ticks.
@@ -188,6 +210,8 @@ pub(crate) struct Notice {
     pub excluded: bool,
     /// Whether that is because it was asked to leave.
     pub drained: bool,
+    /// Whether that is because it held ticks up.
+    pub shed: bool,
     pub reason: String,
     pub missing: Vec<PlaceRange>,
     /// Nodes that the receiver must reach before it is let in again.
@@ -204,11 +228,21 @@ pub(crate) enum Request {
     },
     Catalog {
         call: CallId,
-        catalog: Catalog,
+        catalog: Edit,
     },
     CopyReports(Vec<CopyReport>),
     Trouble(Trouble),
-    /// Neighbours in the tree that have not been heard from, or the sender itself if its disk is slow.
+    /// Neighbours in the tree that have not been heard from.
     Silent(Vec<NodeId>),
     Drain(Address),
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_encoding_is_that_of_the_samples() {
+        samples::Samples::default().of::<Message>("message").assert_unchanged("messages");
+    }
 }

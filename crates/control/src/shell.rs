@@ -1,17 +1,16 @@
 //! Connects the state machines to the network, the log and the clocks. It decides nothing.
 //!
 //! An event is handled on the thread that brings it, under one lock, and its actions are started before the lock is
-//! released. So messages, proposals and directives leave in the order in which they were decided.
+//! released. So messages, proposals and directives leave in the order in which they were decided, except
+//! for [`transfers`].
 
 use std::collections::{HashMap, VecDeque};
-use std::fs::File;
-use std::io::Write;
 use std::path::PathBuf;
 use std::pin::Pin;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant, SystemTime};
 
-use consensus::{Log, Term};
+use consensus::{Log, Machine, Term};
 use exchange::{Address, Call, Network, Notice};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
@@ -19,11 +18,13 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::MissedTickBehavior;
 use trace::{Generation, Time};
 
-use crate::clock::{BEAT, Now, SLOW_SYNC};
+use crate::clock::{BEAT, HEARTBEAT, Now};
 use crate::coordinator::{self, Coordinator, Settings};
 use crate::ledger::{Command, Ledger};
 use crate::membership::{self, Membership, Report};
 use crate::message::{CallId, Message, ToCoordinator, ToMember};
+use crate::meter::Meter;
+use crate::transfers::{self, TRANSFER, Transfers};
 use crate::{Directive, Error, Outlook};
 
 const MESSAGE: Notice<Message> = Notice::new("control");
@@ -33,11 +34,14 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 /// A coordinator has at most a tick's proposal and a generation's in flight.
 const MOST_PROPOSALS: usize = 2;
 
-type Proposal = Pin<Box<dyn Future<Output = Result<Option<Ledger>, consensus::Error>> + Send>>;
+/// A command, and what the log's ledger makes of it.
+type Proposal = (Command, Pin<Box<dyn Future<Output = Result<Option<u64>, consensus::Error>> + Send>>);
 
 pub(crate) struct Shell {
     pub log: Log<Ledger>,
+    pub meter: Arc<Meter>,
     network: Network,
+    transfers: Transfers,
     runtime: Handle,
     started: Instant,
     state: Mutex<State>,
@@ -81,9 +85,23 @@ impl Shell {
     ) -> Arc<Self> {
         let state = State { membership, directives: Some(directives), calls: HashMap::new(), last_call: 0, lead: None };
         let (runtime, started) = (Handle::current(), Instant::now());
-        let shell = Arc::new(Self { log, network, runtime, started, state: Mutex::new(state) });
+        let transfers = Transfers::default();
+        let shell = Arc::new(Self {
+            log,
+            meter: Arc::default(),
+            network,
+            transfers,
+            runtime,
+            started,
+            state: Mutex::new(state),
+        });
         let weak = Arc::downgrade(&shell);
         shell.network.serve_notice(MESSAGE, move |_, message| deliver(&weak, message.into()));
+        let weak = Arc::downgrade(&shell);
+        shell.network.serve(TRANSFER, move |_, message| {
+            deliver(&weak, message.into());
+            async {}
+        });
         let weak = Arc::downgrade(&shell);
         shell.network.serve(PROBE, move |coordinator, asked| {
             deliver(&weak, Message::Member(ToMember::Probe { coordinator, asked }).into());
@@ -94,7 +112,8 @@ impl Shell {
 
     /// Keeps time, tests the disk through the file `scratch`, and runs a coordinator whenever this node leads the log. It never returns.
     pub async fn run(self: Arc<Self>, settings: Settings, scratch: PathBuf) {
-        tokio::join!(self.beat(), self.follow_log(settings), self.test_disk(scratch));
+        self.start_measuring();
+        tokio::join!(self.beat(), self.follow_log(settings), self.meter.test_disk(scratch));
     }
 
     pub fn stop(&self) {
@@ -123,18 +142,32 @@ impl Shell {
             state.calls.insert(id, answer);
             self.handle(&mut state, Event::Member(membership::Event::Call(id, call)));
         }
-        answered.await.unwrap_or_else(|_| Err(Error::Unknown("this node is stopping".into())))
+        let answer = answered.await.unwrap_or_else(|_| Err(Error::Unknown("this node is stopping".into())));
+        answer.map_err(|error| match (error, self.log_waits()) {
+            (Error::Unavailable(_), Some(why)) => Error::Unavailable(why),
+            (Error::Unknown(_), Some(why)) => Error::Unknown(why),
+            (error, _) => error,
+        })
     }
 
     pub fn outlook(&self) -> Outlook {
         let mut outlook = self.state.lock().membership.outlook(self.now());
         let log = self.log.status().borrow().clone();
         outlook.voters = log.seats.voters().cloned().collect();
+        // Whoever restarts nodes in turn takes this to mean that the next may stop.
+        if outlook.ready && log.is_cold_voter {
+            outlook.ready = false;
+            outlook.waiting = Some("this node is catching up with the coordinator's log".into());
+        }
         if !outlook.ready {
-            let for_the_log = log.waiting_for.map(|what| format!("this node is waiting for {what}"));
-            outlook.waiting = log.incompatible.or(for_the_log).or(outlook.waiting);
+            outlook.waiting = self.log_waits().or(outlook.waiting);
         }
         outlook
+    }
+
+    fn log_waits(&self) -> Option<String> {
+        let log = self.log.status().borrow().clone();
+        log.incompatible.or(log.waiting_for.map(|what| format!("this node is waiting for {what}")))
     }
 
     fn voters(&self) -> Vec<Address> {
@@ -159,21 +192,19 @@ impl Shell {
         }
     }
 
-    /// When ticks are slow or stuck on every node, this is how the coordinator can tell whose disk is the cause.
-    async fn test_disk(self: &Arc<Self>, scratch: PathBuf) {
-        loop {
-            tokio::time::sleep(SLOW_SYNC).await;
-            let path = scratch.clone();
-            // Only the time matters. The store reports a disk that fails, or is full.
-            let mut test = tokio::task::spawn_blocking(move || {
-                let mut file = File::create(path)?;
-                file.write_all(b"This file is synced to time the disk.\n").and_then(|()| file.sync_data())
-            });
-            let slow = tokio::time::timeout(SLOW_SYNC, &mut test).await.is_err();
-            self.tell(membership::Event::DiskTested { slow });
-            if slow {
-                let _ = test.await;
-            }
+    /// The thread ends when the node stops.
+    fn start_measuring(self: &Arc<Self>) {
+        let shell = Arc::downgrade(self);
+        let report = move |measurements| {
+            let Some(shell) = shell.upgrade() else { return false };
+            let mut state = shell.state.lock();
+            shell.handle(&mut state, Event::Member(membership::Event::Measured(measurements)));
+            state.directives.is_some()
+        };
+        let meter = self.meter.clone();
+        let thread = std::thread::Builder::new().name("meter".into());
+        if let Err(error) = host::spawn_thread(thread, async move { meter.run(report).await }) {
+            tracing::warn!(%error, "this node can't measure itself, so it won't be shed if it is slow");
         }
     }
 
@@ -194,15 +225,21 @@ impl Shell {
 
     /// Returns when the log has failed to confirm something.
     async fn lead(self: &Arc<Self>, term: Term, settings: Settings) {
-        let Ok(ledger) = self.log.read(term, Ledger::clone).await else { return };
+        let Ok(mut ledger) = self.log.read(term, Ledger::clone).await else { return };
         tracing::info!(generation = %ledger.generation(), time = %ledger.committed, "this node is now the coordinator");
         let (proposals, mut proposed) = mpsc::channel(MOST_PROPOSALS);
-        self.state.lock().lead = Some(Lead { term, coordinator: Coordinator::new(settings, ledger), proposals });
+        let predecessor_silence = self.log.status().borrow().predecessor_silence;
+        let coordinator = Coordinator::new(settings, ledger.clone(), predecessor_silence);
+        self.state.lock().lead = Some(Lead { term, coordinator, proposals });
         self.tell_coordinator(term, coordinator::Event::Voters(self.voters()));
         self.tell_coordinator(term, coordinator::Event::Beat);
-        while let Some(proposal) = proposed.recv().await {
-            let Ok(Some(ledger)) = proposal.await else { return };
-            self.tell_coordinator(term, coordinator::Event::Decided(ledger));
+        while let Some((command, reply)) = proposed.recv().await {
+            let Ok(Some(applied)) = reply.await else { return };
+            // This ledger equals the log's as long as it has had the same commands.
+            if ledger.apply(command) != Some(applied) {
+                return;
+            }
+            self.tell_coordinator(term, coordinator::Event::Decided(ledger.clone()));
         }
     }
 
@@ -241,6 +278,8 @@ impl Shell {
     fn send(&self, to: &Address, message: Message, events: &mut VecDeque<Event>) {
         if to == self.network.address() {
             events.push_back(message.into());
+        } else if transfers::is_large(&message) {
+            self.transfers.send(&self.network, to, message);
         } else {
             self.network.notify(to, MESSAGE, &message);
         }
@@ -259,6 +298,7 @@ impl Shell {
                     tracing::warn!("this node no longer follows its directives, so it takes no more part");
                 }
             }
+            membership::Action::Fork(evidence) => self.log.report_fork(evidence),
             membership::Action::Answer(id, answer) => drop(state.calls.remove(&id).map(|caller| caller.send(answer))),
         }
     }
@@ -268,8 +308,16 @@ impl Shell {
             coordinator::Action::Send(to, message) => self.send(&to, message, events),
             coordinator::Action::Probe { to, asked } => {
                 let probe = self.network.call(&to, PROBE, &asked, PROBE_TIMEOUT);
+                let network = self.network.clone();
                 self.later(lead.term, async move {
-                    let refused = matches!(probe.await, Err(exchange::Error::Unreachable { refused: true, .. }));
+                    let refused = match probe.await {
+                        Err(exchange::Error::Unreachable { refused: true, .. }) => true,
+                        // A dying process breaks its links just before its port closes. The next probe is too late.
+                        Err(exchange::Error::Broken { .. } | exchange::Error::Unreachable { .. }) => {
+                            tokio::time::timeout(HEARTBEAT, network.until_refused(&to)).await.is_ok()
+                        }
+                        _ => false,
+                    };
                     refused.then_some(coordinator::Event::Refused(to))
                 });
             }
@@ -278,8 +326,9 @@ impl Shell {
                     let (generation, members) = (draft.generation.0, draft.members.len());
                     tracing::info!(generation, members, cause = draft.cause, "starting a generation");
                 }
+                let reply = Box::pin(self.log.propose(lead.term, &command));
                 // This fails only if the term is over.
-                let _ = lead.proposals.try_send(Box::pin(self.log.propose(lead.term, &command)));
+                let _ = lead.proposals.try_send((command, reply));
             }
             coordinator::Action::Confirm(generation) => {
                 let (log, term) = (self.log.clone(), lead.term);

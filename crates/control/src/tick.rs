@@ -3,18 +3,22 @@
 //! After [`Directive::Enter`] a node gets every tick of that generation once, in order: first its `Open`, and later,
 //! unless the generation ends first, its `Commit`. At most two ticks are open at once.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use exchange::Address;
 use serde::{Deserialize, Serialize};
 use trace::{PlaceRange, Time};
 
-use crate::{Catalog, Era, Holds, NodeId};
+use crate::{Catalog, CheckpointVote, Checkpoints, Edit, Era, Holds, NodeId};
 
 /// An instruction to the node, to be carried out in order.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Directive {
+    /// This node is in no generation, and is let into one only once it has planned this. Then say `prepared`.
+    Prepare(Preparation),
     /// A generation begins. Ticks that are still open committed if [`Era::ended_at`] says so; discard the others.
     /// Say which copies differ from what the era believes, load and rebuild, and then say `ready`.
     Enter(Arc<Era>),
@@ -25,8 +29,16 @@ pub enum Directive {
     /// The oldest open tick is saved, and may be acknowledged and shown.
     Commit(Commit),
     /// The cluster goes on without this node. Stop work, refuse requests, and wait for the next `Enter`, which says
-    /// what became of the open ticks. For a node that has been `drained`, none is expected.
+    /// what became of the open ticks. For a node that has been `drained` or shed, none is expected soon.
     Excluded { reason: String, drained: bool },
+}
+
+/// What a node needs to be ready for a generation. No later [`Directive::Enter`] has less.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Preparation {
+    pub catalog: Catalog,
+    /// As in [`Era::set_aside`].
+    pub set_aside: BTreeSet<u64>,
 }
 
 /// The start of a tick.
@@ -54,12 +66,18 @@ pub struct Commit {
     pub since: Time,
     /// The least of every member's holds, in this tick's votes or a later tick's.
     pub holds: Holds,
+    /// As of this tick or a later one, so the target may be yet to commit here.
+    pub checkpoints: Checkpoints,
     /// The least room that any member has.
     pub pressure: Pressure,
     /// What the members have admitted, as of this tick's votes or a later tick's. Only people look at it.
     pub demand: Demand,
-    /// The new catalog, if it changed with this tick. No later tick is open then.
-    pub catalog: Option<Catalog>,
+    /// What this tick's round, or a later tick's, cost the busiest workers.
+    pub cost: RoundCost,
+    /// As in [`Vote`], by this tick's votes or a later tick's.
+    pub last_reopened: Time,
+    /// The edit of the catalog that this tick made, if any. No later tick is open then.
+    pub catalog: Option<Edit>,
 }
 
 /// How much room a node has left for writes.
@@ -81,6 +99,8 @@ pub enum Room {
 impl Room {
     /// There is none, but waiting may make some.
     pub const NONE_YET: Room = Room::BytesAWorker(0);
+    /// There is none, but not because of writes. So the smallest ticks go on.
+    pub const SMALL_WRITES: Room = Room::BytesAWorker(1);
 
     pub fn full(self) -> Option<Resource> {
         if let Room::Full(resource) = self { Some(resource) } else { None }
@@ -114,10 +134,30 @@ pub struct Demand {
     pub backlog: bool,
 }
 
+/// What one tick's round cost. Each figure is the greatest on any worker.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RoundCost {
+    /// The input that a worker was given.
+    pub updates: u64,
+    /// The time for which it computed.
+    pub cpu: Duration,
+    /// That, and the time for which it waited.
+    pub elapsed: Duration,
+}
+
+impl RoundCost {
+    fn merge(&mut self, other: RoundCost) {
+        self.updates = self.updates.max(other.updates);
+        self.cpu = self.cpu.max(other.cpu);
+        self.elapsed = self.elapsed.max(other.elapsed);
+    }
+}
+
 /// A member's word that a tick's round is done and its record is synced.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Vote {
     pub holds: Holds,
+    pub checkpoint: CheckpointVote,
     pub pressure: Pressure,
     /// How many updates this node admitted to the tick. The higher the cluster's rate, the longer its ticks.
     pub updates: u64,
@@ -125,6 +165,9 @@ pub struct Vote {
     pub backlog: bool,
     /// The longest that any of the tick's input had waited when the tick opened.
     pub waited_ms: u32,
+    pub cost: RoundCost,
+    /// The generation's latest tick whose views may have changed after some worker had finished with them.
+    pub last_reopened: Time,
 }
 
 impl Vote {
@@ -137,11 +180,14 @@ impl Vote {
         for (held, time) in &other.holds {
             self.holds.entry(*held).and_modify(|least| *least = (*least).min(*time)).or_insert(*time);
         }
+        self.checkpoint.merge(other.checkpoint);
         self.pressure.inserts = self.pressure.inserts.min(other.pressure.inserts);
         self.pressure.deletes = self.pressure.deletes.min(other.pressure.deletes);
         self.updates = self.updates.saturating_add(other.updates);
         self.backlog |= other.backlog;
         self.waited_ms = self.waited_ms.max(other.waited_ms);
+        self.cost.merge(other.cost);
+        self.last_reopened = self.last_reopened.max(other.last_reopened);
     }
 }
 

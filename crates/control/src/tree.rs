@@ -2,10 +2,11 @@
 //!
 //! The coordinator is the root, and the members follow in the order of their ids. A parent sends each child what is
 //! new at once, and on every heartbeat whatever the child has not yet confirmed. A child therefore ends up with
-//! every tick, in order, whatever was lost on the way.
+//! every tick, in order, whatever was lost on the way. A large catalog is left out of the era the first time, since most
+//! children have it.
 
+use std::cell::LazyCell;
 use std::collections::VecDeque;
-
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,7 +14,7 @@ use exchange::Address;
 
 use crate::clock::{Every, patience};
 use crate::message::{Down, Known, Marks, Read, Tally, Tick, Up};
-use crate::{Commit, Era, NodeId};
+use crate::{Commit, Era, NodeId, Straggler};
 
 /// This makes a star of up to 16 members, and three levels of up to 4,368.
 pub(crate) const FAN_OUT: u32 = 16;
@@ -35,11 +36,12 @@ pub(crate) struct Feed {
     pub commit: Option<Commit>,
     /// The ticks that are open, oldest first.
     pub ticks: VecDeque<Tick>,
+    pub stragglers: Vec<Straggler>,
 }
 
 impl Feed {
     pub fn new(era: Arc<Era>) -> Self {
-        Self { era, commit: None, ticks: VecDeque::new() }
+        Self { era, commit: None, ticks: VecDeque::new(), stragglers: Vec::new() }
     }
 
     pub fn known(&self) -> Known {
@@ -55,11 +57,13 @@ impl Feed {
         Down {
             generation: self.era.generation,
             era: known.is_none().then(|| self.era.clone()),
+            omits_catalog: false,
             marks: (has.revision < self.era.revision).then(|| Marks::of(&self.era)),
             // A tick never travels without the commit that made room for it.
             commit: self.commit.clone().filter(|commit| commit.time > has.committed || !ticks.is_empty()),
             ticks,
             read,
+            stragglers: None,
         }
     }
 }
@@ -73,6 +77,7 @@ struct Child {
     confirmed: Option<Known>,
     sent: Option<Known>,
     era_again: Every,
+    was_sent_era: bool,
     tally: Tally,
     /// The child's latest ticket.
     read_asked: u64,
@@ -90,6 +95,7 @@ impl Children {
             confirmed: None,
             sent: None,
             era_again: Every::default(),
+            was_sent_era: false,
             tally: Tally::default(),
             read_asked: 0,
             read_forwarded: 0,
@@ -142,6 +148,8 @@ impl Children {
     /// Sends each child what is new to it, or on a heartbeat what it has not confirmed.
     pub fn send(&mut self, now: Duration, feed: &Feed, heartbeat: bool, mut send: impl FnMut(Address, Down)) {
         let known = Some(feed.known());
+        let without_catalog = || Arc::new(Era { catalog: feed.era.catalog.version_only(), ..Era::clone(&feed.era) });
+        let first_era = LazyCell::new(|| feed.era.catalog.is_large().then(without_catalog));
         for child in &mut self.0 {
             if heartbeat && child.confirmed.is_some() {
                 child.sent = child.confirmed;
@@ -151,7 +159,13 @@ impl Children {
                 child.sent = None;
             }
             if heartbeat || child.sent != known || !child.read_sent {
-                send(feed.era.member(child.node).address.clone(), feed.after(child.sent, child.read));
+                let stragglers = heartbeat.then(|| feed.stragglers.clone());
+                let mut down = Down { stragglers, ..feed.after(child.sent, child.read) };
+                if !std::mem::replace(&mut child.was_sent_era, true) && first_era.is_some() {
+                    down.era.clone_from(&first_era);
+                    down.omits_catalog = true;
+                }
+                send(feed.era.member(child.node).address.clone(), down);
                 (child.sent, child.read_sent) = (known, true);
             }
         }

@@ -26,6 +26,7 @@ async fn follow(control: Control, me: Address, mut directives: mpsc::Receiver<Di
     let mut current: Option<Arc<Era>> = None;
     while let Some(directive) = directives.recv().await {
         match directive {
+            Directive::Prepare(_) => control.prepared(),
             Directive::Enter(era) => {
                 let me = era.node_at(&me).unwrap();
                 for shard in era.shards.iter().filter(|shard| shard.copy_on(me).is_some_and(|copy| !copy.whole)) {
@@ -55,7 +56,7 @@ impl Node {
             workers: 2,
             seeds: seeds.to_vec(),
             expect: seeds.len(),
-            wait_for_all_voters: false,
+            disk_never_goes_back: false,
             copies: None,
             witnessed: Witnessed::default(),
             cluster: None,
@@ -130,7 +131,8 @@ async fn every_node_sees_the_same_orders_and_reads_no_earlier_than_any_commit() 
 async fn one_of_two_changes_to_a_catalog_wins_and_survives_a_cold_start() {
     let folder = tempfile::tempdir().unwrap();
     let (nodes, seeds) = cluster(folder.path(), 3).await;
-    let (a, b) = (nodes[0].control.change_catalog(0, "a".into()), nodes[1].control.change_catalog(0, "b".into()));
+    let a = nodes[0].control.change_catalog(0, vec![("entry".into(), Some("a".into()))]);
+    let b = nodes[1].control.change_catalog(0, vec![("entry".into(), Some("b".into()))]);
     let (winner, time) = match tokio::join!(a, b) {
         (Ok(time), Err(Error::Conflict)) => ("a", time),
         (Err(Error::Conflict), Ok(time)) => ("b", time),
@@ -144,7 +146,9 @@ async fn one_of_two_changes_to_a_catalog_wins_and_survives_a_cold_start() {
         nodes.push(Node::restart(folder.path(), address, &seeds).await);
     }
     let era = nodes[2].until(|_| true).await;
-    assert!(era.catalog.bytes == winner && era.catalog.version == 1 && era.start >= time);
+    let entry = control::CatalogEntry { time, bytes: winner.into() };
+    assert!(era.catalog.changes_since(&Default::default()).eq([("entry", Some(&entry))]));
+    assert!(era.catalog.version == 1 && era.start >= time);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -1,6 +1,6 @@
 //! What a worker needs from the network.
 //!
-//! A round is a series of stages, a stage is one all-to-all, and an all-to-all is one or more hops.
+//! A round is a series of stages, a stage is at most one all-to-all, and an all-to-all is one or more hops.
 //! In each hop a worker sends frames to its neighbours, then finishes with a note. Every worker runs
 //! the same stages of the same rounds, but not at the same moment, and some stage numbers are skipped.
 
@@ -11,14 +11,18 @@ use trace::Time;
 use crate::plan::ArrangementId;
 use crate::routes::WorkerId;
 
-/// Names one pass over the plan. A worker runs at most one background round beside its tick or rebuild.
+/// Names one pass over the plan. A worker runs any number of background rounds beside its tick.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum RoundId {
-    /// The first round of a generation, which recomputes the missing places of derived arrangements.
+    /// The first round of a generation, in which the workers agree on what must be rebuilt.
     Rebuild,
     Tick(Time),
-    /// Builds new views and catches trailing ones up. Numbered upwards in each generation.
-    Background(u64),
+    /// Builds one view, rebuilds its missing places or catches it up. Numbered upwards in each generation.
+    /// Each of its passes goes through the stages anew.
+    Background {
+        number: u64,
+        pass: u64,
+    },
 }
 
 /// One hop of one stage. Streams must not share credit, or they could deadlock.
@@ -83,4 +87,10 @@ pub trait Exchange: Send {
 
     /// Takes the next thing sent to this worker, and returns its credit to the sender.
     fn receive(&mut self, stream: Stream) -> Received;
+
+    /// Calls every worker back to a tick that it may have ended, and wakes its thread. This one knows at once.
+    fn reopen(&mut self, tick: Time);
+
+    /// The latest tick that this worker has been called back to, or `Time::MIN`.
+    fn last_reopened(&self) -> Time;
 }

@@ -32,7 +32,7 @@ pub(crate) fn of_plan(plan: &Plan) -> u64 {
 fn describe_flow(flow: &Flow) -> Result<String, PlanError> {
     Ok(match flow.operator() {
         Operator::Get(id) => format!("get({id})"),
-        Operator::Join(left, right) => format!("join({left} {right})"),
+        Operator::Join(left, right, _) => format!("join({left} {right})"),
         Operator::Due(id) => format!("due({id})"),
         Operator::Constant(rows) => {
             let cells = rows.columns().iter().flat_map(|column| (0..column.len()).map(move |row| (column, row)));

@@ -9,8 +9,12 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use datafusion::physical_expr::PhysicalExpr;
+use datafusion::physical_expr::expressions::Column;
 
-use crate::plan::{ArrangementId, PlanError};
+use crate::plan::{ArrangementId, Plan, PlanError};
+
+/// A step, or a leaf, takes about as much as so many of its columns.
+const STEP_WEIGHT: usize = 8;
 
 /// A deterministic expression over a flow's columns, which it names by position.
 pub type Expression = Arc<dyn PhysicalExpr>;
@@ -21,6 +25,9 @@ pub type Expression = Arc<dyn PhysicalExpr>;
 pub struct Flow {
     operator: Arc<Operator>,
     columns: SchemaRef,
+    /// How many paths lead here from a leaf. A flow that is used twice has each of its paths twice.
+    branches: usize,
+    weight: usize,
 }
 
 /// The last step of a [`Flow`].
@@ -29,7 +36,7 @@ pub(crate) enum Operator {
     /// An arrangement's key columns, then its value columns.
     Get(ArrangementId),
     /// The key, the left values and the right values of each pair of rows with equal keys.
-    Join(ArrangementId, ArrangementId),
+    Join(ArrangementId, ArrangementId, JoinWidths),
     /// Rows that have always been there, once each.
     Constant(RecordBatch),
     /// The rows of a schedule whose time has come.
@@ -46,11 +53,37 @@ pub(crate) enum Operator {
     Union(Vec<Flow>),
 }
 
+/// How many of a join's columns are the key, and how many are the left side's, key included.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct JoinWidths {
+    pub key: usize,
+    pub left: usize,
+}
+
+/// What of a join is enough to know some of its columns.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Side {
+    Key,
+    Left,
+    Right,
+}
+
 impl Flow {
     pub(crate) fn new(operator: Operator, columns: impl IntoIterator<Item = (DataType, bool)>) -> Flow {
         let field = |(index, (data_type, nullable))| Field::new(format!("c{index}"), data_type, nullable);
         let fields: Vec<Field> = columns.into_iter().enumerate().map(field).collect();
-        Flow { operator: Arc::new(operator), columns: Arc::new(Schema::new(fields)) }
+        let inputs = operator.inputs();
+        let sum = |of: fn(&Flow) -> usize| inputs.iter().map(of).fold(0, usize::saturating_add);
+        let branches = sum(|input| input.branches).max(1);
+        let step_weight = STEP_WEIGHT + fields.len() + operator.expressions().iter().map(count_nodes).sum::<usize>();
+        let weight = sum(|input| input.weight).saturating_add(branches.saturating_mul(step_weight));
+        Flow { operator: Arc::new(operator), columns: Arc::new(Schema::new(fields)), branches, weight }
+    }
+
+    /// What it takes to name, compile and keep this flow, in columns and nodes of expressions. Workers write out each
+    /// path from a leaf, so this can be exponential in the number of operators. It depends on nothing but the flow.
+    pub fn weight(&self) -> usize {
+        self.weight
     }
 
     /// Rows that never change. A batch with no columns still has its row count.
@@ -72,7 +105,8 @@ impl Flow {
     }
 
     /// Keeps the rows for which `predicate` is true. Directly above a join it runs before the
-    /// join's other columns are built. Later steps never see the rows that it drops.
+    /// join's other columns are built, and if it needs only [one side](Flow::side_of), before that
+    /// side's rows are paired. Later steps never see the rows that it drops.
     pub fn filter(self, predicate: Expression) -> Result<Flow, PlanError> {
         match predicate.data_type(&self.columns)? {
             DataType::Boolean => {
@@ -118,12 +152,29 @@ impl Flow {
     pub fn column(&self, index: usize) -> Result<Expression, PlanError> {
         let field = self.columns.fields().get(index);
         let field = field.ok_or_else(|| PlanError::new(format!("there is no column {index} in {}", self.columns)))?;
-        Ok(Arc::new(datafusion::physical_expr::expressions::Column::new(field.name(), index)))
+        Ok(Arc::new(Column::new(field.name(), index)))
     }
 
     /// The columns' types and nullability. Their names mean nothing.
     pub fn columns(&self) -> &SchemaRef {
         &self.columns
+    }
+
+    /// If this is a join, filtered or not, the side that has all of `columns`.
+    pub fn side_of(&self, columns: &[usize]) -> Option<Side> {
+        let widths = match self.operator() {
+            Operator::Filter(input, _) => return input.side_of(columns),
+            Operator::Join(.., widths) => widths,
+            _ => return None,
+        };
+        let has_left = columns.iter().any(|column| (widths.key..widths.left).contains(column));
+        let has_right = columns.iter().any(|&column| column >= widths.left);
+        match (has_left, has_right) {
+            (false, false) => Some(Side::Key),
+            (true, false) => Some(Side::Left),
+            (false, true) => Some(Side::Right),
+            (true, true) => None,
+        }
     }
 
     pub(crate) fn operator(&self) -> &Operator {
@@ -134,7 +185,7 @@ impl Flow {
     pub fn inputs(&self) -> Vec<ArrangementId> {
         let inputs = self.leaves().into_iter().flat_map(|leaf| match *leaf {
             Operator::Get(id) | Operator::Due(id) => vec![id],
-            Operator::Join(left, right) => vec![left, right],
+            Operator::Join(left, right, _) => vec![left, right],
             _ => Vec::new(),
         });
         BTreeSet::from_iter(inputs).into_iter().collect()
@@ -142,18 +193,36 @@ impl Flow {
 
     /// The pairs of arrangements that it joins.
     pub(crate) fn joins(&self) -> BTreeSet<(ArrangementId, ArrangementId)> {
-        let join = |leaf: &Operator| if let Operator::Join(left, right) = *leaf { Some((left, right)) } else { None };
+        let join =
+            |leaf: &Operator| if let Operator::Join(left, right, _) = *leaf { Some((left, right)) } else { None };
         self.leaves().into_iter().filter_map(join).collect()
     }
 
-    fn leaves(&self) -> Vec<&Operator> {
+    /// Whether `columns` are, in every changed row, a copy of the whole key under which its source is arranged.
+    pub(crate) fn copies_key(&self, columns: &[usize], plan: &Plan) -> bool {
         match self.operator() {
-            Operator::Filter(input, _)
-            | Operator::Map(input, _)
-            | Operator::Bucket { input, .. }
-            | Operator::Negate(input) => input.leaves(),
-            Operator::Union(inputs) => inputs.iter().flat_map(Flow::leaves).collect(),
-            leaf => vec![leaf],
+            Operator::Get(id) | Operator::Join(id, ..) => {
+                plan.arrangement(*id).is_some_and(|source| columns.iter().copied().eq(0..source.schema.key().len()))
+            }
+            Operator::Constant(_) => true,
+            Operator::Due(_) => false,
+            Operator::Filter(input, _) | Operator::Negate(input) => input.copies_key(columns, plan),
+            Operator::Bucket { input, .. } => {
+                !columns.contains(&input.columns.fields().len()) && input.copies_key(columns, plan)
+            }
+            Operator::Map(input, expressions) => {
+                let copied = |&column: &usize| expressions[column].downcast_ref::<Column>().map(Column::index);
+                let copied: Option<Vec<usize>> = columns.iter().map(copied).collect();
+                copied.is_some_and(|copied| input.copies_key(&copied, plan))
+            }
+            Operator::Union(inputs) => inputs.iter().all(|input| input.copies_key(columns, plan)),
+        }
+    }
+
+    fn leaves(&self) -> Vec<&Operator> {
+        match self.operator().inputs() {
+            [] => vec![self.operator()],
+            inputs => inputs.iter().flat_map(Flow::leaves).collect(),
         }
     }
 
@@ -164,6 +233,31 @@ impl Flow {
     pub(crate) fn stored_columns(&self) -> Vec<trace::Column> {
         self.types().into_iter().map(|(data_type, nullable)| trace::Column::new(data_type, nullable)).collect()
     }
+}
+
+impl Operator {
+    fn inputs(&self) -> &[Flow] {
+        match self {
+            Operator::Filter(input, _)
+            | Operator::Map(input, _)
+            | Operator::Bucket { input, .. }
+            | Operator::Negate(input) => std::slice::from_ref(input),
+            Operator::Union(inputs) => inputs,
+            Operator::Get(_) | Operator::Join(..) | Operator::Constant(_) | Operator::Due(_) => &[],
+        }
+    }
+
+    fn expressions(&self) -> &[Expression] {
+        match self {
+            Operator::Filter(_, predicate) => std::slice::from_ref(predicate),
+            Operator::Map(_, expressions) => expressions,
+            _ => &[],
+        }
+    }
+}
+
+fn count_nodes(expression: &Expression) -> usize {
+    1 + expression.children().into_iter().map(count_nodes).sum::<usize>()
 }
 
 fn types_of(columns: &Schema) -> Vec<(DataType, bool)> {

@@ -8,14 +8,15 @@
 //! A join meets a spread key's pieces with *guests*: the other side's rows for that key, copied to each
 //! piece for the length of the spell.
 //!
-//! A table's pieces are saved at their own places, like any other rows, and so is a `record` of its spells.
+//! A table's pieces are saved at their own places, like any other rows, and so is a `record` of its spells. A
+//! view's spells are part of its shards' layout (`worker::recovery`).
 
 mod detect;
 mod moves;
 pub(crate) mod record;
 mod rows;
 
-pub(crate) use detect::{Sample, Weights, is_warm, weigh};
+pub(crate) use detect::{RECENT_MS, Sample, Weights, is_warm, weigh};
 pub(crate) use moves::{guests, own_moves, place_new};
 pub(crate) use rows::Rows;
 
@@ -69,7 +70,7 @@ fn only(place: u64) -> PlaceRange {
 }
 
 /// The spells of one arrangement's keys. One key's never overlap.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct HotKeys {
     /// In order.
     spells: Vec<Spell>,
@@ -133,13 +134,18 @@ impl HotKeys {
         }
     }
 
-    /// Cuts one key anew at `time`, if the cluster has outgrown its pieces.
-    pub(crate) fn widen(&mut self, time: Time, workers: u32) {
-        let is_narrow =
-            |spell: &Spell| spell.is_current() && spell.from < time && 4 * spell.pieces() <= pieces_for(workers);
-        if let Some(index) = self.spells.iter().position(is_narrow).filter(|_| self.spells.len() < MOST_SPELLS) {
+    /// The home of a key whose pieces a cluster of `workers` has outgrown.
+    pub(crate) fn outgrown(&self, workers: u32) -> Option<u64> {
+        let is_narrow = |spell: &&Spell| spell.is_current() && 4 * spell.pieces() <= pieces_for(workers);
+        self.spells.iter().find(is_narrow).map(|spell| spell.place)
+    }
+
+    /// Cuts the key at `place` anew at `time`, if it is still spread.
+    pub(crate) fn widen(&mut self, place: u64, time: Time, workers: u32) {
+        let is_it = |spell: &Spell| spell.place == place && spell.is_current() && spell.from < time;
+        if let Some(index) = self.spells.iter().position(is_it).filter(|_| self.spells.len() < MOST_SPELLS) {
             self.spells[index].until = time;
-            self.start(self.spells[index].place, time, workers);
+            self.start(place, time, workers);
         }
     }
 
@@ -158,13 +164,5 @@ impl HotKeys {
     /// Undoes what was decided after `time`.
     pub(crate) fn pop(&mut self, time: Time) {
         *self = self.between(Time::MIN, time);
-    }
-
-    /// Adds the spells that another worker remembers of the same history.
-    pub(crate) fn merge(mut self, other: HotKeys) -> HotKeys {
-        self.spells.extend(other.spells);
-        self.spells.sort();
-        self.spells.dedup();
-        self
     }
 }

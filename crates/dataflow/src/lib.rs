@@ -16,10 +16,14 @@ mod exchange;
 mod fault;
 mod fingerprint;
 mod flow;
+mod gaps;
 mod hot;
 mod linear;
 pub mod local;
+mod observer;
 mod plan;
+mod presort;
+mod probed;
 mod program;
 mod reader;
 mod reduce;
@@ -34,14 +38,19 @@ mod worker;
 
 pub use exchange::{Exchange, Frame, Received, RoundId, Stream};
 pub use fault::OUT_OF_MEMORY;
-pub use flow::{Expression, Flow};
+pub use flow::{Expression, Flow, Side};
 pub use hot::HotKeys;
-pub use linear::panic_is_contained;
+pub use linear::{Clock, count_work, is_overdue, panic_is_contained};
+pub use observer::observe_work;
 pub use plan::{
     Arrangement, ArrangementId, Extreme, MOST_CONCATENATED_BYTES, Order, Origin, Plan, PlanError, Ranking, Reducer, Top,
 };
+pub use presort::Presort;
 pub use reader::{HotKey, Reader, error_place};
 pub use reduce::Exact;
 pub use routes::{Routes, WorkerId};
 pub use saved::SpineId;
-pub use worker::{ArrangementStats, Event, Handover, Input, Inventory, Shortage, Slot, Step, Tuning, Worker};
+pub use worker::{
+    ArrangementStats, Event, Fallback, Image, Input, Recomputation, SavedViews, ShardSize, Shortage, SnapshotPlan,
+    Step, StoredBatch, StoredSnapshot, Tuning, Worker,
+};

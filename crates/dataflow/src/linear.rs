@@ -1,14 +1,18 @@
 //! Runs flows. A flow is flattened into branches, each a source and the steps applied to it.
 //!
 //! Every step is linear: its output for a sum of updates is the sum of its outputs. So a branch can
-//! work on any portion of its source by itself, stop between any two portions, and halve one that grows too large.
+//! work on any portion of its source by itself, stop between any two portions, and cut one that costs too much.
 
 mod expression;
 mod join;
+mod pace;
 mod portion;
+mod replay;
+mod side_filter;
 mod source;
 
 pub use expression::panic_is_contained;
+pub use pace::{Clock, count_work, is_overdue};
 
 pub(crate) use portion::{Portion, hash_rows, in_places};
 pub(crate) use source::{Context, Source};
@@ -21,7 +25,11 @@ use trace::Updates;
 
 use crate::fault::{Fault, Result};
 use crate::flow::{Flow, Operator};
+use crate::reader::error_rows;
+use crate::sorter::column_text_bytes;
 use expression::Evaluator;
+use pace::{Pace, Slice};
+use side_filter::SideFilters;
 
 /// One path from a flow's leaf to its root.
 pub(crate) struct Branch {
@@ -29,6 +37,7 @@ pub(crate) struct Branch {
     /// Which of the source's columns any step, or the output, uses.
     needed: Vec<bool>,
     steps: Vec<Step>,
+    pace: Pace,
 }
 
 /// What came of one portion of a source.
@@ -43,8 +52,13 @@ pub(crate) struct Outcome {
 #[derive(Clone)]
 enum Step {
     Filter(Evaluator),
+    /// A filter that the join has applied to one side. It is left only to make error rows of the pairs that it fails on.
+    Recheck(Evaluator),
     Map(Vec<Output>),
-    Bucket { of: Vec<usize>, count: u32 },
+    Bucket {
+        of: Vec<usize>,
+        count: u32,
+    },
     Negate,
 }
 
@@ -62,10 +76,10 @@ impl Branch {
     }
 
     fn needing(flow: &Flow, mut needed: Vec<bool>) -> Result<Vec<Branch>> {
-        let leaf = |source, needed| Ok(vec![Branch { source, needed, steps: Vec::new() }]);
+        let leaf = |source, needed| Ok(vec![Branch { source, needed, steps: Vec::new(), pace: Pace::new(false) }]);
         let (input, step) = match flow.operator() {
             Operator::Get(id) => return leaf(Source::Get(*id), needed),
-            Operator::Join(left, right) => return leaf(Source::Join(*left, *right), needed),
+            Operator::Join(left, right, _) => return leaf(Source::Join(*left, *right, SideFilters::default()), needed),
             Operator::Due(schedule) => return leaf(Source::Due(*schedule), needed),
             Operator::Constant(rows) => return leaf(Source::Constant(rows.clone()), needed),
             Operator::Union(inputs) => {
@@ -92,68 +106,123 @@ impl Branch {
         };
         step.reads().into_iter().for_each(|column| needed[column] = true);
         let mut branches = Branch::needing(input, needed)?;
-        branches.iter_mut().for_each(|branch| branch.steps.push(step.clone()));
+        for branch in &mut branches {
+            branch.push(step.clone(), input);
+        }
         Ok(branches)
     }
 
-    /// Takes this worker's share of the source through every step, a portion at a time.
+    /// Adds a step that is applied to `input`, of which this is a branch.
+    fn push(&mut self, mut step: Step, input: &Flow) {
+        if let (Step::Filter(predicate), Source::Join(.., filters)) = (&step, &mut self.source)
+            && let Some(side) = input.side_of(predicate.reads())
+        {
+            filters.push(side, predicate.clone());
+            step = Step::Recheck(predicate.clone());
+        }
+        if step.evaluates() {
+            self.pace = Pace::new(true);
+        }
+        self.steps.push(step);
+    }
+
+    /// Takes this worker's share of the source through every step, a slice of a portion at a time.
     pub fn run(self: Arc<Self>, context: &Context) -> Result<impl Iterator<Item = Result<Outcome>> + Send + use<>> {
-        let (mut source, mut halves) = (self.source.read(&self.needed, context)?, Vec::new());
+        let clock = context.clock;
+        let mut source = self.source.read(&self.needed, context)?;
+        let mut unfinished = None;
         Ok(std::iter::from_fn(move || {
-            let portion = halves.pop().map(Ok).or_else(|| source.next())?;
-            Some(portion.and_then(|portion| {
-                Ok(self.apply(portion.clone())?.unwrap_or_else(|| {
-                    halves.extend(portion.halves());
-                    Outcome::default()
-                }))
+            let next = unfinished.take().map(Ok).or_else(|| Some(source.next()?.map(|portion| (portion, 0))))?;
+            Some(next.and_then(|(portion, start): (Portion, usize)| {
+                if portion.is_empty() {
+                    return Ok(Outcome { read_updates: portion.dropped_updates, ..Outcome::default() });
+                }
+                let end = portion.len().min(self.pace.rows().saturating_add(start));
+                let outcome = self.apply(portion.slice(start..end), clock)?;
+                let start = start + outcome.read_updates;
+                unfinished = (start < portion.len()).then_some((portion, start));
+                Ok(outcome)
             }))
         }))
     }
 
-    /// `None` if the portion grows too large, which one row never does.
-    fn apply(&self, mut portion: Portion) -> Result<Option<Outcome>> {
-        let (read_updates, mut errors) = (portion.len(), Vec::new());
-        for step in &self.steps {
-            if !portion.is_empty() && !step.apply(&mut portion, &mut errors)? {
-                return Ok(None);
-            }
+    /// Reads nothing if the rows cost too much together, and then takes fewer the next time.
+    fn apply(&self, source: Portion, clock: Clock) -> Result<Outcome> {
+        let source_bytes = source.size_bytes();
+        let mut slice = Slice::begin(clock, source.len(), source_bytes);
+        let mut portion = source.clone();
+        let mut errors = Vec::new();
+        let mut fits = slice.fits(source_bytes);
+        for step in self.steps.iter().filter(|step| source.has_errors || !matches!(step, Step::Recheck(_))) {
+            fits = fits && (portion.is_empty() || step.apply(&mut portion, &mut errors, &mut slice)?);
         }
-        Ok(Some(Outcome { read_updates, rows: (!portion.is_empty()).then_some(portion), errors }))
+        self.pace.observe(&slice, fits);
+        match source.len() {
+            read_updates if fits => {
+                Ok(Outcome { read_updates, rows: (!portion.is_empty()).then_some(portion), errors })
+            }
+            1 => {
+                let why = match pace::is_overworked() {
+                    true => "a row of the view is too costly: its expressions go through too much text".to_owned(),
+                    false => format!("a row of the view is too large: it takes over {} MiB", slice.max_bytes >> 20),
+                };
+                Ok(Outcome {
+                    read_updates: 1,
+                    rows: None,
+                    errors: vec![error_rows(&source.into_updates()?, vec![why])?],
+                })
+            }
+            _ => Ok(Outcome::default()),
+        }
     }
 }
 
 impl Step {
     fn reads(&self) -> Vec<usize> {
         match self {
-            Step::Filter(predicate) => predicate.reads().to_vec(),
+            Step::Filter(predicate) | Step::Recheck(predicate) => predicate.reads().to_vec(),
             Step::Bucket { of, .. } => of.clone(),
             Step::Negate => Vec::new(),
             Step::Map(outputs) => outputs.iter().flat_map(Output::reads).copied().collect(),
         }
     }
 
-    /// Says whether the result fitted. If not, the portion and its errors are spoilt.
-    fn apply(&self, portion: &mut Portion, errors: &mut Vec<Updates>) -> Result<bool> {
+    fn evaluates(&self) -> bool {
         match self {
-            Step::Filter(predicate) => {
-                let Some(keep) = predicate.evaluate(portion, errors)? else { return Ok(false) };
+            Step::Filter(_) | Step::Recheck(_) => true,
+            Step::Map(outputs) => outputs.iter().any(|output| matches!(output, Output::Computed(_))),
+            Step::Bucket { .. } | Step::Negate => false,
+        }
+    }
+
+    /// Says whether the result fitted in the slice's time and bytes. If not, the portion and its errors are spoilt.
+    fn apply(&self, portion: &mut Portion, errors: &mut Vec<Updates>, slice: &mut Slice) -> Result<bool> {
+        match self {
+            Step::Filter(predicate) | Step::Recheck(predicate) => {
+                let Some(keep) = predicate.evaluate(portion, errors, slice)? else { return Ok(false) };
                 portion
                     .filter(keep.as_boolean_opt().ok_or_else(|| Fault(format!("a filter gave {}", keep.data_type())))?);
             }
             Step::Map(outputs) => {
                 // Computed columns join the portion first, so that a later failure drops its row from them too.
                 let mut kept = Vec::with_capacity(outputs.len());
+                let mut computed_bytes = 0;
                 for output in outputs {
                     kept.push(match output {
                         Output::Unused => None,
                         Output::Copied(column) => Some(*column),
                         Output::Computed(expression) => {
-                            let Some(values) = expression.evaluate(portion, errors)? else { return Ok(false) };
+                            let Some(values) = expression.evaluate(portion, errors, slice)? else { return Ok(false) };
+                            computed_bytes += column_text_bytes(&values);
+                            if !slice.fits(computed_bytes) {
+                                return Ok(false);
+                            }
                             Some(portion.append(values))
                         }
                     });
                 }
                 portion.project(&kept);
+                return Ok(slice.fits(portion.size_bytes()));
             }
             Step::Bucket { of, count } => {
                 let columns = of.iter().map(|&column| portion.column(column)).collect::<Result<Vec<_>>>()?;

@@ -13,11 +13,13 @@ use serde::{Deserialize, Serialize};
 use trace::{Column, Schema};
 
 use crate::fingerprint;
-use crate::flow::{Flow, Operator};
+use crate::flow::{Flow, JoinWidths, Operator};
 
 /// These keep a stage's number within 16 bits, and a spine's within 8.
 const MOST_STAGES: u16 = 10_000;
 const MOST_JOINS: usize = 100;
+/// Its spines, and its place in every round, cost as much as this [weight](Flow::weight) of its flow.
+const ARRANGEMENT_WEIGHT: usize = 50;
 /// The longest text that [`Reducer::Concatenate`] makes.
 pub const MOST_CONCATENATED_BYTES: i64 = 16 << 20;
 
@@ -33,24 +35,29 @@ impl fmt::Display for ArrangementId {
 
 /// Why something can't be added to a plan.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("this can't be maintained: {0}")]
-pub struct PlanError(String);
+pub enum PlanError {
+    #[error("this can't be maintained: {0}")]
+    Invalid(String),
+    /// It would pass [`Plan::limit_weight`].
+    #[error("its plan is too large")]
+    TooHeavy,
+}
 
 impl PlanError {
     pub(crate) fn new(why: impl Into<String>) -> PlanError {
-        PlanError(why.into())
+        PlanError::Invalid(why.into())
     }
 }
 
 impl From<DataFusionError> for PlanError {
     fn from(error: DataFusionError) -> PlanError {
-        PlanError(error.strip_backtrace())
+        PlanError::new(error.strip_backtrace())
     }
 }
 
 impl From<trace::Error> for PlanError {
     fn from(error: trace::Error) -> PlanError {
-        PlanError(error.to_string())
+        PlanError::new(error.to_string())
     }
 }
 
@@ -145,6 +152,8 @@ pub enum Ranking {
 pub struct Plan {
     arrangements: BTreeMap<ArrangementId, Arc<Arrangement>>,
     schedules: BTreeSet<ArrangementId>,
+    /// The weight that may still be derived, if that is limited.
+    weight_left: Option<usize>,
 }
 
 impl Plan {
@@ -160,7 +169,7 @@ impl Plan {
 
     fn add_input(&mut self, id: ArrangementId, schema: Schema, origin: Origin) -> Result<(), PlanError> {
         if id.0 >> crate::saved::TABLE_BITS != 0 || self.arrangements.contains_key(&id) {
-            return Err(PlanError(format!("{id} is not a free id for a table")));
+            return Err(PlanError::new(format!("{id} is not a free id for a table")));
         }
         let may_spread = matches!(origin, Origin::Table) && !schema.value().is_empty();
         self.arrangements.insert(id, Arc::new(Arrangement { schema, origin, stage: 0, retain_ms: 0, may_spread }));
@@ -175,9 +184,10 @@ impl Plan {
         key_columns: usize,
         reducer: Option<Reducer>,
     ) -> Result<ArrangementId, PlanError> {
+        self.charge(flow.weight().saturating_add(ARRANGEMENT_WEIGHT))?;
         let mut key = flow.stored_columns();
         if key_columns > key.len() {
-            return Err(PlanError(format!("a key of {key_columns} columns is wider than its rows")));
+            return Err(PlanError::new(format!("a key of {key_columns} columns is wider than its rows")));
         }
         let values = key.split_off(key_columns);
         Schema::new(Vec::new(), values.clone())?;
@@ -201,11 +211,43 @@ impl Plan {
         Ok(id)
     }
 
+    /// Refuses to derive more than this [weight](Flow::weight) from now on, shared or not. What [`Self::needed_by`]
+    /// gives has no limit.
+    pub fn limit_weight(&mut self, weight: usize) {
+        self.weight_left = Some(weight);
+    }
+
+    fn charge(&mut self, weight: usize) -> Result<(), PlanError> {
+        if let Some(left) = &mut self.weight_left {
+            *left = left.checked_sub(weight).ok_or(PlanError::TooHeavy)?;
+        }
+        Ok(())
+    }
+
     /// Keeps at least `retain_ms` of an arrangement's history, and so of all that it reads.
     pub fn retain(&mut self, id: ArrangementId, retain_ms: u64) {
         if let Some(arrangement) = self.arrangements.get_mut(&id).map(Arc::make_mut) {
             arrangement.retain_ms = arrangement.retain_ms.max(retain_ms);
         }
+    }
+
+    /// Only `roots` and what they read. Each root comes with the history that it is to keep, and the rest keep none.
+    pub fn needed_by(&self, roots: impl IntoIterator<Item = (ArrangementId, u64)>) -> Plan {
+        let mut retained_ms = BTreeMap::new();
+        let mut unvisited = Vec::from_iter(roots);
+        while let Some((id, retain_ms)) = unvisited.pop() {
+            let known_ms = retained_ms.entry(id).or_insert_with(|| {
+                unvisited.extend(self.arrangements[&id].inputs().into_iter().map(|input| (input, 0)));
+                0
+            });
+            *known_ms = retain_ms.max(*known_ms);
+        }
+        let retaining = |(id, retain_ms)| match &self.arrangements[&id] {
+            same if same.retain_ms == retain_ms => (id, same.clone()),
+            other => (id, Arc::new(Arrangement { retain_ms, ..Arrangement::clone(other) })),
+        };
+        let schedules = self.schedules.iter().copied().filter(|id| retained_ms.contains_key(id)).collect();
+        Plan { arrangements: retained_ms.into_iter().map(retaining).collect(), schedules, weight_left: None }
     }
 
     /// Keeps each of a new arrangement's keys at its place, however hot it gets.
@@ -223,9 +265,10 @@ impl Plan {
     pub fn join(&self, left: ArrangementId, right: ArrangementId) -> Result<Flow, PlanError> {
         let (first, second) = (&self.known(left)?.schema, &self.known(right)?.schema);
         if !types(first.key()).map(|column| column.0).eq(types(second.key()).map(|column| column.0)) {
-            return Err(PlanError(format!("a join's keys differ: {:?} and {:?}", first.key(), second.key())));
+            return Err(PlanError::new(format!("a join's keys differ: {:?} and {:?}", first.key(), second.key())));
         }
-        Ok(Flow::new(Operator::Join(left, right), types(first.columns()).chain(types(second.value()))))
+        let widths = JoinWidths { key: first.key().len(), left: first.columns().len() };
+        Ok(Flow::new(Operator::Join(left, right, widths), types(first.columns()).chain(types(second.value()))))
     }
 
     /// Each of `flow`'s rows, during the ticks whose time is at least its column `from` and below its
@@ -251,10 +294,11 @@ impl Plan {
     /// `id` and all that it reads, directly or not, each once.
     pub fn upstream(&self, id: ArrangementId) -> Vec<ArrangementId> {
         let mut found = vec![id];
+        let mut seen = BTreeSet::from([id]);
         let mut visited = 0;
         while let Some(&next) = found.get(visited) {
             for input in self.arrangement(next).map(Arrangement::inputs).unwrap_or_default() {
-                if !found.contains(&input) {
+                if seen.insert(input) {
                     found.push(input);
                 }
             }
@@ -269,7 +313,7 @@ impl Plan {
     }
 
     fn known(&self, id: ArrangementId) -> Result<&Arrangement, PlanError> {
-        self.arrangement(id).ok_or_else(|| PlanError(format!("the plan has no arrangement {id}")))
+        self.arrangement(id).ok_or_else(|| PlanError::new(format!("the plan has no arrangement {id}")))
     }
 }
 
@@ -304,7 +348,10 @@ impl Reducer {
     fn output(&self, values: &[Column]) -> Result<Vec<Column>, PlanError> {
         let count = Column::new(DataType::Int64, false);
         let value = |index: usize| {
-            values.get(index).cloned().ok_or_else(|| PlanError(format!("{self:?} names a value that is not there")))
+            values
+                .get(index)
+                .cloned()
+                .ok_or_else(|| PlanError::new(format!("{self:?} names a value that is not there")))
         };
         match self {
             Reducer::Accumulate(sums) if sums.len() == values.len() => {
@@ -341,7 +388,7 @@ fn check_sum(input: &DataType, sum: &DataType) -> Result<(), PlanError> {
     match (input, sum) {
         (Float64, Float64) | (Int16 | Int32 | Int64, Int64 | Decimal128(_, 0) | Decimal256(_, 0)) => Ok(()),
         (Decimal128(_, from) | Decimal256(_, from), Decimal128(_, to) | Decimal256(_, to)) if from == to => Ok(()),
-        _ => Err(PlanError(format!("{input} can't be summed into {sum}"))),
+        _ => Err(PlanError::new(format!("{input} can't be summed into {sum}"))),
     }
 }
 

@@ -27,7 +27,13 @@ pub(crate) struct Program {
     pub branches: Vec<Arc<Branch>>,
     pub method: Option<Method>,
     pub may_spread: bool,
+    /// Whether each changed row has the key of the rows that it comes from, and so their owner, unless that key is hot.
+    pub keeps_key: bool,
+    /// Whether its changes follow from a tick's input alone, row by row, and need an exchange of their own otherwise.
+    pub follows_input: bool,
     pub guests: Vec<Guests>,
+    /// If it has a reducer, the spine in which passes gather the reducer's input.
+    pub staged: Option<Part>,
     /// The schema of each of the arrangement's spines, by [`Part`].
     pub parts: Vec<Schema>,
     /// What is exchanged on its way to the rows: the rows themselves, or their reducer's input.
@@ -43,7 +49,10 @@ impl Program {
             branches: Vec::new(),
             method: None,
             may_spread: arrangement.may_spread,
+            keeps_key: false,
+            follows_input: false,
             guests: Vec::new(),
+            staged: None,
             parts: vec![rows.clone(), error_schema()],
             incoming: rows.clone(),
         };
@@ -53,6 +62,13 @@ impl Program {
             Origin::Upsert => (program.method, program.incoming) = (Some(Method::Upsert), ordered_schema(rows)?),
             Origin::Derived { flow, reducer } => {
                 program.branches = Branch::all_of(flow)?.into_iter().map(Arc::new).collect();
+                program.keeps_key = flow.copies_key(&Vec::from_iter(0..rows.key().len()), plan);
+                let is_input = |branch: &Arc<Branch>| match branch.source {
+                    Source::Get(id) => plan.arrangement(id).is_some_and(|table| matches!(table.origin, Origin::Table)),
+                    Source::Constant(_) => true,
+                    Source::Join(..) | Source::Due(_) => false,
+                };
+                program.follows_input = !program.keeps_key && program.branches.iter().all(is_input);
                 let values = flow.stored_columns().split_off(rows.key().len());
                 match reducer {
                     None if arrangement.may_spread => program.parts.push(in_pieces(rows)?),
@@ -70,6 +86,10 @@ impl Program {
                     }
                 }
                 flow.joins().into_iter().try_for_each(|(left, right)| program.add_guests(left, right, plan))?;
+                if reducer.is_some() {
+                    program.staged = Some(Part(program.parts.len() as u8));
+                    program.parts.push(program.incoming.clone());
+                }
             }
         }
         Ok(program)

@@ -15,7 +15,7 @@ use crate::hot::{HotKeys, Rows};
 use crate::linear::hash_rows;
 
 /// Messages can quote values.
-const MESSAGE_BYTES: usize = 400;
+pub(crate) const MESSAGE_BYTES: usize = 400;
 
 /// This worker's shards of one arrangement.
 #[derive(Clone, Debug)]

@@ -1,32 +1,55 @@
 //! What a key's owner does with the updates that a stage brought it, when they are not simply kept.
 //!
-//! Every reducer takes whole keys in the order of a batch and gives updates under the same keys, so
-//! its output needs no exchange, and its sorted portions follow one another.
+//! Every reducer takes keys in the order of a batch and gives updates under the same keys, so its output needs no
+//! exchange. It costs about its input and its output, whatever times they have. No step is long, however large one key
+//! is, and between steps the memory that it holds is known.
 
 mod accumulate;
 mod combine;
 mod concatenate;
+mod distinct;
 mod exact;
+mod extremes;
+mod history;
 mod keys;
+mod outputs;
+mod portions;
+mod prefix_sums;
 mod select;
+mod task;
+mod top;
 mod upsert;
 
 pub(crate) use accumulate::{Sums, overflow_errors};
 pub(crate) use combine::Combiner;
-pub(crate) use upsert::{last_writes, ordered_schema, ordered_writes};
+pub(crate) use keys::runs;
+pub(crate) use upsert::{Aliases, last_writes, ordered_schema, ordered_writes};
 
 pub use exact::Exact;
 
 use std::sync::Arc;
 
-use trace::{Batch, Chunk, Read, Snapshot, Updates};
+use trace::{Batch, Read, Snapshot, Updates};
 
 use crate::fault::Result;
-use crate::plan::{Reducer, Top};
+use crate::plan::{Ranking, Reducer, Top};
 use crate::shards::{Part, Shards};
-use crate::sorter::Sorter;
+use crate::sorter::size_bytes;
 use crate::span::Span;
-use keys::WholeKeys;
+use accumulate::Stored;
+use distinct::Clamp;
+use keys::{Whole, WholeKeys};
+use outputs::{Output, Outputs};
+use task::{Meter, Task};
+
+/// A reducer visits each row about this many times: to read, sort, count and give it.
+const FUEL_PER_UPDATE: usize = 8;
+/// What reading a portion costs at least, since even an empty one took work.
+const MIN_PORTION_FUEL: usize = 1_000 * FUEL_PER_UPDATE;
+/// While a key is reduced, its sort keys and its rows' counts and ranks take up to this many times its own bytes.
+const WORKING_MEMORY_FACTOR: usize = 4;
+/// A top of at most so many rows, stacked over buckets, reads a bounded amount for each change.
+const MAX_BOUNDED_TOP_ROWS: u64 = 100;
 
 /// How one arrangement is reduced.
 #[derive(Clone)]
@@ -37,6 +60,19 @@ pub(crate) enum Method {
     Select(Reducer),
 }
 
+impl Method {
+    /// Whether one change can make it go through a key of any size.
+    pub fn is_unbounded(&self) -> bool {
+        match self {
+            Method::Select(Reducer::Top(Top { ranking: Ranking::RowNumber, offset, limit: Some(limit), .. })) => {
+                offset.saturating_add(*limit) > MAX_BOUNDED_TOP_ROWS
+            }
+            Method::Select(Reducer::Top(_) | Reducer::Concatenate(_)) => true,
+            _ => false,
+        }
+    }
+}
+
 /// Updates for an arrangement's rows and for its state.
 #[derive(Default)]
 struct Reduced {
@@ -44,59 +80,130 @@ struct Reduced {
     state: Vec<Updates>,
 }
 
+impl Reduced {
+    async fn give(self, out: &mut Outputs) -> Result<()> {
+        for updates in self.rows {
+            out.push_rows(updates).await?;
+        }
+        for updates in self.state {
+            out.push_state(updates).await?;
+        }
+        Ok(())
+    }
+}
+
 /// A reducer at work on one batch.
 pub(crate) struct Reduction {
-    portions: Box<dyn Iterator<Item = Result<Reduced>> + Send>,
-    outputs: Vec<(Part, Sorter, Vec<Chunk>)>,
+    task: Task<Result<Vec<(Part, Batch)>>>,
+    input_bytes: usize,
 }
 
 impl Reduction {
-    pub fn new(method: &Method, input: Batch, span: Span, shards: &mut Shards) -> Reduction {
-        let keys = input.schema().key().len();
-        let whole = |read: Read| WholeKeys::new(input.read(read), keys);
+    pub fn new(method: &Method, input: Batch, span: Span, aliases: &Aliases, shards: &mut Shards) -> Reduction {
         let rows = shards.snapshot(Part::ROWS);
-        let mut parts = vec![Part::ROWS];
-        let portions: Box<dyn Iterator<Item = Result<Reduced>> + Send> = match method.clone() {
-            Method::Upsert => Box::new(whole(Read::all()).map(move |writes| upsert::resolve(&writes?, &rows, span))),
-            Method::Accumulate(sums) => {
-                parts.push(Part::STATE);
-                let state = shards.snapshot(Part::STATE);
-                Box::new(whole(Read::all()).map(move |partials| sums.add(&partials?, &rows, &state, span)))
+        let keeps_losers = matches!(method, Method::Select(Reducer::Top(Top { with_rank: false, .. })));
+        let stream: Box<dyn Iterator<Item = Result<Updates>> + Send> = match method {
+            Method::Select(_) if keeps_losers => {
+                let others = shards.snapshot(Part::STATE).plus(Snapshot::of(input.schema(), [input.clone()]));
+                select::changed_keys(&input, shards.probed(Part::ROWS).plus(others), span)
             }
-            Method::Select(reducer @ Reducer::Top(Top { with_rank: false, .. })) => {
-                parts.push(Part::STATE);
-                let whole = shards.snapshot(Part::STATE).plus(rows).plus(Snapshot::of(input.schema(), [input.clone()]));
-                let groups = select::changed_groups(&input, whole, span);
-                Box::new(groups.map(move |groups| select::apply_keeping_losers(&reducer, &groups?, span)))
-            }
-            Method::Select(reducer) => {
+            Method::Select(_) => {
                 shards.push(Part::STATE, input.clone());
-                let groups = select::changed_groups(&input, shards.snapshot(Part::STATE), span);
-                Box::new(groups.map(move |groups| select::apply(&reducer, &groups?, span)))
+                select::changed_keys(&input, shards.probed(Part::STATE), span)
             }
+            _ => Box::new(input.read(Read::all()).map(|updates| Ok(updates?))),
         };
-        let output = |part| (part, Sorter::new(shards.schema(part)), Vec::new());
-        Reduction { portions, outputs: parts.into_iter().map(output).collect() }
+        let writes_state = keeps_losers || matches!(method, Method::Accumulate(_));
+        let state = writes_state.then(|| Output::new(shards.schema(Part::STATE)));
+        let outputs =
+            |meter: Meter| Outputs { meter, rows: Output::new(shards.schema(Part::ROWS)), state, keeps_losers };
+        let operator = match method {
+            Method::Upsert => Operator::Upsert(rows, aliases.clone()),
+            Method::Accumulate(sums) => {
+                Operator::Accumulate(sums.clone(), Stored { rows, state: shards.snapshot(Part::STATE) })
+            }
+            Method::Select(Reducer::Distinct) => Operator::Clamp(Clamp::new(1)),
+            Method::Select(Reducer::Positive) => Operator::Clamp(Clamp::new(i64::MAX)),
+            Method::Select(reducer) => Operator::Select(reducer.clone()),
+        };
+        let key_columns = input.schema().key().len();
+        let task = Task::new(|meter| operator.run(stream, key_columns, span, outputs(meter)));
+        Reduction { task, input_bytes: input.size_bytes() }
     }
 
-    /// Reduces some thousands of updates, or sorts what has gathered. At the end, gives the batches.
+    /// Does a millisecond or so of work. At the end, gives the batches.
     pub fn step(&mut self) -> Result<Option<Vec<(Part, Batch)>>> {
-        if let Some((_, sorter, chunks)) = self.outputs.iter_mut().find(|(_, sorter, _)| sorter.fills_a_chunk()) {
-            chunks.extend_from_slice(sorter.flush()?.chunks());
-            return Ok(None);
-        }
-        if let Some(reduced) = self.portions.next().transpose()? {
-            for ((_, sorter, _), updates) in self.outputs.iter_mut().zip([reduced.rows, reduced.state]) {
-                updates.into_iter().for_each(|updates| sorter.push(updates));
+        self.task.step().transpose()
+    }
+
+    /// What it has cost, as a number of rows read.
+    pub fn read_updates(&self) -> usize {
+        self.task.cost().fuel / FUEL_PER_UPDATE
+    }
+
+    /// About the memory that dropping it would free.
+    pub fn size_bytes(&self) -> usize {
+        self.input_bytes + self.task.cost().held_bytes
+    }
+}
+
+/// A [`Method`], with what it reads besides its input.
+enum Operator {
+    Upsert(Snapshot, Aliases),
+    Accumulate(Arc<Sums>, Stored),
+    Clamp(Clamp),
+    Select(Reducer),
+}
+
+impl Operator {
+    async fn run(
+        mut self,
+        input: impl Iterator<Item = Result<Updates>>,
+        key_columns: usize,
+        span: Span,
+        mut out: Outputs,
+    ) -> Result<Vec<(Part, Batch)>> {
+        let mut keys = WholeKeys::new(key_columns);
+        for portion in input {
+            let portion = portion?;
+            out.meter.spend(portion.len().max(MIN_PORTION_FUEL)).await;
+            out.meter.spend_bytes(size_bytes(&portion)).await;
+            match &mut self {
+                _ if portion.is_empty() => {}
+                Operator::Clamp(clamp) => {
+                    out.push_rows(clamp.push(&portion, span)?).await?;
+                    out.finish_keys()?;
+                }
+                _ => {
+                    let held_bytes = keys.unfinished_bytes;
+                    let wholes = keys.push(portion)?;
+                    self.reduce(wholes, key_columns, span, &mut out).await?;
+                    out.meter.release(WORKING_MEMORY_FACTOR * held_bytes);
+                    out.meter.hold(WORKING_MEMORY_FACTOR * keys.unfinished_bytes);
+                }
             }
-            return Ok(None);
         }
-        let batches = self.outputs.drain(..).map(|(part, mut sorter, mut chunks)| {
-            if !sorter.is_empty() {
-                chunks.extend_from_slice(sorter.flush()?.chunks());
+        self.reduce(keys.finish()?, key_columns, span, &mut out).await?;
+        let mut batches = vec![(Part::ROWS, out.rows.finish(&mut out.meter).await?)];
+        if let Some(state) = out.state {
+            batches.push((Part::STATE, state.finish(&mut out.meter).await?));
+        }
+        Ok(batches)
+    }
+
+    async fn reduce(&mut self, wholes: Vec<Whole>, key_columns: usize, span: Span, out: &mut Outputs) -> Result<()> {
+        for whole in wholes {
+            match self {
+                Operator::Upsert(table, aliases) => {
+                    let resolved = upsert::resolve(&whole.into_groups(key_columns)?, aliases, table, span)?;
+                    resolved.give(out).await?;
+                }
+                Operator::Accumulate(sums, stored) => sums.reduce(whole, stored, span, out).await?,
+                Operator::Select(reducer) => select::reduce(reducer, whole, key_columns, span, out).await?,
+                Operator::Clamp(_) => unreachable!("it takes portions as they come"),
             }
-            Ok((part, Batch::from_chunks(sorter.schema(), chunks)?))
-        });
-        batches.collect::<Result<_>>().map(Some)
+            out.finish_keys()?;
+        }
+        Ok(())
     }
 }

@@ -3,15 +3,20 @@
 //! A spine is committed only up to its arrangement's frontier, and its `since` never passes what a
 //! reader, a trailing view or anything downstream still needs.
 
+mod passes;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use trace::{Batch, Fuel, PlaceSet, Schema, Snapshot, Spine, SpineStats, Thrift, Time};
 
 use crate::fault::{Fault, Result};
-use crate::hot::{HotKeys, Rows};
+use crate::gaps::Gaps;
+use crate::hot::{HotKeys, RECENT_MS, Rows};
 use crate::plan::{ArrangementId, Plan};
+use crate::probed::{ProbeCache, Probed};
 use crate::program::Program;
+use crate::reduce::Method;
 
 /// The merging that each new update owes. More than a spine needs, so that merges keep up on a worker
 /// that is never idle, but not much more: what is left over fills the waits for other workers.
@@ -45,14 +50,14 @@ impl Part {
 /// same stage of the same tick, so they agree on it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Standing {
-    /// Advanced by every tick, the first of which was `joined`.
-    Live { joined: Time },
+    /// Advanced by every tick.
+    Live,
     /// Behind, and will try to catch up within the next tick.
     Trying,
-    /// Behind, and waiting for the next background round.
+    /// Behind, and waiting for a background round.
     Waiting,
-    /// In the background round that ends at `upper`.
-    Background { upper: Time },
+    /// In a background round, which reads history from `since`. That is kept until every worker has finished.
+    Background { since: Time },
     /// Emptied by a fault, and to be built again at `retry`.
     Failed { retry: Time },
 }
@@ -66,19 +71,30 @@ pub(crate) struct Shards {
     pub program: Arc<Program>,
     pub incarnation: Incarnation,
     pub standing: Standing,
-    /// `None` until it is built.
+    /// The time through which it is complete, except in its gaps. `None` until its build has ended a pass.
     pub frontier: Option<Time>,
+    /// The places, on any worker, that have not come as far as that.
+    pub gaps: Gaps,
+    /// The last time through which a round computed it from nothing. Files of earlier times may lay it out differently.
+    pub built_at: Time,
+    /// Readers are refused earlier times, though a checkpoint may keep their history.
+    pub readable_since: Time,
     /// A fault on this worker that the others have yet to hear of.
     pub fault: Option<Fault>,
     /// Why it failed, until it has been built again, and how many times in a row.
     pub failure: Option<(String, u32)>,
     pub computed_updates: u64,
-    /// While it is being built, about how much of its input has been read.
-    pub built_share: f64,
+    pub work_updates: u64,
     pub hot: Arc<HotKeys>,
     retain_ms: u64,
     spines: Vec<Spine>,
+    /// One for each spine.
+    caches: Vec<ProbeCache>,
+    /// What the pass under way has made, which goes into the spines when that ends.
+    pending: Vec<(Part, Batch)>,
     owed: Fuel,
+    /// The merging that a build owes. It is done in the build's time, and holds up no tick.
+    owed_by_build: Fuel,
 }
 
 impl Shards {
@@ -87,49 +103,102 @@ impl Shards {
     }
 
     pub fn snapshot(&self, part: Part) -> Snapshot {
-        self.spines[part.index()].snapshot()
+        let stored = self.spines[part.index()].snapshot();
+        self.pending(part).into_iter().fold(stored, Snapshot::plus)
+    }
+
+    pub fn probed(&self, part: Part) -> Probed {
+        let stored = self.caches[part.index()].probed(&self.spines[part.index()]);
+        self.pending(part).into_iter().fold(stored, Probed::plus)
+    }
+
+    fn pending(&self, part: Part) -> Option<Snapshot> {
+        let batches = self.pending.iter().filter(|(of, _)| *of == part).map(|(_, batch)| batch.clone());
+        (!self.pending.is_empty()).then(|| Snapshot::of(self.schema(part), batches))
     }
 
     pub fn push(&mut self, part: Part, batch: Batch) {
-        if !batch.is_empty() {
+        if !self.gaps.is_empty() {
+            self.pending.push((part, batch));
+        } else if !batch.is_empty() {
             self.owed.0 += batch.len() * FUEL_PER_UPDATE;
-            self.spines[part.index()].push(batch);
+            self.push_merged(part, batch);
         }
     }
 
-    /// Adds a batch whose merging another worker has paid for.
-    pub fn push_merged(&mut self, part: Part, batch: Batch) {
+    /// The time from which it needs its inputs' history to go on, if there is anything to go on from.
+    pub fn needs_history_from(&self) -> Option<Time> {
+        let own = self.frontier.map(|frontier| self.gaps.earliest(frontier));
+        let round = if let Standing::Background { since } = self.standing { Some(since) } else { None };
+        own.into_iter().chain(round).min()
+    }
+
+    /// Adds a batch, and leaves it to the caller to say who pays for merging it.
+    fn push_merged(&mut self, part: Part, batch: Batch) {
+        self.caches[part.index()].spine.iter_mut().for_each(|cache| cache.push(batch.clone()));
         self.spines[part.index()].push(batch);
     }
 
-    /// Whether it was in the tick at the committed `time`, and so is the same on every worker.
-    pub fn was_complete_at(&self, time: Time) -> bool {
-        let was_live = matches!(self.standing, Standing::Live { joined } if joined <= time);
-        self.program.is_table() || was_live && self.fault.is_none() && self.frontier >= Some(time)
+    /// Adds a batch from a replica. It is merged when there is time, and holds up no tick.
+    pub fn inherit(&mut self, part: Part, batch: Batch) {
+        self.caches[part.index()].spine.iter_mut().for_each(|cache| cache.inherit(batch.clone()));
+        self.spines[part.index()].inherit(batch);
+    }
+
+    /// Why it has failed, unless only something that it reads has.
+    pub fn own_failure(&self) -> Option<&str> {
+        self.fault.as_ref().map(|fault| &fault.0).or(self.failure.as_ref().map(|(why, _)| why)).map(String::as_str)
+    }
+
+    /// The latest time at which it has all its places.
+    pub fn complete_through(&self) -> Option<Time> {
+        self.gaps.complete_through(self.frontier?)
+    }
+
+    /// Whether it has all its places at `time`.
+    pub fn is_complete_through(&self, time: Time) -> bool {
+        self.complete_through() >= Some(time)
     }
 
     pub fn since(&self) -> Time {
         self.spines[Part::ROWS.index()].since()
     }
 
+    /// Whether every one of its spines can still tell `time` from later ones.
+    pub fn has_history_from(&self, time: Time) -> bool {
+        self.spines.iter().all(|spine| spine.since() <= time)
+    }
+
+    pub fn spines(&self) -> impl Iterator<Item = (Part, &Spine)> {
+        (0..).map(Part).zip(&self.spines)
+    }
+
     pub fn set_since(&mut self, since: Time) {
         self.spines.iter_mut().for_each(|spine| spine.set_since(since));
     }
 
+    pub fn set_boundary(&mut self, time: Time) {
+        self.spines.iter_mut().for_each(|spine| spine.set_boundary(time));
+    }
+
     /// Discards what is later than `after`, and what is outside `places`.
     pub fn cut(&mut self, after: Time, places: &PlaceSet) {
+        self.caches.iter_mut().for_each(ProbeCache::clear);
         for spine in &mut self.spines {
             spine.pop(after);
             spine.retain(places);
             spine.commit(after);
         }
         self.frontier = Some(after);
+        self.gaps = self.gaps.cut(after);
+        self.pending.clear();
         Arc::make_mut(&mut self.hot).pop(after);
     }
 
     /// Discards what a round landed before the arrangement left it.
     pub fn rewind(&mut self) {
-        self.built_share = 0.0;
+        self.pending.clear();
+        self.caches.iter_mut().for_each(ProbeCache::clear);
         for spine in &mut self.spines {
             match self.frontier {
                 Some(frontier) => spine.pop(frontier),
@@ -156,9 +225,33 @@ impl Shards {
         stats.stored_updates.saturating_sub(2 * stats.negative_updates)
     }
 
+    /// Promises that times up to `time`, which is within its frontier, will stay. History is kept from `held` on.
+    fn commit(&mut self, time: Time, held: Time) {
+        if matches!(self.program.method, Some(Method::Select(_))) {
+            // Only its reducer and checkpoints read this.
+            let held = self.needs_history_from().map_or(held, |needed| needed.min(held));
+            self.spines[Part::STATE.index()].set_since(time.min(held));
+        }
+        for (spine, cache) in self.spines.iter_mut().zip(&mut self.caches) {
+            if self.program.may_spread {
+                spine.keep_times_after(Time(time.0.saturating_sub(RECENT_MS)));
+            }
+            spine.commit(time);
+            self.work_updates += cache.commit(spine, self.gaps.earliest(time)) as u64;
+        }
+    }
+
+    fn is_behind(&self) -> bool {
+        self.spines.iter().chain(self.caches.iter().flat_map(|cache| &cache.spine)).any(Spine::is_behind)
+    }
+
     /// Does one step of merging, unless there is none to do.
     fn merge(&mut self, thrift: Thrift) -> bool {
-        self.spines.iter_mut().any(|spine| spine.merge(STEP_FUEL, thrift))
+        if thrift == Thrift::LastBytes {
+            self.caches.iter_mut().for_each(ProbeCache::clear);
+        }
+        let caches = self.caches.iter_mut().flat_map(|cache| &mut cache.spine);
+        self.spines.iter_mut().chain(caches).any(|spine| spine.merge(STEP_FUEL, thrift))
     }
 }
 
@@ -166,11 +259,15 @@ impl Shards {
 #[derive(Default)]
 pub(crate) struct Shelf {
     shards: BTreeMap<ArrangementId, Shards>,
-    /// Every arrangement, after all that it reads.
+    /// Every arrangement, after all that it reads. It is the same on every worker.
     order: Vec<ArrangementId>,
     incarnations: u64,
+    /// The programs of arrangements that the next plan is likely to add.
+    compiled: BTreeMap<ArrangementId, Arc<Program>>,
     /// The worker's places.
     pub owned: Arc<PlaceSet>,
+    /// The program that all workers ran when they last compared their views, if they ran the same.
+    pub common_program: Option<u64>,
 }
 
 impl Shelf {
@@ -180,34 +277,59 @@ impl Shelf {
         self.order.retain(|id| plan.arrangement(*id).is_some());
         for (id, arrangement) in plan.arrangements() {
             if !self.shards.contains_key(&id) {
-                let mut shards = self.empty(Arc::new(Program::compile(arrangement, plan)?));
+                let compile = || Program::compile(arrangement, plan).map(Arc::new);
+                let program = self.compiled.remove(&id).map_or_else(compile, Ok)?;
+                let mut shards = self.empty(program);
                 if shards.program.is_table() {
-                    (shards.standing, shards.frontier) = (Standing::Live { joined: Time::MIN }, Some(now));
+                    (shards.standing, shards.frontier) = (Standing::Live, Some(now));
                 }
                 self.shards.insert(id, shards);
                 self.order.push(id);
             }
             self[id].retain_ms = arrangement.retain_ms;
         }
-        self.order.sort_by_key(|id| self.shards[id].program.stage);
+        self.compiled.clear();
+        // Not by age, which a worker that has just joined can't know.
+        self.order.sort_by_key(|id| (self.shards[id].program.stage, *id));
         Ok(())
+    }
+
+    /// Does the slow part of [`Shelf::follow`] ahead of it, and leaves it to report any fault.
+    pub fn compile(&mut self, plan: &Plan) {
+        for (id, arrangement) in plan.arrangements() {
+            if !self.shards.contains_key(&id) && !self.compiled.contains_key(&id) {
+                self.compiled.extend(Program::compile(arrangement, plan).map(|program| (id, Arc::new(program))));
+            }
+        }
+    }
+
+    /// One with no arrangements, that need not compile these again.
+    pub fn emptied(mut self) -> Shelf {
+        self.compiled.extend(self.shards.into_iter().map(|(id, shards)| (id, shards.program)));
+        Shelf { compiled: self.compiled, ..Shelf::default() }
     }
 
     fn empty(&mut self, program: Arc<Program>) -> Shards {
         self.incarnations += 1;
         Shards {
             spines: program.parts.iter().map(Spine::new).collect(),
+            caches: program.parts.iter().map(|_| ProbeCache::default()).collect(),
             program,
             incarnation: Incarnation(self.incarnations),
             standing: Standing::Trying,
             frontier: None,
+            gaps: Gaps::default(),
+            built_at: Time::MIN,
+            readable_since: Time::MIN,
             fault: None,
             failure: None,
             computed_updates: 0,
-            built_share: 0.0,
+            work_updates: 0,
             hot: Arc::default(),
             retain_ms: 0,
+            pending: Vec::new(),
             owed: Fuel(0),
+            owed_by_build: Fuel(0),
         }
     }
 
@@ -243,6 +365,18 @@ impl Shelf {
         self.shards.iter().map(|(id, shards)| (*id, shards))
     }
 
+    /// Why each arrangement that has failed, or that is made from one that has, can't be read.
+    pub fn failures(&self) -> BTreeMap<ArrangementId, &str> {
+        let mut failures = BTreeMap::new();
+        for &id in &self.order {
+            let inherited = || self[id].program.inputs.iter().find_map(|input| failures.get(input).copied());
+            if let Some(why) = self[id].own_failure().or_else(inherited) {
+                failures.insert(id, why);
+            }
+        }
+        failures
+    }
+
     /// The earliest time that each arrangement must keep readable once `time` is committed.
     pub fn needed_since(
         &self,
@@ -254,12 +388,8 @@ impl Shelf {
         needed.retain(|id, _| self.shards.contains_key(id));
         for id in self.order.iter().rev() {
             let shards = &self.shards[id];
-            let building = match shards.standing {
-                Standing::Background { upper } => Some(upper),
-                _ => None,
-            };
             let retained = Time(time.0.saturating_sub(shards.retain_ms));
-            let bounds = [Some(retained), shards.frontier, building, needed.get(id).copied()];
+            let bounds = [Some(retained), shards.needs_history_from(), needed.get(id).copied()];
             let own = bounds.into_iter().flatten().fold(since, Time::min);
             for id in shards.program.inputs.iter().chain([id]) {
                 needed.entry(*id).and_modify(|other| *other = own.min(*other)).or_insert(own);
@@ -268,14 +398,34 @@ impl Shelf {
         needed
     }
 
-    pub fn commit(&mut self, time: Time, since: Time, holds: &BTreeMap<ArrangementId, Time>) {
+    /// Besides what readers need, every arrangement keeps its history from `held` on. Those in `held_longer` keep it
+    /// from their own times, with all that they read.
+    pub fn commit(
+        &mut self,
+        time: Time,
+        since: Time,
+        holds: &BTreeMap<ArrangementId, Time>,
+        held: Time,
+        held_longer: &BTreeMap<ArrangementId, Time>,
+    ) {
+        let upstream = (!held_longer.is_empty()).then(|| self.needed_since(Time::MAX, held, held_longer));
         for (id, since) in self.needed_since(time, since, holds) {
             let shards = &mut self[id];
-            shards.set_since(since);
+            shards.readable_since = shards.readable_since.max(since);
+            shards.set_since(since.min(upstream.as_ref().map_or(held, |upstream| upstream[&id])));
             if let Some(frontier) = shards.frontier {
-                shards.spines.iter_mut().for_each(|spine| spine.commit(time.min(frontier)));
+                shards.commit(time.min(frontier), held_longer.get(&id).map_or(held, |&own| own.min(held)));
             }
         }
+    }
+
+    /// Does one step of the merging that must come before a build's next pass, unless there is none.
+    pub fn pay_for_builds(&mut self, thrift: Thrift) -> bool {
+        self.shards.values_mut().filter(|shards| shards.owed_by_build.0 > 0).any(|shards| {
+            let more = shards.gaps.is_building() && shards.merge(thrift);
+            shards.owed_by_build.0 = if more { shards.owed_by_build.0.saturating_sub(STEP_FUEL.0) } else { 0 };
+            more
+        })
     }
 
     /// Does one step of the merging that must come before the next tick, unless there is none.
@@ -284,7 +434,7 @@ impl Shelf {
         self.shards.values_mut().any(|shards| {
             let is_over_credit =
                 |owed| thrift != Thrift::Time || owed > shards.stats().stored_updates / STORED_PER_OWED;
-            let due = shards.owed.0 > 0 && is_over_credit(shards.owed.0) || shards.spines.iter().any(Spine::is_behind);
+            let due = shards.owed.0 > 0 && is_over_credit(shards.owed.0) || shards.is_behind();
             let more = due && shards.merge(thrift);
             if due {
                 shards.owed.0 = if more { shards.owed.0.saturating_sub(paid) } else { 0 };

@@ -1,32 +1,54 @@
 //! One worker: its shards of every arrangement, and the rounds that advance them.
 //!
-//! Once a worker says that a tick is done, each of its views that does not trail equals its definition
+//! Once all workers say that a tick is done, each view that does not trail equals its definition
 //! over the tables, at every time from its `since` to that tick. Entering a generation restores that
-//! for the last committed time, whatever was under way.
+//! for the last committed time, whatever was under way. A view that has lost places trails until they are rebuilt.
 
-mod handover;
+mod background;
+mod evenness;
+mod image;
+mod layout;
+mod recovery;
+mod reopening;
+mod restore;
 mod reviews;
 mod shedding;
 mod standings;
+mod stats;
+mod trailing;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
-use trace::{Batch, PlaceSet, Snapshot, SpineStats, Thrift, Time, Updates};
+use trace::{Batch, PlaceSet, Thrift, Time, Updates};
 
 use crate::exchange::{Exchange, RoundId};
 use crate::fault::{Fault, Result};
 use crate::fingerprint;
+use crate::linear::Clock;
 use crate::plan::{ArrangementId, Plan};
 use crate::reader::Reader;
 use crate::round::{Entry, Links, Milestone, Note, Progress, Round};
 use crate::routes::{Routes, WorkerId};
 use crate::saved::SpineId;
-use crate::shards::{Part, Shelf, Standing};
-pub use handover::{Handover, Inventory, Slot};
+use crate::shards::{Part, Shelf};
+use background::Background;
+use evenness::Evenness;
+use image::CheckpointHold;
+pub use image::{Image, SavedViews, ShardSize, SnapshotPlan};
+pub use layout::Fallback;
+pub(crate) use layout::Holdings;
+pub use recovery::Recomputation;
+use recovery::Recovery;
+use reopening::Reopening;
+pub use restore::{StoredBatch, StoredSnapshot};
 use reviews::Review;
 use shedding::Shed;
 pub use shedding::Shortage;
+pub use stats::ArrangementStats;
+pub(crate) use trailing::SavedTimes;
+use trailing::TrailingHolds;
 
 /// Trailing views get the time in which a tick waits. So that they catch up on a worker that never waits, they also
 /// get a turn for each so many updates of a tick's input, and one step in `BACKGROUND_SPACING` takes such a turn.
@@ -39,6 +61,8 @@ pub struct Input {
     pub table: ArrangementId,
     /// The table's key columns, then its value columns. Their times are ignored.
     pub updates: Updates,
+    /// More rows, from a [`Presort`](crate::Presort). They earn views no more time within the tick.
+    pub presorted: Option<Batch>,
     /// With `ordinal`, orders the writes to an upsert table within a tick: the greatest wins.
     pub producer: Arc<str>,
     /// The first row's position among its producer's. Later rows count on from it, and no two of a
@@ -49,13 +73,17 @@ pub struct Input {
 /// What a worker tells its node.
 #[derive(Clone, Debug)]
 pub enum Event {
-    /// The rebuild round is over.
+    /// Every worker has its tables. They can be read, and ticks can run while views are rebuilt.
+    Loaded,
+    /// The views that the generation began without are rebuilt on this worker, or have failed.
     Rebuilt,
     /// The plain signed updates that the tick made to this worker's shards of tables, at most one batch
     /// a spine and none empty. Comes once a tick, before the views are computed.
     Tables { time: Time, batches: Vec<(SpineId, Batch)> },
-    /// Every view that does not trail is up to date through `time`.
-    Done { time: Time },
+    /// Every view that does not trail is up to date through `time`. That took `cpu` by the worker's clock, without
+    /// its waits for other workers or the work with which it filled them. If any worker says that it
+    /// `was_reopened`, what the views showed of `time` before that may have been wrong.
+    Done { time: Time, cpu: Duration, was_reopened: bool },
     /// A peer's frame, the node's input or its plan was unusable. The worker only merges until the next `enter`.
     Failed { why: String },
 }
@@ -68,24 +96,6 @@ pub enum Step {
     Idle,
 }
 
-/// One worker's figures for one arrangement.
-#[derive(Clone, Debug)]
-pub struct ArrangementStats {
-    pub id: ArrangementId,
-    /// Its rows, its error rows and its reducer's state together.
-    pub spines: SpineStats,
-    /// Whether it is being built or caught up outside the tick.
-    pub trailing: bool,
-    /// How many of its keys are spread over all workers.
-    pub hot_keys: usize,
-    /// Why it can't be read, if it has failed.
-    pub failure: Option<String>,
-    /// The updates that this worker has computed for it.
-    pub computed_updates: u64,
-    /// About how much of it has been built, from zero to one.
-    pub built_share: f64,
-}
-
 /// Thresholds that tests lower, so that a few rows take the paths meant for millions. All workers of a
 /// cluster must have the same.
 #[derive(Clone, Copy, Debug)]
@@ -96,17 +106,34 @@ pub struct Tuning {
     pub hot_updates: usize,
     /// How often workers look for hot keys, in the ticks' time.
     pub review_ms: u64,
+    /// The history since the last checkpoint may take this share of a worker's live bytes. With the insertions that it
+    /// keeps from cancelling, and the usual garbage, a half keeps the worker within three times its live size.
+    pub held_history_percent: usize,
+    /// What one pass of a background round may cost a worker, in rows read. It is a tenth of a second, or half a second of slow work.
+    pub pass_updates: usize,
+    /// Tells slow expressions from fast ones. The default stands still, so that a run can be replayed.
+    pub clock: Clock,
+    /// Names the program that the worker is part of. This alone may differ between workers, during an upgrade.
+    pub program: u64,
 }
 
 impl Default for Tuning {
     fn default() -> Tuning {
-        Tuning { allowance_updates: 500_000, hot_updates: 16_384, review_ms: 100 }
+        Tuning {
+            allowance_updates: 500_000,
+            hot_updates: 16_384,
+            review_ms: 100,
+            held_history_percent: 50,
+            pass_updates: 1_000_000,
+            clock: || Duration::ZERO,
+            program: 0,
+        }
     }
 }
 
 /// A worker, with no threads, sockets or clocks of its own.
 ///
-/// A generation goes: `enter`, `take_over` or `load` what is `missing`, `rebuild`, then `open` and `commit`
+/// A generation goes: `enter`, `restore` or `load` what is `missing`, `rebuild`, then `open` and `commit`
 /// ticks. `enter` may come at any moment. Calls only queue work, and `step` does it.
 #[derive(Default)]
 pub struct Worker {
@@ -116,18 +143,24 @@ pub struct Worker {
     shelf: Shelf,
     /// The places whose tables this worker has in full.
     loaded: PlaceSet,
-    /// The places whose views it has in full.
-    built: PlaceSet,
-    /// The places that were handed over to it, which count as loaded and built once `rebuild` is called.
-    taken: PlaceSet,
-    /// What it had built and no longer owns, until the new owners have had their chance to fetch it.
-    given_up: Handover,
+    /// What it has of its views, until the workers have compared that.
+    recovery: Recovery,
+    /// Whether they have. Until then its views' state may be stale.
+    is_settled: bool,
+    /// The places whose tables it has been given snapshots of in this generation.
+    restored: PlaceSet,
+    hold: CheckpointHold,
+    trailing: TrailingHolds,
+    /// What the generation began by computing from the tables.
+    recomputations: Vec<Recomputation>,
     /// The last tick that it finished, or else the generation's start.
     time: Time,
     /// `None` before the first generation, and after a failure.
     rounds: Option<Rounds>,
     events: VecDeque<Event>,
     thrift: Thrift,
+    /// `None` if its node sets no limit.
+    spare_bytes: Option<usize>,
     shed: Shed,
     tuning: Tuning,
 }
@@ -137,17 +170,21 @@ struct Rounds {
     links: Links,
     /// As long as the node lets it get: it has only a few ticks uncommitted.
     queue: VecDeque<Queued>,
-    /// The rebuild or the oldest tick.
+    /// The generation's first round, or the oldest tick.
     foreground: Option<Round>,
-    background: Option<Round>,
-    /// Whether the current tick found that every worker had finished the last background round.
-    background_is_free: bool,
-    backgrounds: u64,
+    /// The last tick, if it ended with a local stage.
+    reopening: Option<Reopening>,
+    background: Background,
+    /// The views whose background rounds some worker had not finished when the current tick began.
+    in_background: BTreeSet<ArrangementId>,
     /// The last tick's review, with what all workers saw.
     review: Option<(Review, Box<Note>)>,
+    evenness: Evenness,
     steps: u64,
-    /// The steps that the background round may still take ahead of the current tick.
+    /// The steps that background rounds may still take ahead of the current tick.
     background_turns: usize,
+    /// What the steps that held up the current tick have taken.
+    tick_cpu: Duration,
 }
 
 enum Queued {
@@ -171,39 +208,45 @@ impl Worker {
         self.events.clear();
         self.time = start;
         self.shelf.owned = Arc::new(routes.owned(me));
-        let lost = self.built.difference(&self.shelf.owned);
-        self.taken = PlaceSet::empty();
+        self.restored = PlaceSet::empty();
         self.loaded = self.loaded.intersection(&self.shelf.owned);
-        self.built = self.built.intersection(&self.loaded);
+        self.is_settled = false;
         self.rounds = Some(Rounds {
             links: Links::new(&routes, me, exchange),
             queue: VecDeque::new(),
             foreground: None,
-            background: None,
-            background_is_free: true,
-            backgrounds: 0,
+            reopening: None,
+            background: Background::default(),
+            in_background: BTreeSet::new(),
             review: None,
+            evenness: Evenness::default(),
             steps: 0,
             background_turns: 0,
+            tick_cpu: Duration::ZERO,
         });
         self.follow(plan);
-        self.given_up = Handover::of(&self.shelf, lost, start);
         for id in self.shelf.order() {
             if self.shelf[id].program.is_table() {
                 self.shelf[id].cut(start, &self.loaded);
             }
         }
-        standings::cut_views(start, &self.built, &mut self.shelf);
+        self.recovery = Recovery::begin(start, &self.loaded, &mut self.shelf);
     }
 
     /// Discards every row. For a worker that missed a generation, before it enters the next.
     pub fn clear(&mut self) {
-        *self = Worker { thrift: self.thrift, ..Worker::new(self.tuning) };
+        let shelf = std::mem::take(&mut self.shelf).emptied();
+        *self = Worker { shelf, thrift: self.thrift, ..Worker::new(self.tuning) };
+    }
+
+    /// Compiles ahead of time what `plan` has that is new to it, so that entering with that plan is quick.
+    pub fn compile(&mut self, plan: &Plan) {
+        self.shelf.compile(plan);
     }
 
     /// The places for which every table must be loaded before `rebuild`.
     pub fn missing(&self) -> PlaceSet {
-        self.shelf.owned.difference(&self.loaded).difference(&self.taken)
+        self.shelf.owned.difference(&self.loaded)
     }
 
     /// Adds committed updates of a table, in any order, whose times are exact from `since` on. What lies
@@ -211,26 +254,19 @@ impl Worker {
     pub fn load(&mut self, spine: SpineId, batch: Batch, since: Time) {
         let missing = self.missing();
         if let Some(shards) = self.shelf.get_mut(spine.table()).filter(|_| self.plan.saved_schema(spine).is_some()) {
-            missing.ranges().iter().for_each(|&range| shards.push(spine.part(), batch.slice(range)));
+            missing.ranges().iter().for_each(|&range| shards.inherit(spine.part(), batch.slice(range)));
             shards.set_since(since.min(self.time));
         }
     }
 
-    /// All that must be saved of a table, as it is now, or `None` while the table is unknown or not loaded.
-    pub fn saved(&self, table: ArrangementId) -> Option<Vec<(SpineId, Snapshot)>> {
-        let shards = self.frontier(table).and(self.shelf.get(table))?;
-        Some(self.plan.saved_spines(table).map(|spine| (spine, shards.snapshot(spine.part()))).collect())
-    }
-
-    /// Says that loading is over, and starts the rebuild round. Every worker calls it in every
+    /// Says that loading is over, and starts to rebuild the views. Every worker calls it in every
     /// generation. What it rebuilds is readable from `since`, less each arrangement's `retain_ms`.
     pub fn rebuild(&mut self, since: Time) {
         self.loaded = PlaceSet::clone(&self.shelf.owned);
-        self.built = self.built.union(&std::mem::take(&mut self.taken));
         self.queue(Queued::Rebuild { since });
     }
 
-    /// Takes effect after the ticks already opened. All workers call it between the same two ticks. A
+    /// All workers call it between the same two ticks, once the first of them is committed. A
     /// new view is built in the next tick if that is little work, and otherwise in the background.
     pub fn set_plan(&mut self, plan: Arc<Plan>) {
         match &self.rounds {
@@ -241,17 +277,19 @@ impl Worker {
 
     /// Queues a tick. Input for a table that the plan doesn't have is left out.
     pub fn open(&mut self, time: Time, inputs: Vec<Input>) {
-        self.queue(Queued::Tick(time, Entry::new(time, inputs)));
+        let Some(me) = self.rounds.as_ref().map(|rounds| rounds.links.me) else { return };
+        self.queue(Queued::Tick(time, Entry::new(time, inputs, &self.plan, me)));
     }
 
     /// Says that `time` is committed, and that history before `since` may go, except what `retain_ms`,
     /// `holds` and trailing views need. These hold back everything upstream too.
     pub fn commit(&mut self, time: Time, since: Time, holds: &BTreeMap<ArrangementId, Time>) {
-        self.shelf.commit(time, since, holds);
+        let held = self.hold.time(&self.shelf, self.thrift, self.tuning);
+        self.trailing.follow(held, self.hold.target, &self.shelf);
+        self.shelf.commit(time, since, holds, held, &self.trailing.times(Time::MIN));
     }
 
-    /// Does a few milliseconds of work: on the oldest tick, on trailing views, or on merges. A reducer that reads
-    /// a whole group takes as long as its largest changed group does.
+    /// Does a few milliseconds of work: on the oldest tick, on trailing views, or on merges.
     pub fn step(&mut self) -> Step {
         let moved = self.step_rounds().unwrap_or_else(|fault| {
             self.fail(fault);
@@ -270,22 +308,28 @@ impl Worker {
         self.thrift = thrift;
     }
 
+    /// Says how much more memory its node could take. No hot key is moved that would need more.
+    pub fn set_spare_bytes(&mut self, spare_bytes: usize) {
+        self.spare_bytes = Some(spare_bytes);
+    }
+
     /// Fails the view that is to blame for a shortage, if one is, and says whether it did. Its memory is freed by
-    /// the next tick.
-    pub fn shed(&mut self, shortage: Shortage) -> bool {
-        let rounds = self.rounds.iter().flat_map(|rounds| rounds.foreground.iter().chain(&rounds.background));
-        shedding::shed(shortage, rounds, &mut self.shelf)
+    /// the next tick. `view_of` gives one number to all the arrangements that were made for one view.
+    pub fn shed(&mut self, shortage: Shortage, view_of: impl Fn(ArrangementId) -> Option<u64>) -> bool {
+        let rounds = self.rounds.iter().flat_map(|rounds| rounds.foreground.iter().chain(rounds.background.rounds()));
+        shedding::shed(shortage, view_of, rounds, &mut self.shelf)
     }
 
     /// The latest time at which an arrangement can be read, or `None` while it is unknown or not built.
     /// One that has failed can be read at any time, to learn why.
     pub fn frontier(&self, id: ArrangementId) -> Option<Time> {
         let shards = self.shelf.get(id)?;
-        let complete = if shards.program.is_table() { &self.loaded } else { &self.built };
-        if *complete != *self.shelf.owned {
+        let is_known = if shards.program.is_table() { self.loaded == *self.shelf.owned } else { self.is_settled };
+        if !is_known {
             return None;
         }
-        if shards.frontier < Some(self.time) && self.failure(id).is_some() { Some(self.time) } else { shards.frontier }
+        let frontier = shards.complete_through().filter(|&time| time >= shards.readable_since);
+        if frontier < Some(self.time) && self.failure(id).is_some() { Some(self.time) } else { frontier }
     }
 
     /// An arrangement as it is now, or `None` while it is unknown or not built.
@@ -293,27 +337,19 @@ impl Worker {
         let (frontier, shards) = (self.frontier(id)?, self.shelf.get(id)?);
         let upstream = self.plan.upstream(id).into_iter().filter_map(|id| self.shelf.get(id));
         let errors = upstream.filter(|shards| !shards.program.is_table()).map(|shards| shards.snapshot(Part::ERRORS));
-        let (rows, since) = (self.shelf.rows(shards, shards.hot.clone()), shards.since());
+        let rows = self.shelf.rows(shards, shards.hot.clone());
+        let since = shards.since().max(shards.readable_since);
         Some(Reader { rows, since, frontier, errors: errors.collect(), failure: self.failure(id) })
     }
 
-    pub fn stats(&self) -> Vec<ArrangementStats> {
-        let stats = self.shelf.iter().map(|(id, shards)| ArrangementStats {
-            id,
-            spines: shards.stats(),
-            trailing: !matches!(shards.standing, Standing::Live { .. }),
-            hot_keys: shards.hot.current().count(),
-            failure: self.failure(id),
-            computed_updates: shards.computed_updates,
-            built_share: if shards.frontier.is_some() { 1.0 } else { shards.built_share },
-        });
-        stats.collect()
+    /// The views that this generation could not take over in full, once it has said `Loaded`.
+    pub fn recomputations(&self) -> &[Recomputation] {
+        &self.recomputations
     }
 
     fn failure(&self, id: ArrangementId) -> Option<String> {
-        self.plan.upstream(id).into_iter().filter_map(|id| self.shelf.get(id)).find_map(|shards| {
-            shards.fault.as_ref().map(Fault::to_string).or_else(|| Some(shards.failure.as_ref()?.0.clone()))
-        })
+        let has_any = self.shelf.iter().any(|(_, shards)| shards.own_failure().is_some());
+        has_any.then(|| self.shelf.failures().remove(&id).map(str::to_owned)).flatten()
     }
 
     fn queue(&mut self, work: Queued) {
@@ -339,8 +375,13 @@ impl Worker {
         rounds.steps += 1;
         let background_first = rounds.background_turns > 0 && rounds.steps.is_multiple_of(BACKGROUND_SPACING);
         rounds.background_turns -= usize::from(background_first);
-        let moved = background_first && self.step_background()? || self.step_foreground()? || self.step_background()?;
-        Ok(moved || self.prepare_next()?)
+        let began = (self.tuning.clock)();
+        if background_first && self.step_background()? || self.step_foreground()? {
+            let cpu = (self.tuning.clock)().saturating_sub(began);
+            self.rounds.iter_mut().for_each(|rounds| rounds.tick_cpu += cpu);
+            return Ok(true);
+        }
+        Ok(self.step_background()? || self.prepare_next()?)
     }
 
     /// Fills a wait for other workers with sorting the next tick's input.
@@ -352,19 +393,25 @@ impl Worker {
     }
 
     fn step_background(&mut self) -> Result<bool> {
-        let Some(Rounds { background, links, .. }) = &mut self.rounds else { return Ok(false) };
-        match background.as_mut().map(|round| round.step(&mut self.shelf, links)).transpose()? {
-            None | Some(Progress::Blocked) => return Ok(false),
-            Some(Progress::Moved) => {}
-            Some(Progress::Done(_)) => *background = None,
+        let Some(Rounds { background, foreground, links, .. }) = &mut self.rounds else { return Ok(false) };
+        if self.shelf.pay_for_builds(self.thrift) {
+            return Ok(true);
         }
-        Ok(true)
+        let was_rebuilding = background.is_rebuilding();
+        let moved = background.step(self.tuning.clock, foreground.is_some(), &mut self.shelf, links)?;
+        if was_rebuilding && !background.is_rebuilding() {
+            self.events.push_back(Event::Rebuilt);
+        }
+        Ok(moved)
     }
 
     fn step_foreground(&mut self) -> Result<bool> {
+        if let Some(moved) = self.step_reopened()? {
+            return Ok(moved);
+        }
         let Some(rounds) = &mut self.rounds else { return Ok(false) };
         let Some(round) = &mut rounds.foreground else { return self.start_next() };
-        let milestone = match round.step(&mut self.shelf, &mut rounds.links)? {
+        let milestone = match round.step(true, &mut self.shelf, &mut rounds.links)? {
             Progress::Blocked => return Ok(false),
             Progress::Moved => return Ok(true),
             Progress::Done(milestone) => milestone,
@@ -374,9 +421,12 @@ impl Worker {
         }
         let shelf = &mut self.shelf;
         match (round.members.round, milestone) {
-            (RoundId::Tick(time), Milestone::Opened { note, tables }) => {
+            (RoundId::Tick(time), Milestone::Opened { mut note, tables }) => {
+                rounds.evenness.hear(&note, &tables);
                 self.events.push_back(Event::Tables { time, batches: tables });
-                rounds.background_is_free = !note.in_background;
+                let reopened = rounds.reopening.take().filter(|_| note.may_predate_reopening);
+                note.in_background.extend(reopened.iter().flat_map(Reopening::left));
+                rounds.in_background.clone_from(&note.in_background);
                 rounds.background_turns = 1 + note.input_updates / UPDATES_PER_BACKGROUND_TURN;
                 standings::enter_tick(round, &note, self.tuning.allowance_updates, shelf);
                 self.shed.hear(&note, self.time, &self.plan, shelf);
@@ -384,19 +434,26 @@ impl Worker {
             }
             (RoundId::Tick(time), Milestone::Ended) => {
                 standings::leave_tick(round, shelf);
-                if rounds.background_is_free {
-                    rounds.background = standings::next_background(rounds.backgrounds, time, self.tuning, shelf);
-                    rounds.backgrounds += u64::from(rounds.background.is_some());
-                }
-                (self.time, rounds.foreground) = (time, None);
-                self.events.push_back(Event::Done { time });
+                rounds.background.schedule(time, &rounds.in_background, self.tuning, shelf);
+                rounds.background.end_tick(time, round.allowance.longest_step);
+                let previous = std::mem::replace(&mut self.time, time);
+                let ended = rounds.foreground.take().filter(Round::may_be_reopened);
+                let was_reopened = ended.as_ref().is_some_and(Round::has_unsent);
+                let mut done = Some(Event::Done { time, cpu: std::mem::take(&mut rounds.tick_cpu), was_reopened });
+                let withheld = done.take_if(|_| was_reopened);
+                rounds.reopening = ended.map(|round| Reopening::new(round, previous, withheld, &mut rounds.links));
+                self.events.extend(done);
             }
-            (_, Milestone::Opened { note, .. }) => standings::enter_rebuild(round, *note, shelf),
+            (_, Milestone::Opened { note, .. }) => {
+                self.trailing = TrailingHolds(note.saved_times.clone());
+                self.recomputations = std::mem::take(&mut self.recovery).settle(*note, self.time, shelf);
+            }
             (_, Milestone::Ended) => {
-                standings::leave_rebuild(round, shelf);
-                (self.built, rounds.foreground) = (PlaceSet::clone(&shelf.owned), None);
-                self.given_up = Handover::default();
-                self.events.push_back(Event::Rebuilt);
+                rounds.foreground = None;
+                rounds.background.rebuild(self.time, self.tuning, shelf);
+                self.is_settled = true;
+                self.events.push_back(Event::Loaded);
+                self.events.extend((!rounds.background.is_rebuilding()).then_some(Event::Rebuilt));
             }
         }
         Ok(true)
@@ -408,6 +465,13 @@ impl Worker {
         if self.shelf.pay(self.thrift) {
             return Ok(true);
         }
+        if let Some(Queued::Tick(_, entry)) = rounds.queue.front_mut() {
+            entry.derives_views =
+                rounds.evenness.is_even() && self.shelf.iter().any(|(_, it)| it.program.follows_input);
+            if entry.derives_views && entry.prepare(&self.shelf)? {
+                return Ok(true);
+            }
+        }
         let (shelf, mut note) = (&mut self.shelf, Note::default());
         if std::mem::take(&mut self.plan_is_new) {
             note.plans.insert(fingerprint::of_plan(&self.plan), [rounds.links.me].into());
@@ -415,26 +479,30 @@ impl Worker {
         match rounds.queue.pop_front() {
             Some(Queued::Tick(time, entry)) => {
                 if let Some((review, seen)) = rounds.review.take() {
-                    review.act(&seen, time, shelf);
+                    let left_late = rounds.reopening.as_ref().map(Reopening::left).unwrap_or_default();
+                    review.act(&seen, time, &left_late, shelf);
                 }
                 note.faults = shelf.iter().filter_map(|(id, shards)| Some((id, shards.fault.clone()?.0))).collect();
                 self.shed.write(&mut note, time, shelf);
-                note.in_background = rounds.background.is_some();
+                note.in_background = rounds.background.views();
+                note.may_predate_reopening = rounds.reopening.as_ref().is_some_and(Reopening::is_unasked);
                 note.input_updates = entry.updates;
+                note.aliases = entry.aliases.clone();
                 if let Some(review) = Review::due(self.time, time, rounds.links.workers, self.tuning) {
-                    review.write(&mut note, self.tuning, shelf);
+                    review.write(&mut note, self.tuning, self.spare_bytes, shelf);
                 }
-                let tick = Round::new(RoundId::Tick(time), time, self.tuning);
+                rounds.evenness.write(&mut note);
+                let mut tick = Round::new(RoundId::Tick(time), time, self.tuning);
+                if entry.derives_views {
+                    standings::allow(&mut tick, entry.updates, self.tuning.allowance_updates);
+                }
                 rounds.foreground = Some(tick.open(entry, note, shelf, &rounds.links));
             }
             Some(Queued::Rebuild { since }) => {
-                note.missing = shelf.owned.difference(&self.built);
-                note.left = shelf.iter().filter(|(_, shards)| shards.frontier.is_none()).map(|(id, _)| id).collect();
-                note.kept_since = match self.built.is_empty() {
-                    true => shelf.needed_since(self.time, since, &BTreeMap::new()),
-                    false => shelf.iter().map(|(id, shards)| (id, shards.since())).collect(),
-                };
-                reviews::recall(&mut note, self.time, shelf)?;
+                note.saved_times = self.trailing.0.clone();
+                note.programs.insert(self.tuning.program);
+                note.history_lost = self.hold.lost;
+                self.recovery.write(&mut note, self.time, since, shelf)?;
                 let rebuild = Round::new(RoundId::Rebuild, self.time, self.tuning);
                 rounds.foreground = Some(rebuild.open(Entry::default(), note, shelf, &rounds.links));
             }

@@ -36,7 +36,13 @@ fn integers(values: impl IntoIterator<Item = i64>) -> ArrayRef {
 
 fn rows(table: ArrangementId, keys: ArrayRef, values: ArrayRef, diff: i64) -> Input {
     let diffs = vec![diff; keys.len()];
-    Input { table, updates: Updates::new(vec![keys, values], Time::MIN, diffs), producer: "".into(), ordinal: 0 }
+    Input {
+        table,
+        updates: Updates::new(vec![keys, values], Time::MIN, diffs),
+        presorted: None,
+        producer: "".into(),
+        ordinal: 0,
+    }
 }
 
 /// `values`, all under the key 1.
@@ -227,6 +233,14 @@ impl Exchange for Watched {
     fn receive(&mut self, stream: Stream) -> Received {
         self.inner.receive(stream)
     }
+
+    fn reopen(&mut self, tick: Time) {
+        self.inner.reopen(tick);
+    }
+
+    fn last_reopened(&self) -> Time {
+        self.inner.last_reopened()
+    }
 }
 
 impl Bench {
@@ -243,7 +257,9 @@ impl Bench {
             worker.rebuild(Time::MIN);
             worker
         });
-        Bench { workers: workers.collect(), events: Vec::new(), finishes }
+        let mut bench = Bench { workers: workers.collect(), events: Vec::new(), finishes };
+        while bench.step() {}
+        bench
     }
 
     fn step(&mut self) -> bool {
@@ -259,7 +275,7 @@ impl Bench {
     /// Steps no further than the tick needs, and commits it.
     fn tick(&mut self, time: u64, inputs: Vec<Input>, holds: &[(ArrangementId, Time)]) {
         self.open(time, inputs);
-        let is_done = |event: &&Event| matches!(event, Event::Done { time: done } if done.0 == time);
+        let is_done = |event: &&Event| matches!(event, Event::Done { time: done, .. } if done.0 == time);
         while self.events.iter().filter(is_done).count() < self.workers.len() {
             assert!(self.step(), "the tick is stuck");
         }
@@ -360,6 +376,15 @@ fn a_table_with_few_keys_of_one_size_is_spread_evenly() {
 
 #[test]
 fn a_key_that_is_hot_only_in_updates_is_spread_and_is_gathered_when_the_heat_moves() {
+    move_the_heat(|_| Vec::new());
+}
+
+#[test]
+fn a_key_that_is_hot_only_in_updates_is_spread_and_gathered_while_a_reader_holds_the_last_second() {
+    move_the_heat(|time| vec![(LEFT, Time(time.saturating_sub(1_000)))]);
+}
+
+fn move_the_heat(holds_at: fn(u64) -> Vec<(ArrangementId, Time)>) {
     let mut bench = Bench::new(tables(DataType::Int64), Tuning::default(), false);
     let spread = |bench: &Bench| {
         let keys = bench.workers[0].reader(LEFT).unwrap().largest_keys(9).into_iter();
@@ -368,7 +393,8 @@ fn a_key_that_is_hot_only_in_updates_is_spread_and_is_gathered_when_the_heat_mov
     for (key, ticks) in [(1, 1..11), (2, 11..220)] {
         for time in ticks {
             let diff = if time % 2 == 0 { 1 } else { -1 };
-            bench.tick(time * 100, vec![rows(LEFT, integers(vec![key; 10_000]), integers(0..10_000), diff)], &[]);
+            let holds = holds_at(time * 100);
+            bench.tick(time * 100, vec![rows(LEFT, integers(vec![key; 10_000]), integers(0..10_000), diff)], &holds);
         }
         assert_eq!(spread(&bench).first(), Some(&key));
     }
@@ -436,6 +462,38 @@ fn an_idle_tick_is_one_stage_however_deep_the_plan() {
     bench.finishes.store(0, Ordering::Relaxed);
     bench.tick(2, Vec::new(), &[]);
     assert_eq!(bench.finishes.load(Ordering::Relaxed), bench.workers.len());
+}
+
+#[test]
+fn an_index_a_join_that_keeps_its_key_and_sums_that_fit_take_one_exchange_between_them() {
+    let mut plan = tables(DataType::Int64);
+    let by_value = plan.derive(plan.get(LEFT).unwrap().project([1, 0]).unwrap(), 1, None).unwrap();
+    let joined = plan.derive(plan.join(by_value, RIGHT).unwrap(), 1, None).unwrap();
+    let counted = plan.get(joined).unwrap().project([0, 2]).unwrap();
+    let sums = plan.derive(counted, 1, Some(Reducer::Accumulate(vec![DataType::Int64]))).unwrap();
+    let mut bench = Bench::new(plan, Tuning::default(), false);
+    bench.tick(1, vec![rows(RIGHT, integers(0..100), integers(0..100), 1)], &[]);
+    bench.finishes.store(0, Ordering::Relaxed);
+    bench.tick(2, vec![rows(LEFT, integers(100..200), integers(0..100), 1)], &[]);
+    assert_eq!(bench.weigh(sums, 2, 2).1, (0..100).sum::<i64>());
+    assert_eq!(bench.finishes.load(Ordering::Relaxed), bench.workers.len());
+}
+
+#[test]
+fn while_one_worker_admits_a_bulk_load_the_others_share_the_work_of_its_index() {
+    let mut plan = tables(DataType::Int64);
+    let by_value = plan.derive(plan.get(LEFT).unwrap().project([1, 0]).unwrap(), 1, None).unwrap();
+    let mut bench = Bench::new(plan, Tuning::default(), false);
+    let load = |tick: i64| {
+        let numbers = integers(tick * 50_000..(tick + 1) * 50_000);
+        vec![rows(LEFT, numbers.clone(), numbers, 1)]
+    };
+    let computed = |worker: &Worker| worker.stats().iter().find(|it| it.id == by_value).unwrap().computed_updates;
+    (1..4).for_each(|tick| bench.tick(tick as u64, load(tick), &[]));
+    let before = Vec::from_iter(bench.workers.iter().map(computed));
+    bench.tick(4, load(4), &[]);
+    assert!(bench.workers.iter().zip(before).all(|(worker, before)| computed(worker) - before > 10_000));
+    assert_eq!(bench.weigh(by_value, 4, 0).1, (50_000..250_000).sum::<i64>());
 }
 
 #[test]

@@ -15,8 +15,6 @@ pub const SUPERVISED: &str = "DELTRIE_SUPERVISED";
 
 const IO_THREAD: &str = "io";
 const SQL_THREAD: &str = "sql";
-/// Planning SQL recurses as deep as the statement nests.
-const STACK_BYTES: usize = 16 << 20;
 /// Spare threads take turns, so even an idle node's syncs would keep dozens alive for longer, each with its buffers.
 const SPARE_THREAD_LIFE: Duration = Duration::from_millis(500);
 
@@ -42,7 +40,7 @@ fn runtime_named(name: &str, cores: usize) -> anyhow::Result<Runtime> {
         .thread_keep_alive(SPARE_THREAD_LIFE)
         .on_thread_park(heap::tidy_this_thread)
         .thread_name(name)
-        .thread_stack_size(STACK_BYTES)
+        .thread_stack_size(sql::budget::STACK_BYTES)
         .enable_all()
         .build()
         .context("cannot start threads")

@@ -31,9 +31,10 @@ pub struct Arguments {
     /// How many nodes must have joined before a new cluster forms
     #[arg(long, env = "DELTRIE_EXPECT", value_parser = clap::value_parser!(u16).range(1..))]
     expect: u16,
-    /// After a restart, wait for every voter unless most have kept running; for disks that a snapshot may roll back
-    #[arg(long, env = "DELTRIE_WAIT_FOR_ALL_VOTERS")]
-    wait_for_all_voters: bool,
+    /// Trust this disk after a restart, so that a majority of such nodes go on without the rest. Restoring it from a
+    /// snapshot or a backup can then lose acknowledged writes
+    #[arg(long, env = "DELTRIE_DISK_NEVER_GOES_BACK", value_parser = clap::builder::BoolishValueParser::new())]
+    disk_never_goes_back: bool,
     /// The failure domain; copies go on different machines [default: the host's name]
     #[arg(long, env = "DELTRIE_MACHINE")]
     machine: Option<String>,
@@ -61,6 +62,9 @@ pub struct Arguments {
     /// Seconds that one query or write may take
     #[arg(long, env = "DELTRIE_MAX_QUERY_SECONDS", default_value_t = 3600)]
     max_query_seconds: u32,
+    /// Seconds without a batch after which only a producer's last batch is remembered, and not its last 1,024
+    #[arg(long, env = "DELTRIE_PRODUCER_IDLE_SECONDS", default_value_t = 7 * 24 * 3600, value_parser = clap::value_parser!(u32).range(1..))]
+    producer_idle_seconds: u32,
     /// Write the log as lines of JSON. DELTRIE_LOG chooses what is logged
     #[arg(long, env = "DELTRIE_LOG_JSON", value_parser = clap::builder::BoolishValueParser::new())]
     log_json: bool,
@@ -118,11 +122,12 @@ fn node_config(arguments: &Arguments, credentials: Option<&Credentials>) -> node
         address: Address::new(&arguments.host, arguments.port),
         seeds: arguments.seeds.clone(),
         expect: arguments.expect.into(),
-        wait_for_all_voters: arguments.wait_for_all_voters,
+        disk_never_goes_back: arguments.disk_never_goes_back,
         machine: arguments.machine.clone().unwrap_or_else(host_name),
         workers: arguments.workers.map_or_else(process::cores, usize::from),
         copies: arguments.copies,
         memory_bytes: arguments.memory.map(|memory| memory.bytes),
+        producer_idle_time: Duration::from_secs(arguments.producer_idle_seconds.into()),
         listen_everywhere: arguments.listen_everywhere,
         tls: credentials.map(Credentials::for_peers),
     }

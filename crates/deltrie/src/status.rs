@@ -3,7 +3,7 @@
 use std::fmt::{self, Display, Formatter};
 
 use crate::output;
-use crate::remote::{self, NodeStatus, Remote, Status};
+use crate::remote::{self, NodeStatus, Remote, Status, Straggler};
 use crate::size::Size;
 
 #[derive(clap::Args)]
@@ -43,14 +43,18 @@ impl Display for Status {
                 writeln!(f, "It last knew of time {time}, in generation {generation}")?;
             }
         }
+        for Straggler { address, shed, cause, remedy } in &self.stragglers {
+            writeln!(f, "{address} {} ticks up, because {cause}. {remedy}.", if *shed { "held" } else { "holds" })?;
+        }
         row(f, ["NODE", "MACHINE", "STATE", "WORKERS", "UPDATES", "STORED"])?;
         self.nodes.iter().try_for_each(|node| node_row(f, node))
     }
 }
 
-fn node_row(f: &mut Formatter, NodeStatus { address, machine, up, draining, workers, .. }: &NodeStatus) -> fmt::Result {
+fn node_row(f: &mut Formatter, node: &NodeStatus) -> fmt::Result {
+    let NodeStatus { address, machine, up, draining, shed, workers, .. } = node;
     if !up {
-        return row(f, [address, machine, "down", "-", "-", "-"]);
+        return row(f, [address, machine, if *shed { "shed" } else { "down" }, "-", "-", "-"]);
     }
     let updates: u64 = workers.iter().map(|worker| worker.stored_updates).sum();
     let stored = Size { bytes: workers.iter().map(|worker| worker.stored_bytes).sum() };

@@ -23,7 +23,7 @@ use crate::outbox::Writer;
 use crate::wire::{Message, Reader};
 use crate::{Address, Error};
 
-const PROTOCOL_VERSION: u32 = 3;
+const PROTOCOL_VERSION: u32 = 4;
 const MAX_HELLO_BYTES: usize = 4 << 10;
 const LISTEN_BACKLOG: u32 = 4096;
 const PIPE_BYTES: usize = 256 << 10;
@@ -85,8 +85,34 @@ pub(crate) fn clusters_differ(ours: Option<ClusterId>, theirs: Option<ClusterId>
     ours.zip(theirs).is_some_and(|(ours, theirs)| ours != theirs)
 }
 
+/// Where peers' connections arrive.
+pub(crate) enum Listener {
+    Tcp(TcpListener),
+    Simulated(host::Arrivals),
+}
+
+/// A connection on which nothing has been said yet.
+pub(crate) enum Stream {
+    Tcp(TcpStream),
+    Simulated(Box<dyn host::Socket>),
+}
+
+impl Listener {
+    pub(crate) async fn accept(&mut self) -> io::Result<Stream> {
+        match self {
+            Self::Tcp(listener) => Ok(Stream::Tcp(listener.accept().await?.0)),
+            Self::Simulated(arrivals) => {
+                Ok(Stream::Simulated(arrivals.recv().await.ok_or(io::ErrorKind::NotConnected)?))
+            }
+        }
+    }
+}
+
 /// Listens for peers, and returns the node's name, which differs from `address` only if that has port 0.
-pub(crate) async fn listen(address: &Address, on_every_interface: bool) -> Result<(TcpListener, Address), Error> {
+pub(crate) async fn listen(address: &Address, on_every_interface: bool) -> Result<(Listener, Address), Error> {
+    if let Some(simulator) = host::simulator() {
+        return Ok((Listener::Simulated(simulator.listen()), address.clone()));
+    }
     let host = match (on_every_interface, address.host().contains(':')) {
         (false, _) => address.host(),
         (true, false) => "0.0.0.0",
@@ -99,7 +125,7 @@ pub(crate) async fn listen(address: &Address, on_every_interface: bool) -> Resul
         socket.set_reuseaddr(true)?;
         socket.bind(local)?;
         let port = socket.local_addr()?.port();
-        Ok((socket.listen(LISTEN_BACKLOG)?, Address::new(address.host(), port - PEER_PORT_OFFSET)))
+        Ok((Listener::Tcp(socket.listen(LISTEN_BACKLOG)?), Address::new(address.host(), port - PEER_PORT_OFFSET)))
     };
     bound.await.map_err(|error: io::Error| match error.kind() {
         io::ErrorKind::AddrInUse => Error::PortInUse { host: host.to_owned(), port },
@@ -117,6 +143,9 @@ async fn resolve(host: &str, port: u16) -> io::Result<Vec<SocketAddr>> {
 pub(crate) async fn dial(peer: &Address, hello: &Hello, tls: Option<&Tls>) -> Result<Connection, Error> {
     let connect = async { TcpStream::connect(&resolve(peer.host(), peer.peer_port()).await?[..]).await };
     let open = async {
+        if let Some(simulator) = host::simulator() {
+            return greet(split(timeout(CONNECT_TIMEOUT, simulator.connect(peer.host())).await??), hello).await;
+        }
         let stream = timeout(CONNECT_TIMEOUT, connect).await??;
         tune(&stream)?;
         let halves = match tls {
@@ -136,8 +165,12 @@ pub(crate) async fn dial(peer: &Address, hello: &Hello, tls: Option<&Tls>) -> Re
     Ok(connection)
 }
 
-pub(crate) async fn accept(stream: TcpStream, hello: &Hello, tls: Option<&Tls>) -> io::Result<Connection> {
+pub(crate) async fn accept(stream: Stream, hello: &Hello, tls: Option<&Tls>) -> io::Result<Connection> {
     let open = async {
+        let stream = match stream {
+            Stream::Tcp(stream) => stream,
+            Stream::Simulated(socket) => return greet(split(socket), hello).await,
+        };
         tune(&stream)?;
         let Some(tls) = tls else { return greet(split_tcp(stream), hello).await };
         let stream = TlsAcceptor::from(tls.server.clone()).accept(stream).await?;
@@ -200,4 +233,18 @@ async fn greet((mut reader, mut writer): (Reader, Writer), hello: &Hello) -> io:
     }
     let (peer, _) = reader.next_within::<Hello>(MAX_HELLO_BYTES).await?;
     Ok(Connection { peer, reader, writer })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_encoding_is_that_of_the_samples() {
+        let framed = Message::new(&PROTOCOL_VERSION, vec![b"part"[..].into()]).head;
+        samples::Samples::default()
+            .bytes("a frame with the version and one part", &framed)
+            .of::<Hello>("hello")
+            .assert_unchanged("hello");
+    }
 }

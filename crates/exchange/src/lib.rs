@@ -28,6 +28,7 @@ mod network;
 mod outbox;
 mod request;
 mod shape;
+mod survey;
 mod wire;
 
 pub use address::Address;
@@ -35,5 +36,6 @@ pub use connection::{ClusterId, Tls};
 pub use error::Error;
 pub use mesh::{Member, Mesh, Port, Post};
 pub use network::{Network, NetworkConfig, Traffic};
-pub use request::{Call, Items, Notice, Payload, Streaming};
+pub use request::{Call, Items, Notice, Payload, STREAM_CREDIT_BYTES, StreamItem, Streaming, WithBytes};
 pub use shape::Shape;
+pub use survey::Survey;

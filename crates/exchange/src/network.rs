@@ -11,7 +11,6 @@ use std::time::{Duration, Instant};
 use futures::{FutureExt, Stream, StreamExt};
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
-use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
 use tokio::sync::{oneshot, watch};
 use tokio::task::JoinHandle;
@@ -19,7 +18,7 @@ use tokio::task::JoinHandle;
 use crate::connection::{self, ClusterId, Connection, Hello, Purpose, Tls, clusters_differ};
 use crate::lobby::Lobby;
 use crate::outbox::Counters;
-use crate::request::{self, Call, Handler, Items, Lane, Link, Notice, Payload, Streaming, decode, encode};
+use crate::request::{self, Call, Handler, Items, Lane, Link, Notice, Payload, StreamItem, Streaming, decode, encode};
 use crate::{Address, Error};
 
 const IDLE_PERIOD: Duration = Duration::from_secs(1);
@@ -31,6 +30,9 @@ const MAX_HANDSHAKES: usize = 1024;
 /// How long a handshake is left alone, however many others wait.
 const ASSURED_HANDSHAKE: Duration = Duration::from_secs(1);
 const ACCEPT_RETRY: Duration = Duration::from_millis(50);
+/// A process that is being killed may accept one more connection. Its port is closed within about this long.
+const MIN_REDIAL_PAUSE: Duration = Duration::from_millis(2);
+const MAX_REDIAL_PAUSE: Duration = Duration::from_millis(500);
 
 #[derive(Clone)]
 pub struct NetworkConfig {
@@ -161,18 +163,19 @@ impl Network {
     }
 
     /// Answers `streaming`. The stream is polled only while the caller has room, and dropped when the caller goes.
-    pub fn serve_stream<Request: Payload, Item: Payload, S: Stream<Item = Item> + Send + 'static>(
+    pub fn serve_stream<Request: Payload, Item: StreamItem, S: Stream<Item = Item> + Send + 'static>(
         &self,
         Streaming { name, .. }: Streaming<Request, Item>,
         handler: impl Fn(Address, Request) -> S + Send + Sync + 'static,
     ) {
         let start = move |from, body: bytes::Bytes| {
-            Ok(handler(from, decode(name, &body)?).map(move |item| encode(name, &item)).boxed())
+            Ok(handler(from, decode(name, &body)?).map(move |item| item.into_parts(name)).boxed())
         };
         self.register(name, Handler::Stream(Arc::new(start)));
     }
 
-    /// Sends a request now, once, and returns its reply. The timeout includes making the link.
+    /// Sends a request now, once, and returns its reply. The timeout includes making the link, and starts again while
+    /// a long reply is arriving.
     pub fn call<Request: Payload, Reply: Payload>(
         &self,
         to: &Address,
@@ -193,7 +196,7 @@ impl Network {
     }
 
     /// Sends a request now, and returns its items. The timeout applies to each wait for an item.
-    pub fn stream<Request: Payload, Item: Payload>(
+    pub fn stream<Request: Payload, Item: StreamItem>(
         &self,
         to: &Address,
         Streaming { name, .. }: Streaming<Request, Item>,
@@ -201,6 +204,29 @@ impl Network {
         timeout: Duration,
     ) -> Result<Items<Item>, Error> {
         self.link(to, Lane::Bulk).stream(name, encode(name, request)?, timeout)
+    }
+
+    /// Resolves once the peer's machine says that nothing listens on its port, which is at once if its process dies.
+    /// Meanwhile it keeps an idle connection to the peer. Silence never resolves it.
+    pub async fn until_refused(&self, peer: &Address) {
+        let mut pause = MIN_REDIAL_PAUSE;
+        loop {
+            match self.dial(peer, Purpose::Requests).await {
+                Err(Error::Unreachable { refused: true, .. }) => return,
+                Err(_) => {}
+                Ok(mut connection) => {
+                    let opened = Instant::now();
+                    // The peer is asked nothing, so this read ends only with the connection.
+                    let closed = connection.reader.next_within::<()>(0).map(|_| Error::broken(peer, "it hung up"));
+                    self.while_welcome(peer, connection.peer.cluster, closed).await;
+                    if opened.elapsed() > pause {
+                        pause = MIN_REDIAL_PAUSE;
+                    }
+                }
+            }
+            tokio::time::sleep(pause).await;
+            pause = MAX_REDIAL_PAUSE.min(2 * pause);
+        }
     }
 
     /// For tests of partitions: breaks every link with `peer`, in both directions, and refuses new ones until
@@ -336,7 +362,7 @@ impl Network {
     }
 
     /// Strangers that connect and say nothing can't keep a node out: the oldest handshake makes way for the newest.
-    async fn accept_all(self, listener: TcpListener) {
+    async fn accept_all(self, mut listener: connection::Listener) {
         // Each with the time at which it began, and a sender that ends it by being dropped.
         let mut handshakes = VecDeque::<(Instant, oneshot::Sender<()>)>::new();
         loop {
@@ -348,7 +374,7 @@ impl Network {
                 continue;
             }
             match listener.accept().await {
-                Ok((stream, _)) => {
+                Ok(stream) => {
                     let (handshake, ended) = oneshot::channel();
                     handshakes.push_back((Instant::now(), handshake));
                     tokio::spawn(self.clone().accept(stream, ended));
@@ -361,7 +387,7 @@ impl Network {
         }
     }
 
-    async fn accept(self, stream: TcpStream, ended: oneshot::Receiver<()>) {
+    async fn accept(self, stream: connection::Stream, ended: oneshot::Receiver<()>) {
         let hello = self.hello(Purpose::Requests);
         let accepted = tokio::select! {
             biased;

@@ -20,6 +20,8 @@ pub(crate) const MAX_MESSAGE_BYTES: usize = 1 << 30;
 const MAX_HEAD_BYTES: usize = 4 << 20;
 const PREFIX_BYTES: usize = 8;
 const READ_BUFFER_BYTES: usize = 32 << 10;
+/// Progress within a part is reported in steps of this size, so never for a small message or a mere trickle.
+const PROGRESS_BYTES: usize = 64 << 10;
 
 #[derive(Serialize, Deserialize)]
 struct PartHead {
@@ -73,6 +75,15 @@ impl Reader {
     }
 
     pub async fn next_within<H: DeserializeOwned>(&mut self, limit_bytes: usize) -> io::Result<(H, Vec<Bytes>)> {
+        self.next_with_progress(limit_bytes, |_| ()).await
+    }
+
+    /// Calls `on_progress` with a long message's head each time that more of the message has arrived.
+    pub async fn next_with_progress<H: DeserializeOwned>(
+        &mut self,
+        limit_bytes: usize,
+        on_progress: impl Fn(&H),
+    ) -> io::Result<(H, Vec<Bytes>)> {
         let head_bytes = self.0.read_u32_le().await.map_err(|error| match error.kind() {
             io::ErrorKind::UnexpectedEof => io::Error::new(error.kind(), "the peer closed it"),
             _ => error,
@@ -81,7 +92,7 @@ impl Reader {
             return Err(invalid(format!("a message's head claims {head_bytes} bytes")));
         }
         let checksum = self.0.read_u32_le().await?;
-        let head = self.verified(&PartHead { bytes: head_bytes, checksum }).await?;
+        let head = self.verified(&PartHead { bytes: head_bytes, checksum }, || ()).await?;
         let (head, part_heads): (H, Vec<PartHead>) = postcard::from_bytes(&head).map_err(invalid)?;
         let bytes = part_heads.iter().fold(0usize, |sum, part| sum.saturating_add(part.bytes));
         if bytes > limit_bytes {
@@ -89,17 +100,21 @@ impl Reader {
         }
         let mut parts = Vec::with_capacity(part_heads.len());
         for part in &part_heads {
-            parts.push(self.verified(part).await?);
+            parts.push(self.verified(part, || on_progress(&head)).await?);
         }
         Ok((head, parts))
     }
 
-    async fn verified(&mut self, part: &PartHead) -> io::Result<Bytes> {
+    async fn verified(&mut self, part: &PartHead, on_progress: impl Fn()) -> io::Result<Bytes> {
         let mut buffer = Vec::with_capacity(part.bytes);
         while buffer.len() < part.bytes {
             let missing = part.bytes - buffer.len();
+            let steps = buffer.len() / PROGRESS_BYTES;
             if self.0.read_buf(&mut (&mut buffer).limit(missing)).await? == 0 {
                 return Err(io::Error::new(io::ErrorKind::UnexpectedEof, "the peer closed it inside a message"));
+            }
+            if buffer.len() / PROGRESS_BYTES > steps {
+                on_progress();
             }
         }
         if checksum(&buffer) != part.checksum {

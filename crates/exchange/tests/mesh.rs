@@ -118,8 +118,8 @@ impl AllToAll {
 /// Runs two ticks and a background round at once, in each of which every worker sends `frames` to every worker.
 async fn shuffle(mut worker: Worker, me: u32, workers: u32, frames: usize, bytes: usize) {
     for stage in 0..3 {
-        let mut rounds =
-            [RoundId::Tick(Time(1)), RoundId::Tick(Time(2)), RoundId::Background(0)].map(|round| AllToAll {
+        let mut rounds = [RoundId::Tick(Time(1)), RoundId::Tick(Time(2)), RoundId::Background { number: 0, pass: 0 }]
+            .map(|round| AllToAll {
                 stream: Stream { round, stage, hop: 0 },
                 unsent: (0..workers).flat_map(|to| vec![frame(me, to, bytes); frames]).collect(),
                 kept: Vec::new(),
@@ -160,6 +160,20 @@ async fn every_frame_and_note_arrives_once_in_any_shape() {
 async fn three_rounds_that_all_run_out_of_credit_do_not_deadlock() {
     for radices in [&[][..], &[2]] {
         shuffle_all(&Cluster::new(&[2, 1, 2]).await, radices, 12, 200_000).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn reopening_a_tick_wakes_every_worker_however_many_hops_away() {
+    let cluster = Cluster::new(&[1, 2, 1, 3, 1, 1, 2, 1]).await;
+    let (_meshes, mut workers) = cluster.enter_all(&[2, 3]);
+    for (time, caller) in [(Time(5), 0), (Time(9), 7)] {
+        workers[caller].port.reopen(time);
+        for worker in &workers {
+            while worker.port.last_reopened() != time {
+                timeout(PATIENCE, worker.woken.notified()).await.unwrap();
+            }
+        }
     }
 }
 

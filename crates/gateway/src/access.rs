@@ -17,7 +17,7 @@ use node::Node;
 use parking_lot::Mutex;
 use pgwire::api::auth::Password;
 use pgwire::api::auth::sasl::scram::{SCRAM_ITERATIONS, gen_salted_password};
-use sql::{Error, Result, Rights, SqlState};
+use sql::{Catalog, Error, Result, Rights, SqlState};
 use subtle::ConstantTimeEq;
 use tokio::sync::Semaphore;
 
@@ -159,21 +159,7 @@ impl Access {
     }
 
     pub fn require(&self, caller: &Caller, needed: Rights) -> Result<()> {
-        let name = &*caller.name;
-        if name == ADMINISTRATOR {
-            return Ok(());
-        }
-        let denied =
-            |why| Error::new(SqlState::INSUFFICIENT_PRIVILEGE, format!("permission denied: user \"{name}\" {why}"));
-        match self.node.known_catalog().user(name).filter(|user| user.verifier == *caller.verifier) {
-            Some(user) if user.rights >= needed => Ok(()),
-            Some(_) => {
-                let right = format!("{needed:?}").to_uppercase();
-                Err(denied(format!("lacks {right}"))
-                    .with_hint(format!("An administrator can GRANT {right} TO {name}.")))
-            }
-            None => Err(denied("was dropped, or has a new password".into()).with_hint("Sign in again.")),
-        }
+        if caller.is_administrator() { Ok(()) } else { caller.require(&self.node.known_catalog(), needed) }
     }
 }
 
@@ -183,14 +169,48 @@ impl Caller {
         Self { name: name.into(), verifier: verifier.to_string().into() }
     }
 
+    /// Whether this is the one user whose rights never end.
+    pub fn is_administrator(&self) -> bool {
+        &*self.name == ADMINISTRATOR
+    }
+
+    fn require(&self, catalog: &Catalog, needed: Rights) -> Result<()> {
+        if self.is_administrator() {
+            return Ok(());
+        }
+        let name = &*self.name;
+        let denied =
+            |why| Error::new(SqlState::INSUFFICIENT_PRIVILEGE, format!("permission denied: user \"{name}\" {why}"));
+        match catalog.user(name).filter(|user| user.verifier == *self.verifier) {
+            Some(user) if user.rights >= needed => Ok(()),
+            Some(_) => {
+                let right = format!("{needed:?}").to_uppercase();
+                Err(denied(format!("lacks {right}"))
+                    .with_hint(format!("An administrator can GRANT {right} TO {name}.")))
+            }
+            None => Err(denied("was dropped, or has a new password".into()).with_hint("Sign in again.")),
+        }
+    }
+
+    /// What goes with each of this user's writes, to be checked as it takes effect.
+    pub fn permission(&self) -> node::Permission {
+        let caller = self.clone();
+        Arc::new(move |catalog| caller.require(catalog, Rights::Write))
+    }
+
     /// The name under which the cluster knows this user's producer `name`. No other user can reach it, and the
     /// separator sorts before all that a name may hold, so producers keep the order of their names.
     pub fn producer(&self, name: &str) -> Result<String> {
+        Self::producer_of(&self.name, name)
+    }
+
+    /// The same for any `user`, even one that has been dropped.
+    pub fn producer_of(user: &str, name: &str) -> Result<String> {
         if name.is_empty() || name.len() > 256 || name.contains(char::is_control) {
             let message = "a producer's name has from 1 to 256 bytes, and no control characters";
             return Err(Error::new(SqlState::INVALID_PARAMETER_VALUE, message));
         }
-        Ok(if &*self.name == ADMINISTRATOR { name.to_owned() } else { format!("{name}\t{}", self.name) })
+        Ok(if user == ADMINISTRATOR { name.to_owned() } else { format!("{name}\t{user}") })
     }
 }
 

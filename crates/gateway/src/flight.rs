@@ -6,12 +6,12 @@ mod flight_sql;
 mod get;
 mod inbox;
 mod ipc;
+mod pings;
 mod put;
 
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
 
 use arrow_flight::flight_service_server::{FlightService, FlightServiceServer};
 use arrow_flight::{
@@ -70,9 +70,9 @@ pub async fn serve(gateway: Arc<Gateway>, sockets: BoxStream<'static, Socket>) -
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
         .max_concurrent_streams(STREAMS_PER_CONNECTION)
         .max_frame_size(window_bytes as u32 / 2)
-        .http2_keepalive_interval(Some(Duration::from_secs(60)))
-        .http2_keepalive_timeout(Some(Duration::from_secs(120)))
-        .serve_with_incoming(service, sockets.map(io::Result::Ok))
+        .http2_keepalive_interval(Some(pings::PERIOD))
+        .http2_keepalive_timeout(Some(pings::TIMEOUT))
+        .serve_with_incoming(service, sockets.map(pings::watch).map(io::Result::Ok))
         .await
         .map_err(io::Error::other)
 }
@@ -111,7 +111,10 @@ impl Service {
             producer: String,
         }
         if action.r#type != "producer" {
-            return Err(invalid(format!("there is no action \"{}\"; the only one is \"producer\"", action.r#type)));
+            return Err(invalid(format!(
+                "there is no action \"{}\"; there are \"producer\" and \"evicted\"",
+                action.r#type
+            )));
         }
         let Producer { producer } = from_json("the action's body", &action.body)?;
         Ok(match self.gateway.node.last_saved(&caller.producer(&producer)?).await? {
@@ -160,7 +163,10 @@ impl FlightService for Service {
         let (call, ticket) = (self.call(request.extensions())?, &request.get_ref().ticket);
         let answer = match flight_sql::command(ticket) {
             Some(command) => call.get(command).await,
-            None => get::answer(call.gateway, call.caller, ticket),
+            None => {
+                let guest = request.extensions().get::<Arc<Guest>>().expect("every socket has a guest");
+                get::answer(call.gateway, call.caller, guest.contact.clone(), ticket)
+            }
         };
         answers(answer.map_err(status)?)
     }
@@ -170,14 +176,23 @@ impl FlightService for Service {
             let body = self.call(request.extensions())?.act(command).await.map_err(status)?;
             return answers(stream::iter(body.map(|body| Ok(arrow_flight::Result::new(body)))));
         }
+        if request.get_ref().r#type == "evicted" {
+            let body = json!({ "evicted": self.gateway.node.evicted() });
+            return answers(stream::iter([Ok(arrow_flight::Result::new(body.to_string()))]));
+        }
         let caller = self.caller(request.extensions(), Rights::Write)?;
         let body = self.act(&caller, request.into_inner()).await.map_err(status)?;
         answers(stream::iter([Ok(arrow_flight::Result::new(body.to_string()))]))
     }
 
     async fn list_actions(&self, _: Request<Empty>) -> Answer<Self::ListActionsStream> {
-        let description = "The number and time of the last saved batch of {\"producer\": name}".into();
-        answers(stream::iter([Ok(ActionType { r#type: "producer".into(), description })]))
+        let actions = [
+            ("producer", "The number and time of the last saved batch of {\"producer\": name}"),
+            ("evicted", "The nodes that the cluster goes on without"),
+        ];
+        answers(stream::iter(
+            actions.map(|(name, what)| Ok(ActionType { r#type: name.into(), description: what.into() })),
+        ))
     }
 
     async fn list_flights(&self, _: Request<Criteria>) -> Answer<Self::ListFlightsStream> {

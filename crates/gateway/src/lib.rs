@@ -25,6 +25,7 @@ use datafusion::execution::memory_pool::{MemoryConsumer, MemoryPool, MemoryReser
 use listener::Listener;
 use node::{Address, Node};
 use tokio::runtime::Handle;
+use tokio_util::task::AbortOnDropHandle;
 
 /// Values as PostgreSQL writes and reads them, for programs that keep them in files.
 pub mod text {
@@ -91,9 +92,9 @@ impl Ports {
         let Config { credentials, limits, sql_runtime } = self.config;
         let tls = |protocol| credentials.as_ref().map(|credentials| credentials.acceptor(protocol));
         let memory: Arc<dyn MemoryPool> = Arc::new(memory::Pool::new(node.clone()));
-        memory::count_expressions(node.memory().clone());
+        sql::budget::share(memory.clone(), sql_runtime.metrics().num_workers());
         let access = access::Access::new(node.clone(), credentials.as_ref());
-        let session = sql::Session::new(memory.clone());
+        let session = sql::Session::default();
         let (monitor, local_host) = (monitor::Monitor::new(node.clone()), self.local_host);
         let gateway = Arc::new(Gateway { node, access, monitor, session, memory, limits, sql_runtime });
         tokio::select! {
@@ -117,16 +118,28 @@ impl Gateway {
         Ok(altered)
     }
 
-    /// Sets aside what parsing and planning `text` will take. Short statements are free, so that a way out always is.
-    fn memory_for(&self, text: &str) -> sql::Result<MemoryReservation> {
-        const FREE_BYTES: usize = 16 << 10;
-        if text.len() > FREE_BYTES { self.charge_for(text) } else { self.charge(0) }
+    /// Runs `work` where SQL is run, within a budget that ends at the limit on a query's time. Dropping the future stops it.
+    fn spawn_sql<T: Send + 'static, F: Future<Output = sql::Result<T>> + Send + 'static>(
+        &self,
+        work: F,
+    ) -> impl Future<Output = sql::Result<T>> + use<T, F> {
+        let (budget, stop) = sql::budget::Budget::until_dropped();
+        let task = self.sql_runtime.spawn(budget.for_at_most(self.limits.query_time).govern(work));
+        let task = AbortOnDropHandle::new(task);
+        async move {
+            let _stop = stop;
+            task.await.map_err(sql::Error::internal)?
+        }
     }
 
-    /// As [`Self::memory_for`], however short `text` is.
-    fn charge_for(&self, text: &str) -> sql::Result<MemoryReservation> {
+    /// Sets aside what parsing and planning `text` will take. Short statements are free, so that a way out always is.
+    fn memory_for(&self, text: &str) -> sql::Result<MemoryReservation> {
+        const FREE_BYTES: usize = 2 << 10;
         const BYTES_PER_SEPARATOR: usize = 1000;
         const COPIES_OF_TEXT: usize = 8;
+        if text.len() <= FREE_BYTES {
+            return self.charge(0);
+        }
         let unquoted = text.split('\'').step_by(2).flat_map(str::bytes);
         let separators = unquoted.filter(|byte| !byte.is_ascii_alphanumeric()).count();
         self.charge(separators * BYTES_PER_SEPARATOR + text.len() * COPIES_OF_TEXT)

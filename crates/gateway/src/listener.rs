@@ -7,6 +7,7 @@ mod guest;
 
 use std::collections::VecDeque;
 use std::io;
+use std::os::fd::AsRawFd;
 use std::pin::Pin;
 use std::sync::{Arc, Weak};
 use std::task::{Context, Poll};
@@ -43,7 +44,11 @@ impl<T: AsyncRead + AsyncWrite + Send + Sync + Unpin> Io for T {}
 pub struct Socket {
     io: Box<dyn Io>,
     pub guest: Arc<Guest>,
+    /// Is shown every byte that is read.
+    observer: Option<Observer>,
 }
+
+type Observer = Box<dyn FnMut(&[u8]) + Send + Sync>;
 
 impl Listener {
     pub async fn bind(protocol: &'static str, host: &str, port: u16, connections: usize) -> io::Result<Self> {
@@ -73,10 +78,10 @@ impl Listener {
             match self.listener.accept().await {
                 Ok((stream, client)) => match self.place() {
                     Some(place) => {
-                        let guest = Guest::new(self.protocol, client, place);
+                        let guest = Guest::new(self.protocol, client, stream.as_raw_fd(), place);
                         self.strangers.push_back(Arc::downgrade(&guest));
                         let io = Box::new(Watched::new(tuned(stream), guest.clone(), self.stranger_bytes));
-                        return Socket { io, guest };
+                        return Socket { io, guest, observer: None };
                     }
                     None => tracing::debug!(protocol = self.protocol, %client, "too many connections"),
                 },
@@ -128,18 +133,27 @@ fn tuned(stream: TcpStream) -> TcpStream {
 
 impl Socket {
     pub async fn encrypt(self, tls: &TlsAcceptor) -> io::Result<Self> {
-        Ok(Self { io: Box::new(tls.accept(self.io).await?), guest: self.guest })
+        Ok(Self { io: Box::new(tls.accept(self.io).await?), ..self })
     }
 
     /// A connection within the process, on behalf of a client that has a place on another port.
     pub fn within(pipe: DuplexStream, guest: Arc<Guest>) -> Self {
-        Self { io: Box::new(pipe), guest }
+        Self { io: Box::new(pipe), guest, observer: None }
+    }
+
+    pub fn observed_by(self, observer: Observer) -> Self {
+        Self { observer: Some(observer), ..self }
     }
 }
 
 impl AsyncRead for Socket {
     fn poll_read(mut self: Pin<&mut Self>, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.io).poll_read(context, buffer)
+        let before = buffer.filled().len();
+        std::task::ready!(Pin::new(&mut self.io).poll_read(context, buffer))?;
+        if let Some(observer) = &mut self.observer {
+            observer(&buffer.filled()[before..]);
+        }
+        Poll::Ready(Ok(()))
     }
 }
 

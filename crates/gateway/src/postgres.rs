@@ -9,6 +9,7 @@ mod execute;
 mod inner_client;
 mod interrupt;
 mod long_insert;
+mod producers;
 mod rows;
 mod session_commands;
 mod settings;

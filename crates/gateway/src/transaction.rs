@@ -1,10 +1,14 @@
 //! A transaction, on any port: the time that it reads, and the writes that it has yet to commit.
 //!
 //! Writes stay here until the commit, and then take effect at one time. Reads share one time, and see those writes in
-//! tables; a view of a written table can't be read, since only the cluster could bring it up to date. `UPDATE` and
-//! `DELETE` lock their tables until the commit and move the time to after the lock, which makes them serializable.
+//! tables; a view of a written table can't be read, since only the cluster could bring it up to date.
+//!
+//! `UPDATE` and `DELETE` lock their tables until the commit and move the time to after the lock, which makes them
+//! serializable. Under `REPEATABLE READ` and `SERIALIZABLE` the time can't move once it is taken. They then go on
+//! without a lock, and [`validate`] finds out at the commit whether that did any harm.
 
 mod overlay;
+mod validate;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -16,16 +20,20 @@ use node::{Lock, Node, Reading, Time};
 use sql::{Catalog, Error, Prepared, Relation, RelationId, Result, Source, SqlState};
 
 use crate::Gateway;
+use crate::access::Caller;
 use overlay::Overlay;
+use validate::{Checks, ReadSet};
 
 /// The most that one statement or transaction may write, as Arrow holds it.
 const WRITE_LIMIT_BYTES: usize = 1 << 30;
 /// What a column costs to keep, beside its values.
 const COLUMN_OVERHEAD_BYTES: usize = 256;
 const MOST_SAVEPOINTS: usize = 1000;
+const WRITE_IN_PARTS: &str = "Nothing was applied. Write it in smaller parts, or through Flight.";
 
 const READ_ONLY: SqlState = SqlState::new(b"25006");
 const NO_TRANSACTION: SqlState = SqlState::new(b"25P01");
+const ACTIVE: SqlState = SqlState::new(b"25001");
 const FAILED: SqlState = SqlState::new(b"25P02");
 const NO_SUCH_SAVEPOINT: SqlState = SqlState::new(b"3B001");
 
@@ -36,10 +44,16 @@ pub enum Isolation {
     Usual,
     /// Each statement reads the latest time.
     ReadCommitted,
-    /// A lock that would move the time is refused.
+    /// Reads share one time, and the commit fails if another has since changed a row that this one writes.
     RepeatableRead,
-    /// Any write is refused along with a read of what is not locked.
+    /// A commit that writes also fails if another has since changed what this one has read.
     Serializable,
+}
+
+impl Isolation {
+    fn repeats_reads(self) -> bool {
+        matches!(self, Self::RepeatableRead | Self::Serializable)
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -50,7 +64,9 @@ pub struct Mode {
 
 pub struct Transaction {
     node: Node,
+    caller: Caller,
     memory: MemoryReservation,
+    default_mode: Mode,
     state: State,
 }
 
@@ -58,24 +74,45 @@ pub struct Transaction {
 struct State {
     explicit: bool,
     failed: bool,
-    mode: Mode,
+    /// `None` while the connection's default holds.
+    mode: Option<Mode>,
     /// Whether the node's catalog is known to be as new as the transaction.
     catalog_confirmed: bool,
     reading: Option<Arc<Reading>>,
     /// Whether the statement now running comes in pieces, which must read one time.
     in_pieces: bool,
-    read_unlocked: bool,
+    /// Whether any statement has taken a time, after which the isolation level is settled.
+    has_read: bool,
+    /// Whether `reading` is older than a change that this transaction has made to the catalog.
+    catalog_changed: bool,
+    /// Kept only at the levels that repeat reads.
+    reads: Arc<ReadSet>,
+    /// Whether an `UPDATE` has left a row as it was, which is done to make transactions conflict.
+    touched_a_row: bool,
     writes: Vec<(Arc<Relation>, RecordBatch)>,
     locks: Vec<Lock>,
     locked: Vec<RelationId>,
-    /// Each with the number of writes before it.
-    savepoints: Vec<(String, usize)>,
+    savepoints: Vec<Savepoint>,
+    savepoints_made: u64,
+}
+
+struct Savepoint {
+    name: String,
+    /// Counts from 1 in each transaction.
+    number: u64,
+    writes_before: usize,
+    /// `READ ONLY` that is set after a savepoint ends with it.
+    was_read_only: bool,
 }
 
 impl Transaction {
-    pub fn new(gateway: &Gateway) -> Self {
+    pub fn new(gateway: &Gateway, caller: Caller) -> Self {
         let memory = MemoryConsumer::new("transaction").register(&gateway.memory);
-        Self { node: gateway.node.clone(), memory, state: State::default() }
+        Self { node: gateway.node.clone(), caller, memory, default_mode: Mode::default(), state: State::default() }
+    }
+
+    pub fn set_caller(&mut self, caller: Caller) {
+        self.caller = caller;
     }
 
     pub fn is_explicit(&self) -> bool {
@@ -84,7 +121,8 @@ impl Transaction {
 
     /// Whether a statement run now, and committed at once, could be run again if that failed.
     pub fn is_blank(&self) -> bool {
-        !self.state.explicit && self.state.writes.is_empty() && self.state.locks.is_empty()
+        let State { explicit, mode, reading, writes, locks, .. } = &self.state;
+        !explicit && mode.is_none() && reading.is_none() && writes.is_empty() && locks.is_empty()
     }
 
     pub fn has_failed(&self) -> bool {
@@ -92,15 +130,32 @@ impl Transaction {
     }
 
     pub fn mode(&self) -> Mode {
-        self.state.mode
+        self.state.mode.unwrap_or(self.default_mode)
     }
 
-    pub fn set_mode(&mut self, mode: Mode) {
-        self.state.mode = mode;
+    /// A transaction that has begun, or has read, keeps the mode that it had.
+    pub fn set_default_mode(&mut self, mode: Mode) {
+        if self.has_fixed_time() || self.state.has_read && mode.isolation.repeats_reads() {
+            self.state.mode = Some(self.mode());
+        }
+        self.default_mode = mode;
+    }
+
+    pub fn set_mode(&mut self, mode: Mode) -> Result<()> {
+        let now = self.mode().isolation;
+        if self.state.has_read && mode.isolation != now && (now.repeats_reads() || mode.isolation.repeats_reads()) {
+            return Err(Error::new(ACTIVE, "SET TRANSACTION ISOLATION LEVEL must be called before any query"));
+        }
+        self.state.mode = Some(mode);
+        if !self.shares_time() {
+            self.state.reading = None;
+        }
+        Ok(())
     }
 
     pub fn begin(&mut self) {
         self.state.explicit = true;
+        self.state.mode = Some(self.mode());
     }
 
     pub fn check_alive(&self) -> Result<()> {
@@ -110,7 +165,7 @@ impl Transaction {
 
     pub fn check_writable(&self) -> Result<()> {
         let refusal = || Error::new(READ_ONLY, "cannot write in a read-only transaction");
-        if self.state.mode.read_only { Err(refusal()) } else { Ok(()) }
+        if self.mode().read_only { Err(refusal()) } else { Ok(()) }
     }
 
     /// After an error. What can no longer be committed is let go of at once, locks above all.
@@ -133,18 +188,40 @@ impl Transaction {
 
     /// Ends the transaction, whatever the outcome.
     pub async fn commit(&mut self) -> Result<()> {
-        let State { writes, locks, mode, read_unlocked, .. } = std::mem::take(&mut self.state);
-        let _memory = self.memory.take();
-        if writes.is_empty() {
+        let isolation = self.mode().isolation;
+        let mut state = std::mem::take(&mut self.state);
+        let memory = self.memory.take();
+        if state.writes.is_empty() {
             return Ok(());
         }
-        if mode.isolation == Isolation::Serializable && read_unlocked {
-            return Err(Error::unsupported(
-                "a SERIALIZABLE transaction that writes, and reads what it has not locked,",
-            )
-            .with_hint("Only UPDATE and DELETE lock their tables."));
+        // Rights are checked by the node's catalog, which must know all that was confirmed before this request.
+        if !self.caller.is_administrator() && (state.explicit || !state.catalog_confirmed) {
+            self.node.catalog().await?;
         }
-        self.node.write(coalesced(writes)?, &locks).await.map(drop)
+        let writes = coalesced(state.writes)?;
+        if let Some(snapshot) = state.reading.filter(|_| isolation.repeats_reads()) {
+            let reads = (isolation == Isolation::Serializable || state.touched_a_row).then_some(&*state.reads);
+            let checks = Checks::new(reads, &writes);
+            let tables = tables_under(snapshot.catalog(), checks.relations());
+            // A lock that is held was taken before the snapshot, so nothing has changed under it.
+            if !tables.keys().all(|table| state.locked.contains(table)) {
+                // With no lock held, this can't be refused as a deadlock.
+                state.locks.clear();
+                state.locked = tables.keys().copied().collect();
+                state.locks.push(self.node.lock(&Vec::from_iter(tables.into_values()), &[]).await?);
+                checks.run(&snapshot, &*self.node.read(None).await?, &memory).await?;
+            }
+        }
+        match self.node.write(writes.clone(), &state.locks, self.caller.permission()).await {
+            Err(error) if error.sqlstate == node::NEEDS_LOCK => {
+                let mut tables = tables_under(&self.node.known_catalog(), writes.iter().map(|(table, _)| table));
+                tables.retain(|table, _| !state.locked.contains(table));
+                let lock = self.node.lock(&Vec::from_iter(tables.into_values()), &state.locks).await?;
+                state.locks.push(lock);
+                self.node.write(writes, &state.locks, self.caller.permission()).await.map(drop)
+            }
+            outcome => outcome.map(drop),
+        }
     }
 
     pub fn savepoint(&mut self, name: String) -> Result<()> {
@@ -157,26 +234,42 @@ impl Transaction {
                 format!("at most {MOST_SAVEPOINTS} savepoints may be open"),
             ));
         }
-        self.state.savepoints.push((name, self.state.writes.len()));
+        self.state.savepoints_made += 1;
+        let number = self.state.savepoints_made;
+        let was_read_only = self.mode().read_only;
+        self.state.savepoints.push(Savepoint { name, number, writes_before: self.state.writes.len(), was_read_only });
         Ok(())
+    }
+
+    /// Those that are gone count too.
+    pub fn savepoints_made(&self) -> u64 {
+        self.state.savepoints_made
     }
 
     pub fn release(&mut self, name: &str) -> Result<()> {
-        self.state.savepoints.truncate(self.find_savepoint(name)?);
+        let index = self.find_savepoint(name)?;
+        self.restore_mode(index);
+        self.state.savepoints.truncate(index);
         Ok(())
     }
 
-    pub fn roll_back_to(&mut self, name: &str) -> Result<()> {
+    /// Returns what [`Self::savepoints_made`] was just after that savepoint.
+    pub fn roll_back_to(&mut self, name: &str) -> Result<u64> {
         let index = self.find_savepoint(name)?;
+        self.restore_mode(index);
         self.state.savepoints.truncate(index + 1);
-        self.state.writes.truncate(self.state.savepoints[index].1);
+        self.state.writes.truncate(self.state.savepoints[index].writes_before);
         self.state.failed = false;
         self.memory.resize(self.state.writes.iter().map(|(_, batch)| kept_bytes(batch)).sum());
-        Ok(())
+        Ok(self.state.savepoints[index].number)
+    }
+
+    fn restore_mode(&mut self, savepoint: usize) {
+        self.state.mode = Some(Mode { read_only: self.state.savepoints[savepoint].was_read_only, ..self.mode() });
     }
 
     fn find_savepoint(&self, name: &str) -> Result<usize> {
-        let index = self.state.savepoints.iter().rposition(|(saved, _)| saved == name);
+        let index = self.state.savepoints.iter().rposition(|savepoint| savepoint.name == name);
         index.ok_or_else(|| Error::new(NO_SUCH_SAVEPOINT, format!("savepoint \"{name}\" does not exist")))
     }
 
@@ -190,29 +283,58 @@ impl Transaction {
         Ok(catalog)
     }
 
-    /// Makes the next read take a new time, as it must to see a change to the catalog.
+    /// Has the next read take a new time, as it must to see a change to the catalog, if the isolation level allows.
     pub fn forget_time(&mut self) {
-        self.state.reading = None;
+        if self.has_fixed_time() {
+            self.state.catalog_changed = true;
+        } else {
+            self.state.reading = None;
+        }
+    }
+
+    fn has_fixed_time(&self) -> bool {
+        self.state.reading.is_some() && self.mode().isolation.repeats_reads()
     }
 
     /// The time that the statement now running reads.
     pub async fn reading(&mut self) -> Result<Arc<Reading>> {
+        if std::mem::take(&mut self.state.catalog_changed) {
+            self.extend_snapshot().await?;
+        }
         if let Some(reading) = &self.state.reading {
             return Ok(reading.clone());
         }
         let reading = self.node.read(None).await?;
         self.state.reading = self.shares_time().then(|| reading.clone());
+        self.state.has_read = true;
         Ok(reading)
     }
 
+    /// Moves to the latest time if the transaction would have gone just the same had it begun then. Otherwise it stays,
+    /// and does not see what it has created.
+    async fn extend_snapshot(&mut self) -> Result<()> {
+        // An open cursor has yet to read all that it will.
+        let has_no_cursor = Arc::strong_count(&self.state.reads) == 1;
+        let Some(snapshot) = self.state.reading.as_ref().filter(|_| has_no_cursor) else { return Ok(()) };
+        let latest = self.node.read(None).await?;
+        let checks = Checks::new(Some(&self.state.reads), &self.state.writes);
+        match checks.run(snapshot, &latest, &self.memory).await {
+            Ok(()) => self.state.reading = Some(latest),
+            Err(error) if error.sqlstate == SqlState::SERIALIZATION_FAILURE => {}
+            Err(error) => return Err(error),
+        }
+        Ok(())
+    }
+
     fn shares_time(&self) -> bool {
-        self.state.in_pieces || self.state.explicit && self.state.mode.isolation != Isolation::ReadCommitted
+        let isolation = self.mode().isolation;
+        self.state.in_pieces || isolation.repeats_reads() || self.state.explicit && isolation == Isolation::Usual
     }
 
     pub fn set_in_pieces(&mut self, in_pieces: bool) {
         self.state.in_pieces = in_pieces;
         if !self.shares_time() {
-            self.forget_time();
+            self.state.reading = None;
         }
     }
 
@@ -235,9 +357,9 @@ impl Transaction {
             return Err(Error::unsupported(what).with_hint("COMMIT first, or read the tables."));
         }
         let tables = tables_under(reading.catalog(), plan.reads());
-        self.state.read_unlocked |= tables.keys().any(|table| !self.state.locked.contains(table));
         let writes = self.state.writes.iter().filter(|(table, _)| tables.contains_key(&table.id));
-        Ok(Arc::new(Overlay::new(reading, coalesced(writes.cloned().collect())?)))
+        let reads = self.mode().isolation.repeats_reads().then(|| self.state.reads.clone());
+        Ok(Arc::new(Overlay::new(reading, coalesced(writes.cloned().collect())?, reads)))
     }
 
     /// Works out an `INSERT`, `UPDATE` or `DELETE`, and keeps its changes. Gives how many rows, and what it returns.
@@ -250,7 +372,7 @@ impl Transaction {
     ) -> Result<(u64, Vec<RecordBatch>)> {
         let table = plan.target().ok_or_else(|| Error::internal("a write has no table"))?.clone();
         let mut source = None;
-        if plan.needs_lock() {
+        if plan.needs_lock() && !self.has_fixed_time() {
             self.lock(&self.node.known_catalog(), &plan).await?;
         }
         if plan.needs_lock() || plan.needs_source() {
@@ -262,6 +384,9 @@ impl Transaction {
             (source, plan) = (Some(self.source(reading, &latest)?), latest);
         }
         let changes = plan.write(source, parameters, self.room_bytes()).await?;
+        if self.mode().isolation == Isolation::RepeatableRead && !self.state.touched_a_row {
+            self.state.touched_a_row = changes.leaves_a_row_unchanged()?;
+        }
         changes.batches.into_iter().try_for_each(|batch| self.write(&table, batch))?;
         Ok((changes.rows, changes.returned))
     }
@@ -273,13 +398,10 @@ impl Transaction {
         if tables.is_empty() {
             return Ok(());
         }
-        if self.state.read_unlocked && self.state.mode.isolation == Isolation::RepeatableRead {
-            return Err(Error::unsupported("UPDATE or DELETE after a read, in a REPEATABLE READ transaction,")
-                .with_hint("Put them before the transaction's first SELECT."));
-        }
-        self.state.locks.push(self.node.lock(&tables.values().cloned().collect::<Vec<_>>()).await?);
+        let lock = self.node.lock(&tables.values().cloned().collect::<Vec<_>>(), &self.state.locks).await?;
+        self.state.locks.push(lock);
         self.state.locked.extend(tables.keys());
-        self.forget_time();
+        self.state.reading = None;
         Ok(())
     }
 
@@ -288,16 +410,22 @@ impl Transaction {
         WRITE_LIMIT_BYTES.saturating_sub(self.memory.size())
     }
 
-    pub fn write(&mut self, table: &Arc<Relation>, signed: RecordBatch) -> Result<()> {
-        let (bytes, advice) =
-            (kept_bytes(&signed), "Nothing was applied. Write it in smaller parts, or through Flight.");
+    /// Keeps `rows` as an `INSERT` of them would. `now` is from [`Self::time_for`].
+    pub fn insert(&mut self, table: &Arc<Relation>, rows: &RecordBatch, now: Option<Time>) -> Result<()> {
+        let converting = self.memory.new_empty();
+        converting.try_grow(table.conversion_bytes(rows).min(isize::MAX as usize)).map_err(|_| out_of_memory())?;
+        let signed = table.assign(rows, now)?;
+        drop(converting);
+        self.write(table, signed)
+    }
+
+    fn write(&mut self, table: &Arc<Relation>, signed: RecordBatch) -> Result<()> {
+        let bytes = kept_bytes(&signed);
         if bytes > self.room_bytes() {
-            return Err(Error::new(SqlState::LIMIT_EXCEEDED, "a transaction may write at most 1 GiB").with_hint(advice));
+            let message = "a transaction may write at most 1 GiB";
+            return Err(Error::new(SqlState::LIMIT_EXCEEDED, message).with_hint(WRITE_IN_PARTS));
         }
-        self.memory.try_grow(bytes).map_err(|_| {
-            Error::new(SqlState::OUT_OF_MEMORY, "the transaction needs more memory than this node can spare")
-                .with_hint(advice)
-        })?;
+        self.memory.try_grow(bytes).map_err(|_| out_of_memory())?;
         self.state.writes.extend((signed.num_rows() > 0).then(|| (table.clone(), signed)));
         Ok(())
     }
@@ -305,14 +433,20 @@ impl Transaction {
     /// Forgets what was written to tables that are gone from `catalog`, having been dropped by this transaction.
     pub fn forget_dropped(&mut self, catalog: &Catalog) {
         let kept = |(table, _): &(Arc<Relation>, RecordBatch)| catalog.by_id(table.id).is_some();
-        for (_, writes_before) in &mut self.state.savepoints {
+        for Savepoint { writes_before, .. } in &mut self.state.savepoints {
             *writes_before = self.state.writes[..*writes_before].iter().filter(|write| kept(write)).count();
         }
         self.state.writes.retain(kept);
+        self.state.reads.forget_dropped(catalog);
     }
 }
 
-fn kept_bytes(batch: &RecordBatch) -> usize {
+pub fn out_of_memory() -> Error {
+    Error::new(SqlState::OUT_OF_MEMORY, "the transaction needs more memory than this node can spare")
+        .with_hint(WRITE_IN_PARTS)
+}
+
+pub fn kept_bytes(batch: &RecordBatch) -> usize {
     let bytes = |column: &dyn Array| column.to_data().get_slice_memory_size().unwrap_or(0) + COLUMN_OVERHEAD_BYTES;
     batch.columns().iter().map(|column| bytes(column)).sum()
 }

@@ -5,9 +5,15 @@
 //! one best-fit heap of whole pages. All that is small, that heap's own records included, comes from mimalloc.
 //!
 //! Freed pages stay *warm*, and are used again first. They go back to the system only when the node says so.
+//!
+//! It also counts for each thread, and can refuse one that has too much: see [`limited`].
 
+#![cfg_attr(has_alloc_error_hook, feature(alloc_error_hook))]
+
+mod limit;
 mod pages;
 mod ranges;
+mod small;
 
 use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
@@ -15,10 +21,10 @@ use std::ptr;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
-use mimalloc::MiMalloc;
-
+pub use limit::{Ask, Refused, ask_again, limited, thread_bytes, unlimited};
 use pages::{HUGE_PAGE_BYTES, page_bytes};
 use ranges::Ranges;
+pub use small::BlockReuse;
 
 /// Rounding to whole pages wastes at most an eighth of this. One chunk's column of words, the commonest buffer, is less.
 const LARGE_BYTES: usize = 33 << 10;
@@ -65,6 +71,28 @@ impl Heap {
     }
 }
 
+/// # Safety
+/// As for [`GlobalAlloc::alloc`].
+#[inline]
+unsafe fn allocate(layout: Layout) -> *mut u8 {
+    match large_bytes(layout.size(), layout.align()) {
+        Some(bytes) => Heap::lock().take(bytes).map_or(ptr::null_mut(), ptr::with_exposed_provenance_mut),
+        // SAFETY: the caller's.
+        None => unsafe { small::allocate(layout) },
+    }
+}
+
+/// # Safety
+/// As for [`GlobalAlloc::dealloc`].
+#[inline]
+unsafe fn free(block: *mut u8, layout: Layout) {
+    match large_bytes(layout.size(), layout.align()) {
+        Some(bytes) => Heap::lock().put_back(block.addr(), bytes),
+        // SAFETY: the caller's.
+        None => unsafe { small::free(block, layout) },
+    }
+}
+
 /// For `#[global_allocator]`.
 pub struct Allocator;
 
@@ -78,38 +106,40 @@ fn large_bytes(size: usize, align: usize) -> Option<usize> {
 unsafe impl GlobalAlloc for Allocator {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        match large_bytes(layout.size(), layout.align()) {
-            Some(bytes) => Heap::lock().take(bytes).map_or(ptr::null_mut(), ptr::with_exposed_provenance_mut),
-            // SAFETY: the caller's.
-            None => unsafe { MiMalloc.alloc(layout) },
-        }
+        // SAFETY: the caller's.
+        if limit::take(layout.size(), layout) { unsafe { allocate(layout) } } else { ptr::null_mut() }
     }
 
     #[inline]
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
-        match large_bytes(layout.size(), layout.align()) {
-            Some(bytes) => Heap::lock().put_back(block.addr(), bytes),
-            // SAFETY: the caller's.
-            None => unsafe { MiMalloc.dealloc(block, layout) },
-        }
+        limit::give_back(layout.size());
+        // SAFETY: the caller's.
+        unsafe { free(block, layout) }
     }
 
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
+        // SAFETY: the caller promises that it is valid.
+        let new_layout = unsafe { Layout::from_size_align_unchecked(size, layout.align()) };
+        if size <= layout.size() {
+            limit::give_back(layout.size() - size);
+        } else if !limit::take(size - layout.size(), new_layout) {
+            return ptr::null_mut();
+        }
         match (large_bytes(layout.size(), layout.align()), large_bytes(size, layout.align())) {
             // SAFETY: the caller's.
-            (None, None) => unsafe { MiMalloc.realloc(block, layout, size) },
+            (None, None) => unsafe { small::resize(block, layout, size) },
             (Some(old), Some(new)) if new <= old => {
                 if new < old {
                     Heap::lock().put_back(block.addr() + new, old - new);
                 }
                 block
             }
-            // SAFETY: the caller promises that the new layout is valid, and both blocks hold the bytes copied.
+            // SAFETY: both blocks hold the bytes copied.
             _ => unsafe {
-                let moved = self.alloc(Layout::from_size_align_unchecked(size, layout.align()));
+                let moved = allocate(new_layout);
                 if !moved.is_null() {
                     ptr::copy_nonoverlapping(block, moved, size.min(layout.size()));
-                    self.dealloc(block, layout);
+                    free(block, layout);
                 }
                 moved
             },
@@ -187,8 +217,14 @@ pub fn tidy_this_thread() {
     }
 }
 
+/// For a thread that has just freed many small blocks, which it would keep for itself.
+pub fn give_back_small_blocks() {
+    collect_small_blocks(true);
+}
+
 /// Frees this thread's empty pages of small blocks. With `at_once`, all such pages go back to the system now.
 fn collect_small_blocks(at_once: bool) {
+    small::free_kept();
     // SAFETY: any thread may call this at any time.
     unsafe { libmimalloc_sys::mi_collect(at_once) };
 }
@@ -203,6 +239,7 @@ mod tests {
     #[test]
     fn blocks_keep_their_contents_while_others_grow_shrink_and_go_back_to_the_system() {
         let churn = |thread: usize| {
+            let _reuse = thread.is_multiple_of(2).then(BlockReuse::begin);
             let mut blocks = vec![Vec::<u8>::new(); 16];
             for step in 0..2_000 {
                 let slot = (step * 7 + thread) % blocks.len();

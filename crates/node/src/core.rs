@@ -1,52 +1,28 @@
-//! What all of a node's tasks share, and how far the node has come.
+//! How far the node has come, and how its parts wait for it to come further.
+//!
+//! This is all that ingest, replication and serving have in common. Each keeps the rest of its state to itself.
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Instant;
 
-use control::{Control, Era, NodeId, Pressure, Room};
-use exchange::Network;
+use control::{Checkpoints, Control, Era, NodeId, Pressure, Room};
 use parking_lot::Mutex;
 use sql::{Catalog, Result};
-use store::{Folder, Store};
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::watch;
 use trace::{PlaceSet, Time};
 
-use crate::Config;
 use crate::errors::{from_control, unavailable};
-use crate::history::History;
-use crate::memory::Memory;
 use crate::patience::Pulse;
-use crate::read::{Feeds, Holds, Relay, Scans};
-use crate::status::Meters;
-use crate::workers::Workers;
-use crate::write::Admission;
 
 pub struct Core {
-    pub config: Config,
-    pub network: Network,
     pub control: Control,
-    pub folder: Folder,
-    pub store: Store,
-    pub workers: Workers,
     /// Only the tick's driver changes it, and only after the workers have been told.
     pub progress: watch::Sender<Progress>,
-    /// Whether this node has left the cluster on purpose, so that requests are refused at once. It is apart from
+    /// Whether this node was drained or shed, so that requests are refused at once. It is apart from
     /// `progress` because every request waits on it.
     pub drained: watch::Sender<bool>,
     pub pulse: Mutex<Pulse>,
-    pub admission: Mutex<Admission>,
-    pub memory: Arc<Memory>,
-    /// Bounds the bytes of writes that are not yet answered.
-    pub room: Arc<Semaphore>,
-    pub room_bytes: u32,
-    /// Bounds the threads that read rows, each of which has buffers of its own.
-    pub scanning: Semaphore,
-    pub holds: Holds,
-    pub feeds: Feeds,
-    pub relay: Relay,
-    pub scans: Scans,
-    pub meters: Meters,
-    pub history: Mutex<History>,
 }
 
 /// How far this node has come.
@@ -59,9 +35,14 @@ pub struct Progress {
     pub committed: Time,
     /// The last committed time that subscribers are to be shown.
     pub shown: Time,
+    /// The next such time, if it is open and its views are being computed.
+    pub upcoming: Option<Time>,
+    /// What was read of this tick, or of an earlier one, before it had committed may be wrong.
+    pub last_reopened: Time,
     pub catalog: Arc<Catalog>,
     pub catalog_version: u64,
     pub pressure: Pressure,
+    pub checkpoints: Checkpoints,
     /// Why the node can't go on at all.
     pub failure: Option<sql::Error>,
 }
@@ -98,15 +79,27 @@ impl Default for Progress {
             ticking: false,
             committed: Time::MIN,
             shown: Time::MIN,
+            upcoming: None,
+            last_reopened: Time::MIN,
             catalog: Arc::default(),
             catalog_version: 0,
             pressure: Pressure { inserts: Room::NONE_YET, deletes: Room::NONE_YET },
+            checkpoints: Checkpoints::default(),
             failure: None,
         }
     }
 }
 
 impl Core {
+    pub fn new(control: Control) -> Self {
+        Self {
+            control,
+            progress: watch::Sender::new(Progress::default()),
+            drained: watch::Sender::new(false),
+            pulse: Mutex::new(Pulse::new(Instant::now())),
+        }
+    }
+
     /// Waits, without a bound, until `holds` is true.
     pub async fn until(&self, holds: impl FnMut(&Progress) -> bool) -> Progress {
         self.progress.subscribe().wait_for(holds).await.expect("the sender is in this core").clone()
@@ -130,10 +123,22 @@ impl Core {
 
 /// Runs computation or disk I/O off the threads that serve the network.
 pub async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    match tokio::task::spawn_blocking(work).await {
+    let work = || {
+        let _reuse = heap::BlockReuse::begin();
+        work()
+    };
+    match host::spawn_blocking(work).await {
         Ok(outcome) => outcome,
         Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
         // The runtime is shutting down, and will drop this task.
         Err(_) => std::future::pending().await,
     }
+}
+
+/// Runs `work` that goes through so many `bytes`. If that is long, the thread's other tasks move to another meanwhile:
+/// they include the answers by which this node is known to be alive.
+pub fn in_place<T>(bytes: usize, work: impl FnOnce() -> T) -> T {
+    /// Some milliseconds, even if each bit is a value.
+    const MAX_BRIEF_BYTES: usize = 4 << 20;
+    if bytes <= MAX_BRIEF_BYTES { work() } else { tokio::task::block_in_place(work) }
 }

@@ -12,6 +12,8 @@ pub const UNAVAILABLE: SqlState = SqlState::CANNOT_CONNECT_NOW;
 pub const SUPERSEDED: SqlState = SqlState::new(b"57P01");
 /// A gap in a producer's numbers, a number too old to check, or a used number with other content.
 pub const OUT_OF_SEQUENCE: SqlState = SqlState::new(b"55000");
+/// A statement's write took no effect, and must lock all its tables before it is tried again.
+pub const NEEDS_LOCK: SqlState = SqlState::new(b"55P03");
 /// A time that can't be read: it is too old, or not yet complete.
 pub const OUT_OF_RANGE: SqlState = SqlState::SNAPSHOT_TOO_OLD;
 
@@ -22,6 +24,12 @@ pub(crate) fn unavailable(why: impl Display) -> Error {
 pub(crate) fn outcome_unknown(why: impl Display) -> Error {
     Error::new(SqlState::OUTCOME_UNKNOWN, format!("the write may or may not take effect: {why}"))
         .with_hint("It takes effect wholly or not at all. Read, on any node, to find out which.")
+}
+
+pub(crate) fn deadlock() -> Error {
+    Error::new(SqlState::new(b"40P01"), "deadlock detected")
+        .with_detail("Another transaction has locked a table that this one needs, and waits for one that this one has.")
+        .with_hint("Nothing was applied. Run the transaction again.")
 }
 
 pub(crate) fn too_old(time: Time, since: Time) -> Error {

@@ -11,7 +11,7 @@ use control::{Demand, Era};
 use serde::Serialize;
 
 use crate::Status;
-use crate::core::Core;
+use crate::start::Parts;
 
 const SAMPLE_PERIOD: Duration = Duration::from_secs(1);
 const LOOKS_A_SAMPLE: usize = 5;
@@ -82,20 +82,20 @@ pub(crate) struct History {
 }
 
 /// Notices changes, and ends each second, for as long as the node runs.
-pub(crate) async fn keep(core: Arc<Core>) {
+pub(crate) async fn keep(parts: Arc<Parts>) {
     let mut watch = Watch::default();
     loop {
         let began = Instant::now();
         for _ in 0..LOOKS_A_SAMPLE {
             tokio::time::sleep(SAMPLE_PERIOD / LOOKS_A_SAMPLE as u32).await;
-            let last_commit = core.pulse.lock().committed;
-            for (severity, what) in watch.look(Instant::now(), last_commit, core.outline()) {
-                core.history.lock().note(severity, what);
+            let last_commit = parts.core.pulse.lock().committed;
+            for (severity, what) in watch.look(Instant::now(), last_commit, parts.outline()) {
+                parts.history.lock().note(severity, what);
             }
         }
-        let last_commit = core.pulse.lock().committed;
+        let last_commit = parts.core.pulse.lock().committed;
         let since_commit = if watch.has_been_ready { last_commit.elapsed() } else { Duration::ZERO };
-        core.history.lock().end_sample(began.elapsed(), since_commit);
+        parts.history.lock().end_sample(began.elapsed(), since_commit);
     }
 }
 
@@ -158,7 +158,7 @@ impl History {
 struct Watch {
     has_been_ready: bool,
     /// When each trouble began, if it is going on.
-    since: [Option<Instant>; 4],
+    since: [Option<Instant>; 5],
 }
 
 impl Watch {
@@ -169,14 +169,17 @@ impl Watch {
         let has_stopped = self.has_been_ready && !status.ready && now >= last_commit + LEAST_PAUSE;
         let refuses = status.ready && status.waiting.is_some();
         let why = status.waiting.unwrap_or_else(|| "shards are being loaded".into());
+        let straggler = status.stragglers.iter().find(|straggler| !straggler.shed);
+        let held_up = straggler.map(|it| format!("{} holds ticks up, because {}", it.address, it.cause));
         let troubles = [
             (has_stopped, Warning, format!("Ticks have stopped: {why}"), "Ticks resumed"),
             (short > 0, Warning, format!("{short} shards are short of copies"), "Every shard has all its copies"),
             (missing > 0, Critical, format!("{missing} shards are out of reach"), "Every shard is within reach"),
             (refuses, Critical, format!("Writes are refused: {why}"), "Writes are taken again"),
+            (held_up.is_some(), Warning, held_up.unwrap_or_default(), "No member holds ticks up"),
         ];
         let mut events = Vec::new();
-        let beginnings = [last_commit, now, now, now];
+        let beginnings = [last_commit, now, now, now, now];
         for (((present, severity, beginning, end), since), began) in
             troubles.into_iter().zip(&mut self.since).zip(beginnings)
         {

@@ -6,7 +6,8 @@ use arrow::util::display::{ArrayFormatter, FormatOptions};
 use dataflow::{ArrangementId, Reader};
 use serde::{Deserialize, Serialize};
 
-use crate::core::{Core, blocking};
+use crate::core::blocking;
+use crate::start::Parts;
 use crate::workers::Desk;
 
 const NAMED_KEYS: usize = 5;
@@ -42,10 +43,10 @@ impl std::fmt::Display for HotKeysStatus {
     }
 }
 
-impl Core {
+impl Parts {
     pub(crate) async fn hot_keys(&self) -> BTreeMap<ArrangementId, HotKeysStatus> {
         let (catalog, worker) = {
-            let progress = self.progress.borrow();
+            let progress = self.core.progress.borrow();
             let own = progress
                 .tenure
                 .as_ref()
@@ -54,7 +55,7 @@ impl Core {
         };
         let spread = self.workers.ask(worker, |desk| spread(desk)).await;
         let describe = move |(id, count, reader): (ArrangementId, usize, Reader)| {
-            let relation = crate::status::relation_in(&catalog, id);
+            let relation = crate::status::relation_names(&catalog).get(&id).map(|name| name.to_string());
             (id, HotKeysStatus { arrangement: id.to_string(), relation, count, largest: largest(&reader) })
         };
         blocking(move || spread.into_iter().map(describe).collect()).await

@@ -1,12 +1,14 @@
 //! A running node: its threads, and the wiring between its parts.
 //!
-//! Updates come in through `write`, go through a tick in `tick`, are kept on disk by `copies`, and go out through
-//! `read`. Every call that needs the cluster waits through a failure for under 15 s, and then fails with
-//! [`UNAVAILABLE`].
+//! Updates come in through `write` (ingest), go through a tick in `tick`, are kept on disk by `copies` (replication),
+//! and go out through `read` (serving). Each owns its state, and `start` puts them together. Every call that needs the
+//! cluster waits through a failure for under 15 s, and then fails with [`UNAVAILABLE`].
 
+mod blame;
 mod copies;
 mod core;
 mod errors;
+mod growth;
 mod history;
 mod hot_keys;
 mod memory;
@@ -21,25 +23,31 @@ mod write;
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use futures::stream::BoxStream;
-use sql::{Altered, Catalog, Relation, Result, Scan};
+use sql::{Altered, Catalog, Relation, Result};
 
+pub use crate::core::in_place;
 pub use dataflow::panic_is_contained;
-pub use errors::{OUT_OF_RANGE, OUT_OF_SEQUENCE, SUPERSEDED, UNAVAILABLE};
+pub use errors::{NEEDS_LOCK, OUT_OF_RANGE, OUT_OF_SEQUENCE, SUPERSEDED, UNAVAILABLE};
 pub use exchange::{Address, Tls};
 pub use history::{Event, Sample, Severity};
 pub use hot_keys::{HotKeyStatus, HotKeysStatus};
 pub use memory::{Mark, Memory};
 pub use patience::{next_request, request};
-pub use read::{Change, Reading, Start};
+pub use read::{Change, Contact, Reading, Start, Subscribe};
 pub use status::{ArrangementStatus, NodeStatus, Status, WorkerStatus};
 pub use trace::Time;
-pub use write::{Ack, Lock, Producer, Receipt};
+pub use write::{Ack, Lock, Permission, Producer, Receipt};
 
-use crate::core::Core;
+use crate::core::Progress;
 use crate::errors::{from_control, outcome_unknown};
+use crate::start::Parts;
+
+/// How long `CREATE` waits while memory is full. What has just been dropped takes a moment to be given back.
+const MAX_WAIT_FOR_ROOM: Duration = Duration::from_secs(5);
 
 /// How a node is started.
 #[derive(Clone)]
@@ -50,14 +58,16 @@ pub struct Config {
     pub seeds: Vec<Address>,
     /// How many nodes a new cluster waits for.
     pub expect: usize,
-    /// Whether a restart needs every voter, unless a majority of them has kept running.
-    pub wait_for_all_voters: bool,
+    /// Whether this node's disk is trusted after a restart, unless it is found empty or damaged.
+    pub disk_never_goes_back: bool,
     /// The failure domain.
     pub machine: String,
     pub workers: usize,
     pub copies: Option<u32>,
     /// A bound on the whole process. By default it is all that the system lets the process have.
     pub memory_bytes: Option<u64>,
+    /// After so long without a batch, only a producer's last is remembered.
+    pub producer_idle_time: Duration,
     /// Whether to listen for peers on every interface, and not only on the address's host.
     pub listen_everywhere: bool,
     /// With which nodes prove to each other that they belong.
@@ -66,7 +76,7 @@ pub struct Config {
 
 /// A handle on the node. Clones share it, and the node runs as long as its process.
 #[derive(Clone)]
-pub struct Node(Arc<Core>);
+pub struct Node(Arc<Parts>);
 
 impl Node {
     /// Opens the folder and the peers' port, and returns without waiting for the cluster.
@@ -76,30 +86,38 @@ impl Node {
 
     /// Waits until the node can't go on, as when its folder belongs to another cluster, and says why.
     pub async fn failed(&self) -> sql::Error {
-        self.0.until(|progress| progress.failure.is_some()).await.failure.expect("it was waited for")
+        self.0.core.until(|progress| progress.failure.is_some()).await.failure.expect("it was waited for")
     }
 
     /// The last catalog that this node has seen. It may be behind; [`Self::catalog`] is not.
     pub fn known_catalog(&self) -> Arc<Catalog> {
-        self.0.progress.borrow().catalog.clone()
+        self.0.core.progress.borrow().catalog.clone()
     }
 
     /// A catalog with every change that was confirmed before this call.
     pub async fn catalog(&self) -> Result<Arc<Catalog>> {
-        Ok(self.0.latest().await?.catalog)
+        Ok(self.0.core.latest().await?.catalog)
     }
 
     /// Commits what `change` makes of the current catalog, calling it again if another change comes first.
     pub async fn alter(&self, change: impl Fn(&Catalog) -> Result<Altered> + Send + Sync) -> Result<Altered> {
         loop {
-            let latest = self.0.latest().await?;
+            let latest = self.0.core.latest().await?;
             let altered = change(&latest.catalog)?;
             let Some(catalog) = &altered.catalog else { return Ok(altered) };
+            let has_room = |progress: &Progress| progress.pressure.inserts.full() != Some(control::Resource::Memory);
+            if altered.created.is_some()
+                && tokio::time::timeout(MAX_WAIT_FOR_ROOM, self.0.core.until(has_room)).await.is_err()
+            {
+                let full = sql::Error::new(sql::SqlState::OUT_OF_MEMORY, "a node's memory is full");
+                return Err(full.with_hint("Delete rows or drop something first, or give the nodes more --memory."));
+            }
+            let entries = catalog.entries_since(&latest.catalog);
             let changed = async {
-                let time = self.0.control.change_catalog(latest.catalog_version, catalog.encode().into()).await?;
-                Ok(self.0.until(|progress| progress.committed >= time).await)
+                let time = self.0.core.control.change_catalog(latest.catalog_version, entries).await?;
+                Ok(self.0.core.until(|progress| progress.committed >= time).await)
             };
-            match self.0.patiently(changed).await.map_err(|_| outcome_unknown(self.0.why_waiting()))? {
+            match self.0.core.patiently(changed).await.map_err(|_| outcome_unknown(self.0.core.why_waiting()))? {
                 Ok(_) => return Ok(altered),
                 Err(control::Error::Conflict) => {}
                 Err(error) => return Err(from_control(error)),
@@ -109,7 +127,7 @@ impl Node {
 
     /// Waits until a new view or index can be read. Dropping the future only stops the waiting.
     pub async fn built(&self, relation: &Relation) -> Result<()> {
-        self.0.built(relation).await
+        self.0.serving.built(relation).await
     }
 
     /// About how much of a new view or index has been built, from zero to one. It asks every node.
@@ -126,24 +144,36 @@ impl Node {
 
     /// Holds the latest complete time, or `as_of`, for reading.
     pub async fn read(&self, as_of: Option<Time>) -> Result<Arc<Reading>> {
-        Reading::begin(self.0.clone(), as_of).await.map(Arc::new)
+        Reading::begin(self.0.serving.clone(), as_of).await.map(Arc::new)
     }
 
     /// Applies signed batches (see `Relation::check`) to their tables, all at one time, which it returns.
-    pub async fn write(&self, batches: Vec<(Arc<Relation>, RecordBatch)>, locks: &[Lock]) -> Result<Time> {
-        self.0.write(&batches, locks).await
+    /// Where waiting for others' locks might never end, it fails with [`NEEDS_LOCK`].
+    pub async fn write(
+        &self,
+        batches: Vec<(Arc<Relation>, RecordBatch)>,
+        locks: &[Lock],
+        permission: Permission,
+    ) -> Result<Time> {
+        self.0.ingest.write(&batches, locks, permission).await
     }
 
     /// Holds back all other writes to the tables that `relations` are made from, until the lock is dropped or 20 s
     /// have passed. Read after this returns, then write with the lock. A write with a lock that has been lost takes no
-    /// effect, and fails with SQLSTATE 40001.
-    pub async fn lock(&self, relations: &[Arc<Relation>]) -> Result<Lock> {
-        self.0.lock(relations).await
+    /// effect, and fails with SQLSTATE 40001. `held` are the caller's other locks. If waiting would never end, this
+    /// fails with 40P01.
+    pub async fn lock(&self, relations: &[Arc<Relation>], held: &[Lock]) -> Result<Lock> {
+        self.0.ingest.lock(relations, held).await
+    }
+
+    /// Whether a transaction's lock holds back writes to `table`.
+    pub fn is_locked(&self, table: sql::RelationId) -> bool {
+        self.0.ingest.admission.lock().is_locked(table)
     }
 
     /// Takes over the producer called `name`, ending its older streams on every node.
-    pub async fn producer(&self, name: &str) -> Result<Producer> {
-        Producer::claim(self.0.clone(), name).await
+    pub async fn producer(&self, name: &str, permission: Permission) -> Result<Producer> {
+        Producer::claim(self.0.ingest.clone(), name, permission).await
     }
 
     pub fn memory(&self) -> &Arc<Memory> {
@@ -152,22 +182,28 @@ impl Node {
 
     /// The number and time of a producer's last saved batch.
     pub async fn last_saved(&self, name: &str) -> Result<Option<(u64, Time)>> {
-        Ok(self.0.saved_batches(name).await?.last().map(|saved| (saved.seq, saved.time)))
+        Ok(self.0.serving.saved_batches(name).await?.last().map(|saved| (saved.seq, saved.time)))
     }
 
-    /// Follows `scan`. Times with no changes are given too, several a second.
-    pub async fn subscribe(&self, scan: Arc<Scan>, start: Start) -> Result<BoxStream<'static, Result<Change>>> {
-        self.0.subscribe(scan, start).await
+    /// Follows a scan. Times with no changes are given too, several a second.
+    pub async fn subscribe(&self, request: Subscribe) -> Result<BoxStream<'static, Result<Change>>> {
+        self.0.serving.subscribe(request).await
     }
 
     /// Starts moving the shards off a node, so that it can leave.
     pub async fn drain(&self, address: Address) -> Result<()> {
-        self.0.control.drain(address).await.map_err(from_control)
+        self.0.core.control.drain(address).await.map_err(from_control)
     }
 
     /// Whether this node is a member of a cluster that is committing ticks.
     pub fn is_ready(&self) -> bool {
         self.0.is_ready()
+    }
+
+    /// The nodes that this node's latest generation goes on without. It answers at once, even during a recovery.
+    pub fn evicted(&self) -> Vec<String> {
+        let era = self.0.core.control.outlook().era;
+        era.iter().flat_map(|era| &era.absent).map(|member| member.address.to_string()).collect()
     }
 
     /// The cluster as this node knows it, without asking any other. It lists no nodes.

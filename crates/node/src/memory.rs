@@ -5,6 +5,7 @@
 //! to get out, deleting and weight, stops last.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -21,8 +22,8 @@ const IDLE: Duration = Duration::from_secs(8);
 /// Below this limit, memory that comes two megabytes at a time is too coarse.
 const LEAST_LIMIT_FOR_HUGE_PAGES: u64 = 1 << 30;
 /// Long enough for what is stored to pass `since` and cancel, and shorter than an asker waits for an owner.
-const LONGEST_WAIT: Duration = Duration::from_secs(6);
-const WAIT_STEP: Duration = Duration::from_millis(20);
+pub(crate) const LONGEST_WAIT: Duration = Duration::from_secs(6);
+pub(crate) const WAIT_STEP: Duration = Duration::from_millis(20);
 
 /// A percentage of the limit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,6 +32,8 @@ pub enum Mark {
     Tidy = 55,
     /// Freed memory goes back to the system at once. Below this the allocator keeps it for a while, to use again.
     GiveBack = 66,
+    /// Statements get no more once they have much, so that they never make writes wait.
+    GreedyStatements = 70,
     /// Writes that insert stop, a view that has outgrown the node fails, and merges wait for readers of their inputs.
     Inserts = 75,
     /// Queries, transactions and large batches get no more.
@@ -46,6 +49,20 @@ pub enum Mark {
 pub struct Memory {
     limit_bytes: u64,
     weight: Mutex<Weight>,
+    /// What is not resident yet, and will be without anybody's asking.
+    reserved_bytes: Arc<AtomicU64>,
+}
+
+/// Memory that counts as used for as long as this lives.
+pub(crate) struct Reservation {
+    all_bytes: Arc<AtomicU64>,
+    bytes: u64,
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        self.all_bytes.fetch_sub(self.bytes, Relaxed);
+    }
 }
 
 struct Weight {
@@ -57,7 +74,11 @@ struct Weight {
 impl Memory {
     pub fn new(limit_bytes: u64) -> Self {
         let now = Instant::now();
-        Self { limit_bytes, weight: Mutex::new(Weight { used_bytes: resident_bytes(), taken: now, given_back: now }) }
+        Self {
+            limit_bytes,
+            weight: Mutex::new(Weight { used_bytes: resident_bytes(), taken: now, given_back: now }),
+            reserved_bytes: Arc::default(),
+        }
     }
 
     pub fn limit_bytes(&self) -> u64 {
@@ -82,7 +103,12 @@ impl Memory {
                 (weight.used_bytes, weight.given_back) = (resident_bytes(), now);
             }
         }
-        weight.used_bytes
+        weight.used_bytes + self.reserved_bytes.load(Relaxed)
+    }
+
+    pub(crate) fn reserve(&self, bytes: u64) -> Reservation {
+        self.reserved_bytes.fetch_add(bytes, Relaxed);
+        Reservation { all_bytes: self.reserved_bytes.clone(), bytes }
     }
 
     /// Runs for as long as the node.
@@ -122,9 +148,19 @@ impl Memory {
 
     /// Like [`Self::claim`], but gives merges and other requests a few seconds to make room for `what`.
     pub async fn wait_for(&self, bytes: usize, mark: Mark, what: &str) -> Result<()> {
+        self.wait_until(bytes, mark, what, || self.claim(bytes, mark)).await
+    }
+
+    /// Waits as long for `fits`, which is about so many `bytes` below `mark`.
+    pub(crate) async fn wait_until(&self, bytes: usize, mark: Mark, what: &str, fits: impl Fn() -> bool) -> Result<()> {
         let deadline = Instant::now() + LONGEST_WAIT;
-        while !self.claim(bytes, mark) {
-            if Instant::now() >= deadline {
+        if fits() {
+            return Ok(());
+        }
+        // Small blocks that have been freed still count as used.
+        blocking(heap::give_back_all).await;
+        while !fits() {
+            if Instant::now() >= deadline || bytes as u64 > self.bytes_at(mark) {
                 let (used, limit) = (self.used_bytes() >> 20, self.limit_bytes >> 20);
                 return Err(Error::new(SqlState::OUT_OF_MEMORY, format!("a node has no memory to spare for {what}"))
                     .with_detail(format!(

@@ -8,21 +8,37 @@ use exchange::{ClusterId, Network, NetworkConfig};
 use parking_lot::Mutex;
 use sql::{Error, Result, SqlState};
 use store::{Folder, Store};
-use tokio::sync::{Semaphore, mpsc, watch};
+use tokio::sync::mpsc;
 
-use crate::core::{Core, Progress, blocking};
+use crate::copies::Replication;
+use crate::core::{Core, blocking};
+use crate::history::History;
 use crate::memory::Memory;
-use crate::patience::Pulse;
-use crate::tick::{Driver, Report};
+use crate::read::Serving;
+use crate::status::Meters;
+use crate::tick::{Report, Shell};
 use crate::workers::Workers;
-use crate::write::Admission;
-use crate::{Config, copies, history, read, status, system};
+use crate::write::Ingest;
+use crate::{Config, blame, copies, history, status, system};
 
-/// Enough for two full ticks that are open and one that is filling.
-const ROOM_BYTES_A_WORKER: u64 = 96 << 20;
 const SYSTEM_ERROR: SqlState = SqlState::new(b"58000");
 
-pub async fn start(config: Config) -> Result<Arc<Core>> {
+/// A whole node. Only what speaks for all of it sees this: its handle, its status, and the shell of its driver.
+pub struct Parts {
+    pub config: Config,
+    pub core: Arc<Core>,
+    pub network: Network,
+    pub workers: Arc<Workers>,
+    pub memory: Arc<Memory>,
+    pub ingest: Arc<Ingest>,
+    pub replication: Arc<Replication>,
+    pub serving: Arc<Serving>,
+    pub meters: Meters,
+    pub history: Mutex<History>,
+}
+
+pub async fn start(config: Config) -> Result<Arc<Parts>> {
+    host::spawn_blocking(copies::build_id);
     let dir = config.dir.clone();
     let (folder, store) = blocking(move || {
         let folder = Folder::open(dir)?;
@@ -31,52 +47,45 @@ pub async fn start(config: Config) -> Result<Arc<Core>> {
     })
     .await
     .map_err(fatal)?;
+    blame::start(&config.dir).map_err(fatal)?;
     let Config { address, listen_everywhere, tls, .. } = config.clone();
     let network = Network::bind(NetworkConfig { address, listen_everywhere, tls }).await.map_err(fatal)?;
     let joining = control_config(&config, &folder, &store).map_err(fatal)?;
     let (control, directives) = Control::start(joining, network.clone()).await.map_err(fatal)?;
+    control.blame(blame::recent());
 
     let (reports, heard) = mpsc::unbounded_channel();
     let reporting = reports.clone();
     let report = move |generation, event| _ = reporting.send((generation, Report::Worker(event)));
     let memory = Arc::new(Memory::new(config.memory_bytes.unwrap_or_else(system::available_bytes)));
-    let room_bytes = room_bytes(&config, &memory);
-    let core = Arc::new(Core {
-        workers: Workers::start(config.workers.max(1), &memory, report).map_err(fatal)?,
-        progress: watch::Sender::new(Progress::default()),
-        drained: watch::Sender::new(false),
-        pulse: Mutex::new(Pulse::new(std::time::Instant::now())),
-        admission: Mutex::new(Admission::new(&config.address.to_string())),
-        room: Arc::new(Semaphore::new(room_bytes as usize)),
-        room_bytes,
-        scanning: Semaphore::new(config.workers + 1),
-        memory,
-        holds: Default::default(),
-        feeds: Default::default(),
-        relay: Default::default(),
-        scans: Default::default(),
-        meters: Default::default(),
-        history: Default::default(),
+    let workers = Arc::new(Workers::start(config.workers.max(1), &memory, report).map_err(fatal)?);
+    let core = Arc::new(Core::new(control));
+    let replication = Replication::start(&core, network.clone(), workers.clone(), memory.clone(), folder, store);
+    let serving = Serving::start(core.clone(), network.clone(), workers.clone(), memory.clone());
+    let ingest = Arc::new(Ingest::new(core.clone(), serving.clone(), memory.clone(), &config));
+    let parts = Arc::new(Parts {
+        meters: Meters::default(),
+        history: Mutex::default(),
         config,
+        core,
         network,
-        control,
-        folder,
-        store,
+        workers,
+        memory,
+        ingest,
+        replication,
+        serving,
     });
-    tokio::spawn(core.memory.clone().give_back_idle());
-    tokio::spawn(core.clone().watch_disk());
-    copies::serve(&core);
-    read::serve(&core);
-    status::serve(&core);
-    tokio::spawn(history::keep(core.clone()));
+    tokio::spawn(parts.memory.clone().give_back_idle());
+    tokio::spawn(parts.ingest.clone().trim_idle_producers(parts.workers.clone(), parts.config.producer_idle_time));
+    status::serve(&parts);
+    tokio::spawn(history::keep(parts.clone()));
 
-    let driver = Driver::new(core.clone(), reports);
-    let running = core.clone();
+    let running = parts.clone();
     let drive = tokio::spawn(async move {
         join(&running).await?;
-        Err::<(), _>(driver.drive(directives, heard).await)
+        Err::<(), _>(Shell::new(running, reports).drive(directives, heard).await)
     });
-    let watching = core.clone();
+    let watching = parts.core.clone();
     tokio::spawn(async move {
         let failure = tokio::select! {
             ended = drive => ended.map_or_else(Error::internal, Result::unwrap_err),
@@ -84,13 +93,14 @@ pub async fn start(config: Config) -> Result<Arc<Core>> {
         };
         watching.progress.send_modify(|progress| (progress.failure, progress.ticking) = (Some(failure), false));
     });
-    Ok(core)
+    Ok(parts)
 }
 
 /// Waits for the cluster, and binds the folder to it before anything of that cluster is written there.
-async fn join(core: &Arc<Core>) -> Result<()> {
-    let (cluster, core) = (core.control.cluster().await.map_err(fatal)?, core.clone());
-    blocking(move || core.folder.set_cluster(cluster.0)).await.map_err(fatal)
+async fn join(parts: &Parts) -> Result<()> {
+    let cluster = parts.core.control.cluster().await.map_err(fatal)?;
+    let replication = parts.replication.clone();
+    blocking(move || replication.set_cluster(cluster.0)).await.map_err(fatal)
 }
 
 fn control_config(config: &Config, folder: &Folder, store: &Store) -> store::Result<control::Config> {
@@ -102,17 +112,11 @@ fn control_config(config: &Config, folder: &Folder, store: &Store) -> store::Res
         workers: config.workers.max(1) as u32,
         seeds: config.seeds.clone(),
         expect: config.expect,
-        wait_for_all_voters: config.wait_for_all_voters,
+        disk_never_goes_back: config.disk_never_goes_back,
         copies: config.copies,
         witnessed: Witnessed { generation, time },
         cluster: folder.cluster().map(ClusterId),
     })
-}
-
-/// How many bytes of writes may be unanswered at once.
-fn room_bytes(config: &Config, memory: &Memory) -> u32 {
-    let wanted = ROOM_BYTES_A_WORKER * config.workers.max(1) as u64;
-    wanted.min(memory.limit_bytes() / 16).clamp(1 << 20, u32::MAX.into()) as u32
 }
 
 fn fatal(why: impl Display) -> Error {

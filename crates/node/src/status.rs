@@ -1,26 +1,28 @@
 //! What a node says about itself and its cluster. `/status` is [`Status`] as JSON.
 
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use control::{Era, Member};
+use control::{Era, Measurements, Member, Remedy, Straggler};
 use dataflow::ArrangementId;
-use exchange::{Call, Traffic};
+use exchange::{Call, Survey, Traffic};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use sql::{Catalog, Relation};
 
-use crate::core::Core;
+use crate::core::Progress;
 use crate::hot_keys::HotKeysStatus;
+use crate::start::Parts;
 use crate::system::{resident_bytes, thread_cpu_time};
 use crate::workers::Desk;
 
-const STATUS: Call<(), NodeStatus> = Call::bulk("node.status");
-const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
-/// The first request makes a link to each member.
-const STATUS_TIMEOUT_A_MEMBER: Duration = Duration::from_millis(8);
+/// A second for the answer, and some more for making a few dozen links at the first request.
+const STATUS_TIMEOUT: Duration = Duration::from_millis(1250);
+static STATUS: Survey<NodeStatus> =
+    Survey { direct: Call::bulk("node.status"), relayed: Call::bulk("node.statuses"), timeout: STATUS_TIMEOUT };
 
 /// The cluster, as one node sees it.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -30,6 +32,8 @@ pub struct Status {
     /// The last committed time that this node knows of.
     pub time: u64,
     pub generation: u64,
+    /// The last time at which tables and views were saved in snapshots, or 0.
+    pub checkpoint: u64,
     pub shards_short_of_copies: usize,
     /// Shards on their way to other nodes, after a join or during a drain.
     pub shards_moving: usize,
@@ -44,9 +48,29 @@ pub struct Status {
     pub waiting: Option<String>,
     /// Shards of which no good copy can be reached.
     pub missing: Vec<String>,
+    /// The views that are not computed, each with the reason.
+    pub set_aside: BTreeMap<String, String>,
     /// One entry for each arrangement that has any.
     pub hot_keys: Vec<HotKeysStatus>,
+    /// The nodes that hold ticks up, and those that were shed for it.
+    pub stragglers: Vec<StragglerStatus>,
     pub nodes: Vec<NodeStatus>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct StragglerStatus {
+    pub address: String,
+    pub shed: bool,
+    /// In words for a person, as is `remedy`.
+    pub cause: String,
+    pub remedy: String,
+}
+
+impl From<Straggler> for StragglerStatus {
+    fn from(Straggler { address, slowness, remedy }: Straggler) -> Self {
+        let shed = matches!(remedy, Remedy::Shed { .. });
+        Self { address: address.to_string(), shed, cause: slowness.to_string(), remedy: remedy.to_string() }
+    }
 }
 
 /// One node. If it is down, or did not answer, only its name and machine are known.
@@ -56,6 +80,8 @@ pub struct NodeStatus {
     pub machine: String,
     pub up: bool,
     pub draining: bool,
+    /// Whether it answers, but is left out because it held ticks up. It does not count as up then.
+    pub shed: bool,
     pub resident_bytes: u64,
     pub memory_limit_bytes: Option<u64>,
     pub disk_bytes: u64,
@@ -69,6 +95,8 @@ pub struct NodeStatus {
     pub last_tick_ms: f64,
     /// How long the last tick's record took to write and sync.
     pub last_sync_ms: f64,
+    /// What stragglers are found by.
+    pub measurements: Measurements,
     pub producers: usize,
     pub subscribers: usize,
     /// What it has sent to its peers.
@@ -90,6 +118,8 @@ pub struct WorkerStatus {
     pub cpu_share: f64,
     /// The share of that time in which it had work. Where this is the higher, it was waiting for a core.
     pub busy_share: f64,
+    /// How many times an index or view could not be taken over in full, since the process started. The log says why.
+    pub recomputations: u64,
     pub arrangements: Vec<ArrangementStatus>,
 }
 
@@ -116,6 +146,8 @@ pub struct ArrangementStatus {
     pub trailing: bool,
     /// About how much of it has been built, from zero to one.
     pub built_share: f64,
+    /// When it was last computed from nothing, or 0 if this worker has it from snapshots alone.
+    pub built_at: u64,
     /// How many of its keys are spread over all workers.
     pub hot_keys: usize,
 }
@@ -125,12 +157,8 @@ pub struct ArrangementStatus {
 pub(crate) struct Meters {
     pub ticks: AtomicU64,
     pub last_tick_micros: AtomicU64,
-    pub last_sync_micros: AtomicU64,
-    pub subscribers: AtomicUsize,
     /// The era whose shards were last counted, and its counts.
     counted: Mutex<(Weak<Era>, (usize, usize))>,
-    /// Weighed after each tick's record, and a few times a second besides.
-    pub disk: Mutex<store::Usage>,
 }
 
 impl Meters {
@@ -144,63 +172,76 @@ impl Meters {
     }
 }
 
-pub(crate) fn serve(core: &Arc<Core>) {
-    let serving = core.clone();
-    core.network.serve(STATUS, move |_, ()| {
-        let core = serving.clone();
-        async move { core.own_status().await }
+pub(crate) fn serve(parts: &Arc<Parts>) {
+    let serving = parts.clone();
+    parts.network.relay(&STATUS);
+    parts.network.serve(STATUS.direct, move |_, ()| {
+        let parts = serving.clone();
+        async move { parts.own_status().await }
     });
 }
 
-impl Core {
+impl Parts {
     pub(crate) fn is_ready(&self) -> bool {
-        self.control.outlook().ready && self.progress.borrow().ticking
+        self.core.control.outlook().ready && self.core.progress.borrow().ticking
     }
 
     pub(crate) async fn own_status(&self) -> NodeStatus {
-        let catalog = self.progress.borrow().catalog.clone();
+        let catalog = self.core.progress.borrow().catalog.clone();
         let ask = |worker| {
             let catalog = catalog.clone();
             self.workers.ask(worker, move |desk| worker_status(desk, &catalog))
         };
         let workers = join_all((0..self.workers.count()).map(ask)).await;
-        let (admission, disk) = (self.admission.lock(), *self.meters.disk.lock());
+        let measurements = self.core.control.outlook().measurements;
+        let (admission, disk) = (self.ingest.admission.lock(), self.replication.disk_usage());
         NodeStatus {
             address: self.config.address.to_string(),
             machine: self.config.machine.clone(),
             up: true,
             draining: false,
+            shed: false,
+            measurements,
             resident_bytes: resident_bytes(),
             memory_limit_bytes: Some(self.memory.limit_bytes()),
             disk_bytes: disk.log_bytes + disk.snapshot_bytes,
-            queued_bytes: u64::from(self.room_bytes) - self.room.available_permits() as u64,
+            queued_bytes: admission.queued_bytes(),
             acknowledged_updates: admission.acknowledged_updates,
             ticks: self.meters.ticks.load(Relaxed),
             last_tick_ms: self.meters.last_tick_micros.load(Relaxed) as f64 / 1e3,
-            last_sync_ms: self.meters.last_sync_micros.load(Relaxed) as f64 / 1e3,
+            last_sync_ms: self.replication.last_sync().as_micros() as f64 / 1e3,
             producers: admission.producers(),
-            subscribers: self.meters.subscribers.load(Relaxed),
+            subscribers: self.serving.subscribers(),
             traffic: self.network.traffic(),
             workers,
         }
     }
 
     pub(crate) fn outline(&self) -> Status {
-        let outlook = self.control.outlook();
+        let outlook = self.core.control.outlook();
+        let Progress { catalog, committed, checkpoints, .. } = self.core.progress.borrow().clone();
         let alone = Status {
             ready: self.is_ready(),
-            time: self.progress.borrow().committed.0,
+            time: committed.0,
+            checkpoint: checkpoints.saved.0,
             waiting: outlook.waiting,
             voters: outlook.voters.iter().map(ToString::to_string).collect(),
             missing: outlook.missing.iter().map(|range| format!("{range:?}")).collect(),
+            set_aside: catalog.set_aside().map(|(name, why)| (name.to_owned(), why.to_owned())).collect(),
             ..Status::default()
         };
         let Some(era) = outlook.era else { return alone };
         let read_only = || (!era.writable).then(|| "too few machines are up to save writes".to_owned());
-        let full = self.progress.borrow().pressure.inserts.full();
+        let full = self.core.progress.borrow().pressure.inserts.full();
         let full = full.map(|resource| format!("a node's {resource} is full, so only writes that delete are taken"));
         let (shards_short_of_copies, shards_moving) = self.meters.shards_short_and_moving(&era);
+        let shed = era.shed.iter().map(|shed| Straggler {
+            address: shed.member.address.clone(),
+            slowness: shed.slowness,
+            remedy: Remedy::Shed { probation_s: shed.probation_s },
+        });
         Status {
+            stragglers: outlook.stragglers.into_iter().chain(shed).map(StragglerStatus::from).collect(),
             generation: era.generation.0,
             shards_short_of_copies,
             shards_moving,
@@ -214,16 +255,24 @@ impl Core {
 
     pub(crate) async fn status(&self) -> Status {
         let outline = self.outline();
-        let Some(era) = self.control.outlook().era else {
+        let Some(era) = self.core.control.outlook().era else {
             return Status { nodes: vec![self.own_status().await], ..outline };
         };
-        let timeout = STATUS_TIMEOUT + STATUS_TIMEOUT_A_MEMBER * era.members.len() as u32;
-        let ask = async |member: &Member| {
-            let status = self.network.call(&member.address, STATUS, &(), timeout).await;
-            NodeStatus { draining: era.draining.contains(&member.address), ..status.unwrap_or_else(|_| down(member)) }
+        let asked = || era.members.iter().chain(era.shed.iter().map(|shed| &shed.member));
+        let addresses = Vec::from_iter(asked().map(|member| member.address.clone()));
+        let answers = self.network.survey(&STATUS, &addresses).await;
+        let describe = |(member, answer): (&Member, Option<NodeStatus>)| match answer {
+            None => down(member),
+            Some(own) if era.shed_at(&member.address).is_some() => {
+                NodeStatus { shed: true, measurements: own.measurements, ..down(member) }
+            }
+            Some(own) => own,
         };
-        let mut nodes = join_all(era.members.iter().map(ask)).await;
-        nodes.extend(era.absent.iter().map(down));
+        let mut nodes = Vec::from_iter(asked().zip(answers).map(describe));
+        for (node, member) in nodes.iter_mut().zip(&era.members) {
+            node.draining = era.draining.contains(&member.address);
+        }
+        nodes.extend(era.absent.iter().filter(|member| era.shed_at(&member.address).is_none()).map(down));
         // A worker that is stuck must not keep the operator from seeing that.
         let hot_keys = tokio::time::timeout(STATUS_TIMEOUT, self.hot_keys()).await.unwrap_or_default();
         Status { nodes, hot_keys: hot_keys.into_values().collect(), ..outline }
@@ -231,7 +280,7 @@ impl Core {
 
     /// The mean over all workers, and over the arrangements that only `relation` and later ones need.
     pub(crate) async fn built_share(&self, relation: &Relation) -> f64 {
-        let catalog = self.progress.borrow().catalog.clone();
+        let catalog = self.core.progress.borrow().catalog.clone();
         let plan = catalog.plan();
         let needs = |relation: &Relation| relation.layout.as_ref().map(|layout| plan.upstream(layout.arrangement));
         let older = catalog.relations().filter(|other| other.id < relation.id).filter_map(|other| needs(other));
@@ -248,16 +297,22 @@ fn down(member: &Member) -> NodeStatus {
     NodeStatus { address: member.address.to_string(), machine: member.machine.to_string(), ..NodeStatus::default() }
 }
 
-/// The table, view or index whose rows an arrangement holds.
-pub(crate) fn relation_in(catalog: &Catalog, id: ArrangementId) -> Option<String> {
-    let stores = |layout: &sql::Layout| layout.arrangement == id;
-    Some(catalog.relations().find(|relation| relation.layout.as_ref().is_some_and(stores))?.name.clone())
+/// The name of the oldest table, view or index whose rows each arrangement holds.
+pub(crate) fn relation_names(catalog: &Catalog) -> BTreeMap<ArrangementId, &str> {
+    let mut names = BTreeMap::new();
+    for relation in catalog.relations() {
+        if let Some(layout) = &relation.layout {
+            names.entry(layout.arrangement).or_insert(relation.name.as_str());
+        }
+    }
+    names
 }
 
 fn worker_status(desk: &Desk, catalog: &Catalog) -> WorkerStatus {
+    let names = relation_names(catalog);
     let describe = |stats: dataflow::ArrangementStats| ArrangementStatus {
         id: stats.id.to_string(),
-        relation: relation_in(catalog, stats.id),
+        relation: names.get(&stats.id).map(|name| name.to_string()),
         stored_bytes: stats.spines.stored_bytes as u64,
         stored_updates: stats.spines.stored_updates as u64,
         live_bytes: stats.spines.live_bytes as u64,
@@ -266,6 +321,7 @@ fn worker_status(desk: &Desk, catalog: &Catalog) -> WorkerStatus {
         batches: stats.spines.batches,
         trailing: stats.trailing,
         built_share: stats.built_share,
+        built_at: stats.built_at.0,
         hot_keys: stats.hot_keys,
         frontier: desk.worker.frontier(stats.id).map(|time| time.0),
         failure: stats.failure,
@@ -275,11 +331,22 @@ fn worker_status(desk: &Desk, catalog: &Catalog) -> WorkerStatus {
     WorkerStatus {
         cpu_share,
         busy_share,
+        recomputations: desk.recomputations,
         stored_bytes: arrangements.iter().map(|arrangement| arrangement.stored_bytes).sum(),
         stored_updates: arrangements.iter().map(|arrangement| arrangement.stored_updates).sum(),
         longest_step_ms: desk.longest_step.as_secs_f64() * 1e3,
         live_bytes: arrangements.iter().map(|arrangement| arrangement.live_bytes).sum(),
         cpu_seconds: thread_cpu_time().as_secs_f64(),
         arrangements,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_encoding_is_that_of_the_samples() {
+        samples::Samples::default().of::<NodeStatus>("status").assert_unchanged("status");
     }
 }

@@ -47,6 +47,9 @@ pub fn thread_cpu_time() -> Duration {
 /// The process's resident memory, or zero on a system that has no `/proc`.
 pub fn resident_bytes() -> u64 {
     static STATM: LazyLock<Option<File>> = LazyLock::new(|| File::open("/proc/self/statm").ok());
+    if let Some(simulator) = host::simulator() {
+        return simulator.resident_bytes();
+    }
     let mut line = [0; 128];
     let length = STATM.as_ref().and_then(|file| file.read_at(&mut line, 0).ok()).unwrap_or(0);
     let pages = str::from_utf8(&line[..length]).ok().and_then(|line| line.split(' ').nth(1)?.parse::<u64>().ok());

@@ -3,15 +3,20 @@
 //! A step is short, so no call waits long. Everything that a worker reports names its generation, so that what was
 //! on its way when a generation ended is recognised.
 
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, mpsc};
-use std::thread::{self, Thread};
+use std::thread;
 use std::time::{Duration, Instant};
 
-use dataflow::{ArrangementId, Event, Plan, Reader, Shortage, Step, Worker};
+use dataflow::{ArrangementId, Event, Plan, Reader, Recomputation, Shortage, Step, Tuning, Worker};
 use parking_lot::Mutex;
-use tokio::sync::oneshot;
-use trace::{Generation, Thrift, Time};
+use sql::RelationId;
+use tokio::sync::{Notify, oneshot};
+use trace::{Generation, Thrift, Time, Unreadable};
 
+use crate::blame::Causes;
+use crate::growth::Growth;
 use crate::memory::{Mark, Memory};
 use crate::system::{Effort, thread_cpu_time};
 
@@ -20,13 +25,15 @@ use crate::system::{Effort, thread_cpu_time};
 pub struct Desk {
     pub worker: Worker,
     pub generation: Generation,
-    /// Whether this generation's rebuild is over. Until then some of the worker's places are missing.
-    pub rebuilt: bool,
+    /// Whether every worker has its tables in this generation. Until then some of this one's places may be missing.
+    pub loaded: bool,
     /// The last time that the worker was told is committed, and the plan at that time.
     pub committed: Time,
     pub plan: Arc<Plan>,
     pub longest_step: Duration,
     pub effort: Effort,
+    /// How many times a generation has begun by computing some of an index or view from its inputs' rows.
+    pub recomputations: u64,
     readers: Vec<WaitingReader>,
 }
 
@@ -40,13 +47,29 @@ struct WaitingReader {
 type Job = Box<dyn FnOnce(&mut Desk) + Send>;
 
 /// The node's workers. Their queues are bounded by their senders, each of which waits for an answer or for a tick.
-pub struct Workers(Vec<Handle>);
+pub struct Workers {
+    handles: Vec<Handle>,
+    pub causes: Arc<Causes>,
+    /// Set once a chunk in their spines can't be read from its file. They must then be cleared.
+    pub have_lost_chunks: AtomicBool,
+    /// Set along with that, and for good. Snapshots are then verified before they are taken over.
+    pub have_met_damage: AtomicBool,
+}
 
 struct Handle {
     jobs: mpsc::Sender<Job>,
-    thread: Thread,
-    /// When the step that is under way began.
-    step_began: Arc<Mutex<Option<Instant>>>,
+    /// Has the worker look for work again.
+    wake: Arc<Notify>,
+    step: Arc<Mutex<Option<StepUnderWay>>>,
+    /// The worker's [`Growth`].
+    grown_bytes: Arc<AtomicUsize>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct StepUnderWay {
+    began: Instant,
+    /// The view that it computes, if it computes one.
+    pub relation: Option<RelationId>,
 }
 
 impl Workers {
@@ -54,40 +77,67 @@ impl Workers {
     pub fn start(
         count: usize,
         memory: &Arc<Memory>,
-        report: impl Fn(Generation, Event) + Clone + Send + 'static,
+        report: impl Fn(Generation, Event) + Clone + Send + Sync + 'static,
     ) -> std::io::Result<Self> {
+        let causes = Arc::<Causes>::default();
         let start = |index: usize| {
             let (jobs, queue) = mpsc::channel();
             let (memory, report) = (memory.clone(), report.clone());
-            let step_began = Arc::<Mutex<_>>::default();
-            let began = step_began.clone();
-            let work = move || run(&queue, &began, |desk| desk.mind(&memory, count), report);
-            let thread = thread::Builder::new().name(format!("worker {index}")).spawn(work)?.thread().clone();
-            Ok(Handle { jobs, thread, step_began })
+            let step = Arc::<Mutex<_>>::default();
+            let observer = observer(causes.clone(), step.clone());
+            let under_way = step.clone();
+            let causes = causes.clone();
+            let grown_bytes = Arc::<AtomicUsize>::default();
+            let published_bytes = grown_bytes.clone();
+            let mut growth = Growth::default();
+            let before_step = move |desk: &mut Desk| {
+                desk.mind(&memory, &causes, count);
+                published_bytes.store(growth.follow(&desk.worker, &memory), Relaxed);
+            };
+            let wake = Arc::<Notify>::default();
+            let woken = wake.clone();
+            let work = async move {
+                dataflow::observe_work(observer);
+                // Every worker knows the same, so the first speaks for the node.
+                let on_loaded = if index == 0 { Desk::log_recomputations } else { |_: &Desk| {} };
+                run(queue, &woken, &under_way, before_step, on_loaded, report).await;
+            };
+            let builder = thread::Builder::new().name(format!("worker {index}")).stack_size(sql::budget::STACK_BYTES);
+            host::spawn_thread(builder, work)?;
+            Ok(Handle { jobs, wake, step, grown_bytes })
         };
-        (0..count).map(start).collect::<Result<_, _>>().map(Self)
+        Ok(Self {
+            handles: (0..count).map(start).collect::<std::io::Result<_>>()?,
+            causes,
+            have_lost_chunks: AtomicBool::new(false),
+            have_met_damage: AtomicBool::new(false),
+        })
     }
 
     pub fn count(&self) -> usize {
-        self.0.len()
+        self.handles.len()
     }
 
     /// Has the worker with a given number look for work again.
     pub fn waker(&self) -> impl Fn(usize) + Send + Sync + 'static + use<> {
-        let threads = Vec::from_iter(self.0.iter().map(|handle| handle.thread.clone()));
-        move |worker| threads[worker].unpark()
+        let wakes = Vec::from_iter(self.handles.iter().map(|handle| handle.wake.clone()));
+        move |worker| wakes[worker].notify_one()
     }
 
-    /// When the oldest step that is still under way began.
-    pub fn oldest_step(&self) -> Option<Instant> {
-        self.0.iter().filter_map(|handle| *handle.step_began.lock()).min()
+    pub fn oldest_step(&self) -> Option<StepUnderWay> {
+        self.handles.iter().filter_map(|handle| *handle.step.lock()).min()
+    }
+
+    /// What writes have added to all their arrangements since the node last had memory to spare.
+    pub fn grown_bytes(&self) -> u64 {
+        self.handles.iter().map(|handle| handle.grown_bytes.load(Relaxed) as u64).sum()
     }
 
     /// Runs `job` on a worker's thread, after all that was sent before it.
     pub fn tell(&self, worker: usize, job: impl FnOnce(&mut Desk) + Send + 'static) {
-        let Handle { jobs, thread, .. } = &self.0[worker];
+        let Handle { jobs, wake, .. } = &self.handles[worker];
         jobs.send(Box::new(job)).expect("a worker's thread lives as long as the process");
-        thread.unpark();
+        wake.notify_one();
     }
 
     pub fn tell_all(&self, job: impl FnOnce(&mut Desk) + Clone + Send + 'static) {
@@ -102,7 +152,13 @@ impl Workers {
     ) -> impl Future<Output = T> + use<T, J> {
         let (reply, answer) = oneshot::channel();
         self.tell(worker, move |desk| _ = reply.send(job(desk)));
-        async { answer.await.expect("a worker runs every job") }
+        async {
+            match answer.await {
+                Ok(answer) => answer,
+                // The job met a chunk that can't be read, which ends the generation.
+                Err(_) => std::future::pending().await,
+            }
+        }
     }
 
     /// A worker's part of an arrangement, once that is complete through `through`. `None` if `generation` ends first.
@@ -121,15 +177,37 @@ impl Workers {
 
 impl Desk {
     /// A view can grow by gigabytes within one round, so each of a node's `workers` looks at memory before every step.
-    fn mind(&mut self, memory: &Memory, workers: usize) {
+    fn mind(&mut self, memory: &Memory, causes: &Causes, workers: usize) {
+        self.worker.set_spare_bytes(memory.bytes_at(Mark::Inserts).saturating_sub(memory.used_bytes()) as usize);
         if !memory.is_past(Mark::Inserts) {
             self.worker.set_thrift(if memory.is_past(Mark::Tidy) { Thrift::Memory } else { Thrift::Time });
         } else {
             self.worker.set_thrift(Thrift::LastBytes);
             let share_bytes = memory.limit_bytes() as usize / workers;
-            if self.worker.shed(Shortage { share_bytes, is_acute: memory.is_past(Mark::Views) }) {
+            let shortage = Shortage { share_bytes, is_acute: memory.is_past(Mark::Views) };
+            if self.worker.shed(shortage, |id| causes.of(id).map(|relation| relation.0)) {
                 tracing::warn!("a view has outgrown this node's memory, and fails; /status says which");
             }
+        }
+    }
+
+    fn log_recomputations(&self) {
+        for Recomputation { view, why, built_share } in self.worker.recomputations() {
+            let kept = format_args!("{:.0}%", 100.0 * built_share);
+            tracing::info!(generation = %self.generation, %view, %kept, %why, "a view is computed from its tables");
+        }
+    }
+
+    /// Runs `work`. If that needs a chunk that is lost, the worker drops everything, and idles until the next generation.
+    fn unless_unreadable<T>(&mut self, work: impl FnOnce(&mut Desk) -> T) -> Option<T> {
+        match catch_unwind(AssertUnwindSafe(|| work(self))) {
+            Ok(outcome) => Some(outcome),
+            Err(cause) if cause.is::<Unreadable>() => {
+                self.worker.clear();
+                self.loaded = false;
+                None
+            }
+            Err(cause) => resume_unwind(cause),
         }
     }
 
@@ -138,12 +216,21 @@ impl Desk {
             if waiting.generation != self.generation || waiting.reply.is_closed() {
                 continue;
             }
-            let complete = self.rebuilt && self.worker.frontier(waiting.arrangement) >= Some(waiting.through);
+            let complete = self.loaded && self.worker.frontier(waiting.arrangement) >= Some(waiting.through);
             match complete.then(|| self.worker.reader(waiting.arrangement)).flatten() {
                 Some(reader) => _ = waiting.reply.send(reader),
                 None => self.readers.push(waiting),
             }
         }
+    }
+}
+
+/// Notes which view a worker turns to, where a crash on its thread and the driver can both see it.
+fn observer(causes: Arc<Causes>, step: Arc<Mutex<Option<StepUnderWay>>>) -> impl Fn(ArrangementId) + Send {
+    move |arrangement| {
+        let relation = causes.of(arrangement);
+        sql::under_way::set(relation);
+        step.lock().iter_mut().for_each(|step| step.relation = relation);
     }
 }
 
@@ -158,29 +245,42 @@ impl Drop for AbortOnPanic {
     }
 }
 
-fn run(
-    queue: &mpsc::Receiver<Job>,
-    step_began: &Mutex<Option<Instant>>,
-    before_step: impl Fn(&mut Desk),
+async fn run(
+    queue: mpsc::Receiver<Job>,
+    wake: &Notify,
+    under_way: &Mutex<Option<StepUnderWay>>,
+    mut before_step: impl FnMut(&mut Desk),
+    on_loaded: impl Fn(&Desk),
     report: impl Fn(Generation, Event),
 ) {
     let _guard = AbortOnPanic;
-    let mut desk = Desk::default();
+    let _reuse = heap::BlockReuse::begin();
+    let mut tuning = Tuning { clock: thread_cpu_time, program: crate::copies::build_id(), ..Tuning::default() };
+    for updates in [&mut tuning.allowance_updates, &mut tuning.hot_updates, &mut tuning.pass_updates] {
+        *updates = host::scaled(*updates as u64) as usize;
+    }
+    let worker = Worker::new(tuning);
+    let mut desk = Desk { worker, ..Desk::default() };
     loop {
         let (before, began) = (thread_cpu_time(), Instant::now());
-        *step_began.lock() = Some(began);
+        *under_way.lock() = Some(StepUnderWay { began, relation: None });
         loop {
             match queue.try_recv() {
-                Ok(job) => job(&mut desk),
+                Ok(job) => _ = desk.unless_unreadable(job),
                 Err(mpsc::TryRecvError::Empty) => break,
                 Err(mpsc::TryRecvError::Disconnected) => return,
             }
         }
         desk.answer_readers();
         before_step(&mut desk);
-        let step = desk.worker.step();
+        let step = desk.unless_unreadable(|desk| desk.worker.step()).unwrap_or(Step::Idle);
+        sql::under_way::set(None);
         while let Some(event) = desk.worker.poll() {
-            desk.rebuilt |= matches!(event, Event::Rebuilt);
+            if matches!(event, Event::Loaded) {
+                desk.loaded = true;
+                desk.recomputations += desk.worker.recomputations().len() as u64;
+                on_loaded(&desk);
+            }
             report(desk.generation, event);
         }
         desk.answer_readers();
@@ -188,9 +288,10 @@ fn run(
         desk.longest_step = desk.longest_step.max(cpu);
         desk.effort.add(began, cpu);
         if step == Step::Idle {
-            *step_began.lock() = None;
+            *under_way.lock() = None;
             heap::tidy_this_thread();
-            thread::park();
+            wake.notified().await;
         }
+        host::take_time().await;
     }
 }

@@ -1,15 +1,21 @@
 //! Gives a query its meaning: resolves its names, decides its types, and says what it computes as a [`Tree`].
 //!
-//! The rules are PostgreSQL's. Whatever has no rule here is refused by name, and never passed over. A bound query has
-//! no subqueries left, and no operand whose type is undecided.
+//! The rules are PostgreSQL's. Whatever has no rule here is refused by name, and never passed over: the parser's
+//! nodes are taken apart field by field, without `..`, so that the compiler shows a clause that is neither bound nor
+//! refused. A bound query has no subqueries left, and no operand whose type is undecided.
 
 mod aggregate;
 mod array;
+mod call;
 mod conflict;
+mod environment;
 mod expr;
+mod frame;
 mod from;
 mod function;
 mod group;
+mod guard;
+mod literal;
 mod naming;
 mod operator;
 mod pattern;
@@ -20,6 +26,7 @@ mod subquery;
 mod table_function;
 mod time;
 mod window;
+mod with;
 mod write;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -30,18 +37,21 @@ use datafusion::common::ScalarValue;
 use datafusion::execution::SessionState;
 use trace::Time;
 
+pub use environment::{Environment, OwnRules};
+pub use query::QueryClauses;
 pub use write::BoundWrite;
 
-use crate::scalar::{Column, Op, Scalar};
+use crate::budget::{self, too_complex};
+use crate::scalar::{Column, Scalar};
 use crate::tree::{Branch, Ids, Order, Tree};
 use crate::{Catalog, Error, RelationId, Result, SqlState, ast};
 use scope::Scope;
 
 /// Bounds on what one statement may ask of the planner's stack and memory.
-const MAX_DEPTH: usize = 100;
+const MAX_DEPTH: usize = 200;
 const MAX_COLUMNS: usize = 100_000;
 const MAX_OPERATORS: usize = 1_000;
-const MAX_EXTENT: Extent = Extent { calls: 20_000, depth: 300 };
+const MAX_EXTENT: Extent = Extent { calls: 200_000, depth: 400 };
 
 /// How large an expression is with the computed columns that it uses written out, as planning will have them.
 #[derive(Clone, Copy, Default)]
@@ -70,12 +80,14 @@ pub struct Binder<'a> {
     /// What `now()` is, if the statement is about to run.
     pub time: Option<Time>,
     pub asked_for_time: bool,
+    /// Whether `ON CONFLICT` may change a key. Each row to insert is then followed by the row that it replaces, or NULLs.
+    pub moves_keys: bool,
     /// The relations that the statement names itself.
     pub named: BTreeSet<RelationId>,
     pub ids: Ids,
     /// One for each enclosing `SELECT`, the innermost last.
     scopes: Vec<Scope>,
-    with: Vec<query::Named>,
+    with: Vec<with::Named>,
     depth: usize,
     extents: BTreeMap<usize, Extent>,
 }
@@ -89,6 +101,7 @@ impl<'a> Binder<'a> {
             parameters: None,
             time: None,
             asked_for_time: false,
+            moves_keys: false,
             named: BTreeSet::new(),
             ids: Ids::default(),
             scopes: Vec::new(),
@@ -98,8 +111,21 @@ impl<'a> Binder<'a> {
         }
     }
 
+    /// Binds and optimises a query that is a whole statement.
+    pub fn plan(&mut self, query: &ast::Query) -> Result<Bound> {
+        self.query(query).map(|bound| self.optimized(bound))
+    }
+
+    /// A whole statement, ready to be run or maintained.
+    pub fn optimized(&mut self, bound: Bound) -> Bound {
+        let mut outputs = bound.columns();
+        outputs.extend(bound.order.iter().map(|(key, _)| key.clone()));
+        Bound { tree: bound.tree.optimized(&outputs, &mut self.ids), ..bound }
+    }
+
     /// Runs `bind` one level further down the statement.
     fn nested<T>(&mut self, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        budget::step();
         if self.depth >= MAX_DEPTH || self.ids.used() > MAX_COLUMNS {
             return Err(too_complex());
         }
@@ -110,15 +136,12 @@ impl<'a> Binder<'a> {
     }
 
     fn extent(&self, scalar: &Scalar) -> Extent {
-        let Some((op, args)) = scalar.as_call() else {
+        budget::step();
+        let Some((_, args)) = scalar.as_call() else {
             return scalar.as_column().and_then(|column| self.extents.get(&column.id)).copied().unwrap_or_default();
         };
-        // These are compiled to a CASE, which has each argument twice.
-        let copies = if matches!(op, Op::Coalesce | Op::And | Op::Or) { 2 } else { 1 };
-        let add = |sum: Extent, arg: Extent| Extent {
-            calls: sum.calls + copies * arg.calls,
-            depth: sum.depth.max(arg.depth + 1),
-        };
+        let add =
+            |sum: Extent, arg: Extent| Extent { calls: sum.calls + arg.calls, depth: sum.depth.max(arg.depth + 1) };
         args.iter().map(|arg| self.extent(arg)).fold(Extent { calls: 1, depth: 1 }, add)
     }
 
@@ -158,11 +181,6 @@ impl Bound {
         Arc::new(Schema::new(self.outputs.iter().map(field).collect::<Vec<_>>()))
     }
 
-    pub fn optimized(self) -> Self {
-        let outputs = self.columns();
-        Self { tree: self.tree.optimized(&outputs), ..self }
-    }
-
     fn into_branch(self) -> Branch {
         Branch { columns: self.columns(), tree: self.tree }
     }
@@ -173,10 +191,6 @@ fn check_size(tree: &Tree) -> Result<()> {
     if tree.operators().len() > MAX_OPERATORS { Err(too_complex()) } else { Ok(()) }
 }
 
-fn too_complex() -> Error {
-    Error::new(SqlState::LIMIT_EXCEEDED, "the statement is too complex").with_hint("Split it into several views.")
-}
-
 fn syntax(message: impl Into<String>) -> Error {
     Error::new(SqlState::SYNTAX_ERROR, message)
 }
@@ -184,6 +198,24 @@ fn syntax(message: impl Into<String>) -> Error {
 /// Refuses the first of the named constructs that is present.
 pub fn refuse(constructs: &[(bool, &str)]) -> Result<()> {
     constructs.iter().find(|(present, _)| *present).map_or(Ok(()), |(_, name)| Err(Error::unsupported(name)))
+}
+
+/// Refuses what the parser knows from other systems' SQL, if any of it is `present`.
+pub fn refuse_foreign(present: &[bool]) -> Result<()> {
+    refuse(&[(present.contains(&true), "a clause that PostgreSQL does not have")])
+}
+
+/// The name of a column of a table that is already known, as in `SET` or `USING`. It can't be qualified.
+fn column_name(name: &ast::ObjectName) -> Result<String> {
+    if name.0.len() == 1 { Ok(last_name(name)) } else { Err(scope::no_column(&name.to_string())) }
+}
+
+/// The name that `AS` gives. The parser would take a quoted literal for one.
+fn alias_name(alias: &ast::Ident) -> Result<String> {
+    if alias.quote_style == Some('\'') {
+        return Err(syntax(format!("syntax error at or near {alias}")));
+    }
+    Ok(crate::statement::identifier(alias))
 }
 
 /// The last part of a name such as `pg_catalog.lower`.

@@ -1,56 +1,80 @@
 //! The tables, views, indexes and users of a cluster, as an immutable value.
 //!
-//! What is saved is each relation's statement, with the shared arrangements that it chose to use. Replaying those
-//! gives every node the same plan, and gives a view the same arrangements whatever is created or dropped after it.
+//! Each relation is saved as its statement, with the shared arrangements that it chose to use. Planning those gives
+//! every node the same plan, in whatever steps it got there, and gives a view the same arrangements whatever is created
+//! or dropped after it. A change plans only the relations that it adds.
 
 mod create;
+mod entries;
 mod explain;
+mod lifetime;
 mod options;
 mod relation;
+mod set_aside;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::Arc;
 
 use dataflow::Plan;
 use serde::{Deserialize, Serialize};
+use trace::Time;
 
 pub(crate) use relation::Rule;
 pub use relation::{Kind, Layout, Relation, RelationId};
 
+use crate::budget::Planning;
 use crate::maintain::Offer;
 use crate::statement::relation_name;
-use crate::{Alter, Error, Result, SqlState, Statement, ast, parse};
+use crate::{Alter, Error, Result, SqlState, ast};
 
-const FORMAT: u32 = 1;
+/// Every worker compiles a new view between two ticks, in up to a microsecond for each unit of its
+/// [weight](dataflow::Flow::weight). This is enough for thousands of arrangements, for an outer join of the widest tables,
+/// or for two comparisons with `now()` less some months, which weigh 1.2 million.
+const MAX_VIEW_WEIGHT: usize = 1_500_000;
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug)]
 pub struct Catalog {
-    saved: Saved,
-    relations: BTreeMap<RelationId, Arc<Relation>>,
-    plan: Arc<Plan>,
-    /// What indexes and joins have arranged.
-    offers: Vec<Offer>,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-struct Saved {
-    format: u32,
     next_id: RelationId,
-    definitions: Vec<Definition>,
-    users: Vec<User>,
+    /// Of every relation, those that are set aside too.
+    definitions: BTreeMap<RelationId, Arc<Definition>>,
+    ids: BTreeMap<Arc<str>, RelationId>,
+    relations: BTreeMap<RelationId, Arc<Relation>>,
+    /// Why each of the other relations is set aside.
+    set_aside: BTreeMap<RelationId, Arc<str>>,
+    users: BTreeMap<Arc<str>, Arc<User>>,
+    /// Exactly what `relations` need.
+    plan: Arc<Plan>,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+/// All that is saved of a relation.
+#[derive(Clone, Debug, Serialize, Deserialize)]
 struct Definition {
     id: RelationId,
     name: String,
     sql: String,
     accepted: Vec<Offer>,
+    /// These two follow from `sql`, and are saved so that a relation can be dropped without being planned.
+    kind: Kind,
+    depends_on: Vec<RelationId>,
+    /// The tick that created it, once that has committed.
+    #[serde(skip)]
+    created: Option<Time>,
+    /// The size of its entry.
+    #[serde(skip)]
+    size_bytes: usize,
 }
 
-impl Default for Saved {
+impl Default for Catalog {
     fn default() -> Self {
-        Self { format: FORMAT, next_id: RelationId::FIRST, definitions: Vec::new(), users: Vec::new() }
+        Self {
+            next_id: RelationId::FIRST,
+            definitions: BTreeMap::new(),
+            ids: BTreeMap::new(),
+            relations: BTreeMap::new(),
+            set_aside: BTreeMap::new(),
+            users: BTreeMap::new(),
+            plan: Arc::default(),
+        }
     }
 }
 
@@ -80,42 +104,6 @@ pub enum Rights {
 }
 
 impl Catalog {
-    pub fn encode(&self) -> Vec<u8> {
-        serde_json::to_vec(&self.saved).expect("numbers, strings and lists of them are JSON")
-    }
-
-    /// No bytes at all are the empty catalog.
-    pub fn decode(bytes: &[u8]) -> Result<Self> {
-        Self::default().followed_by(bytes)
-    }
-
-    /// The same as [`Self::decode`], but if relations have only been added to these, it plans only the new ones.
-    pub fn followed_by(&self, bytes: &[u8]) -> Result<Self> {
-        if bytes.is_empty() {
-            return Ok(Self::default());
-        }
-        let unreadable =
-            |why: String| Error::new(SqlState::DATA_CORRUPTED, format!("the catalog can't be read: {why}"));
-        let saved: Saved = serde_json::from_slice(bytes).map_err(|error| unreadable(error.to_string()))?;
-        if saved.format != FORMAT {
-            return Err(unreadable(format!("its format is {}, and this version knows {FORMAT}", saved.format)));
-        }
-        self.replay(saved)
-    }
-
-    fn replay(&self, mut saved: Saved) -> Result<Self> {
-        let start = if saved.definitions.starts_with(&self.saved.definitions) { self.clone() } else { Self::default() };
-        let definitions = saved.definitions.split_off(start.saved.definitions.len());
-        let mut catalog = Self { saved, ..start };
-        for definition in definitions {
-            match parse(&definition.sql)?.pop() {
-                Some(Statement::Alter(statement)) => catalog.create(definition, &statement.ast)?,
-                _ => return Err(Error::new(SqlState::DATA_CORRUPTED, format!("{} creates nothing", definition.sql))),
-            }
-        }
-        Ok(catalog)
-    }
-
     /// Every arrangement that a relation needs.
     pub fn plan(&self) -> Arc<Plan> {
         self.plan.clone()
@@ -127,14 +115,19 @@ impl Catalog {
     }
 
     pub fn relation(&self, name: &str) -> Result<&Arc<Relation>> {
+        let Definition { id, .. } = self.definition(name)?;
+        self.relations.get(id).ok_or_else(|| self.set_aside_error(*id))
+    }
+
+    fn definition(&self, name: &str) -> Result<&Definition> {
         let missing = || Error::new(SqlState::UNDEFINED_TABLE, format!("relation \"{name}\" does not exist"));
-        self.relations().find(|relation| relation.name == name).ok_or_else(missing)
+        self.ids.get(name).map(|id| &*self.definitions[id]).ok_or_else(missing)
     }
 
     /// The relation called `name`, if it can be written to.
     pub fn table(&self, name: &str) -> Result<&Arc<Relation>> {
         let relation = self.relation(name)?;
-        if relation.is_table() { Ok(relation) } else { Err(wrong_kind(relation, "table")) }
+        if relation.is_table() { Ok(relation) } else { Err(wrong_kind(name, "table")) }
     }
 
     pub fn by_id(&self, id: RelationId) -> Option<&Arc<Relation>> {
@@ -147,7 +140,7 @@ impl Catalog {
             return self.drop(&noun, names, *if_exists, *cascade);
         }
         let (name, if_not_exists) = self.name_to_create(&statement.ast)?;
-        if self.relation(&name).is_ok() {
+        if self.definition(&name).is_ok() {
             let message = format!("relation \"{name}\" already exists");
             if if_not_exists {
                 return Ok(Altered { catalog: None, created: None, notices: vec![format!("{message}, skipping")] });
@@ -160,25 +153,67 @@ impl Catalog {
             }
             return Err(Error::new(SqlState::DUPLICATE_TABLE, message));
         }
-        let (mut catalog, id) = (self.clone(), self.saved.next_id);
-        catalog.saved.next_id.0 += 1;
-        let definition =
-            Definition { id, name, sql: statement.text.clone(), accepted: Offer::with_fallbacks(&self.offers) };
+        let id = self.next_id;
+        let mut catalog = self.clone();
+        catalog.next_id.0 += 1;
+        Arc::make_mut(&mut catalog.plan).limit_weight(MAX_VIEW_WEIGHT);
         // The text is what every node will plan from, so it is what is planned here.
-        let Some(Statement::Alter(reread)) = parse(&statement.text)?.pop() else {
-            return Err(Error::internal(&statement.text));
+        let (relation, accepted) =
+            Planning::Definition.run(|| catalog.plan_relation(id, &name, &statement.text, &self.offers()))?;
+        let definition = Definition {
+            id,
+            name,
+            sql: relation.sql.clone(),
+            accepted,
+            kind: relation.kind,
+            depends_on: relation.depends_on.clone(),
+            created: None,
+            size_bytes: 0,
         };
-        catalog.create(definition, &reread.ast)?;
+        self.check_room_for(&definition)?;
+        catalog.relations.insert(id, Arc::new(relation));
+        catalog.insert(definition);
+        catalog.prune_plan();
         Ok(Altered { catalog: Some(catalog), created: Some(id), notices: Vec::new() })
+    }
+
+    /// The arrangements that a new view's joins may use, the preferred first.
+    fn offers(&self) -> Vec<Offer> {
+        // What is kept anyway costs a join nothing, so indexes come first.
+        let is_index = |relation: &&Arc<Relation>| matches!(relation.kind, Kind::Index { .. });
+        let indexes = self.relations.values().rev().filter(is_index);
+        let makers = indexes.chain(self.relations().filter(|relation| !is_index(relation)));
+        let mut seen = HashSet::new();
+        let offers = makers.flat_map(|relation| &relation.offers).filter(|offer| seen.insert(*offer));
+        Offer::with_fallbacks(&Vec::from_iter(offers.cloned()))
+    }
+
+    fn insert(&mut self, definition: Definition) {
+        self.ids.insert(definition.name.as_str().into(), definition.id);
+        self.definitions.insert(definition.id, Arc::new(definition));
+    }
+
+    fn remove(&mut self, id: RelationId) {
+        if let Some(definition) = self.definitions.remove(&id) {
+            self.ids.remove(definition.name.as_str());
+        }
+        self.relations.remove(&id);
+        self.set_aside.remove(&id);
+    }
+
+    fn prune_plan(&mut self) {
+        let retain_ms = |relation: &Relation| relation.retain.map_or(0, |retain| retain.as_millis() as u64);
+        let roots = self.relations().filter_map(|it| Some((it.layout.as_ref()?.arrangement, retain_ms(it))));
+        self.plan = Arc::new(self.plan.needed_by(roots));
     }
 
     fn drop(&self, noun: &str, names: &[ast::ObjectName], if_exists: bool, cascade: bool) -> Result<Altered> {
         let (mut dropped, mut notices) = (BTreeSet::new(), Vec::new());
         for name in names {
-            match self.relation(&relation_name(name)?) {
+            match self.definition(&relation_name(name)?) {
                 Ok(relation) if relation.kind.noun() == noun => dropped.extend([relation.id]),
                 Ok(relation) => {
-                    return Err(wrong_kind(relation, noun)
+                    return Err(wrong_kind(&relation.name, noun)
                         .with_hint(format!("Use DROP {}.", relation.kind.noun().to_uppercase())));
                 }
                 Err(missing) if if_exists => notices.push(format!("{missing}, skipping")),
@@ -186,7 +221,7 @@ impl Catalog {
             }
         }
         // A relation depends only on older ones, so one pass finds all that must go.
-        for relation in self.relations() {
+        for relation in self.definitions.values() {
             let Some(needed) = relation.depends_on.iter().find(|id| dropped.contains(id)) else { continue };
             if dropped.contains(&relation.id) || matches!(relation.kind, Kind::Index { .. }) {
                 dropped.insert(relation.id);
@@ -194,40 +229,41 @@ impl Catalog {
                 notices.push(format!("drop cascades to {} {}", relation.kind.noun(), relation.name));
                 dropped.insert(relation.id);
             } else {
-                let (needed, kind) = (&self.relations[needed].name, relation.kind.noun());
+                let (needed, kind) = (&self.definitions[needed].name, relation.kind.noun());
                 let message = format!("cannot drop {noun} {needed} because {kind} {} depends on it", relation.name);
                 return Err(Error::new(SqlState::DEPENDENT_OBJECTS, message)
                     .with_hint("Use DROP ... CASCADE to drop that too."));
             }
         }
-        let mut saved = self.saved.clone();
-        saved.definitions.retain(|definition| !dropped.contains(&definition.id));
-        Ok(Altered { catalog: (!dropped.is_empty()).then(|| self.replay(saved)).transpose()?, created: None, notices })
+        let mut catalog = self.clone();
+        dropped.iter().for_each(|&id| catalog.remove(id));
+        catalog.prune_plan();
+        Ok(Altered { catalog: (!dropped.is_empty()).then_some(catalog), created: None, notices })
     }
 
     pub fn users(&self) -> impl Iterator<Item = &User> {
-        self.saved.users.iter()
+        self.users.values().map(Arc::as_ref)
     }
 
     pub fn user(&self, name: &str) -> Option<&User> {
-        self.users().find(|user| user.name == name)
+        self.users.get(name).map(Arc::as_ref)
     }
 
     /// Adds `user`, or replaces the one with the same name.
     pub fn with_user(&self, user: User) -> Self {
-        let mut catalog = self.without_user(&user.name);
-        catalog.saved.users.push(user);
+        let mut catalog = self.clone();
+        catalog.users.insert(user.name.as_str().into(), Arc::new(user));
         catalog
     }
 
     pub fn without_user(&self, name: &str) -> Self {
         let mut catalog = self.clone();
-        catalog.saved.users.retain(|user| user.name != name);
+        catalog.users.remove(name);
         catalog
     }
 }
 
-fn wrong_kind(relation: &Relation, wanted: &str) -> Error {
-    let message = format!("\"{}\" is not a {wanted}", relation.name).replace("a index", "an index");
-    Error::new(SqlState::WRONG_OBJECT_TYPE, message)
+fn wrong_kind(name: &str, wanted: &str) -> Error {
+    let article = if wanted == "index" { "an" } else { "a" };
+    Error::new(SqlState::WRONG_OBJECT_TYPE, format!("\"{name}\" is not {article} {wanted}"))
 }

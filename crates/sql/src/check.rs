@@ -2,16 +2,24 @@
 //!
 //! A batch passes wholly or not at all, and a refusal names the column and the first row at fault, counting from 0.
 
+mod size;
+
+mod row_size;
+
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, Int64Array, RecordBatch, new_null_array};
 use arrow::compute::cast_with_options;
 use arrow::compute::kernels::cmp::distinct;
+use arrow::compute::kernels::zip::zip;
 use arrow::datatypes::{DataType, Decimal128Type, Field, Int64Type, Schema, SchemaRef};
 use arrow::util::display::array_value_to_string;
+use datafusion::common::ScalarValue;
+pub use row_size::MAX_ROW_BYTES;
+pub use size::spelled_out_bytes;
 use trace::{Time, Updates};
 
-use crate::kernel::{STRICT, convert};
+use crate::kernel::{STRICT, convert, storable};
 use crate::scalar::{Evaluator, Scalar, build};
 use crate::{DIFF, Error, Layout, Relation, Result, SqlState, types};
 
@@ -76,6 +84,9 @@ impl Relation {
         let schema = self.signed_schema();
         for position in (0..columns.len()).rev() {
             let field = schema.field(position);
+            columns[position] = storable(&columns[position]).map_err(|(row, holds)| {
+                self.fault(SqlState::DATETIME_OVERFLOW, field, &types::name(field.data_type()), row, holds)
+            })?;
             if !field.is_nullable() && columns[position].null_count() > 0 {
                 columns[position] = self.without_nulls(field, position, &columns)?;
             }
@@ -96,17 +107,23 @@ impl Relation {
             let holds = format!("{}, which has no opposite", i64::MIN);
             return Err(self.fault(SqlState::NUMERIC_OUT_OF_RANGE, &diff_field(), "a count", row, &holds));
         }
-        Ok(RecordBatch::try_new(schema, columns)?)
+        let signed = RecordBatch::try_new(schema, columns)?;
+        row_size::check(&self.name, &signed)?;
+        Ok(signed)
     }
 
-    /// A row that deletes by primary key needs no other values. Its NULLs give way to values that nobody will see.
+    /// A row that deletes by primary key needs no other values. Its NULLs give way to zeros that nobody will see,
+    /// and not to what lies beneath them, which may differ when the batch is sent again.
     fn without_nulls(&self, field: &Field, position: usize, columns: &[ArrayRef]) -> Result<ArrayRef> {
         let (array, diffs) = (&columns[position], columns[columns.len() - 1].as_primitive::<Int64Type>());
         let in_key = self.layout.as_ref().is_some_and(|layout| layout.key.contains(&position));
         let excusable = self.kind == crate::Kind::UpsertTable && !in_key && field.name() != DIFF;
         match (0..array.len()).find(|&row| array.is_null(row) && !(excusable && diffs.value(row) < 0)) {
             Some(row) => Err(self.fault(SqlState::NOT_NULL_VIOLATION, field, "NOT NULL", row, "NULL")),
-            None => Ok(arrow::array::make_array(array.to_data().into_builder().nulls(None).build()?)),
+            None => {
+                let zero = ScalarValue::new_default(field.data_type())?.to_scalar()?;
+                Ok(zip(&arrow::compute::is_not_null(array)?, array, &zero)?)
+            }
         }
     }
 
@@ -154,6 +171,11 @@ impl Relation {
         let (column, table) = (field.name(), &self.name);
         Error::new(sqlstate, format!("column \"{column}\" of table \"{table}\" is {is}, but row {row} holds {holds}"))
     }
+}
+
+/// Whether an arrangement's column can have this type.
+pub fn can_be_stored(data_type: &DataType) -> bool {
+    trace::Schema::new(Vec::new(), vec![trace::Column::new(data_type.clone(), true)]).is_ok()
 }
 
 pub(crate) fn diff_field() -> Field {

@@ -6,14 +6,18 @@
 mod arithmetic;
 mod calendar;
 mod convert;
+mod datetime;
 pub mod decimal;
+mod draw;
 mod function;
 mod grow;
+pub mod interval;
 mod limit;
 mod packed;
 mod pattern;
 mod room;
 mod spread;
+mod storable;
 mod template;
 mod text;
 
@@ -27,14 +31,17 @@ use serde::{Deserialize, Serialize};
 pub use arithmetic::Arithmetic;
 pub use calendar::{MICROS_PER_DAY, Period};
 pub use convert::{STRICT, convert};
+pub use datetime::CYCLE_DAYS;
 pub use function::Function;
 pub use grow::Fill;
 pub use limit::Limit;
 pub use packed::PACKED;
-pub use pattern::compile_regex;
-pub use room::{Room, claim_memory_with, text_bytes};
+pub use pattern::{Syntax, check_regex};
+pub use room::{Room, VIEW_BYTES, longest_text_bytes, text_bytes};
 pub use spread::{FLOAT_PIECES, Spread};
+pub use storable::storable;
 pub use template::check_template;
+pub use text::invalid as invalid_text;
 
 use crate::{Error, Result, SqlState, types};
 
@@ -45,8 +52,12 @@ pub enum Kernel {
     Cast,
     /// Rounds a float to a whole number, halves to the even one. It gives no negative zero.
     RoundEven,
-    /// Of a function's arguments and its result: the result, or an error if only the result is infinite or NaN.
+    /// Of a function's arguments and its result: the result, or an error if only the result is infinite, or only it is NaN.
     Finite,
+    /// Of a float and its exponent.
+    Power,
+    /// `exp`.
+    Exponential,
     /// The least `BIGINT` that is above a decimal, or at it unless `strictly`. Past either end it is that end.
     FirstWhole {
         strictly: bool,
@@ -65,10 +76,16 @@ pub enum Kernel {
     Within(Limit),
     /// An interval as a number of the type [`PACKED`], or such a number as the interval again.
     Pack,
+    /// That part of an interval, as a `BIGINT`.
+    Part(interval::IntervalPart),
     /// Of a start and an end that count characters from 1, and a text.
     Substring,
-    /// A regular expression, or an error if it has too many groups.
-    Pattern,
+    /// Of a delimiter, a field's number and a text.
+    SplitPart,
+    /// Of a pattern and a text.
+    Matches(Syntax),
+    /// Of a pattern and a text: the number of matches.
+    Count,
     /// Of a pattern and a text: that group of its first match. `None` is the first group, or else the whole match.
     Captured {
         group: Option<u8>,
@@ -88,12 +105,19 @@ pub enum Kernel {
     /// Of a template and a text.
     Read,
     Spread(Spread),
+    /// A hash of its arguments, as a float from 0 up to 1. The last is never NULL.
+    Draw,
 }
 
 impl Kernel {
     /// Whether it may give NULL although no argument is.
     pub fn makes_nulls(self) -> bool {
         matches!(self, Self::Spread(Spread::Variance { .. }) | Self::Captured { .. })
+    }
+
+    /// Whether its first argument is a pattern. That may be given once for all rows.
+    pub fn searches(self) -> bool {
+        matches!(self, Self::Matches(_) | Self::Count | Self::Captured { .. } | Self::Replace { .. })
     }
 
     /// Applies the kernel to equally long columns.
@@ -106,6 +130,10 @@ impl Kernel {
                 Ok(Arc::new(rounded))
             }
             (Self::Finite, [arguments @ .., value]) => finite(arguments, value),
+            (Self::Exponential, [value]) => {
+                Ok(Arc::new(value.as_primitive::<Float64Type>().try_unary::<_, Float64Type, _>(exponential)?))
+            }
+            (Self::Power, [bases, exponents]) => powers(bases, exponents),
             (Self::FirstWhole { strictly }, [value]) => Ok(first_whole(value, strictly)),
             (Self::Ordinal, [value]) => Ok(ordinal(value)),
             (Self::Fill(fill), [filler, count, text]) => fill.apply([filler, count, text], room),
@@ -116,11 +144,16 @@ impl Kernel {
             }
             (Self::Repeated, [value]) => Ok(value.clone()),
             (Self::Within(limit), [amount, ..]) => limit.check(amount).map(|()| args[args.len() - 1].clone()),
+            (Self::Part(part), [value]) => Ok(part.of(value)),
             (Self::Pack, [value]) => packed::apply(value),
             (Self::Substring, [start, end, text]) => {
                 room.take(text_bytes(text)).and_then(|()| text::substring(start, end, text))
             }
-            (Self::Pattern, [pattern]) => pattern::checked(pattern),
+            (Self::SplitPart, [delimiter, field, text]) => {
+                room.take(text_bytes(text)).and_then(|()| text::split_part(delimiter, field, text))
+            }
+            (Self::Matches(syntax), [pattern, text]) => pattern::matches(pattern, text, syntax, room),
+            (Self::Count, [pattern, text]) => pattern::count(pattern, text, room),
             (Self::Captured { group }, [pattern, text]) => pattern::captured(pattern, text, group, room),
             (Self::Replace { all }, [pattern, replacement, text]) => {
                 pattern::replace([pattern, replacement, text], all, room)
@@ -132,6 +165,7 @@ impl Kernel {
                 room.take(4 * text_bytes(template)).and_then(|()| template::print(template, value))
             }
             (Self::Read, [template, text]) => template::read(template, text, result),
+            (Self::Draw, _) => draw::apply(args),
             (Self::Spread(spread), _) => spread.apply(args, result),
             _ => Err(Error::internal(format!("{self:?} was given {} arguments", args.len()))),
         }
@@ -140,12 +174,45 @@ impl Kernel {
 
 fn finite(arguments: &[ArrayRef], values: &ArrayRef) -> Result<ArrayRef> {
     let values = values.as_primitive::<Float64Type>();
-    let had_finite =
-        |row| arguments.iter().all(|argument| argument.as_primitive::<Float64Type>().value(row).is_finite());
-    if values.iter().enumerate().any(|(row, value)| value.is_some_and(|value| !value.is_finite()) && had_finite(row)) {
+    let is_out_of_range = |row, value: f64| {
+        let mut given = arguments.iter().map(|argument| argument.as_primitive::<Float64Type>().value(row));
+        if value.is_nan() { !given.any(f64::is_nan) } else { value.is_infinite() && given.all(f64::is_finite) }
+    };
+    if values.iter().enumerate().any(|(row, value)| value.is_some_and(|value| is_out_of_range(row, value))) {
         return Err(Error::new(SqlState::NUMERIC_OUT_OF_RANGE, "input is out of range"));
     }
     Ok(Arc::new(values.unary::<_, Float64Type>(one_nan_and_zero)))
+}
+
+fn exponential(exponent: f64) -> Result<f64> {
+    let result = exponent.exp();
+    if (result.is_infinite() || result == 0.0) && exponent.is_finite() {
+        return Err(out_of_range(&DataType::Float64));
+    }
+    Ok(one_nan_and_zero(result))
+}
+
+fn powers(bases: &ArrayRef, exponents: &ArrayRef) -> Result<ArrayRef> {
+    let pairs = bases.as_primitive::<Float64Type>().iter().zip(exponents.as_primitive::<Float64Type>());
+    let powers =
+        pairs.map(|(base, exponent)| base.zip(exponent).map(|(base, exponent)| power(base, exponent)).transpose());
+    Ok(Arc::new(powers.collect::<Result<Float64Array>>()?))
+}
+
+fn power(base: f64, exponent: f64) -> Result<f64> {
+    let undefined = |why| Err(Error::new(SqlState::new(b"2201F"), why));
+    if base == 0.0 && exponent < 0.0 {
+        return undefined("zero has no negative powers");
+    }
+    if base < 0.0 && !exponent.is_nan() && exponent.floor() != exponent {
+        return undefined("a negative number has only whole powers");
+    }
+    let result = base.powf(exponent);
+    let has_underflowed = result == 0.0 && base != 0.0;
+    if (result.is_infinite() || has_underflowed) && base.is_finite() && exponent.is_finite() {
+        return Err(out_of_range(&DataType::Float64));
+    }
+    Ok(one_nan_and_zero(result))
 }
 
 /// Arrow orders floats by their bits, so every float that enters an expression, or is made by one, passes through this.

@@ -11,9 +11,11 @@
 //! ```
 
 mod bind;
+pub mod budget;
 mod catalog;
 mod check;
 mod error;
+mod identity;
 mod kernel;
 mod maintain;
 pub mod print;
@@ -23,14 +25,20 @@ mod session;
 mod statement;
 mod tree;
 mod types;
+pub mod under_way;
 
+pub use bind::{Environment, OwnRules};
 pub use catalog::{Altered, Catalog, Kind, Layout, Relation, RelationId, Rights, User};
+pub use check::spelled_out_bytes;
+pub use check::{MAX_ROW_BYTES, can_be_stored};
 pub use error::{Error, Result, SqlState};
-pub use kernel::claim_memory_with;
+pub use identity::Identity;
+pub use kernel::{Syntax, convert, text_bytes};
 pub use scan::{Scan, SignedStream, Source};
-pub use session::{Changes, Prepared, RowStream, Session};
+pub use session::{Changes, Prepared, RowStream, Session, answer};
 pub use statement::{Alter, CopyFrom, CopyOptions, CopyTo, Moment, Query, Statement, Subscribe, Verb, Write, parse};
-pub use statement::{Password, UserAction, UserChange, identifier};
+pub use statement::{DropProducer, Password, UserAction, UserChange, identifier, parse_expression};
+pub use statement::{quote_identifier, quote_literal, with_name};
 
 /// The syntax tree that statements are made of.
 pub use datafusion::sql::sqlparser::ast;

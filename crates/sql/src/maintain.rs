@@ -100,6 +100,7 @@ impl<'a> Maintainer<'a> {
                 let id = self.plan.derive(Flow::union(flows)?, columns.len(), Some(Reducer::Positive))?;
                 Ok(Rows::stored(self.plan, id)?.naming(columns.iter().zip(0..)))
             }
+            Tree::Top { input, top } if top.is_fence() => self.lower(input, needed),
             Tree::Top { input, top } => self.top(input, top, needed),
             Tree::Window { .. } => self.windows(tree, needed),
         }
@@ -122,6 +123,9 @@ fn unmaintainable(construct: impl std::fmt::Display) -> Error {
 
 impl From<PlanError> for Error {
     fn from(error: PlanError) -> Self {
-        Self::new(SqlState::FEATURE_NOT_SUPPORTED, error.to_string())
+        match error {
+            PlanError::TooHeavy => crate::budget::too_complex().with_detail("Its plan is too large."),
+            PlanError::Invalid(_) => Self::new(SqlState::FEATURE_NOT_SUPPORTED, error.to_string()),
+        }
     }
 }

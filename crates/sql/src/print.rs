@@ -2,35 +2,75 @@
 //!
 //! Casts to text and the Postgres port both print with these, so the two always agree.
 
-use std::fmt::{Display, Error, LowerExp, Result, Write};
+use std::fmt::{Error, LowerExp, Result, Write};
+use std::ops::Range;
 
 use arrow::datatypes::IntervalMonthDayNano;
 use chrono::{Datelike, NaiveDate};
 
-use crate::kernel::MICROS_PER_DAY;
-
-/// The calendar repeats every 400 years, which brings any day within chrono's range.
-const CYCLE_DAYS: i64 = 146_097;
+use crate::kernel::{CYCLE_DAYS, MICROS_PER_DAY};
 
 pub fn real(output: &mut impl Write, value: f32) -> Result {
-    float(output, value, 1e6)
+    float(output, value, 1e-4..1e6, f32::MANTISSA_DIGITS)
 }
 
 pub fn double(output: &mut impl Write, value: f64) -> Result {
-    float(output, value, 1e15)
+    float(output, value, 1e-4..1e15, f64::MANTISSA_DIGITS)
 }
 
-/// The shortest digits that read back as `value`, with an exponent only when it is tiny or at least `large`.
-fn float<F: Into<f64> + Display + LowerExp + Copy>(output: &mut impl Write, value: F, large: f64) -> Result {
-    match value.into() {
-        f64::INFINITY => output.write_str("Infinity"),
-        f64::NEG_INFINITY => output.write_str("-Infinity"),
-        plain if plain == 0.0 || plain.is_nan() || (1e-4..large).contains(&plain.abs()) => write!(output, "{value}"),
-        _ => {
-            let text = format!("{value:e}");
-            let (digits, exponent) = text.split_once('e').ok_or(Error)?;
-            write!(output, "{digits}e{:+03}", exponent.parse::<i32>().map_err(|_| Error)?)
-        }
+/// The fewest digits that are nearer to `value` than to any other float, with an exponent unless its size is `plain`.
+fn float<F>(output: &mut impl Write, value: F, plain: Range<F>, mantissa_bits: u32) -> Result
+where
+    F: ryu::Float + Into<f64> + LowerExp,
+{
+    let wide: f64 = value.into();
+    if !wide.is_finite() {
+        let infinity = if wide > 0.0 { "Infinity" } else { "-Infinity" };
+        return output.write_str(if wide.is_nan() { "NaN" } else { infinity });
+    }
+    let mut buffer = ryu::Buffer::new();
+    let shortest = buffer.format_finite(value);
+    if wide == 0.0 || (plain.start.into()..plain.end.into()).contains(&wide.abs()) {
+        return output.write_str(shortest.strip_suffix(".0").unwrap_or(shortest));
+    }
+    let mut decimal = Decimal::parse(shortest).ok_or(Error)?;
+    let mut places = decimal.digits.ilog10() as usize;
+    // Such a text does read back as `value`, since a tie goes to the even float, but PostgreSQL doesn't rely on that.
+    while decimal.is_midway_between_floats(mantissa_bits) {
+        places += 1;
+        decimal = Decimal::parse(&format!("{value:.places$e}")).ok_or(Error)?;
+    }
+    let digits = decimal.digits.to_string();
+    let (first, rest) = digits.split_at(1);
+    let sign = if wide < 0.0 { "-" } else { "" };
+    let point = if rest.is_empty() { "" } else { "." };
+    write!(output, "{sign}{first}{point}{rest}e{:+03}", decimal.exponent + rest.len() as i32)
+}
+
+/// `digits` times ten to the `exponent`, where `digits` does not end in 0.
+struct Decimal {
+    digits: u64,
+    exponent: i32,
+}
+
+impl Decimal {
+    /// The size of a printed float that is not zero.
+    fn parse(text: &str) -> Option<Self> {
+        let (mantissa, exponent) = text.split_once('e').unwrap_or((text, "0"));
+        let places = mantissa.split_once('.').map_or(0, |(_, fraction)| fraction.len());
+        let digits = mantissa.replace(['-', '.'], "");
+        let significant = digits.trim_end_matches('0');
+        let zeros = digits.len() - significant.len();
+        let exponent = exponent.parse::<i32>().ok()? + zeros as i32 - places as i32;
+        Some(Self { digits: significant.parse().ok()?, exponent })
+    }
+
+    /// Whether it is an integer that takes exactly one bit more than a float has. A midpoint that is a fraction has
+    /// more digits than the floats beside it, so it is never the shortest text of either.
+    fn is_midway_between_floats(&self, mantissa_bits: u32) -> bool {
+        let fives = u32::try_from(self.exponent).ok().and_then(|exponent| 5_u64.checked_pow(exponent));
+        let odd_part = fives.and_then(|fives| fives.checked_mul(self.digits >> self.digits.trailing_zeros()));
+        odd_part.is_some_and(|odd_part| odd_part.ilog2() == mantissa_bits)
     }
 }
 
@@ -100,6 +140,19 @@ mod tests {
         for (value, expected) in cases {
             assert_eq!(printed(|text| double(text, value)), expected);
         }
+    }
+
+    #[test]
+    fn a_float_is_never_printed_as_the_midpoint_beside_it() {
+        assert_eq!(printed(|text| double(text, 4.54137304e20)), "4.5413730400000003e+20");
+        assert_eq!(printed(|text| double(text, -1e23)), "-9.999999999999999e+22");
+        assert_eq!(printed(|text| real(text, 3e10)), "3.0000001e+10");
+    }
+
+    #[test]
+    fn of_two_texts_equally_near_to_a_float_the_even_one_is_printed() {
+        assert_eq!(printed(|text| double(text, 2_f64.powi(49) + 0.25)), "562949953421312.2");
+        assert_eq!(printed(|text| double(text, 2_f64.powi(50) + 0.25)), "1.1258999068426242e+15");
     }
 
     #[test]

@@ -5,6 +5,9 @@
 
 pub mod build;
 mod compile;
+mod metered;
+mod opaque;
+mod short_circuit;
 mod wire;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,7 +22,12 @@ use serde::{Deserialize, Serialize};
 pub use compile::{Evaluator, batch_of, builtin, schema_of};
 
 use crate::kernel::Kernel;
-use crate::types;
+use crate::{budget, types};
+
+/// No expression is deeper, so every recursion over one has a bound, whoever made it and on whichever thread.
+const MAX_DEPTH: u32 = 600;
+/// Nor has any more parts, each counted as often as it occurs.
+const MAX_PARTS: u32 = 1_000_000;
 
 /// A column of some stage of a query. It keeps its id in every stage that passes it on.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -54,6 +62,7 @@ pub enum Scalar {
 /// DataFusion takes timestamps for equal whatever their time zones, but their types differ.
 impl PartialEq for Scalar {
     fn eq(&self, other: &Self) -> bool {
+        budget::step();
         match (self, other) {
             (Self::Column(a), Self::Column(b)) => a == b,
             (Self::Literal(a), Self::Literal(b)) => a == b && a.data_type() == b.data_type(),
@@ -65,6 +74,8 @@ impl PartialEq for Scalar {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Call {
+    depth: u32,
+    parts: u32,
     pub op: Op,
     pub args: Vec<Scalar>,
     #[serde(with = "wire::data_type")]
@@ -90,15 +101,31 @@ pub enum Op {
     /// The time, while it is not known: in a view, or in a statement that is being prepared. The type is `TIMESTAMPTZ`.
     Now,
     /// One call of `random()`, numbered. Its copies have the same number, and must give the same value for one row.
+    /// If it has arguments, its value is a hash of them.
     Random(usize),
     /// A parameter of a statement that is being prepared.
     Parameter(usize),
     /// A quoted literal whose type is not decided yet.
     Quoted(String),
+    /// A number that no decimal holds exactly. Its type is not decided yet.
+    Numeral(String),
 }
 
 impl Scalar {
+    /// A call as it is given. Too large a one ends the planning.
+    fn call(op: Op, args: Vec<Self>, data_type: DataType) -> Self {
+        budget::step();
+        let size = |arg: &Self| if let Self::Call(call) = arg { (call.depth, call.parts) } else { (0, 1) };
+        let depth = 1 + args.iter().map(|arg| size(arg).0).max().unwrap_or(0);
+        let parts = args.iter().map(|arg| size(arg).1).fold(1, u32::saturating_add);
+        if depth > MAX_DEPTH || parts > MAX_PARTS {
+            budget::give_up(budget::too_complex());
+        }
+        Self::Call(Arc::new(Call { depth, parts, op, args, data_type }))
+    }
+
     pub fn data_type(&self) -> DataType {
+        budget::step();
         match self {
             Self::Column(column) => column.data_type.clone(),
             Self::Literal(value) => value.data_type(),
@@ -138,6 +165,7 @@ impl Scalar {
 
     /// Whether `test` holds for this expression or any inside it.
     pub fn any(&self, test: &mut impl FnMut(&Scalar) -> bool) -> bool {
+        budget::step();
         test(self) || self.as_call().is_some_and(|(_, args)| args.iter().any(|arg| arg.any(test)))
     }
 
@@ -164,10 +192,11 @@ impl Scalar {
 
     /// Replaces the outermost parts for which `replacement` has one.
     pub fn rewrite(&self, replacement: &impl Fn(&Scalar) -> Option<Scalar>) -> Self {
+        budget::step();
         replacement(self).unwrap_or_else(|| match self {
             Self::Call(call) => {
                 let args = call.args.iter().map(|arg| arg.rewrite(replacement)).collect();
-                Self::Call(Arc::new(Call { op: call.op.clone(), args, data_type: call.data_type.clone() }))
+                Self::call(call.op.clone(), args, call.data_type.clone())
             }
             _ => self.clone(),
         })
@@ -184,6 +213,11 @@ impl Scalar {
             _ if *self == build::boolean(true) => Vec::new(),
             _ => vec![self.clone()],
         }
+    }
+
+    /// Whether it may leave a part of itself unevaluated for some rows.
+    pub fn has_branches(&self) -> bool {
+        self.has_op(|op| matches!(op, Op::Case | Op::Coalesce | Op::And | Op::Or))
     }
 
     pub fn uses_now(&self) -> bool {
@@ -272,6 +306,7 @@ impl fmt::Display for Column {
 
 impl fmt::Display for Scalar {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        budget::step();
         let call = match self {
             Self::Column(column) => return column.fmt(f),
             Self::Literal(value) if value.is_null() => return f.write_str("NULL"),

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch};
 use arrow::compute::filter_record_batch;
-use arrow::datatypes::{Field, Schema, SchemaRef};
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use dataflow::ArrangementId;
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::Operator;
@@ -15,6 +15,7 @@ use futures::stream::BoxStream;
 use serde::{Deserialize, Serialize};
 use trace::Time;
 
+use crate::budget::{Planning, refusable};
 use crate::check::diff_field;
 use crate::scalar::{Column, Columns, Evaluator, Op, Scalar, build, schema_of};
 use crate::tree::with_used;
@@ -22,6 +23,11 @@ use crate::{Catalog, Error, Kind, Layout, Relation, RelationId, Result, SqlState
 
 /// With more keys than this, a scan reads everything.
 const MAX_KEYS: usize = 100_000;
+/// How many rows [`Scan::near`] looks up one by one, and how large their keys may be. Every owner gets the whole list.
+const MAX_LISTED_ROWS: usize = 10_000;
+const MAX_LISTED_BYTES: usize = 256 << 10;
+/// So too if they would take more than this. A few long values can be combined into many keys.
+const MAX_KEYS_BYTES: usize = 16 << 20;
 
 /// Batches whose last column is `_diff`.
 pub type SignedStream = BoxStream<'static, Result<RecordBatch>>;
@@ -127,10 +133,14 @@ impl Scan {
     }
 
     pub fn encode(&self) -> Result<Vec<u8>> {
-        postcard::to_stdvec(&self.request).map_err(Error::internal)
+        Planning::Statement.run(|| postcard::to_stdvec(&self.request).map_err(Error::internal))
     }
 
     pub fn decode(catalog: &Catalog, bytes: &[u8]) -> Result<Self> {
+        Planning::Statement.run(|| Self::read(catalog, bytes))
+    }
+
+    fn read(catalog: &Catalog, bytes: &[u8]) -> Result<Self> {
         let request: Request = postcard::from_bytes(bytes).map_err(Error::internal)?;
         let find = |id| {
             catalog
@@ -145,16 +155,68 @@ impl Scan {
         Self::compile(request, relation, through)
     }
 
-    /// The same filter, with all of the relation's columns as the output.
+    /// Whether its filter looks at a row's count, as that of `negative_rows` does.
+    pub fn filters_by_count(&self) -> bool {
+        self.uses_count(&self.request.filter)
+    }
+
+    fn uses_count(&self, scalar: &Scalar) -> bool {
+        scalar.columns().iter().any(|column| column.id == self.relation.schema.fields().len())
+    }
+
+    /// The conditions that no row can make fail and that ignore its count, with all of the relation's columns as the
+    /// output. So it can be applied to each term of a sum.
     pub fn whole_rows(&self) -> Result<Self> {
-        let fields = self.relation.schema.fields().iter().enumerate();
-        let outputs =
-            fields.map(|(index, field)| (field.name().clone(), Column::at(index, field.data_type()).scalar()));
-        Self::compile(
-            Request { outputs: outputs.collect(), ..self.request.clone() },
-            self.relation.clone(),
-            self.through.clone(),
-        )
+        let is_kept = |conjunct: &Scalar| !conjunct.can_fail() && !self.uses_count(conjunct);
+        let filter = build::and(self.request.filter.conjuncts().into_iter().filter(is_kept));
+        let outputs = all_columns(&self.relation);
+        Self::compile(Request { filter, outputs, ..self.request.clone() }, self.relation.clone(), self.through.clone())
+    }
+
+    /// Every row of `relation`, with all its columns.
+    pub fn everything(relation: &Arc<Relation>) -> Result<Self> {
+        Self::matching_keys(relation, None)
+    }
+
+    /// Whole rows of `relation`: all that have the key of a row in `signed`, and perhaps others.
+    pub fn near(relation: &Arc<Relation>, signed: &[RecordBatch]) -> Result<Self> {
+        let rows: usize = signed.iter().map(RecordBatch::num_rows).sum();
+        Self::matching_keys(relation, Some(signed).filter(|_| (1..=MAX_LISTED_ROWS).contains(&rows)))
+    }
+
+    fn matching_keys(relation: &Arc<Relation>, signed: Option<&[RecordBatch]>) -> Result<Self> {
+        let mut conditions = Vec::new();
+        for (&position, signed) in relation.stored()?.key.iter().zip(signed.into_iter().cycle()) {
+            let data_type = relation.schema.field(position).data_type();
+            let arrays = Vec::from_iter(signed.iter().map(|batch| batch.column(position)));
+            let bytes = arrays.iter().map(|array| array.to_data().get_slice_memory_size()).sum::<Result<usize, _>>()?;
+            // `IN` finds no NULL, and is not to be trusted with NaN.
+            if data_type.is_floating() || bytes > MAX_LISTED_BYTES || arrays.iter().any(|array| array.null_count() > 0)
+            {
+                continue;
+            }
+            let mut list = vec![Column::at(position, data_type).scalar()];
+            for array in arrays {
+                for row in 0..array.len() {
+                    list.push(Scalar::Literal(ScalarValue::try_from_array(array, row)?));
+                }
+            }
+            conditions.push(build::call(Op::In, list, DataType::Boolean));
+        }
+        let filter = build::and(conditions);
+        let request = Request { relation: relation.id, through: relation.id, filter, outputs: all_columns(relation) };
+        Self::compile(request, relation.clone(), relation.clone())
+    }
+
+    /// Whether it reads an index, in place of the relation itself.
+    pub fn uses_index(&self) -> bool {
+        self.through.id != self.relation.id
+    }
+
+    /// The same rows, from the relation itself.
+    pub fn without_index(&self) -> Result<Self> {
+        let request = Request { through: self.relation.id, ..self.request.clone() };
+        Self::compile(request, self.relation.clone(), self.relation.clone())
     }
 
     /// The table or materialized view that the query names.
@@ -207,7 +269,7 @@ impl Scan {
     /// Filters and projects rows, given as the arrays of [`Self::columns`] and their counts.
     pub fn apply(&self, columns: &[ArrayRef], diffs: &[i64]) -> Result<RecordBatch> {
         let inputs = self.inputs.iter().map(|&(_, index)| columns[index].clone());
-        self.evaluate(inputs, Arc::new(Int64Array::from(diffs.to_vec())))
+        refusable(|| self.evaluate(inputs, Arc::new(Int64Array::from(diffs.to_vec()))))
     }
 
     /// Filters and projects a signed batch of the relation.
@@ -228,6 +290,11 @@ impl Scan {
         let outputs = outputs.chain([Ok(rows.column(self.inputs.len()).clone())]).collect::<Result<_>>()?;
         Ok(RecordBatch::try_new(self.schema(), outputs)?)
     }
+}
+
+fn all_columns(relation: &Relation) -> Vec<(String, Scalar)> {
+    let fields = relation.schema.fields().iter().enumerate();
+    fields.map(|(index, field)| (field.name().clone(), Column::at(index, field.data_type()).scalar())).collect()
 }
 
 /// A column, and the only values of it for which `test` is true. There is at least one, and none is NULL.
@@ -262,6 +329,10 @@ fn keys(filter: &Scalar, key: &[usize]) -> Option<Vec<ArrayRef>> {
         choices.push(Vec::from_iter(values.iter().filter(|&value| seen.insert(value))));
     }
     let count = choices.iter().try_fold(1, |count: usize, values| count.checked_mul(values.len()));
+    let longest =
+        |values: &Vec<&ScalarValue>| values.iter().map(|value| value.try_as_str().flatten().map_or(0, str::len)).max();
+    let key_bytes: usize = choices.iter().filter_map(longest).sum();
+    let count = count.filter(|&count| count == 1 || count.saturating_mul(key_bytes) <= MAX_KEYS_BYTES);
     let (count, mut stride) = (count.filter(|&count| count <= MAX_KEYS && !key.is_empty())?, 1);
     let column = |values: Vec<&ScalarValue>| {
         let column = ScalarValue::iter_to_array((0..count).map(|row| values[row / stride % values.len()].clone()));

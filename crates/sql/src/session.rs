@@ -5,37 +5,42 @@
 
 mod execute;
 mod float_sum;
+mod pace;
+mod self_sorting;
 mod source;
 mod stage;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, Int64Array, RecordBatch, RecordBatchOptions};
-use arrow::datatypes::{DataType, Schema, SchemaRef};
+use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch, RecordBatchOptions};
+use arrow::buffer::BooleanBuffer;
+use arrow::compute::kernels::cmp::not_distinct;
+use arrow::datatypes::{DataType, Int64Type, Schema, SchemaRef};
 use datafusion::common::ScalarValue;
 use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
-use datafusion::execution::memory_pool::{MemoryConsumer, MemoryPool};
 use datafusion::execution::runtime_env::RuntimeEnvBuilder;
 use datafusion::execution::{SessionState, SessionStateBuilder};
+use datafusion::logical_expr::LogicalPlan;
 use datafusion::prelude::SessionConfig;
 use futures::stream::BoxStream;
-use futures::{StreamExt, TryStreamExt};
+use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use trace::Time;
 
-use crate::bind::{Binder, Bound, BoundWrite};
-use crate::kernel::{Room, convert, text_bytes};
+use crate::bind::{Binder, Bound, BoundWrite, QueryClauses};
+use crate::budget::{self, Kept, Planning};
+use crate::identity::{check_unique, removal_of};
+use crate::kernel::{convert, text_bytes};
 use crate::scalar::{Scalar, build};
 use crate::statement::write_in;
 use crate::tree::{Origin, Tree};
 use crate::{Catalog, Error, Moment, Relation, Result, Scan, Source, SqlState, Statement, Verb, Write, ast, types};
 use execute::Executor;
-
-const LARGE_BATCH_BYTES: usize = 8 << 20;
+use pace::run_plan;
 
 pub type RowStream = BoxStream<'static, Result<RecordBatch>>;
 
-/// What one-off statements run in. Clones share its memory.
+/// What one-off statements run in.
 #[derive(Clone)]
 pub struct Session {
     state: Arc<SessionState>,
@@ -49,9 +54,21 @@ pub struct Prepared {
     /// With its parameters and the time unknown.
     bound: Bound,
     uses_now: bool,
+    moves_keys: bool,
     parameter_types: Vec<DataType>,
     reads: Vec<Arc<Relation>>,
+    /// The relations that it names, plain views among them. What those are made from is older, and outlives them.
+    named: Vec<Arc<Relation>>,
     target: Option<Arc<Relation>>,
+    size_bytes: usize,
+    _memory: Kept,
+}
+
+/// Which scales the decimals of an answer have.
+#[derive(Clone, Copy, PartialEq)]
+enum Scales {
+    Promised,
+    Computed,
 }
 
 /// What a write does to its table.
@@ -65,11 +82,32 @@ pub struct Changes {
     pub returned: Vec<RecordBatch>,
 }
 
-impl Session {
-    /// Queries charge their sorts, joins and groups to `memory`, and never spill to disk.
-    pub fn new(memory: Arc<dyn MemoryPool>) -> Self {
+impl Changes {
+    /// Whether an `UPDATE` of these rows has left any of them as it was.
+    pub fn leaves_a_row_unchanged(&self) -> Result<bool> {
+        let is_removal = |batch: &&RecordBatch| {
+            batch.columns().last().is_some_and(|diffs| diffs.as_primitive::<Int64Type>().values().starts_with(&[-1]))
+        };
+        let (old, new): (Vec<_>, Vec<_>) =
+            self.batches.iter().filter(|batch| batch.num_rows() > 0).partition(is_removal);
+        for (old, new) in old.into_iter().zip(new).filter(|(old, new)| old.num_rows() == new.num_rows()) {
+            let mut unchanged = BooleanBuffer::new_set(old.num_rows());
+            for (old, new) in old.columns().iter().zip(new.columns()).take(old.num_columns() - 1) {
+                unchanged = &unchanged & not_distinct(old, new)?.values();
+            }
+            if unchanged.count_set_bits() > 0 {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+}
+
+impl Default for Session {
+    /// Queries never spill to disk. DataFusion is given no limit on memory, since the [`budget`] counts what it really takes.
+    fn default() -> Self {
         let no_disk = DiskManagerBuilder::default().with_mode(DiskManagerMode::Disabled);
-        let runtime = RuntimeEnvBuilder::new().with_memory_pool(memory).with_disk_manager_builder(no_disk).build_arc();
+        let runtime = RuntimeEnvBuilder::new().with_disk_manager_builder(no_disk).build_arc();
         // Scans are spread over the cluster. What is left of a query takes one thread, and leaves the rest to others.
         let mut config = SessionConfig::new().with_target_partitions(1);
         let options = config.options_mut();
@@ -79,6 +117,15 @@ impl Session {
         let state = SessionStateBuilder::new_with_default_features().with_config(config);
         Self { state: Arc::new(state.with_runtime_env(runtime.expect("with no disk, nothing can fail")).build()) }
     }
+}
+
+impl Session {
+    /// A session whose queries can use `environment` too.
+    pub fn with_environment(&self, environment: crate::Environment) -> Self {
+        let mut session = self.clone();
+        Arc::make_mut(&mut session.state).config_mut().set_extension(Arc::new(environment));
+        session
+    }
 
     /// Prepares a query, a write or a subscription. `declared` holds the types that the client gave its parameters.
     pub fn prepare(
@@ -87,8 +134,15 @@ impl Session {
         statement: &Statement,
         declared: &[Option<DataType>],
     ) -> Result<Prepared> {
+        let (prepared, size_bytes) =
+            budget::measured(|| Planning::Statement.run(|| self.bind(catalog, statement, declared)));
+        let prepared = prepared?;
+        Ok(Prepared { size_bytes, _memory: Kept::of(size_bytes)?, ..prepared })
+    }
+
+    fn bind(&self, catalog: &Arc<Catalog>, statement: &Statement, declared: &[Option<DataType>]) -> Result<Prepared> {
         let mut binder = Binder::new(catalog, Some(&self.state));
-        binder.parameter_types = declared.iter().map(|declared| declared.as_ref().map(parameter_type)).collect();
+        binder.parameter_types = declared.iter().map(|declared| declared.as_ref().map(types::of_parameter)).collect();
         let (bound, target) = bind(&mut binder, statement)?;
         let mut parameter_types = binder.parameter_types;
         if let Statement::Query(crate::Query { as_of: Some(Moment::Parameter(index)), .. })
@@ -105,22 +159,38 @@ impl Session {
         });
         Ok(Prepared {
             reads: BTreeMap::from_iter(reads).into_values().collect(),
+            named: binder.named.iter().filter_map(|id| catalog.by_id(*id)).cloned().collect(),
             uses_now: binder.asked_for_time,
+            moves_keys: binder.moves_keys,
             parameter_types: parameter_types.into_iter().map(|decided| decided.unwrap_or(DataType::Utf8)).collect(),
             catalog: catalog.clone(),
             statement: statement.clone(),
             state: self.state.clone(),
             bound,
             target,
+            size_bytes: 0,
+            _memory: Kept::default(),
         })
     }
 }
 
-fn parameter_type(declared: &DataType) -> DataType {
-    match types::canonical(declared) {
-        DataType::Decimal128(..) | DataType::Decimal256(..) => types::LOOSE_DECIMAL,
-        other => other,
-    }
+/// The rows of an optimised plan, for a client.
+pub async fn answer(plan: &LogicalPlan, state: &SessionState) -> Result<RowStream> {
+    budget::metered_rows(async { Ok(with_room_to_send(run_plan(plan, state).await?.err_into().boxed())) }).await
+}
+
+/// Whoever sends a batch will copy it, into a buffer that doubles. That is charged for until the next is asked for.
+fn with_room_to_send(batches: RowStream) -> RowStream {
+    let bytes = |column: &ArrayRef| match column.data_type() {
+        DataType::List(_) | DataType::Struct(_) => column.get_buffer_memory_size(),
+        _ => text_bytes(column) + column.len() * size_of::<i64>(),
+    };
+    let mut memory = Kept::default();
+    let mut charged = move |batch: RecordBatch| {
+        let bytes: usize = batch.columns().iter().map(bytes).sum();
+        memory.resize(2 * bytes).map(|()| batch)
+    };
+    batches.map(move |batch| charged(batch?)).boxed()
 }
 
 fn bind(binder: &mut Binder, statement: &Statement) -> Result<(Bound, Option<Arc<Relation>>)> {
@@ -130,7 +200,7 @@ fn bind(binder: &mut Binder, statement: &Statement) -> Result<(Bound, Option<Arc
         Statement::Write(write) => binder.write(&write.ast).map(|BoundWrite { table, rows }| (rows, Some(table)))?,
         _ => return Err(Error::internal("only a query, a write or a subscription can be prepared")),
     };
-    Ok((bound.optimized(), target))
+    Ok((binder.optimized(bound), target))
 }
 
 impl Prepared {
@@ -139,10 +209,16 @@ impl Prepared {
         Arc::new(Schema::new(&self.bound.schema().fields()[self.written_columns()..]))
     }
 
+    /// The memory that it keeps.
+    pub fn size_bytes(&self) -> usize {
+        self.size_bytes
+    }
+
     /// How many of the bound columns say what to write.
     fn written_columns(&self) -> usize {
         let width = self.target.as_ref().map_or(0, |table| table.schema.fields().len());
         match &self.statement {
+            Statement::Write(Write { verb: Verb::Insert, .. }) if self.moves_keys => 2 * width + 1,
             Statement::Write(Write { verb: Verb::Insert, .. }) => width + 1,
             Statement::Write(Write { verb: Verb::Update, .. }) => 2 * width,
             _ => width,
@@ -166,6 +242,11 @@ impl Prepared {
         &self.reads
     }
 
+    /// The relations that it names itself, which must exist at any time that it reads.
+    pub fn named(&self) -> &[Arc<Relation>] {
+        &self.named
+    }
+
     /// Whether it needs a [`Source`]: it scans something, or asks for the time.
     pub fn needs_source(&self) -> bool {
         self.uses_now || !self.reads.is_empty()
@@ -183,23 +264,57 @@ impl Prepared {
         let mut binder = Binder::new(&self.catalog, Some(&self.state));
         binder.parameter_types = self.parameter_types.iter().cloned().map(Some).collect();
         (binder.parameters, binder.time) = (Some(parameters), time);
+        binder.moves_keys = self.moves_keys;
         Ok(bind(&mut binder, &self.statement)?.0)
     }
 
+    /// The answer, in the types of [`Self::schema`].
     pub async fn query(&self, source: Option<Arc<dyn Source>>, parameters: &[ScalarValue]) -> Result<RowStream> {
-        let bound = self.with_values(source.as_ref().map(|source| source.time()), parameters)?;
-        let state = &*self.state;
-        let plan = Executor::new(&self.catalog, &self.state, source).plan(bound)?;
-        let plan = state.query_planner().create_physical_plan(&plan, state).await?;
-        let batches = datafusion::physical_plan::execute_stream(plan, state.task_ctx())?;
-        // A decimal parameter's scale is known only now, so a result's may not be the one that was promised.
-        let schema = self.bound.schema();
+        budget::metered_rows(self.rows(source, parameters, Scales::Promised).map_ok(with_room_to_send)).await
+    }
+
+    /// As [`Self::query`], for a client to which all decimals are one type. None is rounded to the promised scale.
+    pub async fn query_in_any_scale(
+        &self,
+        source: Option<Arc<dyn Source>>,
+        parameters: &[ScalarValue],
+    ) -> Result<RowStream> {
+        budget::metered_rows(self.rows(source, parameters, Scales::Computed).map_ok(with_room_to_send)).await
+    }
+
+    /// A decimal parameter's digits are known only with its value, so a result's may not be those that were promised.
+    fn schema_of_answer(&self, bound: &Bound, scales: Scales) -> Result<SchemaRef> {
+        let mut fields = Vec::new();
+        for (promised, computed) in self.bound.schema().fields().iter().zip(bound.schema().fields()) {
+            fields.push(match (promised.data_type(), computed.data_type()) {
+                (DataType::Decimal128(..), DataType::Float64) => {
+                    let message = format!("a NUMERIC parameter needs more than {} digits", types::MAX_DIGITS);
+                    return Err(Error::new(SqlState::NUMERIC_OUT_OF_RANGE, message).with_hint("Add a cast."));
+                }
+                (DataType::Decimal128(..), DataType::Decimal128(..)) if scales == Scales::Computed => computed.clone(),
+                _ => promised.clone(),
+            });
+        }
+        Ok(Arc::new(Schema::new(fields)))
+    }
+
+    async fn rows(
+        &self,
+        source: Option<Arc<dyn Source>>,
+        parameters: &[ScalarValue],
+        scales: Scales,
+    ) -> Result<RowStream> {
+        if let Some(source) = &source {
+            self.catalog.check_existed(&self.named, source.time())?;
+        }
+        let plan = || {
+            let bound = self.with_values(source.as_ref().map(|source| source.time()), parameters)?;
+            let schema = self.schema_of_answer(&bound, scales)?;
+            Ok((Executor::new(&self.catalog, &self.state, source).plan(bound)?, schema))
+        };
+        let (plan, schema) = Planning::Statement.run(plan)?;
+        let batches = run_plan(&plan, &self.state).await?;
         let promised = move |batch: RecordBatch| {
-            // Whoever sends the rows will copy them, into a buffer that doubles.
-            let bytes: usize = batch.columns().iter().map(|column| text_bytes(column)).sum();
-            if bytes > LARGE_BATCH_BYTES {
-                Room::ONE_OFF.claim(2 * bytes)?;
-            }
             let columns =
                 batch.columns().iter().zip(schema.fields()).map(|(array, field)| convert(array, field.data_type()));
             let rows = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
@@ -215,12 +330,20 @@ impl Prepared {
         parameters: &[ScalarValue],
         limit_bytes: usize,
     ) -> Result<Changes> {
+        budget::metered(self.changes(source, parameters, limit_bytes)).await
+    }
+
+    async fn changes(
+        &self,
+        source: Option<Arc<dyn Source>>,
+        parameters: &[ScalarValue],
+        limit_bytes: usize,
+    ) -> Result<Changes> {
         let (Statement::Write(write), Some(table)) = (&self.statement, &self.target) else {
             return Err(Error::internal("the statement is not a write"));
         };
-        let mut batches = self.query(source, parameters).await?;
+        let mut batches = self.rows(source.clone(), parameters, Scales::Promised).await?;
         let (mut removed, mut added, mut rows, mut bytes) = (Vec::new(), Vec::new(), 0, 0);
-        let memory = MemoryConsumer::new("changes").register(&self.state.runtime_env().memory_pool);
         let mut returned = Vec::new();
         while let Some(batch) = batches.try_next().await? {
             let signed = |columns: &[ArrayRef], diff| {
@@ -232,6 +355,11 @@ impl Prepared {
             }
             let (old, new) = written.split_at(table.schema.fields().len());
             match write.verb {
+                Verb::Insert if self.moves_keys => {
+                    let (inserted, replaced) = written.split_at(old.len() + 1);
+                    removed.push(removal_of(table, replaced)?);
+                    added.push(table.constrained(inserted.to_vec())?);
+                }
                 Verb::Insert => added.push(table.constrained(written.to_vec())?),
                 Verb::Update => {
                     removed.push(signed(old, -1)?);
@@ -249,17 +377,26 @@ impl Prepared {
                 let message = format!("the statement changes more than {} MiB", limit_bytes >> 20);
                 return Err(Error::new(SqlState::LIMIT_EXCEEDED, message).with_hint("Change fewer rows at a time."));
             }
-            memory.try_resize(bytes).map_err(|_| {
-                Error::new(SqlState::OUT_OF_MEMORY, "the statement changes more rows than this node has memory for")
-                    .with_hint("Nothing was applied. Change fewer rows at a time.")
-            })?;
+        }
+        if let Some(source) = source.filter(|_| !removed.is_empty() && !added.is_empty()) {
+            check_unique(table, &removed, &added, &*source).await?;
         }
         // All old rows go before any new one comes, so that a new key may be another row's old one.
         removed.append(&mut added);
         Ok(Changes { batches: removed, rows, returned })
     }
 
+    /// Whether a subscription asks for an order itself. That of a view which it reads means nothing to it.
+    fn has_order_by(&self) -> bool {
+        let Statement::Subscribe(crate::Subscribe { query, .. }) = &self.statement else { return false };
+        QueryClauses::of(query).is_ok_and(|clauses| !clauses.order_by.is_empty())
+    }
+
     pub fn subscription(&self, parameters: &[ScalarValue]) -> Result<Scan> {
+        Planning::Statement.run(|| self.scan(parameters))
+    }
+
+    fn scan(&self, parameters: &[ScalarValue]) -> Result<Scan> {
         let refusal = |construct: &str| {
             Error::unsupported(format!("{construct} in a subscription")).with_hint(
                 "A subscription filters and projects one table or materialized view. Create a view of the rest.",
@@ -274,7 +411,7 @@ impl Prepared {
         loop {
             match tree {
                 _ if self.uses_now => return Err(refusal("now()")),
-                _ if !bound.order.is_empty() => return Err(refusal("ORDER BY")),
+                _ if self.has_order_by() => return Err(refusal("ORDER BY")),
                 Tree::Map { input, computed } if filters.is_empty() => {
                     let definitions = computed.iter().cloned().collect();
                     outputs.iter_mut().for_each(|(_, output)| *output = output.substitute(&definitions));

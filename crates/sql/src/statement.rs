@@ -2,20 +2,26 @@
 //!
 //! Parsing needs no catalog. It sorts statements by who runs them, and refuses any that would touch the server's files.
 
+mod clauses;
 mod depth;
 mod dialect;
+mod producer;
+mod spelling;
+mod tokens;
 mod user;
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use datafusion::common::ScalarValue;
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::Parser;
-use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
+use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
+pub use producer::DropProducer;
+pub use spelling::{quote_identifier, quote_literal, with_name};
 use trace::Time;
 pub use user::{Password, UserAction, UserChange};
 
+use crate::budget::Planning;
 use crate::{Error, Result, SqlState, ast};
 
 #[derive(Clone, Debug)]
@@ -33,6 +39,7 @@ pub enum Statement {
     CopyFrom(CopyFrom),
     CopyTo(CopyTo),
     User(UserChange),
+    DropProducer(DropProducer),
     /// What concerns a connection and not the data (`BEGIN`, `SET`, `SHOW`), or is not supported at all.
     Other(Box<ast::Statement>),
 }
@@ -168,11 +175,11 @@ fn not_a_time(what: impl std::fmt::Display) -> Error {
 
 /// Parses statements separated by semicolons. Empty ones are dropped.
 pub fn parse(text: &str) -> Result<Vec<Statement>> {
-    let tokens = Tokenizer::new(&PostgreSqlDialect {}, text)
-        .tokenize_with_location()
-        .map_err(|error| Error::new(SqlState::SYNTAX_ERROR, format!("syntax error: {error}")))?;
-    let tokens: Vec<_> = tokens.into_iter().filter(|token| !matches!(token.token, Token::Whitespace(_))).collect();
-    tokens
+    Planning::Statement.run(|| parse_all(text))
+}
+
+fn parse_all(text: &str) -> Result<Vec<Statement>> {
+    tokens::tokenize(text)?
         .split(|token| token.token == Token::SemiColon)
         .filter(|tokens| !tokens.is_empty())
         .map(|tokens| depth::check(tokens).and_then(|()| parse_one(text, tokens)))
@@ -182,6 +189,9 @@ pub fn parse(text: &str) -> Result<Vec<Statement>> {
 fn parse_one(text: &str, tokens: &[TokenWithSpan]) -> Result<Statement> {
     match tokens {
         _ if user::is_user_change(tokens) => user::parse(tokens).map(Statement::User),
+        [first, second, rest @ ..] if is_word(first, "drop") && is_word(second, "producer") => {
+            producer::parse(rest).map(Statement::DropProducer)
+        }
         [first, rest @ ..] if is_word(first, "subscribe") => parse_subscribe(text, rest),
         [first, rest @ ..] if is_word(first, "explain") => parse_explain(text, rest),
         [first, open, rest @ ..] if is_word(first, "copy") && open.token == Token::LParen => parse_copy_to(text, rest),
@@ -189,7 +199,10 @@ fn parse_one(text: &str, tokens: &[TokenWithSpan]) -> Result<Statement> {
             Err(Error::unsupported("REFRESH").with_hint("A materialized view is always up to date."))
         }
         [view @ .., with, data] if is_word(with, "with") && is_word(data, "data") => {
-            Statement::classify(parse_standard(view.to_vec())?, || source_text(text, view))
+            match Statement::classify(parse_standard(view.to_vec())?, || source_text(text, view))? {
+                created @ Statement::Alter(Alter { tag: "CREATE MATERIALIZED VIEW", .. }) => Ok(created),
+                _ => Err(Error::new(SqlState::SYNTAX_ERROR, "WITH DATA can only end CREATE MATERIALIZED VIEW")),
+            }
         }
         [first, name @ ..] if is_word(first, "table") => {
             Ok(Statement::Query(Query { query: select_all(text, name)?, as_of: None }))
@@ -206,21 +219,18 @@ fn parse_one(text: &str, tokens: &[TokenWithSpan]) -> Result<Statement> {
     }
 }
 
-fn parse_standard(mut tokens: Vec<TokenWithSpan>) -> Result<ast::Statement> {
-    // The parser knows `TRIM(LEADING FROM text)` only without its `FROM`.
-    let is_idle = |at: &usize| {
-        let sides = ["leading", "trailing", "both"];
-        is_word(&tokens[*at], "from")
-            && is_word(&tokens[at - 3], "trim")
-            && sides.iter().any(|side| is_word(&tokens[at - 1], side))
-    };
-    let (idle, mut at) = (BTreeSet::from_iter((3..tokens.len()).filter(is_idle)), 0..);
-    tokens.retain(|_| at.next().is_some_and(|at| !idle.contains(&at)));
+fn parse_standard(tokens: Vec<TokenWithSpan>) -> Result<ast::Statement> {
     let dialect = dialect::Bounded::for_tokens(tokens.len());
-    let mut parser = Parser::new(&dialect).with_tokens_with_locations(tokens);
+    let mut parser = Parser::new(&dialect).with_recursion_limit(depth::MAX_NESTING).with_tokens_with_locations(tokens);
     let statement = parser.parse_statement()?;
     parser.expect_token(&Token::EOF)?;
     Ok(statement)
+}
+
+/// Parses one expression, within the same bounds as a statement.
+pub fn parse_expression(text: &str) -> Result<ast::Expr> {
+    let dialect = dialect::Bounded::for_tokens(text.len());
+    Planning::Statement.run(|| Ok(Parser::new(&dialect).try_with_sql(text)?.parse_expr()?))
 }
 
 /// Parses a query that this crate wrote.
@@ -292,21 +302,21 @@ impl Statement {
     fn classify(statement: ast::Statement, text: impl FnOnce() -> String) -> Result<Self> {
         use ast::{ObjectType, Statement as Ast};
 
+        clauses::check(&statement)?;
         let tag = match statement {
             _ if let Some(verb) = Verb::of(&statement) => {
                 return Ok(Self::Write(Write { verb, ast: Arc::new(statement) }));
             }
             Ast::Query(query) => return Ok(Self::Query(Query { query, as_of: None })),
-            Ast::Truncate(ast::Truncate { table_names, partitions: None, if_exists: false, .. })
-                if table_names.len() == 1 =>
-            {
+            Ast::Truncate(ast::Truncate { table_names, .. }) => {
                 let delete = Parser::new(&PostgreSqlDialect {})
-                    .try_with_sql(&format!("DELETE FROM {}", table_names[0].name))?
+                    .try_with_sql(&format!("DELETE FROM {}", spelling::quote_name(&table_names[0].name)))?
                     .parse_statement()?;
                 return Ok(Self::Write(Write { verb: Verb::Truncate, ast: Arc::new(delete) }));
             }
-            Ast::Copy { source, target, options, legacy_options, .. } => {
-                return Self::copy(source, &target, CopyOptions { options, legacy_options });
+            Ast::Copy { source, to, target, options, legacy_options, values } => {
+                crate::bind::refuse(&[(!values.is_empty(), "data in the text of COPY")])?;
+                return Self::copy(source, to, &target, CopyOptions { options, legacy_options });
             }
             Ast::CreateTable(_) => "CREATE TABLE",
             Ast::CreateView(ref view) if view.materialized => "CREATE MATERIALIZED VIEW",
@@ -321,21 +331,25 @@ impl Statement {
         Ok(Self::Alter(Alter { tag, ast: Box::new(statement), text: text() }))
     }
 
-    fn copy(source: ast::CopySource, target: &ast::CopyTarget, options: CopyOptions) -> Result<Self> {
-        let query = match (source, target) {
-            (ast::CopySource::Table { table_name, columns }, ast::CopyTarget::Stdin) => {
+    /// As in PostgreSQL, `STDIN` and `STDOUT` both mean the client, and only `TO` or `FROM` says which way rows go.
+    fn copy(source: ast::CopySource, to: bool, target: &ast::CopyTarget, options: CopyOptions) -> Result<Self> {
+        if !matches!(target, ast::CopyTarget::Stdin | ast::CopyTarget::Stdout) {
+            return Err(Error::unsupported("COPY with a file or a program on the server")
+                .with_hint("Use FROM STDIN or TO STDOUT, as psql's \\copy does."));
+        }
+        let query = match (source, to) {
+            (ast::CopySource::Table { table_name, columns }, false) => {
                 let columns = columns.iter().map(identifier).collect();
                 return Ok(Self::CopyFrom(CopyFrom { table: relation_name(&table_name)?, columns, options }));
             }
-            (ast::CopySource::Table { table_name, columns }, ast::CopyTarget::Stdout) => {
-                let columns: Vec<_> = columns.iter().map(ToString::to_string).collect();
+            (ast::CopySource::Table { table_name, columns }, true) => {
+                let columns: Vec<_> = columns.iter().map(|column| quote_identifier(&identifier(column))).collect();
                 let columns = if columns.is_empty() { "*".to_owned() } else { columns.join(", ") };
-                parse_query(&format!("SELECT {columns} FROM {table_name}"))?
+                parse_query(&format!("SELECT {columns} FROM {}", spelling::quote_name(&table_name)))?
             }
-            (ast::CopySource::Query(query), ast::CopyTarget::Stdout) => query,
-            _ => {
-                return Err(Error::unsupported("COPY with a file or a program on the server")
-                    .with_hint("Use FROM STDIN or TO STDOUT, as psql's \\copy does."));
+            (ast::CopySource::Query(query), true) => query,
+            (ast::CopySource::Query(_), false) => {
+                return Err(Error::new(SqlState::SYNTAX_ERROR, "can't COPY into a query"));
             }
         };
         Ok(Self::CopyTo(CopyTo { rows: Box::new(Self::Query(Query { query, as_of: None })), options }))

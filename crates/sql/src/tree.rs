@@ -5,23 +5,24 @@
 //! The two sides of a join have no column in common.
 
 mod columns;
+mod copies;
 mod decorrelate;
 mod display;
 mod draw;
 mod join_order;
 mod pushdown;
-mod ties;
 mod walk;
 mod weigh;
 mod witness;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
 use dataflow::Ranking;
 use datafusion::catalog::TableProvider;
 use datafusion::common::ScalarValue;
-use datafusion::logical_expr::{AggregateUDF, Operator, WindowFrame, WindowUDF};
+use datafusion::logical_expr::{AggregateUDF, Operator, WindowFrame, WindowFrameUnits, WindowUDF};
 
 pub use decorrelate::Dependent;
 
@@ -147,6 +148,10 @@ pub struct Direction {
     pub nulls_first: bool,
 }
 
+impl Direction {
+    pub const ASCENDING: Self = Self { descending: false, nulls_first: false };
+}
+
 pub type Order = Vec<(Column, Direction)>;
 
 /// Keeps the rows of each partition whose rank is above `offset`, and at most `offset + limit`.
@@ -160,6 +165,13 @@ pub struct Top {
     pub rank: Option<Column>,
 }
 
+impl Top {
+    /// Whether it keeps all rows and adds nothing, as `OFFSET 0` does. Only a filter that can fail stays above it.
+    pub fn is_fence(&self) -> bool {
+        self.offset == 0 && self.limit.is_none() && self.rank.is_none()
+    }
+}
+
 /// A window function that does not rank.
 #[derive(Clone, Debug)]
 pub struct Window {
@@ -167,7 +179,17 @@ pub struct Window {
     pub args: Vec<Scalar>,
     pub partition: Vec<Column>,
     pub order: Order,
+    /// The order among rows that are equal in `order`. They are peers all the same.
+    pub ties: Order,
     pub frame: WindowFrame,
+}
+
+impl Window {
+    /// Whether its values may depend on the order of peers.
+    pub fn depends_on_ties(&self) -> bool {
+        let is_whole = self.frame.start_bound.is_unbounded() && self.frame.end_bound.is_unbounded();
+        matches!(self.function, WindowFunction::Other(_)) || self.frame.units == WindowFrameUnits::Rows && !is_whole
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -178,25 +200,40 @@ pub enum WindowFunction {
 
 /// Hands out columns whose ids are unique within a statement.
 #[derive(Debug, Default)]
-pub struct Ids(usize);
+pub struct Ids {
+    last: usize,
+    /// For each column of a [`Tree::renamed`] copy, the id of the column that it stands for.
+    originals: BTreeMap<usize, usize>,
+}
 
 impl Ids {
     /// Ids that no statement's own come near.
     pub fn apart() -> Self {
-        Self(usize::MAX / 2)
+        Self { last: usize::MAX / 2, originals: BTreeMap::new() }
     }
 
     pub fn column(&mut self, name: &str, data_type: DataType) -> Column {
-        self.0 += 1;
-        Column { id: self.0, name: name.into(), data_type }
+        crate::budget::step();
+        self.last += 1;
+        Column { id: self.last, name: name.into(), data_type }
     }
 
     pub fn copy(&mut self, column: &Column) -> Column {
         self.column(&column.name, column.data_type.clone())
     }
 
+    fn renamed(&mut self, column: &Column) -> Column {
+        let copy = self.copy(column);
+        self.originals.insert(copy.id, self.original(column));
+        copy
+    }
+
+    fn original(&self, column: &Column) -> usize {
+        self.originals.get(&column.id).copied().unwrap_or(column.id)
+    }
+
     pub fn used(&self) -> usize {
-        self.0
+        self.last
     }
 }
 
@@ -229,9 +266,22 @@ impl Tree {
         Self::Top { input: Box::new(self), top }
     }
 
+    /// The same rows, and no later filter fails on any other.
+    pub fn fenced(self) -> Self {
+        let top = Top {
+            partition: Vec::new(),
+            order: Vec::new(),
+            ranking: Ranking::RowNumber,
+            offset: 0,
+            limit: None,
+            rank: None,
+        };
+        Self::Top { input: Box::new(self), top }
+    }
+
     /// The same rows, for less work.
-    pub fn optimized(mut self, outputs: &[Column]) -> Self {
-        ties::break_among_copies(&mut self, outputs);
+    pub fn optimized(mut self, outputs: &[Column], ids: &mut Ids) -> Self {
+        copies::make_agree(&mut self, outputs, ids);
         pushdown::optimize(self)
     }
 }

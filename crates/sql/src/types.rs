@@ -122,6 +122,14 @@ pub fn canonical(data_type: &DataType) -> DataType {
     }
 }
 
+/// The type of a parameter that is declared so. A decimal's digits are known only with its value.
+pub fn of_parameter(declared: &DataType) -> DataType {
+    match canonical(declared) {
+        DataType::Decimal128(..) | DataType::Decimal256(..) => LOOSE_DECIMAL,
+        other => other,
+    }
+}
+
 /// How many digits an exact number can have on each side of its point.
 #[derive(Clone, Copy, Debug)]
 pub struct Digits {

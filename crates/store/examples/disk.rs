@@ -9,13 +9,14 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use store::{Entry, Part, Result, Store, TickRecord};
+use store::{Description, Entry, Page, Part, Result, SnapshotId, Store, TickRecord};
 use trace::{Generation, PlaceRange, PlaceSet, Time};
 
 const GENERATION: Generation = Generation(1);
 const SHARDS: usize = 3;
 const CHUNK_BYTES: usize = 64_000;
 const SNAPSHOT_CHUNKS: usize = 600_000_000 / CHUNK_BYTES;
+const PAGE_CHUNKS: usize = 16;
 const TICK_PAUSE: Duration = Duration::from_millis(5);
 
 fn main() -> std::result::Result<(), Box<dyn std::error::Error>> {
@@ -30,9 +31,14 @@ fn main() -> std::result::Result<(), Box<dyn std::error::Error>> {
     let snapshots = thread::spawn(move || {
         timed("three snapshots of 600 MB", || {
             PlaceRange::ALL.split(SHARDS).try_for_each(|range| {
-                let mut snapshot = writer.begin_snapshot(range, through, BTreeMap::new())?;
-                snapshot.write_chunks(1, &vec![chunk.clone(); SNAPSHOT_CHUNKS], true)?;
-                snapshot.finish()
+                let since = BTreeMap::new();
+                let base = Description { id: SnapshotId(0), range, parent: None, through, since, views: Bytes::new() };
+                let mut snapshot = writer.begin_snapshot(base)?;
+                for chunks in vec![chunk.clone(); SNAPSHOT_CHUNKS].chunks(PAGE_CHUNKS) {
+                    snapshot.write(Page { spine: 1, chunks: chunks.to_vec(), summaries: Vec::new(), last: true })?;
+                }
+                snapshot.finish()?;
+                writer.promote(through)
             })
         })
     });

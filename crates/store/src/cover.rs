@@ -3,6 +3,8 @@
 //! The extracts of a cover contain each place at each time exactly once, and each can be read from its
 //! source. If any such set of extracts exists, one is found.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use trace::{PlaceRange, Time};
 
@@ -13,7 +15,7 @@ pub struct Holding {
     /// [`Time::MIN`] means from the beginning.
     pub after: Time,
     pub through: Time,
-    /// The times up to this one are in a snapshot, and can be read only all together. [`Time::MIN`] if none are.
+    /// The times up to this one are in snapshots, and can be read only all together. [`Time::MIN`] if none are.
     pub snapshot: Time,
 }
 
@@ -65,26 +67,32 @@ pub fn cover(range: PlaceRange, through: Time, sources: &[impl AsRef<[Holding]>]
     Ok(extracts)
 }
 
-/// Chains holdings that all cover `range`, from the first base that leads to `through`.
+/// Chains holdings that all cover `range`, from the beginning to `through`.
+///
+/// Going as far as each holding reaches is not always right: increments whose base is lost can be joined only at their start.
 fn chain(range: PlaceRange, through: Time, holdings: &[(usize, &Holding)]) -> Result<Vec<Extract>, Gap> {
-    if through == Time::MIN {
-        return Ok(Vec::new());
-    }
+    let edges = holdings.iter().flat_map(|(_, holding)| [holding.after, holding.through]);
+    let mut untried = BTreeSet::from_iter(edges.filter(|&time| time < through).chain([through]));
+    let mut extracts = Vec::<Extract>::new();
     let mut reached = Time::MIN;
-    for &base in holdings.iter().filter(|(_, holding)| holding.after == Time::MIN) {
-        let (mut extracts, mut after, mut next) = (Vec::new(), Time::MIN, Some(base));
-        while let Some((source, holding)) = next {
-            extracts.push(Extract { source, range, after, through: holding.through.min(through) });
-            after = holding.through;
-            if after >= through {
-                return Ok(extracts);
-            }
-            next = holdings.iter().copied().find(|(_, holding)| holding.can_cut_at(after) && holding.through > after);
+    loop {
+        let after = extracts.last().map_or(Time::MIN, |extract| extract.through);
+        if after == through {
+            return Ok(extracts);
         }
         reached = reached.max(after);
+        let furthest = |&(source, holding): &(usize, &Holding)| {
+            let end = untried.iter().rev().find(|&&end| after < end && holding.can_cut_at(end))?;
+            Some(Extract { source, range, after, through: *end })
+        };
+        if let Some(extract) = holdings.iter().filter(|(_, holding)| holding.can_cut_at(after)).find_map(furthest) {
+            untried.remove(&extract.through);
+            extracts.push(extract);
+        } else if extracts.pop().is_none() {
+            let resumes = holdings.iter().map(|(_, holding)| holding.after).filter(|&after| after > reached);
+            return Err(Gap { range, after: reached, through: resumes.fold(through, Time::min) });
+        }
     }
-    let resumes = holdings.iter().map(|(_, holding)| holding.after).filter(|&after| after > reached);
-    Err(Gap { range, after: reached, through: resumes.fold(through, Time::min) })
 }
 
 /// Cuts `range` so that no part crosses an edge of any of `others`.
@@ -106,7 +114,7 @@ mod tests {
     fn holding() -> impl Strategy<Value = Holding> {
         (0..3u64, 0..4u64, prop_oneof![Just(0), 0..8u64], 1..8u64, 0..8u64).prop_map(
             |(first, wide, after, long, at)| {
-                let snapshot = Time(if after == 0 { at.min(long) } else { 0 });
+                let snapshot = Time(if at == 0 || (after > 0 && at % 2 == 0) { 0 } else { after + at.min(long) });
                 let range = PlaceRange::new(first, first + wide);
                 Holding { range, after: Time(after), through: Time(after + long), snapshot }
             },
@@ -116,7 +124,7 @@ mod tests {
     fn can_read(holdings: &[Holding], place: u64, after: u64, through: u64) -> bool {
         holdings.iter().any(|h| {
             let inside = h.range.contains(place) && h.after.0 <= after && through <= h.through.0;
-            inside && (after == 0 || after >= h.snapshot.0) && through >= h.snapshot.0
+            inside && (after == h.after.0 || after >= h.snapshot.0) && through >= h.snapshot.0
         })
     }
 

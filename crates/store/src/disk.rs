@@ -9,6 +9,8 @@ use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::path::Path;
 
+use bytes::Bytes;
+
 use crate::error::{Result, during};
 #[cfg(test)]
 use crate::tests::injected_failure;
@@ -27,14 +29,34 @@ pub(crate) const BLOCK_BYTES: usize = 4096;
 /// The most in one direct write.
 const STAGED_BYTES: usize = 2 << 20;
 
+/// A buffer that ends with a block, and has room for `bytes` more.
+fn aligned_buffer(bytes: usize) -> Vec<u8> {
+    let mut buffer = Vec::<u8>::with_capacity(bytes + BLOCK_BYTES);
+    buffer.resize(buffer.as_ptr().addr().wrapping_neg() % BLOCK_BYTES, 0);
+    buffer
+}
+
+/// `pieces` end to end, where [`write_direct`] need not copy them again.
+pub(crate) fn concatenate(pieces: &[Bytes]) -> Bytes {
+    let mut buffer = aligned_buffer(pieces.iter().map(Bytes::len).sum());
+    let start = buffer.len();
+    pieces.iter().for_each(|piece| buffer.extend_from_slice(piece));
+    Bytes::from(buffer).slice(start..)
+}
+
 /// Like [`write_all`] on a file that is `offset` bytes long, but whole blocks go past the page cache where the file
 /// system allows that. They still need a sync. Nothing reads them soon, and finding them pages costs more than the
 /// copy.
 pub(crate) fn write_direct(mut file: &File, offset: u64, pieces: &[&[u8]]) -> io::Result<()> {
+    if let [blocks] = pieces
+        && [offset as usize, blocks.as_ptr().addr(), blocks.len()].iter().all(|it| it.is_multiple_of(BLOCK_BYTES))
+    {
+        let written = try_direct(file, blocks)?;
+        return file.write_all(&blocks[written..]).and_then(|()| injected_failure());
+    }
     let mut left: usize = pieces.iter().map(|piece| piece.len()).sum();
-    let mut staged = Vec::<u8>::with_capacity(left.min(STAGED_BYTES) + BLOCK_BYTES);
-    let start = staged.as_ptr().addr().wrapping_neg() % BLOCK_BYTES;
-    staged.resize(start, 0);
+    let mut staged = aligned_buffer(left.min(STAGED_BYTES));
+    let start = staged.len();
     let (mut pieces, mut piece) = (pieces.iter(), &[][..]);
     let mut ragged = offset.wrapping_neg() as usize % BLOCK_BYTES;
     while left > 0 {
@@ -84,6 +106,34 @@ fn try_direct(_: &File, _: &[u8]) -> io::Result<usize> {
     Ok(0)
 }
 
+/// Reads `range` of a file past the page cache, which costs no copy. It fails where the file system has no such reads.
+#[cfg(target_os = "linux")]
+pub(crate) fn read_direct(path: &Path, range: Range<u64>) -> io::Result<Bytes> {
+    use std::os::unix::fs::OpenOptionsExt;
+    let file = File::options().read(true).custom_flags(libc::O_DIRECT).open(path)?;
+    let skipped_bytes = range.start as usize % BLOCK_BYTES;
+    let wanted_bytes = skipped_bytes + (range.end - range.start) as usize;
+    let block_bytes = wanted_bytes.next_multiple_of(BLOCK_BYTES);
+    let mut buffer = aligned_buffer(block_bytes);
+    let start = buffer.len();
+    let blocks = &mut buffer.spare_capacity_mut()[..block_bytes];
+    let offset = (range.start - skipped_bytes as u64) as i64;
+    // SAFETY: the descriptor is open, and the call writes only within `blocks`.
+    let status = unsafe { libc::pread(file.as_raw_fd(), blocks.as_mut_ptr().cast(), blocks.len(), offset) };
+    let read_bytes = usize::try_from(status).map_err(|_| io::Error::last_os_error())?;
+    if read_bytes < wanted_bytes {
+        return Err(io::ErrorKind::UnexpectedEof.into());
+    }
+    // SAFETY: the call has filled at least that much.
+    unsafe { buffer.set_len(start + wanted_bytes) };
+    Ok(Bytes::from(buffer).slice(start + skipped_bytes..))
+}
+
+#[cfg(not(target_os = "linux"))]
+pub(crate) fn read_direct(_: &Path, _: Range<u64>) -> io::Result<Bytes> {
+    Err(io::ErrorKind::Unsupported.into())
+}
+
 pub(crate) fn write_all(mut file: &File, pieces: &[&[u8]]) -> io::Result<()> {
     let mut slices = &mut Vec::from_iter(pieces.iter().map(|piece| IoSlice::new(piece)))[..];
     IoSlice::advance_slices(&mut slices, 0);
@@ -122,8 +172,12 @@ pub(crate) fn create_directory(path: &Path) -> Result<()> {
 
 /// Durably gives a synced file its final name.
 pub(crate) fn publish(from: &Path, to: &Path) -> Result<()> {
-    injected_failure().and_then(|()| fs::rename(from, to)).map_err(during("rename", from))?;
+    rename(from, to)?;
     sync_entry(to)
+}
+
+pub(crate) fn rename(from: &Path, to: &Path) -> Result<()> {
+    injected_failure().and_then(|()| fs::rename(from, to)).map_err(during("rename", from))
 }
 
 pub(crate) fn truncate(path: &Path, bytes: u64) -> Result<()> {
@@ -203,6 +257,10 @@ mod tests {
                 offset = end;
             }
             assert!(fs::read(&path).unwrap() == bytes[..offset], "{cuts:?}");
+            for range in cuts.windows(2).map(|pair| pair[0]..pair[1]) {
+                let read = read_direct(&path, range.start as u64..range.end as u64);
+                assert!(read.is_err() || read.unwrap() == bytes[range], "{cuts:?}");
+            }
         }
     }
 }

@@ -15,7 +15,9 @@ pub enum Error {
     Io { action: &'static str, path: PathBuf, source: io::Error },
     #[error("{0} is open in another process; stop that one, or give this node a folder of its own")]
     Locked(PathBuf),
-    #[error("{path} is in format {found} and this release reads format {supported}; use the release that wrote it")]
+    #[error(
+        "{path} is in format {found} and this release reads format {supported}; dump it with the release that wrote it, and load the dump into a new cluster"
+    )]
     Format { path: PathBuf, found: u32, supported: u32 },
     #[error("{0} belongs to another cluster; check the seeds, or give this node an empty folder")]
     OtherCluster(PathBuf),
@@ -27,6 +29,8 @@ pub enum Error {
     Refused { generation: Generation, time: Time, reason: &'static str },
     #[error("an earlier write to {0} failed, so the snapshot must be started again")]
     Abandoned(PathBuf),
+    #[error("what was sent as a snapshot is not one")]
+    Malformed,
     #[error(transparent)]
     Missing(#[from] Gap),
     #[error("{0}; another copy must supply it")]

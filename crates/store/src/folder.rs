@@ -13,7 +13,7 @@ use crate::error::{Error, Result, during};
 use crate::space::{self, Usage};
 
 /// Of the identity, and of a store's files and the chunks in them. The Raft log has a number of its own.
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 const IDENTITY_FILES: [&str; 2] = ["identity", "identity.spare"];
 
 /// The lock is held until this is dropped.
@@ -149,8 +149,8 @@ mod tests {
     #[test]
     fn a_folder_in_another_format_is_refused_and_left_untouched() {
         let root = tempfile::tempdir().unwrap();
-        fs::write(root.path().join("identity"), sealed("deltrie format 2 and more")).unwrap();
-        assert!(matches!(Folder::open(root.path()), Err(Error::Format { found: 2, .. })));
+        fs::write(root.path().join("identity"), sealed("deltrie format 1 and more")).unwrap();
+        assert!(matches!(Folder::open(root.path()), Err(Error::Format { found: 1, .. })));
         assert_eq!(fs::read_dir(root.path()).unwrap().count(), 1);
     }
 }

@@ -1,7 +1,7 @@
 //! What each file is good for, in memory. No I/O happens here.
 //!
-//! The readable spans of different files never overlap: a snapshot takes over its places' past from
-//! every older file. A file goes when nothing is left of its spans. Damage does not take from those
+//! The readable spans of different files never overlap: a snapshot takes over its places and times from
+//! every other file. A file goes when nothing is left of its spans. Damage does not take from those
 //! spans, so what is left of a damaged file stays until its data is safe elsewhere.
 
 use std::collections::BTreeMap;
@@ -13,6 +13,7 @@ use trace::{Generation, PlaceRange, PlaceSet, Time};
 use crate::cover::{Holding, cut};
 use crate::error::{Damage, Error, Harm, Result};
 use crate::record::RecordFile;
+use crate::snapshot::Contents;
 use crate::span::{Span, Spans};
 
 /// Beyond this, damage is still taken out of the holdings but no longer listed.
@@ -32,6 +33,7 @@ pub(crate) struct Origin {
 }
 
 /// One file, as far as it is known.
+#[derive(Clone)]
 pub(crate) struct Listing {
     pub file: Arc<RecordFile>,
     pub kind: Kind,
@@ -42,11 +44,25 @@ pub(crate) struct Listing {
     pub spans: Spans,
     /// Those spans, less what is known to be damaged.
     pub readable: Spans,
+    /// Whether a read has found any of it lost. The file may even be gone, so nothing more is entrusted to it.
+    pub is_damaged: bool,
+    /// Of a snapshot whose beginning could be read.
+    pub contents: Option<Arc<Contents>>,
 }
 
 impl Listing {
     pub fn empty(file: Arc<RecordFile>, kind: Kind, origin: Origin) -> Self {
-        Self { file, kind, origin, bytes: 0, ticks: 0, spans: Spans::default(), readable: Spans::default() }
+        Self {
+            file,
+            kind,
+            origin,
+            bytes: 0,
+            ticks: 0,
+            spans: Spans::default(),
+            readable: Spans::default(),
+            is_damaged: false,
+            contents: None,
+        }
     }
 
     pub fn add(&mut self, span: Span) {
@@ -59,8 +75,14 @@ impl Listing {
         self.readable.remove(span);
     }
 
-    pub fn damage(&self, harm: Harm, Span { places, after, through }: Span) -> Damage {
-        Damage { path: self.file.path.clone(), harm, places, after, through }
+    pub fn damage(&self, harm: Harm, span: Span) -> Damage {
+        Damage { harm, ..span.damaged_in(&self.file) }
+    }
+
+    /// For a snapshot, the times that it was written for. They can be read only all together.
+    fn times(&self) -> (Time, Time) {
+        let span = self.contents.as_ref().map(|contents| contents.description.span());
+        span.map_or((Time::MIN, self.spans.through()), |span| (span.after, span.through))
     }
 }
 
@@ -68,6 +90,8 @@ impl Listing {
 pub(crate) struct Index {
     /// By their numbers, which is oldest first.
     pub files: BTreeMap<u64, Listing>,
+    /// Snapshots that are synced and replace nothing yet, by their numbers. Nothing is claimed for them.
+    pub pending: BTreeMap<u64, Listing>,
     /// Until one is entered, the log's tail may hold ticks that never committed.
     pub entered: Option<Origin>,
     /// The segment that is being appended to.
@@ -126,28 +150,55 @@ impl Index {
         self.files.entry(number).and_modify(|listing| listing.bytes = bytes);
     }
 
-    /// The snapshots that are of some of the same places as `snapshot`, and of a later time.
-    pub fn later_than<'a>(&'a self, snapshot: &Listing) -> impl Iterator<Item = &'a Listing> + use<'a> {
-        let future = Span::new(snapshot.spans.places(), snapshot.spans.through(), Time::MAX);
-        self.of_kind(Kind::Snapshot).filter(move |other| !other.readable.within(&future).is_empty())
+    /// The snapshots that have some of the same places and times as `snapshot`, and other times too.
+    pub fn wider_than<'a>(&'a self, snapshot: &Listing) -> impl Iterator<Item = &'a Listing> + use<'a> {
+        let (after, through) = snapshot.times();
+        let own = Span::new(snapshot.spans.places(), after, through);
+        let is_wider = move |other: &Listing| other.times().0 < after || other.times().1 > through;
+        self.of_kind(Kind::Snapshot).filter(move |other| is_wider(other) && !other.readable.within(&own).is_empty())
     }
 
-    /// Lists a synced snapshot, which takes over from all that it makes needless, and gives way to later ones.
+    /// Lists a synced snapshot, which takes over from all that it makes needless, and gives way to wider ones.
     pub fn add_snapshot(&mut self, mut snapshot: Listing) {
-        let through = snapshot.spans.through();
-        for later in self.later_than(&snapshot) {
-            snapshot.release(&Span::new(later.readable.places(), Time::MIN, through));
+        let (after, through) = snapshot.times();
+        for wider in self.wider_than(&snapshot) {
+            snapshot.release(&Span::new(wider.readable.places(), after, through));
         }
-        let taken = Span::new(snapshot.readable.places(), Time::MIN, through);
+        let taken = Span::new(snapshot.readable.places(), after, through);
         for other in self.files.values_mut() {
             other.release(&taken);
         }
         self.files.insert(snapshot.file.number, snapshot);
     }
 
+    /// Lists a pending snapshot, in place of any other of its places and checkpoint.
+    pub fn add_pending(&mut self, snapshot: Listing) {
+        let through = snapshot.times().1;
+        let taken = Span::new(snapshot.spans.places(), Time::MIN, through);
+        for other in self.pending.values_mut().filter(|other| other.times().1 == through) {
+            other.release(&taken);
+        }
+        self.pending.insert(snapshot.file.number, snapshot);
+    }
+
+    /// The latest base that has all of `range`, and the increments that follow it without a break.
+    pub fn chain(&self, range: PlaceRange) -> Vec<&Listing> {
+        let whole = self.of_kind(Kind::Snapshot).filter(|snapshot| snapshot.readable.covers(range));
+        let by_parent = whole.filter_map(|it| Some((it.contents.as_ref()?.description.parent, it)));
+        let mut by_parent = BTreeMap::from_iter(by_parent);
+        let mut chain = Vec::new();
+        let mut last = None;
+        while let Some(next) = by_parent.remove(&last) {
+            last = next.contents.as_ref().map(|contents| (contents.description.id, contents.description.through));
+            chain.push(next);
+        }
+        chain
+    }
+
     /// Lists a segment, less what snapshots already hold.
     pub fn add_segment(&mut self, mut segment: Listing) {
-        for snapshot in self.of_kind(Kind::Snapshot) {
+        let earliest = segment.spans.iter().map(|span| span.after).min();
+        for snapshot in self.of_kind(Kind::Snapshot).filter(|snapshot| Some(snapshot.origin.committed) > earliest) {
             snapshot.readable.iter().for_each(|span| segment.release(span));
         }
         self.files.insert(segment.file.number, segment);
@@ -164,8 +215,12 @@ impl Index {
 
     /// Takes damage out of the holdings, and reports it unless that is no news.
     pub fn lose(&mut self, number: u64, lost: Span) {
+        if let Some(pending) = self.pending.get_mut(&number) {
+            return pending.release(&Span::new(PlaceRange::ALL, Time::MIN, Time::MAX));
+        }
         let Some(listing) = self.files.get_mut(&number) else { return };
         if !listing.readable.within(&lost).is_empty() {
+            listing.is_damaged = true;
             listing.readable.remove(&lost);
             let damage = listing.damage(Harm::Corrupt, lost);
             self.report(damage);
@@ -186,6 +241,7 @@ impl Index {
     #[must_use]
     pub fn collect(&mut self) -> Vec<Listing> {
         let needless = self.files.extract_if(.., |&n, listing| listing.spans.is_empty() && Some(n) != self.active);
+        let needless = needless.chain(self.pending.extract_if(.., |_, listing| listing.spans.is_empty()));
         needless.map(|(_, listing)| listing).inspect(|listing| listing.file.set_discarded(true)).collect()
     }
 
@@ -199,6 +255,12 @@ impl Index {
             let mut runs: Vec<(Time, Time, Time)> = Vec::new();
             for (kind, span) in spans.iter().filter(|(_, span)| span.places.covers(range)) {
                 match (runs.last_mut(), kind) {
+                    (Some((_, through, snapshot)), Kind::Snapshot)
+                        if (*through, *snapshot) == (span.after, span.after) =>
+                    {
+                        *through = span.through;
+                        *snapshot = span.through;
+                    }
                     (_, Kind::Snapshot) => runs.push((span.after, span.through, span.through)),
                     (Some((_, through, _)), _) if *through == span.after => *through = span.through,
                     _ => runs.push((span.after, span.through, Time::MIN)),

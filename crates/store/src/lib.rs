@@ -1,16 +1,16 @@
 //! One node's log and snapshots.
 //!
 //! A [`Store`] keeps the tables' batches for the shards that its node copies: a log with one record
-//! a tick, and snapshots that let the log be trimmed. It never looks inside a chunk. Its promise is
+//! a tick, and chains of snapshots that let the log be trimmed. It never looks inside a chunk. Its promise is
 //! to be exact about its *holdings*: what it claims was synced, what it returns was verified, and
 //! damage only makes the claim smaller. A shard is put together again from the holdings of any
 //! nodes, as [`cover()`] directs.
 //!
 //! All I/O blocks. A store may be shared by threads, and appending waits for none of the others.
 
+mod chain;
 mod cover;
 mod disk;
-mod due;
 mod error;
 mod folder;
 mod index;
@@ -23,13 +23,15 @@ mod span;
 mod store;
 #[cfg(test)]
 mod tests;
+mod writer;
 
+pub use chain::{Snapshot, StoredBatch, StoredChunk};
 pub use cover::{Extract, Gap, Holding, cover};
-pub use due::ShardSize;
 pub use error::{Damage, Error, Harm, Result};
 pub use folder::Folder;
 pub use log::{Part, TickRecord};
 pub use read::{Entries, Entry};
-pub use snapshot::SnapshotWriter;
+pub use snapshot::{Description, Page, SnapshotId, VIEW_SPINE_BIT};
 pub use space::Usage;
 pub use store::Store;
+pub use writer::{SnapshotWriter, WrittenSection};

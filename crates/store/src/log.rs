@@ -1,8 +1,8 @@
 //! The log: one record and one sync a tick, in segments.
 //!
-//! A segment is appended to by one run of the process, in one generation, and never after a failure.
-//! So only its last record can be torn, and ticks that never committed can only be at its end. Each
-//! record names the tick before it, so a reader notices any that is missing.
+//! A segment is appended to by one run of the process, in one generation, and never after a failure or
+//! once damage is known. So only its last record can be torn, and ticks that never committed can only be
+//! at its end. Each record names the tick before it, so a reader notices any that is missing.
 
 use std::fs::File;
 use std::sync::Arc;
@@ -76,8 +76,8 @@ pub(crate) struct Segment {
 impl Segment {
     pub fn create(file: RecordFile) -> Result<Self> {
         file.set_discarded(true);
-        let handle = disk::create(&file.path)?;
-        disk::sync_entry(&file.path)?;
+        let handle = disk::create(&file.path())?;
+        disk::sync_entry(&file.path())?;
         file.set_discarded(false);
         Ok(Self { file: Arc::new(file), handle, bytes: 0 })
     }
@@ -91,7 +91,7 @@ impl Segment {
         let head = TickHead { origin, previous, time, held: held.clone(), parts: parts.collect() };
         let written = self.file.append(&self.handle, self.bytes, &head, &chunks);
         let end =
-            written.and_then(|end| disk::sync(&self.handle, &self.file.path).map(|()| end)).inspect_err(|_| {
+            written.and_then(|end| disk::sync(&self.handle, &self.file.path()).map(|()| end)).inspect_err(|_| {
                 // The page cache may hold what the disk does not, and a restart must not find it there.
                 let _ = self.handle.set_len(self.bytes);
             })?;
@@ -139,7 +139,7 @@ pub(crate) fn void_after(file: &RecordFile, end: Time) -> Result<u64> {
     let (mut source, mut offset) = (file.open()?, 0);
     while let Some((start, record)) = source.find_record::<TickHead>(offset) {
         if record.head.time > end {
-            return disk::truncate(&file.path, start).map(|()| start);
+            return disk::truncate(&file.path(), start).map(|()| start);
         }
         offset = record.end;
     }

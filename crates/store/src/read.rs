@@ -12,11 +12,11 @@ use trace::{PlaceRange, PlaceSet, Time};
 
 use crate::Store;
 use crate::disk::Hint;
-use crate::error::{Damage, Error, Harm, Result};
+use crate::error::{Error, Result};
 use crate::index::{Kind, Listing};
 use crate::log::TickHead;
 use crate::record::{Extent, RecordFile, Source};
-use crate::snapshot::{Description, SnapshotHead};
+use crate::snapshot::{Description, SnapshotHead, VIEW_SPINE_BIT};
 use crate::span::{Span, Spans};
 
 /// An entry holds about this much.
@@ -24,7 +24,7 @@ const ENTRY_BYTES: u64 = 1 << 20;
 /// A snapshot is fetched this far ahead of its reader.
 const PREFETCH_BYTES: u64 = 16 << 20;
 
-/// One step of a read. Snapshots come first, then ticks in order.
+/// One step of a read of the tables. Snapshots come first, then ticks in order.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Entry {
     /// The chunks that follow are a snapshot of `places`, in which each spine has its history from `since`.
@@ -65,6 +65,7 @@ pub(crate) struct Scan {
     prefetched_bytes: u64,
     ended: bool,
     met_bad_chunk: bool,
+    reads_views: bool,
 }
 
 /// An entry, the end of the file, or what turned out to be lost.
@@ -83,12 +84,14 @@ impl Scan {
             prefetched_bytes: position.offset,
             ended: false,
             met_bad_chunk: false,
+            reads_views: false,
         }
     }
 
     /// A pass over every record, since what is not held now may be held again after a restart.
     pub fn of_all(listing: &Listing, position: Position) -> Self {
-        Self::new(listing, Span::new(PlaceRange::ALL, Time::MIN, Time::MAX).into(), position)
+        let everything = Span::new(PlaceRange::ALL, Time::MIN, Time::MAX);
+        Self { reads_views: true, ..Self::new(listing, everything.into(), position) }
     }
 
     /// What lies beyond the synced bytes may be half written, and is left out. A file that can't be opened has lost
@@ -202,10 +205,11 @@ impl Scan {
         self.position.offset = record.end;
         let places = self.wanted.places();
         match record.head {
-            SnapshotHead::Begin(Description { since, through, .. }) => {
+            SnapshotHead::Begin { description: Description { since, through, .. }, .. } => {
                 return Ok(Some(Entry::Snapshot { places, since, through }));
             }
-            SnapshotHead::Chunks { spine, last } => {
+            SnapshotHead::Page { spine, .. } if spine & VIEW_SPINE_BIT != 0 && !self.reads_views => {}
+            SnapshotHead::Page { spine, last, .. } => {
                 self.runs.push_back(Run {
                     spine,
                     places,
@@ -245,8 +249,7 @@ impl Entries {
                 Err(lost) => {
                     self.store.change(|index| index.lose(scan.file.number, lost.clone()));
                     scan.remember_damage()?;
-                    let (path, Span { places, after, through }) = (scan.file.path.clone(), lost);
-                    return Err(Error::Damaged(Damage { path, harm: Harm::Corrupt, places, after, through }));
+                    return Err(Error::Damaged(lost.damaged_in(&scan.file)));
                 }
             }
             self.source = None;

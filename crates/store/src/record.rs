@@ -5,8 +5,8 @@
 //! ```
 //!
 //! A reader can hop from head to head without touching the chunks, and verifies each chunk by itself.
-//! The marker is drawn at random for each file and kept in its name, and a head's checksum covers its
-//! offset. So after damage the next record can be found again, and neither a user's data nor a block
+//! The marker is drawn at random for each file, shared only by its copies, and kept in its name. A head's checksum covers
+//! its offset. So after damage the next record can be found again, and neither a user's data nor a block
 //! that landed in the wrong place can pass for one.
 //!
 //! A large record's head ends in zeros, so that the record ends with a block and can go past the page cache.
@@ -21,6 +21,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::{Buf, BufMut, Bytes};
 use crc_fast::crc32_iscsi as checksum;
+use parking_lot::RwLock;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -35,7 +36,8 @@ const LARGE_BYTES: usize = 256 << 10;
 
 /// A file of records. Once discarded, it is deleted when its last reader lets go.
 pub(crate) struct RecordFile {
-    pub path: PathBuf,
+    /// Held throughout a rename, so that nobody looks for the file under its old name.
+    path: RwLock<PathBuf>,
     /// Rises with each file that a store makes.
     pub number: u64,
     marker: u64,
@@ -45,16 +47,32 @@ pub(crate) struct RecordFile {
 impl RecordFile {
     /// Names a file that is yet to be created.
     pub fn name(directory: &Path, number: u64, extension: &str) -> Self {
-        let marker = RandomState::new().hash_one(number);
+        Self::name_with_marker(directory, number, RandomState::new().hash_one(number), extension)
+    }
+
+    pub fn name_with_marker(directory: &Path, number: u64, marker: u64, extension: &str) -> Self {
         let path = directory.join(format!("{number:010}-{marker:016x}.{extension}"));
-        Self { path, number, marker, discarded: AtomicBool::new(false) }
+        Self { path: RwLock::new(path), number, marker, discarded: AtomicBool::new(false) }
     }
 
     /// `None` if the name is not one of ours.
     pub fn existing(path: PathBuf) -> Option<Self> {
         let (number, marker) = path.file_stem()?.to_str()?.split_once('-')?;
         let (number, marker) = (number.parse().ok()?, u64::from_str_radix(marker, 16).ok()?);
-        Some(Self { path, number, marker, discarded: AtomicBool::new(false) })
+        Some(Self { path: RwLock::new(path), number, marker, discarded: AtomicBool::new(false) })
+    }
+
+    pub fn path(&self) -> PathBuf {
+        self.path.read().clone()
+    }
+
+    /// The new name is durable only once the directory is synced.
+    pub fn set_extension(&self, extension: &str) -> Result<()> {
+        let mut path = self.path.write();
+        let renamed = path.with_extension(extension);
+        disk::rename(&path, &renamed)?;
+        *path = renamed;
+        Ok(())
     }
 
     pub fn set_discarded(&self, discarded: bool) {
@@ -72,44 +90,69 @@ impl RecordFile {
     }
 
     fn mark_path(&self) -> PathBuf {
-        self.path.with_extension("suspect")
+        self.path().with_extension("suspect")
     }
 
-    /// Writes a record to `file`, which is `offset` bytes long, and returns its new length.
+    /// Writes a record to `file`, which is `offset` bytes long, and returns the new length.
     pub fn append(&self, file: &File, offset: u64, head: &impl Serialize, chunks: &[&Bytes]) -> Result<u64> {
+        let is_large = chunks.iter().map(|chunk| chunk.len()).sum::<usize>() >= LARGE_BYTES;
+        let (head, record) = self.lay_out(offset, head, chunks, |_| is_large);
+        let pieces = Vec::from_iter([&head[..]].into_iter().chain(chunks.iter().map(|chunk| &chunk[..])));
+        let written = if is_large { disk::write_direct(file, offset, &pieces) } else { disk::write_all(file, &pieces) };
+        written.map_err(during("write", &self.path()))?;
+        Ok(record.end)
+    }
+
+    /// A record at `offset`, and the bytes that go before its chunks. Told where it would end, `is_padded` says whether
+    /// it should end with a block instead.
+    pub fn lay_out<H: Serialize>(
+        &self,
+        offset: u64,
+        head: H,
+        chunks: &[&Bytes],
+        is_padded: impl FnOnce(u64) -> bool,
+    ) -> (Bytes, Record<H>) {
         let sums: Vec<_> = chunks.iter().map(|chunk| (chunk.len() as u64, checksum(chunk))).collect();
-        let mut head = postcard::to_stdvec(&(head, sums)).expect("heads are plain data");
-        let chunk_bytes: usize = chunks.iter().map(|chunk| chunk.len()).sum();
-        let mut end = offset + (PREFIX_BYTES + head.len() + chunk_bytes) as u64;
-        if chunk_bytes >= LARGE_BYTES {
-            let padding = end.wrapping_neg() % disk::BLOCK_BYTES as u64;
-            head.resize(head.len() + padding as usize, 0);
-            end += padding;
+        let mut bytes = postcard::to_extend(&(&head, &sums), vec![0; PREFIX_BYTES]).expect("heads are plain data");
+        let end = offset + bytes.len() as u64 + sums.iter().map(|(bytes, _)| bytes).sum::<u64>();
+        if is_padded(end) {
+            bytes.resize(bytes.len() + end.wrapping_neg() as usize % disk::BLOCK_BYTES, 0);
         }
-        let mut prefix = Vec::with_capacity(PREFIX_BYTES);
+        let (mut prefix, body) = bytes.split_at_mut(PREFIX_BYTES);
         prefix.put_u64_le(self.marker);
-        prefix.put_u32_le(head.len() as u32);
-        prefix.put_u32_le(head_checksum(&head, offset));
-        let pieces = Vec::from_iter([&prefix[..], &head].into_iter().chain(chunks.iter().map(|chunk| &chunk[..])));
-        let written = match chunk_bytes {
-            LARGE_BYTES.. => disk::write_direct(file, offset, &pieces),
-            _ => disk::write_all(file, &pieces),
-        };
-        written.map(|()| end).map_err(during("write", &self.path))
+        prefix.put_u32_le(body.len() as u32);
+        prefix.put_u32_le(head_checksum(body, offset));
+        let (chunks, end) = extents(offset + bytes.len() as u64, sums).expect("what is in memory has an end");
+        (bytes.into(), Record { head, chunks, end })
     }
 
     /// A file that has vanished reads as an empty one.
     pub fn open(&self) -> Result<Source> {
-        match File::open(&self.path).and_then(|file| Ok((file.metadata()?.len(), file))) {
+        let path = self.path.read();
+        match File::open(&*path).and_then(|file| Ok((file.metadata()?.len(), file))) {
             Ok((bytes, file)) => Ok(Source { file: Some(file), bytes, ..self.empty() }),
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(self.empty()),
-            Err(error) => Err(during("open", &self.path)(error)),
+            Err(error) => Err(during("open", &path)(error)),
         }
+    }
+
+    /// The bytes in `range`, unverified.
+    pub fn read(&self, range: Range<u64>) -> Result<Option<Bytes>> {
+        let direct = disk::read_direct(&self.path.read(), range.clone());
+        match direct {
+            Ok(bytes) => Ok(Some(bytes)),
+            Err(_) => Ok(self.open()?.read(range.start, range.end - range.start).map(Bytes::from)),
+        }
+    }
+
+    /// The file, had it only `bytes`, at `offset`.
+    pub fn view(&self, offset: u64, bytes: Bytes) -> Source {
+        Source { bytes: offset + bytes.len() as u64, window: bytes, window_offset: offset, ..self.empty() }
     }
 
     /// The file, had it no bytes.
     pub fn empty(&self) -> Source {
-        Source { file: None, bytes: 0, marker: self.marker, window: Vec::new(), window_offset: 0 }
+        Source { file: None, bytes: 0, marker: self.marker, window: Bytes::new(), window_offset: 0 }
     }
 }
 
@@ -117,7 +160,7 @@ impl Drop for RecordFile {
     fn drop(&mut self) {
         if *self.discarded.get_mut() {
             // A file that stays holds only what is true, and is discarded again at the next start.
-            let _ = fs::remove_file(&self.path);
+            let _ = fs::remove_file(self.path());
             let _ = fs::remove_file(self.mark_path());
         }
     }
@@ -125,6 +168,17 @@ impl Drop for RecordFile {
 
 fn head_checksum(head: &[u8], offset: u64) -> u32 {
     checksum(head) ^ checksum(&offset.to_le_bytes())
+}
+
+/// Lays chunks of the given lengths and checksums end to end from `start`. Also gives where the last one ends.
+fn extents(start: u64, sums: Vec<(u64, u32)>) -> Option<(Vec<Extent>, u64)> {
+    let mut extents = Vec::with_capacity(sums.len());
+    let mut end = start;
+    for (bytes, checksum) in sums {
+        extents.push(Extent { offset: end, bytes, checksum });
+        end = end.checked_add(bytes)?;
+    }
+    Some((extents, end))
 }
 
 /// Where a chunk is, and what it must sum to.
@@ -148,7 +202,7 @@ pub(crate) struct Source {
     /// The length when it was opened.
     pub bytes: u64,
     marker: u64,
-    window: Vec<u8>,
+    window: Bytes,
     window_offset: u64,
 }
 
@@ -160,15 +214,10 @@ impl Source {
         if marker != self.marker {
             return None;
         }
-        let mut end = offset + PREFIX_BYTES as u64;
-        let head = self.read(end, head_bytes).filter(|head| head_checksum(head, offset) == sum)?;
+        let head_start = offset + PREFIX_BYTES as u64;
+        let head = self.read(head_start, head_bytes).filter(|head| head_checksum(head, offset) == sum)?;
         let (head, sums): (H, Vec<(u64, u32)>) = postcard::from_bytes(&head).ok()?;
-        end += head_bytes;
-        let mut chunks = Vec::with_capacity(sums.len());
-        for (bytes, checksum) in sums {
-            chunks.push(Extent { offset: end, bytes, checksum });
-            end = end.checked_add(bytes)?;
-        }
+        let (chunks, end) = extents(head_start + head_bytes, sums)?;
         Some(Record { head, chunks, end })
     }
 
@@ -193,6 +242,13 @@ impl Source {
         self.read(extent.offset, extent.bytes).filter(|chunk| checksum(chunk) == extent.checksum).map(Bytes::from)
     }
 
+    /// Whether a [`RecordFile::view`] has the chunk as it was written.
+    pub fn has_sound(&self, extent: Extent) -> bool {
+        let start = extent.offset.checked_sub(self.window_offset);
+        let chunk = start.and_then(|start| self.window.get(start as usize..)?.get(..extent.bytes as usize));
+        chunk.is_some_and(|chunk| checksum(chunk) == extent.checksum)
+    }
+
     pub fn hint(&self, hint: Hint, bytes: Range<u64>) {
         if let Some(file) = &self.file {
             let _ = disk::hint(file, hint, bytes.start..bytes.end.min(self.bytes));
@@ -210,7 +266,7 @@ impl Source {
             let Some(window) = (bytes < window_bytes).then(|| read_exactly(window_bytes)).flatten() else {
                 return read_exactly(bytes);
             };
-            (self.window, self.window_offset) = (window, offset);
+            (self.window, self.window_offset) = (window.into(), offset);
         }
         Some(self.window[(offset - self.window_offset) as usize..][..bytes as usize].to_vec())
     }

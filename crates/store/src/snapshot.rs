@@ -1,167 +1,164 @@
-//! Snapshots: everything in a range of places, through one committed time.
+//! Snapshots: what became of a range of places between two checkpoints.
 //!
-//! A snapshot is written under a draft name, and gets its own only once all of it is synced. It
-//! reaches the disk a little at a time, so the log's next sync never finds much queued before it.
+//! A *base* has everything through its checkpoint, and an *increment* has the changes since the snapshot before it. A
+//! base and the increments that follow it are a *chain*. Besides the tables, a snapshot may hold views. Those can be
+//! computed again, so the store only keeps them, and claims nothing for them.
+//!
+//! A snapshot is a *draft* until all of it is synced, and then *pending* until its checkpoint is saved everywhere. Only
+//! then does it replace anything. All copies of a snapshot are the same byte for byte, and it is copied in *sections* of
+//! whole records.
 
 use std::collections::BTreeMap;
-use std::fs::{self, File};
-use std::path::PathBuf;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use trace::{Generation, PlaceRange, Time};
+use trace::{ChunkSummary, Generation, PlaceRange, Time};
 
-use crate::Store;
-use crate::disk::{self, Hint};
-use crate::error::{Damage, Error, Harm, Result, during};
+use crate::error::{Damage, Harm, Result};
 use crate::index::{Kind, Listing, Origin};
-use crate::record::{RecordFile, Source};
+use crate::record::{Extent, Record, RecordFile};
 use crate::span::Span;
 
 pub(crate) const EXTENSION: &str = "snapshot";
+pub(crate) const PENDING_EXTENSION: &str = "pending";
 pub(crate) const DRAFT_EXTENSION: &str = "partial";
-/// A record holds about this much.
-const RECORD_BYTES: usize = 1 << 20;
-/// One step of this size is on its way to the disk while the next is filled.
-const WRITEBACK_BYTES: u64 = 2 << 20;
+/// Set in the numbers of views' spines, which reads of the tables pass over.
+pub const VIEW_SPINE_BIT: u64 = 1 << 63;
+/// A section ends with the record that takes it to this size, which is padded to the end of a block.
+pub(crate) const SECTION_BYTES: u64 = 1 << 20;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum SnapshotHead {
-    Begin(Description),
-    /// `last` ends a sorted batch.
-    Chunks {
-        spine: u64,
-        last: bool,
-    },
+    Begin { generation: Generation, description: Description },
+    Page { spine: u64, summaries: Vec<ChunkSummary>, last: bool },
     End,
 }
 
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Description {
-    pub generation: Generation,
+/// Drawn at random by whoever makes a snapshot, and the same in every copy of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SnapshotId(pub u64);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Description {
+    pub id: SnapshotId,
     pub range: PlaceRange,
-    pub since: BTreeMap<u64, Time>,
+    /// For an increment, the snapshot that it follows, and that one's checkpoint.
+    pub parent: Option<(SnapshotId, Time)>,
     pub through: Time,
+    /// The oldest time at which each of the tables' spines can be read.
+    pub since: BTreeMap<u64, Time>,
+    /// Which views it holds. The store only gives these bytes back.
+    pub views: Bytes,
 }
 
 impl Description {
-    fn read(source: &mut Source) -> Option<Self> {
-        match source.record(0)?.head {
-            SnapshotHead::Begin(description) => Some(description),
-            _ => None,
-        }
-    }
-
-    fn listing(&self, file: Arc<RecordFile>) -> Listing {
-        let mut listing =
-            Listing::empty(file, Kind::Snapshot, Origin { generation: self.generation, committed: self.through });
-        listing.add(Span::new(self.range, Time::MIN, self.through));
-        listing
+    pub(crate) fn span(&self) -> Span {
+        Span::new(self.range, self.parent.map_or(Time::MIN, |(_, after)| after), self.through)
     }
 }
 
-/// A snapshot being written. Unless it is finished, it leaves nothing behind.
-pub struct SnapshotWriter {
-    store: Store,
-    file: Arc<RecordFile>,
-    /// Taken by `finish`, or by a failure.
-    listing: Option<Listing>,
-    draft: PathBuf,
-    handle: File,
-    /// The bytes before this are on the disk or on their way.
-    started_bytes: u64,
+/// The next chunks of a sorted batch, which goes on until a page says `last`.
+#[derive(Clone, Debug)]
+pub struct Page {
+    pub spine: u64,
+    pub chunks: Vec<Bytes>,
+    /// One for each chunk.
+    pub summaries: Vec<ChunkSummary>,
+    pub last: bool,
 }
 
-impl SnapshotWriter {
-    pub(crate) fn create(store: Store, file: RecordFile, description: Description) -> Result<Self> {
-        let draft = file.path.with_extension(DRAFT_EXTENSION);
-        let handle = disk::create(&draft)?;
-        file.set_discarded(true);
-        let file = Arc::new(file);
-        let listing = Some(description.listing(file.clone()));
-        let mut writer = Self { store, file, listing, draft, handle, started_bytes: 0 };
-        writer.record(&SnapshotHead::Begin(description), &[])?;
-        Ok(writer)
+/// A page's head, and where its chunks are.
+pub(crate) struct PageIndex {
+    pub spine: u64,
+    pub extents: Vec<Extent>,
+    pub summaries: Vec<ChunkSummary>,
+    pub last: bool,
+}
+
+/// Some whole records, by their bytes in the file.
+pub(crate) struct Section {
+    pub range: Range<u64>,
+    pub has_views: bool,
+}
+
+/// All of a snapshot but its chunks' bytes. It is kept in memory, so that taking a shard over reads none of the file.
+pub(crate) struct Contents {
+    /// In which its maker was.
+    pub generation: Generation,
+    pub description: Description,
+    pub pages: Vec<PageIndex>,
+    /// They lie end to end from the file's start, and there is at least one.
+    pub sections: Vec<Section>,
+    /// Whether the last record has been seen.
+    pub is_whole: bool,
+}
+
+impl Contents {
+    /// `None` unless `first` is a snapshot's first record.
+    pub fn begin(first: Record<SnapshotHead>) -> Option<Self> {
+        let SnapshotHead::Begin { generation, description } = first.head else { return None };
+        let sections = vec![Section { range: 0..first.end, has_views: false }];
+        Some(Self { generation, description, pages: Vec::new(), sections, is_whole: false })
     }
 
-    /// Adds the next chunks of a sorted batch. The batch goes on until a call says `last`.
-    pub fn write_chunks(&mut self, spine: u64, mut chunks: &[Bytes], last: bool) -> Result<()> {
-        loop {
-            let mut bytes = 0;
-            let full = chunks.iter().position(|chunk| {
-                bytes += chunk.len();
-                bytes >= RECORD_BYTES
-            });
-            let (now, later) = chunks.split_at(full.map_or(chunks.len(), |position| position + 1));
-            self.record(&SnapshotHead::Chunks { spine, last: last && later.is_empty() }, now)?;
-            if later.is_empty() {
-                return Ok(());
+    /// Takes the next record, unless it can't follow those before it.
+    #[must_use]
+    pub fn push(&mut self, Record { head, chunks, end }: Record<SnapshotHead>) -> bool {
+        let has_views = match head {
+            _ if self.is_whole => return false,
+            SnapshotHead::Begin { .. } => return false,
+            SnapshotHead::Page { spine, summaries, last } => {
+                self.pages.push(PageIndex { spine, extents: chunks, summaries, last });
+                spine & VIEW_SPINE_BIT != 0
             }
-            chunks = later;
+            SnapshotHead::End => {
+                self.is_whole = true;
+                false
+            }
+        };
+        let last = self.sections.last_mut().expect("the first record began one");
+        if last.range.end - last.range.start >= SECTION_BYTES {
+            let range = last.range.end..end;
+            self.sections.push(Section { range, has_views });
+        } else {
+            last.range.end = end;
+            last.has_views |= has_views;
         }
+        true
     }
 
-    /// Makes the snapshot durable, and only then frees the snapshots and log that it replaces.
-    pub fn finish(mut self) -> Result<()> {
-        self.record(&SnapshotHead::End, &[])?;
-        let listing = self.take_listing()?;
-        disk::sync(&self.handle, &self.draft)?;
-        let _ = disk::hint(&self.handle, Hint::Evict, 0..listing.bytes);
-        self.store.verify_later_than(&listing)?;
-        disk::publish(&self.draft, &self.file.path)?;
-        self.file.set_discarded(false);
-        self.store.change(|index| index.add_snapshot(listing));
-        Ok(())
+    /// Where the next record starts.
+    pub fn end(&self) -> u64 {
+        self.sections.last().map_or(0, |last| last.range.end)
     }
 
-    fn take_listing(&mut self) -> Result<Listing> {
-        self.listing.take().ok_or_else(|| Error::Abandoned(self.draft.clone()))
-    }
-
-    fn record(&mut self, head: &SnapshotHead, chunks: &[Bytes]) -> Result<()> {
-        let mut listing = self.take_listing()?;
-        listing.bytes = self.file.append(&self.handle, listing.bytes, head, &Vec::from_iter(chunks))?;
-        while self.started_bytes + WRITEBACK_BYTES <= listing.bytes {
-            self.write_back().map_err(during("write", &self.draft))?;
-        }
-        self.listing = Some(listing);
-        Ok(())
-    }
-
-    fn write_back(&mut self) -> std::io::Result<()> {
-        let edge = self.started_bytes;
-        let earlier = edge.saturating_sub(WRITEBACK_BYTES)..edge;
-        self.started_bytes += WRITEBACK_BYTES;
-        disk::hint(&self.handle, Hint::StartWriting, edge..self.started_bytes)?;
-        disk::hint(&self.handle, Hint::FinishWriting, earlier.clone())?;
-        disk::hint(&self.handle, Hint::Evict, earlier)
-    }
-}
-
-impl Drop for SnapshotWriter {
-    fn drop(&mut self) {
-        let _ = fs::remove_file(&self.draft);
+    pub fn into_listing(self, file: Arc<RecordFile>, bytes: u64) -> Listing {
+        let origin = Origin { generation: self.generation, committed: self.description.through };
+        let mut listing = Listing::empty(file, Kind::Snapshot, origin);
+        listing.add(self.description.span());
+        listing.bytes = bytes;
+        listing.contents = Some(Arc::new(self));
+        listing
     }
 }
 
 /// Lists a snapshot from its heads, which must lead from its beginning to its end.
 pub(crate) fn survey(file: Arc<RecordFile>, reports: &mut Vec<Damage>) -> Result<Listing> {
     let mut source = file.open()?;
-    let mut listing = match Description::read(&mut source) {
-        Some(description) => description.listing(file),
-        None => Listing::empty(file, Kind::Snapshot, Origin::default()),
+    let Some(mut contents) = source.record(0).and_then(Contents::begin) else {
+        let listing = Listing { bytes: source.bytes, ..Listing::empty(file, Kind::Snapshot, Origin::default()) };
+        reports.push(listing.damage(Harm::Corrupt, Span::new(PlaceRange::ALL, Time::MIN, Time::MAX)));
+        return Ok(listing);
     };
-    listing.bytes = source.bytes;
-    let mut offset = 0;
-    while let Some(record) = source.record(offset) {
-        if let SnapshotHead::End = record.head {
-            return Ok(listing);
-        }
-        offset = record.end;
+    while !contents.is_whole && source.record(contents.end()).is_some_and(|record| contents.push(record)) {}
+    let span = contents.description.span();
+    let is_whole = contents.is_whole;
+    let mut listing = contents.into_listing(file, source.bytes);
+    if !is_whole {
+        listing.readable.remove(&span);
+        reports.push(listing.damage(Harm::Corrupt, span));
     }
-    let lost = listing.spans.iter().next().cloned().unwrap_or(Span::new(PlaceRange::ALL, Time::MIN, Time::MAX));
-    listing.readable.remove(&lost);
-    reports.push(listing.damage(Harm::Corrupt, lost));
     Ok(listing)
 }

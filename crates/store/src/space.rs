@@ -9,6 +9,10 @@ use std::path::Path;
 const USUAL_RESERVE_BYTES: u64 = 256 << 20;
 /// Enough for some minutes of empty ticks, which keep reads and `DROP` working.
 const BALLAST_BYTES: u64 = 4 << 20;
+/// Many times what the base of an empty shard takes.
+const SMALL_BASE_BYTES: u64 = 64 << 10;
+/// Enough for the empty ticks of one checkpoint.
+const MIN_FREE_BYTES: u64 = 128 << 10;
 const BALLAST_FILE: &str = "ballast";
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -36,6 +40,17 @@ impl Usage {
         bytes.saturating_mul(2).saturating_add(BALLAST_BYTES / 2) <= self.free_bytes
     }
 
+    /// The same, for a snapshot that may be a base. Small bases go into the log's last room, since they replace far more
+    /// than they take: after a `DROP`, nothing else frees the disk.
+    pub fn fits_snapshot(&self, bytes: u64, is_base: bool) -> bool {
+        self.fits(bytes) || (is_base && bytes <= SMALL_BASE_BYTES && bytes + MIN_FREE_BYTES <= self.free_bytes)
+    }
+
+    /// Whether `bytes` more of views would leave the reserve, and half as much again so that inserts are not slowed.
+    pub fn fits_views(&self, bytes: u64) -> bool {
+        bytes.saturating_add(self.reserve_bytes() / 2 * 3) <= self.spare_bytes()
+    }
+
     /// Whether to rewrite snapshots for small gains too.
     pub fn is_short(&self) -> bool {
         self.spare_bytes() < 2 * self.reserve_bytes()
@@ -50,5 +65,19 @@ pub(crate) fn tend_ballast(folder: &Path, usage: Usage, has_ballast: &mut Option
         *has_ballast = Some(false);
     } else if usage.spare_bytes() > usage.reserve_bytes() + BALLAST_BYTES && *has_ballast != Some(true) {
         *has_ballast = Some(fs::write(path, vec![0; BALLAST_BYTES as usize]).is_ok());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_small_bases_may_take_the_last_room_of_a_disk() {
+        let usage = Usage { free_bytes: 1 << 20, capacity_bytes: 200 << 20, ..Usage::default() };
+        assert!(usage.fits_snapshot(8 << 10, true));
+        assert!(!usage.fits_snapshot(8 << 10, false));
+        assert!(!usage.fits_snapshot(512 << 10, true));
+        assert!(!Usage { free_bytes: 100 << 10, ..usage }.fits_snapshot(8 << 10, true));
     }
 }

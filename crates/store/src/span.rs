@@ -1,6 +1,9 @@
 //! The algebra of what a file holds: rectangles of places and times.
 
-use trace::{PlaceSet, Time};
+use trace::{PlaceRange, PlaceSet, Time};
+
+use crate::error::{Damage, Harm};
+use crate::record::RecordFile;
 
 /// The updates in `places` with times in (`after`, `through`].
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -13,6 +16,10 @@ pub(crate) struct Span {
 impl Span {
     pub fn new(places: impl Into<PlaceSet>, after: Time, through: Time) -> Self {
         Self { places: places.into(), after, through }
+    }
+
+    pub fn damaged_in(self, file: &RecordFile) -> Damage {
+        Damage { path: file.path(), harm: Harm::Corrupt, places: self.places, after: self.after, through: self.through }
     }
 
     fn is_empty(&self) -> bool {
@@ -49,6 +56,9 @@ impl Spans {
     }
 
     pub fn remove(&mut self, removed: &Span) {
+        if self.iter().all(|span| span.through <= removed.after || removed.through <= span.after) {
+            return;
+        }
         for span in std::mem::take(&mut self.0) {
             let Some(both) = span.intersection(removed) else {
                 self.add(span);
@@ -67,6 +77,11 @@ impl Spans {
     /// The places held at any time.
     pub fn places(&self) -> PlaceSet {
         self.iter().flat_map(|span| span.places.ranges()).copied().collect()
+    }
+
+    /// Whether each place of `range` is held at some time.
+    pub fn covers(&self, range: PlaceRange) -> bool {
+        self.iter().any(|span| span.places.overlaps(range)) && self.places().covers(range)
     }
 
     /// The places held at `time`.

@@ -6,25 +6,33 @@
 //! The log's tail may hold ticks that never committed, and only the next generation can say. So the
 //! store answers nobody who is in a later generation than the one it has entered.
 
-use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use trace::{Generation, PlaceRange, PlaceSet, Time};
 
+use crate::chain::Snapshot;
 use crate::cover::{Gap, Holding};
 use crate::disk::{self, Hint};
-use crate::due::{self, ShardSize};
 use crate::error::{Damage, Error, Harm, Result, during};
 use crate::index::{Index, Kind, Listing, Origin};
 use crate::log::{self, Segment, TickRecord};
 use crate::read::{Entries, Position, Scan};
 use crate::record::RecordFile;
-use crate::snapshot::{self, Description, SnapshotWriter};
+use crate::snapshot::{self, Description, SnapshotHead, SnapshotId};
 use crate::space::Usage;
 use crate::span::Span;
+use crate::writer::SnapshotWriter;
+
+/// The log is freed a segment at a time, so a segment is a small share of all that the store holds.
+const SEGMENTS_A_STORE: u64 = 64;
+const MIN_SEGMENT_BYTES: u64 = 2 << 20;
+const MAX_SEGMENT_BYTES: u64 = 32 << 20;
+/// A tiny tick costs more to replay than its bytes suggest.
+const MIN_TICK_BYTES: u64 = 512;
 
 /// Cheap to clone.
 #[derive(Clone)]
@@ -35,6 +43,10 @@ struct Shared {
     /// Locked before the index, and throughout an append.
     tail: Mutex<Tail>,
     index: Mutex<Index>,
+    /// Locked before the index, and throughout a promotion.
+    promoting: Mutex<()>,
+    /// See [`Store::logged_bytes`].
+    logged_bytes: AtomicU64,
     /// The number of the file that the scrub is in, and how far.
     scrubbed: Mutex<(u64, Position)>,
 }
@@ -62,10 +74,19 @@ impl Store {
         let mut listings = Vec::new();
         for file in paths.into_iter().filter_map(RecordFile::existing).map(Arc::new) {
             index.next_number = index.next_number.max(file.number.saturating_add(1));
-            let path = file.path.clone();
+            let path = file.path();
             let survey = match path.extension().and_then(|extension| extension.to_str()) {
                 Some(log::EXTENSION) => log::survey,
                 Some(snapshot::EXTENSION) => snapshot::survey,
+                Some(snapshot::PENDING_EXTENSION) => {
+                    // One that is not sound is made again.
+                    let listing = snapshot::survey(file.clone(), &mut Vec::new()).ok();
+                    match listing.filter(|listing| !listing.readable.is_empty() && !file.is_suspect()) {
+                        Some(listing) => index.add_pending(listing),
+                        None => file.set_discarded(true),
+                    }
+                    continue;
+                }
                 other => {
                     file.set_discarded(other == Some(snapshot::DRAFT_EXTENSION));
                     continue;
@@ -83,11 +104,18 @@ impl Store {
         }
         if let Some(Listing { file, .. }) = listings.iter().rfind(|listing| listing.kind == Kind::Segment) {
             // Likewise, it may have died between a write and its sync.
-            disk::sync(&File::open(&file.path).map_err(during("open", &file.path))?, &file.path)?;
+            let path = file.path();
+            disk::sync(&File::open(&path).map_err(during("open", &path))?, &path)?;
         }
         reports.into_iter().for_each(|damage| index.report(damage));
-        let index = Mutex::new(index);
-        let store = Self(Arc::new(Shared { directory, tail: Mutex::default(), index, scrubbed: Mutex::default() }));
+        let store = Self(Arc::new(Shared {
+            directory,
+            tail: Mutex::default(),
+            index: Mutex::new(index),
+            promoting: Mutex::default(),
+            logged_bytes: AtomicU64::new(0),
+            scrubbed: Mutex::default(),
+        }));
         store.add_surveyed(listings).map(|()| store)
     }
 
@@ -103,7 +131,7 @@ impl Store {
                     // It no longer says what it is of, so it stays until everything has been saved afresh.
                     listing.spans.add(Span::new(PlaceRange::ALL, Time::MIN, newest));
                 }
-                self.verify_later_than(&listing)?;
+                self.verify_wider_than(&listing)?;
                 self.0.index.lock().add_snapshot(listing);
             }
             if let Some(mut scan) = suspect {
@@ -115,10 +143,10 @@ impl Store {
         Ok(())
     }
 
-    /// A sound snapshot must not give way to a later one whose damage nobody has seen yet.
-    pub(crate) fn verify_later_than(&self, snapshot: &Listing) -> Result<()> {
-        let whole = |later: &Listing| Scan::of_all(later, Position::default());
-        let scans: Vec<_> = self.0.index.lock().later_than(snapshot).map(whole).collect();
+    /// A sound snapshot must not give way to a wider one whose damage nobody has seen yet.
+    fn verify_wider_than(&self, snapshot: &Listing) -> Result<()> {
+        let whole = |wider: &Listing| Scan::of_all(wider, Position::default());
+        let scans: Vec<_> = self.0.index.lock().wider_than(snapshot).map(whole).collect();
         scans.into_iter().try_for_each(|mut scan| self.scrub_file(&mut scan, u64::MAX).map(drop))
     }
 
@@ -131,7 +159,7 @@ impl Store {
             return Ok(());
         }
         let (latest, committed) = index.witnessed();
-        if generation < latest || (generation > latest && start < committed) {
+        if generation < latest || (generation > latest && start.min(ended_at(latest)) < committed) {
             return Err(Error::Ahead { generation, start });
         }
         let mut voided = Vec::new();
@@ -170,6 +198,8 @@ impl Store {
         }
         tail.time = time;
         let appended = self.segment_with_room(tail.segment.take(), origin).and_then(|open| open.append(origin, record));
+        let chunk_bytes = record.parts.iter().flat_map(|part| &part.batch).map(|chunk| chunk.len() as u64).sum();
+        self.0.logged_bytes.fetch_add(MIN_TICK_BYTES.max(chunk_bytes), Relaxed);
         let mut index = self.0.index.lock();
         let segment = appended.inspect_err(|_| index.active = None)?;
         index.add_tick(Span::new(held.clone(), previous, time), segment.bytes);
@@ -179,8 +209,11 @@ impl Store {
 
     fn segment_with_room(&self, current: Option<Segment>, origin: Origin) -> Result<Segment> {
         let mut index = self.0.index.lock();
+        let max_bytes = (index.bytes(Kind::Segment) + index.bytes(Kind::Snapshot)) / SEGMENTS_A_STORE;
+        let max_bytes = host::scaled(max_bytes.clamp(MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES));
+        let has_room = |listing: &Listing| listing.bytes.max(listing.ticks * MIN_TICK_BYTES) < max_bytes;
         if let Some(segment) = current
-            && index.files.get(&segment.file.number).is_some_and(|listing| !due::segment_is_full(&index, listing))
+            && index.files.get(&segment.file.number).is_some_and(|listing| !listing.is_damaged && has_room(listing))
         {
             return Ok(segment);
         }
@@ -219,27 +252,70 @@ impl Store {
         Ok(Entries::new(self.clone(), scans.collect()))
     }
 
-    /// Begins a snapshot of all tables in `range`, as committed at `through`. `since` is the oldest
-    /// time that each spine can still be read at, and is given back to the snapshot's readers.
-    pub fn begin_snapshot(
-        &self,
-        range: PlaceRange,
-        through: Time,
-        since: BTreeMap<u64, Time>,
-    ) -> Result<SnapshotWriter> {
-        let (generation, number) = {
-            let mut index = self.0.index.lock();
-            (index.witnessed().0, index.take_number())
-        };
-        let file = RecordFile::name(&self.0.directory, number, snapshot::EXTENSION);
-        SnapshotWriter::create(self.clone(), file, Description { generation, range, since, through })
+    /// How much has been appended since the store was opened, as a measure of the work of replaying it.
+    pub fn logged_bytes(&self) -> u64 {
+        self.0.logged_bytes.load(Relaxed)
     }
 
-    /// Which of `shards` to snapshot now.
-    /// Writing them one at a time keeps the disk within three times their live bytes plus 32 MiB, and
-    /// much closer to them if `usage` says that it is nearly full.
-    pub fn due(&self, shards: &[ShardSize], usage: Usage) -> Vec<ShardSize> {
-        self.change(|index| due::due(index, shards, usage))
+    /// Begins a snapshot, whose checkpoint must be a committed time.
+    pub fn begin_snapshot(&self, description: Description) -> Result<SnapshotWriter> {
+        let (generation, _) = self.witnessed();
+        let mut writer = self.begin_copy(description.id)?;
+        writer.record(SnapshotHead::Begin { generation, description }, &[])?;
+        Ok(writer)
+    }
+
+    /// Begins a copy of another store's snapshot.
+    pub fn begin_copy(&self, id: SnapshotId) -> Result<SnapshotWriter> {
+        let number = self.0.index.lock().take_number();
+        let file = RecordFile::name_with_marker(&self.0.directory, number, id.0, snapshot::PENDING_EXTENSION);
+        SnapshotWriter::create(self.clone(), file)
+    }
+
+    /// Lets the pending snapshots of checkpoints up to `saved` replace the log and the snapshots that they cover.
+    pub fn promote(&self, saved: Time) -> Result<()> {
+        let _promoting = self.0.promoting.lock();
+        let is_due = |listing: &&Listing| listing.spans.through() <= saved;
+        let due = Vec::from_iter(self.0.index.lock().pending.values().filter(is_due).map(|it| it.file.clone()));
+        if due.is_empty() {
+            return Ok(());
+        }
+        for file in &due {
+            match file.set_extension(snapshot::EXTENSION) {
+                // One that has vanished must not keep the others pending for ever.
+                Err(Error::Io { source, .. }) if source.kind() == std::io::ErrorKind::NotFound => {
+                    self.change(|index| index.pending.remove(&file.number));
+                }
+                outcome => outcome?,
+            }
+        }
+        if !host::is_planted(host::Bug::EarlyDeletion) {
+            disk::sync_directory(&self.0.directory)?;
+        }
+        for file in due {
+            let Some(listing) = self.0.index.lock().pending.get(&file.number).cloned() else { continue };
+            self.verify_wider_than(&listing)?;
+            self.change(|index| index.pending.remove(&file.number).map(|listing| index.add_snapshot(listing)));
+        }
+        Ok(())
+    }
+
+    /// The base that has all of `range`, and the increments that follow it without a break. Damaged ones are left out.
+    pub fn chain(&self, range: PlaceRange) -> Vec<Snapshot> {
+        self.0.index.lock().chain(range).into_iter().filter_map(|listing| Snapshot::of(self, listing)).collect()
+    }
+
+    /// The pending snapshot of all of `range` for the checkpoint `through`.
+    pub fn pending(&self, range: PlaceRange, through: Time) -> Option<Snapshot> {
+        let index = self.0.index.lock();
+        let is_it = |listing: &&Listing| listing.spans.through() == through && listing.spans.places().covers(range);
+        Snapshot::of(self, index.pending.values().rfind(is_it)?)
+    }
+
+    /// Gives up the pending snapshots of `places`.
+    pub fn discard_pending(&self, places: &PlaceSet) {
+        let everything = Span::new(places.clone(), Time::MIN, Time::MAX);
+        self.change(|index| index.pending.values_mut().for_each(|listing| listing.release(&everything)));
     }
 
     /// Gives up all that is held of `places`, unless the store has left `generation`, which made them
@@ -248,7 +324,8 @@ impl Store {
         let everything = Span::new(places.clone(), Time::MIN, Time::MAX);
         self.change(|index| {
             if index.is_in(generation) {
-                index.files.values_mut().for_each(|listing| listing.release(&everything));
+                let listings = index.files.values_mut().chain(index.pending.values_mut());
+                listings.for_each(|listing| listing.release(&everything));
             }
         });
     }
@@ -305,6 +382,7 @@ impl Store {
         let (free_bytes, capacity_bytes) = disk::space_bytes(&self.0.directory)?;
         let index = self.0.index.lock();
         let [log_bytes, snapshot_bytes] = [Kind::Segment, Kind::Snapshot].map(|kind| index.bytes(kind));
+        let snapshot_bytes = snapshot_bytes + index.pending.values().map(|listing| listing.bytes).sum::<u64>();
         Ok(Usage { log_bytes, snapshot_bytes, free_bytes, capacity_bytes })
     }
 

@@ -58,6 +58,16 @@ impl Batch {
         Ok(Self::of(schema, chunks))
     }
 
+    /// Like [`Batch::from_chunks`], but goes only by their summaries, so that none is loaded.
+    pub fn from_stored(schema: &Schema, chunks: Vec<Chunk>) -> Result<Self> {
+        let is_of_schema = |chunk: &Chunk| chunk.schema().fingerprint() == schema.fingerprint();
+        let in_order = |before: &Chunk, after: &Chunk| before.places().last <= after.places().first;
+        if !chunks.iter().all(is_of_schema) || !chunks.is_sorted_by(in_order) {
+            return Err(Error::Damaged("it is out of order, or has other columns than expected"));
+        }
+        Ok(Self::of(schema, chunks))
+    }
+
     /// Reads and checks what [`Batch::to_bytes`] gave.
     pub fn decode(schema: &Schema, chunks: impl IntoIterator<Item = Bytes>) -> Result<Self> {
         Self::from_chunks(schema, chunks.into_iter().map(|bytes| Chunk::decode(schema, bytes)).collect::<Result<_>>()?)
@@ -107,6 +117,24 @@ impl Batch {
     /// The updates in `range`. Only the chunks that it cuts are packed anew.
     pub fn slice(&self, range: PlaceRange) -> Self {
         Self::of(&self.schema, self.run.within(range, &Read::all()).to_chunks())
+    }
+
+    /// The same updates at `time`, for the cost of copying their bytes. They must all have had one time.
+    pub fn at_time(&self, time: Time) -> Self {
+        assert!(self.is_empty() || self.min_time() == self.max_time(), "updates of several times might cancel");
+        Self::of(&self.schema, self.chunks().iter().map(|chunk| crate::chunk::with_time(chunk, time)).collect())
+    }
+
+    /// Its chunks in order, as batches that each end with the chunk that takes them to `size_bytes`.
+    pub fn pieces(&self, size_bytes: usize) -> Vec<Self> {
+        let mut piece_bytes = 0;
+        let ends_piece = |chunk: &Chunk| {
+            piece_bytes += chunk.size_bytes();
+            let is_full = piece_bytes >= size_bytes;
+            piece_bytes = if is_full { 0 } else { piece_bytes };
+            is_full
+        };
+        self.chunks().split_inclusive(ends_piece).map(|chunks| Self::of(&self.schema, chunks.to_vec())).collect()
     }
 
     /// One batch for each of `parts` destinations. `routes` are sorted, disjoint ranges, each with its part.

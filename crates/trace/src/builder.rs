@@ -1,6 +1,6 @@
-//! Collects consolidated rows into full chunks: [`MAX_ROWS`] updates, or fewer if they hold long strings.
+//! Collects consolidated rows into full chunks: [`Schema::chunk_rows`] updates, or fewer if they hold long strings.
 
-use crate::chunk::{self, MAX_ROWS};
+use crate::chunk;
 use crate::rows::Rows;
 use crate::schema::Lane;
 use crate::tails::tail_bytes;
@@ -31,7 +31,7 @@ impl Builder {
         while !order.is_empty() {
             let (now, later) = order.split_at(self.room_for(schema, &window.rows, order));
             self.rows.gather(schema, &window.rows, &window.varying, now);
-            if self.rows.len() == MAX_ROWS || self.rows.all_tail_bytes() >= CHUNK_BYTES {
+            if self.rows.len() >= schema.chunk_rows() || self.rows.all_tail_bytes() >= CHUNK_BYTES {
                 self.flush(schema, chunks);
             }
             order = later;
@@ -41,34 +41,26 @@ impl Builder {
     /// Takes `rows` of `chunk`, which is passed on as it is if they are all of it.
     pub fn copy(&mut self, chunk: &Chunk, rows: Range<usize>, chunks: &mut Vec<Chunk>) {
         let is_whole = rows.len() == chunk.len();
-        if is_whole || self.rows.len() + rows.len() > MAX_ROWS || self.rows.all_tail_bytes() >= CHUNK_BYTES {
+        if is_whole
+            || self.rows.len() + rows.len() > chunk.schema().chunk_rows()
+            || self.rows.all_tail_bytes() >= CHUNK_BYTES
+        {
             self.flush(chunk.schema(), chunks);
         }
         if is_whole { chunks.push(chunk.clone()) } else { chunk.unpack(rows, &mut self.rows) }
     }
 
-    /// Packs the ordered rows of `window`, at most [`MAX_ROWS`], as one chunk. No rows may be waiting.
-    pub fn pack_alone(&mut self, schema: &Schema, window: &Window) -> Chunk {
-        self.rows.gather(schema, &window.rows, &window.varying, &window.order);
-        self.pack(schema)
-    }
-
-    fn pack(&mut self, schema: &Schema) -> Chunk {
-        let chunk = chunk::encode(schema, &mut self.rows, &mut self.changes);
-        self.reset(schema);
-        chunk
-    }
-
     /// Makes a chunk of the rows that are waiting, if any are.
     pub fn flush(&mut self, schema: &Schema, chunks: &mut Vec<Chunk>) {
         if self.rows.len() > 0 {
-            chunks.push(self.pack(schema));
+            chunks.push(chunk::encode(schema, &mut self.rows, &mut self.changes));
+            self.reset(schema);
         }
     }
 
     /// How many of `order` go into the current chunk: at least one.
     fn room_for(&self, schema: &Schema, from: &Rows, order: &[u32]) -> usize {
-        let order = &order[..order.len().min(MAX_ROWS - self.rows.len())];
+        let order = &order[..order.len().min(schema.chunk_rows().saturating_sub(self.rows.len()))];
         if !from.has_tails() {
             return order.len();
         }

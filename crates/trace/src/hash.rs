@@ -105,6 +105,12 @@ pub(crate) trait Row: Copy {
         orders.find(|order| order.is_ne()).unwrap_or(Ordering::Equal)
     }
 
+    /// What it takes once it is unpacked.
+    fn size_bytes(&self, schema: &Schema) -> usize {
+        let tails = (0..schema.lanes().len()).filter(|&lane| schema.lanes()[lane] == Lane::Tail);
+        schema.lanes().len() * size_of::<u64>() + tails.map(|lane| self.tail(lane).len()).sum::<usize>()
+    }
+
     /// The order of two rows in a batch, times aside.
     fn compare(&self, other: &impl Row, schema: &Schema) -> Ordering {
         let values = schema.value_lanes();

@@ -24,6 +24,7 @@ macro_rules! vectorised {
 
 mod batch;
 mod builder;
+mod cancel;
 mod chunk;
 mod convert;
 mod error;
@@ -49,7 +50,7 @@ mod updates;
 mod window;
 
 pub use batch::Batch;
-pub use chunk::Chunk;
+pub use chunk::{Chunk, ChunkLoader, ChunkSource, ChunkSummary, Unreadable};
 pub use convert::hash_rows;
 pub use error::{Error, Result};
 pub use grouping::Grouping;
@@ -58,7 +59,7 @@ pub use place::{PlaceRange, PlaceSet};
 pub use probe::{Matches, Probe};
 pub use read::Read;
 pub use schema::{Column, Schema};
-pub use snapshot::{Cursor, Snapshot};
+pub use snapshot::{Compaction, Cursor, Snapshot};
 pub use spine::{Spine, SpineStats, Thrift};
 pub use time::{Generation, Time};
 pub use updates::{Times, Updates};

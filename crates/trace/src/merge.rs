@@ -1,6 +1,6 @@
 //! Merges sorted batches a bounded amount at a time.
 //!
-//! Between steps, `merged` holds exactly the updates before some row, and the sweep holds the rest. A reader therefore
+//! Between steps, `merged` holds exactly the updates before some row and time, and the sweep holds the rest. A reader therefore
 //! sees each update once, and consumed chunks are freed at once. Fuel counts input, and a step may end inside a key.
 
 use crate::run::Run;

@@ -73,18 +73,14 @@ impl Order {
         let of_hash = fields.place.min(leading).saturating_sub(digit_bits).max(fields.hash);
         let (shifts, mask) = ([of_hash, leading, leading + digit_bits], (1 << digit_bits) - 1);
         let mut counts = [[0u32; 1 << DIGIT_BITS]; 3];
-        for &word in words.iter() {
-            for (counts, shift) in counts.iter_mut().zip(shifts) {
-                counts[(word >> shift) as usize & mask & ((1 << DIGIT_BITS) - 1)] += 1;
-            }
-        }
+        count_digits(words, shifts, mask, &mut counts);
         for (counts, shift) in counts.iter_mut().zip(shifts) {
-            if distribute(words, spare, &mut counts[..=mask], shift) {
+            if distribute(words, spare, counts, shift, mask) {
                 std::mem::swap(words, spare);
             }
         }
         let mut at = 1;
-        while let Some(ahead) = words[at - 1..].windows(2).position(|pair| pair[0] > pair[1]) {
+        while let Some(ahead) = first_fall(&words[at - 1..]) {
             at += ahead;
             let is_alike = |word: &&u64| (**word ^ words[at]) >> leading == 0;
             let (before, after) =
@@ -120,20 +116,51 @@ vectorised! {
     }
 }
 
-/// One stable counting pass, unless all words have the same digit. `counts` has one entry for each digit.
-#[inline(always)]
-fn distribute(words: &[u64], out: &mut [u64], counts: &mut [u32], shift: u32) -> bool {
-    let mask = counts.len() - 1;
-    if counts[(words[0] >> shift) as usize & mask] as usize == words.len() {
-        return false;
+vectorised! {
+    fn count_digits(words: &[u64], shifts: [u32; 3], mask: usize, counts: &mut [[u32; 1 << DIGIT_BITS]; 3]) {
+        let mask = mask & ((1 << DIGIT_BITS) - 1);
+        for &word in words {
+            for digit in 0..3 {
+                counts[digit][(word >> shifts[digit]) as usize & mask] += 1;
+            }
+        }
     }
-    counts.iter_mut().fold(0, |start, count| start + std::mem::replace(count, start));
-    for &word in words {
-        let next = &mut counts[(word >> shift) as usize & mask];
-        out[*next as usize] = word;
-        *next += 1;
+
+    /// One stable counting pass, unless all words have the same digit.
+    fn distribute(words: &[u64], out: &mut [u64], counts: &mut [u32; 1 << DIGIT_BITS], shift: u32, mask: usize) -> bool {
+        let mask = mask & ((1 << DIGIT_BITS) - 1);
+        if counts[(words[0] >> shift) as usize & mask] as usize == words.len() {
+            return false;
+        }
+        let mut start = 0;
+        for count in &mut counts[..=mask] {
+            start += std::mem::replace(count, start);
+        }
+        for &word in words {
+            let next = &mut counts[(word >> shift) as usize & mask];
+            let at = *next;
+            *next = at + 1;
+            out[at as usize] = word;
+        }
+        true
     }
-    true
+
+    /// The first of `words` that is greater than the next.
+    fn first_fall(words: &[u64]) -> Option<usize> {
+        const STRETCH: usize = 32;
+        let mut start = 0;
+        while let Some(stretch) = words[start..].first_chunk::<{ STRETCH + 1 }>() {
+            let mut falls = false;
+            for at in 0..STRETCH {
+                falls |= stretch[at] > stretch[at + 1];
+            }
+            if falls {
+                break;
+            }
+            start += STRETCH;
+        }
+        Some(start + words[start..].windows(2).position(|pair| pair[0] > pair[1])?)
+    }
 }
 
 /// Leaves the result in `spare` if `to_spare`, and otherwise in `words`.

@@ -110,8 +110,28 @@ impl Packing {
         [0, 1].into_iter().for_each(|block| prefetch(first.wrapping_add(block * BLOCK_BYTES)));
     }
 
+    /// Asks for all the words in `range`.
+    #[inline]
+    pub fn prefetch_all(self, packed: &[u8], range: Range<usize>) {
+        let block_of = |index: usize| index / GROUP * usize::from(self.bits) / 64;
+        for block in block_of(range.start)..block_of(range.end) + 2 {
+            prefetch(packed.as_ptr().wrapping_add(self.dictionary_bytes() + block * BLOCK_BYTES));
+        }
+    }
+
+    /// Asks for word `index` alone.
     #[inline(always)]
-    fn word(self, stored: u64) -> u64 {
+    pub fn prefetch_word(self, packed: &[u8], index: usize) {
+        let first_bit = index / GROUP * usize::from(self.bits);
+        let stream = packed.as_ptr().wrapping_add(self.dictionary_bytes() + index % GROUP * 8);
+        for bit in [first_bit, first_bit + usize::from(self.bits) - 1] {
+            prefetch(stream.wrapping_add(bit / 64 * BLOCK_BYTES));
+        }
+    }
+
+    /// The word that the lowest bits of `stored` stand for.
+    #[inline(always)]
+    pub fn word(self, stored: u64) -> u64 {
         ((stored & u64::MAX >> (64 - self.bits)) << self.shift).wrapping_add(self.base)
     }
 }

@@ -68,7 +68,7 @@ impl fmt::Debug for PlaceRange {
 }
 
 /// Any set of places.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(from = "Vec<PlaceRange>", into = "Vec<PlaceRange>")]
 pub struct PlaceSet(Vec<PlaceRange>);
 
@@ -138,6 +138,21 @@ impl PlaceSet {
         }
         gaps.extend(next.map(|first| PlaceRange::new(first, u64::MAX)));
         Self(gaps)
+    }
+
+    /// How many places it holds.
+    pub fn width(&self) -> u128 {
+        self.0.iter().map(|range| range.width()).sum()
+    }
+
+    /// Its first `width` places, or all.
+    pub fn prefix(&self, mut width: u128) -> Self {
+        let take = |range: &PlaceRange| {
+            let taken = range.width().min(width);
+            width -= taken;
+            Some(PlaceRange::new(range.first, range.first + taken.checked_sub(1)? as u64))
+        };
+        Self(self.0.iter().map_while(take).collect())
     }
 
     fn first_reaching(&self, place: u64) -> Option<&PlaceRange> {

@@ -19,6 +19,8 @@ pub struct Read {
     pub columns: Option<Vec<usize>>,
     /// Whether a count that overflows is given as several updates, and not as an error.
     pub splits_counts: bool,
+    /// Whether neighbouring updates that cancel in `columns` may be left out.
+    pub skips_cancelling: bool,
 }
 
 impl Read {
@@ -29,7 +31,15 @@ impl Read {
 
     /// All updates up to `through`, with times before `since` moved up to it.
     pub fn history(since: Time, through: Time) -> Self {
-        Self { after: None, through, floor: since, places: PlaceSet::all(), columns: None, splits_counts: false }
+        Self {
+            after: None,
+            through,
+            floor: since,
+            places: PlaceSet::all(),
+            columns: None,
+            splits_counts: false,
+            skips_cancelling: false,
+        }
     }
 
     /// The updates in `(after, through]`, at their own times.
@@ -55,6 +65,12 @@ impl Read {
     /// The same read, giving only `columns` (counted over key then value), in that order.
     pub fn project(self, columns: impl Into<Vec<usize>>) -> Self {
         Self { columns: Some(columns.into()), ..self }
+    }
+
+    /// Like [`Read::project`], for a reader that only adds up what it is given. It is spared most of the corrections that
+    /// change none of `columns`.
+    pub fn project_net(self, columns: impl Into<Vec<usize>>) -> Self {
+        Self { skips_cancelling: true, ..self.project(columns) }
     }
 
     /// Whether any time from `min` to `max` is asked for.

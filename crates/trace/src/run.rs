@@ -17,11 +17,14 @@ pub(crate) struct Tally {
     pub updates: usize,
     pub bytes: usize,
     pub negatives: usize,
+    pub negative_bytes: usize,
     pub repeats: usize,
     /// Chunks that may hold a count that overflows.
     pub overflowing: usize,
     /// Chunks that hold just one place.
     pub filled: usize,
+    /// Chunks that came from a file.
+    pub stored: usize,
 }
 
 impl Tally {
@@ -30,8 +33,10 @@ impl Tally {
             updates: chunk.len(),
             bytes: chunk.size_bytes(),
             negatives: chunk.negatives(),
+            negative_bytes: chunk.negative_bytes(),
             repeats: chunk.repeats(),
             overflowing: chunk.may_overflow().into(),
+            stored: chunk.was_stored().into(),
             filled: (chunk.places().width() == 1).into(),
         }
     }
@@ -41,8 +46,10 @@ impl Tally {
             updates: with(self.updates, other.updates),
             bytes: with(self.bytes, other.bytes),
             negatives: with(self.negatives, other.negatives),
+            negative_bytes: with(self.negative_bytes, other.negative_bytes),
             repeats: with(self.repeats, other.repeats),
             overflowing: with(self.overflowing, other.overflowing),
+            stored: with(self.stored, other.stored),
             filled: with(self.filled, other.filled),
         }
     }
@@ -134,6 +141,21 @@ impl Run {
         Self { skipped, trimmed, ..Self::new(chunks) }
     }
 
+    /// The updates whose key is that of `key`. The run must hold one place only, so that it is in order of key.
+    pub fn with_key(&self, key: &impl Row) -> Self {
+        let Some(schema) = self.chunks.front().map(Chunk::schema) else { return self.clone() };
+        let order = |offset| self.row(offset).compare_lanes(key, schema, schema.key_lanes());
+        let start = gallop(0..self.len(), self.len() / 2, |offset| order(offset).is_lt());
+        let end = gallop(start..self.len(), start, |offset| order(offset).is_le());
+        if start == end {
+            return Self::new(Vec::new());
+        }
+        let (first_chunk, skipped) = self.locate(start);
+        let (last_chunk, last_row) = self.locate(end - 1);
+        let trimmed = self.chunks[last_chunk].len() - last_row - 1;
+        Self { skipped, trimmed, ..Self::new(self.chunks.range(first_chunk..=last_chunk).cloned().collect()) }
+    }
+
     /// The run as whole chunks. Those at its ends are packed anew if only part of them belongs to it.
     pub fn to_chunks(&self) -> Vec<Chunk> {
         self.chunks.front().map_or_else(Vec::new, |first| Self::concatenate(first.schema(), std::slice::from_ref(self)))
@@ -156,28 +178,29 @@ impl Run {
     /// The update that is `offset` from the start, which must be less than the length.
     pub fn row(&self, offset: usize) -> impl Row + '_ {
         let (chunk, row) = self.locate(offset);
-        chunk.row(row)
+        self.chunks[chunk].row(row)
     }
 
     /// The place of [`Run::row`].
     pub fn place_at(&self, offset: usize) -> u64 {
         let (chunk, row) = self.locate(offset);
-        chunk.place_at(row)
+        self.chunks[chunk].place_at(row)
     }
 
-    fn locate(&self, offset: usize) -> (&Chunk, usize) {
+    /// The chunk that has the update at `offset`, and its row there.
+    fn locate(&self, offset: usize) -> (usize, usize) {
         let (mut index, mut row) = (0, self.skipped + offset);
         while row >= self.chunks[index].len() {
             (index, row) = (index + 1, row - self.chunks[index].len());
         }
-        (&self.chunks[index], row)
+        (index, row)
     }
 
     /// How many of the first `most` updates take about `bytes` or less: at least one, if any are asked for.
     pub fn count_in_bytes(&self, most: usize, mut bytes: usize) -> usize {
         let mut count = 0;
         for (index, chunk) in self.chunks.iter().enumerate() {
-            let (rows, row_bytes) = (self.rows_of(index).len(), chunk.size_bytes().div_ceil(chunk.len()));
+            let (rows, row_bytes) = (self.rows_of(index).len(), chunk.unshared_bytes().div_ceil(chunk.len()));
             count += rows.min(bytes / row_bytes);
             if count >= most || rows > bytes / row_bytes {
                 break;
@@ -204,6 +227,42 @@ impl Run {
     pub fn count_through(&self, last: &impl Row, guess: usize) -> usize {
         let schema = self.chunks[0].schema();
         gallop(0..self.len(), guess, |offset| self.row(offset).compare(last, schema).is_le())
+    }
+
+    /// The number of updates before those equal to `row`, among the first `most`.
+    pub fn count_before(&self, row: &impl Row, most: usize) -> usize {
+        let schema = self.chunks[0].schema();
+        gallop(0..most, 0, |offset| self.row(offset).compare(row, schema).is_lt())
+    }
+
+    /// The number of updates up to and including the first huge one, if that is among the first `most`.
+    pub fn count_through_huge_row(&self, most: usize) -> Option<usize> {
+        let mut count = 0;
+        for (index, chunk) in self.chunks.iter().enumerate() {
+            let rows = self.rows_of(index);
+            count += rows.len();
+            if count > most {
+                break;
+            }
+            if rows.end == chunk.len() && chunk.ends_with_huge_row() {
+                return Some(count);
+            }
+        }
+        None
+    }
+
+    /// The time and the count of the first update.
+    pub fn first_change(&self) -> (Time, i64) {
+        self.chunks[0].change(self.skipped)
+    }
+
+    /// Removes the first update.
+    pub fn skip_first(&mut self) {
+        if self.rows_of(0).len() == 1 {
+            self.pop();
+        } else {
+            self.skipped += 1;
+        }
     }
 
     /// Moves the first `count` updates to `rows`.

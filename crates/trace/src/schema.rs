@@ -61,6 +61,9 @@ fn lanes_of(data_type: &DataType) -> Option<(u8, &'static [Lane])> {
     })
 }
 
+/// What a chunk's rows may take unpacked, 16 MiB. With much less, the headers of a wide, sparse table outweigh its values.
+const MAX_UNPACKED_WORDS: usize = 2 << 20;
+
 /// The key's columns and the value's. Either list may be empty. Cheap to clone.
 #[derive(Clone, PartialEq, Eq)]
 pub struct Schema(Arc<Layout>);
@@ -74,6 +77,7 @@ struct Layout {
     /// Each column's first lane, and then the time's.
     first_lanes: Vec<usize>,
     fingerprint: u32,
+    chunk_rows: usize,
 }
 
 impl Schema {
@@ -104,7 +108,8 @@ impl Schema {
         }
         lanes.extend([Lane::Word; 2]);
         let fingerprint = xxhash_rust::xxh3::xxh3_64(&codes) as u32;
-        Ok(Self(Arc::new(Layout { columns, key_columns, has_piece, lanes, first_lanes, fingerprint })))
+        let chunk_rows = (MAX_UNPACKED_WORDS / lanes.len()).clamp(1, crate::chunk::MAX_ROWS);
+        Ok(Self(Arc::new(Layout { columns, key_columns, has_piece, lanes, first_lanes, fingerprint, chunk_rows })))
     }
 
     /// The key's columns, then the value's.
@@ -135,6 +140,12 @@ impl Schema {
     #[inline]
     pub(crate) fn lanes(&self) -> &[Lane] {
         &self.0.lanes
+    }
+
+    /// The most updates in a chunk that is made now. Very wide rows get fewer, since they are unpacked a chunk at a time.
+    #[inline]
+    pub(crate) fn chunk_rows(&self) -> usize {
+        self.0.chunk_rows
     }
 
     #[inline]

@@ -57,6 +57,12 @@ impl Snapshot {
         batches.filter(|batch| !batch.is_empty()).collect()
     }
 
+    /// Each of the stored batches that `read` would go through, as a snapshot of its own. None is read or cut.
+    pub fn each_run(&self, read: &Read) -> Vec<Snapshot> {
+        let alone = |run| Snapshot { schema: self.schema.clone(), since: self.since, runs: vec![run] };
+        self.runs_for(read).into_iter().map(alone).collect()
+    }
+
     /// About how many stored updates `read` would go through, found without reading any.
     pub fn stored_updates(&self, read: &Read) -> usize {
         let runs = self.runs.iter().filter(|run| run.concerns(read));
@@ -64,6 +70,19 @@ impl Snapshot {
             [PlaceRange::ALL] => runs.map(Run::len).sum(),
             ranges => runs.flat_map(|run| ranges.iter().map(|&range| run.within(range, read).len())).sum(),
         }
+    }
+
+    /// About how many bytes of `range` are in batches that have updates later than `after`. No chunk is loaded.
+    pub fn bytes_within(&self, range: PlaceRange, after: Option<Time>) -> usize {
+        let share = |chunk: &Chunk| {
+            let common = chunk.places().intersection(range)?;
+            Some((chunk.size_bytes() as u128 * common.width() / chunk.places().width()) as usize)
+        };
+        let bytes = |run: &Run| {
+            let first = run.chunks().partition_point(|chunk| chunk.places().last < range.first);
+            run.chunks().range(first..).map_while(share).sum::<usize>()
+        };
+        self.runs.iter().filter(|run| Some(run.max_time) > after).map(bytes).sum()
     }
 
     /// The chunks that one place fills by itself, in the batches that `read` would go through. Heavy keys show in
@@ -78,6 +97,12 @@ impl Snapshot {
         let runs = self.runs_for(&read);
         let sweeps = read.places.ranges().iter().map(|&range| Sweep::within(&runs, range, &read));
         Cursor { schema: self.schema.clone(), sweeps: sweeps.filter(|sweep| !sweep.is_done()).collect(), read }
+    }
+
+    /// The updates in `range` at the times that `read` asks for, as the chunks of one batch.
+    pub fn compact(&self, range: PlaceRange, read: Read) -> Compaction {
+        let sweep = Sweep::within(&self.runs_for(&read), range, &read);
+        Compaction { schema: self.schema.clone(), read, sweep }
     }
 
     /// Pairs each of `rows` keys with each update under it. They may be in any order, and repeat. NULL equals NULL.
@@ -121,5 +146,23 @@ impl Iterator for Cursor {
         let updates = self.sweeps.front_mut()?.export(&self.schema, &self.read);
         self.sweeps.pop_front_if(|sweep| sweep.is_done());
         Some(updates)
+    }
+}
+
+/// The chunks of one consolidated batch, in order, some megabytes at a time. An item is empty where its input cancelled.
+#[derive(Debug)]
+pub struct Compaction {
+    schema: Schema,
+    read: Read,
+    sweep: Sweep,
+}
+
+impl Iterator for Compaction {
+    type Item = Vec<Chunk>;
+
+    fn next(&mut self) -> Option<Vec<Chunk>> {
+        // Each item ends with a chunk that is not full, so it should have some dozens.
+        const ITEM_FUEL: Fuel = Fuel(128_000);
+        (!self.sweep.is_done()).then(|| self.sweep.build(&self.schema, &self.read, ITEM_FUEL))
     }
 }

@@ -32,6 +32,15 @@ fn word_for(start: usize, len: usize) -> u64 {
 }
 
 impl Tails {
+    pub fn with_capacity(bytes: usize) -> Self {
+        Self { bytes: vec![0; if bytes > 0 { bytes + SHORT_BYTES } else { 0 }], len: 0 }
+    }
+
+    /// All tails, and perhaps spare bytes after them.
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.bytes
+    }
+
     pub fn clear(&mut self) {
         self.len = 0;
     }

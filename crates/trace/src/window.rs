@@ -109,7 +109,7 @@ impl Window {
     }
 
     /// Works out `varying`.
-    pub fn survey(&mut self, schema: &Schema) {
+    fn survey(&mut self, schema: &Schema) {
         self.varying.clear();
         self.varying.extend((0..schema.diff_lane()).map(|lane| self.rows.varies(lane)).chain([true]));
     }

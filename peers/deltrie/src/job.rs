@@ -36,7 +36,13 @@ impl Job {
     fn input(&self, table: &str, rows: &RecordBatch) -> Option<Input> {
         let table = self.catalog.table(table).ok()?;
         let updates = table.updates(&table.check(rows).expect("the generator's rows fit"), Time::MIN);
-        Some(Input { table: table.layout.as_ref()?.arrangement, updates, producer: "".into(), ordinal: 0 })
+        Some(Input {
+            table: table.layout.as_ref()?.arrangement,
+            updates,
+            presorted: None,
+            producer: "".into(),
+            ordinal: 0,
+        })
     }
 
     /// The digests of one worker's shards.

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use clap::Parser;
 use dataflow::local::LocalExchange;
-use dataflow::{ArrangementStats, Event, Routes, Step, Worker, WorkerId};
+use dataflow::{ArrangementStats, Event, Routes, SpineId, Step, Worker, WorkerId};
 use harness::{Input, Meter, Params, Share, Usage};
 use job::Job;
 use larchmont::workload::Format;
@@ -101,9 +101,11 @@ impl Driver<'_> {
     /// Enters a generation in which some places have a new owner, which gets their tables through `saved`.
     fn rebuild(&mut self, me: WorkerId, exchange: LocalExchange, moved: PlaceRange, shared: &Shared) {
         let plan = shared.job.catalog.plan();
-        for (id, spine) in plan.arrangements().flat_map(|(id, _)| self.worker.saved(id).unwrap_or_default()) {
-            let batches = spine.batches(moved, self.time).into_iter().map(|batch| (id, batch, spine.since()));
-            shared.saved.lock().expect("no worker panics").extend(batches);
+        let image = self.worker.image(self.time).expect("its tables are loaded");
+        for (spine, chunks) in image.plan_snapshot(moved, None).batches {
+            let Some(schema) = plan.saved_schema(SpineId(spine)) else { continue };
+            let batch = Batch::from_chunks(&schema, chunks.flatten().collect()).expect("it is in order");
+            shared.saved.lock().expect("no worker panics").push((SpineId(spine), batch, self.time));
         }
         shared.barrier.wait();
         let (started, before) = (Instant::now(), Routes::even(self.args.params.workers as u32));
@@ -166,6 +168,7 @@ fn main() -> ExitCode {
     let shared = Shared { job, barrier: Barrier::new(args.params.workers), saved: Mutex::default() };
     let job = &shared.job;
     let run = |me, (exchange, next): (LocalExchange, LocalExchange), share, meter| {
+        let _reuse = heap::BlockReuse::begin();
         let mut driver =
             Driver { worker: Worker::default(), args: &args, time: Time::MIN, steps: Vec::new(), trailing_ticks: 0 };
         driver.worker.enter(Routes::even(workers), WorkerId(me), Box::new(exchange), Time::MIN, job.catalog.plan());

@@ -1,18 +1,56 @@
-use std::fs;
+use std::{fs, thread::sleep};
 
-use crate::harness::{Backup, Cluster};
+use consensus::Error;
 
-#[test]
-fn after_losing_all_power_any_one_machine_may_be_destroyed() {
-    let mut cluster = Cluster::running("abc");
-    for destroyed in 0..3 {
-        cluster.kill(0..3);
+use crate::harness::{A_WHILE, Backup, Cluster};
+
+/// Each node in turn is destroyed while the power is off. `then` has the others running, and starts that one.
+fn lose_power_and_a_machine(cluster: &mut Cluster, then: fn(&mut Cluster, usize)) {
+    for destroyed in cluster.all().take(3) {
+        cluster.kill(cluster.all());
         cluster.empty(destroyed);
-        cluster.start((0..3).filter(|node| *node != destroyed));
-        cluster.write(1);
-        cluster.start([destroyed]);
+        cluster.start(cluster.all().filter(|node| *node != destroyed));
+        then(cluster, destroyed);
         cluster.settle();
     }
+}
+
+fn goes_on_without(cluster: &mut Cluster, destroyed: usize) {
+    cluster.write(1);
+    cluster.start([destroyed]);
+}
+
+#[test]
+fn after_losing_all_power_three_machines_wait_for_one_that_is_destroyed_until_it_is_replaced() {
+    lose_power_and_a_machine(&mut Cluster::running("abc"), |cluster, destroyed| cluster.assert_waits_for(&[destroyed]));
+}
+
+#[test]
+fn after_losing_all_power_any_one_of_six_machines_may_be_destroyed() {
+    lose_power_and_a_machine(&mut Cluster::running("abcdef"), goes_on_without);
+}
+
+#[test]
+fn so_may_one_of_four_that_allow_for_one_bad_disk() {
+    let mut cluster = Cluster::running("abcd");
+    cluster.bad_disks = 1;
+    lose_power_and_a_machine(&mut cluster, goes_on_without);
+}
+
+#[test]
+fn so_may_one_of_three_whose_disks_never_go_back() {
+    let mut cluster = Cluster::running("abc");
+    cluster.disks_never_go_back = true;
+    lose_power_and_a_machine(&mut cluster, goes_on_without);
+}
+
+#[test]
+fn nodes_without_a_seat_also_say_who_is_waited_for() {
+    let mut cluster = Cluster::running("abcabc");
+    let absent = cluster.voters()[1];
+    cluster.kill(0..6);
+    cluster.start((0..6).filter(|node| *node != absent));
+    cluster.assert_waits_for(&[absent]);
 }
 
 #[test]
@@ -27,68 +65,138 @@ fn two_machines_come_back_when_the_destroyed_one_is_replaced() {
 }
 
 #[test]
-fn a_cold_start_of_five_gets_past_an_old_disk_and_an_absent_leader() {
-    let mut cluster = Cluster::running("abcde");
-    let [_, old, c, d, e] = cluster.roles();
-    let backup = cluster.back_up(old);
-    cluster.write(10);
-    cluster.settle();
-    cluster.kill(0..5);
-    cluster.restore(old, &backup);
-    cluster.start([old, c, d, e]);
-    cluster.write(1);
+fn the_nodes_of_one_of_two_machines_can_go_back_together() {
+    for machines in ["aab", "aabb"] {
+        let mut cluster = Cluster::running(machines);
+        cluster.bad_disks = 1;
+        let backups = [0, 1].map(|node| cluster.back_up(node));
+        cluster.kill(3..4);
+        cluster.write(10);
+        cluster.kill(cluster.all());
+        (0..2).for_each(|node| cluster.restore(node, &backups[node]));
+        cluster.start(cluster.all().filter(|node| *node != 2));
+        cluster.assert_waits_for(&[2]);
+    }
 }
 
 #[test]
-fn an_old_disk_and_a_voter_that_was_excused_since_wait_for_the_third() {
+fn a_cold_start_of_six_or_seven_gets_past_two_old_disks_and_an_absent_leader() {
+    for machines in ["abcdef", "abcdefg"] {
+        let mut cluster = Cluster::running(machines);
+        let leader = cluster.leader().0;
+        let others = Vec::from_iter(cluster.all().filter(|node| *node != leader));
+        let backups = [0, 1].map(|old| (others[old], cluster.back_up(others[old])));
+        // No more than a majority has the writes, and of those only one will both start and remember.
+        others[3..].iter().for_each(|behind| cluster.cut(*behind, cluster.all()));
+        cluster.write(10);
+        cluster.kill(cluster.all());
+        backups.iter().for_each(|(old, backup)| cluster.restore(*old, backup));
+        cluster.start(others);
+        cluster.write(1);
+    }
+}
+
+#[test]
+fn an_old_disk_and_a_voter_that_stopped_later_wait_for_the_third() {
     let mut cluster = Cluster::running("abc");
-    let [leader, old, excused] = cluster.roles();
+    let [leader, old, behind] = cluster.roles();
     let backup = cluster.back_up(old);
     (0..2).for_each(|_| cluster.write(1));
-    cluster.kill([excused]);
+    cluster.kill([behind]);
     cluster.write(10);
     cluster.kill(0..3);
     cluster.restore(old, &backup);
-    cluster.start([old, excused]);
-    cluster.assert_nobody_leads_for_a_while();
-    cluster.start([leader]);
-    cluster.write(1);
+    cluster.start([old, behind]);
+    cluster.assert_waits_for(&[leader]);
 }
 
 #[test]
-fn a_folder_restored_to_the_very_moment_that_another_voter_stopped_waits_for_the_third() {
-    go_back_to_when_another_voter_stopped(Cluster::restore_copies, false);
+fn disks_that_go_back_to_the_moment_when_other_voters_stopped_wait_for_those_that_went_on() {
+    // The machines, and how many stop and how many go back. Together they are a majority.
+    for (machines, stopped, old) in [("abc", 0, 2), ("abc", 1, 1), ("abcd", 1, 2), ("abcde", 1, 2), ("abcde", 2, 2)] {
+        let mut cluster = Cluster::running(machines);
+        cluster.kill(0..stopped);
+        let backups = Vec::from_iter((stopped..stopped + old).map(|node| (node, cluster.back_up(node))));
+        cluster.write(10);
+        cluster.kill(cluster.all());
+        backups.iter().for_each(|(node, backup)| cluster.restore(*node, backup));
+        cluster.start(0..stopped + old);
+        cluster.assert_waits_for(&Vec::from_iter(cluster.all().skip(stopped + old)));
+    }
 }
 
 #[test]
-fn a_whole_disk_rolled_back_to_that_moment_does_too_if_all_voters_are_waited_for() {
-    go_back_to_when_another_voter_stopped(Cluster::restore, true);
-}
-
-fn go_back_to_when_another_voter_stopped(restore: fn(&Cluster, usize, &Backup), wait_for_all_voters: bool) {
+fn two_old_disks_wait_for_a_leader_that_was_only_paused() {
     let mut cluster = Cluster::running("abc");
-    cluster.wait_for_all_voters = wait_for_all_voters;
-    cluster.kill([2]);
-    let backup = cluster.back_up(0);
+    let [leader, b, c] = cluster.roles();
+    let backups = [b, c].map(|node| (node, cluster.back_up(node)));
     cluster.write(10);
-    cluster.kill([0, 1]);
-    restore(&cluster, 0, &backup);
-    cluster.start([0, 2]);
-    cluster.assert_nobody_leads_for_a_while();
-    cluster.start([1]);
-    cluster.write(1);
+    let paused = cluster.pause(leader);
+    cluster.kill([b, c]);
+    backups.iter().for_each(|(node, backup)| cluster.restore(*node, backup));
+    cluster.start([b, c]);
+    sleep(A_WHILE);
+    assert_eq!([b, c].map(|node| cluster.status(node).leading), [None, None]);
+    drop(paused);
+    cluster.settle();
 }
 
 #[test]
-fn all_folders_can_be_moved_to_new_disks_and_are_trusted_again_once_they_have_run() {
+fn an_old_disk_does_not_let_a_leader_that_was_replaced_read_or_commit() {
     let mut cluster = Cluster::running("abc");
-    cluster.kill(0..3);
-    (0..3).for_each(|node| cluster.restore_copies(node, &cluster.back_up(node)));
+    let [replaced, old, truthful] = cluster.roles();
+    let term = cluster.leader().1;
+    let backup = cluster.back_up(old);
+    let paused = cluster.pause(replaced);
+    cluster.write_among(&[old, truthful], 3);
+    cluster.kill([old, truthful]);
+    cluster.restore(old, &backup);
+    cluster.start([old]);
+    let log = cluster.log(replaced).clone();
+    let outcomes = futures::future::join3(log.read(term, |_| ()), log.propose(term, &u64::MAX), async { drop(paused) });
+    assert_eq!(cluster.block_on(replaced, outcomes), Some((Err(Error::TermEnded), Err(Error::TermEnded), ())));
+    cluster.assert_waits_for(&[truthful]);
+}
+
+#[test]
+fn a_follower_that_has_just_restarted_confirms_no_read_by_itself() {
+    let mut cluster = Cluster::running("abc");
+    let [leader, restarted, absent] = cluster.roles();
+    let term = cluster.leader().1;
+    cluster.kill([restarted, absent]);
+    cluster.start([restarted]);
+    assert_eq!(cluster.block_on(leader, cluster.log(leader).read(term, |_| ())), Some(Err(Error::TermEnded)));
+}
+
+#[test]
+fn two_disks_that_go_back_to_before_the_voters_changed_do_not_go_on_with_one_that_left() {
+    let mut cluster = Cluster::new("abcde");
+    cluster.expect = 3;
     cluster.start(0..3);
     cluster.settle();
-    cluster.kill(0..3);
-    cluster.start([0, 1]);
+    let backups = [0, 1].map(|node| cluster.back_up(node));
+    cluster.start(3..5);
+    cluster.leaving = Some(2);
+    cluster.settle();
+    cluster.kill(0..5);
+    (0..2).for_each(|node| cluster.restore(node, &backups[node]));
+    cluster.start(0..3);
+    cluster.assert_nobody_leads_for_a_while();
+    cluster.start(3..5);
     cluster.write(1);
+}
+
+#[test]
+fn all_folders_can_be_moved_to_new_disks() {
+    let mut cluster = Cluster::running("abc");
+    cluster.kill(0..3);
+    for node in 0..3 {
+        let backup = cluster.back_up(node);
+        cluster.empty(node);
+        backup.iter().for_each(|(name, (_, bytes))| fs::write(cluster.dir(node).join(name), bytes).unwrap());
+    }
+    cluster.start(0..3);
+    cluster.settle();
 }
 
 #[test]
@@ -107,16 +215,16 @@ fn an_empty_disk_makes_no_majority_with_a_running_voter_that_was_cut_off() {
 }
 
 #[test]
-fn an_old_disk_and_a_voter_it_knows_to_be_excused_wait_for_the_third() {
+fn an_old_disk_and_a_voter_that_stopped_earlier_wait_for_the_third() {
     let mut cluster = Cluster::running("abc");
-    let [leader, old, excused] = cluster.roles();
-    cluster.kill([excused]);
+    let [leader, old, behind] = cluster.roles();
+    cluster.kill([behind]);
     cluster.write(1);
     let backup = cluster.back_up(old);
     cluster.write(10);
     cluster.kill(0..3);
     cluster.restore(old, &backup);
-    cluster.start([old, excused]);
+    cluster.start([old, behind]);
     cluster.assert_nobody_leads_for_a_while();
     assert!(cluster.status(old).waiting_for.unwrap().contains(&cluster.nodes[leader].address.to_string()));
     cluster.start([leader]);
@@ -125,14 +233,20 @@ fn an_old_disk_and_a_voter_it_knows_to_be_excused_wait_for_the_third() {
 
 #[test]
 fn an_empty_or_damaged_disk_makes_no_majority_with_a_voter_that_is_behind() {
-    for spoil in [Cluster::empty, |cluster: &Cluster, node| cluster.damage(node, 0.5)] {
+    let spoils = [Cluster::empty, |cluster: &Cluster, node| cluster.damage(node, 0.5)];
+    for (spoil, disks_never_go_back) in spoils.into_iter().flat_map(|spoil| [(spoil, false), (spoil, true)]) {
         let mut cluster = Cluster::running("abc");
+        cluster.disks_never_go_back = disks_never_go_back;
         let [leader, spoilt, behind] = cluster.roles();
         cluster.kill([behind]);
         (0..5).for_each(|_| cluster.write(1));
         cluster.kill(0..3);
         spoil(&cluster, spoilt);
         cluster.start([spoilt, behind]);
+        // Nor does it once it has written a new log, which is undamaged.
+        sleep(A_WHILE / 10);
+        cluster.kill([spoilt]);
+        cluster.start([spoilt]);
         cluster.assert_nobody_leads_for_a_while();
         cluster.start([leader]);
         cluster.write(1);
@@ -170,13 +284,14 @@ fn the_log_is_trimmed_and_an_empty_voter_is_filled_from_a_snapshot() {
 }
 
 #[test]
-fn a_voter_whose_disk_fails_is_excused_and_returns_once_it_works() {
+fn a_voter_whose_disk_fails_is_left_behind_and_returns_once_it_works() {
     let mut cluster = Cluster::running("abc");
     let [_, failing, _] = cluster.roles();
     let obstacle = cluster.dir(failing).join("log.draft");
     fs::create_dir(&obstacle).unwrap();
     (0..5).for_each(|_| cluster.write(500));
-    cluster.until("excuse", || (!cluster.witnesses().contains(&failing)).then_some(()));
+    cluster.until("failure", || cluster.status(failing).waiting_for.filter(|what| what.contains("working disk")));
+    cluster.write(1);
     fs::remove_dir(&obstacle).unwrap();
     cluster.settle();
 }

@@ -11,10 +11,25 @@ fn writes_go_on_through_a_rolling_restart_and_a_crash_of_all() {
         cluster.kill([node]);
         cluster.write(5);
         cluster.start([node]);
+        cluster.until("warmth", || {
+            let status = cluster.status(node);
+            (status.leader.is_some() && !status.is_cold_voter).then_some(())
+        });
     }
     cluster.kill(0..3);
     cluster.start(0..3);
     cluster.write(5);
+}
+
+#[test]
+fn five_go_on_while_any_two_restart_and_then_while_two_others_do() {
+    let mut cluster = Cluster::running("abcde");
+    for first in [0, 2, 3] {
+        cluster.kill([first, first + 1]);
+        cluster.write(5);
+        cluster.start([first, first + 1]);
+        cluster.settle();
+    }
 }
 
 #[test]
@@ -57,8 +72,18 @@ fn a_lost_seat_is_refilled_so_that_a_second_machine_can_be_lost() {
     let mut cluster = Cluster::running("abcd");
     cluster.kill([cluster.leader().0]);
     cluster.settle();
-    assert_eq!(cluster.witnesses(), cluster.up());
+    assert_eq!(cluster.voters(), cluster.up());
     cluster.kill([cluster.leader().0]);
+    cluster.write(1);
+}
+
+#[test]
+fn a_machine_without_a_vote_takes_that_of_one_that_is_lost() {
+    let mut cluster = Cluster::running("abcdefgh");
+    cluster.kill([cluster.leader().0]);
+    cluster.settle();
+    assert_eq!(cluster.voters(), cluster.up());
+    cluster.kill(cluster.up().into_iter().take(3));
     cluster.write(1);
 }
 
@@ -70,13 +95,13 @@ fn two_machines_go_on_when_any_one_of_their_nodes_dies() {
 }
 
 #[test]
-fn a_leader_that_leaves_hands_over_and_gives_up_its_log() {
+fn a_leader_that_leaves_hands_over_and_gives_up_its_seat_but_not_its_log() {
     let mut cluster = Cluster::running("abcd");
     let leaver = cluster.leader().0;
     cluster.leaving = Some(leaver);
-    cluster.until("empty seat", || (!cluster.dir(leaver).join("log").exists()).then_some(()));
-    cluster.write(1);
-    assert_eq!(cluster.witnesses().len(), 3);
+    cluster.settle();
+    assert!(cluster.dir(leaver).join("log").exists() && !cluster.voters().contains(&leaver));
+    assert_eq!(cluster.voters().len(), 3);
 }
 
 #[test]

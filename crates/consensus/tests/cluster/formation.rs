@@ -25,11 +25,11 @@ fn a_cluster_forms_only_once_the_expected_nodes_have_joined() {
 }
 
 #[test]
-fn many_nodes_on_six_machines_seat_five_apart_and_all_learn_the_leader() {
+fn many_nodes_on_six_machines_seat_six_apart_and_all_learn_the_leader() {
     let cluster = Cluster::running("aaaabbbbccccddddeeeeffff");
-    let mut machines: Vec<_> = cluster.witnesses().into_iter().map(|node| &cluster.nodes[node].machine).collect();
+    let mut machines: Vec<_> = cluster.voters().into_iter().map(|node| &cluster.nodes[node].machine).collect();
     machines.dedup();
-    assert_eq!(machines.len(), 5);
+    assert_eq!(machines.len(), 6);
     cluster.until("agreement on the leader", || {
         let leader = &cluster.nodes[cluster.leader().0].address;
         cluster.all().all(|node| cluster.status(node).leader.is_some_and(|it| it.address == *leader)).then_some(())
@@ -42,7 +42,7 @@ fn a_cluster_that_grows_from_one_node_fills_five_seats_and_outlives_its_founder(
     (cluster.seeds, cluster.expect) = (1, 1);
     cluster.start(cluster.all());
     cluster.write(1);
-    cluster.until("five witnesses", || (cluster.witnesses().len() == 5).then_some(()));
+    cluster.until("five voters", || (cluster.voters().len() == 5).then_some(()));
     cluster.settle();
     cluster.kill([0]);
     cluster.write(1);
@@ -58,7 +58,8 @@ fn seeds_that_all_come_back_empty_join_the_cluster_that_outgrew_them() {
         cluster.settle();
         cluster.kill([seed]);
         cluster.empty(seed);
-        cluster.until("new seats", || (!cluster.witnesses().contains(&seed)).then_some(()));
+        cluster.leaving = Some(seed);
+        cluster.until("new seats", || (!cluster.voters().contains(&seed)).then_some(()));
     }
     cluster.settle();
     cluster.start(0..3);
@@ -67,9 +68,9 @@ fn seeds_that_all_come_back_empty_join_the_cluster_that_outgrew_them() {
     cluster.write(1);
 }
 
-#[test]
-fn empty_seeds_found_nothing_while_a_leaderless_node_holds_data() {
-    let mut cluster = Cluster::new("abcd");
+/// The cluster grows by a fourth node, and then all its seeds come back empty.
+fn with_empty_seeds(machines: &str) -> Cluster {
+    let mut cluster = Cluster::new(machines);
     cluster.expect = 3;
     cluster.start(0..3);
     cluster.write(1);
@@ -78,7 +79,40 @@ fn empty_seeds_found_nothing_while_a_leaderless_node_holds_data() {
     cluster.kill(0..3);
     (0..3).for_each(|seed| cluster.empty(seed));
     cluster.start(0..3);
-    cluster.assert_nobody_leads_for_a_while();
+    cluster
+}
+
+#[test]
+fn empty_seeds_found_nothing_while_a_leaderless_node_holds_data() {
+    with_empty_seeds("abca").assert_nobody_leads_for_a_while();
+}
+
+#[test]
+fn empty_seeds_are_refilled_by_the_only_voter_that_still_has_the_log() {
+    with_empty_seeds("abcd").settle();
+}
+
+#[test]
+fn a_founder_that_has_not_been_elected_gives_way_to_a_cluster_that_exists() {
+    let mut failed = Cluster::new("abc");
+    let founding = loop {
+        failed.start(0..3);
+        failed.until("first log", || failed.dir(0).join("log").exists().then_some(()));
+        failed.kill(0..3);
+        // An election needs the other two, and they write a log before they vote.
+        if !failed.dir(1).join("log").exists() || !failed.dir(2).join("log").exists() {
+            break failed.back_up(0);
+        }
+        (0..3).for_each(|node| failed.empty(node));
+    };
+    let mut cluster = Cluster::new("abc");
+    cluster.nodes = failed.nodes.clone();
+    cluster.start(0..3);
+    cluster.settle();
+    cluster.kill(0..3);
+    cluster.restore(0, &founding);
+    cluster.start(0..3);
+    cluster.settle();
 }
 
 #[test]

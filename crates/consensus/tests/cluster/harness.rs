@@ -16,7 +16,7 @@ use tokio::runtime::Runtime;
 
 /// Long enough for a loaded machine. Only a failing test waits this long.
 const PATIENCE: Duration = Duration::from_secs(30);
-/// Long enough for a roll call's grace and an election, for showing that neither leads anywhere.
+/// Long enough for several elections, for showing that none leads anywhere.
 pub const A_WHILE: Duration = Duration::from_secs(5);
 
 #[derive(Default, Serialize, Deserialize)]
@@ -46,7 +46,8 @@ pub struct Cluster {
     pub nodes: Vec<Node>,
     pub seeds: usize,
     pub expect: usize,
-    pub wait_for_all_voters: bool,
+    pub bad_disks: usize,
+    pub disks_never_go_back: bool,
     processes: BTreeMap<usize, Process>,
     pub leaving: Option<usize>,
     /// The number confirmed at each place in the machine.
@@ -72,7 +73,8 @@ impl Cluster {
             nodes: machines.chars().zip(3100..).map(node).collect(),
             seeds: machines.len().min(3),
             expect: machines.len(),
-            wait_for_all_voters: false,
+            bad_disks: 2,
+            disks_never_go_back: false,
             processes: BTreeMap::new(),
             leaving: None,
             confirmed: BTreeMap::new(),
@@ -109,7 +111,8 @@ impl Cluster {
             me: self.nodes[node].clone(),
             seeds: self.nodes[..self.seeds].iter().map(|seed| seed.address.clone()).collect(),
             expect: self.expect,
-            wait_for_all_voters: self.wait_for_all_voters,
+            bad_disks: self.bad_disks,
+            disk_never_goes_back: self.disks_never_go_back,
             cluster: None,
         };
         let network = runtime.block_on(Network::bind(NetworkConfig::new(config.me.address.clone()))).unwrap();
@@ -167,12 +170,6 @@ impl Cluster {
         }
     }
 
-    /// Puts back copies of the files, as a restore from a backup would.
-    pub fn restore_copies(&self, node: usize, backup: &Backup) {
-        self.empty(node);
-        backup.iter().for_each(|(name, (_, bytes))| fs::write(self.dir(node).join(name), bytes).unwrap());
-    }
-
     pub fn empty(&self, node: usize) {
         self.restore(node, &Backup::new());
     }
@@ -199,17 +196,21 @@ impl Cluster {
         self.processes[&node].runtime.block_on(async { tokio::time::timeout(PATIENCE, work).await.ok() })
     }
 
-    /// Polls, and meanwhile tells leaders which nodes are up, as the coordinator would.
-    pub fn until<T>(&self, what: &str, mut found: impl FnMut() -> Option<T>) -> T {
+    fn standings(&self) -> Vec<(Node, Standing)> {
         let standing = |node| match self.processes.contains_key(&node) {
             _ if self.leaving == Some(node) => Standing::Leaving,
             true => Standing::Up,
             false => Standing::Evicted,
         };
+        self.all().map(|node| (self.nodes[node].clone(), standing(node))).collect()
+    }
+
+    /// Polls, and meanwhile tells leaders which nodes are up, as the coordinator would.
+    pub fn until<T>(&self, what: &str, mut found: impl FnMut() -> Option<T>) -> T {
         let started = Instant::now();
         loop {
             for process in self.processes.values() {
-                process.log.set_nodes(self.all().map(|node| (self.nodes[node].clone(), standing(node))).collect());
+                process.log.set_nodes(self.standings());
             }
             if let Some(found) = found() {
                 return found;
@@ -236,22 +237,26 @@ impl Cluster {
         nodes.try_into().unwrap()
     }
 
-    pub fn witnesses(&self) -> Vec<usize> {
+    pub fn voters(&self) -> Vec<usize> {
         let seats = self.status(self.leader().0).seats;
-        self.all().filter(|&node| matches!(seats.role(&self.nodes[node].address), Some(Role::Witness { .. }))).collect()
+        self.all().filter(|&node| seats.voters().any(|voter| *voter == self.nodes[node].address)).collect()
     }
 
-    /// Waits until every seat is a witness's, every node knows it, and a write has reached them all.
+    /// Waits until the seats have stopped changing, every node knows them, and the voters that run are warm and have
+    /// had a write. That is, until every bad disk has been repaired.
     pub fn settle(&mut self) {
         for _ in 0..2 {
             self.until("settled seats", || {
-                let seats = self.status(self.leader().0).seats;
-                let agreed = self.up().into_iter().all(|node| self.status(node).seats == seats);
-                (agreed && seats.witnesses().count() == seats.0.len()).then_some(())
+                let leader = self.leader().0;
+                let seats = self.status(leader).seats;
+                let wanted = seats.wanted(&self.nodes[leader].address, &self.standings());
+                let at_rest = seats.0.keys().eq(wanted.keys()) && seats.0.values().all(|seat| seat.role == Role::Voter);
+                let agrees = |status: Status| status.seats == seats && !status.is_cold_voter;
+                (at_rest && self.up().into_iter().map(|node| self.status(node)).all(agrees)).then_some(())
             });
             self.write(1);
         }
-        // A node that has caught up takes a moment to note it, and to save its charter.
+        // A node takes a moment to save its charter.
         sleep(Duration::from_millis(300));
     }
 
@@ -287,6 +292,18 @@ impl Cluster {
                 }
             }
         }
+    }
+
+    /// Requires the nodes that run to wait, and to say for whom. Then starts those, and checks that nothing is lost.
+    pub fn assert_waits_for(&mut self, absent: &[usize]) {
+        self.assert_nobody_leads_for_a_while();
+        let names_them = |node| {
+            let said = self.status(node).waiting_for.unwrap_or_default();
+            said.contains("own disk") && absent.iter().all(|it| said.contains(&self.nodes[*it].address.to_string()))
+        };
+        self.until("word of who is missing", || self.up().into_iter().all(names_them).then_some(()));
+        self.start(absent.iter().copied());
+        self.write(1);
     }
 
     pub fn assert_nobody_leads_for_a_while(&self) {

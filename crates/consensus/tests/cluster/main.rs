@@ -2,6 +2,8 @@
 
 mod disks;
 mod failover;
+mod forks;
 mod formation;
 mod harness;
 mod random_faults;
+mod size;

@@ -101,6 +101,32 @@ fn run_with_a_voter_behind(seed: u64) {
     cluster.settle();
 }
 
+/// Two machines go back to any earlier moment, or worse, in a power loss. The nodes then return one by one.
+fn run_with_two_bad_machines(seed: u64) {
+    let rng = &mut StdRng::seed_from_u64(seed);
+    let machines = ["abcd", "abcde", "abcdef", "abcdefg", "abcdabcd", "abcdefgh"];
+    let mut cluster = Cluster::running(machines[seed as usize % machines.len()]);
+    let mut nodes = Vec::from_iter(cluster.all());
+    nodes.shuffle(rng);
+    let mut backups = Vec::from_iter(cluster.all().map(|node| vec![cluster.back_up(node)]));
+    cluster.write(*[1, 900].choose(rng).unwrap());
+    cluster.cut(nodes[0], cluster.all());
+    for _ in 0..2 {
+        cluster.all().for_each(|node| backups[node].push(cluster.back_up(node)));
+        cluster.write_among(&nodes[1..], *[1, 2500].choose(rng).unwrap());
+    }
+    fire_and_forget(&cluster, rng);
+    cluster.kill(cluster.all());
+    let is_bad =
+        |node: &usize| nodes[1..3].iter().any(|bad| cluster.nodes[*bad].machine == cluster.nodes[*node].machine);
+    cluster.all().filter(is_bad).for_each(|node| spoil(&cluster, rng, node, &backups[node]));
+    let (early, late) = nodes.split_at(rng.random_range(3..nodes.len()));
+    cluster.start(early.iter().copied());
+    sleep(A_WHILE);
+    cluster.start(late.iter().copied());
+    cluster.settle();
+}
+
 fn for_each_seed(run: fn(u64)) {
     let seeds = std::env::var("CONSENSUS_SEEDS").unwrap_or("0..12".into());
     let (first, end) = seeds.split_once("..").unwrap();
@@ -114,6 +140,11 @@ fn for_each_seed(run: fn(u64)) {
 #[test]
 fn nothing_confirmed_is_lost_when_a_bad_disk_meets_a_voter_that_is_behind() {
     for_each_seed(run_with_a_voter_behind);
+}
+
+#[test]
+fn nothing_confirmed_is_lost_when_two_bad_machines_and_one_that_is_behind_start_first() {
+    for_each_seed(run_with_two_bad_machines);
 }
 
 #[test]

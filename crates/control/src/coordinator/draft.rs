@@ -1,6 +1,6 @@
 //! Writes out the next generation, once its members are chosen.
 //!
-//! Shards stay exactly where they are unless the members have changed, or it is time for a step of a move.
+//! Shards stay exactly where they are unless the members have changed, or it is time for them to move.
 
 use std::time::Duration;
 
@@ -10,38 +10,37 @@ use super::{Coordinator, Phase};
 use crate::era::{can_save, machines};
 use crate::ledger::Draft;
 use crate::placement::{self, Site};
-use crate::{Era, Member, NodeId};
+use crate::{Era, Member, NodeId, Shed};
 
-/// How long one step of a move should keep ticks waiting.
-const MOVE_PAUSE: Duration = Duration::from_millis(600);
-/// A step is at most this many times the last, whose pause may have been short by luck.
-const MOST_GROWTH: usize = 4;
 const LONGEST_REST: Duration = Duration::from_secs(20);
+/// A checkpoint is fresh for this long after it is saved.
+const FRESH: Duration = Duration::from_millis(500);
 const MOST_ABSENT: usize = 256;
 
-/// Sizes the steps in which moving shards switch owners, by how long the last step took.
+/// Decides when moving shards switch owners. They all do at once, just after a checkpoint, so that their new owners have
+/// next to nothing to recompute.
 #[derive(Default)]
 pub(super) struct Moves {
-    /// How many shards a node gained or gave at most in the current generation, if it is a step.
-    last_step: Option<usize>,
-    next_step: usize,
     not_before: Duration,
+    fresh_until: Duration,
 }
 
 impl Moves {
+    /// Input piles up during a pause, and should be worked off before the next.
     pub fn recovered(&mut self, now: Duration, took: Duration) {
-        let scaled = |step: usize| (step as u128 * MOVE_PAUSE.as_millis() / took.as_millis().max(1)).min(1 << 16);
-        // Much of a short pause is the same for any step, so one that was short enough always grows.
-        let next = |step: usize| {
-            (scaled(step) as usize).clamp(if took < MOVE_PAUSE { step + 1 } else { 0 }, MOST_GROWTH * step)
-        };
-        self.next_step = self.last_step.take().map_or(0, next);
-        // Input piles up during a pause, and should be worked off before the next.
         self.not_before = now + (2 * took).min(LONGEST_REST);
     }
 
+    pub fn checkpoint_saved(&mut self, now: Duration) {
+        self.fresh_until = now + FRESH;
+    }
+
+    pub fn wants_checkpoint(&self, now: Duration, era: &Era) -> bool {
+        now >= self.not_before.max(self.fresh_until) && placement::can_switch(era)
+    }
+
     pub fn is_due(&self, now: Duration, era: &Era) -> bool {
-        now >= self.not_before && placement::can_switch(era)
+        (self.not_before..self.fresh_until).contains(&now) && placement::can_switch(era)
     }
 }
 
@@ -54,7 +53,7 @@ impl Coordinator {
     }
 
     /// After a failure no move is made, so that recovery is as short as it can be.
-    pub(super) fn draft_next(&mut self, old: &Era, members: Vec<Member>, failed: bool) -> Draft {
+    pub(super) fn draft_next(&self, old: &Era, members: Vec<Member>, failed: bool) -> Draft {
         let is_gone = |old: &&Member| !members.iter().any(|member| member.address == old.address);
         let (drained, evicted): (Vec<_>, Vec<_>) =
             old.members.iter().filter(is_gone).partition(|it| self.has_left(old, it));
@@ -62,6 +61,8 @@ impl Coordinator {
         let absent = remembered.chain(evicted).cloned().collect();
 
         let mut draft = self.draft_members(members, absent);
+        let is_absent = |shed: &&Shed| draft.absent.contains(&shed.member);
+        draft.shed = old.shed.iter().chain(self.stragglers.to_shed()).filter(is_absent).cloned().collect();
         draft.drained = drained.into_iter().map(|member| member.incarnation).collect();
         let is_known = |address: &&Address| draft.members.iter().chain(&draft.absent).any(|it| it.address == **address);
         draft.draining = old.draining.union(&self.drains).filter(is_known).cloned().collect();
@@ -69,16 +70,21 @@ impl Coordinator {
             draft.draining.clear();
         }
 
-        self.moves.last_step = None;
-        draft.shards = if !is_same_site(old, &draft) {
+        draft.set_aside = &old.set_aside | &self.roster.views_to_set_aside();
+        draft.shards = if !is_same_site(old, &draft) || self.can_relieve(old) {
             placement::repair(old, &site(&draft), &self.concerns.stall.unloadable())
         } else if !failed && placement::can_switch(old) {
-            placement::switch(old, *self.moves.last_step.insert(self.moves.next_step.max(1)))
+            placement::switch(old)
         } else {
             old.shards.clone()
         };
         draft.cause = self.cause(old, &draft);
         draft
+    }
+
+    /// Whether shards that don't fit in their owner's memory have somewhere better to go.
+    pub(super) fn can_relieve(&self, era: &Era) -> bool {
+        placement::can_relieve(era, &self.concerns.stall.unloadable())
     }
 
     fn draft_members(&self, members: Vec<Member>, mut absent: Vec<Member>) -> Draft {
@@ -94,8 +100,10 @@ impl Coordinator {
             writable: can_save(&members, copies),
             members,
             absent,
+            shed: Vec::new(),
             draining: Default::default(),
             drained: Vec::new(),
+            set_aside: Default::default(),
             shards: Vec::new(),
             copies,
         }
@@ -105,12 +113,17 @@ impl Coordinator {
         let evicted = old.members.iter().find(|member| draft.absent.contains(member)).map(|member| &member.address);
         let new = draft.members.iter().find(|member| !self.roster.is_member(member)).map(|member| &member.address);
         let name = |node: &NodeId| &old.member(*node).address;
+        if let Some(Shed { member, slowness, .. }) = draft.shed.iter().find(|it| Some(&it.member.address) == evicted) {
+            return format!("{} is shed for holding ticks up, because {slowness}", member.address);
+        }
         match (evicted, new, self.concerns.links.broken.first(), self.concerns.unfit.first()) {
             (Some(evicted), ..) => format!("{evicted} is evicted, because {}", self.roster.explain_absence(evicted).0),
             (_, Some(new), ..) if old.node_at(new).is_some() => format!("{new} has restarted"),
             (_, Some(new), ..) => format!("{new} has joined"),
             (_, _, Some((from, peer)), _) => format!("the link from {} to {} broke", name(from), name(peer)),
             (.., Some(unfit)) => format!("{} is unfit, but can't be spared", name(unfit)),
+            _ if draft.set_aside != old.set_aside => "a view is set aside, because nodes keep failing in it".into(),
+            _ if self.can_relieve(old) => "some shards don't fit in their owner's memory".into(),
             _ if self.concerns.stall.is_hopeless() => "the last generation has stalled".into(),
             _ if matches!(self.phase, Phase::Gathering) => "there is a new coordinator".into(),
             _ if !draft.drained.is_empty() => "a node has finished draining".into(),

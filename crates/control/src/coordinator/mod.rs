@@ -7,10 +7,12 @@ mod clocks;
 mod draft;
 mod links;
 mod pace;
+mod prepare;
 mod review;
 mod roster;
 mod run;
 mod stall;
+mod stragglers;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -19,15 +21,16 @@ use consensus::{Node, Standing};
 use exchange::Address;
 use trace::Generation;
 
-use crate::clock::{Awake, Every, HEARTBEAT, Now, SILENCE};
+use crate::clock::{Awake, BEAT, Every, HEARTBEAT, Now, SILENCE};
 use crate::ledger::{Command, Ledger};
 use crate::message::{Message, Notice, Request, ToCoordinator, ToMember};
-use crate::{Era, Member, NodeId, Trouble, tree};
+use crate::{Era, Member, NodeId, Remedy, Trouble, tree};
 use clocks::Clocks;
 use draft::Moves;
 use review::Concerns;
 use roster::{Health, Offence, Roster};
 use run::Run;
+use stragglers::{Progress, Stragglers};
 
 /// How often the voters' clocks are read.
 const CLOCK_PERIOD: Duration = Duration::from_millis(500);
@@ -57,6 +60,7 @@ pub(crate) enum Event {
 }
 
 #[derive(Debug)]
+#[allow(clippy::large_enum_variant, reason = "most actions are messages")]
 pub(crate) enum Action {
     Send(Address, Message),
     /// Send [`ToMember::Probe`], and say if the connection is refused.
@@ -83,12 +87,15 @@ pub(crate) struct Coordinator {
     clocks: Clocks,
     phase: Phase,
     concerns: Concerns,
+    stragglers: Stragglers,
     moves: Moves,
     /// Nodes that have been asked to leave, since the last generation was drafted.
     drains: BTreeSet<Address>,
     heartbeat: Every,
     read_clocks: Every,
     review_is_timed: bool,
+    /// The uptime at the last beat.
+    last_beat: Option<Duration>,
 }
 
 enum Phase {
@@ -100,21 +107,23 @@ enum Phase {
 }
 
 impl Coordinator {
-    /// `ledger` must hold everything that earlier leaders logged.
-    pub fn new(settings: Settings, ledger: Ledger) -> Self {
+    /// `ledger` must hold everything that earlier leaders logged. The last was silent for `predecessor_silence`.
+    pub fn new(settings: Settings, ledger: Ledger, predecessor_silence: Duration) -> Self {
         Self {
             settings,
-            roster: Roster::new(ledger.era.as_deref()),
+            roster: Roster::new(ledger.era.as_deref(), predecessor_silence),
             ledger,
             awake: Awake::default(),
             clocks: Clocks::default(),
             phase: Phase::Gathering,
             concerns: Concerns::default(),
+            stragglers: Stragglers::default(),
             moves: Moves::default(),
             drains: BTreeSet::new(),
             heartbeat: Every::default(),
             read_clocks: Every::default(),
             review_is_timed: false,
+            last_beat: None,
         }
     }
 
@@ -125,6 +134,9 @@ impl Coordinator {
         match event {
             Event::Beat => {
                 heartbeat = self.heartbeat.due(awake, HEARTBEAT);
+                let last_beat = self.last_beat.replace(now.uptime).unwrap_or(now.uptime);
+                self.roster.ran_late(awake, now.uptime.saturating_sub(last_beat + BEAT));
+                self.watch_stragglers(now, awake);
                 self.review(awake, &mut out);
                 self.watch(awake, &mut out);
             }
@@ -136,7 +148,7 @@ impl Coordinator {
                 self.review_soon(&mut out);
             }
             Event::Voters(voters) => self.clocks.set_voters(now, voters),
-            Event::Decided(ledger) => self.decided(awake, ledger, &mut out),
+            Event::Decided(ledger) => self.decided(now, awake, ledger, &mut out),
             Event::Confirmed(generation) => {
                 if let Some(run) = self.run_in(generation) {
                     run.confirmed();
@@ -166,32 +178,52 @@ impl Coordinator {
         }
     }
 
+    fn watch_stragglers(&mut self, now: Now, awake: Duration) {
+        let Some(era) = &self.ledger.era else { return };
+        let progress = match &self.phase {
+            Phase::Running(_) if self.concerns.stall.lacks_data() => Progress::Blocked,
+            Phase::Running(run) if run.is_ready() => Progress::Ticking,
+            Phase::Running(_) => Progress::Recovering,
+            Phase::Gathering | Phase::Beginning => Progress::Blocked,
+        };
+        self.stragglers.watch(awake, now.uptime, era, progress);
+        if let Phase::Running(run) = &mut self.phase {
+            run.report_stragglers(self.stragglers.reported());
+        }
+    }
+
     fn watch(&mut self, awake: Duration, out: &mut Vec<Action>) {
         if self.read_clocks.due(awake, CLOCK_PERIOD) {
             self.clocks.voters().iter().for_each(|voter| self.roster.probe(awake, voter, out));
         }
         if let Phase::Running(run) = &mut self.phase {
             let era = run.era().clone();
+            run.wants_checkpoint = self.moves.wants_checkpoint(awake, &era);
             for node in run.silent_children(awake, SILENCE) {
-                suspect(&mut self.roster, awake, &era, node, out);
+                suspects(&era, node).for_each(|address| self.roster.probe_silent(awake, address, out));
             }
             self.concerns.stall.watch(awake, run.awaited(), &era, &mut self.roster, out);
         }
         self.roster.beat(awake, out);
         // With its own log stuck, this node could not even evict itself.
-        let is_slow = |voter| self.roster.answer(voter).is_none_or(|status| status.slow_disk);
+        let is_slow = |voter| self.roster.answer(voter).is_none_or(|status| status.measurements.has_failing_disk());
         let (me, voters) = (&self.settings.address, self.clocks.voters());
         let fit = voters.iter().filter(|it| !is_slow(it) && self.roster.health(awake, it) != Health::Dead).count();
-        if self.roster.answer(me).is_some_and(|status| status.slow_disk) && 2 * fit > voters.len() {
+        if self.roster.answer(me).is_some_and(|status| status.measurements.has_failing_disk()) && 2 * fit > voters.len()
+        {
             out.push(Action::Resign);
         }
     }
 
     fn receive(&mut self, now: Now, awake: Duration, message: ToCoordinator, out: &mut Vec<Action>) {
         match message {
-            ToCoordinator::Up(up) => {
-                if let Some(run) = self.run_in(up.generation) {
-                    run.hear(awake, up);
+            ToCoordinator::Up(mut up) => {
+                let Some(run) = self.run_in(up.generation) else { return };
+                let measured = std::mem::take(&mut up.measured);
+                run.hear(awake, up);
+                let Some(era) = &self.ledger.era else { return };
+                for (node, measurements) in measured.into_iter().filter(|(node, _)| node.index() < era.members.len()) {
+                    self.stragglers.hear(awake, era.member(node), measurements);
                 }
             }
             ToCoordinator::Hello(member) => {
@@ -200,8 +232,13 @@ impl Coordinator {
             }
             ToCoordinator::Answer { asked, status } => {
                 self.clocks.sample(now, &status.member.address, status.wall);
+                let address = status.member.address.clone();
+                if self.ledger.era.as_ref().is_some_and(|era| era.shed_at(&address).is_some()) {
+                    self.stragglers.hear(awake, &status.member, status.measurements);
+                }
                 self.roster.answered(awake, asked, status);
-                if matches!(self.phase, Phase::Gathering) {
+                out.extend(self.roster.answer(&address).and_then(|status| self.preparation_for(status)));
+                if matches!(self.phase, Phase::Gathering) || self.concerns.awaits_verdicts() {
                     self.review_soon(out);
                 }
             }
@@ -226,7 +263,7 @@ impl Coordinator {
             Request::CopyReports(copy_reports) => run.take_copy_reports(from, copy_reports),
             Request::Silent(nodes) => {
                 for node in nodes.into_iter().filter(|node| node.index() < era.members.len()) {
-                    suspect(&mut self.roster, awake, &era, node, out);
+                    suspects(&era, node).for_each(|address| self.roster.probe_silent(awake, address, out));
                 }
             }
             Request::Drain(address) if era.awaits_drain(&address) => drop(self.drains.insert(address)),
@@ -234,7 +271,7 @@ impl Coordinator {
             Request::Trouble(Trouble::Link { peer }) => {
                 let Some(peer) = era.node_at(&peer) else { return };
                 if self.concerns.links.broken.insert((from, peer)) {
-                    suspect(&mut self.roster, awake, &era, peer, out);
+                    suspects(&era, peer).for_each(|address| self.roster.probe(awake, address, out));
                     self.review_soon(out);
                 }
             }
@@ -248,17 +285,24 @@ impl Coordinator {
         }
     }
 
-    fn decided(&mut self, awake: Duration, ledger: Ledger, out: &mut Vec<Action>) {
+    fn decided(&mut self, now: Now, awake: Duration, ledger: Ledger, out: &mut Vec<Action>) {
         let last = std::mem::replace(&mut self.ledger, ledger);
         let Some(era) = self.ledger.era.clone() else { return };
         if era.generation == last.generation() {
             if let Phase::Running(run) = &mut self.phase {
-                run.decided(awake, &self.ledger);
+                if let Some(latency) = run.decided(awake, &self.ledger) {
+                    self.stragglers.committed(now.uptime, latency);
+                }
+                if self.ledger.checkpoints.saved > last.checkpoints.saved {
+                    run.wants_checkpoint = false;
+                    self.moves.checkpoint_saved(awake);
+                }
             }
             return;
         }
         self.roster.begin(awake, &era);
         self.concerns.begin();
+        self.stragglers.begin(awake, &era);
         self.phase = Phase::Running(Box::new(Run::new(era.clone(), awake)));
         let is_gone = |member: &&Member| era.node_at(&member.address).is_none();
         let last = last.era.as_deref();
@@ -266,7 +310,8 @@ impl Coordinator {
         out.push(Action::Seat(standings(&era, last, self.clocks.voters())));
         // What made this node a bad member, a slow disk for one, makes it a bad leader too.
         let me = &self.settings.address;
-        if era.node_at(me).is_none() && last.is_some_and(|last| last.node_at(me).is_some() && last.coordinator == *me) {
+        let was_member = last.is_some_and(|last| last.node_at(me).is_some() && last.coordinator == *me);
+        if (was_member && era.node_at(me).is_none()) || era.shed_at(me).is_some() {
             out.push(Action::Resign);
         }
     }
@@ -276,11 +321,18 @@ impl Coordinator {
         let generation = self.ledger.generation();
         let excluded = self.ledger.era.is_some() && !self.roster.is_member(member);
         let mut notice = Notice { generation, excluded, ..Notice::default() };
+        let shed = self.ledger.era.as_ref().and_then(|era| era.shed.iter().find(|shed| shed.member == *member));
         if self.ledger.drained.contains(&member.incarnation) {
             notice.drained = true;
             notice.reason = "this node has been drained; stop it, or restart it to join again".into();
         } else if let Some(blocked) = &self.concerns.blocked {
             (notice.reason, notice.missing) = (blocked.reason.clone(), blocked.missing.clone());
+        } else if excluded && self.roster.answer(&member.address).is_some_and(|status| status.is_preparing) {
+            notice.reason = "this node is planning the catalog's views, and will join when it has".into();
+        } else if let Some(shed) = shed {
+            let remedy = Remedy::Shed { probation_s: shed.probation_s };
+            notice.reason = format!("this node held ticks up, because {}. {remedy}", shed.slowness);
+            notice.shed = true;
         } else if excluded {
             let (because, must_reach) = self.roster.explain_absence(&member.address);
             (notice.reason, notice.must_reach) =
@@ -294,11 +346,9 @@ impl Coordinator {
     }
 }
 
-/// Probes a node, and its children too: a dead relay can't say that they are silent.
-fn suspect(roster: &mut Roster, awake: Duration, era: &Era, node: NodeId, out: &mut Vec<Action>) {
-    for node in tree::children(era, Some(node)).chain([node]) {
-        roster.probe(awake, &era.member(node).address, out);
-    }
+/// A node, and its children too: a dead relay can't say that they are silent.
+fn suspects(era: &Era, node: NodeId) -> impl Iterator<Item = &Address> {
+    tree::children(era, Some(node)).chain([node]).map(|node| &era.member(node).address)
 }
 
 /// The log hears of the nodes that only the `last` era knew, and of `voters` that none does, so that it unseats them.

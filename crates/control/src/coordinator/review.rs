@@ -11,6 +11,7 @@ use exchange::Address;
 use trace::PlaceRange;
 
 use super::links::Links;
+use super::prepare::MAX_PREPARATION_WAIT;
 use super::roster::{GOOD_STANDING, Health, Offence};
 use super::stall::Stall;
 use super::{Action, Coordinator, Phase};
@@ -53,6 +54,11 @@ impl Concerns {
         self.links.broken.clear();
         self.unfit.clear();
         (self.blocked, self.wanted_since) = (None, None);
+    }
+
+    /// Whether a new generation waits only for the verdicts on doubtful members.
+    pub fn awaits_verdicts(&self) -> bool {
+        self.wanted_since.is_some() && self.blocked.is_none()
     }
 
     /// Whether the generation can't go on, though its members may all be there.
@@ -119,7 +125,9 @@ impl Coordinator {
         let members = self.choose_members(now, era);
         let gathering = matches!(self.phase, Phase::Gathering);
         let retry = self.concerns.want_retry(now);
-        let failed = gathering || retry || self.has_lost_member(now, era, &members);
+        let sets_aside = !self.roster.views_to_set_aside().is_subset(&era.set_aside);
+        let is_stuck = retry || sets_aside || self.can_relieve(era);
+        let failed = gathering || is_stuck || self.has_lost_member(now, era, &members);
         if !failed && !self.has_plans(now, era, &members) {
             self.concerns.wanted_since = None;
             return Ok(None);
@@ -128,6 +136,9 @@ impl Coordinator {
         // Failures come together, a machine's nodes for one, and should be dealt with in one generation.
         let wanted_for = now - *self.concerns.wanted_since.get_or_insert(now);
         if self.with_health(now, era, Health::Doubtful).next().is_some() && wanted_for < self.roster.patience() {
+            return Ok(None);
+        }
+        if wanted_for < MAX_PREPARATION_WAIT && self.restarted(now, era).any(|node| !self.is_prepared(node)) {
             return Ok(None);
         }
         self.blame_links(now, era);
@@ -173,10 +184,19 @@ impl Coordinator {
         committing && (!self.drains.is_empty() || self.moves.is_due(now, era))
     }
 
-    /// The nodes that are present and welcome, and those unwelcome ones that the cluster can't do without.
+    /// Nodes that have yet to plan the catalog are left out, unless the cluster would wait for some of them anyway.
     fn choose_members(&self, now: Duration, era: &Era) -> Vec<Member> {
-        let (mut welcome, mut unwelcome): (Vec<_>, Vec<_>) =
-            self.roster.present(now).partition(|it| !self.roster.is_banned(now, it) && !self.has_left(era, &it.member));
+        let is_cold_start = 2 * self.restarted(now, era).count() > era.members.len();
+        let prepared = self.choose_among(now, era, |node| self.is_prepared(node));
+        let must_wait = is_cold_start || prepared.iter().any(|node| !self.is_prepared(node));
+        sorted(if must_wait { self.choose_among(now, era, |_| true) } else { prepared }.into_iter())
+    }
+
+    /// The nodes that are present, `eligible` and welcome, and those others that the cluster can't do without.
+    fn choose_among(&self, now: Duration, era: &Era, eligible: impl Fn(&Status) -> bool) -> Vec<&Status> {
+        let is_kept_out = |it: &Status| self.roster.is_banned(now, it) || self.stragglers.keeps_out(&it.member);
+        let is_welcome = |it: &&Status| eligible(it) && !is_kept_out(it) && !self.has_left(era, &it.member);
+        let (mut welcome, mut unwelcome): (Vec<_>, Vec<_>) = self.roster.present(now).partition(is_welcome);
         let intact = welcome.iter().filter(|it| self.roster.is_member(&it.member)).count() == era.members.len();
         if intact && !self.concerns.stall.lacks_data() {
             unwelcome.clear();
@@ -197,7 +217,7 @@ impl Coordinator {
                 welcome.pop();
             }
         }
-        sorted(welcome.into_iter())
+        welcome
     }
 
     /// A drained process may have been called back since, because the cluster could not do without it.

@@ -1,23 +1,28 @@
 //! Which nodes are alive, and which are being kept out.
 //!
 //! Silence and hearsay only ever cause a probe. A node is taken for dead when the coordinator's own probes go
-//! unanswered for the whole of [`patience`], or its port refuses them. A node that keeps causing trouble is kept out
-//! for twice as long each time, so that no fault can turn into a loop of generations.
+//! unanswered until it has been silent for [`min_silence_of_dead`], or its port refuses them. That wait grows by as
+//! much as living nodes, this one included, have lately been late, so a busy cluster does not repeat a mistaken
+//! eviction. A node that keeps causing trouble is kept out for twice as long each time, so that no fault can turn into
+//! a loop of generations.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use consensus::lateness::Lateness;
 use exchange::Address;
 
 use super::Action;
-use crate::clock::{Every, HEARTBEAT, patience};
+use crate::clock::{Every, HEARTBEAT, SILENCE, min_silence_of_dead, patience};
 use crate::message::Status;
 use crate::{Era, Member};
 
 /// A member that has caused no trouble for this long is forgiven.
 pub(super) const GOOD_STANDING: Duration = Duration::from_secs(30);
-/// A coordinator that has not resigned is replaced only after at least this long without a word.
-const ELECTION_SILENCE: Duration = Duration::from_secs(1);
+/// However long the last coordinator was silent before the election, it has a heartbeat's time to answer the new one.
+const MAX_HEAD_START: Duration = Duration::from_millis(800);
+/// A process that dies sooner than this after it was let in is probably crashing because of that.
+const MIN_USEFUL_MEMBERSHIP: Duration = Duration::from_secs(1);
 /// A node that is not a member is forgotten after this long without a word.
 const FORGET: Duration = Duration::from_secs(120);
 
@@ -41,6 +46,8 @@ pub(super) enum Offence {
 pub(super) struct Roster {
     contacts: BTreeMap<Address, Contact>,
     patience: Duration,
+    min_silence_of_dead: Duration,
+    lateness: Lateness,
     /// When a process was last heard from for the first time.
     pub last_arrival: Duration,
 }
@@ -63,24 +70,40 @@ struct Contact {
 }
 
 impl Roster {
-    /// Every member of `era` is doubtful until it has answered.
-    pub fn new(era: Option<&Era>) -> Self {
+    /// Every member of `era` is doubtful until it has answered. Its coordinator has been silent for a while already.
+    pub fn new(era: Option<&Era>, predecessor_silence: Duration) -> Self {
         let members = era.map_or(&[][..], |era| &era.members);
         let contact = |member: &Member| {
             let led = era.is_some_and(|era| era.coordinator == member.address);
-            let head_start = if led { ELECTION_SILENCE } else { Duration::ZERO };
+            let head_start = if led { predecessor_silence.min(MAX_HEAD_START) } else { Duration::ZERO };
             let doubtful = Contact { unanswered_since: Some(Duration::ZERO), head_start, ..Contact::default() };
             (member.address.clone(), Contact { member: Some(member.clone()), ..doubtful })
         };
         let contacts = members.iter().map(contact).collect();
-        Self { contacts, patience: patience(members.len()), last_arrival: Duration::ZERO }
+        Self {
+            contacts,
+            patience: patience(members.len()),
+            min_silence_of_dead: min_silence_of_dead(members.len()),
+            lateness: Lateness::default(),
+            last_arrival: Duration::ZERO,
+        }
     }
 
     pub fn patience(&self) -> Duration {
         self.patience
     }
 
+    fn silence_of_dead(&self, now: Duration) -> Duration {
+        self.min_silence_of_dead + self.lateness.get(now)
+    }
+
+    /// If this process is starved, so probably are others.
+    pub fn ran_late(&mut self, now: Duration, delay: Duration) {
+        self.lateness.observe(now, delay);
+    }
+
     pub fn begin(&mut self, now: Duration, era: &Era) {
+        self.min_silence_of_dead = min_silence_of_dead(era.members.len());
         self.patience = patience(era.members.len());
         let mut members: BTreeMap<_, _> = era.members.iter().map(|member| (&member.address, member)).collect();
         for (address, contact) in &mut self.contacts {
@@ -110,6 +133,14 @@ impl Roster {
         }
     }
 
+    /// Probes a node that has not been heard for [`SILENCE`].
+    pub fn probe_silent(&mut self, now: Duration, address: &Address, out: &mut Vec<Action>) {
+        self.probe(now, address, out);
+        let Some(contact) = self.contacts.get_mut(address) else { return };
+        let probed_for = now - contact.unanswered_since.unwrap_or(now);
+        contact.head_start = contact.head_start.max(SILENCE.saturating_sub(probed_for));
+    }
+
     /// A greeting shows only that the node can send, so a stranger is probed before it is believed.
     pub fn hello(&mut self, now: Duration, member: &Member, out: &mut Vec<Action>) {
         if !self.is_member(member) || self.health(now, &member.address) != Health::Alive {
@@ -121,6 +152,10 @@ impl Roster {
         let Some(contact) = self.contacts.get_mut(&status.member.address) else { return };
         if status.member.workers == 0 || !(contact.answer_asked..=now).contains(&asked) {
             return;
+        }
+        let known = contact.answer.as_ref().map(|(_, last)| &last.member).or(contact.member.as_ref());
+        if let Some(since) = contact.unanswered_since.filter(|_| known == Some(&status.member)) {
+            self.lateness.observe(now, now - since);
         }
         (contact.answer_asked, contact.head_start) = (asked, Duration::ZERO);
         if contact.answer.as_ref().is_none_or(|(_, last)| last.member != status.member) {
@@ -138,9 +173,10 @@ impl Roster {
     pub fn beat(&mut self, now: Duration, out: &mut Vec<Action>) {
         let last_word = |contact: &Contact| contact.answer.as_ref().map(|(at, _)| *at).max(contact.unanswered_since);
         self.contacts.retain(|_, it| it.member.is_some() || last_word(it).is_some_and(|at| now < at + FORGET));
+        let silence_of_dead = self.silence_of_dead(now);
         for (address, contact) in &mut self.contacts {
             // A member that is taken for dead but could not be evicted may come back without saying so.
-            let period = if contact.health(now, self.patience) == Health::Dead { self.patience } else { HEARTBEAT };
+            let period = if contact.health(now, silence_of_dead) == Health::Dead { self.patience } else { HEARTBEAT };
             if contact.member.is_some() && contact.unanswered_since.is_some() && contact.probe_again.due(now, period) {
                 out.push(Action::Probe { to: address.clone(), asked: now });
             }
@@ -148,7 +184,7 @@ impl Roster {
     }
 
     pub fn health(&self, now: Duration, address: &Address) -> Health {
-        self.contacts.get(address).map_or(Health::Dead, |contact| contact.health(now, self.patience))
+        self.contacts.get(address).map_or(Health::Dead, |contact| contact.health(now, self.silence_of_dead(now)))
     }
 
     /// A node's last answer.
@@ -158,11 +194,22 @@ impl Roster {
 
     /// The last answers of the members that are not dead, and of the other nodes that have just answered.
     pub fn present(&self, now: Duration) -> impl Iterator<Item = &Status> {
+        let silence_of_dead = self.silence_of_dead(now);
         self.contacts.values().filter_map(move |contact| {
             let (at, status) = contact.answer.as_ref()?;
             let is_recent = contact.member.is_some() || now < *at + self.patience;
-            (is_recent && contact.health(now, self.patience) != Health::Dead).then_some(status)
+            (is_recent && contact.health(now, silence_of_dead) != Health::Dead).then_some(status)
         })
+    }
+
+    /// The views that were under way in more than one crash or stuck step. One alone may be chance.
+    pub fn views_to_set_aside(&self) -> BTreeSet<u64> {
+        let answers = self.contacts.values().filter_map(|contact| contact.answer.as_ref());
+        let mut blamed = BTreeSet::new();
+        answers
+            .flat_map(|(_, status)| status.blamed_views.iter().copied())
+            .filter(|&view| !blamed.insert(view))
+            .collect()
     }
 
     pub fn ban(&mut self, now: Duration, address: &Address, offence: Offence) {
@@ -172,6 +219,10 @@ impl Roster {
         }
         if now > contact.admitted + GOOD_STANDING {
             contact.strikes = 0;
+        }
+        // A death that is seen at once costs the others little, and the node is worth more in than out.
+        if matches!(offence, Offence::Died) && contact.refused && now >= contact.admitted + MIN_USEFUL_MEMBERSHIP {
+            return contact.ban = Some((now, offence));
         }
         let seconds = match offence {
             // A restart or two is ordinary, and should cost no more than it must.
@@ -186,7 +237,7 @@ impl Roster {
     /// A node stays out while its disk is slow, or it can't reach the members that it was cut off from.
     pub fn is_banned(&self, now: Duration, status: &Status) -> bool {
         let Some(contact) = self.contacts.get(&status.member.address) else { return false };
-        if status.slow_disk && contact.member.is_none() {
+        if status.measurements.has_failing_disk() && contact.member.is_none() {
             return true;
         }
         let Some((until, offence)) = &contact.ban else { return false };
@@ -204,7 +255,9 @@ impl Roster {
                 let names: Vec<_> = peers.iter().map(Address::to_string).collect();
                 return (format!("it can't reach {}", names.join(", ")), peers.clone());
             }
-            _ if self.answer(address).is_some_and(|status| status.slow_disk) => "its disk is too slow",
+            _ if self.answer(address).is_some_and(|status| status.measurements.has_failing_disk()) => {
+                "its disk is too slow"
+            }
             None => "it has only just arrived",
             Some((_, Offence::Died)) => "it did not answer",
             Some((_, Offence::Stalled)) => "it kept the others waiting",
@@ -215,10 +268,10 @@ impl Roster {
 }
 
 impl Contact {
-    fn health(&self, now: Duration, patience: Duration) -> Health {
+    fn health(&self, now: Duration, silence_of_dead: Duration) -> Health {
         match self.unanswered_since {
             None => Health::Alive,
-            Some(since) if self.refused || now + self.head_start >= since + patience => Health::Dead,
+            Some(since) if self.refused || now + self.head_start >= since + silence_of_dead => Health::Dead,
             Some(_) => Health::Doubtful,
         }
     }

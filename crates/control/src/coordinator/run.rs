@@ -16,7 +16,7 @@ use crate::clock::{Every, HEARTBEAT};
 use crate::ledger::{Command, CopyReport, Ledger};
 use crate::message::{CallId, Change, Message, Tally, Tick, ToMember, Up};
 use crate::tree::{Children, Feed};
-use crate::{Catalog, Commit, Era, NodeId, Open, Order};
+use crate::{Commit, Edit, Era, NodeId, Open, Order, Straggler, Vote};
 
 const MOST_OPEN_TICKS: usize = 2;
 const MOST_ORDERS_A_TICK: usize = 16_384;
@@ -45,6 +45,8 @@ pub(super) struct Run {
     released: bool,
     revise: Every,
     confirming: bool,
+    /// Whether shards are waiting for a checkpoint to move after.
+    pub wants_checkpoint: bool,
 }
 
 /// The oldest step that some member has not finished.
@@ -75,6 +77,7 @@ impl Run {
             released: era.shards.iter().all(|shard| shard.former.is_empty()),
             revise: Every::default(),
             confirming: false,
+            wants_checkpoint: false,
             feed: Feed::new(era),
         }
     }
@@ -85,6 +88,15 @@ impl Run {
 
     pub fn has_committed(&self) -> bool {
         self.feed.commit.is_some()
+    }
+
+    pub fn is_ready(&self) -> bool {
+        self.ready
+    }
+
+    /// The members are told with the next heartbeat.
+    pub fn report_stragglers(&mut self, stragglers: &[Straggler]) {
+        self.feed.stragglers = stragglers.to_vec();
     }
 
     pub fn silent_children(&self, now: Duration, limit: Duration) -> Vec<NodeId> {
@@ -120,7 +132,7 @@ impl Run {
     }
 
     /// Of several changes to one version, any will do: the members that asked for the others learn that they lost.
-    pub fn take_change(&mut self, from: NodeId, call: CallId, catalog: Catalog) {
+    pub fn take_change(&mut self, from: NodeId, call: CallId, catalog: Edit) {
         if self.change.as_ref().is_none_or(|waiting| waiting.catalog.version < catalog.version) {
             self.change = Some(Change { from, call, catalog });
         }
@@ -141,17 +153,22 @@ impl Run {
         self.children.answer_reads(self.feed.known().committed);
     }
 
-    pub fn decided(&mut self, now: Duration, ledger: &Ledger) {
+    /// If ticks have committed, says how long ago the newest of them was opened.
+    pub fn decided(&mut self, now: Duration, ledger: &Ledger) -> Option<Duration> {
         self.proposing = false;
         self.feed.era = ledger.era.clone().unwrap_or_else(|| self.era().clone());
         self.feed.ticks.retain(|tick| tick.open.time > ledger.committed);
         let opened = Vec::from_iter(self.opened_at.drain(..self.opened_at.len() - self.feed.ticks.len()));
-        let Some(first) = opened.first() else { return };
+        let first = opened.first()?;
         self.pace.committed(now, now - *first, self.tally.vote.updates);
         self.committed_opened_at = opened.last().copied();
         let (time, since, holds) = (ledger.committed, ledger.retention.since(), ledger.holds.clone());
         let (pressure, demand) = (self.tally.vote.pressure, self.tally.vote.demand());
-        self.feed.commit = Some(Commit { time, since, holds, pressure, demand, catalog: None });
+        let checkpoints = ledger.checkpoints;
+        let Vote { cost, last_reopened, .. } = self.tally.vote;
+        self.feed.commit =
+            Some(Commit { time, since, holds, checkpoints, pressure, demand, cost, last_reopened, catalog: None });
+        self.committed_opened_at.map(|opened| now - opened)
     }
 
     /// Proposes, opens and confirms whatever is due.
@@ -199,12 +216,17 @@ impl Run {
     fn commit(&self, ledger: &Ledger) -> Option<Command> {
         let mut open = self.feed.ticks.iter().zip(&self.opened_at);
         let (tick, opened) = open.rfind(|(tick, _)| Some(tick.open.time) <= self.tally.voted)?;
+        let mut vote = self.tally.vote.checkpoint;
+        if self.wants_checkpoint {
+            vote.wanted_after = Some(ledger.checkpoints.saved);
+        }
         Some(Command::Commit {
             generation: self.era().generation,
             previous: ledger.committed,
             time: tick.open.time,
             gap: self.committed_opened_at.map_or(Duration::ZERO, |last| *opened - last),
             holds: self.tally.vote.holds.clone(),
+            checkpoints: ledger.checkpoints.after(tick.open.time, vote),
             catalog: tick.change.as_ref().map(|change| change.catalog.clone()),
         })
     }

@@ -1,9 +1,9 @@
 //! Deals with nodes that are alive, and yet keep a tick or a recovery waiting.
 //!
 //! The tree says only that somebody is late. Once a step is overdue, every member is asked how far it is. If a minority
-//! is behind the rest for long, or again and again, it is at fault. So is a minority whose disks are slow, whether they
-//! hold up a round for all or only drag every tick out. Failing that, the work may just be large, and the generation is
-//! started afresh only after a much longer wait, which doubles each time.
+//! is behind the rest for long, or again and again, it is at fault. Failing that, the work may just be large, and the
+//! generation is started afresh only after a much longer wait, which doubles each time. Nodes that finish each step,
+//! but slowly, are for [`super::stragglers`].
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -100,10 +100,7 @@ impl Stall {
         }
         let asked_about = self.asked_about.take();
         self.laggards = asked_about.map(|time| laggards(time, era, roster)).unwrap_or_default();
-        let addresses = era.members.iter().map(|member| &member.address);
-        let slow = Vec::from_iter(addresses.filter(|it| roster.answer(it).is_some_and(|it| it.slow_disk)).cloned());
-        slow.iter().for_each(|address| roster.probe(now, address, out));
-        self.blame(now, &slow, limits(recovering).minority, era, roster);
+        self.blame(now, limits(recovering).minority, era, roster);
 
         let Some(overdue) = awaited.filter(|awaited| now >= awaited.since + OVERDUE) else {
             return self.hopeless = false;
@@ -114,11 +111,11 @@ impl Stall {
         self.hopeless = now >= overdue.since + limit && !self.lacks_data();
     }
 
-    /// Blames the laggards if they are a minority, and otherwise the nodes with a `slow` disk if they are.
-    fn blame(&mut self, now: Duration, slow: &[Address], limit: Duration, era: &Era, roster: &mut Roster) {
-        let is_minority = |nodes: &&[Address]| (1..=era.members.len() / 2).contains(&nodes.len());
-        let suspects = [&self.laggards, slow].into_iter().find(is_minority).filter(|_| !self.lacks_data());
-        let (suspects, period) = (suspects.unwrap_or_default(), roster.patience() / 2);
+    /// Blames the laggards if they are a minority.
+    fn blame(&mut self, now: Duration, limit: Duration, era: &Era, roster: &mut Roster) {
+        let are_at_fault = self.laggards.len() <= era.members.len() / 2 && !self.lacks_data();
+        let suspects = if are_at_fault { &self.laggards[..] } else { &[] };
+        let period = roster.patience() / 2;
         for (_, share) in self.blamed.iter_mut().filter(|(address, _)| !suspects.contains(address)) {
             *share -= period.div_duration_f64(FORGIVENESS);
         }

@@ -6,20 +6,19 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use bytes::Bytes;
 use exchange::Address;
 use trace::{Generation, Time};
 
 use super::Action;
 use crate::message::{CallId, Request};
-use crate::{Catalog, Era, Error};
+use crate::{Edit, EditedEntries, Era, Error};
 
 const MOST_CALLS: usize = 1 << 16;
 
 #[derive(Debug)]
 pub(crate) enum Call {
     ReadTime,
-    ChangeCatalog { expected_version: u64, bytes: Bytes },
+    ChangeCatalog { expected_version: u64, entries: EditedEntries },
     Drain(Address),
 }
 
@@ -36,7 +35,7 @@ pub(super) struct Calls {
 
 struct Change {
     deadline: Duration,
-    catalog: Catalog,
+    catalog: Edit,
     /// Whether the current generation's coordinator may have it.
     sent: bool,
     /// The tick that carries it. No tick commits without this node's vote, so no other tick can.
@@ -50,8 +49,8 @@ impl Calls {
         }
         match call {
             Call::ReadTime => drop(self.reads.insert(id, deadline)),
-            Call::ChangeCatalog { expected_version, bytes } => {
-                let catalog = Catalog { version: expected_version.saturating_add(1), bytes };
+            Call::ChangeCatalog { expected_version, entries } => {
+                let catalog = Edit { version: expected_version.saturating_add(1), entries };
                 self.changes.insert(id, Change { deadline, catalog, sent: false, opened: None });
                 self.catalog_is(self.catalog_version, out);
             }

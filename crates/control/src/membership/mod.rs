@@ -6,6 +6,7 @@
 
 mod calls;
 mod part;
+mod round_trips;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,11 +16,12 @@ use exchange::Address;
 use trace::{Generation, PlaceRange, Time};
 
 use crate::clock::{Awake, Every, HEARTBEAT, Now, patience};
-use crate::message::{CallId, Down, Message, Notice, Status, ToCoordinator, ToMember};
-use crate::{Directive, Era, Error, Member, Outlook, Trouble, Vote, Witnessed};
+use crate::message::{CallId, CatalogAt, Down, Message, Notice, Status, ToCoordinator, ToMember};
+use crate::{Catalog, Directive, Era, Error, Measurements, Member, Outlook, Preparation, Trouble, Vote, Witnessed};
 pub(crate) use calls::Call;
 use calls::Calls;
 use part::Part;
+use round_trips::RoundTrips;
 
 /// Clients are promised an answer within 15 s.
 pub(crate) const CALL_LIMIT: Duration = Duration::from_secs(13);
@@ -31,11 +33,13 @@ pub(crate) enum Event {
     Beat,
     Message(ToMember),
     Wake,
-    /// Whether the last test of the disk took longer than [`crate::clock::SLOW_SYNC`].
-    DiskTested {
-        slow: bool,
-    },
+    /// Without the round trip, which is measured here.
+    Measured(Measurements),
     Call(CallId, Call),
+    /// See [`Status::blamed_views`].
+    Blame(Vec<u64>),
+    /// The node has carried out [`Directive::Prepare`].
+    Prepared,
     /// The node's word about a generation, which counts only while that generation lasts.
     Report(Generation, Report),
 }
@@ -60,6 +64,8 @@ pub(crate) enum Action {
     Hello(Member),
     Direct(Directive),
     Answer(CallId, Result<Time, Error>),
+    /// Stop for good: the coordinator has lost something that this node saw committed.
+    Fork(String),
 }
 
 pub(crate) struct Membership {
@@ -69,14 +75,21 @@ pub(crate) struct Membership {
     /// The last era entered. It outlives `part`, for the sake of the outlook.
     era: Option<Arc<Era>>,
     part: Option<Part>,
+    /// The last that the node was given, with the edits that have committed since.
+    catalog: Catalog,
     /// The uptime at this generation's last commit.
     committed_at: Option<Duration>,
     /// Whether the node has input that no tick has taken. It carries over into the next generation.
     has_input: bool,
-    slow_disk: bool,
+    measurements: Measurements,
+    round_trips: RoundTrips,
     calls: Calls,
     notice: Option<(Duration, Notice)>,
     reached: Vec<Address>,
+    blamed_views: Vec<u64>,
+    /// The last catalog that the node was told to prepare for, and the last that it has.
+    preparing: CatalogAt,
+    prepared: CatalogAt,
     heartbeat: Every,
     hello: Every,
 }
@@ -89,12 +102,17 @@ impl Membership {
             awake: Awake::default(),
             era: None,
             part: None,
+            catalog: Catalog::default(),
             committed_at: None,
             has_input: false,
-            slow_disk: false,
+            measurements: Measurements::default(),
+            round_trips: RoundTrips::default(),
             calls: Calls::default(),
             notice: None,
             reached: Vec::new(),
+            blamed_views: Vec::new(),
+            preparing: CatalogAt::default(),
+            prepared: CatalogAt::default(),
             heartbeat: Every::default(),
             hello: Every::default(),
         }
@@ -108,12 +126,18 @@ impl Membership {
             Event::Beat => {
                 heartbeat = self.heartbeat.due(awake, HEARTBEAT);
                 self.beat(now, awake, &mut out);
+                out.extend(heartbeat.then(|| self.measure_distance(now)).flatten());
             }
             Event::Message(message) => self.receive(now, awake, message, &mut out),
             Event::Wake => self.has_input = true,
-            Event::DiskTested { slow } => {
-                self.slow_disk = slow;
-                out.extend(self.part.as_ref().filter(|_| slow).map(Part::ask_to_be_probed));
+            Event::Blame(views) => self.blamed_views = views,
+            Event::Prepared => {
+                self.prepared = self.preparing;
+                out.extend(self.part.is_none().then(|| Action::Hello(self.me.clone())));
+            }
+            Event::Measured(measurements) => {
+                self.measurements = Measurements { round_trip_ms: self.round_trips.typical_ms(), ..measurements };
+                self.part.iter_mut().for_each(|part| part.take_measurements(self.measurements));
             }
             Event::Call(id, call) => self.calls.add(now.uptime + CALL_LIMIT, id, call, self.era.as_deref(), &mut out),
             Event::Report(generation, report) => {
@@ -147,7 +171,18 @@ impl Membership {
             voters: Vec::new(),
             waiting: (!ready).then(|| self.why_waiting(now)),
             missing: notice.map(|notice| notice.missing.clone()).unwrap_or_default(),
+            stragglers: self.part.as_ref().map(|part| part.stragglers().to_vec()).unwrap_or_default(),
+            measurements: self.measurements,
         }
+    }
+
+    fn measure_distance(&mut self, now: Now) -> Option<Action> {
+        let peer = self.round_trips.next_peer(&self.me, self.era.as_ref()?)?;
+        Some(self.ping(now, peer))
+    }
+
+    fn ping(&self, now: Now, peer: &Address) -> Action {
+        Action::Send(peer.clone(), Message::Member(ToMember::Ping { from: self.me.address.clone(), sent: now.uptime }))
     }
 
     fn is_ready(&self, now: Now) -> bool {
@@ -179,8 +214,11 @@ impl Membership {
             witnessed: self.witnessed,
             entered: self.era.as_ref().map(|era| era.generation),
             voted: self.part.as_ref().and_then(Part::voted),
-            slow_disk: self.slow_disk,
+            measurements: self.measurements,
             reached: self.reached.clone(),
+            blamed_views: self.blamed_views.clone(),
+            prepared: self.prepared,
+            is_preparing: self.preparing != self.prepared,
         }
     }
 
@@ -211,10 +249,12 @@ impl Membership {
                 out.push(Action::Send(coordinator, Message::Coordinator(answer)));
             }
             ToMember::Notice(notice) => self.take_notice(now, notice, out),
-            ToMember::Ping { from } => {
-                out.push(Action::Send(from, Message::Member(ToMember::Pong { from: self.me.address.clone() })));
+            ToMember::Prepare(at, preparation) => self.prepare(at, preparation, out),
+            ToMember::Ping { from, sent } => {
+                out.push(Action::Send(from, Message::Member(ToMember::Pong { from: self.me.address.clone(), sent })));
             }
-            ToMember::Pong { from } => {
+            ToMember::Pong { from, sent } => {
+                self.round_trips.observe(now.uptime.saturating_sub(sent));
                 let asked = self.notice.as_ref().is_some_and(|(_, notice)| notice.must_reach.contains(&from));
                 if asked && !self.reached.contains(&from) {
                     self.reached.push(from);
@@ -226,21 +266,35 @@ impl Membership {
     fn take_notice(&mut self, now: Now, notice: Notice, out: &mut Vec<Action>) {
         if notice.excluded && self.part.take_if(|part| part.era().generation < notice.generation).is_some() {
             self.committed_at = None;
-            out.push(Action::Direct(Directive::Excluded { reason: notice.reason.clone(), drained: notice.drained }));
+            let drained = notice.drained || notice.shed;
+            out.push(Action::Direct(Directive::Excluded { reason: notice.reason.clone(), drained }));
         }
-        for peer in &notice.must_reach {
-            out.push(Action::Send(peer.clone(), Message::Member(ToMember::Ping { from: self.me.address.clone() })));
-        }
+        out.extend(notice.must_reach.iter().map(|peer| self.ping(now, peer)));
         self.notice = Some((now.uptime, notice));
     }
 
+    /// Takes one catalog at a time, and none that is older than what the node has.
+    fn prepare(&mut self, at: CatalogAt, preparation: Preparation, out: &mut Vec<Action>) {
+        let is_new = at > self.prepared && self.era.as_ref().is_none_or(|era| era.generation < at.generation);
+        if is_new && self.part.is_none() && self.preparing == self.prepared {
+            self.preparing = at;
+            self.catalog = preparation.catalog.clone();
+            out.push(Action::Direct(Directive::Prepare(preparation)));
+        }
+    }
+
     fn down(&mut self, now: Now, awake: Duration, mut down: Down, out: &mut Vec<Action>) {
-        if let Some(era) = down.era.take() {
-            self.enter(awake, era, out);
+        match down.era.take() {
+            Some(era) if !down.omits_catalog => self.enter(awake, era, out),
+            Some(mut era) if era.catalog.version == self.catalog.version => {
+                Arc::make_mut(&mut era).catalog = self.catalog.clone();
+                self.enter(awake, era, out);
+            }
+            _ => {}
         }
         let Some(part) = self.part.as_mut().filter(|part| part.era().generation == down.generation) else { return };
         let before = part.known();
-        part.hear_parent(awake, down, &mut self.calls, out);
+        part.hear_parent(awake, down, &mut self.catalog, &mut self.calls, out);
         let after = part.known();
         self.has_input &= after.opened == before.opened;
         if after.committed > before.committed {
@@ -253,13 +307,25 @@ impl Membership {
     }
 
     fn enter(&mut self, awake: Duration, era: Arc<Era>, out: &mut Vec<Action>) {
-        if era.generation <= self.witnessed.generation || era.start < self.witnessed.time || !era.is_well_formed() {
+        if era.generation <= self.witnessed.generation || !era.is_well_formed() {
+            return;
+        }
+        let Witnessed { generation, time } = self.witnessed;
+        let end = era.ended_at(generation);
+        if end < time {
+            return out.push(Action::Fork(format!(
+                "this node saw time {time} committed in generation {generation}, but the coordinator says that it ended at {end}"
+            )));
+        }
+        // That generation went on without this node, so this one is over, and its catalog may be out of date.
+        if era.generation <= self.preparing.generation {
             return;
         }
         let Some(me) = era.nodes().find(|node| *era.member(*node) == self.me) else { return };
         self.witnessed = Witnessed { generation: era.generation, time: era.start };
         (self.committed_at, self.notice) = (None, None);
         self.reached.clear();
+        self.catalog = era.catalog.clone();
         self.part = Some(Part::new(era.clone(), me, awake));
         self.era = Some(era.clone());
         out.push(Action::Direct(Directive::Enter(era.clone())));

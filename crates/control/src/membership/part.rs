@@ -9,11 +9,11 @@ use trace::Time;
 
 use super::calls::Calls;
 use super::{Action, Report};
-use crate::clock::{SILENCE, patience};
+use crate::clock::{BEAT, SILENCE, patience};
 use crate::ledger::CopyReport;
 use crate::message::{Down, Known, Message, Request, Tally, Tick, ToCoordinator, ToMember, Up};
 use crate::tree::{self, Children, Feed};
-use crate::{Commit, Directive, Era, NodeId, Trouble, Vote};
+use crate::{Catalog, Commit, Directive, Era, Measurements, NodeId, Straggler, Trouble, Vote};
 
 const MOST_ORDERS: usize = 4096;
 
@@ -28,6 +28,7 @@ pub(super) struct Part {
     vote: Vote,
     /// The `voted`, `wake_after` and ticket last sent up. Any other change can wait for a heartbeat.
     sent_up: Option<(Option<Time>, Option<Time>, u64)>,
+    sent_up_at: Duration,
     read_ticket: u64,
     read_in_flight: bool,
     /// The orders that no tick has shown yet.
@@ -37,6 +38,8 @@ pub(super) struct Part {
     copy_reports: BTreeMap<usize, bool>,
     /// The latest trouble of each kind.
     troubles: Vec<Trouble>,
+    /// They go up with whatever is sent next.
+    measured: BTreeMap<NodeId, Measurements>,
 }
 
 impl Part {
@@ -50,12 +53,14 @@ impl Part {
             voted: None,
             vote: Vote::default(),
             sent_up: None,
+            sent_up_at: now,
             read_ticket: 0,
             read_in_flight: false,
             orders: VecDeque::new(),
             orders_shown: 0,
             copy_reports: BTreeMap::new(),
             troubles: Vec::new(),
+            measured: BTreeMap::new(),
         }
     }
 
@@ -124,8 +129,12 @@ impl Part {
         out.push(self.request(Request::Trouble(trouble)));
     }
 
-    pub fn ask_to_be_probed(&self) -> Action {
-        self.request(Request::Silent(vec![self.me]))
+    pub fn take_measurements(&mut self, own: Measurements) {
+        self.measured.insert(self.me, own);
+    }
+
+    pub fn stragglers(&self) -> &[Straggler] {
+        &self.feed.stragglers
     }
 
     fn request(&self, request: Request) -> Action {
@@ -133,18 +142,30 @@ impl Part {
         Action::Send(self.era().coordinator.clone(), Message::Coordinator(message))
     }
 
-    pub fn hear_child(&mut self, now: Duration, up: Up) {
+    pub fn hear_child(&mut self, now: Duration, mut up: Up) {
+        let members = self.era().members.len();
+        self.measured.extend(up.measured.drain(..).filter(|(node, _)| node.index() < members));
         self.children.hear(now, up);
     }
 
-    pub fn hear_parent(&mut self, now: Duration, down: Down, calls: &mut Calls, out: &mut Vec<Action>) {
+    pub fn hear_parent(
+        &mut self,
+        now: Duration,
+        down: Down,
+        catalog: &mut Catalog,
+        calls: &mut Calls,
+        out: &mut Vec<Action>,
+    ) {
         self.parent_heard = now;
+        if let Some(stragglers) = down.stragglers {
+            self.feed.stragglers = stragglers;
+        }
         if let Some(marks) = down.marks.filter(|marks| marks.revision > self.era().revision) {
             marks.apply(Arc::make_mut(&mut self.feed.era));
             out.push(Action::Direct(Directive::Revise(self.era().clone())));
         }
         if let Some(commit) = down.commit {
-            self.commit(commit, calls, out);
+            self.commit(commit, catalog, calls, out);
         }
         for tick in down.ticks {
             if tick.open.previous == self.known().opened && tick.open.previous < tick.open.time {
@@ -169,13 +190,14 @@ impl Part {
         self.feed.ticks.push_back(tick);
     }
 
-    fn commit(&mut self, commit: Commit, calls: &mut Calls, out: &mut Vec<Action>) {
+    fn commit(&mut self, commit: Commit, committed: &mut Catalog, calls: &mut Calls, out: &mut Vec<Action>) {
         while let Some(tick) = self.feed.ticks.pop_front_if(|tick| tick.open.time <= commit.time) {
             // A commit that is only implied by a later one must not run ahead to that one's `since`.
             let last_since = self.feed.commit.as_ref().map_or(self.era().since, |last| last.since);
             let since = if tick.open.time == commit.time { commit.since } else { last_since };
             let commit = Commit { time: tick.open.time, since, catalog: None, ..commit.clone() };
             let catalog = tick.change.map(|change| change.catalog);
+            catalog.iter().for_each(|edit| committed.apply(edit, tick.open.time));
             let version = catalog.as_ref().map(|catalog| catalog.version);
             out.push(Action::Direct(Directive::Commit(Commit { catalog, ..commit.clone() })));
             if let Some(version) = version {
@@ -194,7 +216,7 @@ impl Part {
         }
         let down = |to, down| out.push(Action::Send(to, Message::Member(ToMember::Down(down))));
         self.children.send(now, &self.feed, heartbeat, down);
-        self.send_up(has_input, heartbeat, out);
+        self.send_up(now, has_input, heartbeat, out);
         out.extend(calls.requests(heartbeat).into_iter().map(|request| self.request(request)));
         if heartbeat {
             self.repeat_requests(out);
@@ -202,17 +224,22 @@ impl Part {
         }
     }
 
-    fn send_up(&mut self, has_input: bool, heartbeat: bool, out: &mut Vec<Action>) {
+    fn send_up(&mut self, now: Duration, has_input: bool, heartbeat: bool, out: &mut Vec<Action>) {
         let known = self.known();
         let own = Tally { voted: self.voted(), vote: self.vote.clone(), wake_after: has_input.then_some(known.opened) };
         let tally = self.children.tally(own);
         let wake_after = tally.wake_after.max(self.sent_up.and_then(|(_, wake_after, _)| wake_after));
         let news = Some((tally.voted, wake_after, self.read_ticket));
-        if std::mem::replace(&mut self.sent_up, news) == news && !heartbeat {
+        // A vote that has only just gone serves as the heartbeat. The next is still well within `SILENCE` of it.
+        let must_repeat = heartbeat && now >= self.sent_up_at + BEAT;
+        if std::mem::replace(&mut self.sent_up, news) == news && !must_repeat {
             return;
         }
+        self.sent_up_at = now;
+        let measured = Vec::from_iter(std::mem::take(&mut self.measured));
         let era = self.era();
-        let up = Up { generation: era.generation, from: self.me, known, tally, read_ticket: self.read_ticket };
+        let up =
+            Up { generation: era.generation, from: self.me, known, tally, read_ticket: self.read_ticket, measured };
         out.push(match tree::parent(era, self.me) {
             Some(parent) => Action::Send(era.member(parent).address.clone(), Message::Member(ToMember::Up(up))),
             None => Action::Send(era.coordinator.clone(), Message::Coordinator(ToCoordinator::Up(up))),

@@ -8,12 +8,17 @@ use std::collections::BTreeMap;
 
 use trace::PlaceRange;
 
-use super::{SHARDS_A_WORKER, Site};
+use super::{Site, min_shards_a_worker};
 use crate::{NodeId, Owner};
 
 /// A range's width, coarse enough that ranges which were cut to be equal are.
 fn weight(range: PlaceRange) -> u64 {
     ((range.width() + (1 << 23)) >> 24) as u64
+}
+
+/// Whether moving `weight` narrows a `gap` between two loads. The twentieth allows for rounding.
+fn is_worth_moving(gap: u64, weight: u64) -> bool {
+    gap > weight + weight / 20
 }
 
 /// How much each worker owns.
@@ -61,9 +66,16 @@ impl Loads {
         self.staying.values().any(|load| *load == 0 || *load > self.fair_share() * 13 / 10)
     }
 
+    /// Whether shares would be more even if `owner` gave as much as `range` to the worker that has least.
+    pub fn gains_by_giving(&self, owner: Owner, range: PlaceRange) -> bool {
+        let least = self.staying[&self.extremes().0];
+        // One that is draining should own nothing.
+        self.staying.get(&owner).is_none_or(|load| is_worth_moving(load - least, weight(range)))
+    }
+
     /// Into how many pieces a shard must be cut for shares to come out nearly equal.
     pub fn pieces_for(&self, range: PlaceRange) -> usize {
-        let widest = self.fair_share() / SHARDS_A_WORKER as u64 * 21 / 20;
+        let widest = self.fair_share() / min_shards_a_worker() as u64 * 21 / 20;
         weight(range).div_ceil(widest).next_power_of_two() as usize
     }
 
@@ -82,7 +94,7 @@ impl Loads {
             let (to, from) = self.extremes();
             let Some(shard) = spare.get_mut(&from).and_then(Vec::pop) else { break };
             let moved = weight(shards[shard].0);
-            if self.staying[&from] - self.staying[&to] <= moved + moved / 20 {
+            if !is_worth_moving(self.staying[&from] - self.staying[&to], moved) {
                 break;
             }
             self.staying.entry(from).and_modify(|load| *load -= moved);

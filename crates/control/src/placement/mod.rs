@@ -21,6 +21,11 @@ use neighbours::Ring;
 /// A worker owns from this many shards to twice as many.
 const SHARDS_A_WORKER: usize = 8;
 
+/// Most simulated clusters have fewer shards, each of which costs files at every checkpoint.
+fn min_shards_a_worker() -> usize {
+    (host::scaled(SHARDS_A_WORKER as u64) as usize).max(2)
+}
+
 /// The cluster that shards are to be placed on.
 pub(crate) struct Site<'a> {
     /// Not empty, and sorted by machine.
@@ -34,7 +39,7 @@ pub(crate) struct Site<'a> {
 pub(crate) fn found(site: &Site) -> Vec<Shard> {
     let ring = Ring::new(site);
     // A multiple of the number of neighbours, so that they can share a dead node's shards equally.
-    let each = SHARDS_A_WORKER.next_multiple_of(ring.neighbours(NodeId(0)).len().max(1));
+    let each = min_shards_a_worker().next_multiple_of(ring.neighbours(NodeId(0)).len().max(1));
     let owners: Vec<_> = Loads::new(site).workers().flat_map(|owner| std::iter::repeat_n(owner, each)).collect();
     let mut sets: Vec<_> = owners.iter().map(|owner| vec![owner.node]).collect();
     ring.complete(&mut sets, ring.copies_now());
@@ -83,26 +88,32 @@ pub(crate) fn repair(old: &Era, site: &Site, unloadable: &PlaceSet) -> Vec<Shard
     shards.into_iter().map(|(shard, _)| tidy_former(shard, site.members)).collect()
 }
 
+/// Whether [`repair`] would give some of the `unloadable` shards to a worker that owns much less than their owner does.
+/// It never holds again right after that repair, so a cluster that is simply too small starts no generation.
+pub(crate) fn can_relieve(era: &Era, unloadable: &PlaceSet) -> bool {
+    if unloadable.is_empty() {
+        return false;
+    }
+    let mut loads = Loads::new(&Site { members: &era.members, draining: &era.draining, copies: era.copies });
+    era.shards.iter().for_each(|shard| loads.add(shard.owner, shard.range));
+    let unloadable = Vec::from_iter(era.shards.iter().filter(|shard| unloadable.overlaps(shard.range)));
+    let Some(widest) = unloadable.iter().map(|shard| shard.range).max_by_key(|range| range.width()) else {
+        return false;
+    };
+    unloadable.iter().any(|shard| loads.gains_by_giving(shard.owner, widest))
+}
+
 /// Whether some shards are moving, and every copy that they need is whole.
 pub(crate) fn can_switch(era: &Era) -> bool {
     era.shards.iter().any(|shard| shard.goal.is_some())
         && era.shards.iter().all(|shard| shard.goal.is_none() || is_filled(shard))
 }
 
-/// Switches filled shards to their goals. A node gains at most `step`, and gives at most `step`, since ticks wait
-/// while they cross its network.
-pub(crate) fn switch(era: &Era, step: usize) -> Vec<Shard> {
-    let (mut gained, mut given) = (vec![0; era.members.len()], vec![0; era.members.len()]);
+/// Switches filled shards to their goals.
+pub(crate) fn switch(era: &Era) -> Vec<Shard> {
     let mut shards = era.shards.clone();
     for shard in shards.iter_mut().filter(|shard| is_filled(shard)) {
-        let owner = shard.owner;
-        let has_room = |goal: &mut Goal| {
-            let (gained, given) = (&mut gained[goal.owner.node.index()], &mut given[owner.node.index()]);
-            let moves = goal.owner != owner && *gained < step && *given < step;
-            (*gained, *given) = (*gained + usize::from(moves), *given + usize::from(moves));
-            moves || goal.owner == owner
-        };
-        if let Some(goal) = shard.goal.take_if(has_room) {
+        if let Some(goal) = shard.goal.take() {
             shard.owner = goal.owner;
             let dropped = shard.copies.extract_if(.., |copy| !goal.copies.contains(&copy.node));
             shard.former.extend(dropped.map(|copy| era.member(copy.node).address.clone()));
@@ -163,7 +174,9 @@ fn take_over(
     let survivors: Vec<_> = old.shards.iter().map(&mut survivor).collect();
     let owner = |((shard, survivor), held): ((&Shard, Option<Owner>), &Holders)| {
         survivor.unwrap_or_else(|| {
-            let heirs = if unloadable.overlaps(shard.range) { held.best_first().collect() } else { held.heirs() };
+            // Any node can load a shard from others' disks, and memory matters more than time here.
+            let anyone = || held.best_first().chain((0..site.members.len() as u32).map(NodeId)).collect();
+            let heirs = if unloadable.overlaps(shard.range) { anyone() } else { held.heirs() };
             let heir = loads.least_loaded_of(&heirs);
             loads.add(heir, shard.range);
             heir

@@ -24,26 +24,30 @@ fn era(members: Vec<Member>, copies: u32, place: impl FnOnce(&Site) -> Vec<Shard
     let draining = BTreeSet::new();
     let shards = place(&Site { members: &members, draining: &draining, copies });
     let draft = Draft {
+        set_aside: Default::default(),
         generation: Generation(1),
         cause: String::new(),
         coordinator: members[0].address.clone(),
         fan_out: 2,
         members,
         absent: Vec::new(),
+        shed: Vec::new(),
         draining,
         drained: Vec::new(),
         shards,
         copies,
         writable: true,
     };
-    Arc::unwrap_or_clone(Ledger::default().apply(Command::Begin(Box::new(draft))).unwrap().era.unwrap())
+    let mut ledger = Ledger::default();
+    ledger.apply(Command::Begin(Box::new(draft))).unwrap();
+    Arc::unwrap_or_clone(ledger.era.unwrap())
 }
 
 /// The era after a change of members, once every copy has been filled and every move made.
 fn settle(old: &Era, members: Vec<Member>) -> Era {
     let mut era = era(members, old.copies, |site| repair(old, site, &Default::default()));
     era.shards.iter_mut().flat_map(|shard| &mut shard.copies).for_each(|copy| copy.whole = true);
-    era.shards = switch(&era, usize::MAX);
+    era.shards = switch(&era);
     era.shards.iter_mut().for_each(|shard| shard.former.clear());
     era
 }
@@ -127,13 +131,14 @@ fn adding_a_node_moves_only_its_share() {
 }
 
 #[test]
-fn a_step_of_a_move_gives_no_worker_more_than_it_allows() {
+fn shards_switch_only_once_their_copies_are_filled_and_then_all_at_once() {
     let before = era(members(0..4, 1, 1), 3, found);
     let mut moving = era(members(0..8, 1, 1), 3, |site| repair(&before, site, &Default::default()));
     assert!(!can_switch(&moving));
     moving.shards.iter_mut().flat_map(|shard| &mut shard.copies).for_each(|copy| copy.whole = true);
-    let switched = switch(&moving, 2);
-    assert!((4..8).all(|node| switched.iter().filter(|shard| shard.owner.node == NodeId(node)).count() == 2));
+    let switched = switch(&moving);
+    assert!(switched.iter().all(|shard| shard.goal.is_none()));
+    assert!((4..8).all(|node| switched.iter().filter(|shard| shard.owner.node == NodeId(node)).count() >= 8));
 }
 
 proptest! {
@@ -163,5 +168,25 @@ proptest! {
             prop_assert!(worst_load(&era) < 1.14, "{}", worst_load(&era));
             prop_assert!(widest_neighbourhood(&era) <= 9);
         }
+    }
+}
+
+#[test]
+fn shards_that_do_not_fit_go_once_to_a_member_that_has_just_returned() {
+    for (nodes, copies) in [(3, 3), (5, 2), (12, 3)] {
+        let founded = era(members(0..nodes, 1, 1), copies, found);
+        let without_first = settle(&founded, members(1..nodes, 1, 1));
+        let returned = era(members(0..nodes, 1, 1), copies, |site| repair(&without_first, site, &Default::default()));
+        let owned_by = |era: &Era, node| {
+            PlaceSet::from_iter(era.shards.iter().filter(|shard| shard.owner.node == node).map(|shard| shard.range))
+        };
+        assert!(owned_by(&returned, NodeId(0)).is_empty());
+
+        let unloadable = owned_by(&returned, NodeId(1));
+        assert!(can_relieve(&returned, &unloadable));
+        let relieved = era(members(0..nodes, 1, 1), copies, |site| repair(&returned, site, &unloadable));
+        assert!(!owned_by(&relieved, NodeId(0)).is_empty());
+        assert!(!can_relieve(&relieved, &unloadable));
+        assert!(!can_relieve(&founded, &PlaceRange::ALL.into()));
     }
 }

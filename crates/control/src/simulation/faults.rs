@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use rand::rngs::SmallRng;
+use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 
 use super::disk::Disk;
@@ -55,7 +56,7 @@ pub(super) fn run(seed: u64, bug: Option<Bug>) -> (World, Checked) {
 }
 
 impl World {
-    fn suffer(&mut self, mean_gap: Duration, bad_clock: HostId) -> Checked {
+    pub(super) fn suffer(&mut self, mean_gap: Duration, bad_clock: HostId) -> Checked {
         while self.now < FAULTS_LAST {
             let gap = self.up_to(2 * mean_gap);
             self.run_for(gap)?;
@@ -75,7 +76,7 @@ impl World {
         let other = self.rng.random_range(0..self.hosts.len());
         let longest = ms([300, 4000, 20_000][self.rng.random_range(0..3)]);
         let lasts = self.up_to(longest);
-        match self.rng.random_range(0..18) {
+        match self.rng.random_range(0..19) {
             0 | 1 => self.crash(|it| it == host, true, lasts),
             2 | 3 => {
                 let a_machine = self.shape.nodes_a_machine;
@@ -103,6 +104,7 @@ impl World {
             }
             15 => self.hosts[bad_clock].clock_error_ms = self.rng.random_range(-3_600_000..3_600_000),
             16 => self.destroy_two_disks(host, other)?,
+            17 => self.roll_back_beside_a_voter_that_is_behind(lasts),
             _ if self.is_running(host) => self.call(host, Call::Drain(self.hosts[other].address.clone()))?,
             _ => self.start(host),
         }
@@ -162,6 +164,20 @@ impl World {
         Ok(())
     }
 
+    /// One voter is cut off for a time. Then another's disk goes back to when that began, and the third is cut off.
+    fn roll_back_beside_a_voter_that_is_behind(&mut self, lasts: Duration) {
+        let mut voters = self.log.voters.clone();
+        voters.shuffle(&mut self.rng);
+        let [behind, old, truthful] = voters[..] else { return };
+        self.cut(|from, to| from == behind || to == behind, lasts);
+        self.fault(lasts, Fault::SwapDisk(old, Box::new(self.hosts[old].disk.clone())));
+        let away = self.up_to(ms(8000));
+        for (from, to) in [(behind, truthful), (truthful, behind), (old, truthful), (truthful, old)] {
+            self.fault(lasts, Fault::Cut(from, to));
+            self.fault(lasts + away, Fault::Mend(from, to));
+        }
+    }
+
     /// Three whole copies survive that. The model's log has only three voters, so at most one of them is hit.
     fn destroy_two_disks(&mut self, first: HostId, second: HostId) -> Checked {
         let has_three =
@@ -193,6 +209,7 @@ impl World {
         self.noise = 0.0;
         for host in 0..self.hosts.len() {
             self.hosts[host].sync_takes = ms(3);
+            self.hosts[host].machine_state.heal();
             self.start(host);
         }
     }

@@ -13,7 +13,7 @@ use super::{Checked, EPOCH_MS, HostId, World, host_at};
 use crate::ledger::Command;
 use crate::membership::Call;
 use crate::message::CallId;
-use crate::{Directive, Era, Error, Member, Open};
+use crate::{Directive, EditedEntries, Era, Error, Member, Open};
 
 #[derive(Default)]
 pub(super) struct History {
@@ -35,8 +35,8 @@ pub(super) struct History {
     /// For each host and generation, the orders that no tick has shown yet.
     orders: BTreeMap<(HostId, Generation), Vec<Bytes>>,
     calls: BTreeMap<CallId, Asked>,
-    catalogs: BTreeMap<Bytes, Time>,
-    refused_catalogs: BTreeSet<Bytes>,
+    catalogs: BTreeMap<EditedEntries, Time>,
+    refused_catalogs: BTreeSet<EditedEntries>,
 }
 
 struct Asked {
@@ -47,7 +47,7 @@ struct Asked {
 
 enum Expects {
     AtLeast(Time),
-    Catalog(Bytes),
+    Catalog(EditedEntries),
     Nothing,
 }
 
@@ -74,7 +74,7 @@ impl History {
     pub fn new_call(&mut self, host: HostId, at: Duration, call: &Call) -> CallId {
         let expects = match call {
             Call::ReadTime => Expects::AtLeast(self.shown),
-            Call::ChangeCatalog { bytes, .. } => Expects::Catalog(bytes.clone()),
+            Call::ChangeCatalog { entries, .. } => Expects::Catalog(entries.clone()),
             Call::Drain(_) => Expects::Nothing,
         };
         self.names += 1;
@@ -126,8 +126,8 @@ impl World {
                 }
                 history.ends[generation.0 as usize - 1] = *time;
                 if let Some(catalog) = catalog {
-                    let is_new = history.catalogs.insert(catalog.bytes.clone(), *time).is_none();
-                    let wanted = is_new && !history.refused_catalogs.contains(&catalog.bytes);
+                    let is_new = history.catalogs.insert(catalog.entries.clone(), *time).is_none();
+                    let wanted = is_new && !history.refused_catalogs.contains(&catalog.entries);
                     require(wanted, || "a change to the catalog took effect twice, or after it was refused".into())?;
                 }
                 Ok(())
@@ -140,10 +140,16 @@ impl World {
         (self.now, host, std::mem::discriminant(directive)).hash(&mut self.history.digest);
         let work = self.work(host);
         let (generation, since, oldest) = (work.generation(), work.since, work.uncommitted.front().copied());
+        let planned = work.catalog_version;
         match (directive, generation) {
+            (Directive::Prepare(preparation), None) => {
+                require(preparation.catalog.version >= planned, || "the catalog went back".into())
+            }
+            (Directive::Prepare(_), Some(_)) => Err("told to prepare within a generation".into()),
             (Directive::Enter(era), _) => {
                 let earlier = (1..era.generation.0).map(Generation);
                 require(earlier.clone().all(|it| era.ended_at(it) == self.history.end_of(it)), || "wrong ends".into())?;
+                require(era.catalog.version >= planned, || "the catalog went back".into())?;
                 require(era.since >= since, || "since went back".into())?;
                 self.show(era.start)
             }

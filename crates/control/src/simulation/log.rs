@@ -49,8 +49,9 @@ impl Log {
 impl World {
     pub(super) fn propose(&mut self, host: HostId, term: u64, command: Command) {
         if self.has(Bug::EarlyAcknowledgement) && matches!(command, Command::Commit { .. }) {
-            let hoped = self.log.ledger.clone().apply(command.clone()).map(coordinator::Event::Decided);
-            hoped.into_iter().for_each(|event| self.after_on(ms(0), host, Local::Coordinator(term, event)));
+            let mut ledger = self.log.ledger.clone();
+            let hoped = ledger.apply(command.clone()).map(|_| coordinator::Event::Decided(ledger));
+            hoped.into_iter().for_each(|event| self.after_on(ms(0), host, Local::Coordinator(term, Box::new(event))));
         }
         if term == self.log.term {
             self.log.proposed.push_back(command);
@@ -61,7 +62,11 @@ impl World {
 
     pub(super) fn confirm(&mut self, host: HostId, term: u64, generation: Generation) {
         if self.has(Bug::UnconfirmedRead) {
-            return self.after_on(ms(0), host, Local::Coordinator(term, coordinator::Event::Confirmed(generation)));
+            return self.after_on(
+                ms(0),
+                host,
+                Local::Coordinator(term, Box::new(coordinator::Event::Confirmed(generation))),
+            );
         }
         self.after(ms(1), Event::Log(Step::Confirm(term, generation)));
     }
@@ -78,7 +83,11 @@ impl World {
             Step::Confirm(term, generation) => match self.leader_with_majority() {
                 Some(leader) => {
                     let delay = self.up_to(ms(2));
-                    self.after_on(delay, leader, Local::Coordinator(term, coordinator::Event::Confirmed(generation)));
+                    self.after_on(
+                        delay,
+                        leader,
+                        Local::Coordinator(term, Box::new(coordinator::Event::Confirmed(generation))),
+                    );
                 }
                 None => self.after(ms(100), Event::Log(step)),
             },
@@ -120,17 +129,20 @@ impl World {
         };
         let Some(command) = self.log.proposed.pop_front() else { return Ok(()) };
         let reply = self.append(leader, command)?.ok_or("the ledger refused a command from its own coordinator")?;
-        self.after_on(ms(1), leader, Local::Coordinator(term, coordinator::Event::Decided(reply)));
+        self.after_on(ms(1), leader, Local::Coordinator(term, Box::new(coordinator::Event::Decided(reply))));
         let current = self.log.ledger.generation();
-        if let Some(Command::Commit { previous, time, gap, holds, catalog, .. }) = self.log.lost.take() {
-            self.append(leader, Command::Commit { generation: current, previous, time, gap, holds, catalog })?;
+        if let Some(Command::Commit { previous, time, gap, holds, checkpoints, catalog, .. }) = self.log.lost.take() {
+            self.append(
+                leader,
+                Command::Commit { generation: current, previous, time, gap, holds, checkpoints, catalog },
+            )?;
         }
         Ok(())
     }
 
     fn append(&mut self, leader: HostId, command: Command) -> Checked<Option<Ledger>> {
         let before = self.log.ledger.era.clone();
-        let reply = self.log.ledger.apply(command.clone());
+        let reply = self.log.ledger.apply(command.clone()).map(|_| self.log.ledger.clone());
         if reply.is_some() {
             self.check_applied(&command)?;
             if let Some((before, after)) =
@@ -156,7 +168,7 @@ impl World {
         if longest < self.log.entries.len() {
             self.log.entries.truncate(longest);
             self.log.ledger = Ledger::default();
-            self.log.entries.iter().for_each(|command| drop(self.log.ledger.apply(command.clone())));
+            self.log.entries.iter().for_each(|command| _ = self.log.ledger.apply(command.clone()));
         }
         majority.iter().for_each(|voter| self.hosts[*voter].disk.log_length = self.log.entries.len());
 
@@ -180,7 +192,7 @@ impl World {
         let voters = voters.into_iter().map(|voter| self.hosts[voter].address.clone()).collect();
         let settings = Settings { address, expect: shape.nodes, fan_out: shape.fan_out };
         if let Some(process) = &mut self.hosts[host].process {
-            process.coordinator = Some((self.log.term, Coordinator::new(settings, self.log.ledger.clone())));
+            process.coordinator = Some((self.log.term, Coordinator::new(settings, self.log.ledger.clone(), ms(800))));
         }
         self.tell_coordinator(host, None, coordinator::Event::Voters(voters))
     }

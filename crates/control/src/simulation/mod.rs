@@ -9,6 +9,7 @@ mod faults;
 mod history;
 mod log;
 mod node;
+mod stragglers;
 mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,7 +20,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use trace::{Generation, Time};
 
-use crate::clock::{BEAT, Now, SLOW_SYNC};
+use crate::clock::{BEAT, Now};
 use crate::coordinator::{self, Coordinator};
 use crate::membership::{self, Membership};
 use crate::message::{Message, ToCoordinator, ToMember};
@@ -27,6 +28,7 @@ use crate::{Incarnation, Member};
 use disk::Disk;
 use history::History;
 use log::Log;
+use stragglers::Machine;
 
 /// The time of day when a run starts.
 const EPOCH_MS: u64 = 1_800_000_000_000;
@@ -82,6 +84,7 @@ struct Host {
     paused_until: Duration,
     clock_error_ms: i64,
     sync_takes: Duration,
+    machine_state: Machine,
     messages_heard: u64,
 }
 
@@ -94,6 +97,7 @@ struct Process {
     work: node::Work,
 }
 
+#[allow(clippy::large_enum_variant, reason = "most events are messages")]
 enum Event {
     /// For whichever process runs there when it arrives.
     Message(HostId, Message),
@@ -104,13 +108,16 @@ enum Event {
 
 enum Local {
     Beat,
-    Coordinator(u64, coordinator::Event),
+    Coordinator(u64, Box<coordinator::Event>),
     Work(Generation, node::Step),
+    Prepared,
 }
 
 struct World {
     shape: Shape,
     bug: Option<Bug>,
+    /// For a process to plan its first catalog.
+    planning_takes: Duration,
     rng: SmallRng,
     now: Duration,
     events: BTreeMap<(Duration, u64), Event>,
@@ -122,6 +129,7 @@ struct World {
     noise: f64,
     /// On each beat a node's clients act with a chance of 37 in this many.
     clients_in: u32,
+    sent_large_catalog: BTreeSet<HostId>,
     log: Log,
     history: History,
     /// The faults and generations so far, to explain a failure.
@@ -147,11 +155,13 @@ impl World {
             paused_until: Duration::ZERO,
             clock_error_ms: 0,
             sync_takes: ms(3),
+            machine_state: Machine::default(),
             messages_heard: 0,
         };
         let mut world = Self {
             shape,
             bug,
+            planning_takes: ms(50),
             rng: SmallRng::seed_from_u64(seed),
             now: Duration::ZERO,
             events: BTreeMap::new(),
@@ -160,6 +170,7 @@ impl World {
             cuts: BTreeSet::new(),
             noise: 0.0,
             clients_in: 100,
+            sent_large_catalog: BTreeSet::new(),
             log: Log::new((0..shape.nodes).step_by(shape.nodes_a_machine).take(3)),
             history: History::default(),
             story: Vec::new(),
@@ -263,12 +274,13 @@ impl World {
             Local::Beat => {
                 let jitter = self.up_to(ms(2));
                 self.after_on(BEAT + jitter, host, Local::Beat);
-                self.tell(host, membership::Event::DiskTested { slow: self.hosts[host].sync_takes > SLOW_SYNC })?;
+                self.measure(host)?;
                 self.tell(host, membership::Event::Beat)?;
                 self.tell_coordinator(host, None, coordinator::Event::Beat)?;
                 self.serve_clients(host)
             }
-            Local::Coordinator(term, event) => self.tell_coordinator(host, Some(term), event),
+            Local::Coordinator(term, event) => self.tell_coordinator(host, Some(term), *event),
+            Local::Prepared => self.tell(host, membership::Event::Prepared),
             Local::Work(generation, step) => self.step_work(host, generation, step),
         }
     }
@@ -285,7 +297,8 @@ impl World {
             self.after(late, Event::Message(to, message.clone()));
         }
         self.hosts[to].messages_heard += 1;
-        let delay = self.up_to(ms(1));
+        self.sent_large_catalog.extend(crate::transfers::is_large(&message).then_some(to));
+        let delay = self.up_to(ms(1)) + self.hosts[from].machine_state.send_delay;
         self.after(delay, Event::Message(to, message));
     }
 
@@ -302,6 +315,7 @@ impl World {
                 }
                 membership::Action::Direct(directive) => self.follow(host, directive)?,
                 membership::Action::Answer(id, answer) => self.check_answer(id, answer)?,
+                membership::Action::Fork(evidence) => return Err(evidence),
             }
         }
         Ok(())
@@ -322,7 +336,7 @@ impl World {
                 coordinator::Action::Propose(command) => self.propose(host, term, command),
                 coordinator::Action::Confirm(generation) => self.confirm(host, term, generation),
                 coordinator::Action::Timer(delay) => {
-                    self.after_on(delay, host, Local::Coordinator(term, coordinator::Event::Timer));
+                    self.after_on(delay, host, Local::Coordinator(term, Box::new(coordinator::Event::Timer)));
                 }
                 coordinator::Action::Seat(_) => {}
                 coordinator::Action::Resign => self.after(ms(1), Event::Log(log::Step::Resign(host, term))),
@@ -334,7 +348,7 @@ impl World {
     fn probe(&mut self, host: HostId, term: u64, to: Address, asked: Duration) {
         let target = &self.hosts[host_at(&to)];
         if target.process.is_none() && target.refuses && !self.cuts.contains(&(host, host_at(&to))) {
-            return self.after_on(ms(1), host, Local::Coordinator(term, coordinator::Event::Refused(to)));
+            return self.after_on(ms(1), host, Local::Coordinator(term, Box::new(coordinator::Event::Refused(to))));
         }
         let coordinator = self.hosts[host].address.clone();
         self.send(host, host_at(&to), Message::Member(ToMember::Probe { coordinator, asked }));

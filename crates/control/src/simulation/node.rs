@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use rand::Rng;
 use trace::{Generation, PlaceRange, PlaceSet, Time};
@@ -82,6 +83,10 @@ impl World {
         self.check_directive(host, &directive)?;
         let work = self.work(host);
         match directive {
+            Directive::Prepare(preparation) => {
+                let delay = self.plan(host, preparation.catalog.version);
+                self.after_on(delay, host, Local::Prepared);
+            }
             Directive::Enter(era) => self.enter(host, era),
             Directive::Revise(era) => self.revise(host, era),
             Directive::Open(open) => {
@@ -103,7 +108,14 @@ impl World {
         Ok(())
     }
 
+    /// Says how long it takes.
+    fn plan(&mut self, host: HostId, version: u64) -> Duration {
+        let planned = std::mem::replace(&mut self.work(host).catalog_version, version);
+        if planned == 0 && version > 0 { self.planning_takes } else { Duration::ZERO }
+    }
+
     fn enter(&mut self, host: HostId, era: Arc<Era>) {
+        let planning = self.plan(host, era.catalog.version);
         let me = era.node_at(&self.hosts[host].address).expect("an era is entered only by its members");
         let last = std::mem::take(self.work(host));
         let missed_nothing = era.ended_at(last.opened_in) == era.start;
@@ -123,7 +135,7 @@ impl World {
             self.hosts[host].disk.void(&era);
         }
         self.hosts[host].disk.witnessed = crate::Witnessed { generation: era.generation, time: era.start };
-        let delay = self.hosts[host].sync_takes + self.up_to(ms(300));
+        let delay = self.hosts[host].sync_takes + planning + self.up_to(ms(300));
         self.after_on(delay, host, Local::Work(era.generation, Step::Recover));
         self.revise(host, era);
     }
@@ -210,7 +222,7 @@ impl World {
             self.soon(150, host, era.generation, Step::Round);
             return Ok(());
         }
-        let delay = self.hosts[host].sync_takes + self.up_to(ms(10));
+        let delay = self.hosts[host].sync_takes + self.hosts[host].machine_state.round_takes() + self.up_to(ms(10));
         self.after_on(delay, host, Local::Work(era.generation, Step::Synced));
         if self.has(Bug::VoteBeforeSync) {
             self.report(host, era, Report::Vote(time, Vote::default()))?;
@@ -278,8 +290,8 @@ impl World {
             }
             35..37 => {
                 let expected_version = self.work(host).catalog_version;
-                let bytes = self.history.new_name();
-                self.call(host, Call::ChangeCatalog { expected_version, bytes })
+                let entries = vec![("entry".into(), Some(self.history.new_name()))];
+                self.call(host, Call::ChangeCatalog { expected_version, entries })
             }
             _ => Ok(()),
         }

@@ -66,30 +66,30 @@ fn each_planted_bug_is_caught() {
     }
 }
 
-fn shape(nodes: usize) -> Shape {
+pub(super) fn shape(nodes: usize) -> Shape {
     Shape { nodes, nodes_a_machine: 1, spares: 0, workers: 1, copies: 3, fan_out: 2 }
 }
 
-fn settled(shape: Shape) -> World {
+pub(super) fn settled(shape: Shape) -> World {
     let mut world = World::new(1, shape, None);
     world.await_repair(ms(30_000)).unwrap();
     world
 }
 
 impl World {
-    fn era(&self) -> &Era {
+    pub(super) fn era(&self) -> &Era {
         self.log.ledger.era.as_ref().unwrap()
     }
 
-    fn outlook(&self, host: HostId) -> Outlook {
+    pub(super) fn outlook(&self, host: HostId) -> Outlook {
         self.hosts[host].process.as_ref().unwrap().membership.outlook(self.clocks(host))
     }
 
-    fn is_member(&self, host: HostId) -> bool {
+    pub(super) fn is_member(&self, host: HostId) -> bool {
         self.era().node_at(&self.hosts[host].address).is_some()
     }
 
-    fn time_until(&mut self, done: impl Fn(&World) -> bool) -> Duration {
+    pub(super) fn time_until(&mut self, done: impl Fn(&World) -> bool) -> Duration {
         let start = self.now;
         while !done(self) {
             assert!(self.now < start + ms(120_000), "it never happened: {:?}", self.unrepaired());
@@ -99,7 +99,7 @@ impl World {
     }
 
     /// How many generations start and how many ticks commit during `duration`.
-    fn count_during(&mut self, duration: Duration) -> (u64, usize) {
+    pub(super) fn count_during(&mut self, duration: Duration) -> (u64, usize) {
         let (generation, ticks) = (self.era().generation, self.history.ticks());
         self.run_for(duration).unwrap();
         (self.era().generation.0 - generation.0, self.history.ticks() - ticks)
@@ -107,8 +107,8 @@ impl World {
 }
 
 #[test]
-fn any_dead_machine_is_evicted_alone_in_about_two_seconds_and_a_killed_process_sooner() {
-    for (refuses, limit) in [(false, ms(2400)), (true, ms(1000))] {
+fn any_dead_machine_is_evicted_alone_in_about_a_second_and_a_killed_process_sooner() {
+    for (refuses, limit) in [(false, ms(1300)), (true, ms(600))] {
         for victim in 0..8 {
             let mut world = settled(shape(8));
             let election = if world.log.leader == Some(victim) { ms(1000) } else { ms(0) };
@@ -121,13 +121,81 @@ fn any_dead_machine_is_evicted_alone_in_about_two_seconds_and_a_killed_process_s
     }
 }
 
+/// A cluster whose catalog keeps changing, and takes a new process half a minute to plan.
+fn with_large_catalog(nodes: usize) -> World {
+    let mut world = settled(shape(nodes));
+    world.time_until(|world| world.log.ledger.catalog.version > 0);
+    world.planning_takes = ms(30_000);
+    world
+}
+
 #[test]
-fn nodes_that_keep_pausing_for_over_a_second_are_not_evicted() {
+fn ticks_go_on_while_a_node_that_has_restarted_plans_the_catalog() {
+    for down_ms in [1, 4_000] {
+        for victim in 0..5 {
+            let mut world = with_large_catalog(5);
+            world.crash(|host| host == victim, true, ms(down_ms));
+            for _ in 0..15 {
+                assert!(world.count_during(ms(3_000)).1 > 0, "node {victim} kept the others waiting");
+            }
+            assert!(world.is_member(victim) && world.outlook(victim).ready);
+            assert_eq!(world.history.evictions.values().sum::<u32>(), 1);
+        }
+    }
+}
+
+#[test]
+fn a_failure_does_not_bring_in_a_node_that_is_still_planning() {
+    let mut world = with_large_catalog(7);
+    world.crash(|host| host == 5, true, ms(2_000));
+    world.run_for(ms(10_000)).unwrap();
+    world.crash(|host| host == 6, true, FOR_EVER);
+    for _ in 0..15 {
+        assert!(world.count_during(ms(3_000)).1 > 0);
+    }
+    assert!(world.is_member(5));
+}
+
+#[test]
+fn a_cold_start_with_a_large_catalog_evicts_nobody() {
+    let mut world = with_large_catalog(5);
+    world.crash(|_| true, true, ms(1_000));
+    world.run_for(ms(2_000)).unwrap();
+    world.await_repair(ms(45_000)).unwrap();
+    assert!(world.history.evictions.is_empty(), "{:?}", world.history.evictions);
+}
+
+#[test]
+fn nodes_that_keep_pausing_for_over_a_second_cost_one_eviction_and_no_more() {
+    let mut world = settled(shape(8));
+    let mut generations = 0;
+    for round in 0..200 {
+        world.inflict(Fault::Pause(3 + round % 5, ms(1300))).unwrap();
+        generations += world.count_during(ms(1500)).0;
+    }
+    assert!(generations <= 3, "one each to evict the node, let it in and give its shards back, not {generations}");
+    assert!(world.history.evictions.values().sum::<u32>() <= 1, "{:?}", world.history.evictions);
+    world.run_for(ms(60_000)).unwrap();
+    world.crash(|host| host == 7, false, FOR_EVER);
+    assert!(world.time_until(|world| !world.is_member(7)) <= ms(1400), "the patience was not given back");
+}
+
+#[test]
+fn nodes_whose_pauses_grow_to_over_a_second_are_never_evicted() {
     let mut world = settled(shape(8));
     for round in 0..40 {
-        world.inflict(Fault::Pause(3 + round % 5, ms(1300))).unwrap();
+        world.inflict(Fault::Pause(3 + round % 5, ms(1300.min(700 + 100 * round as u64)))).unwrap();
         assert_eq!(world.count_during(ms(1500)).0, 0);
     }
+}
+
+#[test]
+fn a_coordinator_that_was_starved_itself_is_more_patient() {
+    let mut world = settled(shape(8));
+    world.inflict(Fault::Pause(world.log.leader.unwrap(), ms(700))).unwrap();
+    world.run_for(ms(1000)).unwrap();
+    world.inflict(Fault::Pause(7, ms(1300))).unwrap();
+    assert_eq!(world.count_during(ms(3000)).0, 0);
 }
 
 #[test]
@@ -174,13 +242,51 @@ fn a_node_whose_disk_holds_up_everybodys_recovery_is_singled_out() {
 }
 
 #[test]
-fn a_node_that_flaps_is_let_in_less_and_less_often() {
+fn a_machine_that_keeps_falling_silent_is_let_in_less_and_less_often() {
     let mut world = settled(shape(5));
     for _ in 0..100 {
-        world.crash(|host| host == 4, true, ms(1000));
+        world.crash(|host| host == 4, false, ms(1500));
         world.run_for(ms(3000)).unwrap();
     }
     assert!(world.history.evictions[&4] <= 25, "{:?}", world.history.evictions);
+}
+
+#[test]
+fn a_node_that_crashes_whenever_it_joins_is_let_in_less_and_less_often() {
+    let mut world = settled(shape(5));
+    while world.now < ms(300_000) {
+        world.crash(|host| host == 4, true, ms(1000));
+        world.time_until(|world| !world.is_member(4));
+        world.time_until(|world| world.is_member(4));
+    }
+    assert!(world.history.evictions[&4] <= 25, "{:?}", world.history.evictions);
+}
+
+#[test]
+fn a_node_that_is_killed_every_four_seconds_is_let_in_each_time() {
+    let mut world = settled(shape(5));
+    for _ in 0..75 {
+        world.crash(|host| host == 4, true, ms(1000));
+        let ticks = world.history.ticks();
+        // Its shards may be on their way back when the four seconds end, so it need not be ready at that very moment.
+        let took = world.time_until(|world| world.hosts[4].process.is_some() && world.outlook(4).ready);
+        assert!(took < ms(4000), "it was ready only after {took:?}");
+        world.run_for(ms(4000) - took).unwrap();
+        assert!(world.history.ticks() > ticks && world.is_member(4), "{:?}", world.outlook(4).waiting);
+    }
+}
+
+#[test]
+fn a_node_that_is_killed_every_three_seconds_costs_no_other_its_place_and_ticks_go_on() {
+    let mut world = settled(shape(5));
+    for _ in 0..100 {
+        world.crash(|host| host == 4, true, ms(1000));
+        let (generations, ticks) = world.count_during(ms(3000));
+        // One each to evict the node, let it in and give its shards back.
+        assert!(generations <= 3 && ticks > 0, "{generations} generations, {ticks} ticks");
+    }
+    assert_eq!(Vec::from_iter(world.history.evictions.keys()), [&4]);
+    world.await_repair(ms(30_000)).unwrap();
 }
 
 #[test]
@@ -234,6 +340,8 @@ fn a_node_that_lacks_a_copy_is_not_ready_until_the_era_says_so() {
             commit: None,
             ticks: Vec::new(),
             read: Read::default(),
+            stragglers: None,
+            omits_catalog: false,
         }))
     };
     assert!(!says_ready(down(Some(era.clone().into()), None)));
@@ -243,6 +351,32 @@ fn a_node_that_lacks_a_copy_is_not_ready_until_the_era_says_so() {
     era.revision += 1;
     era.shards[0].copies.iter_mut().for_each(|copy| copy.whole = copy.node != NodeId(1));
     assert!(says_ready(down(None, Some(Marks::of(&era)))));
+}
+
+#[test]
+fn a_node_reports_a_fork_and_enters_nothing_if_its_last_generation_ended_before_a_commit_that_it_saw() {
+    let world = settled(shape(3));
+    let mut era = world.era().clone();
+    let seen = Witnessed { generation: era.generation, time: trace::Time(50) };
+    // The other history has since gone past both that generation and that time.
+    era.ends.push(era.generation, trace::Time(40));
+    era.ends.push(era.generation.next(), trace::Time(60));
+    era.generation = era.generation.next().next();
+    era.start = trace::Time(60);
+    let mut node = Membership::new(era.members[1].clone(), seen);
+    let down = Down {
+        generation: era.generation,
+        era: Some(era.into()),
+        marks: None,
+        commit: None,
+        ticks: Vec::new(),
+        read: Read::default(),
+        stragglers: None,
+        omits_catalog: false,
+    };
+    let actions = node.on(world.clocks(0), Event::Message(ToMember::Down(down)));
+    assert!(actions.iter().any(|action| matches!(action, Action::Fork(_))));
+    assert!(!actions.iter().any(|action| matches!(action, Action::Direct(_))));
 }
 
 #[test]
@@ -283,4 +417,29 @@ fn among_a_thousand_nodes_none_hears_from_all_in_a_tick_and_a_machine_is_evicted
     let bytes = postcard::to_stdvec(world.era()).unwrap().len();
     println!("evicted after {took:?}, by an era of {bytes} bytes");
     assert!(world.era().members.len() == 992 && took < ms(5000) && bytes < 400_000);
+}
+
+#[test]
+fn a_large_catalog_is_sent_only_to_the_nodes_that_lack_it() {
+    let mut world = settled(shape(8));
+    world.clients_in = u32::MAX;
+    world.run_for(ms(2_000)).unwrap();
+    let expected_version = world.work(0).catalog_version;
+    let entries =
+        vec![("entry".into(), Some(world.history.new_name())), ("large".into(), Some(vec![7; 1 << 20].into()))];
+    world.call(0, Call::ChangeCatalog { expected_version, entries }).unwrap();
+    world.run_for(ms(2_000)).unwrap();
+    assert!(world.log.ledger.catalog.is_large());
+
+    world.crash(|host| host == 7, true, ms(3_000));
+    world.run_for(ms(10)).unwrap();
+    world.await_repair(ms(30_000)).unwrap();
+    assert!(world.era().generation.0 >= 3);
+    assert_eq!(Vec::from_iter(&world.sent_large_catalog), [&7]);
+    assert!((0..8).all(|host| world.outlook(host).era.unwrap().catalog == world.log.ledger.catalog));
+
+    world.crash(|_| true, true, ms(1_000));
+    world.run_for(ms(10)).unwrap();
+    world.await_repair(ms(30_000)).unwrap();
+    assert!((0..8).all(|host| world.outlook(host).era.unwrap().catalog == world.log.ledger.catalog));
 }

@@ -1,10 +1,10 @@
 //! Finds the keys that unbalance the workers, and those that no longer would.
 //!
-//! A key is weighed twice: in all that is stored, which is memory, and in the last second's batches,
-//! which is work. Only the bounds of chunks are looked at. The measure is the busiest worker's share of
+//! A key is weighed in all that is stored, both updates and bytes, which is memory, and in the last second's
+//! batches, which is work. Only the bounds of chunks are looked at. The measure is the busiest worker's share of
 //! the arrangement. Were it each worker's own, the idlest would be the first to give their keys away.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use serde::{Deserialize, Serialize};
 use trace::{Read, Schema, Snapshot, Time, Updates};
@@ -12,12 +12,17 @@ use trace::{Read, Schema, Snapshot, Time, Updates};
 use super::{HotKeys, Rows};
 use crate::fault::Result;
 
-const RECENT_MS: u64 = 1_000;
+/// Work is weighed over this long. An arrangement that may be spread lets nothing so recent cancel, whatever its `since`.
+pub(crate) const RECENT_MS: u64 = 1_000;
 /// A key's updates must go on for this long to count as work. A load in order of key passes each key once.
 const LASTING_MS: u64 = 250;
 /// A key is spread once it is one part in this many of the busiest worker's stored updates.
 const STORED_SHARE: usize = 64;
-/// The same for its recent updates, and for both once spells are scarce.
+/// A key of wide rows is spread once it has that share of the bytes, and this many. It is then still cheap to move.
+const MIN_HOT_BYTES: usize = 4 << 20;
+/// With fewer rows than this it would not be divided evenly, however wide they are.
+const MIN_WIDE_UPDATES: usize = 16;
+/// Like `STORED_SHARE`, for its recent updates, and for both once spells are scarce.
 const RECENT_SHARE: usize = 8;
 /// It is gathered once it would fall short of that by this factor, so that it doesn't go to and fro.
 const COOL_FACTOR: usize = 4;
@@ -55,6 +60,11 @@ pub(crate) struct Weights {
     loads: BTreeMap<Measure, usize>,
     /// The home of each worker's heaviest key, with its updates. One key at a time bounds what a tick moves.
     keys: BTreeMap<(Measure, u64), usize>,
+    /// The most bytes that one worker has, and the home of each worker's largest key with its bytes.
+    load_bytes: usize,
+    wide_keys: BTreeMap<u64, usize>,
+    /// For each key above, and for one that is to be cut anew, the most bytes of it that one worker has.
+    moved_bytes: BTreeMap<u64, usize>,
 }
 
 impl Weights {
@@ -66,16 +76,35 @@ impl Weights {
         }
         keep_most(&mut self.loads, other.loads);
         keep_most(&mut self.keys, other.keys);
+        self.load_bytes = self.load_bytes.max(other.load_bytes);
+        keep_most(&mut self.wide_keys, other.wide_keys);
+        keep_most(&mut self.moved_bytes, other.moved_bytes);
         self
     }
 
+    /// Weighs this worker's pieces of the key that is spread from `home`, which may have to move.
+    pub fn add_spread_key(&mut self, rows: &Rows, home: u64) {
+        self.moved_bytes.insert(home, rows.piece_bytes(home).sum());
+    }
+
+    /// The most bytes that one worker would have to move of the key at `home`.
+    pub fn moved_bytes(&self, home: u64) -> usize {
+        self.moved_bytes.get(&home).copied().unwrap_or(0)
+    }
+
     /// The homes of the keys to spread, once all workers have been heard.
-    pub fn hot(&self, hot: &HotKeys) -> Vec<u64> {
+    pub fn hot(&self, hot: &HotKeys) -> BTreeSet<u64> {
         let load = |measure| self.loads.get(&measure).copied().unwrap_or(0);
         let keys =
             self.keys.iter().filter(|&(&(measure, _), &updates)| updates >= measure.threshold(load(measure), hot));
-        keys.map(|(&(_, place), _)| place).collect()
+        let wide_keys = self.wide_keys.iter().filter(|&(_, &bytes)| bytes >= hot_bytes(self.load_bytes, hot));
+        keys.map(|(&(_, place), _)| place).chain(wide_keys.map(|(&place, _)| place)).collect()
     }
+}
+
+/// The bytes that make a key hot, beside a worker that has `load_bytes`.
+fn hot_bytes(load_bytes: usize, hot: &HotKeys) -> usize {
+    MIN_HOT_BYTES.max(Measure::Stored.threshold(load_bytes, hot))
 }
 
 fn load(rows: &Rows, read: &Read) -> usize {
@@ -83,8 +112,9 @@ fn load(rows: &Rows, read: &Read) -> usize {
     stored(&rows.home) + rows.spread.as_ref().map_or(0, stored)
 }
 
-/// Weighs the keys at home on one worker before the tick `time`. None with fewer than `least_updates` is hot.
-pub(crate) fn weigh(rows: &Rows, time: Time, least_updates: usize) -> Weights {
+/// Weighs the keys at home on one worker before the tick `time`. None with fewer than `least_updates` is hot,
+/// unless its rows are wide.
+pub(crate) fn weigh(rows: &Rows, load_bytes: usize, time: Time, least_updates: usize) -> Weights {
     let mut weights = Weights::default();
     for measure in Measure::ALL {
         let read = measure.read(time);
@@ -107,23 +137,52 @@ pub(crate) fn weigh(rows: &Rows, time: Time, least_updates: usize) -> Weights {
         let heaviest = keys.into_iter().max_by_key(|&(_, (updates, ..))| updates);
         weights.keys.extend(heaviest.map(|(place, (updates, ..))| ((measure, place), updates)));
     }
+    weigh_bytes(rows, load_bytes, &mut weights);
     weights
 }
 
+/// Adds the key that is largest in bytes if it may be hot, and says what it would take to move each key found.
+fn weigh_bytes(rows: &Rows, load_bytes: usize, weights: &mut Weights) {
+    if load_bytes < MIN_HOT_BYTES {
+        return;
+    }
+    weights.load_bytes = load_bytes;
+    let mut keys = BTreeMap::<u64, (usize, usize)>::new();
+    for chunk in rows.home.filled_chunks(&Read::all()) {
+        let (updates, bytes) = keys.entry(chunk.places().first).or_default();
+        *updates += chunk.len();
+        *bytes += chunk.size_bytes();
+    }
+    let sizes = keys.iter().filter(|&(&place, &(updates, bytes))| {
+        updates >= MIN_WIDE_UPDATES
+            && bytes >= hot_bytes(load_bytes, &rows.hot)
+            && !rows.hot.at(place).iter().any(|spell| spell.is_current())
+    });
+    weights.wide_keys.extend(sizes.map(|(&place, &(_, bytes))| (place, bytes)).max_by_key(|&(_, bytes)| bytes));
+    for &place in weights.keys.keys().map(|(_, place)| place).chain(weights.wide_keys.keys()) {
+        weights.moved_bytes.extend(keys.get(&place).map(|&(_, bytes)| (place, bytes)));
+    }
+}
+
 /// Tells whether a spread key should stay so, as far as one worker can see.
-pub(crate) fn is_warm(rows: &Rows, time: Time, least_updates: usize) -> impl Fn(u64) -> bool {
+pub(crate) fn is_warm(rows: &Rows, load_bytes: usize, time: Time, least_updates: usize) -> impl Fn(u64) -> bool {
     let thresholds = Measure::ALL.map(|measure| {
         let read = measure.read(time);
         (least_updates.max(measure.threshold(load(rows, &read), &rows.hot)), read)
     });
-    move |home| thresholds.iter().any(|(threshold, read)| rows.spread_updates(home, read) * COOL_FACTOR >= *threshold)
+    move |home| {
+        let pieces = rows.hot.at(home).last().map_or(0, |spell| spell.pieces() as usize);
+        let spread_bytes = || rows.piece_bytes(home).next().unwrap_or(0) * pieces;
+        thresholds.iter().any(|(threshold, read)| rows.spread_updates(home, read) * COOL_FACTOR >= *threshold)
+            || spread_bytes() * COOL_FACTOR >= hot_bytes(load_bytes, &rows.hot)
+    }
 }
 
 /// The keys of the first rows that one worker computes for a new arrangement.
 pub(crate) struct Sample {
     /// Each key's updates, and the number of portions that they came in.
     keys: HashMap<u64, (usize, usize)>,
-    /// Keys that are hot upstream. Their pieces are read last, so a sample would miss them.
+    /// Keys that are hot upstream. Every worker has as much of them, if the flow keeps their rows at all.
     inherited: Vec<u64>,
 }
 
@@ -153,6 +212,10 @@ impl Sample {
             let fills_the_sample = updates >= least_updates && 2 * updates >= total;
             fills_the_sample || threshold <= if is_scattered { whole(updates) * workers as usize } else { updates }
         };
-        self.keys.into_iter().filter(is_hot).map(|(place, _)| place).chain(self.inherited).collect()
+        let is_still_hot = |place: &u64| {
+            self.keys.get(place).is_some_and(|(updates, _)| updates.saturating_mul(workers as usize) >= least_updates)
+        };
+        let inherited = Vec::from_iter(self.inherited.iter().copied().filter(is_still_hot));
+        self.keys.into_iter().filter(is_hot).map(|(place, _)| place).chain(inherited).collect()
     }
 }

@@ -97,22 +97,31 @@ pub(crate) fn place_new(schema: &Schema, hot: &HotKeys, rows: &Updates, span: Sp
     place(schema, hot, rows, true, span)
 }
 
-/// The rows from before the span, of the keys that `hot` starts or stops spreading within it.
-fn moving(rows: &Rows, hot: &HotKeys, span: Span) -> impl Iterator<Item = trace::Result<Updates>> + use<> {
+/// The rows at `places` from before the span, of the keys that `hot` starts or stops spreading within it.
+fn moving(
+    rows: &Rows,
+    hot: &HotKeys,
+    span: Span,
+    places: PlaceSet,
+) -> impl Iterator<Item = trace::Result<Updates>> + use<> {
     let moving = span.before().map(|before| {
         let spells = hot.spells.iter().filter(|spell| spell.moves_in(before.through, span.upper));
         rows.read_keys(
             &PlaceSet::from_iter(spells.map(|spell| only(spell.place))),
-            Read { splits_counts: true, ..before },
+            Read { splits_counts: true, places, ..before },
         )
     });
     moving.into_iter().flatten().map(|rows| negatable(rows?))
 }
 
-/// The updates to an arrangement's home and spread spines that move its older rows.
-pub(crate) fn own_moves(rows: &Rows, span: Span) -> impl Iterator<Item = Result<[Updates; 2]>> + use<> {
+/// The updates to an arrangement's home and spread spines that move its older rows at `places`.
+pub(crate) fn own_moves(
+    rows: &Rows,
+    span: Span,
+    places: PlaceSet,
+) -> impl Iterator<Item = Result<[Updates; 2]>> + use<> {
     let (schema, hot) = (rows.home.schema().clone(), rows.hot.clone());
-    moving(rows, &hot, span).map(move |old| place(&schema, &hot, &old?, false, span))
+    moving(rows, &hot, span, places).map(move |old| place(&schema, &hot, &old?, false, span))
 }
 
 /// The updates that keep a copy of `rows` in every piece of the keys that another arrangement spreads.
@@ -120,7 +129,7 @@ pub(crate) fn guests(rows: &Rows, hosts: Arc<HotKeys>, span: Span) -> impl Itera
     let schema = rows.home.schema().clone();
     let keys = schema.key().len();
     let new = rows.read_keys(&hosts.homes(), span.changes()).map(|rows| (rows, true));
-    let all = new.chain(moving(rows, &hosts, span).map(|rows| (rows, false)));
+    let all = new.chain(moving(rows, &hosts, span, PlaceSet::all()).map(|rows| (rows, false)));
     all.flat_map(move |(rows, new)| -> Box<dyn Iterator<Item = Result<Updates>> + Send> {
         let found =
             rows.map_err(Into::into).and_then(|rows| Ok((stays(&schema, &hosts, &rows, new, span.upper)?.1, rows)));

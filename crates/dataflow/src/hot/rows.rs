@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, BooleanArray, Int32Array, UInt32Array};
 use arrow::compute::take;
-use trace::{PlaceSet, Read, Snapshot, Updates};
+use trace::{Batch, PlaceSet, Read, Snapshot, Time, Updates};
 
 use super::{HotKeys, Spell};
 
@@ -35,11 +35,11 @@ impl Rows {
         let spread = self.spread.as_ref().map(|spread| {
             let spells = self.hot.spells.iter().filter(|spell| homes.contains(spell.place));
             let pieces: PlaceSet = spells.flat_map(|spell| spell.piece_places(&self.owned)).collect();
-            spread.read(self.past_the_piece(read.clone()).within(pieces))
+            spread.read(self.past_the_piece(read.clone()).within(pieces.intersection(&read.places)))
         });
         // A piece of another key may have the same place as one of these.
         let (schema, homes) = (self.home.schema().clone(), homes.clone());
-        let home = self.home.read(read.within(homes.clone()));
+        let home = self.home.read(Read { places: homes.intersection(&read.places), ..read });
         home.chain(spread.into_iter().flatten().map(move |rows| {
             let rows = rows?;
             let places = schema.places(&rows.columns[..schema.key().len()], rows.len())?;
@@ -55,6 +55,14 @@ impl Rows {
             Some(spread.stored_updates(&read.clone().within(piece)) * spell.pieces() as usize)
         };
         self.spread.as_ref().zip(self.hot.at(home).last()).and_then(weigh).unwrap_or(0)
+    }
+
+    /// The bytes in each of this worker's pieces of the key that is spread from `home`.
+    pub fn piece_bytes(&self, home: u64) -> impl Iterator<Item = usize> {
+        self.spread.as_ref().zip(self.hot.at(home).last()).into_iter().flat_map(|(spread, spell)| {
+            let bytes = |piece| spread.batches(piece, Time::MAX).iter().map(Batch::size_bytes).sum::<usize>();
+            spell.piece_places(&self.owned).map(bytes)
+        })
     }
 
     /// The rows under each of `count` keys.

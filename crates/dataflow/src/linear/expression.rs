@@ -4,6 +4,7 @@
 //! error comes from evaluating it alone, so its retraction gives the same error and cancels it.
 
 use std::cell::Cell;
+use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
@@ -11,17 +12,16 @@ use arrow::array::{Array, ArrayRef, RecordBatch, RecordBatchOptions, new_empty_a
 use arrow::compute::concat;
 use arrow::datatypes::{DataType, Schema, SchemaRef};
 use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::logical_expr::ColumnarValue;
 use datafusion::physical_expr::expressions::Column;
 use trace::Updates;
 
+use super::pace::{Slice, is_overworked, is_past_deadline};
 use super::portion::Portion;
 use crate::fault::Result;
 use crate::flow::Expression;
-use crate::reader::error_rows;
+use crate::reader::{MESSAGE_BYTES, error_rows};
 use crate::sorter::column_text_bytes;
-
-/// The most text that an expression gives for a portion of more than one row.
-const MOST_TEXT_BYTES: usize = 16 << 20;
 
 thread_local! {
     static IS_EVALUATING: Cell<bool> = const { Cell::new(false) };
@@ -42,12 +42,19 @@ pub(super) struct Evaluator {
     output: DataType,
 }
 
+/// Why some rows were given no values.
+enum Failure {
+    Error(String),
+    /// They would take too long or too much memory together.
+    TooCostly,
+}
+
 /// The results of a bisection, in order of row.
 #[derive(Default)]
 struct Sifted {
     values: Vec<ArrayRef>,
     text_bytes: usize,
-    good_rows: Vec<u32>,
+    good_rows: Vec<Range<u32>>,
     bad_rows: Vec<u32>,
     messages: Vec<String>,
 }
@@ -70,61 +77,82 @@ impl Evaluator {
         Ok(Evaluator { expression: rewritten.data, reads, input, output })
     }
 
+    /// The same, for rows that may have a NULL in any column.
+    pub fn admitting_nulls(self) -> Evaluator {
+        let fields = self.input.fields().iter().map(|field| field.as_ref().clone().with_nullable(true));
+        Evaluator { input: Arc::new(Schema::new(Vec::from_iter(fields))), ..self }
+    }
+
     pub fn reads(&self) -> &[usize] {
         &self.reads
     }
 
-    /// Moves the rows that fail from `portion` to `errors`, and gives a value for each of the others. Gives
-    /// `None` if that would be too much text at once.
-    pub fn evaluate(&self, portion: &mut Portion, errors: &mut Vec<Updates>) -> Result<Option<ArrayRef>> {
+    /// Moves the rows that fail from `portion` to `errors`, and gives a value for each of the others. Gives `None` if
+    /// that would cost more than `slice` may.
+    pub fn evaluate(
+        &self,
+        portion: &mut Portion,
+        errors: &mut Vec<Updates>,
+        slice: &mut Slice,
+    ) -> Result<Option<ArrayRef>> {
         if portion.is_empty() {
             return Ok(Some(new_empty_array(&self.output)));
         }
         let columns = self.reads.iter().map(|&column| portion.column(column)).collect::<Result<_>>()?;
         let options = RecordBatchOptions::new().with_row_count(Some(portion.len()));
         let batch = RecordBatch::try_new_with_options(self.input.clone(), columns, &options)?;
-        if let Ok(values) = self.attempt(&batch) {
-            return Ok((batch.num_rows() == 1 || column_text_bytes(&values) <= MOST_TEXT_BYTES).then_some(values));
-        }
-        let mut sifted = Sifted { values: vec![new_empty_array(&self.output)], ..Sifted::default() };
-        self.bisect(&batch, 0, &mut sifted);
-        if sifted.text_bytes > MOST_TEXT_BYTES && batch.num_rows() > 1 {
+        let mut sifted = Sifted::default();
+        if !self.bisect(&batch, 0, &mut sifted, slice) {
             return Ok(None);
         }
+        if sifted.bad_rows.is_empty() && sifted.values.len() == 1 {
+            return Ok(sifted.values.pop());
+        }
+        sifted.values.push(new_empty_array(&self.output));
         errors.push(error_rows(&portion.select(sifted.bad_rows.into()).into_updates()?, sifted.messages)?);
-        *portion = portion.select(sifted.good_rows.into());
+        *portion = portion.select(sifted.good_rows.into_iter().flatten().collect());
         Ok(Some(concat(&sifted.values.iter().map(AsRef::as_ref).collect::<Vec<&dyn Array>>())?))
     }
 
-    fn attempt(&self, batch: &RecordBatch) -> Result<ArrayRef, String> {
+    fn attempt(&self, batch: &RecordBatch, slice: &mut Slice) -> Result<ArrayRef, Failure> {
         // A client's row must not stop a worker, even through a bug in a scalar function.
-        let evaluate = AssertUnwindSafe(|| self.expression.evaluate(batch)?.into_array(batch.num_rows()));
+        let evaluate = AssertUnwindSafe(|| match self.expression.evaluate(batch)? {
+            ColumnarValue::Scalar(value) if !slice.fits(value.size().saturating_mul(batch.num_rows())) => Ok(None),
+            value => value.into_array(batch.num_rows()).map(Some),
+        });
         IS_EVALUATING.set(true);
         let outcome = catch_unwind(evaluate);
         IS_EVALUATING.set(false);
-        let outcome = outcome.map_err(|_| format!("{} failed unexpectedly", self.expression))?;
-        outcome.map_err(|error| error.strip_backtrace())
+        match outcome {
+            Ok(Ok(values)) => values.ok_or(Failure::TooCostly),
+            _ if is_past_deadline() || is_overworked() => Err(Failure::TooCostly),
+            Ok(Err(error)) => Err(Failure::Error(error.strip_backtrace())),
+            Err(_) => Err(Failure::Error(format!("{} failed unexpectedly", self.expression))),
+        }
     }
 
-    fn bisect(&self, batch: &RecordBatch, first_row: u32, sifted: &mut Sifted) {
-        if sifted.text_bytes > MOST_TEXT_BYTES {
-            return;
-        }
+    /// Says whether it got through the batch within what `slice` may cost.
+    fn bisect(&self, batch: &RecordBatch, first_row: u32, sifted: &mut Sifted, slice: &mut Slice) -> bool {
         let rows = batch.num_rows();
-        match self.attempt(batch) {
+        match self.attempt(batch, slice) {
             Ok(values) => {
                 sifted.text_bytes += column_text_bytes(&values);
                 sifted.values.push(values);
-                sifted.good_rows.extend((first_row..).take(rows));
+                sifted.good_rows.push(first_row..first_row + rows as u32);
+                slice.fits(sifted.text_bytes)
             }
-            Err(message) if rows == 1 => {
+            Err(Failure::TooCostly) => false,
+            Err(Failure::Error(mut message)) if rows == 1 => {
+                message.truncate(message.floor_char_boundary(MESSAGE_BYTES));
+                message.shrink_to_fit();
                 sifted.bad_rows.push(first_row);
                 sifted.messages.push(message);
+                true
             }
-            Err(_) => {
+            Err(Failure::Error(_)) => {
                 let half = rows / 2;
-                self.bisect(&batch.slice(0, half), first_row, sifted);
-                self.bisect(&batch.slice(half, rows - half), first_row + half as u32, sifted);
+                self.bisect(&batch.slice(0, half), first_row, sifted, slice)
+                    && self.bisect(&batch.slice(half, rows - half), first_row + half as u32, sifted, slice)
             }
         }
     }

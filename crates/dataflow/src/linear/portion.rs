@@ -3,12 +3,15 @@
 //! Filters and joins only note which rows a column has. Its values are gathered when a step first
 //! reads them, so a column is never built for rows that a filter drops.
 
+use std::ops::Range;
+
 use arrow::array::{Array, ArrayRef, BooleanArray, UInt32Array};
 use arrow::buffer::{BooleanBuffer, ScalarBuffer};
 use arrow::compute::take;
-use trace::{Column, PlaceSet, Schema, Times, Updates};
+use trace::{Column, PlaceSet, Schema, Time, Times, Updates};
 
 use crate::fault::{Fault, Result};
+use crate::sorter::{VALUE_BYTES, column_text_bytes, text_offsets};
 
 #[derive(Clone)]
 pub(crate) struct Portion {
@@ -16,6 +19,10 @@ pub(crate) struct Portion {
     columns: Vec<Option<Deferred>>,
     /// The times and counts, with no columns.
     counts: Updates,
+    /// Whether a filter of one side of a join may have failed on some of these pairs' rows.
+    pub(super) has_errors: bool,
+    /// If it is empty, the updates that were read and dropped in its place.
+    pub(super) dropped_updates: usize,
 }
 
 /// The values at `rows`, or all of them.
@@ -26,6 +33,15 @@ pub(super) struct Deferred {
 }
 
 impl Deferred {
+    fn text_bytes(&self) -> usize {
+        match (text_offsets(&self.values), &self.rows) {
+            (Some(offsets), Some(rows)) => {
+                rows.iter().map(|&row| (offsets[row as usize + 1] - offsets[row as usize]) as usize).sum()
+            }
+            _ => column_text_bytes(&self.values),
+        }
+    }
+
     fn gather(&mut self) -> Result<ArrayRef> {
         if let Some(rows) = self.rows.take() {
             self.values = take(&self.values, &UInt32Array::new(rows, None), None)?;
@@ -36,7 +52,12 @@ impl Deferred {
 
 impl Portion {
     pub(super) fn new(columns: Vec<Option<Deferred>>, times: Times, diffs: ScalarBuffer<i64>) -> Portion {
-        Portion { columns, counts: Updates::new(Vec::new(), times, diffs) }
+        Portion { columns, counts: Updates::new(Vec::new(), times, diffs), has_errors: false, dropped_updates: 0 }
+    }
+
+    /// An empty portion, which lets the caller stop even where work gives nothing.
+    pub(super) fn pause(dropped_updates: usize) -> Portion {
+        Portion { dropped_updates, ..Portion::new(Vec::new(), Time::MIN.into(), Vec::new().into()) }
     }
 
     /// A portion whose `needed` columns are those of `updates`, in order.
@@ -115,12 +136,16 @@ impl Portion {
             Times::One(time) => Times::One(*time),
             Times::Each(times) => Times::Each(pick(times, &rows)),
         };
-        Portion::new(columns, times, pick(&self.counts.diffs, &rows))
+        Portion { has_errors: self.has_errors, ..Portion::new(columns, times, pick(&self.counts.diffs, &rows)) }
     }
 
-    pub(super) fn halves(&self) -> [Portion; 2] {
-        let (middle, end) = (self.len() as u32 / 2, self.len() as u32);
-        [0..middle, middle..end].map(|rows| self.select(rows.collect()))
+    pub(super) fn slice(&self, rows: Range<usize>) -> Portion {
+        if rows.len() == self.len() { self.clone() } else { self.select(rows.map(|row| row as u32).collect()) }
+    }
+
+    /// About the memory that its columns would take once gathered. A row counts the same in any portion.
+    pub(super) fn size_bytes(&self) -> usize {
+        self.columns.iter().flatten().map(|column| self.len() * VALUE_BYTES + column.text_bytes()).sum()
     }
 
     /// The columns that were kept, gathered.

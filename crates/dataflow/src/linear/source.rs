@@ -5,16 +5,19 @@ use std::iter;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, BooleanArray, Int32Array, Int64Array, RecordBatch};
+use arrow::compute::filter;
 use arrow::datatypes::Int64Type;
-use trace::{PlaceRange, PlaceSet, Read, Snapshot, Time, Times, Updates};
+use trace::{Batch, PlaceRange, PlaceSet, Read, Snapshot, Time, Times, Updates};
 
-use super::join;
-use super::portion::Portion;
+use super::join::Join;
+use super::pace::Clock;
+use super::portion::{Portion, in_places};
+use super::side_filter::SideFilters;
 use crate::fault::{Fault, Result};
 use crate::hot::{HotKeys, Rows};
 use crate::plan::ArrangementId;
 use crate::schedule::{BUCKETS, KEY_COLUMNS, SLOT_MS};
-use crate::shards::{Shards, Shelf};
+use crate::shards::{Part, Shards, Shelf};
 use crate::span::Span;
 
 /// Over a longer gap between ticks, a schedule is scanned instead of probed.
@@ -23,14 +26,19 @@ const MOST_PROBED_SLOTS: i64 = 256;
 /// A portion may be empty: it stands for work that gave nothing.
 pub(crate) type Portions = Box<dyn Iterator<Item = Result<Portion>> + Send>;
 
+pub(super) fn or_fault(portions: Result<Portions>) -> Portions {
+    portions.unwrap_or_else(|fault| Box::new(iter::once(Err(fault))))
+}
+
 pub(crate) enum Source {
     Get(ArrangementId),
-    Join(ArrangementId, ArrangementId),
+    Join(ArrangementId, ArrangementId, SideFilters),
     Due(ArrangementId),
     Constant(RecordBatch),
 }
 
 /// What one arrangement's sources read, in one stage on one worker.
+#[derive(Clone, Copy)]
 pub(crate) struct Context<'a> {
     pub id: ArrangementId,
     pub own: &'a Shards,
@@ -42,12 +50,36 @@ pub(crate) struct Context<'a> {
     pub is_first_worker: bool,
     /// In a rebuild of some places only, those places.
     pub wanted: Option<&'a PlaceSet>,
+    /// In a pass, the only places that this worker reads.
+    pub share: Option<&'a PlaceSet>,
+    pub clock: Clock,
+    /// Whether to leave out the inputs' rows that are at home, for a sample of their hot keys.
+    pub only_pieces: bool,
+    /// The input that this worker has sorted for each table, if that is to be read in place of its own shards' changes.
+    pub admitted: Option<&'a BTreeMap<ArrangementId, Vec<Batch>>>,
 }
 
 impl Context<'_> {
+    fn shards(&self, id: ArrangementId) -> Result<&Shards> {
+        self.shelf.get(id).ok_or_else(|| Fault(format!("{id} was dropped")))
+    }
+
     pub fn rows(&self, id: ArrangementId) -> Result<Rows> {
-        let shards = self.shelf.get(id).ok_or_else(|| Fault(format!("{id} was dropped")))?;
-        Ok(self.shelf.rows(shards, self.hot.get(&id).cloned().unwrap_or_default()))
+        let mut rows = self.shelf.rows(self.shards(id)?, self.hot.get(&id).cloned().unwrap_or_default());
+        if self.only_pieces {
+            rows.home = Snapshot::of(rows.home.schema(), []);
+        }
+        Ok(rows)
+    }
+
+    /// What is read of an input: its updates in the span, at the places that are this worker's to read.
+    fn changes(&self) -> Read {
+        self.share.map_or_else(|| self.span.changes(), |share| self.span.changes().within(share.clone()))
+    }
+
+    /// Whether this worker gives the constants now. In passes, they go with the first place.
+    fn has_constants(&self) -> bool {
+        self.span.lower.is_none() && self.share.map_or(self.is_first_worker, |share| share.contains(0))
     }
 
     /// The parts of a spine that can be read one after another. A rebuild that wants few of the rows takes each
@@ -56,22 +88,33 @@ impl Context<'_> {
         if self.wanted.is_none() {
             return vec![spine.clone()];
         }
-        let batches = spine.batches(PlaceRange::ALL, self.span.upper).into_iter();
-        batches.map(|batch| Snapshot::of(spine.schema(), [batch])).collect()
+        spine.each_run(&self.changes())
     }
 
     /// Rows at home meet rows at home, and each side's pieces meet their guests.
-    fn join(&self, left: ArrangementId, right: ArrangementId, needed: &[bool]) -> Result<Portions> {
+    fn join(
+        &self,
+        left: ArrangementId,
+        right: ArrangementId,
+        needed: &[bool],
+        filters: &SideFilters,
+    ) -> Result<Portions> {
         let guests = |sides| {
             let mut all = self.own.program.guests.iter();
             let guests = all.find(|guests| (guests.host, guests.guest, guests.host_is_left) == sides)?;
-            Some(self.own.snapshot(guests.part))
+            Some(self.own.probed(guests.part))
         };
-        let (first, second) = (self.rows(left)?, self.rows(right)?);
-        let left_pieces = first.spread.and_then(|pieces| Some((pieces, guests((left, right, true))?)));
-        let right_pieces = second.spread.and_then(|pieces| Some((guests((right, left, false))?, pieces)));
-        let pairs = iter::once((first.home, second.home)).chain(left_pieces).chain(right_pieces);
-        let terms = |(left, right)| join::changes(&left, &right, needed, self.span, |side| self.parts(side));
+        let home = |id| self.shards(id).map(|shards| shards.probed(Part::ROWS));
+        let pieces = |id| {
+            let is_spread = self.hot.get(&id).is_some_and(|hot| !hot.is_empty());
+            self.shelf.get(id).filter(|_| is_spread).map(|shards| shards.probed(Part::SPREAD))
+        };
+        let left_pieces = pieces(left).and_then(|pieces| Some((pieces, guests((left, right, true))?)));
+        let right_pieces = pieces(right).and_then(|pieces| Some((guests((right, left, false))?, pieces)));
+        let homes = (!self.only_pieces).then_some((home(left)?, home(right)?));
+        let pairs = homes.into_iter().chain(left_pieces).chain(right_pieces);
+        let join = Join { needed, filters, clock: self.clock };
+        let terms = |(left, right)| join.changes(&left, &right, self.span, self.changes(), |side| self.parts(side));
         let terms = Vec::from_iter(pairs.flat_map(terms));
         Ok(Box::new(terms.into_iter().flatten()))
     }
@@ -83,18 +126,24 @@ impl Source {
         let columns: Vec<usize> = (0..needed.len()).filter(|&column| needed[column]).collect();
         let (needed, span) = (needed.to_vec(), context.span);
         Ok(match self {
+            Source::Get(id) if let Some(admitted) = context.admitted => {
+                let read = span.changes().project_net(columns);
+                let changes = Vec::from_iter(admitted[id].iter().map(|batch| batch.read(read.clone())));
+                Box::new(changes.into_iter().flatten().map(move |updates| Ok(Portion::sparse(updates?, &needed))))
+            }
             Source::Get(id) => {
                 let rows = context.rows(*id)?;
-                let read = span.changes().project(columns);
+                let read = context.changes().project_net(columns);
                 let parts = context.parts(&rows.home).into_iter().map(|part| part.read(read.clone()));
                 let changes = Vec::from_iter(parts).into_iter().flatten().chain(rows.read_spread(read));
                 Box::new(changes.map(move |updates| Ok(Portion::sparse(updates?, &needed))))
             }
-            Source::Join(left, right) => context.join(*left, *right, &needed)?,
+            Source::Join(left, right, filters) => context.join(*left, *right, &needed, filters)?,
             Source::Due(schedule) => Box::new(
-                due(&context.rows(*schedule)?.home, &columns, span)?.map(move |due| Ok(Portion::sparse(due?, &needed))),
+                due(&context.rows(*schedule)?.home, &columns, span, context.changes())?
+                    .map(move |due| Ok(Portion::sparse(due?, &needed))),
             ),
-            Source::Constant(rows) if context.is_first_worker && span.lower.is_none() => {
+            Source::Constant(rows) if context.has_constants() => {
                 let columns = rows.project(&columns)?.columns().to_vec();
                 let updates = Updates::new(columns, span.floor, vec![1; rows.num_rows()]);
                 Box::new(iter::once(Ok(Portion::sparse(updates, &needed))))
@@ -105,10 +154,16 @@ impl Source {
 }
 
 /// A schedule's new entries that are due by the span's end, and its old ones that fall due within it.
-fn due(schedule: &Snapshot, columns: &[usize], span: Span) -> Result<impl Iterator<Item = Result<Updates>> + use<>> {
+fn due(
+    schedule: &Snapshot,
+    columns: &[usize],
+    span: Span,
+    changes: Read,
+) -> Result<impl Iterator<Item = Result<Updates>> + use<>> {
     let columns: Vec<usize> = iter::once(0).chain(columns.iter().map(|c| c + 1)).map(|c| c + KEY_COLUMNS).collect();
-    let new = schedule.read(span.changes().project(columns.clone())).map(move |new| fire(new?, None, span));
-    let old = span.before().map(|before| falling_due(schedule, before.project(columns), span.upper)).transpose()?;
+    let before = span.before().map(|before| before.within(changes.places.clone()));
+    let new = schedule.read(changes.project(columns.clone())).map(move |new| fire(new?, None, span));
+    let old = before.map(|before| falling_due(schedule, before.project(columns), span.upper)).transpose()?;
     Ok(new.chain(old.into_iter().flatten().map(move |old| fire(old?, span.lower, span))))
 }
 
@@ -124,7 +179,22 @@ fn falling_due(schedule: &Snapshot, before: Read, upper: Time) -> Result<Entries
     let (slots, buckets): (Vec<i64>, Vec<i32>) = keys.unzip();
     let rows = slots.len();
     let keys: [ArrayRef; 2] = [Arc::new(Int64Array::from(slots)), Arc::new(Int32Array::from(buckets))];
+    let (keys, rows) = keys_within(schedule, keys, rows, &before.places)?;
     Ok(Box::new(schedule.probe(&keys, rows, before)?.map(|matches| Ok(matches?.updates))))
+}
+
+/// Those of `rows` keys of a spine that lie at `places`, and how many they are.
+fn keys_within(
+    spine: &Snapshot,
+    keys: [ArrayRef; 2],
+    rows: usize,
+    places: &PlaceSet,
+) -> Result<(Vec<ArrayRef>, usize)> {
+    if places.covers(PlaceRange::ALL) {
+        return Ok((keys.into(), rows));
+    }
+    let kept = in_places(spine.schema(), &keys, rows, places)?;
+    Ok((keys.iter().map(|key| filter(key, &kept)).collect::<Result<_, _>>()?, kept.true_count()))
 }
 
 /// Keeps the entries due in `(after, span.upper]`, at the time they take effect, less their first column.

@@ -36,6 +36,11 @@ impl LocalCluster {
         self.time
     }
 
+    /// For a look at their statistics.
+    pub fn workers(&self) -> &[Worker] {
+        &self.workers
+    }
+
     /// Changes the plan. New views can be read after the next tick.
     pub fn set_plan(&mut self, plan: &Arc<Plan>) {
         self.workers.iter_mut().for_each(|worker| worker.set_plan(plan.clone()));

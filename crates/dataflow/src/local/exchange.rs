@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use trace::Time;
 
 use crate::exchange::{Exchange, Frame, Received, Stream};
 use crate::routes::WorkerId;
@@ -23,6 +24,7 @@ pub struct LocalExchange {
     radices: Vec<u32>,
     credit_bytes: usize,
     inboxes: Arc<[Mutex<HashMap<Stream, Inbox>>]>,
+    last_reopened: Arc<Mutex<Time>>,
 }
 
 impl LocalExchange {
@@ -30,8 +32,14 @@ impl LocalExchange {
     pub fn connect(radices: &[u32], credit_bytes: usize) -> Vec<LocalExchange> {
         let workers = 0..radices.iter().product();
         let inboxes: Arc<[_]> = workers.clone().map(|_| Mutex::default()).collect();
-        let end =
-            |me| LocalExchange { me: WorkerId(me), radices: radices.to_vec(), credit_bytes, inboxes: inboxes.clone() };
+        let last_reopened = Arc::new(Mutex::new(Time::MIN));
+        let end = |me| LocalExchange {
+            me: WorkerId(me),
+            radices: radices.to_vec(),
+            credit_bytes,
+            inboxes: inboxes.clone(),
+            last_reopened: last_reopened.clone(),
+        };
         workers.map(end).collect()
     }
 
@@ -81,6 +89,15 @@ impl Exchange for LocalExchange {
                 inbox.finished += 1;
             });
         }
+    }
+
+    fn reopen(&mut self, tick: Time) {
+        let mut last = self.last_reopened.lock();
+        *last = tick.max(*last);
+    }
+
+    fn last_reopened(&self) -> Time {
+        *self.last_reopened.lock()
     }
 
     fn receive(&mut self, stream: Stream) -> Received {

@@ -15,7 +15,9 @@ use trace::{Column, Schema, Snapshot, Time, Times, Updates};
 
 use super::Reduced;
 use super::exact::Exact;
-use super::keys::{Groups, take_all};
+use super::keys::{Groups, Whole, take_all};
+use super::outputs::Outputs;
+use super::portions::{Portions, Position};
 use crate::fault::{Fault, Result};
 use crate::reader::error_rows;
 use crate::span::Span;
@@ -44,6 +46,12 @@ pub(crate) struct Sums {
     pub partials: Schema,
     /// The key, then each total's exact bytes, then whether the key's row is withheld for overflow.
     pub state: Schema,
+}
+
+/// The spines that hold the totals from before a span.
+pub(super) struct Stored {
+    pub rows: Snapshot,
+    pub state: Snapshot,
 }
 
 /// The distinct times at which each key changes, in order of key and time.
@@ -82,15 +90,36 @@ impl Sums {
     }
 
     /// Adds partial sums to their keys' totals: retracts what each key had, and inserts what it has.
-    pub(super) fn add(&self, partials: &Groups, rows: &Snapshot, state: &Snapshot, span: Span) -> Result<Reduced> {
-        let mut reduced = Reduced::default();
-        if partials.ranges.is_empty() {
-            return Ok(reduced);
+    pub(super) async fn reduce(&self, whole: Whole, stored: &Stored, span: Span, out: &mut Outputs) -> Result<()> {
+        let portions = match whole {
+            Whole::Keys(partials) => return self.add(&partials, stored, &mut None, span)?.give(out).await,
+            Whole::LargeKey(portions) => Portions::new(portions, self.partials.key().len()),
+        };
+        let mut updates = Vec::with_capacity(portions.len());
+        for (index, portion) in portions.all.iter().enumerate() {
+            updates.extend((0..portion.len()).map(|update| Position::new(index, update)));
+            out.meter.spend(portion.len()).await;
         }
+        out.meter.sort(&mut updates, |&update| portions.time(update)).await;
+        let mut carried = None;
+        for slice in updates.chunks(portions.rows_at_once()) {
+            let partials = Groups::of(portions.updates_at(slice)?, portions.key_columns)?;
+            self.add(&partials, stored, &mut carried, span)?.give(out).await?;
+        }
+        Ok(())
+    }
+
+    /// One large key comes in slices, in order of time. Each leaves its last totals in `carried` for the next.
+    fn add(&self, partials: &Groups, stored: &Stored, carried: &mut Option<Vec<Exact>>, span: Span) -> Result<Reduced> {
+        let mut reduced = Reduced::default();
         let moments = Moments::of(partials);
         let mut totals = vec![vec![Exact::default(); moments.times.len()]; self.totals.len()];
         add_columns(&mut totals, partials.values(), &moments.of_update, &partials.updates.diffs)?;
-        if let Some(before) = span.lower {
+        if let Some(earlier) = carried.take() {
+            totals.iter_mut().zip(&earlier).for_each(|(sums, earlier)| sums[0].add(earlier, 1));
+            reduced = self.retract(earlier, partials, moments.times[0], span)?;
+        } else if let Some(before) = span.lower {
+            let Stored { rows, state } = stored;
             let keys = partials.keys()?;
             let mut counted = vec![false; partials.ranges.len()];
             for (spine, retractions) in [(state, &mut reduced.state), (rows, &mut reduced.rows)] {
@@ -111,7 +140,18 @@ impl Sums {
             }
         }
         self.emit(&totals, partials, &moments, span, &mut reduced)?;
+        *carried = totals.into_iter().map(|mut sums| sums.pop()).collect();
         Ok(reduced)
+    }
+
+    /// Takes back, at `time`, what was emitted for the `totals` of the one key in `partials`.
+    fn retract(&self, totals: Vec<Exact>, partials: &Groups, time: Time, span: Span) -> Result<Reduced> {
+        let key = Groups::of(Updates { times: time.into(), ..partials.updates.slice(0, 1) }, partials.key_columns)?;
+        let totals = Vec::from_iter(totals.into_iter().map(|sum| vec![sum]));
+        let mut emitted = Reduced::default();
+        self.emit(&totals, &key, &Moments::of(&key), span, &mut emitted)?;
+        let negate = |all: Vec<Updates>| all.iter().map(Updates::negate).collect::<Result<_, _>>();
+        Ok(Reduced { rows: negate(emitted.rows)?, state: negate(emitted.state)? })
     }
 
     fn emit(

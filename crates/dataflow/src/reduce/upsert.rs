@@ -1,21 +1,57 @@
 //! Resolves a tick's writes to an upsert table into plain signed updates.
 //!
 //! Each write carries its producer's name and its position to the key's owner. The greatest wins, so
-//! the outcome does not depend on which worker admitted what, or on the order of arrival.
+//! the outcome does not depend on which worker admitted what, or on the order of arrival. Many writes under a long
+//! name carry an alias, and the name travels once, in the stage's note.
 
+use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, StringArray, UInt32Array, UInt64Array};
 use arrow::datatypes::{DataType, UInt64Type};
+use serde::{Deserialize, Serialize};
 use trace::{Batch, Column, Read, Schema, Snapshot, Updates};
 
 use super::Reduced;
 use super::keys::{Groups, WholeKeys};
 use crate::fault::Result;
+use crate::routes::WorkerId;
 use crate::span::Span;
+use crate::worker::Input;
 
 /// A sender sifts its writes once more than one in this many repeats a key.
 const REPEATED_SHARE: usize = 32;
+
+/// A chunk stores a text this short once if all its rows have it.
+const MAX_SHARED_NAME_BYTES: usize = 23;
+/// An alias goes to every worker, so it must save much more than it takes in a large cluster.
+const MIN_ALIASED_BYTES: usize = 256 << 10;
+
+/// The producer that each of one tick's aliases stands for.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Aliases(BTreeMap<String, String>);
+
+impl Aliases {
+    /// Gives `input`'s producer an alias, if that saves much. No name starts with two zero bytes, and no other worker's
+    /// alias with this one's number.
+    pub fn shorten(&mut self, input: &mut Input, me: WorkerId) {
+        let name_bytes = input.producer.len();
+        if name_bytes > MAX_SHARED_NAME_BYTES && name_bytes * input.updates.len() >= MIN_ALIASED_BYTES {
+            let alias = format!("\0\0{}.{}", me.0, self.0.len());
+            let name = std::mem::replace(&mut input.producer, alias.as_str().into());
+            self.0.insert(alias, name.to_string());
+        }
+    }
+
+    pub fn merge(&mut self, other: Aliases) {
+        self.0.extend(other.0);
+    }
+
+    fn name<'a>(&'a self, producer: &'a str) -> &'a str {
+        self.0.get(producer).map_or(producer, String::as_str)
+    }
+}
 
 /// The table's columns, then the producer and the position. A deletion's values may be NULL.
 pub(crate) fn ordered_schema(table: &Schema) -> Result<Schema> {
@@ -36,28 +72,39 @@ pub(crate) fn ordered_writes(mut writes: Updates, producer: &str, first_ordinal:
 }
 
 /// The position of each key's last write.
-fn last(writes: &Groups) -> Vec<u32> {
+fn last(writes: &Groups, aliases: &Aliases) -> Vec<u32> {
     let [.., producers, ordinals] = &writes.updates.columns[..] else { return Vec::new() };
     let (producers, ordinals) = (producers.as_string::<i32>(), ordinals.as_primitive::<UInt64Type>());
-    let order = |&write: &usize| (producers.value(write), ordinals.value(write));
-    writes.ranges.iter().filter_map(|writes| Some(writes.clone().max_by_key(order)? as u32)).collect()
+    let order = |&write: &usize| (aliases.name(producers.value(write)), ordinals.value(write));
+    let last =
+        |writes: &Range<usize>| if writes.len() == 1 { Some(writes.start) } else { writes.clone().max_by_key(order) };
+    writes.ranges.iter().filter_map(|writes| Some(last(writes)? as u32)).collect()
 }
 
 /// Drops the writes that others in the batch replace, if they are many. A hot key then costs its owner one write for
 /// each sender.
-pub(crate) fn last_writes(writes: Batch) -> Result<Batch> {
+pub(crate) fn last_writes(writes: Batch, aliases: &Aliases) -> Result<Batch> {
     if writes.len() - writes.keys() <= writes.len() / REPEATED_SHARE {
         return Ok(writes);
     }
-    let groups = WholeKeys::new(writes.read(Read::all()), writes.schema().key().len());
-    let kept = groups.map(|groups| groups.and_then(|groups| Ok(groups.updates.take(&last(&groups).into())?)));
-    let mut kept = kept.collect::<Result<Vec<_>>>()?;
-    kept.retain(|writes| !writes.is_empty());
+    let key_columns = writes.schema().key().len();
+    let mut keys = WholeKeys::new(key_columns);
+    let mut kept = Vec::new();
+    for portion in writes.read(Read::all()).map(Some).chain([None]) {
+        let wholes = match portion {
+            Some(portion) => keys.push(portion?)?,
+            None => keys.finish()?,
+        };
+        for whole in wholes {
+            let groups = whole.into_groups(key_columns)?;
+            kept.push(groups.updates.take(&last(&groups, aliases).into())?);
+        }
+    }
     Ok(Batch::sort(writes.schema(), &kept)?)
 }
 
 /// Retracts each written key's row, and inserts its last write unless that deletes.
-pub(super) fn resolve(writes: &Groups, table: &Snapshot, span: Span) -> Result<Reduced> {
+pub(super) fn resolve(writes: &Groups, aliases: &Aliases, table: &Snapshot, span: Span) -> Result<Reduced> {
     let mut reduced = Reduced::default();
     let ([row @ .., _, _], Some(before)) = (&writes.updates.columns[..], span.lower) else {
         return Ok(reduced);
@@ -65,7 +112,7 @@ pub(super) fn resolve(writes: &Groups, table: &Snapshot, span: Span) -> Result<R
     for replaced in table.probe_latest(&writes.keys()?, writes.ranges.len(), before)? {
         reduced.rows.push(Updates { times: span.upper.into(), ..replaced?.updates.negate()? });
     }
-    let inserted = last(writes).into_iter().filter(|&write| writes.updates.diffs[write as usize] > 0);
+    let inserted = last(writes, aliases).into_iter().filter(|&write| writes.updates.diffs[write as usize] > 0);
     let inserted = UInt32Array::from_iter_values(inserted);
     reduced.rows.push(Updates::new(super::keys::take_all(row, &inserted)?, span.upper, vec![1; inserted.len()]));
     Ok(reduced)

@@ -5,28 +5,40 @@
 
 use std::collections::BTreeMap;
 
-use trace::Time;
+use trace::{Batch, Time};
 
 use super::job::Job;
 use crate::fault::Result;
 use crate::linear::Context;
-use crate::plan::ArrangementId;
+use crate::plan::{ArrangementId, Origin, Plan};
+use crate::reduce::Aliases;
+use crate::routes::WorkerId;
 use crate::shards::Shelf;
+use crate::sorter::text_bytes;
 use crate::worker::Input;
+
+/// Long texts count as one update for each so many bytes, which lets a view give twice their size within the tick.
+const TEXT_BYTES_PER_UPDATE: usize = 256;
 
 #[derive(Default)]
 pub(crate) struct Entry {
     time: Time,
     pub updates: usize,
+    /// Whether views are to be derived from it as far as they can be. It must then be sorted before its round begins.
+    pub derives_views: bool,
+    pub aliases: Aliases,
     inputs: BTreeMap<ArrangementId, Vec<Input>>,
     begun: BTreeMap<ArrangementId, Job>,
 }
 
 impl Entry {
-    pub fn new(time: Time, inputs: Vec<Input>) -> Entry {
+    pub fn new(time: Time, inputs: Vec<Input>, plan: &Plan, me: WorkerId) -> Entry {
         let mut entry = Entry { time, ..Entry::default() };
-        for input in inputs {
-            entry.updates += input.updates.len();
+        for mut input in inputs {
+            if plan.arrangement(input.table).is_some_and(|table| matches!(table.origin, Origin::Upsert)) {
+                entry.aliases.shorten(&mut input, me);
+            }
+            entry.updates += input.updates.len().max(text_bytes(&input.updates) / TEXT_BYTES_PER_UPDATE);
             entry.inputs.entry(input.table).or_default().push(input);
         }
         entry
@@ -38,13 +50,22 @@ impl Entry {
             let Some(table) = shelf.get(id).filter(|table| table.program.is_table() && table.hot.is_empty()) else {
                 continue;
             };
-            let begin = || Job::admit_unspread(&table.program, inputs.clone(), self.time);
+            let begin = || Job::admit_unspread(&table.program, inputs.clone(), self.aliases.clone(), self.time);
             let job = self.begun.entry(id).or_insert_with(begin);
             if job.has_work() {
                 return job.prepare().map(|()| true);
             }
         }
         Ok(false)
+    }
+
+    /// All of a table's input, unless some has yet to be sorted, or came presorted and has yet to be given its time.
+    pub(super) fn sorted(&self, table: ArrangementId) -> Option<Vec<Batch>> {
+        let Some(inputs) = self.inputs.get(&table) else { return Some(Vec::new()) };
+        if inputs.iter().any(|input| input.presorted.is_some()) {
+            return None;
+        }
+        self.begun.get(&table).filter(|job| !job.has_work()).map(Job::prepared_rows)
     }
 
     pub(super) fn tables(&self) -> impl Iterator<Item = ArrangementId> {
@@ -55,6 +76,6 @@ impl Entry {
     pub(super) fn take_job(&mut self, context: &Context) -> Job {
         let inputs = self.inputs.remove(&context.id).unwrap_or_default();
         let begun = self.begun.remove(&context.id).filter(|_| !context.hot.contains_key(&context.id));
-        begun.unwrap_or_else(|| Job::admit(context, inputs))
+        begun.unwrap_or_else(|| Job::admit(context, inputs, self.aliases.clone()))
     }
 }

@@ -2,16 +2,18 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
-use trace::{Batch, PlaceSet, Schema, Time, Updates};
+use trace::{Batch, PlaceSet, Read, Schema, Time, Updates};
 
+use super::allowance::TIME_PER_UPDATE;
 use crate::fault::Result;
 use crate::hot::{self, HotKeys, Sample};
-use crate::linear::{Context, Outcome, Portion, in_places};
+use crate::linear::{Clock, Context, Outcome, Portion, in_places};
 use crate::program::{Guests, Program};
-use crate::reduce::{Combiner, Method, last_writes, ordered_writes, overflow_errors};
+use crate::reduce::{Aliases, Combiner, Method, last_writes, ordered_writes, overflow_errors};
 use crate::shards::{Part, Shards};
-use crate::sorter::{Sorter, text_bytes};
+use crate::sorter::{Sorter, slices};
 use crate::span::Span;
 use crate::worker::Input;
 
@@ -19,12 +21,12 @@ use crate::worker::Input;
 const STEP_UPDATES: usize = 32_000;
 /// What a portion counts for at least, since even an empty one took work.
 const LEAST_PORTION_UPDATES: usize = 1_000;
+/// Large rows count as one for each so many bytes, since their owners must receive, merge and reduce all of those. The
+/// base allowance is then 32 MB.
+const BYTES_PER_UPDATE: usize = 64;
 const SAMPLED_PORTIONS: usize = 64;
-/// The part of a build that is reading. The rest is merging what has arrived.
-const READING_SHARE: f64 = 0.9;
-/// Input is taken in slices of at most this many rows, and about this much text.
-const SLICE_UPDATES: usize = 16_000;
-const SLICE_TEXT_BYTES: usize = 2 << 20;
+/// A presorted batch is sent in pieces of about this size, as if it had been sorted a step at a time.
+const PIECE_BYTES: usize = 2 << 20;
 
 /// What one portion of a source gave.
 struct Yield {
@@ -42,10 +44,20 @@ pub(super) struct Job {
     sorters: BTreeMap<Part, Sorter>,
     /// What was sorted before the job's stage began.
     ready: VecDeque<(Part, Batch)>,
+    /// Input that came sorted, and lacks only its time.
+    presorted: VecDeque<(Batch, Time)>,
+    /// The producers that its upserts name by an alias.
+    aliases: Aliases,
     /// In a rebuild, the only places for which updates are wanted.
     pub wanted: Option<PlaceSet>,
-    /// What it has cost, with each portion counted as some work.
+    /// What it has cost, with each portion counted as some work, each step as at least its time, and each batch as at
+    /// least its bytes.
     pub read_updates: usize,
+    /// How much of that is for time alone.
+    pub slow_updates: usize,
+    /// Whether its cost sizes the next pass. Portions then count as they are, since a smaller pass has no fewer.
+    is_in_pass: bool,
+    clock: Clock,
     /// The rows that it has read, and those that came of them.
     rows_in: usize,
     rows_out: usize,
@@ -64,8 +76,13 @@ impl Job {
             combiner: None,
             sorters: BTreeMap::new(),
             ready: VecDeque::new(),
+            presorted: VecDeque::new(),
+            aliases: Aliases::default(),
             wanted: None,
             read_updates: 0,
+            slow_updates: 0,
+            is_in_pass: false,
+            clock: || Duration::ZERO,
             rows_in: 0,
             rows_out: 0,
             input_rows: None,
@@ -74,22 +91,34 @@ impl Job {
     }
 
     /// Takes a table's input into a tick, and puts its hot keys' rows where they belong.
-    pub fn admit(context: &Context, inputs: Vec<Input>) -> Job {
+    pub fn admit(context: &Context, inputs: Vec<Input>, aliases: Aliases) -> Job {
         let (program, span) = (&context.own.program, context.span);
         let (time, placing) = (span.upper, Placing::of(context));
-        let slices = slices(program, inputs, time);
-        let slices = slices.map(move |slice| Ok(Yield { read_updates: slice.len(), outputs: placing.place(slice)? }));
+        let presorted = presorted(&inputs);
+        // The rows of a hot key go to its pieces, so an order that was made without them is of no use.
+        let (resorted, presorted) =
+            if placing.hot.is_some() { (presorted, Vec::new()) } else { (Vec::new(), presorted) };
+        let resorted = resorted.into_iter().flat_map(|batch| batch.read(Read { splits_counts: true, ..Read::all() }));
+        let slices = unsorted(program, inputs, time).map(Ok).chain(resorted).map(move |slice| {
+            let slice = Updates { times: time.into(), ..slice? };
+            Ok(Yield { read_updates: slice.len(), outputs: placing.place(slice)? })
+        });
         let record =
             context.hot.get(&context.id).filter(|_| context.is_first_worker).map(|hot| {
                 Ok(Yield { read_updates: 0, outputs: vec![(Part::SPELLS, hot::record::changes(hot, time))] })
             });
-        Job::new(program, slices.chain(moves(context)).chain(record))
+        Job {
+            presorted: pieces(presorted, time),
+            aliases,
+            ..Job::new(program, slices.chain(moves(context)).chain(record))
+        }
     }
 
     /// What [`Job::admit`] gives for a table that has no spells, which can be made before its tick begins.
-    pub fn admit_unspread(program: &Arc<Program>, inputs: Vec<Input>, time: Time) -> Job {
+    pub fn admit_unspread(program: &Arc<Program>, inputs: Vec<Input>, aliases: Aliases, time: Time) -> Job {
         let whole = |slice: Updates| Ok(Yield { read_updates: slice.len(), outputs: vec![(Part::ROWS, slice)] });
-        Job::new(program, slices(program, inputs, time).map(whole))
+        let presorted = pieces(presorted(&inputs), time);
+        Job { presorted, aliases, ..Job::new(program, unsorted(program, inputs, time).map(whole)) }
     }
 
     /// Runs a derived arrangement's flow, and puts its hot keys' rows where they belong.
@@ -106,6 +135,8 @@ impl Job {
             })));
         }
         let mut job = Job::new(program, sources.into_iter().flatten().chain(moves(context)));
+        job.clock = context.clock;
+        job.is_in_pass = context.share.is_some();
         let inputs = program.inputs.iter().filter_map(|&input| context.shelf.get(input));
         job.input_rows = span.lower.is_none().then(|| inputs.map(Shards::live_rows).sum());
         if let Some(Method::Accumulate(sums)) = &program.method {
@@ -116,14 +147,19 @@ impl Job {
 
     /// Looks at the keys of a new arrangement's first rows.
     pub fn sample(context: &Context) -> Result<Job> {
+        let context = &Context { share: None, ..*context };
         let key =
             |shards: &Shards| Vec::from_iter(shards.schema(Part::ROWS).key().iter().map(|key| key.data_type.clone()));
         let inputs = context.own.program.inputs.iter();
         let alike =
             inputs.filter(|&&input| context.shelf.get(input).is_some_and(|input| key(input) == key(context.own)));
         let inherited = alike.filter_map(|input| context.hot.get(input)).flat_map(|hot| hot.current()).collect();
-        let job = Job::derive(context)?;
-        let yields = job.yields.map(|yields| Box::new(yields.take(SAMPLED_PORTIONS)) as Yields);
+        // Pieces are read last, so a sample of the whole would miss them.
+        let job = Job::derive(&Context { hot: &BTreeMap::new(), ..*context })?;
+        let pieces = (!context.hot.is_empty()).then(|| Job::derive(&Context { only_pieces: true, ..*context }));
+        let pieces = pieces.transpose()?.and_then(|pieces| pieces.yields);
+        let samples = [job.yields, pieces].into_iter().flatten().flat_map(|yields| yields.take(SAMPLED_PORTIONS));
+        let yields = Some(Box::new(samples) as Yields);
         Ok(Job { yields, sample: Some(Sample::new(inherited)), ..job })
     }
 
@@ -137,10 +173,13 @@ impl Job {
         self.input_rows.map(|rows| (self.rows_in.max(1) as f64 / rows.max(1) as f64).min(1.0))
     }
 
-    /// If the job builds its arrangement, about how far it has come.
-    pub fn built_share(&self) -> Option<f64> {
-        let share = self.read_share().filter(|_| self.sample.is_none())?;
-        Some(READING_SHARE * if self.is_done() { 1.0 } else { share })
+    /// Takes what is staged in this worker's share of a pass, to be reduced.
+    pub fn unstage(context: &Context) -> Job {
+        let program = &context.own.program;
+        let (staged, share) = program.staged.zip(context.share).expect("only a view with a reducer has such a pass");
+        let staged = context.own.snapshot(staged);
+        let batches = share.ranges().iter().flat_map(|&range| staged.batches(range, context.span.upper));
+        Job { ready: batches.map(|batch| (Part::ROWS, batch)).collect(), ..Job::idle(program) }
     }
 
     /// Keeps the guests of an arrangement's joins up to date.
@@ -168,8 +207,13 @@ impl Job {
         Job::new(program, errors)
     }
 
+    /// Does nothing but make its stage happen.
+    pub fn idle(program: &Arc<Program>) -> Job {
+        Job::new(program, std::iter::empty())
+    }
+
     pub fn is_done(&self) -> bool {
-        self.ready.is_empty() && !self.has_work()
+        self.ready.is_empty() && self.presorted.is_empty() && !self.has_work()
     }
 
     pub fn has_work(&self) -> bool {
@@ -183,8 +227,16 @@ impl Job {
         Ok(())
     }
 
+    /// The rows that it has sorted ahead of time.
+    pub fn prepared_rows(&self) -> Vec<Batch> {
+        self.ready.iter().filter(|(part, _)| *part == Part::ROWS).map(|(_, batch)| batch.clone()).collect()
+    }
+
     /// Gives one batch, or else reads some thousands of rows.
     pub fn step(&mut self) -> Result<Option<(Part, Batch)>> {
+        if let Some((piece, time)) = self.presorted.pop_front() {
+            return Ok(Some((Part::ROWS, piece.at_time(time))));
+        }
         self.ready.pop_front().map_or_else(|| self.work(), |ready| Ok(Some(ready)))
     }
 
@@ -193,11 +245,15 @@ impl Job {
         let mut ripe = self.sorters.iter_mut().filter(|(_, sorter)| sorter.is_full() || used_up && !sorter.is_empty());
         if let Some((part, sorter)) = ripe.next() {
             let batch = sorter.flush()?;
+            self.read_updates += (batch.size_bytes() / BYTES_PER_UPDATE).saturating_sub(batch.len());
             let upsert = matches!(self.program.method, Some(Method::Upsert));
-            return Ok(Some((*part, if upsert { last_writes(batch)? } else { batch })));
+            return Ok(Some((*part, if upsert { last_writes(batch, &self.aliases)? } else { batch })));
         }
         let mut step_updates = 0;
-        while step_updates < STEP_UPDATES && !self.sorters.values().any(Sorter::is_full) {
+        let mut timed_updates = 0;
+        let rows_before = self.rows_in;
+        let began = (self.clock)();
+        while step_updates.max(timed_updates) < STEP_UPDATES && !self.sorters.values().any(Sorter::is_full) {
             let Some(next) = self.yields.as_mut().and_then(Iterator::next).transpose()? else {
                 self.yields = None;
                 let mut partials = Vec::new();
@@ -208,8 +264,11 @@ impl Job {
             step_updates += next.read_updates.max(LEAST_PORTION_UPDATES);
             self.rows_in += next.read_updates;
             next.outputs.into_iter().try_for_each(|(part, updates)| self.take(part, updates))?;
+            timed_updates = (self.clock)().saturating_sub(began).div_duration_f64(TIME_PER_UPDATE) as usize;
         }
-        self.read_updates += step_updates;
+        let counted_updates = if self.is_in_pass { self.rows_in - rows_before } else { step_updates };
+        self.read_updates += counted_updates.max(timed_updates);
+        self.slow_updates += timed_updates.saturating_sub(step_updates);
         Ok(None)
     }
 
@@ -241,16 +300,24 @@ impl Job {
     }
 }
 
-/// A table's input, in slices that take a short step each.
-fn slices(program: &Program, inputs: Vec<Input>, time: Time) -> impl Iterator<Item = Updates> + use<> {
+/// A table's input that has yet to be sorted, in slices that take a short step each.
+fn unsorted(program: &Program, inputs: Vec<Input>, time: Time) -> impl Iterator<Item = Updates> + use<> {
     let upsert = program.method.is_some();
     inputs.into_iter().flat_map(move |Input { updates, producer, ordinal, .. }| {
-        let rows = (updates.len() / (text_bytes(&updates) / SLICE_TEXT_BYTES + 1)).clamp(1, SLICE_UPDATES);
-        (0..updates.len()).step_by(rows).map(move |first| {
-            let slice = Updates { times: time.into(), ..updates.slice(first, rows.min(updates.len() - first)) };
+        slices(updates).map(move |(first, slice)| {
+            let slice = Updates { times: time.into(), ..slice };
             if upsert { ordered_writes(slice, &producer, ordinal.saturating_add(first as u64)) } else { slice }
         })
     })
+}
+
+fn presorted(inputs: &[Input]) -> Vec<Batch> {
+    inputs.iter().filter_map(|input| input.presorted.clone()).collect()
+}
+
+/// The pieces of `batches`, each with the `time` that it is to be given.
+fn pieces(batches: Vec<Batch>, time: Time) -> VecDeque<(Batch, Time)> {
+    batches.iter().flat_map(|batch| batch.pieces(PIECE_BYTES)).map(|piece| (piece, time)).collect()
 }
 
 /// What decides where an arrangement's new rows go.
@@ -286,7 +353,8 @@ impl Placing {
 /// Moves the older rows of the keys whose spells start or end.
 fn moves(context: &Context) -> impl Iterator<Item = Result<Yield>> + Send + use<> {
     let rows = context.hot.get(&context.id).map(|hot| context.shelf.rows(context.own, hot.clone()));
-    let moves = rows.map(|rows| hot::own_moves(&rows, context.span)).into_iter().flatten();
+    let places = context.share.cloned().unwrap_or_else(PlaceSet::all);
+    let moves = rows.map(|rows| hot::own_moves(&rows, context.span, places)).into_iter().flatten();
     moves.map(|moves| moves.map(|moves| Yield { read_updates: moves[0].len(), outputs: placed(moves) }))
 }
 

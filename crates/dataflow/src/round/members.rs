@@ -6,10 +6,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use trace::{PlaceSet, Time};
+use trace::Time;
 
+use super::passes::Passes;
 use crate::exchange::RoundId;
 use crate::fault::Result;
+use crate::gaps::{Gaps, Reach};
 use crate::hot::HotKeys;
 use crate::plan::ArrangementId;
 use crate::program::Program;
@@ -23,6 +25,8 @@ pub(crate) struct Member {
     pub behind: bool,
     /// Whether it has no rows on any worker yet, and should be searched for hot keys first.
     pub sampled: bool,
+    /// Whether an input has not come as far as the round on this worker.
+    lacks_input: bool,
 }
 
 pub(crate) struct Members {
@@ -31,35 +35,81 @@ pub(crate) struct Members {
     pub all: BTreeMap<ArrangementId, Member>,
     /// The members whose rows may have changed or moved.
     pub changed: BTreeSet<ArrangementId>,
+    /// The views whose changes have come with the tables' in stage zero, and only wait to be landed.
+    pub derived_early: BTreeSet<ArrangementId>,
     /// The spells that the round goes by. Later ticks may decide others meanwhile.
     pub hot: BTreeMap<ArrangementId, Arc<HotKeys>>,
-    /// In a rebuild, the places to recompute.
-    pub missing: Option<PlaceSet>,
+    /// In the background, unless its one member has nothing to catch up on.
+    pub passes: Option<Passes>,
 }
 
 impl Members {
     pub fn new(round: RoundId, upper: Time) -> Members {
-        Members { round, upper, all: BTreeMap::new(), changed: BTreeSet::new(), hot: BTreeMap::new(), missing: None }
+        Members {
+            round,
+            upper,
+            all: BTreeMap::new(),
+            changed: BTreeSet::new(),
+            derived_early: BTreeSet::new(),
+            hot: BTreeMap::new(),
+            passes: None,
+        }
     }
 
     /// Adds an arrangement, once all is decided about its inputs and its spells.
     pub fn add(&mut self, id: ArrangementId, shelf: &Shelf) {
-        let Shards { program, incarnation, standing, frontier, hot, .. } = &shelf[id];
-        let (behind, empty) = match &self.missing {
-            Some(missing) => (!missing.is_empty(), *missing == PlaceSet::all()),
-            None => (!matches!(standing, Standing::Live { .. }), frontier.is_none()),
-        };
+        let Shards { program, incarnation, standing, frontier, gaps, hot, .. } = &shelf[id];
+        if !gaps.is_empty() {
+            assert!(self.all.is_empty() && *frontier == Some(self.upper), "{id} must be rebuilt before it advances");
+            self.passes = Passes::new(gaps.clone(), self.upper, program);
+        } else if matches!(self.round, RoundId::Background { .. }) {
+            let gaps = Gaps::everywhere(frontier.map_or(Reach::Nothing, Reach::Through), self.upper);
+            self.passes = Passes::new(gaps, self.upper, program);
+        }
         let member = Member {
             program: program.clone(),
             incarnation: *incarnation,
-            behind,
-            sampled: empty && program.may_spread,
+            behind: *standing != Standing::Live,
+            sampled: frontier.is_none() && program.may_spread,
+            lacks_input: false,
         };
         self.all.insert(id, member);
         let spread = program.inputs.iter().chain([&id]).filter(|id| !shelf[**id].hot.is_empty());
         self.hot.extend(spread.map(|id| (*id, shelf[*id].hot.clone())));
         if matches!(self.round, RoundId::Tick(_)) && hot.moves_at(self.upper) {
             self.changed.insert(id);
+        }
+    }
+
+    /// Chooses this worker's share of the pass that begins, if the round has passes.
+    pub fn begin_pass(&mut self, shelf: &Shelf, budget_updates: usize) {
+        let view = self.all.keys().next().and_then(|&id| self.shards(id, shelf));
+        if let Some((passes, view)) = self.passes.as_mut().zip(view) {
+            passes.begin(view, shelf, budget_updates);
+        }
+    }
+
+    /// Ends a pass, and says whether another follows.
+    pub fn end_pass(&mut self, shelf: &mut Shelf) -> bool {
+        let Some(&id) = self.all.keys().next() else { return false };
+        let view = self.shards(id, shelf).is_some().then(|| &mut shelf[id]);
+        let member = self.all.get_mut(&id).expect("it is the first");
+        member.sampled = false;
+        if let RoundId::Background { pass, .. } = &mut self.round {
+            *pass += 1;
+        }
+        self.passes.as_mut().is_some_and(|passes| passes.end(view, &member.program))
+    }
+
+    /// Takes in what came of the rounds that this one has waited for: the keys that their samples found, or their failure.
+    pub fn follow_inputs(&mut self, shelf: &Shelf) {
+        for member in self.all.values_mut() {
+            for &id in &member.program.inputs {
+                match shelf.get(id).filter(|input| input.is_complete_through(self.upper)) {
+                    Some(input) => self.hot.extend((!input.hot.is_empty()).then(|| (id, input.hot.clone()))),
+                    None => member.lacks_input = true,
+                }
+            }
         }
     }
 
@@ -89,17 +139,23 @@ impl Members {
 
     /// A member's shards, if this worker can still advance them.
     pub fn shards<'a>(&self, id: ArrangementId, shelf: &'a Shelf) -> Option<&'a Shards> {
-        let member = self.all.get(&id)?;
+        let member = self.all.get(&id).filter(|member| !member.lacks_input)?;
         shelf.get(id).filter(|shards| shards.incarnation == member.incarnation && shards.fault.is_none())
+    }
+
+    pub fn is_behind(&self, id: ArrangementId) -> bool {
+        self.all.get(&id).is_some_and(|member| member.behind)
     }
 
     /// The times over which a member advances, if this worker can still advance it.
     pub fn span(&self, id: ArrangementId, shelf: &Shelf) -> Option<Span> {
         let shards = self.shards(id, shelf)?;
-        let lower = shards.frontier.filter(|_| self.round != RoundId::Rebuild);
+        let pass = self.passes.as_ref().map(|passes| &passes.current);
+        let upper = pass.map_or(self.upper, |pass| pass.upper);
+        let lower = pass.map_or(shards.frontier, |pass| pass.from.complete_through());
         let floor = match lower {
             Some(lower) if self.all[&id].behind => lower,
-            Some(_) => self.upper,
+            Some(_) => upper,
             None => shards
                 .program
                 .inputs
@@ -108,7 +164,7 @@ impl Members {
                 .map(Shards::since)
                 .fold(shards.since(), Time::max),
         };
-        Some(Span { lower, floor: floor.min(self.upper), upper: self.upper })
+        Some(Span { lower, floor: floor.min(upper), upper })
     }
 
     /// Confines a view's fault to that view. A table's is passed on.

@@ -12,7 +12,9 @@ use trace::{PlaceSet, Time};
 use crate::fault::{Fault, Result};
 use crate::hot::{HotKeys, Weights};
 use crate::plan::ArrangementId;
+use crate::reduce::Aliases;
 use crate::routes::WorkerId;
+use crate::worker::{Fallback, Holdings, SavedTimes};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Note {
@@ -22,24 +24,45 @@ pub(crate) struct Note {
     pub left: BTreeSet<ArrangementId>,
     /// For each arrangement being built, the latest time before which some worker merged its history.
     pub floors: BTreeMap<ArrangementId, Time>,
+    /// In a pass: the places that the workers scan or reduce.
+    pub covered: PlaceSet,
     /// A tick's first stage: the views that have had a fault.
     pub faults: BTreeMap<ArrangementId, String>,
     /// A tick's first stage: the views that failed for lack of memory, and that some worker would try again.
     pub might_fit: BTreeSet<ArrangementId>,
-    /// A tick's first stage: whether some worker is still in a background round.
-    pub in_background: bool,
+    /// A tick's first stage: the views whose background rounds some worker has not finished.
+    pub in_background: BTreeSet<ArrangementId>,
+    /// A tick's first stage: whether some worker began it before the last tick was reopened, if it was. That worker could
+    /// not name the views that were then sent to the background.
+    pub may_predate_reopening: bool,
     /// A tick's first stage: the most input that one worker admitted.
     pub input_updates: usize,
+    /// A tick's first stage: the views that follow the input, and that some worker did not derive from its own.
+    pub underived: BTreeSet<ArrangementId>,
+    /// A tick's first stage: whether some worker owned far less of the last tick's input than another admitted.
+    pub was_input_uneven: bool,
+    /// A tick's first stage: the producers that some upserts name by an alias.
+    pub aliases: Aliases,
     /// The first stage after a change of plan: the workers that have each plan, by its fingerprint.
     pub plans: BTreeMap<u64, BTreeSet<WorkerId>>,
-    /// A rebuild's first stage: the places whose owners lack their derived arrangements.
-    pub missing: PlaceSet,
+    /// A generation's first note: the programs that the workers run.
+    pub programs: BTreeSet<u64>,
+    /// A generation's first note: what the workers have of each view.
+    pub holdings: BTreeMap<ArrangementId, Holdings>,
+    /// A generation's first note: the latest time before which some worker has merged each arrangement's history.
+    pub latest_since: BTreeMap<ArrangementId, Time>,
+    /// A generation's first note: how far back the views go that checkpoints have as of earlier times.
+    pub saved_times: SavedTimes,
+    /// A generation's first note: why some worker has let go of the history since the last checkpoint.
+    pub history_lost: Option<Fallback>,
     /// A first stage: the earliest history that some worker keeps or wants.
     pub kept_since: BTreeMap<ArrangementId, Time>,
-    /// A rebuild's first stage: the spells that some worker remembers.
+    /// A generation's first note: the spells of each table, from the one worker that has their record.
     pub spells: BTreeMap<ArrangementId, HotKeys>,
     /// A tick's first stage: the heaviest keys, and what they are measured against.
     pub weights: BTreeMap<ArrangementId, Weights>,
+    /// A tick's first stage, at a review: the least memory that some node can spare for moving keys.
+    pub spare_bytes: Option<usize>,
     /// The homes of keys that some worker's sample finds hot.
     pub hot: BTreeSet<(ArrangementId, u64)>,
     /// The homes of spread keys that some worker would keep so.
@@ -51,15 +74,25 @@ impl Note {
         self.changed.extend(other.changed);
         self.left.extend(other.left);
         merge_by(&mut self.floors, other.floors, Ord::max);
+        self.covered = self.covered.union(&other.covered);
         merge_by(&mut self.faults, other.faults, Ord::min);
         self.might_fit.extend(other.might_fit);
-        self.in_background |= other.in_background;
+        self.in_background.extend(other.in_background);
+        self.may_predate_reopening |= other.may_predate_reopening;
         self.input_updates = self.input_updates.max(other.input_updates);
+        self.underived.extend(other.underived);
+        self.was_input_uneven |= other.was_input_uneven;
+        self.aliases.merge(other.aliases);
         other.plans.into_iter().for_each(|(plan, workers)| self.plans.entry(plan).or_default().extend(workers));
-        self.missing = self.missing.union(&other.missing);
+        self.programs.extend(other.programs);
+        merge_by(&mut self.holdings, other.holdings, Holdings::merge);
+        merge_by(&mut self.latest_since, other.latest_since, Ord::max);
+        merge_by(&mut self.saved_times, other.saved_times, Ord::min);
+        self.history_lost = self.history_lost.max(other.history_lost);
         merge_by(&mut self.kept_since, other.kept_since, Ord::min);
-        merge_by(&mut self.spells, other.spells, HotKeys::merge);
+        self.spells.extend(other.spells);
         merge_by(&mut self.weights, other.weights, Weights::merge);
+        self.spare_bytes = self.spare_bytes.into_iter().chain(other.spare_bytes).min();
         self.hot.extend(other.hot);
         self.warm.extend(other.warm);
     }
@@ -92,12 +125,22 @@ impl Note {
     }
 }
 
-fn merge_by<V>(own: &mut BTreeMap<ArrangementId, V>, other: BTreeMap<ArrangementId, V>, pick: fn(V, V) -> V) {
+fn merge_by<K: Ord, V>(own: &mut BTreeMap<K, V>, other: BTreeMap<K, V>, pick: fn(V, V) -> V) {
     for (id, value) in other {
         let value = match own.remove(&id) {
             Some(known) => pick(known, value),
             None => value,
         };
         own.insert(id, value);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_encoding_is_that_of_the_samples() {
+        samples::Samples::default().of::<Note>("note").assert_unchanged("note");
     }
 }

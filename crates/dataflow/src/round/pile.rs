@@ -2,13 +2,18 @@
 //!
 //! A tick's few batches are merged once, at the end. A build's thousands are merged in tiers as they
 //! come, so no merge is wider than [`FAN_IN`] batches a tier.
+//!
+//! Batches of huge rows are merged two at a time, so that the many copies of one that a join can make add up as they
+//! come, and are not all held at once.
 
 use trace::{Batch, Fuel, Merge, Schema};
 
 const FAN_IN: usize = 32;
+/// A copy of a smaller row in each of [`FAN_IN`] batches comes to some tens of megabytes.
+const HUGE_ROW_BYTES: usize = 1 << 20;
 const STEP_FUEL: Fuel = Fuel(100_000);
 
-pub(super) struct Pile {
+pub(crate) struct Pile {
     schema: Schema,
     tiers: Vec<Vec<Batch>>,
     /// The merge under way, and the tier that its result joins.
@@ -38,9 +43,9 @@ impl Pile {
     /// Does a step of merging if a tier is full, and says whether it did.
     pub fn work(&mut self) -> bool {
         let merging = self.merging.take().or_else(|| {
-            let full = self.tiers.iter().position(|tier| tier.len() >= FAN_IN)?;
-            self.merging_bytes = self.tiers[full].iter().map(Batch::size_bytes).sum();
-            Some((Merge::new(&self.schema, std::mem::take(&mut self.tiers[full])), full + 1))
+            let (batches, tier) = self.tiers.iter_mut().zip(0..).find_map(|(tier, at)| Some((take_due(tier)?, at)))?;
+            self.merging_bytes = batches.iter().map(Batch::size_bytes).sum();
+            Some((Merge::new(&self.schema, batches), tier + 1))
         });
         let Some((mut merge, tier)) = merging else { return false };
         if merge.work(STEP_FUEL) {
@@ -65,4 +70,13 @@ impl Pile {
         self.merging = Some((Merge::new(&self.schema, batches), 0));
         None
     }
+}
+
+/// Removes the batches of `tier` that should be merged now, if there are any.
+fn take_due(tier: &mut Vec<Batch>) -> Option<Vec<Batch>> {
+    let has_huge_rows = |batch: &Batch| batch.size_bytes() > HUGE_ROW_BYTES * batch.len().max(1);
+    if tier.iter().filter(|batch| has_huge_rows(batch)).count() >= 2 {
+        return Some(tier.extract_if(.., |batch| has_huge_rows(batch)).take(2).collect());
+    }
+    (tier.len() >= FAN_IN).then(|| std::mem::take(tier))
 }

@@ -3,11 +3,13 @@
 //! Each hop holds a bounded number of bytes. A full hop stops the one before it, and the last hop
 //! always takes what comes, so waiting only ever points forward and can't deadlock. A relay merges
 //! what it has when that is enough for a frame, or when no more can come.
+//!
+//! A local stage's shuffle has no hops. Its rows arrive at once, and its errors and its note wait for a later one.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use trace::{Batch, PlaceRange, Schema};
+use trace::{Batch, PlaceRange, PlaceSet, Schema, Time};
 
 use super::note::Note;
 use crate::exchange::{Exchange, Frame, Received, RoundId, Stream};
@@ -32,6 +34,7 @@ pub(crate) struct Links {
     pub me: WorkerId,
     /// How many workers own places.
     pub workers: u32,
+    owned: PlaceSet,
     exchange: Box<dyn Exchange>,
     next: Vec<Next>,
 }
@@ -51,7 +54,20 @@ impl Links {
             Next { routes: routes.ranges().iter().map(position).collect(), neighbours }
         };
         let workers = routes.owners().len() as u32;
-        Links { me, workers, next: (0..exchange.hops().max(1)).map(hop).collect(), exchange }
+        Links { me, workers, owned: routes.owned(me), next: (0..exchange.hops().max(1)).map(hop).collect(), exchange }
+    }
+
+    /// How many of a batch's updates are at this worker's places.
+    fn owned_updates(&self, batch: &Batch) -> usize {
+        self.owned.ranges().iter().map(|&range| batch.slice(range).len()).sum()
+    }
+
+    pub fn reopen(&mut self, tick: Time) {
+        self.exchange.reopen(tick);
+    }
+
+    pub fn is_reopened(&self, tick: Time) -> bool {
+        self.exchange.last_reopened() == tick
     }
 }
 
@@ -75,6 +91,8 @@ pub(super) struct Shuffle {
     closed: bool,
     /// The batches whose places this worker owns.
     pub arrived: Vec<(Target, Batch)>,
+    /// If it is local, the errors that it was given.
+    pub unsent: Vec<(Target, Batch)>,
 }
 
 impl Shuffle {
@@ -87,7 +105,26 @@ impl Shuffle {
         links: &Links,
     ) -> Shuffle {
         let hops = links.next.iter().map(|_| Hop::default()).collect();
-        Shuffle { round, stage, programs, hops, note, closed: false, arrived: Vec::new() }
+        Shuffle { round, stage, programs, hops, note, closed: false, arrived: Vec::new(), unsent: Vec::new() }
+    }
+
+    /// One that sends nothing and waits for nobody.
+    pub fn local(round: RoundId, stage: u16, note: Note) -> Shuffle {
+        let programs = BTreeMap::new();
+        Shuffle {
+            round,
+            stage,
+            programs,
+            hops: Vec::new(),
+            note,
+            closed: false,
+            arrived: Vec::new(),
+            unsent: Vec::new(),
+        }
+    }
+
+    pub fn is_local(&self) -> bool {
+        self.hops.is_empty()
     }
 
     pub fn has_room(&self) -> bool {
@@ -95,10 +132,18 @@ impl Shuffle {
     }
 
     pub fn push(&mut self, target: Target, batch: Batch, links: &Links) {
-        if !batch.is_empty() {
-            self.note.changed.insert(target.0);
+        if batch.is_empty() {
+            return;
         }
-        self.route(0, target, &batch, links);
+        self.note.changed.insert(target.0);
+        if !self.is_local() {
+            self.route(0, target, &batch, links);
+        } else if target.1 == Part::ERRORS {
+            self.unsent.push((target, batch));
+        } else {
+            debug_assert_eq!(links.owned_updates(&batch), batch.len(), "{} was to keep its key", target.0);
+            self.arrived.push((target, batch));
+        }
     }
 
     /// Says that this worker will push no more.
@@ -108,7 +153,7 @@ impl Shuffle {
 
     /// Whether everything has been sent and has arrived, and the note is everyone's.
     pub fn is_done(&self) -> bool {
-        self.hops.iter().all(|hop| hop.sent_all && hop.received_all)
+        self.closed && self.hops.iter().all(|hop| hop.sent_all && hop.received_all)
     }
 
     /// Sends, receives and relays what it can, and says whether anything moved.

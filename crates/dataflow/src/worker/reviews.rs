@@ -3,19 +3,26 @@
 //! Each worker puts what it sees in a tick's first note, and all act on the merged note before the next tick, whose
 //! input is then the first to be placed anew. Only arrangements that are in the tick are reviewed, so a spell never
 //! starts or ends at a time already computed.
+//!
+//! A key moves in one tick, so it is spread only if every node has the memory for that. Otherwise it stays where it is,
+//! which costs balance and nothing else.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use trace::Time;
 
 use super::Tuning;
-use crate::fault::Result;
-use crate::hot::{self, HotKeys};
+use crate::hot;
+use crate::plan::ArrangementId;
 use crate::round::Note;
-use crate::shards::{Part, Shards, Shelf, Standing};
+use crate::shards::{Shards, Shelf, Standing};
 
 /// Spread keys are weighed at one review in this many.
 const REVIEWS_PER_COOLING: u64 = 100;
+/// A key's rows take this many times their size while they move: their retractions, their new copies, and the frames
+/// that carry each of those to owners and to replicas.
+const MOVING_COPIES: usize = 4;
 
 /// The review that falls due between two ticks.
 #[derive(Clone, Copy)]
@@ -35,54 +42,57 @@ impl Review {
         passes(period_ms).then_some(Review { time, cooling, workers })
     }
 
-    pub fn write(self, note: &mut Note, tuning: Tuning, shelf: &Shelf) {
+    pub fn write(self, note: &mut Note, tuning: Tuning, spare_bytes: Option<usize>, shelf: &Shelf) {
+        note.spare_bytes = spare_bytes;
         for (id, shards) in shelf.iter().filter(|(_, shards)| is_reviewed(shards)) {
             let rows = shelf.rows(shards, shards.hot.clone());
-            let weights = (self.workers > 1).then(|| hot::weigh(&rows, self.time, tuning.hot_updates));
-            note.weights.extend(weights.filter(|weights| *weights != Default::default()).map(|weights| (id, weights)));
+            let load_bytes = shards.stats().stored_bytes;
+            if self.workers > 1 {
+                let mut weights = hot::weigh(&rows, load_bytes, self.time, tuning.hot_updates);
+                if let Some(home) = self.cooling.and_then(|_| shards.hot.outgrown(self.workers)) {
+                    weights.add_spread_key(&rows, home);
+                }
+                note.weights.extend((weights != Default::default()).then_some((id, weights)));
+            }
             if self.cooling.is_some() && !shards.hot.is_empty() {
-                let is_warm = hot::is_warm(&rows, self.time, tuning.hot_updates);
+                let is_warm = hot::is_warm(&rows, load_bytes, self.time, tuning.hot_updates);
                 note.warm.extend(shards.hot.current().filter(|&home| is_warm(home)).map(|home| (id, home)));
                 note.kept_since.insert(id, shards.since());
             }
         }
     }
 
-    /// Starts and ends spells at `time`, which is that of the tick after the one that brought `note`.
-    pub fn act(self, note: &Note, time: Time, shelf: &mut Shelf) {
+    /// Starts and ends spells at `time`, which is that of the tick after the one that brought `note`. The views
+    /// that `left_late` count as in the tick, since other workers may have acted before they knew.
+    pub fn act(self, note: &Note, time: Time, left_late: &BTreeSet<ArrangementId>, shelf: &mut Shelf) {
+        let mut spare_bytes = note.spare_bytes.unwrap_or(usize::MAX);
+        let mut fits = |id, home| {
+            let moved_bytes = note.weights.get(&id).map_or(0, |weights| weights.moved_bytes(home));
+            spare_bytes.checked_sub(moved_bytes * MOVING_COPIES).map(|left| spare_bytes = left).is_some()
+        };
         for id in shelf.order() {
             let shards = &mut shelf[id];
-            if !is_reviewed(shards) {
+            if !(is_reviewed(shards) || shards.program.may_spread && left_late.contains(&id)) {
                 continue;
             }
             if let Some((settled, &since)) = self.cooling.zip(note.kept_since.get(&id)) {
                 let hot = Arc::make_mut(&mut shards.hot);
+                let outgrown = hot.outgrown(self.workers);
                 hot.forget(since);
                 hot.cool(time, settled, |place| note.warm.contains(&(id, place)));
-                hot.widen(time, self.workers);
+                if let Some(home) = outgrown.filter(|&home| fits(id, home)) {
+                    hot.widen(home, time, self.workers);
+                }
             }
             for place in note.weights.get(&id).map(|weights| weights.hot(&shards.hot)).unwrap_or_default() {
-                Arc::make_mut(&mut shards.hot).start(place, time, self.workers);
+                if fits(id, place) {
+                    Arc::make_mut(&mut shards.hot).start(place, time, self.workers);
+                }
             }
         }
     }
 }
 
 fn is_reviewed(shards: &Shards) -> bool {
-    shards.program.may_spread && matches!(shards.standing, Standing::Live { .. })
-}
-
-/// Puts the spells that this worker knows of in a rebuild's first note: a view's from memory, and a table's from its
-/// record. The record forgets spells along with its history, so no worker may keep the table readable for longer.
-pub(super) fn recall(note: &mut Note, start: Time, shelf: &Shelf) -> Result<()> {
-    for (id, shards) in shelf.iter().filter(|(_, shards)| shards.program.may_spread) {
-        let spells = if shards.program.is_table() {
-            note.floors.insert(id, shards.since());
-            hot::record::read(&shards.snapshot(Part::SPELLS), start)?
-        } else {
-            HotKeys::clone(&shards.hot)
-        };
-        note.spells.extend((!spells.is_empty()).then_some((id, spells)));
-    }
-    Ok(())
+    shards.program.may_spread && shards.standing == Standing::Live
 }

@@ -1,13 +1,15 @@
-//! Fails the view that is to blame when its node runs short of memory, and decides when to try it again.
+//! Fails the view that is to blame when its node runs short of memory, and decides when to try a failed view again.
 //!
 //! Most views grow with their tables. They are not to blame, and the node refuses writes instead. One that has failed
 //! is emptied on all workers like any faulty view, and stays so until there is reason to think that it would fit.
+//!
+//! A view that has failed, for any reason, gives up its history. Otherwise the rows that made it fail would do so
+//! again for as long as they were retained, though they had been retracted.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use trace::Time;
 
-use crate::exchange::RoundId;
 use crate::fault::{Fault, OUT_OF_MEMORY};
 use crate::plan::{ArrangementId, Plan};
 use crate::round::{Note, Round};
@@ -28,29 +30,79 @@ pub struct Shortage {
 }
 
 /// Gives the view that is most to blame a fault, if any is, and says whether it did.
-pub(super) fn shed<'a>(shortage: Shortage, rounds: impl Iterator<Item = &'a Round>, shelf: &mut Shelf) -> bool {
+pub(super) fn shed<'a>(
+    shortage: Shortage,
+    view_of: impl Fn(ArrangementId) -> Option<u64>,
+    rounds: impl Iterator<Item = &'a Round>,
+    shelf: &mut Shelf,
+) -> bool {
     let (mut unfinished, mut rebuilding) = (BTreeMap::<ArrangementId, usize>::new(), false);
     for round in rounds {
-        rebuilding |= round.members.round == RoundId::Rebuild;
+        rebuilding |= round.is_rebuild;
         round.unfinished_bytes().into_iter().for_each(|(id, bytes)| *unfinished.entry(id).or_default() += bytes);
     }
-    let unfinished = |id| unfinished.get(&id).copied().unwrap_or(0);
-    let sizes = Vec::from_iter(shelf.iter().map(|(id, shards)| (id, shards.stats().live_bytes + unfinished(id))));
+    let in_rounds = |id| unfinished.get(&id).copied().unwrap_or(0);
+    let sizes = Vec::from_iter(shelf.iter().map(|(id, shards)| (id, shards.stats().live_bytes + in_rounds(id))));
+    shelf.iter().for_each(|(id, shards)| *unfinished.entry(id).or_default() += shards.unfinished_bytes());
+    let unfinished = |id| unfinished[&id];
     let all_bytes: usize = sizes.iter().map(|(_, bytes)| bytes).sum();
     let (tables, views): (Vec<_>, Vec<_>) = sizes.into_iter().partition(|(id, _)| shelf[*id].program.is_table());
     let table_bytes: usize = tables.iter().map(|(_, bytes)| bytes).sum();
 
     let Shortage { share_bytes, is_acute } = shortage;
-    let is_to_blame = |&(id, bytes): &(ArrangementId, usize)| {
-        let has_exploded = bytes > (all_bytes / 2).max(3 * table_bytes).max(share_bytes / 8);
-        let is_new = shelf[id].frontier.is_none() && !rebuilding;
-        let allowed_bytes = if is_acute { Some(share_bytes / 64) } else { is_new.then_some(share_bytes / 16) };
-        shelf[id].fault.is_none() && (has_exploded || allowed_bytes.is_some_and(|allowed| unfinished(id) > allowed))
+    let exploded_bytes = (all_bytes / 2).max(3 * table_bytes).max(share_bytes / 8);
+    let acute_bytes = share_bytes / 64;
+    let is_new = |id: ArrangementId| (shelf[id].frontier.is_none() || shelf[id].gaps.is_building()) && !rebuilding;
+    let fault = |what: String, bytes: usize| {
+        let taken = bytes.div_ceil(1 << 20);
+        Some(Fault(format!("{OUT_OF_MEMORY}{what} had taken {taken} of one worker's {} MiB", share_bytes >> 20)))
     };
-    let Some((id, bytes)) = views.into_iter().filter(is_to_blame).max_by_key(|(_, bytes)| *bytes) else { return false };
-    let (taken, share) = (bytes.div_ceil(1 << 20), share_bytes >> 20);
-    shelf[id].fault = Some(Fault(format!("{OUT_OF_MEMORY}{id} had taken {taken} of one worker's {share} MiB")));
+    let is_to_blame = |&(id, bytes): &(ArrangementId, usize)| {
+        let allowed_bytes = if is_acute { Some(acute_bytes) } else { is_new(id).then_some(share_bytes / 16) };
+        let is_over = bytes > exploded_bytes || allowed_bytes.is_some_and(|allowed| unfinished(id) > allowed);
+        shelf[id].fault.is_none() && is_over
+    };
+    if let Some((id, bytes)) = views.iter().copied().filter(is_to_blame).max_by_key(|(_, bytes)| *bytes) {
+        shelf[id].fault = fault(id.to_string(), bytes);
+        return true;
+    }
+
+    // A view of hundreds of arrangements can fill a node though none of them is large.
+    let mut wholes = BTreeMap::<u64, WholeView>::new();
+    for (id, bytes) in views {
+        let Some(view) = view_of(id) else { continue };
+        let whole = wholes.entry(view).or_default();
+        whole.arrangements.insert(id);
+        whole.bytes += bytes;
+        whole.unfinished_bytes += unfinished(id);
+        whole.is_new |= is_new(id);
+        whole.has_fault |= shelf[id].fault.is_some();
+    }
+    let is_to_blame = |whole: &WholeView| {
+        let has_exploded = whole.bytes > exploded_bytes && (whole.is_new || is_acute);
+        let under_way_bytes = if whole.is_new { whole.bytes } else { whole.unfinished_bytes };
+        !whole.has_fault && (has_exploded || is_acute && under_way_bytes > acute_bytes)
+    };
+    let Some(whole) = wholes.into_values().filter(is_to_blame).max_by_key(|whole| whole.bytes) else { return false };
+    for &id in &whole.arrangements {
+        // The others are emptied because their inputs are.
+        let is_first = !shelf[id].program.inputs.iter().any(|input| whole.arrangements.contains(input));
+        if is_first || unfinished(id) > 0 {
+            shelf[id].fault = fault(format!("{id}, with the rest of its view,"), whole.bytes);
+        }
+    }
     true
+}
+
+/// All the arrangements that were made for one view.
+#[derive(Default)]
+struct WholeView {
+    arrangements: BTreeSet<ArrangementId>,
+    bytes: usize,
+    unfinished_bytes: usize,
+    /// Whether some of them have yet to be built.
+    is_new: bool,
+    has_fault: bool,
 }
 
 /// The views that have failed for lack of memory and are not yet built again.
@@ -80,13 +132,14 @@ impl Shed {
     /// Puts off, or brings forward, the next attempts. Comes once the tick after `previous` has taken in the note's
     /// faults.
     pub fn hear(&mut self, note: &Note, previous: Time, plan: &Plan, shelf: &mut Shelf) {
-        for (&id, attempt) in &mut self.0 {
-            if !has_failed(id, shelf) {
-                continue;
+        for id in shelf.order() {
+            if has_failed(id, shelf) {
+                // Reads of these times fail anyway.
+                shelf[id].set_since(previous);
             }
-            // Reads of these times fail anyway, and their history may be just what did not fit.
-            shelf[id].set_since(previous);
-            if note.might_fit.contains(&id) {
+        }
+        for (&id, attempt) in &mut self.0 {
+            if has_failed(id, shelf) && note.might_fit.contains(&id) {
                 shelf[id].standing = Standing::Failed { retry: previous };
                 attempt.table_rows.iter_mut().for_each(|(table, was)| *was = rows(*table, shelf));
             }

@@ -4,14 +4,10 @@
 //! allowance leaves that tick with all downstream of it, catches up in a background round, and tries
 //! again. Every decision here is a function of the plan and of notes, so all workers make the same.
 
-use std::sync::Arc;
+use std::collections::BTreeSet;
 
-use trace::{PlaceSet, Time};
+use trace::Time;
 
-use super::Tuning;
-
-use crate::exchange::RoundId;
-use crate::plan::ArrangementId;
 use crate::round::{Note, Round};
 use crate::shards::{Shelf, Standing};
 
@@ -21,12 +17,16 @@ const ALLOWANCE_PER_INPUT: usize = 8;
 const RETRY_MS: u64 = 1_000;
 const MOST_RETRY_DOUBLINGS: u32 = 6;
 
+/// Limits what a tick's views may cost, by the input that it is known to have.
+pub(super) fn allow(tick: &mut Round, input_updates: usize, base_allowance: usize) {
+    tick.allowance.limit(Some(input_updates.saturating_mul(ALLOWANCE_PER_INPUT).saturating_add(base_allowance)));
+}
+
 /// Gives a tick its views, once its first stage has brought `note`.
 pub(super) fn enter_tick(tick: &mut Round, note: &Note, base_allowance: usize, shelf: &mut Shelf) {
     let time = tick.members.upper;
-    tick.tuning.allowance_updates =
-        note.input_updates.saturating_mul(ALLOWANCE_PER_INPUT).saturating_add(base_allowance);
-    let mut emptied = Vec::new();
+    allow(tick, note.input_updates, base_allowance);
+    let mut emptied = BTreeSet::new();
     for id in shelf.order() {
         let program = shelf[id].program.clone();
         if program.is_table() {
@@ -34,7 +34,7 @@ pub(super) fn enter_tick(tick: &mut Round, note: &Note, base_allowance: usize, s
         }
         if note.faults.contains_key(&id) || program.inputs.iter().any(|input| emptied.contains(input)) {
             shelf.reset(id);
-            emptied.push(id);
+            emptied.insert(id);
         }
         let shards = &mut shelf[id];
         if let Some(why) = note.faults.get(&id) {
@@ -43,14 +43,15 @@ pub(super) fn enter_tick(tick: &mut Round, note: &Note, base_allowance: usize, s
             shards.standing = Standing::Failed { retry: Time(time.0.saturating_add(RETRY_MS << failures)) };
         }
         let wants_in = match shards.standing {
-            Standing::Live { .. } | Standing::Trying => true,
-            Standing::Waiting | Standing::Background { .. } => !note.in_background,
+            Standing::Live | Standing::Trying => true,
+            Standing::Waiting | Standing::Background { .. } => !note.in_background.contains(&id),
             Standing::Failed { retry } => retry <= time,
         };
-        if wants_in && !matches!(shards.standing, Standing::Live { .. }) {
+        if wants_in && shards.standing != Standing::Live {
             shards.standing = Standing::Trying;
         }
-        if wants_in && program.inputs.iter().all(|input| tick.members.all.contains_key(input)) {
+        let has_inputs = program.inputs.iter().all(|input| tick.members.all.contains_key(input));
+        if wants_in && has_inputs && !note.left.contains(&id) {
             tick.members.add(id, shelf);
         }
     }
@@ -63,67 +64,10 @@ pub(super) fn leave_tick(tick: &Round, shelf: &mut Shelf) {
         shards.standing = match (shards.standing, tick.members.all.contains_key(&id)) {
             (Standing::Trying, true) => {
                 shards.failure = None;
-                Standing::Live { joined: tick.members.upper }
+                Standing::Live
             }
-            (Standing::Live { .. } | Standing::Trying, false) => Standing::Waiting,
+            (Standing::Live | Standing::Trying, false) => Standing::Waiting,
             (standing, _) => standing,
         };
-    }
-}
-
-/// A round that takes every waiting view that it can to `upper`, unless there is none.
-pub(super) fn next_background(number: u64, upper: Time, tuning: Tuning, shelf: &mut Shelf) -> Option<Round> {
-    let mut round = Round::new(RoundId::Background(number), upper, tuning);
-    for id in shelf.order() {
-        let ready = |input: &ArrangementId| {
-            matches!(shelf[*input].standing, Standing::Live { .. } | Standing::Background { .. })
-        };
-        if shelf[id].standing == Standing::Waiting && shelf[id].program.inputs.iter().all(ready) {
-            shelf[id].standing = Standing::Background { upper };
-            round.members.add(id, shelf);
-        }
-    }
-    (!round.members.all.is_empty()).then_some(round)
-}
-
-/// Takes the views back to the committed time `start`, and to the places `kept`. One that was not in
-/// the tick at `start` may have got further on some workers than on others, so it is emptied.
-pub(super) fn cut_views(start: Time, kept: &PlaceSet, shelf: &mut Shelf) {
-    for id in shelf.order() {
-        let shards = &mut shelf[id];
-        if shards.program.is_table() {
-            continue;
-        }
-        shards.failure = None;
-        if shards.was_complete_at(start) {
-            shards.cut(start, kept);
-            continue;
-        }
-        shelf.reset(id);
-        if kept.is_empty() {
-            (shelf[id].standing, shelf[id].frontier) = (Standing::Live { joined: start }, Some(start));
-        }
-    }
-}
-
-/// Gives a rebuild the views that every worker has, in all the places that it kept.
-pub(super) fn enter_rebuild(rebuild: &mut Round, mut note: Note, shelf: &mut Shelf) {
-    rebuild.members.missing = Some(note.missing);
-    for id in shelf.order() {
-        if let Some(&since) = note.kept_since.get(&id) {
-            shelf[id].set_since(since);
-        }
-        if shelf[id].program.may_spread {
-            shelf[id].hot = Arc::new(note.spells.remove(&id).unwrap_or_default());
-        }
-        rebuild.members.add(id, shelf);
-    }
-    rebuild.members.remove(note.left, shelf);
-}
-
-/// Empties the views that the rebuild did not complete. They are built as new ones are.
-pub(super) fn leave_rebuild(rebuild: &Round, shelf: &mut Shelf) {
-    for id in shelf.order().into_iter().filter(|id| !rebuild.members.all.contains_key(id)) {
-        shelf.reset(id);
     }
 }

@@ -2,23 +2,38 @@
 //!
 //! `SEEDS=1000` runs more seeds than the default, and `FIRST_SEED` picks where they start.
 
+mod histories;
 mod simulation;
 mod views;
 
 use dataflow::Tuning;
 use simulation::{Seen, Simulation, Weather};
+use views::{KEY_KEEPING_VIEWS, VIEWS, View};
 
 /// A view that reads three pieces in one tick trails.
 fn tight() -> Tuning {
     Tuning { allowance_updates: 2_500, ..Tuning::default() }
 }
 
-fn run(weather: Weather) -> Seen {
+fn seeds(default_count: u64) -> impl Iterator<Item = u64> {
     let setting = |name, default| std::env::var(name).map_or(default, |text| text.parse().unwrap());
+    (setting("FIRST_SEED", 0)..).take(setting("SEEDS", default_count) as usize)
+}
+
+fn run(weather: Weather) -> Seen {
+    run_with(VIEWS, weather)
+}
+
+fn run_with(views: &'static [View], weather: Weather) -> Seen {
     let mut seen = Seen::default();
-    for seed in (setting("FIRST_SEED", 0)..).take(setting("SEEDS", 25) as usize) {
+    for seed in seeds(25) {
         println!("seed {seed}");
-        Simulation::run(seed, weather, 30, &mut seen);
+        // So few rows have so much history that a worker would seldom keep it for a checkpoint.
+        let held_history_percent = if seed % 4 == 0 { 50 } else { 5000 };
+        // Builds then take one pass, a few, or one for each row.
+        let pass_updates = [1_000_000, 20_000, 1_000][seed as usize % 3];
+        let weather = Weather { tuning: Tuning { held_history_percent, pass_updates, ..weather.tuning }, ..weather };
+        Simulation::run(seed, weather, views, if weather.absences { 60 } else { 30 }, &mut seen);
     }
     println!("{seen:?}");
     assert!(seen.answers > 0 && seen.errors > 0, "{seen:?}");
@@ -27,27 +42,28 @@ fn run(weather: Weather) -> Seen {
 
 #[test]
 fn views_are_right_in_any_order_of_steps_over_any_hops_and_credits() {
-    run(Weather { failures: false, new_views: false, tuning: Tuning::default() });
+    run(Weather { failures: false, absences: false, new_views: false, tuning: Tuning::default() });
 }
 
 #[test]
 fn views_are_right_when_workers_are_lost_and_shards_move_in_mid_round() {
-    assert!(run(Weather { failures: true, new_views: false, tuning: Tuning::default() }).handovers > 0);
+    let seen = run(Weather { failures: true, absences: false, new_views: false, tuning: Tuning::default() });
+    assert!(seen.increments > 0 && seen.restored_views > 0);
 }
 
 #[test]
 fn views_created_and_dropped_under_load_are_right() {
-    run(Weather { failures: false, new_views: true, tuning: Tuning::default() });
+    run(Weather { failures: false, absences: false, new_views: true, tuning: Tuning::default() });
 }
 
 #[test]
 fn views_that_trail_and_rejoin_are_right() {
-    assert!(run(Weather { failures: false, new_views: false, tuning: tight() }).trailing > 0);
+    assert!(run(Weather { failures: false, absences: false, new_views: false, tuning: tight() }).trailing > 0);
 }
 
 #[test]
 fn views_are_right_when_all_of_that_happens_at_once() {
-    assert!(run(Weather { failures: true, new_views: true, tuning: tight() }).trailing > 0);
+    assert!(run(Weather { failures: true, absences: false, new_views: true, tuning: tight() }).trailing > 0);
 }
 
 /// Almost any key that fills a batch is spread, and is soon gathered again.
@@ -57,7 +73,7 @@ fn feverish(tuning: Tuning) -> Tuning {
 
 #[test]
 fn views_are_right_while_keys_are_spread_and_gathered() {
-    let seen = run(Weather { failures: false, new_views: false, tuning: feverish(Tuning::default()) });
+    let seen = run(Weather { failures: false, absences: false, new_views: false, tuning: feverish(Tuning::default()) });
     assert!(seen.spread > 0 && seen.gathered > 0 && seen.spread_in_tables > 0);
 }
 
@@ -65,8 +81,59 @@ fn views_are_right_while_keys_are_spread_and_gathered() {
 fn hot_keys_stay_right_through_failures_new_views_and_trailing() {
     for allowance_updates in [4_500, 500_000] {
         let tuning = feverish(Tuning { allowance_updates, ..Tuning::default() });
-        let seen = run(Weather { failures: true, new_views: true, tuning });
+        let seen = run(Weather { failures: true, absences: false, new_views: true, tuning });
         assert!(seen.cut_switches > 0);
         assert!(seen.spread > 0 && seen.gathered > 0 && seen.spread_in_tables > 0);
+    }
+}
+
+#[test]
+fn hot_keys_stay_right_when_workers_return_and_rebuilds_are_cut_short() {
+    let seen = run(Weather { failures: true, absences: true, new_views: false, tuning: feverish(Tuning::default()) });
+    assert!(seen.returns > 0 && seen.cut_rebuilds > 0 && seen.spread > 0 && seen.gathered > 0);
+    assert!(seen.resumed_builds > 0);
+}
+
+#[test]
+fn new_and_trailing_views_stay_right_when_workers_return_and_rebuilds_are_cut_short() {
+    let tuning = feverish(Tuning { allowance_updates: 4_500, ..Tuning::default() });
+    let seen = run(Weather { failures: true, absences: true, new_views: true, tuning });
+    assert!(seen.returns > 0 && seen.cut_rebuilds > 0 && seen.commits_in_rebuilds > 0 && seen.trailing > 0);
+}
+
+/// Each pass of a build reads about one row on each worker.
+fn stormy(tuning: Tuning) -> Weather {
+    let tuning = Tuning { pass_updates: 1, held_history_percent: 5000, ..tuning };
+    Weather { failures: true, absences: false, new_views: false, tuning }
+}
+
+#[test]
+fn views_are_built_though_each_worker_fails_many_times_meanwhile() {
+    for seed in seeds(4) {
+        let tuning = if seed % 2 == 0 { Tuning::default() } else { feverish(Tuning::default()) };
+        let mut seen = Seen::default();
+        assert!(Simulation::run_storm(seed, stormy(tuning), true, &mut seen), "seed {seed}");
+        assert!(seen.resumed_builds > 0, "seed {seed}");
+    }
+}
+
+#[test]
+fn such_a_storm_starves_builds_that_no_checkpoint_saves() {
+    assert!(!Simulation::run_storm(0, stormy(Tuning::default()), false, &mut Seen::default()));
+}
+
+#[test]
+fn views_that_keep_their_key_are_right_when_ticks_are_reopened_for_errors_and_for_views_that_leave() {
+    for tuning in [Tuning::default(), Tuning { allowance_updates: 1_500, ..Tuning::default() }, tight()] {
+        let weather = Weather { failures: false, absences: false, new_views: false, tuning };
+        assert!(run_with(KEY_KEEPING_VIEWS, weather).reopened > 0);
+    }
+}
+
+#[test]
+fn reopened_ticks_stay_right_through_failures_new_views_and_hot_keys() {
+    for tuning in [tight(), feverish(tight()), feverish(Tuning::default())] {
+        let seen = run_with(KEY_KEEPING_VIEWS, Weather { failures: true, absences: true, new_views: true, tuning });
+        assert!(seen.reopened > 0);
     }
 }

@@ -1,5 +1,9 @@
 //! Workers stepped in a random order under random ticks, plans and failures. One seed replays it all.
 
+mod absences;
+mod checkpoints;
+mod storms;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
@@ -10,17 +14,19 @@ use dataflow::{ArrangementId, Event, Input, Plan, Reader, Routes, SpineId, Step,
 use rand::prelude::*;
 use trace::{Batch, PlaceRange, Read, Time, Updates};
 
-use crate::views::{BOUNDS, Bag, FACTS, LATEST, Row, VIEWS, World, bag, tables};
+use crate::views::{BOUNDS, Bag, FACTS, LATEST, Row, View, World, bag, tables};
 
 const SHAPES: &[&[u32]] = &[&[1], &[2], &[3], &[4], &[2, 2], &[3, 2], &[2, 1, 2], &[2, 2, 2]];
 /// How far `since` trails the committed time.
 const HISTORY_MS: u64 = 400;
-const SNAPSHOT_TICKS: usize = 11;
+const SHARDS: usize = 12;
 
 /// What a run does besides ticking.
 #[derive(Clone, Copy)]
 pub struct Weather {
     pub failures: bool,
+    /// Whether workers also return after missing a generation, and failures cut rebuilds short.
+    pub absences: bool,
     pub new_views: bool,
     pub tuning: Tuning,
 }
@@ -31,12 +37,24 @@ pub struct Seen {
     pub answers: usize,
     pub errors: usize,
     pub trailing: usize,
-    pub handovers: usize,
+    pub increments: usize,
+    /// Views that a worker took from snapshots, and brought up to date.
+    pub restored_views: u64,
+    /// Views that a worker went on building from where an earlier generation had stopped.
+    pub resumed_builds: usize,
     pub spread: usize,
     pub gathered: usize,
     pub spread_in_tables: usize,
     /// Generations that began while a tick that moves a table's rows was open.
     pub cut_switches: usize,
+    /// Workers that came back with their state after missing a generation.
+    pub returns: usize,
+    /// Generations that began during a rebuild.
+    pub cut_rebuilds: usize,
+    /// Ticks that were committed during one.
+    pub commits_in_rebuilds: usize,
+    /// How often a worker called the others back to a tick.
+    pub reopened: usize,
 }
 
 struct Tick {
@@ -51,35 +69,49 @@ pub struct Simulation<'a> {
     seen: &'a mut Seen,
     workers: Vec<Worker>,
     /// Of each shard.
-    owners: [u32; 12],
+    owners: [u32; SHARDS],
+    /// How many workers have yet to say `Loaded`, and `Rebuilt`.
+    loading: usize,
     rebuilding: usize,
+    absent: Vec<absences::Absent>,
+    commits_on_entry: usize,
+    /// The views that plans are made of.
+    definitions: &'static [View],
     plan: Arc<Plan>,
     /// Each view in the plan, with its arrangement and the time from which it must be readable.
     views: BTreeMap<usize, (ArrangementId, Time)>,
     committed: Vec<World>,
     uncommitted: VecDeque<Tick>,
-    /// Each batch with the time before which its history may have been merged.
-    saved: Vec<(SpineId, Batch, Time)>,
+    disks: checkpoints::Disks,
     clock: u64,
 }
 
-impl Simulation<'_> {
-    pub fn run(seed: u64, weather: Weather, ticks: usize, seen: &mut Seen) {
+impl<'a> Simulation<'a> {
+    fn new(seed: u64, weather: Weather, definitions: &'static [View], seen: &'a mut Seen) -> Self {
         let mut run = Simulation {
             random: StdRng::seed_from_u64(seed),
             weather,
             seen,
             workers: Vec::new(),
-            owners: [0; 12],
+            owners: [0; SHARDS],
+            loading: 0,
             rebuilding: 0,
+            absent: Vec::new(),
+            commits_on_entry: 0,
+            definitions,
             plan: Arc::default(),
             views: BTreeMap::new(),
             committed: vec![World::default()],
             uncommitted: VecDeque::new(),
-            saved: Vec::new(),
+            disks: Default::default(),
             clock: 0,
         };
         run.replan();
+        run
+    }
+
+    pub fn run(seed: u64, weather: Weather, definitions: &'static [View], ticks: usize, seen: &'a mut Seen) {
+        let mut run = Simulation::new(seed, weather, definitions, seen);
         run.new_generation();
         while run.committed.len() <= ticks {
             run.act();
@@ -102,7 +134,10 @@ impl Simulation<'_> {
     }
 
     fn act(&mut self) {
-        let ready = self.rebuilding == 0;
+        if self.fails_early() {
+            return self.new_generation();
+        }
+        let ready = self.loading == 0;
         match self.random.random_range(0..100) {
             0 if self.weather.failures && self.random.random_bool(0.15) => self.new_generation(),
             1..30 if ready && self.uncommitted.len() < 2 => self.open(),
@@ -135,12 +170,22 @@ impl Simulation<'_> {
         while let Some(event) = self.workers[worker].poll() {
             let at = |time: Time| self.uncommitted.iter().position(|tick| tick.world.now as u64 == time.0).unwrap();
             match event {
+                Event::Loaded => {
+                    self.loading -= 1;
+                    let stats = self.workers[worker].stats();
+                    self.seen.restored_views += stats.iter().filter(|stats| stats.is_from_snapshots).count() as u64;
+                    let recomputations = self.workers[worker].recomputations();
+                    let has_lost_nothing = |id| recomputations.iter().all(|it| it.view != id);
+                    let resumed = stats.iter().filter(|stats| stats.built_share < 1.0 && has_lost_nothing(stats.id));
+                    self.seen.resumed_builds += resumed.count();
+                }
                 Event::Rebuilt => self.rebuilding -= 1,
                 Event::Tables { time, batches } => {
                     let tick = at(time);
                     self.uncommitted[tick].batches.extend(batches);
                 }
-                Event::Done { time } => {
+                Event::Done { time, was_reopened, .. } => {
+                    self.seen.reopened += usize::from(was_reopened);
                     let tick = at(time);
                     self.uncommitted[tick].done += 1;
                 }
@@ -152,12 +197,14 @@ impl Simulation<'_> {
 
     fn commit(&mut self) {
         let Some(tick) = self.uncommitted.pop_front_if(|tick| tick.done == self.workers.len()) else { return };
-        self.saved.extend(tick.batches.into_iter().map(|(spine, batch)| (spine, batch, Time::MIN)));
+        self.disks.log.extend(tick.batches);
         self.committed.push(tick.world);
+        self.seen.commits_in_rebuilds += usize::from(self.rebuilding > 0);
         let (time, since) = (self.time(), self.since());
-        self.workers.iter_mut().for_each(|worker| worker.commit(time, since, &BTreeMap::new()));
-        if self.committed.len().is_multiple_of(SNAPSHOT_TICKS) {
-            self.snapshot();
+        self.tend_checkpoints();
+        for worker in &mut self.workers {
+            worker.set_checkpoints(self.disks.saved, self.disks.target);
+            worker.commit(time, since, &BTreeMap::new());
         }
         self.seen.trailing += self.workers[0].stats().iter().filter(|stats| stats.trailing).count();
         if self.weather.new_views && self.uncommitted.is_empty() && self.random.random_bool(0.7) {
@@ -166,21 +213,9 @@ impl Simulation<'_> {
         }
     }
 
-    /// Replaces the log with what the workers hold.
-    fn snapshot(&mut self) {
-        let time = self.time();
-        self.saved.clear();
-        for worker in &self.workers {
-            for (id, spine) in [FACTS, BOUNDS, LATEST].into_iter().flat_map(|table| worker.saved(table).unwrap()) {
-                let batches = spine.batches(PlaceRange::ALL, time).into_iter().chain([Batch::empty(spine.schema())]);
-                self.saved.extend(batches.map(|batch| (id, batch, spine.since())));
-            }
-        }
-    }
-
     fn replan(&mut self) {
         let (mut plan, old) = (tables(), std::mem::take(&mut self.views));
-        for (index, view) in VIEWS.iter().enumerate() {
+        for (index, view) in self.definitions.iter().enumerate() {
             if index == 0
                 || !self.weather.new_views
                 || self.random.random_bool(if old.contains_key(&index) { 0.8 } else { 0.3 })
@@ -194,6 +229,7 @@ impl Simulation<'_> {
 
     /// Some workers go, some come with nothing, and shards move.
     fn new_generation(&mut self) {
+        self.look_for_deadlock();
         let mut unsaved = self.uncommitted.iter().flat_map(|tick| &tick.batches);
         self.seen.cut_switches += usize::from(unsaved.any(|(_, batch)| batch.schema().key().is_empty()));
         self.uncommitted.clear();
@@ -201,9 +237,14 @@ impl Simulation<'_> {
         let exchanges = LocalExchange::connect(SHAPES.choose(&mut self.random).unwrap(), credit_bytes);
         let survival = *[0.0, 0.7, 1.0].choose(&mut self.random).unwrap();
         self.workers.resize_with(exchanges.len(), || Worker::new(self.weather.tuning));
+        if self.weather.absences {
+            self.come_and_go();
+        }
+        self.seen.cut_rebuilds += usize::from(self.rebuilding > 0);
+        self.loading = exchanges.len();
         self.rebuilding = exchanges.len();
         let count = exchanges.len() as u32;
-        // Sometimes no worker keeps any of its shards, so that all it knows is what it is handed.
+        // Sometimes no worker keeps any of its shards, so that all it knows is what it loads.
         let all_move = self.random.random_bool(0.25);
         for (shard, owner) in (0..).zip(&mut self.owners) {
             *owner = match all_move {
@@ -212,26 +253,16 @@ impl Simulation<'_> {
                 false => self.random.random_range(0..count),
             };
         }
-        let shards = PlaceRange::ALL.split(12).zip(self.owners.map(WorkerId));
+        let shards = PlaceRange::ALL.split(SHARDS).zip(self.owners.map(WorkerId));
         let routes = Routes::new(shards).unwrap();
-        let (start, since) = (self.time(), self.since());
+        let start = self.time();
         for ((me, exchange), worker) in (0..).zip(exchanges).zip(&mut self.workers) {
             if !self.random.random_bool(survival) {
                 worker.clear();
             }
             worker.enter(routes.clone(), WorkerId(me), Box::new(exchange), start, self.plan.clone());
         }
-        let handing_over = *[0.0, 0.7, 1.0].choose(&mut self.random).unwrap();
-        for range in PlaceRange::ALL.split(12).filter(|_| self.random.random_bool(handing_over)) {
-            if let Some(handover) = self.workers.iter().find_map(|worker| worker.hand_over(range)) {
-                self.workers.iter_mut().for_each(|worker| worker.take_over(handover.clone()));
-                self.seen.handovers += 1;
-            }
-        }
-        for worker in &mut self.workers {
-            self.saved.iter().for_each(|(spine, batch, since)| worker.load(*spine, batch.clone(), *since));
-            worker.rebuild(since);
-        }
+        self.load_workers();
     }
 
     fn row(&mut self, table: ArrangementId) -> Row {
@@ -248,16 +279,25 @@ impl Simulation<'_> {
     }
 
     fn open(&mut self) {
+        self.open_with(&["a", "b", "c"]);
+    }
+
+    fn open_with(&mut self, mut producers: &[&str]) {
         self.clock += self.random.random_range(1..200);
         let mut world = self.uncommitted.back().map(|tick| &tick.world).or(self.committed.last()).unwrap().clone();
         world.now = self.clock as i64;
         let mut inputs = vec![Vec::new(); self.workers.len()];
-        for producer in ["a", "b", "c"] {
+        if let Some(retractions) = self.emptying(&mut world) {
+            inputs[0] = retractions;
+            producers = &[];
+        }
+        for &producer in producers {
             let mut ordinal = 0;
             while self.random.random_bool(0.6) {
                 let table = *[FACTS, FACTS, BOUNDS, LATEST].choose(&mut self.random).unwrap();
                 let rows: Vec<_> = (0..self.random.random_range(1..9)).map(|_| self.write(table, &mut world)).collect();
-                let input = Input { table, updates: updates(&rows), producer: producer.into(), ordinal };
+                let input =
+                    Input { table, updates: updates(&rows), presorted: None, producer: producer.into(), ordinal };
                 inputs.choose_mut(&mut self.random).unwrap().push(input);
                 ordinal += rows.len() as u64;
             }
@@ -287,7 +327,7 @@ impl Simulation<'_> {
         let Some(readers) = self.workers.iter().map(|worker| worker.reader(id)).collect::<Option<Vec<_>>>() else {
             return false;
         };
-        let name = VIEWS[view].name;
+        let name = self.definitions[view].name;
         assert!(readers.iter().all(|reader| reader.since <= self.since().max(created)), "{name} lost history");
         if readers.iter().any(|reader| time < reader.since || reader.frontier < time) {
             return false;
@@ -307,7 +347,11 @@ impl Simulation<'_> {
         self.check_lookup(&readers, id, time, &found);
         let error = readers.iter().find_map(|reader| reader.error_at(time));
         let world = self.committed.iter().find(|world| world.now as u64 == time.0).unwrap();
-        assert_eq!(error.is_none().then_some(found), (VIEWS[view].answer)(world), "{name} at {time}: {error:?}");
+        assert_eq!(
+            error.is_none().then_some(found),
+            (self.definitions[view].answer)(world),
+            "{name} at {time}: {error:?}"
+        );
         *(if error.is_some() { &mut self.seen.errors } else { &mut self.seen.answers }) += 1;
         true
     }

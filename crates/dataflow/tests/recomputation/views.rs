@@ -139,6 +139,19 @@ pub const VIEWS: &[View] = &[
         },
     },
     View {
+        name: "a join with a filter of each side",
+        add: |plan| {
+            let facts = by_group(plan)?;
+            let pairs = plan.join(facts, BOUNDS)?.filter(binary(1, Operator::Gt, 2))?;
+            plan.derive(pairs.filter(binary(0, Operator::Lt, 3))?, 2, None)
+        },
+        answer: |world| {
+            let mut pairs = join(&project(&world.facts, &[1, 0, 2]), &world.bounds);
+            pairs.retain(|row, _| row[2].is_some() && row[1] > row[2] && row[0].is_some() && row[0] < row[3]);
+            Some(pairs)
+        },
+    },
+    View {
         name: "a join of two tables",
         add: |plan| plan.derive(plan.join(BOUNDS, FACTS)?, 1, None),
         answer: |world| Some(join(&world.bounds, &world.facts)),
@@ -260,5 +273,86 @@ pub const VIEWS: &[View] = &[
             let present = bounds.filter(|&(from, until)| (from..until).contains(&world.now));
             Some(bag(present.map(|(from, until)| (vec![Some(from), Some(until)], 1))))
         },
+    },
+];
+
+/// `(id; id / value)`
+fn quotients(plan: &mut Plan) -> Result<ArrangementId, PlanError> {
+    let latest = plan.get(LATEST)?;
+    let columns = vec![latest.column(0)?, binary(0, Operator::Divide, 1)];
+    plan.derive(latest.map(columns)?, 1, None)
+}
+
+fn expected_quotients(world: &World) -> Option<Bag> {
+    let quotient = |row: &Row| row[0].zip(row[1]).map_or(Some(None), |(a, b)| a.checked_div(b).map(Some));
+    Some(bag(world.latest.keys().map(|row| Some((vec![row[0], quotient(row)?], 1))).collect::<Option<Vec<_>>>()?))
+}
+
+/// `(group; id, amount, bound)`
+fn bounded(plan: &mut Plan) -> Result<ArrangementId, PlanError> {
+    let facts = by_group(plan)?;
+    plan.derive(plan.join(facts, BOUNDS)?, 1, None)
+}
+
+fn expected_bounded(world: &World) -> Bag {
+    join(&project(&world.facts, &[1, 0, 2]), &world.bounds)
+}
+
+/// Views whose last stages, and some before, move no row from one worker to another.
+pub const KEY_KEEPING_VIEWS: &[View] = &[
+    View { name: "facts", add: |_| Ok(FACTS), answer: |world| Some(world.facts.clone()) },
+    View { name: "quotients", add: quotients, answer: expected_quotients },
+    View {
+        name: "an index of quotients",
+        add: |plan| {
+            let quotients = quotients(plan)?;
+            plan.derive(plan.get(quotients)?.project([1, 0])?, 1, None)
+        },
+        answer: |world| Some(project(&expected_quotients(world)?, &[1, 0])),
+    },
+    View {
+        name: "an index that may fail, of a table without upserts",
+        add: |plan| plan.derive(plan.get(BOUNDS)?.map(vec![binary(0, Operator::Divide, 1)])?, 1, None),
+        answer: |world| {
+            let quotient = |row: &Row| row[0].zip(row[1]).map_or(Some(None), |(a, b)| a.checked_div(b).map(Some));
+            let quotients = world.bounds.iter().map(|(row, count)| Some((vec![quotient(row)?], *count)));
+            Some(bag(quotients.collect::<Option<Vec<_>>>()?))
+        },
+    },
+    View { name: "a join", add: bounded, answer: |world| Some(expected_bounded(world)) },
+    View {
+        name: "a join's sums, by its key",
+        add: |plan| {
+            let pairs = bounded(plan)?;
+            sum_of(plan, plan.get(pairs)?.project([0, 2])?, 1)
+        },
+        answer: |world| sums(&project(&expected_bounded(world), &[0, 2]), 1),
+    },
+    View {
+        name: "a join of a join, by the same key",
+        add: |plan| {
+            let pairs = bounded(plan)?;
+            plan.derive(plan.join(pairs, BOUNDS)?.project([0, 1, 4])?, 1, None)
+        },
+        answer: |world| Some(project(&join(&expected_bounded(world), &world.bounds), &[0, 1, 4])),
+    },
+    View {
+        name: "a join with quotients",
+        add: |plan| {
+            let (pairs, quotients) = (bounded(plan)?, quotients(plan)?);
+            plan.derive(plan.join(quotients, pairs)?, 1, None)
+        },
+        answer: |world| Some(join(&expected_quotients(world)?, &expected_bounded(world))),
+    },
+    View {
+        name: "a rank within an index's key",
+        add: |plan| {
+            let order = vec![Order { column: 1, descending: true, nulls_first: false }];
+            let top = Top { order, ranking: Ranking::Rank, offset: 1, limit: Some(3), with_rank: true };
+            let facts = by_group(plan)?;
+            let copy = plan.derive(plan.get(facts)?, 1, None)?;
+            plan.derive(plan.get(copy)?, 1, Some(Reducer::Top(top)))
+        },
+        answer: |world| Some(ranked(world, |rows, at| 1 + rows.iter().filter(|row| row[2] > rows[at][2]).count())),
     },
 ];

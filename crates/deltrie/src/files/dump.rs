@@ -2,19 +2,27 @@
 //!
 //! All tables are read at once, because a time stays readable only while some reader holds it.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use arrow::array::AsArray;
+use arrow::array::{AsArray, BooleanArray, Int64Array, RecordBatch};
 use arrow::datatypes::Int64Type;
 use client::{Client, Cluster};
 use futures::future::try_join_all;
 use indicatif::ProgressBar;
 
+use super::digest::checksum;
 use super::write::{Draft, Writer};
-use super::{Definition, Format, Manifest, counted, definitions, progress_bar, quoted};
-use crate::output::say;
+use super::{Definition, Format, Manifest, counted, definitions, progress_bar, signed_rows};
+use crate::output::{remark, say};
 use crate::remote::Remote;
+
+/// A lone table's file repeats its rows, as other programs expect, unless one would be there more often than this.
+const MAX_REPEATS: i64 = 1_000;
+/// A table's name may be longer than a file's can be.
+const MAX_STEM_CHARACTERS: usize = 64;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -44,8 +52,8 @@ pub async fn run(Arguments { path, table, format, remote }: Arguments) -> Result
     let cluster = remote.cluster().await?;
     let bar = progress_bar("{spinner} {human_pos} rows, {per_sec:1}, {elapsed}");
     if let Some(table) = table {
-        let (sql, format) =
-            (format!("SELECT * FROM {}", quoted(&table)), format.map_or_else(|| Format::of(&path), Ok)?);
+        let format = format.map_or_else(|| Format::of(&path), Ok)?;
+        let sql = query_of(&mut cluster.client(0), &table).await?;
         let export =
             Export { client: cluster.client(0), sql, time: None, path: path.clone(), format, bar: bar.clone() };
         export.run().await?;
@@ -56,6 +64,18 @@ pub async fn run(Arguments { path, table, format, remote }: Arguments) -> Result
     bar.finish_and_clear();
     say!("Wrote {} to {}", counted(bar.position()), path.display());
     Ok(())
+}
+
+/// The query for one table or view. It gives counts only if plain rows can't stand for what a table holds.
+async fn query_of(client: &mut Client, name: &str) -> Result<String> {
+    let is_table = definitions(client).await?.iter().any(|it| it.name == name && it.is_table);
+    let signed = format!("SELECT * FROM {}", signed_rows(name));
+    let odd_count = format!("SELECT 1 FROM {} WHERE _diff < 0 OR _diff > {MAX_REPEATS} LIMIT 1", signed_rows(name));
+    if is_table && !client.execute(&odd_count).await?.is_empty() {
+        remark!("Some counts are negative or above {MAX_REPEATS}, so each row is written once, with a column _diff");
+        return Ok(signed);
+    }
+    Ok(format!("SELECT * FROM {}", sql::quote_identifier(name)))
 }
 
 async fn dump_all(cluster: &Cluster, dir: &Path, format: Format, bar: &ProgressBar) -> Result<u64> {
@@ -71,28 +91,20 @@ async fn dump_all(cluster: &Cluster, dir: &Path, format: Format, bar: &ProgressB
         if !relation.is_table {
             return Ok(relation);
         }
-        let stem = format!("{index}-{}", relation.name.replace(|it: char| !it.is_ascii_alphanumeric(), "_"));
-        let [rows, negative] = ["", ".negative"].map(|part| format!("{stem}{part}.{}", format.extension()));
-        let export = |sql, file: &str| Export {
+        let plain = |character: char| if character.is_ascii_alphanumeric() { character } else { '_' };
+        let stem = String::from_iter(relation.name.chars().take(MAX_STEM_CHARACTERS).map(plain));
+        let file = format!("{index}-{stem}.{}", format.extension());
+        let export = Export {
             client: cluster.client(index),
-            sql,
+            sql: format!("SELECT * FROM {}", signed_rows(&relation.name)),
             time: Some(time),
-            path: dir.join(file),
+            path: dir.join(&file),
             format,
             bar: bar.clone(),
         };
-        // A retraction that is still waiting for its insertion is part of the table, though SELECT passes over it.
-        let literal = sql::ast::Value::SingleQuotedString(relation.name.clone());
-        let (_, negative_rows) = tokio::try_join!(
-            export(format!("SELECT * FROM {}", quoted(&relation.name)), &rows).run(),
-            export(format!("SELECT * FROM negative_rows({literal})"), &negative).run(),
-        )
-        .with_context(|| format!("cannot dump {}, so the dump is not whole; start again", relation.name))?;
-        relation.files.push(rows);
-        match negative_rows {
-            0 => std::fs::remove_file(dir.join(negative))?,
-            _ => relation.files.push(negative),
-        }
+        let failed = || format!("cannot dump {}, so the dump is not whole; start again", relation.name);
+        export.run().await.with_context(failed)?;
+        relation.files.push(file);
         anyhow::Ok(relation)
     };
     let relations = try_join_all(before.iter().cloned().enumerate().map(dump)).await?;
@@ -101,8 +113,12 @@ async fn dump_all(cluster: &Cluster, dir: &Path, format: Format, bar: &ProgressB
     let tables_are_the_same = before.iter().filter(|it| it.is_table).eq(after.iter().filter(|it| it.is_table));
     ensure!(tables_are_the_same, "a table was created or dropped during the dump; start again");
 
+    let mut checksums = BTreeMap::new();
+    for file in relations.iter().flat_map(|relation| &relation.files) {
+        checksums.insert(file.clone(), checksum(&dir.join(file))?);
+    }
     let draft = Draft::new(&dir.join(Manifest::FILE))?;
-    serde_json::to_writer_pretty(draft.file(), &Manifest { format: Manifest::FORMAT, time, relations })?;
+    serde_json::to_writer_pretty(draft.file(), &Manifest { format: Manifest::FORMAT, time, relations, checksums })?;
     draft.publish().map(|()| time)
 }
 
@@ -113,18 +129,35 @@ async fn latest_time(client: &mut Client) -> Result<u64> {
 }
 
 impl Export {
-    /// Returns the number of rows. It runs as a task of its own, so that tables are encoded side by side.
-    async fn run(mut self) -> Result<usize> {
+    /// It runs as a task of its own, so that tables are encoded side by side.
+    async fn run(mut self) -> Result<()> {
         let export = async move {
             let (schema, mut answer) = self.client.read(&self.sql, self.time).await?;
-            let (mut writer, mut count) = (Writer::new(&self.path, self.format, &schema)?, 0);
+            let mut writer = Writer::new(&self.path, self.format, &schema)?;
             while let Some(rows) = answer.next().await? {
-                tokio::task::block_in_place(|| writer.write(&rows))?;
-                count += rows.num_rows();
                 self.bar.inc(rows.num_rows() as u64);
+                for rows in with_writable_counts(rows)? {
+                    tokio::task::block_in_place(|| writer.write(&rows))?;
+                }
             }
-            tokio::task::block_in_place(|| writer.finish()).map(|()| count)
+            tokio::task::block_in_place(|| writer.finish())
         };
         tokio::spawn(export).await?
     }
+}
+
+/// Writes can add up to the lowest count, which no single write may have. Such a row is given twice, with half each.
+fn with_writable_counts(rows: RecordBatch) -> Result<Vec<RecordBatch>> {
+    let Some((position, _)) = rows.schema_ref().column_with_name(sql::DIFF) else { return Ok(vec![rows]) };
+    let counts = rows.column(position).as_primitive::<Int64Type>();
+    if !counts.values().contains(&i64::MIN) {
+        return Ok(vec![rows]);
+    }
+    let is_lowest = BooleanArray::from_unary(counts, |count| count == i64::MIN);
+    let halved: Int64Array = counts.unary(|count| if count == i64::MIN { count / 2 } else { count });
+    let mut columns = rows.columns().to_vec();
+    columns[position] = Arc::new(halved);
+    let all = RecordBatch::try_new(rows.schema(), columns)?;
+    let again = arrow::compute::filter_record_batch(&all, &is_lowest)?;
+    Ok(vec![all, again])
 }

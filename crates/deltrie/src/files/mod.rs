@@ -1,19 +1,29 @@
 //! Tables as files: `deltrie dump` and `deltrie load`, and what they share.
 //!
-//! A *dump* is a folder with a file of rows for each table, all at one time, and a [`Manifest`]. The manifest is written
-//! last, so a folder that has one is whole. Nothing in it depends on the size of the cluster.
+//! A *dump* is a folder with a file of rows and their counts for each table, all at one time, and a [`Manifest`].
+//! The manifest is written last, so a folder that has one is whole. Nothing in it depends on the size of the cluster.
 
+mod digest;
 pub mod dump;
+mod exact;
 pub mod load;
 mod read;
+mod restore;
+mod send;
 mod write;
 
+use std::collections::BTreeMap;
 use std::path::Path;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
-use client::Client;
+use arrow::array::RecordBatch;
+use client::{Client, Cluster};
 use indicatif::{HumanCount, ProgressBar, ProgressStyle};
 use serde::{Deserialize, Serialize};
+use sql::{Catalog, Relation, Statement};
+
+use crate::output::say;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Format {
@@ -49,6 +59,9 @@ struct Manifest {
     time: u64,
     /// In the order of their creation.
     relations: Vec<Definition>,
+    /// For each file of rows. Older dumps have none.
+    #[serde(default)]
+    checksums: BTreeMap<String, String>,
 }
 
 impl Manifest {
@@ -70,8 +83,17 @@ struct Definition {
     files: Vec<String>,
 }
 
+impl Definition {
+    /// The table as the cluster knows it, so that values are converted here just as `COPY` would convert them there.
+    fn table(&self) -> Result<Arc<Relation>> {
+        let Some(Statement::Alter(create)) = sql::parse(&self.sql)?.pop() else { bail!("it creates nothing") };
+        let catalog = Catalog::default().alter(&create)?.catalog.context("it creates nothing")?;
+        Ok(catalog.table(&self.name)?.clone())
+    }
+}
+
 async fn definitions(client: &mut Client) -> Result<Vec<Definition>> {
-    let query = "SELECT oid, name, kind, definition FROM pg_definitions ORDER BY oid";
+    let query = "SELECT oid, name, kind, definition FROM pg_catalog.pg_definitions ORDER BY oid";
     let definition = |row: Vec<String>| {
         let [oid, name, kind, sql] = row.try_into().ok()?;
         Some(Definition { oid, name, is_table: kind == "r", sql, files: Vec::new() })
@@ -80,8 +102,27 @@ async fn definitions(client: &mut Client) -> Result<Vec<Definition>> {
     rows.into_iter().map(definition).collect::<Option<_>>().context("the cluster's catalog has other columns")
 }
 
-fn quoted(name: &str) -> String {
-    sql::ast::Ident::with_quote('"', name).to_string()
+/// What to select from for each of a table's rows once, with its count. `SELECT` would repeat it, or pass over it.
+fn signed_rows(table: &str) -> String {
+    format!("signed_rows({})", sql::quote_literal(table))
+}
+
+/// Whether a table has no rows, of either sign.
+async fn is_empty(cluster: &Cluster, table: &str) -> Result<bool> {
+    let any_row = format!("SELECT 1 FROM {} LIMIT 1", signed_rows(table));
+    Ok(cluster.client(0).execute_anywhere(&any_row).await?.is_empty())
+}
+
+fn size_bytes(rows: &RecordBatch) -> usize {
+    rows.columns().iter().map(|column| column.to_data().get_slice_memory_size().unwrap_or(0)).sum()
+}
+
+fn report_loaded(tally: &send::Tally, path: &Path, table: &str) {
+    let earlier = match tally.before {
+        0 => String::new(),
+        before => format!(", after {} that were loaded before", HumanCount(before)),
+    };
+    say!("Loaded {} of {} into {table}{earlier}", counted(tally.now), path.display());
 }
 
 fn counted(rows: u64) -> String {

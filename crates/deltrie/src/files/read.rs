@@ -9,14 +9,18 @@ use anyhow::{Context, Result, bail, ensure};
 use arrow::array::{AsArray, RecordBatch, StringArray};
 use arrow::datatypes::{DataType, Field, Schema};
 use gateway::text::{Dialect, Reader};
-use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
+use parquet::arrow::arrow_reader::{
+    ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReader, ParquetRecordBatchReaderBuilder,
+};
 use sql::{DIFF, Relation};
 
 use super::Format;
 
 const BATCH_ROWS: usize = 32 << 10;
-/// Well under what a node accepts, even once text has become numbers.
-const BATCH_BYTES: usize = 16 << 20;
+/// Fewer rows are read at once if they are long, which bounds memory.
+const MAX_JSON_BATCH_BYTES: usize = 16 << 20;
+/// Spelled out and quoted, the largest row that a table takes grows a few times. More than this is a quote left open.
+const MAX_CSV_ROW_BYTES: usize = 8 * sql::MAX_ROW_BYTES;
 
 /// Rows as the file has them, and the share of the file that has been read with them.
 pub struct Part {
@@ -29,22 +33,11 @@ pub type Parts = Box<dyn Iterator<Item = Result<Part>> + Send>;
 pub fn parts(path: &Path, format: Format, table: &Relation) -> Result<Parts> {
     let file = File::open(path)?;
     ensure!(file.metadata()?.is_file(), "it is not a plain file, which resuming needs; a pipe can go to COPY");
-    let parts = match format {
-        Format::Csv => with_shares(file.try_clone()?, csv(file, table)?)?,
-        Format::Jsonl => with_shares(file.try_clone()?, json_lines(file, table)?)?,
-        Format::Parquet => parquet(file)?,
-    };
-    Ok(Box::new(parts.flat_map(|part| part.map_or_else(|error| vec![Err(error)], cut_to_size))))
-}
-
-fn cut_to_size(Part { rows, share }: Part) -> Vec<Result<Part>> {
-    let bytes: usize = rows.columns().iter().map(|column| column.to_data().get_slice_memory_size().unwrap_or(0)).sum();
-    let (count, half) = (rows.num_rows(), rows.num_rows() / 2);
-    if bytes <= BATCH_BYTES || half == 0 {
-        return vec![Ok(Part { rows, share })];
+    match format {
+        Format::Csv => with_shares(file.try_clone()?, csv(file, table)?),
+        Format::Jsonl => with_shares(file.try_clone()?, json_lines(file, table)?),
+        Format::Parquet => parquet(file),
     }
-    let halves = [rows.slice(0, half), rows.slice(half, count - half)];
-    halves.into_iter().flat_map(|rows| cut_to_size(Part { rows, share })).collect()
 }
 
 /// `file` shares its position with the one that `batches` reads.
@@ -66,7 +59,9 @@ fn csv(mut file: File, table: &Relation) -> Result<impl Iterator<Item = Result<R
     }
     file.rewind()?;
     let fields = Vec::from_iter(header.fields().iter().map(|field| text_field(field.name())));
-    let (mut reader, mut input, mut ended) = (Reader::new(Dialect::csv(), &fields), BufReader::new(file), false);
+    let mut reader = Reader::new(Dialect::csv(), &fields).with_max_row_bytes(MAX_CSV_ROW_BYTES);
+    let mut input = BufReader::new(file);
+    let mut ended = false;
     let mut next = move || loop {
         match reader.next_batch(ended)? {
             None if !ended => {
@@ -86,7 +81,9 @@ fn csv(mut file: File, table: &Relation) -> Result<impl Iterator<Item = Result<R
 fn json_lines(file: File, table: &Relation) -> Result<impl Iterator<Item = Result<RecordBatch>> + use<>> {
     let fields = Vec::from_iter(table.signed_schema().fields().iter().map(|field| text_field(field.name())));
     let reader = arrow::json::ReaderBuilder::new(Arc::new(Schema::new(fields))).with_batch_size(BATCH_ROWS);
-    let batches = reader.with_coerce_primitive(true).with_strict_mode(true).build(BufReader::new(file))?;
+    let mut decoder = reader.with_coerce_primitive(true).with_strict_mode(true).build_decoder()?;
+    let mut input = BufReader::new(file);
+    let batches = std::iter::from_fn(move || next_objects(&mut decoder, &mut input).transpose());
     Ok(batches.map(|batch| {
         let batch = batch.context("each line must be one JSON object, whose keys are columns of the table")?;
         let (schema, mut columns, _) = batch.into_parts();
@@ -96,14 +93,39 @@ fn json_lines(file: File, table: &Relation) -> Result<impl Iterator<Item = Resul
     }))
 }
 
+fn next_objects(decoder: &mut arrow::json::reader::Decoder, input: &mut impl BufRead) -> Result<Option<RecordBatch>> {
+    let mut read_bytes = 0;
+    while read_bytes < MAX_JSON_BATCH_BYTES || decoder.is_empty() || decoder.has_partial_record() {
+        let Some(line) = input.fill_buf()?.split_inclusive(|byte| *byte == b'\n').next() else { break };
+        let taken = decoder.decode(line)?;
+        let is_full = taken < line.len();
+        input.consume(taken);
+        read_bytes += taken;
+        if is_full {
+            break;
+        }
+    }
+    Ok(decoder.flush()?)
+}
+
+/// No batch spans two row groups, so one of long rows is no larger than its writer allowed.
 fn parquet(file: File) -> Result<Parts> {
-    let reader = ParquetRecordBatchReaderBuilder::try_new(file)?.with_batch_size(BATCH_ROWS);
-    let (all_rows, mut read_rows) = (reader.metadata().file_metadata().num_rows().max(1) as f64, 0);
-    Ok(Box::new(reader.build()?.map(move |rows| {
-        let rows = rows?;
-        read_rows += rows.num_rows();
-        Ok(Part { rows, share: read_rows as f64 / all_rows })
-    })))
+    let metadata = ArrowReaderMetadata::load(&file, ArrowReaderOptions::new())?;
+    let all_rows = metadata.metadata().file_metadata().num_rows().max(1) as f64;
+    let mut groups = 0..metadata.metadata().num_row_groups();
+    let mut reader: Option<ParquetRecordBatchReader> = None;
+    let mut read_rows = 0;
+    let mut next = move || loop {
+        if let Some(rows) = reader.as_mut().and_then(Iterator::next) {
+            let rows = rows?;
+            read_rows += rows.num_rows();
+            return Ok(Some(Part { rows, share: read_rows as f64 / all_rows }));
+        }
+        let Some(group) = groups.next() else { return Ok(None) };
+        let builder = ParquetRecordBatchReaderBuilder::new_with_metadata(file.try_clone()?, metadata.clone());
+        reader = Some(builder.with_row_groups(vec![group]).with_batch_size(BATCH_ROWS).build()?);
+    };
+    Ok(Box::new(std::iter::from_fn(move || next().transpose())))
 }
 
 fn text_field(name: &str) -> Field {

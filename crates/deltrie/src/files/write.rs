@@ -1,12 +1,15 @@
 //! Writes rows to a file, which gets its name only once it is whole and synced.
+//!
+//! A column whose type the format is not known to keep is written as text, by `exact`.
 
 use std::fs::File;
 use std::io::Write;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use arrow::array::RecordBatch;
-use arrow::datatypes::{DataType, SchemaRef};
+use arrow::array::{ArrayRef, RecordBatch};
+use arrow::datatypes::{DataType, FieldRef, Schema, SchemaRef, TimeUnit};
 use bytes::{BufMut, BytesMut};
 use gateway::text::{Column, Dialect};
 use parquet::arrow::ArrowWriter;
@@ -14,9 +17,11 @@ use parquet::basic::Compression;
 use parquet::file::properties::WriterProperties;
 use tempfile::NamedTempFile;
 
-use super::Format;
+use super::{Format, exact, size_bytes};
 
-const ROW_GROUP_BYTES: usize = 64 << 20;
+/// As Arrow holds it, and not as it is compressed, since a load may hold a whole group.
+const MAX_ROW_GROUP_BYTES: usize = 64 << 20;
+const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
 /// A file that is removed unless it is published.
 pub struct Draft {
@@ -44,36 +49,55 @@ impl Draft {
 
 pub struct Writer {
     draft: Draft,
+    /// Of the file.
+    schema: SchemaRef,
     encoder: Encoder,
 }
 
 enum Encoder {
     Csv(Dialect),
     Jsonl,
-    Parquet(Box<ArrowWriter<File>>),
+    Parquet { writer: Box<ArrowWriter<File>>, group_bytes: usize },
 }
 
 impl Writer {
     pub fn new(path: &Path, format: Format, schema: &SchemaRef) -> Result<Self> {
         let draft = Draft::new(path)?;
+        let in_file = |field: &FieldRef| match keeps(format, field.data_type()) {
+            true => field.clone(),
+            false => Arc::new(field.as_ref().clone().with_data_type(DataType::Utf8)),
+        };
+        let fields = Vec::from_iter(schema.fields().iter().map(in_file));
+        let schema = Arc::new(Schema::new_with_metadata(fields, schema.metadata().clone()));
         let encoder = match format {
             Format::Csv => {
                 let dialect = Dialect::csv();
                 let header = dialect.header(schema.fields().iter().map(|field| field.name().as_str()));
-                draft.file().write_all(&header.unwrap_or_default())?;
+                let header = header.unwrap_or_default();
+                // Readers skip one such mark, even if it belongs to the first column's name.
+                if header.starts_with(BYTE_ORDER_MARK) {
+                    draft.file().write_all(BYTE_ORDER_MARK)?;
+                }
+                draft.file().write_all(&header)?;
                 Encoder::Csv(dialect)
             }
             Format::Jsonl => Encoder::Jsonl,
             Format::Parquet => {
                 let properties = WriterProperties::builder().set_compression(Compression::SNAPPY).build();
                 let writer = ArrowWriter::try_new(draft.file().try_clone()?, schema.clone(), Some(properties))?;
-                Encoder::Parquet(Box::new(writer))
+                Encoder::Parquet { writer: Box::new(writer), group_bytes: 0 }
             }
         };
-        Ok(Self { draft, encoder })
+        Ok(Self { draft, schema, encoder })
     }
 
     pub fn write(&mut self, rows: &RecordBatch) -> Result<()> {
+        let in_file = |(column, field): (&ArrayRef, &FieldRef)| match column.data_type() == field.data_type() {
+            true => Ok(column.clone()),
+            false => exact::encode(column),
+        };
+        let columns = rows.columns().iter().zip(self.schema.fields()).map(in_file).collect::<Result<_>>()?;
+        let rows = &RecordBatch::try_new(self.schema.clone(), columns)?;
         let (mut output, mut scratch) = (BytesMut::new(), BytesMut::new());
         let columns = || rows.columns().iter().map(Column::new).collect::<Result<Vec<_>, _>>();
         match &mut self.encoder {
@@ -82,10 +106,12 @@ impl Writer {
                 (0..rows.num_rows()).for_each(|row| dialect.put_row(&columns, row, 0, &mut scratch, &mut output));
             }
             Encoder::Jsonl => put_objects(rows, &columns()?, &mut output)?,
-            Encoder::Parquet(writer) => {
+            Encoder::Parquet { writer, group_bytes } => {
                 writer.write(rows)?;
-                if writer.memory_size() > ROW_GROUP_BYTES {
+                *group_bytes += size_bytes(rows);
+                if *group_bytes > MAX_ROW_GROUP_BYTES {
                     writer.flush()?;
+                    *group_bytes = 0;
                 }
             }
         }
@@ -93,10 +119,21 @@ impl Writer {
     }
 
     pub fn finish(self) -> Result<()> {
-        if let Encoder::Parquet(writer) = self.encoder {
+        if let Encoder::Parquet { writer, .. } = self.encoder {
             writer.close()?;
         }
         self.draft.publish()
+    }
+}
+
+/// Whether `format` has a form of its own that keeps every value of a type.
+fn keeps(format: Format, data_type: &DataType) -> bool {
+    use DataType::*;
+    match data_type {
+        Boolean | Int16 | Int32 | Int64 | Float32 | Float64 | Decimal128(..) | Utf8 => true,
+        Binary | Date32 | Timestamp(TimeUnit::Microsecond, _) => format == Format::Parquet,
+        List(items) => format == Format::Parquet && keeps(format, items.data_type()),
+        _ => false,
     }
 }
 

@@ -59,7 +59,17 @@ pub struct Status {
     pub shards_moving: usize,
     pub voters: Vec<String>,
     pub waiting: Option<String>,
+    #[serde(default)]
+    pub stragglers: Vec<Straggler>,
     pub nodes: Vec<NodeStatus>,
+}
+
+#[derive(Deserialize)]
+pub struct Straggler {
+    pub address: String,
+    pub shed: bool,
+    pub cause: String,
+    pub remedy: String,
 }
 
 #[derive(Deserialize)]
@@ -68,6 +78,8 @@ pub struct NodeStatus {
     pub machine: String,
     pub up: bool,
     pub draining: bool,
+    #[serde(default)]
+    pub shed: bool,
     pub memory_limit_bytes: Option<u64>,
     pub workers: Vec<WorkerStatus>,
 }

@@ -51,6 +51,10 @@ impl Mailbox {
         Self { senders, wake, inboxes: Mutex::default(), in_flight_bytes: Mutex::default() }
     }
 
+    pub fn wake(&self) {
+        (self.wake)();
+    }
+
     pub fn put_frame(&self, stream: Stream, from: WorkerId, frame: Frame) -> Option<()> {
         self.put(stream, from, |inbox| {
             inbox.waiting_bytes += charge_bytes(&frame);

@@ -15,6 +15,7 @@ use std::collections::{BTreeSet, HashMap};
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -23,7 +24,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
-use trace::Generation;
+use trace::{Generation, Time};
 
 use self::mailbox::Mailbox;
 pub use self::port::Port;
@@ -31,7 +32,7 @@ pub use self::post::Post;
 use self::post::PostOffice;
 use crate::connection::{Connection, Hello, Purpose};
 use crate::outbox::Outbox;
-use crate::wire::Reader;
+use crate::wire::{Message, Reader};
 use crate::{Address, Error, Network, Shape};
 
 const DIAL_ATTEMPTS: usize = 3;
@@ -69,6 +70,11 @@ enum Head {
         to: WorkerId,
         bytes: usize,
     },
+    /// For every worker. Each node passes it on to all its neighbours, the first time that it hears it.
+    Reopen {
+        from: WorkerId,
+        tick: Time,
+    },
 }
 
 struct Shared {
@@ -87,6 +93,8 @@ struct Shared {
     listeners: HashMap<(u8, WorkerId), Vec<usize>>,
     /// How many local workers have finished each stream that some have not.
     finished: Mutex<HashMap<Stream, usize>>,
+    /// The time of the latest tick that some worker is known to have reopened.
+    last_reopened: AtomicU64,
     post: PostOffice,
     broken: watch::Sender<Option<(Address, Error)>>,
     closed: CancellationToken,
@@ -197,6 +205,7 @@ impl Shared {
             mailboxes,
             listeners,
             finished: Mutex::default(),
+            last_reopened: AtomicU64::new(Time::MIN.0),
             post: PostOffice::new(),
             broken: watch::Sender::new(None),
             closed: CancellationToken::new(),
@@ -278,7 +287,10 @@ impl Shared {
                 Ok(message) => message,
                 Err(error) => return error,
             };
-            let (Head::Frame { from, .. } | Head::End { from, .. } | Head::Credit { from, .. }) = head;
+            let (Head::Frame { from, .. }
+            | Head::End { from, .. }
+            | Head::Credit { from, .. }
+            | Head::Reopen { from, .. }) = head;
             if node_of(&self.nodes, from) != node || self.deliver(head, parts).is_none() {
                 return io::Error::other("the peer has another idea of the generation's members or streams");
             }
@@ -300,11 +312,33 @@ impl Shared {
                 }
             }
             Head::Credit { stream, from, to, bytes } => self.mailbox(to)?.put_credit(stream, from, bytes),
+            Head::Reopen { tick, .. } => self.reopen(tick),
         }
         Some(())
+    }
+
+    fn reopen(&self, tick: Time) {
+        if self.last_reopened.fetch_max(tick.0, Ordering::SeqCst) < tick.0 {
+            let head = Head::Reopen { from: WorkerId(self.local_workers().start), tick };
+            for link in self.links.values() {
+                link.push(Message::new(&head, Vec::new()));
+                link.flush();
+            }
+            self.mailboxes.iter().for_each(Mailbox::wake);
+        }
     }
 }
 
 fn node_of(nodes: &[(Address, Range<u32>)], worker: WorkerId) -> usize {
     nodes.partition_point(|(_, workers)| workers.end <= worker.0)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_encoding_is_that_of_the_samples() {
+        samples::Samples::default().of::<Head>("head").assert_unchanged("mesh");
+    }
 }

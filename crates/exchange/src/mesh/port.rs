@@ -12,6 +12,7 @@ use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use dataflow::{Exchange, Frame, Received, Stream, WorkerId};
+use trace::Time;
 
 use super::mailbox::{Mailbox, Refund};
 use super::{Head, Shared, node_of};
@@ -121,5 +122,13 @@ impl Exchange for Port {
             link.flush();
         }
         received
+    }
+
+    fn reopen(&mut self, tick: Time) {
+        self.shared.reopen(tick);
+    }
+
+    fn last_reopened(&self) -> Time {
+        Time(self.shared.last_reopened.load(Ordering::SeqCst))
     }
 }

@@ -3,6 +3,7 @@
 //! Every request ends: with its answer, with the link's failure, or at its timeout. A stream ends
 //! without an error only if its server said that it was complete. A link that has
 //! stopped answering fails, even if TCP finds nothing wrong with it, so that the next request gets a new one.
+//! A long answer that is still arriving is not silence: it keeps its link open, and its request from timing out.
 
 use std::collections::HashMap;
 use std::marker::PhantomData;
@@ -17,10 +18,10 @@ use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tokio::time::{Sleep, sleep};
 
-use super::{Failure, Payload, STREAM_CREDIT_BYTES, ToCaller, ToServer, charge_bytes, decode};
+use super::{Failure, STREAM_CREDIT_BYTES, StreamItem, ToCaller, ToServer, charge_bytes};
 use crate::connection::Connection;
 use crate::outbox::{Counters, Outbox};
-use crate::wire::{Message, Reader};
+use crate::wire::{MAX_MESSAGE_BYTES, Message, Reader};
 use crate::{Address, Error};
 
 /// New requests are refused while this much waits to be written.
@@ -32,8 +33,8 @@ const LOOKS_UNTIL_STUCK: u32 = 6;
 /// Nobody serves this, and a server says so at once, however slow its handlers are.
 const PING: &str = "exchange.ping";
 
-/// A reply or an item; `None` at the end of a stream.
-type Answer = Result<Option<Bytes>, Error>;
+/// The parts of a reply or an item; `None` at the end of a stream.
+type Answer = Result<Option<Vec<Bytes>>, Error>;
 
 pub(crate) struct Link {
     peer: Address,
@@ -48,8 +49,10 @@ struct State {
     waiting: HashMap<u64, (&'static str, mpsc::UnboundedSender<Answer>)>,
     failure: Option<Error>,
     used: bool,
-    /// Whether a request that was still waiting has had an answer since the last look.
+    /// Whether a request that was still waiting has had an answer, or more of one, since the last look.
     answered: bool,
+    /// The request whose answer is partly here, if more has arrived since that request last looked.
+    arriving: Option<u64>,
 }
 
 /// A request that has been sent. Dropping it discards what is yet to come.
@@ -78,10 +81,15 @@ impl Link {
     ) -> Result<impl Future<Output = Result<Bytes, Error>>, Error> {
         let mut sent = self.request(name, |id| ToServer::Call { id, name: name.to_owned() }, body)?;
         Ok(async move {
-            let answer = tokio::time::timeout(timeout, sent.answers.recv()).await;
+            let answer = loop {
+                let answer = tokio::time::timeout(timeout, sent.answers.recv()).await;
+                if answer.is_ok() || !sent.take_progress() {
+                    break answer;
+                }
+            };
             let peer = &sent.link.peer;
             match answer {
-                Ok(Some(Ok(Some(reply)))) => Ok(reply),
+                Ok(Some(Ok(Some(mut parts)))) => Ok(parts.pop().unwrap_or_default()),
                 Ok(Some(Err(error))) => Err(error),
                 Ok(_) => Err(Error::broken(peer, "a call ended without a reply")),
                 Err(_) => Err(Error::TimedOut { peer: peer.clone(), name, timeout }),
@@ -160,17 +168,23 @@ impl Link {
 
     async fn read(&self, mut reader: Reader) -> std::io::Error {
         loop {
-            match reader.next().await {
-                Ok((head, mut parts)) => self.deliver(head, parts.pop().unwrap_or_default()),
+            match reader.next_with_progress(MAX_MESSAGE_BYTES, |head| self.note_progress(head)).await {
+                Ok((head, parts)) => self.deliver(head, parts),
                 Err(error) => return error,
             }
         }
     }
 
-    fn deliver(&self, head: ToCaller, body: Bytes) {
-        let (ToCaller::Reply { id } | ToCaller::Item { id } | ToCaller::End { id } | ToCaller::Fail { id, .. }) = head;
+    fn note_progress(&self, head: &ToCaller) {
+        let mut state = self.state.lock();
+        state.answered |= state.waiting.contains_key(&head.id());
+        state.arriving = Some(head.id());
+    }
+
+    fn deliver(&self, head: ToCaller, body: Vec<Bytes>) {
         let state = &mut *self.state.lock();
-        let Some(&(name, ref sender)) = state.waiting.get(&id) else { return };
+        state.arriving = None;
+        let Some(&(name, ref sender)) = state.waiting.get(&head.id()) else { return };
         state.answered = true;
         let peer = || self.peer.clone();
         let _ = sender.send(match head {
@@ -189,6 +203,13 @@ impl Link {
             let _ = sender.send(Err(error.clone()));
         }
         state.failure = Some(error);
+    }
+}
+
+impl Sent {
+    /// Whether more of an unfinished answer has arrived since this was last called.
+    fn take_progress(&self) -> bool {
+        self.link.state.lock().arriving.take_if(|id| *id == self.id).is_some()
     }
 }
 
@@ -217,11 +238,17 @@ impl<T> Items<T> {
             self.deadline = None;
             return Poll::Ready(answer.unwrap_or_else(|| Err(Error::broken(peer, "a stream was cut short"))));
         }
-        ready!(self.deadline.get_or_insert_with(|| Box::pin(sleep(self.timeout))).as_mut().poll(context));
+        loop {
+            ready!(self.deadline.get_or_insert_with(|| Box::pin(sleep(self.timeout))).as_mut().poll(context));
+            if !self.sent.take_progress() {
+                break;
+            }
+            self.deadline = None;
+        }
         Poll::Ready(Err(Error::TimedOut { peer: peer.clone(), name: self.name, timeout: self.timeout }))
     }
 
-    fn return_credit(&mut self, item: &Bytes) {
+    fn return_credit(&mut self, item: &[Bytes]) {
         self.consumed_bytes += charge_bytes(item);
         if self.consumed_bytes >= STREAM_CREDIT_BYTES / 4 {
             let bytes = std::mem::take(&mut self.consumed_bytes) as u32;
@@ -236,7 +263,7 @@ impl<T> Items<T> {
     }
 }
 
-impl<T: Payload> Stream for Items<T> {
+impl<T: StreamItem> Stream for Items<T> {
     type Item = Result<T, Error>;
 
     fn poll_next(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Self::Item>> {
@@ -246,7 +273,7 @@ impl<T: Payload> Stream for Items<T> {
         let item = ready!(self.poll_answer(context)).transpose().map(|body| {
             let body = body?;
             self.return_credit(&body);
-            decode(self.name, &body)
+            T::from_parts(self.name, body)
         });
         match item {
             Some(Ok(_)) => {}

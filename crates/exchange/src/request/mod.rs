@@ -21,13 +21,43 @@ use crate::Error;
 use crate::wire::MAX_MESSAGE_BYTES;
 
 /// How far a stream's server may run ahead of its consumer, give or take one item.
-const STREAM_CREDIT_BYTES: usize = 1 << 20;
+pub const STREAM_CREDIT_BYTES: usize = 1 << 20;
 /// Charged for each item, so that empty ones are bounded too.
 const ITEM_OVERHEAD_BYTES: usize = 64;
 
 /// Anything that can be sent to a peer.
 pub trait Payload: Serialize + DeserializeOwned + Send + 'static {}
 impl<T: Serialize + DeserializeOwned + Send + 'static> Payload for T {}
+
+/// Anything that can be an item of a stream.
+pub trait StreamItem: Sized + Send + 'static {
+    fn into_parts(self, name: &'static str) -> Result<Vec<Bytes>, Error>;
+    fn from_parts(name: &'static str, parts: Vec<Bytes>) -> Result<Self, Error>;
+}
+
+impl<T: Payload> StreamItem for T {
+    fn into_parts(self, name: &'static str) -> Result<Vec<Bytes>, Error> {
+        Ok(vec![encode(name, &self)?])
+    }
+
+    fn from_parts(name: &'static str, mut parts: Vec<Bytes>) -> Result<Self, Error> {
+        decode(name, &parts.pop().unwrap_or_default())
+    }
+}
+
+/// An item with some bytes that are never copied: they are sent from their buffer, and arrive in one of their own.
+pub struct WithBytes<T>(pub T, pub Bytes);
+
+impl<T: Payload> StreamItem for WithBytes<T> {
+    fn into_parts(self, name: &'static str) -> Result<Vec<Bytes>, Error> {
+        Ok(vec![encode(name, &self.0)?, self.1])
+    }
+
+    fn from_parts(name: &'static str, mut parts: Vec<Bytes>) -> Result<Self, Error> {
+        let bytes = parts.pop().unwrap_or_default();
+        Ok(Self(T::from_parts(name, parts)?, bytes))
+    }
+}
 
 /// Which of the two links to a peer a request takes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -41,6 +71,15 @@ pub struct Call<Request, Reply> {
     pub(crate) name: &'static str,
     pub(crate) lane: Lane,
     types: PhantomData<fn(Request) -> Reply>,
+}
+
+// Deriving these would ask the same of the request and the reply.
+impl<Request, Reply> Copy for Call<Request, Reply> {}
+
+impl<Request, Reply> Clone for Call<Request, Reply> {
+    fn clone(&self) -> Self {
+        *self
+    }
 }
 
 impl<Request, Reply> Call<Request, Reply> {
@@ -96,6 +135,13 @@ enum ToCaller {
     Fail { id: u64, failure: Failure },
 }
 
+impl ToCaller {
+    fn id(&self) -> u64 {
+        let (Self::Reply { id } | Self::Item { id } | Self::End { id } | Self::Fail { id, .. }) = self;
+        *id
+    }
+}
+
 #[derive(Serialize, Deserialize)]
 enum Failure {
     Unserved,
@@ -119,6 +165,19 @@ pub(crate) fn decode<T: DeserializeOwned>(name: &'static str, body: &[u8]) -> Re
 }
 
 /// The credit that an item uses.
-fn charge_bytes(item: &Bytes) -> usize {
-    item.len() + ITEM_OVERHEAD_BYTES
+fn charge_bytes(item: &[Bytes]) -> usize {
+    item.iter().map(Bytes::len).sum::<usize>() + ITEM_OVERHEAD_BYTES
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_encoding_is_that_of_the_samples() {
+        samples::Samples::default()
+            .of::<ToServer>("to the server")
+            .of::<ToCaller>("to the caller")
+            .assert_unchanged("requests");
+    }
 }

@@ -35,7 +35,7 @@ type Start<T> = Arc<dyn Fn(Address, Bytes) -> Result<T, Error> + Send + Sync>;
 pub(crate) enum Handler {
     Notice(Start<()>),
     Call(Start<BoxFuture<'static, Result<Bytes, Error>>>),
-    Stream(Start<BoxStream<'static, Result<Bytes, Error>>>),
+    Stream(Start<BoxStream<'static, Result<Vec<Bytes>, Error>>>),
 }
 
 struct Server {
@@ -146,7 +146,7 @@ impl Server {
     async fn pump(
         &self,
         id: u64,
-        mut items: BoxStream<'static, Result<Bytes, Error>>,
+        mut items: BoxStream<'static, Result<Vec<Bytes>, Error>>,
         mut allowance: watch::Receiver<u64>,
     ) -> Result<(), Error> {
         let mut sent_bytes = 0;
@@ -156,7 +156,7 @@ impl Server {
                 break;
             };
             sent_bytes += charge_bytes(&item) as u64;
-            self.outbox.send(Message::new(&ToCaller::Item { id }, vec![item]));
+            self.outbox.send(Message::new(&ToCaller::Item { id }, item));
             tokio::task::consume_budget().await;
         }
         Ok(())

@@ -8,7 +8,7 @@ mod listing;
 
 use std::sync::Arc;
 
-use arrow::array::RecordBatch;
+use arrow::array::{ArrayRef, AsArray, RecordBatch};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use arrow::ipc::writer::IpcWriteOptions;
 use arrow_flight::sql::{
@@ -22,13 +22,15 @@ use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use prost::Message;
 use sql::{Error, Result, Statement};
-use tokio_util::task::AbortOnDropHandle;
 
 use super::inbox::Inbox;
-use super::ipc::{Decoder, Encoder};
+use super::ipc::{self, Decoder, Encoder};
 use super::{get, invalid};
 use crate::access::Caller;
 use crate::{Gateway, timed_out};
+
+/// A query's parameters come back in its ticket, and a call other than `DoPut` takes no more than this.
+const MAX_PARAMETER_BYTES: usize = 4 << 20;
 
 /// A statement, with its parameters as a stream of one row if they have been bound.
 #[derive(Message)]
@@ -50,7 +52,15 @@ impl Handle {
 
     fn values(&self) -> Result<Vec<ScalarValue>> {
         let mut decoder = Decoder::default();
-        let batch = self.parameters.iter().find_map(|message| decoder.decode(message).transpose()).transpose()?;
+        let mut decoded_bytes = 0;
+        let mut decode = |message| {
+            decoded_bytes += ipc::decompressed_bytes(message)?;
+            if decoded_bytes > MAX_PARAMETER_BYTES { Err(parameters_too_large()) } else { decoder.decode(message) }
+        };
+        let batch = self.parameters.iter().find_map(|message| decode(message).transpose()).transpose()?;
+        if batch.as_ref().is_some_and(|batch| parameter_bytes(batch) > MAX_PARAMETER_BYTES) {
+            return Err(parameters_too_large());
+        }
         batch.filter(|batch| batch.num_rows() > 0).map_or(Ok(Vec::new()), |batch| row_of(&batch, 0))
     }
 }
@@ -85,7 +95,7 @@ impl Call {
                 _ = tokio::time::sleep(limit).then(|()| uninterrupted.lock()) => Err(timed_out(limit)),
             }
         };
-        AbortOnDropHandle::new(self.gateway.sql_runtime.spawn(limited)).await.map_err(Error::internal)?
+        self.gateway.spawn_sql(limited).await
     }
 
     /// The time limit waits for `work`, so that the client learns its outcome.
@@ -122,7 +132,7 @@ impl Call {
         if let Command::CommandPreparedStatementQuery(prepared) = command {
             let handle = Handle::of(prepared.prepared_statement_handle)?;
             let values = handle.values()?;
-            return Ok(get::query(self.gateway, handle.text, values, None).boxed());
+            return Ok(get::query(self.gateway, self.caller, handle.text, values, None).boxed());
         }
         Ok(stream::iter(messages(&listing::of(&self.gateway, command).await?)?).map(Ok).boxed())
     }
@@ -175,9 +185,20 @@ impl Call {
             };
             let _memory = call.gateway.memory_for(&text)?;
             let has_values = |batch: &Result<RecordBatch>| !matches!(batch, Ok(batch) if batch.num_columns() == 0);
-            let each_row = |batch: RecordBatch| stream::iter((0..batch.num_rows()).map(move |row| row_of(&batch, row)));
+            let uses = text.matches('$').count();
+            let each_row = |batch: Result<RecordBatch>| {
+                let batch = batch?;
+                // Each use of a parameter becomes a literal of its own.
+                let copies = uses.saturating_sub(batch.num_columns()) + 1;
+                let largest_row_bytes = parameter_bytes(&batch).saturating_mul(copies);
+                let memory = call.gateway.charge(largest_row_bytes.min(isize::MAX as usize))?;
+                Ok::<_, Error>(stream::iter((0..batch.num_rows()).map(move |row| {
+                    let _held = &memory;
+                    row_of(&batch, row)
+                })))
+            };
             let values = match std::pin::Pin::new(&mut rows).peek().await.is_some_and(has_values) {
-                true => rows.map_ok(each_row).try_flatten().boxed(),
+                true => rows.map(each_row).try_flatten().boxed(),
                 false => stream::iter([Ok(Vec::new())]).boxed(),
             };
             call.change(&only_statement(&text)?, values).await.map(row_count)
@@ -190,7 +211,7 @@ fn batches(first: FlightData, mut rest: Inbox) -> BoxStream<'static, Result<Reco
     let batches = async_stream::try_stream! {
         let (mut decoder, mut message) = (Decoder::default(), Some(first));
         while let Some(data) = message {
-            if let Some(batch) = decoder.decode(&data)? {
+            if let Some(batch) = rest.decode(&mut decoder, &data).await? {
                 yield batch;
             }
             message = rest.next().await?;
@@ -202,6 +223,23 @@ fn batches(first: FlightData, mut rest: Inbox) -> BoxStream<'static, Result<Reco
 fn messages(batch: &RecordBatch) -> Result<Vec<FlightData>> {
     let (mut encoder, schema) = Encoder::new(&batch.schema());
     Ok([vec![schema], encoder.encode(batch, |_| String::new())?].concat())
+}
+
+/// The most that one row of `batch` takes as values: all its text, and all the items of its lists.
+fn parameter_bytes(batch: &RecordBatch) -> usize {
+    let column_bytes = |column: &ArrayRef| {
+        let items = match column.data_type() {
+            DataType::List(_) => column.as_list::<i32>().values().len(),
+            DataType::LargeList(_) => column.as_list::<i64>().values().len(),
+            _ => 1,
+        };
+        sql::spelled_out_bytes(column).saturating_add(items * size_of::<ScalarValue>())
+    };
+    batch.columns().iter().map(column_bytes).fold(0, usize::saturating_add)
+}
+
+fn parameters_too_large() -> Error {
+    invalid(format!("a query's parameters may take {} MiB", MAX_PARAMETER_BYTES >> 20))
 }
 
 fn row_of(batch: &RecordBatch, row: usize) -> Result<Vec<ScalarValue>> {

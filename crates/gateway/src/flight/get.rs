@@ -8,11 +8,10 @@ use arrow_flight::FlightData;
 use datafusion::common::ScalarValue;
 use futures::stream::BoxStream;
 use futures::{Stream, StreamExt};
-use node::{Start, Time};
+use node::{Contact, Start, Time};
 use serde::Deserialize;
-use sql::{Catalog, Error, Result, Rights, Scan, Session, Source, Statement};
+use sql::{Catalog, Error, Prepared, Result, Rights, Session, Source, Statement};
 use tokio::sync::mpsc;
-use tokio_util::task::AbortOnDropHandle;
 
 use super::flight_sql::types;
 use super::ipc::Encoder;
@@ -31,14 +30,20 @@ struct Ticket {
     snapshot: Option<bool>,
 }
 
-pub fn answer(gateway: Arc<Gateway>, caller: Caller, ticket: &[u8]) -> Result<BoxStream<'static, Result<FlightData>>> {
+pub fn answer(
+    gateway: Arc<Gateway>,
+    caller: Caller,
+    contact: Contact,
+    ticket: &[u8],
+) -> Result<BoxStream<'static, Result<FlightData>>> {
     match from_json("the ticket", ticket)? {
         Ticket { sql: Some(text), as_of, subscribe: None, after: None, .. } => {
-            Ok(query(gateway, text, Vec::new(), as_of.map(Time)).boxed())
+            Ok(query(gateway, caller, text, Vec::new(), as_of.map(Time)).boxed())
         }
         Ticket { subscribe: Some(text), after, snapshot, sql: None, as_of: None } => {
             let fresh = if snapshot == Some(false) { Start::Now } else { Start::Snapshot };
-            Ok(subscription(gateway, caller, text, after.map_or(fresh, |time| Start::After(Time(time)))).boxed())
+            let start = after.map_or(fresh, |time| Start::After(Time(time)));
+            Ok(subscription(gateway, caller, contact, text, start).boxed())
         }
         _ => {
             Err(invalid(r#"a ticket has "sql" and perhaps "as_of", or "subscribe" and perhaps "after" or "snapshot""#))
@@ -48,26 +53,28 @@ pub fn answer(gateway: Arc<Gateway>, caller: Caller, ticket: &[u8]) -> Result<Bo
 
 pub fn query(
     gateway: Arc<Gateway>,
+    caller: Caller,
     text: String,
     parameters: Vec<ScalarValue>,
     as_of: Option<Time>,
 ) -> impl Stream<Item = Result<FlightData>> {
     let (sender, mut messages) = mpsc::channel(1);
-    let task = AbortOnDropHandle::new(gateway.sql_runtime.clone().spawn(async move {
+    let task = gateway.clone().spawn_sql(async move {
         let limit = gateway.limits.query_time;
-        let sending = node::request(send_rows(&gateway, &text, &parameters, as_of, sender));
+        let sending = node::request(send_rows(&gateway, &caller, &text, &parameters, as_of, sender));
         tokio::time::timeout(limit, sending).await.map_err(|_| timed_out(limit))?
-    }));
+    });
     async_stream::try_stream! {
         while let Some(message) = messages.recv().await {
             yield message;
         }
-        task.await.map_err(Error::internal)??;
+        task.await?;
     }
 }
 
 async fn send_rows(
     gateway: &Gateway,
+    caller: &Caller,
     text: &str,
     parameters: &[ScalarValue],
     as_of: Option<Time>,
@@ -87,6 +94,7 @@ async fn send_rows(
     let (mut encoder, schema) = Encoder::new(&prepared.schema().as_ref().clone().with_metadata(metadata));
     sender.send(schema).await.ok();
     while let Some(batch) = rows.next().await.transpose()? {
+        gateway.access.require(caller, Rights::Read)?;
         for message in encoder.encode(&batch, |_| String::new())? {
             sender.send(message).await.ok();
         }
@@ -97,16 +105,21 @@ async fn send_rows(
 fn subscription(
     gateway: Arc<Gateway>,
     caller: Caller,
+    contact: Contact,
     text: String,
     start: Start,
 ) -> impl Stream<Item = Result<FlightData>> {
     async_stream::try_stream! {
         let _memory = gateway.memory_for(&text)?;
         let (catalog, session) = (gateway.node.catalog().await?, gateway.session.clone());
-        let planning = gateway.sql_runtime.spawn(async move { scan_of(&session, &catalog, &text) });
-        let scan = Arc::new(planning.await.map_err(Error::internal)??);
-        let (mut encoder, schema) = Encoder::new(&scan.schema());
-        let mut changes = gateway.node.subscribe(scan, start).await?;
+        let planning = gateway.spawn_sql(async move {
+            let plan = plan_subscription(&session, &catalog, &text)?;
+            let scan = Arc::new(plan.subscription(&[])?);
+            Ok(node::Subscribe { scan, named: plan.named().to_vec(), start, contact })
+        });
+        let request = planning.await?;
+        let (mut encoder, schema) = Encoder::new(&request.scan.schema());
+        let mut changes = gateway.node.subscribe(request).await?;
         yield schema;
         while let Some(change) = changes.next().await.transpose()? {
             gateway.access.require(&caller, Rights::Read)?;
@@ -119,11 +132,11 @@ fn subscription(
     }
 }
 
-fn scan_of(session: &Session, catalog: &Arc<Catalog>, text: &str) -> Result<Scan> {
+fn plan_subscription(session: &Session, catalog: &Arc<Catalog>, text: &str) -> Result<Prepared> {
     let sql::Query { query, as_of: None } = only_select(text)? else {
         return Err(invalid(r#"a subscription starts "after" a time, and not AS OF one"#));
     };
-    session.prepare(catalog, &Statement::Subscribe(sql::Subscribe { query, after: None }), &[])?.subscription(&[])
+    session.prepare(catalog, &Statement::Subscribe(sql::Subscribe { query, after: None }), &[])
 }
 
 fn only_select(text: &str) -> Result<sql::Query> {

@@ -2,11 +2,13 @@
 //!
 //! Each message is copied once, into memory where its columns are aligned and then stay. Its length is known before any
 //! of it is read, so a large one waits its turn: however many producers there are, what they have sent and the node has
-//! not yet admitted is bounded.
+//! not yet admitted is bounded. The same holds for what a message grows to, by being decompressed and by taking its
+//! table's types.
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use arrow::array::RecordBatch;
 use arrow_flight::FlightData;
 use axum::body::{Body, BodyDataStream};
 use axum::http::Request;
@@ -26,14 +28,21 @@ const PREFIX_BYTES: usize = 5;
 const ALIGNMENT_BYTES: usize = 64;
 /// How long a client may fall silent in the middle of a message that others may be waiting behind.
 const SILENCE: Duration = Duration::from_secs(10);
+/// How often a waiting message looks whether its table has been locked. Most locks are gone sooner.
+const LOCK_POLL: Duration = Duration::from_millis(100);
 
 /// The memory that large messages share on their way in.
 #[derive(Clone)]
 pub struct Room {
     lanes: Lanes,
+    /// Each step has lanes of its own, so that no message waits for what those behind it hold.
+    decompressing: Lanes,
+    converting: Lanes,
     /// A stream may have sent this much anyway, so a message that is no larger needs no turn.
     window_bytes: usize,
     memory: Arc<Memory>,
+    /// Whether the table of the stream that has this copy is locked.
+    is_locked: Arc<dyn Fn() -> bool + Send + Sync>,
 }
 
 /// A request's body, on its way past tonic.
@@ -46,11 +55,32 @@ pub struct Inbox {
     room: Room,
     /// For the last message, until the next is asked for.
     turn: Option<Turn>,
+    growth_turns: Vec<Turn>,
 }
 
 impl Room {
     pub fn new(lane_bytes: usize, window_bytes: usize, memory: Arc<Memory>) -> Self {
-        Self { lanes: Lanes::new(lane_bytes), window_bytes, memory }
+        let lanes = || Lanes::new(lane_bytes);
+        Self {
+            lanes: lanes(),
+            decompressing: lanes(),
+            converting: lanes(),
+            window_bytes,
+            memory,
+            is_locked: Arc::new(|| false),
+        }
+    }
+
+    /// Waits until a message may take `bytes` more, for as long as the turn is kept.
+    async fn reserve(&self, lanes: &Lanes, bytes: usize) -> Result<Option<Turn>> {
+        if bytes <= self.window_bytes {
+            return Ok(None);
+        }
+        let turn = lanes.turn_for_table(bytes, &*self.is_locked).await;
+        if bytes > lanes.lane_bytes {
+            self.memory.wait_for(bytes, Mark::Statements, "so large a batch").await?;
+        }
+        Ok(Some(turn))
     }
 }
 
@@ -69,12 +99,48 @@ impl Inbox {
     }
 
     fn new(body: Body, room: Room) -> Self {
-        Self { frames: body.into_data_stream(), unread: Bytes::new(), room, turn: None }
+        Self { frames: body.into_data_stream(), unread: Bytes::new(), room, turn: None, growth_turns: Vec::new() }
+    }
+
+    /// Names the lock that this stream's batches may have to wait for.
+    pub fn watch_lock(&mut self, is_locked: impl Fn() -> bool + Send + Sync + 'static) {
+        self.room.is_locked = Arc::new(is_locked);
+    }
+
+    /// Awaits the last message's next `step`. If its table is locked meanwhile, it makes way for other tables' messages.
+    pub async fn wait_for<T>(&mut self, step: impl Future<Output = T>) -> T {
+        let mut step = std::pin::pin!(step);
+        loop {
+            if let Ok(outcome) = tokio::time::timeout(LOCK_POLL, &mut step).await {
+                return outcome;
+            }
+            if (self.room.is_locked)() {
+                self.turn.iter_mut().chain(&mut self.growth_turns).for_each(Turn::step_aside);
+            }
+        }
+    }
+
+    /// Decodes the last message, once there is memory for it.
+    pub async fn decode(&mut self, decoder: &mut ipc::Decoder, data: &FlightData) -> Result<Option<RecordBatch>> {
+        let bytes = decoder.decoding_bytes(data)?;
+        let room = self.room.clone();
+        let turn = self.wait_for(room.reserve(&room.decompressing, bytes)).await?;
+        self.growth_turns.extend(turn);
+        node::in_place(bytes + data.data_body.len(), || decoder.decode(data))
+    }
+
+    /// Waits until the last message's batch may take `bytes` more.
+    pub async fn reserve_for_conversion(&mut self, bytes: usize) -> Result<()> {
+        let room = self.room.clone();
+        let turn = self.wait_for(room.reserve(&room.converting, bytes)).await?;
+        self.growth_turns.extend(turn);
+        Ok(())
     }
 
     /// `None` once the client has finished writing.
     pub async fn next(&mut self) -> Result<Option<FlightData>> {
         self.turn = None;
+        self.growth_turns.clear();
         if !self.has_more().await? {
             return Ok(None);
         }
@@ -87,12 +153,7 @@ impl Inbox {
         if length > ipc::MESSAGE_LIMIT_BYTES {
             return Err(ipc::too_large());
         }
-        if length > self.room.window_bytes {
-            self.turn = Some(self.room.lanes.turn(length).await);
-        }
-        if length > self.room.lanes.lane_bytes {
-            self.room.memory.wait_for(length, Mark::Statements, "so large a batch").await?;
-        }
+        self.turn = self.room.reserve(&self.room.lanes, length).await?;
         // Arrow's data comes last and is padded, so it starts on a boundary if the message ends on one.
         let mut message = Vec::<u8>::with_capacity(length + ALIGNMENT_BYTES);
         let padding = (message.as_ptr().addr() + length).wrapping_neg() % ALIGNMENT_BYTES;

@@ -4,12 +4,13 @@
 //! What a batch would take once decompressed and spelled out is checked before that memory is asked for.
 
 use std::collections::HashMap;
+use std::io::{self, Read};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, RecordBatch};
+use arrow::array::{Array, ArrayRef, RecordBatch};
 use arrow::buffer::Buffer;
-use arrow::datatypes::{DataType, Int64Type, Schema, SchemaRef};
+use arrow::datatypes::{DataType, FieldRef, Schema, SchemaRef};
 use arrow::ipc::writer::{DictionaryTracker, IpcDataGenerator, IpcWriteContext, IpcWriteOptions};
 use arrow::ipc::{self, convert, reader};
 use arrow_flight::FlightData;
@@ -24,6 +25,10 @@ const BATCH_LIMIT_BYTES: usize = (64 << 20) + (16 << 10);
 pub const MESSAGE_LIMIT_BYTES: usize = BATCH_LIMIT_BYTES + (1 << 20);
 /// How far text that a batch holds once and uses often may grow when it is spelled out.
 const EXPANDED_LIMIT_BYTES: usize = 4 * BATCH_LIMIT_BYTES;
+/// As many as fit a batch at one byte each.
+const MAX_ROWS: usize = BATCH_LIMIT_BYTES;
+/// A header's parts may point at the same bytes. This is with each counted every time, and ample for the widest table.
+const MAX_HEADER_BYTES: usize = 4 << 20;
 /// Well under the 4 MiB that many gRPC clients accept.
 const SENT_BATCH_BYTES: usize = 2 << 20;
 
@@ -34,6 +39,18 @@ pub struct Decoder {
 }
 
 impl Decoder {
+    /// What decoding `data` takes beside the message itself. To add to a dictionary is to copy it.
+    pub fn decoding_bytes(&self, data: &FlightData) -> Result<usize> {
+        let is_delta =
+            || header_of(data).is_ok_and(|message| message.header_as_dictionary_batch().is_some_and(|d| d.isDelta()));
+        let copied_bytes = if !self.dictionaries.is_empty() && is_delta() { self.dictionary_bytes() } else { 0 };
+        Ok(decompressed_bytes(data)? + copied_bytes)
+    }
+
+    fn dictionary_bytes(&self) -> usize {
+        self.dictionaries.values().map(|values| slice_bytes(values).max(values.len())).sum()
+    }
+
     /// `None` for a message that holds a schema, a dictionary, or nothing.
     pub fn decode(&mut self, data: &FlightData) -> Result<Option<RecordBatch>> {
         if data.data_header.is_empty() {
@@ -45,9 +62,11 @@ impl Decoder {
     }
 
     fn decode_message(&mut self, data: &FlightData) -> Result<Option<RecordBatch>> {
-        let message = ipc::root_as_message(&data.data_header).map_err(malformed)?;
+        let message = header_of(data)?;
         if let Some(schema) = message.header_as_schema() {
-            (self.schema, self.dictionaries) = (Some(Arc::new(convert::fb_to_schema(schema))), HashMap::new());
+            let schema = convert::fb_to_schema(schema);
+            check_types(&schema)?;
+            *self = Self { schema: Some(Arc::new(schema)), dictionaries: HashMap::new() };
             return Ok(None);
         }
         let (schema, version) =
@@ -55,51 +74,103 @@ impl Decoder {
         if let Some(dictionary) = message.header_as_dictionary_batch() {
             let body = checked_body(dictionary.data(), &data.data_body)?;
             reader::read_dictionary(&body, dictionary, &schema, &mut self.dictionaries, &version).map_err(malformed)?;
-            let kept_bytes: usize = self.dictionaries.values().map(|values| slice_bytes(values)).sum();
-            return if kept_bytes > BATCH_LIMIT_BYTES { Err(too_large()) } else { Ok(None) };
+            return if self.dictionary_bytes() > BATCH_LIMIT_BYTES { Err(too_large()) } else { Ok(None) };
         }
         let header = message.header_as_record_batch().ok_or_else(|| malformed("it is not a record batch"))?;
         let body = checked_body(Some(header), &data.data_body)?;
         let batch = reader::read_record_batch(&body, header, schema, &self.dictionaries, None, &version);
         let batch = batch.map_err(malformed)?;
-        if batch.columns().iter().map(shared_text_bytes).sum::<usize>() > EXPANDED_LIMIT_BYTES {
+        let is_shared = |column: &&ArrayRef| !matches!(column.data_type(), DataType::Utf8 | DataType::Binary);
+        let text_bytes = batch.columns().iter().filter(is_shared).map(|column| sql::spelled_out_bytes(column));
+        if text_bytes.fold(0, usize::saturating_add) > EXPANDED_LIMIT_BYTES {
             return Err(too_large());
         }
         Ok(Some(batch))
     }
 }
 
-fn checked_body(header: Option<ipc::RecordBatch>, body: &Bytes) -> Result<Buffer> {
-    let header = header.ok_or_else(|| malformed("it has no data"))?;
-    let mut total_bytes = 0usize;
-    for buffer in header.buffers().into_iter().flatten() {
+fn header_of(data: &FlightData) -> Result<ipc::Message<'_>> {
+    let options = flatbuffers::VerifierOptions { max_apparent_size: MAX_HEADER_BYTES, ..Default::default() };
+    ipc::root_as_message_with_opts(&options, &data.data_header).map_err(malformed)
+}
+
+/// Refuses encodings within encodings, and nested types but for a plain list. No table holds them, and their size would
+/// be the product of their parts'.
+fn check_types(schema: &Schema) -> Result<()> {
+    let is_plain =
+        |kind: &DataType| !kind.is_nested() && !matches!(kind, DataType::Dictionary(..) | DataType::RunEndEncoded(..));
+    let is_served = |field: &&FieldRef| match field.data_type() {
+        DataType::Dictionary(_, values) => is_plain(values),
+        DataType::RunEndEncoded(_, items) | DataType::List(items) | DataType::LargeList(items) => {
+            is_plain(items.data_type())
+        }
+        other => is_plain(other),
+    };
+    match schema.fields().iter().find(|field| !is_served(field)) {
+        Some(field) => Err(invalid(format!("column \"{}\" is of the nested type {}", field.name(), field.data_type()))),
+        None => Ok(()),
+    }
+}
+
+/// Each buffer's bytes, with the length that it claims to have once decompressed, if it is compressed.
+fn buffers<'a>(
+    header: ipc::RecordBatch<'a>,
+    body: &'a [u8],
+) -> impl Iterator<Item = Result<(&'a [u8], Option<usize>)>> {
+    header.buffers().into_iter().flatten().map(move |buffer| {
         let bytes = body.get(buffer.offset() as usize..).and_then(|rest| rest.get(..buffer.length() as usize));
         let bytes = bytes.ok_or_else(|| malformed("a buffer lies outside its body"))?;
-        let declared = header.compression().and(bytes.first_chunk()).map(|prefix| i64::from_le_bytes(*prefix));
-        let length = declared.and_then(|length| usize::try_from(length).ok()).unwrap_or(bytes.len());
-        total_bytes = total_bytes.saturating_add(length);
+        Ok(match header.compression().and(bytes.split_first_chunk()) {
+            Some((prefix, rest)) => (rest, usize::try_from(i64::from_le_bytes(*prefix)).ok()),
+            None => (bytes, None),
+        })
+    })
+}
+
+/// What the compressed buffers of a message claim to hold. [`Decoder::decode`] holds them to that.
+pub fn decompressed_bytes(data: &FlightData) -> Result<usize> {
+    if data.data_header.is_empty() {
+        return Ok(0);
+    }
+    let message = header_of(data)?;
+    let header = message.header_as_record_batch().or_else(|| message.header_as_dictionary_batch()?.data());
+    let Some(header) = header.filter(|header| header.compression().is_some()) else { return Ok(0) };
+    let mut total_bytes = 0usize;
+    for buffer in buffers(header, &data.data_body) {
+        total_bytes = total_bytes.saturating_add(buffer?.1.unwrap_or(0));
+    }
+    if total_bytes > BATCH_LIMIT_BYTES { Err(too_large()) } else { Ok(total_bytes) }
+}
+
+fn checked_body(header: Option<ipc::RecordBatch>, body: &Bytes) -> Result<Buffer> {
+    let header = header.ok_or_else(|| malformed("it has no data"))?;
+    let is_lz4 = header.compression().is_some_and(|compression| compression.codec() == ipc::CompressionType::LZ4_FRAME);
+    let mut total_bytes = 0usize;
+    for buffer in buffers(header, body) {
+        let (bytes, claimed_bytes) = buffer?;
+        total_bytes = total_bytes.saturating_add(claimed_bytes.unwrap_or(bytes.len()));
+        if total_bytes > BATCH_LIMIT_BYTES {
+            return Err(too_large());
+        }
+        if let Some(claimed_bytes) = claimed_bytes.filter(|&claimed_bytes| is_lz4 && claimed_bytes > 0) {
+            check_lz4(bytes, claimed_bytes)?;
+        }
     }
     // A column of NULLs, or of one long run, takes no bytes until it is converted.
-    let values = (header.length() as usize).saturating_mul(header.nodes().map_or(0, |columns| columns.len()).max(1));
-    if total_bytes > BATCH_LIMIT_BYTES || values > BATCH_LIMIT_BYTES {
+    let lengths = header.nodes().into_iter().flatten().map(|node| node.length()).chain([header.length()]);
+    if lengths.map(|length| length as usize).any(|length| length > MAX_ROWS) {
         return Err(too_large());
     }
     Ok(Buffer::from(body.clone()))
 }
 
-/// The size of a column whose rows may share their text, once each has its own.
-fn shared_text_bytes(column: &ArrayRef) -> usize {
-    let lengths = |text: &ArrayRef| {
-        let lengths = arrow::compute::kernels::length::length(text).ok()?;
-        Some(arrow::compute::cast(&lengths, &DataType::Int64).ok()?.as_primitive::<Int64Type>().clone())
-    };
-    let bytes = match column.data_type() {
-        DataType::Utf8View | DataType::BinaryView | DataType::Dictionary(..) | DataType::RunEndEncoded(..) => {
-            lengths(column).and_then(|lengths| arrow::compute::sum(&lengths))
-        }
-        _ => None,
-    };
-    bytes.unwrap_or(0) as usize
+/// Arrow stops ZSTD at the claimed length, but lets LZ4 run on. So a frame is first decompressed into nothing.
+fn check_lz4(frame: &[u8], claimed_bytes: usize) -> Result<()> {
+    let mut decompressed = lz4_flex::frame::FrameDecoder::new(frame).take(claimed_bytes as u64 + 1);
+    if io::copy(&mut decompressed, &mut io::sink()).map_err(malformed)? == claimed_bytes as u64 {
+        return Ok(());
+    }
+    Err(malformed("a compressed buffer is not of the length that it claims"))
 }
 
 fn slice_bytes(array: &dyn Array) -> usize {
@@ -179,6 +250,24 @@ mod tests {
         let text = Arc::new(StringArray::from(vec!["x".repeat(1 << 20)]));
         let column = DictionaryArray::new(Int32Array::from(vec![0; 2000]), text);
         assert_eq!(rows(&messages(column)), Err(too_large()));
+    }
+
+    #[test]
+    fn a_compressed_buffer_is_held_to_the_length_that_it_claims() {
+        for codec in [ipc::CompressionType::LZ4_FRAME, ipc::CompressionType::ZSTD] {
+            let column: ArrayRef = Arc::new(Int64Array::from_value(7, 1000));
+            let batch = RecordBatch::try_from_iter([("a", column)]).unwrap();
+            let (mut encoder, schema) = Encoder::new(&batch.schema());
+            encoder.options = IpcWriteOptions::default().try_with_compression(Some(codec)).unwrap();
+            let mut messages = [vec![schema], encoder.encode(&batch, |_| String::new()).unwrap()].concat();
+            assert_eq!(rows(&messages), Ok(1000));
+
+            let mut body = messages[1].data_body.to_vec();
+            let claim = body.windows(8).position(|bytes| bytes == 8000_i64.to_le_bytes()).unwrap();
+            body[claim..][..8].copy_from_slice(&8_i64.to_le_bytes());
+            messages[1].data_body = body.into();
+            assert!(rows(&messages).is_err());
+        }
     }
 
     proptest! {

@@ -15,12 +15,14 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::from_json;
 use super::inbox::Inbox;
-use super::ipc::Decoder;
+use super::ipc::{Decoder, too_large};
 use crate::Gateway;
 use crate::access::Caller;
 
 /// How far a producer may be ahead of its acknowledgements.
 const BATCHES_AHEAD: usize = 1024;
+/// How far a batch may grow on taking its table's types and defaults. A tick takes it whole, so all others wait for it.
+const MAX_CONVERSION_BYTES: usize = 2 << 30;
 
 #[derive(Deserialize)]
 struct Command {
@@ -70,16 +72,28 @@ async fn read(
     let descriptor = first.flight_descriptor.as_ref();
     let command: Command = from_json("the descriptor's command", descriptor.map_or(&[], |descriptor| &descriptor.cmd))?;
     let table = gateway.node.catalog().await?.table(&command.table)?.clone();
-    let producer = producer.insert(gateway.node.producer(&caller.producer(&command.producer)?).await?);
+    let producer =
+        producer.insert(gateway.node.producer(&caller.producer(&command.producer)?, caller.permission()).await?);
     let (mut decoder, mut ended) = (Decoder::default(), producer.ended());
+    let node = gateway.node.clone();
+    let table_id = table.id;
+    input.watch_lock(move || node.is_locked(table_id));
 
     let mut message = Some(first);
     while let Some(data) = message {
-        if let Some(batch) = decoder.decode(&data)? {
+        if let Some(batch) = input.decode(&mut decoder, &data).await? {
             gateway.access.require(caller, Rights::Write)?;
             let Numbered { seq } = from_json("a batch's metadata, such as {\"seq\": 1},", &data.app_metadata)?;
+            let batch_bytes = data.data_body.len().max(batch.num_rows() * batch.num_columns());
             drop(data);
-            let signed = match table.check(&batch) {
+            let conversion_bytes = node::in_place(batch_bytes, || table.conversion_bytes(&batch));
+            let check = || node::in_place(batch_bytes + conversion_bytes, || table.check(&batch));
+            let checked = match conversion_bytes {
+                MAX_CONVERSION_BYTES.. => Err(too_large()),
+                _ => input.reserve_for_conversion(conversion_bytes).await.map(|()| check())?,
+            };
+            drop(batch);
+            let signed = match checked {
                 Ok(signed) => signed,
                 Err(error) => {
                     producer.check_number(seq).await?;
@@ -89,7 +103,7 @@ async fn read(
                 }
             };
             let Ok(place) = receipts.reserve().await else { return Ok(()) };
-            place.send(producer.send(seq, &table, signed).await?);
+            place.send(input.wait_for(producer.send(seq, &table, signed)).await?);
             node::next_request();
         }
         message = tokio::select! {

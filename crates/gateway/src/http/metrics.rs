@@ -40,13 +40,14 @@ const NODE: [Metric<NodeStatus>; 11] = [
     ("subscribers", Gauge, "Open subscriptions", |node| node.subscribers as f64),
 ];
 
-const WORKER: [Metric<WorkerStatus>; 6] = [
+const WORKER: [Metric<WorkerStatus>; 7] = [
     ("worker_stored_bytes", Gauge, "Bytes in all arrangements", |worker| worker.stored_bytes as f64),
     ("worker_stored_updates", Gauge, "Updates in all arrangements", |worker| worker.stored_updates as f64),
     ("worker_live_bytes", Gauge, "Bytes once all is merged, estimated", |worker| worker.live_bytes as f64),
     ("worker_longest_step_seconds", Gauge, "The longest step's CPU time", |worker| worker.longest_step_ms / 1e3),
     ("worker_cpu_seconds", Counter, "CPU time used", |worker| worker.cpu_seconds),
     ("worker_busy_ratio", Gauge, "The share of the last few seconds in which it had work", |worker| worker.busy_share),
+    ("worker_recomputations", Counter, "Views that could not be taken over", |worker| worker.recomputations as f64),
 ];
 
 const ARRANGEMENT: [Metric<ArrangementStatus>; 7] = [

@@ -69,8 +69,7 @@ struct Function {
     context: Arc<Context>,
 }
 
-pub fn of(context: Context) -> impl Iterator<Item = Arc<ScalarUDF>> {
-    let context = Arc::new(context);
+pub fn of(context: Arc<Context>) -> impl Iterator<Item = Arc<ScalarUDF>> {
     let named =
         FUNCTIONS.iter().flat_map(|(names, returns, body)| names.iter().map(move |name| (*name, returns, *body)));
     named.map(move |(name, returns, body)| {
@@ -96,6 +95,7 @@ impl ScalarUDFImpl for Function {
         let columns =
             call.args.iter().map(|argument| argument.to_array(call.number_rows)).collect::<Result<Vec<_>>>()?;
         let answer = |row| {
+            sql::budget::check()?;
             let text = |column: &arrow::array::ArrayRef| {
                 ScalarValue::try_from_array(column, row).map(|v| (!v.is_null()).then(|| v.to_string()))
             };

@@ -14,10 +14,10 @@ use datafusion::sql::sqlparser::parser::Parser;
 use sql::ast::{self, BinaryOperator, Expr, Ident, Query, SelectItem, SetExpr, TableFactor, VisitMut, VisitorMut};
 use sql::{Error, Result, identifier};
 
-use super::{functions, parts};
+use super::{functions, limits, parts};
 use crate::postgres::value::postgres_type;
 
-const ALWAYS_EMPTY: [&str; 24] = [
+pub const ALWAYS_EMPTY: [&str; 24] = [
     "pg_attrdef",
     "pg_auth_members",
     "pg_collation",
@@ -68,7 +68,7 @@ pub fn for_datafusion(
     declared: &[Option<DataType>],
     parameters: &[ScalarValue],
 ) -> Result<(Box<Query>, usize)> {
-    check_size(query)?;
+    limits::check_query(query)?;
     let (mut query, mut rewriter) = (Box::new(query.clone()), Rewriter { declared, parameters, parameter_count: 0 });
     if let ControlFlow::Break(error) =
         ast::visit_expressions_mut(&mut query, |expression| flow(rewriter.bind(expression)))
@@ -76,31 +76,6 @@ pub fn for_datafusion(
         return Err(error);
     }
     query.visit(&mut rewriter).break_value().map_or(Ok((query, rewriter.parameter_count)), Err)
-}
-
-/// DataFusion counts neither the values that a function makes, nor the copies of a `WITH` query that planning makes.
-fn check_size(query: &Query) -> Result<()> {
-    const GROWING: [&str; 8] =
-        ["repeat", "lpad", "rpad", "range", "array_repeat", "list_repeat", "array_resize", "list_resize"];
-    const MOST_COPIES: usize = 1000;
-    let growing = ast::visit_expressions(query, |expression| {
-        let name = function_name(expression).filter(|name| GROWING.contains(&name.as_str()));
-        name.map_or(ControlFlow::Continue(()), ControlFlow::Break)
-    });
-    if let ControlFlow::Break(name) = growing {
-        return Err(Error::unsupported(format!("{name}() in a query about the catalog")));
-    }
-    let mut uses = HashMap::<String, usize>::new();
-    _ = ast::visit_relations(query, |name| {
-        if let [name] = &parts(name)[..] {
-            *uses.entry(name.clone()).or_default() += 1;
-        }
-        ControlFlow::<()>::Continue(())
-    });
-    if uses.into_values().fold(1, usize::saturating_mul) > MOST_COPIES {
-        return Err(Error::new(sql::SqlState::LIMIT_EXCEEDED, "the statement is too complex"));
-    }
-    Ok(())
 }
 
 pub fn client_name(column: &str) -> &str {
@@ -347,8 +322,8 @@ fn call(name: &str, arguments: &ast::FunctionArguments) -> Option<Result<Expr>> 
     })
 }
 
-fn parse(text: impl AsRef<str>) -> Result<Expr> {
-    Ok(Parser::new(&PostgreSqlDialect {}).try_with_sql(text.as_ref())?.parse_expr()?)
+pub fn parse(text: impl AsRef<str>) -> Result<Expr> {
+    sql::parse_expression(text.as_ref())
 }
 
 fn flow(outcome: Result<()>) -> ControlFlow<Error> {

@@ -31,7 +31,7 @@ fn definitions() -> [(&'static str, Vec<(DataType, &'static str)>); 8] {
         ]),
         ("nodes", vec![
             (Utf8, "address machine"),
-            (Boolean, "up draining"),
+            (Boolean, "up draining shed"),
             (Int64, "resident_bytes memory_limit_bytes disk_bytes queued_bytes acknowledged_updates ticks"),
             (Int64, "producers subscribers"),
             (Float64, "last_tick_ms last_sync_ms"),

@@ -124,7 +124,7 @@ fn relations(classes: &[Class]) -> Vec<Column> {
         column::<BooleanArray, _, _>("has_index", classes, has_index),
         column::<StringArray, _, _>("options", classes, Class::options),
         column::<StringArray, _, _>("sql", classes, |class| {
-            (!class.is_primary_key()).then(|| class.relation.sql.clone())
+            (!class.is_primary_key()).then(|| sql::with_name(&class.relation.sql, &class.relation.name))
         }),
     ]
 }

@@ -4,6 +4,7 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::os::fd::RawFd;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
@@ -20,6 +21,9 @@ use super::GREETING_TIME;
 pub struct Guest {
     pub protocol: &'static str,
     pub client: SocketAddr,
+    pub contact: node::Contact,
+    /// Its socket, which is only ever looked at.
+    socket: RawFd,
     standing: Mutex<Standing>,
     waker: AtomicWaker,
 }
@@ -31,13 +35,36 @@ struct Standing {
 }
 
 impl Guest {
-    pub(super) fn new(protocol: &'static str, client: SocketAddr, place: OwnedSemaphorePermit) -> Arc<Self> {
+    pub(super) fn new(
+        protocol: &'static str,
+        client: SocketAddr,
+        socket: RawFd,
+        place: OwnedSemaphorePermit,
+    ) -> Arc<Self> {
         let standing = Mutex::new(Standing { known: false, place: Some(place) });
-        Arc::new(Self { protocol, client, standing, waker: AtomicWaker::new() })
+        Arc::new(Self {
+            protocol,
+            client,
+            contact: node::Contact::default(),
+            socket,
+            standing,
+            waker: AtomicWaker::new(),
+        })
     }
 
     pub fn is_stranger(&self) -> bool {
         !self.standing.lock().known
+    }
+
+    /// Whether the client has closed its end, for a task that is too busy to read. The socket must still be open.
+    pub fn has_left(&self) -> bool {
+        #[cfg(target_os = "linux")]
+        const CLOSED: libc::c_short = libc::POLLRDHUP;
+        #[cfg(not(target_os = "linux"))]
+        const CLOSED: libc::c_short = libc::POLLHUP;
+        let mut asked = libc::pollfd { fd: self.socket, events: CLOSED, revents: 0 };
+        // SAFETY: it reads and writes only `asked`, and does not wait.
+        unsafe { libc::poll(&raw mut asked, 1, 0) > 0 }
     }
 
     /// Says that someone has signed in on this connection.

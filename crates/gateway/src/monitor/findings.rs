@@ -33,6 +33,7 @@ pub struct Finding {
 /// The worst first. If nothing is wrong, the first says so.
 pub fn of(cluster: &Status, survey: &Survey, samples: &[Sample]) -> Vec<Finding> {
     let mut findings = Vec::from_iter(availability(cluster));
+    findings.extend(stragglers(cluster, survey));
     findings.extend(lateness(survey, samples).filter(|_| cluster.ready));
     findings.extend([members(cluster, survey), memory(survey), merging(survey)].into_iter().flatten());
     findings.extend(arrangements(survey, is_idle(samples)));
@@ -71,6 +72,17 @@ fn availability(cluster: &Status) -> Option<Finding> {
     } else {
         cluster.waiting.as_ref().map(|_| finding(Severity::Critical, "Writes are refused", why))
     }
+}
+
+/// One that was shed and has since stopped is only down.
+fn stragglers(cluster: &Status, survey: &Survey) -> Option<Finding> {
+    let is_down = |address: &str| survey.nodes.iter().any(|node| node.address == address && !node.up && !node.shed);
+    let alive = Vec::from_iter(cluster.stragglers.iter().filter(|straggler| !is_down(&straggler.address)));
+    let first = alive.first()?;
+    let alike = alive.iter().filter(|straggler| straggler.shed == first.shed);
+    let names = listed(&Vec::from_iter(alike.map(|straggler| straggler.address.as_str())));
+    let what = format!("{}: {names}", if first.shed { "Left out for holding ticks up" } else { "Holding ticks up" });
+    Some(finding(Severity::Warning, what, format!("{}: {}. {}.", first.address, first.cause, first.remedy)))
 }
 
 fn lateness(survey: &Survey, samples: &[Sample]) -> Option<Finding> {
@@ -143,7 +155,7 @@ fn members(cluster: &Status, survey: &Survey) -> Option<Finding> {
     let addresses = |is: fn(&NodeStatus) -> bool| {
         Vec::from_iter(survey.nodes.iter().filter(|node| is(node)).map(|node| node.address.as_str()))
     };
-    let (down, draining) = (addresses(|node| !node.up), addresses(|node| node.draining));
+    let (down, draining) = (addresses(|node| !node.up && !node.shed), addresses(|node| node.draining));
     let short = format!("Shards short of copies: {} of {}.", cluster.shards_short_of_copies, cluster.shards);
     match (&down[..], cluster.shards_short_of_copies) {
         ([], 0) if draining.is_empty() => (cluster.shards_moving > 0).then(|| {

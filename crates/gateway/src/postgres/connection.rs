@@ -20,7 +20,7 @@ use super::long_insert;
 use super::rows::{Layout, Rows, describe};
 use super::settings::Settings;
 use super::statement::Parsed;
-use super::value::decode_parameter;
+use super::value::{decode_parameter, decoding_bytes};
 use super::wire::{Bind, CONNECTION_FAILURE, Formats, Request, Subject, Wire, utf8, violation};
 use crate::Gateway;
 use crate::access::Caller;
@@ -28,8 +28,13 @@ use crate::transaction::Transaction;
 
 const MOST_STATEMENTS: usize = 10_000;
 const MOST_PORTALS: usize = 256;
-/// How much text a connection's named statements may have before they count against the memory for queries.
-const FREE_KEPT_BYTES: usize = 64 << 10;
+/// How much a connection's named statements may take before they count against the memory for queries.
+const FREE_KEPT_BYTES: usize = 256 << 10;
+/// About what a suspended query keeps in small pieces. Each portal but a connection's first two is charged that.
+const PORTAL_BYTES: usize = 256 << 10;
+const FREE_PORTALS: usize = 2;
+/// Likewise for the unnamed portal's parameters, so that small statements work however full the node is.
+const FREE_PARAMETER_BYTES: usize = 256 << 10;
 
 const NO_SUCH_STATEMENT: SqlState = SqlState::new(b"26000");
 const NO_SUCH_PORTAL: SqlState = SqlState::new(b"34000");
@@ -52,7 +57,9 @@ pub struct Portal {
     pub parameters: Vec<ScalarValue>,
     pub formats: Formats,
     pub progress: Progress,
-    /// What the parameters take, if the portal has a name and so outlasts the next.
+    /// How many savepoints the transaction had made when this was opened. Rolling back to one of those closes it.
+    pub savepoints_made: u64,
+    /// What the parameters take, if that is much, or the portal has a name and so outlasts the next.
     pub _memory: Option<MemoryReservation>,
 }
 
@@ -64,13 +71,18 @@ pub enum Progress {
 
 impl Connection {
     pub fn new(gateway: Arc<Gateway>, caller: Caller, wire: Wire, settings: Settings, interrupt: Interrupt) -> Self {
-        let transaction = Transaction::new(&gateway);
+        let transaction = Transaction::new(&gateway, caller.clone());
         let (statements, portals) = (HashMap::new(), HashMap::new());
         Self { gateway, caller, wire, settings, interrupt, transaction, statements, portals }
     }
 
     /// Returns when the client says goodbye, or with what ended the connection.
     pub async fn run(&mut self) -> Result<()> {
+        let guest = self.wire.guest();
+        self.interrupt.budget(move || guest.has_left()).govern(self.converse()).await
+    }
+
+    async fn converse(&mut self) -> Result<()> {
         self.put_ready();
         let (mut idle, mut skipping) = (true, false);
         loop {
@@ -108,6 +120,7 @@ impl Connection {
 
     fn put_ready(&mut self) {
         if !self.transaction.is_explicit() {
+            self.undo_local_settings();
             self.portals.clear();
         }
         self.wire.put(ReadyForQuery::new(match &self.transaction {
@@ -146,7 +159,7 @@ impl Connection {
             return self.complete(format!("INSERT 0 {rows}"), true).await;
         }
         let _memory = self.gateway.memory_for(text)?;
-        let mut statements = sql::parse(text)?.into_iter().peekable();
+        let mut statements = self.parse_in_time(text)?.into_iter().peekable();
         if statements.peek().is_none() {
             self.wire.put(EmptyQueryResponse::new());
         }
@@ -166,6 +179,11 @@ impl Connection {
             self.complete(tag, is_last).await?;
         }
         self.transaction.commit_if_implicit().await
+    }
+
+    fn parse_in_time(&mut self, text: &str) -> Result<Vec<sql::Statement>> {
+        self.interrupt.limit_computing(self.settings.limit("statement_timeout"));
+        sql::parse(text)
     }
 
     async fn complete(&mut self, tag: String, is_last: bool) -> Result<()> {
@@ -198,10 +216,10 @@ impl Connection {
         } else if self.statements.len() >= MOST_STATEMENTS {
             return Err(too_many(MOST_STATEMENTS, "prepared statements"));
         }
-        let kept_bytes = || self.statements.values().map(|parsed| parsed.text_bytes).sum::<usize>();
-        let is_free = name.is_empty() || kept_bytes() < FREE_KEPT_BYTES;
-        let memory = if is_free { self.gateway.memory_for(text) } else { self.gateway.charge_for(text) }?;
-        let mut statements = sql::parse(text)?;
+        let kept_bytes = self.statements.values().map(|parsed| parsed.size_bytes).sum::<usize>();
+        let memory = self.gateway.memory_for(text)?;
+        let (statements, syntax_bytes) = sql::budget::measured(|| self.parse_in_time(text));
+        let mut statements = statements?;
         if statements.len() > 1 {
             return Err(Error::new(
                 SqlState::SYNTAX_ERROR,
@@ -209,8 +227,12 @@ impl Connection {
             ));
         }
         let mut parsed = Parsed::new(statements.pop(), parameter_oids);
-        (parsed.memory, parsed.text_bytes) = (Some(memory), text.len());
+        parsed.count_uses(text);
         self.find_types(&mut parsed).await?;
+        parsed.size_bytes = syntax_bytes + parsed.plan_bytes();
+        drop(memory);
+        let is_free = parsed.size_bytes + if name.is_empty() { 0 } else { kept_bytes } <= FREE_KEPT_BYTES;
+        parsed.memory = (!is_free).then(|| self.gateway.charge(parsed.size_bytes)).transpose()?;
         self.statements.insert(name, Arc::new(parsed));
         self.wire.put(ParseComplete::new());
         Ok(())
@@ -224,21 +246,40 @@ impl Connection {
                 "bind message supplies {given} parameters, but the statement requires {needed}"
             )));
         }
-        let bytes = bind.parameters.iter().map(|bytes| size_of::<ScalarValue>() + bytes.as_ref().map_or(0, Bytes::len));
-        let _memory = (!bind.portal.is_empty()).then(|| self.gateway.charge(bytes.sum())).transpose()?;
+        // Each use of a parameter becomes a literal of its own.
+        let bytes_of = |(index, bytes): (usize, &Option<Bytes>)| {
+            let format = bind.parameter_formats.of(index);
+            let bytes = decoding_bytes(&parsed.parameter_types[index], format, bytes.as_deref().unwrap_or_default());
+            bytes * parsed.uses_of(index)
+        };
+        let bytes: usize = bind.parameters.iter().enumerate().map(bytes_of).sum();
+        let is_free = bind.portal.is_empty() && bytes <= FREE_PARAMETER_BYTES;
+        let _memory = (!is_free).then(|| self.gateway.charge(bytes)).transpose()?;
         let parameters = bind.parameters.into_iter().zip(&parsed.parameter_types).enumerate();
         let parameters = parameters
             .map(|(index, (bytes, postgres))| decode_parameter(postgres, bind.parameter_formats.of(index), bytes))
             .collect::<Result<_>>()?;
-        let portal = Portal { parsed, parameters, formats: bind.result_formats, progress: Progress::Bound, _memory };
+        let savepoints_made = self.transaction.savepoints_made();
+        let portal = Portal {
+            parsed,
+            parameters,
+            formats: bind.result_formats,
+            progress: Progress::Bound,
+            savepoints_made,
+            _memory,
+        };
         self.open_portal(bind.portal, portal)?;
         self.wire.put(BindComplete::new());
         Ok(())
     }
 
-    pub fn open_portal(&mut self, name: String, portal: Portal) -> Result<()> {
+    pub fn open_portal(&mut self, name: String, mut portal: Portal) -> Result<()> {
         if self.portals.len() >= MOST_PORTALS && !self.portals.contains_key(&name) {
             return Err(too_many(MOST_PORTALS, "portals and cursors"));
+        }
+        if self.portals.len() >= FREE_PORTALS {
+            let bytes = portal._memory.take().map_or(0, |parameters| parameters.size());
+            portal._memory = Some(self.gateway.charge(bytes + PORTAL_BYTES)?);
         }
         self.portals.insert(name, portal);
         Ok(())
@@ -300,9 +341,12 @@ impl Connection {
     }
 
     fn statement(&self, name: &str) -> Result<&Arc<Parsed>> {
-        let missing = || Error::new(NO_SUCH_STATEMENT, format!("prepared statement \"{name}\" does not exist"));
-        self.statements.get(name).ok_or_else(missing)
+        self.statements.get(name).ok_or_else(|| no_such_statement(name))
     }
+}
+
+pub fn no_such_statement(name: &str) -> Error {
+    Error::new(NO_SUCH_STATEMENT, format!("prepared statement \"{name}\" does not exist"))
 }
 
 pub fn no_such_portal(name: &str) -> Error {

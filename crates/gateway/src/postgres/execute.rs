@@ -11,6 +11,7 @@ use arrow::datatypes::{DataType, Field, Schema};
 use bytes::BufMut;
 use datafusion::common::ScalarValue;
 use futures::StreamExt;
+use futures::stream::BoxStream;
 use node::{Node, Reading, Start};
 use pgwire::messages::copy::{CopyDone, CopyInResponse, CopyOutResponse};
 use sql::{Alter, Altered, CopyFrom, CopyTo, Error, Prepared, Relation, Result, Rights, Source, SqlState, Statement};
@@ -21,10 +22,16 @@ use super::rows::{Layout, Rows, subscription_schema};
 use super::statement::Parsed;
 use super::wire::{Request, Wire, violation};
 use crate::introspection::{self, Context};
+use crate::transaction::{kept_bytes, out_of_memory};
 
 /// How often a lone `UPDATE` or `DELETE` is tried, if failures keep taking its lock away.
 const ATTEMPTS: usize = 3;
 const PROGRESS_PERIOD: Duration = Duration::from_secs(2);
+/// A `COPY` is charged in steps of this much, and not for each of a driver's one-row messages. The first step
+/// must count as a tiny write, so that a few rows are taken beside a greedy query.
+const COPY_CHARGE_BYTES: usize = 16 << 10;
+/// So much of what a write returns is not charged, so that small writes work however full the node is.
+const FREE_RETURNED_BYTES: usize = 64 << 10;
 const PLAN_COLUMN: &str = "QUERY PLAN";
 
 pub enum Outcome {
@@ -43,7 +50,7 @@ impl Connection {
         let limits = [self.settings.limit("statement_timeout"), (!endless).then_some(self.gateway.limits.query_time)];
         self.interrupt.start_clock(limits.into_iter().flatten().min());
         if !self.transaction.is_explicit() {
-            self.transaction.set_mode(self.default_mode());
+            self.transaction.set_default_mode(self.default_mode());
         }
         self.transaction.check_alive()?;
         self.require(Rights::Read)
@@ -57,7 +64,8 @@ impl Connection {
     pub async fn find_types(&mut self, parsed: &mut Parsed) -> Result<()> {
         let (mut parameters, mut schema) = (Vec::new(), None);
         match &parsed.statement {
-            None | Some(Statement::Alter(_) | Statement::CopyFrom(_) | Statement::User(_)) => {}
+            None
+            | Some(Statement::Alter(_) | Statement::CopyFrom(_) | Statement::User(_) | Statement::DropProducer(_)) => {}
             Some(Statement::Explain(_)) => schema = Some(text_schema([PLAN_COLUMN.to_owned()])),
             Some(Statement::Other(command)) => (parameters, schema) = self.command_types(parsed, command).await?,
             Some(Statement::CopyTo(copy)) => parameters = self.types_of(parsed, &copy.rows).await?.0,
@@ -75,7 +83,8 @@ impl Connection {
     ) -> Result<(Vec<DataType>, Option<Arc<Schema>>)> {
         self.begin_statement(false)?;
         if let Some((context, query)) = self.introspection(subject).await? {
-            return context.describe(query, &parsed.declared).await.map(|(types, schema)| (types, Some(schema)));
+            let plan = context.plan(query, &parsed.declared, &[]).await?;
+            return Ok((plan.parameter_types(), Some(plan.schema())));
         }
         let mut plan = self.plan(parsed, subject).await?;
         if !plan.reads().is_empty() || plan.target().is_some() {
@@ -101,9 +110,13 @@ impl Connection {
             Statement::CopyFrom(copy) => self.copy_from(copy).await.map(Outcome::Done),
             Statement::Alter(alter) => self.alter(alter).await.map(|()| Outcome::Done(alter.tag.into())),
             Statement::User(change) => self.change_user(change).await.map(Outcome::Done),
+            Statement::DropProducer(producer) => {
+                self.drop_producer(producer).await.map(|()| Outcome::Done("DROP PRODUCER".into()))
+            }
             Statement::Explain(subject) => {
                 self.begin_statement(false)?;
                 let lines = self.gateway.node.explain(subject).await?;
+                self.require(Rights::Read)?;
                 Rows::text("EXPLAIN", vec![(PLAN_COLUMN.to_owned(), lines)]).map(Outcome::Rows)
             }
             Statement::Write(write) => {
@@ -144,9 +157,10 @@ impl Connection {
                 gateway.node.known_catalog()
             }
         };
+        self.require(Rights::Read)?;
         let settings = self.settings.all().map(|(name, value)| (name, value.to_owned())).collect();
         let context =
-            Context { catalog, facts, user: self.caller.name.clone(), settings, memory: self.gateway.memory.clone() };
+            Context { catalog, facts, user: self.caller.name.clone(), settings, session: self.gateway.session.clone() };
         Ok(Some((context, query)))
     }
 
@@ -168,10 +182,16 @@ impl Connection {
     pub async fn rows(&mut self, parsed: &Parsed, subject: &Statement, parameters: &[ScalarValue]) -> Result<Rows> {
         self.begin_statement(matches!(subject, Statement::Subscribe(_)))?;
         if let Some((context, query)) = self.introspection(subject).await? {
-            return context
-                .run(query, &parsed.declared, parameters)
-                .await
-                .map(|(schema, rows)| Rows::new(schema, rows));
+            let plan = context.plan(query, &parsed.declared, parameters).await?;
+            let time = if plan.needs_tick() {
+                Some(self.interrupt.guard(&mut self.wire, self.transaction.reading()).await?.time())
+            } else {
+                None
+            };
+            return Ok(Rows::new(
+                plan.schema(),
+                self.interrupt.guard(&mut self.wire, plan.run(time, parameters)).await?,
+            ));
         }
         let (plan, source) = match subject {
             Statement::Subscribe(subscribe) => {
@@ -191,7 +211,15 @@ impl Connection {
                 plan => (plan, None),
             },
         };
-        Ok(Rows::new(plan.schema(), self.interrupt.guard(&mut self.wire, plan.query(source, parameters)).await?))
+        let rows = self.interrupt.guard(&mut self.wire, plan.query_in_any_scale(source, parameters)).await?;
+        Ok(Rows::new(plan.schema(), self.while_allowed(rows)))
+    }
+
+    /// Ends `answer` with an error once its user may no longer read.
+    fn while_allowed<T: 'static>(&self, answer: BoxStream<'static, Result<T>>) -> BoxStream<'static, Result<T>> {
+        let gateway = self.gateway.clone();
+        let caller = self.caller.clone();
+        answer.map(move |item| gateway.access.require(&caller, Rights::Read).and(item)).boxed()
     }
 
     async fn subscribe(
@@ -203,11 +231,12 @@ impl Connection {
     ) -> Result<Rows> {
         self.transaction.commit_if_implicit().await?;
         let plan = self.plan_confirmed(parsed, subject).await?;
-        let changes = self.gateway.node.subscribe(Arc::new(plan.subscription(values)?), start);
+        let scan = Arc::new(plan.subscription(values)?);
+        // In this protocol a client says nothing while it receives, so there is never any contact.
+        let request = node::Subscribe { scan, named: plan.named().to_vec(), start, contact: node::Contact::default() };
+        let changes = self.gateway.node.subscribe(request);
         let changes = self.interrupt.guard(&mut self.wire, changes).await?;
-        let (gateway, caller) = (self.gateway.clone(), self.caller.clone());
-        let changes = changes.map(move |change| gateway.access.require(&caller, Rights::Read).and(change));
-        Ok(Rows::subscription(&plan.schema(), changes.boxed()))
+        Ok(Rows::subscription(&plan.schema(), self.while_allowed(changes)))
     }
 
     pub fn begin_change(&mut self, rights: Rights) -> Result<()> {
@@ -253,7 +282,11 @@ impl Connection {
             let rows = self.write(parsed, subject, parameters).await?;
             match self.transaction.commit().await {
                 Err(error) if error.sqlstate == SqlState::SERIALIZATION_FAILURE && attempt < ATTEMPTS => attempt += 1,
-                outcome => return outcome.map(|()| rows),
+                Err(error) => return Err(error),
+                Ok(()) => {
+                    self.interrupt.mark_committed();
+                    return Ok(rows);
+                }
             }
         }
     }
@@ -267,6 +300,10 @@ impl Connection {
     ) -> Result<(u64, Option<Rows>)> {
         let plan = self.plan_confirmed(parsed, subject).await?;
         self.require(Rights::Write)?;
+        // The write may be committed before its answer is sent, and from then on nothing may fail.
+        if parsed.schema.is_some() {
+            parsed.check_unchanged(&plan.schema())?;
+        }
         if self.transaction.stale_view(&self.gateway.node.known_catalog(), &plan).is_some() {
             self.transaction.commit_if_implicit().await?;
         }
@@ -276,8 +313,14 @@ impl Connection {
         };
         let change = self.transaction.change(plan, plan_again, parameters);
         let (rows, returned) = self.interrupt.guard(&mut self.wire, change).await?;
-        let returned = futures::stream::iter(returned).map(Ok).boxed();
-        Ok((rows, (!schema.fields().is_empty()).then(|| Rows::new(schema, returned))))
+        // The answer waits here for as long as its client takes to read it.
+        let bytes: usize = returned.iter().map(kept_bytes).sum();
+        let memory = self.gateway.charge(bytes.saturating_sub(FREE_RETURNED_BYTES)).map_err(|_| out_of_memory())?;
+        let returned = futures::stream::iter(returned).map(move |batch| {
+            let _held = &memory;
+            Ok(batch)
+        });
+        Ok((rows, (!schema.fields().is_empty()).then(|| Rows::new(schema, returned.boxed()))))
     }
 
     async fn alter(&mut self, statement: &Alter) -> Result<()> {
@@ -329,6 +372,7 @@ impl Connection {
         let (format, fields) = (dialect.format(), copied_fields(&table, &copy.columns)?);
         self.wire.put(CopyInResponse::new(format as i8, fields.len() as i16, vec![format as i16; fields.len()]));
         let (mut reader, mut ended) = (Reader::new(dialect, &fields), false);
+        let memory = self.gateway.charge(0)?;
         while !ended {
             match self.interrupt.watch(self.wire.frame()).await?.decode()? {
                 Request::CopyData(bytes) => reader.push(&bytes),
@@ -339,12 +383,17 @@ impl Connection {
                 Request::Flush | Request::Sync => {}
                 _ => return Err(violation("only COPY's data may be sent during COPY")),
             }
+            memory.try_resize(reader.held_bytes().next_multiple_of(COPY_CHARGE_BYTES)).map_err(|_| out_of_memory())?;
             while let Some(batch) = reader.next_batch(ended)? {
-                let signed = table.assign(&batch, now).map_err(|error| match reader.rows() - batch.num_rows() {
-                    0 => error,
-                    before => error.with_detail(format!("Rows are counted from after the first {before} of the COPY.")),
+                self.require(Rights::Write)?;
+                self.transaction.insert(&table, &batch, now).map_err(|error| {
+                    match reader.rows() - batch.num_rows() {
+                        0 => error,
+                        before => {
+                            error.with_detail(format!("Rows are counted from after the first {before} of the COPY."))
+                        }
+                    }
                 })?;
-                self.transaction.write(&table, signed)?;
             }
         }
         Ok(format!("COPY {}", reader.rows()))
@@ -390,7 +439,7 @@ async fn build(node: &Node, relation: &Relation, wire: &mut Wire) -> Result<()> 
 
 /// Undoes the command with this `tag`, which created `relation`.
 fn without(catalog: &sql::Catalog, relation: &Relation, tag: &str) -> Result<Altered> {
-    let text = format!("{} {}", tag.replace("CREATE", "DROP"), sql::ast::Ident::with_quote('"', &relation.name));
+    let text = format!("{} {}", tag.replace("CREATE", "DROP"), sql::quote_identifier(&relation.name));
     match sql::parse(&text)?.pop() {
         Some(Statement::Alter(drop)) if catalog.by_id(relation.id).is_some() => catalog.alter(&drop),
         _ => Ok(Altered { catalog: None, created: None, notices: Vec::new() }),

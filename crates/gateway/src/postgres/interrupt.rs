@@ -4,14 +4,16 @@
 //! learns its outcome.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use sql::budget::Budget;
 use sql::{Error, Result, SqlState};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
-use super::wire::Wire;
+use super::wire::{CONNECTION_FAILURE, Wire};
 use crate::timed_out;
 
 /// The connections that a request to cancel may name.
@@ -30,6 +32,15 @@ pub struct Key<'a> {
 pub struct Interrupt {
     cancelled: watch::Receiver<()>,
     limit: Option<(Instant, Duration)>,
+    /// A copy of the two, for work that can't wait for them, and asks now and then.
+    shared: Arc<Mutex<Terms>>,
+    /// Whether the statement now running has taken effect, and has only its answer left to send.
+    committed: bool,
+}
+
+struct Terms {
+    cancelled: watch::Receiver<()>,
+    limit: Option<(Instant, Duration)>,
 }
 
 impl Cancellers {
@@ -37,7 +48,8 @@ impl Cancellers {
         let (id, secret) = (rand::random_range(1..i32::MAX), rand::random());
         let (sender, cancelled) = watch::channel(());
         self.by_key.lock().insert((id, secret), sender);
-        (Key { id, secret, cancellers: self }, Interrupt { cancelled, limit: None })
+        let shared = Arc::new(Mutex::new(Terms { cancelled: cancelled.clone(), limit: None }));
+        (Key { id, secret, cancellers: self }, Interrupt { cancelled, limit: None, shared, committed: false })
     }
 
     pub fn cancel(&self, id: i32, secret: i32) {
@@ -57,10 +69,38 @@ impl Interrupt {
     /// A request to cancel that came while nothing ran does not apply to what comes next.
     pub fn forget_requests(&mut self) {
         self.cancelled.mark_unchanged();
+        self.committed = false;
+        *self.shared.lock() = Terms { cancelled: self.cancelled.clone(), limit: None };
     }
 
     pub fn start_clock(&mut self, limit: Option<Duration>) {
         self.limit = limit.map(|limit| (Instant::now(), limit));
+        self.shared.lock().limit = self.limit;
+        self.committed = false;
+    }
+
+    /// Lets the statement now running go to its end, since an error would say that it took no effect.
+    pub fn mark_committed(&mut self) {
+        self.committed = true;
+    }
+
+    /// Starts a clock for computation alone, before a statement has begun.
+    pub fn limit_computing(&self, limit: Option<Duration>) {
+        self.shared.lock().limit = limit.map(|limit| (Instant::now(), limit));
+    }
+
+    /// Stops computation for the same reasons that [`Self::guard`] stops waiting.
+    pub fn budget(&self, has_left: impl Fn() -> bool + Send + Sync + 'static) -> Budget {
+        let shared = self.shared.clone();
+        Budget::new(move || {
+            let terms = shared.lock();
+            match terms.limit {
+                _ if terms.cancelled.has_changed().unwrap_or(true) => Err(cancelled()),
+                Some((started, limit)) if started.elapsed() >= limit => Err(timed_out(limit)),
+                _ if has_left() => Err(Error::new(CONNECTION_FAILURE, "the client has left")),
+                _ => Ok(()),
+            }
+        })
     }
 
     /// Runs `work` unless it is interrupted. While it waits, buffered output goes to the client.
@@ -77,16 +117,21 @@ impl Interrupt {
 
     /// As [`Self::guard`], for work on the wire itself.
     pub async fn watch<T>(&mut self, work: impl Future<Output = Result<T>>) -> Result<T> {
+        if self.committed {
+            return work.await;
+        }
         let (started, limit) = self.limit.unwrap_or_else(|| (Instant::now(), Duration::ZERO));
         tokio::select! {
             biased;
-            _ = self.cancelled.changed() => {
-                Err(Error::new(SqlState::QUERY_CANCELED, "canceling statement due to user request"))
-            }
+            _ = self.cancelled.changed() => Err(cancelled()),
             () = tokio::time::sleep(limit.saturating_sub(started.elapsed())), if self.limit.is_some() => {
                 Err(timed_out(limit))
             }
             outcome = work => outcome,
         }
     }
+}
+
+fn cancelled() -> Error {
+    Error::new(SqlState::QUERY_CANCELED, "canceling statement due to user request")
 }

@@ -4,6 +4,8 @@
 //! whole. Only rows of plain constants are cut. Anything else, down to a comment, is left to the parser.
 
 const PIECE_BYTES: usize = 16 << 10;
+/// Any of these before `VALUES` means that the rows are only part of a query, whose rest each piece would repeat.
+const QUERY_WORDS: [&str; 4] = ["select", "union", "intersect", "except"];
 
 /// `None` if `text` is short, or is not one such statement.
 pub fn pieces(text: &str) -> Option<impl Iterator<Item = String>> {
@@ -19,7 +21,9 @@ pub fn pieces(text: &str) -> Option<impl Iterator<Item = String>> {
     let (head, rows) = text.split_at(at + word.len());
     let is_plain =
         |character: char| character.is_alphanumeric() || character.is_whitespace() || "_.,()\"".contains(character);
-    if !head.chars().all(is_plain) || head.matches('"').count() % 2 == 1 || words[..at].contains("select") {
+    let mut head_words = words[..at].split(|character: char| !character.is_alphanumeric() && character != '_');
+    let has_query = head_words.any(|word| QUERY_WORDS.contains(&word));
+    if !head.chars().all(is_plain) || head.matches('"').count() % 2 == 1 || has_query {
         return None;
     }
     let rows = rows.trim_end().trim_end_matches(';');
@@ -68,6 +72,14 @@ mod tests {
         let pieces: Vec<_> = pieces(&statement(row, ";\n")).unwrap().collect();
         assert!(pieces.len() > 10 && pieces.iter().all(|piece| sql::parse(piece).is_ok()));
         assert_eq!(pieces.iter().map(|piece| piece.matches(row).count()).sum::<usize>(), 20_000);
+    }
+
+    #[test]
+    fn rows_that_are_one_side_of_a_set_operation_are_left_whole() {
+        for operator in ["UNION ALL", "INTERSECT", "EXCEPT"] {
+            let text = format!("INSERT INTO t (a) (VALUES (0)) {operator} VALUES {}", vec!["(1)"; 20_000].join(","));
+            assert!(pieces(&text).is_none(), "{operator}");
+        }
     }
 
     #[test]

@@ -11,6 +11,7 @@ use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use node::Change;
 use pgwire::messages::data::{FieldDescription, RowDescription};
+use sql::budget::Kept;
 use sql::{Error, Result, RowStream, Verb};
 
 use super::copy::Dialect;
@@ -54,7 +55,11 @@ impl Rows {
     pub fn text(tag: &'static str, columns: Vec<(String, Vec<String>)>) -> Result<Self> {
         let array = |(name, values)| (name, Arc::new(StringArray::from(values)) as ArrayRef);
         let batch = RecordBatch::try_from_iter(columns.into_iter().map(array))?;
-        Ok(Self { kind: Kind::Text(tag), ..Self::new(batch.schema(), stream::iter([Ok(batch)]).boxed()) })
+        // It waits here for as long as its client takes to read it, and so does a copy of its longest row.
+        let memory = Kept::of(2 * batch.get_array_memory_size())?;
+        let schema = batch.schema();
+        let batches = stream::iter([Ok(batch)]).inspect(move |_| _ = &memory);
+        Ok(Self { kind: Kind::Text(tag), ..Self::new(schema, batches.boxed()) })
     }
 
     /// Each change is a row. After a time's changes comes one row whose `_complete` is true and whose rest is NULL.
@@ -92,6 +97,7 @@ impl Rows {
     /// Says whether there was one.
     async fn next_batch(&mut self) -> Result<bool> {
         self.failure.clone().map_or(Ok(()), Err)?;
+        self.columns.clear();
         let Some(batch) = self.batches.try_next().await? else { return Ok(false) };
         self.columns = batch.columns().iter().map(Column::new).collect::<Result<_>>()?;
         self.unsent = 0..batch.num_rows();

@@ -8,7 +8,7 @@ use pgwire::messages::startup::ParameterStatus;
 use sql::ast::{self, Statement as Ast, TransactionAccessMode, TransactionIsolationLevel, TransactionMode};
 use sql::{Error, Result, SqlState, Statement, identifier};
 
-use super::connection::{Connection, Portal, Progress, no_such_portal};
+use super::connection::{Connection, Portal, Progress, no_such_portal, no_such_statement};
 use super::execute::{Outcome, text_schema};
 use super::rows::Rows;
 use super::settings::Settings;
@@ -18,8 +18,9 @@ use crate::transaction::{Isolation, Mode};
 
 const DEFAULT_ISOLATION: &str = "default_transaction_isolation";
 const DEFAULT_READ_ONLY: &str = "default_transaction_read_only";
-const ISOLATIONS: [(Isolation, &str); 3] = [
+const ISOLATIONS: [(Isolation, &str); 4] = [
     (Isolation::ReadCommitted, "read committed"),
+    (Isolation::ReadCommitted, "read uncommitted"),
     (Isolation::RepeatableRead, "repeatable read"),
     (Isolation::Serializable, "serializable"),
 ];
@@ -48,7 +49,7 @@ impl Connection {
         let tag = match command {
             Ast::StartTransaction { modes, statements, .. } if statements.is_empty() => {
                 self.transaction.begin();
-                self.transaction.set_mode(with_modes(self.transaction.mode(), modes));
+                self.transaction.set_mode(with_modes(self.transaction.mode(), modes))?;
                 "BEGIN"
             }
             Ast::Savepoint { name } => {
@@ -60,7 +61,7 @@ impl Connection {
                 self.set_value(&name.to_string(), None).map(|()| "RESET")?
             }
             Ast::Reset(_) => {
-                self.settings = Settings::default();
+                self.settings.reset_all();
                 "RESET"
             }
             Ast::ShowVariable { variable } => return Rows::text("SHOW", self.show(variable)?).map(Outcome::Rows),
@@ -82,13 +83,18 @@ impl Connection {
     async fn end_transaction(&mut self, command: &Ast) -> Result<Option<&'static str>> {
         let failed = self.transaction.has_failed();
         match command {
-            Ast::Rollback { savepoint: Some(name), .. } => self.transaction.roll_back_to(&identifier(name))?,
+            Ast::Rollback { savepoint: Some(name), .. } => {
+                let number = self.transaction.roll_back_to(&identifier(name))?;
+                self.portals.retain(|_, portal| portal.savepoints_made < number);
+            }
             Ast::Commit { chain: false, .. } if !failed => {
                 self.portals.clear();
+                self.undo_local_settings();
                 return self.transaction.commit().await.map(|()| Some("COMMIT"));
             }
             Ast::Commit { chain: false, .. } | Ast::Rollback { chain: false, .. } => {
                 self.portals.clear();
+                self.undo_local_settings();
                 self.transaction.roll_back();
             }
             _ => return Ok(None),
@@ -99,12 +105,20 @@ impl Connection {
     /// The commands that free what a connection keeps. Anything else is not supported.
     fn let_go(&mut self, command: &Ast) -> Result<&'static str> {
         match command {
-            Ast::Close { cursor: ast::CloseCursor::Specific { name } } => drop(self.portals.remove(&identifier(name))),
+            Ast::Close { cursor: ast::CloseCursor::Specific { name } } => {
+                let name = identifier(name);
+                self.portals.remove(&name).ok_or_else(|| no_such_portal(&name))?;
+            }
             Ast::Close { cursor: ast::CloseCursor::All } => self.portals.clear(),
             Ast::Deallocate { name, .. } if identifier(name) == "all" => self.statements.clear(),
-            Ast::Deallocate { name, .. } => drop(self.statements.remove(&identifier(name))),
+            Ast::Deallocate { name, .. } => {
+                let name = identifier(name);
+                self.statements.remove(&name).ok_or_else(|| no_such_statement(&name))?;
+            }
             Ast::Discard { object_type: ast::DiscardObject::ALL } => {
-                (self.statements, self.portals, self.settings) = Default::default();
+                self.statements.clear();
+                self.portals.clear();
+                self.settings.reset_all();
             }
             // Only the first words, since the rest may hold a secret.
             _ => return Err(Error::unsupported(command.to_string().split(' ').take(2).collect::<Vec<_>>().join(" "))),
@@ -117,39 +131,54 @@ impl Connection {
     }
 
     pub fn default_mode(&self) -> Mode {
-        let is =
-            |setting, words: &str| self.settings.chosen(setting).is_some_and(|text| text.eq_ignore_ascii_case(words));
-        let isolation = ISOLATIONS.into_iter().find(|(_, words)| is(DEFAULT_ISOLATION, words));
-        let read_only = ["on", "true", "yes", "1"].into_iter().any(|word| is(DEFAULT_READ_ONLY, word));
-        Mode { isolation: isolation.map_or(Isolation::Usual, |(isolation, _)| isolation), read_only }
+        let isolation = self.settings.chosen(DEFAULT_ISOLATION).and_then(isolation_named);
+        let read_only = self.settings.chosen(DEFAULT_READ_ONLY) == Some("on");
+        Mode { isolation: isolation.unwrap_or_default(), read_only }
     }
 
     fn set(&mut self, set: &ast::Set) -> Result<()> {
         match set {
-            ast::Set::SingleAssignment { variable, values, .. } => {
+            ast::Set::SingleAssignment { scope, hivevar: _, variable, values } => {
                 let value = values.iter().map(setting_value).collect::<Vec<_>>().join(", ");
-                self.set_value(
-                    &variable.to_string(),
-                    Some(&*value).filter(|value| !value.eq_ignore_ascii_case("default")),
-                )
+                let is_default = matches!(&values[..], [only] if only.to_string().eq_ignore_ascii_case("default"));
+                let value = (!is_default).then_some(&*value);
+                self.change_setting(&variable.to_string(), value, *scope == Some(ast::ContextModifier::Local))
             }
-            ast::Set::SetTimeZone { value, .. } => self.set_value("timezone", Some(&setting_value(value))),
+            ast::Set::SetTimeZone { local, value } => {
+                self.change_setting("timezone", Some(&setting_value(value)), *local)
+            }
             ast::Set::SetNames { charset_name, .. } => self.set_value("client_encoding", Some(&charset_name.value)),
             ast::Set::SetTransaction { modes, snapshot: None, session: false } => {
-                self.transaction.set_mode(with_modes(self.transaction.mode(), modes));
-                Ok(())
+                self.transaction.set_mode(with_modes(self.transaction.mode(), modes))
             }
             ast::Set::SetTransaction { modes, snapshot: None, session: true } => {
                 let mode = with_modes(self.default_mode(), modes);
                 self.set_value(DEFAULT_ISOLATION, isolation_name(mode.isolation))?;
-                self.set_value(DEFAULT_READ_ONLY, mode.read_only.then_some("on"))
+                self.set_value(DEFAULT_READ_ONLY, Some(if mode.read_only { "on" } else { "off" }))
             }
             other => Err(Error::unsupported(other)),
         }
     }
 
     fn set_value(&mut self, name: &str, value: Option<&str>) -> Result<()> {
-        if let Some(name) = self.settings.set(name.trim_matches('"'), value)? {
+        self.change_setting(name, value, false)
+    }
+
+    pub fn undo_local_settings(&mut self) {
+        for (name, value) in self.settings.end_transaction() {
+            self.wire.put(ParameterStatus::new(name.into(), value.into()));
+        }
+    }
+
+    fn change_setting(&mut self, name: &str, value: Option<&str>, is_local: bool) -> Result<()> {
+        if name.trim_matches('"').eq_ignore_ascii_case("transaction_isolation") {
+            let isolation = value.map_or(Some(self.default_mode().isolation), isolation_named).ok_or_else(|| {
+                Error::new(SqlState::INVALID_PARAMETER_VALUE, "invalid value for parameter \"transaction_isolation\"")
+            })?;
+            return self.transaction.set_mode(Mode { isolation, ..self.transaction.mode() });
+        }
+        let set = if is_local { Settings::set_local } else { Settings::set };
+        if let Some(name) = set(&mut self.settings, name.trim_matches('"'), value)? {
             self.wire.put(ParameterStatus::new(name.into(), self.settings.get(name)?.into()));
         }
         Ok(())
@@ -190,11 +219,23 @@ impl Connection {
         let mut parsed = Parsed::new(Some(query), &[]);
         parsed.schema = Some(rows.schema().clone());
         let (parsed, progress) = (Arc::new(parsed), Progress::Suspended(rows));
+        let savepoints_made = self.transaction.savepoints_made();
         self.open_portal(
             name,
-            Portal { parsed, parameters: Vec::new(), formats: Formats::default(), progress, _memory: None },
+            Portal {
+                parsed,
+                parameters: Vec::new(),
+                formats: Formats::default(),
+                progress,
+                savepoints_made,
+                _memory: None,
+            },
         )
     }
+}
+
+pub fn isolation_named(text: &str) -> Option<Isolation> {
+    ISOLATIONS.into_iter().find(|(_, name)| name.eq_ignore_ascii_case(text)).map(|(isolation, _)| isolation)
 }
 
 fn isolation_name(isolation: Isolation) -> Option<&'static str> {
@@ -243,7 +284,8 @@ fn fetch_limit(direction: &ast::FetchDirection) -> Result<Option<u64>> {
         ast::FetchDirection::All | ast::FetchDirection::ForwardAll => Ok(None),
         ast::FetchDirection::Next | ast::FetchDirection::Forward { limit: None } => Ok(Some(1)),
         ast::FetchDirection::Count { limit } | ast::FetchDirection::Forward { limit: Some(limit) } => {
-            limit.to_string().parse().map(Some).map_err(|_| unsupported())
+            // A count of 0 asks for the last row again.
+            limit.to_string().parse().ok().filter(|&count| count > 0).map(Some).ok_or_else(unsupported)
         }
         _ => Err(unsupported()),
     }

@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use sql::{Error, Result, SqlState};
 
+use super::session_commands::isolation_named;
+
 /// The release whose catalog and protocol are followed.
 pub const SERVER_VERSION: &str = "15.0";
 
@@ -13,7 +15,9 @@ const UNDEFINED_OBJECT: SqlState = SqlState::new(b"42704");
 #[derive(Clone, Copy)]
 enum Rule {
     Free,
+    Boolean,
     Milliseconds,
+    IsolationLevel,
     /// Only spellings of the initial value are accepted: any list that has one of these.
     Fixed(&'static [&'static str]),
 }
@@ -36,8 +40,8 @@ const SETTINGS: &[Setting] = &[
     setting("client_encoding", "UTF8", Rule::Fixed(&["utf8", "utf-8", "unicode", "sql_ascii"]), true),
     setting("client_min_messages", "notice", Rule::Free, false),
     setting("DateStyle", "ISO, MDY", Rule::Fixed(&["iso"]), true),
-    setting("default_transaction_isolation", "read committed", Rule::Free, false),
-    setting("default_transaction_read_only", "off", Rule::Free, true),
+    setting("default_transaction_isolation", "read committed", Rule::IsolationLevel, false),
+    setting("default_transaction_read_only", "off", Rule::Boolean, true),
     setting("extra_float_digits", "1", Rule::Free, false),
     setting("idle_in_transaction_session_timeout", "0", Rule::Milliseconds, false),
     setting("in_hot_standby", "off", Rule::Fixed(&[]), true),
@@ -63,25 +67,63 @@ const NAMES_OF_UTC: [&str; 7] = ["etc/utc", "gmt", "etc/gmt", "z", "0", "+00", "
 #[derive(Default)]
 pub struct Settings {
     changed: BTreeMap<&'static str, String>,
+    /// What the client asked for on connecting, which is what `RESET` goes back to.
+    defaults: BTreeMap<&'static str, String>,
+    /// What each that `SET LOCAL` has changed will be again once the transaction ends. `None` is the initial value.
+    before_local: BTreeMap<&'static str, Option<String>>,
 }
 
 impl Settings {
-    /// `None` restores the initial value. Returns the setting's proper name if the change must be announced.
+    pub fn with_these_as_defaults(self) -> Self {
+        Self { defaults: self.changed.clone(), ..self }
+    }
+
+    pub fn reset_all(&mut self) {
+        self.changed = self.defaults.clone();
+        self.before_local.clear();
+    }
+
+    /// `None` restores the connection's default. Returns the setting's proper name if the change must be announced.
     pub fn set(&mut self, name: &str, value: Option<&str>) -> Result<Option<&'static str>> {
         let setting = find(name)?;
         match (value, setting.rule) {
-            (None, _) => drop(self.changed.remove(setting.name)),
+            (None, _) => match self.defaults.get(setting.name) {
+                Some(default) => drop(self.changed.insert(setting.name, default.clone())),
+                None => drop(self.changed.remove(setting.name)),
+            },
+            (Some(value), Rule::Boolean) => {
+                let value = on_or_off(value).ok_or_else(|| setting.invalid_value())?;
+                self.changed.insert(setting.name, value.to_owned());
+            }
             (Some(value), Rule::Fixed(spellings)) => setting.check_same(&value.to_lowercase(), spellings)?,
             (Some(value), rule) => {
                 let too_long = value.len() > 256;
-                if too_long || matches!(rule, Rule::Milliseconds) && duration(value).is_none() {
-                    let message = format!("invalid value for parameter \"{}\"", setting.name);
-                    return Err(Error::new(SqlState::INVALID_PARAMETER_VALUE, message));
+                let is_no_level = matches!(rule, Rule::IsolationLevel) && isolation_named(value).is_none();
+                if too_long || is_no_level || matches!(rule, Rule::Milliseconds) && duration(value).is_none() {
+                    return Err(setting.invalid_value());
                 }
                 self.changed.insert(setting.name, value.to_owned());
             }
         }
+        self.before_local.remove(setting.name);
         Ok(setting.reported.then_some(setting.name))
+    }
+
+    /// As [`Self::set`], until [`Self::end_transaction`].
+    pub fn set_local(&mut self, name: &str, value: Option<&str>) -> Result<Option<&'static str>> {
+        let name = find(name)?.name;
+        let before = self.before_local.get(name).cloned().unwrap_or_else(|| self.changed.get(name).cloned());
+        let announced = self.set(name, value)?;
+        self.before_local.insert(name, before);
+        Ok(announced)
+    }
+
+    /// Undoes `SET LOCAL`. Returns the names and values that must be announced.
+    pub fn end_transaction(&mut self) -> Vec<(&'static str, &str)> {
+        let undone = std::mem::take(&mut self.before_local);
+        self.changed.retain(|name, _| !undone.contains_key(name));
+        self.changed.extend(undone.iter().filter_map(|(&name, before)| Some((name, before.clone()?))));
+        self.reported().filter(|(name, _)| undone.contains_key(name)).collect()
     }
 
     pub fn get(&self, name: &str) -> Result<&str> {
@@ -112,6 +154,10 @@ impl Settings {
 }
 
 impl Setting {
+    fn invalid_value(&self) -> Error {
+        Error::new(SqlState::INVALID_PARAMETER_VALUE, format!("invalid value for parameter \"{}\"", self.name))
+    }
+
     fn check_same(&self, value: &str, spellings: &[&str]) -> Result<()> {
         let same = value.eq_ignore_ascii_case(self.initial)
             || value.split(',').any(|item| spellings.contains(&item.trim_matches([' ', '"', '\''])))
@@ -123,6 +169,17 @@ impl Setting {
 fn find(name: &str) -> Result<&'static Setting> {
     let found = SETTINGS.iter().find(|setting| setting.name.eq_ignore_ascii_case(name));
     found.ok_or_else(|| Error::new(UNDEFINED_OBJECT, format!("unrecognized configuration parameter \"{name}\"")))
+}
+
+/// As in PostgreSQL, any start of one of these words will do, unless it could have either meaning.
+fn on_or_off(text: &str) -> Option<&'static str> {
+    let text = text.to_lowercase();
+    let starts = |words: [&str; 4]| words.iter().any(|word| word.starts_with(&text));
+    match (starts(["on", "true", "yes", "1"]), starts(["off", "false", "no", "0"])) {
+        (true, false) => Some("on"),
+        (false, true) => Some("off"),
+        _ => None,
+    }
 }
 
 fn duration(text: &str) -> Option<Duration> {

@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use node::Mark;
 use pgwire::api::auth::sasl::scram::ScramServerAuth;
 use pgwire::messages::startup::{Authentication, BackendKeyData, NegotiateProtocolVersion, ParameterStatus, SecretKey};
 use sql::{Error, Result, SqlState};
@@ -18,6 +19,10 @@ use crate::access::{Caller, Purpose};
 use crate::listener::{GREETING_TIME, Socket};
 
 const MESSAGE_LIMIT_BYTES: usize = 512 << 20;
+/// About what a connection keeps that nothing else counts: its buffers, and a few short statements.
+const CONNECTION_BYTES: usize = 128 << 10;
+/// So many are let in however full the node is, so that somebody can delete or drop.
+const ASSURED_CONNECTIONS: usize = 32;
 const MECHANISM: &str = "SCRAM-SHA-256";
 const INVALID_AUTHORIZATION: SqlState = SqlState::new(b"28000");
 const TOO_MANY_CONNECTIONS: SqlState = SqlState::new(b"53300");
@@ -34,6 +39,11 @@ pub async fn serve(port: Arc<Port>, socket: Socket) {
         let message = format!("too many connections: this node allows {}", port.gateway.limits.connections);
         return refuse(wire, Error::new(TOO_MANY_CONNECTIONS, message)).await;
     };
+    let open_connections = port.gateway.limits.connections - port.places.available_permits();
+    if open_connections > ASSURED_CONNECTIONS && !port.gateway.node.memory().claim(CONNECTION_BYTES, Mark::Statements) {
+        let message = "too many connections: this node has no memory for another";
+        return refuse(wire, Error::new(TOO_MANY_CONNECTIONS, message)).await;
+    }
     // It would get some way, and then fail on a query about what is not here.
     if parameters.get("application_name").is_some_and(|name| name == "pg_dump" || name == "pg_dumpall") {
         let message = "pg_dump is not supported: use `deltrie dump`, and `deltrie load` to restore";
@@ -66,6 +76,8 @@ async fn admit(port: &Port, socket: Socket) -> Option<(Wire, Caller, Parameters)
             (Ok(Greeting::Tls | Greeting::Gss), _) => wire.put_byte(b'N'),
             (Ok(Greeting::Cancel { id, secret }), _) => {
                 port.cancellers.cancel(id, secret);
+                // Without the end of its TLS session, libpq would say that the request had failed.
+                wire.close().await;
                 return None;
             }
             (Ok(Greeting::Startup { .. }), Some(_)) if !encrypted => {
@@ -119,13 +131,30 @@ async fn password_message(wire: &mut Wire) -> Result<Bytes> {
 
 /// Drivers send their own time zone and more unasked, so what can't be set is passed over. They are told what holds.
 fn initial_settings(parameters: &Parameters) -> Settings {
-    let options = parameters.get("options").into_iter().flat_map(|options| options.split_whitespace());
-    let options = options.filter_map(|option| option.trim_start_matches("-c").trim_start_matches("--").split_once('='));
+    let words = parameters.get("options").map_or_else(Vec::new, |options| split_options(options));
+    let options =
+        words.iter().filter_map(|word| word.trim_start_matches("-c").trim_start_matches("--").split_once('='));
     let mut settings = Settings::default();
     for (name, value) in options.chain(parameters.iter().map(|(name, value)| (name.as_str(), value.as_str()))) {
-        settings.set(name, Some(value)).ok();
+        settings.set(&name.replace('-', "_"), Some(value)).ok();
     }
-    settings
+    settings.with_these_as_defaults()
+}
+
+/// Splits at spaces, except those after a backslash, as in `-c default_transaction_isolation=repeatable\ read`.
+fn split_options(options: &str) -> Vec<String> {
+    let mut words = Vec::new();
+    let mut word = String::new();
+    let mut characters = options.chars();
+    while let Some(character) = characters.next() {
+        match character {
+            '\\' => word.extend(characters.next()),
+            _ if character.is_whitespace() => words.push(std::mem::take(&mut word)),
+            _ => word.push(character),
+        }
+    }
+    words.push(word);
+    words
 }
 
 async fn refuse(mut wire: Wire, error: Error) {

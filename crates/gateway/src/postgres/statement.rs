@@ -1,5 +1,6 @@
 //! A statement as a connection keeps it, with its types and its latest plan.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Schema, SchemaRef};
@@ -20,7 +21,9 @@ pub struct Parsed {
     pub declared: Vec<Option<DataType>>,
     /// What a long statement takes, for as long as it is kept.
     pub memory: Option<MemoryReservation>,
-    pub text_bytes: usize,
+    pub size_bytes: usize,
+    /// How often the text names each parameter, by its number.
+    uses: BTreeMap<u16, usize>,
     plan: Mutex<Option<(Arc<Catalog>, Arc<Prepared>)>>,
 }
 
@@ -29,7 +32,30 @@ impl Parsed {
         let known = |oid: &u32| Type::from_oid(*oid).filter(|postgres| arrow_type(postgres).is_some());
         let parameter_types: Vec<_> = parameter_oids.iter().map(|oid| known(oid).unwrap_or(Type::UNKNOWN)).collect();
         let declared = parameter_types.iter().map(arrow_type).collect();
-        Self { statement, parameter_types, schema: None, declared, memory: None, text_bytes: 0, plan: Mutex::default() }
+        Self {
+            statement,
+            parameter_types,
+            schema: None,
+            declared,
+            memory: None,
+            size_bytes: 0,
+            uses: BTreeMap::new(),
+            plan: Mutex::default(),
+        }
+    }
+
+    pub fn count_uses(&mut self, text: &str) {
+        for after_dollar in text.split('$').skip(1) {
+            let digits = after_dollar.bytes().take_while(u8::is_ascii_digit).count();
+            if let Ok(number) = after_dollar[..digits].parse() {
+                *self.uses.entry(number).or_default() += 1;
+            }
+        }
+    }
+
+    /// At least one, since even a parameter that is not used is decoded. `index` counts from 0.
+    pub fn uses_of(&self, index: usize) -> usize {
+        u16::try_from(index + 1).ok().and_then(|number| self.uses.get(&number)).copied().unwrap_or(1)
     }
 
     /// Fills in the types of parameters that the client left open.
@@ -50,6 +76,10 @@ impl Parsed {
         let plan = Arc::new(session.prepare(catalog, subject, &self.declared)?);
         *self.plan.lock() = Some((catalog.clone(), plan.clone()));
         Ok(plan)
+    }
+
+    pub fn plan_bytes(&self) -> usize {
+        self.plan.lock().as_ref().map_or(0, |(_, plan)| plan.size_bytes())
     }
 
     /// A table may have been dropped, and made again with other columns, since the statement was described.

@@ -41,6 +41,7 @@ impl Connection {
         tracing::info!(by = &*self.caller.name, user = name, ?action, "changed a user");
         if let Some(verifier) = verifier.filter(|_| own_password) {
             self.caller = Caller::new(name, &verifier);
+            self.transaction.set_caller(self.caller.clone());
         }
         Ok((*tag).to_owned())
     }

@@ -10,7 +10,7 @@ mod numeric;
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, IntervalUnit, TimeUnit};
-pub use decode::{decode_binary, decode_parameter};
+pub use decode::{decode_binary, decode_parameter, decoding_bytes};
 pub use encode::Column;
 use pgwire::api::Type;
 

@@ -247,8 +247,16 @@ impl Wire {
         self.output.len() >= BUFFER_BYTES
     }
 
+    pub async fn close(mut self) {
+        self.socket.shutdown().await.ok();
+    }
+
     pub async fn flush(&mut self) -> Result<()> {
         self.socket.write_all_buf(&mut self.output).await.map_err(broken)?;
+        if self.output.try_reclaim(LONG_BYTES) {
+            // Or an idle connection would keep its longest row's memory.
+            self.output = BytesMut::new();
+        }
         self.socket.flush().await.map_err(broken)
     }
 }

@@ -1,6 +1,7 @@
 //! The tables as a transaction sees them: a committed time, with its own uncommitted writes laid over it.
 //!
-//! A scan gives exactly what it would if those writes had been committed at that time.
+//! A scan gives exactly what it would if those writes had been committed at that time. So an expression that can
+//! fail sees no row that they have removed or replaced.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -8,14 +9,17 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch};
 use arrow::compute::filter_record_batch;
 use arrow::datatypes::Int64Type;
-use arrow::row::{RowConverter, Rows, SortField};
 use futures::StreamExt;
 use node::Time;
-use sql::{Error, Kind, Relation, Result, Scan, SignedStream, Source, SqlState};
+use sql::{Error, Identity, Kind, Relation, Result, Scan, SignedStream, Source, SqlState};
+
+use super::validate::ReadSet;
 
 pub struct Overlay {
     committed: Arc<dyn Source>,
     writes: Vec<(Arc<Relation>, RecordBatch)>,
+    /// Where its scans are noted, if they must be checked later.
+    reads: Option<Arc<ReadSet>>,
 }
 
 /// The net effect of the writes to one table.
@@ -23,9 +27,7 @@ struct Pending {
     writes: Vec<RecordBatch>,
     /// Whether a written row replaces the one that it matches, or adds to its count.
     replaces: bool,
-    /// The columns by which rows match: the primary key, or else all.
-    identity: Vec<usize>,
-    converter: RowConverter,
+    identity: Identity,
     /// For each identity: its last write, and its count.
     net: HashMap<Box<[u8]>, (BatchAndRow, i64)>,
 }
@@ -33,8 +35,12 @@ struct Pending {
 type BatchAndRow = (usize, usize);
 
 impl Overlay {
-    pub fn new(committed: Arc<dyn Source>, writes: Vec<(Arc<Relation>, RecordBatch)>) -> Self {
-        Self { committed, writes }
+    pub fn new(
+        committed: Arc<dyn Source>,
+        writes: Vec<(Arc<Relation>, RecordBatch)>,
+        reads: Option<Arc<ReadSet>>,
+    ) -> Self {
+        Self { committed, writes, reads }
     }
 }
 
@@ -44,6 +50,9 @@ impl Source for Overlay {
     }
 
     fn scan(&self, scan: Arc<Scan>) -> SignedStream {
+        if let Some(Err(error)) = self.reads.as_ref().map(|reads| reads.add(&scan)) {
+            return futures::stream::iter([Err(error)]).boxed();
+        }
         let writes = self.writes.iter().filter(|(table, _)| table.id == scan.relation().id);
         let writes: Vec<_> = writes.map(|(_, batch)| batch.clone()).collect();
         if writes.is_empty() {
@@ -52,11 +61,12 @@ impl Source for Overlay {
         let committed = self.committed.clone();
         Box::pin(async_stream::try_stream! {
             let mut pending = Pending::new(scan.relation(), writes)?;
-            let mut batches = committed.scan(Arc::new(scan.whole_rows()?));
+            let candidates = Arc::new(scan.whole_rows()?);
+            let mut batches = committed.scan(candidates.clone());
             while let Some(batch) = batches.next().await {
                 yield scan.apply_to(&pending.untouched(&batch?)?)?;
             }
-            yield scan.apply_to(&pending.into_rows()?)?;
+            yield scan.apply_to(&candidates.apply_to(&pending.into_rows()?)?)?;
         })
     }
 }
@@ -64,15 +74,9 @@ impl Source for Overlay {
 impl Pending {
     fn new(table: &Relation, writes: Vec<RecordBatch>) -> Result<Self> {
         let replaces = table.kind == Kind::UpsertTable;
-        let identity = match &table.layout {
-            Some(layout) if replaces => layout.key.clone(),
-            _ => (0..table.schema.fields().len()).collect(),
-        };
-        let fields = identity.iter().map(|&column| SortField::new(table.schema.field(column).data_type().clone()));
-        let converter = RowConverter::new(fields.collect())?;
-        let mut pending = Self { writes: Vec::new(), replaces, identity, converter, net: HashMap::new() };
+        let mut pending = Self { writes: Vec::new(), replaces, identity: Identity::new(table)?, net: HashMap::new() };
         for (index, batch) in writes.iter().enumerate() {
-            for (row, (identity, &diff)) in pending.identities(batch)?.iter().zip(diffs(batch)).enumerate() {
+            for (row, (identity, &diff)) in pending.identity.of(batch)?.iter().zip(diffs(batch)).enumerate() {
                 if diff != 0 {
                     let (last, count) = pending.net.entry(identity.data().into()).or_default();
                     (*last, *count) = ((index, row), if replaces { i64::from(diff > 0) } else { add(*count, diff)? });
@@ -82,15 +86,10 @@ impl Pending {
         Ok(Self { writes, ..pending })
     }
 
-    fn identities(&self, batch: &RecordBatch) -> Result<Rows> {
-        let columns: Vec<_> = self.identity.iter().map(|&column| batch.column(column).clone()).collect();
-        Ok(self.converter.convert_columns(&columns)?)
-    }
-
     /// The committed rows that no write matches. The others are taken into account here.
     fn untouched(&mut self, committed: &RecordBatch) -> Result<RecordBatch> {
         let mut keep = Vec::with_capacity(committed.num_rows());
-        for (identity, &diff) in self.identities(committed)?.iter().zip(diffs(committed)) {
+        for (identity, &diff) in self.identity.of(committed)?.iter().zip(diffs(committed)) {
             let written = self.net.get_mut(identity.data());
             keep.push(written.is_none());
             if let Some((_, count)) = written.filter(|_| !self.replaces) {
@@ -110,7 +109,7 @@ impl Pending {
     }
 }
 
-fn diffs(signed: &RecordBatch) -> &[i64] {
+pub fn diffs(signed: &RecordBatch) -> &[i64] {
     signed.column(signed.num_columns() - 1).as_primitive::<Int64Type>().values()
 }
 

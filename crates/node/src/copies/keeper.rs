@@ -1,119 +1,220 @@
-//! Keeps this node's copies whole and small, in the background.
+//! Keeps this node's replicas whole and small, in the background.
 //!
-//! One remedy serves a copy that is new, one that is damaged, and one whose log has grown long: a snapshot from the
-//! shard's owner. This node logs every tick of the shard, so any snapshot joins up with its log. The store frees what
-//! a snapshot replaces only once that is synced, so a copy that is whole never stops being so.
+//! This node logs every tick of its replicas, so any later snapshot joins up with its log. A replica that lacks something
+//! therefore copies its owner's chain, and asks for a checkpoint if that is not enough. The store frees what a snapshot
+//! replaces only once that is synced, so a replica that is whole never stops being so.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
-use bytes::Bytes;
-use control::NodeId;
-use futures::StreamExt;
-use futures::future::join_all;
-use store::ShardSize;
-use trace::{Generation, PlaceRange, PlaceSet};
+use control::{CheckpointVote, Checkpoints, Shard};
+use futures::{StreamExt, stream};
+use trace::{Generation, PlaceSet, Time};
 
-use super::report_copies;
-use super::supply::{Page, SIZES, SNAPSHOT, TIMEOUT};
-use crate::core::{Core, Tenure, blocking};
+use super::Replication;
+use super::mirror::{self, Wanted};
+use super::unsent::UnsentSections;
+use super::{SHARDS_AT_ONCE_A_WORKER, checkpoint, end_of, promote, report_copies, schedule};
+use crate::core::{Progress, Tenure, blocking};
 
-const PERIOD: Duration = Duration::from_secs(1);
-const SCRUB_BYTES_A_PERIOD: u64 = 4 << 20;
+const PERIOD: Duration = Duration::from_millis(500);
+/// New replicas are filled once the views are fresh again, or after this long. Filling takes tens of seconds anyway.
+const MAX_REPAIR_DELAY: Duration = Duration::from_secs(3);
+const SCRUB_BYTES_A_PERIOD: u64 = 2 << 20;
 /// The least time from the start of one pass of the scrub to the start of the next.
 const SCRUB_SPACING: Duration = Duration::from_secs(10);
+/// A disk that had no room for views is spared them for this long. Each new try may cost a checkpoint's writing.
+const CROWDED_PERIOD: Duration = Duration::from_secs(300);
+
+/// How far this node is with checkpoints.
+pub struct Keeping {
+    pub vote: CheckpointVote,
+    /// The last target for which it has written its own shards' snapshots, or given up on them.
+    pub(super) written: Time,
+    /// When it entered its generation.
+    pub(super) entered: Instant,
+    /// When it last turned to a new target, and how much it had logged by then.
+    last_target: (Instant, u64),
+    /// When its disk last had no room for views.
+    crowded_at: Option<Instant>,
+    /// Its own shards whose chains some replica can't join, since it has a later base by another owner.
+    pub(super) needing_bases: PlaceSet,
+    /// Of the checkpoint that is being taken.
+    pub(super) unsent: UnsentSections,
+}
+
+impl Default for Keeping {
+    fn default() -> Self {
+        Self {
+            vote: CheckpointVote::default(),
+            written: Time::MIN,
+            entered: Instant::now(),
+            last_target: (Instant::now(), 0),
+            crowded_at: None,
+            needing_bases: PlaceSet::empty(),
+            unsent: UnsentSections::default(),
+        }
+    }
+}
+
+impl Keeping {
+    /// Shards may have changed owners, so a checkpoint that is under way is gone through again.
+    pub fn enter(&mut self, checkpoints: Checkpoints) {
+        self.vote = CheckpointVote { done: Some(checkpoints.saved), wanted_after: None, ..self.vote };
+        self.written = checkpoints.saved;
+        self.entered = Instant::now();
+        self.unsent = UnsentSections::default();
+    }
+
+    /// Has the next checkpoints leave the views out.
+    pub(super) fn note_crowding(&mut self) {
+        self.crowded_at = Some(Instant::now());
+        self.vote.is_crowded = true;
+    }
+
+    /// Says whether the disk still counts as crowded.
+    fn review_crowding(&mut self, usage: store::Usage) -> bool {
+        if !usage.fits_views(0) {
+            self.note_crowding();
+        }
+        self.vote.is_crowded = self.crowded_at.is_some_and(|at| at.elapsed() < CROWDED_PERIOD);
+        self.vote.is_crowded
+    }
+}
 
 /// Runs until it is dropped, at the end of `generation`.
-pub async fn keep(core: Arc<Core>, generation: Generation) {
-    tokio::join!(tend(&core, generation), scrub(&core));
+pub async fn keep(core: Arc<Replication>, generation: Generation) {
+    tokio::join!(take_checkpoints(&core, generation), repair(&core, generation), scrub(&core));
 }
 
-async fn tend(core: &Core, generation: Generation) {
+/// Waits until `generation` has committed a tick and `holds` is true. Never returns if the generation is over.
+///
+/// Ticks have begun only if every shard has been loaded. Until then, what looks spare may be the only copy.
+async fn committing(
+    core: &Replication,
+    generation: Generation,
+    holds: impl Fn(&Progress) -> bool,
+) -> (Tenure, Progress) {
+    let has_committed = |progress: &Progress| {
+        let era = progress.tenure.as_ref().map(|tenure| &tenure.era);
+        era.is_some_and(|era| era.generation == generation && progress.committed > era.start)
+    };
+    let progress = core.until(|progress| has_committed(progress) && holds(progress)).await;
+    (progress.tenure.clone().expect("it was waited for"), progress)
+}
+
+/// The shards of which this node is a replica and not the owner.
+fn mirrored(Tenure { era, me, .. }: &Tenure) -> Vec<Shard> {
+    era.shards.iter().filter(|shard| shard.copy_on(*me).is_some() && shard.owner.node != *me).cloned().collect()
+}
+
+/// Each owner writes its shards in order of place, and all owners at once. A replica that fetches them in the same order
+/// never waits for one while another is ready, and finds them still in memory.
+fn in_order_of_writing(tenure: &Tenure, mut shards: Vec<Shard>) -> Vec<Shard> {
+    shards.sort_by_cached_key(|shard| {
+        let earlier = tenure.era.shards.iter().take_while(|other| other.range != shard.range);
+        earlier.filter(|other| other.owner == shard.owner).count()
+    });
+    shards
+}
+
+async fn take_checkpoints(core: &Arc<Replication>, generation: Generation) {
     loop {
-        if let Err(error) = tend_once(core, generation).await {
-            tracing::warn!(error = format!("{error:#}"), "a snapshot was not saved, and will be tried again");
-        }
-        tokio::time::sleep(PERIOD).await;
+        let done = core.keeping.lock().vote.done;
+        let is_new = |it: &Progress| Some(it.checkpoints.target) > done && it.checkpoints.target <= it.committed;
+        let (tenure, Progress { checkpoints, .. }) = committing(core, generation, is_new).await;
+        let began = Instant::now();
+        core.keeping.lock().last_target = (began, core.store.logged_bytes());
+        promote(core, checkpoints.saved).await;
+        let write = async {
+            checkpoint::save_owned(core, &tenure, checkpoints).await;
+            core.keeping.lock().written = checkpoints.target;
+        };
+        let mirrored = in_order_of_writing(&tenure, mirrored(&tenure));
+        let copy = |shard| fetch(core, &tenure, shard, Wanted::Pending(checkpoints.target));
+        let copies = stream::iter(Vec::from_iter(mirrored.iter().map(copy)));
+        tokio::join!(write, copies.buffer_unordered(SHARDS_AT_ONCE_A_WORKER * core.workers.count()).count());
+        tracing::debug!(time = %checkpoints.target, took = ?began.elapsed(), "done with a checkpoint");
+        core.keeping.lock().vote.done = Some(checkpoints.target);
+        core.control.wake();
+
+        let (_, progress) = committing(core, generation, |it| it.checkpoints.saved >= checkpoints.target).await;
+        core.keeping.lock().unsent = UnsentSections::default();
+        promote(core, progress.checkpoints.saved).await;
     }
 }
 
-async fn tend_once(core: &Core, generation: Generation) -> Result<()> {
-    // Ticks have begun only if every shard has been loaded. Until then, what looks spare may be the only copy.
-    let progress = core
-        .until(|progress| progress.tenure.as_ref().is_some_and(|tenure| progress.committed > tenure.era.start))
-        .await;
-    let Some(tenure) = progress.tenure.filter(|tenure| tenure.era.generation == generation) else { return Ok(()) };
-    let (store, kept) =
-        (core.store.clone(), PlaceSet::from_iter(tenure.era.kept_by(tenure.me).map(|shard| shard.range)));
-    blocking(move || store.forget(generation, &kept.complement())).await;
-
-    let mut outcome = Ok(());
-    for range in report_copies(core, &tenure, progress.committed)? {
-        let started = Instant::now();
-        outcome = outcome.and(pull_snapshot(core, &tenure, range).await);
-        let latest = core.progress.borrow().clone();
-        if let Some(tenure) = latest.tenure.filter(|tenure| tenure.era.generation == generation) {
-            report_copies(core, &tenure, latest.committed)?;
-        }
-        // Filling rests for as long as it works, which leaves the ticks their share of the disk and the network.
-        tokio::time::sleep(started.elapsed()).await;
+async fn fetch(core: &Replication, tenure: &Tenure, shard: &Shard, wanted: Wanted) {
+    if let Err(error) = mirror::fetch(core, &tenure.era, shard.owner.node, shard, wanted).await {
+        tracing::warn!(range = %shard.range, error = format!("{error:#}"), "a snapshot was not copied");
     }
-    let (store, sizes) = (core.store.clone(), snapshot_sizes(core, &tenure).await?);
-    let due = blocking(move || store.usage().map(|usage| store.due(&sizes, usage))).await?;
-    for ShardSize { range, stored_bytes, .. } in due {
-        let (usage, started) = (core.store.usage()?, Instant::now());
-        if usage.fits(stored_bytes) {
-            outcome = outcome.and(pull_snapshot(core, &tenure, range).await);
+}
+
+async fn repair(core: &Replication, generation: Generation) {
+    tokio::join!(
+        async {
+            checkpoint::give_way_to_takeover(core, 0, MAX_REPAIR_DELAY).await;
+            loop {
+                catch_up(core, generation).await;
+                tokio::time::sleep(PERIOD).await;
+            }
+        },
+        async {
+            loop {
+                if let Err(error) = review(core, generation).await {
+                    tracing::warn!(%error, "the disk can't be weighed");
+                }
+                tokio::time::sleep(PERIOD).await;
+            }
         }
-        // Under an even load every node's log falls due at once, and all would fill the network together.
-        if !usage.is_short() {
+    );
+}
+
+/// Copies the snapshots that this node's replicas lack, up to the last checkpoint.
+async fn catch_up(core: &Replication, generation: Generation) {
+    let (tenure, _) = committing(core, generation, |_| true).await;
+    for shard in mirrored(&tenure) {
+        let saved = core.progress.borrow().checkpoints.saved;
+        if core.store.pending(shard.range, saved).is_none() && end_of(&core.store.chain(shard.range)) < saved {
+            let started = Instant::now();
+            fetch(core, &tenure, &shard, Wanted::Chain).await;
+            let saved = core.progress.borrow().checkpoints.saved;
+            promote(core, saved).await;
+            // It rests for as long as it works, which leaves the ticks their share of the disk and the network.
             tokio::time::sleep(started.elapsed()).await;
         }
     }
-    outcome
 }
 
-/// How large a snapshot of each of this node's copies would be, according to its owner.
-async fn snapshot_sizes(core: &Core, Tenure { era, me, .. }: &Tenure) -> Result<Vec<ShardSize>> {
-    let mut by_owner = BTreeMap::<NodeId, Vec<PlaceRange>>::new();
-    for shard in era.shards.iter().filter(|shard| shard.copy_on(*me).is_some()) {
-        by_owner.entry(shard.owner.node).or_default().push(shard.range);
-    }
-    let ask = |(owner, ranges): (&NodeId, &Vec<PlaceRange>)| {
-        core.network.call(&era.member(*owner).address, SIZES, &(era.generation, ranges.clone()), TIMEOUT)
-    };
-    let answers = join_all(by_owner.iter().map(ask)).await;
-    let mut sizes = Vec::new();
-    for answer in answers {
-        sizes.extend(answer?.map_err(|why| anyhow!(why))?);
-    }
-    Ok(sizes)
-}
-
-async fn pull_snapshot(core: &Core, Tenure { era, .. }: &Tenure, range: PlaceRange) -> Result<()> {
-    let shard = era.shards.iter().find(|shard| shard.range == range).context("no shard has that range")?;
-    let owner = &era.member(shard.owner.node).address;
-    let mut pages = core.network.stream(owner, SNAPSHOT, &(era.generation, range), TIMEOUT)?;
-    let mut next = async || pages.next().await.context("the snapshot was cut short")??.map_err(|why| anyhow!(why));
-
-    let Page::Begin { through, since } = next().await? else { bail!("the snapshot has no beginning") };
+/// Frees what is no longer needed, tells the coordinator which replicas are whole, and asks for a checkpoint if one is due.
+async fn review(core: &Replication, generation: Generation) -> store::Result<()> {
+    let (tenure, Progress { committed, checkpoints, .. }) = committing(core, generation, |_| true).await;
     let store = core.store.clone();
-    let mut writer = blocking(move || store.begin_snapshot(range, through, since)).await?;
-    loop {
-        let (table, chunks, last): (_, Vec<Bytes>, _) = match next().await? {
-            Page::Chunks { table, chunks, last } => (table, chunks, last),
-            Page::End => return Ok(blocking(move || writer.finish()).await?),
-            Page::Begin { .. } => bail!("the snapshot begins twice"),
-        };
-        ensure!(core.store.usage()?.fits(chunks.iter().map(|chunk| chunk.len() as u64).sum()), "the disk is full");
-        writer = blocking(move || writer.write_chunks(table, &chunks, last).map(|()| writer)).await?;
+    let kept = PlaceSet::from_iter(tenure.era.kept_by(tenure.me).map(|shard| shard.range));
+    blocking(move || store.forget(generation, &kept.complement())).await;
+    promote(core, checkpoints.saved).await;
+    let lacking = report_copies(core, &tenure, committed)?;
+
+    let usage = core.store.usage()?;
+    let is_crowded = core.keeping.lock().review_crowding(usage);
+    let (since, logged_before) = core.keeping.lock().last_target;
+    if checkpoints.is_under_way() || since.elapsed() < PERIOD {
+        return Ok(());
     }
+    let is_saved = |range| end_of(&core.store.chain(range)) == checkpoints.saved;
+    let is_due = (!lacking.is_empty() && lacking.into_iter().all(is_saved))
+        || schedule::log_is_due(core.store.logged_bytes() - logged_before, usage)
+        || (is_crowded && !checkpoints.is_tables_only)
+        || checkpoint::is_due(core, &tenure, checkpoints, since.elapsed()).await;
+    if is_due {
+        core.keeping.lock().vote.wanted_after = Some(checkpoints.saved);
+        core.control.wake();
+    }
+    Ok(())
 }
 
 /// Reads all that the disk holds, over and over. What is damaged leaves the holdings, and is then filled again.
-async fn scrub(core: &Core) {
+async fn scrub(core: &Replication) {
     let mut pass_began = Instant::now();
     loop {
         tokio::time::sleep(PERIOD).await;

@@ -1,4 +1,4 @@
-//! Loads the tables of shards that this node has come to own, from whatever disks hold them.
+//! Loads the tables of shards that this node has come to own and could not restore, from whatever disks hold them.
 //!
 //! A shard goes to its worker only when all of it has been read and verified, so a source that fails half-way leaves
 //! nothing behind. Where no disk within reach has all of a shard, loading says so and keeps trying: it never goes on
@@ -10,17 +10,18 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use control::{Era, Shard, Trouble};
-use dataflow::{Plan, SpineId};
+use dataflow::{Plan, SpineId, Worker};
 use exchange::Address;
 use futures::future::join_all;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use store::{Entry, Extract, cover};
-use trace::{Batch, PlaceRange, PlaceSet, Time};
+use trace::{Batch, Generation, PlaceRange, PlaceSet, Time};
 
+use super::Replication;
 use super::SHARDS_AT_ONCE_A_WORKER;
 use super::supply::{self, HOLDINGS, READ, TIMEOUT};
-use crate::core::{Core, Tenure, blocking};
+use crate::core::{Tenure, blocking};
 use crate::memory::Mark;
 
 /// Other nodes answer only once they too have entered the generation, so a gap is believed only after a while.
@@ -32,7 +33,7 @@ const DECODE_BYTES: usize = 4 << 20;
 
 /// Loads each worker's `missing` places. `trouble` hears of those that can't be had or don't fit, whenever they change.
 pub async fn load(
-    core: &Core,
+    core: &Replication,
     tenure: &Tenure,
     plan: &Arc<Plan>,
     missing: Vec<PlaceSet>,
@@ -75,7 +76,7 @@ pub async fn load(
 }
 
 async fn load_range(
-    core: &Core,
+    core: &Replication,
     tenure: &Tenure,
     plan: &Arc<Plan>,
     shard: &Shard,
@@ -86,12 +87,7 @@ async fn load_range(
     let (mut tables, floor) = (Tables::new(plan.clone()), oldest_needed(&tenure.era, plan));
     make_room(core, too_large).await;
     for (source, extract) in find_extracts(core, tenure, shard, range).await? {
-        let mut entries: BoxStream<Result<Entry, String>> = if source == core.config.address {
-            supply::read_disk(core.store.clone(), generation, extract).boxed()
-        } else {
-            let items = core.network.stream(&source, READ, &(generation, extract), TIMEOUT);
-            items.map_err(|error| error.to_string())?.map(|item| item.map_err(|error| error.to_string())?).boxed()
-        };
+        let mut entries = read(core, generation, &source, extract)?;
         while let Some(entry) = entries.try_next().await? {
             if tables.add(entry) >= DECODE_BYTES {
                 tables = blocking(move || tables.decode()).await?;
@@ -99,18 +95,57 @@ async fn load_range(
             }
         }
     }
-    let Tables { batches, since, .. } = blocking(move || tables.decode()).await?;
+    let tables = blocking(move || tables.decode()).await?;
     let loaded = core.workers.ask(shard.owner.worker as usize, move |desk| {
-        for (table, batch) in batches.into_iter().filter(|_| desk.generation == generation) {
-            desk.worker.load(table, batch, since.get(&table.0).map_or(floor, |since| floor.max(*since)));
+        if desk.generation == generation {
+            tables.load_into(&mut desk.worker, floor);
         }
     });
     loaded.await;
     Ok(())
 }
 
+fn read(
+    core: &Replication,
+    generation: Generation,
+    source: &Address,
+    extract: Extract,
+) -> Result<BoxStream<'static, Result<Entry, String>>, String> {
+    if source == core.network.address() {
+        return Ok(supply::read_disk(core.store.clone(), generation, extract).boxed());
+    }
+    let items =
+        core.network.stream(source, READ, &(generation, extract), TIMEOUT).map_err(|error| error.to_string())?;
+    Ok(items.map(|item| item.map_err(|error| error.to_string())?).boxed())
+}
+
+/// A shard's log from `after` to the generation's start. Other nodes give the ticks that this one has missed.
+pub(super) async fn read_log(
+    core: &Replication,
+    tenure: &Tenure,
+    plan: &Arc<Plan>,
+    shard: &Shard,
+    after: Time,
+) -> Result<Tables, String> {
+    let mut tables = Tables::new(plan.clone());
+    let extracts = find_extracts(core, tenure, shard, shard.range).await?;
+    for (source, extract) in extracts.into_iter().filter(|(_, extract)| extract.through > after) {
+        let extract = Extract { after: extract.after.max(after), ..extract };
+        let mut entries = read(core, tenure.era.generation, &source, extract)?;
+        while let Some(entry) = entries.try_next().await? {
+            if tables.add(entry) >= DECODE_BYTES {
+                tables = blocking(move || tables.decode()).await?;
+                if !core.memory.claim(DECODE_BYTES, Mark::Inserts) {
+                    return Err("memory is short".into());
+                }
+            }
+        }
+    }
+    blocking(move || tables.decode()).await
+}
+
 /// Waits until more can be read. What is loaded already merges meanwhile, which may be enough.
-async fn make_room(core: &Core, too_large: &(impl Fn(bool) + Sync)) {
+async fn make_room(core: &Replication, too_large: &(impl Fn(bool) + Sync)) {
     let room = || core.memory.wait_for(DECODE_BYTES, Mark::Deletes, "its shards");
     if let Err(error) = room().await {
         tracing::error!(%error, "recovery doesn't fit; waiting for other nodes, or a restart with more --memory");
@@ -128,12 +163,12 @@ fn oldest_needed(era: &Era, plan: &Plan) -> Time {
 
 /// What to read from which node. Other nodes are asked only if this node's own disk is not enough.
 async fn find_extracts(
-    core: &Core,
+    core: &Replication,
     tenure: &Tenure,
     shard: &Shard,
     range: PlaceRange,
 ) -> Result<Vec<(Address, Extract)>, String> {
-    let (era, me) = (&tenure.era, &core.config.address);
+    let (era, me) = (&tenure.era, core.network.address());
     let mut holdings = vec![core.store.holdings(era.generation).map_err(|error| error.to_string())?];
     let mut sources = vec![me.clone()];
     if cover(range, era.start, &holdings).is_err() {
@@ -149,7 +184,7 @@ async fn find_extracts(
 }
 
 /// One shard's tables, as they are read.
-struct Tables {
+pub(super) struct Tables {
     plan: Arc<Plan>,
     batches: Vec<(SpineId, Batch)>,
     /// For each table, the time before which a snapshot has merged its history.
@@ -164,6 +199,13 @@ impl Tables {
     fn new(plan: Arc<Plan>) -> Self {
         let (batches, unfinished, undecoded) = Default::default();
         Self { plan, batches, since: BTreeMap::new(), unfinished, undecoded, undecoded_bytes: 0 }
+    }
+
+    /// Earlier times than `floor` need not be told apart.
+    pub fn load_into(self, worker: &mut Worker, floor: Time) {
+        for (spine, batch) in self.batches {
+            worker.load(spine, batch, self.since.get(&spine.0).map_or(floor, |since| floor.max(*since)));
+        }
     }
 
     /// Returns how many bytes wait to be decoded.
@@ -190,7 +232,7 @@ impl Tables {
     fn decode(mut self) -> Result<Self, String> {
         self.undecoded_bytes = 0;
         for (table, places, chunks) in self.undecoded.drain(..) {
-            // A table that has been dropped stays on the disk until the next snapshot.
+            // A table that has been dropped stays on the disk until the next base.
             let Some(schema) = self.plan.saved_schema(table) else { continue };
             let batch = Batch::decode(&schema, chunks).map_err(|error| error.to_string())?;
             self.batches.extend(places.ranges().iter().map(|range| (table, batch.slice(*range))));

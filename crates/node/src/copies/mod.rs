@@ -1,13 +1,26 @@
-//! The copies on this node's disk: loading shards from them, and keeping them whole and small.
+//! The replicas on this node's disk: taking shards over from them, and keeping them whole and small.
 //!
-//! Data moves between nodes here in three ways. A new owner takes a shard from its last owner's *memory* if that is
-//! alive (`handover`), and otherwise reads what *disks* hold (`load`). A copy that needs a snapshot pulls it from the
-//! owner's memory (`keeper`, answered by `supply`).
+//! A replica is a chain of snapshots, which has the shard's tables and views as of the last checkpoint, and the log of
+//! its tables since then.
+//!
+//! | Module | Does |
+//! | --- | --- |
+//! | `checkpoint`, `schedule` | an owner writes the next snapshot of each of its shards, when `schedule` says |
+//! | `mirror` | every other replica copies the snapshots that it lacks from the owner's disk |
+//! | `unsent` | spares the disk those reads, where memory allows |
+//! | `restore` | a new owner opens its own replica, without reading the snapshots |
+//! | `load` | one that has no snapshots to open reads the tables from whatever disks have them |
+//! | `keeper` | runs the first two, and the scrub |
 
-mod handover;
+mod checkpoint;
 mod keeper;
 mod load;
+mod mirror;
+mod replication;
+mod restore;
+mod schedule;
 mod supply;
+mod unsent;
 
 use std::sync::Arc;
 
@@ -15,24 +28,63 @@ use control::Era;
 use store::{Holding, cover};
 use trace::{PlaceRange, Time};
 
-pub use handover::take_over;
+pub use checkpoint::build_id;
 pub use keeper::keep;
 pub use load::load;
-pub use supply::{pages, serve};
+pub use replication::Replication;
+pub use restore::restore;
+pub use supply::pages;
 
-use crate::core::{Core, Tenure, blocking};
+use crate::core::{Tenure, blocking};
 
 const SHARDS_AT_ONCE_A_WORKER: usize = 2;
+/// More than a disk can take between two weighings. With this much room, it is not weighed again for each page.
+const AMPLE_BYTES: u64 = 4 << 30;
+
+fn serve(core: &Arc<Replication>) {
+    supply::serve(core);
+    mirror::serve(core);
+}
 
 /// Voids the ticks that never committed, and tells the coordinator where the disk has less than it believes.
-pub async fn enter(core: &Core, tenure: &Tenure) -> store::Result<()> {
+pub async fn enter(core: &Replication, tenure: &Tenure) -> store::Result<()> {
     let (store, era): (_, Arc<Era>) = (core.store.clone(), tenure.era.clone());
     blocking(move || store.enter(era.generation, era.start, |generation| era.ended_at(generation))).await?;
+    promote(core, tenure.era.checkpoints.saved).await;
     report_copies(core, tenure, tenure.era.start).map(drop)
 }
 
+/// Lets the snapshots of checkpoints up to `saved` replace the log. Until that succeeds, the log is still there.
+async fn promote(core: &Replication, saved: Time) {
+    let store = core.store.clone();
+    if let Err(error) = blocking(move || store.promote(saved)).await {
+        tracing::warn!(%error, "snapshots stay pending, and will be tried again");
+    }
+}
+
+/// Fails unless the disk can take `bytes` more of a snapshot. Views can be computed again, so they never take
+/// the room that is kept for writes.
+fn require_room(core: &Replication, is_base: bool, has_views: bool, bytes: u64) -> anyhow::Result<()> {
+    let last_usage = *core.disk.lock();
+    if last_usage.fits_views(bytes + AMPLE_BYTES) && last_usage.fits(bytes) {
+        return Ok(());
+    }
+    let usage = core.store.usage()?;
+    if has_views && !usage.fits_views(bytes) {
+        core.keeping.lock().note_crowding();
+        anyhow::bail!("the disk has no room for views, so the next checkpoints save only the tables");
+    }
+    anyhow::ensure!(usage.fits_snapshot(bytes, is_base), "the disk is full");
+    Ok(())
+}
+
+/// The checkpoint that a chain of snapshots reaches.
+fn end_of(chain: &[store::Snapshot]) -> Time {
+    chain.last().map_or(Time::MIN, |last| last.description().through)
+}
+
 /// Compares each of this node's copies with what the era says of it. Returns those that are not whole through `time`.
-fn report_copies(core: &Core, Tenure { era, me, .. }: &Tenure, time: Time) -> store::Result<Vec<PlaceRange>> {
+fn report_copies(core: &Replication, Tenure { era, me, .. }: &Tenure, time: Time) -> store::Result<Vec<PlaceRange>> {
     for damage in core.store.take_damage() {
         tracing::warn!(%damage, "the disk holds less than was written to it");
     }

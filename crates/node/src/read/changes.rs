@@ -5,50 +5,67 @@
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use arrow::array::ArrayRef;
 use bytes::Bytes;
 use dataflow::Reader;
 use parking_lot::Mutex;
-use sql::{Result, Scan};
+use sql::budget::{self, Budget};
+use sql::{Catalog, Result, Scan, SqlState};
 use tokio::time::timeout;
 use trace::{PlaceRange, PlaceSet, Read, Time, Updates};
 
+use super::Serving;
 use super::bundle::{Changed, Polled};
 use super::owner::{SILENCE, check_errors, check_history, cursor};
 use super::protocol::{Ask, POLL_BYTES, Span, Subject};
 use super::relay::Answers;
 use super::sieve::{Needle, Sieve};
-use crate::core::{Core, blocking};
 use crate::errors::from_trace;
 
 /// On a small node an answer to a poll is smaller, so that this many would fit.
 const POLLS_IN_MEMORY: u64 = 128;
-const REMEMBERED_SCANS: usize = 4096;
+/// Decoded scans may take one part in this many of the node's memory.
+const SCANS_SHARE: u64 = 16;
+/// A scan that takes longer in one poll is sent to fetch its changes by itself, where only its own subscriber waits.
+const MAX_SCAN_TIME: Duration = Duration::from_millis(50);
 
 /// Subscribers' scans, decoded, since each asks for the same one every tick. They last as long as their catalog. A
 /// query's scan is not kept: most have keys of their own, and would only pile up.
-#[derive(Default)]
-pub struct Scans(Mutex<(u64, HashMap<Bytes, Arc<Scan>>)>);
+#[derive(Clone, Default)]
+pub struct Scans(Arc<Mutex<Decoded>>);
 
-impl Core {
-    fn polled_scan(&self, bytes: &Bytes) -> Result<Arc<Scan>> {
-        let (catalog, version) = {
-            let progress = self.progress.borrow();
-            (progress.catalog.clone(), progress.catalog_version)
-        };
-        let (known_version, known) = &mut *self.scans.0.lock();
-        if *known_version != version || known.len() >= REMEMBERED_SCANS {
-            (*known_version, *known) = (version, HashMap::new());
+#[derive(Default)]
+struct Decoded {
+    catalog_version: u64,
+    by_request: HashMap<Bytes, Arc<Scan>>,
+    size_bytes: usize,
+}
+
+impl Scans {
+    /// They are all forgotten when they have come to `max_bytes`.
+    fn decode(&self, catalog: &Catalog, catalog_version: u64, request: &Bytes, max_bytes: usize) -> Result<Arc<Scan>> {
+        let mut known = self.0.lock();
+        if known.catalog_version != catalog_version || known.size_bytes > max_bytes {
+            *known = Decoded { catalog_version, ..Decoded::default() };
         }
-        if let Some(scan) = known.get(bytes) {
+        if let Some(scan) = known.by_request.get(request) {
             return Ok(scan.clone());
         }
-        let scan = Arc::new(Scan::decode(&catalog, bytes)?);
-        known.insert(Bytes::copy_from_slice(bytes), scan.clone());
+        drop(known);
+        let (scan, size_bytes) = budget::measured(|| Budget::default().run(|| Scan::decode(catalog, request)));
+        let scan = Arc::new(scan?);
+        let mut known = self.0.lock();
+        if known.catalog_version == catalog_version {
+            known.by_request.insert(Bytes::copy_from_slice(request), scan.clone());
+            known.size_bytes += request.len() + size_bytes;
+        }
         Ok(scan)
     }
+}
 
+impl Serving {
     /// Answers a poll from `owned`, which are all of this node's places.
     pub(super) async fn changes_here(
         &self,
@@ -62,10 +79,17 @@ impl Core {
         let wanted = wanted.intersection(&owned);
         let Ok(readers) = timeout(SILENCE, self.readers(&subject, &wanted, through)).await else { return Ok(None) };
         let readers = readers?;
-        // Views with one definition share an arrangement, and so a poll. One of them may have been dropped.
-        let decoded = Vec::from_iter(asks.into_iter().map(|ask| Ok((self.polled_scan(&ask.scan)?, ask))));
+        let (catalog, version) = {
+            let progress = self.core.progress.borrow();
+            (progress.catalog.clone(), progress.catalog_version)
+        };
+        let known = self.scans.clone();
+        let scans_bytes = (self.memory.limit_bytes() / SCANS_SHARE) as usize;
         let room_bytes = POLL_BYTES.min((self.memory.limit_bytes() / POLLS_IN_MEMORY) as usize);
-        blocking(move || {
+        super::owner::read_chunks(move || {
+            // Views with one definition share an arrangement, and so a poll. One of them may have been dropped.
+            let decode = |ask: Ask| Ok((known.decode(&catalog, version, &ask.scan, scans_bytes)?, ask));
+            let decoded = Vec::from_iter(asks.into_iter().map(decode));
             check_errors(&readers, &subject.name, through)?;
             check_history(&readers, through)?;
             let scans = Vec::from_iter(decoded.iter().flatten().cloned());
@@ -88,6 +112,7 @@ struct Selection<'a> {
     after: Time,
     /// Its rows, until it fails or has too many.
     rows: Result<Changed, Polled>,
+    time_left: Duration,
     /// What is left for all the poll's scans.
     room_bytes: &'a Cell<usize>,
 }
@@ -97,7 +122,13 @@ impl Selection<'_> {
     fn add(&mut self, updates: &Updates, columns: &[usize]) {
         let Ok(selected) = &mut self.rows else { return };
         let column = |wanted: &usize| column_of(updates, columns, *wanted);
-        match self.scan.apply(&Vec::from_iter(self.scan.columns().iter().map(column)), &updates.diffs) {
+        let inputs = Vec::from_iter(self.scan.columns().iter().map(column));
+        let began = Instant::now();
+        let rows = Budget::default().for_at_most(self.time_left).run(|| self.scan.apply(&inputs, &updates.diffs));
+        self.time_left = self.time_left.saturating_sub(began.elapsed());
+        match rows {
+            _ if self.time_left.is_zero() => self.rows = Err(Polled::Many),
+            Err(error) if error.sqlstate == SqlState::QUERY_CANCELED => self.rows = Err(Polled::Many),
             Ok(rows) if rows.num_rows() == 0 => {}
             Ok(rows) if rows.get_array_memory_size() > self.room_bytes.get() => self.rows = Err(Polled::Many),
             Ok(rows) => {
@@ -133,6 +164,7 @@ fn changes_for_all(
         scan,
         after: *after,
         rows: can_poll(readers, scan, places, Span::changes(*after, through)).map(|()| Changed::default()),
+        time_left: MAX_SCAN_TIME,
         room_bytes: &room_bytes,
     }));
     let mut sharing = BTreeMap::<Time, Vec<&mut Selection>>::new();
@@ -154,14 +186,17 @@ fn changes_for_all(
         let read = Read::net_changes(after, through).project(columns.clone());
         let mut cursor = readers.iter().flat_map(|(reader, places)| reader.read(read.clone().within(places.clone())));
         let needles = Vec::from_iter(group.iter().map(|selection| Needle::of(selection.scan)));
+        let mut sieve = Sieve::new(needles.iter().flatten().copied());
         while group.iter().any(|selection| selection.rows.is_ok())
             && let Some(updates) = cursor.next()
         {
             let updates = updates.map_err(from_trace)?;
-            let mut sieve = Sieve::default();
+            sieve.sift(|wanted| column_of(&updates, &columns, wanted));
             for (selection, needle) in group.iter_mut().zip(&needles) {
-                if needle.is_none_or(|needle| sieve.passes(needle, |wanted| column_of(&updates, &columns, wanted))) {
-                    selection.add(&updates, &columns);
+                match needle.and_then(|needle| sieve.rows(needle)) {
+                    None => selection.add(&updates, &columns),
+                    Some(rows) if rows.is_empty() || selection.rows.is_err() => {}
+                    Some(rows) => selection.add(&updates.take(&rows).map_err(from_trace)?, &columns),
                 }
             }
         }

@@ -2,7 +2,8 @@
 //! move from one owner to another.
 //!
 //! Such rows can come from different owners, so nothing may be sent until all are in. They wait in a spine, packed
-//! and consolidated as they come.
+//! and consolidated as they come. Rows that can be asked for again need not all fit: they are added up a range of their
+//! hashes at a time.
 
 use std::sync::Arc;
 
@@ -10,11 +11,14 @@ use arrow::array::{AsArray, Int64Array, RecordBatch};
 use arrow::datatypes::{Int64Type, SchemaRef};
 use futures::{StreamExt, TryStreamExt};
 use sql::{Error, Result, SignedStream, SqlState};
-use trace::{Batch, Column, Fuel, Read, Schema, Spine, Thrift, Time, Updates};
+use trace::{Batch, Column, Fuel, PlaceRange, Read, Schema, Spine, Thrift, Time, Updates};
 
 use crate::core::blocking;
 use crate::errors::from_trace;
 use crate::memory::{Mark, Memory};
+
+/// Each pass reads all the rows again. With this many, even a node that is short of memory adds up as much as it has.
+const MAX_PASSES: u128 = 256;
 
 /// `rows` have `schema`, whose last column is the count.
 pub fn consolidate(memory: Arc<Memory>, schema: SchemaRef, mut rows: SignedStream) -> SignedStream {
@@ -34,21 +38,64 @@ pub fn consolidate(memory: Arc<Memory>, schema: SchemaRef, mut rows: SignedStrea
 pub struct Tally {
     schema: SchemaRef,
     spine: Spine,
+    /// The hashes of the rows that it adds up. Other rows are left out.
+    hashes: PlaceRange,
 }
 
 impl Tally {
     pub fn new(schema: SchemaRef) -> Result<Self> {
+        Self::within(schema, PlaceRange::ALL)
+    }
+
+    pub fn within(schema: SchemaRef, hashes: PlaceRange) -> Result<Self> {
         let fields = &schema.fields()[..schema.fields().len() - 1];
         let key = fields.iter().map(|field| Column::new(field.data_type().clone(), true));
-        Ok(Self { spine: Spine::new(&Schema::new(key.collect(), Vec::new()).map_err(from_trace)?), schema })
+        Ok(Self { spine: Spine::new(&Schema::new(key.collect(), Vec::new()).map_err(from_trace)?), schema, hashes })
     }
 
     pub async fn add(self, rows: RecordBatch, memory: &Memory) -> Result<Self> {
-        let allowed_bytes = memory.limit_bytes() / if memory.is_past(Mark::Statements) { 256 } else { 8 };
-        if self.spine.stats().stored_bytes as u64 > allowed_bytes {
+        if self.is_full(memory) {
             return Err(too_many());
         }
-        blocking(move || Ok(Self { spine: add(self.spine, &rows)?, schema: self.schema })).await
+        blocking(move || self.push(&rows)).await
+    }
+
+    /// Like [`Self::add`], but makes room by giving up the upper half of its hashes. The caller must then go through
+    /// the rows again, for the [`Self::next_hashes`].
+    pub async fn add_or_narrow(mut self, rows: RecordBatch, memory: &Memory) -> Result<Self> {
+        if !self.is_full(memory) {
+            return blocking(move || self.push(&rows)).await;
+        }
+        if self.hashes.width() * MAX_PASSES <= PlaceRange::ALL.width() {
+            return Err(too_many());
+        }
+        self.hashes = self.hashes.split(2).next().expect("a range has a first half");
+        blocking(move || {
+            self.spine.retain(&self.hashes.into());
+            self.push(&rows)
+        })
+        .await
+    }
+
+    /// As many hashes again, after its own, unless there are none. Rows are as dense there, so they should fit too.
+    pub fn next_hashes(&self) -> Option<PlaceRange> {
+        let first = self.hashes.last.checked_add(1)?;
+        Some(PlaceRange::new(first, first.saturating_add(self.hashes.last - self.hashes.first)))
+    }
+
+    fn is_full(&self, memory: &Memory) -> bool {
+        let allowed_bytes = memory.limit_bytes() / if memory.is_past(Mark::Statements) { 256 } else { 8 };
+        self.spine.stats().stored_bytes as u64 > allowed_bytes
+    }
+
+    fn push(mut self, rows: &RecordBatch) -> Result<Self> {
+        let (diffs, columns) = rows.columns().split_last().expect("a signed batch has its counts");
+        let updates = Updates::new(columns.to_vec(), Time::MIN, diffs.as_primitive::<Int64Type>().values().clone());
+        let batch = Batch::sort(self.spine.schema(), &[updates]).map_err(from_trace)?;
+        self.spine.push(batch.slice(self.hashes));
+        self.spine.commit(Time::MIN);
+        while self.spine.merge(Fuel(rows.num_rows().max(1)), Thrift::Time) {}
+        Ok(self)
     }
 
     pub fn into_rows(self) -> impl Iterator<Item = Result<RecordBatch>> {
@@ -60,16 +107,43 @@ impl Tally {
     }
 }
 
-fn add(mut spine: Spine, rows: &RecordBatch) -> Result<Spine> {
-    let (diffs, columns) = rows.columns().split_last().expect("a signed batch has its counts");
-    let updates = Updates::new(columns.to_vec(), Time::MIN, diffs.as_primitive::<Int64Type>().values().clone());
-    spine.push(Batch::sort(spine.schema(), &[updates]).map_err(from_trace)?);
-    spine.commit(Time::MIN);
-    while spine.merge(Fuel(rows.num_rows().max(1)), Thrift::Time) {}
-    Ok(spine)
-}
-
 fn too_many() -> Error {
     Error::new(SqlState::OUT_OF_MEMORY, "too many rows of this subscription have to be added up at once")
         .with_hint("Select all the columns, or make the projection a materialized view and subscribe to that.")
+}
+
+#[cfg(test)]
+mod tests {
+    use arrow::array::ArrayRef;
+
+    use super::*;
+
+    fn signed(ids: std::ops::Range<i64>, diff: i64) -> RecordBatch {
+        let diffs: ArrayRef = Arc::new(Int64Array::from_iter_values(ids.clone().map(|_| diff)));
+        let ids: ArrayRef = Arc::new(Int64Array::from_iter_values(ids));
+        RecordBatch::try_from_iter_with_nullable([("id", ids, true), ("_diff", diffs, false)]).unwrap()
+    }
+
+    #[tokio::test]
+    async fn moved_rows_that_do_not_fit_at_once_cancel_in_several_passes() {
+        let memory = Memory::new(8 << 20);
+        let hundreds = |count: i64, diff| (0..count).map(move |n| signed(100 * n..100 * n + 100, diff));
+        let mut left = Vec::<i64>::new();
+        let mut passes = 0;
+        let mut hashes = Some(PlaceRange::ALL);
+        while let Some(within) = hashes {
+            let mut tally = Tally::within(signed(0..0, 1).schema(), within).unwrap();
+            for rows in hundreds(300, -1).chain(hundreds(301, 1)) {
+                tally = tally.add_or_narrow(rows, &memory).await.unwrap();
+            }
+            hashes = tally.next_hashes();
+            passes += 1;
+            for rows in tally.into_rows() {
+                left.extend(rows.unwrap().column(0).as_primitive::<Int64Type>().values());
+            }
+        }
+        left.sort_unstable();
+        assert_eq!(left, Vec::from_iter(30_000..30_100));
+        assert!(passes > 1);
+    }
 }

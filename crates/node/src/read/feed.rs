@@ -3,6 +3,9 @@
 //! A subscriber takes a ticket when it is ready for more, and each poll serves every ticket that is waiting. So an
 //! owner hears once from this node however many subscribers it has, and one that is slow has no queue and holds
 //! nobody up: its next ticket simply spans more time.
+//!
+//! A poll need not wait for its tick to commit. The owners answer as soon as they have computed the tick, and the answers
+//! are kept here until it has committed. They are thrown away if it doesn't, or if it was reopened.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -16,15 +19,18 @@ use sql::Result;
 use tokio::sync::oneshot;
 use trace::{PlaceSet, Time};
 
+use super::Serving;
 use super::bundle::Polled;
 use super::protocol::{Ask, Poll, Subject};
 use super::relay::FAN_OUT;
-use crate::core::Core;
+use crate::core::{Progress, Tenure};
 use crate::errors::{UNAVAILABLE, unavailable};
 use crate::patience::{self, Wait};
 
 /// Ticks that follow each other faster than this are shown as one.
 const LEAST_SPACING: Duration = Duration::from_millis(20);
+/// How long the subscribers that a poll has served are given to come back, so that they don't miss the next.
+const RETURN_TIME: Duration = Duration::from_millis(5);
 const PERIOD_MS_A_MEMBER: u64 = 2;
 const LONGEST_PERIOD_MS: u64 = 400;
 /// Periods go by the ticks' times, which stand nearly still after clocks are set back.
@@ -57,24 +63,24 @@ pub struct News {
     pub rows: Option<Vec<RecordBatch>>,
 }
 
-impl Core {
+impl Serving {
     /// Waits for a committed time later than `after`, and returns what has changed by then. Once one of the
     /// subscriber's keys is spread, its interest is in every place.
     pub(super) async fn news(self: &Arc<Self>, interest: &mut Arc<Interest>, after: Time) -> Result<News> {
         let (reply, news) = oneshot::channel();
         let feed = || {
-            let (core, arrangement) = (self.clone(), interest.arrangement);
+            let (serving, arrangement) = (self.clone(), interest.arrangement);
             tokio::spawn(async move {
                 // A feed that has panicked must not leave tickets waiting for it.
-                if tokio::spawn(core.clone().feed(arrangement)).await.is_err() {
-                    core.feeds.0.lock().remove(&arrangement);
+                if tokio::spawn(serving.clone().feed(arrangement)).await.is_err() {
+                    serving.feeds.0.lock().remove(&arrangement);
                 }
             });
             Vec::new()
         };
         let ticket = Ticket { interest: interest.clone(), after, began: Wait::begin().began, reply };
         self.feeds.0.lock().entry(interest.arrangement).or_insert_with(feed).push(ticket);
-        match self.patiently(news).await?.map_err(unavailable)? {
+        match self.core.patiently(news).await?.map_err(unavailable)? {
             (through, Polled::Changed(changed)) => Ok(News { through, rows: Some(changed.rows) }),
             (through, Polled::Many) => Ok(News { through, rows: None }),
             (through, Polled::Spread) => {
@@ -88,8 +94,13 @@ impl Core {
     /// Serves tickets until there are none.
     async fn feed(self: Arc<Self>, arrangement: ArrangementId) {
         let (mut polled, mut heard) = (Time::MIN, None);
+        let mut asked_early = Time::MIN;
         loop {
-            polled = self.until(|progress| progress.ticking && progress.shown > polled).await.shown;
+            let is_due =
+                |progress: &Progress| progress.shown > polled || progress.upcoming > Some(polled.max(asked_early));
+            let progress = self.core.until(|progress| progress.ticking && is_due(progress)).await;
+            let upcoming = progress.upcoming.filter(|_| progress.shown <= polled);
+            let through = upcoming.unwrap_or(progress.shown);
             let tickets = {
                 let mut feeds = self.feeds.0.lock();
                 let waiting = feeds.get_mut(&arrangement).expect("only this task removes its entry");
@@ -98,18 +109,45 @@ impl Core {
                     feeds.remove(&arrangement);
                     return;
                 }
-                Vec::from_iter(waiting.extract_if(.., |ticket| ticket.after < polled))
+                Vec::from_iter(waiting.extract_if(.., |ticket| ticket.after < through))
             };
             let spacing = tokio::time::sleep(LEAST_SPACING);
-            if !tickets.is_empty() {
-                let answers = self.poll_until_answered(&tickets, polled, &mut heard).await;
-                let answers = answers.unwrap_or_else(|error| vec![Polled::Failed(error); tickets.len()]);
-                for (ticket, answer) in tickets.into_iter().zip(answers) {
-                    _ = ticket.reply.send((polled, answer));
-                }
+            let answers = if tickets.is_empty() {
+                Vec::new()
+            } else if upcoming.is_some() {
+                asked_early = through;
+                let Some(answers) = self.poll_early(&progress, &tickets, through).await else {
+                    self.feeds.0.lock().entry(arrangement).or_default().extend(tickets);
+                    continue;
+                };
+                answers
+            } else {
+                let answers = self.poll_until_answered(&tickets, through, &mut heard).await;
+                answers.unwrap_or_else(|error| vec![Polled::Failed(error); tickets.len()])
+            };
+            for (ticket, answer) in tickets.into_iter().zip(answers) {
+                _ = ticket.reply.send((through, answer));
             }
-            spacing.await;
+            // A tick that is still open may never commit.
+            polled = through.min(self.core.progress.borrow().committed).max(polled);
+            asked_early = asked_early.max(through);
+            tokio::join!(spacing, tokio::time::sleep(RETURN_TIME));
         }
+    }
+
+    /// Polls for a tick that is open in `progress`, and gives the answers once it has committed, if they still hold.
+    async fn poll_early(&self, progress: &Progress, tickets: &[Ticket], through: Time) -> Option<Vec<Polled>> {
+        let tenure = progress.tenure.as_ref()?;
+        let generation = tenure.era.generation;
+        let poll = poll_for(tickets, tenure, progress.catalog_version, through);
+        let answers = tokio::select! {
+            answers = self.poll(tenure, &poll) => answers.ok()??,
+            () = self.left(generation) => return None,
+        };
+        let is_current =
+            |progress: &Progress| progress.tenure.as_ref().is_some_and(|it| it.era.generation == generation);
+        let settled = self.core.until(|progress| progress.committed >= through || !is_current(progress)).await;
+        (is_current(&settled) && settled.last_reopened < through).then_some(answers)
     }
 
     /// `heard` is when all owners last answered, if only to say that they are not ready.
@@ -119,19 +157,11 @@ impl Core {
         through: Time,
         heard: &mut Option<Instant>,
     ) -> Result<Vec<Polled>> {
-        let Interest { arrangement, name, .. } = &*tickets[0].interest;
-        let ask = |Ticket { interest, after, .. }: &Ticket| Ask {
-            scan: interest.scan.clone(),
-            places: interest.places.clone(),
-            after: *after,
-        };
         let began = tickets.iter().map(|ticket| ticket.began).fold(Instant::now(), Instant::min);
-        let mut tenure = self.serving().await?;
+        let mut tenure = self.core.serving().await?;
         while !tickets.iter().all(|ticket| ticket.reply.is_closed()) {
-            let (generation, catalog_version) = (tenure.era.generation, self.progress.borrow().catalog_version);
-            let subject = Subject { generation, catalog_version, arrangement: *arrangement, name: name.clone() };
-            let (members, asks) = (0..tenure.era.members.len(), tickets.iter().map(ask).collect());
-            let poll = Poll { subject, members, through, asks };
+            let (generation, catalog_version) = (tenure.era.generation, self.core.progress.borrow().catalog_version);
+            let poll = poll_for(tickets, &tenure, catalog_version, through);
             let silent_since = heard.map_or(began, |heard| heard.max(began));
             let answers = tokio::select! {
                 error = patience::too_late(silent_since) => return Err(error),
@@ -145,11 +175,24 @@ impl Core {
                 Ok(Some(answers)) => return Ok(answers),
                 Ok(None) => {}
                 Err(error) if error.sqlstate != UNAVAILABLE => return Err(error),
-                Err(_) => tenure = self.serving_again(silent_since).await?,
+                Err(_) => tenure = self.core.serving_again(silent_since).await?,
             }
         }
         Ok(Vec::new())
     }
+}
+
+/// `tickets` are for one arrangement, and there is at least one.
+fn poll_for(tickets: &[Ticket], tenure: &Tenure, catalog_version: u64, through: Time) -> Poll {
+    let Interest { arrangement, name, .. } = &*tickets[0].interest;
+    let ask = |Ticket { interest, after, .. }: &Ticket| Ask {
+        scan: interest.scan.clone(),
+        places: interest.places.clone(),
+        after: *after,
+    };
+    let generation = tenure.era.generation;
+    let subject = Subject { generation, catalog_version, arrangement: *arrangement, name: name.clone() };
+    Poll { subject, members: 0..tenure.era.members.len(), through, asks: tickets.iter().map(ask).collect() }
 }
 
 /// Whether subscribers are shown the tick at `time`. In a large cluster a poll costs much, so they are shown only the

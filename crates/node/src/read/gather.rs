@@ -9,26 +9,50 @@ use std::time::{Duration, Instant};
 
 use control::Era;
 use dataflow::{ArrangementId, HotKeys};
-use exchange::Address;
+use exchange::{Address, STREAM_CREDIT_BYTES};
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
-use sql::{Relation, Result, Scan, SignedStream};
+use sql::budget::Kept;
+use sql::{Relation, Result, Scan, SignedStream, SqlState};
 use trace::{Generation, PlaceRange, PlaceSet, Time};
 
+use super::Serving;
 use super::consolidate::Tally;
-use super::owner::STEP_BYTES;
+use super::owner::{STEP_BYTES, keep};
 use super::protocol::{FETCH, Fetch, Rows, Span, Subject, Want, homes};
 use super::ticks;
-use crate::core::Core;
-use crate::errors::{UNAVAILABLE, dropped, unavailable};
+use crate::errors::{OUT_OF_RANGE, UNAVAILABLE, dropped, unavailable};
 use crate::memory::Mark;
 use crate::patience;
 use crate::write::saved::{self, Saved};
 
 /// An owner speaks every second, even if it has nothing to say.
 pub const OWNER_TIMEOUT: Duration = Duration::from_secs(8);
+/// While a view is being built, ticks are asked for this often at first, and then ever more rarely.
+const FIRST_WAKE_AFTER: Duration = Duration::from_millis(5);
+const MAX_WAKE_SPACING: Duration = Duration::from_millis(100);
 /// How many owners stream to one reader at a time.
 const OWNERS_AT_ONCE: usize = 16;
+/// A scan is taken to have at most so many times as much on its way as it has had. That leaves short answers uncharged.
+const IN_FLIGHT_BYTES_A_RECEIVED_BYTE: usize = 8;
+
+/// Owners run ahead of a scan, and what they have sent waits on this node. A crowd of scans would fill it with that.
+#[derive(Default)]
+struct InFlight {
+    received_bytes: usize,
+    largest_step_bytes: usize,
+    memory: Kept,
+}
+
+impl InFlight {
+    /// Charges for what `owners` may send after a step of `step_bytes`: their credit, and one more step each.
+    async fn charge(&mut self, owners: usize, step_bytes: usize) -> Result<()> {
+        self.received_bytes = self.received_bytes.saturating_add(step_bytes);
+        self.largest_step_bytes = self.largest_step_bytes.max(step_bytes);
+        let max_bytes = owners.min(OWNERS_AT_ONCE) * (STREAM_CREDIT_BYTES + self.largest_step_bytes);
+        keep(&mut self.memory, max_bytes.min(self.received_bytes.saturating_mul(IN_FLIGHT_BYTES_A_RECEIVED_BYTE))).await
+    }
+}
 
 /// What is asked, of whichever nodes own it.
 #[derive(Clone)]
@@ -48,47 +72,99 @@ fn by_owner(era: &Era, places: &PlaceSet) -> Vec<(Address, PlaceSet)> {
     owned.into_iter().map(|(node, owned)| (era.member(node).address.clone(), owned.intersection(places))).collect()
 }
 
+/// Whether a read through an index may have failed only because the index is gone, or has less history than its relation.
+pub(super) fn may_be_the_index(error: &sql::Error) -> bool {
+    [SqlState::UNDEFINED_TABLE, OUT_OF_RANGE].contains(&error.sqlstate)
+}
+
 fn only(place: u64) -> PlaceSet {
     PlaceRange::new(place, place).into()
 }
 
-impl Core {
+impl Serving {
     /// The places at which `scan` can find rows, unless one of its keys is hot.
     pub(super) fn places_of(&self, scan: &Scan) -> Result<PlaceSet> {
-        let plan = self.progress.borrow().catalog.plan();
+        let plan = self.core.progress.borrow().catalog.plan();
         homes(&plan.arrangement(scan.arrangement()).ok_or_else(|| dropped(&scan.relation().name))?.schema, scan)
     }
 
     /// Completes when this node is no longer in `generation`.
     pub(super) async fn left(&self, generation: Generation) {
-        self.until(|progress| progress.tenure.as_ref().is_none_or(|tenure| tenure.era.generation != generation)).await;
+        self.core
+            .until(|progress| progress.tenure.as_ref().is_none_or(|tenure| tenure.era.generation != generation))
+            .await;
     }
 
-    /// The rows of `scan`, or the error of a row that makes its view fail.
+    /// The rows of `scan`, or the error of a row that makes its view fail. An index only spares work: if it can't
+    /// answer, the relation itself does.
     pub(super) fn gather(self: &Arc<Self>, scan: Arc<Scan>, span: Span) -> SignedStream {
-        let core = self.clone();
+        let mut rows = self.gather_as_planned(scan.clone(), span);
+        if !scan.uses_index() {
+            return rows;
+        }
+        let serving = self.clone();
+        let rows = async_stream::try_stream! {
+            let mut delivered = false;
+            while let Some(next) = rows.next().await {
+                match next {
+                    Err(error) if !delivered && may_be_the_index(&error) => {
+                        for await batch in serving.gather_as_planned(Arc::new(scan.without_index()?), span) {
+                            yield batch?;
+                        }
+                        break;
+                    }
+                    Err(error) if error.sqlstate == SqlState::UNDEFINED_TABLE => {
+                        let name = &scan.relation().name;
+                        Err(unavailable(format!("an index of {name} was dropped while it was being read")))?;
+                    }
+                    next => yield next?,
+                }
+                delivered = true;
+            }
+        };
+        rows.boxed()
+    }
+
+    fn gather_as_planned(self: &Arc<Self>, scan: Arc<Scan>, span: Span) -> SignedStream {
+        let serving = self.clone();
         let rows = async_stream::try_stream! {
             let (arrangement, name) = (scan.arrangement(), scan.relation().name.clone());
             let question = |span, want| Question { arrangement, name: name.clone(), span, want };
             if !scan.fallible().is_empty() {
                 let errors = question(Span::contents(span.through), Want::NoErrors);
-                core.clone().ask_owners(errors, only(dataflow::error_place())).try_collect::<Vec<_>>().await?;
+                serving.clone().ask_owners(errors, only(dataflow::error_place())).try_collect::<Vec<_>>().await?;
             }
             // Most scans meet no hot key, so that is tried first. All owners agree, and say so before any row.
             let (mut hot, mut delivered) = (HotKeys::default(), false);
+            // A row that moves comes from two owners. If there are too many to add up at once, it takes several passes.
+            let mut hashes = PlaceRange::ALL;
+            let mut starting = None;
+            let mut in_flight = InFlight::default();
+            let members = serving.core.progress.borrow().tenure.as_ref().map_or(1, |tenure| tenure.era.members.len());
+            if scan.keys().is_none() {
+                let memory = &serving.memory;
+                let room_bytes = || memory.bytes_at(Mark::Statements).saturating_sub(memory.used_bytes());
+                starting = Some(serving.starts.admit(room_bytes).await);
+                memory.wait_for(STEP_BYTES, Mark::Reads, "this read").await?;
+            }
             'ask: loop {
-                let places = if hot.is_empty() { core.places_of(&scan)? } else { PlaceSet::all() };
+                let places = if hot.is_empty() { serving.places_of(&scan)? } else { PlaceSet::all() };
                 let want = Want::Scan(scan.encode()?.into(), hot.clone());
-                let mut answers = core.clone().ask_owners(question(span, want), places);
+                let mut answers = serving.clone().ask_owners(question(span, want), places);
                 let moves = hot.moves_in(span.oldest(), span.through);
-                let mut moved = moves.then(|| Tally::new(scan.schema())).transpose()?;
+                let mut moved = moves.then(|| Tally::within(scan.schema(), hashes)).transpose()?;
                 while let Some(answer) = answers.try_next().await? {
                     match (answer, moved.take()) {
-                        (Rows::Scanned(rows), Some(tally)) => moved = Some(tally.add(rows.unpack()?, &core.memory).await?),
+                        (Rows::Scanned(rows), Some(tally)) => {
+                            moved = Some(tally.add_or_narrow(rows.unpack()?, &serving.memory).await?);
+                        }
                         (Rows::Scanned(rows), None) => {
                             if scan.keys().is_none() {
-                                core.memory.wait_for(STEP_BYTES, Mark::Reads, "this read").await?;
+                                serving.memory.wait_for(STEP_BYTES, Mark::Reads, "this read").await?;
                             }
+                            let owners = scan.keys().and_then(<[_]>::first).map_or(members, |key| key.len().min(members));
+                            in_flight.charge(owners, rows.size_bytes()).await?;
+                            drop(starting.take());
                             delivered = true;
                             yield rows.unpack()?;
                         }
@@ -99,10 +175,12 @@ impl Core {
                         _ => Err(unavailable(format!("{name} was built again while it was being read")))?,
                     }
                 }
+                let next_hashes = moved.as_ref().and_then(Tally::next_hashes);
                 for rows in moved.into_iter().flat_map(Tally::into_rows) {
                     yield rows?;
                 }
-                break;
+                let Some(next_hashes) = next_hashes else { break };
+                hashes = next_hashes;
             }
         };
         rows.boxed()
@@ -111,15 +189,24 @@ impl Core {
     /// Waits until every worker has built its part of `relation`.
     pub(crate) async fn built(self: &Arc<Self>, relation: &Relation) -> Result<()> {
         let Some(layout) = &relation.layout else { return Ok(()) };
-        let span = Span::contents(self.latest().await?.committed);
+        let span = Span::contents(self.core.latest().await?.committed);
         let (arrangement, name) = (layout.arrangement, relation.name.clone());
         let question = Question { arrangement, name, span, want: Want::Complete };
-        self.clone().ask_owners(question, PlaceSet::all()).try_collect::<Vec<_>>().await.map(drop)
+        let mut built = std::pin::pin!(self.clone().ask_owners(question, PlaceSet::all()).try_collect::<Vec<_>>());
+        // A view joins the tick only in a tick, and an idle cluster has few of those.
+        let mut wait = FIRST_WAKE_AFTER;
+        loop {
+            self.core.control.wake();
+            match tokio::time::timeout(wait, &mut built).await {
+                Ok(answers) => return answers.map(drop),
+                Err(_) => wait = (2 * wait).min(MAX_WAKE_SPACING),
+            }
+        }
     }
 
     /// A producer's saved batches, in order, as of the last time that this node knows to be committed.
     pub(crate) async fn saved_batches(self: &Arc<Self>, producer: &str) -> Result<Vec<Saved>> {
-        let span = Span::contents(self.latest().await?.committed);
+        let span = Span::contents(self.core.latest().await?.committed);
         let _hold = self.holds.hold(Some(saved::TABLE), span.through);
         let want = Want::Saved(producer.to_owned());
         let question = Question { arrangement: saved::TABLE, name: "producers".into(), span, want };
@@ -144,7 +231,7 @@ impl Core {
     fn ask_owners(self: Arc<Self>, question: Question, places: PlaceSet) -> BoxStream<'static, Result<Rows>> {
         let answers = async_stream::try_stream! {
             let mut answers = self.clone().ask_until_answered(question, places);
-            while let Some(rows) = self.patiently_at_work(answers.try_next()).await?? {
+            while let Some(rows) = self.core.patiently_at_work(answers.try_next()).await?? {
                 yield rows;
             }
         };
@@ -160,8 +247,8 @@ impl Core {
             let (mut failing_since, mut earlier) = (None, None);
             while !places.is_empty() {
                 let era = match failing_since {
-                    Some(since) => self.serving_again(since).await?.era,
-                    None => self.serving().await?.era,
+                    Some(since) => self.core.serving_again(since).await?.era,
+                    None => self.core.serving().await?.era,
                 };
                 let earlier = *earlier.get_or_insert_with(patience::waited);
                 let owners = by_owner(&era, &std::mem::take(&mut places));
@@ -192,7 +279,7 @@ impl Core {
         failing_since: Option<Instant>,
     ) -> BoxStream<'static, Result<Answer>> {
         let answers = async_stream::stream! {
-            let catalog_version = self.progress.borrow().catalog_version;
+            let catalog_version = self.core.progress.borrow().catalog_version;
             let subject = Subject { generation, catalog_version, arrangement, name };
             let fetch = Fetch { subject, places: places.clone(), span, want };
             let (mut delivered, mut heard, mut last_heard) = (false, false, Instant::now());

@@ -2,7 +2,12 @@
 //!
 //! A hold is a lease on a monotonic clock. It lapses when its reader stops making progress, and in any case once the
 //! same time has been held for long, so that no reader can pin history. A read whose time has gone fails explicitly.
+//!
+//! A subscriber's hold also covers the times from which it may resume. What it was sent proves nothing, since the way to
+//! it can be cut in silence. So the hold starts shortly before its last [`Contact`], but never trails by more than the
+//! window in which it may resume.
 
+use std::collections::VecDeque;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
@@ -11,7 +16,7 @@ use dataflow::ArrangementId;
 use parking_lot::Mutex;
 use trace::Time;
 
-use crate::core::Core;
+use super::Serving;
 
 /// How long a hold outlasts its reader's last progress.
 const LEASE: Duration = Duration::from_secs(20);
@@ -19,16 +24,47 @@ const LEASE: Duration = Duration::from_secs(20);
 const SHORT_LEASE: Duration = Duration::from_secs(3);
 /// How long one time can be held, however busy its reader.
 const LONGEST: Duration = Duration::from_secs(600);
+/// A subscriber has 15 s to resume. The rest is for its request, and the new hold, to arrive.
+pub const RESUME_WINDOW: Duration = Duration::from_secs(16);
+/// It may have been 2 s behind when it was cut off. The rest is for the wait between ticks, and a ping's way back.
+const MAX_RESUMABLE_LAG: Duration = Duration::from_secs(3);
+/// Commits are remembered no closer together than this, which bounds their number.
+const MIN_COMMIT_SPACING: Duration = Duration::from_millis(50);
 /// In a vote, the hold that applies to every arrangement. No arrangement has this id.
 pub const EVERYTHING: u64 = 0;
 
 #[derive(Default)]
-pub struct Holds(Mutex<Vec<Weak<Hold>>>);
+pub struct Holds {
+    holds: Mutex<Vec<Weak<Hold>>>,
+    /// What was committed at some recent moments, oldest first. Times can't stand for moments, as clocks may jump.
+    commits: Mutex<VecDeque<(Instant, Time)>>,
+}
+
+/// When a client last proved that it receives what it is sent. Clones share it. By default it never has.
+#[derive(Clone, Default)]
+pub struct Contact(Arc<Mutex<Option<Instant>>>);
+
+impl Contact {
+    pub fn confirm(&self) {
+        *self.0.lock() = Some(Instant::now());
+    }
+
+    /// A copy that later confirmations leave alone.
+    pub(super) fn frozen(&self) -> Self {
+        Self(Arc::new(Mutex::new(*self.0.lock())))
+    }
+
+    fn silence(&self, now: Instant) -> Duration {
+        self.0.lock().map_or(Duration::MAX, |confirmed| now.saturating_duration_since(confirmed))
+    }
+}
 
 /// Dropping it ends the hold.
 pub struct Hold {
     what: u64,
     lease: Mutex<Lease>,
+    /// Only a subscriber's hold has one.
+    contact: Option<Contact>,
 }
 
 struct Lease {
@@ -44,31 +80,64 @@ impl Lease {
     }
 }
 
-impl Core {
+impl Serving {
     /// How long a reader may now stall before it loses what it holds.
     pub(crate) fn lease(&self) -> Duration {
-        let progress = self.progress.borrow();
+        let progress = self.core.progress.borrow();
         if progress.ticking && progress.pressure.inserts <= Room::NONE_YET { SHORT_LEASE } else { LEASE }
+    }
+
+    /// The oldest time held of each thing, for a vote.
+    pub(crate) fn held_times(&self) -> control::Holds {
+        let now = Instant::now();
+        let committed = self.core.progress.borrow().committed;
+        self.holds.note_commit(now, committed);
+        self.holds.oldest(now, self.lease())
     }
 }
 
 impl Holds {
     /// Holds one arrangement, or all of them, at `time`.
     pub fn hold(&self, arrangement: Option<ArrangementId>, time: Time) -> Arc<Hold> {
-        let what = arrangement.map_or(EVERYTHING, |id| id.0);
-        let hold = Arc::new(Hold { what, lease: Mutex::new(Lease::new(time)) });
-        self.0.lock().push(Arc::downgrade(&hold));
+        self.add(arrangement.map_or(EVERYTHING, |id| id.0), time, None)
+    }
+
+    /// Holds an arrangement at `time`, and at any earlier time from which the subscriber may resume.
+    pub fn hold_for_subscriber(&self, arrangement: ArrangementId, time: Time, contact: Contact) -> Arc<Hold> {
+        self.add(arrangement.0, time, Some(contact))
+    }
+
+    fn add(&self, what: u64, time: Time, contact: Option<Contact>) -> Arc<Hold> {
+        let hold = Arc::new(Hold { what, lease: Mutex::new(Lease::new(time)), contact });
+        self.holds.lock().push(Arc::downgrade(&hold));
         hold
     }
 
-    /// The oldest time held of each thing, for a vote.
-    pub fn oldest(&self, now: Instant, length: Duration) -> control::Holds {
+    fn note_commit(&self, now: Instant, committed: Time) {
+        let mut commits = self.commits.lock();
+        if commits.back().is_none_or(|(at, _)| *at + MIN_COMMIT_SPACING <= now) {
+            commits.push_back((now, committed));
+        }
+        while commits.get(1).is_some_and(|(at, _)| *at + RESUME_WINDOW + MAX_RESUMABLE_LAG <= now) {
+            commits.pop_front();
+        }
+    }
+
+    /// `length` is how long a lease lasts, which also bounds the window for resuming.
+    fn oldest(&self, now: Instant, length: Duration) -> control::Holds {
+        let commits = self.commits.lock();
+        let resumable_from = |contact: &Contact| {
+            let age = contact.silence(now).min(RESUME_WINDOW).min(length) + MAX_RESUMABLE_LAG;
+            let old_enough = commits.partition_point(|(at, _)| *at + age <= now);
+            commits.get(old_enough.saturating_sub(1)).map(|(_, time)| *time)
+        };
         let mut oldest = control::Holds::new();
-        self.0.lock().retain(|hold| {
+        self.holds.lock().retain(|hold| {
             let Some(hold) = hold.upgrade() else { return false };
             let lease = hold.lease.lock();
             if now < lease.renewed + length && now < lease.taken + LONGEST {
-                oldest.entry(hold.what).and_modify(|time| *time = lease.time.min(*time)).or_insert(lease.time);
+                let held = hold.contact.iter().filter_map(resumable_from).fold(lease.time, Time::min);
+                oldest.entry(hold.what).and_modify(|time| *time = held.min(*time)).or_insert(held);
             }
             true
         });
@@ -110,5 +179,25 @@ mod tests {
         drop(early);
         assert_eq!(holds.oldest(Instant::now(), LEASE)[&EVERYTHING], Time(9));
         assert!(holds.oldest(Instant::now() + LEASE, LEASE).is_empty());
+    }
+
+    #[test]
+    fn a_subscribers_hold_stays_at_its_last_contact_until_the_window_for_resuming_is_over() {
+        let holds = Holds::default();
+        let start = Instant::now();
+        let at = |second| start + Duration::from_secs(second);
+        let contact = Contact::default();
+        let hold = holds.hold_for_subscriber(ArrangementId(16), Time(0), contact.clone());
+        for second in 0..60 {
+            holds.note_commit(at(second), Time(second));
+            *hold.lease.lock() = Lease { time: Time(second), taken: at(second), renewed: at(second) };
+            *contact.0.lock() = Some(at(second.min(30)));
+            let expected = match second {
+                ..=30 => second.saturating_sub(3),
+                31..=46 => 27,
+                47.. => second - 19,
+            };
+            assert_eq!(holds.oldest(at(second), LEASE)[&16], Time(expected), "at second {second}");
+        }
     }
 }

@@ -14,28 +14,74 @@ mod owner;
 mod protocol;
 mod relay;
 mod sieve;
+mod starts;
 mod subscribe;
 pub(crate) mod ticks;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
+use exchange::Network;
 use futures::StreamExt;
 use sql::{Catalog, Error, Result, Scan, SignedStream, Source};
+use tokio::sync::Semaphore;
 use trace::Time;
 
-pub(crate) use changes::Scans;
-pub(crate) use feed::{Feeds, is_shown};
-pub(crate) use holds::{EVERYTHING, Holds};
-pub(crate) use owner::serve;
-pub(crate) use relay::Relay;
-pub use subscribe::{Change, Start};
+pub(crate) use feed::is_shown;
+pub use holds::Contact;
+pub(crate) use holds::EVERYTHING;
+pub(crate) use owner::unless_unreadable;
+pub use subscribe::{Change, Start, Subscribe};
 
 use crate::core::Core;
 use crate::errors::OUT_OF_RANGE;
+use crate::memory::Memory;
+use crate::workers::Workers;
+
+/// This node's readers, and its answers to those of other nodes.
+pub(crate) struct Serving {
+    core: Arc<Core>,
+    network: Network,
+    workers: Arc<Workers>,
+    memory: Arc<Memory>,
+    /// Bounds the threads that read rows, each of which has buffers of its own.
+    scanning: Semaphore,
+    starts: starts::Starts,
+    holds: holds::Holds,
+    feeds: feed::Feeds,
+    relay: relay::Relay,
+    scans: changes::Scans,
+    subscribers: AtomicUsize,
+}
+
+impl Serving {
+    /// Begins to answer other nodes.
+    pub fn start(core: Arc<Core>, network: Network, workers: Arc<Workers>, memory: Arc<Memory>) -> Arc<Self> {
+        let serving = Arc::new(Self {
+            scanning: Semaphore::new(workers.count() + 1),
+            starts: starts::Starts::new(memory.limit_bytes()),
+            holds: Default::default(),
+            feeds: Default::default(),
+            relay: Default::default(),
+            scans: Default::default(),
+            subscribers: AtomicUsize::new(0),
+            core,
+            network,
+            workers,
+            memory,
+        });
+        owner::serve(&serving);
+        serving
+    }
+
+    pub fn subscribers(&self) -> usize {
+        self.subscribers.load(Relaxed)
+    }
+}
 
 /// One complete time, held while it is being read. The hold is a lease, which lapses if no rows are taken for 20 s.
 pub struct Reading {
-    core: Arc<Core>,
+    serving: Arc<Serving>,
     /// The time that was asked for, and the last tick at or before it.
     asked: Time,
     time: Time,
@@ -44,18 +90,30 @@ pub struct Reading {
 }
 
 impl Reading {
-    pub(crate) async fn begin(core: Arc<Core>, as_of: Option<Time>) -> Result<Self> {
-        let latest = core.latest().await?;
+    pub(crate) async fn begin(serving: Arc<Serving>, as_of: Option<Time>) -> Result<Self> {
+        let latest = serving.core.latest().await?;
         let asked = as_of.map_or(Ok(latest.committed), |time| complete(time, latest.committed))?;
-        let hold = core.holds.hold(None, asked);
-        let time = if asked == latest.committed { asked } else { hold.during(core.tick_at(asked)).await? };
+        let hold = serving.holds.hold(None, asked);
+        let time = if asked == latest.committed { asked } else { hold.during(serving.tick_at(asked)).await? };
         hold.advance(time);
-        Ok(Self { hold, core, asked, time, catalog: latest.catalog })
+        Ok(Self { hold, serving, asked, time, catalog: latest.catalog })
     }
 
     /// The catalog when the reading began.
     pub fn catalog(&self) -> &Arc<Catalog> {
         &self.catalog
+    }
+
+    /// The net changes to the rows of `scan` from this time to that of `later`.
+    pub fn changes_until(&self, later: &Self, scan: Arc<Scan>) -> SignedStream {
+        let hold = self.hold.clone();
+        let mut changes = self.serving.gather(scan, protocol::Span::changes(self.time, later.time));
+        let held = async_stream::stream! {
+            while let Some(batch) = hold.during(changes.next()).await {
+                yield batch;
+            }
+        };
+        held.boxed()
     }
 }
 
@@ -67,13 +125,13 @@ impl Source for Reading {
     fn scan(&self, scan: Arc<Scan>) -> SignedStream {
         // All else is the same at both times, and the later may be retained when the tick's own no longer is.
         let time = if self.catalog.plan().follows_the_clock(scan.arrangement()) { self.time } else { self.asked };
-        let (hold, mut rows) = (self.hold.clone(), self.core.gather(scan, protocol::Span::contents(time)));
+        let (hold, mut rows) = (self.hold.clone(), self.serving.gather(scan, protocol::Span::contents(time)));
         let held = async_stream::stream! {
             while let Some(batch) = hold.during(rows.next()).await {
                 yield batch;
             }
         };
-        held.boxed()
+        sql::budget::received(held.boxed())
     }
 }
 

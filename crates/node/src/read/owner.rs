@@ -4,42 +4,52 @@
 //! milliseconds at a time and only as fast as the asker takes them.
 
 use std::collections::BTreeMap;
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use dataflow::Reader;
 use futures::{FutureExt, Stream, StreamExt};
+use sql::budget::{Budget, Kept, refusable};
 use sql::{Error, Result, Scan};
 use tokio::sync::mpsc;
 use tokio::time::timeout;
-use trace::{PlaceSet, Time, Updates};
+use trace::{PlaceSet, Time, Unreadable, Updates};
 
+use super::Serving;
 use super::bundle::Bundle;
 use super::protocol::{FETCH, Fetch, POLL, Packed, Rows, Span, Subject, Want};
 use super::ticks;
-use crate::core::{Core, Tenure, blocking};
+use crate::core::{Tenure, blocking};
 use crate::errors::{OUT_OF_RANGE, dropped, from_trace, too_old, unavailable};
-use crate::memory::Mark;
+use crate::memory::{LONGEST_WAIT, Mark, WAIT_STEP};
 use crate::write::saved;
 
 /// How long an asker goes without a word.
 pub(super) const SILENCE: Duration = Duration::from_secs(1);
 const STEP_TIME: Duration = Duration::from_millis(5);
 pub const STEP_BYTES: usize = 512 << 10;
+/// An ordinary step's rows may wait for memory uncharged. Larger ones come of long values, and a crowd would fill the node.
+const MAX_UNCHARGED_BYTES: usize = 2 * STEP_BYTES;
+/// A step that takes longer has a slow expression. Its budget has it take turns with others like it, and not with lookups.
+const SLOW_STEP_TIME: Duration = Duration::from_millis(15);
+/// A scan that is longer than this takes too long to decode on a thread that serves the network.
+const SHORT_SCAN_BYTES: usize = 1 << 10;
 
-pub fn serve(core: &Arc<Core>) {
-    let (fetching, polling) = (core.clone(), core.clone());
-    core.network.serve_stream(FETCH, move |_, fetch| fetching.clone().answer_fetch(fetch));
-    core.network.serve(POLL, move |_, poll| {
+pub fn serve(serving: &Arc<Serving>) {
+    let (fetching, polling) = (serving.clone(), serving.clone());
+    serving.network.serve_stream(FETCH, move |_, fetch| fetching.clone().answer_fetch(fetch));
+    serving.network.serve(POLL, move |_, poll| {
         polling.clone().answer_poll(poll).map(|answers| answers?.map(Bundle::of).transpose())
     });
 }
 
-impl Core {
+impl Serving {
     /// This node's tenure, once it has come as far as the asker.
     pub(super) async fn caught_up_with(&self, subject: &Subject) -> Result<Tenure> {
-        let caught_up = self.until(|progress| {
+        let caught_up = self.core.until(|progress| {
             let knows_catalog = progress.catalog_version >= subject.catalog_version;
             progress.tenure.as_ref().is_none_or(|tenure| tenure.era.generation >= subject.generation && knows_catalog)
         });
@@ -66,7 +76,7 @@ impl Core {
             let reader = self.workers.reader(worker, tenure.era.generation, subject.arrangement, through);
             async move { Ok((reader.await.ok_or_else(moved)?, owned.intersection(wanted))) }
         };
-        let gone = self.until(|progress| {
+        let gone = self.core.until(|progress| {
             ![saved::TABLE, ticks::TABLE].contains(&subject.arrangement)
                 && progress.catalog.plan().arrangement(subject.arrangement).is_none()
         });
@@ -79,46 +89,48 @@ impl Core {
     fn answer_fetch(self: Arc<Self>, fetch: Fetch) -> impl Stream<Item = Result<Option<Rows>>> {
         let Fetch { subject, places, span, want } = fetch;
         let answer = async_stream::try_stream! {
-                   let mut readers = pin!(self.readers(&subject, &places, span.through));
-                   let readers = loop {
-                       match timeout(SILENCE, &mut readers).await {
-                           Ok(readers) => break readers?,
-                           Err(_) => yield None,
-                       }
-                   };
-                   if let Some(why) = readers.iter().find_map(|(reader, _)| reader.failure()) {
-                       Err(Error::from_error_row(&subject.name, why))?;
-                   }
-                   if !matches!(want, Want::Complete) {
-                       check_history(&readers, span.oldest())?;
-                   }
-                   match want {
-                       Want::Complete => {}
-                       Want::NoErrors => check_errors(&readers, &subject.name, span.through)?,
-                       Want::Saved(producer) => {
-                           for (reader, _) in &readers {
-                               yield Some(Rows::Saved(saved::read(reader, &producer, span.through).map_err(from_trace)?));
-                           }
-                       }
-                       Want::Tick => {
-                           for (reader, _) in &readers {
-                               yield Some(Rows::Tick(ticks::read(reader, span.through).map_err(from_trace)?));
-                           }
-                       }
-                       Want::Scan(scan, expected) => {
-                           let catalog = self.progress.borrow().catalog.clone();
-        let scan = Arc::new(Scan::decode(&catalog, &scan)?);
-                           let hot = readers.iter().map(|(reader, _)| span.hot_keys(reader, &scan));
-                           if let Some(hot) = hot.collect::<Result<Vec<_>>>()?.into_iter().find(|hot| *hot != expected) {
-                               yield Some(Rows::HotKeys(hot));
-                               return;
-                           }
-                           for await rows in self.clone().stream_scan(scan, span, readers) {
-                               yield rows?.map(Rows::Scanned);
-                           }
-                       }
-                   }
-               };
+            let mut readers = pin!(self.readers(&subject, &places, span.through));
+            let readers = loop {
+                match timeout(SILENCE, &mut readers).await {
+                    Ok(readers) => break readers?,
+                    Err(_) => yield None,
+                }
+            };
+            if let Some(why) = readers.iter().find_map(|(reader, _)| reader.failure()) {
+                Err(Error::from_error_row(&subject.name, why))?;
+            }
+            if !matches!(want, Want::Complete) {
+                check_history(&readers, span.oldest())?;
+            }
+            match want {
+                Want::Complete => {}
+                Want::NoErrors => unless_unreadable(|| check_errors(&readers, &subject.name, span.through))?,
+                Want::Saved(producer) => {
+                    for (reader, _) in &readers {
+                        let read = || saved::read(reader, &producer, span.through).map_err(from_trace);
+                        yield Some(Rows::Saved(unless_unreadable(read)?));
+                    }
+                }
+                Want::Tick => {
+                    for (reader, _) in &readers {
+                        let read = || ticks::read(reader, span.through).map_err(from_trace);
+                        yield Some(Rows::Tick(unless_unreadable(read)?));
+                    }
+                }
+                Want::Scan(scan, expected) => {
+                    let (budget, _stop) = Budget::until_dropped();
+                    let scan = Arc::new(self.decode(scan, &budget).await?);
+                    let hot = readers.iter().map(|(reader, _)| span.hot_keys(reader, &scan));
+                    if let Some(hot) = hot.collect::<Result<Vec<_>>>()?.into_iter().find(|hot| *hot != expected) {
+                        yield Some(Rows::HotKeys(hot));
+                        return;
+                    }
+                    for await rows in self.clone().stream_scan(scan, span, readers, budget) {
+                        yield rows?.map(Rows::Scanned);
+                    }
+                }
+            }
+        };
         answer.boxed()
     }
 }
@@ -151,33 +163,77 @@ pub(super) fn cursor(readers: &[(Reader, PlaceSet)], scan: &Scan, span: Span) ->
     Ok(Box::new(cursors.into_iter().flatten()))
 }
 
-impl Core {
+/// Runs `work`. If it meets a chunk that is lost, the shard is about to get another owner.
+pub(crate) fn unless_unreadable<T>(work: impl FnOnce() -> Result<T>) -> Result<T> {
+    match catch_unwind(AssertUnwindSafe(work)) {
+        Ok(outcome) => outcome,
+        Err(cause) if cause.is::<Unreadable>() => Err(unavailable("a node has found damage on its disk")),
+        Err(cause) => resume_unwind(cause),
+    }
+}
+
+/// The same, on another thread.
+pub(super) async fn read_chunks<T: Send + 'static>(work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
+    blocking(|| unless_unreadable(work)).await
+}
+
+impl Serving {
+    async fn decode(&self, scan: Bytes, budget: &Budget) -> Result<Scan> {
+        let catalog = self.core.progress.borrow().catalog.clone();
+        if scan.len() <= SHORT_SCAN_BYTES {
+            return Scan::decode(&catalog, &scan);
+        }
+        let budget = budget.clone();
+        self.in_turn(move || budget.run(|| Scan::decode(&catalog, &scan))).await
+    }
+
+    /// Runs a step of a scan on another thread, when few enough others are running.
+    async fn in_turn<T: Send + 'static>(&self, step: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
+        let turn = self.scanning.acquire().await;
+        let mut step = pin!(read_chunks(step));
+        if let Ok(outcome) = timeout(SLOW_STEP_TIME, &mut step).await {
+            return outcome;
+        }
+        drop(turn);
+        step.await
+    }
+
     /// A scan's rows. The cursor keeps chunks alive that merges have replaced, so an asker that stalls loses it.
     fn stream_scan(
         self: Arc<Self>,
         scan: Arc<Scan>,
         span: Span,
         readers: Vec<(Reader, PlaceSet)>,
+        budget: Budget,
     ) -> impl Stream<Item = Result<Option<Packed>>> {
         let (sender, mut steps) = mpsc::channel(1);
         let produce = tokio::spawn(async move {
-            let mut remaining = Some(cursor(&readers, &scan, span)?);
+            let mut remaining = Some(unless_unreadable(|| cursor(&readers, &scan, span))?);
             drop(readers);
+            let mut memory = Kept::default();
             while let Some(mut cursor) = remaining {
                 let place = self.wait_for_asker(&sender).await?;
                 if scan.keys().is_none() {
                     self.memory.wait_for(STEP_BYTES, Mark::Reads, "this read").await?;
                 }
-                let (scan, _turn) = (scan.clone(), self.scanning.acquire().await);
-                let step = move || step(&mut cursor, &scan).map(|(rows, more)| (rows, more.then_some(cursor)));
+                let scan = scan.clone();
+                let budget = budget.clone();
+                let step =
+                    move || budget.run(|| step(&mut cursor, &scan)).map(|(rows, more)| (rows, more.then_some(cursor)));
                 let rows;
-                (rows, remaining) = blocking(step).await?;
+                (rows, remaining) = self.in_turn(step).await?;
+                let bytes = rows.as_ref().map_or(0, Packed::size_bytes);
+                if bytes > MAX_UNCHARGED_BYTES {
+                    memory.resize(bytes)?;
+                }
+                // One step waits here while the last is on its way.
+                keep(&mut memory, 2 * bytes).await?;
                 place.send(rows);
             }
             Ok::<_, Error>(())
         });
         async_stream::try_stream! {
-            while let Some(rows) = steps.recv().await {
+            while let Some(rows) = timeout(SILENCE, steps.recv()).await.unwrap_or(Some(None)) {
                 yield rows;
             }
             produce.await.map_err(Error::internal)??;
@@ -196,6 +252,17 @@ impl Core {
     }
 }
 
+/// Many readers may come at once, as after a failure. Those that there is no memory for wait a while for the others.
+pub(super) async fn keep(memory: &mut Kept, bytes: usize) -> Result<()> {
+    let deadline = Instant::now() + LONGEST_WAIT;
+    loop {
+        match memory.resize(bytes) {
+            Err(_) if Instant::now() < deadline => tokio::time::sleep(WAIT_STEP).await,
+            outcome => return outcome,
+        }
+    }
+}
+
 /// The next few rows, and whether there may be more.
 fn step(cursor: &mut Cursor, scan: &Scan) -> Result<(Option<Packed>, bool)> {
     let (started, mut selected, mut bytes) = (Instant::now(), Vec::new(), 0);
@@ -210,5 +277,5 @@ fn step(cursor: &mut Cursor, scan: &Scan) -> Result<(Option<Packed>, bool)> {
             break true;
         }
     };
-    Ok(((!selected.is_empty()).then(|| Packed::of(&selected)).transpose()?, more))
+    Ok(((!selected.is_empty()).then(|| refusable(|| Packed::of(&selected))).transpose()?, more))
 }

@@ -138,8 +138,27 @@ impl Packed {
         Ok(Self(writer.into_inner()?.into()))
     }
 
+    pub fn size_bytes(&self) -> usize {
+        self.0.len()
+    }
+
     pub fn unpack(self) -> Result<RecordBatch> {
         let rows = StreamDecoder::new().decode(&mut Buffer::from(self.0))?;
         rows.ok_or_else(|| Error::internal("a peer's answer holds no rows"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_encoding_is_that_of_the_samples() {
+        samples::Samples::default()
+            .of::<Fetch>("fetch")
+            .of::<Result<Option<Rows>>>("rows")
+            .of::<Poll>("poll")
+            .of::<Bundle>("bundle")
+            .assert_unchanged("reads");
     }
 }

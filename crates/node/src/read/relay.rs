@@ -16,10 +16,11 @@ use sql::{Error, Result};
 use tokio::sync::oneshot;
 use trace::{Generation, Time};
 
+use super::Serving;
 use super::bundle::{Bundle, Changed, Polled};
 use super::gather::OWNER_TIMEOUT;
 use super::protocol::{Ask, POLL, POLL_BYTES, Poll};
-use crate::core::{Core, Tenure};
+use crate::core::Tenure;
 use crate::errors::unavailable;
 
 /// The most nodes that one node polls at one level.
@@ -53,7 +54,7 @@ fn relay_among(members: usize, tenure: &Tenure) -> usize {
     tenure.me.index() / stride % (members / stride) * stride
 }
 
-impl Core {
+impl Serving {
     /// Answers a poll: as the owner if it is for this node alone, and otherwise as a relay.
     pub(super) async fn answer_poll(self: Arc<Self>, poll: Poll) -> Answers {
         let Poll { subject, members, through, asks } = poll;

@@ -2,6 +2,9 @@
 //!
 //! Each stretch begins where the last one ended, so there is no gap and no repeat, and the subscriber's position is
 //! just a time. That is why it can resume on any node, and why it outlives a generation.
+//!
+//! It ends when a relation that it names is dropped, before it gives that time or any later one. Indexes come and go
+//! unnoticed.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -10,19 +13,20 @@ use std::time::Duration;
 use arrow::array::RecordBatch;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryStreamExt};
-use sql::{Result, Scan, SignedStream};
+use sql::{Relation, Result, Scan, SignedStream, SqlState};
 use trace::Time;
 
+use super::Serving;
 use super::consolidate::consolidate;
 use super::feed::{Interest, News};
-use super::holds::Hold;
+use super::gather::may_be_the_index;
+use super::holds::{Contact, Hold, RESUME_WINDOW};
 use super::protocol::Span;
-use crate::core::{Core, Progress};
+use crate::core::Progress;
 use crate::patience;
 
-/// A subscriber that was up to this far behind when it left can come back within the window.
-const RESUMABLE_MS: u64 = 3_000;
-const RESUME_WINDOW: Duration = Duration::from_secs(15);
+/// A subscriber is owed a time each second. An index that takes longer is being built, or has fallen behind.
+const MAX_INDEX_WAIT: Duration = Duration::from_secs(1);
 /// Up to this many changed rows go out as one batch.
 const ONE_BATCH_ROWS: usize = 16_384;
 
@@ -45,64 +49,110 @@ pub struct Change {
     pub rows: RecordBatch,
 }
 
+/// What a client asks to follow.
+pub struct Subscribe {
+    pub scan: Arc<Scan>,
+    /// The relations that its query names. One may be a plain view, of which the scan knows nothing.
+    pub named: Vec<Arc<Relation>>,
+    pub start: Start,
+    pub contact: Contact,
+}
+
 struct Subscription {
-    core: Arc<Core>,
+    serving: Arc<Serving>,
+    named: Vec<Arc<Relation>>,
+    /// Reads the relation itself. Only its history is held.
+    direct: Route,
+    /// Asks fewer owners for the same rows.
+    indexed: Option<Route>,
+    hold: Arc<Hold>,
+    contact: Contact,
+}
+
+/// One way to a subscription's rows.
+struct Route {
     scan: Arc<Scan>,
     interest: Arc<Interest>,
-    hold: Arc<Hold>,
 }
 
 impl Drop for Subscription {
     fn drop(&mut self) {
-        self.core.meters.subscribers.fetch_sub(1, Ordering::Relaxed);
+        self.serving.subscribers.fetch_sub(1, Ordering::Relaxed);
         // Only the connection may have failed, which the coordinator does not hear of.
-        let recent = Time(self.core.progress.borrow().committed.0.saturating_sub(RESUMABLE_MS));
-        let hold = self.core.holds.hold(Some(self.interest.arrangement), recent);
+        let committed = self.serving.core.progress.borrow().committed;
+        let hold =
+            self.serving.holds.hold_for_subscriber(self.direct.scan.arrangement(), committed, self.contact.frozen());
         if let Ok(runtime) = tokio::runtime::Handle::try_current() {
             runtime.spawn(tokio::time::sleep(RESUME_WINDOW).map(move |()| drop(hold)));
         }
     }
 }
 
-impl Core {
-    pub(crate) async fn subscribe(
-        self: &Arc<Self>,
-        scan: Arc<Scan>,
-        start: Start,
-    ) -> Result<BoxStream<'static, Result<Change>>> {
-        let Progress { committed: latest, catalog, .. } = self.latest().await?;
-        let position = match start {
+impl Serving {
+    pub(crate) async fn subscribe(self: &Arc<Self>, request: Subscribe) -> Result<BoxStream<'static, Result<Change>>> {
+        let Subscribe { scan, named, start, contact } = request;
+        let Progress { committed: latest, catalog, .. } = self.core.latest().await?;
+        let asked = match start {
             Start::Snapshot | Start::Now => latest,
-            Start::After(time) if catalog.plan().follows_the_clock(scan.arrangement()) => {
-                self.tick_at(super::complete(time, latest)?).await?
-            }
             Start::After(time) => super::complete(time, latest)?,
         };
-        let interest = Arc::new(Interest {
+        catalog.check_existed(&named, asked)?;
+        let direct = Route::new(self, if scan.uses_index() { Arc::new(scan.without_index()?) } else { scan.clone() })?;
+        // The index may have been dropped since the scan was planned.
+        let indexed = if scan.uses_index() { Route::new(self, scan).ok() } else { None };
+        let arrangement = direct.scan.arrangement();
+        let may_be_between_ticks = asked != latest && catalog.plan().follows_the_clock(arrangement);
+        let position = if may_be_between_ticks { self.tick_at(asked).await? } else { asked };
+
+        let hold = self.holds.hold_for_subscriber(arrangement, position, contact.clone());
+        self.subscribers.fetch_add(1, Ordering::Relaxed);
+        let subscription = Subscription { serving: self.clone(), named, direct, indexed, hold, contact };
+        Ok(subscription.follow(position, start == Start::Snapshot))
+    }
+}
+
+impl Route {
+    fn new(serving: &Serving, scan: Arc<Scan>) -> Result<Self> {
+        let interest = Interest {
             arrangement: scan.arrangement(),
             name: scan.relation().name.clone(),
             scan: scan.encode()?.into(),
-            places: self.places_of(&scan)?,
-        });
-        let hold = self.holds.hold(Some(scan.arrangement()), position);
-        self.meters.subscribers.fetch_add(1, Ordering::Relaxed);
-        Ok(Subscription { core: self.clone(), scan, interest, hold }.follow(position, start == Start::Snapshot))
+            places: serving.places_of(&scan)?,
+        };
+        Ok(Self { scan, interest: Arc::new(interest) })
+    }
+
+    async fn next_stretch(&mut self, serving: &Arc<Serving>, after: Time) -> Result<(Time, SignedStream)> {
+        let News { through, rows } = serving.news(&mut self.interest, after).await?;
+        let rows = match rows {
+            Some(rows) if rows.len() > 1 && rows.iter().map(RecordBatch::num_rows).sum::<usize>() <= ONE_BATCH_ROWS => {
+                stream::iter([Ok(arrow::compute::concat_batches(&self.scan.schema(), &rows)?)]).boxed()
+            }
+            Some(rows) => stream::iter(rows).map(Ok).boxed(),
+            None => serving.gather(self.scan.clone(), Span::changes(after, through)),
+        };
+        Ok((through, rows))
     }
 }
 
 impl Subscription {
     fn follow(mut self, mut position: Time, snapshot: bool) -> BoxStream<'static, Result<Change>> {
         let changes = async_stream::try_stream! {
-            let mut rows = snapshot.then(|| self.core.gather(self.scan.clone(), Span::contents(position)));
+            let scan = self.indexed.as_ref().unwrap_or(&self.direct).scan.clone();
+            let mut rows = snapshot.then(|| self.serving.gather(scan, Span::contents(position)));
+            let hold = self.hold.clone();
             loop {
                 if let Some(rows) = rows {
                     for await change in self.one_time(position, rows) {
                         yield change?;
                     }
                 }
-                self.hold.advance(position);
+                hold.advance(position);
                 patience::next_request();
-                let (through, changed) = self.next_stretch(position).await?;
+                let (through, changed) = hold.during(self.next_stretch(position)).await?;
+                // This node's catalog is at least as new as any time that it shows.
+                let catalog = self.serving.core.progress.borrow().catalog.clone();
+                catalog.check_existed(&self.named, through)?;
                 (position, rows) = (through, Some(changed));
             }
         };
@@ -110,24 +160,24 @@ impl Subscription {
     }
 
     async fn next_stretch(&mut self, after: Time) -> Result<(Time, SignedStream)> {
-        let News { through, rows } = self.hold.during(self.core.news(&mut self.interest, after)).await?;
-        let rows = match rows {
-            Some(rows) if rows.len() > 1 && rows.iter().map(RecordBatch::num_rows).sum::<usize>() <= ONE_BATCH_ROWS => {
-                stream::iter([Ok(arrow::compute::concat_batches(&self.scan.schema(), &rows)?)]).boxed()
+        if let Some(indexed) = &mut self.indexed {
+            match tokio::time::timeout(MAX_INDEX_WAIT, indexed.next_stretch(&self.serving, after)).await {
+                Ok(Err(error)) if error.sqlstate == SqlState::UNDEFINED_TABLE => self.indexed = None,
+                Ok(Err(error)) if may_be_the_index(&error) => {}
+                Ok(outcome) => return outcome,
+                Err(_late) => {}
             }
-            Some(rows) => stream::iter(rows).map(Ok).boxed(),
-            None => self.core.gather(self.scan.clone(), Span::changes(after, through)),
-        };
-        Ok((through, rows))
+        }
+        self.direct.next_stretch(&self.serving, after).await
     }
 
     /// `rows` as the changes at `time`, each row once, with the last batch marked.
     fn one_time(&self, time: Time, rows: SignedStream) -> BoxStream<'static, Result<Change>> {
-        let (schema, hold) = (self.scan.schema(), self.hold.clone());
-        let mut rows = if self.scan.keeps_rows_distinct() {
+        let (schema, hold) = (self.direct.scan.schema(), self.hold.clone());
+        let mut rows = if self.direct.scan.keeps_rows_distinct() {
             rows
         } else {
-            consolidate(self.core.memory.clone(), schema.clone(), rows)
+            consolidate(self.serving.memory.clone(), schema.clone(), rows)
         };
         let changes = async_stream::try_stream! {
             let mut last = None;

@@ -25,7 +25,7 @@ pub fn add_to(plan: &mut Plan) {
 /// What one node adds to the tick at `time`.
 pub fn input(previous: Time, time: Time) -> Input {
     let updates = Updates::new(Vec::new(), Time::MIN, vec![(time.0 - previous.0).cast_signed()]);
-    Input { table: TABLE, updates, producer: "".into(), ordinal: 0 }
+    Input { table: TABLE, updates, presorted: None, producer: "".into(), ordinal: 0 }
 }
 
 /// Where the row is.

@@ -3,15 +3,16 @@
 //! Any node's input can fill this one, so each vote says how much room is left, and every node sizes its next tick by
 //! the least. With no room left writes wait, while history passes and merges and snapshots free what they can. Only
 //! if that was not enough are they refused. Writes that only delete have room of their own, beyond that for inserts.
+//!
+//! Memory that writes have not filled is no reason to stop small ones, until the node is nearly at its limit.
 
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use control::{Pressure, Resource, Room};
 use trace::Time;
 
-use crate::core::{Core, blocking};
 use crate::memory::Mark;
+use crate::start::Parts;
 
 /// How far `since` must pass the last write before a quiet spine has merged away all that cancels.
 const QUIET_MS: u64 = 2_500;
@@ -21,7 +22,11 @@ const LONGEST_WAIT: Duration = Duration::from_secs(12);
 const SNAPSHOT_WAIT: Duration = Duration::from_secs(10);
 /// A refusal lasts at least this long unless much has been freed, so that it doesn't come and go with the queues.
 const STEADY_REFUSAL: Duration = Duration::from_secs(15);
-const DISK_WATCH_PERIOD: Duration = Duration::from_millis(250);
+/// The share of the memory limit that must be free below the mark before inserts go on. Twice this ends a refusal at once.
+const ENOUGH_FOR_INSERTS_PERCENT: u64 = 6;
+/// A node past the mark is taken to be full of writes once they have added this share of the limit, on the last five
+/// hundredths of the way there or since. It is well above what the history of a light load comes and goes by.
+const MAX_GROWTH_PERCENT: u64 = 2;
 
 /// Lets one kind of write into one resource.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -40,6 +45,8 @@ struct Level {
     room_bytes: u64,
     /// The room that it takes to open again.
     enough_bytes: u64,
+    /// Whether small writes may go on without room, because it is not writes that took it.
+    spares_small_writes: bool,
     now: Instant,
     committed: Time,
     /// Nothing more can be freed of what was written up to this time.
@@ -48,7 +55,11 @@ struct Level {
 
 impl Valve {
     fn turn(&mut self, level: Level, workers: usize) -> Room {
-        let Level { resource, room_bytes, enough_bytes, now, committed, settled } = level;
+        let Level { resource, room_bytes, enough_bytes, spares_small_writes, now, committed, settled } = level;
+        if spares_small_writes {
+            *self = Valve::Open;
+            return Room::BytesAWorker(room_bytes.div_ceil(workers as u64)).max(Room::SMALL_WRITES);
+        }
         let least_wait = if resource == Resource::Disk { SNAPSHOT_WAIT } else { Duration::ZERO };
         *self = match *self {
             Valve::Open if room_bytes == 0 => Valve::Shut(now, committed),
@@ -82,32 +93,58 @@ pub struct Gauge {
 
 impl Gauge {
     /// Notes whether the workers have anything left to merge.
-    pub fn watch(&mut self, core: &Core) {
-        if core.workers.oldest_step().is_none() {
+    pub fn watch(&mut self, parts: &Parts) {
+        if parts.workers.oldest_step().is_none() {
             self.merged = self.since;
         }
     }
 
     /// This node's word for its next vote.
-    pub fn read(&mut self, core: &Core) -> Pressure {
-        let (now, committed) = (Instant::now(), core.progress.borrow().committed);
+    pub fn read(&mut self, parts: &Parts) -> Pressure {
+        let (now, committed) = (Instant::now(), parts.core.progress.borrow().committed);
         let settled = Time(self.merged.0.saturating_sub(QUIET_MS));
-        let level =
-            |resource, room_bytes, enough_bytes| Level { resource, room_bytes, enough_bytes, now, committed, settled };
-        let (memory, used_bytes) = (&core.memory, core.memory.used_bytes());
+        let level = |resource, room_bytes, enough_bytes| Level {
+            resource,
+            room_bytes,
+            enough_bytes,
+            spares_small_writes: false,
+            now,
+            committed,
+            settled,
+        };
+        let memory = &parts.memory;
+        if self.refused == Some(Resource::Memory) {
+            // What has been freed meanwhile counts as used for as long as the allocator keeps it.
+            memory.has_room((memory.limit_bytes() / 100 * 3 * ENOUGH_FOR_INSERTS_PERCENT) as usize, Mark::Inserts);
+        }
+        let used_bytes = memory.used_bytes();
+        let warm_bytes = heap::warm_bytes() as u64;
+        let has_grown = parts.workers.grown_bytes() > memory.limit_bytes() / 100 * MAX_GROWTH_PERCENT;
+        let spares_small_writes = !has_grown && used_bytes < memory.bytes_at(Mark::Reads);
         let in_memory = |mark, enough_percent: u64| {
             let room_bytes = memory.bytes_at(mark).saturating_sub(used_bytes);
-            level(Resource::Memory, room_bytes, memory.limit_bytes() / 100 * enough_percent)
+            // Freed memory is used again before any more is taken.
+            let room_bytes =
+                if used_bytes < memory.bytes_at(Mark::GreedyStatements) { room_bytes + warm_bytes } else { room_bytes };
+            Level {
+                spares_small_writes,
+                ..level(Resource::Memory, room_bytes, memory.limit_bytes() / 100 * enough_percent)
+            }
         };
-        let disk = *core.meters.disk.lock();
+        let disk = parts.replication.disk_usage();
         let on_disk = |bytes: u64, kept_bytes| level(Resource::Disk, bytes.saturating_sub(kept_bytes), kept_bytes / 4);
         let turn = |[first, second]: &mut [Valve; 2], memory, disk| {
-            first.turn(memory, core.workers.count()).min(second.turn(disk, core.workers.count()))
+            first.turn(memory, parts.workers.count()).min(second.turn(disk, parts.workers.count()))
         };
-        let inserts =
-            turn(&mut self.inserts, in_memory(Mark::Inserts, 6), on_disk(disk.spare_bytes(), disk.reserve_bytes()));
-        let deletes =
-            turn(&mut self.deletes, in_memory(Mark::Deletes, 3), on_disk(disk.free_bytes, disk.reserve_bytes() / 4));
+        let inserts = turn(
+            &mut self.inserts,
+            in_memory(Mark::Inserts, ENOUGH_FOR_INSERTS_PERCENT),
+            on_disk(disk.spare_bytes(), disk.reserve_bytes()),
+        );
+        // A retraction takes room twice before it frees any: in the log, and in a snapshot. The log goes only once every
+        // shard has its snapshot, so if they didn't all fit, there would be no room left for the bases that free some.
+        let for_deletes = on_disk(disk.spare_bytes() / 2, disk.reserve_bytes() / 8);
+        let deletes = turn(&mut self.deletes, in_memory(Mark::Deletes, 3), for_deletes);
 
         let refused = inserts.full();
         match (std::mem::replace(&mut self.refused, refused), refused) {
@@ -116,25 +153,6 @@ impl Gauge {
             _ => {}
         }
         Pressure { inserts, deletes }
-    }
-}
-
-impl Core {
-    /// If the disk is full, this frees the ballast, so that a write that has failed finds room the next time.
-    pub(super) fn weigh_disk(&self) -> store::Result<()> {
-        let usage = self.store.usage()?;
-        self.folder.tend_ballast(usage);
-        *self.meters.disk.lock() = usage;
-        Ok(())
-    }
-
-    /// Runs for as long as the node. A disk that is too full for the consensus log gets no ticks to weigh it by.
-    pub(crate) async fn watch_disk(self: Arc<Self>) {
-        loop {
-            let core = self.clone();
-            _ = blocking(move || core.weigh_disk()).await;
-            tokio::time::sleep(DISK_WATCH_PERIOD).await;
-        }
     }
 }
 
@@ -149,6 +167,7 @@ mod tests {
             resource: Resource::Memory,
             room_bytes,
             enough_bytes: 10,
+            spares_small_writes: false,
             now: start + Duration::from_secs(second),
             committed: Time(1000 * (second + 5)),
             settled: Time(1000 * second),
@@ -161,6 +180,22 @@ mod tests {
         let (open, shut) = (Room::BytesAWorker, Room::NONE_YET);
         let levels = [(0, 50), (1, 0), (3, 4), (5, 30), (6, 0), (10, 9), (11, 10)];
         assert_eq!(rooms(&levels), [open(50), shut, shut, open(30), shut, shut, open(10)]);
+    }
+
+    #[test]
+    fn small_writes_go_on_while_it_is_not_writes_that_fill_the_node() {
+        let level = |room_bytes, spares_small_writes| Level {
+            resource: Resource::Memory,
+            room_bytes,
+            enough_bytes: 10,
+            spares_small_writes,
+            now: Instant::now(),
+            committed: Time(1),
+            settled: Time(0),
+        };
+        let mut valve = Valve::default();
+        let rooms = [level(0, true), level(0, false), level(0, true), level(4, false)].map(|at| valve.turn(at, 1));
+        assert_eq!(rooms, [Room::SMALL_WRITES, Room::NONE_YET, Room::SMALL_WRITES, Room::BytesAWorker(4)]);
     }
 
     #[test]

@@ -6,8 +6,6 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
-use std::time::Instant;
 
 use bytes::Bytes;
 use control::Trouble;
@@ -20,8 +18,8 @@ use tokio::task::JoinSet;
 use trace::{Batch, PlaceRange, PlaceSet, Time};
 
 use super::{Report, Reports};
-use crate::copies::pages;
-use crate::core::{Core, Tenure, blocking};
+use crate::copies::{Replication, pages};
+use crate::core::{Tenure, blocking};
 
 /// A link carries only messages of bounded size, so a longer letter goes in several.
 const SHEET_BYTES: usize = 64 << 20;
@@ -33,12 +31,18 @@ pub struct Saver {
 }
 
 impl Saver {
-    pub fn start(core: &Arc<Core>, tenure: &Tenure, post: Post, reports: &Reports, tasks: &mut JoinSet<()>) -> Self {
+    pub fn start(
+        replication: &Arc<Replication>,
+        tenure: &Tenure,
+        post: Post,
+        reports: &Reports,
+        tasks: &mut JoinSet<()>,
+    ) -> Self {
         let ((to_send, unsent), (to_log, unlogged)) = (unbounded_channel(), unbounded_channel());
         tasks.spawn(send_letters(tenure.clone(), post.clone(), unsent));
-        let (core, tenure, reports) = (core.clone(), tenure.clone(), reports.clone());
+        let (replication, tenure, reports) = (replication.clone(), tenure.clone(), reports.clone());
         tasks.spawn(async move {
-            if let Err(reason) = log_ticks(&core, &tenure, &post, unlogged, &reports).await {
+            if let Err(reason) = log_ticks(&replication, &tenure, &post, unlogged, &reports).await {
                 _ = reports.send((tenure.era.generation, Report::Trouble(Trouble::Unfit { reason })));
             }
         });
@@ -85,7 +89,7 @@ fn address(owned: &[(PlaceRange, Vec<usize>)], tables: &[(SpineId, Batch)]) -> B
 }
 
 async fn log_ticks(
-    core: &Arc<Core>,
+    replication: &Arc<Replication>,
     tenure: &Tenure,
     post: &Post,
     mut ticks: UnboundedReceiver<(Time, Time)>,
@@ -110,18 +114,10 @@ async fn log_ticks(
             });
         }
         let record = TickRecord { generation, previous, time, held: held.clone(), parts };
-        let (saving, started) = (core.clone(), Instant::now());
-        blocking(move || append(&saving, &record)).await.map_err(|error| error.to_string())?;
-        core.meters.last_sync_micros.store(started.elapsed().as_micros() as u64, Relaxed);
+        replication.clone().append(record).await.map_err(|error| error.to_string())?;
         _ = reports.send((generation, Report::Synced(time)));
     }
     Ok(())
-}
-
-/// Also weighs the disk, for the tick's vote.
-fn append(core: &Core, record: &TickRecord) -> store::Result<()> {
-    let appended = core.store.append(record);
-    appended.and(core.weigh_disk())
 }
 
 /// A letter's first piece. The rest are the parts' chunks, which are never copied.
@@ -169,5 +165,10 @@ mod tests {
         let parts = unfold(Time(1), &mut pieces).unwrap().unwrap();
         assert_eq!(Vec::from_iter(parts.iter().map(|part| part.batch.len())), [3, 2]);
         assert!(unfold(Time(2), &mut pieces).unwrap().unwrap().is_empty() && pieces.is_empty());
+    }
+
+    #[test]
+    fn the_encoding_is_that_of_the_samples() {
+        samples::Samples::default().of::<Contents>("contents").assert_unchanged("replication");
     }
 }

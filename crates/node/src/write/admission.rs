@@ -12,50 +12,69 @@ use std::time::{Duration, Instant};
 
 use control::{NodeId, Open, Pressure, Room};
 use dataflow::{ArrangementId, Input};
-use sql::{Error, Relation, Result, SqlState};
-use tokio::sync::{OwnedSemaphorePermit, oneshot};
-use trace::{Generation, Time, Updates};
+use sql::{Catalog, Error, Relation, RelationId, Result, SqlState};
+use tokio::sync::oneshot;
+use trace::{Batch, Generation, Time, Updates};
 
+use super::Permission;
+use super::budget::Reservation;
 use super::locks::{Locks, Ticket};
-use super::orders::{Asked, Claim, Number, Order};
+use super::orders::{Asked, Claim, Number, Order, Purpose};
 use super::saved::{self, Saved};
-use crate::errors::{SUPERSEDED, dropped, full, outcome_unknown, unavailable};
+use crate::errors::{NEEDS_LOCK, SUPERSEDED, deadlock, dropped, full, outcome_unknown, unavailable};
 
 /// A tick takes at most this share of the room that is left. Three ticks are sealed before the first is seen to have
 /// taken any, and on its way a row is held several times over.
 const TICKS_TO_FILL: u64 = 12;
 const LEAST_TICK_BYTES_A_WORKER: u64 = 64 << 10;
+/// How long a write to several tables waits for all of them to be free at once. Most locks are gone far sooner, and
+/// then the write has held nobody up with a lock of its own.
+const MAX_WAIT_FOR_SEVERAL_TABLES: Duration = Duration::from_secs(1);
 
 pub enum Author {
     Statement {
         locks: Vec<Number>,
     },
-    /// `forgets` is the batch that this one pushes out of the producer's record.
     Producer {
         claim: Arc<Claim>,
-        seq: u64,
-        hash: u64,
-        forgets: Option<Saved>,
+        /// The number and hash that go into the producer's record. Dropping or trimming a producer has none.
+        batch: Option<(u64, u64)>,
+        /// The batches that leave its record.
+        forgets: Vec<Saved>,
     },
+}
+
+/// Some of a write's updates to one table.
+pub struct Part {
+    pub table: Arc<Relation>,
+    pub updates: Updates,
+    /// In place of `updates`, if they were very many.
+    pub presorted: Option<Batch>,
 }
 
 /// Updates that take effect at one time, or not at all.
 pub struct Write {
-    pub parts: Vec<(Arc<Relation>, Updates)>,
+    pub parts: Vec<Part>,
+    pub updates: usize,
     /// Whether any count is positive.
     pub inserts: bool,
     pub size_bytes: usize,
     pub author: Author,
+    pub permission: Permission,
     /// When the request began that it is part of.
     pub began: Instant,
     pub arrived: Instant,
     pub reply: oneshot::Sender<Result<Time>>,
-    pub _room: OwnedSemaphorePermit,
+    pub reservation: Option<Reservation>,
 }
 
 impl Write {
-    fn updates(&self) -> usize {
-        self.parts.iter().map(|(_, updates)| updates.len()).sum()
+    /// Whether, being held back, it must join the queue for locks. A holder's wait could be part of a deadlock, which
+    /// only that queue would show. And each table is free between two of its locks, but several may never be at once.
+    fn needs_lock(&self) -> bool {
+        let Author::Statement { locks } = &self.author else { return false };
+        let has_several_tables = self.parts.windows(2).any(|pair| pair[0].table.id != pair[1].table.id);
+        !locks.is_empty() || has_several_tables && self.arrived.elapsed() >= MAX_WAIT_FOR_SEVERAL_TABLES
     }
 
     fn fail(self, why: Error) {
@@ -102,7 +121,7 @@ pub struct Sealed {
 struct OpenTick {
     time: Time,
     writes: Vec<Write>,
-    granted: Vec<oneshot::Sender<()>>,
+    granted: Vec<oneshot::Sender<Result<()>>>,
 }
 
 pub struct Admission {
@@ -114,7 +133,7 @@ pub struct Admission {
     open: VecDeque<OpenTick>,
     claims: HashMap<Arc<str>, Weak<Claim>>,
     locks: Locks,
-    asked: HashMap<u64, (Asked, oneshot::Sender<()>)>,
+    asked: HashMap<u64, (Asked, oneshot::Sender<Result<()>>)>,
     next_number: u64,
     pub acknowledged_updates: u64,
 }
@@ -142,13 +161,23 @@ impl Admission {
         !self.waiting.is_empty()
     }
 
+    /// The size of the writes that are not yet answered.
+    pub fn queued_bytes(&self) -> u64 {
+        let writes = self.open.iter().flat_map(|tick| &tick.writes).chain(&self.waiting);
+        writes.map(|write| write.size_bytes as u64).sum()
+    }
+
+    pub fn is_locked(&self, table: RelationId) -> bool {
+        self.locks.closes(table, &[])
+    }
+
     pub fn producers(&self) -> usize {
         self.claims.values().filter(|claim| claim.strong_count() > 0).count()
     }
 
     /// Prepares for an order. The receiver hears once it is granted in a tick that commits, and fails if the
     /// generation ends first.
-    pub fn ask(&mut self, asked: Asked) -> Option<(Number, oneshot::Receiver<()>)> {
+    pub fn ask(&mut self, asked: Asked) -> Option<(Number, oneshot::Receiver<Result<()>>)> {
         let (generation, _) = self.tenure?;
         let (grant, granted) = oneshot::channel();
         self.next_number += 1;
@@ -176,18 +205,18 @@ impl Admission {
         }
     }
 
-    /// Follows a tick's orders, and seals writes into it until they reach the `quota`. `refusal` says why a table
-    /// can't be written, if it can't.
-    pub fn open(&mut self, tick: &Open, quota: Quota, refusal: impl Fn(&Relation) -> Option<Error>) -> Sealed {
+    /// Follows a tick's orders, and seals writes into it until they reach the `quota`. `writable` says whether
+    /// enough machines are up to save them.
+    pub fn open(&mut self, tick: &Open, quota: Quota, catalog: &Catalog, writable: bool) -> Sealed {
         let Some((_, me)) = self.tenure else { return Sealed::default() };
         self.locks.expire(tick.time);
         let mut granted = self.follow(&tick.orders, me);
 
         let (mut sealed, mut writes, mut held_back) = (Sealed::default(), Vec::new(), Vec::new());
         while sealed.updates < quota.updates
-            && let Some(write) = self.waiting.pop_front()
+            && let Some(mut write) = self.waiting.pop_front()
         {
-            match quota.bytes_for(&write).and_then(|bytes| Ok((self.may_seal(&write, &refusal)?, bytes))) {
+            match quota.bytes_for(&write).and_then(|bytes| Ok((self.may_seal(&write, catalog, writable)?, bytes))) {
                 Ok((true, bytes)) if sealed.bytes >= bytes => {
                     self.waiting.push_front(write);
                     break;
@@ -196,7 +225,13 @@ impl Admission {
                     self.seal(&write, &mut sealed);
                     writes.push(write);
                 }
-                Ok((false, _)) => held_back.push(write),
+                Ok((false, _)) if write.needs_lock() => {
+                    write.fail(Error::new(NEEDS_LOCK, "another transaction has locked a table that this one writes"));
+                }
+                Ok((false, _)) => {
+                    write.reservation.iter_mut().for_each(Reservation::block);
+                    held_back.push(write);
+                }
                 Err(why) => write.fail(why),
             }
         }
@@ -215,10 +250,10 @@ impl Admission {
     pub fn commit(&mut self, through: Time) {
         while let Some(tick) = self.open.pop_front_if(|tick| tick.time <= through) {
             for write in tick.writes {
-                self.acknowledged_updates += write.updates() as u64;
+                self.acknowledged_updates += write.updates as u64;
                 _ = write.reply.send(Ok(tick.time));
             }
-            tick.granted.into_iter().for_each(|grant| _ = grant.send(()));
+            tick.granted.into_iter().for_each(|grant| _ = grant.send(Ok(())));
         }
     }
 
@@ -242,13 +277,18 @@ impl Admission {
     }
 
     /// Returns the grants of this node's claims.
-    fn follow(&mut self, orders: &[control::Order], me: NodeId) -> Vec<oneshot::Sender<()>> {
+    fn follow(&mut self, orders: &[control::Order], me: NodeId) -> Vec<oneshot::Sender<Result<()>>> {
         let mut granted = Vec::new();
         for control::Order { from, bytes } in orders {
             match postcard::from_bytes(bytes) {
-                Ok(Order::Claim { number, producer }) => {
+                Ok(Order::Claim { number, producer, purpose }) => {
                     if let Some(older) = self.claims.remove(producer.as_str()).and_then(|claim| claim.upgrade()) {
-                        older.end(Error::new(SUPERSEDED, format!("a newer stream has taken over \"{producer}\"")));
+                        older.end(match purpose {
+                            Purpose::TakeOver => {
+                                Error::new(SUPERSEDED, format!("a newer stream has taken over \"{producer}\""))
+                            }
+                            Purpose::Trim => unavailable("the stream has long been idle"),
+                        });
                     }
                     if *from == me
                         && let Some((Asked::Claim(claim), grant)) = self.asked.remove(&number)
@@ -257,7 +297,15 @@ impl Admission {
                         granted.push(grant);
                     }
                 }
-                Ok(Order::Lock { number, tables }) => self.locks.request(Ticket { node: *from, number }, tables),
+                Ok(Order::Lock { number, tables, holds }) => {
+                    let ticket = |number| Ticket { node: *from, number };
+                    if self.locks.request(ticket(number), tables, holds.into_iter().map(ticket).collect()).is_err()
+                        && *from == me
+                        && let Some((_, grant)) = self.asked.remove(&number)
+                    {
+                        _ = grant.send(Err(deadlock()));
+                    }
+                }
                 Ok(Order::Unlock { number }) => {
                     self.locks.release(Ticket { node: *from, number });
                     if *from == me {
@@ -271,17 +319,21 @@ impl Admission {
     }
 
     /// Whether a write can go now, or must wait for another's lock.
-    fn may_seal(&self, write: &Write, refusal: impl Fn(&Relation) -> Option<Error>) -> Result<bool> {
+    fn may_seal(&self, write: &Write, catalog: &Catalog, writable: bool) -> Result<bool> {
         let own = match &write.author {
             Author::Producer { claim, .. } => claim.check().map(|()| Vec::new())?,
             Author::Statement { locks } => {
                 locks.iter().map(|lock| self.ticket_if_held(*lock)).collect::<Result<_>>()?
             }
         };
-        if let Some(why) = write.parts.iter().find_map(|(table, _)| refusal(table)) {
-            return Err(why);
+        (write.permission)(catalog)?;
+        if !writable {
+            return Err(unavailable("too few machines are up to save a write on two of them"));
         }
-        Ok(!write.parts.iter().any(|(table, _)| self.locks.closes(table.id, &own)))
+        if let Some(part) = write.parts.iter().find(|part| catalog.by_id(part.table.id).is_none()) {
+            return Err(dropped(&part.table.name));
+        }
+        Ok(!write.parts.iter().any(|part| self.locks.closes(part.table.id, &own)))
     }
 
     fn ticket_if_held(&self, lock: Number) -> Result<Ticket> {
@@ -299,10 +351,16 @@ impl Admission {
             Author::Statement { .. } => &self.statement_author,
             Author::Producer { claim, .. } => &claim.producer,
         };
-        for (table, updates) in &write.parts {
+        for Part { table, updates, presorted } in &write.parts {
             let (table, ordinal) = (ArrangementId(table.id.0), sealed.updates as u64);
-            sealed.inputs.push(Input { table, updates: updates.clone(), producer: producer.clone(), ordinal });
-            sealed.updates += updates.len();
+            sealed.inputs.push(Input {
+                table,
+                updates: updates.clone(),
+                presorted: presorted.clone(),
+                producer: producer.clone(),
+                ordinal,
+            });
+            sealed.updates += updates.len() + presorted.as_ref().map_or(0, Batch::len);
         }
         sealed.bytes += write.size_bytes as u64;
     }
@@ -312,18 +370,10 @@ impl Admission {
 fn record(time: Time, writes: &[Write]) -> Option<Input> {
     let mut changes = Vec::new();
     for write in writes {
-        if let Author::Producer { claim, seq, hash, forgets } = &write.author {
-            changes.push((&*claim.producer, Saved { seq: *seq, time, hash: *hash }, 1));
-            changes.extend(forgets.map(|old| (&*claim.producer, old, -1)));
+        if let Author::Producer { claim, batch, forgets } = &write.author {
+            changes.extend(batch.map(|(seq, hash)| (&*claim.producer, Saved { seq, time, hash }, 1)));
+            changes.extend(forgets.iter().map(|old| (&*claim.producer, *old, -1)));
         }
     }
     (!changes.is_empty()).then(|| saved::input(&changes))
-}
-
-/// Why `table` can't be written under this catalog and this many machines, if it can't.
-pub fn refusal(catalog: &sql::Catalog, writable: bool, table: &Relation) -> Option<Error> {
-    if !writable {
-        return Some(unavailable("too few machines are up to save a write on two of them"));
-    }
-    catalog.by_id(table.id).is_none().then(|| dropped(&table.name))
 }

@@ -1,16 +1,21 @@
 //! A hash of a batch's rows, by which a resent batch is told from another with the same number.
 //!
-//! It depends on the table's name, and on the values and their order. It does not depend on how Arrow holds them:
-//! offsets, padding, or what lies under a NULL. Hashes are saved, so this is part of the stored format.
+//! It depends on the table's id, and on the values and their order. So a batch of a dropped table never passes for one of
+//! a new table with that name. It does not depend on how Arrow holds the values: offsets, padding, or what lies under
+//! a NULL. Hashes are saved, so this is part of the stored format.
+//!
+//! It is a 64-bit CRC, which processors compute as fast as they read. It guards a producer only against its own mistakes, so
+//! it need not withstand an adversary.
 
 use arrow::array::{Array, ArrayData, AsArray, RecordBatch};
 use arrow::datatypes::DataType;
-use xxhash_rust::xxh3::Xxh3Default;
+use crc_fast::{CrcAlgorithm, Digest};
+use sql::RelationId;
 
 /// Hashes a signed batch, whose columns already have their table's types.
-pub fn hash(table: &str, signed: &RecordBatch) -> u64 {
-    let mut hasher = Xxh3Default::new();
-    hasher.update(table.as_bytes());
+pub fn hash(table: RelationId, signed: &RecordBatch) -> u64 {
+    let mut hasher = Digest::new(CrcAlgorithm::Crc64Nvme);
+    hasher.update(&table.0.to_le_bytes());
     hasher.update(&(signed.num_rows() as u64).to_le_bytes());
     for column in signed.columns() {
         match column.nulls().filter(|nulls| nulls.null_count() > 0) {
@@ -23,11 +28,11 @@ pub fn hash(table: &str, signed: &RecordBatch) -> u64 {
             }
         }
     }
-    hasher.digest()
+    hasher.finalize()
 }
 
 /// Hashes a column that has no NULLs.
-fn hash_values(hasher: &mut Xxh3Default, column: &dyn Array) {
+fn hash_values(hasher: &mut Digest, column: &dyn Array) {
     match column.data_type() {
         DataType::Boolean => {
             let words = column.as_boolean().values().bit_chunks();
@@ -41,7 +46,7 @@ fn hash_values(hasher: &mut Xxh3Default, column: &dyn Array) {
     }
 }
 
-fn hash_strings(hasher: &mut Xxh3Default, offsets: &[i32], bytes: &[u8]) {
+fn hash_strings(hasher: &mut Digest, offsets: &[i32], bytes: &[u8]) {
     let lengths = Vec::from_iter(offsets.windows(2).flat_map(|pair| (pair[1] - pair[0]).to_le_bytes()));
     hasher.update(&lengths);
     hasher.update(&bytes[offsets[0] as usize..offsets[offsets.len() - 1] as usize]);
@@ -72,13 +77,13 @@ mod tests {
         let plain = batch(vec![Some(1), None].into(), &[Some("a"), Some("b")], &[true, false]);
         let numbers = Int64Array::new(vec![7, 1, 99].into(), Some(vec![true, true, false].into()));
         let sliced = batch(numbers, &[None, Some("a"), Some("b")], &[true, true, false]).slice(1, 2);
-        assert_eq!(hash("t", &plain), hash("t", &sliced));
+        assert_eq!(hash(RelationId::FIRST, &plain), hash(RelationId::FIRST, &sliced));
     }
 
     #[test]
     fn moving_a_null_or_the_end_of_a_string_changes_the_hash() {
         let of = |numbers: [Option<i64>; 2], texts: [&str; 2]| {
-            hash("t", &batch(numbers.to_vec().into(), &texts.map(Some), &[true, true]))
+            hash(RelationId::FIRST, &batch(numbers.to_vec().into(), &texts.map(Some), &[true, true]))
         };
         assert_ne!(of([Some(1), None], ["a", "b"]), of([None, Some(1)], ["a", "b"]));
         assert_ne!(of([Some(1), None], ["ab", ""]), of([Some(1), None], ["a", "b"]));

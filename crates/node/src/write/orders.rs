@@ -31,6 +31,15 @@ impl Claim {
     }
 }
 
+/// What a claim is for, which decides what the producer's older streams are told.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Purpose {
+    /// They must not come back.
+    TakeOver,
+    /// They may start again at once.
+    Trim,
+}
+
 /// Names something that this node asked for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Number {
@@ -41,9 +50,20 @@ pub struct Number {
 /// What every member sees at the start of a tick.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Order {
-    Claim { number: u64, producer: String },
-    Lock { number: u64, tables: Vec<RelationId> },
-    Unlock { number: u64 },
+    Claim {
+        number: u64,
+        producer: String,
+        purpose: Purpose,
+    },
+    /// `holds` are the numbers of the locks that the same transaction has.
+    Lock {
+        number: u64,
+        tables: Vec<RelationId>,
+        holds: Vec<u64>,
+    },
+    Unlock {
+        number: u64,
+    },
 }
 
 impl Order {
@@ -55,4 +75,14 @@ impl Order {
 pub enum Asked {
     Claim(Arc<Claim>),
     Lock,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_encoding_is_that_of_the_samples() {
+        samples::Samples::default().of::<Order>("order").assert_unchanged("orders");
+    }
 }

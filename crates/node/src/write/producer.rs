@@ -13,12 +13,13 @@ use futures::{FutureExt, TryFutureExt};
 use sql::{Error, Relation, Result, SqlState};
 use trace::Time;
 
+use super::Ingest;
 use super::admission::Author;
-use super::content;
-use super::orders::{Asked, Claim, Number, Order};
+use super::orders::{Asked, Claim, Number, Order, Purpose};
 use super::saved::{REMEMBERED, Saved};
-use crate::core::Core;
-use crate::errors::{OUT_OF_SEQUENCE, unavailable};
+use super::{Permission, content};
+use crate::core::in_place;
+use crate::errors::{OUT_OF_SEQUENCE, outcome_unknown, unavailable};
 
 const LONGEST_NAME_BYTES: usize = 1024;
 
@@ -41,15 +42,30 @@ struct Sent {
 
 /// One stream of a producer's batches. After any error the stream is over.
 pub struct Producer {
-    core: Arc<Core>,
+    ingest: Arc<Ingest>,
     claim: Arc<Claim>,
+    permission: Permission,
     /// The batches just before `next`.
     recent: VecDeque<Sent>,
     next: u64,
 }
 
 impl Producer {
-    pub(crate) async fn claim(core: Arc<Core>, name: &str) -> Result<Self> {
+    pub(crate) async fn claim(ingest: Arc<Ingest>, name: &str, permission: Permission) -> Result<Self> {
+        Self::claim_for(Purpose::TakeOver, ingest, name, permission).await
+    }
+
+    /// Forgets all but the last batch of a producer, unless it has saved any after `idle_since`.
+    pub(super) async fn trim(ingest: Arc<Ingest>, name: &str, idle_since: Time) -> Result<()> {
+        let producer = Self::claim_for(Purpose::Trim, ingest, name, Arc::new(|_| Ok(()))).await?;
+        let Some(last) = producer.recent.back() else { return Ok(()) };
+        if last.time.clone().await? > idle_since {
+            return Ok(());
+        }
+        producer.forget_oldest(producer.recent.len() - 1).await
+    }
+
+    async fn claim_for(purpose: Purpose, ingest: Arc<Ingest>, name: &str, permission: Permission) -> Result<Self> {
         if name.is_empty() || name.len() > LONGEST_NAME_BYTES || name.contains('\0') {
             let rule = format!("a producer's name has 1 to {LONGEST_NAME_BYTES} bytes, none of them zero");
             return Err(Error::new(SqlState::INVALID_PARAMETER_VALUE, rule));
@@ -57,22 +73,22 @@ impl Producer {
         let claimed = async {
             let claim = loop {
                 let claim = Claim::new(name);
-                let order = |number: Number| Order::Claim { number: number.number, producer: name.into() };
-                if core.ask(Asked::Claim(claim.clone()), order).await?.is_some() {
+                let order = |number: Number| Order::Claim { number: number.number, producer: name.into(), purpose };
+                if ingest.ask(Asked::Claim(claim.clone()), order).await?.is_some() {
                     break claim;
                 }
             };
-            Ok::<_, Error>((claim, core.saved_batches(name).await?))
+            Ok::<_, Error>((claim, ingest.serving.saved_batches(name).await?))
         };
-        let (claim, saved) = core.patiently(claimed).await??;
+        let (claim, saved) = ingest.core.patiently(claimed).await??;
         let next = saved.last().map_or(1, |last| last.seq + 1);
         let sent = |saved: Saved| Sent { hash: saved.hash, time: std::future::ready(Ok(saved.time)).boxed().shared() };
-        Ok(Self { core, claim, recent: saved.into_iter().map(sent).collect(), next })
+        Ok(Self { ingest, claim, permission, recent: saved.into_iter().map(sent).collect(), next })
     }
 
     /// Queues signed batch number `seq`, waiting while the cluster is busy. Await the receipts in order.
     pub async fn send(&mut self, seq: u64, table: &Arc<Relation>, signed: RecordBatch) -> Result<Receipt> {
-        let hash = content::hash(&table.name, &signed);
+        let hash = in_place(super::size_bytes(&signed), || content::hash(table.id, &signed));
         if seq != self.next {
             return self.recognise(seq, Some(hash)).await;
         }
@@ -81,10 +97,11 @@ impl Producer {
             Some(oldest) => Some(Saved { seq: self.oldest(), time: oldest.time.clone().await?, hash: oldest.hash }),
             None => None,
         };
-        let author = Author::Producer { claim: self.claim.clone(), seq, hash, forgets };
+        let author =
+            Author::Producer { claim: self.claim.clone(), batch: Some((seq, hash)), forgets: Vec::from_iter(forgets) };
         let batches = [(table.clone(), signed)];
         let outcome = tokio::select! {
-            outcome = self.core.submit(&batches, author) => outcome?,
+            outcome = self.ingest.submit(&batches, author, self.permission.clone()) => outcome?,
             why = self.ended() => return Err(why),
         };
 
@@ -95,6 +112,25 @@ impl Producer {
         self.recent.push_back(Sent { hash, time: time.clone() });
         self.next += 1;
         Ok(time.map_ok(move |time| Ack { seq, time, duplicate: false }).boxed())
+    }
+
+    /// Erases the record of this producer, whose next stream then starts at number 1.
+    pub async fn erase(self) -> Result<()> {
+        self.forget_oldest(self.recent.len()).await
+    }
+
+    /// Retracts so many of the record's batches. The stream must not be used afterwards.
+    async fn forget_oldest(&self, batches: usize) -> Result<()> {
+        let mut forgets = Vec::new();
+        for (seq, sent) in (self.oldest()..).zip(&self.recent).take(batches) {
+            forgets.push(Saved { seq, time: sent.time.clone().await?, hash: sent.hash });
+        }
+        let author = Author::Producer { claim: self.claim.clone(), batch: None, forgets };
+        match self.ingest.submit(&[], author, self.permission.clone()).await?.await {
+            Ok(Err(error)) if error.sqlstate == crate::UNAVAILABLE => Err(outcome_unknown(error)),
+            Ok(outcome) => outcome.map(drop),
+            Err(_) => Err(outcome_unknown("the node is stopping")),
+        }
     }
 
     /// Fails as [`Self::send`] would if `seq` is not the next, for a batch that can't have been saved.
@@ -122,7 +158,10 @@ impl Producer {
             Some(first) if Some(first.hash) == hash => {
                 return Ok(first.time.clone().map_ok(move |time| Ack { seq, time, duplicate: true }).boxed());
             }
-            Some(first) => format!("number {seq} was saved at time {} with other content", first.time.clone().await?),
+            Some(first) => {
+                let time = first.time.clone().await?;
+                format!("number {seq} was saved at time {time} with other content, or to another table")
+            }
             None if seq == 0 => "numbers count from 1".to_owned(),
             None if seq < self.next => format!("number {seq} is too old to check"),
             None => format!("number {seq} leaves a gap"),

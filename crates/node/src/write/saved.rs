@@ -3,6 +3,7 @@
 //! It is a table like any other, keyed by the producer's name. A batch's row commits in the batch's own tick and is
 //! kept on the same copies, so the record and the data can never disagree.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, StringArray, UInt64Array};
@@ -40,7 +41,13 @@ pub fn input(changes: &[(&str, Saved, i64)]) -> Input {
     let producers: ArrayRef = Arc::new(StringArray::from_iter_values(changes.iter().map(|(producer, ..)| producer)));
     let columns = vec![producers, numbers(|s| s.seq), numbers(|s| s.time.0), numbers(|s| s.hash)];
     let diffs = Vec::from_iter(changes.iter().map(|(.., diff)| *diff));
-    Input { table: TABLE, updates: Updates::new(columns, Time::MIN, diffs), producer: "".into(), ordinal: 0 }
+    Input {
+        table: TABLE,
+        updates: Updates::new(columns, Time::MIN, diffs),
+        presorted: None,
+        producer: "".into(),
+        ordinal: 0,
+    }
 }
 
 fn key(producer: &str) -> [ArrayRef; 1] {
@@ -63,4 +70,26 @@ pub fn read(table: &Reader, producer: &str, time: Time) -> trace::Result<Vec<Sav
     }
     saved.sort_by_key(|saved| saved.seq);
     Ok(saved)
+}
+
+/// How large one producer's record is, and how old.
+#[derive(Default)]
+pub struct Summary {
+    pub batches: usize,
+    pub last_time: Time,
+}
+
+/// Every record that `table` has as of `time`, by its producer's name.
+pub fn summarize(table: &Reader, time: Time) -> trace::Result<BTreeMap<String, Summary>> {
+    let mut records = BTreeMap::<String, Summary>::new();
+    for updates in table.read(Read::contents(time)) {
+        let updates = updates?;
+        let producers = updates.columns[0].as_string::<i32>().iter().flatten();
+        for (producer, &saved_at) in producers.zip(updates.columns[2].as_primitive::<UInt64Type>().values()) {
+            let record = records.entry(producer.to_owned()).or_default();
+            record.batches += 1;
+            record.last_time = record.last_time.max(Time(saved_at));
+        }
+    }
+    Ok(records)
 }

@@ -8,15 +8,16 @@ use sql::{Catalog, Relation, RelationId, Result};
 use tokio::task::JoinSet;
 use trace::Time;
 
+use super::Ingest;
+use super::Permission;
 use super::admission::Author;
 use super::locks::LEASE_MS;
 use super::orders::{Asked, Number, Order};
-use crate::core::Core;
 use crate::errors::outcome_unknown;
 
 /// Keeps other writers out of some tables, until it is dropped or its lease ends.
 pub struct Lock {
-    core: Arc<Core>,
+    ingest: Arc<Ingest>,
     number: Number,
     /// Ends the lease by this node's steady clock, since the ticks' times stand nearly still after clocks are set back.
     expiry: JoinSet<()>,
@@ -24,43 +25,53 @@ pub struct Lock {
 
 impl Drop for Lock {
     fn drop(&mut self) {
-        self.core.unlock(self.number);
+        self.ingest.unlock(self.number);
     }
 }
 
-impl Core {
+impl Ingest {
     fn unlock(&self, Number { generation, number }: Number) {
         // If this fails, the generation is over and its locks with it; at worst the lease runs out.
-        _ = self.control.order(generation, Order::Unlock { number }.encode());
+        _ = self.core.control.order(generation, Order::Unlock { number }.encode());
     }
 
-    pub(crate) async fn write(&self, batches: &[(Arc<Relation>, RecordBatch)], locks: &[Lock]) -> Result<Time> {
-        let outcome =
-            self.submit(batches, Author::Statement { locks: locks.iter().map(|lock| lock.number).collect() }).await?;
+    pub(crate) async fn write(
+        &self,
+        batches: &[(Arc<Relation>, RecordBatch)],
+        locks: &[Lock],
+        permission: Permission,
+    ) -> Result<Time> {
+        let author = Author::Statement { locks: locks.iter().map(|lock| lock.number).collect() };
+        let outcome = self.submit(batches, author, permission).await?;
         outcome.await.unwrap_or_else(|_| Err(outcome_unknown("the node is stopping")))
     }
 
-    pub(crate) async fn lock(self: &Arc<Self>, relations: &[Arc<Relation>]) -> Result<Lock> {
-        let tables = tables_under(&self.progress.borrow().catalog, relations);
+    pub(crate) async fn lock(self: &Arc<Self>, relations: &[Arc<Relation>], held: &[Lock]) -> Result<Lock> {
+        let tables = tables_under(&self.core.progress.borrow().catalog, relations);
         let locked = async {
             loop {
                 // Made before the wait, so that a caller who gives up also withdraws the request.
                 let mut lock = None;
                 let order = |number: Number| {
-                    lock = Some(Lock { core: self.clone(), number, expiry: JoinSet::new() });
-                    Order::Lock { number: number.number, tables: tables.clone() }
+                    lock = Some(Lock { ingest: self.clone(), number, expiry: JoinSet::new() });
+                    let held = held.iter().map(|lock| lock.number).filter(|held| held.generation == number.generation);
+                    Order::Lock {
+                        number: number.number,
+                        tables: tables.clone(),
+                        holds: held.map(|held| held.number).collect(),
+                    }
                 };
                 if let Some(((), mut lock)) = self.ask(Asked::Lock, order).await?.zip(lock) {
-                    let (core, number) = (self.clone(), lock.number);
+                    let (ingest, number) = (self.clone(), lock.number);
                     lock.expiry.spawn(async move {
                         tokio::time::sleep(Duration::from_millis(LEASE_MS)).await;
-                        core.unlock(number);
+                        ingest.unlock(number);
                     });
                     return Ok(lock);
                 }
             }
         };
-        self.patiently(locked).await?
+        self.core.patiently(locked).await?
     }
 }
 

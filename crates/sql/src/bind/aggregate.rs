@@ -7,12 +7,13 @@ use arrow::datatypes::DataType;
 use datafusion::functions_aggregate::{array_agg::array_agg_udaf, string_agg::string_agg_udaf};
 use datafusion::logical_expr::Operator;
 
+use super::call::CallClauses;
 use super::function::{arguments, borrowed, no_function};
-use super::select::direction;
-use super::{Binder, refuse};
+use super::select::sort_keys;
+use super::{Binder, refuse, syntax};
 use crate::kernel::{Arithmetic, FLOAT_PIECES, Kernel, PACKED, Spread};
-use crate::scalar::{Scalar, build};
-use crate::tree::{Aggregate, Aggregator, Direction};
+use crate::scalar::{Columns, Scalar, build};
+use crate::tree::{Aggregate, Aggregator, Direction, with_used};
 use crate::types::{Digits, INTERVAL, MAX_DIGITS};
 use crate::{Error, Result, SqlState, ast};
 
@@ -24,11 +25,10 @@ pub fn is_aggregate(name: &str) -> bool {
     plain.contains(&name) || SPREADS.contains(&name)
 }
 
-/// A call of an aggregate, with its arguments bound.
+/// A call of an aggregate, with its arguments bound and its `FILTER` applied to them.
 pub struct Call {
     args: Vec<Scalar>,
     distinct: bool,
-    filter: Option<Scalar>,
     order: Vec<(Scalar, Direction)>,
 }
 
@@ -36,28 +36,41 @@ pub struct Call {
 pub type Compute<'a> = dyn FnMut(Aggregate, DataType) -> Result<Scalar> + 'a;
 
 impl Binder<'_> {
-    pub(super) fn aggregate(&mut self, name: &str, function: &ast::Function) -> Result<Scalar> {
-        let Some(mut grouping) = self.scope().grouping.take() else {
-            return Err(Error::new(SqlState::GROUPING_ERROR, format!("the aggregate {name}() is not allowed here")));
-        };
-        let (windows, before) = (self.scope().windows.take(), self.scope().subqueries.len());
-        let call = self.aggregate_call(name, function)?;
-        let scope = self.scope();
-        let local = scope.names.iter().map(|name| name.column.clone()).collect();
-        let elsewhere = |arg: &Scalar| !arg.columns().is_empty() && !arg.uses_any(&local);
-        let foreign = scope.subqueries.len() == before && call.args.first().is_some_and(elsewhere);
-        refuse(&[(foreign, "an aggregate of the columns of an enclosing query")])?;
-        grouping.subqueries.extend(scope.subqueries.drain(before..));
-        let result = call.expand(name, &mut |aggregate, data_type| {
+    /// An aggregate belongs to the innermost query whose columns it uses, and is a constant to any inside that one.
+    pub(super) fn aggregate(&mut self, clauses: &CallClauses) -> Result<Scalar> {
+        let name = &clauses.name;
+        let references = Vec::from_iter(self.scopes.iter().map(|scope| scope.references));
+        let earlier = self.scope().subqueries.len();
+        let set_aside = (self.scope().grouping.take(), self.scope().windows.take());
+        let mut call = self.aggregate_call(clauses)?;
+        (self.scope().grouping, self.scope().windows) = set_aside;
+        let subqueries = self.scope().subqueries.split_off(earlier);
+
+        // Folding may have dropped a column that was named, and a WITH query brings in some that were not.
+        let in_subqueries: Columns = subqueries.iter().flat_map(|each| each.rows.tree.free_columns()).collect();
+        let used = with_used(&in_subqueries, call.args.iter().chain(call.order.iter().map(|(key, _)| key)));
+        let level = self.scopes.iter().zip(references).rposition(|(scope, before)| {
+            scope.references > before || scope.names.iter().any(|name| used.contains(&name.column))
+        });
+        let level = level.unwrap_or(self.scopes.len() - 1);
+        let scope = &mut self.scopes[level];
+        let misplaced = || Error::new(SqlState::GROUPING_ERROR, format!("the aggregate {name}() is not allowed here"));
+        let grouping = scope.grouping.as_mut().ok_or_else(misplaced)?;
+        if grouping.aggregates.iter().any(|(column, _)| used.contains(column)) {
+            return Err(Error::new(SqlState::GROUPING_ERROR, "aggregate function calls cannot be nested"));
+        }
+        if call.order.is_empty() {
+            call.order = scope.order.iter().map(|(key, direction)| (key.scalar(), *direction)).collect();
+        }
+        grouping.subqueries.extend(subqueries);
+        call.expand(name, &mut |aggregate, data_type| {
             if let Some((column, _)) = grouping.aggregates.iter().find(|(_, known)| *known == aggregate) {
                 return Ok(column.scalar());
             }
             let column = self.ids.column(&aggregate.to_string(), data_type);
             grouping.aggregates.push((column.clone(), aggregate));
             Ok(column.scalar())
-        });
-        (self.scope().grouping, self.scope().windows) = (Some(grouping), windows);
-        result
+        })
     }
 
     /// A text that is never NULL, and is equal for two rows only if they are not distinct.
@@ -75,36 +88,55 @@ impl Binder<'_> {
         self.call("concat", parts)
     }
 
-    pub(super) fn aggregate_call(&mut self, name: &str, function: &ast::Function) -> Result<Call> {
-        let ast::FunctionArguments::List(list) = &function.args else { return Err(Error::unsupported(function)) };
-        let args = match &list.args[..] {
-            [ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Wildcard)] if name == "count" => Vec::new(),
-            [ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(row @ ast::Expr::Tuple(_)))] if name == "count" => {
+    pub(super) fn aggregate_call(&mut self, clauses: &CallClauses) -> Result<Call> {
+        use ast::{FunctionArg::Unnamed, FunctionArgExpr};
+        let CallClauses { ref name, args, distinct, order_by, filter, over: _ } = *clauses;
+        let earlier = self.scope().subqueries.len();
+        let mut args = match args {
+            [] => return Err(no_function(name, &[])),
+            [Unnamed(FunctionArgExpr::Wildcard)] if distinct || !order_by.is_empty() => {
+                return Err(syntax("syntax error: * goes with neither DISTINCT nor ORDER BY"));
+            }
+            [Unnamed(FunctionArgExpr::Wildcard)] if name == "count" => Vec::new(),
+            [Unnamed(FunctionArgExpr::Expr(row @ ast::Expr::Tuple(_)))] if name == "count" => {
                 vec![self.row(row).and_then(|fields| self.spelled_out(fields))?]
             }
             args => arguments(args)?.into_iter().map(|arg| self.decided(arg)).collect::<Result<_>>()?,
         };
         let mut order = Vec::new();
-        for clause in &list.clauses {
-            let ast::FunctionArgumentClause::OrderBy(keys) = clause else { return Err(Error::unsupported(clause)) };
-            for key in keys {
-                order.push((build::sortable(self.decided(&key.expr)?), direction(key)));
+        for (key, direction) in sort_keys(order_by)? {
+            order.push((self.decided(key)?, direction));
+        }
+        if distinct && order.iter().any(|(key, _)| !args.contains(key)) {
+            let message = "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list";
+            return Err(Error::new(SqlState::new(b"42P10"), message));
+        }
+        if distinct {
+            // The values come in their own order, ascending unless it says otherwise.
+            order.retain(|(key, _)| *key == args[0]);
+            order.resize(1, (args[0].clone(), Direction::ASCENDING));
+        }
+        if let Some(filter) = filter {
+            refuse(&[(name == "array_agg", "FILTER with array_agg()")])?;
+            let of_arguments = earlier..self.scope().subqueries.len();
+            let filter = self.condition(filter)?;
+            args.resize(args.len().max(1), build::literal(1));
+            let (value, others) = args.split_at_mut(1);
+            let others = others.iter_mut().filter(|arg| arg.can_fail());
+            for scalar in value.iter_mut().chain(others).chain(order.iter_mut().map(|(key, _)| key)) {
+                *scalar = build::only_if(filter.clone(), scalar.clone());
+                self.scope().subqueries[of_arguments.clone()].iter_mut().for_each(|each| each.note_use(scalar));
             }
         }
-        let filter = function.filter.as_ref().map(|filter| self.condition(filter)).transpose()?;
-        Ok(Call { args, distinct: list.duplicate_treatment == Some(ast::DuplicateTreatment::Distinct), filter, order })
+        let sortable = |(key, direction)| (if distinct { key } else { build::sortable(key) }, direction);
+        Ok(Call { args, distinct, order: order.into_iter().map(sortable).collect() })
     }
 }
 
 impl Call {
     /// The call's value, as an expression of the aggregates that it asks `compute` for.
     pub fn expand(self, name: &str, compute: &mut Compute) -> Result<Scalar> {
-        let Self { mut args, distinct, filter, order } = self;
-        if let Some(filter) = filter {
-            refuse(&[(name == "array_agg", "FILTER with array_agg()")])?;
-            args.resize(args.len().max(1), build::literal(1));
-            args[0] = build::only_if(filter, args[0].clone());
-        }
+        let Self { args, distinct, order } = self;
         let mut parts = Parts { distinct, compute };
         match (name, &args[..]) {
             ("count", []) => parts.of(Aggregator::Count, Vec::new(), DataType::Int64),
@@ -135,6 +167,9 @@ impl Call {
                 Err(no_function(name, &args))
             }
             ("array_agg", [value]) if value.data_type().is_nested() => Err(Error::unsupported("an array of arrays")),
+            ("array_agg", [value]) if distinct && value.data_type() == INTERVAL => {
+                Err(Error::unsupported("DISTINCT with an array of intervals"))
+            }
             ("string_agg", [_, _]) | ("array_agg", [_]) => {
                 let udaf = if name == "string_agg" { string_agg_udaf() } else { array_agg_udaf() };
                 let data_type = udaf.return_type(&Vec::from_iter(args.iter().map(Scalar::data_type)))?;

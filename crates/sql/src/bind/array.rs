@@ -6,51 +6,73 @@ use datafusion::common::ScalarValue;
 
 use super::Binder;
 use super::expr::quoted;
-use crate::scalar::{Scalar, build};
-use crate::types::Declared;
+use crate::scalar::{Op, Scalar, build};
+use crate::types::{self, Declared};
 use crate::{Error, Result, SqlState, ast};
 
+/// An array that is written out, or is a parameter.
+pub struct Items {
+    /// `None` if the array is NULL.
+    pub items: Option<Vec<Scalar>>,
+    /// What a cast or the client says that the items are. It is open if neither does.
+    pub item_type: DataType,
+}
+
 impl Binder<'_> {
-    /// The items of an array that is written out or is a parameter, and is compared with a value of type `like`.
+    /// The items of an array that is compared with a value of type `like`. A NULL array acts as one of a NULL.
     pub(super) fn array_items(&mut self, array: &ast::Expr, like: &DataType) -> Result<Vec<Scalar>> {
-        use ast::{ArrayElemTypeDef::SquareBracket, Expr, Value};
-        let refusal = || Error::unsupported(format!("the array {array}"));
-        match array {
-            Expr::Nested(inner) => self.array_items(inner, like),
-            Expr::Array(array) => array.elem.iter().map(|item| self.expr(item)).collect(),
-            Expr::Cast { expr, data_type: ast::DataType::Array(SquareBracket(item, _)), .. } => {
-                let declared = Declared::of(item)?;
-                let items = self.array_items(expr, &declared.data_type())?;
-                items.into_iter().map(|item| self.cast(item, &declared)).collect()
-            }
-            Expr::Value(value) => match &value.value {
-                Value::Placeholder(name) => self.given_items(name, like),
-                Value::SingleQuotedString(text) => spelled_items(text).ok_or_else(refusal),
-                _ => Err(refusal()),
-            },
-            _ => Err(refusal()),
-        }
+        let Items { items, item_type } = self.array(array, like)?;
+        let mut items = items.unwrap_or_else(|| vec![build::null(&item_type)]);
+        self.alike(&DataType::Null, items.iter_mut().collect())?;
+        Ok(items)
     }
 
-    fn given_items(&mut self, name: &str, like: &DataType) -> Result<Vec<Scalar>> {
-        let (index, value) = self.look_up(name)?;
-        let list = self.parameter_types[index].get_or_insert_with(|| DataType::new_list(like.clone(), true));
-        let like = match list {
-            DataType::List(item) if *like == DataType::Null => &crate::types::canonical(item.data_type()),
-            _ => like,
+    /// A parameter whose type is open becomes an array of `like`.
+    pub(super) fn array(&mut self, array: &ast::Expr, like: &DataType) -> Result<Items> {
+        use ast::{ArrayElemTypeDef::SquareBracket, Expr, Value};
+        let refusal = || Error::unsupported(format!("the array {array}"));
+        let items = match array {
+            Expr::Nested(inner) => return self.array(inner, like),
+            Expr::Array(array) => Some(array.elem.iter().map(|item| self.expr(item)).collect::<Result<_>>()?),
+            Expr::Cast { expr, data_type: ast::DataType::Array(SquareBracket(item, _)), .. } => {
+                let declared = Declared::of(item)?;
+                let items = self.array(expr, &declared.data_type())?.items;
+                let items = items.map(|items| items.into_iter().map(|item| self.cast(item, &declared)).collect());
+                return Ok(Items { items: items.transpose()?, item_type: declared.data_type() });
+            }
+            Expr::Value(value) => match &value.value {
+                Value::Placeholder(name) => return self.given_items(name, like),
+                Value::SingleQuotedString(text) => Some(spelled_items(text).ok_or_else(refusal)?),
+                Value::Null => None,
+                _ => return Err(refusal()),
+            },
+            _ => return Err(refusal()),
         };
-        match value {
-            Some(ScalarValue::List(list)) if list.is_valid(0) => {
+        Ok(Items { items, item_type: DataType::Null })
+    }
+
+    /// Each item is read as a parameter of the array's own type would be, whatever it is then compared with.
+    fn given_items(&mut self, name: &str, like: &DataType) -> Result<Items> {
+        let (index, value) = self.look_up(name)?;
+        let no_array = || Error::new(SqlState::DATATYPE_MISMATCH, format!("{name} is not an array"));
+        let guess = if *like == DataType::Null { DataType::Utf8 } else { like.clone() };
+        let item_type = match self.parameter_types[index].get_or_insert_with(|| DataType::new_list(guess, true)) {
+            DataType::List(item) => types::of_parameter(item.data_type()),
+            _ if value.as_ref().is_none_or(ScalarValue::is_null) => types::of_parameter(like),
+            _ => return Err(no_array()),
+        };
+        let items = match value {
+            None if item_type == DataType::Null => return Err(no_array()),
+            None => Some(vec![build::call(Op::Parameter(index), Vec::new(), item_type.clone())]),
+            Some(value) if value.is_null() => None,
+            Some(ScalarValue::List(list)) => {
                 let items = list.value(0);
-                (0..items.len())
-                    .map(|item| self.given(&ScalarValue::try_from_array(&items, item)?, &DataType::Null))
-                    .collect()
+                let item = |item| self.given(&ScalarValue::try_from_array(&items, item)?, &item_type);
+                Some((0..items.len()).map(item).collect::<Result<_>>()?)
             }
-            Some(other) if !other.is_null() => {
-                Err(Error::new(SqlState::DATATYPE_MISMATCH, format!("{name} is not an array")))
-            }
-            _ => Ok(vec![build::null(like)]),
-        }
+            Some(_) => return Err(no_array()),
+        };
+        Ok(Items { items, item_type })
     }
 }
 

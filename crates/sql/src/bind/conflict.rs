@@ -6,11 +6,11 @@ use datafusion::logical_expr::{Operator, WindowFrame};
 
 use super::scope::{Scope, name_all};
 use super::select::Selection;
-use super::{Binder, Bound, refuse};
+use super::{Binder, Bound};
 use crate::kernel::{Kernel, Limit};
 use crate::scalar::{Column, Op, Scalar, build};
 use crate::statement::identifier;
-use crate::tree::{Aggregator, Direction, JoinKind, Tree, Window, WindowFunction};
+use crate::tree::{Aggregator, Direction, JoinKind, Order, Tree, Window, WindowFunction};
 use crate::{Error, Kind, Relation, Result, SqlState, ast};
 
 impl Binder<'_> {
@@ -22,15 +22,17 @@ impl Binder<'_> {
         new: Bound,
         clause: &ast::OnConflict,
     ) -> Result<Bound> {
-        let Some(key) = conflict_key(table, clause)? else { return Ok(new) };
+        let ast::OnConflict { conflict_target, action } = clause;
+        let Some(key) = conflict_key(table, conflict_target.as_ref(), action)? else { return Ok(new) };
         let (old, columns) = (self.relation(table)?, new.columns());
         let (old_columns, new_key) = (old.columns(), Vec::from_iter(key.iter().map(|&at| columns[at].clone())));
         let equal = |&at: &usize| build::test(columns[at].scalar(), Operator::Eq, old_columns[at].scalar());
         let on = key.iter().map(equal).collect();
         let listed = key.iter().filter_map(|&at| among_literals(&new.tree, &columns[at], &old_columns[at]));
         let existing = old.tree.filter(listed.collect());
-        let ast::OnConflictAction::DoUpdate(update) = &clause.action else {
-            return Ok(Bound { tree: self.first_of_each(new.tree, new_key).join(JoinKind::Anti, existing, on), ..new });
+        let ast::OnConflictAction::DoUpdate(ast::DoUpdate { assignments, selection }) = action else {
+            let first = self.first_of_each(new.tree, new_key, new.order.clone());
+            return Ok(Bound { tree: first.join(JoinKind::Anti, existing, on), ..new });
         };
         let excluded = table.schema.fields().iter().map(|field| field.name().clone()).zip(columns.clone());
         let names = [
@@ -38,48 +40,64 @@ impl Binder<'_> {
             name_all(Some("excluded".to_owned()), None, excluded.collect())?,
         ];
         self.within(Scope::of(names.concat()), |binder| {
-            let updated = binder.updated(table, &old_columns, &update.assignments)?;
-            let condition = update.selection.as_ref().map(|condition| binder.condition(condition)).transpose()?;
+            let updated = binder.updated(table, &old_columns, assignments)?;
+            let condition = selection.as_ref().map(|condition| binder.condition(condition)).transpose()?;
             let keeps_key =
                 key.iter().all(|&at| [columns[at].scalar(), old_columns[at].scalar()].contains(&updated[at]));
-            refuse(&[(!keeps_key, "changing the key in ON CONFLICT")])?;
+            binder.moves_keys |= !keeps_key;
             let is_new = build::is_null(old_columns[key[0]].scalar());
             let choose = |(new, updated): (&Column, Scalar)| build::case([(is_new.clone(), new.scalar())], updated);
             let mut values = Vec::from_iter(columns.iter().zip(updated).map(choose));
             let (count, diff) = (binder.ids.column("rows", DataType::Int64), columns[values.len()].scalar());
             values.push(build::kernel(Kernel::Within(Limit::RowsOfKey), vec![count.scalar(), diff], DataType::Int64));
+            if binder.moves_keys {
+                values.extend(old_columns.iter().map(Column::scalar));
+            }
             let function = WindowFunction::Aggregate(Aggregator::Count);
             let window = Window {
                 function,
                 args: Vec::new(),
                 partition: new_key,
                 order: Vec::new(),
+                ties: Vec::new(),
                 frame: WindowFrame::new(None),
             };
             let counted = Tree::Window { input: Box::new(new.tree), column: count, window: Box::new(window) };
-            let subqueries = std::mem::take(&mut binder.scope().subqueries);
-            let tree = binder.attach(counted.join(JoinKind::Left, existing, on), subqueries)?;
-            let tree = tree.filter(Vec::from_iter(condition.map(|condition| build::or([is_new.clone(), condition]))));
+            let kept = condition.map(|condition| build::case([(is_new.clone(), build::boolean(true))], condition));
+            let mut subqueries = std::mem::take(&mut binder.scope().subqueries);
+            for subquery in &mut subqueries {
+                values.iter().chain(&kept).for_each(|scalar| subquery.note_use(scalar));
+            }
+            let joined = counted.join(JoinKind::Left, existing, on);
+            let tree = binder.attach_around(joined, subqueries, Vec::from_iter(kept))?;
             let outputs = values.into_iter().map(|value| (String::new(), value)).collect();
-            binder.present(Selection { tree, outputs, order: Vec::new() })
+            binder.present(Selection { tree, outputs, order: new.order })
         })
     }
 
-    /// Of the rows that have one key, the one that comes first.
-    fn first_of_each(&mut self, rows: Tree, partition: Vec<Column>) -> Tree {
+    /// Of the rows that have one key, the first in `order`, or else the one that comes first.
+    fn first_of_each(&mut self, rows: Tree, partition: Vec<Column>, order: Order) -> Tree {
+        if !order.is_empty() {
+            return rows.first(partition, order);
+        }
         let number = self.ids.column("row", DataType::Int64);
         let (function, frame) = (WindowFunction::Other(row_number_udwf()), WindowFrame::new(None));
-        let window = Box::new(Window { function, args: Vec::new(), partition: Vec::new(), order: Vec::new(), frame });
-        let order = vec![(number.clone(), Direction { descending: false, nulls_first: false })];
+        let window =
+            Box::new(Window { function, args: Vec::new(), partition: Vec::new(), order, ties: Vec::new(), frame });
+        let order = vec![(number.clone(), Direction::ASCENDING)];
         Tree::Window { input: Box::new(rows), column: number, window }.first(partition, order)
     }
 }
 
 /// The primary key, or `None` if nothing can conflict.
-fn conflict_key(table: &Relation, clause: &ast::OnConflict) -> Result<Option<Vec<usize>>> {
+fn conflict_key(
+    table: &Relation,
+    target: Option<&ast::ConflictTarget>,
+    action: &ast::OnConflictAction,
+) -> Result<Option<Vec<usize>>> {
     let key = table.layout.as_ref().filter(|_| table.kind == Kind::UpsertTable).map(|layout| layout.key.clone());
-    let matches = match (&clause.conflict_target, &key) {
-        (None, _) => clause.action == ast::OnConflictAction::DoNothing,
+    let matches = match (target, &key) {
+        (None, _) => *action == ast::OnConflictAction::DoNothing,
         (Some(ast::ConflictTarget::Columns(names)), Some(key)) => {
             let named = names.iter().map(|name| table.position(&identifier(name))).collect::<Result<Vec<_>>>()?;
             named.iter().all(|at| key.contains(at)) && key.iter().all(|at| named.contains(at))

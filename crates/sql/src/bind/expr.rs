@@ -4,21 +4,27 @@ use arrow::datatypes::DataType;
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::Operator;
 
+use super::literal::{approximate, is_finer_than_float, number, numeric, refuse_numerals};
 use super::{Binder, last_name};
 use crate::kernel::decimal::Decimal;
 use crate::kernel::one_nan_and_zero;
 use crate::scalar::{Evaluator, Op, Scalar, build};
 use crate::statement::parameter_index;
-use crate::types::{self, Declared, Digits, INTERVAL, LOOSE_DECIMAL};
+use crate::types::{self, Declared, Digits, LOOSE_DECIMAL};
 use crate::{Error, Result, SqlState, ast};
 
 impl Binder<'_> {
     /// Binds an expression whose type may still be open.
     pub(super) fn expr(&mut self, expr: &ast::Expr) -> Result<Scalar> {
-        self.nested(|binder| match binder.test(expr)? {
+        let earlier = self.scopes.last().map_or(0, |scope| scope.subqueries.len());
+        let scalar = self.nested(|binder| match binder.test(expr)? {
             Some(test) => Ok(binder.truth(test)),
             None => binder.plain(expr).and_then(|scalar| binder.within_limits(scalar)),
-        })
+        })?;
+        if let Some(scope) = self.scopes.last_mut() {
+            scope.subqueries[earlier..].iter_mut().for_each(|subquery| subquery.note_use(&scalar));
+        }
+        Ok(scalar)
     }
 
     fn plain(&mut self, expr: &ast::Expr) -> Result<Scalar> {
@@ -33,14 +39,19 @@ impl Binder<'_> {
                 self.cast(text, &Declared::of(&typed.data_type)?)
             }
             Expr::Interval(interval) => self.interval(interval),
-            Expr::Cast { kind: CastKind::Cast | CastKind::DoubleColon, expr, data_type, format: None, .. } => {
+            Expr::Cast {
+                kind: CastKind::Cast | CastKind::DoubleColon,
+                expr,
+                data_type,
+                format: None,
+                array: false,
+            } => {
                 let value = self.expr(expr)?;
                 self.cast(value, &Declared::of(data_type)?)
             }
             Expr::Collate { expr, collation } if matches!(&*last_name(collation), "C" | "POSIX") => self.expr(expr),
-            Expr::Case { operand, conditions, else_result, .. } => {
-                self.case(operand.as_deref(), conditions, else_result.as_deref())
-            }
+            Expr::Case { case_token: _, end_token: _, operand, conditions, else_result } => self
+                .without_series("CASE", |binder| binder.case(operand.as_deref(), conditions, else_result.as_deref())),
             Expr::CompoundFieldAccess { root, access_chain } => self.subscript(root, access_chain),
             Expr::Subquery(query) => self.scalar_subquery(query),
             Expr::Function(function) => self.function(function),
@@ -55,7 +66,7 @@ impl Binder<'_> {
 
     fn value(&mut self, value: &ast::Value) -> Result<Scalar> {
         match value {
-            ast::Value::Number(digits, _) => number(digits).map(Scalar::Literal),
+            ast::Value::Number(digits, _) => Ok(number(digits)),
             ast::Value::Boolean(value) => Ok(build::boolean(*value)),
             ast::Value::Null => Ok(build::null(&DataType::Null)),
             ast::Value::Placeholder(name) => self.parameter(name),
@@ -86,6 +97,7 @@ impl Binder<'_> {
     pub(super) fn given(&mut self, value: &ScalarValue, data_type: &DataType) -> Result<Scalar> {
         match value.try_as_str().flatten() {
             _ if value.is_null() => Ok(build::null(data_type)),
+            Some(text) if *data_type == LOOSE_DECIMAL => Ok(numeric(text)),
             Some(text) => self.decide(quoted(text.to_owned()), data_type),
             None if *data_type == LOOSE_DECIMAL => self.given(&Evaluator::cast(value, &DataType::Utf8)?, data_type),
             None if *data_type == DataType::Null => self.given(value, &types::canonical(&value.data_type())),
@@ -103,11 +115,9 @@ impl Binder<'_> {
         }
         let is_decimal = matches!(data_type, DataType::Decimal128(..));
         match scalar.as_call() {
-            Some((Op::Quoted(text), _)) => match Decimal::parse(text).filter(|_| is_decimal).and_then(Decimal::literal)
-            {
-                Some(decimal) => Ok(Scalar::Literal(decimal)),
-                None => Evaluator::cast(&text.as_str().into(), data_type).map(Scalar::Literal),
-            },
+            Some((Op::Quoted(text), _)) if is_decimal => self.decide(numeric(text), data_type),
+            Some((Op::Quoted(text), _)) => Evaluator::cast(&text.as_str().into(), data_type).map(Scalar::Literal),
+            Some((Op::Numeral(text), _)) => approximate(text, data_type),
             // Materialize's `mz_now()` is a timestamp beside timestamps, and milliseconds elsewhere.
             Some((Op::Now, _)) if data_type.is_temporal() => Ok(self.now()),
             Some((Op::Now, _)) => Ok(build::tick_of(self.now())),
@@ -117,6 +127,23 @@ impl Binder<'_> {
                 Ok(build::call(Op::Parameter(index), Vec::new(), decided))
             }
             _ => Ok(build::null(data_type)),
+        }
+    }
+
+    /// As [`Self::decide`], for a value that is about to be converted to `data_type`, and so may be rounded to it.
+    pub(super) fn decide_to_store(&mut self, scalar: Scalar, data_type: &DataType) -> Result<Scalar> {
+        match (scalar.as_call(), data_type) {
+            (Some((Op::Quoted(text) | Op::Numeral(text), _)), DataType::Decimal128(..)) => match numeric(text) {
+                exact @ Scalar::Literal(_) => Ok(exact),
+                _ => Evaluator::cast(&text.as_str().into(), data_type).map(Scalar::Literal),
+            },
+            (Some((Op::Numeral(text), _)), _) if data_type.is_integer() => {
+                Evaluator::cast(&text.as_str().into(), &DataType::Decimal128(types::MAX_DIGITS, 0)).map(Scalar::Literal)
+            }
+            (Some((Op::Numeral(text), _)), DataType::Utf8) if !text.contains(['e', 'E']) => {
+                Ok(build::literal(text.as_str()))
+            }
+            _ => self.decide(scalar, data_type),
         }
     }
 
@@ -138,14 +165,39 @@ impl Binder<'_> {
                 types::common(&so_far, &next).ok_or_else(|| types::mismatch(context, &so_far, &next))
             })
         };
+        if let Err(refusal) = refuse_numerals(&scalars)
+            && scalars.iter().any(is_finer_than_float)
+        {
+            return Err(refusal);
+        }
         let known = Some(common(&scalars)?).filter(|known| *known != DataType::Null).unwrap_or(DataType::Utf8);
         let scalars = scalars.into_iter().map(|scalar| self.decide(scalar, &known)).collect::<Result<Vec<_>>>()?;
         let common = common(&scalars)?;
         Ok(scalars.into_iter().map(|scalar| build::cast(scalar, &common)).collect())
     }
 
+    /// Prepares the items of a list for comparison with a value of type `like`: they are read as values of the type that
+    /// all have in common, if there is one. Exact numbers compare alike in any type, and so keep their own.
+    pub(super) fn alike(&mut self, like: &DataType, mut items: Vec<&mut Scalar>) -> Result<()> {
+        let common = items.iter().try_fold(like.clone(), |so_far, item| types::common(&so_far, &item.data_type()));
+        let Some(common) = common else { return Ok(()) };
+        for item in &mut items {
+            let decided = self.decide((**item).clone(), &common)?;
+            **item = if common == DataType::Float64 { build::cast(decided, &common) } else { decided };
+        }
+        Ok(())
+    }
+
     pub(super) fn cast(&mut self, value: Scalar, declared: &Declared) -> Result<Scalar> {
-        let value = self.decide(value, &declared.data_type())?;
+        let value = match declared {
+            Declared::AnyDecimal => match value.as_call() {
+                Some((Op::Quoted(text) | Op::Numeral(text), _)) if Decimal::parse(text).is_some() => {
+                    return Ok(numeric(text));
+                }
+                _ => self.decide(value, &LOOSE_DECIMAL)?,
+            },
+            _ => self.decide_to_store(value, &declared.data_type())?,
+        };
         let (from, to) = (value.data_type(), declared.data_type());
         if !types::castable(&from, &to) {
             let message = format!("cannot cast type {} to {}", types::name(&from), types::name(&to));
@@ -158,20 +210,6 @@ impl Binder<'_> {
                 self.call("left", vec![build::cast(value, &to), length])
             }
             _ => Ok(build::cast(value, &to)),
-        }
-    }
-
-    fn interval(&mut self, interval: &ast::Interval) -> Result<Scalar> {
-        let value = self.expr(&interval.value)?;
-        match (value.as_call(), &interval.leading_field, &interval.last_field) {
-            (_, None, None) => self.cast(value, &Declared::Exactly(INTERVAL)),
-            (Some((Op::Quoted(amount), _)), Some(unit), None)
-                if amount.parse::<i64>().is_ok()
-                    || (*unit == ast::DateTimeField::Second && amount.parse::<f64>().is_ok()) =>
-            {
-                self.decide(quoted(format!("{amount} {unit}")), &INTERVAL)
-            }
-            _ => Err(Error::unsupported(interval)),
         }
     }
 
@@ -201,14 +239,4 @@ impl Binder<'_> {
 
 pub fn quoted(text: String) -> Scalar {
     build::call(Op::Quoted(text), Vec::new(), DataType::Null)
-}
-
-/// A number is an `INTEGER` if it fits, or else a `BIGINT`, or else a `DECIMAL`, or else a float.
-pub fn number(digits: &str) -> Result<ScalarValue> {
-    let digits = digits.replace('_', "");
-    let whole = digits.parse::<i32>().map(ScalarValue::from).or_else(|_| digits.parse::<i64>().map(ScalarValue::from));
-    match whole.ok().or_else(|| Decimal::parse(&digits)?.literal()) {
-        Some(exact) => Ok(exact),
-        None => Evaluator::cast(&digits.as_str().into(), &DataType::Float64),
-    }
 }

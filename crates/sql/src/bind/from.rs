@@ -5,48 +5,62 @@ use std::sync::Arc;
 use arrow::datatypes::Schema;
 use datafusion::logical_expr::Operator;
 
+use super::call::function_name;
 use super::scope::{Name, Scope, find, name_all, no_column};
-use super::{Binder, Bound, check_size, last_name, refuse};
+use super::{Binder, Bound, check_size, column_name, last_name, refuse, refuse_foreign};
 use crate::scalar::{Column, Scalar, build};
 use crate::statement::relation_name;
-use crate::tree::{Dependent, JoinKind, Origin, Tree};
+use crate::tree::{Dependent, JoinKind, Order, Origin, Tree};
 use crate::{Error, Kind, Relation, Result, SqlState, ast};
 
 /// Planning a join takes time that is cubic in its inputs.
 const MAX_JOINED: usize = 64;
 
+/// The rows of a `FROM` clause or of a part of one.
+pub struct Source {
+    pub tree: Tree,
+    pub names: Vec<Name>,
+    /// That of a subquery, as long as nothing is joined to it.
+    pub order: Order,
+}
+
 impl Binder<'_> {
-    pub(super) fn from(&mut self, from: &[ast::TableWithJoins]) -> Result<(Tree, Vec<Name>)> {
+    pub(super) fn from(&mut self, from: &[ast::TableWithJoins]) -> Result<Source> {
         if from.iter().map(|item| 1 + item.joins.len()).sum::<usize>() > MAX_JOINED {
             return Err(Error::unsupported(format!("a join of more than {MAX_JOINED} tables")));
         }
         let mut items = from.iter();
-        let Some(first) = items.next() else { return Ok((Tree::unit(), Vec::new())) };
-        let (mut tree, mut names) = self.joined(first, &[])?;
+        let Some(first) = items.next() else {
+            return Ok(Source { tree: Tree::unit(), names: Vec::new(), order: Vec::new() });
+        };
+        let mut source = self.joined(first, &[])?;
         for item in items {
-            let (right, right_names) = self.joined(item, &names)?;
-            tree = self.lateral_join(tree, JoinKind::Inner, right, Vec::new())?;
-            names = both(names, right_names)?;
+            let right = self.joined(item, &source.names)?;
+            let tree = self.lateral_join(source.tree, JoinKind::Inner, right.tree, Vec::new())?;
+            source = Source { tree, names: both(source.names, right.names)?, order: Vec::new() };
         }
-        Ok((tree, names))
+        Ok(source)
     }
 
     /// `before` are the names to its left, which only `LATERAL` sees.
-    fn joined(&mut self, item: &ast::TableWithJoins, before: &[Name]) -> Result<(Tree, Vec<Name>)> {
+    fn joined(&mut self, item: &ast::TableWithJoins, before: &[Name]) -> Result<Source> {
         use ast::JoinOperator::{CrossJoin, FullOuter, Inner, Join, Left, LeftOuter, Right, RightOuter};
-        let (mut tree, mut names) = self.factor(&item.relation, before)?;
-        for join in &item.joins {
-            let (mut right, right_names) = self.factor(&join.relation, &[before, &names].concat())?;
-            let (kind, constraint) = match &join.join_operator {
+        let ast::TableWithJoins { relation, joins } = item;
+        let Source { mut tree, mut names, order } = self.factor(relation, before)?;
+        for join @ ast::Join { relation, global, join_operator } in joins {
+            refuse_foreign(&[*global])?;
+            let Source { tree: mut right, names: right_names, order: _ } =
+                self.factor(relation, &[before, &names].concat())?;
+            let (kind, constraint) = match join_operator {
                 Join(on) | Inner(on) | CrossJoin(on) => (JoinKind::Inner, on),
                 Left(on) | LeftOuter(on) | Right(on) | RightOuter(on) => (JoinKind::Left, on),
                 FullOuter(on) => (JoinKind::Full, on),
                 _ => return Err(Error::unsupported(join.to_string().trim())),
             };
-            if *constraint == ast::JoinConstraint::None && !matches!(join.join_operator, CrossJoin(_)) {
+            if *constraint == ast::JoinConstraint::None && !matches!(join_operator, CrossJoin(_)) {
                 return Err(super::syntax("syntax error: JOIN needs ON or USING"));
             }
-            let swapped = matches!(join.join_operator, Right(_) | RightOuter(_));
+            let swapped = matches!(join_operator, Right(_) | RightOuter(_));
             if swapped || kind == JoinKind::Full {
                 refuse(&[(!right.free_columns().is_disjoint(&tree.columns()), "LATERAL in a RIGHT or FULL join")])?;
             }
@@ -59,12 +73,12 @@ impl Binder<'_> {
                     (self.within(Scope::of(names.clone()), |binder| binder.join_on(tree, kind, right, on))?, names)
                 }
                 _ => {
-                    let shared = shared_names(constraint, &names, &right_names);
+                    let shared = shared_names(constraint, &names, &right_names)?;
                     self.join_using((tree, names), kind, swapped, (right, right_names), &shared)?
                 }
             };
         }
-        Ok((tree, names))
+        Ok(Source { tree, names, order: if joins.is_empty() { order } else { Vec::new() } })
     }
 
     fn join_on(&mut self, mut left: Tree, kind: JoinKind, mut right: Tree, on: &ast::Expr) -> Result<Tree> {
@@ -78,7 +92,7 @@ impl Binder<'_> {
             match (free.is_disjoint(&left.columns()), free.is_disjoint(&right.columns())) {
                 (true, _) => right = self.attach(right, vec![subquery])?,
                 (_, true) => left = self.attach(left, vec![subquery])?,
-                _ if kind == JoinKind::Left => right = self.attach(right, vec![subquery])?,
+                _ if kind == JoinKind::Left => right = self.attach_beside(right, &left.columns(), vec![subquery])?,
                 _ => return Err(Error::unsupported("a subquery that refers to both sides of a FULL join")),
             }
         }
@@ -123,46 +137,57 @@ impl Binder<'_> {
         check_size(&joined).map(|()| joined)
     }
 
-    fn factor(&mut self, factor: &ast::TableFactor, before: &[Name]) -> Result<(Tree, Vec<Name>)> {
-        use ast::TableFactor::{Derived, NestedJoin, Table, UNNEST};
+    fn factor(&mut self, factor: &ast::TableFactor, before: &[Name]) -> Result<Source> {
+        use ast::TableFactor::{Derived, NestedJoin, UNNEST};
         let (bound, table, alias) = match factor {
-            Table { name, alias, args: None, version: None, sample: None, .. } => {
-                (self.named(name)?, Some(last_name(name)), alias)
-            }
-            Table { name, alias, args: Some(args), with_ordinality: false, .. } => {
-                let bound = self
-                    .within(Scope::of(before.to_vec()), |binder| binder.table_function(&last_name(name), &args.args))?;
-                let windowed = args.args.first().filter(|_| ["tumble", "hop"].contains(&&*last_name(name)));
-                let table = windowed.map_or_else(|| last_name(name), |rows| rows.to_string().to_lowercase());
-                (named_after(bound, &table, alias.as_ref()), Some(table), alias)
-            }
-            UNNEST { alias, array_exprs, with_offset: false, with_ordinality: false, .. } if array_exprs.len() == 1 => {
-                (named_after(self.unnest(&array_exprs[0])?, "unnest", alias.as_ref()), Some("unnest".to_owned()), alias)
+            _ if let Some(Mention { name, alias, args }) = Mention::of(factor)? => match args {
+                None => (self.named(name)?, Some(last_name(name)), alias),
+                Some(args) => {
+                    let name = function_name(name)?;
+                    let mut bound =
+                        self.within(Scope::of(before.to_vec()), |binder| binder.table_function(&name, args))?;
+                    // A one-off query gets a series in its order without a sort, which a long one could not afford.
+                    if name == "generate_series" && self.session.is_some() {
+                        bound.order.clear();
+                    }
+                    let windowed = args.first().filter(|_| ["tumble", "hop"].contains(&&*name));
+                    let table = windowed.map_or(name, |rows| rows.to_string().to_lowercase());
+                    (named_after(bound, &table, alias.as_ref()), Some(table), alias)
+                }
+            },
+            UNNEST { alias, array_exprs, with_offset: false, with_offset_alias: None, with_ordinality: false }
+                if array_exprs.len() == 1 =>
+            {
+                let bound = self.within(Scope::of(before.to_vec()), |binder| binder.unnest(&array_exprs[0]))?;
+                (named_after(bound, "unnest", alias.as_ref()), Some("unnest".to_owned()), alias)
             }
             Derived { lateral, subquery, alias, sample: None } => {
                 let visible = Scope::of(if *lateral { before.to_vec() } else { Vec::new() });
                 (self.within(visible, |binder| binder.query(subquery))?, None, alias)
             }
             NestedJoin { table_with_joins, alias } => {
-                let (tree, names) = self.nested(|binder| binder.joined(table_with_joins, before))?;
+                let source = self.nested(|binder| binder.joined(table_with_joins, before))?;
                 if alias.is_none() {
-                    return Ok((tree, names));
+                    return Ok(source);
                 }
+                let Source { tree, names, order } = source;
                 let outputs = names.into_iter().filter(|name| !name.merged).map(|name| (name.name, name.column));
-                (Bound { tree, outputs: outputs.collect(), order: Vec::new() }, None, alias)
+                (Bound { tree, outputs: outputs.collect(), order }, None, alias)
             }
             other => return Err(Error::unsupported(format!("FROM {other}"))),
         };
-        Ok((bound.tree, name_all(table, alias.as_ref(), bound.outputs)?))
+        Ok(Source { tree: bound.tree, names: name_all(table, alias.as_ref(), bound.outputs)?, order: bound.order })
     }
 
     /// The `WITH` query or the relation called `name`.
     pub(super) fn named(&mut self, name: &ast::ObjectName) -> Result<Bound> {
         if name.0.len() == 1
-            && let Some((tree, names)) = self.named_query(&last_name(name))?
+            && let Some(rows) = self.named_query(&last_name(name))?
         {
-            let outputs = names.into_iter().map(|name| (name.name, name.column)).collect();
-            return Ok(Bound { tree, outputs, order: Vec::new() });
+            return Ok(rows);
+        }
+        if let Some(rows) = self.table_of_environment(name) {
+            return Ok(rows);
         }
         let unknown = |_| Error::new(SqlState::UNDEFINED_TABLE, format!("relation \"{name}\" does not exist"));
         self.relation(self.catalog.relation(&relation_name(name).map_err(unknown)?)?)
@@ -199,6 +224,40 @@ impl Binder<'_> {
     }
 }
 
+/// A relation's name in `FROM`, or a function's with its arguments.
+pub struct Mention<'a> {
+    pub name: &'a ast::ObjectName,
+    pub alias: &'a Option<ast::TableAlias>,
+    pub args: Option<&'a [ast::FunctionArg]>,
+}
+
+impl<'a> Mention<'a> {
+    pub fn of(factor: &'a ast::TableFactor) -> Result<Option<Self>> {
+        let ast::TableFactor::Table {
+            name,
+            alias,
+            args,
+            with_hints,
+            version,
+            with_ordinality,
+            partitions,
+            json_path,
+            sample,
+            index_hints,
+        } = factor
+        else {
+            return Ok(None);
+        };
+        refuse(&[(*with_ordinality, "WITH ORDINALITY"), (sample.is_some(), "TABLESAMPLE")])?;
+        refuse_foreign(&[
+            !with_hints.is_empty() || !partitions.is_empty() || !index_hints.is_empty(),
+            version.is_some() || json_path.is_some(),
+            args.as_ref().is_some_and(|ast::TableFunctionArgs { args: _, settings }| settings.is_some()),
+        ])?;
+        Ok(Some(Self { name, alias, args: args.as_ref().map(|list| &list.args[..]) }))
+    }
+}
+
 /// A function's only column takes the name of its table.
 fn named_after(mut bound: Bound, function: &str, alias: Option<&ast::TableAlias>) -> Bound {
     if let [(only, _)] = &mut bound.outputs[..] {
@@ -207,19 +266,19 @@ fn named_after(mut bound: Bound, function: &str, alias: Option<&ast::TableAlias>
     bound
 }
 
-fn shared_names(constraint: &ast::JoinConstraint, left: &[Name], right: &[Name]) -> Vec<String> {
+fn shared_names(constraint: &ast::JoinConstraint, left: &[Name], right: &[Name]) -> Result<Vec<String>> {
     let visible =
         |names: &[Name]| Vec::from_iter(names.iter().filter(|name| !name.merged).map(|name| name.name.clone()));
     match constraint {
-        ast::JoinConstraint::Using(names) => names.iter().map(last_name).collect(),
+        ast::JoinConstraint::Using(names) => names.iter().map(column_name).collect(),
         ast::JoinConstraint::Natural => {
-            visible(left).into_iter().filter(|name| visible(right).contains(name)).collect()
+            Ok(visible(left).into_iter().filter(|name| visible(right).contains(name)).collect())
         }
-        _ => Vec::new(),
+        ast::JoinConstraint::None | ast::JoinConstraint::On(_) => Ok(Vec::new()),
     }
 }
 
-fn both(left: Vec<Name>, right: Vec<Name>) -> Result<Vec<Name>> {
+pub fn both(left: Vec<Name>, right: Vec<Name>) -> Result<Vec<Name>> {
     let tables =
         |names: &[Name]| std::collections::BTreeSet::from_iter(names.iter().filter_map(|name| name.table.clone()));
     match tables(&left).intersection(&tables(&right)).next() {

@@ -7,11 +7,12 @@ use datafusion::common::ScalarValue;
 use datafusion::logical_expr::type_coercion::functions::fields_with_udf;
 use datafusion::logical_expr::{Operator, ReturnFieldArgs};
 
-use super::{Binder, last_name, refuse};
+use super::call::CallClauses;
+use super::{Binder, refuse};
 use crate::kernel::decimal::Decimal;
-use crate::kernel::{Arithmetic, Fill, Kernel};
+use crate::kernel::{Arithmetic, Fill, Kernel, Limit};
 use crate::scalar::{Op, Scalar, build, builtin, listed};
-use crate::types::{self, Digits};
+use crate::types::{self, Declared, Digits};
 use crate::{Error, Result, SqlState, ast};
 
 /// DataFusion's functions that need nothing but their arguments' types decided: `t` is text, `i` a whole number and
@@ -23,7 +24,6 @@ const BORROWED: &[(&str, &[&str])] = &[
     ("tt", &["btrim", "ltrim", "rtrim", "starts_with", "strpos"]),
     ("ttt", &["translate"]),
     ("ti", &["left", "right"]),
-    ("tti", &["split_part"]),
     ("ttii", &["overlay"]),
     ("i", &["chr", "to_hex"]),
     ("ii", &["gcd", "lcm"]),
@@ -34,29 +34,17 @@ const BORROWED: &[(&str, &[&str])] = &[
 
 impl Binder<'_> {
     pub(super) fn function(&mut self, function: &ast::Function) -> Result<Scalar> {
-        let name = last_name(&function.name);
-        refuse(&[
-            (!function.within_group.is_empty(), "WITHIN GROUP"),
-            (function.null_treatment.is_some(), "IGNORE NULLS"),
-        ])?;
-        if let Some(over) = &function.over {
-            return self.window(&name, function, over);
-        }
-        if super::aggregate::is_aggregate(&name) {
-            return self.aggregate(&name, function);
-        }
-        let args = match &function.args {
-            ast::FunctionArguments::None => Vec::new(),
-            ast::FunctionArguments::List(list) if name == "generate_series" => return self.listed_series(&list.args),
-            ast::FunctionArguments::List(list) if name == "grouping" => return self.grouping_bits(&list.args),
-            ast::FunctionArguments::List(list)
-                if list.clauses.is_empty() && list.duplicate_treatment.is_none() && function.filter.is_none() =>
-            {
-                arguments(&list.args)?
+        let call = CallClauses::of(function)?;
+        match (call.over, call.name.as_str()) {
+            (Some(over), _) => self.window(&call, over),
+            (None, name) if super::aggregate::is_aggregate(name) => self.aggregate(&call),
+            (None, "generate_series") => self.listed_series(call.plain_args()?),
+            (None, "grouping") => self.grouping_bits(call.plain_args()?),
+            (None, name @ "coalesce") => {
+                self.without_series("COALESCE", |binder| binder.call_with(name, arguments(call.plain_args()?)?))
             }
-            _ => return Err(Error::unsupported(function)),
-        };
-        self.call_with(&name, args)
+            (None, name) => self.call_with(name, arguments(call.plain_args()?)?),
+        }
     }
 
     /// Functions that have a syntax of their own.
@@ -68,7 +56,7 @@ impl Binder<'_> {
             Expr::Position { expr, r#in } => self.call_with("strpos", [&**r#in, expr]),
             Expr::Overlay { expr, overlay_what, overlay_from, overlay_for } => self
                 .call_with("overlay", [&**expr, overlay_what, overlay_from].into_iter().chain(overlay_for.as_deref())),
-            Expr::Substring { expr, substring_from, substring_for, shorthand, .. } => {
+            Expr::Substring { expr, substring_from, substring_for, shorthand, special: _ } => {
                 let one = Expr::value(ast::Value::Number("1".to_owned(), false));
                 let start = substring_from.as_deref().unwrap_or(&one);
                 self.call_with(
@@ -87,7 +75,7 @@ impl Binder<'_> {
                     [&**expr].into_iter().chain(trim_what.as_deref()).chain(trim_characters.iter().flatten()),
                 )
             }
-            Expr::Extract { field, expr, .. } => {
+            Expr::Extract { field, expr, syntax: _ } => {
                 let value = self.expr(expr)?;
                 self.extract(field.to_string().to_lowercase().trim_matches('\''), value)
             }
@@ -106,6 +94,9 @@ impl Binder<'_> {
     }
 
     pub(super) fn call(&mut self, name: &str, args: Vec<Scalar>) -> Result<Scalar> {
+        if let Some(result) = self.function_of_environment(name, &args)? {
+            return Ok(result);
+        }
         if let Some(result) = self.time_function(name, &args)? {
             return Ok(result);
         }
@@ -122,6 +113,15 @@ impl Binder<'_> {
                 let equal = self.compare(value.clone(), Operator::Eq, other.clone())?;
                 let value =
                     self.decide(value.clone(), &other.data_type()).and_then(|v| self.decide(v, &DataType::Utf8))?;
+                // The result is the left operand as `=` takes it. Only integers and times are compared across types.
+                let other = self.decide(other.clone(), &value.data_type())?;
+                let value = match other.data_type() {
+                    DataType::Float64 => build::cast(value, &DataType::Float64),
+                    DataType::Decimal128(..) if value.data_type().is_integer() => {
+                        self.cast(value, &Declared::AnyDecimal)?
+                    }
+                    _ => value,
+                };
                 Ok(build::case([(equal, build::null(&value.data_type()))], value))
             }
             ("greatest" | "least", [_, ..]) => {
@@ -140,7 +140,8 @@ impl Binder<'_> {
             ("div", [left, right]) => {
                 let exact =
                     |value: &Scalar| build::digits(value).map(|digits| build::cast(value.clone(), &digits.data_type()));
-                let (left, right) = (exact(left)?, exact(right)?);
+                let left = exact(&self.decide(left.clone(), &types::LOOSE_DECIMAL)?)?;
+                let right = exact(&self.decide(right.clone(), &types::LOOSE_DECIMAL)?)?;
                 let remainder = build::arithmetic(left.clone(), Arithmetic::Remainder, right.clone())?;
                 let even = build::arithmetic(left, Arithmetic::Subtract, remainder)?;
                 Ok(build::cast(build::arithmetic(even, Arithmetic::Divide, right)?, &DataType::Decimal128(38, 0)))
@@ -181,7 +182,20 @@ impl Binder<'_> {
             ("gcd" | "lcm", [_, _]) if args.iter().all(|arg| arg.data_type() != DataType::Int64) => {
                 Ok(build::cast(self.library_function(name, args)?, &DataType::Int32))
             }
+            ("split_part", [text, delimiter, field]) => {
+                let args = vec![
+                    self.implicit(delimiter.clone(), &DataType::Utf8)?,
+                    self.implicit(field.clone(), &DataType::Int64)?,
+                    self.implicit(text.clone(), &DataType::Utf8)?,
+                ];
+                Ok(build::kernel(Kernel::SplitPart, args, DataType::Utf8))
+            }
+            ("chr", [code]) => {
+                let code = self.implicit(code.clone(), &DataType::Int64)?;
+                self.library_function(name, vec![build::within(Limit::CharacterCode, code)])
+            }
             ("log", [_]) => self.library_function("log10", args),
+            ("log", [base, value]) => self.logarithm(base, value),
             ("replace", [text, old, new]) => {
                 let texts = [old, new, text].map(|arg| self.implicit(arg.clone(), &DataType::Utf8));
                 Ok(build::kernel(Kernel::Substitute, texts.into_iter().collect::<Result<_>>()?, DataType::Utf8))
@@ -198,6 +212,20 @@ impl Binder<'_> {
         }
     }
 
+    /// A quotient of two natural logarithms can miss a whole number by its last bit, which `floor` then makes a unit.
+    fn logarithm(&mut self, base: &Scalar, value: &Scalar) -> Result<Scalar> {
+        let quotient = self.library_function("log", vec![base.clone(), value.clone()])?;
+        let whole = self.call("round", vec![quotient.clone()])?;
+        let power = borrowed("power", vec![self.implicit(base.clone(), &DataType::Float64)?, whole.clone()])?;
+        let is_exact = build::test(power, Operator::Eq, self.implicit(value.clone(), &DataType::Float64)?);
+        let logarithm = build::case([(is_exact, whole)], quotient);
+        // A base of zero gives a finite quotient. As for any function, a NULL for the value hides the error.
+        let base = self.implicit(base.clone(), &DataType::Float64)?;
+        let base = build::case([(build::is_null(logarithm.clone()), build::null(&DataType::Float64))], base);
+        let is_zero = build::cast(build::test(base, Operator::Eq, build::literal(0.0)), &DataType::Int32);
+        Ok(build::kernel(Kernel::Within(Limit::ZeroBases), vec![is_zero, logarithm], DataType::Float64))
+    }
+
     fn width_bucket(&mut self, value: &Scalar, low: &Scalar, high: &Scalar, count: &Scalar) -> Result<Scalar> {
         use Arithmetic::{Add, Divide, Multiply, Subtract};
         let rising = self.compare(low.clone(), Operator::Lt, high.clone())? == build::boolean(true);
@@ -212,7 +240,9 @@ impl Binder<'_> {
         let after = |number: Scalar| build::arithmetic(build::cast(number, &DataType::Int32), Add, build::literal(1));
         let below = (build::test(reals[0].clone(), Operator::Lt, reals[1].clone()), build::literal(0));
         let above = (build::test(reals[0].clone(), Operator::GtEq, reals[2].clone()), after(count.clone())?);
-        Ok(build::case([below, above], after(self.call("floor", vec![share])?)?))
+        // As in PostgreSQL, one is added first. That rounds up a float that has missed a bucket's edge by a bit.
+        let bucket = self.call("floor", vec![build::arithmetic(share, Add, build::literal(1))?])?;
+        Ok(build::case([below, above], build::cast(bucket, &DataType::Int32)))
     }
 
     fn format(&mut self, template: &Scalar, values: &[Scalar]) -> Result<Scalar> {
@@ -245,6 +275,11 @@ impl Binder<'_> {
         };
         let args =
             args.iter().cloned().zip(kinds.chars()).map(convert).collect::<Result<Vec<_>>>().map_err(mistyped)?;
+        match (name, args.len()) {
+            ("pow" | "power", 2) => return Ok(build::kernel(Kernel::Power, args, DataType::Float64)),
+            ("exp", 1) => return Ok(build::kernel(Kernel::Exponential, args, DataType::Float64)),
+            _ => {}
+        }
         let result = borrowed(name, args.clone())?;
         Ok(if result.data_type() == DataType::Float64 { finite(args, result) } else { result })
     }

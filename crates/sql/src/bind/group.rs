@@ -4,6 +4,7 @@ use arrow::datatypes::DataType;
 
 use super::function::arguments;
 use super::scope::Grouping;
+use super::select::without_parentheses;
 use super::subquery::Subquery;
 use super::{Binder, check_size, refuse};
 use crate::kernel::PACKED;
@@ -34,7 +35,7 @@ impl Binder<'_> {
             let mut bind = |lists: &[Vec<ast::Expr>]| -> Result<Sets> {
                 lists.iter().map(|list| list.iter().map(|key| self.group_key(key, outputs)).collect()).collect()
             };
-            let choices = match item {
+            let choices = match without_parentheses(item) {
                 ast::Expr::GroupingSets(lists) => bind(lists)?,
                 ast::Expr::Rollup(lists) => {
                     bind(lists).map(|all| Vec::from_iter((0..=all.len()).map(|n| all[..n].concat())))?
@@ -52,6 +53,7 @@ impl Binder<'_> {
 
     /// A name means a column of the input before one of the output, and a number means one of the output.
     fn group_key(&mut self, key: &ast::Expr, outputs: &[(String, Scalar)]) -> Result<Scalar> {
+        let key = without_parentheses(key);
         let is_input =
             matches!(key, ast::Expr::Identifier(name) if self.scope().find(None, &identifier(name))?.is_some());
         if is_input { self.expr(key) } else { self.sort_key(key, outputs) }
@@ -80,6 +82,10 @@ impl Binder<'_> {
         let mut below = std::mem::take(&mut grouping.subqueries);
         below.append(&mut self.scope().subqueries);
         below.extend(subqueries.extract_if(.., |each| sets.iter().flatten().any(|key| each.is_used_by(key))));
+        let aggregates = grouping.aggregates.iter().map(|(column, _)| column.clone()).collect();
+        if below.iter().any(|subquery| !subquery.rows.tree.free_columns().is_disjoint(&aggregates)) {
+            return Err(Error::new(SqlState::GROUPING_ERROR, "aggregates are not allowed in GROUP BY"));
+        }
         let input = self.attach(rows, below)?;
         let ungrouped = input.columns();
         let keys = self.define_keys(sets, &ungrouped)?;
@@ -91,6 +97,7 @@ impl Binder<'_> {
         }
         for subquery in subqueries {
             subquery.rows.tree.rewrite(&grouped);
+            subquery.user = grouped(&subquery.user);
             used.extend(subquery.rows.tree.free_columns());
         }
         let groups = self.reduce_sets(input, sets, keys, grouping, &used)?;

@@ -3,9 +3,11 @@
 use arrow::datatypes::DataType;
 use datafusion::logical_expr::Operator;
 
-use super::expr::number;
+use super::call::args_of;
 use super::function::arguments;
-use super::{Binder, last_name, syntax};
+use super::literal::{number, refuse_numerals, tiny_result};
+use super::select::without_parentheses;
+use super::{Binder, syntax};
 use crate::kernel::Arithmetic;
 use crate::scalar::{Op, Scalar, build};
 use crate::types::{self, INTERVAL};
@@ -24,6 +26,9 @@ impl Binder<'_> {
                 if *op == ast::BinaryOperator::And { build::and(all) } else { build::or(all) }
             }
             Expr::BinaryOp { left, op, right } if let Some(operator) = comparison(op) => {
+                if matches!(&**left, Expr::BinaryOp { left: _, op, right: _ } if comparison(op).is_some()) {
+                    return Err(syntax(format!("syntax error at or near \"{op}\": comparisons do not chain")));
+                }
                 self.compare_exprs(left, operator, right)?
             }
             Expr::BinaryOp { left, op, right } => {
@@ -48,10 +53,12 @@ impl Binder<'_> {
                 unless(*negated, build::and([above, self.compare(value, Operator::LtEq, high)?]))
             }
             Expr::InList { expr, list, negated } => {
-                let list = list.iter().map(|item| self.row(item)).collect::<Result<_>>()?;
-                unless(*negated, self.row(expr).and_then(|value| self.in_list(value, list))?)
+                let mut list = list.iter().map(|item| self.row(item)).collect::<Result<Vec<_>>>()?;
+                let mut value = self.row(expr)?;
+                self.decide_list(&mut value, &mut list)?;
+                unless(*negated, self.in_list(value, list)?)
             }
-            Expr::AnyOp { left, compare_op, right, .. } => self.quantified(left, compare_op, right, false)?,
+            Expr::AnyOp { left, compare_op, right, is_some: _ } => self.quantified(left, compare_op, right, false)?,
             Expr::AllOp { left, compare_op, right } => self.quantified(left, compare_op, right, true)?,
             Expr::Like { negated, any: true, expr, pattern, escape_char: None } => {
                 let op = if *negated { ast::BinaryOperator::PGNotLikeMatch } else { ast::BinaryOperator::PGLikeMatch };
@@ -89,8 +96,8 @@ impl Binder<'_> {
             (ast::UnaryOperator::Not, _) => Ok(build::not(self.condition(operand)?)),
             (
                 ast::UnaryOperator::Minus,
-                ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Number(digits, _), .. }),
-            ) => number(&format!("-{digits}")).map(Scalar::Literal),
+                ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Number(digits, _), span: _ }),
+            ) => Ok(number(&format!("-{digits}"))),
             (ast::UnaryOperator::Minus | ast::UnaryOperator::Plus, _) => {
                 let value = self.expr(operand).and_then(|value| self.decide(value, &DataType::Float64))?;
                 if *op == ast::UnaryOperator::Minus { build::negate(value) } else { Ok(value) }
@@ -143,6 +150,10 @@ impl Binder<'_> {
 
     /// An operand whose type is open takes the other's, unless the operator has no use for two of those.
     pub(super) fn arithmetic(&mut self, left: Scalar, op: Arithmetic, right: Scalar) -> Result<Scalar> {
+        // A product or a quotient of floats has its first digits right, but these may have none right.
+        if matches!(op, Arithmetic::Add | Arithmetic::Subtract | Arithmetic::Remainder) {
+            refuse_numerals([&left, &right])?;
+        }
         let guess = |other: &Scalar| match (other.data_type(), op) {
             (DataType::Timestamp(..), Arithmetic::Add) => INTERVAL,
             (DataType::Date32, Arithmetic::Add) | (DataType::Null, _) => DataType::Int32,
@@ -152,7 +163,7 @@ impl Binder<'_> {
         let is_clock = matches!(left.as_call(), Some((Op::Now, _))) && right.data_type() != INTERVAL;
         let left = self.decide(left, &if is_clock { DataType::Int64 } else { guess(&right) })?;
         let right = self.decide(right, &guess(&left))?;
-        build::arithmetic(left, op, right)
+        tiny_result(&left, op, &right).map_or_else(|| build::arithmetic(left, op, right), Ok)
     }
 
     fn bitwise(&mut self, left: Scalar, operator: Operator, right: Scalar) -> Result<Scalar> {
@@ -183,13 +194,9 @@ impl Binder<'_> {
 
     /// The fields of `(a, b, ...)`, or the one value of any other expression.
     pub(super) fn row(&mut self, expr: &ast::Expr) -> Result<Vec<Scalar>> {
-        let fields = match expr {
+        let fields = match without_parentheses(expr) {
             ast::Expr::Tuple(fields) => fields.iter().collect(),
-            ast::Expr::Function(ast::Function { name, args: ast::FunctionArguments::List(list), .. })
-                if last_name(name) == "row" =>
-            {
-                arguments(&list.args)?
-            }
+            call if let Some(args) = args_of(call, "row")? => arguments(args)?,
             _ => vec![expr],
         };
         fields.into_iter().map(|field| self.expr(field)).collect()
@@ -240,6 +247,17 @@ impl Binder<'_> {
                 Ok(if all { build::and(tests) } else { build::or(tests) })
             }
         }
+    }
+
+    /// The constants of an `IN` list have one type between them. Any other item is compared as if it were alone.
+    fn decide_list(&mut self, value: &mut [Scalar], list: &mut [Vec<Scalar>]) -> Result<()> {
+        let [value] = value else { return Ok(()) };
+        let mut constants = Vec::from_iter(list.iter_mut().flatten().filter(|item| item.columns().is_empty()));
+        let like = value.data_type();
+        if like == DataType::Null && constants.len() > 1 {
+            constants.push(value);
+        }
+        self.alike(&like, constants)
     }
 
     fn in_list(&mut self, value: Vec<Scalar>, list: Vec<Vec<Scalar>>) -> Result<Scalar> {

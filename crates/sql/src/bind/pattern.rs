@@ -3,9 +3,10 @@
 use arrow::datatypes::DataType;
 use datafusion::logical_expr::Operator;
 
-use super::function::{arguments, borrowed};
-use super::{Binder, last_name};
-use crate::kernel::{Kernel, compile_regex};
+use super::Binder;
+use super::call::args_of;
+use super::function::arguments;
+use crate::kernel::{Kernel, check_regex};
 use crate::scalar::{Op, Scalar, build};
 use crate::{Error, Result, SqlState, ast};
 
@@ -20,10 +21,8 @@ impl Binder<'_> {
     fn regex(&mut self, pattern: Scalar) -> Result<Scalar> {
         let parts = vec![build::literal("(?s)"), self.implicit(pattern, &DataType::Utf8)?];
         let regex = build::call(Op::Infix(Operator::StringConcat), parts, DataType::Utf8);
-        match regex.as_text() {
-            Some(written) => compile_regex(written).map(|_| regex.clone()),
-            None => Ok(build::kernel(Kernel::Pattern, vec![regex], DataType::Utf8)),
-        }
+        regex.as_text().map_or(Ok(()), check_regex)?;
+        Ok(regex)
     }
 
     pub(super) fn like(
@@ -34,7 +33,22 @@ impl Binder<'_> {
         escape: Option<&ast::ValueWithSpan>,
     ) -> Result<Scalar> {
         let (text, mut pattern) = (self.expr(text)?, self.decided(pattern)?);
-        let escape = escape.and_then(|escape| escape.value.clone().into_string()).unwrap_or_else(|| "\\".to_owned());
+        let escape = match escape {
+            None => "\\".to_owned(),
+            Some(escape) => {
+                let escape = self.expr(&ast::Expr::Value(escape.clone()))?;
+                let escape = self.implicit(escape, &DataType::Utf8)?;
+                let Some(written) = escape.as_text() else {
+                    // It is NULL, or a parameter that has no value yet.
+                    self.matches(text, Operator::LikeMatch, pattern)?;
+                    return Ok(build::null(&DataType::Boolean));
+                };
+                written.to_owned()
+            }
+        };
+        if escape.chars().count() > 1 {
+            return Err(Error::new(SqlState::new(b"22025"), "the escape string must be empty or one character"));
+        }
         if escape != "\\" || operator == Operator::RegexMatch {
             let refusal = || Error::unsupported("ESCAPE or SIMILAR TO with a pattern that is not a literal");
             let written = pattern.as_text().ok_or_else(refusal)?;
@@ -56,10 +70,12 @@ impl Binder<'_> {
             }
             ("regexp_substr", [text, pattern]) => self.captured(text, pattern, Some(0))?,
             ("substring", [text, pattern]) if is_text(pattern) => self.captured(text, pattern, None)?,
+            ("substring", [_, pattern, escape]) if is_text(pattern) && is_text(escape) => {
+                return Err(Error::unsupported("substring() with a pattern and an escape character"));
+            }
             ("regexp_count", [text, pattern]) => {
-                let args = vec![self.implicit(text.clone(), &DataType::Utf8)?, self.regex(pattern.clone())?];
-                let present = build::and(args.iter().map(|arg| build::not(build::is_null(arg.clone()))));
-                build::only_if(present, build::cast(borrowed(name, args)?, &DataType::Int32))
+                let args = vec![self.regex(pattern.clone())?, self.implicit(text.clone(), &DataType::Utf8)?];
+                build::kernel(Kernel::Count, args, DataType::Int32)
             }
             ("regexp_replace", [text, pattern, replacement, flags @ ..]) if flags.len() < 2 => {
                 let mut pattern = self.regex(pattern.clone())?;
@@ -81,9 +97,8 @@ impl Binder<'_> {
     /// `(regexp_match(text, pattern))[n]`, which needs no array.
     pub(super) fn subscript(&mut self, root: &ast::Expr, chain: &[ast::AccessExpr]) -> Result<Scalar> {
         if let ([ast::AccessExpr::Subscript(ast::Subscript::Index { index })], ast::Expr::Nested(call)) = (chain, root)
-            && let ast::Expr::Function(ast::Function { name, args: ast::FunctionArguments::List(list), .. }) = &**call
-            && let ("regexp_match", [text, pattern], Ok(group @ 1..)) =
-                (&*last_name(name), &arguments(&list.args)?[..], index.to_string().parse())
+            && let Some(args) = args_of(call, "regexp_match")?
+            && let ([text, pattern], Ok(group @ 1..)) = (&arguments(args)?[..], index.to_string().parse())
         {
             let (text, pattern) = (self.expr(text)?, self.expr(pattern)?);
             return self.captured(&text, &pattern, Some(group).filter(|&group| group > 1));
@@ -99,7 +114,10 @@ impl Binder<'_> {
 
 fn has_flag(flags: &[Scalar], known: &str, flag: char) -> Result<bool> {
     match flags.first().map_or(Some(""), Scalar::as_text) {
-        Some(flags) if flags.chars().all(|each| known.contains(each)) => Ok(flags.contains(flag)),
+        Some(flags) if flags.chars().all(|each| known.contains(each)) => {
+            // Of `i` and `c`, the later one holds.
+            Ok(flags.rfind(flag).is_some_and(|at| flag != 'i' || !flags[at..].contains('c')))
+        }
         _ => {
             Err(Error::new(SqlState::FEATURE_NOT_SUPPORTED, format!("only the literal flags '{known}' are supported")))
         }

@@ -1,29 +1,93 @@
-//! Whole queries: `WITH`, set operations, `VALUES`, and the `ORDER BY` and `LIMIT` around them.
-
-use std::ops::ControlFlow::{Break, Continue};
-use std::sync::Arc;
+//! Whole queries: set operations, `VALUES`, and the `ORDER BY` and `LIMIT` around them.
 
 use arrow::datatypes::DataType;
 use dataflow::Ranking;
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::Operator;
 
-use super::scope::{Name, Scope, name_all};
+use super::scope::Scope;
 use super::select::Selection;
-use super::{Binder, Bound, check_size, last_name, refuse, syntax};
+use super::{Binder, Bound, check_size, refuse, refuse_foreign, syntax};
 use crate::scalar::{Column, Evaluator, Scalar, build};
-use crate::statement::identifier;
-use crate::tree::{Aggregate, Aggregator, Branch, Top, Tree, definitions};
+use crate::tree::{Aggregate, Aggregator, Branch, Direction, Order, Top, Tree, definitions};
 use crate::{Error, Result, SqlState, ast, types};
 
-/// A query named by `WITH`. Each use binds it afresh, and equal arrangements are shared later.
-#[derive(Clone)]
-pub struct Named {
-    definition: Arc<ast::Cte>,
-    /// How many scopes enclose the definition.
-    scopes: usize,
-    recursive: bool,
-    is_used: bool,
+/// A query's body, and what is written around it.
+///
+/// As in PostgreSQL, parentheses do not nest these clauses: `(SELECT ... LIMIT 3) OFFSET 1` has three rows.
+pub struct QueryClauses<'a> {
+    pub with: Option<&'a ast::With>,
+    pub body: &'a ast::SetExpr,
+    pub order_by: &'a [ast::OrderByExpr],
+    offset: Option<&'a ast::Expr>,
+    limit: Option<&'a ast::Expr>,
+    fetch: Option<&'a ast::Fetch>,
+}
+
+impl<'a> QueryClauses<'a> {
+    pub fn of(query: &'a ast::Query) -> Result<Self> {
+        let mut all = Self::outermost(query)?;
+        while let ast::SetExpr::Query(inner) = all.body {
+            let inner = Self::outermost(inner)?;
+            let listed = |keys: &'a [ast::OrderByExpr]| Some(keys).filter(|keys| !keys.is_empty());
+            all = Self {
+                with: only_one(all.with, inner.with, "WITH")?,
+                body: inner.body,
+                order_by: only_one(listed(all.order_by), listed(inner.order_by), "ORDER BY")?.unwrap_or_default(),
+                offset: only_one(all.offset, inner.offset, "OFFSET")?,
+                limit: only_one(all.limit, inner.limit, "LIMIT")?,
+                fetch: only_one(all.fetch, inner.fetch, "LIMIT")?,
+            };
+        }
+        Ok(all)
+    }
+
+    fn outermost(query: &'a ast::Query) -> Result<Self> {
+        let ast::Query {
+            with,
+            body,
+            order_by,
+            limit_clause,
+            fetch,
+            locks,
+            for_clause,
+            settings,
+            format_clause,
+            pipe_operators,
+        } = query;
+        refuse(&[(!locks.is_empty(), "FOR UPDATE or FOR SHARE")])?;
+        refuse_foreign(&[
+            for_clause.is_some(),
+            settings.is_some(),
+            format_clause.is_some(),
+            !pipe_operators.is_empty(),
+        ])?;
+        let order_by = match order_by {
+            None => &[][..],
+            Some(ast::OrderBy { kind: ast::OrderByKind::Expressions(keys), interpolate: None }) => keys,
+            Some(other) => return Err(Error::unsupported(other)),
+        };
+        let (offset, limit) = match limit_clause {
+            None => (None, None),
+            Some(ast::LimitClause::LimitOffset { limit, offset, limit_by }) if limit_by.is_empty() => {
+                (offset.as_ref().map(|ast::Offset { value, rows: _ }| value), limit.as_ref())
+            }
+            Some(other) => return Err(Error::unsupported(other)),
+        };
+        Ok(Self { with: with.as_ref(), body, order_by, offset, limit, fetch: fetch.as_ref() })
+    }
+
+    /// Whether it has `ORDER BY`, `OFFSET`, `LIMIT` or `FETCH`.
+    pub fn is_sorted_or_cut(&self) -> bool {
+        !self.order_by.is_empty() || self.offset.is_some() || self.limit.is_some() || self.fetch.is_some()
+    }
+}
+
+fn only_one<T>(outer: Option<T>, inner: Option<T>, clause: &str) -> Result<Option<T>> {
+    if outer.is_some() && inner.is_some() {
+        return Err(syntax(format!("multiple {clause} clauses not allowed")));
+    }
+    Ok(outer.or(inner))
 }
 
 impl Binder<'_> {
@@ -34,75 +98,29 @@ impl Binder<'_> {
 
     /// As [`Self::query`], but leaves the types of quoted literals and `NULL`s to the caller.
     pub(super) fn selection(&mut self, query: &ast::Query) -> Result<Selection> {
-        refuse(&[
-            (!query.locks.is_empty(), "FOR UPDATE or FOR SHARE"),
-            (query.for_clause.is_some() || query.settings.is_some() || query.format_clause.is_some(), "this clause"),
-        ])?;
-        self.under_with(query, |binder| binder.limited(query))
+        let clauses = QueryClauses::of(query)?;
+        self.under_with(clauses.with, |binder| binder.limited(&clauses))
     }
 
-    /// Runs `bind` where the `WITH` of `query` is seen.
-    pub(super) fn under_with<T>(&mut self, query: &ast::Query, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
-        let enclosing = self.with.len();
-        for (with, cte) in query.with.iter().flat_map(|with| with.cte_tables.iter().map(move |cte| (with, cte))) {
-            let definition = Arc::new(cte.clone());
-            self.with.push(Named { definition, scopes: self.scopes.len(), recursive: with.recursive, is_used: false });
-        }
-        let bound = self.nested(bind);
-        self.with.truncate(enclosing);
-        bound
-    }
-
-    /// The rows of the innermost `WITH` query called `name`, if there is one.
-    pub(super) fn named_query(&mut self, name: &str) -> Result<Option<(Tree, Vec<Name>)>> {
-        let Some(index) = self.with.iter().rposition(|named| identifier(&named.definition.alias.name) == name) else {
-            return Ok(None);
-        };
-        let named = self.with[index].clone();
-        let itself = |used: &ast::ObjectName| if last_name(used) == name { Break(()) } else { Continue(()) };
-        refuse(&[(
-            named.recursive && ast::visit_relations(&named.definition.query, itself).is_break(),
-            "WITH RECURSIVE",
-        )])?;
-        let (later_queries, inner_scopes) = (self.with.split_off(index), self.scopes.split_off(named.scopes));
-        let bound = self.query(&named.definition.query);
-        self.with.extend(later_queries);
-        self.scopes.extend(inner_scopes);
-        let Bound { tree, outputs, .. } = bound?;
-        let differs =
-            std::mem::replace(&mut self.with[index].is_used, true) && tree.all_scalars().any(Scalar::is_volatile);
-        refuse(&[(differs, "random() in a WITH query that is used twice")])?;
-        Ok(Some((tree, name_all(None, Some(&named.definition.alias), outputs)?)))
-    }
-
-    fn limited(&mut self, query: &ast::Query) -> Result<Selection> {
-        let order_by = match query.order_by.as_ref().map(|order| &order.kind) {
-            None => &[][..],
-            Some(ast::OrderByKind::Expressions(order)) => order,
-            Some(ast::OrderByKind::All(_)) => return Err(Error::unsupported("ORDER BY ALL")),
-        };
-        let mut selection = match &*query.body {
+    fn limited(&mut self, clauses: &QueryClauses) -> Result<Selection> {
+        let QueryClauses { with: _, body, order_by, offset, limit, fetch } = *clauses;
+        let mut selection = match body {
             ast::SetExpr::Select(select) => self.select(select, order_by)?,
             body => {
                 let selection = self.body(body)?;
                 self.reordered(selection, order_by)?
             }
         };
-        let (offset, mut limit) = match &query.limit_clause {
-            None => (None, None),
-            Some(ast::LimitClause::LimitOffset { limit, offset, limit_by }) if limit_by.is_empty() => {
-                (self.row_count(offset.as_ref().map(|offset| &offset.value))?, self.row_count(limit.as_ref())?)
-            }
-            Some(other) => return Err(Error::unsupported(other)),
-        };
+        if fetch.is_some_and(|fetch| limit.is_some() || fetch.with_ties && order_by.is_empty()) {
+            return Err(syntax("FETCH can't go with LIMIT, and WITH TIES needs ORDER BY"));
+        }
+        let offset = self.row_count(offset)?;
+        let mut limit = self.row_count(limit)?;
         let mut ranking = Ranking::RowNumber;
-        if let Some(fetch) = &query.fetch {
-            refuse(&[(fetch.percent, "FETCH PERCENT"), (fetch.with_ties && offset.is_some(), "OFFSET WITH TIES")])?;
-            if limit.is_some() || fetch.with_ties && order_by.is_empty() {
-                return Err(syntax("FETCH can't go with LIMIT, and WITH TIES needs ORDER BY"));
-            }
-            limit = if fetch.quantity.is_some() { self.row_count(fetch.quantity.as_ref())? } else { Some(1) };
-            ranking = if fetch.with_ties { Ranking::Rank } else { ranking };
+        if let Some(ast::Fetch { with_ties, percent, quantity }) = fetch {
+            refuse(&[(*percent, "FETCH PERCENT"), (*with_ties && offset.is_some(), "OFFSET WITH TIES")])?;
+            limit = if quantity.is_some() { self.row_count(quantity.as_ref())? } else { Some(1) };
+            ranking = if *with_ties { Ranking::Rank } else { ranking };
         }
         if limit.is_some() || offset.is_some() {
             let (order, offset) = (selection.order.clone(), offset.unwrap_or(0));
@@ -132,6 +150,7 @@ impl Binder<'_> {
             ast::SetExpr::Query(query) => self.selection(query),
             ast::SetExpr::Values(values) => self.within(Scope::default(), |binder| binder.values(values)),
             ast::SetExpr::SetOperation { left, op, set_quantifier, right } => {
+                refuse(&[(*op == ast::SetOperator::Minus, "MINUS")])?;
                 let all = match set_quantifier {
                     ast::SetQuantifier::All => true,
                     ast::SetQuantifier::Distinct | ast::SetQuantifier::None => false,
@@ -142,18 +161,21 @@ impl Binder<'_> {
                 self.set_operation(left, *op, all, right)
             }
             ast::SetExpr::Table(_) => Err(Error::unsupported("TABLE as a query")),
-            _ => Err(Error::unsupported("a write within a query")),
+            ast::SetExpr::Insert(_) | ast::SetExpr::Update(_) | ast::SetExpr::Delete(_) | ast::SetExpr::Merge(_) => {
+                Err(Error::unsupported("a write within a query"))
+            }
         }
     }
 
     fn values(&mut self, values: &ast::Values) -> Result<Selection> {
-        let width = values.rows.first().map_or(0, |row| row.content.len());
+        let rows = rows_of(values)?;
+        let width = rows.first().map_or(0, |row| row.len());
         let mut cells = vec![Vec::new(); width];
-        for row in &values.rows {
-            if row.content.len() != width {
+        for row in rows {
+            if row.len() != width {
                 return Err(syntax("VALUES lists must all be the same length"));
             }
-            for (column, cell) in cells.iter_mut().zip(&row.content) {
+            for (column, cell) in cells.iter_mut().zip(row) {
                 column.push(self.expr(cell)?);
             }
         }
@@ -216,13 +238,18 @@ impl Binder<'_> {
             let both = self.unify(&op.to_string(), vec![first.clone(), second.clone()])?;
             (*first, *second) = (both[0].clone(), both[1].clone());
             refuse(&[(
-                first.data_type() == types::INTERVAL && op != ast::SetOperator::Union,
-                "INTERSECT or EXCEPT of intervals",
+                first.data_type() == types::INTERVAL && op != ast::SetOperator::Union && all,
+                "INTERSECT ALL or EXCEPT ALL of intervals",
             )])?;
             columns.push(self.ids.column(name, first.data_type()));
         }
         let outputs = columns.iter().map(|column| (column.name.to_string(), column.scalar())).collect();
-        let branches = vec![self.present(left)?.into_branch(), self.present(right)?.into_branch()];
+        let sides = [self.present(left)?, self.present(right)?];
+        if op == ast::SetOperator::Union && all && sides.iter().any(|side| !side.order.is_empty()) {
+            let (tree, order) = self.appended(columns, sides);
+            return check_size(&tree).map(|()| Selection { tree, outputs, order });
+        }
+        let branches = Vec::from(sides.map(Bound::into_branch));
         let tree = match (op, all) {
             (ast::SetOperator::Union, true) => Tree::Union { columns, branches },
             (ast::SetOperator::Union, false) => self.reduce(
@@ -242,6 +269,28 @@ impl Binder<'_> {
         Ok(Selection { tree, outputs, order: Vec::new() })
     }
 
+    /// `UNION ALL`, and the order that has the first side's rows in their order, and then the second's in theirs.
+    fn appended(&mut self, mut columns: Vec<Column>, sides: [Bound; 2]) -> (Tree, Order) {
+        let keys =
+            sides.iter().enumerate().flat_map(|(side, rows)| rows.order.iter().map(move |key| (side, key.clone())));
+        let keys = Vec::from_iter(keys);
+        let mut order = vec![(self.ids.column("side", DataType::Int32), Direction::ASCENDING)];
+        order.extend(keys.iter().map(|(_, (key, direction))| (self.ids.copy(key), *direction)));
+        columns.extend(order.iter().map(|(key, _)| key.clone()));
+        let mut branches = Vec::new();
+        for (side, rows) in sides.into_iter().enumerate() {
+            let mut values = vec![build::literal(side as i32)];
+            for (owner, (key, _)) in &keys {
+                values.push(if *owner == side { key.scalar() } else { build::null(&key.data_type) });
+            }
+            let computed = Vec::from_iter(order.iter().map(|(key, _)| self.ids.copy(key)).zip(values));
+            let Branch { tree, mut columns } = rows.into_branch();
+            columns.extend(computed.iter().map(|(column, _)| column.clone()));
+            branches.push(Branch { tree: tree.map(computed), columns });
+        }
+        (Tree::Union { columns, branches }, order)
+    }
+
     /// The distinct rows that are in the first branch, and are or are not in the second.
     fn by_presence(&mut self, columns: Vec<Column>, mut branches: Vec<Branch>, in_second: bool) -> Tree {
         let (mut tags, mut counts, mut predicates) = (Vec::new(), Vec::new(), Vec::new());
@@ -259,6 +308,12 @@ impl Binder<'_> {
             tags.push(tag);
         }
         let tagged = Tree::Union { columns: [&columns[..], &tags].concat(), branches };
-        tagged.reduce(definitions(&columns, &columns), counts).filter(predicates)
+        self.reduce(tagged, definitions(&columns, &columns), counts).filter(predicates)
     }
+}
+
+pub fn rows_of(values: &ast::Values) -> Result<Vec<&[ast::Expr]>> {
+    let ast::Values { explicit_row, value_keyword, rows } = values;
+    refuse_foreign(&[*explicit_row, *value_keyword])?;
+    Ok(rows.iter().map(|row| &row.content[..]).collect())
 }

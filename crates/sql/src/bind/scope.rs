@@ -2,10 +2,10 @@
 
 use super::subquery::Subquery;
 use super::window::Windowed;
-use super::{Binder, syntax};
+use super::{Binder, Bound, alias_name, refuse_foreign, syntax};
 use crate::scalar::{Column, Columns, Scalar};
 use crate::statement::identifier;
-use crate::tree::{Aggregate, Tree};
+use crate::tree::{Aggregate, Order};
 use crate::{Error, Result, SqlState, ast};
 
 #[derive(Clone, Debug)]
@@ -21,6 +21,10 @@ pub struct Name {
 pub struct Scope {
     pub names: Vec<Name>,
     pub non_null: Columns,
+    /// The order that its rows come in, if they are those of one subquery that has an `ORDER BY`.
+    pub order: Order,
+    /// How often one of its names has been used.
+    pub references: usize,
     /// Whether it has grouping sets, which can make any expression NULL that turns out to be a key.
     pub has_sets: bool,
     /// Subqueries whose columns expressions use, and which are not joined in yet.
@@ -30,7 +34,7 @@ pub struct Scope {
     /// `None` where window functions are not allowed.
     pub windows: Option<Vec<Windowed>>,
     /// The rows of a `generate_series` in the select list.
-    pub series: Option<Tree>,
+    pub series: Option<Bound>,
     pub named_windows: Vec<ast::NamedWindowDefinition>,
 }
 
@@ -72,13 +76,21 @@ pub fn name_all(
     alias: Option<&ast::TableAlias>,
     outputs: Vec<(String, Column)>,
 ) -> Result<Vec<Name>> {
-    let table = alias.map(|alias| identifier(&alias.name)).or(table);
-    let renamed = alias.map_or(&[][..], |alias| &alias.columns);
+    let (table, renamed) = match alias {
+        None => (table, Vec::new()),
+        Some(ast::TableAlias { explicit: _, name, columns, at }) => {
+            let column = |ast::TableAliasColumnDef { name, data_type }: &_| {
+                refuse_foreign(&[data_type.is_some()]).and_then(|()| alias_name(name))
+            };
+            refuse_foreign(&[at.is_some()])?;
+            (Some(alias_name(name)?), columns.iter().map(column).collect::<Result<_>>()?)
+        }
+    };
     if renamed.len() > outputs.len() {
         return Err(syntax(format!("{} columns are named, but there are only {}", renamed.len(), outputs.len())));
     }
-    let name = |(index, (name, column))| {
-        let name = renamed.get(index).map_or(name, |renamed: &ast::TableAliasColumnDef| identifier(&renamed.name));
+    let name = |(index, (name, column)): (usize, _)| {
+        let name = renamed.get(index).cloned().unwrap_or(name);
         Name { table: table.clone(), name, column, merged: false }
     };
     Ok(outputs.into_iter().enumerate().map(name).collect())
@@ -97,24 +109,31 @@ impl Binder<'_> {
         self.scopes.last_mut().expect("expressions are bound within a scope")
     }
 
-    pub(super) fn column(&self, parts: &[ast::Ident]) -> Result<Scalar> {
+    pub(super) fn column(&mut self, parts: &[ast::Ident]) -> Result<Scalar> {
         let parts: Vec<_> = parts.iter().map(identifier).collect();
-        let mut last_first = parts.iter().rev().map(String::as_str);
-        let (name, table) = (last_first.next().unwrap_or_default(), last_first.next());
-        for scope in self.scopes.iter().rev() {
-            if let Some(column) = scope.find(table, name)? {
-                return Ok(column.scalar());
+        let (name, qualifiers) = parts.split_last().ok_or_else(|| no_column(""))?;
+        let table = (!qualifiers.is_empty()).then(|| table_name(qualifiers)).transpose()?;
+        for scope in self.scopes.iter_mut().rev() {
+            if let Some(column) = scope.find(table, name)?.map(Column::scalar) {
+                scope.references += 1;
+                return Ok(column);
             }
             if table.is_some() && scope.names.iter().any(|each| each.table.as_deref() == table) {
                 return Err(no_column(&parts.join(".")));
             }
         }
-        if let Some(table) = table {
-            return Err(Error::new(
-                SqlState::UNDEFINED_TABLE,
-                format!("missing FROM-clause entry for table \"{table}\""),
-            ));
-        }
-        Err(no_column(&parts.join(".")))
+        Err(table.map_or_else(|| no_column(name), no_table))
     }
+}
+
+/// The table that `parts` name, as in `public.t.a` or `t.*`.
+pub fn table_name(parts: &[String]) -> Result<&str> {
+    match Vec::from_iter(parts.iter().map(String::as_str))[..] {
+        [table] | ["public", table] | ["deltrie", "public", table] => Ok(table),
+        _ => Err(no_table(&parts.join("."))),
+    }
+}
+
+fn no_table(table: &str) -> Error {
+    Error::new(SqlState::UNDEFINED_TABLE, format!("missing FROM-clause entry for table \"{table}\""))
 }

@@ -2,9 +2,10 @@
 
 use arrow::datatypes::DataType;
 
+use super::from::Source;
 use super::naming::output_name;
-use super::scope::{Grouping, Scope, name_all};
-use super::{Binder, Bound, last_name, refuse};
+use super::scope::{Grouping, Scope, name_all, table_name};
+use super::{Binder, Bound, alias_name, refuse, refuse_foreign, syntax};
 use crate::scalar::{Column, Scalar, build};
 use crate::statement::identifier;
 use crate::tree::{Direction, JoinKind, Order, Tree};
@@ -18,6 +19,15 @@ pub struct Selection {
     pub tree: Tree,
     pub outputs: Vec<(String, Scalar)>,
     pub order: Order,
+}
+
+/// The clauses of a `SELECT` that follow its `WHERE`, as they are written.
+struct Projection<'a> {
+    items: &'a [ast::SelectItem],
+    distinct: Option<&'a ast::Distinct>,
+    group_by: &'a ast::GroupByExpr,
+    having: Option<&'a ast::Expr>,
+    order_by: &'a [ast::OrderByExpr],
 }
 
 /// The expressions of a `SELECT` that are evaluated after its groups are formed.
@@ -62,55 +72,100 @@ impl Binder<'_> {
     }
 
     pub(super) fn select(&mut self, select: &ast::Select, order_by: &[ast::OrderByExpr]) -> Result<Selection> {
-        let foreign = select.top.is_some() || select.prewhere.is_some() || select.exclude.is_some();
-        let hive =
-            select.cluster_by.len() + select.distribute_by.len() + select.sort_by.len() + select.lateral_views.len();
-        refuse(&[
-            (select.into.is_some(), "SELECT INTO"),
-            (select.qualify.is_some(), "QUALIFY"),
-            (foreign || hive > 0 || !select.connect_by.is_empty(), "a clause that PostgreSQL does not have"),
+        let ast::Select {
+            select_token: _,
+            optimizer_hints: _,
+            distinct,
+            select_modifiers,
+            top,
+            top_before_distinct: _,
+            projection,
+            exclude,
+            into,
+            from,
+            lateral_views,
+            prewhere,
+            selection,
+            connect_by,
+            group_by,
+            cluster_by,
+            distribute_by,
+            sort_by,
+            having,
+            named_window,
+            qualify,
+            window_before_qualify: _,
+            value_table_mode,
+            flavor,
+        } = select;
+        refuse(&[(into.is_some(), "SELECT INTO"), (qualify.is_some(), "QUALIFY")])?;
+        refuse_foreign(&[
+            select_modifiers.is_some() || top.is_some() || exclude.is_some() || prewhere.is_some(),
+            !lateral_views.is_empty() || !connect_by.is_empty(),
+            !cluster_by.is_empty() || !distribute_by.is_empty() || !sort_by.is_empty(),
+            value_table_mode.is_some() || *flavor != ast::SelectFlavor::Standard,
         ])?;
-        let (tree, names) = self.from(&select.from)?;
-        let scope = Scope { non_null: tree.non_null(), named_windows: select.named_window.clone(), ..Scope::of(names) };
+        super::window::check_names(named_window)?;
+        let Source { tree, names, order } = self.from(from)?;
+        let scope = Scope { non_null: tree.non_null(), order, named_windows: named_window.clone(), ..Scope::of(names) };
+        let rest =
+            Projection { items: projection, distinct: distinct.as_ref(), group_by, having: having.as_ref(), order_by };
         self.within(scope, |binder| {
-            let tree = binder.filter(tree, select.selection.as_ref())?;
-            binder.project(tree, select, order_by)
+            let tree = binder.filter(tree, selection.as_ref())?;
+            binder.project(tree, rest)
         })
     }
 
-    fn project(&mut self, mut tree: Tree, select: &ast::Select, order_by: &[ast::OrderByExpr]) -> Result<Selection> {
+    fn project(&mut self, mut tree: Tree, projection: Projection) -> Result<Selection> {
+        let Projection { items, distinct, group_by, having, order_by } = projection;
         let mut clauses = Clauses::default();
         let is_sets =
             |key: &ast::Expr| matches!(key, ast::Expr::Rollup(_) | ast::Expr::Cube(_) | ast::Expr::GroupingSets(_));
-        self.scope().has_sets =
-            matches!(&select.group_by, ast::GroupByExpr::Expressions(keys, _) if keys.iter().any(is_sets));
+        self.scope().has_sets = matches!(group_by, ast::GroupByExpr::Expressions(keys, _) if keys.iter().any(is_sets));
         (self.scope().grouping, self.scope().windows) = (Some(Grouping::default()), Some(Vec::new()));
-        for item in &select.projection {
+        for item in items {
             self.add_outputs(item, &mut clauses.outputs)?;
         }
         clauses.order = self.order_by(order_by, &clauses.outputs)?;
-        if let Some(ast::Distinct::On(keys)) = &select.distinct {
+        if let Some(ast::Distinct::On(keys)) = distinct {
             clauses.distinct_on = keys.iter().map(|key| self.sort_key(key, &clauses.outputs)).collect::<Result<_>>()?;
             clauses.check_distinct_on()?;
         }
-        let series = self.scope().series.take();
+        self.bind_named_windows()?;
+        let (mut series, series_order) = self.scope().series.take().map(|rows| (rows.tree, rows.order)).unzip();
         let mut windows = self.scope().windows.take().unwrap_or_default();
-        clauses.having = select.having.iter().map(|having| self.condition(having)).collect::<Result<_>>()?;
+        clauses.having = having.iter().map(|having| self.condition(having)).collect::<Result<_>>()?;
         let grouping = self.scope().grouping.take().unwrap_or_default();
         let mut subqueries = std::mem::take(&mut self.scope().subqueries);
-        let sets = self.grouping_sets(&select.group_by, &clauses.outputs)?;
+        let sets = self.grouping_sets(group_by, &clauses.outputs)?;
+        let mut given_order = std::mem::take(&mut self.scope().order);
 
-        if sets.is_some() || !grouping.aggregates.is_empty() || !grouping.bits.is_empty() || select.having.is_some() {
+        if sets.is_some() || !grouping.aggregates.is_empty() || !grouping.bits.is_empty() || having.is_some() {
             let scalars = clauses.scalars_mut().chain(windows.iter_mut().flat_map(|window| window.scalars_mut()));
             tree = self.group(tree, &sets.unwrap_or_else(|| vec![Vec::new()]), grouping, scalars, &mut subqueries)?;
+            given_order.clear();
         }
-        let tree = self.attach(tree, subqueries)?.filter(std::mem::take(&mut clauses.having));
-        let tree = windows.into_iter().fold(tree, |tree, window| self.add_window(tree, window));
-        let tree = series.into_iter().fold(tree, |tree, series| tree.join(JoinKind::Inner, series, Vec::new()));
-        match &select.distinct {
-            Some(ast::Distinct::Distinct) => self.distinct(tree, clauses),
-            _ => Ok(self.arrange(tree, clauses)),
+        let tree = self.attach_around(tree, subqueries, std::mem::take(&mut clauses.having))?;
+        let tree = windows.into_iter().fold(tree, |tree, window| self.add_window(tree, window, &given_order));
+
+        // As in PostgreSQL, a series that no key of the sort needs comes after the sort, and so after DISTINCT ON.
+        let is_distinct = distinct == Some(&ast::Distinct::Distinct);
+        let keys = Vec::from_iter(clauses.order.iter().map(|(key, _)| key).chain(&clauses.distinct_on));
+        let is_sorted_first = |series: &mut Tree| !keys.iter().any(|key| key.uses_any(&series.columns()));
+        let late_series = series.take_if(|series| !order_by.is_empty() && !is_distinct && is_sorted_first(series));
+        let repeated = |tree: Tree, series: Tree| tree.join(JoinKind::Inner, series, Vec::new());
+        let tree = series.into_iter().fold(tree, repeated);
+        if is_distinct {
+            return self.distinct(tree, clauses);
         }
+        if order_by.is_empty() {
+            clauses.order = given_order.iter().map(|(key, direction)| (key.scalar(), *direction)).collect();
+        }
+        let Selection { tree, outputs, mut order } = self.arrange(tree, clauses);
+        if !order.is_empty() {
+            order.extend(series_order.into_iter().flatten());
+        }
+        Ok(Selection { tree: late_series.into_iter().fold(tree, repeated), outputs, order })
     }
 
     pub(super) fn add_outputs(&mut self, item: &ast::SelectItem, outputs: &mut Vec<(String, Scalar)>) -> Result<()> {
@@ -125,10 +180,11 @@ impl Binder<'_> {
         use ast::{SelectItem, SelectItemQualifiedWildcardKind::ObjectName};
         let table = match item {
             SelectItem::UnnamedExpr(expr) => return Ok(vec![(output_name(expr), self.expr(expr)?)]),
-            SelectItem::ExprWithAlias { expr, alias } => return Ok(vec![(identifier(alias), self.expr(expr)?)]),
-            SelectItem::Wildcard(options) if options.to_string().is_empty() => None,
-            SelectItem::QualifiedWildcard(ObjectName(table), options) if options.to_string().is_empty() => {
-                Some(last_name(table))
+            SelectItem::ExprWithAlias { expr, alias } => return Ok(vec![(alias_name(alias)?, self.expr(expr)?)]),
+            SelectItem::Wildcard(options) if is_plain(options) => None,
+            SelectItem::QualifiedWildcard(ObjectName(table), options) if is_plain(options) => {
+                let parts = Vec::from_iter(table.0.iter().filter_map(|part| part.as_ident()).map(identifier));
+                Some(table_name(&parts)?.to_owned())
             }
             other => return Err(Error::unsupported(other)),
         };
@@ -146,13 +202,16 @@ impl Binder<'_> {
         order_by: &[ast::OrderByExpr],
         outputs: &[(String, Scalar)],
     ) -> Result<Vec<(Scalar, Direction)>> {
-        order_by.iter().map(|each| Ok((self.sort_key(&each.expr, outputs)?, direction(each)))).collect()
+        sort_keys(order_by)?.into_iter().map(|(key, direction)| Ok((self.sort_key(key, outputs)?, direction))).collect()
     }
 
-    /// A name or a number means a column of the output, if there is one.
+    /// A name or a number means a column of the output, if there is one. Parentheses around it change nothing.
     pub(super) fn sort_key(&mut self, key: &ast::Expr, outputs: &[(String, Scalar)]) -> Result<Scalar> {
-        let found = match key {
-            ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Number(number, _), .. }) => {
+        let found = match without_parentheses(key) {
+            ast::Expr::UnaryOp { op: ast::UnaryOperator::Minus, expr } if is_constant(expr) => {
+                return Err(not_listed(format!("position {key} is not in the select list")));
+            }
+            ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Number(number, _), span: _ }) => {
                 let output = number.parse::<usize>().ok().and_then(|number| outputs.get(number.checked_sub(1)?));
                 Some(&output.ok_or_else(|| not_listed(format!("position {number} is not in the select list")))?.1)
             }
@@ -164,6 +223,7 @@ impl Binder<'_> {
                 }
                 first
             }
+            other if is_constant(other) => return Err(syntax(format!("{other} is a constant, and not a position"))),
             _ => None,
         };
         let key = found.cloned().map_or_else(|| self.expr(key), Ok)?;
@@ -205,7 +265,7 @@ impl Binder<'_> {
     }
 
     /// Computes what the rows are ordered by, and applies `DISTINCT ON`.
-    fn arrange(&mut self, tree: Tree, Clauses { mut outputs, distinct_on, order, .. }: Clauses) -> Selection {
+    fn arrange(&mut self, tree: Tree, Clauses { mut outputs, distinct_on, order, having: _ }: Clauses) -> Selection {
         let (available, mut computed) = (tree.columns(), Vec::new());
         let mut column =
             |key: Scalar| self.column_for(build::sortable(key.clone()), &key.to_string(), &available, &mut computed);
@@ -222,10 +282,42 @@ impl Binder<'_> {
     }
 }
 
-/// NULL sorts as if it were larger than any value.
-pub fn direction(order: &ast::OrderByExpr) -> Direction {
-    let descending = order.options.asc == Some(false);
-    Direction { descending, nulls_first: order.options.nulls_first.unwrap_or(descending) }
+/// The expressions of an `ORDER BY`, each with its direction. NULL sorts as if it were larger than any value.
+pub fn sort_keys(order_by: &[ast::OrderByExpr]) -> Result<Vec<(&ast::Expr, Direction)>> {
+    let mut keys = Vec::new();
+    for ast::OrderByExpr { expr, options: ast::OrderByOptions { asc, nulls_first }, with_fill } in order_by {
+        refuse_foreign(&[with_fill.is_some()])?;
+        let descending = *asc == Some(false);
+        keys.push((expr, Direction { descending, nulls_first: nulls_first.unwrap_or(descending) }));
+    }
+    Ok(keys)
+}
+
+pub fn without_parentheses(mut expr: &ast::Expr) -> &ast::Expr {
+    while let ast::Expr::Nested(inner) = expr {
+        expr = inner;
+    }
+    expr
+}
+
+/// Whether it is a literal that has no cast. A parameter is none.
+fn is_constant(expr: &ast::Expr) -> bool {
+    matches!(without_parentheses(expr), ast::Expr::Value(literal) if !matches!(literal.value, ast::Value::Placeholder(_)))
+}
+
+fn is_plain(wildcard: &ast::WildcardAdditionalOptions) -> bool {
+    matches!(
+        wildcard,
+        ast::WildcardAdditionalOptions {
+            wildcard_token: _,
+            opt_ilike: None,
+            opt_exclude: None,
+            opt_except: None,
+            opt_replace: None,
+            opt_rename: None,
+            opt_alias: None,
+        }
+    )
 }
 
 fn not_listed(message: impl Into<String>) -> Error {

@@ -5,17 +5,26 @@
 use arrow::datatypes::DataType;
 use datafusion::logical_expr::Operator;
 
+use super::guard::{self, Reach};
 use super::operator::{comparison, operands};
 use super::{Binder, check_size, syntax};
-use crate::scalar::{Column, Scalar, build};
+use crate::scalar::{Column, Columns, Scalar, build};
 use crate::tree::{Branch, Dependent, JoinKind, Tree};
 use crate::{Error, Result, ast};
+
+/// A guard that tests an earlier subquery copies all that is joined so far, so a chain of them doubles the tree each
+/// time. Past this size, a tenth of what a statement may have, such tests are left out of guards.
+const MAX_COPIED_FOR_GUARD: usize = 100;
 
 pub struct Subquery {
     pub rows: Branch,
     column: Column,
     /// Whether the column says if there is a row, or else holds the only one.
     exists: bool,
+    /// The columns through which it is read: its own, and those of a test that it is a part or an operand of.
+    read_through: Columns,
+    /// The whole expression that reads them.
+    pub user: Scalar,
 }
 
 /// A test of a subquery, before any `NOT`.
@@ -28,8 +37,19 @@ pub struct Test {
 }
 
 impl Subquery {
+    fn new(rows: Branch, column: Column, exists: bool) -> Self {
+        Self { rows, user: column.scalar(), read_through: [column.clone()].into(), column, exists }
+    }
+
     pub fn is_used_by(&self, scalar: &Scalar) -> bool {
-        scalar.columns().contains(&self.column)
+        scalar.uses_any(&self.read_through)
+    }
+
+    /// Says that it is read only as a part of `scalar`, if it is read there.
+    pub fn note_use(&mut self, scalar: &Scalar) {
+        if self.is_used_by(scalar) {
+            self.user = scalar.clone();
+        }
     }
 }
 
@@ -60,10 +80,52 @@ impl Binder<'_> {
         Ok(tree)
     }
 
+    /// Adds the columns of `subqueries` to `tree` and filters it. Only those that `predicates` need meet all its rows.
+    pub(super) fn attach_around(
+        &mut self,
+        tree: Tree,
+        mut subqueries: Vec<Subquery>,
+        predicates: Vec<Scalar>,
+    ) -> Result<Tree> {
+        let needed = subqueries.extract_if(.., |each| predicates.iter().any(|test| each.is_used_by(test))).collect();
+        let filtered = self.attach(tree, needed)?.filter(predicates);
+        self.attach(filtered, subqueries)
+    }
+
     /// Adds the columns of `subqueries` to `tree`.
-    pub(super) fn attach(&mut self, mut tree: Tree, subqueries: Vec<Subquery>) -> Result<Tree> {
+    pub(super) fn attach(&mut self, tree: Tree, subqueries: Vec<Subquery>) -> Result<Tree> {
+        self.attach_beside(tree, &Columns::new(), subqueries)
+    }
+
+    /// As [`Self::attach`], for a tree that will be joined to the columns `lateral` and may refer to them.
+    pub(super) fn attach_beside(
+        &mut self,
+        mut tree: Tree,
+        lateral: &Columns,
+        subqueries: Vec<Subquery>,
+    ) -> Result<Tree> {
+        if subqueries.is_empty() {
+            return Ok(tree);
+        }
+        let enclosing = self.scopes.iter().rev().skip(1).flat_map(|scope| &scope.names).map(|name| name.column.clone());
+        let given = &tree.columns() | &enclosing.collect();
         let mut source = Tree::unit();
-        for Subquery { rows, column, exists } in subqueries {
+        for Subquery { mut rows, column, exists, read_through, user } in subqueries {
+            let is_small = tree.operators().len() <= MAX_COPIED_FOR_GUARD;
+            let for_choices = &(&given | lateral) | &if is_small { tree.columns() } else { Columns::new() };
+            let reach = Reach { columns: &read_through, for_choices: &for_choices, for_connectives: Some(&given) };
+            let guard = if user.uses_any(&read_through) { reach.guard(&user) } else { build::boolean(true) };
+            if guard != build::boolean(true) {
+                let only_connectives = Reach { for_connectives: None, ..reach }.guard(&user) == build::boolean(true);
+                let reached = self.ids.column("reached", DataType::Boolean);
+                guard::apply(&mut rows.tree, &reached.scalar(), only_connectives);
+                if rows.tree.free_columns().contains(&reached) {
+                    if (&guard.columns() & &tree.columns()).is_subset(&source.columns()) {
+                        source = source.map(vec![(reached.clone(), guard.clone())]);
+                    }
+                    tree = tree.map(vec![(reached, guard.clone())]);
+                }
+            }
             if !(&rows.tree.free_columns() & &tree.columns()).is_subset(&source.columns()) {
                 source = tree.clone();
             }
@@ -71,7 +133,7 @@ impl Binder<'_> {
             tree = if exists {
                 dependent.join(tree, JoinKind::Mark(column), rows.tree, Vec::new())
             } else {
-                dependent.value(tree, rows, column)
+                dependent.value(tree, rows, column, guard)
             };
             check_size(&tree)?;
         }
@@ -82,19 +144,26 @@ impl Binder<'_> {
         let rows = self.query(query)?.into_branch();
         let [value] = &rows.columns[..] else { return Err(syntax("subquery must return only one column")) };
         let column = self.ids.copy(value);
-        self.scope().subqueries.push(Subquery { rows, column: column.clone(), exists: false });
+        self.scope().subqueries.push(Subquery::new(rows, column.clone(), false));
         Ok(column.scalar())
     }
 
     /// A test as a value: true, false or NULL.
     pub(super) fn truth(&mut self, Test { witnesses, doubts, negated }: Test) -> Scalar {
+        let operands = witnesses.free_columns();
         let mut exists = |tree| {
-            let column = self.ids.column("exists", DataType::Boolean);
-            let rows = Branch { tree, columns: Vec::new() };
-            self.scope().subqueries.push(Subquery { rows, column: column.clone(), exists: true });
-            column.scalar()
+            Subquery::new(Branch { tree, columns: Vec::new() }, self.ids.column("exists", DataType::Boolean), true)
         };
-        let (holds, doubted) = (exists(witnesses), build::or(doubts.into_iter().map(exists).collect::<Vec<_>>()));
+        let mut parts = Vec::from_iter([witnesses].into_iter().chain(doubts).map(&mut exists));
+        let columns: Columns = parts.iter().map(|part| part.column.clone()).collect();
+        let holds = parts[0].column.scalar();
+        let doubted = build::or(parts[1..].iter().map(|part| part.column.scalar()));
+        let earlier = &mut self.scope().subqueries;
+        let is_operand = |subquery: &&mut Subquery| !subquery.read_through.is_disjoint(&operands);
+        for subquery in earlier.iter_mut().filter(is_operand).chain(&mut parts) {
+            subquery.read_through.extend(columns.iter().cloned());
+        }
+        earlier.append(&mut parts);
         let truth = build::or([holds, build::and([doubted, build::null(&DataType::Boolean)])]);
         if negated { build::not(truth) } else { truth }
     }
@@ -112,7 +181,7 @@ impl Binder<'_> {
                 Test { witnesses: self.selection(subquery)?.tree, doubts: Vec::new(), negated: *negated }
             }
             InSubquery { expr, subquery, negated } => self.any(expr, Operator::Eq, subquery, *negated)?,
-            AnyOp { left, compare_op, right, .. } if let Subquery(query) = &**right => {
+            AnyOp { left, compare_op, right, is_some: _ } if let Subquery(query) = &**right => {
                 self.any(left, operator(compare_op)?, query, false)?
             }
             AllOp { left, compare_op, right } if let Subquery(query) = &**right => {

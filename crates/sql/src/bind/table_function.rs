@@ -1,4 +1,4 @@
-//! Functions in `FROM`: series, written-out arrays, windows of time, and `negative_rows`.
+//! Functions in `FROM`: series, written-out arrays, windows of time, and rows with their counts.
 
 use std::cmp::Ordering;
 
@@ -12,7 +12,7 @@ use super::scope::{Scope, name_all};
 use super::{Binder, Bound, refuse};
 use crate::kernel::Arithmetic::{Add, Multiply, Subtract};
 use crate::scalar::{Evaluator, Op, Scalar, build};
-use crate::tree::{Branch, JoinKind, Origin, Tree};
+use crate::tree::{Branch, Direction, JoinKind, Origin, Tree};
 use crate::types::{self, INTERVAL};
 use crate::{Error, Kind, Result, SqlState, ast};
 
@@ -32,6 +32,7 @@ impl Binder<'_> {
         let args = args.into_iter().map(|arg| self.cell(arg)).collect::<Result<Vec<_>>>()?;
         match (name, &args[..]) {
             ("negative_rows", [relation]) => self.negative_rows(relation),
+            ("signed_rows", [relation]) => self.signed_rows(name, relation),
             ("generate_series", [start, stop]) => self.series(start, stop, &build::literal(1)),
             ("generate_series", [start, stop, step]) => self.series(start, stop, step),
             _ => Err(no_function(name, &args)),
@@ -40,17 +41,28 @@ impl Binder<'_> {
 
     /// A series in a select list, which repeats each row once for each of its values.
     pub(super) fn listed_series(&mut self, args: &[ast::FunctionArg]) -> Result<Scalar> {
-        let Bound { tree, outputs, .. } = self.table_function("generate_series", args)?;
+        let series = self.table_function("generate_series", args)?;
+        let value = series.outputs[0].1.scalar();
         let scope = self.scope();
-        let misplaced = scope.windows.is_none() || scope.grouping.is_none() || scope.series.replace(tree).is_some();
+        let misplaced = scope.windows.is_none() || scope.grouping.is_none() || scope.series.replace(series).is_some();
         refuse(&[(misplaced, "generate_series(), other than in FROM or once in a select list,")])?;
-        Ok(outputs[0].1.scalar())
+        Ok(value)
+    }
+
+    /// Runs `bind` for a choice, which can't make a series for some rows only.
+    pub(super) fn without_series<T>(&mut self, choice: &str, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        let had_series = self.scope().series.is_some();
+        let bound = bind(self)?;
+        refuse(&[(!had_series && self.scope().series.is_some(), &format!("generate_series() in {choice}"))])?;
+        Ok(bound)
     }
 
     pub(super) fn unnest(&mut self, array: &ast::Expr) -> Result<Bound> {
-        let items = self.within(Scope::default(), |binder| binder.array_items(array, &DataType::Null))?;
-        let items = self.unify("ARRAY", items)?;
-        Ok(self.column_of(&items.first().map_or(DataType::Utf8, Scalar::data_type), items))
+        let array = self.array(array, &DataType::Null)?;
+        refuse(&[(!self.scope().subqueries.is_empty(), "a subquery here")])?;
+        let items = self.unify("ARRAY", array.items.unwrap_or_default())?;
+        let data_type = items.first().map_or(array.item_type, Scalar::data_type);
+        Ok(self.column_of(if data_type == DataType::Null { &DataType::Utf8 } else { &data_type }, items))
     }
 
     fn column_of(&mut self, data_type: &DataType, values: Vec<Scalar>) -> Bound {
@@ -96,17 +108,22 @@ impl Binder<'_> {
         if values.iter().any(ScalarValue::is_null) {
             return Ok(self.column_of(&data_type, Vec::new()));
         }
+        let descending = !holds(&step, Operator::Gt, &zero)?;
+        let in_order = |rows: Bound| {
+            let order = vec![(rows.outputs[0].1.clone(), Direction { descending, nulls_first: false })];
+            Bound { order, ..rows }
+        };
         if self.session.is_some() && data_type.is_integer() {
-            return self.streamed_series(&values, &data_type);
+            return self.streamed_series(&values, &data_type).map(in_order);
         }
-        let past = if holds(&step, Operator::Gt, &zero)? { Ordering::Greater } else { Ordering::Less };
+        let past = if descending { Ordering::Less } else { Ordering::Greater };
         let (mut next, mut series) = (Scalar::Literal(values[0].clone()), Vec::new());
         while next.as_literal().is_some_and(|value| value.partial_cmp(&values[1]) != Some(past)) {
             refuse(&[(series.len() == MAX_SERIES, &format!("here, a series of more than {MAX_SERIES} rows"))])?;
             series.push(next.clone());
             next = build::cast(build::arithmetic(next, Add, step.clone())?, &data_type);
         }
-        Ok(self.column_of(&data_type, series))
+        Ok(in_order(self.column_of(&data_type, series)))
     }
 
     fn streamed_series(&mut self, values: &[ScalarValue], data_type: &DataType) -> Result<Bound> {
@@ -132,7 +149,7 @@ impl Binder<'_> {
     ) -> Result<Bound> {
         let ast::Expr::Identifier(name) = rows else { return Err(Error::unsupported(format!("windows of {rows}"))) };
         let Bound { mut tree, mut outputs, order } = self.named(&ast::ObjectName::from(vec![name.clone()]))?;
-        let time = self.within(Scope::of(name_all(None, None, outputs.clone())?), |binder| binder.expr(time))?;
+        let time = self.within(Scope::of(name_all(None, None, outputs.clone())?), |binder| binder.cell(time))?;
         let time = if time.data_type() == DataType::Date32 { build::cast(time, &types::TIMESTAMP) } else { time };
         let (slide, size) = (self.cell(slide)?, self.cell(size)?);
         let (slide, size) = (self.implicit(slide, &INTERVAL)?, self.implicit(size, &INTERVAL)?);
@@ -157,18 +174,21 @@ impl Binder<'_> {
         Ok(Bound { tree: tree.map(computed), outputs, order })
     }
 
-    fn negative_rows(&mut self, name: &Scalar) -> Result<Bound> {
-        let name = name
-            .as_text()
-            .ok_or_else(|| Error::new(SqlState::UNDEFINED_FUNCTION, "negative_rows() takes one quoted name"))?;
-        let relation = self.catalog.relation(name)?;
+    /// Each of a relation's rows once, and then its count.
+    fn signed_rows(&mut self, function: &str, name: &Scalar) -> Result<Bound> {
+        let no_name = || Error::new(SqlState::UNDEFINED_FUNCTION, format!("{function}() takes one quoted name"));
+        let relation = self.catalog.relation(name.as_text().ok_or_else(no_name)?)?;
         refuse(&[(
             matches!(relation.kind, Kind::View | Kind::Index { .. }),
-            "negative_rows() of a plain view or an index",
+            &format!("{function}() of a plain view or an index"),
         )])?;
         self.named.insert(relation.id);
-        let bound = self.get(Origin::Signed(relation.clone()), &relation.signed_schema());
-        let count = bound.columns()[relation.schema.fields().len()].scalar();
+        Ok(self.get(Origin::Signed(relation.clone()), &relation.signed_schema()))
+    }
+
+    fn negative_rows(&mut self, name: &Scalar) -> Result<Bound> {
+        let bound = self.signed_rows("negative_rows", name)?;
+        let count = bound.columns().pop().ok_or_else(|| Error::internal("signed rows have no count"))?.scalar();
         Ok(Bound { tree: bound.tree.filter(vec![build::test(count, Operator::Lt, build::literal(0_i64))]), ..bound })
     }
 }

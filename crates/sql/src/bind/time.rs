@@ -8,6 +8,7 @@ use super::Binder;
 use super::expr::quoted;
 use super::function::borrowed;
 use crate::kernel::Arithmetic::{Add, Divide, Multiply, Remainder, Subtract};
+use crate::kernel::interval::{IntervalPart, Unit};
 use crate::kernel::{Kernel, Limit, MICROS_PER_DAY, Period, check_template};
 use crate::scalar::{Evaluator, Op, Scalar, build};
 use crate::types::{self, INTERVAL, TIMESTAMP, timestamptz};
@@ -15,6 +16,8 @@ use crate::{Error, Result, SqlState};
 
 /// Buckets count from a Monday, so that weeks start on one.
 const BUCKET_ORIGIN: &str = "2000-01-03";
+/// PostgreSQL counts from 2000, which decides how it rounds a float to a microsecond.
+const SECONDS_TO_2000: i64 = 946_684_800;
 
 impl Binder<'_> {
     /// Binds the call if `name` is a function of time.
@@ -25,6 +28,14 @@ impl Binder<'_> {
             ("current_date", []) => build::cast(self.now(), &DataType::Date32),
             ("current_tick", []) => build::tick_of(self.now()),
             ("mz_now", []) => build::call(Op::Now, Vec::new(), DataType::Null),
+            // PostgreSQL rounds twice: the microseconds, and then their quotient.
+            ("date_part", [field, stamp])
+                if field.as_text().is_some_and(|field| field.eq_ignore_ascii_case("epoch"))
+                    && matches!(stamp.data_type(), DataType::Timestamp(..)) =>
+            {
+                let micros = build::cast(build::cast(stamp.clone(), &DataType::Int64), &DataType::Float64);
+                build::arithmetic(micros, Divide, build::literal(1e6))?
+            }
             ("date_part", [field, value]) => build::cast(
                 self.word(field, "day").and_then(|field| self.extract(&field.to_lowercase(), value.clone()))?,
                 &DataType::Float64,
@@ -37,9 +48,15 @@ impl Binder<'_> {
             }
             ("date_trunc", [unit, value, zone]) => {
                 let instant = self.implicit(value.clone(), &timestamptz())?;
-                let local = self.call("timezone", vec![zone.clone(), instant])?;
-                let start = self.call(name, vec![unit.clone(), local])?;
-                self.call("timezone", vec![zone.clone(), start])?
+                let local = self.call("timezone", vec![zone.clone(), instant.clone()])?;
+                let start = self.call(name, vec![unit.clone(), local.clone()])?;
+                match Period::named(&self.word(unit, "day")?.to_lowercase()) {
+                    // An hour that the clocks show twice starts twice, so its start is found without the zone.
+                    Some(Period::Micros { length, .. }) if length < MICROS_PER_DAY => {
+                        build::arithmetic(instant, Subtract, build::arithmetic(local, Subtract, start)?)?
+                    }
+                    _ => self.call("timezone", vec![zone.clone(), start])?,
+                }
             }
             ("date", [value]) => self.cast(value.clone(), &types::Declared::Exactly(DataType::Date32))?,
             ("age", [start]) => {
@@ -47,10 +64,16 @@ impl Binder<'_> {
                 self.call(name, vec![today, start.clone()])?
             }
             ("age", [end, start]) => {
-                build::kernel(Kernel::Age, vec![self.instant(end)?, self.instant(start)?], INTERVAL)
+                let end =
+                    if start.data_type() == TIMESTAMP { self.decide(end.clone(), &TIMESTAMP)? } else { end.clone() };
+                let end = self.instant(&end)?;
+                let start = self.decide(start.clone(), &end.data_type())?;
+                build::kernel(Kernel::Age, vec![end, self.instant(&start)?], INTERVAL)
             }
             ("to_char", [value, template]) if value.data_type().is_temporal() && value.data_type() != INTERVAL => {
-                build::kernel(Kernel::Print, vec![self.template(template)?, self.instant(value)?], DataType::Utf8)
+                let args = vec![self.template(template)?, self.instant(value)?];
+                let text = build::kernel(Kernel::Print, args, DataType::Utf8);
+                if template.as_text() != Some("") { text } else { build::null(&DataType::Utf8) }
             }
             ("to_timestamp" | "to_date", [text, template]) => {
                 let args = vec![self.template(template)?, self.implicit(text.clone(), &DataType::Utf8)?];
@@ -65,6 +88,9 @@ impl Binder<'_> {
                 let (whole, float) = (&DataType::Int32, &DataType::Float64);
                 let fields = [field(hour, whole, 24)?, field(minute, whole, 59)?, field(second, float, 60)?];
                 let time = self.interval_of(&fields, 4)?;
+                let micros = build::kernel(Kernel::Part(IntervalPart::Micros), vec![time.clone()], DataType::Int64);
+                let hours = build::arithmetic(micros, Divide, build::literal(3.6e9))?;
+                let time = build::kernel(Kernel::Within(Limit::Clock(24)), vec![hours, time], INTERVAL);
                 let stamp = build::arithmetic(date, Add, time)?;
                 if name == "make_timestamp" { stamp } else { build::cast(stamp, &timestamptz()) }
             }
@@ -75,8 +101,17 @@ impl Binder<'_> {
             }
             ("to_timestamp", [seconds]) => {
                 let seconds = self.decide(seconds.clone(), &DataType::Float64)?;
-                let micros = build::arithmetic(seconds, Multiply, build::literal(1_000_000_i64))?;
-                build::cast(build::cast(micros, &DataType::Int64), &timestamptz())
+                let micros_of = |seconds| {
+                    build::arithmetic(seconds, Multiply, build::literal(1_000_000_i64))
+                        .map(|micros| build::cast(micros, &DataType::Int64))
+                };
+                let micros = if seconds.data_type() == DataType::Float64 {
+                    let since_2000 = micros_of(build::arithmetic(seconds, Subtract, build::literal(SECONDS_TO_2000))?)?;
+                    build::arithmetic(since_2000, Add, micros_of(build::literal(SECONDS_TO_2000))?)?
+                } else {
+                    micros_of(seconds)?
+                };
+                build::cast(micros, &timestamptz())
             }
             ("make_date", [year, month, day]) => self.date_of(year, month, day)?,
             ("timezone", [zone, value]) => {
@@ -161,37 +196,18 @@ impl Binder<'_> {
     }
 
     pub(super) fn extract(&mut self, field: &str, value: Scalar) -> Result<Scalar> {
-        let is_interval = value.data_type() == INTERVAL;
-        let value = if is_interval { value } else { build::cast(self.instant(&value)?, &TIMESTAMP) };
+        if value.data_type() == INTERVAL {
+            return extract_from_interval(field, &value);
+        }
+        let value = build::cast(self.instant(&value)?, &TIMESTAMP);
         // DataFusion would give NULL for a time that is too far away.
-        let near = if is_interval { value.clone() } else { build::within(Limit::Calendar, value.clone()) };
+        let near = build::within(Limit::Calendar, value.clone());
         let part = |name: &str| borrowed("date_part", vec![build::literal(name), near.clone()]);
-        let shifted = |count: Scalar, places: i8| {
-            build::arithmetic(count, Multiply, build::literal(ScalarValue::Decimal128(Some(1), places as u8, places)))
-        };
         let whole = |number| build::cast(number, &DataType::Decimal128(10, 0));
         match field.trim_end_matches('s') {
-            "epoch" if is_interval => {
-                // A year of an interval lasts 365.25 days here, and not twelve times 30.
-                let extra = build::arithmetic(part("year")?, Multiply, build::literal(453_600_000_000_000_i64))?;
-                let nanos = build::arithmetic(build::sortable(value.clone()), Add, extra)?;
-                Ok(build::cast(shifted(nanos, 9)?, &DataType::Decimal128(25, 6)))
-            }
             "epoch" => shifted(build::cast(value.clone(), &DataType::Int64), 6),
-            "second" | "millisecond" | "microsecond" if is_interval => {
-                let nanos =
-                    build::arithmetic(build::sortable(value.clone()), Remainder, build::literal(60_000_000_000_i64))?;
-                let places = if field.starts_with('s') {
-                    6
-                } else if field.starts_with("mil") {
-                    3
-                } else {
-                    0
-                };
-                Ok(build::cast(shifted(nanos, places + 3)?, &DataType::Decimal128(14, places)))
-            }
             // There is no year 0: the year before 1 is -1, and so is its century.
-            name @ ("year" | "isoyear" | "decade" | "century" | "millennium") if !is_interval => {
+            name @ ("year" | "isoyear" | "decade" | "century" | "millennium") => {
                 let (years, after, before) = match name {
                     "decade" => (10, 0, -9),
                     "century" => (100, 99, -100),
@@ -203,11 +219,11 @@ impl Binder<'_> {
                 let ahead = build::case([(is_after, build::literal(after))], build::literal(before));
                 build::arithmetic(build::arithmetic(year, Add, ahead)?, Divide, build::literal(years)).map(whole)
             }
-            "second" if !is_interval => shifted(part("microsecond")?, 6),
-            "millisecond" if !is_interval => shifted(part("microsecond")?, 3),
-            name @ ("year" | "month" | "day" | "hour" | "minute") => part(name).map(whole),
-            name @ ("microsecond" | "quarter" | "week" | "dow" | "doy") if !is_interval => part(name).map(whole),
-            "isodow" if !is_interval => {
+            "second" => shifted(part("microsecond")?, 6),
+            "millisecond" => shifted(part("microsecond")?, 3),
+            name @ ("month" | "day" | "hour" | "minute") => part(name).map(whole),
+            name @ ("microsecond" | "quarter" | "week" | "dow" | "doy") => part(name).map(whole),
+            "isodow" => {
                 let sunday = build::test(part("dow")?, Operator::Eq, build::literal(0));
                 Ok(whole(build::case([(sunday, build::literal(7))], part("dow")?)))
             }
@@ -226,4 +242,36 @@ impl Binder<'_> {
         let text = self.word(template, "")?;
         check_template(&text).map(|()| build::literal(text.as_str()))
     }
+}
+
+/// `count` over ten to the power of `places`.
+fn shifted(count: Scalar, places: i8) -> Result<Scalar> {
+    let unit = ScalarValue::Decimal128(Some(1), places.max(1) as u8, places);
+    build::arithmetic(count, Multiply, build::literal(unit))
+}
+
+/// Each field comes from one of the interval's three parts, and has that part's sign.
+fn extract_from_interval(field: &str, interval: &Scalar) -> Result<Scalar> {
+    use IntervalPart::{Days, Micros, Months};
+    let part = |part| build::kernel(Kernel::Part(part), vec![interval.clone()], DataType::Int64);
+    let by = |value: Scalar, op, amount: i64| build::arithmetic(value, op, build::literal(amount));
+    if field == "epoch" {
+        // A year of an interval lasts 365.25 days here, which is 5.25 more than twelve times 30.
+        let years = build::cast(by(part(Months), Divide, 12)?, &DataType::Decimal128(10, 0));
+        let extra_nanos = by(years, Multiply, 21 * MICROS_PER_DAY / 4 * 1000)?;
+        let nanos = build::arithmetic(build::sortable(interval.clone()), Add, extra_nanos)?;
+        return Ok(build::cast(shifted(nanos, 9)?, &DataType::Decimal128(25, 6)));
+    }
+    let unit = Unit::named(field).filter(|unit| *unit != Unit(Days, 7));
+    let Unit(of, size) = unit.ok_or_else(|| Error::unsupported(format!("extracting {field} from INTERVAL")))?;
+    let count = match (of, size) {
+        (Months, 1) => by(part(Months), Remainder, 12)?,
+        (Micros, 60_000_000) => by(by(part(Micros), Divide, size)?, Remainder, 60)?,
+        (Micros, ..=1_000_000) => {
+            let in_minute = build::cast(by(part(Micros), Remainder, 60_000_000)?, &DataType::Int32);
+            return shifted(in_minute, size.ilog10() as i8);
+        }
+        _ => by(part(of), Divide, size)?,
+    };
+    Ok(build::cast(count, &DataType::Decimal128(10, 0)))
 }

@@ -4,17 +4,17 @@ use arrow::datatypes::{DataType, Field};
 use dataflow::Ranking;
 use datafusion::common::ScalarValue;
 use datafusion::functions_window::all_default_window_functions;
+use datafusion::logical_expr::WindowFrame;
 use datafusion::logical_expr::function::WindowUDFFieldArgs;
-use datafusion::logical_expr::{WindowFrame, WindowFrameBound, WindowFrameUnits};
 
 use super::aggregate::is_aggregate;
-use super::expr::number;
+use super::call::CallClauses;
 use super::function::{arguments, no_function};
-use super::select::direction;
+use super::select::sort_keys;
 use super::{Binder, refuse};
 use crate::scalar::{Column, Evaluator, Scalar, build};
 use crate::statement::identifier;
-use crate::tree::{Aggregator, Direction, Top, Tree, Window, WindowFunction};
+use crate::tree::{Aggregator, Direction, Order, Top, Tree, Window, WindowFunction};
 use crate::{Error, Result, SqlState, ast, types};
 
 /// A window function whose column expressions use, and which is not computed yet.
@@ -44,7 +44,8 @@ impl Windowed {
 }
 
 impl Binder<'_> {
-    pub(super) fn window(&mut self, name: &str, function: &ast::Function, over: &ast::WindowType) -> Result<Scalar> {
+    pub(super) fn window(&mut self, call: &CallClauses, over: &ast::WindowType) -> Result<Scalar> {
+        let name = call.name.as_str();
         let Some(mut windows) = self.scope().windows.take() else {
             return Err(Error::new(
                 SqlState::new(b"42P20"),
@@ -58,23 +59,20 @@ impl Binder<'_> {
             column.scalar()
         };
         let result = match name {
-            "row_number" | "rank" | "dense_rank" if !is_bare(function) => return Err(Error::unsupported(function)),
+            "row_number" | "rank" | "dense_rank" if !call.plain_args()?.is_empty() => {
+                return Err(Error::unsupported(format!("{name}() with arguments")));
+            }
             "row_number" => add(self, Computation::Rank(Ranking::RowNumber), Vec::new(), DataType::Int64),
             "rank" => add(self, Computation::Rank(Ranking::Rank), Vec::new(), DataType::Int64),
             "dense_rank" => add(self, Computation::Rank(Ranking::DenseRank), Vec::new(), DataType::Int64),
-            _ if is_aggregate(name) => {
-                self.aggregate_call(name, function)?.expand(name, &mut |aggregate, data_type| {
-                    let other = matches!(aggregate.function, Aggregator::Other(..));
-                    refuse(&[
-                        (aggregate.distinct, "DISTINCT in a window"),
-                        (other, &format!("{name}() over a window")),
-                    ])?;
-                    let computation = Computation::Function(WindowFunction::Aggregate(aggregate.function));
-                    Ok(add(self, computation, aggregate.args, data_type))
-                })?
-            }
+            _ if is_aggregate(name) => self.aggregate_call(call)?.expand(name, &mut |aggregate, data_type| {
+                let other = matches!(aggregate.function, Aggregator::Other(..));
+                refuse(&[(aggregate.distinct, "DISTINCT in a window"), (other, &format!("{name}() over a window"))])?;
+                let computation = Computation::Function(WindowFunction::Aggregate(aggregate.function));
+                Ok(add(self, computation, aggregate.args, data_type))
+            })?,
             _ => {
-                let (function, args, data_type) = self.window_function(name, function)?;
+                let (function, args, data_type) = self.window_function(name, call.plain_args()?)?;
                 let result = if name == "ntile" { DataType::Int32 } else { types::canonical(&data_type) };
                 build::cast(add(self, Computation::Function(function), args, data_type), &result)
             }
@@ -84,20 +82,25 @@ impl Binder<'_> {
     }
 
     /// `lag`, `ntile` and the like, whose second arguments are whole numbers and whose third are like their first.
-    fn window_function(&mut self, name: &str, call: &ast::Function) -> Result<(WindowFunction, Vec<Scalar>, DataType)> {
-        let ast::FunctionArguments::List(list) = &call.args else { return Err(Error::unsupported(call)) };
-        refuse(&[(!list.clauses.is_empty() || call.filter.is_some(), &call.to_string())])?;
-        let mut args = arguments(&list.args)?.into_iter().map(|arg| self.expr(arg)).collect::<Result<Vec<_>>>()?;
+    fn window_function(
+        &mut self,
+        name: &str,
+        args: &[ast::FunctionArg],
+    ) -> Result<(WindowFunction, Vec<Scalar>, DataType)> {
+        let mut args = arguments(args)?.into_iter().map(|arg| self.expr(arg)).collect::<Result<Vec<_>>>()?;
         match &mut args[..] {
             [value, _, otherwise] => {
                 let both = self.unify(name, vec![value.clone(), otherwise.clone()])?;
                 (*value, *otherwise) = (both[0].clone(), both[1].clone());
             }
+            [count] if name == "ntile" => *count = self.decide(count.clone(), &DataType::Int32)?,
             [value, ..] => *value = self.decide(value.clone(), &DataType::Utf8)?,
             [] => {}
         }
         if let Some(offset) = args.get_mut(1) {
             *offset = self.implicit(offset.clone(), &DataType::Int64)?;
+            // PostgreSQL's offset is an INTEGER. DataFusion would overflow on a much larger one.
+            offset.as_literal().map(|offset| Evaluator::cast(offset, &DataType::Int32)).transpose()?;
             match offset.as_literal() {
                 Some(ScalarValue::Int64(None)) => return Err(Error::unsupported(format!("{name}() at NULL"))),
                 Some(ScalarValue::Int64(Some(..=0))) if name == "nth_value" => {
@@ -117,25 +120,39 @@ impl Binder<'_> {
     }
 
     fn over(&mut self, over: &ast::WindowType) -> Result<Over> {
-        let mut spec = match over {
+        let ast::WindowSpec { window_name, mut partition_by, mut order_by, window_frame } = match over {
             ast::WindowType::WindowSpec(spec) => spec.clone(),
             ast::WindowType::NamedWindow(name) => self.named_window(name)?,
         };
-        if let Some(name) = &spec.window_name {
+        if let Some(name) = &window_name {
             let base = self.named_window(name)?;
-            spec.partition_by = base.partition_by;
-            spec.order_by.extend(base.order_by);
+            let sorts_twice = !order_by.is_empty() && !base.order_by.is_empty();
+            if !partition_by.is_empty() || sorts_twice || base.window_frame.is_some() {
+                let message = format!("cannot override the partition, the order or the frame of window \"{name}\"");
+                return Err(Error::new(SqlState::new(b"42P20"), message));
+            }
+            partition_by = base.partition_by;
+            order_by.extend(base.order_by);
         }
-        let mut key = |expr| self.decided(expr).map(build::sortable);
-        let partition = spec.partition_by.iter().map(&mut key).collect::<Result<_>>()?;
-        let order =
-            spec.order_by.iter().map(|each| Ok((key(&each.expr)?, direction(each)))).collect::<Result<Vec<_>>>()?;
-        let frame = match spec.window_frame {
-            Some(frame) => typed_frame(frame.try_into()?, &order)?,
-            None if order.is_empty() => WindowFrame::new(None),
-            None => typed_frame(WindowFrame::new(Some(false)), &order)?,
-        };
+        let partition = partition_by.iter().map(|key| self.decided(key).map(build::sortable));
+        let partition = partition.collect::<Result<_>>()?;
+        let order = sort_keys(&order_by)?.into_iter().map(|(key, direction)| Ok((self.decided(key)?, direction)));
+        let mut order = order.collect::<Result<Vec<_>>>()?;
+        let frame = self.frame(window_frame.as_ref(), &mut order)?;
         Ok(Over { partition, order, frame })
+    }
+
+    /// Binds the whole `WINDOW` clause. One that no function uses may still be wrong, or hold an aggregate.
+    pub(super) fn bind_named_windows(&mut self) -> Result<()> {
+        let set_aside = (self.scope().windows.take(), std::mem::take(&mut self.scope().subqueries));
+        for ast::NamedWindowDefinition(_, window) in self.scope().named_windows.clone() {
+            match window {
+                ast::NamedWindowExpr::WindowSpec(spec) => self.over(&ast::WindowType::WindowSpec(spec))?,
+                ast::NamedWindowExpr::NamedWindow(_) => return Err(Error::unsupported("a WINDOW without parentheses")),
+            };
+        }
+        (self.scope().windows, self.scope().subqueries) = set_aside;
+        Ok(())
     }
 
     fn named_window(&mut self, name: &ast::Ident) -> Result<ast::WindowSpec> {
@@ -150,55 +167,36 @@ impl Binder<'_> {
         }
     }
 
-    pub(super) fn add_window(&mut self, tree: Tree, Windowed { column, computation, args, over }: Windowed) -> Tree {
+    /// A window that has no order of its own takes the rows in their `given_order`.
+    pub(super) fn add_window(&mut self, tree: Tree, window: Windowed, given_order: &Order) -> Tree {
+        let Windowed { column, computation, args, over } = window;
+        let ties = if over.order.is_empty() { given_order.clone() } else { Vec::new() };
         let (available, mut computed) = (tree.columns(), Vec::new());
         let mut column_for = |key: Scalar| self.column_for(key.clone(), &key.to_string(), &available, &mut computed);
         let partition = over.partition.into_iter().map(&mut column_for).collect();
-        let order = over.order.into_iter().map(|(key, direction)| (column_for(key), direction)).collect();
+        let mut order: Order = over.order.into_iter().map(|(key, direction)| (column_for(key), direction)).collect();
         let input = Box::new(tree.map(computed));
         match computation {
             Computation::Rank(ranking) => {
+                order.extend(ties.into_iter().filter(|_| ranking == Ranking::RowNumber));
                 Tree::Top { input, top: Top { partition, order, ranking, offset: 0, limit: None, rank: Some(column) } }
             }
-            Computation::Function(function) => Tree::Window {
-                input,
-                column,
-                window: Box::new(Window { function, args, partition, order, frame: over.frame }),
-            },
+            Computation::Function(function) => {
+                let mut window = Box::new(Window { function, args, partition, order, ties, frame: over.frame });
+                if !window.depends_on_ties() {
+                    window.ties.clear();
+                }
+                Tree::Window { input, column, window }
+            }
         }
     }
 }
 
-fn is_bare(call: &ast::Function) -> bool {
-    call.filter.is_none() && matches!(&call.args, ast::FunctionArguments::List(list) if list.args.is_empty())
-}
-
-/// The offsets of a `RANGE` frame are distances between values of what the window is ordered by.
-fn typed_frame(frame: WindowFrame, order: &[(Scalar, Direction)]) -> Result<WindowFrame> {
-    if frame.units == WindowFrameUnits::Rows {
-        return Ok(frame);
+/// Refuses a `WINDOW` clause that defines a name twice.
+pub fn check_names(windows: &[ast::NamedWindowDefinition]) -> Result<()> {
+    let mut names = std::collections::BTreeSet::new();
+    match windows.iter().map(|window| &window.0).find(|name| !names.insert(identifier(name))) {
+        Some(name) => Err(Error::new(SqlState::new(b"42P20"), format!("window \"{name}\" is already defined"))),
+        None => Ok(()),
     }
-    if frame.start_bound.is_unbounded() && frame.end_bound.is_unbounded() {
-        return Ok(WindowFrame::new(None));
-    }
-    let (key, _) = order.first().ok_or_else(|| Error::unsupported("a RANGE or GROUPS frame without ORDER BY"))?;
-    if frame.units == WindowFrameUnits::Groups {
-        return Ok(frame);
-    }
-    let distance = if key.data_type().is_temporal() { types::INTERVAL } else { key.data_type() };
-    let offset = |value: &ScalarValue| match value {
-        _ if value.is_null() => Ok(ScalarValue::try_from(&distance)?),
-        _ if order.len() > 1 => Err(Error::unsupported("a RANGE offset with several ORDER BY columns")),
-        _ if distance == types::INTERVAL || distance == DataType::Float64 => Evaluator::cast(value, &distance),
-        // One that was rounded would take in other rows.
-        _ => build::narrowed(&Scalar::Literal(number(&value.to_string())?), &distance)
-            .and_then(|exact| exact.as_literal().cloned())
-            .ok_or_else(|| Error::unsupported(format!("a RANGE of {value} for {}", types::name(&distance)))),
-    };
-    let bound = |bound: &WindowFrameBound| match bound {
-        WindowFrameBound::Preceding(value) => offset(value).map(WindowFrameBound::Preceding),
-        WindowFrameBound::Following(value) => offset(value).map(WindowFrameBound::Following),
-        WindowFrameBound::CurrentRow => Ok(WindowFrameBound::CurrentRow),
-    };
-    Ok(WindowFrame::new_bounds(frame.units, bound(&frame.start_bound)?, bound(&frame.end_bound)?))
 }

@@ -3,13 +3,16 @@
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
+use dataflow::Ranking;
 
+use super::from::{Mention, Source, both};
+use super::query::{QueryClauses, rows_of};
 use super::scope::{Scope, name_all};
 use super::select::Selection;
-use super::{Binder, Bound, last_name, refuse, syntax};
+use super::{Binder, Bound, alias_name, column_name, last_name, refuse, refuse_foreign, syntax};
 use crate::scalar::{Column, Scalar, build};
 use crate::statement::{identifier, relation_name};
-use crate::tree::{Branch, Dependent, JoinKind, Tree};
+use crate::tree::{Branch, Dependent, JoinKind, Top, Tree};
 use crate::{DIFF, Error, Relation, Result, SqlState, ast, types};
 
 pub struct BoundWrite {
@@ -20,47 +23,135 @@ pub struct BoundWrite {
     pub rows: Bound,
 }
 
+/// The clauses of an `INSERT` that have a meaning here.
+struct InsertClauses<'a> {
+    name: &'a ast::ObjectName,
+    alias: Option<&'a ast::Ident>,
+    columns: &'a [ast::ObjectName],
+    source: Option<&'a ast::Query>,
+    on_conflict: Option<&'a ast::OnConflict>,
+    returning: &'a [ast::SelectItem],
+}
+
+impl<'a> InsertClauses<'a> {
+    fn of(insert: &'a ast::Insert) -> Result<Self> {
+        let ast::Insert {
+            insert_token: _,
+            optimizer_hints: _,
+            or,
+            ignore,
+            into: _,
+            table,
+            table_alias,
+            columns,
+            overwrite,
+            source,
+            assignments,
+            partitioned,
+            after_columns,
+            has_table_keyword: _,
+            on,
+            returning,
+            output,
+            replace_into,
+            priority,
+            insert_alias,
+            settings,
+            format_clause,
+            multi_table_insert_type,
+            multi_table_into_clauses,
+            multi_table_when_clauses,
+            multi_table_else_clause,
+        } = insert;
+        refuse(&[(*overwrite || or.is_some(), "INSERT OVERWRITE")])?;
+        refuse_foreign(&[
+            *ignore || *replace_into || priority.is_some() || insert_alias.is_some() || !assignments.is_empty(),
+            partitioned.is_some() || !after_columns.is_empty(),
+            output.is_some() || settings.is_some() || format_clause.is_some(),
+            multi_table_insert_type.is_some() || multi_table_else_clause.is_some(),
+            !multi_table_into_clauses.is_empty() || !multi_table_when_clauses.is_empty(),
+        ])?;
+        let ast::TableObject::TableName(name) = table else { return Err(Error::unsupported(table)) };
+        let on_conflict = match on {
+            None => None,
+            Some(ast::OnInsert::OnConflict(clause)) => Some(clause),
+            Some(other) => return Err(Error::unsupported(other)),
+        };
+        Ok(Self {
+            name,
+            alias: table_alias.as_ref().map(|ast::TableAliasWithoutColumns { explicit: _, alias }| alias),
+            columns,
+            source: source.as_deref(),
+            on_conflict,
+            returning: returning.as_deref().unwrap_or_default(),
+        })
+    }
+}
+
 impl Binder<'_> {
     pub fn write(&mut self, statement: &ast::Statement) -> Result<BoundWrite> {
-        use ast::UpdateTableFromKind::{AfterSet, BeforeSet};
         match statement {
-            ast::Statement::Insert(insert) => self.insert(insert),
-            ast::Statement::Update(update) => {
-                let ordered = update.limit.is_some() || !update.order_by.is_empty();
-                refuse(&[(ordered, "UPDATE ... LIMIT")])?;
-                let from = update.from.as_ref().map_or(&[][..], |(BeforeSet(from) | AfterSet(from))| from);
-                let returning = update.returning.as_deref().unwrap_or_default();
-                self.change(&update.table, from, update.selection.as_ref(), Some(&update.assignments), returning)
-            }
-            ast::Statement::Delete(delete) => {
-                let ordered = delete.limit.is_some() || !delete.order_by.is_empty();
-                refuse(&[(ordered, "DELETE ... LIMIT")])?;
-                let (ast::FromTable::WithFromKeyword(from) | ast::FromTable::WithoutKeyword(from)) = &delete.from;
-                let ([table], []) = (&from[..], &delete.tables[..]) else {
-                    return Err(Error::unsupported("DELETE from several tables"));
-                };
-                let (using, returning) = (delete.using.as_deref(), delete.returning.as_deref());
-                self.change(
-                    table,
-                    using.unwrap_or_default(),
-                    delete.selection.as_ref(),
-                    None,
-                    returning.unwrap_or_default(),
-                )
-            }
+            ast::Statement::Insert(insert) => self.insert(InsertClauses::of(insert)?),
+            ast::Statement::Update(update) => self.update(update),
+            ast::Statement::Delete(delete) => self.delete(delete),
             ast::Statement::Query(query) if let Some(write) = crate::statement::write_in(query) => {
-                self.under_with(query, |binder| binder.write(write))
+                let clauses = QueryClauses::of(query)?;
+                refuse(&[(clauses.is_sorted_or_cut(), "ORDER BY or LIMIT after a write")])?;
+                self.under_with(clauses.with, |binder| binder.write(write))
             }
             _ => Err(Error::internal("not a write")),
         }
     }
 
-    fn insert(&mut self, insert: &ast::Insert) -> Result<BoundWrite> {
-        refuse(&[(insert.overwrite || insert.or.is_some(), "INSERT OVERWRITE")])?;
-        let ast::TableObject::TableName(name) = &insert.table else { return Err(Error::unsupported(&insert.table)) };
+    fn update(&mut self, update: &ast::Update) -> Result<BoundWrite> {
+        use ast::UpdateTableFromKind::{AfterSet, BeforeSet};
+        let ast::Update {
+            update_token: _,
+            optimizer_hints: _,
+            table,
+            assignments,
+            from,
+            selection,
+            returning,
+            output,
+            or,
+            order_by,
+            limit,
+        } = update;
+        refuse(&[(limit.is_some() || !order_by.is_empty(), "UPDATE ... LIMIT")])?;
+        refuse_foreign(&[output.is_some(), or.is_some()])?;
+        let from = from.as_ref().map_or(&[][..], |(BeforeSet(from) | AfterSet(from))| from);
+        self.change(table, from, selection.as_ref(), Some(assignments), returning.as_deref().unwrap_or_default())
+    }
+
+    fn delete(&mut self, delete: &ast::Delete) -> Result<BoundWrite> {
+        let ast::Delete {
+            delete_token: _,
+            optimizer_hints: _,
+            tables,
+            from: ast::FromTable::WithFromKeyword(from) | ast::FromTable::WithoutKeyword(from),
+            using,
+            selection,
+            returning,
+            output,
+            order_by,
+            limit,
+        } = delete;
+        refuse(&[(limit.is_some() || !order_by.is_empty(), "DELETE ... LIMIT")])?;
+        refuse_foreign(&[output.is_some()])?;
+        let ([table], []) = (&from[..], &tables[..]) else {
+            return Err(Error::unsupported("DELETE from several tables"));
+        };
+        let using = using.as_deref().unwrap_or_default();
+        self.change(table, using, selection.as_ref(), None, returning.as_deref().unwrap_or_default())
+    }
+
+    fn insert(&mut self, clauses: InsertClauses) -> Result<BoundWrite> {
+        let InsertClauses { name, alias, columns, source, on_conflict, returning } = clauses;
         let table = self.catalog.table(&relation_name(name)?)?.clone();
         let mut targets = Vec::new();
-        for name in insert.columns.iter().map(last_name) {
+        for name in columns {
+            let name = column_name(name)?;
             let position = if name == DIFF { table.schema.fields().len() } else { table.position(&name)? };
             if targets.contains(&position) {
                 return Err(Error::new(
@@ -70,8 +161,8 @@ impl Binder<'_> {
             }
             targets.push(position);
         }
-        let Selection { tree, outputs, order } = match insert.source.as_deref() {
-            Some(query) if let Some(values) = bare_values(query) => {
+        let Selection { tree, outputs, order } = match source {
+            Some(query) if let Some(values) = bare_values(query)? => {
                 self.within(Scope::default(), |binder| binder.inserted_values(&table, &mut targets, values))?
             }
             Some(query) => self.selection(query)?,
@@ -86,14 +177,13 @@ impl Binder<'_> {
             };
             row.push((String::new(), self.assigned(value, &table, position)?));
         }
-        let name = insert.table_alias.as_ref().map_or_else(|| table.name.clone(), |alias| identifier(&alias.alias));
+        let name = alias.map_or_else(|| Ok(table.name.clone()), alias_name)?;
         let rows = self.present(Selection { tree, outputs: row, order })?;
-        let rows = match &insert.on {
+        let rows = match on_conflict {
             None => rows,
-            Some(ast::OnInsert::OnConflict(clause)) => self.on_conflict(&table, name.clone(), rows, clause)?,
-            Some(other) => return Err(Error::unsupported(other)),
+            Some(clause) => self.on_conflict(&table, name.clone(), rows, clause)?,
         };
-        self.returning(table, name, rows, 0, insert.returning.as_deref().unwrap_or_default())
+        self.returning(table, name, rows, 0, returning)
     }
 
     /// Adds `items` to `rows`, in which the table's columns, under its `name`, start at `first`.
@@ -127,10 +217,11 @@ impl Binder<'_> {
         targets: &mut Vec<usize>,
         values: &ast::Values,
     ) -> Result<Selection> {
-        let mut cells = vec![Vec::new(); values.rows.first().map_or(0, |row| row.content.len())];
-        for row in &values.rows {
-            settle_targets(table, targets, row.content.len())?;
-            for ((cell, &position), column) in row.content.iter().zip(targets.iter()).zip(&mut cells) {
+        let rows = rows_of(values)?;
+        let mut cells = vec![Vec::new(); rows.first().map_or(0, |row| row.len())];
+        for row in rows {
+            settle_targets(table, targets, row.len())?;
+            for ((cell, &position), column) in row.iter().zip(targets.iter()).zip(&mut cells) {
                 let value = if is_default(cell) { self.default(table, position)? } else { self.expr(cell)? };
                 column.push(self.assigned(value, table, position)?);
             }
@@ -149,38 +240,26 @@ impl Binder<'_> {
         assignments: Option<&[ast::Assignment]>,
         returning: &[ast::SelectItem],
     ) -> Result<BoundWrite> {
-        let (ast::TableFactor::Table { name, alias, args: None, .. }, []) = (&target.relation, &target.joins[..])
-        else {
+        let ast::TableWithJoins { relation, joins } = target;
+        let (Some(Mention { name, alias, args: None }), []) = (Mention::of(relation)?, &joins[..]) else {
             return Err(Error::unsupported(format!("changing {target}")));
         };
         let table = self.catalog.table(&relation_name(name)?)?.clone();
         let Bound { tree, outputs, .. } = self.relation(&table)?;
         let old: Vec<_> = outputs.iter().map(|(_, column)| column.clone()).collect();
-        let scope = Scope::of(name_all(Some(last_name(name)), alias.as_ref(), outputs)?);
-        let rows = self.within(Scope { non_null: tree.non_null(), ..scope }, |binder| {
-            let (tree, new) = if using.is_empty() {
-                let tree = binder.filter(tree, condition)?;
-                (tree, assignments.map(|assignments| binder.updated(&table, &old, assignments)).transpose()?)
+        refuse_foreign(&[alias.as_ref().is_some_and(|alias| !alias.columns.is_empty())])?;
+        let own_names = name_all(Some(last_name(name)), alias.as_ref(), outputs)?;
+        // The other tables can't see the target. Expressions see all of them alike, so a name in two is ambiguous.
+        let Source { tree: others, names, order: _ } = self.from(using)?;
+        let names = both(own_names, names)?;
+        let rows = self.within(Scope { non_null: tree.non_null(), ..Scope::of(names.clone()) }, |binder| {
+            let tree = if using.is_empty() {
+                binder.filter(tree, condition)?
             } else {
-                let (others, names) = binder.from(using)?;
-                let Branch { tree: others, columns } = binder.within(Scope::of(names), |binder| {
-                    let others = binder.filter(others, condition)?;
-                    let new = assignments.map(|assignments| binder.updated(&table, &old, assignments)).transpose()?;
-                    let outputs = new.into_iter().flatten().map(|value| (String::new(), value)).collect();
-                    let subqueries = std::mem::take(&mut binder.scope().subqueries);
-                    let tree = binder.attach(others, subqueries)?;
-                    binder.present(Selection { tree, outputs, order: Vec::new() }).map(Bound::into_branch)
-                })?;
-                // A row that has several matches is changed once, by any one of them.
-                let (kind, others) = if assignments.is_some() {
-                    (JoinKind::Inner, others.first(Vec::new(), Vec::new()))
-                } else {
-                    (JoinKind::Semi, others)
-                };
-                let matched =
-                    Dependent { ids: &mut binder.ids, source: &tree }.join(tree.clone(), kind, others, Vec::new());
-                (matched, Some(columns.iter().map(Column::scalar).collect()))
+                let kind = if assignments.is_some() { JoinKind::Inner } else { JoinKind::Semi };
+                binder.within(Scope::of(names), |binder| binder.matched(tree, &old, kind, others, condition))?
             };
+            let new = assignments.map(|assignments| binder.updated(&table, &old, assignments)).transpose()?;
             let subqueries = std::mem::take(&mut binder.scope().subqueries);
             let outputs =
                 old.iter().map(Column::scalar).chain(new.into_iter().flatten()).map(|value| (String::new(), value));
@@ -192,6 +271,39 @@ impl Binder<'_> {
         self.returning(table, name, rows, if assignments.is_some() { old.len() } else { 0 }, returning)
     }
 
+    /// The rows of `target` that match one of `others`. Each comes once, and beside any one match if `kind` is `Inner`.
+    fn matched(
+        &mut self,
+        target: Tree,
+        columns: &[Column],
+        kind: JoinKind,
+        others: Tree,
+        condition: Option<&ast::Expr>,
+    ) -> Result<Tree> {
+        let matches = self.filter(others.clone(), condition)?;
+        if !matches.all_scalars().any(Scalar::is_volatile) {
+            let matches = if kind == JoinKind::Inner { matches.first(Vec::new(), Vec::new()) } else { matches };
+            return Ok(Dependent { ids: &mut self.ids, source: &target }.join(
+                target.clone(),
+                kind,
+                matches,
+                Vec::new(),
+            ));
+        }
+        // As a subquery, the condition would be evaluated once for rows that look alike. Each pair needs its own draw.
+        let copy = self.ids.column("copy", DataType::Int64);
+        let top = Top {
+            partition: columns.to_vec(),
+            order: Vec::new(),
+            ranking: Ranking::RowNumber,
+            offset: 0,
+            limit: None,
+            rank: Some(copy.clone()),
+        };
+        let pairs = Tree::Top { input: Box::new(target), top }.join(JoinKind::Inner, others, Vec::new());
+        Ok(self.filter(pairs, condition)?.first([columns, &[copy]].concat(), Vec::new()))
+    }
+
     pub(super) fn updated(
         &mut self,
         table: &Relation,
@@ -199,8 +311,8 @@ impl Binder<'_> {
         assignments: &[ast::Assignment],
     ) -> Result<Vec<Scalar>> {
         let mut new = vec![None; old.len()];
-        for assignment in assignments {
-            let (names, values) = match (&assignment.target, &assignment.value) {
+        for assignment @ ast::Assignment { target, value } in assignments {
+            let (names, values) = match (target, value) {
                 (ast::AssignmentTarget::ColumnName(name), value) => {
                     (std::slice::from_ref(name), std::slice::from_ref(value))
                 }
@@ -210,7 +322,7 @@ impl Binder<'_> {
                 _ => return Err(Error::unsupported(format!("SET {assignment}"))),
             };
             for (name, value) in names.iter().zip(values) {
-                let position = table.position(&last_name(name))?;
+                let position = table.position(&column_name(name)?)?;
                 let value = if is_default(value) { self.default(table, position)? } else { self.expr(value)? };
                 if new[position].replace(self.assigned(value, table, position)?).is_some() {
                     return Err(syntax(format!("multiple assignments to column \"{name}\"")));
@@ -244,7 +356,7 @@ impl Binder<'_> {
     }
 
     fn convert_for(&mut self, value: Scalar, name: &str, to: &DataType) -> Result<Scalar> {
-        let value = self.decide(value, to)?;
+        let value = self.decide_to_store(value, to)?;
         if !types::assignable(&value.data_type(), to) {
             let (to, from) = (types::name(to), types::name(&value.data_type()));
             let message = format!("column \"{name}\" is of type {to} but expression is of type {from}");
@@ -265,10 +377,10 @@ fn settle_targets(table: &Relation, targets: &mut Vec<usize>, values: usize) -> 
     Ok(())
 }
 
-fn bare_values(query: &ast::Query) -> Option<&ast::Values> {
-    let bare =
-        query.with.is_none() && query.order_by.is_none() && query.limit_clause.is_none() && query.fetch.is_none();
-    if let (ast::SetExpr::Values(values), true) = (&*query.body, bare) { Some(values) } else { None }
+fn bare_values(query: &ast::Query) -> Result<Option<&ast::Values>> {
+    let clauses = QueryClauses::of(query)?;
+    let ast::SetExpr::Values(values) = clauses.body else { return Ok(None) };
+    Ok((clauses.with.is_none() && !clauses.is_sorted_or_cut()).then_some(values))
 }
 
 fn is_default(expr: &ast::Expr) -> bool {

@@ -9,12 +9,12 @@ use arrow::datatypes::{Field, Schema};
 use dataflow::ArrangementId;
 
 use super::options::Options;
-use super::{Catalog, Definition, Kind, Layout, Relation, Rule};
+use super::{Catalog, Kind, Layout, Relation, RelationId, Rule};
 use crate::bind::{Binder, refuse};
 use crate::maintain::{Maintainer, Offer};
 use crate::statement::{identifier, relation_name};
-use crate::types::Declared;
-use crate::{DIFF, Error, Result, SqlState, ast};
+use crate::types::{Declared, INTERVAL};
+use crate::{DIFF, Error, Result, SqlState, Statement, ast, parse};
 
 /// Subscriptions add columns with these names.
 const RESERVED_NAMES: [&str; 3] = [DIFF, "_time", "_complete"];
@@ -32,57 +32,55 @@ impl Catalog {
             ast::Statement::CreateIndex(index) => {
                 let stem =
                     format!("{}_{}_idx", relation_name(&index.table_name)?, column_names(&index.columns)?.join("_"));
-                let names = [stem.clone()].into_iter().chain((1..=self.relations.len()).map(|n| format!("{stem}{n}")));
-                Ok((names.into_iter().find(|name| self.relation(name).is_err()).unwrap_or(stem), false))
+                let names =
+                    [stem.clone()].into_iter().chain((1..=self.definitions.len()).map(|n| format!("{stem}{n}")));
+                Ok((names.into_iter().find(|name| self.definition(name).is_err()).unwrap_or(stem), false))
             }
             other => Err(Error::unsupported(other)),
         }
     }
 
-    /// Adds a relation. Of the offers in `definition`, it keeps those that it uses.
-    pub(super) fn create(&mut self, mut definition: Definition, statement: &ast::Statement) -> Result<()> {
-        let offers = std::mem::take(&mut definition.accepted);
+    /// Adds the arrangements of the relation that `sql` creates to the plan. Gives it, and the offers that it uses.
+    pub(super) fn plan_relation(
+        &mut self,
+        id: RelationId,
+        name: &str,
+        sql: &str,
+        offers: &[Offer],
+    ) -> Result<(Relation, Vec<Offer>)> {
+        let Some(Statement::Alter(statement)) = parse(sql)?.pop() else { return Err(Error::internal(sql)) };
         let mut relation = Relation {
-            id: definition.id,
-            name: definition.name.clone(),
+            id,
+            name: name.to_owned(),
             kind: Kind::Table,
             schema: Arc::new(Schema::empty()),
             layout: None,
             retain: None,
-            sql: definition.sql.clone(),
+            sql: sql.to_owned(),
             depends_on: Vec::new(),
             rules: Vec::new(),
+            offers: Vec::new(),
         };
-        match statement {
+        let mut accepted = Vec::new();
+        match &*statement.ast {
             ast::Statement::CreateTable(table) => self.define_table(&mut relation, table)?,
-            ast::Statement::CreateView(view) => definition.accepted = self.define_view(&mut relation, view, &offers)?,
+            ast::Statement::CreateView(view) => accepted = self.define_view(&mut relation, view, offers)?,
             ast::Statement::CreateIndex(index) => self.define_index(&mut relation, index)?,
             other => return Err(Error::unsupported(other)),
         }
-        if let (Some(layout), Some(retain)) = (&relation.layout, relation.retain) {
-            Arc::make_mut(&mut self.plan).retain(layout.arrangement, retain.as_millis() as u64);
-        }
-        self.relations.insert(relation.id, Arc::new(relation));
-        self.saved.definitions.push(definition);
-        Ok(())
+        Ok((relation, accepted))
     }
 
     fn define_table(&mut self, table: &mut Relation, statement: &ast::CreateTable) -> Result<()> {
-        refuse(&[
-            (statement.query.is_some(), "CREATE TABLE AS"),
-            (
-                statement.temporary || statement.external || statement.or_replace,
-                "a temporary, external or replaced table",
-            ),
-            (statement.like.is_some() || statement.inherits.is_some(), "a table that is LIKE another, or INHERITS"),
-            (statement.partition_by.is_some() || statement.partition_of.is_some(), "PARTITION"),
-            (statement.columns.is_empty(), "a table with no columns"),
-        ])?;
         let (options, primary) = (Options::parse(&statement.table_options)?, primary_key(statement)?);
         let mut fields = Vec::new();
         for column in &statement.columns {
             let (field, rule) = self.define_column(column)?;
             let in_primary = primary.as_ref().is_some_and(|key| key.contains(field.name()));
+            if in_primary && *field.data_type() == INTERVAL {
+                return Err(Error::unsupported("an INTERVAL in a PRIMARY KEY")
+                    .with_hint("'1 month' equals '30 days', but is another value. Use a number, such as of seconds."));
+            }
             fields.push(if in_primary { field.with_nullable(false) } else { field });
             table.rules.push(rule);
         }
@@ -139,10 +137,9 @@ impl Catalog {
         statement: &ast::CreateView,
         offers: &[Offer],
     ) -> Result<Vec<Offer>> {
-        refuse(&[(statement.temporary, "a temporary view")])?;
         let options = Options::parse(&statement.options)?;
         let mut binder = Binder::new(self, None);
-        let bound = binder.query(&statement.query)?.optimized();
+        let bound = binder.plan(&statement.query)?;
         view.depends_on = binder.named.into_iter().collect();
         if statement.columns.len() > bound.outputs.len() {
             return Err(invalid("the view names more columns than its query has"));
@@ -161,12 +158,8 @@ impl Catalog {
         let key = options.key.map(|key| positions(view, &key)).transpose()?;
         let mut maintainer = Maintainer::new(Arc::make_mut(&mut self.plan), offers);
         let layout = maintainer.view(&bound, key)?;
-        let (accepted, made) = (BTreeSet::from_iter(maintainer.accepted), maintainer.made);
-        for offer in made {
-            if !self.offers.contains(&offer) {
-                self.offers.push(offer);
-            }
-        }
+        let accepted = BTreeSet::from_iter(maintainer.accepted);
+        view.offers = maintainer.made;
         let stored = self.plan.get(layout.arrangement)?;
         let tightened = view.schema.fields().iter().zip(&layout.columns).map(|(field, &position)| {
             field.as_ref().clone().with_nullable(stored.columns().field(position).is_nullable())
@@ -177,13 +170,9 @@ impl Catalog {
     }
 
     fn define_index(&mut self, index: &mut Relation, statement: &ast::CreateIndex) -> Result<()> {
-        refuse(&[
-            (statement.unique, "a UNIQUE index"),
-            (statement.predicate.is_some(), "a partial index"),
-            (!statement.with.is_empty(), "WITH on an index"),
-        ])?;
         let on = self.relation(&relation_name(&statement.table_name)?)?.clone();
         refuse(&[(matches!(on.kind, Kind::Index { .. }), "an index on an index")])?;
+        statement.include.iter().try_for_each(|name| on.position(&identifier(name)).map(drop))?;
         let (source, key) = (on.stored()?, positions(&on, &column_names(&statement.columns)?)?);
         (index.kind, index.schema) = (Kind::Index { on: on.id }, on.schema.clone());
         (index.depends_on, index.retain) = (vec![on.id], on.retain);
@@ -198,8 +187,7 @@ impl Catalog {
             key,
             fallible: source.fallible.clone(),
         });
-        // What is kept anyway costs a join nothing, so it is offered first.
-        self.offers.insert(0, offer);
+        index.offers.push(offer);
         Ok(())
     }
 }

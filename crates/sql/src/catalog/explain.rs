@@ -8,6 +8,7 @@ use datafusion::execution::SessionStateBuilder;
 
 use super::{Catalog, Kind, Relation};
 use crate::bind::{Binder, Bound};
+use crate::budget::Planning;
 use crate::scalar::listed;
 use crate::tree::{self, Tree};
 use crate::{Error, Result, Scan, Statement, types};
@@ -18,14 +19,19 @@ type Remarks = BTreeMap<ArrangementId, String>;
 impl Catalog {
     /// The lines of `EXPLAIN subject`.
     pub fn explain(&self, subject: &Statement, remarks: &Remarks) -> Result<Vec<String>> {
+        Planning::Statement.run(|| self.explain_statement(subject, remarks))
+    }
+
+    fn explain_statement(&self, subject: &Statement, remarks: &Remarks) -> Result<Vec<String>> {
         let session = SessionStateBuilder::new_with_default_features().build();
         let mut binder = Binder::new(self, Some(&session));
         match subject {
-            Statement::Query(query) => self.explain_query(&binder.query(&query.query)?.optimized(), remarks),
-            Statement::Subscribe(subscribe) => {
-                self.explain_query(&binder.query(&subscribe.query)?.optimized(), remarks)
+            Statement::Query(query) => self.explain_query(&binder.plan(&query.query)?, remarks),
+            Statement::Subscribe(subscribe) => self.explain_query(&binder.plan(&subscribe.query)?, remarks),
+            Statement::Write(write) => {
+                let rows = binder.write(&write.ast)?.rows;
+                self.explain_query(&binder.optimized(rows), remarks)
             }
-            Statement::Write(write) => self.explain_query(&binder.write(&write.ast)?.rows.optimized(), remarks),
             Statement::Alter(alter) => {
                 let altered = self.alter(alter)?;
                 let created = altered.catalog.as_ref().zip(altered.created);
@@ -67,7 +73,7 @@ impl Catalog {
             relation.layout.iter().flat_map(|layout| &layout.key).map(|&column| relation.schema.field(column).name());
         let mut lines = vec![format!("{} {}, with key ({})", relation.kind.noun(), relation.name, listed(key, ", "))];
         if let Some(query) = relation.query()? {
-            let tree = Binder::new(self, None).query(&query)?.optimized().tree;
+            let tree = Binder::new(self, None).plan(&query)?.tree;
             lines.extend(tree.lines().into_iter().map(|line| format!("  {line}")));
         }
         let Some(layout) = &relation.layout else { return Ok(lines) };

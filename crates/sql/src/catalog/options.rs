@@ -33,8 +33,8 @@ impl Options {
             };
             let text = value.value.clone().into_string().ok_or_else(invalid)?;
             match identifier(key).as_str() {
-                "key" => parsed.key = Some(text.split(',').map(column_name).collect()),
-                "retain" => parsed.retain = Some(duration(&text).ok_or_else(invalid)?),
+                "key" if parsed.key.is_none() => parsed.key = Some(text.split(',').map(column_name).collect()),
+                "retain" if parsed.retain.is_none() => parsed.retain = Some(duration(&text).ok_or_else(invalid)?),
                 _ => return Err(invalid()),
             }
         }

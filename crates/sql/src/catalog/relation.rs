@@ -6,6 +6,7 @@ use arrow::datatypes::SchemaRef;
 use dataflow::{ArrangementId, Plan};
 use serde::{Deserialize, Serialize};
 
+use crate::maintain::Offer;
 use crate::scalar::Scalar;
 use crate::{Error, Result, SqlState, Statement, ast, parse};
 
@@ -18,7 +19,7 @@ impl RelationId {
     pub const FIRST: Self = Self(16);
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Kind {
     /// A bag of rows with signed counts.
     Table,
@@ -50,6 +51,8 @@ pub struct Relation {
     pub depends_on: Vec<RelationId>,
     /// One for each column of a table.
     pub(crate) rules: Vec<Rule>,
+    /// What it has arranged that later views may use.
+    pub(crate) offers: Vec<Offer>,
 }
 
 /// What a table's column asks of its values, beyond their type.

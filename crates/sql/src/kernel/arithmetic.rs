@@ -12,11 +12,13 @@ use arrow::datatypes::{
 use arrow::error::ArrowError;
 use serde::{Deserialize, Serialize};
 
-use super::convert::{NANOS_PER_DAY, interval_of_span};
+use super::convert::interval_of_span;
 use super::decimal::{Decimal, scale_of};
 use super::{one_nan_and_zero, out_of_range};
 use crate::types::{Digits, INTERVAL};
 use crate::{Error, Result, SqlState};
+
+const SECONDS_PER_DAY: f64 = 86_400.0;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Arithmetic {
@@ -126,12 +128,14 @@ impl Arithmetic {
     fn scale_interval(self, interval: IntervalMonthDayNano, by: f64) -> Result<IntervalMonthDayNano> {
         let months = self.on_floats(interval.months.into(), by)?;
         let days = self.on_floats(interval.days.into(), by)?;
-        let month_days = (months.fract() * 30e6).round() / 1e6;
-        let spilled = days.fract() + month_days.fract();
+        let to_six_places = |amount: f64| (amount * 1e6).round_ties_even() / 1e6;
+        let month_days = to_six_places(months.fract() * 30.0);
+        let seconds = to_six_places((days.fract() + month_days - month_days.trunc()) * SECONDS_PER_DAY);
         let micros = self.on_floats((interval.nanoseconds / 1000) as f64, by)?;
-        let micros = (micros + spilled.fract() * (NANOS_PER_DAY / 1000) as f64).round_ties_even();
-        let days = days.trunc() + month_days.trunc() + spilled.trunc();
-        if !(months.abs() < 2e9 && days.abs() < 2e9 && micros.abs() < 9e15) {
+        let micros = (micros + seconds % SECONDS_PER_DAY * 1e6).round_ties_even();
+        let days = days.trunc() + month_days.trunc() + (seconds / SECONDS_PER_DAY).trunc();
+        let fits = |count: f64| (f64::from(i32::MIN)..=f64::from(i32::MAX)).contains(&count.trunc());
+        if !(fits(months) && fits(days) && micros.abs() < (i64::MAX / 1000) as f64) {
             return Err(out_of_range(&INTERVAL));
         }
         Ok(IntervalMonthDayNano::new(months as i32, days as i32, micros as i64 * 1000))

@@ -8,6 +8,7 @@ use arrow::datatypes::{DataType, IntervalMonthDayNano, TimestampMicrosecondType}
 use chrono::{DateTime, Datelike, NaiveDate, NaiveDateTime, NaiveTime, Offset, TimeDelta, TimeZone};
 use serde::{Deserialize, Serialize};
 
+use super::datetime::{MICROS_PER_HOUR, MICROS_PER_SECOND};
 use super::out_of_range;
 use crate::types::TIMESTAMP;
 use crate::{Error, Result, SqlState};
@@ -109,14 +110,53 @@ pub(super) fn ages(ends: &ArrayRef, starts: &ArrayRef) -> Result<ArrayRef> {
     Ok(Arc::new(pairs.collect::<Result<IntervalMonthDayNanoArray>>()?))
 }
 
-/// Only names of places are taken. PostgreSQL reads `+02` as west of Greenwich, and `CET` as having no summer time.
-fn zone(name: &str) -> Result<Tz> {
-    let known = match name {
-        _ if ["utc", "gmt", "z"].iter().any(|utc| name.eq_ignore_ascii_case(utc)) => "+00:00".parse().ok(),
-        _ => name.parse().ok().filter(|_| name.contains('/')),
-    };
-    let message = || format!("time zone \"{name}\" not recognized: use a name such as Europe/Paris");
-    known.ok_or_else(|| Error::new(SqlState::INVALID_PARAMETER_VALUE, message()))
+/// The abbreviations of zones that mean one thing, with their hours east of Greenwich. None has summer time.
+#[rustfmt::skip]
+const ABBREVIATIONS: [(&str, i64); 14] = [
+    ("UTC", 0), ("GMT", 0), ("Z", 0), ("CET", 1), ("CEST", 2), ("JST", 9), ("EST", -5),
+    ("EDT", -4), ("CST", -6), ("CDT", -5), ("MST", -7), ("MDT", -6), ("PST", -8), ("PDT", -7),
+];
+
+#[derive(Clone, Copy)]
+pub(super) enum Zone {
+    Fixed { ahead_micros: i64 },
+    Place(Tz),
+}
+
+impl Zone {
+    /// A name such as `+02` is refused, since PostgreSQL reads it as west of Greenwich.
+    pub fn named(name: &str) -> Result<Self> {
+        if let Some((_, hours)) = ABBREVIATIONS.iter().find(|(known, _)| name.eq_ignore_ascii_case(known)) {
+            return Ok(Self::Fixed { ahead_micros: hours * MICROS_PER_HOUR });
+        }
+        let place = name.parse().ok().filter(|_| name.contains('/'));
+        let message = || format!("time zone \"{name}\" not recognized: use a name such as Europe/Paris");
+        place.map(Self::Place).ok_or_else(|| Error::new(SqlState::INVALID_PARAMETER_VALUE, message()))
+    }
+
+    /// What the zone's clocks show at an instant.
+    fn shown_at(self, instant: i64) -> Option<i64> {
+        instant.checked_add(match self {
+            Self::Fixed { ahead_micros } => ahead_micros,
+            Self::Place(place) => ahead_micros(place, in_a_known_year(civil(instant).ok()?)?),
+        })
+    }
+
+    /// A reading that comes twice is the later instant, and one that is skipped counts as before the change.
+    pub fn instant_of(self, shown: i64) -> Option<i64> {
+        shown.checked_sub(match self {
+            Self::Fixed { ahead_micros } => ahead_micros,
+            Self::Place(place) => {
+                let shown = in_a_known_year(civil(shown).ok()?)?;
+                let instant = place.from_local_datetime(&shown).latest().map(|instant| instant.naive_utc());
+                ahead_micros(place, instant.or(shown.checked_sub_signed(TimeDelta::days(1)))?)
+            }
+        })
+    }
+}
+
+fn ahead_micros(place: Tz, instant: NaiveDateTime) -> i64 {
+    i64::from(place.offset_from_utc_datetime(&instant).fix().local_minus_utc()) * MICROS_PER_SECOND
 }
 
 /// Past the end of the zones' tables, clocks change as they do in a late year that has the same calendar.
@@ -124,24 +164,16 @@ fn in_a_known_year(at: NaiveDateTime) -> Option<NaiveDateTime> {
     if at.year() < END_OF_ZONES {
         return Some(at);
     }
-    let mut late = (END_OF_ZONES - 40..END_OF_ZONES).filter_map(|year| at.with_year(year));
+    let mut late = (END_OF_ZONES - 40..END_OF_ZONES).rev().filter_map(|year| at.with_year(year));
     late.find(|other| (other.weekday(), other.date().leap_year()) == (at.weekday(), at.date().leap_year()))
 }
 
 /// `AT TIME ZONE`: instants as the clocks of a zone show them, or such readings as instants, as `result` asks.
 pub(super) fn at_zones(zones: &ArrayRef, stamps: &ArrayRef, result: &DataType) -> Result<ArrayRef> {
     let shifted = |(name, micros): (&str, i64)| {
-        let (zone, at) = (zone(name)?, civil(micros)?);
-        let at = in_a_known_year(at).ok_or_else(|| out_of_range(result))?;
-        let ahead = |instant| i64::from(zone.offset_from_utc_datetime(&instant).fix().local_minus_utc()) * 1_000_000;
-        if *result == TIMESTAMP {
-            return Ok(micros + ahead(at));
-        }
-        // A reading that comes twice is the later instant, and one that is skipped counts as before the change.
-        Ok(match zone.from_local_datetime(&at).latest() {
-            Some(instant) => micros - ahead(instant.naive_utc()),
-            None => micros - ahead(at - TimeDelta::days(1)),
-        })
+        let zone = Zone::named(name)?;
+        let shifted = if *result == TIMESTAMP { zone.shown_at(micros) } else { zone.instant_of(micros) };
+        shifted.ok_or_else(|| out_of_range(result))
     };
     let pairs = zones.as_string::<i32>().iter().zip(micros(stamps));
     let shifted = pairs.map(|(zone, micros)| zone.zip(micros).map(shifted).transpose());

@@ -66,10 +66,23 @@ impl Decimal {
         }
     }
 
-    /// The number as a value of the narrowest type that has its scale.
+    /// The digits of a number's text, from the first that is not zero to the last.
+    pub fn significant_digits(text: &str) -> String {
+        let mantissa = text.split(['e', 'E']).next().unwrap_or(text);
+        String::from_iter(mantissa.chars().filter(char::is_ascii_digit)).trim_matches('0').to_owned()
+    }
+
+    /// The number as a value of the narrowest type that has its scale, or as many of its last zeros as fit. It is
+    /// never rounded.
     pub fn literal(self) -> Option<ScalarValue> {
-        let scale = self.scale.clamp(0, MAX_DIGITS.into()) as i8;
-        let units = self.fit(MAX_DIGITS, scale).filter(|&units| units != 0 || self.units == i256::ZERO)?;
+        let exactly = |scale: i8| {
+            let units = self.fit(MAX_DIGITS, scale)?;
+            let is_exact = units == 0 && self.units == i256::ZERO
+                || i32::from(scale) >= self.scale
+                || Self::new(units, scale).units_at(self.scale) == Some(self.units);
+            is_exact.then_some((units, scale))
+        };
+        let (units, scale) = (0..=self.scale.clamp(0, MAX_DIGITS.into()) as i8).rev().find_map(exactly)?;
         let digits = units.unsigned_abs().checked_ilog10().map_or(1, |log| log as u8 + 1);
         Some(ScalarValue::Decimal128(Some(units), digits.max(scale as u8), scale))
     }

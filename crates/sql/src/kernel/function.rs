@@ -8,8 +8,13 @@ use datafusion::logical_expr::{
     ColumnarValue, Expr, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
 };
 
-use super::{Kernel, Room, text_bytes};
+use super::pattern::too_slow;
+use super::room::count_steps;
+use super::{Kernel, Room, longest_text_bytes, text_bytes};
 use crate::Error;
+
+/// A processor compares about this many in one step of a search.
+const CHARACTERS_PER_STEP: usize = 8;
 
 #[derive(Debug, PartialEq, Eq, Hash)]
 pub struct Function {
@@ -44,6 +49,24 @@ impl Function {
     pub fn call(self, args: Vec<Expr>) -> Expr {
         ScalarUDF::new_from_impl(self).call(args)
     }
+
+    /// `btrim` and its like compare each character that they take off with each that they may.
+    fn check_trimming(&self, args: &[ColumnarValue]) -> crate::Result<()> {
+        let longest = |arg: &ColumnarValue| match arg {
+            ColumnarValue::Scalar(value) => value.try_as_str().flatten().map_or(0, str::len),
+            ColumnarValue::Array(values) => longest_text_bytes(values),
+        };
+        let total = |arg: &ColumnarValue| {
+            if let ColumnarValue::Array(values) = arg { text_bytes(values) } else { longest(arg) }
+        };
+        match args {
+            [text, characters] if self.name.ends_with("trim") => {
+                let steps = total(text).saturating_mul(longest(characters) / CHARACTERS_PER_STEP);
+                if steps > self.room.search_steps() { Err(too_slow()) } else { count_steps(steps) }
+            }
+            _ => Ok(()),
+        }
+    }
 }
 
 impl ScalarUDFImpl for Function {
@@ -72,18 +95,24 @@ impl ScalarUDFImpl for Function {
             && self.body != Body::Kernel(Kernel::Repeated)
             && call.args.iter().all(|arg| matches!(arg, ColumnarValue::Scalar(_)));
         let (rows, mut room) = (if constant { 1 } else { call.number_rows }, self.room);
-        // A constant is copied for each row. Kernels make room for the rest themselves.
-        let bytes = |arg: &ColumnarValue| match (arg, &self.body) {
-            (ColumnarValue::Scalar(value), _) => value.try_as_str().flatten().map_or(0, str::len) * rows,
+        // A constant is copied for each row, unless it is a pattern. Kernels make room for the rest themselves.
+        let searches = matches!(self.body, Body::Kernel(kernel) if kernel.searches());
+        let copies = |index: usize| if searches && index == 0 { 1 } else { rows };
+        let bytes = |(index, arg): (usize, &ColumnarValue)| match (arg, &self.body) {
+            (ColumnarValue::Scalar(value), _) => value.try_as_str().flatten().map_or(0, str::len) * copies(index),
             (ColumnarValue::Array(values), Body::Borrowed(_)) => text_bytes(values),
             (ColumnarValue::Array(_), Body::Kernel(_)) => 0,
         };
-        room.take(call.args.iter().map(bytes).sum()).map_err(Error::raise)?;
+        room.take(call.args.iter().enumerate().map(bytes).sum()).map_err(Error::raise)?;
         let kernel = match &self.body {
             Body::Kernel(kernel) => kernel,
-            Body::Borrowed(udf) => return udf.invoke_with_args(call),
+            Body::Borrowed(udf) => {
+                self.check_trimming(&call.args).map_err(Error::raise)?;
+                return udf.invoke_with_args(call);
+            }
         };
-        let args = call.args.into_iter().map(|arg| arg.into_array(rows)).collect::<Result<Vec<_>>>()?;
+        let args = call.args.into_iter().enumerate().map(|(index, arg)| arg.into_array(copies(index)));
+        let args = args.collect::<Result<Vec<_>>>()?;
         let result = kernel.apply(&args, &self.result, self.room).map_err(Error::raise)?;
         Ok(if constant { ScalarValue::try_from_array(&result, 0)?.into() } else { result.into() })
     }

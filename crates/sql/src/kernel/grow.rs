@@ -5,7 +5,11 @@ use arrow::datatypes::Int64Type;
 use serde::{Deserialize, Serialize};
 
 use super::Room;
+use super::room::count_steps;
 use crate::Result;
+
+/// Each match is found twice and copied by itself, which takes some tens of nanoseconds however short it is.
+const STEPS_PER_SUBSTITUTION: usize = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Fill {
@@ -44,6 +48,9 @@ impl Fill {
 }
 
 fn first(text: &str, characters: usize) -> &str {
+    if text.len() <= characters {
+        return text;
+    }
     text.char_indices().nth(characters).map_or(text, |(end, _)| &text[..end])
 }
 
@@ -52,6 +59,7 @@ pub(super) fn substitute([olds, news, texts]: [&ArrayRef; 3], mut room: Room) ->
     let substituted = rows.map(|row| {
         let ((Some(old), Some(new)), Some(text)) = row else { return Ok(None) };
         let found = if old.is_empty() { 0 } else { text.matches(old).count() };
+        count_steps(found * STEPS_PER_SUBSTITUTION)?;
         room.grow(text.len(), 0, text.len() - found * old.len() + found * new.len())?;
         Ok(Some(text.replacen(old, new, found)))
     });

@@ -1,7 +1,9 @@
 //! The bounds on a number that a query checks row by row.
 
-use arrow::array::{ArrayRef, AsArray};
-use arrow::datatypes::{DataType, Int64Type};
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray, Float64Array};
+use arrow::datatypes::{DataType, Float64Type, Int64Type};
 use serde::{Deserialize, Serialize};
 
 use super::calendar::civil;
@@ -19,11 +21,18 @@ pub enum Limit {
     Clock(u8),
     /// A timestamp whose fields can be told.
     Calendar,
+    /// A character's number, which is above 0.
+    CharacterCode,
+    /// How many of a logarithm's bases are zero.
+    ZeroBases,
 }
 
 impl Limit {
     pub(super) fn check(self, amounts: &ArrayRef) -> Result<()> {
-        let amounts = convert(amounts, &DataType::Int64)?;
+        // A fraction is rounded away from zero, so that it passes a limit that it is beyond.
+        let outwards = |floats: &Float64Array| floats.unary::<_, Float64Type>(|x| x.abs().ceil().copysign(x));
+        let rounded = amounts.as_primitive_opt().map(|floats| Arc::new(outwards(floats)) as ArrayRef);
+        let amounts = convert(rounded.as_ref().unwrap_or(amounts), &DataType::Int64)?;
         let amounts = amounts.as_primitive::<Int64Type>();
         let ends = [arrow::compute::min(amounts), arrow::compute::max(amounts)];
         let is_within = |amount: i64| match self {
@@ -32,6 +41,8 @@ impl Limit {
             Self::Year => !amounts.iter().any(|year| year == Some(0)),
             Self::Clock(most) => (0..=most.into()).contains(&amount),
             Self::Calendar => civil(amount).is_ok(),
+            Self::CharacterCode => amount > 0,
+            Self::ZeroBases => amount == 0,
         };
         if ends.into_iter().flatten().all(is_within) { Ok(()) } else { Err(self.error()) }
     }
@@ -45,6 +56,8 @@ impl Limit {
             Self::Year => (SqlState::DATETIME_OVERFLOW, "date field value out of range: there is no year 0"),
             Self::Clock(_) => (SqlState::DATETIME_OVERFLOW, "time field value out of range"),
             Self::Calendar => (SqlState::DATETIME_OVERFLOW, "timestamp out of range"),
+            Self::CharacterCode => (SqlState::LIMIT_EXCEEDED, "a character's number must be above zero"),
+            Self::ZeroBases => (SqlState::NUMERIC_OUT_OF_RANGE, "cannot take logarithm of zero"),
         };
         Error::new(sqlstate, message)
     }

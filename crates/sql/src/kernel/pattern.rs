@@ -1,84 +1,200 @@
-//! Taking text apart by regular expressions. Each is compiled once for a run of rows that share it.
+//! Matching text against patterns, and taking it apart by them. Each is compiled once for a run of rows that share it.
 
-use arrow::array::{Array, ArrayRef, AsArray};
-use regex::{Captures, Regex};
+mod cache;
+mod lines;
+mod regex;
 
-use super::Room;
-use crate::{Error, Result, SqlState};
+use std::rc::Rc;
+use std::sync::Arc;
 
-/// Matching takes memory as the square of the number of groups.
-const MAX_PATTERN_GROUPS: usize = 500;
+use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Int32Array, Scalar, StringArray};
+use arrow::compute::kernels::comparison::{ilike, like};
+use arrow::datatypes::DataType;
+use datafusion::logical_expr::{Expr, cast};
+use regex_automata::util::captures::Captures;
+use serde::{Deserialize, Serialize};
 
-fn check_groups(pattern: &str) -> Result<()> {
-    if pattern.matches('(').count() > MAX_PATTERN_GROUPS {
-        return Err(Error::new(SqlState::new(b"2201B"), "invalid regular expression: it has too many groups"));
+use super::{Function, Kernel, Room};
+use crate::Result;
+use regex::Regex;
+pub(super) use regex::too_slow;
+
+/// Arrow has quick ways with most patterns of `LIKE`. Up to this length, and with few `_`, it takes linear time.
+const MAX_PLAIN_BYTES: usize = 256;
+/// Each `_` after a `%` can double the states of a DFA.
+const MAX_PLAIN_WILDCARDS: usize = 6;
+/// Looking at the clock takes as long as matching a short text.
+const ROWS_PER_CHECK: usize = 16;
+
+/// How a pattern is to be read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Syntax {
+    pub is_like: bool,
+    pub ignores_case: bool,
+}
+
+impl Syntax {
+    const REGEX: Self = Self { is_like: false, ignores_case: false };
+
+    /// Whether `text` matches `pattern`, for a plan that DataFusion makes by itself.
+    pub fn test(self, text: Expr, pattern: Expr) -> Expr {
+        let args = [pattern, text].map(|arg| cast(arg, DataType::Utf8));
+        Function::kernel(Kernel::Matches(self), &DataType::Boolean, Room::ONE_OFF).call(args.into())
     }
-    Ok(())
+
+    fn compile(self, pattern: &str) -> Result<Regex> {
+        let flags = if self.ignores_case { "(?i)" } else { "" };
+        if !self.is_like {
+            return Regex::new(&format!("{flags}{pattern}"));
+        }
+        let mut regex = format!("{flags}(?s)^");
+        let mut characters = pattern.chars();
+        while let Some(character) = characters.next() {
+            let mut literal = |plain: char| regex_syntax::escape_into(plain.encode_utf8(&mut [0; 4]), &mut regex);
+            match character {
+                '\\' => literal(characters.next().unwrap_or('\\')),
+                '%' => regex.push_str(".*"),
+                '_' => regex.push('.'),
+                plain => literal(plain),
+            }
+        }
+        Regex::new(&(regex + "$"))
+    }
+
+    /// Arrow's answer, if it is sure to be quick.
+    fn plain(self, pattern: &str, texts: &dyn Array) -> Option<Result<BooleanArray>> {
+        let is_short = pattern.len() <= MAX_PLAIN_BYTES && pattern.matches('_').count() <= MAX_PLAIN_WILDCARDS;
+        let is_literal = || !self.ignores_case && !pattern.trim_matches('%').contains(['%', '_', '\\']);
+        let has_single_ends = !pattern.starts_with("%%") && !pattern.ends_with("%%");
+        let matches = if self.ignores_case { ilike } else { like };
+        let is_plain = self.is_like && (is_short || (has_single_ends && is_literal()));
+        is_plain.then(|| Ok(matches(&texts, &Scalar::new(StringArray::from(vec![pattern])))?))
+    }
 }
 
-pub(super) fn checked(patterns: &ArrayRef) -> Result<ArrayRef> {
-    patterns.as_string::<i32>().iter().flatten().try_for_each(check_groups).map(|()| patterns.clone())
+/// Fails if `pattern` is no regular expression, or is too large.
+pub fn check_regex(pattern: &str) -> Result<()> {
+    Regex::new(pattern).map(drop)
 }
 
-pub fn compile_regex(pattern: &str) -> Result<Regex> {
-    check_groups(pattern)?;
-    Regex::new(pattern).map_err(|error| {
-        let why = error.to_string();
-        Error::new(
-            SqlState::new(b"2201B"),
-            format!("invalid regular expression: {}", why.lines().last().unwrap_or_default()),
-        )
-    })
+/// The last pattern, compiled.
+struct Compiled<'a> {
+    syntax: Syntax,
+    room: Room,
+    last: Option<(&'a str, Rc<Regex>)>,
 }
 
-/// `apply` is given each row's number, and makes room for the text that it gives.
-fn each_row(
-    patterns: &ArrayRef,
-    texts: &ArrayRef,
-    mut room: Room,
-    apply: impl Fn(&Regex, &str, usize, &mut Room) -> Result<Option<String>>,
-) -> Result<ArrayRef> {
-    let mut compiled: Option<Regex> = None;
-    let rows = patterns.as_string::<i32>().iter().zip(texts.as_string::<i32>()).enumerate();
+impl<'a> Compiled<'a> {
+    fn of(&mut self, pattern: &'a str) -> Result<&Regex> {
+        let last = match self.last.take().filter(|(last, _)| std::ptr::eq(*last, pattern) || *last == pattern) {
+            Some(last) => last,
+            None => {
+                self.room.check()?;
+                match self.room.is_fixed() {
+                    true => (pattern, cache::compile(self.syntax, pattern)?),
+                    false => (pattern, Rc::new(self.syntax.compile(pattern)?)),
+                }
+            }
+        };
+        Ok(&self.last.insert(last).1)
+    }
+}
+
+/// Gives `apply` each row's number, pattern and text, unless one is NULL. `patterns` may hold one for all rows.
+fn each_row<'a, T, C: FromIterator<Option<T>>>(
+    patterns: &'a ArrayRef,
+    texts: &'a ArrayRef,
+    room: Room,
+    mut apply: impl FnMut(usize, &'a str, &'a str) -> Result<Option<T>>,
+) -> Result<C> {
+    let rows = patterns.as_string::<i32>().iter().cycle().zip(texts.as_string::<i32>()).enumerate();
     let results = rows.map(|(row, (pattern, text))| {
         let Some((pattern, text)) = pattern.zip(text) else { return Ok(None) };
-        let regex =
-            compiled.take().filter(|regex| regex.as_str() == pattern).map_or_else(|| compile_regex(pattern), Ok)?;
-        apply(compiled.insert(regex), text, row, &mut room)
+        if row % ROWS_PER_CHECK == 0 || text.len() > MAX_PLAIN_BYTES {
+            room.check()?;
+        }
+        apply(row, pattern, text)
     });
-    let results = results.collect::<Result<Vec<_>>>()?;
-    room.column(&results)
+    results.collect()
 }
 
-pub(super) fn captured(patterns: &ArrayRef, texts: &ArrayRef, group: Option<u8>, room: Room) -> Result<ArrayRef> {
-    each_row(patterns, texts, room, |regex, text, _, room| {
-        let group = group.map_or(usize::from(regex.captures_len() > 1), usize::from);
-        let found = regex.captures(text).and_then(|found| found.get(group));
-        found.map(|found| room.take(found.len()).map(|()| found.as_str().to_owned())).transpose()
-    })
+pub(super) fn matches(patterns: &ArrayRef, texts: &ArrayRef, syntax: Syntax, room: Room) -> Result<ArrayRef> {
+    if patterns.len() == 1
+        && patterns.is_valid(0)
+        && let Some(found) = syntax.plain(patterns.as_string::<i32>().value(0), texts)
+    {
+        return Ok(Arc::new(found?));
+    }
+    let mut compiled = Compiled { syntax, room, last: None };
+    let found: BooleanArray = each_row(patterns, texts, room, |row, pattern, text| {
+        match syntax.is_like.then(|| syntax.plain(pattern, &texts.slice(row, 1))).flatten() {
+            Some(found) => Ok(Some(found?.value(0))),
+            None => compiled.of(pattern)?.is_match(text, room).map(Some),
+        }
+    })?;
+    Ok(Arc::new(found))
+}
+
+pub(super) fn count(patterns: &ArrayRef, texts: &ArrayRef, room: Room) -> Result<ArrayRef> {
+    let mut compiled = Compiled { syntax: Syntax::REGEX, room, last: None };
+    let counts: Int32Array = each_row(patterns, texts, room, |_, pattern, text| {
+        let mut count = 0;
+        compiled.of(pattern)?.search(text, true, false, room, |_| {
+            count += 1;
+            Ok(())
+        })?;
+        Ok(Some(count))
+    })?;
+    Ok(Arc::new(counts))
+}
+
+pub(super) fn captured(patterns: &ArrayRef, texts: &ArrayRef, group: Option<u8>, mut room: Room) -> Result<ArrayRef> {
+    room.take(super::text_bytes(texts))?;
+    let mut compiled = Compiled { syntax: Syntax::REGEX, room, last: None };
+    let parts: StringArray = each_row(patterns, texts, room, |_, pattern, text| {
+        let regex = compiled.of(pattern)?;
+        let group = group.map_or(usize::from(regex.groups() > 0), usize::from);
+        let mut part = None;
+        regex.search(text, false, group > 0, room, |found| {
+            part = found.get_group(group).map(|span| &text[span.range()]);
+            Ok(())
+        })?;
+        Ok(part)
+    })?;
+    Ok(Arc::new(parts))
 }
 
 pub(super) fn replace([patterns, replacements, texts]: [&ArrayRef; 3], all: bool, room: Room) -> Result<ArrayRef> {
     let replacements = replacements.as_string::<i32>();
-    each_row(patterns, texts, room, |regex, text, row, room| {
+    let mut compiled = Compiled { syntax: Syntax::REGEX, room, last: None };
+    let mut room_left = room;
+    let replaced: Vec<_> = each_row(patterns, texts, room, |row, pattern, text| {
+        let regex = compiled.of(pattern)?;
         if replacements.is_null(row) {
             return Ok(None);
         }
-        let (mut replaced, mut end) = (String::new(), 0);
-        let mut put = |part: &str| room.grow(text.len(), replaced.len(), part.len()).map(|()| replaced.push_str(part));
-        for found in regex.captures_iter(text).take(if all { usize::MAX } else { 1 }) {
-            put(&text[end..found.get_match().start()])?;
-            expand(replacements.value(row), &found, &mut put)?;
-            end = found.get_match().end();
-        }
+        let replacement = replacements.value(row);
+        let mut replaced = String::new();
+        let mut put =
+            |part: &str| room_left.grow(text.len(), replaced.len(), part.len()).map(|()| replaced.push_str(part));
+        let mut end = 0;
+        // A replacement may be long and yet add nothing, if its groups are empty.
+        let mut steps_left = room.search_steps();
+        regex.search(text, all, replacement.contains('\\'), room, |found| {
+            steps_left = steps_left.checked_sub(replacement.len()).ok_or_else(too_slow)?;
+            let Some(whole) = found.get_match() else { return Ok(()) };
+            put(&text[std::mem::replace(&mut end, whole.end())..whole.start()])?;
+            expand(replacement, text, found, &mut put)
+        })?;
         put(&text[end..])?;
         Ok(Some(replaced))
-    })
+    })?;
+    room.column(&replaced)
 }
 
 /// In a replacement, `\1` to `\9` are groups and `\&` is the match.
-fn expand(mut replacement: &str, found: &Captures, put: &mut impl FnMut(&str) -> Result<()>) -> Result<()> {
-    let group = |number: usize| found.get(number).map_or("", |group| group.as_str());
+fn expand(mut replacement: &str, text: &str, found: &Captures, put: &mut impl FnMut(&str) -> Result<()>) -> Result<()> {
+    let group = |number: usize| found.get_group(number).map_or("", |span| &text[span.range()]);
     while let Some((plain, escaped)) = replacement.split_once('\\') {
         let (meant, skipped) = match escaped.bytes().next() {
             Some(digit @ b'1'..=b'9') => (group(usize::from(digit - b'0')), 1),

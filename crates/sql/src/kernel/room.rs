@@ -1,55 +1,76 @@
 //! Bounds the text that expressions make. It is asked for before it is allocated.
 //!
 //! In a view the bounds are fixed, so that a row which fails when it arrives fails again when it leaves. A batch that
-//! is refused there is tried again in parts. Any other expression also needs the process to have the memory to spare.
+//! is refused there is tried again in parts. Any other expression is stopped by its budget sooner than by these.
 
-use std::cell::Cell;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, StringBuilder};
 use arrow::datatypes::DataType;
 
-use crate::{Error, Result, SqlState};
+use crate::{Error, Result, SqlState, budget};
 
 /// How much longer than the text that it is given a function may make one value.
 const MOST_GROWTH_BYTES: usize = 16 << 20;
-/// For one call on one batch. Arrow's offsets reach 2 GiB.
-const VIEW_BYTES: usize = 256 << 20;
+/// For one call on one batch in a view: two of the longest values that a function can make, and a little.
+pub const VIEW_BYTES: usize = 34 << 20;
+/// Arrow's offsets reach 2 GiB.
 const ONE_OFF_BYTES: usize = 1 << 30;
-/// A thread claims memory whenever it has made this much.
-const CLAIM_BYTES: usize = 1 << 20;
+/// What searching one text may take, which can't be interrupted. A step takes a nanosecond or two.
+const MAX_SEARCH_STEPS: usize = 1 << 27;
 
-static CLAIM: OnceLock<Box<dyn Fn(usize) -> bool + Send + Sync>> = OnceLock::new();
+/// A step is priced at its worst, so it counts for less than a byte that is surely copied.
+const STEPS_PER_BYTE: usize = 2;
 
-thread_local! {
-    static UNCLAIMED_BYTES: Cell<usize> = const { Cell::new(0) };
+/// Counts a search towards what all of a view's expressions may do for one row. Elsewhere it does nothing.
+pub(super) fn count_steps(steps: usize) -> Result<()> {
+    if dataflow::count_work(steps / STEPS_PER_BYTE) { Ok(()) } else { Err(super::pattern::too_slow()) }
 }
 
-/// From now on expressions ask `claim` whether the process has so many bytes to spare. Only the first call counts.
-pub fn claim_memory_with(claim: impl Fn(usize) -> bool + Send + Sync + 'static) {
-    CLAIM.get_or_init(|| Box::new(claim));
-}
-
-/// What one call may still make.
+/// What one call may still make, and how long it may search one text.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Room {
     left_bytes: usize,
-    claims: bool,
+    search_steps: usize,
+    has_budget: bool,
 }
 
 impl Room {
     pub const VIEW: Self = Self::fixed(VIEW_BYTES);
-    pub const ONE_OFF: Self = Self { left_bytes: ONE_OFF_BYTES, claims: true };
+    pub const ONE_OFF: Self = Self { left_bytes: ONE_OFF_BYTES, search_steps: MAX_SEARCH_STEPS, has_budget: true };
 
     pub const fn fixed(left_bytes: usize) -> Self {
-        Self { left_bytes, claims: false }
+        Self { left_bytes, search_steps: MAX_SEARCH_STEPS, has_budget: false }
+    }
+
+    /// Whether it is the same on every node, and at every time.
+    pub fn is_fixed(self) -> bool {
+        !self.has_budget
+    }
+
+    /// For each of an expression's `searches`. Where nothing can come between them, they share one allowance.
+    pub fn shared_by(self, searches: usize) -> Self {
+        if self.is_fixed() { Self { search_steps: self.search_steps / searches.max(1), ..self } } else { self }
+    }
+
+    pub(super) fn search_steps(self) -> usize {
+        self.search_steps
+    }
+
+    /// Fails if a one-off statement must stop, or if a view should try again with fewer rows.
+    pub fn check(self) -> Result<()> {
+        match self.has_budget {
+            true => budget::check(),
+            false if dataflow::is_overdue() => Err(Error::internal("an expression is too slow for so many rows")),
+            false => Ok(()),
+        }
     }
 
     pub fn take(&mut self, bytes: usize) -> Result<()> {
         self.left_bytes = self.left_bytes.checked_sub(bytes).ok_or_else(|| {
             Error::new(SqlState::LIMIT_EXCEEDED, "an expression makes too much text for one batch of rows")
         })?;
-        self.claim(bytes)
+        Ok(())
     }
 
     /// As [`Self::take`], for `bytes` more of a value that was made from `given_bytes` and has `made_bytes` so far.
@@ -61,23 +82,9 @@ impl Room {
         self.take(bytes)
     }
 
-    /// For a copy of what there is already room for.
-    pub fn claim(self, bytes: usize) -> Result<()> {
-        let Some(claim) = CLAIM.get().filter(|_| self.claims) else { return Ok(()) };
-        let unclaimed_bytes = UNCLAIMED_BYTES.take() + bytes;
-        if unclaimed_bytes < CLAIM_BYTES {
-            UNCLAIMED_BYTES.set(unclaimed_bytes);
-        } else if !claim(unclaimed_bytes) {
-            let message = "the query makes more text than this node has memory for: use fewer or shorter values";
-            return Err(Error::new(SqlState::OUT_OF_MEMORY, message));
-        }
-        Ok(())
-    }
-
     /// A column of `texts`, which there is room for.
     pub(super) fn column(self, texts: &[Option<String>]) -> Result<ArrayRef> {
         let bytes = texts.iter().flatten().map(String::len).sum();
-        self.claim(bytes)?;
         let mut column = StringBuilder::with_capacity(texts.len(), bytes);
         column.extend(texts.iter().map(Option::as_deref));
         Ok(Arc::new(column.finish()))
@@ -94,4 +101,9 @@ pub fn text_bytes(values: &dyn Array) -> usize {
         DataType::Utf8View => values.as_string_view().lengths().map(|length| length as usize).sum(),
         _ => 0,
     }
+}
+
+/// The length of the longest value, if they are text.
+pub fn longest_text_bytes(values: &dyn Array) -> usize {
+    values.as_string_opt::<i32>().and_then(|texts| texts.offsets().lengths().max()).unwrap_or(0)
 }

@@ -37,7 +37,10 @@ fn pieces(mut template: &str) -> Result<Vec<Piece<'_>>> {
         let is_uniform = written == written.to_uppercase() || written == written.to_lowercase();
         match field {
             _ if starts_with("FM") => padded = false,
-            Some((_, format)) if !format.is_empty() && (is_uniform || is_name(format)) => {
+            Some((_, format))
+                if !format.is_empty()
+                    && (is_uniform || is_name(format) && written[1..] == written[1..].to_lowercase()) =>
+            {
                 pieces.push(Piece::Field { written, format, padded: std::mem::replace(&mut padded, true) });
             }
             None if !written.contains('\\') => pieces.push(Piece::Text(written)),
@@ -49,7 +52,7 @@ fn pieces(mut template: &str) -> Result<Vec<Piece<'_>>> {
 }
 
 fn is_name(format: &str) -> bool {
-    ["%B", "%b", "%A", "%a", "%p"].contains(&format)
+    ["%B", "%b", "%A", "%a"].contains(&format)
 }
 
 pub fn check_template(template: &str) -> Result<()> {
@@ -121,6 +124,15 @@ pub(super) fn read(templates: &ArrayRef, texts: &ArrayRef, result: &DataType) ->
     let read = |text: &str| {
         let mut fields = Parsed::new();
         chrono::format::parse(&mut fields, text, StrftimeItems::new(&format)).ok()?;
+        // A sign inside the text may be a separator to PostgreSQL.
+        if fields.year().is_some_and(|year| year < 0) && !format.starts_with("%Y") {
+            return None;
+        }
+        // To PostgreSQL the year -1 is 1 BC, and to chrono 2 BC. Only chrono has leap seconds.
+        fields.year = fields.year().map(|year| year + i32::from(year < 0));
+        if fields.second() == Some(60) || fields.isoyear().is_some_and(|year| year <= 0) {
+            return None;
+        }
         // Setting a field that the text has set fails, and leaves it as it is.
         if fields.ordinal().is_none() && fields.isoweek().is_none() {
             let _ = (fields.set_month(1), fields.set_day(1));

@@ -1,26 +1,21 @@
 //! Values to and from text, spelled as PostgreSQL spells them with the time zone set to UTC.
 
-use std::borrow::Cow;
 use std::fmt;
 use std::sync::Arc;
 
-use arrow::array::timezone::Tz;
 use arrow::array::{
     Array, ArrayRef, ArrowPrimitiveType, AsArray, BooleanArray, PrimitiveArray, StringArray, StringBuilder,
 };
 use arrow::compute::cast_with_options;
-use arrow::compute::kernels::cast_utils::{Parser, parse_interval_month_day_nano, string_to_datetime};
 use arrow::datatypes::{
-    DataType, Date32Type, Decimal128Type, Float64Type, Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType,
-    TimestampMicrosecondType,
+    DataType, Date32Type, Decimal128Type, Float64Type, Int64Type, IntervalMonthDayNanoType, TimestampMicrosecondType,
 };
 
+use super::datetime::DateTime;
 use super::decimal::Decimal;
-use super::{MICROS_PER_DAY, STRICT, convert, one_nan_and_zero, out_of_range};
+use super::interval::{self, Qualifier};
+use super::{STRICT, convert, one_nan_and_zero, out_of_range};
 use crate::{Error, Result, SqlState, print, types};
-
-/// Microseconds of this many years fit in 63 bits.
-const MAX_YEAR: i32 = 262_000;
 
 pub fn parse(texts: &StringArray, to: &DataType) -> Result<ArrayRef> {
     match to {
@@ -38,20 +33,18 @@ pub fn parse(texts: &StringArray, to: &DataType) -> Result<ArrayRef> {
         }),
         DataType::Float64 => parse_each::<Float64Type>(texts, to, to, |text| match text.parse::<f64>().ok()? {
             value if value.is_infinite() && text.ends_with(|c: char| c.is_ascii_digit()) => Some(Err(out_of_range(to))),
+            0.0 if !Decimal::significant_digits(text).is_empty() => Some(Err(out_of_range(to))),
             value => Some(Ok(one_nan_and_zero(value))),
         }),
         DataType::Date32 => parse_each::<Date32Type>(texts, to, to, |text| {
-            let (text, days) = in_this_era(text)?;
-            Date32Type::parse(&without_time(&text).replace('/', "-")).map(|date| Ok(date + days))
+            Some(DateTime::parse(text)?.days.try_into().map_err(|_| out_of_range(to)))
         }),
-        DataType::Timestamp(_, zone) => {
-            let utc: Tz = "+00:00".parse()?;
-            parse_each::<TimestampMicrosecondType>(texts, to, to, |text| {
-                let (text, days) = in_this_era(text)?;
-                Some(Ok(timestamp(&text, zone.is_some(), utc)? + i64::from(days) * MICROS_PER_DAY))
-            })
+        DataType::Timestamp(_, zone) => parse_each::<TimestampMicrosecondType>(texts, to, to, |text| {
+            Some(DateTime::parse(text)?.timestamp(zone.is_some()).ok_or_else(|| out_of_range(to)))
+        }),
+        DataType::Interval(_) => {
+            parse_each::<IntervalMonthDayNanoType>(texts, to, to, |text| interval::parse(text, Qualifier::NONE))
         }
-        DataType::Interval(_) => parse_each::<IntervalMonthDayNanoType>(texts, to, to, |text| interval(text).map(Ok)),
         _ => Ok(cast_with_options(texts, to, &STRICT)?),
     }
 }
@@ -68,7 +61,7 @@ fn parse_each<T: ArrowPrimitiveType>(
     Ok(Arc::new(values.with_data_type(stored_as.clone())))
 }
 
-fn invalid(text: &str, to: &DataType) -> Error {
+pub fn invalid(text: &str, to: &DataType) -> Error {
     let text: String = text.chars().take(100).collect();
     let message = format!("invalid input syntax for type {}: \"{text}\"", types::name(to).to_lowercase());
     Error::new(if to.is_temporal() { SqlState::INVALID_TIME } else { SqlState::INVALID_TEXT }, message)
@@ -80,76 +73,6 @@ fn boolean(text: &str) -> Option<bool> {
         "f" | "false" | "n" | "no" | "off" | "0" => Some(false),
         _ => None,
     }
-}
-
-/// Arrow reads only years of four digits. The calendar repeats every 400 years, so any other is replaced by one that
-/// is like it, and comes with the days to add.
-fn in_this_era(text: &str) -> Option<(Cow<'_, str>, i32)> {
-    let before_christ = text.strip_suffix(" BC").or_else(|| text.strip_suffix(" bc"));
-    let text = before_christ.unwrap_or(text);
-    let (year, rest) = text.split_at(text.find(|c: char| !c.is_ascii_digit()).unwrap_or(0));
-    if before_christ.is_none() && (year.len() <= 4 || !rest.starts_with(['-', '/'])) {
-        return Some((text.into(), 0));
-    }
-    let year = year.parse::<i32>().ok().filter(|year| (1..=MAX_YEAR).contains(year))?;
-    let year = if before_christ.is_some() { 1 - year } else { year };
-    let like = 2000 + year.rem_euclid(400);
-    Some((format!("{like}{rest}").into(), (year - like) / 400 * 146_097))
-}
-
-fn without_time(text: &str) -> &str {
-    text.split([' ', 'T']).next().unwrap_or(text)
-}
-
-/// Fields of one digit are given two.
-fn padded(text: &str, separators: [char; 2], joint: &str) -> String {
-    let pad = |field: &str| {
-        if field.split('.').next().is_some_and(|whole| whole.len() == 1) {
-            format!("0{field}")
-        } else {
-            field.to_owned()
-        }
-    };
-    Vec::from_iter(text.split(separators).map(pad)).join(joint)
-}
-
-/// A timestamp without a time zone ignores the one that its text names.
-fn timestamp(text: &str, zoned: bool, utc: Tz) -> Option<i64> {
-    if text.eq_ignore_ascii_case("epoch") {
-        return Some(0);
-    }
-    let date = without_time(text);
-    let rest = text[date.len()..].trim_start_matches([' ', 'T']);
-    let (time, zone) =
-        rest.split_at(rest.find(|c: char| !c.is_ascii_digit() && c != ':' && c != '.').unwrap_or(rest.len()));
-    let (date, time) = (
-        padded(date, ['-', '/'], "-"),
-        if time.is_empty() { "00:00:00".to_owned() } else { padded(time, [':', ':'], ":") },
-    );
-    let time = if time.matches(':').count() == 1 { format!("{time}:00") } else { time };
-    let stated = string_to_datetime(&utc, &format!("{date} {time}{zone}")).ok()?;
-    let instant =
-        if zoned || zone.is_empty() { stated } else { string_to_datetime(&utc, &format!("{date} {time}")).ok()? };
-    Some(instant.timestamp_micros() + i64::from(instant.timestamp_subsec_nanos() % 1000 >= 500))
-}
-
-/// Arrow reads amounts with units. PostgreSQL also ends an interval with a clock's `h:m:s`.
-fn interval(text: &str) -> Option<IntervalMonthDayNano> {
-    if let Some(opposite) = text.strip_suffix(" ago").filter(|rest| !rest.ends_with("ago")) {
-        return interval(opposite)?.checked_neg();
-    }
-    let (amounts, last) = text.rsplit_once(' ').unwrap_or(("", text));
-    let spelled = match last.trim_start_matches(['+', '-']).split(':').collect::<Vec<_>>()[..] {
-        [hours, minutes, ref seconds @ ..] if seconds.len() < 2 => {
-            let (sign, seconds) = (if last.starts_with('-') { "-" } else { "" }, seconds.first().unwrap_or(&"0"));
-            format!("{amounts} {sign}{hours} hours {sign}{minutes} minutes {sign}{seconds} seconds")
-        }
-        _ if text.parse::<f64>().is_ok() => format!("{text} seconds"),
-        _ => text.to_owned(),
-    };
-    let interval = parse_interval_month_day_nano(spelled.trim()).ok()?;
-    let nanoseconds = interval.nanoseconds.checked_add(500 * interval.nanoseconds.signum())? / 1000 * 1000;
-    Some(IntervalMonthDayNano { nanoseconds, ..interval })
 }
 
 pub fn print(array: &ArrayRef) -> Result<ArrayRef> {
@@ -176,6 +99,25 @@ fn print_each<T: ArrowPrimitiveType>(
         texts.append_option(printed.map(|()| ""));
     }
     Ok(Arc::new(texts.finish()))
+}
+
+/// Fields count from 1, or from -1 at the end. Either way delimiters are found from the start, as they may overlap.
+pub fn split_part(delimiters: &ArrayRef, fields: &ArrayRef, texts: &ArrayRef) -> Result<ArrayRef> {
+    let fields = convert(fields, &DataType::Int64)?;
+    let choices = delimiters.as_string::<i32>().iter().zip(fields.as_primitive::<Int64Type>());
+    let parts = texts.as_string::<i32>().iter().zip(choices).map(|(text, choice)| {
+        let (Some(text), (Some(delimiter), Some(field))) = (text, choice) else { return Ok(None) };
+        if field == 0 {
+            return Err(Error::new(SqlState::new(b"22023"), "field position must not be zero"));
+        }
+        let distance = field.unsigned_abs() as usize;
+        if delimiter.is_empty() {
+            return Ok(Some(if distance == 1 { text } else { "" }));
+        }
+        let index = if field > 0 { Some(distance - 1) } else { text.split(delimiter).count().checked_sub(distance) };
+        Ok(Some(index.and_then(|index| text.split(delimiter).nth(index)).unwrap_or_default()))
+    });
+    Ok(Arc::new(parts.collect::<Result<StringArray>>()?))
 }
 
 /// The characters from `starts` up to but without `ends`, counting from 1.

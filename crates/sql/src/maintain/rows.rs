@@ -14,6 +14,9 @@ use crate::Result;
 use crate::kernel::Room;
 use crate::scalar::{Column, Columns, Scalar, build};
 
+/// Each step drops rows before the next reads its columns. But each also makes the flow deeper, and its users recurse.
+const MAX_FILTER_STEPS: usize = 8;
+
 /// Its expressions are *resolved*: their columns are those of `base`, and have their positions as ids.
 #[derive(Clone)]
 pub struct Rows {
@@ -163,10 +166,25 @@ impl Rows {
         filters.sort_by_cached_key(|filter| (filter.can_fail(), (!filter.can_fail()).then(|| filter.to_string())));
         filters.dedup();
         let mut flow = self.base.clone();
-        for filter in &filters {
-            flow = flow.filter(self.compile(filter)?)?;
+        for step in self.filter_steps(&mut filters) {
+            flow = flow.filter(self.compile(&build::and(step.iter().cloned()))?)?;
         }
         Ok(flow.map(outputs.iter().map(|output| self.compile(output)).collect::<Result<_>>()?)?)
+    }
+
+    /// Cuts `filters`, of which those that can't fail come first, into a bounded number of steps. A join applies a step to
+    /// one side's rows before it pairs them, so its first steps are each of one side.
+    fn filter_steps<'a>(&self, filters: &'a mut [Scalar]) -> Vec<&'a [Scalar]> {
+        let side =
+            |filter: &Scalar| self.base.side_of(&Vec::from_iter(filter.columns().iter().map(|column| column.id)));
+        let mut steps = Vec::new();
+        if filters.len() > MAX_FILTER_STEPS && filters.iter().any(|filter| side(filter).is_some()) {
+            filters.sort_by_cached_key(|filter| (filter.can_fail(), (!filter.can_fail()).then(|| side(filter))));
+            steps.extend(filters.chunk_by(|first, second| side(first) == side(second)).take(MAX_FILTER_STEPS));
+        }
+        let rest = &filters[steps.iter().map(|step: &&[Scalar]| step.len()).sum()..];
+        steps.extend(rest.chunks(rest.len().div_ceil(MAX_FILTER_STEPS).max(1)));
+        steps
     }
 
     fn compile(&self, resolved: &Scalar) -> Result<Expression> {

@@ -3,6 +3,7 @@
 //! A new arrangement has only the rows and columns that its join needs. Later views are offered it, and use it if it
 //! has all that they need. If it does not, they make one with every row and column, which serves all that come after.
 //! So one view pays for no more than it uses, and any number of views on one key keep at most two copies.
+//! The filters that an arrangement lacks go above the join, which applies them to its rows before it pairs them.
 
 use dataflow::{ArrangementId, Plan};
 use serde::{Deserialize, Serialize};
@@ -13,7 +14,7 @@ use crate::Result;
 use crate::scalar::{Columns, Scalar};
 
 /// Some of an arrangement's rows and columns under another key. Numbers are positions among its columns.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Offer {
     pub source: ArrangementId,
     pub key: Vec<usize>,

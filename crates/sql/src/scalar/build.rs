@@ -3,28 +3,29 @@
 //! A call whose arguments are all literals is replaced by its value. If that fails the call stays, to fail for the
 //! first row that reaches it: there may be none. It also stays if its value is a text much longer than they are.
 
-use std::sync::Arc;
-
 use arrow::datatypes::DataType;
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::Operator;
 
 use super::compile::SHORT_TEXT_BYTES;
-use super::{Call, Evaluator, Op, Scalar};
+use super::{Evaluator, Op, Scalar};
 use crate::kernel::{Arithmetic, Kernel, Limit, PACKED, Period, Room};
 use crate::types::{self, Digits, INTERVAL, MAX_DIGITS, TIMESTAMP};
-use crate::{Error, Result, SqlState};
+use crate::{Error, Result, SqlState, budget};
 
 /// The type of an interval's length in nanoseconds.
 pub const SPAN: DataType = DataType::Decimal128(MAX_DIGITS, 0);
 
 pub fn call(op: Op, args: Vec<Scalar>, data_type: DataType) -> Scalar {
-    let is_open = matches!(op, Op::Now | Op::Random(_) | Op::Parameter(_) | Op::Quoted(_));
+    let is_open = matches!(op, Op::Now | Op::Random(_) | Op::Parameter(_) | Op::Quoted(_) | Op::Numeral(_));
     let constant = !is_open && args.iter().all(|arg| arg.as_literal().is_some());
     let given_bytes: usize = args.iter().filter_map(Scalar::as_text).map(str::len).sum();
-    let call = Scalar::Call(Arc::new(Call { op, args, data_type }));
+    let call = Scalar::call(op, args, data_type);
     if !constant {
         return call;
+    }
+    if given_bytes > SHORT_TEXT_BYTES {
+        budget::after_slow_step();
     }
     Evaluator::constant_within(&call, Room::fixed(given_bytes + SHORT_TEXT_BYTES)).map_or(call, Scalar::Literal)
 }

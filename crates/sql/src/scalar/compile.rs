@@ -4,16 +4,17 @@ use std::collections::HashMap;
 use std::sync::{Arc, LazyLock};
 
 use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions};
-use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
-use datafusion::common::{DFSchema, ScalarValue};
-use datafusion::logical_expr::execution_props::ExecutionProps;
-use datafusion::logical_expr::physical_planning_context::PhysicalPlanningContext;
-use datafusion::logical_expr::{Case, Expr, Operator, ScalarUDF, binary_expr, lit};
-use datafusion::physical_expr::{PhysicalExpr, create_physical_expr};
+use arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef};
+use datafusion::common::ScalarValue;
+use datafusion::config::ConfigOptions;
+use datafusion::logical_expr::{Expr, Operator, ScalarUDF};
+use datafusion::physical_expr::{PhysicalExpr, ScalarFunctionExpr, expressions as physical};
 
-use super::{Column, Op, Scalar};
-use crate::kernel::{Function, Kernel, Room, convert};
-use crate::{Error, Result, types};
+use super::metered::Metered;
+use super::short_circuit::{Connective, ShortCircuit};
+use super::{Call, Column, Columns, Op, Scalar};
+use crate::kernel::{Function, Kernel, Room, Syntax, convert};
+use crate::{Error, Result, budget, types};
 
 /// A text of this length is not worth counting, even in every row of a batch.
 pub(super) const SHORT_TEXT_BYTES: usize = 4 << 10;
@@ -53,95 +54,140 @@ impl Column {
 }
 
 impl Scalar {
-    /// For a one-off query.
-    pub fn expr(&self) -> Result<Expr> {
-        self.for_each_row(Room::ONE_OFF)
+    /// Compiles an expression whose columns are in `schema`, under their [`Column::field_name`]s.
+    pub fn physical(&self, schema: &SchemaRef, room: Room) -> Result<Compiled> {
+        let mut searches = 0;
+        self.any(&mut |part| {
+            searches += usize::from(part.as_call().is_some_and(|(op, _)| may_search(op)));
+            false
+        });
+        Compiler { schema, room: room.shared_by(searches) }.for_each_row(self, true)
     }
+}
 
+type Compiled = Arc<dyn PhysicalExpr>;
+
+/// Each part of an expression is compiled once, and is evaluated at most once for a row.
+struct Compiler<'a> {
+    schema: &'a SchemaRef,
+    room: Room,
+}
+
+impl Compiler<'_> {
     /// DataFusion would copy a long constant for each row without asking for room.
-    fn for_each_row(&self, room: Room) -> Result<Expr> {
-        let is_short = self.as_literal().is_some() && self.as_text().is_none_or(|text| text.len() <= SHORT_TEXT_BYTES);
-        if self.data_type() != DataType::Utf8 || is_short || !self.columns().is_empty() {
-            return self.lowered(room);
+    fn for_each_row(&self, scalar: &Scalar, is_root: bool) -> Result<Compiled> {
+        let is_short =
+            scalar.as_literal().is_some() && scalar.as_text().is_none_or(|text| text.len() <= SHORT_TEXT_BYTES);
+        if scalar.data_type() != DataType::Utf8 || is_short || !scalar.uses_only(&Columns::new()) {
+            return self.compile(scalar, is_root);
         }
-        Ok(Function::kernel(Kernel::Repeated, &DataType::Utf8, room).call(vec![self.lowered(room)?]))
+        self.compile(&Scalar::call(Op::Kernel(Kernel::Repeated), vec![scalar.clone()], DataType::Utf8), is_root)
     }
 
-    fn lowered(&self, room: Room) -> Result<Expr> {
-        let call = match self {
-            Self::Column(column) => return Ok(column.expr()),
-            Self::Literal(value) => return Ok(Expr::Literal(value.clone(), None)),
-            Self::Call(call) => call,
+    fn compile(&self, scalar: &Scalar, is_root: bool) -> Result<Compiled> {
+        budget::step();
+        let call = match scalar {
+            Scalar::Column(column) => return Ok(physical::col(&column.field_name(), self.schema)?),
+            Scalar::Literal(value) => return Ok(Arc::new(physical::Literal::new(value.clone()))),
+            Scalar::Call(call) => call,
         };
-        let lower = if matches!(call.op, Op::Case | Op::Coalesce) { Self::for_each_row } else { Self::lowered };
-        let args = call.args.iter().map(|arg| lower(arg, room)).collect::<Result<Vec<_>>>()?;
-        let kernel = |kernel| Function::kernel(kernel, &call.data_type, room);
+        let picks_one = matches!(call.op, Op::Case | Op::Coalesce);
+        let arg = |arg| if picks_one { self.for_each_row(arg, false) } else { self.compile(arg, false) };
+        let args = call.args.iter().map(arg).collect::<Result<Vec<_>>>()?;
+        let nullable = args.iter().map(|arg| arg.nullable(self.schema)).collect::<Result<Vec<_>, _>>()?;
+        let field = |nullable| Arc::new(Field::new("", call.data_type.clone(), nullable));
+        let (inner, field) = match call.op {
+            Op::And => short_circuit(Connective::And, call, args, field(nullable.contains(&true))),
+            Op::Or => short_circuit(Connective::Or, call, args, field(nullable.contains(&true))),
+            Op::Coalesce => short_circuit(Connective::Coalesce, call, args, field(!nullable.contains(&false))),
+            Op::Case => {
+                let mut results = nullable.iter().skip(1).step_by(2).chain(nullable.last());
+                (self.apply(scalar, call, args)?, field(results.any(|&nullable| nullable)))
+            }
+            _ => {
+                let inner = self.apply(scalar, call, args)?;
+                let nullable = inner.nullable(self.schema)?;
+                (inner, field(nullable))
+            }
+        };
+        Ok(Arc::new(Metered {
+            call: inner,
+            field,
+            room: self.room,
+            is_root,
+            reads_text: call.args.iter().any(|arg| arg.as_column().is_some() && arg.data_type() == DataType::Utf8),
+            selects_rows: picks_one || matches!(call.op, Op::And | Op::Or),
+        }))
+    }
+
+    fn apply(&self, scalar: &Scalar, call: &Call, args: Vec<Compiled>) -> Result<Compiled> {
+        let kernel = |kernel, args| self.function(Function::kernel(kernel, &call.data_type, self.room).into(), args);
         Ok(match (&call.op, &args[..]) {
-            (Op::And, [_, ..]) => short_circuit(&call.args, args, false),
-            (Op::Or, [_, ..]) => short_circuit(&call.args, args, true),
-            (Op::Not, [value]) => !value.clone(),
-            (Op::IsNull, [value]) => value.clone().is_null(),
+            (Op::Not, [value]) => physical::not(value.clone())?,
+            (Op::IsNull, [value]) => physical::is_null(value.clone())?,
+            (Op::Case, [otherwise]) => otherwise.clone(),
             (Op::Case, [pairs @ .., otherwise]) => {
-                case(pairs.chunks_exact(2).map(|pair| (pair[0].clone(), pair[1].clone())), otherwise.clone())
+                let arms = pairs.chunks_exact(2).map(|pair| (pair[0].clone(), pair[1].clone()));
+                physical::case(None, arms.collect(), Some(otherwise.clone()))?
             }
-            (Op::Coalesce, [values @ .., last]) => {
-                case(values.iter().map(|value| (value.clone().is_not_null(), value.clone())), last.clone())
+            (Op::In, [value, list @ ..]) => physical::in_list(value.clone(), list.to_vec(), &false, self.schema)?,
+            (Op::Infix(Operator::StringConcat), _) => kernel(Kernel::Concatenate, args)?,
+            (Op::Infix(operator), [text, pattern]) if let Some(syntax) = syntax_of(*operator) => {
+                kernel(Kernel::Matches(syntax), vec![pattern.clone(), text.clone()])?
             }
-            (Op::In, [value, list @ ..]) => value.clone().in_list(list.to_vec(), false),
-            (Op::Infix(Operator::StringConcat), _) => kernel(Kernel::Concatenate).call(args),
-            (Op::Infix(operator), [left, right]) => binary_expr(left.clone(), *operator, right.clone()),
+            (Op::Infix(operator), [left, right]) => {
+                physical::binary(left.clone(), *operator, right.clone(), self.schema)?
+            }
             (Op::Kernel(Kernel::Cast), [value]) if widens_integer(&call.args[0].data_type(), &call.data_type) => {
-                datafusion::logical_expr::cast(value.clone(), call.data_type.clone())
+                physical::cast(value.clone(), self.schema, call.data_type.clone())?
             }
-            (&Op::Kernel(which), _) => kernel(which).call(args),
+            (&Op::Kernel(which), _) => kernel(which, args)?,
             (Op::Function(udf), _)
                 if call.args.iter().any(|arg| arg.data_type().is_string()) && call.data_type.is_string() =>
             {
-                Function::borrowed(udf, &call.data_type, room).call(args)
+                self.function(Function::borrowed(udf, &call.data_type, self.room).into(), args)?
             }
-            (Op::Function(udf), _) => udf.call(args),
-            (Op::Random(_), []) => datafusion::functions::math::random().call(args),
-            _ => return Err(Error::internal(format!("{self} has no value yet"))),
+            (Op::Function(udf), _) => self.function(ScalarUDF::clone(udf), args)?,
+            (Op::Random(_), []) => self.function(ScalarUDF::clone(&datafusion::functions::math::random()), args)?,
+            _ => return Err(Error::internal(format!("{scalar} has no value yet"))),
         })
     }
 
-    /// Compiles an expression whose columns' ids are their positions in `schema`.
-    pub fn physical(&self, schema: &SchemaRef, room: Room) -> Result<Arc<dyn PhysicalExpr>> {
-        static PROPERTIES: LazyLock<ExecutionProps> = LazyLock::new(|| {
-            let mut properties = ExecutionProps::new();
-            properties.mark_start_execution(Arc::default());
-            properties
-        });
-        let schema = DFSchema::try_from(schema.clone())?;
-        Ok(create_physical_expr(&self.for_each_row(room)?, &schema, &PROPERTIES, &PhysicalPlanningContext::default())?)
+    fn function(&self, function: ScalarUDF, args: Vec<Compiled>) -> Result<Compiled> {
+        static OPTIONS: LazyLock<Arc<ConfigOptions>> = LazyLock::new(Arc::default);
+        Ok(Arc::new(ScalarFunctionExpr::try_new(Arc::new(function), args, self.schema, OPTIONS.clone())?))
+    }
+}
+
+fn short_circuit(
+    connective: Connective,
+    call: &Call,
+    operands: Vec<Compiled>,
+    field: FieldRef,
+) -> (Compiled, FieldRef) {
+    let can_fail = call.args.iter().map(Scalar::can_fail).collect();
+    (Arc::new(ShortCircuit { connective, operands, can_fail, field: field.clone() }), field)
+}
+
+/// How the operator reads its pattern, if it has one.
+pub fn syntax_of(operator: Operator) -> Option<Syntax> {
+    use Operator::{ILikeMatch, LikeMatch, RegexIMatch, RegexMatch};
+    let is_like = matches!(operator, LikeMatch | ILikeMatch);
+    let syntax = Syntax { is_like, ignores_case: matches!(operator, ILikeMatch | RegexIMatch) };
+    (is_like || matches!(operator, RegexMatch | RegexIMatch)).then_some(syntax)
+}
+
+fn may_search(op: &Op) -> bool {
+    match op {
+        Op::Infix(operator) => syntax_of(*operator).is_some(),
+        Op::Kernel(kernel) => kernel.searches(),
+        Op::Function(udf) => udf.name().ends_with("trim"),
+        _ => false,
     }
 }
 
 fn widens_integer(from: &DataType, to: &DataType) -> bool {
     from.is_integer() && to.is_integer() && types::always_converts(from, to)
-}
-
-fn case(arms: impl IntoIterator<Item = (Expr, Expr)>, otherwise: Expr) -> Expr {
-    let arms = arms.into_iter().map(|(when, then)| (Box::new(when), Box::new(then)));
-    Expr::Case(Case::new(None, arms.collect(), Some(Box::new(otherwise))))
-}
-
-/// `AND`, which `false` decides, or `OR`, which `true` does. DataFusion would evaluate all operands for all rows.
-fn short_circuit(operands: &[Scalar], exprs: Vec<Expr>, decisive: bool) -> Expr {
-    let combine = if decisive { Expr::or } else { Expr::and };
-    let combined = balanced(&exprs, combine);
-    let Some(last_fallible) = operands.iter().rposition(Scalar::can_fail).filter(|&index| index > 0) else {
-        return combined;
-    };
-    let decides = |expr: &Expr| if decisive { expr.clone().is_true() } else { expr.clone().is_false() };
-    case(exprs[..last_fallible].iter().map(|expr| (decides(expr), lit(decisive))), combined)
-}
-
-fn balanced(exprs: &[Expr], combine: fn(Expr, Expr) -> Expr) -> Expr {
-    match exprs.split_at(exprs.len() / 2) {
-        ([], only) => only[0].clone(),
-        (left, right) => combine(balanced(left, combine), balanced(right, combine)),
-    }
 }
 
 /// A compiled expression over the columns of a batch.

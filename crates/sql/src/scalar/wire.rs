@@ -24,6 +24,7 @@ pub mod value {
     use super::*;
 
     pub fn serialize<S: Serializer>(value: &ScalarValue, serializer: S) -> Result<S::Ok, S::Error> {
+        crate::budget::step();
         Expr::Literal(value.clone(), None).to_bytes().map_err(ser::Error::custom)?[..].serialize(serializer)
     }
 

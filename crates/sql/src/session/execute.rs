@@ -3,6 +3,7 @@
 //! The tree is already optimised and typed, so the plan goes straight to DataFusion's physical planner. Filters that
 //! sit on a relation go into its [`Scan`], and only the columns that are needed leave the workers.
 
+use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
@@ -17,16 +18,21 @@ use datafusion::functions_window::{rank, row_number};
 use datafusion::logical_expr::expr::{AggregateFunction, WindowFunction as WindowCall};
 use datafusion::logical_expr::{self as logical, AggregateUDF, Expr, LogicalPlan, SortExpr, WindowFrame, lit};
 
-use super::float_sum;
 use super::source::Scanned;
 use super::stage::Stage;
+use super::{float_sum, self_sorting};
 use crate::bind::Bound;
 use crate::kernel::decimal::scale_of;
 use crate::kernel::{Function, Kernel, Room};
 use crate::scalar::{Column, Columns, Scalar, batch_of, build, schema_of};
 use crate::tree::{self, Aggregate, Aggregator, Branch, Direction, Join, JoinKey, JoinKind, Order, Origin, Top, Tree};
 use crate::tree::{Ids, Window, WindowFunction, with_used};
-use crate::{Catalog, Error, Relation, Result, Scan, Source};
+use crate::{Catalog, Error, Relation, Result, Scan, Source, budget};
+
+/// DataFusion takes up to exponential time to plan, and can't be interrupted. So it is given this many operators at a time.
+const STAGE_OPERATORS: usize = 24;
+/// It compares each constant column with each expression above it. So a wider operator ends its stage.
+const STAGE_COLUMNS: usize = 128;
 
 pub struct Executor<'a> {
     catalog: &'a Catalog,
@@ -41,7 +47,7 @@ impl<'a> Executor<'a> {
     }
 
     pub fn plan(&mut self, mut bound: Bound) -> Result<LogicalPlan> {
-        bound.tree.draw_once(&mut self.ids);
+        bound.tree.seed_draws(RandomState::new().hash_one(()));
         bound.tree.weigh_groups(&mut self.ids)?;
         let columns = bound.columns();
         let needed = columns.iter().chain(bound.order.iter().map(|(column, _)| column)).cloned().collect();
@@ -57,6 +63,8 @@ impl<'a> Executor<'a> {
 
     /// There is always a column, since not all of DataFusion's operators count rows that have none.
     fn project(&mut self, input: LogicalPlan, mut outputs: Vec<(Column, Expr)>) -> Result<LogicalPlan> {
+        let is_wide = input.schema().fields().len() > STAGE_COLUMNS && !input.inputs().is_empty();
+        let input = if is_wide { self.staged(input)? } else { input };
         if outputs.is_empty() {
             outputs.push((self.scratch(&DataType::Boolean), lit(true)));
         }
@@ -83,6 +91,13 @@ impl<'a> Executor<'a> {
 
     /// The rows of `tree`, with exactly those of its columns that are `needed`.
     fn lower(&mut self, tree: &Tree, needed: &Columns) -> Result<LogicalPlan> {
+        let rows = self.operator(tree, needed)?;
+        budget::after_slow_step();
+        budget::step();
+        if operators_in(&rows) >= STAGE_OPERATORS { self.staged(rows) } else { Ok(rows) }
+    }
+
+    fn operator(&mut self, tree: &Tree, needed: &Columns) -> Result<LogicalPlan> {
         let rows = match tree {
             Tree::Get { origin: Origin::Relation(relation) | Origin::Signed(relation), columns } => {
                 self.scan(relation, columns, &[], needed)?
@@ -95,6 +110,16 @@ impl<'a> Executor<'a> {
             }
             Tree::Rows { columns, rows } => {
                 table(Arc::new(MemTable::try_new(schema_of(columns), vec![vec![batch_of(columns, rows)?]])?))?
+            }
+            // A column that only one branch of a CASE reads is computed within it, as in a view, and fails no other row.
+            Tree::Map { input, computed }
+                if let Tree::Map { input: below, computed: inner } = &**input
+                    && computed.iter().any(|(column, scalar)| needed.contains(column) && scalar.has_branches())
+                    && !inner.iter().any(|(_, scalar)| scalar.is_volatile()) =>
+            {
+                let definitions = inner.iter().cloned().collect();
+                let merged = computed.iter().map(|(column, scalar)| (column.clone(), scalar.substitute(&definitions)));
+                return self.operator(&Tree::clone(below).map(inner.iter().cloned().chain(merged).collect()), needed);
             }
             Tree::Map { input, computed } => {
                 let wanted = computed.iter().filter(|(column, _)| needed.contains(column)).map(|(_, scalar)| scalar);
@@ -111,7 +136,9 @@ impl<'a> Executor<'a> {
                 };
                 match &branches.iter().map(&mut branch).collect::<Result<Vec<_>>>()?[..] {
                     [only] => only.as_ref().clone(),
-                    inputs => LogicalPlan::Union(logical::Union::try_new_with_loose_types(inputs.to_vec())?),
+                    inputs => {
+                        self.staged(LogicalPlan::Union(logical::Union::try_new_with_loose_types(inputs.to_vec())?))?
+                    }
                 }
             }
             Tree::Except { columns, branches } => {
@@ -167,7 +194,8 @@ impl<'a> Executor<'a> {
             let carried: Columns =
                 with_used(needed, &rest).into_iter().chain(keys.iter().map(|(column, _)| column.clone())).collect();
             let tree = tree.clone().map(keys);
-            self.lower(&tree, &(&carried & &tree.columns())).map(Arc::new)
+            let rows = self.lower(&tree, &(&carried & &tree.columns()))?;
+            with_texts_as(rows, &DataType::Utf8View).map(Arc::new)
         };
         let (left, right) = (side(&join.left, left_keys)?, side(&join.right, right_keys)?);
         let kind = match join.kind {
@@ -179,13 +207,15 @@ impl<'a> Executor<'a> {
             JoinKind::Mark(_) => JoinType::RightMark,
         };
         let nulls = if nulls_match { NullEquality::NullEqualsNull } else { NullEquality::NullEqualsNothing };
-        let filter = (!rest.is_empty()).then(|| build::and(rest).expr()).transpose()?;
+        // A join that keeps one side may go through many pairs and give no row. Its filter is where it can be stopped.
+        let filter = (!rest.is_empty() || !join.kind.keeps_right()).then(|| build::and(rest).expr()).transpose()?;
         let rows =
             LogicalPlan::Join(logical::Join::try_new(right, left, on, filter, kind, JoinConstraint::On, nulls, false)?);
-        match &join.kind {
-            JoinKind::Mark(mark) => self.name_last(rows, mark),
-            _ => Ok(rows),
-        }
+        let rows = match &join.kind {
+            JoinKind::Mark(mark) => self.name_last(rows, mark)?,
+            _ => rows,
+        };
+        with_texts_as(rows, &DataType::Utf8)
     }
 
     /// Makes `column` of the last column of `rows`, which DataFusion has named and typed as it saw fit.
@@ -217,13 +247,13 @@ impl<'a> Executor<'a> {
                 .into_iter()
                 .zip(directions)
                 .map(|(key, way)| sort_expr(key, *way));
+            let udaf = if directions.is_empty() { udaf } else { self_sorting::udaf(&udaf) };
             let call = AggregateFunction::new_udf(udaf, args, aggregate.distinct, None, order.collect(), None);
             calls.push(Expr::AggregateFunction(call).alias(column.field_name()));
         }
         let rows = self.lower(input, &with_used(&Columns::new(), computed.iter().map(|(_, scalar)| scalar)))?;
         let rows = self.keep(rows, &computed.iter().map(|(column, _)| column.clone()).collect(), &computed)?;
-        let is_ordered = |(_, each): &&(Column, Aggregate)| matches!(&each.function, Aggregator::Other(_, order) if !order.is_empty());
-        let rows = if wanted.iter().any(is_ordered) { self.staged(rows)? } else { rows };
+        let rows = self.staged(rows)?;
         let groups =
             logical::Aggregate::try_new(Arc::new(rows), keys.iter().map(|(key, _)| key.expr()).collect(), calls)?;
         let typed = |(column, _): &&(Column, Aggregate)| (column.clone(), cast(column.expr(), &column.data_type));
@@ -279,8 +309,22 @@ impl<'a> Executor<'a> {
     }
 
     fn staged(&self, plan: LogicalPlan) -> Result<LogicalPlan> {
+        table(Arc::new(self.stage(plan)?))
+    }
+
+    fn stage(&self, plan: LogicalPlan) -> Result<StreamingTable> {
         let schema = plan.schema().inner().clone();
-        table(Arc::new(StreamingTable::try_new(schema, vec![Arc::new(Stage { plan, state: self.state.clone() })])?))
+        Ok(StreamingTable::try_new(schema, vec![Arc::new(Stage { plan, state: self.state.clone() })])?)
+    }
+
+    /// The input of a window, sorted through its ties. DataFusion is told so, and does not sort it again.
+    fn sorted_for(&self, rows: LogicalPlan, window: &Window) -> Result<LogicalPlan> {
+        let partition = Columns::from_iter(window.partition.clone()).into_iter().map(|key| (key, Direction::ASCENDING));
+        let mut order = Vec::from_iter(partition.chain(window.order.iter().chain(&window.ties).cloned()));
+        let mut seen = Columns::new();
+        order.retain(|(key, _)| seen.insert(key.clone()));
+        let keys = order.iter().map(|(key, direction)| sort_expr(key.expr(), *direction)).collect();
+        table(Arc::new(self.stage(self.sort(rows, &order, None)?)?.with_sort_order(keys)))
     }
 
     fn sort(&self, rows: LogicalPlan, order: &Order, fetch: Option<usize>) -> Result<LogicalPlan> {
@@ -292,6 +336,9 @@ impl<'a> Executor<'a> {
     }
 
     fn top(&mut self, input: &Tree, top: &Top, needed: &Columns) -> Result<LogicalPlan> {
+        if top.is_fence() {
+            return self.lower(input, needed).and_then(|rows| self.staged(rows));
+        }
         if top.limit == Some(0) {
             // DataFusion would move the limit into a sort, which panics on it.
             let columns = Vec::from_iter(input.columns().into_iter().chain(top.rank.clone()));
@@ -313,7 +360,8 @@ impl<'a> Executor<'a> {
             Ranking::DenseRank => rank::dense_rank_udwf(),
         };
         let (partition, order, frame) = (top.partition.clone(), top.order.clone(), WindowFrame::new(Some(true)));
-        let window = Window { function: WindowFunction::Other(function), args: Vec::new(), partition, order, frame };
+        let function = WindowFunction::Other(function);
+        let window = Window { function, args: Vec::new(), partition, order, ties: Vec::new(), frame };
         let rank = top.rank.clone().unwrap_or_else(|| self.scratch(&DataType::Int64));
         let bounds = [(logical::Operator::Gt, Some(top.offset as i64)), (logical::Operator::LtEq, reach)];
         let bounds = bounds
@@ -330,7 +378,8 @@ impl<'a> Executor<'a> {
                 WindowCall::new(udaf, args)
             }
             WindowFunction::Other(udwf) => {
-                WindowCall::new(udwf.clone(), window.args.iter().map(Scalar::expr).collect::<Result<_>>()?)
+                let arg = |arg: &Scalar| arg.as_literal().map_or_else(|| arg.expr(), |value| Ok(lit(value.clone())));
+                WindowCall::new(udwf.clone(), window.args.iter().map(arg).collect::<Result<_>>()?)
             }
         };
         call.params.partition_by = Columns::from_iter(window.partition.clone()).iter().map(Column::expr).collect();
@@ -339,11 +388,11 @@ impl<'a> Executor<'a> {
         let keys = window
             .partition
             .iter()
-            .chain(window.order.iter().map(|(key, _)| key))
+            .chain(window.order.iter().chain(&window.ties).map(|(key, _)| key))
             .chain(computed.iter().map(|(arg, _)| arg));
         let carried = with_used(&needed.iter().chain(keys).cloned().collect(), &window.args);
         let rows = self.lower(&input.clone().map(computed), &carried)?;
-        let rows = self.staged(rows)?;
+        let rows = if window.ties.is_empty() { self.staged(rows)? } else { self.sorted_for(rows, window)? };
         let call = Expr::from(call).alias(self.scratch(&column.data_type).field_name());
         self.name_last(LogicalPlan::Window(logical::Window::try_new(vec![call], Arc::new(rows))?), column)
     }
@@ -351,6 +400,22 @@ impl<'a> Executor<'a> {
 
 fn table(provider: Arc<dyn TableProvider>) -> Result<LogicalPlan> {
     Ok(logical::LogicalPlanBuilder::scan("rows", provider_as_source(provider), None)?.build()?)
+}
+
+fn operators_in(plan: &LogicalPlan) -> usize {
+    1 + plan.inputs().into_iter().map(operators_in).sum::<usize>()
+}
+
+/// A join repeats rows. It is given texts as views, so that it copies none of them.
+fn with_texts_as(rows: LogicalPlan, text: &DataType) -> Result<LogicalPlan> {
+    if !rows.schema().fields().iter().any(|field| field.data_type().is_string()) {
+        return Ok(rows);
+    }
+    let exprs = rows.schema().iter().map(|(qualifier, field)| match Expr::Column((qualifier, field).into()) {
+        column if field.data_type().is_string() => logical::cast(column, text.clone()).alias(field.name()),
+        column => column,
+    });
+    Ok(LogicalPlan::Projection(logical::Projection::try_new(exprs.collect(), Arc::new(rows))?))
 }
 
 fn filter(rows: LogicalPlan, predicates: Vec<Scalar>) -> Result<LogicalPlan> {

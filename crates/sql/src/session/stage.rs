@@ -1,7 +1,10 @@
 //! Part of a one-off query that is planned apart, so that all DataFusion knows of it is its columns.
 //!
 //! DataFusion reasons about which columns are sorted, equal or constant, and moves sorts accordingly. It gets some of
-//! that wrong: it has moved a sort below an `OFFSET`. Nothing can be moved into a stage, or inferred from one.
+//! that wrong: it has moved a sort below an `OFFSET`, and counted one distinct constant in no rows. Nothing can be
+//! moved into a stage, or inferred from one.
+//!
+//! A union is a stage too. Its branches run one after another, so that only one has memory and scans under way.
 
 use std::fmt;
 use std::sync::Arc;
@@ -9,10 +12,12 @@ use std::sync::Arc;
 use arrow::datatypes::SchemaRef;
 use datafusion::execution::{SendableRecordBatchStream, SessionState, TaskContext};
 use datafusion::logical_expr::LogicalPlan;
-use datafusion::physical_plan::execute_stream;
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::streaming::PartitionStream;
-use futures::{TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use tokio::task::unconstrained;
+
+use super::run_plan;
 
 pub struct Stage {
     pub plan: LogicalPlan,
@@ -30,10 +35,20 @@ impl PartitionStream for Stage {
         self.plan.schema().inner()
     }
 
-    fn execute(&self, context: Arc<TaskContext>) -> SendableRecordBatchStream {
-        let (plan, state) = (self.plan.clone(), self.state.clone());
-        let rows =
-            async move { execute_stream(state.query_planner().create_physical_plan(&plan, &*state).await?, context) };
-        Box::pin(RecordBatchStreamAdapter::new(self.schema().clone(), stream::once(rows).try_flatten()))
+    fn execute(&self, _: Arc<TaskContext>) -> SendableRecordBatchStream {
+        let plans = match &self.plan {
+            LogicalPlan::Union(union) => union.inputs.clone(),
+            plan => vec![Arc::new(plan.clone())],
+        };
+        let state = self.state.clone();
+        let rows = stream::iter(plans).then(move |plan| {
+            let state = state.clone();
+            async move { run_plan(&plan, &state).await }
+        });
+        // Each stage spends a unit of the runtime's budget for a poll, so a poll would never reach the bottom of a long
+        // chain of them. Within a stage, only time makes the task yield.
+        let mut rows = rows.try_flatten().boxed();
+        let rows = stream::poll_fn(move |context| unconstrained(rows.next()).poll_unpin(context));
+        Box::pin(RecordBatchStreamAdapter::new(self.schema().clone(), rows))
     }
 }

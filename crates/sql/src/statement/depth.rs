@@ -5,6 +5,8 @@ use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 
 use crate::{Error, Result, SqlState};
 
+/// How deep the parser may recurse. A pair of parentheses around an operand takes two levels.
+pub const MAX_NESTING: usize = 420;
 const MAX_CHAIN_TOKENS: usize = 2_000;
 /// How many tokens a `UNION` counts as. Its tree is as deep as a chain's, but commas don't end it.
 const SET_OPERATION_TOKENS: usize = 20;
@@ -18,18 +20,81 @@ struct Group {
     inner: usize,
     /// The most that those two have come to.
     depth: usize,
+    /// The `CASE`s that have not come to their `END`.
+    cases: usize,
+    /// The `BETWEEN`s that have not come to their `AND`.
+    betweens: usize,
+    /// Whether `AND` or `OR` has joined any chains. Their tree is balanced, and adds only a few levels.
+    is_joined: bool,
+}
+
+/// Whether a keyword that follows `token` can only be a keyword. After an operator it might be taken for a name.
+fn ends_an_operand(token: &Token) -> bool {
+    use Keyword::{
+        ALL, AND, ANY, BETWEEN, CASE, COLLATE, DIV, ELSE, ESCAPE, FROM, ILIKE, INTERVAL, LIKE, MATCH, NOT, OR,
+    };
+    use Keyword::{OVERLAPS, REGEXP, RLIKE, THEN, TO, WHEN, XOR, ZONE};
+    match token {
+        Token::Word(word) => !matches!(
+            word.keyword,
+            ALL | AND
+                | ANY
+                | BETWEEN
+                | CASE
+                | COLLATE
+                | DIV
+                | ELSE
+                | ESCAPE
+                | FROM
+                | ILIKE
+                | INTERVAL
+                | LIKE
+                | MATCH
+                | NOT
+                | OR
+                | OVERLAPS
+                | REGEXP
+                | RLIKE
+                | THEN
+                | TO
+                | WHEN
+                | XOR
+                | ZONE
+        ),
+        Token::Number(..) | Token::SingleQuotedString(_) | Token::Placeholder(_) | Token::RParen | Token::RBracket => {
+            true
+        }
+        _ => false,
+    }
 }
 
 /// The parser limits nesting, but not `a + b + c + ...`, whose tree is as deep as the chain is long, with the tree of
 /// `a` below all of it.
 pub fn check(tokens: &[TokenWithSpan]) -> Result<()> {
     let (mut enclosing, mut group, mut unions) = (Vec::new(), Group::default(), 0);
+    let mut follows_operand = false;
     for token in tokens {
+        let keyword = if let Token::Word(word) = &token.token { word.keyword } else { Keyword::NoKeyword };
+        let mut is_connective = matches!(keyword, Keyword::AND | Keyword::OR) && follows_operand && group.cases == 0;
+        match keyword {
+            // `OPERATOR(...)` ends as an operand does, so after it nothing counts as a connective.
+            Keyword::CASE | Keyword::OPERATOR => group.cases += 1,
+            Keyword::END if follows_operand => group.cases = group.cases.saturating_sub(1),
+            Keyword::BETWEEN => group.betweens += 1,
+            Keyword::AND if group.betweens > 0 => {
+                group.betweens -= usize::from(follows_operand);
+                is_connective = false;
+            }
+            _ => {}
+        }
+        follows_operand = ends_an_operand(&token.token);
         match &token.token {
-            Token::LParen | Token::LBracket => enclosing.push(std::mem::take(&mut group)),
-            Token::RParen | Token::RBracket => {
+            _ if is_connective => (group.chain, group.inner, group.is_joined) = (0, 0, true),
+            Token::LParen | Token::LBracket | Token::LBrace => enclosing.push(std::mem::take(&mut group)),
+            Token::RParen | Token::RBracket | Token::RBrace => {
                 let closed = std::mem::replace(&mut group, enclosing.pop().unwrap_or_default());
-                (group.chain, group.inner) = (group.chain + 1, group.inner.max(closed.depth));
+                (group.chain, group.inner) =
+                    (group.chain + 1, group.inner.max(closed.depth + usize::from(closed.is_joined)));
             }
             Token::Comma => (group.chain, group.inner) = (0, 0),
             Token::Word(word) if matches!(word.keyword, Keyword::UNION | Keyword::EXCEPT | Keyword::INTERSECT) => {

@@ -11,7 +11,8 @@ use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::Token;
 
-use crate::ast::{Expr, UnaryOperator};
+use crate::ast::{BinaryOperator, Expr, TrimWhereField, UnaryOperator};
+use crate::budget;
 
 const POSTGRES: PostgreSqlDialect = PostgreSqlDialect {};
 
@@ -31,7 +32,10 @@ fn is_at_compound_query(parser: &Parser) -> bool {
     use Keyword::{EXCEPT, FETCH, INTERSECT, LIMIT, OFFSET, ORDER, SELECT, UNION, VALUES, WITH};
     let is_among =
         |token: &Token, keywords: &[Keyword]| matches!(token, Token::Word(w) if keywords.contains(&w.keyword));
-    let written = |index| Some(&parser.token_at(index).token).filter(|token| !matches!(token, Token::Whitespace(_)));
+    let written = |index| {
+        budget::step();
+        Some(&parser.token_at(index).token).filter(|token| !matches!(token, Token::Whitespace(_)))
+    };
     let ahead = (parser.index()..).filter_map(written).take_while(|token| **token != Token::EOF);
     let mut behind = (0..parser.index()).rev().filter_map(written);
     let first_word = ahead.clone().enumerate().find(|(_, token)| **token != Token::LParen);
@@ -48,6 +52,26 @@ fn is_at_compound_query(parser: &Parser) -> bool {
         depth > 0
     });
     after.nth(1).is_some_and(|token| is_among(token, &[UNION, INTERSECT, EXCEPT, ORDER, LIMIT, OFFSET, FETCH]))
+}
+
+/// An operator, and the precedence at which its operand ends. The parser itself reads `-2 ^ 2` as `-(2 ^ 2)`, and
+/// `~1 + 1` as `(~1) + 1`.
+fn prefix_operator(token: &Token) -> Option<(UnaryOperator, Precedence)> {
+    Some(match token {
+        Token::Minus => (UnaryOperator::Minus, Precedence::Caret),
+        Token::Plus => (UnaryOperator::Plus, Precedence::Caret),
+        Token::Tilde => (UnaryOperator::BitwiseNot, Precedence::PgOther),
+        Token::AtSign => (UnaryOperator::PGAbs, Precedence::PgOther),
+        Token::PGSquareRoot => (UnaryOperator::PGSquareRoot, Precedence::PgOther),
+        Token::PGCubeRoot => (UnaryOperator::PGCubeRoot, Precedence::PgOther),
+        _ => return None,
+    })
+}
+
+/// The parser itself takes `ISNULL` for an alias.
+fn is_at_isnull(parser: &Parser) -> bool {
+    let next = &parser.peek_token_ref().token;
+    matches!(next, Token::Word(word) if word.quote_style.is_none() && word.value.eq_ignore_ascii_case("isnull"))
 }
 
 type Lists = Vec<Vec<Expr>>;
@@ -89,8 +113,49 @@ fn parse_in(parser: &mut Parser, expr: Box<Expr>, negated: bool) -> Result<Expr,
     })
 }
 
+/// Parses what follows `TRIM (`. The parser itself drops the side of `TRIM(LEADING text, characters)`.
+fn parse_trim(parser: &mut Parser) -> Result<Expr, ParserError> {
+    let side = parser.parse_one_of_keywords(&[Keyword::BOTH, Keyword::LEADING, Keyword::TRAILING]);
+    let trim_where = side.map(|side| match side {
+        Keyword::LEADING => TrimWhereField::Leading,
+        Keyword::TRAILING => TrimWhereField::Trailing,
+        _ => TrimWhereField::Both,
+    });
+    let starts_with_text = parser.parse_keyword(Keyword::FROM);
+    let first = Box::new(parser.parse_expr()?);
+    let (expr, trim_what) = if !starts_with_text && parser.parse_keyword(Keyword::FROM) {
+        (Box::new(parser.parse_expr()?), Some(first))
+    } else {
+        (first, parser.consume_token(&Token::Comma).then(|| parser.parse_expr().map(Box::new)).transpose()?)
+    };
+    parser.expect_token(&Token::RParen)?;
+    Ok(Expr::Trim { trim_where, trim_what, expr, trim_characters: None })
+}
+
+/// A chain of `AND` or of `OR`, as a balanced tree. The parser's own would be as deep as the chain is long.
+fn parse_chain(
+    parser: &mut Parser,
+    first: &Expr,
+    keyword: Keyword,
+    op: &BinaryOperator,
+    precedence: u8,
+) -> Result<Expr, ParserError> {
+    fn balanced(mut operands: Vec<Expr>, op: &BinaryOperator) -> Expr {
+        if operands.len() == 1 {
+            return operands.swap_remove(0);
+        }
+        let right = Box::new(balanced(operands.split_off(operands.len().div_ceil(2)), op));
+        Expr::BinaryOp { left: Box::new(balanced(operands, op)), op: op.clone(), right }
+    }
+    let mut operands = vec![first.clone()];
+    while parser.parse_keyword(keyword) {
+        operands.push(parser.parse_subexpr(precedence)?);
+    }
+    Ok(balanced(operands, op))
+}
+
 macro_rules! as_in_postgres {
-    ($($feature:ident)*) => { $(fn $feature(&self) -> bool { POSTGRES.$feature() })* };
+    ($($feature:ident)*) => { $(fn $feature(&self) -> bool { budget::step(); POSTGRES.$feature() })* };
 }
 
 impl Dialect for Bounded {
@@ -99,13 +164,17 @@ impl Dialect for Bounded {
     }
 
     fn parse_prefix(&self, parser: &mut Parser) -> Option<Result<Expr, ParserError>> {
+        budget::step();
         if self.operands_left.replace(self.operands_left.get().saturating_sub(1)) == 0 {
             return Some(Err(ParserError::RecursionLimitExceeded));
         }
-        // The parser itself reads `-2 ^ 2` as `-(2 ^ 2)`.
-        if parser.consume_token(&Token::Minus) {
-            let operand = parser.parse_subexpr(self.prec_value(Precedence::Caret));
-            return Some(operand.map(|operand| Expr::UnaryOp { op: UnaryOperator::Minus, expr: Box::new(operand) }));
+        if let Some((op, precedence)) = prefix_operator(&parser.peek_token_ref().token) {
+            parser.advance_token();
+            let operand = parser.parse_subexpr(self.prec_value(precedence));
+            return Some(operand.map(|operand| Expr::UnaryOp { op, expr: Box::new(operand) }));
+        }
+        if parser.parse_keyword_with_tokens(Keyword::TRIM, &[Token::LParen]) {
+            return Some(parse_trim(parser));
         }
         if let Some(sets) = grouping_sets(parser) {
             return Some(parse_lists(parser).map(sets));
@@ -120,6 +189,15 @@ impl Dialect for Bounded {
     /// `a IS DISTINCT FROM (b AND c)`.
     fn parse_infix(&self, parser: &mut Parser, left: &Expr, precedence: u8) -> Option<Result<Expr, ParserError>> {
         use Keyword::{DISTINCT, FROM, IN, IS, NOT};
+        if is_at_isnull(parser) {
+            parser.advance_token();
+            return Some(Ok(Expr::IsNull(Box::new(left.clone()))));
+        }
+        for (keyword, op) in [(Keyword::AND, BinaryOperator::And), (Keyword::OR, BinaryOperator::Or)] {
+            if parser.peek_keyword(keyword) {
+                return Some(parse_chain(parser, left, keyword, &op, precedence));
+            }
+        }
         let negated = parser.peek_keyword(NOT);
         let is_paren = |ahead| parser.peek_nth_token_ref(usize::from(negated) + ahead).token == Token::LParen;
         if is_paren(1) && is_paren(2) && parser.parse_keywords(if negated { &[NOT, IN] } else { &[IN] }) {
@@ -131,6 +209,10 @@ impl Dialect for Bounded {
             parser.parse_keywords(&[IS, NOT, DISTINCT, FROM]).then_some(Expr::IsNotDistinctFrom)?
         };
         Some(parser.parse_subexpr(precedence).map(|right| test(Box::new(left.clone()), Box::new(right))))
+    }
+
+    fn is_delimited_identifier_start(&self, character: char) -> bool {
+        POSTGRES.is_delimited_identifier_start(character)
     }
 
     fn is_identifier_start(&self, character: char) -> bool {
@@ -146,7 +228,19 @@ impl Dialect for Bounded {
     }
 
     fn get_next_precedence(&self, parser: &Parser) -> Option<Result<u8, ParserError>> {
-        POSTGRES.get_next_precedence(parser)
+        match parser.peek_token_ref().token {
+            _ if is_at_isnull(parser) => Some(Ok(self.prec_value(Precedence::Is))),
+            // The parser itself binds these as loosely as `=`.
+            Token::Tilde
+            | Token::TildeAsterisk
+            | Token::ExclamationMarkTilde
+            | Token::ExclamationMarkTildeAsterisk
+            | Token::DoubleTilde
+            | Token::DoubleTildeAsterisk
+            | Token::ExclamationMarkDoubleTilde
+            | Token::ExclamationMarkDoubleTildeAsterisk => Some(Ok(self.prec_value(Precedence::PgOther))),
+            _ => POSTGRES.get_next_precedence(parser),
+        }
     }
 
     fn prec_value(&self, precedence: Precedence) -> u8 {

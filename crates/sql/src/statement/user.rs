@@ -53,12 +53,15 @@ pub(super) fn parse(tokens: &[TokenWithSpan]) -> Result<UserChange> {
     };
     let words = tokens.iter().filter(|token| !is_word(token, "with") && !is_word(token, "login")).map(word);
     let words = words.collect::<Option<Vec<_>>>().unwrap_or_default();
+    // `PASSWORD NULL` must not set a password of four letters.
+    let is_quoted =
+        tokens.iter().rfind(|token| !is_word(token, "login")).is_some_and(|last| !matches!(last.token, Token::Word(_)));
     let password = |text: &str| Password(text.to_owned());
     let (tag, name, action) = match words.iter().map(String::as_str).collect::<Vec<_>>()[..] {
-        ["create", _, name, "password", text] if !text.is_empty() => {
+        ["create", _, name, "password", text] if is_quoted && !text.is_empty() => {
             ("CREATE ROLE", name, UserAction::Create(password(text)))
         }
-        ["alter", _, name, "password", text] if !text.is_empty() => {
+        ["alter", _, name, "password", text] if is_quoted && !text.is_empty() => {
             ("ALTER ROLE", name, UserAction::SetPassword(password(text)))
         }
         ["drop", _, name] => ("DROP ROLE", name, UserAction::Drop { if_exists: false }),

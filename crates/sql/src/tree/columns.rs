@@ -5,7 +5,7 @@ use crate::scalar::{Column, Columns, Scalar};
 
 impl Tree {
     /// The columns that this operator makes, as opposed to passing them on.
-    fn own_columns(&self) -> Vec<&Column> {
+    pub(super) fn own_columns(&self) -> Vec<&Column> {
         match self {
             Self::Get { columns, .. }
             | Self::Rows { columns, .. }

@@ -55,8 +55,9 @@ impl Dependent<'_> {
         outer.join(kind, inner, on)
     }
 
-    /// Adds `column` to `outer`: the one value of `inner`, or NULL if it has no row.
-    pub fn value(&mut self, outer: Tree, inner: Branch, column: Column) -> Tree {
+    /// Adds `column` to `outer`: the one value of `inner`, or NULL if it has no row. Several rows are an error for the
+    /// outer rows that pass `guard`.
+    pub fn value(&mut self, outer: Tree, inner: Branch, column: Column, guard: Scalar) -> Tree {
         let value = inner.columns[0].scalar();
         let (mut core, mut maps) = (inner.tree, Vec::new());
         while let Tree::Map { input, computed } = core {
@@ -78,12 +79,20 @@ impl Dependent<'_> {
                 self.join(outer, JoinKind::Left, remap(core), Vec::new()).map(vec![(column, value)])
             }
             _ => {
-                let (count, least) = (self.ids.column("rows", DataType::Int64), self.ids.copy(&column));
-                let only = build::kernel(
-                    Kernel::Within(Limit::SubqueryRows),
-                    vec![count.scalar(), least.scalar()],
-                    value.data_type(),
-                );
+                let count = self.ids.column("rows", DataType::Int64);
+                let data_type = value.data_type();
+                // DataFusion's least float is never above the largest finite one, so floats pass as ordinals.
+                let (value, least, restored) = if data_type == DataType::Float64 {
+                    let least = self.ids.column("least", DataType::Int64);
+                    let restored = build::kernel(Kernel::Ordinal, vec![least.scalar()], DataType::Float64);
+                    (build::kernel(Kernel::Ordinal, vec![value], DataType::Int64), least, restored)
+                } else {
+                    let least = self.ids.copy(&column);
+                    (value, least.clone(), least.scalar())
+                };
+                let only =
+                    build::kernel(Kernel::Within(Limit::SubqueryRows), vec![count.scalar(), restored], data_type);
+                let only = if guard == build::boolean(true) { only } else { build::only_if(guard, only) };
                 let aggregates = vec![
                     (count, Aggregate::of(Aggregator::Count, Vec::new())),
                     (least, Aggregate::of(Aggregator::Min, vec![value])),

@@ -8,25 +8,52 @@ use std::collections::BTreeMap;
 use arrow::datatypes::DataType;
 
 use super::{Ids, Tree};
-use crate::scalar::{Column, Op, Scalar};
+use crate::kernel::Kernel;
+use crate::scalar::{Column, Op, Scalar, build};
+
+/// The name of a column that holds a draw.
+const DRAWN: &str = "random() drawn";
 
 impl Tree {
     pub fn draw_once(&mut self, ids: &mut Ids) {
         self.draw(ids, &mut BTreeMap::new());
     }
 
-    /// `columns` has one for each call that has been met, by its number.
-    fn draw(&mut self, ids: &mut Ids, columns: &mut BTreeMap<usize, Column>) {
-        self.inputs_mut().into_iter().for_each(|input| input.draw(ids, columns));
+    /// Makes the draws that copies share differ from one run of the statement to the next.
+    pub fn seed_draws(&mut self, seed: u64) {
+        self.rewrite(&|scalar| {
+            scalar.rewrite(&|part| {
+                let (&Op::Random(number), row @ [_, ..]) = part.as_call()? else { return None };
+                let salt = [build::literal(seed), build::literal(number as u64)];
+                Some(build::kernel(Kernel::Draw, [&salt, row].concat(), DataType::Float64))
+            })
+        });
+    }
+
+    /// The calls of `random()` in this operator's own expressions, by their numbers.
+    pub(super) fn draws(&self) -> BTreeMap<usize, Scalar> {
         let mut calls = BTreeMap::new();
         for scalar in self.scalars() {
             scalar.any(&mut |part| {
-                if let Some(number) = number_of(part) {
-                    let column = columns.entry(number).or_insert_with(|| ids.column("random", DataType::Float64));
-                    calls.insert(column.clone(), part.clone());
-                }
+                calls.extend(number_of(part).map(|number| (number, part.clone())));
                 false
             });
+        }
+        calls
+    }
+
+    /// `columns` has one for each call that has been met, by its number.
+    fn draw(&mut self, ids: &mut Ids, columns: &mut BTreeMap<usize, Column>) {
+        self.inputs_mut().into_iter().for_each(|input| input.draw(ids, columns));
+        // A call that is a column already stays that one.
+        if let Self::Map { computed, .. } = self
+            && computed.iter().all(|(column, scalar)| number_of(scalar).is_some() && *column.name == *DRAWN)
+        {
+            return;
+        }
+        let mut calls = BTreeMap::new();
+        for (number, call) in self.draws() {
+            calls.insert(columns.entry(number).or_insert_with(|| ids.column(DRAWN, DataType::Float64)).clone(), call);
         }
         if calls.is_empty() || matches!(self, Self::Join(_)) {
             return;
@@ -47,6 +74,6 @@ impl Tree {
     }
 }
 
-fn number_of(scalar: &Scalar) -> Option<usize> {
+pub(super) fn number_of(scalar: &Scalar) -> Option<usize> {
     if let Some((&Op::Random(number), _)) = scalar.as_call() { Some(number) } else { None }
 }

@@ -41,6 +41,7 @@ pub(super) fn push(mut tree: Tree, mut predicates: Vec<Scalar>) -> Tree {
         Tree::Reduce { keys, .. } if !keys.is_empty() && !keys.iter().any(|(_, key)| key.is_volatile()) => {
             substituted(&take_within(&mut predicates, &keys.iter().map(|(key, _)| key.clone()).collect()), keys)
         }
+        Tree::Top { top, .. } if top.is_fence() => predicates.extract_if(.., |test| !test.can_fail()).collect(),
         Tree::Top { top, .. } => {
             predicates.retain(|predicate| !absorb_bound(top, predicate));
             take_within(&mut predicates, &top.partition.iter().cloned().collect())
@@ -109,11 +110,12 @@ fn push_join(mut join: Join, mut predicates: Vec<Scalar>) -> Tree {
         predicates.extend(implied);
         return join_order::order(inputs, predicates);
     }
-    let Join { kind, left, right, mut on } = join;
+    let Join { kind, left, mut right, mut on } = join;
     if kind == JoinKind::Full {
         return optimize(left).join(kind, optimize(right), on).filter(predicates);
     }
     let (left_columns, right_columns) = (left.columns(), right.columns());
+    narrow_domains(&mut right, &left_columns, &predicates);
     let mut for_left = take_within(&mut predicates, &left_columns);
     on.extend(implied_constants(&[&for_left[..], &on].concat()).into_iter().filter(|c| c.uses_only(&right_columns)));
     let for_right = take_within(&mut on, &right_columns);
@@ -121,6 +123,26 @@ fn push_join(mut join: Join, mut predicates: Vec<Scalar>) -> Tree {
         for_left.extend(take_within(&mut on, &left_columns));
     }
     push(left, for_left).join(kind, push(right, for_right), on).filter(predicates)
+}
+
+/// Spares a correlated subquery, on the `right` of a join, the values of left rows that `predicates` drop. It might
+/// fail on them.
+///
+/// Its domain is a `Reduce` of a copy of the left rows, and is the only place on the right that has their columns.
+fn narrow_domains(right: &mut Tree, left: &Columns, predicates: &[Scalar]) {
+    let is_of_left =
+        |test: &&Scalar| test.uses_any(left) && test.uses_only(left) && !test.is_volatile() && !test.uses_now();
+    let predicates = Vec::from_iter(predicates.iter().filter(is_of_left));
+    let mut pending = if predicates.is_empty() { Vec::new() } else { vec![right] };
+    while let Some(operator) = pending.pop() {
+        if !matches!(operator, Tree::Reduce { input, .. } if !input.columns().is_disjoint(left)) {
+            pending.extend(operator.inputs_mut());
+        } else if let Tree::Reduce { input, .. } = operator {
+            let columns = input.columns();
+            let own = predicates.iter().filter(|test| test.uses_only(&columns)).copied().cloned().collect();
+            **input = std::mem::replace(&mut **input, Tree::unit()).filter(own);
+        }
+    }
 }
 
 /// Takes nested inner joins apart, so that they can be put together in another order.
@@ -136,6 +158,7 @@ fn flatten(tree: Tree, inputs: &mut Vec<Tree>, predicates: &mut Vec<Scalar>) {
                 return inputs.push(Tree::Join(join));
             }
             predicates.splice(..0, join.on);
+            narrow_domains(&mut join.right, &join.left.columns(), predicates);
             flatten(join.left, inputs, predicates);
             flatten(join.right, inputs, predicates);
         }

@@ -7,6 +7,7 @@ use crate::scalar::Scalar;
 macro_rules! parts {
     ($visibility:vis $inputs:ident, $scalars:ident, $iter:ident $(, $mutable:tt)?) => {
         $visibility fn $inputs(&$($mutable)? self) -> Vec<&$($mutable)? Self> {
+            crate::budget::step();
             match self {
                 Self::Get { .. } | Self::Rows { .. } => Vec::new(),
                 Self::Map { input, .. }

@@ -78,7 +78,9 @@ struct Sums<'a> {
 
 impl Sums<'_> {
     fn of(&mut self, aggregate: Aggregate, data_type: &DataType) -> Scalar {
-        if let Some((column, _)) = self.aggregates.iter().find(|(_, known)| *known == aggregate) {
+        // Sums of an INTEGER and of a BIGINT may have equal terms, and still differ in their types.
+        let is_same = |(column, known): &&(Column, Aggregate)| *known == aggregate && column.data_type == *data_type;
+        if let Some((column, _)) = self.aggregates.iter().find(is_same) {
             return column.scalar();
         }
         let column = self.ids.column("weighed", data_type.clone());

@@ -232,3 +232,18 @@ fn aggregates_equal_postgresql_through_changes() {
 fn set_operations_limits_and_ranks_equal_postgresql_through_changes() {
     check_small("sets");
 }
+
+#[test]
+fn every_clause_is_bound_or_refused_as_in_postgresql() {
+    check_small("clauses");
+}
+
+#[test]
+fn a_subquery_keeps_its_order_and_all_its_uses_agree() {
+    check_small("orders");
+}
+
+#[test]
+fn a_subquery_fails_only_for_rows_that_evaluate_it() {
+    check_small("guards");
+}

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use dataflow::ArrangementId;
-use sql::{Catalog, Rights, User};
+use sql::{Catalog, RelationId, Rights, User};
 
 use crate::engine::Engine;
 
@@ -78,11 +78,60 @@ fn a_decoded_catalog_has_the_same_plan_and_users() {
         [join("a", "id", "note = 'é''s' -- comment\n"), join("b", "eta", "true"), "CREATE INDEX ON b (eta)".into()];
     let engine = Engine::new(&format!("{TABLES} {}", views.join(";")));
     let catalog = engine.catalog.with_user(User { name: "ann".into(), verifier: "x".into(), rights: Rights::Write });
-    let decoded = Catalog::decode(&catalog.encode()).unwrap();
+    let decoded = follow(&Catalog::default(), &catalog.entries_since(&Catalog::default()), &[]).unwrap();
     assert_eq!(arrangements(&decoded), arrangements(&catalog));
     assert_eq!(decoded.user("ann"), catalog.user("ann"));
     assert_eq!(decoded.relation("routes").unwrap().retain.unwrap().as_secs(), 60);
-    assert!(Catalog::decode(b"{").is_err());
+    assert!(follow(&decoded, &[("relation/99".into(), Some("{".into()))], &[]).is_err());
+}
+
+fn follow(
+    catalog: &Catalog,
+    entries: &[(String, Option<bytes::Bytes>)],
+    blamed: &[RelationId],
+) -> sql::Result<Catalog> {
+    let entries = entries.iter().map(|(name, bytes)| (&**name, bytes.as_deref().map(|bytes| (trace::Time(1), bytes))));
+    catalog.with_entries(entries, |id| blamed.contains(&id))
+}
+
+#[test]
+fn a_change_is_only_its_own_entries_and_leads_to_the_plan_that_a_fresh_node_makes() {
+    let mut engine = Engine::new(TABLES);
+    let mut follower = follow(&Catalog::default(), &engine.catalog.entries_since(&Catalog::default()), &[]).unwrap();
+    let retained = join("b", "note", "status = 2").replacen(" AS ", " WITH (retain = '1 hour') AS ", 1);
+    for change in [
+        &join("a", "note", "status = 2"),
+        "CREATE INDEX i ON parcels (route)",
+        &retained,
+        &join("c", "id", "true"),
+        "DROP INDEX i",
+        "DROP MATERIALIZED VIEW b",
+        "DROP MATERIALIZED VIEW a",
+    ] {
+        let before = engine.catalog.clone();
+        engine.run(change).unwrap();
+        let entries = engine.catalog.entries_since(&before);
+        assert!(entries.len() <= 2, "{entries:?}");
+        follower = follow(&follower, &entries, &[]).unwrap();
+        let fresh = follow(&Catalog::default(), &engine.catalog.entries_since(&Catalog::default()), &[]).unwrap();
+        let retention = |it: &Catalog| Vec::from_iter(it.plan().arrangements().map(|(id, it)| (id, it.retain_ms)));
+        assert_eq!(retention(&follower), retention(&fresh), "{change}");
+    }
+}
+
+#[test]
+fn a_view_that_is_set_aside_takes_its_dependents_with_it_and_can_be_dropped() {
+    let mut engine = Engine::new(&format!("{TABLES} {}; CREATE VIEW top AS SELECT * FROM a", join("a", "id", "true")));
+    let blamed = ["a", "parcels"].map(|name| engine.catalog.relation(name).unwrap().id);
+    let fresh = follow(&Catalog::default(), &engine.catalog.entries_since(&Catalog::default()), &blamed).unwrap();
+    for catalog in [follow(&engine.catalog, &[], &blamed).unwrap(), fresh] {
+        assert_eq!(Vec::from_iter(catalog.set_aside().map(|(name, _)| name)), ["a", "top"]);
+        assert_eq!(arrangements(&catalog).len(), 2);
+        engine.catalog = catalog.into();
+        assert!(engine.refusal("SELECT * FROM top").starts_with("55000 view \"top\" is set aside"));
+        engine.run("DROP MATERIALIZED VIEW a CASCADE").unwrap();
+        assert_eq!(engine.catalog.set_aside().count(), 0);
+    }
 }
 
 #[test]
@@ -113,10 +162,9 @@ fn what_is_not_supported_is_refused_by_name() {
         ("SELECT nth_value(id, -1) OVER () FROM parcels".into(), "greater than zero"),
         ("SELECT array_agg(1)::text".into(), "array"),
         ("SELECT array_agg((SELECT array_agg(1)))".into(), "array"),
-        ("WITH x AS (SELECT random()) SELECT * FROM x a, x b".into(), "random()"),
         ("SELECT rank() FILTER (WHERE id > 1) OVER () FROM parcels".into(), "FILTER"),
         ("SELECT count(*) OVER (ORDER BY note RANGE 1 PRECEDING) FROM parcels".into(), "RANGE"),
-        ("SELECT count(*) OVER (ORDER BY id::numeric(9, 1) RANGE 0.95 PRECEDING) FROM parcels".into(), "RANGE"),
+        ("SELECT count(*) OVER (ORDER BY id::float8 RANGE 'Infinity' PRECEDING) FROM parcels".into(), "RANGE"),
         ("SELECT extract(year FROM to_timestamp(9e12))".into(), "out of range"),
         ("CREATE TABLE t (a INTEGER UNIQUE)".into(), "UNIQUE"),
         ("CREATE TABLE t (a JSONB)".into(), "JSONB"),
@@ -148,7 +196,6 @@ fn statements_built_to_exhaust_the_planner_are_refused() {
         format!("SELECT {} FROM parcels", nested("NOT (", " +)", 20)),
         format!("SELECT id FROM {}parcels{}", "(".repeat(200), ")".repeat(200)),
         format!("SELECT 1, 2{}", " UNION SELECT 1, 2".repeat(10_000)),
-        format!("SELECT 1 FROM parcels WHERE (1{0}) < ANY (SELECT 1{0} FROM parcels)", ", id / id".repeat(40)),
         format!("SELECT 1{}", ", 1".repeat(70_000)),
         format!("WITH x AS (SELECT {}) SELECT * FROM x", nested("(", &format!("{})", "+1".repeat(980)), 24)),
         with(doubling.collect()),
@@ -159,6 +206,10 @@ fn statements_built_to_exhaust_the_planner_are_refused() {
     assert!(engine.refusal(&format!("SELECT 1{}", " AS OF ,".repeat(100_000))).contains("not a time"));
     assert!(engine.refusal(&format!("SELECT {} FROM parcels", nested("(", ")[1]::int", 40))).contains("array"));
     engine.run("INSERT INTO parcels VALUES (1, 1, 1, 1)").unwrap();
+    let fields = ", id / id".repeat(40);
+    let rows = |first| format!("SELECT 1 FROM parcels WHERE ({first}{fields}) < ANY (SELECT 1{fields} FROM parcels)");
+    assert_eq!(engine.rows(&rows(0)), "1");
+    assert_eq!(engine.rows(&rows(1)), "");
     let long = format!("SELECT {} AS n FROM parcels{}", nested("", " + 1", 10), " UNION SELECT 11".repeat(80));
     assert_eq!(engine.rows(&format!("{long}; CREATE MATERIALIZED VIEW v AS {long}; SELECT * FROM v")), "11");
     assert_eq!(engine.rows(&format!("SELECT {} FROM parcels", nested("", " + 1", 95))), "96");

@@ -8,7 +8,6 @@ use arrow::util::display::{ArrayFormatter, FormatOptions};
 use dataflow::local::LocalCluster;
 use dataflow::{ArrangementId, Input};
 use datafusion::common::ScalarValue;
-use datafusion::execution::memory_pool::UnboundedMemoryPool;
 use futures::{StreamExt, TryStreamExt, stream};
 use sql::{Catalog, Error, Prepared, Result, Scan, Session, SignedStream, Source, Statement};
 use trace::{Time, Updates};
@@ -65,7 +64,7 @@ impl Engine {
         let mut engine = Self {
             cluster: LocalCluster::new(3, catalog.plan(), START).unwrap(),
             catalog,
-            session: Session::new(Arc::new(UnboundedMemoryPool::default())),
+            session: Session::default(),
             runtime: tokio::runtime::Builder::new_current_thread().build().unwrap(),
         };
         engine.run(setup).unwrap();
@@ -96,6 +95,11 @@ impl Engine {
 
     pub fn prepare(&self, text: &str) -> Result<Prepared> {
         self.session.prepare(&self.catalog, &sql::parse(text)?[0], &[])
+    }
+
+    /// All that the workers have read so far to keep views up to date.
+    pub fn work_updates(&self) -> u64 {
+        self.cluster.workers().iter().flat_map(|worker| worker.stats()).map(|stats| stats.work_updates).sum()
     }
 
     pub fn advance_to(&mut self, time: Time) {
@@ -133,6 +137,7 @@ impl Engine {
         let input = |(index, batch): (usize, &RecordBatch)| Input {
             table: ArrangementId(table.id.0),
             updates: table.updates(batch, START),
+            presorted: None,
             producer: "test".into(),
             ordinal: (index as u64) << 32,
         };

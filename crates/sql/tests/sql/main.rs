@@ -2,8 +2,11 @@
 
 mod answers;
 mod catalog;
+mod clauses;
 mod engine;
+mod limits;
 mod reads;
+mod sharing;
 mod time;
 mod tpch;
 mod writes;

@@ -1,17 +1,14 @@
 //! What the model leaves open: exactly what damage costs, what a tick costs, and how much disk is used.
 
-use crate::ShardSize;
-use std::collections::BTreeMap;
 use std::fs;
 use std::ops::RangeInclusive;
 use std::path::Path;
 
-use bytes::Bytes;
 use tempfile::{TempDir, tempdir};
 use trace::{Generation, PlaceRange, PlaceSet, Time};
 
-use super::{edit, files, with_failure};
-use crate::{Entry, Error, Harm, Part, SnapshotWriter, Store, TickRecord, cover};
+use super::{description, edit, files, page, with_failure};
+use crate::{Entry, Error, Harm, Page, Part, Snapshot, SnapshotWriter, Store, TickRecord, VIEW_SPINE_BIT};
 
 const LEFT: PlaceRange = PlaceRange::new(0, 99);
 const RIGHT: PlaceRange = PlaceRange::new(100, u64::MAX);
@@ -40,10 +37,16 @@ fn five_ticks() -> TempDir {
     directory
 }
 
-fn begin_snapshot(store: &Store, range: PlaceRange, through: u64) -> SnapshotWriter {
-    let mut writer = store.begin_snapshot(range, Time(through), BTreeMap::from([(1, Time(2))])).unwrap();
-    writer.write_chunks(1, &["<snapshot>".into()], true).unwrap();
+fn begin_snapshot(store: &Store, range: PlaceRange, after: u64, through: u64) -> SnapshotWriter {
+    let mut writer = store.begin_snapshot(description(range, Time(after), Time(through))).unwrap();
+    writer.write(page(1, vec!["<snapshot>".into()])).unwrap();
+    writer.write(page(VIEW_SPINE_BIT, vec!["<view>".into()])).unwrap();
     writer
+}
+
+fn save_base(store: &Store, range: PlaceRange, through: u64) {
+    begin_snapshot(store, range, 0, through).finish().unwrap();
+    store.promote(Time(through)).unwrap();
 }
 
 fn holdings(store: &Store) -> Vec<(PlaceRange, u64, u64)> {
@@ -122,6 +125,24 @@ fn a_file_that_cannot_be_opened_leaves_the_holdings_and_is_not_deleted() {
 }
 
 #[test]
+fn once_the_open_segment_is_found_deleted_ticks_go_to_a_new_one() {
+    let directory = tempdir().unwrap();
+    let store = open(&directory);
+    append(&store, 1..=2);
+    fs::remove_file(&files(directory.path())[0]).unwrap();
+    assert!(store.scrub(u64::MAX).unwrap());
+    assert_eq!(harms(&store), [Harm::Corrupt]);
+    append(&store, 3..=5);
+    assert!(store.scrub(u64::MAX).unwrap());
+    assert!(harms(&store).is_empty());
+    append(&store, 6..=6);
+    assert_eq!(files(directory.path()).len(), 1, "a sound segment outlasts a scrub");
+    for store in [store, open(&directory)] {
+        assert_eq!(holdings(&store), [(ALL, 2, 6)]);
+    }
+}
+
+#[test]
 fn a_damaged_head_in_mid_log_costs_one_tick_and_is_not_taken_for_a_torn_tail() {
     let directory = five_ticks();
     flip(&files(directory.path())[0], "<left 3>", 1);
@@ -184,15 +205,15 @@ fn a_missing_segment_costs_its_ticks_and_is_reported() {
 fn a_damaged_snapshot_costs_its_range_and_stays_on_disk_until_it_is_replaced() {
     for before in [0, 1] {
         let directory = five_ticks();
-        begin_snapshot(&open(&directory), LEFT, 4).finish().unwrap();
+        save_base(&open(&directory), LEFT, 4);
         fs::remove_file(&files(directory.path())[0]).unwrap();
         let damaged = files(directory.path()).remove(0);
         flip(&damaged, "<snapshot>", before);
         let store = open(&directory);
         store.scrub(u64::MAX).unwrap();
-        store.due(&[], store.usage().unwrap());
+        store.forget(FIRST, &PlaceSet::empty());
         assert!(holdings(&store).is_empty() && harms(&store) == [Harm::Corrupt] && damaged.exists());
-        begin_snapshot(&store, LEFT, 5).finish().unwrap();
+        save_base(&store, LEFT, 5);
         assert!(holdings(&store) == [(LEFT, 0, 5)] && !damaged.exists());
     }
 }
@@ -201,7 +222,7 @@ fn a_damaged_snapshot_costs_its_range_and_stays_on_disk_until_it_is_replaced() {
 fn a_snapshot_counts_only_once_finished_and_the_log_goes_on_meanwhile() {
     let directory = five_ticks();
     let store = open(&directory);
-    let writer = begin_snapshot(&store, ALL, 5);
+    let writer = begin_snapshot(&store, ALL, 0, 5);
     append(&store, 6..=6);
     std::mem::forget(writer);
     let store = open(&directory);
@@ -214,7 +235,7 @@ fn a_read_outlives_the_snapshot_that_trims_its_log() {
     let directory = five_ticks();
     let store = open(&directory);
     let entries = store.read(FIRST, RIGHT, Time::MIN, Time(5)).unwrap();
-    begin_snapshot(&store, ALL, 5).finish().unwrap();
+    save_base(&store, ALL, 5);
     assert_eq!(entries.map(Result::unwrap).count(), 5);
     assert_eq!(files(directory.path()).len(), 1);
     assert!(matches!(store.read(FIRST, RIGHT, Time(3), Time(5)), Err(Error::Missing(_))));
@@ -232,7 +253,7 @@ fn a_store_refuses_a_generation_that_knows_less_than_it_does_and_cuts_nothing() 
     store.forget(FIRST, &PlaceSet::all());
     let store = Store::open(directory.path()).unwrap();
     assert_eq!(store.witnessed(), (Generation(3), Time(5)));
-    for (generation, start) in [(2, 5), (4, 4)] {
+    for (generation, start) in [(2, 5), (4, 4), (5, 9)] {
         assert!(matches!(store.enter(Generation(generation), Time(start), |_| Time(4)), Err(Error::Ahead { .. })));
     }
     store.enter(Generation(4), Time(6), |generation| Time(if generation == FIRST { 5 } else { 6 })).unwrap();
@@ -249,56 +270,105 @@ fn scrubbing_reading_and_snapshots_beside_the_appends_find_no_damage() {
             store.scrub(1000).unwrap();
             let Some(&(_, _, through)) = holdings(&store).first() else { continue };
             let entries = store.read(FIRST, RIGHT, Time::MIN, Time(through)).unwrap();
-            begin_snapshot(&store, LEFT, through).finish().unwrap();
+            save_base(&store, LEFT, through);
             assert_eq!(entries.map(Result::unwrap).count() as u64, through);
         }
     });
     assert_eq!(harms(&store), []);
 }
 
-/// Ticks of a second, each of which changes a little of four shards, with snapshots whenever they are due.
-struct Churn {
-    directory: TempDir,
-    store: Store,
-    time: u64,
-    snapshot_bytes: usize,
+fn chain(store: &Store, range: PlaceRange) -> Vec<u64> {
+    store.chain(range).iter().map(|snapshot| snapshot.description().through.0).collect()
 }
 
-impl Churn {
-    fn run(&mut self, ticks: u64, part_bytes: usize, shard_bytes: usize, mut watch: impl FnMut(usize)) {
-        let size = |range| ShardSize { range, stored_bytes: shard_bytes as u64, live_bytes: shard_bytes as u64 };
-        let live = Vec::from_iter(ALL.split(4).map(size));
-        let directory = self.directory.path();
-        let disk_bytes = || files(directory).iter().map(|path| fs::metadata(path).unwrap().len() as usize).sum();
-        for _ in 0..ticks {
-            let (previous, time) = (Time(self.time), Time(self.time + 1000));
-            self.time = time.0;
-            let parts = ALL.split(4).map(|range| Part { range, spine: 1, batch: vec![vec![1; part_bytes].into()] });
-            self.store.append(&TickRecord { previous, time, parts: parts.collect(), ..tick(1) }).unwrap();
-            if let Some(&ShardSize { range, .. }) =
-                self.store.due(&live, crate::Usage { free_bytes: u64::MAX, ..Default::default() }).first()
-            {
-                let mut writer = self.store.begin_snapshot(range, time, BTreeMap::new()).unwrap();
-                writer.write_chunks(1, &vec![Bytes::from(vec![2; shard_bytes / 16]); 16], true).unwrap();
-                watch(disk_bytes());
-                writer.finish().unwrap();
-                self.snapshot_bytes += shard_bytes;
-            }
-            watch(disk_bytes());
-        }
+#[test]
+fn a_pending_snapshot_replaces_nothing_until_its_checkpoint_is_saved_and_survives_a_restart() {
+    let directory = five_ticks();
+    save_base(&open(&directory), ALL, 2);
+    begin_snapshot(&open(&directory), ALL, 0, 4).finish().unwrap();
+    let store = open(&directory);
+    store.promote(Time(3)).unwrap();
+    assert_eq!((chain(&store, ALL), store.holdings(FIRST).unwrap()[0].snapshot), (vec![2], Time(2)));
+    store.promote(Time(4)).unwrap();
+    for store in [store, open(&directory)] {
+        assert_eq!((chain(&store, ALL), files(directory.path()).len()), (vec![4], 2));
     }
 }
 
 #[test]
-fn the_disk_stays_within_three_times_the_live_data_as_it_churns_and_after_it_shrinks() {
-    const MIB: usize = 1 << 20;
-    let directory = tempdir().unwrap();
-    let mut churn = Churn { store: open(&directory), directory, time: 0, snapshot_bytes: 0 };
-    churn.run(200, MIB / 4, 12 * MIB, |bytes| assert!(bytes <= 3 * 48 * MIB + 32 * MIB));
-    assert!(churn.snapshot_bytes <= 200 * MIB, "no more is written to snapshots than to the log");
-    churn.run(30, 0, MIB, |_| ());
-    let written_bytes = churn.snapshot_bytes;
-    churn.run(30, 0, MIB, |bytes| assert!(bytes <= 3 * 4 * MIB + 32 * MIB));
-    assert_eq!(churn.snapshot_bytes, written_bytes, "a quiet store is left alone");
-    cover(ALL, Time(churn.time), &[churn.store.holdings(FIRST).unwrap()]).unwrap();
+fn a_chain_ends_at_an_increment_that_is_damaged_until_that_one_is_copied_again() {
+    let directory = five_ticks();
+    let store = open(&directory);
+    let save = |store: &Store, after, through| {
+        begin_snapshot(store, ALL, after, through).finish().unwrap();
+        store.promote(Time(5)).unwrap();
+    };
+    [(0, 1), (1, 3), (3, 5)].into_iter().for_each(|(after, through)| save(&store, after, through));
+    assert_eq!((chain(&store, LEFT), files(directory.path()).len()), (vec![1, 3, 5], 3));
+    flip(&files(directory.path())[1], "<view>", 0);
+    assert_eq!(store.read(FIRST, ALL, Time::MIN, Time(5)).unwrap().map(Result::unwrap).count(), 6);
+    assert!(matches!(store.chain(ALL)[1].read_section(0), Err(Error::Damaged(_))));
+    drop(store);
+    let store = open(&directory);
+    assert_eq!((chain(&store, ALL), holdings(&store)), (vec![1], vec![(ALL, 0, 1), (ALL, 3, 5)]));
+    save(&store, 1, 3);
+    assert_eq!((chain(&store, ALL), files(directory.path()).len()), (vec![1, 3, 5], 3));
+}
+
+#[test]
+fn an_increment_does_not_take_its_times_out_of_a_base_that_has_them() {
+    let directory = five_ticks();
+    let store = open(&directory);
+    save_base(&store, ALL, 5);
+    begin_snapshot(&store, ALL, 3, 5).finish().unwrap();
+    store.promote(Time(5)).unwrap();
+    assert_eq!((chain(&store, ALL), files(directory.path()).len()), (vec![5], 1));
+}
+
+/// A pending snapshot with pages of many sizes, in several sections.
+fn large_snapshot(store: &Store) -> Snapshot {
+    let mut writer = store.begin_snapshot(description(ALL, Time::MIN, Time(5))).unwrap();
+    for (position, bytes) in [9, 1 << 20, 0, 200_000, 700_000, 1 << 20, 5].into_iter().enumerate() {
+        let summaries = vec![postcard::from_bytes(&[0; 16]).unwrap()];
+        writer.write(Page { summaries, ..page(1, vec![vec![position as u8; bytes].into()]) }).unwrap();
+    }
+    writer.finish().unwrap();
+    store.pending(ALL, Time(5)).unwrap()
+}
+
+#[test]
+fn a_copy_is_the_same_file_and_counts_only_with_every_section_in_order() {
+    let directories = [tempdir().unwrap(), tempdir().unwrap()];
+    let original = large_snapshot(&open(&directories[0]));
+    let store = open(&directories[1]);
+    let copy = |positions: &[usize]| {
+        let mut writer = store.begin_copy(original.description().id)?;
+        positions.iter().try_for_each(|&position| writer.copy(original.read_section(position)?))?;
+        writer.finish_copy()
+    };
+    assert_eq!(original.section_count(), 3);
+    for positions in [&[][..], &[0, 1], &[0, 2], &[1, 2], &[0, 1, 1, 2], &[0, 1, 2, 2]] {
+        assert!(copy(positions).is_err() && files(directories[1].path()).is_empty(), "{positions:?}");
+    }
+    let (_, calls) = with_failure(None, || copy(&[0, 1, 2]).unwrap());
+    let [first, second] = directories.each_ref().map(|it| fs::read(&files(it.path())[0]).unwrap());
+    assert!(first == second && store.pending(ALL, Time(5)).is_some());
+    store.discard_pending(&PlaceSet::all());
+    for failing in 0..calls {
+        assert!(with_failure(Some(failing), || copy(&[0, 1, 2])).0.is_err());
+        assert!(store.pending(ALL, Time(5)).is_none() && files(directories[1].path()).is_empty());
+    }
+}
+
+#[test]
+fn no_damaged_head_or_chunk_is_passed_on_to_a_copy() {
+    for at in [3, 20, 2_000, 1 << 20, 2_500_000] {
+        let directory = tempdir().unwrap();
+        let store = open(&directory);
+        let snapshot = large_snapshot(&store);
+        edit(&files(directory.path())[0], |bytes| bytes[at] ^= 1);
+        let sections = (0..snapshot.section_count()).map(|position| snapshot.read_section(position));
+        assert_eq!(sections.filter(|section| matches!(section, Err(Error::Damaged(_)))).count(), 1, "byte {at}");
+        assert!(store.pending(ALL, Time(5)).is_none());
+    }
 }

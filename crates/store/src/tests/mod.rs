@@ -7,6 +7,11 @@ use std::cell::Cell;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
+use bytes::Bytes;
+use trace::{PlaceRange, Time};
+
+use crate::{Description, Page, SnapshotId};
+
 thread_local! {
     /// How many calls this thread has made, and the number of the one that is to fail.
     static CALLS: Cell<(u32, Option<u32>)> = const { Cell::new((0, None)) };
@@ -23,6 +28,18 @@ fn with_failure<T>(failing: Option<u32>, work: impl FnOnce() -> T) -> (T, u32) {
     CALLS.set((0, failing));
     let result = work();
     (result, CALLS.replace((0, None)).0)
+}
+
+/// A base if `after` is the beginning of time. Its id is its checkpoint.
+fn description(range: PlaceRange, after: Time, through: Time) -> Description {
+    let parent = (after > Time::MIN).then_some((SnapshotId(after.0), after));
+    let since = [(1, Time(2))].into();
+    Description { id: SnapshotId(through.0), range, parent, through, since, views: Bytes::new() }
+}
+
+/// A whole batch. The store never looks at summaries, so these chunks need none.
+fn page(spine: u64, chunks: Vec<Bytes>) -> Page {
+    Page { spine, chunks, summaries: Vec::new(), last: true }
 }
 
 /// Oldest first.

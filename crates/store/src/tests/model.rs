@@ -13,7 +13,7 @@ use proptest::prelude::*;
 use proptest::sample::Index;
 use trace::{Generation, PlaceRange, PlaceSet, Time};
 
-use super::{edit, files, with_failure};
+use super::{description, edit, files, page, with_failure};
 use crate::{Entry, Error, Part, Store, TickRecord, cover};
 
 /// The places are cut into this many. A chunk's first byte says which of them it is in.
@@ -34,6 +34,7 @@ enum Step {
     Commit { leaving: usize },
     Generation { missed_ticks: u8, held: Range<u8>, failing: Option<u32> },
     Snapshot { units: Range<u8>, lag: usize, failing: Option<u32> },
+    Increment { units: Range<u8>, failing: Option<u32> },
     Forget(Range<u8>),
     Crash { torn_bytes: usize },
     Backup,
@@ -61,6 +62,7 @@ fn step(harmful: bool) -> impl Strategy<Value = Step> {
         2 => (prop_oneof![3 => Just(0), 1 => 0..3u8], units(), failing(2))
             .prop_map(|(missed_ticks, held, failing)| Step::Generation { missed_ticks, held, failing }),
         3 => (units(), 0..3usize, failing(9)).prop_map(|(units, lag, failing)| Step::Snapshot { units, lag, failing }),
+        3 => (units(), failing(9)).prop_map(|(units, failing)| Step::Increment { units, failing }),
         1 => units().prop_map(Step::Forget),
         2 => (0..60usize).prop_map(|torn_bytes| Step::Crash { torn_bytes }),
         1 => Just(Step::Backup),
@@ -86,6 +88,8 @@ struct World {
     /// Whether there may be damage that the store has not seen.
     harmed: bool,
     chunks_made: u32,
+    last_checkpoint: Time,
+    last_increment: Time,
 }
 
 impl World {
@@ -104,6 +108,8 @@ impl World {
             backup: Vec::new(),
             harmed: false,
             chunks_made: 0,
+            last_checkpoint: Time::MIN,
+            last_increment: Time::MIN,
         };
         world.end_generation();
         world.enter();
@@ -165,16 +171,35 @@ impl World {
 
     fn snapshot(&mut self, units: Range<u8>, lag: usize, failing: Option<u32>) {
         let Some((&through, _)) = self.ticks.range(..=self.committed).nth_back(lag) else { return };
-        let batch = self.truth(range(units.clone()), Time::MIN, through);
+        self.save(units, Time::MIN, through, failing);
+    }
+
+    fn increment(&mut self, units: Range<u8>, failing: Option<u32>) {
+        let after = self.store.chain(range(units.clone())).last().map(|last| last.description().through);
+        // Checkpoints follow one another, so no snapshot ends inside an increment that is made later.
+        if let Some(after) = after.filter(|&after| self.last_checkpoint <= after && after < self.committed) {
+            self.save(units, after, self.committed, failing);
+        }
+    }
+
+    fn save(&mut self, units: Range<u8>, after: Time, through: Time, failing: Option<u32>) {
+        // Nor does a base end inside one that was made earlier.
+        let through = through.max(self.last_increment);
+        self.last_checkpoint = self.last_checkpoint.max(through);
+        if after > Time::MIN {
+            self.last_increment = through;
+        }
+        let batch = self.truth(range(units.clone()), after, through);
         let (result, calls) = with_failure(failing, || {
-            let mut writer = self.store.begin_snapshot(range(units.clone()), through, BTreeMap::new())?;
+            let mut writer = self.store.begin_snapshot(description(range(units.clone()), after, through))?;
             // A caller that overlooks a failure must still not be able to finish.
-            let _ = writer.write_chunks(1, &batch, true);
-            writer.finish()
+            let _ = writer.write(page(1, batch));
+            writer.finish()?;
+            self.store.promote(through)
         });
         assert_eq!(result.is_err(), failing.is_some_and(|failing| failing < calls));
         if result.is_ok() {
-            let times = self.ticks.range(..=through);
+            let times = self.ticks.range(..=through).filter(|(time, _)| **time > after);
             self.saved.extend(times.flat_map(|(&time, _)| units.clone().map(move |unit| (unit, time))));
         }
     }
@@ -212,6 +237,7 @@ impl World {
                 with_failure(failing, || self.enter());
             }
             Step::Snapshot { units, lag, failing } => self.snapshot(units, lag, failing),
+            Step::Increment { units, failing } => self.increment(units, failing),
             Step::Forget(units) => {
                 self.store.forget(self.generation(), &range(units.clone()).into());
                 self.saved.retain(|(unit, _)| !units.contains(unit));

@@ -37,6 +37,9 @@ struct Options {
     /// How many ticks `since` trails by.
     #[arg(long, default_value_t = 1)]
     lag: u64,
+    /// Keys that each tick looks up in the table. The index is asked for a thousandth of a tick.
+    #[arg(long, default_value_t = 100)]
+    probes: usize,
     /// Spines for each arrangement, each with a range of places.
     #[arg(long, default_value_t = 1)]
     spines: usize,
@@ -204,7 +207,8 @@ fn churn(options: &Options, parcels: Parcels) {
         let updates = parcels.updates(&stream.tick(options.tick), time);
         for arrangement in &mut arrangements {
             arrangement.tick(&updates, time, Time(time.0.saturating_sub(options.lag)));
-            arrangement.probe(&updates, options.tick.div_ceil(1000), time);
+            let keys = if arrangement.columns == TABLE { options.probes } else { options.tick.div_ceil(1000) };
+            arrangement.probe(&updates, keys.min(updates.len()), time);
         }
     }
     let (nothing, much_later) = (parcels.updates(&[], time), Time(time.0 + 60_000));

@@ -5,6 +5,7 @@
 //! u16   version
 //! u16   entries of the key layer, of the value layer, and updates      (three numbers)
 //! u16   updates that repeat the row before them
+//! u16   the share of its bytes that retractions take, in 65,535ths
 //! u32   fingerprint of the schema
 //!       for each lane, then for the offsets of keys and of values: base u64, bits u8, shift u8 (255 for codes)
 //!       for each of the same: its dictionary if it has codes, its packed words, and after a tail lane's words its bytes
@@ -12,7 +13,7 @@
 //!
 //! Bounds of place and time are worked out from the lanes, so they can't disagree with them.
 
-use super::{Chunk, Layer, PackedLane, Trie};
+use super::{Chunk, ChunkSummary, Layer, PackedLane, Shared, Trie};
 use crate::packing::{GROUP, Packing};
 use crate::rows::{Rows, count_nonzero};
 use crate::schema::Lane;
@@ -24,9 +25,9 @@ use std::sync::Arc;
 
 /// The most updates in a chunk.
 pub(crate) const MAX_ROWS: usize = 4096;
-const VERSION: u16 = 1;
+const VERSION: u16 = 2;
 const CHECKSUM_BYTES: usize = 4;
-const HEADER_BYTES: usize = 18;
+const HEADER_BYTES: usize = 20;
 const PACKING_BYTES: usize = 10;
 const CODED: u8 = 255;
 const CUT_SHORT: Error = Error::Damaged("it is cut short");
@@ -38,6 +39,7 @@ fn checksum(bytes: &[u8]) -> [u8; CHECKSUM_BYTES] {
 /// Packs `rows`, which are in order, between 1 and [`MAX_ROWS`] of them, and left spoilt. `changes` is a buffer.
 pub(crate) fn encode(schema: &Schema, rows: &mut Rows, changes: &mut Vec<u64>) -> Chunk {
     let len = rows.len();
+    let retractions = Retractions::among(schema, rows);
     changes.clear();
     changes.resize(len - 1, 0);
     rows.mark_changes(schema, schema.key_lanes(), changes);
@@ -71,9 +73,12 @@ pub(crate) fn encode(schema: &Schema, rows: &mut Rows, changes: &mut Vec<u64>) -
     }));
     lanes.extend([Unpacked::new(&key_offsets), Unpacked::new(&value_offsets)]);
 
-    let mut bytes = Vec::with_capacity(HEADER_BYTES + lanes.iter().map(Unpacked::size_bytes).sum::<usize>());
+    let size_bytes = HEADER_BYTES + lanes.iter().map(Unpacked::size_bytes).sum::<usize>();
+    let tail_bytes = lanes.iter().map(Unpacked::tail_bytes).sum();
+    let mut bytes = Vec::with_capacity(size_bytes);
     bytes.put_bytes(0, CHECKSUM_BYTES);
     [VERSION.into(), entries[0], entries[1], len, repeats].iter().for_each(|&count| bytes.put_u16_le(count as u16));
+    bytes.put_u16_le(retractions.share_of(size_bytes, tail_bytes));
     bytes.put_u32_le(schema.fingerprint());
     for Unpacked { packing, .. } in &lanes {
         bytes.put_u64_le(packing.base);
@@ -86,6 +91,18 @@ pub(crate) fn encode(schema: &Schema, rows: &mut Rows, changes: &mut Vec<u64>) -
     let sum = checksum(&bytes[CHECKSUM_BYTES..]);
     bytes[..CHECKSUM_BYTES].copy_from_slice(&sum);
     parse(schema, bytes.into()).expect("a chunk that was just encoded is whole")
+}
+
+/// A copy of `chunk`, all of whose updates have one time, with another.
+pub(crate) fn with_time(chunk: &Chunk, time: Time) -> Chunk {
+    let schema = chunk.schema();
+    let packing = chunk.trie().lanes[schema.time_lane()].packing;
+    assert!(packing.bits == 0 && !packing.is_coded, "its updates have several times");
+    let mut bytes = chunk.as_bytes().to_vec();
+    (&mut bytes[HEADER_BYTES + schema.time_lane() * PACKING_BYTES..]).put_u64_le(time.0);
+    let sum = checksum(&bytes[CHECKSUM_BYTES..]);
+    bytes[..CHECKSUM_BYTES].copy_from_slice(&sum);
+    parse(schema, bytes.into()).expect("only a base has changed")
 }
 
 /// The rows that start an entry, or nothing unless that saves three entries in four. Less would not pay for the
@@ -130,9 +147,45 @@ impl<'a> Unpacked<'a> {
         Self { packing: Packing::fitting(&ends), dictionary: Vec::new(), words: ends.into(), tails }
     }
 
+    fn tail_bytes(&self) -> usize {
+        self.tails.last().and(self.words.last()).map_or(0, |&end| end as usize)
+    }
+
     fn size_bytes(&self) -> usize {
-        let tail_bytes = self.tails.last().and(self.words.last()).map_or(0, |&end| end as usize);
-        PACKING_BYTES + self.packing.size_bytes(self.words.len()) + tail_bytes
+        PACKING_BYTES + self.packing.size_bytes(self.words.len()) + self.tail_bytes()
+    }
+}
+
+/// How much of some rows is retractions. One large retraction among many small insertions may be most of the bytes.
+struct Retractions {
+    share_of_rows: f64,
+    share_of_tails: f64,
+}
+
+impl Retractions {
+    fn among(schema: &Schema, rows: &Rows) -> Self {
+        let diffs = rows.lane(schema.diff_lane());
+        let negatives = add_negatives(0, diffs);
+        let share_of_rows = negatives as f64 / rows.len() as f64;
+        if !rows.has_tails() || negatives == 0 || negatives == rows.len() {
+            return Self { share_of_rows, share_of_tails: share_of_rows };
+        }
+        let mut all_bytes = 0;
+        let mut retracted_bytes = 0;
+        for lane in (0..schema.time_lane()).filter(|&lane| schema.lanes()[lane] == Lane::Tail) {
+            for (&word, &diff) in rows.lane(lane).iter().zip(diffs) {
+                all_bytes += tail_bytes(word);
+                retracted_bytes += tail_bytes(word) * (diff >> 63) as usize;
+            }
+        }
+        Self { share_of_rows, share_of_tails: retracted_bytes as f64 / all_bytes.max(1) as f64 }
+    }
+
+    /// Their share of a chunk of `size_bytes`, of which `tail_bytes` are tails, as the header holds it.
+    fn share_of(&self, size_bytes: usize, tail_bytes: usize) -> u16 {
+        let retracted_bytes =
+            self.share_of_rows * (size_bytes - tail_bytes) as f64 + self.share_of_tails * tail_bytes as f64;
+        (retracted_bytes / size_bytes as f64 * f64::from(u16::MAX)).ceil() as u16
     }
 }
 
@@ -146,6 +199,7 @@ pub(super) fn verify(bytes: &[u8]) -> Result<()> {
 pub(super) fn parse(schema: &Schema, bytes: Bytes) -> Result<Chunk> {
     let mut header = bytes.get(CHECKSUM_BYTES..HEADER_BYTES).ok_or(CUT_SHORT)?;
     let [version, keys, values, len, repeats] = std::array::from_fn(|_| usize::from(header.get_u16_le()));
+    let negative_share = header.get_u16_le();
     if version != usize::from(VERSION) {
         return Err(Error::Damaged("its version is unknown"));
     }
@@ -160,9 +214,23 @@ pub(super) fn parse(schema: &Schema, bytes: Bytes) -> Result<Chunk> {
     let words = |lane: usize| (lanes[lane].packing, &bytes[lanes[lane].start as usize..lanes[lane].end as usize]);
     let (min_time, max_time) = time_bounds(words(schema.time_lane()), len);
     let negatives = fold(words(schema.diff_lane()), len, 0, add_negatives);
-    let trie = Trie { schema: schema.clone(), bytes, lanes, entries, min_time, max_time, negatives, repeats };
-    let mut chunk = Chunk { places: PlaceRange::ALL, trie: Arc::new(trie) };
+    let Packing { base, bits, shift, is_coded } = lanes[schema.diff_lane()].packing;
+    let summary = ChunkSummary {
+        places: PlaceRange::ALL,
+        min_time,
+        max_time,
+        updates: len as u16,
+        negatives: negatives as u16,
+        negative_share,
+        repeats: repeats as u16,
+        encoded_bytes: bytes.len() as u32,
+        may_overflow: is_coded || bits + shift > 62 || (base as i64).unsigned_abs() >> 62 > 0,
+    };
+    let trie = Trie { bytes, lanes, entries }.into();
+    let shared = Shared { schema: schema.clone(), summary, trie, was_stored: false, source: None.into() };
+    let mut chunk = Chunk { places: PlaceRange::ALL, shared: Arc::new(shared) };
     chunk.places = PlaceRange::new(chunk.key_place(0), chunk.key_place(keys - 1));
+    Arc::get_mut(&mut chunk.shared).expect("it has no clone yet").summary.places = chunk.places;
     Ok(chunk)
 }
 

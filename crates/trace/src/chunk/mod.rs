@@ -5,41 +5,53 @@
 //! to one layer, and has one word for each of the layer's entries. An offsets lane gives each entry's first update.
 //! Where few entries would be saved a layer has one entry an update, and its offsets, which count up, take no space.
 //!
-//! A `Chunk` exists only once its bytes have been checked, so that no read of it can go out of bounds.
+//! A chunk's bytes are checked before anything reads them, so that no read can go out of bounds. They need not be in
+//! memory until then: see [`Chunk::stored`].
 
 mod format;
+mod stored;
 mod unpack;
 
-pub(crate) use format::{MAX_ROWS, encode};
+pub(crate) use format::{MAX_ROWS, encode, with_time};
+pub use stored::{ChunkLoader, ChunkSource, ChunkSummary, Unreadable};
 
 use crate::hash::Row;
 use crate::packing::{Packing, prefetch};
+use crate::schema::Lane;
 use crate::scratch::Scratch;
-use crate::{PlaceRange, Result, Schema, Time, Updates, convert};
+use crate::{PlaceRange, Read, Result, Schema, Time, Updates, cancel, convert};
 use bytes::Bytes;
 use std::fmt;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, OnceLock};
+
+/// A larger row is not judged by its chunk's average. Few chunks of ordinary rows are as large, so few are looked into.
+const HUGE_ROW_BYTES: usize = 2 * crate::builder::CHUNK_BYTES;
 
 /// Some thousands of sorted updates, never none. Immutable, and cheap to clone.
 #[derive(Clone)]
 pub struct Chunk {
     // Kept outside the pointer, so that a search through a batch's chunks touches nothing else.
     places: PlaceRange,
-    trie: Arc<Trie>,
+    shared: Arc<Shared>,
+}
+
+struct Shared {
+    schema: Schema,
+    summary: ChunkSummary,
+    trie: OnceLock<Trie>,
+    /// Whether it was made by [`Chunk::stored`].
+    was_stored: bool,
+    /// Where `trie` is to come from, until it has come.
+    source: Mutex<Option<Box<dyn ChunkSource>>>,
 }
 
 struct Trie {
-    schema: Schema,
     bytes: Bytes,
     /// The schema's lanes, then the offsets of keys and of values.
     lanes: Box<[PackedLane]>,
     /// The number of entries in each [`Layer`].
     entries: [usize; 3],
-    min_time: Time,
-    max_time: Time,
-    negatives: usize,
-    repeats: usize,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -74,34 +86,35 @@ impl Chunk {
     /// Reads what [`Chunk::as_bytes`] gave, checking its checksum and all its bounds.
     pub fn decode(schema: &Schema, bytes: Bytes) -> Result<Self> {
         format::verify(&bytes)?;
-        // A long-lived chunk must not keep alive the larger buffer that it may have arrived in.
-        format::parse(schema, Bytes::copy_from_slice(&bytes))
+        // A long-lived chunk must not keep alive the larger buffer that it may have arrived in. A buffer of its own is not copied.
+        format::parse(schema, Vec::from(bytes).into_boxed_slice().into())
     }
 
     /// The chunk's bytes, without copying.
     pub fn as_bytes(&self) -> Bytes {
-        self.trie.bytes.clone()
+        self.trie().bytes.clone()
     }
 
     /// The columns of its updates.
     pub fn schema(&self) -> &Schema {
-        &self.trie.schema
+        &self.shared.schema
     }
 
     /// The number of updates.
     #[expect(clippy::len_without_is_empty, reason = "a chunk is never empty")]
     pub fn len(&self) -> usize {
-        self.entries(Layer::Updates)
+        self.shared.summary.updates.into()
     }
 
-    /// The memory that it takes.
+    /// The memory that it takes once it is loaded.
     pub fn size_bytes(&self) -> usize {
-        size_of::<Self>() + size_of::<Trie>() + size_of_val(&*self.trie.lanes) + self.trie.bytes.len()
+        let lanes_bytes = (self.schema().lanes().len() + 2) * size_of::<PackedLane>();
+        size_of::<Self>() + size_of::<Shared>() + lanes_bytes + self.shared.summary.encoded_bytes as usize
     }
 
     /// Whether it has a clone.
     pub(crate) fn is_shared(&self) -> bool {
-        Arc::strong_count(&self.trie) > 1
+        Arc::strong_count(&self.shared) > 1
     }
 
     /// The places of the first and the last update.
@@ -111,22 +124,23 @@ impl Chunk {
 
     /// The earliest update's time.
     pub fn min_time(&self) -> Time {
-        self.trie.min_time
+        self.shared.summary.min_time
     }
 
     /// The latest update's time.
     pub fn max_time(&self) -> Time {
-        self.trie.max_time
+        self.shared.summary.max_time
     }
 
     /// All updates, with the given columns or all of them.
     pub fn updates(&self, columns: Option<&[usize]>) -> Result<Updates> {
-        self.export(0..self.len(), Time::MIN, columns)
+        self.export(0..self.len(), &Read { columns: columns.map(Vec::from), ..Read::all() })
     }
 
-    /// The updates in `range` as they are stored, but with earlier times moved up to `floor`.
-    pub(crate) fn export(&self, range: Range<usize>, floor: Time, columns: Option<&[usize]>) -> Result<Updates> {
+    /// The updates in `range` as they are stored, but with the columns and the floor of `read`.
+    pub(crate) fn export(&self, range: Range<usize>, read: &Read) -> Result<Updates> {
         let schema = self.schema();
+        let columns = read.columns.as_deref();
         let mut wanted =
             Vec::from_iter((0..schema.lanes().len()).map(|lane| columns.is_none() || lane >= schema.time_lane()));
         for &column in columns.into_iter().flatten().filter(|&&column| column < schema.columns().len()) {
@@ -134,30 +148,62 @@ impl Chunk {
         }
         Scratch::with(schema, |Scratch { window, .. }| {
             self.unpack_some(range, &mut window.rows, |lane| wanted[lane]);
-            window.advance_times(schema, floor);
-            convert::export(schema, &window.rows, None, columns)
+            window.advance_times(schema, read.floor);
+            let compared = (0..schema.diff_lane()).filter(|&lane| wanted[lane]);
+            let is_thinned = read.skips_cancelling
+                && self.negatives() > 0
+                && cancel::list_uncancelled(schema, &window.rows, compared, &mut window.order);
+            convert::export(schema, &window.rows, is_thinned.then_some(&window.order), columns)
         })
     }
 
     /// Whether some count may be so large that it is only part of its row's.
     pub(crate) fn may_overflow(&self) -> bool {
-        let Packing { base, bits, shift, is_coded } = self.trie.lanes[self.schema().diff_lane()].packing;
-        is_coded || bits + shift > 62 || (base as i64).unsigned_abs() >> 62 > 0
+        self.shared.summary.may_overflow
     }
 
     /// The updates with a negative count.
     pub(crate) fn negatives(&self) -> usize {
-        self.trie.negatives
+        self.shared.summary.negatives.into()
+    }
+
+    /// About how much of [`Chunk::size_bytes`] those take.
+    pub(crate) fn negative_bytes(&self) -> usize {
+        self.size_bytes() * usize::from(self.shared.summary.negative_share) / usize::from(u16::MAX)
     }
 
     /// The updates that differ from the one before only in time and count.
     pub(crate) fn repeats(&self) -> usize {
-        self.trie.repeats
+        self.shared.summary.repeats.into()
+    }
+
+    /// About what its updates take when each has its own strings, which the trie may store once for many.
+    pub(crate) fn unshared_bytes(&self) -> usize {
+        let mut bytes = self.size_bytes();
+        for layer in Layer::ALL.into_iter().filter(|&layer| !self.is_flat(layer)) {
+            let entries = self.entries(layer);
+            for lane in layer.lanes(self.schema()).filter(|&lane| self.schema().lanes()[lane] == Lane::Tail) {
+                bytes += self.word(lane, entries - 1) as usize * (self.len() - entries) / entries;
+            }
+        }
+        bytes
+    }
+
+    /// Whether the last row is huge. No other can be, since a chunk ends with the row that fills it.
+    #[inline]
+    pub(crate) fn ends_with_huge_row(&self) -> bool {
+        self.size_bytes() > HUGE_ROW_BYTES && self.row(self.len() - 1).size_bytes(self.schema()) > HUGE_ROW_BYTES
+    }
+
+    /// The time and the count of one update.
+    pub(crate) fn change(&self, row: usize) -> (Time, i64) {
+        let schema = self.schema();
+        (Time(self.word(schema.time_lane(), row)), self.word(schema.diff_lane(), row).cast_signed())
     }
 
     /// The updates whose places are in `range`.
     pub(crate) fn rows_in(&self, range: PlaceRange) -> Range<usize> {
-        self.key_rows(self.keys_in(range))
+        if range.covers(self.places) { 0..self.len() } else { self.key_rows(self.keys_in(range)) }
     }
 
     /// The number of updates at places up to `place`.
@@ -166,7 +212,7 @@ impl Chunk {
     }
 
     pub(crate) fn place_at(&self, row: usize) -> u64 {
-        self.key_place(self.entry_of(Layer::Keys, row, row * self.keys() / self.len()))
+        self.known_key_place(self.entry_of(Layer::Keys, row, row * self.keys() / self.len()))
     }
 
     /// The entries of the key layer whose places are in `range`.
@@ -199,8 +245,14 @@ impl Chunk {
     }
 
     #[inline(always)]
-    fn key_place(&self, key: usize) -> u64 {
+    pub(crate) fn key_place(&self, key: usize) -> u64 {
         Entries { chunk: self, entries: [key, 0, 0] }.place(self.schema())
+    }
+
+    /// The same without hashing the last key, which may be huge, and which a merge looks at for each of its windows.
+    #[inline]
+    fn known_key_place(&self, key: usize) -> u64 {
+        if key + 1 == self.keys() { self.places.last } else { self.key_place(key) }
     }
 
     /// The first entry of the key layer whose place is at least `place`.
@@ -211,13 +263,13 @@ impl Chunk {
         }
         // Places are uniform, so their spacing says where to look, and then by how much that was off.
         let (guess, keys_per_place) = self.guess_key(place);
-        let off_by = place.wrapping_sub(self.key_place(guess)) as i64 as f64 * keys_per_place;
-        gallop(0..self.keys(), guess.saturating_add_signed(off_by as isize), |key| self.key_place(key) < place)
+        let off_by = place.wrapping_sub(self.known_key_place(guess)) as i64 as f64 * keys_per_place;
+        gallop(0..self.keys(), guess.saturating_add_signed(off_by as isize), |key| self.known_key_place(key) < place)
     }
 
     /// The entry of the key layer that `place` would have if places were evenly spaced, and that spacing.
     #[inline]
-    fn guess_key(&self, place: u64) -> (usize, f64) {
+    pub(crate) fn guess_key(&self, place: u64) -> (usize, f64) {
         let keys_per_place = self.keys() as f64 / self.places.last.wrapping_sub(self.places.first) as f64;
         let guess = place.saturating_sub(self.places.first) as f64 * keys_per_place;
         ((guess as usize).min(self.keys() - 1), keys_per_place)
@@ -226,32 +278,42 @@ impl Chunk {
     /// Asks for the chunk's header, from which [`Chunk::prefetch_lanes`] learns what to ask for.
     #[inline]
     pub(crate) fn prefetch_header(&self) {
-        (0..size_of::<Trie>())
+        (0..size_of::<Shared>())
             .step_by(48)
-            .for_each(|at| prefetch(Arc::as_ptr(&self.trie).cast::<u8>().wrapping_add(at)));
+            .for_each(|at| prefetch(Arc::as_ptr(&self.shared).cast::<u8>().wrapping_add(at)));
     }
 
-    /// Asks for the list of lanes, from which [`Chunk::prefetch_key`] does.
+    /// Asks for the list of lanes, which every search reads. A chunk that is not loaded asks its source.
     #[inline]
     pub(crate) fn prefetch_lanes(&self) {
-        let lanes = &*self.trie.lanes;
-        (0..size_of_val(lanes)).step_by(64).for_each(|at| prefetch(lanes.as_ptr().cast::<u8>().wrapping_add(at)));
+        let Some(Trie { lanes, .. }) = self.shared.trie.get() else { return self.shared.prefetch_source() };
+        (0..size_of_val(&**lanes)).step_by(64).for_each(|at| prefetch(lanes.as_ptr().cast::<u8>().wrapping_add(at)));
     }
 
-    /// Asks for what a search for `place` will probably read, so that the misses of many searches overlap.
-    #[inline]
-    pub(crate) fn prefetch_key(&self, place: u64) {
-        let guess = self.guess_key(place).0;
-        for lane in self.trie.lanes.iter().filter(|lane| lane.layer == Layer::Keys && lane.packing.bits > 0) {
-            for near in [guess.saturating_sub(32), guess + 8] {
-                lane.packing.prefetch(&self.trie.bytes[lane.start as usize..], near);
-            }
+    /// Asks for the words of one entry of the key layer, and for its offset.
+    #[inline(always)]
+    pub(crate) fn prefetch_key(&self, key: usize) {
+        let Trie { lanes, bytes, .. } = self.trie();
+        let offsets = &lanes[self.schema().lanes().len() + Layer::Keys as usize];
+        for lane in lanes[self.schema().key_lanes()].iter().chain([offsets]).filter(|lane| lane.packing.bits > 0) {
+            lane.packing.prefetch_word(&bytes[lane.start as usize..], key);
         }
+    }
+
+    /// Whether some key has a string that is too long to be held in words.
+    #[inline]
+    pub(crate) fn has_long_keys(&self) -> bool {
+        self.schema().key_lanes().any(|lane| self.has_tails(lane))
+    }
+
+    #[inline(always)]
+    fn trie(&self) -> &Trie {
+        self.shared.trie.get().unwrap_or_else(|| self.shared.load_or_unwind())
     }
 
     #[inline]
     fn entries(&self, layer: Layer) -> usize {
-        self.trie.entries[layer as usize]
+        self.trie().entries[layer as usize]
     }
 
     /// Whether `layer` has one entry for each update.
@@ -283,8 +345,9 @@ impl Chunk {
 
     #[inline(always)]
     fn packed(&self, lane: usize) -> (Packing, &[u8]) {
-        let PackedLane { packing, start, end, .. } = self.trie.lanes[lane];
-        (packing, &self.trie.bytes[start as usize..end as usize])
+        let trie = self.trie();
+        let PackedLane { packing, start, end, .. } = trie.lanes[lane];
+        (packing, &trie.bytes[start as usize..end as usize])
     }
 
     #[inline(always)]
@@ -300,7 +363,7 @@ impl Chunk {
     }
 
     fn tails(&self, lane: usize) -> &[u8] {
-        &self.trie.bytes[self.trie.lanes[lane].end as usize..]
+        &self.trie().bytes[self.trie().lanes[lane].end as usize..]
     }
 }
 
@@ -320,11 +383,11 @@ struct Entries<'a> {
 impl Row for Entries<'_> {
     #[inline(always)]
     fn word(&self, lane: usize) -> u64 {
-        self.chunk.word(lane, self.entries[self.chunk.trie.lanes[lane].layer as usize])
+        self.chunk.word(lane, self.entries[self.chunk.trie().lanes[lane].layer as usize])
     }
 
     fn tail(&self, lane: usize) -> &[u8] {
-        self.chunk.tail(lane, self.entries[self.chunk.trie.lanes[lane].layer as usize])
+        self.chunk.tail(lane, self.entries[self.chunk.trie().lanes[lane].layer as usize])
     }
 }
 

@@ -34,8 +34,16 @@ impl Chunk {
     /// Asks for the words from `row` on in the layers that have an entry for each update.
     #[inline]
     pub(crate) fn prefetch(&self, row: usize) {
-        for lane in self.trie.lanes.iter().filter(|lane| lane.packing.bits > 0 && self.is_flat(lane.layer)) {
-            lane.packing.prefetch(&self.trie.bytes[lane.start as usize..], row);
+        for lane in self.trie().lanes.iter().filter(|lane| lane.packing.bits > 0 && self.is_flat(lane.layer)) {
+            lane.packing.prefetch(&self.trie().bytes[lane.start as usize..], row);
+        }
+    }
+
+    /// The same for all the words of `rows`.
+    #[inline]
+    pub(crate) fn prefetch_all(&self, rows: Range<usize>) {
+        for lane in self.trie().lanes.iter().filter(|lane| lane.packing.bits > 0 && self.is_flat(lane.layer)) {
+            lane.packing.prefetch_all(&self.trie().bytes[lane.start as usize..], rows.clone());
         }
     }
 
@@ -94,7 +102,7 @@ impl Chunk {
     /// Fills `lane` of `rows` from row `start` on if the lane has only one word, and says whether it has.
     #[inline]
     fn fill_if_constant(&self, lane: usize, rows: &mut Rows, start: usize) -> bool {
-        let packing = self.trie.lanes[lane].packing;
+        let packing = self.trie().lanes[lane].packing;
         let is_constant = packing.bits == 0 && !self.has_tails(lane);
         if is_constant {
             rows.fill(lane, start, packing.base);
@@ -103,8 +111,8 @@ impl Chunk {
     }
 
     #[inline]
-    fn has_tails(&self, lane: usize) -> bool {
-        let packing = self.trie.lanes[lane].packing;
+    pub(super) fn has_tails(&self, lane: usize) -> bool {
+        let packing = self.trie().lanes[lane].packing;
         self.schema().lanes()[lane] == Lane::Tail && (packing.bits, packing.base) != (0, 0)
     }
 

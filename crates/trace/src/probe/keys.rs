@@ -1,5 +1,6 @@
 //! The keys that a probe asks for: each once, in batch order, with the probing rows that have it.
 
+use crate::chunk::gallop;
 use crate::hash::{self, Row};
 use crate::order::Order;
 use crate::rows::Rows;
@@ -76,8 +77,27 @@ impl Keys {
     /// Whether a `row` that has `key`'s place has that key.
     #[inline]
     pub fn is_key_of<R: Row>(&self, schema: &Schema, key: usize, row: impl FnOnce() -> R) -> bool {
-        let probe = || self.rows.row(self.probes[self.starts[key] as usize] as usize);
-        self.is_exact || row().compare_lanes(&probe(), schema, schema.key_lanes()).is_eq()
+        self.is_exact || row().compare_lanes(&self.row(key), schema, schema.key_lanes()).is_eq()
+    }
+
+    /// A probing row that has `key`.
+    #[inline]
+    pub fn row(&self, key: usize) -> impl Row + '_ {
+        self.rows.row(self.probes[self.starts[key] as usize] as usize)
+    }
+
+    /// The keys that have `place`. They are in order of their lanes.
+    pub fn at_place(&self, place: u64) -> Range<usize> {
+        self.places.partition_point(|&other| other < place)..self.places.partition_point(|&other| other <= place)
+    }
+
+    /// The key of `row` among several that share its `place`. Anyone can make any number of keys collide.
+    #[cold]
+    fn search(&self, schema: &Schema, place: u64, row: &impl Row) -> Option<usize> {
+        let keys = self.at_place(place);
+        let order = |key| self.row(key).compare_lanes(row, schema, schema.key_lanes());
+        let key = gallop(keys.clone(), keys.start.midpoint(keys.end), |key| order(key).is_lt());
+        (key < keys.end && order(key).is_eq()).then_some(key)
     }
 
     /// The key of each consolidated row of `window`.
@@ -87,8 +107,12 @@ impl Keys {
         for (key, &row) in keys.iter_mut().zip(&window.order) {
             let place = window.places[row as usize];
             next += super::count_below(&self.places[next..], place);
-            let mut candidates = (next..self.places.len()).take_while(|&key| self.places[key] == place);
-            if let Some(found) = candidates.find(|&key| self.is_key_of(schema, key, || window.rows.row(row as usize))) {
+            if self.places.get(next) != Some(&place) {
+                continue;
+            }
+            if self.is_key_of(schema, next, || window.rows.row(row as usize)) {
+                *key = next as u32;
+            } else if let Some(found) = self.search(schema, place, &window.rows.row(row as usize)) {
                 *key = found as u32;
             }
         }

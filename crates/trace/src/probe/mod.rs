@@ -4,6 +4,7 @@
 //! colliding keys are told apart. Each item is bounded, however many updates a key has or however often it is asked
 //! for.
 
+mod find;
 mod keys;
 mod search;
 
@@ -17,6 +18,7 @@ use arrow::array::{ArrayRef, UInt32Array, make_array};
 use arrow::buffer::NullBuffer;
 use keys::{Keys, NO_KEY};
 use search::Search;
+use std::collections::VecDeque;
 
 /// The most pairs in an item.
 const ITEM_PAIRS: usize = 8192;
@@ -38,9 +40,10 @@ pub struct Probe {
     latest_after: Option<Time>,
     keys: Keys,
     search: Search,
-    /// The rest of a place that holds more than a window.
-    sweep: Sweep,
+    /// The rest of a place that holds more than a window. None is done.
+    sweeps: VecDeque<Sweep>,
     pairing: Option<Pairing>,
+    skipped_updates: usize,
 }
 
 impl Probe {
@@ -54,8 +57,9 @@ impl Probe {
             latest_after: None,
             keys,
             search,
-            sweep: Sweep::default(),
+            sweeps: VecDeque::new(),
             pairing: None,
+            skipped_updates: 0,
         })
     }
 
@@ -64,18 +68,25 @@ impl Probe {
         Self { latest_after: Some(since.min(self.read.through)), ..self }
     }
 
+    /// How many stored updates it has read and not given, since the last call. Most are history that cancelled.
+    pub fn take_skipped_updates(&mut self) -> usize {
+        std::mem::take(&mut self.skipped_updates)
+    }
+
     fn next_window(&mut self, window: &mut Window) -> Result<Pairing> {
         let (schema, read) = (&self.schema, &self.read);
-        if self.sweep.is_done() {
+        if self.sweeps.is_empty() {
             self.search.look_further(schema, read, &self.keys, self.latest_after);
-            self.sweep = self.search.fetch(read, window);
+            self.sweeps = self.search.fetch(read, &self.keys, window);
         }
-        let latest_after = self.latest_after.filter(|_| self.sweep.is_done());
-        match latest_after {
-            Some(since) => window.merge(schema, &Read::history(since, read.through)),
-            None if self.sweep.is_done() => window.merge(schema, read),
-            None => self.sweep.fill(schema, read, window),
+        let latest_after = self.latest_after.filter(|_| self.sweeps.is_empty());
+        let mut taken = window.rows.len();
+        match (self.sweeps.front_mut(), latest_after) {
+            (Some(sweep), _) => taken = sweep.fill(schema, read, window),
+            (None, Some(since)) => window.merge(schema, &Read::history(since, read.through)),
+            (None, None) => window.merge(schema, read),
         }
+        self.sweeps.pop_front_if(|sweep| sweep.is_done());
         let mut keys = self.keys.of_rows(schema, window);
         if latest_after.is_some() {
             keep_latest(schema, window, &mut keys);
@@ -84,6 +95,7 @@ impl Probe {
         if keys.contains(&NO_KEY) {
             drop_keyless(&mut window.order, &mut keys);
         }
+        self.skipped_updates += taken - keys.len();
         let limit = (ITEM_BYTES / window.longest_row_bytes(schema)).clamp(1, ITEM_PAIRS);
         Ok(Pairing { updates: window.export(schema, read.columns.as_deref())?, keys, next: 0, paired: 0, limit })
     }
@@ -112,7 +124,7 @@ impl Iterator for Probe {
     fn next(&mut self) -> Option<Self::Item> {
         let mut pairing = match self.pairing.take() {
             Some(pairing) => pairing,
-            None if self.sweep.is_done() && self.search.is_done() => return None,
+            None if self.sweeps.is_empty() && self.search.is_done() => return None,
             None => match Scratch::with(&self.schema.clone(), |scratch| self.next_window(&mut scratch.window)) {
                 Ok(pairing) => pairing,
                 Err(error) => return Some(Err(error)),

@@ -1,8 +1,6 @@
 //! Finds where runs hold given places, and unpacks just those updates.
-//!
-//! A chunk that is asked for few places is searched for each. One that is asked for many has its keys hashed once.
 
-use super::count_below;
+use super::find::{Asked, Finder};
 use super::keys::Keys;
 use crate::builder::CHUNK_BYTES;
 use crate::chunk::gallop;
@@ -10,14 +8,14 @@ use crate::rows::Rows;
 use crate::run::Run;
 use crate::sweep::{Sweep, WINDOW_ROWS};
 use crate::window::Window;
-use crate::{Chunk, PlaceRange, Read, Schema, Time, hash};
+use crate::{PlaceRange, Read, Schema, Time};
 use std::collections::VecDeque;
 use std::ops::Range;
 
 /// How many places are looked for at a time.
 const STRETCH: usize = 4096;
-/// Hashing this many of a chunk's keys costs about as much as searching for one.
-const KEYS_PER_SEARCH: usize = 64;
+/// Sweeping this many updates costs about as much as seeking one key among those that share its place.
+const UPDATES_PER_SEEK: usize = 256;
 
 /// Some updates of one chunk that have one of the wanted places.
 #[derive(Clone, Copy)]
@@ -84,18 +82,20 @@ impl Search {
             let mut chunks = Vec::from_iter(chunks_asked(run, &places));
             chunks.iter().for_each(|(index, _)| run.chunks()[*index].prefetch_header());
             chunks.iter().for_each(|(index, _)| run.chunks()[*index].prefetch_lanes());
-            chunks.iter().for_each(|(index, asked)| run.chunks()[*index].prefetch_key(places[asked.start]));
             chunks.retain(|&(index, _)| read.overlaps(run.chunks()[index].min_time(), run.chunks()[index].max_time()));
+            self.finder.search(run, &chunks, &places);
             for (index, asked) in chunks {
                 let (chunk, own) = (&run.chunks()[index], run.rows_of(index));
-                let weight = (WINDOW_ROWS * chunk.size_bytes() / CHUNK_BYTES / chunk.len()).max(1);
+                let weight = (WINDOW_ROWS * chunk.unshared_bytes() / CHUNK_BYTES / chunk.len()).max(1);
+                let huge_end = chunk.ends_with_huge_row().then_some(chunk.len());
                 let tells =
                     latest_after.is_some_and(|since| since < chunk.min_time() && chunk.max_time() <= read.through);
                 self.finder.find(chunk, &places[asked.clone()], |at, rows| {
                     let (wanted, start, end) =
                         (open[asked.start + at], rows.start.max(own.start), rows.end.min(own.end));
                     if start < end {
-                        self.weights[wanted] += (end - start) * weight;
+                        self.weights[wanted] +=
+                            (end - start) * weight + usize::from(huge_end == Some(end)) * WINDOW_ROWS;
                         hits.push_back(Hit {
                             wanted: wanted as u32,
                             chunk: index as u32,
@@ -112,8 +112,8 @@ impl Search {
         }
     }
 
-    /// Moves the updates of the next places to `window`. If the very next has too many, returns a sweep over all of it.
-    pub fn fetch(&mut self, read: &Read, window: &mut Window) -> Sweep {
+    /// Moves the updates of the next places to `window`. If the very next has too many, returns sweeps over them.
+    pub fn fetch(&mut self, read: &Read, keys: &Keys, window: &mut Window) -> VecDeque<Sweep> {
         let mut weight = 0;
         let fitting = self.weights[self.fetched..].iter().take_while(|&&next| {
             weight += next;
@@ -121,6 +121,12 @@ impl Search {
         });
         let (fitting, place) = (fitting.count(), self.wanted[self.fetched]);
         self.fetched += fitting.max(1);
+        for (run, hits) in self.runs.iter_mut().filter(|_| fitting > 0) {
+            let count = hits.partition_point(|hit| (hit.wanted as usize) < self.fetched);
+            for hits in hits.make_contiguous()[..count].chunk_by(|a, b| a.chunk == b.chunk) {
+                run.chunks()[hits[0].chunk as usize].prefetch_all(hits[0].rows());
+            }
+        }
         for (run, hits) in &mut self.runs {
             let count = hits.partition_point(|hit| (hit.wanted as usize) < self.fetched);
             if fitting > 0 {
@@ -129,13 +135,25 @@ impl Search {
             }
             hits.drain(..count);
         }
-        let runs = self.runs.iter().filter(|_| fitting == 0);
-        Sweep::new(runs.map(|(run, _)| run.within(PlaceRange::new(place, place), read)))
+        if fitting > 0 { VecDeque::new() } else { self.sweeps_at(place, read, keys) }
+    }
+
+    /// Sweeps, none of them done, over the updates at `place`. If few keys are wanted, they pass over all other keys.
+    fn sweeps_at(&self, place: u64, read: &Read, keys: &Keys) -> VecDeque<Sweep> {
+        let runs = Vec::from_iter(self.runs.iter().map(|(run, _)| run.within(PlaceRange::new(place, place), read)));
+        let wanted = keys.at_place(place);
+        let mut sweeps = if wanted.len() * UPDATES_PER_SEEK < runs.iter().map(Run::len).sum() {
+            wanted.map(|key| Sweep::new(runs.iter().map(|run| run.with_key(&keys.row(key))))).collect()
+        } else {
+            VecDeque::from([Sweep::new(runs)])
+        };
+        sweeps.retain(|sweep| !sweep.is_done());
+        sweeps
     }
 }
 
 /// Each chunk of `run` whose bounds take in some of `places`, and which of `places` those are.
-fn chunks_asked(run: &Run, places: &[u64]) -> impl Iterator<Item = (usize, Range<usize>)> {
+fn chunks_asked(run: &Run, places: &[u64]) -> impl Iterator<Item = Asked> {
     let (chunks, mut index, mut next) = (run.chunks(), 0, 0);
     let bounded = std::iter::from_fn(move || {
         let place = *places.get(next)?;
@@ -152,49 +170,8 @@ fn chunks_asked(run: &Run, places: &[u64]) -> impl Iterator<Item = (usize, Range
     bounded.filter(|(_, asked)| !asked.is_empty())
 }
 
-/// Buffers for searching chunks.
-#[derive(Default)]
-struct Finder {
-    keys: Rows,
-    places: Vec<u64>,
-}
-
-impl Finder {
-    /// Calls `found` with the index of each of `wanted` that `chunk` may have, and the updates that have it.
-    #[inline]
-    fn find(&mut self, chunk: &Chunk, wanted: &[u64], mut found: impl FnMut(usize, Range<usize>)) {
-        let entries = match wanted {
-            [first, _, _, .., last] => chunk.keys_in(PlaceRange::new(*first, *last)),
-            _ => 0..chunk.keys(),
-        };
-        if wanted.len() * KEYS_PER_SEARCH < entries.len() {
-            let rows = wanted.iter().map(|&place| chunk.rows_in(PlaceRange::new(place, place)));
-            return rows.enumerate().for_each(|(at, rows)| found(at, rows));
-        }
-        self.keys.reset(chunk.schema().key_lanes().len());
-        chunk.unpack_keys(entries.clone(), &mut self.keys);
-        hash::places(chunk.schema(), &self.keys, &mut self.places);
-        let (places, mut key, mut at) = (&self.places[..], 0, 0);
-        while at < wanted.len() {
-            key += count_below(&places[key..], wanted[at]);
-            let Some(&place) = places.get(key) else { break };
-            if wanted[at] == place {
-                let end =
-                    key + place.checked_add(1).map_or(places.len() - key, |beyond| count_below(&places[key..], beyond));
-                found(at, chunk.key_rows(entries.start + key..entries.start + end));
-                (key, at) = (end, at + 1);
-            } else {
-                at += count_below(&wanted[at..], place).max(1);
-            }
-        }
-    }
-}
-
 fn unpack(run: &Run, hits: &[Hit], rows: &mut Rows) {
     let mut picked = Vec::new();
-    for hits in hits.chunk_by(|a, b| a.chunk == b.chunk) {
-        run.chunks()[hits[0].chunk as usize].prefetch(hits[0].start.into());
-    }
     for hits in hits.chunk_by(|a, b| a.chunk == b.chunk) {
         let chunk = &run.chunks()[hits[0].chunk as usize];
         let count: usize = hits.iter().map(|hit| hit.rows().len()).sum();

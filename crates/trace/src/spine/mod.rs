@@ -3,11 +3,13 @@
 //! The spine's updates are the sum of its batches and of its merges' runs, at every moment. Merging changes nothing
 //! that can be read at `since` or later. Uncommitted batches never merge, so discarding them costs nothing.
 
+mod garbage;
 mod policy;
 
 use crate::run::{Run, Tally};
 use crate::snapshot::chunks_through;
 use crate::{Batch, Fuel, Merge, PlaceSet, Read, Schema, Snapshot, Time};
+use garbage::Garbage;
 use policy::Choice;
 pub use policy::Thrift;
 
@@ -59,10 +61,19 @@ pub struct Spine {
     merges: Vec<Merging>,
     committed: Option<Time>,
     since: Time,
+    /// Merges move no time beyond this, even where `since` allows it.
+    max_floor: Time,
+    /// See [`Spine::set_boundary`].
+    boundary: Time,
     /// The latest time that was ever pushed.
     last_input: Time,
-    negative_rows: usize,
+    /// What the last merge of all old batches left.
+    settled: Tally,
+    /// What was committed when that merge ended, or else the first time that was.
+    settled_at: Option<Time>,
     merged_updates: u64,
+    /// No more than so many of the runs were inherited and are still unmerged.
+    inherited_runs: usize,
 }
 
 impl Spine {
@@ -74,9 +85,13 @@ impl Spine {
             merges: Vec::new(),
             committed: None,
             since: Time::MIN,
+            max_floor: Time::MAX,
+            boundary: Time::MIN,
             last_input: Time::MIN,
-            negative_rows: 0,
+            settled: Tally::default(),
+            settled_at: None,
             merged_updates: 0,
+            inherited_runs: 0,
         }
     }
 
@@ -91,9 +106,17 @@ impl Spine {
         self.store(batch.into_run(&self.schema), false);
     }
 
+    /// Adds a batch that was taken over from another spine. However many there are, they don't make this one
+    /// [behind](Self::is_behind): a log has thousands, and input would wait for seconds while they merged.
+    pub fn inherit(&mut self, batch: Batch) {
+        self.inherited_runs += usize::from(!batch.is_empty());
+        self.push(batch);
+    }
+
     /// Promises that times up to `through` won't be popped.
     pub fn commit(&mut self, through: Time) {
         self.committed = self.committed.max(Some(through));
+        self.settled_at = self.settled_at.or(self.committed);
     }
 
     /// Discards all updates later than `after`.
@@ -112,6 +135,16 @@ impl Spine {
     /// Lets merges move earlier times up to `since`. It never goes back.
     pub fn set_since(&mut self, since: Time) {
         self.since = self.since.max(since);
+    }
+
+    /// Keeps updates later than `time` from cancelling, so that they can still be counted. It promises readers nothing.
+    pub fn keep_times_after(&mut self, time: Time) {
+        self.max_floor = time;
+    }
+
+    /// Says that the updates up to `time` and those after it will be read apart, so merges should not mix them.
+    pub fn set_boundary(&mut self, time: Time) {
+        self.boundary = time;
     }
 
     /// Earlier times than this can't be told from it.
@@ -138,9 +171,11 @@ impl Spine {
         if !has_more {
             let Merging { merge, settles } = self.merges.swap_remove(index);
             if settles {
-                self.negative_rows = merge.merged().tally.negatives;
+                self.settled = merge.merged().tally;
+                self.settled_at = self.committed;
             }
             self.store(merge.merged().clone(), settles);
+            self.inherited_runs = self.inherited_runs.min(self.runs().count().saturating_sub(policy::CROWD));
         }
         self.has_work(thrift)
     }
@@ -158,7 +193,7 @@ impl Spine {
             return;
         }
         self.abandon_merges();
-        self.negative_rows = 0;
+        self.settled = Tally::default();
         for Stored { run, .. } in std::mem::take(&mut self.batches) {
             let kept = Vec::from_iter(places.ranges().iter().map(|&range| run.within(range, &all)));
             self.store(Run::new(Run::concatenate(&self.schema, &kept)), false);
@@ -173,16 +208,20 @@ impl Spine {
     /// Sizes, at a cost that follows the number of batches.
     pub fn stats(&self) -> SpineStats {
         let stored: Tally = self.runs().map(|run| run.tally).sum();
-        let live_updates = stored.updates - policy::garbage(stored, self.negative_rows);
         SpineStats {
             batches: self.runs().count(),
             stored_bytes: stored.bytes,
             stored_updates: self.runs().map(Run::len).sum(),
-            live_bytes: (stored.bytes as u128 * live_updates as u128 / stored.updates.max(1) as u128) as usize,
+            live_bytes: stored.bytes - Garbage::expected(stored, self.settled).bytes,
             negative_updates: stored.negatives,
-            negative_rows: self.negative_rows,
+            negative_rows: self.settled.negatives,
             merged_updates: self.merged_updates,
         }
+    }
+
+    /// The size of the batches that have updates later than `time`.
+    pub fn bytes_after(&self, time: Time) -> usize {
+        self.runs().filter(|run| run.max_time > time).map(|run| run.tally.bytes).sum()
     }
 
     fn runs(&self) -> impl Iterator<Item = &Run> {
@@ -192,7 +231,7 @@ impl Spine {
 
     /// The time that merges move earlier ones up to.
     fn floor(&self) -> Time {
-        self.since.min(self.committed.unwrap_or(Time::MIN))
+        self.since.min(self.max_floor).min(self.committed.unwrap_or(Time::MIN))
     }
 
     fn store(&mut self, run: Run, is_settled: bool) {

@@ -4,27 +4,39 @@
 //! with each other: young updates can't cancel yet, and readers of recent changes must not have to scan old rows.
 //!
 //! - Batches of one age and a similar size merge [`FAN_IN`] at a time, so an update is rewritten a few times only.
-//!   Young ones that are halfway to being old wait, since the same merge will then also cancel.
+//!   Young ones that are halfway to being old wait, since the same merge will then also cancel. Unless they are a
+//!   crowd, young ones merge only with those on their own side of the spine's boundary.
 //! - All old batches merge when enough of them looks like garbage, or when they have outgrown the largest of them.
-//! - They also merge for any gain at all once input has stopped for much longer than that merge would take.
+//!   Both are judged in updates and in bytes.
+//! - No estimate sees all garbage: a few outliers may widen every chunk, say. So they also merge for any gain at all
+//!   once the last such merge is far longer ago than it takes, and sooner if input has stopped.
 //!
 //! Each merge leaves fewer batches or a settled one, so without new input or a later `since` merging comes to an end.
 
-use super::Spine;
+use super::{Garbage, Spine};
 use crate::Time;
 use crate::run::Tally;
+use crate::sweep::BYTES_PER_FUEL;
 
 const FAN_IN: usize = 8;
 /// Smaller batches cost a reader about as much as one of this size, and count as that.
 const SMALL_UPDATES: usize = 512;
 /// With this many batches of one age some are merged, however unlike their sizes are.
-const CROWD: usize = 16 + 2 * FAN_IN;
+pub(super) const CROWD: usize = 16 + 2 * FAN_IN;
 /// The most batches in a merge of similar ones.
 const MAX_INPUTS: usize = 64;
 const QUIET_MS: u64 = 1000;
 /// A larger spine waits a millisecond longer for each so many updates, which keeps such merges to a few percent of a
 /// core.
 const QUIET_UPDATES_PER_MS: usize = 4000;
+/// The same while input goes on. It is about a thousandth of a core, and rarer than garbage makes a busy spine merge.
+const BUSY_UPDATES_PER_MS: usize = 50;
+/// With this much garbage a spine is at 1.7 times its live size, which leaves room for young batches within 3 times.
+const GARBAGE_PERCENT: usize = 40;
+/// When two thirds are outside the largest batch, the spine is at 3 times its live size if all of that repeats it.
+const GROWN_PERCENT: usize = 66;
+/// Both of those under memory pressure, where merging more is the lesser evil.
+const PRESSED_GARBAGE_PERCENT: usize = 12;
 
 /// What merging should save.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -44,11 +56,6 @@ pub(super) struct Choice {
     pub settles: bool,
 }
 
-/// How many of some updates would go if all were merged at one time: a retraction takes an insertion with it.
-pub(super) fn garbage(tally: Tally, lasting_negatives: usize) -> usize {
-    (2 * tally.negatives.saturating_sub(lasting_negatives)).max(tally.repeats).min(tally.updates)
-}
-
 pub(super) fn choose(spine: &Spine, thrift: Thrift) -> Option<Choice> {
     let run = |index: usize| &spine.batches[index].run;
     let mut committed =
@@ -58,11 +65,13 @@ pub(super) fn choose(spine: &Spine, thrift: Thrift) -> Option<Choice> {
     if old.len() <= MAX_INPUTS && should_settle(spine, &old, thrift) {
         return Some(Choice { batches: old, settles: true });
     }
+    let mut early = Vec::new();
     if young.len() < CROWD {
         let middle = Time(spine.floor().0.midpoint(spine.committed?.0));
         young.retain(|&index| run(index).max_time > middle);
+        early.extend(young.extract_if(.., |&mut index| run(index).max_time <= spine.boundary));
     }
-    [young, old].into_iter().find_map(|mut batches| {
+    [young, early, old].into_iter().find_map(|mut batches| {
         batches.truncate(similar(batches.iter().map(|&index| run(index).len()))?);
         Some(Choice { batches, settles: false })
     })
@@ -89,17 +98,32 @@ fn should_settle(spine: &Spine, old: &[usize], thrift: Thrift) -> bool {
         return false;
     }
     let tally: Tally = old.iter().map(|&index| spine.batches[index].run.tally).sum();
-    let (garbage, grown) = (garbage(tally, spine.negative_rows), tally.updates - largest.run.tally.updates);
-    let quiet_ms = spine.floor().0.saturating_sub(spine.last_input.0);
-    quiet_ms >= QUIET_MS + (tally.updates / QUIET_UPDATES_PER_MS) as u64
-        || match thrift {
-            Thrift::Time => 5 * garbage > 2 * tally.updates || grown > 2 * largest.run.len(),
-            Thrift::Memory | Thrift::LastBytes => 8 * garbage.max(grown) > tally.updates,
+    let garbage = Garbage::expected(tally, spine.settled);
+    let most_bytes = old.iter().map(|&index| spine.batches[index].run.tally.bytes).max().unwrap_or(0);
+    // Insertions of rows that are there already are garbage too, and no chunk can tell.
+    let grown = Garbage { updates: tally.updates - largest.run.tally.updates, bytes: tally.bytes - most_bytes };
+    let is_worth_it = match thrift {
+        Thrift::Time => garbage.exceeds(GARBAGE_PERCENT, tally) || grown.exceeds(GROWN_PERCENT, tally),
+        Thrift::Memory | Thrift::LastBytes => {
+            garbage.exceeds(PRESSED_GARBAGE_PERCENT, tally) || grown.exceeds(PRESSED_GARBAGE_PERCENT, tally)
         }
+    };
+    let has_waited = |since: Time, updates_per_ms: usize| {
+        let work = tally.updates.max(tally.bytes / BYTES_PER_FUEL);
+        spine.committed.unwrap_or(Time::MIN).0.saturating_sub(since.0) >= QUIET_MS + (work / updates_per_ms) as u64
+    };
+    is_worth_it
+        || (spine.last_input <= spine.floor() && has_waited(spine.last_input, QUIET_UPDATES_PER_MS))
+        || spine.settled_at.is_some_and(|settled_at| has_waited(settled_at, BUSY_UPDATES_PER_MS))
 }
 
 pub(super) fn is_behind(spine: &Spine) -> bool {
-    let old: Tally = spine.runs().filter(|run| run.max_time <= spine.floor()).map(|run| run.tally).sum();
+    // The garbage in files that were taken over is no reason to hold up ticks. Merging it takes as long as reading them.
+    let old = spine.runs().filter(|run| run.max_time <= spine.floor() && run.tally.stored == 0);
+    let old: Tally = old.map(|run| run.tally).sum();
     let committed = spine.runs().filter(|run| Some(run.max_time) <= spine.committed).count();
-    committed > 2 * CROWD || 2 * garbage(old, spine.negative_rows) > old.updates + SMALL_UPDATES * CROWD
+    let garbage = Garbage::expected(old, spine.settled);
+    committed > 2 * CROWD + spine.inherited_runs
+        || 2 * garbage.updates > old.updates + SMALL_UPDATES * CROWD
+        || 2 * garbage.bytes > old.bytes + SMALL_UPDATES * CROWD * BYTES_PER_FUEL
 }

@@ -109,6 +109,25 @@ fn keys_and_values_whose_hashes_collide_stay_apart() {
 }
 
 #[test]
+fn one_key_among_many_that_collide_is_found_without_reading_the_others() {
+    let colliding = |firsts: std::ops::Range<u64>| -> Vec<ArrayRef> {
+        let mixed = firsts.clone().map(|word| (0x243f_6a88_85a3_08d3 ^ word).wrapping_mul(0x9e37_79b9_7f4a_7c15));
+        let seconds = UInt64Array::from_iter_values(mixed.map(|mixed| mixed ^ mixed >> 32));
+        vec![Arc::new(UInt64Array::from_iter_values(firsts)), Arc::new(seconds)]
+    };
+    let schema = Schema::new(vec![Column::new(DataType::UInt64, false); 2], vec![]).unwrap();
+    let batch = |firsts| Batch::sort(&schema, &[Updates::new(colliding(firsts), Time(1), vec![1; 100_000])]).unwrap();
+    let snapshot = Snapshot::of(&schema, [batch(0..100_000), batch(50_000..150_000)]);
+    let probe = |firsts: std::ops::Range<u64>| {
+        let probe = snapshot.probe(&colliding(firsts.clone()), firsts.count(), Read::all()).unwrap();
+        Vec::from_iter(probe.map(|matches| matches.unwrap().updates.diffs.to_vec()))
+    };
+    assert_eq!(probe(49_999..50_001), [[1], [2]]);
+    assert_eq!(probe(200_000..200_001).concat(), [0; 0]);
+    assert_eq!(probe(0..200_000).concat().iter().sum::<i64>(), 200_000);
+}
+
+#[test]
 fn a_null_key_stays_apart_from_the_number_that_has_its_place() {
     let schema = Schema::new(vec![Column::new(DataType::UInt64, true)], vec![]).unwrap();
     let both: ArrayRef = Arc::new(UInt64Array::from(vec![None, Some(0xa409_3822_299f_31d1)]));

@@ -2,6 +2,10 @@
 
 mod batches;
 mod damage;
+mod garbage;
+mod huge_rows;
 mod places;
+mod projections;
 mod reference;
+mod searches;
 mod spines;

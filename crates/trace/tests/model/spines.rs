@@ -38,6 +38,7 @@ impl Pair {
             10..12 => {
                 self.since = rng.random_range(self.since..=self.committed);
                 self.spine.set_since(Time(self.since));
+                self.spine.set_boundary(Time(self.since.midpoint(self.now)));
             }
             12..15 => drop(self.spine.merge(Fuel(rng.random_range(0..6000)), Thrift::Time)),
             15..18 => drop(self.spine.merge(Fuel(rng.random_range(0..6000)), Thrift::Memory)),
@@ -209,6 +210,20 @@ fn a_merge_paused_inside_a_hot_key_reads_the_same_as_its_inputs() {
 }
 
 #[test]
+fn inherited_batches_never_put_a_spine_behind_and_are_no_excuse_once_they_are_merged() {
+    let tick = |time: u64| numbers(time as i64 * 100..(time as i64 + 1) * 100, |id| id, time, 1);
+    let mut spine = Spine::new(&numbers_schema());
+    (1..1000).for_each(|time| spine.inherit(tick(time)));
+    spine.commit(Time(2000));
+    assert!(!spine.is_behind());
+    while spine.merge(Fuel(5000), Thrift::Time) {
+        assert!(!spine.is_behind());
+    }
+    (1000..1100).for_each(|time| spine.push(tick(time)));
+    assert!(spine.is_behind());
+}
+
+#[test]
 fn a_merge_frees_its_inputs_as_it_goes() {
     let mut spine = Spine::new(&numbers_schema());
     (0..8).for_each(|part| spine.push(numbers(part * 100_000..(part + 1) * 100_000, |id| id, 1, 1)));
@@ -297,4 +312,17 @@ fn a_null_finds_nothing_under_a_key_that_cannot_be_null() {
     let keys: ArrayRef = Arc::new(Int64Array::from(vec![None, Some(2), None]));
     let matches = spine.snapshot().probe(&[keys], 3, Read::contents(Time(1))).unwrap();
     assert_eq!(Vec::from_iter(matches.flat_map(|matches| matches.unwrap().probes.values().to_vec())), [1]);
+}
+
+#[test]
+fn batches_before_a_boundary_merge_with_each_other_and_not_with_later_ones() {
+    let mut spine = Spine::new(&numbers_schema());
+    spine.set_boundary(Time(1010));
+    for tick in 1..=20 {
+        spine.push(numbers(1000 * tick..1000 * (tick + 1), |id| id, 1000 + tick as u64, 1));
+    }
+    spine.commit(Time(1020));
+    while spine.merge(Fuel(50_000), Thrift::Time) {}
+    assert_eq!(spine.stats().batches, 2);
+    assert_eq!(spine.snapshot().stored_updates(&Read::changes(Time(1010), Time::MAX)), 10_000);
 }

@@ -8,7 +8,6 @@ use arrow_flight::sql::{CommandStatementIngest, TableExistsOption, TableNotExist
 use datafusion::common::ScalarValue;
 use futures::stream::BoxStream;
 use futures::{Stream, TryStreamExt};
-use sql::ast::Ident;
 use sql::{Altered, Error, Result, Rights, SqlState, Statement};
 
 use super::{Call, only_statement, types};
@@ -24,7 +23,7 @@ impl Call {
     ) -> Result<u64> {
         let Statement::Write(_) = statement else { return self.to_its_end(self.alter(statement)).await.map(|()| 0) };
         self.gateway.access.require(&self.caller, Rights::Write)?;
-        let (mut transaction, mut rows) = (Transaction::new(&self.gateway), 0);
+        let (mut transaction, mut rows) = (Transaction::new(&self.gateway, self.caller.clone()), 0);
         while let Some(values) = parameters.try_next().await? {
             let plan_for = |catalog: &_| {
                 self.gateway.access.require(&self.caller, Rights::Write)?;
@@ -73,12 +72,13 @@ impl Call {
             }
             _ => {}
         }
-        let (mut transaction, mut rows) = (Transaction::new(&self.gateway), 0);
-        let table = transaction.catalog().await?.table(name)?.clone();
+        let (mut transaction, mut rows) = (Transaction::new(&self.gateway, self.caller.clone()), 0);
+        let table = self.gateway.node.catalog().await?.table(name)?.clone();
         let now = transaction.time_for(&table).await?;
         while let Some(some) = batch {
             rows += some.num_rows() as u64;
-            transaction.write(&table, table.assign(&some, now)?)?;
+            self.gateway.access.require(&self.caller, Rights::Write)?;
+            transaction.insert(&table, &some, now)?;
             batch = batches.try_next().await?;
         }
         self.to_its_end(transaction.commit()).await.map(|()| rows)
@@ -91,7 +91,7 @@ fn create_table(name: &str, schema: &Schema) -> String {
             DataType::Decimal128(precision, scale) => format!("DECIMAL({precision}, {scale})"),
             other => postgres_type(other).name().to_owned(),
         };
-        format!("{} {kind}", Ident::with_quote('"', field.name()))
+        format!("{} {kind}", sql::quote_identifier(field.name()))
     });
-    format!("CREATE TABLE {} ({})", Ident::with_quote('"', name), Vec::from_iter(columns).join(", "))
+    format!("CREATE TABLE {} ({})", sql::quote_identifier(name), Vec::from_iter(columns).join(", "))
 }

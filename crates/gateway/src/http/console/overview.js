@@ -128,8 +128,10 @@ function drawNodes({ cluster, survey }) {
   const isAll = survey.nodes.length <= MOST_NODES;
   const listed = isAll ? survey.nodes : survey.nodes.toSorted((a, b) => concern(b) - concern(a)).slice(0, MOST_NODES);
   const row = (node) => {
-    const severity = !node.up ? "critical" : node.draining ? "notice" : "good";
-    const role = !node.up ? "down" : node.draining ? "draining" : node.address === cluster.coordinator && "coordinator";
+    const isSlow = cluster.stragglers.some(({ address }) => address === node.address);
+    const state = node.shed ? "shed" : !node.up ? "down" : isSlow ? "slow" : node.draining && "draining";
+    const severity = { shed: "warning", down: "critical", slow: "warning", draining: "notice" }[state] ?? "good";
+    const role = state || (node.address === cluster.coordinator && "coordinator");
     const name = [element(`span.state.${severity}`, node.address), role && element("small", role)];
     const [busy, limit] = [busiest.get(node.address) ?? 0, node.memory_limit_bytes];
     const figures = [

@@ -16,21 +16,25 @@ use crate::postgres::value::{decode_binary, postgres_type};
 use crate::postgres::wire::{Fields, utf8};
 
 const BAD_FORMAT: SqlState = SqlState::new(b"22P04");
-const ROW_LIMIT_BYTES: usize = 64 << 20;
 const BATCH_ROWS: usize = 32 << 10;
 const BATCH_BYTES: usize = 4 << 20;
 
 pub struct Reader {
     dialect: Dialect,
+    /// As written.
+    max_row_bytes: usize,
     columns: Vec<Gathered>,
     input: BytesMut,
     /// How much of `input` is known not to end the line, and whether that point is inside quotes.
     scanned: (usize, bool),
+    /// The last byte of the first line, and so of every line: a newline, or a carriage return that stands alone.
+    line_end: Option<u8>,
     awaits_header: bool,
     saw_end_marker: bool,
     field: Vec<u8>,
     rows_given: usize,
     rows_gathered: usize,
+    /// What the gathered rows take in memory, which may be far more than they took on the wire.
     bytes_gathered: usize,
 }
 
@@ -46,15 +50,17 @@ impl Reader {
         let gathered = |field: &Field| Gathered {
             name: field.name().clone(),
             postgres: postgres_type(field.data_type()),
-            text: StringBuilder::new(),
+            text: StringBuilder::with_capacity(0, 0),
             binary: Vec::new(),
         };
         Self {
             awaits_header: dialect.header || dialect.syntax == Syntax::Binary,
             dialect,
+            max_row_bytes: sql::MAX_ROW_BYTES,
             columns: fields.iter().map(gathered).collect(),
             input: BytesMut::new(),
             scanned: (0, false),
+            line_end: None,
             saw_end_marker: false,
             field: Vec::new(),
             rows_given: 0,
@@ -63,10 +69,20 @@ impl Reader {
         }
     }
 
+    pub fn with_max_row_bytes(self, max_row_bytes: usize) -> Self {
+        Self { max_row_bytes, ..self }
+    }
+
     pub fn push(&mut self, bytes: &[u8]) {
         if !self.saw_end_marker {
             self.input.extend_from_slice(bytes);
         }
+    }
+
+    /// About what the rows take that have arrived, and are in no batch yet.
+    pub fn held_bytes(&self) -> usize {
+        // An unfinished row will be copied twice: to take its escapes out, and into its batch.
+        3 * self.input.len() + self.bytes_gathered
     }
 
     /// The rows in the batches given so far.
@@ -101,12 +117,15 @@ impl Reader {
         let length = match self.dialect.syntax {
             _ if self.saw_end_marker || self.input.is_empty() => return Ok(false),
             Syntax::Binary => self.binary_length(),
-            _ => self.line_length().or((input_ended && !self.scanned.1).then_some(self.input.len())),
+            _ => self.line_length(input_ended)?.or((input_ended && !self.scanned.1).then_some(self.input.len())),
         };
         let Some(length) = length else {
             return match self.input.len() {
                 _ if input_ended => Err(Error::new(BAD_FORMAT, "the data ends inside a field")),
-                ROW_LIMIT_BYTES.. => Err(Error::new(SqlState::LIMIT_EXCEEDED, "a row is longer than 64 MiB")),
+                length if length >= self.max_row_bytes => {
+                    let message = format!("a row is longer than {} MiB", self.max_row_bytes >> 20);
+                    Err(Error::new(SqlState::LIMIT_EXCEEDED, message))
+                }
                 _ => Ok(false),
             };
         };
@@ -124,9 +143,23 @@ impl Reader {
         Ok(true)
     }
 
-    fn line_length(&mut self) -> Option<usize> {
+    fn line_length(&mut self, input_ended: bool) -> Result<Option<usize>> {
         let (position, in_quotes) = &mut self.scanned;
         while let Some(&byte) = self.input.get(*position) {
+            if matches!(byte, b'\n' | b'\r') && !*in_quotes {
+                let line_end = match (self.line_end, byte, self.input.get(*position + 1)) {
+                    (Some(known), ..) => known,
+                    (None, b'\r', None) if !input_ended => return Ok(None),
+                    (None, b'\r', Some(b'\n')) => b'\n',
+                    (None, ..) => byte,
+                };
+                self.line_end = Some(line_end);
+                if byte == line_end {
+                    return Ok(Some(*position + 1));
+                } else if byte == b'\n' {
+                    return Err(Error::new(BAD_FORMAT, "a newline in data whose lines end in a carriage return"));
+                }
+            }
             let escapes = match self.dialect.syntax {
                 Syntax::Csv { quote, .. } if byte == quote => {
                     *in_quotes = !*in_quotes;
@@ -136,11 +169,19 @@ impl Reader {
                 _ => byte == b'\\',
             };
             *position += 1 + usize::from(escapes);
-            if byte == b'\n' && !*in_quotes {
-                return Some(*position);
-            }
         }
-        None
+        Ok(None)
+    }
+
+    /// A newline or a carriage return that a backslash escapes is data.
+    fn without_line_end<'a>(&self, record: &'a [u8]) -> &'a [u8] {
+        let strip = |line: &'a [u8], end: &[u8]| {
+            let rest = line.strip_suffix(end)?;
+            let backslashes = rest.iter().rev().take_while(|&&byte| byte == b'\\').count();
+            (self.dialect.syntax != Syntax::Text || backslashes % 2 == 0).then_some(rest)
+        };
+        let line = strip(record, b"\n").unwrap_or(record);
+        strip(line, b"\r").unwrap_or(line)
     }
 
     fn binary_length(&self) -> Option<usize> {
@@ -167,7 +208,9 @@ impl Reader {
             Ok(_) => {
                 for column in &mut self.columns {
                     let value = fields.value()?.map(|bytes| decode_binary(&column.postgres, bytes)).transpose();
-                    column.binary.push(value.map_err(|error| column.blame(error))?);
+                    let value = value.map_err(|error| column.blame(error))?;
+                    self.bytes_gathered += value.as_ref().map_or(size_of::<ScalarValue>(), ScalarValue::size);
+                    column.binary.push(value);
                 }
                 self.rows_gathered += 1;
             }
@@ -176,7 +219,7 @@ impl Reader {
     }
 
     fn gather_line(&mut self, record: &[u8]) -> Result<()> {
-        let line = record.strip_suffix(b"\n").map_or(record, |line| line.strip_suffix(b"\r").unwrap_or(line));
+        let line = self.without_line_end(record);
         if self.dialect.end_marker && line == b"\\." {
             self.saw_end_marker = true;
             return Ok(());
@@ -198,6 +241,7 @@ impl Reader {
         if count != self.columns.len() {
             return Err(self.wrong_count(count));
         }
+        self.bytes_gathered += count * size_of::<i32>();
         self.rows_gathered += 1;
         Ok(())
     }
@@ -306,6 +350,19 @@ mod tests {
         let Some(batch) = reader.next_batch(true)? else { return Ok(Vec::new()) };
         let [a, b] = [0, 1].map(|column| batch.column(column).as_string::<i32>().iter());
         Ok(a.zip(b).map(|(a, b)| [a.map(str::to_owned), b.map(str::to_owned)]).collect())
+    }
+
+    #[test]
+    fn lines_may_end_in_a_newline_a_carriage_return_or_both() {
+        let expected = [["1", "x\r"], ["2", "y"]].map(|row| row.map(|field| Some(field.to_owned())));
+        let text = Dialect { syntax: Syntax::Text, ..Dialect::csv() };
+        for (dialect, first) in [(Dialect::csv(), "1,\"x\r\""), (text, "1,x\\\r")] {
+            for end in ["\n", "\r", "\r\n"] {
+                let data = ["a,b", first, "2,y", ""].join(end);
+                assert_eq!(read(dialect.clone(), data.as_bytes(), 1).unwrap(), expected, "{data:?}");
+            }
+        }
+        assert_eq!(read(Dialect::csv(), b"a,b\r1,x\n2,y\r", 99).unwrap_err().sqlstate, BAD_FORMAT);
     }
 
     proptest! {

@@ -24,6 +24,29 @@ pub fn decode_parameter(postgres: &Type, format: Format, bytes: Option<Bytes>) -
     })
 }
 
+/// About the most that decoding `bytes` takes. An item of an array may be one comma, and a NUMERIC of ten bytes may
+/// have two thousand digits.
+pub fn decoding_bytes(postgres: &Type, format: Format, bytes: &[u8]) -> usize {
+    /// An item is held in a vector that doubles, in another, and as an array of its own, before all are joined.
+    const ITEM_BYTES: usize = 6 * size_of::<ScalarValue>();
+    let Some(item) = item_type(postgres) else {
+        let is_packed = *postgres == Type::NUMERIC && format == Format::Binary;
+        return size_of::<ScalarValue>() + if is_packed { numeric::text_bytes(bytes) } else { bytes.len() };
+    };
+    if format == Format::Text {
+        return 2 * bytes.len() + ITEM_BYTES * bytes.split(|&byte| byte == b',').count();
+    }
+    // Five numbers come before the items, each of which starts with its length.
+    let mut rest = bytes.get(5 * size_of::<i32>()..).unwrap_or_default();
+    let mut total_bytes = ITEM_BYTES;
+    while let Some((length, after)) = rest.split_first_chunk() {
+        let length = usize::try_from(i32::from_be_bytes(*length)).unwrap_or(0).min(after.len());
+        total_bytes += ITEM_BYTES + 2 * decoding_bytes(item, format, &after[..length]);
+        rest = &after[length..];
+    }
+    total_bytes
+}
+
 /// Plain digits as a decimal of their own scale, so that none is rounded away.
 fn exact_decimal(text: &str) -> Option<ScalarValue> {
     let (whole, fraction) = text.split_once('.').unwrap_or((text, ""));

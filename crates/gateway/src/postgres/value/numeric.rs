@@ -27,6 +27,13 @@ pub fn encode(text: &str, output: &mut BytesMut) {
     groups[start..end].iter().for_each(|&group| output.put_i16(group));
 }
 
+/// The most that [`decode`] makes of `bytes`, by their weight and their scale.
+pub fn text_bytes(bytes: &[u8]) -> usize {
+    let word =
+        |at: usize| bytes.get(2 * at..2 * at + 2).map_or(0, |word| i16::from_be_bytes([word[0], word[1]]).max(0));
+    4 * (word(1) as usize + 1) + word(3) as usize + "-.".len()
+}
+
 pub fn decode(mut fields: Fields) -> Result<String> {
     let (count, weight, sign, scale) = (fields.i16()?, i32::from(fields.i16()?), fields.i16()?, fields.i16()?);
     let groups = (0..count).map(|_| fields.i16()).collect::<Result<Vec<_>>>()?;

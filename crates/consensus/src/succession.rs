@@ -1,0 +1,237 @@
+//! When a follower gives up on its leader, and in which order the followers stand for election.
+//!
+//! It gives up at once if the leader's port refuses connections. Otherwise it waits for [`LEADER_LEASE`] of silence,
+//! plus the recent [`Lateness`], and counts only time in which it was running itself. Until then it neither stands nor
+//! grants a pre-vote. The followers then stand in turn, so that one election is enough. If that elects nobody,
+//! Raft's random timeouts take over.
+//!
+//! None of this bears on safety: it only chooses when to start an ordinary election, and no read relies on a lease.
+
+use std::time::{Duration, Instant};
+
+use openraft::raft::TransferLeaderRequest;
+use tokio::time::sleep;
+
+use crate::{
+    lateness::Lateness,
+    log::Shared,
+    raft::{HEARTBEAT, LEADER_LEASE, Vote},
+    voter::Voter,
+};
+
+const POLL: Duration = Duration::from_millis(20);
+/// A longer gap between two polls means that this process was not running, and is not held against the leader.
+const MAX_POLL_GAP: Duration = Duration::from_millis(100);
+/// Time for one follower's request for pre-votes to reach the next, which then lets it finish.
+const TURN: Duration = Duration::from_millis(50);
+/// The first turn comes this late, so that the other followers have given up too.
+const FIRST_TURN: Duration = Duration::from_millis(15);
+/// A follower's first turn may come too early for the others, so it has another.
+const TURNS_EACH: u32 = 2;
+/// How long a candidate is left alone after a pre-vote for it. It has to sync its own vote before it asks for ours.
+const CANDIDACY: Duration = Duration::from_millis(400);
+
+/// What this node has heard from the leader that it follows. It outlives a run of Raft.
+pub(crate) struct LeaderWatch {
+    started: Instant,
+    /// Forgotten once this node has voted in a later election.
+    leader: Option<Vote>,
+    /// Since the last request of any leader.
+    silence: Duration,
+    /// The silence at which the leader was given up on.
+    given_up_at: Option<Duration>,
+    is_refused: bool,
+    turns_taken: u32,
+    /// The silence until which another candidate is left alone.
+    deferred_until: Duration,
+    lateness: Lateness,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+enum Step {
+    Wait,
+    Stand,
+    LeaveToRaft,
+}
+
+impl LeaderWatch {
+    pub(crate) fn new() -> Self {
+        Self {
+            started: Instant::now(),
+            leader: None,
+            silence: Duration::ZERO,
+            given_up_at: None,
+            is_refused: false,
+            turns_taken: 0,
+            deferred_until: Duration::ZERO,
+            lateness: Lateness::default(),
+        }
+    }
+
+    /// A silence that ended in an election counts as lateness too, so needless elections can't go on at one pace.
+    pub(crate) fn hear(&mut self, leader: &Vote) {
+        if !self.is_refused {
+            self.lateness.observe(self.started.elapsed(), self.silence.saturating_sub(HEARTBEAT));
+        }
+        *self = Self { started: self.started, lateness: self.lateness, leader: Some(leader.clone()), ..Self::new() };
+    }
+
+    pub(crate) fn trusts_leader(&self) -> bool {
+        self.leader.is_some() && self.given_up_at.is_none()
+    }
+
+    pub(crate) fn defer_to_candidate(&mut self) {
+        self.deferred_until = self.silence + CANDIDACY;
+    }
+
+    /// For a node that has just been elected: how long the last leader had been silent. It then starts afresh.
+    pub(crate) fn take_silence(&mut self) -> Duration {
+        let silence = self.given_up_at.unwrap_or_default();
+        *self = Self { started: self.started, lateness: self.lateness, ..Self::new() };
+        silence
+    }
+
+    /// Notes that this process ran `delay` later than it meant to, and returns the recent lateness.
+    pub(crate) fn ran_late(&mut self, delay: Duration) -> Duration {
+        let now = self.started.elapsed();
+        self.lateness.observe(now, delay);
+        self.lateness.get(now)
+    }
+
+    /// `rank` is this node's place among the `followers`, from 0.
+    fn advance(&mut self, elapsed: Duration, rank: u32, followers: u32) -> Step {
+        let lateness = self.ran_late(elapsed.saturating_sub(POLL));
+        if self.leader.is_none() {
+            return Step::LeaveToRaft;
+        }
+        self.silence += elapsed.min(MAX_POLL_GAP);
+        if self.is_refused || self.silence >= LEADER_LEASE + lateness {
+            self.given_up_at.get_or_insert(self.silence);
+        }
+        let Some(given_up_at) = self.given_up_at else { return Step::Wait };
+        let next_turn = given_up_at + FIRST_TURN + TURN * (rank + self.turns_taken * followers);
+        if self.silence < next_turn.max(self.deferred_until) {
+            return Step::Wait;
+        }
+        if self.turns_taken == TURNS_EACH {
+            return Step::LeaveToRaft;
+        }
+        self.turns_taken += 1;
+        Step::Stand
+    }
+}
+
+/// Starts elections while this node's log may be the best. Never returns.
+pub(crate) async fn run(shared: &Shared, voter: &Voter) {
+    let mut polled = Instant::now();
+    loop {
+        let leader = shared.leader_watch.lock().leader.clone();
+        let is_refused = async {
+            match &leader {
+                Some(leader) => shared.network.until_refused(&leader.leader_id.node_id).await,
+                None => std::future::pending().await,
+            }
+        };
+        let report_refusal = async {
+            is_refused.await;
+            end_lease(shared, voter, leader.clone()).await;
+            std::future::pending().await
+        };
+        let follow = async {
+            while shared.leader_watch.lock().leader == leader {
+                poll(shared, voter, std::mem::replace(&mut polled, Instant::now()).elapsed()).await;
+                sleep(POLL).await;
+            }
+        };
+        tokio::select! {
+            () = report_refusal => {}
+            () = follow => {}
+        }
+    }
+}
+
+/// Raft refuses all votes during a leader's lease. It ends one early only for a handover, so this is one to nobody new.
+async fn end_lease(shared: &Shared, voter: &Voter, leader: Option<Vote>) {
+    let Some(leader) = leader else { return };
+    let address = leader.leader_id.node_id.clone();
+    let _ = voter.raft.handle_transfer_leader(TransferLeaderRequest::new(leader.clone(), address, None)).await;
+    let mut watch = shared.leader_watch.lock();
+    if watch.leader == Some(leader) {
+        let silence = watch.silence;
+        watch.is_refused = true;
+        watch.given_up_at.get_or_insert(silence);
+    }
+}
+
+async fn poll(shared: &Shared, voter: &Voter, elapsed: Duration) {
+    let confirmed = shared.known_confirmed();
+    let (may_stand, vote) = {
+        let contents = shared.contents.lock();
+        (contents.last() >= confirmed.as_ref(), contents.vote.clone())
+    };
+    let voters = Vec::from_iter(shared.status.borrow().seats.voters().cloned());
+    let step = {
+        let mut watch = shared.leader_watch.lock();
+        watch.leader.take_if(|leader| vote.is_some_and(|vote| vote.leader_id > leader.leader_id));
+        let leader = watch.leader.as_ref().map(|leader| &leader.leader_id.node_id);
+        let followers = Vec::from_iter(voters.iter().filter(|voter| Some(*voter) != leader));
+        let rank = followers.iter().take_while(|follower| **follower != shared.me()).count();
+        watch.advance(elapsed, rank as u32, followers.len() as u32)
+    };
+    voter.raft.runtime_config().elect(may_stand && step == Step::LeaveToRaft);
+    if may_stand && step == Step::Stand {
+        let _ = voter.raft.trigger().elect(true).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use exchange::Address;
+
+    use super::*;
+    use crate::Ballot;
+
+    fn leader() -> Vote {
+        Vote::new(Ballot::default(), Address::new("leader", 1))
+    }
+
+    fn following() -> LeaderWatch {
+        let mut watch = LeaderWatch::new();
+        watch.hear(&leader());
+        watch
+    }
+
+    /// The time until the follower of this rank, out of four, stands.
+    fn stands_after(watch: &mut LeaderWatch, rank: u32) -> Duration {
+        POLL * (1..1000).find(|_| watch.advance(POLL, rank, 4) == Step::Stand).unwrap()
+    }
+
+    #[test]
+    fn followers_stand_one_after_another_once_the_lease_is_over() {
+        let times = [0, 1, 2, 3].map(|rank| stands_after(&mut following(), rank));
+        assert!(times[0] > LEADER_LEASE && times.is_sorted_by(|a, b| a < b), "{times:?}");
+    }
+
+    #[test]
+    fn a_follower_does_not_blame_the_leader_for_its_own_pause() {
+        let mut watch = following();
+        assert_eq!(watch.advance(Duration::from_secs(60), 0, 4), Step::Wait);
+        assert!(watch.trusts_leader());
+    }
+
+    #[test]
+    fn a_node_that_is_elected_remembers_its_own_stalls() {
+        let mut watch = following();
+        watch.advance(Duration::from_secs(2), 0, 4);
+        watch.take_silence();
+        assert!(watch.ran_late(Duration::ZERO) > Duration::ZERO);
+    }
+
+    #[test]
+    fn a_silence_that_cost_an_election_is_sat_out_the_next_time() {
+        let mut watch = following();
+        let first = stands_after(&mut watch, 0);
+        watch.hear(&leader());
+        assert!(stands_after(&mut watch, 0) > first + LEADER_LEASE / 2);
+    }
+}

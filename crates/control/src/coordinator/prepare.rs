@@ -1,0 +1,46 @@
+//! Has a node plan the catalog before it is let in, so that the members do not wait while it does.
+//!
+//! A process that is not a member is sent the catalog, and stays out until it has planned that or a recent one. The
+//! exception is a cluster that could not serve without it, where there is nobody to keep waiting.
+
+use std::time::Duration;
+
+use super::{Action, Coordinator};
+use crate::message::{CatalogAt, Message, Status, ToMember};
+use crate::{Era, Preparation};
+
+/// A catalog that keeps changing is never caught up with. Members plan each edit between two ticks, so those of the
+/// last so many milliseconds take less than that to plan.
+const MAX_CATALOG_AGE_MS: u64 = 2_000;
+/// A member that has restarted keeps its shards if it is prepared this soon, as it is for a catalog of the usual size.
+pub(super) const MAX_PREPARATION_WAIT: Duration = Duration::from_millis(500);
+
+impl Coordinator {
+    pub(super) fn is_prepared(&self, node: &Status) -> bool {
+        let CatalogAt { time, version, .. } = node.prepared;
+        let is_recent = version > 0 && self.ledger.committed.0.saturating_sub(time.0) <= MAX_CATALOG_AGE_MS;
+        version == self.ledger.catalog.version || is_recent || self.roster.is_member(&node.member)
+    }
+
+    /// The catalog for a node that needs it.
+    pub(super) fn preparation_for(&self, node: &Status) -> Option<Action> {
+        let era = self.ledger.era.as_ref()?;
+        if self.is_prepared(node) || node.is_preparing {
+            return None;
+        }
+        // A view that is about to be set aside may be what crashed this node as it planned.
+        if !self.roster.views_to_set_aside().is_subset(&era.set_aside) {
+            return None;
+        }
+        let catalog = self.ledger.catalog.clone();
+        let at = CatalogAt { generation: era.generation, time: self.ledger.committed, version: catalog.version };
+        let message = ToMember::Prepare(at, Preparation { catalog, set_aside: era.set_aside.clone() });
+        Some(Action::Send(node.member.address.clone(), Message::Member(message)))
+    }
+
+    /// The new processes at the addresses of `era`'s members.
+    pub(super) fn restarted<'a>(&'a self, now: Duration, era: &'a Era) -> impl Iterator<Item = &'a Status> {
+        let is_new = |node: &&Status| !self.roster.is_member(&node.member);
+        self.roster.present(now).filter(is_new).filter(|node| era.node_at(&node.member.address).is_some())
+    }
+}

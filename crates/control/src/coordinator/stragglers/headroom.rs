@@ -1,0 +1,59 @@
+//! Says whether the cluster can do without some members that are only slow.
+//!
+//! Shedding never costs a shard more than one of its whole copies, which the node that is shed still holds meanwhile.
+//! It leaves enough machines for all the copies, and room on each heir for what it inherits.
+
+use std::collections::BTreeSet;
+
+use crate::era::machines;
+use crate::{Era, Measurements, NodeId, Remedy, Shard, Space};
+
+/// Shards are not shared out exactly evenly, and are held twice for a moment as they are merged.
+const MARGIN: f64 = 1.25;
+
+/// Why the members in `leaving` must stay, if they must. `measured` is by [`NodeId`].
+pub(super) fn objection(era: &Era, leaving: &BTreeSet<NodeId>, measured: &[Option<Measurements>]) -> Option<Remedy> {
+    let stays = |node: &NodeId| !leaving.contains(node) && !era.draining.contains(&era.member(*node).address);
+    let copies = era.copies as usize;
+    let keeps_copies = |shard: &Shard| {
+        let is_touched = shard.copies.iter().any(|copy| copy.whole && leaving.contains(&copy.node));
+        !is_touched || machines(heirs(shard, leaving).map(|node| era.member(node))) >= (copies - 1).max(1)
+    };
+    if machines(era.nodes().filter(stays).map(|node| era.member(node))) < copies || !era.shards.iter().all(keeps_copies)
+    {
+        return Some(Remedy::KeptForCopies);
+    }
+    let fits = |space: fn(&Measurements) -> Space| {
+        let spaces = Vec::from_iter(measured.iter().map(|node| node.as_ref().map(space)));
+        fits_on_heirs(era, leaving, &spaces)
+    };
+    (is_any_full(measured) || !fits(|node| node.memory) || !fits(|node| node.disk)).then_some(Remedy::KeptForSpace)
+}
+
+/// Whether some member holds writes back for want of space.
+pub(super) fn is_any_full(measured: &[Option<Measurements>]) -> bool {
+    let mut spaces = measured.iter().flatten().flat_map(|node| [node.memory, node.disk]);
+    spaces.any(|space| space.used_bytes > 0 && space.spare_bytes == 0)
+}
+
+fn heirs<'a>(shard: &'a Shard, leaving: &'a BTreeSet<NodeId>) -> impl Iterator<Item = NodeId> + 'a {
+    shard.copies.iter().filter(|copy| copy.whole && !leaving.contains(&copy.node)).map(|copy| copy.node)
+}
+
+/// Takes all that a node uses to be for the shards that it owns, and each shard to be split among its heirs.
+fn fits_on_heirs(era: &Era, leaving: &BTreeSet<NodeId>, spaces: &[Option<Space>]) -> bool {
+    let width = |shard: &Shard| (shard.range.last - shard.range.first) as f64 + 1.0;
+    let mut inherited_bytes = vec![0.0; spaces.len()];
+    for node in leaving {
+        let owned = Vec::from_iter(era.shards.iter().filter(|shard| shard.owner.node == *node));
+        let used_bytes = spaces[node.index()].map_or(0, |space| space.used_bytes) as f64;
+        let owned_width: f64 = owned.iter().copied().map(width).sum();
+        for shard in owned {
+            let bytes_an_heir = used_bytes * width(shard) / owned_width / heirs(shard, leaving).count() as f64;
+            heirs(shard, leaving).for_each(|heir| inherited_bytes[heir.index()] += bytes_an_heir);
+        }
+    }
+    let has_room =
+        |(bytes, space): (&f64, &Option<Space>)| MARGIN * bytes <= space.map_or(0, |space| space.spare_bytes) as f64;
+    inherited_bytes.iter().zip(spaces).all(has_room)
+}

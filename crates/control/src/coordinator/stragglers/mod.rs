@@ -1,0 +1,246 @@
+//! Sheds the members that are alive but set the pace of every tick, and takes them back when they are well.
+//!
+//! A member earns *blame* for the time in which ticks are late and its own measurements stand out ([`diagnosis`]).
+//! With enough of it, it is left out of the next generation, so it is in none of a tick's barriers. Nobody is shed
+//! while ticks are on time, while blame is spread widely, or if the cluster needs it ([`headroom`]). Only a disk that
+//! has as good as failed is left out regardless, as a dead node would be.
+//!
+//! A node that is shed goes on measuring itself, and returns after a *probation* in which it was well throughout. That
+//! doubles each time. The era records who is shed, so a new coordinator keeps them out too.
+
+mod diagnosis;
+mod headroom;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use exchange::Address;
+
+use crate::era::machines;
+use crate::measurements::WINDOW;
+use crate::{Era, Measurements, Member, NodeId, Remedy, Shed, Slowness, Straggler};
+
+/// Ticks are late when the newest committed one was opened this long ago. An idle cluster's are 250 ms apart.
+const LATE: Duration = Duration::from_millis(400);
+/// One stall earns at most a [`WINDOW`] of blame, and is over by the time that it is known. This takes more.
+const BLAME_TO_SHED_S: f64 = 3.0;
+/// A failing disk is given this long where leaving it out costs a copy.
+const BLAME_TO_EVICT_S: f64 = 6.0;
+/// Long enough for a stall every ten seconds to add up.
+const BLAME_HALF_LIFE: Duration = Duration::from_secs(20);
+/// Recovery loads the heirs' disks, so a failing one is given over three times as long then.
+const BLAME_RATE_IN_RECOVERY: f64 = 0.4;
+/// Where every machine is saturated, a figure must stand out for about four times as long to mean as much.
+const BLAME_RATE_IF_SATURATED: f64 = 0.3;
+/// A member is a suspect if it has this share of the blame of the worst.
+const SUSPECT_SHARE: f64 = 1.0 / 3.0;
+/// Less blame than this is not worth a word to the operator.
+const BLAME_TO_REPORT_S: f64 = 1.0;
+const MAX_REPORTED: usize = 16;
+/// At most one node in this many is shed. More would cost the others more than they gain.
+const NODES_FOR_ONE_SHED: usize = 4;
+/// With the [`WINDOW`], this outlasts the gaps of any trouble that can add up to [`BLAME_TO_SHED_S`] in two stalls.
+const MIN_PROBATION_S: u32 = 12;
+/// A trouble that shows only under load then costs a few seconds in every quarter of an hour.
+const MAX_PROBATION_S: u32 = 768;
+/// A node that has been a member for this long starts again from the shortest probation.
+const FORGIVENESS: Duration = Duration::from_secs(600);
+
+/// How far the generation has come.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Progress {
+    /// For data that no member has, which is no member's fault.
+    Blocked,
+    Recovering,
+    Ticking,
+}
+
+#[derive(Default)]
+pub(super) struct Stragglers {
+    nodes: BTreeMap<Address, Record>,
+    /// The uptime at which this generation's newest committed tick was opened. Only uptime shows this node's own pauses.
+    fresh_as_of: Option<Duration>,
+    /// The uptime until which ticks count as late. Measurements describe the last [`WINDOW`], so this does too.
+    late_until: Duration,
+    last_watch: Option<Duration>,
+    /// The members that should not be in the next generation.
+    to_shed: Vec<Shed>,
+    /// The nodes that were shed, and have yet to finish their probation.
+    on_probation: Vec<Member>,
+    reported: Vec<Straggler>,
+}
+
+#[derive(Default)]
+struct Record {
+    /// With when they came.
+    measured: Option<(Duration, Measurements)>,
+    blame_s: f64,
+    /// What it was last blamed for.
+    slowness: Option<Slowness>,
+    /// Its last probation, and when it was last out.
+    last_shed: Option<(u32, Duration)>,
+    /// While it is shed: when it was last unwell or silent, and when its disk was last failing.
+    unwell_at: Option<Duration>,
+    failing_at: Option<Duration>,
+}
+
+impl Record {
+    fn recent(&self, now: Duration) -> Option<Measurements> {
+        self.measured.filter(|(at, _)| now < *at + 2 * WINDOW).map(|(_, measurements)| measurements)
+    }
+
+    fn next_probation_s(&self, now: Duration) -> u32 {
+        let last = self.last_shed.filter(|(_, at)| now < *at + FORGIVENESS);
+        last.map_or(MIN_PROBATION_S, |(probation_s, _)| probation_s.saturating_mul(2).min(MAX_PROBATION_S))
+    }
+}
+
+impl Stragglers {
+    pub fn begin(&mut self, now: Duration, era: &Era) {
+        self.fresh_as_of = None;
+        self.late_until = Duration::ZERO;
+        self.to_shed.clear();
+        self.reported.clear();
+        self.on_probation = Vec::from_iter(era.shed.iter().map(|shed| shed.member.clone()));
+        let known = BTreeSet::from_iter(era.members.iter().chain(&era.absent).map(|member| &member.address));
+        self.nodes.retain(|address, _| known.contains(address));
+        for (address, record) in &mut self.nodes {
+            if era.shed_at(address).is_some() {
+                record.blame_s = 0.0;
+                record.unwell_at.get_or_insert(now);
+            } else {
+                record.unwell_at = None;
+                record.failing_at = None;
+            }
+        }
+    }
+
+    pub fn hear(&mut self, now: Duration, from: &Member, measurements: Measurements) {
+        let measurements = diagnosis::for_one_worker(measurements, from.workers);
+        self.nodes.entry(from.address.clone()).or_default().measured = Some((now, measurements));
+    }
+
+    /// A tick has committed that was opened `latency` ago.
+    pub fn committed(&mut self, uptime: Duration, latency: Duration) {
+        self.note_lateness(uptime);
+        self.fresh_as_of = Some(uptime.saturating_sub(latency));
+    }
+
+    fn note_lateness(&mut self, uptime: Duration) {
+        if self.fresh_as_of.is_some_and(|opened| uptime >= opened + LATE) {
+            self.late_until = uptime + WINDOW;
+        }
+    }
+
+    /// Whether this very process should not be in the next generation.
+    pub fn keeps_out(&self, member: &Member) -> bool {
+        self.on_probation.contains(member) || self.to_shed.iter().any(|shed| shed.member == *member)
+    }
+
+    pub fn to_shed(&self) -> &[Shed] {
+        &self.to_shed
+    }
+
+    /// The members that hold ticks up, the worst first.
+    pub fn reported(&self) -> &[Straggler] {
+        &self.reported
+    }
+
+    /// Decides afresh who is to be shed, and who may return.
+    pub fn watch(&mut self, now: Duration, uptime: Duration, era: &Era, progress: Progress) {
+        let elapsed = now - self.last_watch.replace(now).unwrap_or(now);
+        self.note_lateness(uptime);
+        let recent = |member: &Member| self.nodes.get(&member.address)?.recent(now);
+        let measured = Vec::from_iter(era.members.iter().map(recent));
+        let median = diagnosis::median(&Vec::from_iter(measured.iter().flatten().copied()));
+        // Among a few, a median means nothing.
+        let is_known = 2 * measured.iter().flatten().count() > measured.len();
+
+        let fading = 0.5_f64.powf(elapsed.div_duration_f64(BLAME_HALF_LIFE));
+        self.nodes.values_mut().for_each(|record| record.blame_s *= fading);
+        let rate_while_late = if diagnosis::is_saturated(&median) { BLAME_RATE_IF_SATURATED } else { 1.0 };
+        let mut slow = BTreeSet::new();
+        for (node, own) in era.nodes().zip(&measured).filter(|_| is_known) {
+            let Some(own) = own else { continue };
+            let Some(slowness) = diagnosis::diagnose(own, &median) else { continue };
+            let rate = match progress {
+                Progress::Ticking if own.has_failing_disk() => 1.0,
+                Progress::Ticking if uptime < self.late_until => rate_while_late,
+                Progress::Recovering if own.has_failing_disk() => BLAME_RATE_IN_RECOVERY,
+                _ => continue,
+            };
+            let record = self.nodes.entry(era.member(node).address.clone()).or_default();
+            record.blame_s += rate * elapsed.as_secs_f64();
+            record.slowness = Some(slowness);
+            slow.insert(node);
+        }
+        self.judge(now, era, &slow, &measured);
+        self.review_probations(now, era, &median, &measured);
+    }
+
+    /// Chooses among the members that are `slow` at this moment.
+    fn judge(&mut self, now: Duration, era: &Era, slow: &BTreeSet<NodeId>, measured: &[Option<Measurements>]) {
+        self.to_shed.clear();
+        self.reported.clear();
+        let with_record = |node: NodeId| Some((node, self.nodes.get(&era.member(node).address)?));
+        let mut suspects = Vec::from_iter(era.nodes().filter_map(with_record));
+        let worst_s = suspects.iter().map(|(_, record)| record.blame_s).fold(0.0, f64::max);
+        suspects.retain(|(_, record)| record.blame_s >= BLAME_TO_REPORT_S.max(SUSPECT_SHARE * worst_s));
+        suspects.sort_by(|(_, one), (_, other)| other.blame_s.total_cmp(&one.blame_s));
+
+        let is_alive = |shed: &&Shed| self.nodes.get(&shed.member.address).is_some_and(|it| it.recent(now).is_some());
+        let already_shed = era.shed.iter().filter(is_alive).count();
+        let are_few = already_shed + suspects.len() <= (already_shed + era.members.len()).div_ceil(NODES_FOR_ONE_SHED);
+        let is_due = suspects.iter().any(|(node, record)| slow.contains(node) && record.blame_s >= BLAME_TO_SHED_S);
+        let mut leaving = BTreeSet::new();
+        for (node, record) in suspects.into_iter().filter(|(node, _)| slow.contains(node)) {
+            let Some(slowness) = record.slowness else { continue };
+            let probation_s = record.next_probation_s(now);
+            let has_failed = matches!(slowness, Slowness::SlowDisk { .. })
+                && measured[node.index()].is_some_and(|own| own.has_failing_disk())
+                && record.blame_s >= BLAME_TO_EVICT_S;
+            leaving.insert(node);
+            let objection = if has_failed {
+                None
+            } else if !are_few {
+                Some(Remedy::KeptAmongMany)
+            } else if !is_due || record.blame_s < BLAME_TO_SHED_S / 2.0 {
+                // A machine's nodes are slow together, so those that are nearly due go in the same generation.
+                Some(Remedy::Watched)
+            } else {
+                headroom::objection(era, &leaving, measured)
+            };
+            let member = era.member(node);
+            if objection.is_some() {
+                leaving.remove(&node);
+            } else {
+                self.to_shed.push(Shed { member: member.clone(), slowness, probation_s });
+            }
+            // One that is to be shed is reported by the era once it is. Until then the cluster can't do without it.
+            let remedy = objection.unwrap_or(Remedy::KeptForCopies);
+            self.reported.push(Straggler { address: member.address.clone(), slowness, remedy });
+        }
+        self.reported.truncate(MAX_REPORTED);
+    }
+
+    fn review_probations(&mut self, now: Duration, era: &Era, median: &Measurements, members: &[Option<Measurements>]) {
+        let is_needed = || machines(&era.members) < era.copies as usize || headroom::is_any_full(members);
+        self.on_probation.clear();
+        for shed in &era.shed {
+            let record = self.nodes.entry(shed.member.address.clone()).or_default();
+            record.last_shed = Some((shed.probation_s, now));
+            let own = record.recent(now);
+            if record.unwell_at.is_none() || !own.is_some_and(|own| diagnosis::is_well(&own, median, shed.slowness)) {
+                record.unwell_at = Some(now);
+            }
+            if own.is_some_and(|own| own.has_failing_disk()) {
+                record.failing_at = Some(now);
+            }
+            // A slow node is better than too few copies, or than refusing writes.
+            let unfit_at = if is_needed() { record.failing_at } else { record.unwell_at };
+            if unfit_at.is_some_and(|at| now < at + Duration::from_secs(shed.probation_s.into())) {
+                self.on_probation.push(shed.member.clone());
+            }
+        }
+    }
+}

@@ -1,0 +1,290 @@
+//! A model of machines that are slow in various ways, and what the cluster does about them.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use super::faults::Fault;
+use super::tests::{settled, shape};
+use super::{Checked, Event, HostId, Shape, World, ms};
+use crate::clock::BEAT;
+use crate::measurements::{PERIOD, WINDOW};
+use crate::{Measurements, Remedy, Space, membership};
+
+const GIB: u64 = 1 << 30;
+/// A tick crosses a link about this many times in sequence.
+const STEPS_A_TICK: u32 = 8;
+
+/// How fast a host is, apart from its disk.
+pub(super) struct Machine {
+    pub send_delay: Duration,
+    /// The CPU time of a round.
+    work: Duration,
+    running_percent: u32,
+    /// How many other threads want each core.
+    rivals: u32,
+    memory: Space,
+    /// When its process had its last beats.
+    beats: VecDeque<Duration>,
+    measured_at: Duration,
+}
+
+impl Default for Machine {
+    fn default() -> Self {
+        Self {
+            send_delay: Duration::ZERO,
+            work: Duration::ZERO,
+            running_percent: 30,
+            rivals: 0,
+            memory: Space { used_bytes: GIB, spare_bytes: 2 * GIB },
+            beats: VecDeque::new(),
+            measured_at: Duration::ZERO,
+        }
+    }
+}
+
+impl Machine {
+    pub fn heal(&mut self) {
+        self.send_delay = Duration::ZERO;
+        self.rivals = 0;
+    }
+
+    pub fn round_takes(&self) -> Duration {
+        self.work * (1 + self.rivals) + self.send_delay * STEPS_A_TICK
+    }
+}
+
+impl World {
+    /// Called on every beat.
+    pub(super) fn measure(&mut self, host: HostId) -> Checked {
+        let now = self.now;
+        let started = now - self.clocks(host).uptime;
+        let sync_ms = self.hosts[host].sync_takes.as_millis() as u32;
+        let machine = &mut self.hosts[host].machine_state;
+        machine.beats.retain(|beat| *beat >= started);
+        machine.beats.push_back(now);
+        while machine.beats.get(1).is_some_and(|beat| *beat + WINDOW <= now) {
+            machine.beats.pop_front();
+        }
+        if now < machine.measured_at + PERIOD {
+            return Ok(());
+        }
+        machine.measured_at = now;
+        let elapsed = (now - machine.beats[0]).max(BEAT);
+        let paused = elapsed.saturating_sub(BEAT * (machine.beats.len() as u32 - 1).max(1));
+        let measurements = Measurements {
+            paused_percent: (100.0 * paused.div_duration_f64(elapsed)) as u32,
+            running_percent: machine.running_percent,
+            waiting_for_cores_percent: machine.running_percent * machine.rivals,
+            cores_taken_percent: if machine.rivals > 0 { 100 - machine.running_percent } else { 0 },
+            cores_idle_percent: if machine.rivals > 0 { 0 } else { 100 - machine.running_percent },
+            sync_ms,
+            memory: machine.memory,
+            ..Measurements::default()
+        };
+        self.tell(host, membership::Event::Measured(measurements))
+    }
+
+    fn machine(&mut self, host: HostId) -> &mut Machine {
+        &mut self.hosts[host].machine_state
+    }
+
+    fn afflict(&mut self, host: HostId, trouble: Trouble) {
+        match trouble {
+            Trouble::Pauses { for_ms, every_ms } => {
+                for start_ms in (0..600_000).step_by(every_ms) {
+                    self.after(ms(start_ms), Event::Fault(Fault::Pause(host, ms(for_ms))));
+                }
+            }
+            Trouble::Distant => self.machine(host).send_delay = ms(100),
+            Trouble::SlowDisk => self.hosts[host].sync_takes = ms(450),
+            Trouble::Rivals => self.machine(host).rivals = 3,
+        }
+    }
+
+    /// What a member that is well would tell the operator about `host`.
+    fn remedy_for(&self, host: HostId) -> Option<Remedy> {
+        let stragglers = self.outlook((host + 1) % self.hosts.len()).stragglers;
+        stragglers.iter().find(|it| it.address == self.hosts[host].address).map(|it| it.remedy)
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Trouble {
+    Pauses { for_ms: u64, every_ms: usize },
+    Distant,
+    SlowDisk,
+    Rivals,
+}
+
+const TROUBLES: [Trouble; 4] =
+    [Trouble::Pauses { for_ms: 400, every_ms: 500 }, Trouble::Distant, Trouble::SlowDisk, Trouble::Rivals];
+
+/// A cluster whose rounds take a tenth of a second.
+fn loaded(shape: Shape) -> World {
+    let mut world = settled(shape);
+    (0..shape.nodes).for_each(|host| world.machine(host).work = ms(100));
+    world.run_for(ms(3_000)).unwrap();
+    world
+}
+
+#[test]
+fn any_straggler_is_shed_within_seconds_stays_out_while_it_is_slow_and_returns_when_it_is_well() {
+    for trouble in TROUBLES {
+        for victim in 0..8 {
+            let mut world = loaded(shape(8));
+            world.afflict(victim, trouble);
+            let took = world.time_until(|world| !world.is_member(victim) && world.log.leader != Some(victim));
+            println!("{trouble:?} on node {victim}: {took:?}");
+            assert!(took < ms(8_000), "{trouble:?} on node {victim} took {took:?}");
+            world.run_for(ms(10_000)).unwrap();
+            assert_eq!(world.count_during(ms(120_000)).0, 0, "{trouble:?} on node {victim}");
+            assert!(world.outlook(victim).waiting.unwrap().contains("held ticks up"));
+            world.heal();
+            world.await_repair(ms(40_000)).unwrap();
+            assert_eq!(world.history.evictions, [(victim, 1)].into());
+        }
+    }
+}
+
+#[test]
+fn one_stall_is_forgiven_but_one_every_ten_seconds_is_not() {
+    let mut world = loaded(shape(8));
+    world.inflict(Fault::Pause(5, ms(800))).unwrap();
+    assert_eq!(world.count_during(ms(120_000)).0, 0);
+    world.afflict(5, Trouble::Pauses { for_ms: 800, every_ms: 10_000 });
+    assert!(world.time_until(|world| !world.is_member(5)) < ms(25_000));
+    assert_eq!(world.count_during(ms(300_000)).0, 0);
+}
+
+#[test]
+fn machines_that_are_all_equally_slow_are_left_alone() {
+    for trouble in TROUBLES {
+        let mut world = loaded(shape(8));
+        (0..8).for_each(|host| world.afflict(host, trouble));
+        assert_eq!(world.count_during(ms(120_000)).0, 0, "{trouble:?}");
+    }
+}
+
+#[test]
+fn pauses_that_go_round_all_the_machines_shed_none() {
+    for pause_ms in [100, 600] {
+        let mut world = loaded(shape(8));
+        // The model's rounds end only at a moment when every member runs.
+        let period_ms = pause_ms + 150;
+        for turn in 0..120_000 / period_ms {
+            world.inflict(Fault::Pause(turn as usize * 3 % 8, ms(pause_ms))).unwrap();
+            world.run_for(ms(period_ms)).unwrap();
+        }
+        assert!(world.history.evictions.is_empty(), "{}", world.story.join("\n"));
+    }
+}
+
+#[test]
+fn the_owner_of_a_hot_key_is_not_mistaken_for_a_slow_machine() {
+    let mut world = loaded(shape(8));
+    // It has three times the work, and only a little else runs on its machine.
+    *world.machine(5) = Machine { work: ms(300), running_percent: 90, rivals: 1, ..Machine::default() };
+    assert_eq!(world.count_during(ms(120_000)).0, 0);
+    assert_eq!(world.remedy_for(5), None);
+}
+
+#[test]
+fn a_slow_machine_stays_while_ticks_are_on_time() {
+    let mut world = settled(shape(8));
+    world.afflict(5, Trouble::Rivals);
+    assert_eq!(world.count_during(ms(120_000)).0, 0);
+}
+
+#[test]
+fn a_straggler_that_the_cluster_needs_stays_and_is_named() {
+    let short_of_memory = |world: &mut World| (0..5).for_each(|host| world.machine(host).memory.spare_bytes = GIB / 8);
+    let among_many = |world: &mut World| [3, 5, 6].into_iter().for_each(|host| world.afflict(host, Trouble::SlowDisk));
+    let cases = [
+        (3, &(|_: &mut World| {}) as &dyn Fn(&mut World), Remedy::KeptForCopies),
+        (5, &short_of_memory, Remedy::KeptForSpace),
+        (8, &among_many, Remedy::KeptAmongMany),
+    ];
+    for (nodes, prepare, remedy) in cases {
+        let mut world = loaded(shape(nodes));
+        prepare(&mut world);
+        world.afflict(1, Trouble::SlowDisk);
+        assert_eq!(world.count_during(ms(60_000)).0, 0, "{remedy:?}");
+        assert_eq!(world.remedy_for(1), Some(remedy));
+    }
+}
+
+#[test]
+fn a_node_that_was_shed_is_called_back_when_copies_or_memory_run_short() {
+    let lose_a_machine = |world: &mut World| world.crash(|host| host == 2, true, ms(600_000));
+    let fill_up = |world: &mut World| world.machine(2).memory.spare_bytes = 0;
+    for need in [&lose_a_machine as &dyn Fn(&mut World), &fill_up] {
+        let mut world = loaded(shape(4));
+        world.afflict(3, Trouble::Distant);
+        world.time_until(|world| !world.is_member(3));
+        world.run_for(ms(20_000)).unwrap();
+        need(&mut world);
+        assert!(world.time_until(|world| world.is_member(3)) < ms(5_000));
+        world.run_for(ms(120_000)).unwrap();
+        assert!(world.is_member(3) && world.history.evictions[&3] == 1);
+    }
+}
+
+#[test]
+fn a_machine_that_is_slow_only_under_load_is_tried_less_and_less_often() {
+    let mut world = loaded(shape(5));
+    while world.now < ms(900_000) {
+        world.hosts[4].sync_takes = ms(if world.is_member(4) { 450 } else { 3 });
+        world.run_for(ms(500)).unwrap();
+    }
+    // Probations of 12, 24, 48, 96, 192, 384 and 768 s.
+    assert_eq!(world.history.evictions, [(4, 7)].into());
+}
+
+#[test]
+fn a_new_coordinator_keeps_a_straggler_out() {
+    let mut world = loaded(shape(8));
+    world.afflict(5, Trouble::Distant);
+    world.time_until(|world| !world.is_member(5));
+    world.run_for(ms(20_000)).unwrap();
+    let leader = world.log.leader.unwrap();
+    world.crash(|host| host == leader, true, ms(1_000));
+    for _ in 0..600 {
+        world.run_for(ms(100)).unwrap();
+        assert!(!world.is_member(5));
+    }
+}
+
+#[test]
+fn the_nodes_of_a_slow_machine_are_shed_in_one_generation() {
+    let mut world = loaded(Shape { nodes_a_machine: 4, fan_out: 4, ..shape(24) });
+    (20..24).for_each(|host| world.afflict(host, Trouble::Distant));
+    assert_eq!(world.count_during(ms(60_000)).0, 1);
+    assert_eq!(world.era().shed.len(), 4);
+}
+
+#[test]
+fn every_promise_holds_when_other_faults_strike_beside_a_straggler() {
+    for seed in 0..100 {
+        let nodes = 4 + seed as usize % 3;
+        let copies = 2 + seed as u32 % 2;
+        let mut world = World::new(seed, Shape { copies, ..shape(nodes) }, None);
+        let victim = seed as usize / 4 % nodes;
+        world.machine(victim).work = ms(100);
+        world.afflict(victim, TROUBLES[seed as usize % TROUBLES.len()]);
+        if let Err(broken) = world.suffer(ms(4_000), 0) {
+            panic!("{}\nseed {seed} {broken}", world.story.join("\n"));
+        }
+    }
+}
+
+#[test]
+fn among_saturated_machines_a_few_bad_seconds_are_forgiven_but_a_lasting_trouble_is_not() {
+    let mut world = loaded(shape(8));
+    for host in 0..8 {
+        *world.machine(host) = Machine { work: ms(100), running_percent: 5, rivals: 3, ..Machine::default() };
+    }
+    world.run_for(ms(3_000)).unwrap();
+    world.afflict(5, Trouble::SlowDisk);
+    assert_eq!(world.count_during(ms(8_000)).0, 0);
+    assert!(world.time_until(|world| !world.is_member(5)) < ms(10_000));
+}

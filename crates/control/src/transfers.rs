@@ -1,0 +1,48 @@
+//! Sends messages that hold a large catalog, so that they delay no probe and never pile up.
+//!
+//! Such a message may take longer to arrive than a node may be silent, and longer than the wait before it is repeated.
+//! So it goes by the link for data, and is dropped if another is still on its way to that node. Like any message, it
+//! may be lost or late.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use exchange::{Address, Call, Network};
+use parking_lot::Mutex;
+
+use crate::message::{Down, Message, ToMember};
+
+pub(crate) const TRANSFER: Call<Message, ()> = Call::bulk("control.transfer");
+/// Longer than a link may be silent, so that a message is not repeated while it is still queued.
+const TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The nodes to which a large message is on its way.
+#[derive(Default)]
+pub(crate) struct Transfers(Arc<Mutex<HashSet<Address>>>);
+
+impl Transfers {
+    pub fn send(&self, network: &Network, to: &Address, message: Message) {
+        if !self.0.lock().insert(to.clone()) {
+            return;
+        }
+        let under_way = self.0.clone();
+        let network = network.clone();
+        let to = to.clone();
+        tokio::spawn(async move {
+            if let Err(error) = network.call(&to, TRANSFER, &message, TIMEOUT).await {
+                tracing::debug!(%error, "the catalog may not have arrived");
+            }
+            under_way.lock().remove(&to);
+        });
+    }
+}
+
+pub(crate) fn is_large(message: &Message) -> bool {
+    let catalog = match message {
+        Message::Member(ToMember::Down(Down { era: Some(era), .. })) => &era.catalog,
+        Message::Member(ToMember::Prepare(_, preparation)) => &preparation.catalog,
+        _ => return false,
+    };
+    catalog.is_large()
+}

@@ -1,0 +1,98 @@
+//! Sorts what a reducer gives into one batch for its rows and one for its state, in bounded steps.
+//!
+//! Keys are finished in batch order, so their chunks follow one another and need no merge. Only when too much gathers
+//! before the end of a key is it sorted at once, and merged with the rest at the end.
+
+use trace::{Batch, Chunk, Schema, Updates};
+
+use super::task::Meter;
+use crate::fault::Result;
+use crate::round::Pile;
+use crate::sorter::{Sorter, size_bytes};
+
+/// What is on its way to one spine.
+pub(super) struct Output {
+    pending: Sorter,
+    in_order: Vec<Chunk>,
+    out_of_order: Pile,
+}
+
+impl Output {
+    pub fn new(schema: &Schema) -> Output {
+        Output { pending: Sorter::new(schema), in_order: Vec::new(), out_of_order: Pile::new(schema) }
+    }
+
+    /// Takes updates of any keys that have not been finished.
+    pub async fn push(&mut self, updates: Updates, meter: &mut Meter) -> Result<()> {
+        meter.spend(updates.len()).await;
+        meter.spend_bytes(size_bytes(&updates)).await;
+        self.pending.push(updates);
+        if self.pending.is_full() {
+            let batch = self.sort(meter)?;
+            self.out_of_order.push(batch);
+            meter.spend_step().await;
+            while self.out_of_order.work() {
+                meter.spend_step().await;
+            }
+        }
+        Ok(())
+    }
+
+    /// Says that all later updates come after those so far, in batch order.
+    pub fn finish_keys(&mut self, meter: &mut Meter) -> Result<()> {
+        if self.pending.fills_a_chunk() {
+            let batch = self.sort(meter)?;
+            self.in_order.extend_from_slice(batch.chunks());
+        }
+        Ok(())
+    }
+
+    fn sort(&mut self, meter: &mut Meter) -> Result<Batch> {
+        let batch = self.pending.flush()?;
+        meter.hold(batch.size_bytes());
+        Ok(batch)
+    }
+
+    pub async fn finish(mut self, meter: &mut Meter) -> Result<Batch> {
+        if !self.pending.is_empty() {
+            let batch = self.sort(meter)?;
+            self.in_order.extend_from_slice(batch.chunks());
+        }
+        self.out_of_order.push(Batch::from_chunks(self.pending.schema(), self.in_order)?);
+        loop {
+            match self.out_of_order.close() {
+                Some(batch) => return Ok(batch),
+                None => meter.spend_step().await,
+            }
+        }
+    }
+}
+
+/// Where a reducer's updates go, and what counts its work.
+pub(super) struct Outputs {
+    pub meter: Meter,
+    pub rows: Output,
+    /// `None` if the reducer has no state, or if that is its input.
+    pub state: Option<Output>,
+    /// Whether the state is the input less the output.
+    pub keeps_losers: bool,
+}
+
+impl Outputs {
+    pub async fn push_rows(&mut self, updates: Updates) -> Result<()> {
+        if self.keeps_losers {
+            self.push_state(updates.negate()?).await?;
+        }
+        self.rows.push(updates, &mut self.meter).await
+    }
+
+    pub async fn push_state(&mut self, updates: Updates) -> Result<()> {
+        let state = self.state.as_mut().expect("only a reducer that has a state updates it");
+        state.push(updates, &mut self.meter).await
+    }
+
+    /// See [`Output::finish_keys`].
+    pub fn finish_keys(&mut self) -> Result<()> {
+        [&mut self.rows].into_iter().chain(&mut self.state).try_for_each(|output| output.finish_keys(&mut self.meter))
+    }
+}

@@ -1,0 +1,47 @@
+//! What passes do to a view's spines. Between passes those hold exactly what the view's gaps say.
+
+use trace::{PlaceSet, Spine, Time};
+
+use super::{FUEL_PER_UPDATE, Shards};
+use crate::gaps::{Gaps, Pass, Work};
+
+impl Shards {
+    /// Takes in what a pass has made, in which the workers `covered` some places, and which leaves `gaps`.
+    pub fn end_pass(&mut self, pass: &Pass, covered: &PlaceSet, gaps: Gaps, frontier: Time) {
+        let owed = if pass.from.complete_through().is_some() { &mut self.owed } else { &mut self.owed_by_build };
+        owed.0 += self.pending.iter().map(|(_, batch)| batch.len() * FUEL_PER_UPDATE).sum::<usize>();
+        std::mem::take(&mut self.pending).into_iter().for_each(|(part, batch)| self.push_merged(part, batch));
+        if let Some(staged) = self.program.staged.filter(|_| pass.work == Work::Reduce) {
+            self.spines[staged.index()].retain(&covered.complement());
+        }
+        if self.frontier.is_none() {
+            self.built_at = frontier;
+        }
+        self.frontier = Some(frontier);
+        self.gaps = gaps;
+    }
+
+    pub fn staged_updates(&self) -> usize {
+        self.program.staged.map_or(0, |staged| self.spines[staged.index()].stats().stored_updates)
+    }
+
+    /// What it holds of a pass under way, and of scans that are part of the way through.
+    pub fn unfinished_bytes(&self) -> usize {
+        let mut bytes = self.pending.iter().map(|(_, batch)| batch.size_bytes()).sum();
+        for (places, after) in self.gaps.scans() {
+            for spine in self.spines.iter().map(Spine::snapshot) {
+                bytes += places.ranges().iter().map(|&range| spine.bytes_within(range, after)).sum::<usize>();
+            }
+        }
+        bytes
+    }
+
+    /// Discards what is later than `after` at some places.
+    pub fn pop_within(&mut self, places: &PlaceSet, after: Time) {
+        for spine in &mut self.spines {
+            let snapshot = spine.snapshot();
+            spine.retain(&places.complement());
+            places.ranges().iter().flat_map(|&range| snapshot.batches(range, after)).for_each(|it| spine.inherit(it));
+        }
+    }
+}

@@ -1,0 +1,283 @@
+//! What a worker saves at a checkpoint, and the history that it keeps for the sake of checkpoints.
+//!
+//! A shard is saved as a *base*, with all its spines as they are at the checkpoint, or as an *increment*, with their
+//! net changes since the checkpoint before. An increment takes the history since then, and so does bringing another
+//! worker's saved views up to date. So a worker keeps that history, unless it has grown too large to be worth it.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use trace::{Compaction, PlaceRange, PlaceSet, Read, Snapshot, Thrift, Time};
+
+use super::layout::{Fallback, Layout};
+use super::{Tuning, Worker};
+use crate::plan::ArrangementId;
+use crate::saved::SpineId;
+use crate::shards::{Part, Shards, Shelf};
+
+/// Set in the number of a view's spine in a snapshot, and in no [`SpineId`].
+const VIEW_BIT: u64 = 1 << 63;
+
+/// Decides from which time on all history is kept.
+#[derive(Default)]
+pub(super) struct CheckpointHold {
+    /// The last checkpoint, unless there is none or its history has been let go.
+    saved: Option<Time>,
+    /// The one that is being taken.
+    pub target: Option<Time>,
+    /// The last checkpoint that the node has told of.
+    pub told: Time,
+    /// Why the history since then has been let go, if it has.
+    pub lost: Option<Fallback>,
+}
+
+impl CheckpointHold {
+    pub fn time(&mut self, shelf: &Shelf, thrift: Thrift, tuning: Tuning) -> Time {
+        let is_short = thrift == Thrift::LastBytes;
+        if self.saved.take_if(|&mut saved| is_short || is_too_costly(saved, shelf, tuning)).is_some() {
+            self.lost = Some(if is_short { Fallback::MemoryShort } else { Fallback::HistoryTooLong });
+        }
+        self.saved.or(self.target).unwrap_or(Time::MAX)
+    }
+}
+
+fn is_too_costly(saved: Time, shelf: &Shelf, tuning: Tuning) -> bool {
+    let spines = || shelf.iter().flat_map(|(_, shards)| shards.spines());
+    // A build's batches have recent times and old ones together, and would count in full.
+    let older = shelf.iter().filter(|(_, shards)| shards.built_at <= saved).flat_map(|(_, shards)| shards.spines());
+    let held_bytes: usize = older.map(|(_, spine)| spine.bytes_after(saved)).sum();
+    let live_bytes: usize = spines().map(|(_, spine)| spine.stats().live_bytes).sum();
+    // A count with no columns, such as that of the ticks, grows even while all is idle and no checkpoint falls due. Its
+    // updates weigh next to nothing beside wide rows, so they are limited in number too.
+    let counts = spines().map(|(_, spine)| spine).filter(|spine| spine.schema().columns().is_empty());
+    let held_counts: usize =
+        counts.map(|spine| spine.snapshot().stored_updates(&Read::changes(saved, Time::MAX))).sum();
+    let stored_updates: usize = spines().map(|(_, spine)| spine.stats().stored_updates).sum();
+    100 * held_bytes > tuning.held_history_percent * live_bytes
+        || 100 * held_counts > tuning.held_history_percent * stored_updates
+}
+
+/// The views in one snapshot.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct SavedViews(pub(super) Vec<SavedView>);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct SavedView {
+    pub id: ArrangementId,
+    pub layout: Layout,
+    pub since: Time,
+    /// Whether the snapshot has all its rows, and not only the changes since the snapshot before.
+    pub is_whole: bool,
+    /// The time through which the snapshot's range is complete. Any later updates are in batches of their own, which
+    /// count only while it is the last of its chain: the next increment goes on from this time.
+    pub complete_through: Option<Time>,
+}
+
+impl SavedViews {
+    fn spine_number(position: usize, part: Part) -> u64 {
+        VIEW_BIT | (position as u64) << u8::BITS | u64::from(part.0)
+    }
+
+    /// The arrangement and the part that a number in the snapshot stands for.
+    pub(super) fn spine(&self, number: u64) -> Option<(ArrangementId, Part)> {
+        if number & VIEW_BIT == 0 {
+            return Some((SpineId(number).table(), SpineId(number).part()));
+        }
+        let view = self.0.get(((number & !VIEW_BIT) >> u8::BITS) as usize)?;
+        Some((view.id, Part(number as u8)))
+    }
+}
+
+/// A worker's tables, at one committed time, and its views as far as they have come by then. It shares their chunks.
+pub struct Image {
+    through: Time,
+    /// Those of which it has every row of every table.
+    places: PlaceSet,
+    arrangements: Vec<ArrangementImage>,
+}
+
+struct ArrangementImage {
+    id: ArrangementId,
+    /// `None` for a table.
+    layout: Option<Layout>,
+    built_at: Time,
+    /// Nobody will read earlier times than this.
+    since: Time,
+    spines: Vec<SpineImage>,
+}
+
+struct SpineImage {
+    part: Part,
+    snapshot: Snapshot,
+    /// The share of its bytes that would be left once everything had merged.
+    live_share: f64,
+}
+
+/// About how large snapshots of a shard would be.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ShardSize {
+    pub base_bytes: u64,
+    pub increment_bytes: u64,
+}
+
+/// What is to go in one snapshot.
+pub struct SnapshotPlan {
+    /// The oldest time at which each of the tables' spines can be read.
+    pub since: BTreeMap<u64, Time>,
+    pub views: SavedViews,
+    /// Each with the number of its spine. They are computed as they are read.
+    pub batches: Vec<(u64, Compaction)>,
+}
+
+impl Worker {
+    /// Says which checkpoint is the last that was saved, and which is being taken, or else `saved` again.
+    pub fn set_checkpoints(&mut self, saved: Time, target: Time) {
+        if std::mem::replace(&mut self.hold.told, saved) != saved {
+            self.hold.saved = Some(saved);
+            self.hold.lost = None;
+        }
+        if target > saved && self.hold.target != Some(target) {
+            // A run with times on both sides would be read for this increment, and again for the next.
+            self.shelf.order().into_iter().for_each(|id| self.shelf[id].set_boundary(target));
+        }
+        self.hold.target = (target > saved).then_some(target);
+    }
+
+    /// The worker as of the committed time `through`, unless its tables can't be read at that time.
+    pub fn image(&self, through: Time) -> Option<Image> {
+        // One that has been cleared has no tables at all, and must not pass for one whose tables are empty.
+        if !self.is_settled {
+            return None;
+        }
+        let mut arrangements = BTreeMap::new();
+        let needed = self.shelf.needed_since(Time::MAX, through, &self.trailing.times(through));
+        for id in self.shelf.order() {
+            let shards = &self.shelf[id];
+            let is_readable = |time| {
+                shards.has_history_from(time)
+                    && shards.program.inputs.iter().all(|input| arrangements.contains_key(input))
+            };
+            let layout = match (shards.program.is_table(), Layout::of(shards, through, &self.shelf)) {
+                (true, _) if is_readable(through) && shards.is_complete_through(through) => None,
+                (true, _) => return None,
+                (false, Some(layout)) if is_readable(layout.earliest()) => Some(layout),
+                (false, _) => continue,
+            };
+            arrangements.insert(id, ArrangementImage::of(id, shards, layout, needed[&id]));
+        }
+        Some(Image { through, places: self.loaded.clone(), arrangements: arrangements.into_values().collect() })
+    }
+}
+
+impl ArrangementImage {
+    fn of(id: ArrangementId, shards: &Shards, layout: Option<Layout>, needed: Time) -> Self {
+        let spines = shards.spines().map(|(part, spine)| {
+            let stats = spine.stats();
+            let live_share = stats.live_bytes as f64 / stats.stored_bytes.max(1) as f64;
+            SpineImage { part, snapshot: spine.snapshot(), live_share }
+        });
+        let since = shards.readable_since.min(needed).max(shards.since());
+        Self { id, layout, built_at: shards.built_at, since, spines: spines.collect() }
+    }
+
+    /// Whether its changes since `after` can be told from what came before, and lead on from what was saved then.
+    fn can_follow(&self, after: Time) -> bool {
+        // A generation that starts at a checkpoint may build a view anew that has been saved for it already.
+        self.built_at < after && self.spines.iter().all(|spine| spine.snapshot.since() <= after)
+    }
+
+    /// A spine's updates later than `after`, as three batches: those that no reader tells apart, the rest as far as the range
+    /// is complete, and any beyond that. The first is by far the largest, has only one time, and is passed over by those
+    /// who read recent changes.
+    fn batches(&self, spine: &SpineImage, range: PlaceRange, after: Option<Time>, through: Time) -> [Compaction; 3] {
+        let through = self.layout.as_ref().map_or(through, |layout| layout.frontier);
+        let complete = self.layout.as_ref().and_then(|layout| layout.complete_through(range)).unwrap_or(through);
+        let floor = self.since.max(spine.snapshot.since()).max(after.unwrap_or(Time::MIN));
+        let reads =
+            [Read { after, ..Read::contents(floor) }, Read::changes(floor, complete), Read::changes(complete, through)];
+        reads.map(|read| spine.snapshot.compact(range, read))
+    }
+}
+
+impl Image {
+    /// Whether it has all of `range`. A snapshot replaces older ones, so one that lacked rows would lose them for good.
+    pub fn covers(&self, range: PlaceRange) -> bool {
+        self.places.covers(range)
+    }
+
+    /// For a disk that has no room for them.
+    pub fn drop_views(&mut self) {
+        self.arrangements.retain(|it| it.layout.is_none());
+    }
+
+    /// Whether it can make increments for snapshots of the checkpoint `after`.
+    pub fn can_follow(&self, after: Time) -> bool {
+        self.arrangements.iter().all(|it| it.layout.is_some() || it.can_follow(after))
+    }
+
+    /// The arrangements that may have updates in `range` later than `after`.
+    pub fn changed(&self, range: PlaceRange, after: Time) -> impl Iterator<Item = ArrangementId> {
+        let has_changed = move |spine: &SpineImage| spine.snapshot.bytes_within(range, Some(after)) > 0;
+        self.arrangements.iter().filter(move |it| it.spines.iter().any(has_changed)).map(|it| it.id)
+    }
+
+    pub fn size(&self, range: PlaceRange, after: Time) -> ShardSize {
+        let mut size = ShardSize::default();
+        for arrangement in &self.arrangements {
+            for SpineImage { snapshot, live_share, .. } in &arrangement.spines {
+                let stored_bytes = snapshot.bytes_within(range, None);
+                let history_bytes = snapshot.bytes_within(range, Some(arrangement.since));
+                size.base_bytes += stored_bytes.min((stored_bytes as f64 * live_share) as usize + history_bytes) as u64;
+                size.increment_bytes += snapshot.bytes_within(range, Some(after)) as u64;
+            }
+        }
+        size
+    }
+
+    /// A base for `range`, or an increment on a `parent`: the snapshot of an earlier checkpoint that has those views.
+    pub fn plan_snapshot(&self, range: PlaceRange, parent: Option<(Time, &SavedViews)>) -> SnapshotPlan {
+        assert!(self.covers(range), "{range} would be saved without its rows");
+        assert!(parent.is_none_or(|(after, _)| self.can_follow(after)), "the tables' changes are no longer known");
+        let in_parent = parent.iter().flat_map(|(_, views)| &views.0);
+        let in_parent = BTreeMap::from_iter(in_parent.map(|view| (view.id, view.complete_through)));
+        let mut plan = SnapshotPlan { since: BTreeMap::new(), views: SavedViews::default(), batches: Vec::new() };
+        for arrangement in &self.arrangements {
+            let ArrangementImage { id, since, ref layout, .. } = *arrangement;
+            let after = match layout {
+                None => parent.map(|(after, _)| after),
+                Some(layout) => {
+                    let leads_on = |&after: &Time| Some(after) <= layout.complete_through(range);
+                    in_parent.get(&id).copied().flatten().filter(leads_on).filter(|&at| arrangement.can_follow(at))
+                }
+            };
+            for spine in &arrangement.spines {
+                let number = match layout {
+                    None => SpineId::new(id, spine.part).0,
+                    Some(_) => SavedViews::spine_number(plan.views.0.len(), spine.part),
+                };
+                plan.batches.extend(arrangement.batches(spine, range, after, self.through).map(|it| (number, it)));
+            }
+            match layout.clone() {
+                None => _ = plan.since.insert(SpineId::new(id, Part::ROWS).0, since),
+                Some(layout) => {
+                    let complete_through = layout.complete_through(range);
+                    plan.views.0.push(SavedView { id, layout, since, is_whole: after.is_none(), complete_through });
+                }
+            }
+        }
+        plan
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_worker_that_has_thrown_its_rows_away_has_nothing_to_save() {
+        let mut worker = Worker { is_settled: true, loaded: PlaceSet::all(), ..Worker::default() };
+        assert!(worker.image(Time::MIN).is_some_and(|image| image.covers(PlaceRange::ALL)));
+        worker.clear();
+        assert!(worker.image(Time::MIN).is_none());
+    }
+}

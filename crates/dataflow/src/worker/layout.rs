@@ -1,0 +1,173 @@
+//! What decides the contents of a view's spines, and which shards can therefore be put together.
+//!
+//! A view's rows follow from the committed tables, but where they lie and how far they reach do not. So each shard comes
+//! with its [`Layout`]. Shards fit together if one laid the view out as the other did, for as far as both go, and over
+//! inputs that are still laid out so. Whatever does not fit, or can't be brought up to date, is computed again.
+//!
+//! Another program may evaluate some function differently, and its retractions would never cancel the old rows. Flows run
+//! on every worker, so while programs differ, in an upgrade, no shard is the work of one alone. Views go on meanwhile, and
+//! are computed again once all workers run the same.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use trace::{PlaceRange, PlaceSet, Time};
+
+use crate::gaps::Gaps;
+use crate::hot::HotKeys;
+use crate::shards::{Shards, Shelf};
+
+/// All that decides what a view's spines hold, besides the committed tables. It identifies a build by its content, so
+/// it can be kept with a shard's spines, and compared with any other whatever generations lie between them.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Layout {
+    /// The committed time through which the spines are complete, except in the gaps.
+    pub frontier: Time,
+    pub gaps: Gaps,
+    /// The view's own hot keys, up to the frontier.
+    pub hot: HotKeys,
+    /// Those of each input. They decide where its guests lie, and which rows a scan of some places has met.
+    inputs: Vec<HotKeys>,
+    /// The program that computed it, unless several had a part.
+    program: Option<u64>,
+}
+
+impl Layout {
+    /// That of a view's spines when they are cut at the committed time `start`, unless they are of no use.
+    pub fn of(view: &Shards, start: Time, shelf: &Shelf) -> Option<Layout> {
+        let frontier = view.frontier.filter(|_| view.fault.is_none())?.min(start);
+        let hot = view.hot.between(Time::MIN, frontier);
+        let inputs = input_keys(view, frontier, shelf);
+        Some(Layout { frontier, gaps: view.gaps.cut(frontier), hot, inputs, program: shelf.common_program })
+    }
+
+    /// The time from which the inputs' history is needed to go on.
+    pub fn earliest(&self) -> Time {
+        self.gaps.earliest(self.frontier)
+    }
+
+    /// The time through which all of `range` is complete.
+    pub fn complete_through(&self, range: PlaceRange) -> Option<Time> {
+        self.gaps.reaches(&range.into(), self.frontier).iter().map(|(reach, _)| reach.complete_through()).min()?
+    }
+
+    /// Whether it laid the view out as `other` did, as far as both go. Both must have forgotten the same.
+    fn agrees_with(&self, other: &Layout) -> bool {
+        let through = self.frontier.min(other.frontier);
+        self.hot.between(Time::MIN, through) == other.hot.between(Time::MIN, through)
+    }
+
+    /// Whether the view's inputs, which are settled and readable from `since`, are still those that it was made from.
+    fn fits_inputs(&self, view: &Shards, since: Time, shelf: &Shelf) -> bool {
+        let recent = |mut all: Vec<HotKeys>| {
+            all.iter_mut().for_each(|keys| keys.forget(since));
+            all
+        };
+        view.program.inputs.iter().all(|input| shelf[*input].frontier >= Some(self.frontier))
+            && recent(self.inputs.clone()) == recent(input_keys(view, self.frontier, shelf))
+    }
+}
+
+fn input_keys(view: &Shards, through: Time, shelf: &Shelf) -> Vec<HotKeys> {
+    view.program.inputs.iter().map(|input| shelf[*input].hot.between(Time::MIN, through)).collect()
+}
+
+/// Why some places of a view are computed from its inputs' rows. Where there are several reasons, the last is given.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Fallback {
+    NotSaved,
+    InputRecomputed,
+    LayoutsDiffer,
+    HistoryMerged,
+    HistoryTooLong,
+    MemoryShort,
+    OtherProgram,
+}
+
+impl fmt::Display for Fallback {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Fallback::NotSaved => "neither a worker nor a snapshot has it",
+            Fallback::InputRecomputed => "something that it reads has been computed anew",
+            Fallback::LayoutsDiffer => "its shards were computed apart, and spread different keys",
+            Fallback::HistoryMerged => "some worker no longer has the history since it was saved",
+            Fallback::HistoryTooLong => "the history since the last checkpoint had grown too large to keep",
+            Fallback::MemoryShort => "the history since the last checkpoint was given up for lack of memory",
+            Fallback::OtherProgram => "another build of the program had a part in computing it",
+        })
+    }
+}
+
+/// What workers have of one view: the places of each layout.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Holdings {
+    /// What they have kept in memory.
+    pub kept: BTreeMap<Layout, PlaceSet>,
+    /// What they have of the other places, from snapshots.
+    pub offered: BTreeMap<Layout, PlaceSet>,
+    /// The latest time before which one of them has merged any of its spines. A reducer's state keeps the least history.
+    pub state_since: Time,
+}
+
+/// The most that can be made of some [`Holdings`].
+pub(super) struct Assembly {
+    /// `None` if nothing is of use.
+    pub layout: Option<Layout>,
+    /// The places that have updates beyond what the layout says, each with the time after which those are.
+    pub cuts: Vec<(PlaceSet, Time)>,
+    /// Why the places that hold nothing do, if there are any.
+    pub fallback: Fallback,
+}
+
+impl Holdings {
+    pub fn merge(mut self, other: Holdings) -> Holdings {
+        for (own, other) in [(&mut self.kept, other.kept), (&mut self.offered, other.offered)] {
+            for (layout, places) in other {
+                let known = own.entry(layout).or_default();
+                *known = known.union(&places);
+            }
+        }
+        Holdings { state_since: self.state_since.max(other.state_since), ..self }
+    }
+
+    /// Puts together all that fits what is kept, or else the latest snapshots. Every worker has the view's own history
+    /// from `own_since`, and that of its inputs too from `since`.
+    pub(super) fn assemble(self, view: &Shards, own_since: Time, since: Time, shelf: &Shelf) -> Assembly {
+        let mut fallback = Fallback::NotSaved;
+        let earliest_usable = since.max(self.state_since);
+        let mut furthest: Option<Layout> = None;
+        let mut parts = Vec::new();
+        for (mut layout, places) in self.kept.into_iter().rev().chain(self.offered.into_iter().rev()) {
+            layout.hot.forget(own_since);
+            let misfit = if shelf.common_program.is_some() && layout.program != shelf.common_program {
+                Some(Fallback::OtherProgram)
+            } else if layout.frontier < earliest_usable {
+                Some(Fallback::HistoryMerged)
+            } else if !layout.fits_inputs(view, since, shelf) {
+                Some(Fallback::InputRecomputed)
+            } else {
+                furthest.as_ref().filter(|it| !it.agrees_with(&layout)).map(|_| Fallback::LayoutsDiffer)
+            };
+            if let Some(misfit) = misfit {
+                fallback = fallback.max(misfit);
+                continue;
+            }
+            for (reach, places) in layout.gaps.reaches(&places, layout.frontier) {
+                match reach.needs_history_from() {
+                    Some(time) if time < earliest_usable => fallback = fallback.max(Fallback::HistoryMerged),
+                    Some(_) => parts.push((reach, places)),
+                    None => {}
+                }
+            }
+            if furthest.as_ref().is_none_or(|it| it.frontier < layout.frontier) {
+                furthest = Some(layout);
+            }
+        }
+        let Some(furthest) = furthest.filter(|_| !parts.is_empty()) else {
+            return Assembly { layout: None, cuts: Vec::new(), fallback };
+        };
+        let (gaps, cuts) = Gaps::of(parts, furthest.frontier);
+        Assembly { layout: Some(Layout { gaps, ..furthest }), cuts, fallback }
+    }
+}

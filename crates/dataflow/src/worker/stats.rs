@@ -1,0 +1,50 @@
+//! What a worker says about its arrangements. Asking reads no rows.
+
+use trace::{SpineStats, Time};
+
+use super::Worker;
+use crate::plan::ArrangementId;
+use crate::shards::Standing;
+
+/// One worker's figures for one arrangement.
+#[derive(Clone, Debug)]
+pub struct ArrangementStats {
+    pub id: ArrangementId,
+    /// Its rows, its error rows and its reducer's state together.
+    pub spines: SpineStats,
+    /// Whether it is being built or caught up outside the tick.
+    pub trailing: bool,
+    /// Whether some of its places are being brought up to date from an earlier time, and none computed from nothing.
+    pub is_from_snapshots: bool,
+    /// The last time through which any of it was computed from nothing, as far as this worker knows.
+    pub built_at: Time,
+    /// How many of its keys are spread over all workers.
+    pub hot_keys: usize,
+    /// Why it can't be read, if it has failed.
+    pub failure: Option<String>,
+    /// The updates that this worker has computed for it.
+    pub computed_updates: u64,
+    /// What that cost: the updates that its operators went through, and those of its own that probes skipped.
+    pub work_updates: u64,
+    /// About how much of it has been built, from zero to one.
+    pub built_share: f64,
+}
+
+impl Worker {
+    pub fn stats(&self) -> Vec<ArrangementStats> {
+        let failures = self.shelf.failures();
+        let stats = self.shelf.iter().map(|(id, shards)| ArrangementStats {
+            id,
+            spines: shards.stats(),
+            trailing: shards.standing != Standing::Live,
+            is_from_snapshots: !shards.gaps.is_empty() && !shards.gaps.is_building(),
+            built_at: shards.built_at,
+            hot_keys: shards.hot.current().count(),
+            failure: failures.get(&id).map(|why| why.to_string()),
+            computed_updates: shards.computed_updates,
+            work_updates: shards.work_updates,
+            built_share: shards.frontier.map_or(0.0, |_| shards.gaps.built_share()),
+        });
+        stats.collect()
+    }
+}

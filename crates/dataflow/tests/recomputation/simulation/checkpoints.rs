@@ -1,0 +1,135 @@
+//! Chains of snapshots that workers make at checkpoints, and that heirs take shards over from.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use dataflow::{SavedViews, SpineId, StoredBatch, StoredSnapshot};
+use rand::prelude::*;
+use trace::{Batch, Chunk, ChunkSource, PlaceRange, Time};
+
+use super::{SHARDS, Simulation};
+
+pub struct Snapshot {
+    through: Time,
+    since: BTreeMap<u64, Time>,
+    views: SavedViews,
+    batches: Vec<(u64, Vec<Chunk>)>,
+}
+
+/// What the disks hold.
+#[derive(Default)]
+pub struct Disks {
+    /// The tables' batches of every tick that some shard's chain lacks.
+    pub log: Vec<(SpineId, Batch)>,
+    chains: [Vec<Snapshot>; SHARDS],
+    pub saved: Time,
+    pub target: Time,
+    /// Whether checkpoints are taken only when the test says, and are then always written and used.
+    pub is_scripted: bool,
+}
+
+struct InMemory(Bytes);
+
+impl ChunkSource for InMemory {
+    fn read(&self) -> Option<Bytes> {
+        Some(self.0.clone())
+    }
+
+    fn prefetch(&self) {}
+
+    fn report_unreadable(&self) {
+        panic!("a chunk does not match its summary");
+    }
+}
+
+impl Snapshot {
+    fn unread(&self) -> StoredSnapshot {
+        let unread = |chunk: &Chunk| (chunk.summary(), Box::new(InMemory(chunk.as_bytes())) as Box<dyn ChunkSource>);
+        let batch = |(spine, chunks): &(u64, Vec<Chunk>)| StoredBatch {
+            spine: *spine,
+            chunks: chunks.iter().map(unread).collect(),
+        };
+        let batches = self.batches.iter().map(batch).collect();
+        StoredSnapshot { through: self.through, since: self.since.clone(), views: self.views.clone(), batches }
+    }
+}
+
+fn ranges() -> impl Iterator<Item = (usize, PlaceRange)> {
+    PlaceRange::ALL.split(SHARDS).enumerate()
+}
+
+fn end_of(chain: &[Snapshot]) -> Time {
+    chain.last().map_or(Time::MIN, |last| last.through)
+}
+
+impl Simulation<'_> {
+    /// At a commit, perhaps begins a checkpoint, or ends one that began at an earlier commit.
+    pub(super) fn tend_checkpoints(&mut self) {
+        if self.disks.is_scripted {
+            return;
+        }
+        if self.disks.target > self.disks.saved && self.random.random_bool(0.6) {
+            self.save_checkpoint();
+        } else if self.disks.target == self.disks.saved && self.random.random_bool(0.3) {
+            self.disks.target = self.time();
+        }
+    }
+
+    pub(super) fn save_checkpoint(&mut self) {
+        let Disks { saved, target, .. } = self.disks;
+        for (shard, range) in ranges() {
+            // Now and then an owner fails to do its part.
+            let image = self.workers[self.owners[shard] as usize].image(target);
+            let Some(image) = image.filter(|_| self.disks.is_scripted || self.random.random_bool(0.99)) else {
+                continue;
+            };
+            let chain = &mut self.disks.chains[shard];
+            if end_of(chain) != saved || !image.can_follow(saved) || self.random.random_bool(0.15) {
+                chain.clear();
+            }
+            self.seen.increments += usize::from(!chain.is_empty());
+            let plan = image.plan_snapshot(range, chain.last().map(|parent| (saved, &parent.views)));
+            let batches = plan.batches.into_iter().map(|(spine, batch)| (spine, Vec::from_iter(batch.flatten())));
+            let batches = batches.filter(|(_, chunks)| !chunks.is_empty()).collect();
+            chain.push(Snapshot { through: target, since: plan.since, views: plan.views, batches });
+        }
+        self.disks.saved = target;
+        let oldest = self.disks.chains.iter().map(|chain| end_of(chain)).min().unwrap();
+        self.disks.log.retain(|(_, batch)| batch.max_time() > oldest);
+    }
+
+    /// Gives each worker what it lacks: most shards from their snapshots, and some only from the tables in them.
+    pub(super) fn load_workers(&mut self) {
+        let restoring = *[0.0, 0.9, 1.0, 1.0].choose(&mut self.random).unwrap();
+        let since = self.since().min(self.disks.saved);
+        for worker in &mut self.workers {
+            let wanted = worker.restorable();
+            let mut restored = Vec::new();
+            for (shard, range) in ranges().filter(|(_, range)| wanted.covers(*range)) {
+                let chain = &self.disks.chains[shard];
+                if self.disks.is_scripted || self.random.random_bool(restoring) {
+                    restored.push((range, chain.iter().map(Snapshot::unread).collect()));
+                    continue;
+                }
+                for Snapshot { since, batches, .. } in chain {
+                    for (&spine, &since) in since {
+                        let schema = self.plan.saved_schema(SpineId(spine)).unwrap();
+                        worker.load(SpineId(spine), Batch::empty(&schema), since);
+                    }
+                    for (spine, chunks) in batches {
+                        let Some(schema) = self.plan.saved_schema(SpineId(*spine)) else { continue };
+                        worker.load(SpineId(*spine), Batch::from_chunks(&schema, chunks.clone()).unwrap(), Time::MIN);
+                    }
+                }
+            }
+            worker.restore(restored).unwrap();
+            for (shard, range) in ranges().filter(|(_, range)| wanted.covers(*range)) {
+                let after = end_of(&self.disks.chains[shard]);
+                for (spine, batch) in self.disks.log.iter().filter(|(_, batch)| batch.max_time() > after) {
+                    worker.load(*spine, batch.slice(range), Time::MIN);
+                }
+            }
+            worker.rebuild(since);
+        }
+    }
+}

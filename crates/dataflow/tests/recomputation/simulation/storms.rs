@@ -1,0 +1,86 @@
+//! Workers that lose everything in turn, far more often than their views take to build.
+
+use dataflow::local::LocalExchange;
+use dataflow::{Routes, Step, WorkerId};
+use trace::{PlaceRange, Time};
+
+use super::{SHARDS, Seen, Simulation, Weather};
+
+const WORKERS: u32 = 3;
+/// The tables then have some hundreds of rows.
+const FILLING_TICKS: usize = 60;
+/// A build that nothing disturbs would last through this many failures, so every worker fails twice meanwhile.
+const FAILURES_A_BUILD: usize = 2 * WORKERS as usize;
+/// A row costs a pass, so with input in every tick the views would fall behind even if nothing failed.
+const TICKS_AN_INPUT: usize = 7;
+const MAX_FAILURES: usize = 8 * FAILURES_A_BUILD;
+
+impl Simulation<'_> {
+    /// Says whether views that are built from nothing come to be readable, and checks them if so.
+    pub fn run_storm(seed: u64, weather: Weather, saves_checkpoints: bool, seen: &mut Seen) -> bool {
+        let mut run = Simulation::new(seed, weather, crate::views::VIEWS, seen);
+        run.disks.is_scripted = true;
+        run.fail_all();
+        while run.committed.len() <= FILLING_TICKS {
+            run.open();
+            run.settle();
+        }
+        run.fail_all();
+        let calm_steps = std::iter::from_fn(|| run.step_all().then_some(())).count();
+        run.fail_all();
+        for victim in (0..WORKERS as usize).cycle().take(MAX_FAILURES) {
+            // Half of the work between two failures comes after the checkpoint.
+            for is_first_half in [true, false] {
+                run.tick();
+                (0..calm_steps / FAILURES_A_BUILD / 2).for_each(|_| _ = run.step_all());
+                if saves_checkpoints && is_first_half {
+                    run.disks.target = run.time();
+                    run.tick();
+                    run.save_checkpoint();
+                }
+            }
+            let time = run.time();
+            if run.views.clone().into_keys().all(|view| run.check(view, time)) {
+                return true;
+            }
+            run.workers[victim].clear();
+            run.enter_unmoved();
+        }
+        false
+    }
+
+    fn fail_all(&mut self) {
+        self.workers = Vec::from_iter((0..WORKERS).map(|_| dataflow::Worker::new(self.weather.tuning)));
+        assert_eq!(self.disks.saved, Time::MIN, "no view may come from a snapshot");
+        self.enter_unmoved();
+    }
+
+    /// Begins a generation in which every worker has its usual shards, and steps until the tables are loaded.
+    fn enter_unmoved(&mut self) {
+        self.owners = std::array::from_fn(|shard| shard as u32 % WORKERS);
+        let routes = Routes::new(PlaceRange::ALL.split(SHARDS).zip(self.owners.map(WorkerId))).unwrap();
+        let start = self.time();
+        for ((me, exchange), worker) in (0..).zip(LocalExchange::connect(&[WORKERS], 1 << 20)).zip(&mut self.workers) {
+            worker.enter(routes.clone(), WorkerId(me), Box::new(exchange), start, self.plan.clone());
+        }
+        self.loading = self.workers.len();
+        self.rebuilding = self.workers.len();
+        self.load_workers();
+        while self.loading > 0 {
+            assert!(self.step_all(), "the workers are stuck");
+        }
+    }
+
+    /// Steps no further than one tick needs, and commits it.
+    fn tick(&mut self) {
+        self.open_with(if self.committed.len().is_multiple_of(TICKS_AN_INPUT) { &["a"] } else { &[] });
+        while !self.uncommitted.is_empty() {
+            assert!(self.step_all(), "a tick is stuck");
+            self.commit();
+        }
+    }
+
+    fn step_all(&mut self) -> bool {
+        (0..self.workers.len()).filter(|&worker| self.step(worker) == Step::Busy).count() > 0
+    }
+}

@@ -1,0 +1,137 @@
+//! Restores a dump. It succeeds only once each table has been read back, and found to hold exactly the dump's rows.
+//!
+//! What the cluster remembers of earlier runs only keeps rows from being doubled. It is never taken as proof that they
+//! are still there.
+
+use std::path::Path;
+
+use anyhow::{Context, Result, bail, ensure};
+use client::{Cluster, Failure};
+use xxhash_rust::xxh3::xxh3_128;
+
+use super::digest::{Digest, checksum};
+use super::read::{self, Parts};
+use super::send::{has_begun, send};
+use super::{Definition, Format, Manifest, definitions, is_empty, report_loaded, signed_rows};
+use crate::output::say;
+
+/// Reading a table back starts over if a node fails. After this many tries, running the command again does the same.
+const MAX_READS: usize = 5;
+
+struct Restore<'a> {
+    cluster: &'a Cluster,
+    dir: &'a Path,
+    /// Tells this dump's producers from any other's.
+    identity: u128,
+}
+
+/// Views and indexes come last, since building one is quicker than keeping it up to date through the load.
+pub async fn run(cluster: &Cluster, dir: &Path, label: &str) -> Result<()> {
+    let Manifest { mut relations, time, checksums, .. } = manifest(dir)?;
+    for (file, expected) in &checksums {
+        let path = dir.join(file);
+        ensure!(
+            checksum(&path)? == *expected,
+            "{} is not as it was dumped, so nothing was restored. If it was edited on purpose, load it with --table",
+            path.display()
+        );
+    }
+    let restore = Restore { cluster, dir, identity: xxh3_128(format!("{time} {checksums:?} {label:?}").as_bytes()) };
+    let mut client = cluster.client(0);
+    let present = definitions(&mut client).await?;
+    for relation in &mut relations {
+        // Older dumps may have an index whose statement leaves its name to chance.
+        relation.sql = sql::with_name(&relation.sql, &relation.name);
+        let Some(existing) = present.iter().find(|other| other.name == relation.name) else { continue };
+        let name = &relation.name;
+        ensure!(
+            existing.sql == relation.sql,
+            "the cluster has another \"{name}\" than the dump has, so nothing was restored; drop it first"
+        );
+        if existing.is_table {
+            restore.load_name(existing).await?;
+        }
+    }
+    relations.sort_by_key(|relation| !relation.is_table);
+    for relation in &relations {
+        if !present.iter().any(|other| other.name == relation.name) {
+            say!("Creating {}", relation.name);
+            client.execute(&relation.sql).await.with_context(|| format!("cannot create {}", relation.name))?;
+        }
+        if relation.is_table {
+            let created = definitions(&mut client).await?.into_iter().find(|it| it.name == relation.name);
+            let created = created.with_context(|| format!("{} has just been dropped", relation.name))?;
+            restore
+                .fill(&created, &relation.files)
+                .await
+                .with_context(|| format!("cannot restore {}", relation.name))?;
+        }
+    }
+    say!("Restored the dump of time {time}.");
+    Ok(())
+}
+
+impl Restore<'_> {
+    /// The name under which to send the rows of `table`: a new one if it is empty, and else that of the last attempt.
+    async fn load_name(&self, table: &Definition) -> Result<String> {
+        let name = |attempt: u64| format!("restore {} {:032x} {attempt}", table.oid, self.identity);
+        loop {
+            let mut attempts = 0;
+            while has_begun(self.cluster, &name(attempts)).await? {
+                attempts += 1;
+            }
+            if is_empty(self.cluster, &table.name).await? {
+                return Ok(name(attempts));
+            }
+            // The first batch of a run that was killed may have arrived only now.
+            if !has_begun(self.cluster, &name(attempts)).await? {
+                return attempts.checked_sub(1).map(name).with_context(|| {
+                    let name = &table.name;
+                    format!("\"{name}\" already has rows that are not from this dump; drop it first")
+                });
+            }
+        }
+    }
+
+    async fn fill(&self, definition: &Definition, files: &[String]) -> Result<()> {
+        let table = definition.table()?;
+        let mut parts: Parts = Box::new(std::iter::empty());
+        for path in files.iter().map(|file| self.dir.join(file)) {
+            let more = read::parts(&path, Format::of(&path)?, &table);
+            parts = Box::new(parts.chain(more.with_context(|| format!("cannot read {}", path.display()))?));
+        }
+        let name = self.load_name(definition).await?;
+        let tally = send(self.cluster, &name, &table, parts, Some(Digest::default())).await?;
+        ensure!(
+            tally.digest == Some(self.read_back(&table.name).await?),
+            "it does not hold what the dump holds, as its rows have been changed since they were first loaded; \
+             drop it first"
+        );
+        report_loaded(&tally, self.dir, &table.name);
+        Ok(())
+    }
+
+    async fn read_back(&self, table: &str) -> Result<Digest> {
+        let mut client = self.cluster.client(0);
+        for attempt in 1..=MAX_READS {
+            let mut digest = Digest::default();
+            match client.query(&format!("SELECT * FROM {}", signed_rows(table)), None, |rows| digest.add(&rows)).await {
+                Ok(()) => return Ok(digest),
+                Err(Failure::Refused(_) | Failure::Broken(_)) if attempt < MAX_READS => client.move_on().await,
+                Err(failure) => bail!("its rows are loaded, but cannot be read back: {failure}. Run this again"),
+            }
+        }
+        unreachable!("the last attempt returns")
+    }
+}
+
+fn manifest(dir: &Path) -> Result<Manifest> {
+    let path = dir.join(Manifest::FILE);
+    ensure!(path.exists(), "{} is not a whole dump, as it has no {}", dir.display(), Manifest::FILE);
+    let bytes = std::fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
+    let json: serde_json::Value =
+        serde_json::from_slice(&bytes).with_context(|| format!("{} is damaged", path.display()))?;
+    let (found, known) = (&json["format"], Manifest::FORMAT);
+    ensure!(*found == known, "the dump has format {found}, and this version reads {known}; use the one that wrote it");
+    serde_json::from_value(json).with_context(|| format!("{} is damaged", path.display()))
+}

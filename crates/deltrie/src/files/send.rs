@@ -1,0 +1,217 @@
+//! Sends rows to a table so that sending them again adds only what is missing.
+//!
+//! The rows go as the numbered batches of a series of producers. A node remembers every batch of each, so the cluster
+//! itself knows how far a load came. A later run sends them all again, and is refused at the first that differs.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use arrow::array::RecordBatch;
+use client::{Acknowledgements, Cluster, Failure, OutOfSequence, Producer};
+use indicatif::{HumanCount, ProgressBar};
+use sql::Relation;
+use tokio::sync::{mpsc, oneshot};
+
+use super::digest::Digest;
+use super::read::{Part, Parts};
+use super::{counted, exact, progress_bar};
+use crate::output::remark;
+
+/// A progress bar has this many steps.
+const STEPS: u64 = 10_000;
+/// A node remembers a producer's last 1,024 batches, and can compare no others.
+const MAX_PRODUCER_BATCHES: u64 = 1_000;
+/// Well under what a node accepts, so that even a small one has room for it.
+const MAX_BATCH_BYTES: usize = 16 << 20;
+
+const CHANGED: &str = "a file with this name and this first row was loaded before, but went on differently. \
+     To load all of this one as well, give it a --label";
+
+/// What has been sent.
+#[derive(Clone, Copy, Default)]
+pub struct Tally {
+    /// Rows that earlier runs loaded.
+    pub before: u64,
+    /// Rows that this one did.
+    pub now: u64,
+    /// Of all those rows, if it was asked for.
+    pub digest: Option<Digest>,
+}
+
+/// Whether any rows have been saved under the name `load`.
+pub async fn has_begun(cluster: &Cluster, load: &str) -> Result<bool> {
+    Ok(cluster.client(0).last_saved(&producer_name(load, 0)).await? > 0)
+}
+
+fn producer_name(load: &str, index: u64) -> String {
+    format!("{load} {index}")
+}
+
+/// Sends `parts` under the name `load`, and adds them to `digest` if there is one.
+pub async fn send(
+    cluster: &Cluster,
+    load: &str,
+    table: &Arc<Relation>,
+    parts: Parts,
+    digest: Option<Digest>,
+) -> Result<Tally> {
+    let bar = progress_bar("{prefix} {wide_bar} {percent}%  {msg}  {eta} left").with_prefix(table.name.clone());
+    bar.set_length(STEPS);
+    let batches = Batches {
+        parts,
+        table: table.clone(),
+        now: if table.has_default_of_now() { Some(first_time(cluster, load, table).await?) } else { None },
+        converted: VecDeque::new(),
+        tally: Tally { digest, ..Tally::default() },
+    };
+    let outcome = send_batches(cluster, load, batches, &bar).await;
+    bar.finish_and_clear();
+    outcome
+}
+
+/// When the load was first run, so that each run fills in the same `now()`. An empty batch is sent under a name of its
+/// own, and the cluster answers a batch with its first time.
+async fn first_time(cluster: &Cluster, load: &str, table: &Relation) -> Result<node::Time> {
+    let schema = table.signed_schema();
+    let (reply, time) = oneshot::channel();
+    let (output, input) = mpsc::channel(1);
+    output.send((RecordBatch::new_empty(schema.clone()), reply)).await?;
+    drop(output);
+    Producer::new(cluster.client(0), format!("{load} time"), &table.name, &schema, Replies).run(input).await?;
+    Ok(node::Time(time.await?))
+}
+
+async fn send_batches(cluster: &Cluster, load: &str, mut batches: Batches, bar: &ProgressBar) -> Result<Tally> {
+    for index in 0.. {
+        let name = producer_name(load, index);
+        let mut client = cluster.client(0);
+        let saved = client.last_saved(&name).await?;
+        let table = &batches.table;
+        let producer = Producer::new(client, name, &table.name, &table.signed_schema(), Progress(bar.clone()));
+
+        let (output, input) = mpsc::channel(2);
+        let feeding = tokio::task::spawn_blocking(move || batches.feed(saved, &output).map(|sent| (batches, sent)));
+        match producer.run(input).await {
+            Err(error) if error.is::<OutOfSequence>() => Err(error.context(CHANGED)),
+            outcome => outcome,
+        }?;
+        let sent;
+        (batches, sent) = feeding.await??;
+        ensure!(sent >= saved, CHANGED);
+        if sent < MAX_PRODUCER_BATCHES {
+            break;
+        }
+    }
+    Ok(batches.tally)
+}
+
+/// A file's rows as signed batches of its table. The same file always gives the same batches.
+struct Batches {
+    parts: Parts,
+    table: Arc<Relation>,
+    /// For a `DEFAULT now()`.
+    now: Option<node::Time>,
+    /// What is left of the last part.
+    converted: VecDeque<Part>,
+    tally: Tally,
+}
+
+impl Batches {
+    /// Passes on one producer's batches, of which the first `saved` are in already. Says how many there were.
+    fn feed(&mut self, saved: u64, output: &mpsc::Sender<(RecordBatch, (f64, u64))>) -> Result<u64> {
+        let mut sent = 0;
+        while sent < MAX_PRODUCER_BATCHES {
+            let done = self.tally.before + self.tally.now;
+            let stopped = |error: anyhow::Error| match done {
+                0 => anyhow!("{error:#}. This run loaded nothing"),
+                _ => anyhow!(
+                    "{error:#}. The first {} rows are in; correct the rest, and run this again",
+                    HumanCount(done)
+                ),
+            };
+            let Some(Part { rows, share }) = self.next(done).map_err(stopped)? else { break };
+            let count = rows.num_rows() as u64;
+            sent += 1;
+            *(if sent <= saved { &mut self.tally.before } else { &mut self.tally.now }) += count;
+            if let Some(digest) = &mut self.tally.digest {
+                digest.add(&rows)?;
+            }
+            output.blocking_send((rows, (share, done + count))).ok().context("the producer has stopped")?;
+        }
+        Ok(sent)
+    }
+
+    fn next(&mut self, rows_before: u64) -> Result<Option<Part>> {
+        if self.converted.is_empty()
+            && let Some(Part { rows, share }) = self.parts.next().transpose()?
+        {
+            let signed = self.table.assign(&self.decoded(&rows)?, self.now);
+            let signed = signed.map_err(|error| anyhow!(renumbered(error.message, rows_before)))?;
+            self.converted.extend(cut_to_size(signed).into_iter().map(|rows| Part { rows, share }));
+        }
+        Ok(self.converted.pop_front())
+    }
+
+    fn decoded(&self, rows: &RecordBatch) -> Result<RecordBatch> {
+        let mut columns = Vec::new();
+        for (field, column) in rows.schema_ref().fields().iter().zip(rows.columns()) {
+            let column = match self.table.schema.field_with_name(field.name()) {
+                Ok(target) => exact::decode(column, target.data_type())?,
+                Err(_) => column.clone(),
+            };
+            columns.push((field.name(), column));
+        }
+        Ok(RecordBatch::try_from_iter(columns)?)
+    }
+}
+
+/// One row is never too large, since a table takes none that a batch could not hold.
+fn cut_to_size(rows: RecordBatch) -> Vec<RecordBatch> {
+    let half = rows.num_rows() / 2;
+    if half == 0 || super::size_bytes(&rows) <= MAX_BATCH_BYTES {
+        return vec![rows];
+    }
+    [rows.slice(0, half), rows.slice(half, rows.num_rows() - half)].into_iter().flat_map(cut_to_size).collect()
+}
+
+/// A table counts the rows of a batch from 0. People count those of a file from 1.
+fn renumbered(message: String, rows_before: u64) -> String {
+    let renumber = || {
+        let (column, rest) = message.split_once(", but row ")?;
+        let (row, value) = rest.split_once(' ')?;
+        Some(format!("{column}, but row {} {value}", rows_before + row.parse::<u64>().ok()? + 1))
+    };
+    renumber().unwrap_or(message)
+}
+
+/// Passes each batch's time to whoever sent it.
+struct Replies;
+
+impl Acknowledgements for Replies {
+    type Tag = oneshot::Sender<u64>;
+
+    fn acknowledged(&mut self, reply: Self::Tag, time: u64) {
+        _ = reply.send(time);
+    }
+
+    fn interrupted(&mut self, failure: &Failure) {
+        remark!("{failure}; trying another node");
+    }
+}
+
+struct Progress(ProgressBar);
+
+impl Acknowledgements for Progress {
+    /// The share of the file, and the rows, that are in with a batch.
+    type Tag = (f64, u64);
+
+    fn acknowledged(&mut self, (share, rows): Self::Tag, _time: u64) {
+        self.0.set_position((share * STEPS as f64) as u64);
+        self.0.set_message(counted(rows));
+    }
+
+    fn interrupted(&mut self, failure: &Failure) {
+        self.0.suspend(|| remark!("{failure}; trying another node"));
+    }
+}

@@ -1,0 +1,38 @@
+//! `DROP PRODUCER`. It takes effect at once, in or out of a transaction.
+//!
+//! Nothing else ever forgets a producer's last number: if age did, a batch that is sent again would take effect twice.
+
+use sql::{DropProducer, Error, Result, Rights, SqlState};
+
+use super::connection::Connection;
+use crate::access::Caller;
+
+const UNDEFINED_OBJECT: SqlState = SqlState::new(b"42704");
+
+impl Connection {
+    pub async fn drop_producer(&mut self, statement: &DropProducer) -> Result<()> {
+        let DropProducer { name, user, if_exists } = statement;
+        let caller = self.caller.clone();
+        let user = user.as_deref().unwrap_or(&caller.name);
+        let needed = if user == &*caller.name { Rights::Write } else { Rights::Administer };
+        self.begin_change(needed)?;
+        let producer = Caller::producer_of(user, name)?;
+        let node = self.gateway.node.clone();
+        let last_saved = self.interrupt.guard(&mut self.wire, node.last_saved(&producer)).await?;
+        self.require(needed)?;
+        if last_saved.is_none() {
+            let message = format!("producer \"{name}\" does not exist");
+            if !if_exists {
+                return Err(Error::new(UNDEFINED_OBJECT, message));
+            }
+            self.wire.put_notice("NOTICE", &format!("{message}, skipping"));
+            return Ok(());
+        }
+        node.producer(&producer, caller.permission()).await?.erase().await?;
+        tracing::info!(by = &*caller.name, producer = name, user, "dropped a producer");
+        if self.transaction.is_explicit() {
+            self.wire.put_notice("NOTICE", "DROP PRODUCER has taken effect, and ROLLBACK won't undo it");
+        }
+        Ok(())
+    }
+}

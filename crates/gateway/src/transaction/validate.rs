@@ -1,0 +1,138 @@
+//! Finds out whether what others have committed since a transaction's snapshot conflicts with it.
+//!
+//! The transaction locks the tables concerned, reads their net changes since its snapshot, and writes under that lock.
+//! If none is to a row that it replaces or removes, no update is lost: the first to commit wins. If none is selected by
+//! any of its scans either, it would have read the same at its commit, so transactions are serializable in the order of
+//! their commits. One that only reads takes its place at its snapshot, and never fails.
+
+use std::collections::{BTreeMap, HashSet};
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use datafusion::execution::memory_pool::MemoryReservation;
+use futures::{StreamExt, TryStreamExt, stream};
+use node::Reading;
+use parking_lot::Mutex;
+use sql::{Catalog, Error, Identity, Kind, Relation, RelationId, Result, Scan, Source, SqlState};
+
+use super::overlay::diffs;
+
+/// Beyond this many scans of one relation, or this many keys in them, all of it counts as read. That bounds a
+/// transaction's memory, and the time for which its commit holds a lock.
+const MAX_SCANS: usize = 64;
+const MAX_KEYS: usize = 10_000;
+/// Each check is a round trip to some owners, and the lock is held until the last is back.
+const CHECKS_AT_ONCE: usize = 16;
+
+/// The scans that a transaction has run.
+#[derive(Default)]
+pub struct ReadSet(Mutex<BTreeMap<RelationId, Vec<Arc<Scan>>>>);
+
+impl ReadSet {
+    pub fn add(&self, scan: &Arc<Scan>) -> Result<()> {
+        let mut by_relation = self.0.lock();
+        let scans = by_relation.entry(scan.relation().id).or_default();
+        // The counts of changes are not those of the contents, so a condition on counts would pass changes over.
+        scans.push(if scan.filters_by_count() { Arc::new(scan.whole_rows()?) } else { scan.clone() });
+        let keys: usize = scans.iter().filter_map(|scan| Some(scan.keys()?.first()?.len())).sum();
+        if scans.len() > MAX_SCANS || keys > MAX_KEYS {
+            *scans = vec![Arc::new(Scan::everything(scan.relation())?)];
+        }
+        Ok(())
+    }
+
+    /// Forgets the relations that are gone from `catalog`, having been dropped by this transaction.
+    pub fn forget_dropped(&self, catalog: &Catalog) {
+        self.0.lock().retain(|relation, _| catalog.by_id(*relation).is_some());
+    }
+}
+
+/// What must not have changed.
+pub struct Checks {
+    scans: Vec<Arc<Scan>>,
+    /// The batches that replace or remove rows. Adding rows to a bag conflicts with nothing.
+    writes: BTreeMap<RelationId, (Arc<Relation>, Vec<RecordBatch>)>,
+}
+
+impl Checks {
+    pub fn new(reads: Option<&ReadSet>, writes: &[(Arc<Relation>, RecordBatch)]) -> Self {
+        let scans = reads.map_or_else(Vec::new, |reads| reads.0.lock().values().flatten().cloned().collect());
+        let mut checks = Self { scans, writes: BTreeMap::new() };
+        for (table, batch) in writes {
+            if diffs(batch).iter().any(|&diff| overwrites(table, diff)) {
+                checks.writes.entry(table.id).or_insert_with(|| (table.clone(), Vec::new())).1.push(batch.clone());
+            }
+        }
+        checks
+    }
+
+    pub fn relations(&self) -> impl Iterator<Item = &Arc<Relation>> {
+        self.scans.iter().map(|scan| scan.relation()).chain(self.writes.values().map(|(table, _)| table))
+    }
+
+    /// Fails with SQLSTATE 40001 if any of it differs between the two times, or if that can no longer be told.
+    pub async fn run(&self, snapshot: &Reading, latest: &Reading, memory: &MemoryReservation) -> Result<()> {
+        if snapshot.time() == latest.time() {
+            return Ok(());
+        }
+        // A table that is newer than the snapshot can only have been written blindly.
+        for (table, batches) in self.writes.values().filter(|(table, _)| snapshot.catalog().by_id(table.id).is_some()) {
+            check_writes(snapshot, latest, table, batches, &memory.new_empty()).await?;
+        }
+        let checks = Vec::from_iter(self.scans.iter().map(|scan| check_scan(snapshot, latest, scan)));
+        stream::iter(checks).buffer_unordered(CHECKS_AT_ONCE).try_collect().await
+    }
+}
+
+/// Whether a row with this count takes the place of one that `table` holds.
+fn overwrites(table: &Relation, diff: i64) -> bool {
+    diff < 0 || diff > 0 && table.kind == Kind::UpsertTable
+}
+
+async fn check_writes(
+    snapshot: &Reading,
+    latest: &Reading,
+    table: &Arc<Relation>,
+    batches: &[RecordBatch],
+    memory: &MemoryReservation,
+) -> Result<()> {
+    let identity = Identity::new(table)?;
+    let identities = identity.of_all(batches, memory)?;
+    let rows = identities.iter().zip(batches).flat_map(|(rows, batch)| rows.iter().zip(diffs(batch)));
+    let written: HashSet<_> = rows.filter(|(_, diff)| overwrites(table, **diff)).map(|(row, _)| row.data()).collect();
+    let mut changes = snapshot.changes_until(latest, Arc::new(Scan::near(table, batches)?));
+    while let Some(batch) = changes.try_next().await.map_err(unchecked)? {
+        let changed = identity.of(&batch)?;
+        if changed.iter().zip(diffs(&batch)).any(|(row, &diff)| overwrites(table, diff) && written.contains(row.data()))
+        {
+            let detail = format!("Another write has changed a row of \"{}\" that this one changes.", table.name);
+            return Err(conflict("concurrent update", detail));
+        }
+    }
+    Ok(())
+}
+
+async fn check_scan(snapshot: &Reading, latest: &Reading, scan: &Arc<Scan>) -> Result<()> {
+    let mut changes = snapshot.changes_until(latest, scan.clone());
+    while let Some(batch) = changes.try_next().await.map_err(unchecked)? {
+        if batch.num_rows() > 0 {
+            let detail = format!("Another write has changed what this one read of \"{}\".", scan.relation().name);
+            return Err(conflict("read/write dependencies among transactions", detail));
+        }
+    }
+    Ok(())
+}
+
+/// The changes can't be read: the snapshot has lapsed, a relation is gone, or a new row makes a scan fail.
+fn unchecked(error: Error) -> Error {
+    match error.sqlstate {
+        node::UNAVAILABLE | SqlState::OUT_OF_MEMORY => error,
+        _ => conflict("changes that can't be checked", error.message),
+    }
+}
+
+fn conflict(cause: &str, detail: String) -> Error {
+    Error::new(SqlState::SERIALIZATION_FAILURE, format!("could not serialize access due to {cause}"))
+        .with_detail(detail)
+        .with_hint("Nothing was applied. Run the transaction again.")
+}

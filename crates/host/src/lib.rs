@@ -1,0 +1,128 @@
+//! Threads and sockets, or their stand-ins when nodes are simulated.
+//!
+//! The simulation runs whole nodes in one thread, so that a seed decides the order of everything. Code that a node runs
+//! therefore starts threads only through this crate. It needs nothing from here for clocks, random numbers or files,
+//! which the simulation replaces in the C library.
+//!
+//! Unless a [`Simulator`] is installed, which `deltrie` never does, each function is just what its name says.
+
+use std::io;
+use std::sync::{Arc, OnceLock};
+use std::task::{Context, Wake, Waker};
+use std::thread::{self, Thread};
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::sync::mpsc;
+use tokio::task::JoinHandle;
+
+/// One end of a simulated connection.
+pub trait Socket: AsyncRead + AsyncWrite + Send + Unpin {}
+
+impl<T: AsyncRead + AsyncWrite + Send + Unpin> Socket for T {}
+
+/// The connections that arrive at a simulated port.
+pub type Arrivals = mpsc::UnboundedReceiver<Box<dyn Socket>>;
+
+/// A mistake that the simulation can switch on, to show that its checks would catch it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Bug {
+    /// Files are deleted before the names of those that replace them are durable.
+    EarlyDeletion,
+    /// Saved views are taken to be as new as the tables.
+    StaleViews,
+    /// A file gets its final name without having been synced.
+    UnsyncedPublication,
+}
+
+/// The world around simulated nodes. Each call is on behalf of the node that is running.
+pub trait Simulator: Sync {
+    /// How long the next piece of work on another thread takes.
+    fn work_time(&self) -> Duration;
+    fn listen(&self) -> Arrivals;
+    fn connect(&self, host: &str) -> BoxFuture<'static, io::Result<Box<dyn Socket>>>;
+    fn resident_bytes(&self) -> u64;
+    /// Names the program that the node runs.
+    fn build_id(&self) -> u64;
+    /// See [`scaled`].
+    fn scale_divisor(&self) -> u64;
+    fn planted_bug(&self) -> Option<Bug>;
+}
+
+static SIMULATOR: OnceLock<&'static dyn Simulator> = OnceLock::new();
+
+/// Has every node of this process simulated, from now on.
+pub fn install(simulator: &'static dyn Simulator) {
+    assert!(SIMULATOR.set(simulator).is_ok(), "a process has one simulator");
+}
+
+pub fn simulator() -> Option<&'static dyn Simulator> {
+    SIMULATOR.get().copied()
+}
+
+/// Always false in a release build, which therefore does not contain the bug.
+pub fn is_planted(bug: Bug) -> bool {
+    cfg!(debug_assertions) && simulator().is_some_and(|simulator| simulator.planted_bug() == Some(bug))
+}
+
+/// A threshold of size. The simulation lowers it, so that a few rows take the paths that millions would.
+pub fn scaled(threshold: u64) -> u64 {
+    simulator().map_or(threshold, |simulator| threshold.div_ceil(simulator.scale_divisor()))
+}
+
+/// As [`tokio::task::spawn_blocking`]: `work` is done even if the handle is dropped.
+pub fn spawn_blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> JoinHandle<T> {
+    if simulator().is_none() {
+        return tokio::task::spawn_blocking(work);
+    }
+    tokio::spawn(async {
+        // Others may run both before it takes effect and before that is heard of.
+        take_time().await;
+        let outcome = work();
+        take_time().await;
+        outcome
+    })
+}
+
+/// Runs `work` on a thread of its own, which it may block. It must call [`take_time`] or [`sleep`] between
+/// its steps.
+pub fn spawn_thread(thread: thread::Builder, work: impl Future<Output = ()> + Send + 'static) -> io::Result<()> {
+    if simulator().is_some() {
+        tokio::spawn(work);
+        return Ok(());
+    }
+    let run = move || {
+        let waker = Waker::from(Arc::new(Unpark(thread::current())));
+        let mut work = std::pin::pin!(work);
+        while work.as_mut().poll(&mut Context::from_waker(&waker)).is_pending() {
+            thread::park();
+        }
+    };
+    thread.spawn(run).map(drop)
+}
+
+struct Unpark(Thread);
+
+impl Wake for Unpark {
+    fn wake(self: Arc<Self>) {
+        self.0.unpark();
+    }
+}
+
+/// Blocks a thread that [`spawn_thread`] has started.
+pub async fn sleep(time: Duration) {
+    match simulator() {
+        None => thread::sleep(time),
+        Some(_) => tokio::time::sleep(time).await,
+    }
+}
+
+/// In a simulation, lets others run for as long as a step of work takes. Real work takes its time by itself.
+pub async fn take_time() {
+    match simulator().map(Simulator::work_time) {
+        None => {}
+        Some(Duration::ZERO) => tokio::task::yield_now().await,
+        Some(time) => tokio::time::sleep(time).await,
+    }
+}

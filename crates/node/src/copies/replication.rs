@@ -1,0 +1,152 @@
+//! The state of replication: the disk, and how far checkpoints have come.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use control::{CheckpointVote, Checkpoints, Control, Space};
+use exchange::Network;
+use parking_lot::Mutex;
+use store::{Folder, Store, TickRecord, Usage};
+use tokio::sync::watch;
+
+use super::keeper::Keeping;
+use crate::core::{Core, Progress, blocking};
+use crate::memory::{Mark, Memory};
+use crate::workers::Workers;
+
+const DISK_WATCH_PERIOD: Duration = Duration::from_millis(250);
+/// A tick that nothing hinders is logged within this long of the last, at any load.
+const TICK_DUE: Duration = Duration::from_millis(200);
+/// Files are still written and copied, a step at a time, while ticks stand still.
+const MAX_GIVING_WAY: Duration = Duration::from_millis(500);
+
+/// This node's replicas. Nothing else touches its store.
+pub struct Replication {
+    pub(super) control: Control,
+    pub(super) progress: watch::Receiver<Progress>,
+    pub(super) network: Network,
+    pub(super) workers: Arc<Workers>,
+    pub(super) memory: Arc<Memory>,
+    pub(super) store: Store,
+    pub(super) keeping: Mutex<Keeping>,
+    /// Weighed after each tick's record, and a few times a second besides.
+    pub(super) disk: Mutex<Usage>,
+    folder: Folder,
+    last_sync_micros: AtomicU64,
+    /// When the last tick was logged.
+    last_logged: watch::Sender<Instant>,
+}
+
+impl Replication {
+    /// Begins to watch the disk, and to supply other nodes from it.
+    pub fn start(
+        core: &Core,
+        network: Network,
+        workers: Arc<Workers>,
+        memory: Arc<Memory>,
+        folder: Folder,
+        store: Store,
+    ) -> Arc<Self> {
+        let replication = Arc::new(Self {
+            control: core.control.clone(),
+            progress: core.progress.subscribe(),
+            keeping: Mutex::default(),
+            disk: Mutex::default(),
+            last_sync_micros: AtomicU64::new(0),
+            last_logged: watch::Sender::new(Instant::now()),
+            network,
+            workers,
+            memory,
+            folder,
+            store,
+        });
+        tokio::spawn(replication.clone().watch_disk());
+        super::serve(&replication);
+        replication
+    }
+
+    /// Durably binds the folder to `cluster`. Fails if it belongs to another.
+    pub fn set_cluster(&self, cluster: u128) -> store::Result<()> {
+        self.folder.set_cluster(cluster)
+    }
+
+    /// Starts a generation's part in checkpoints.
+    pub fn enter(&self, checkpoints: Checkpoints) {
+        self.keeping.lock().enter(checkpoints);
+    }
+
+    pub fn checkpoint_vote(&self) -> CheckpointVote {
+        self.keeping.lock().vote
+    }
+
+    /// Writes and syncs a tick. It also weighs the disk, for the tick's vote.
+    pub async fn append(self: Arc<Self>, record: TickRecord) -> store::Result<()> {
+        let started = Instant::now();
+        let replication = self.clone();
+        blocking(move || replication.store.append(&record).and(replication.weigh_disk())).await?;
+        self.last_sync_micros.store(started.elapsed().as_micros() as u64, Relaxed);
+        self.last_logged.send_replace(Instant::now());
+        Ok(())
+    }
+
+    /// Waits while a tick is overdue. It comes before each step of writing or copying a snapshot, since those could take all
+    /// of a machine's cores and network for seconds, and every tick waits for every machine.
+    pub(super) async fn give_way_to_ticks(&self) {
+        let mut logged = self.last_logged.subscribe();
+        if logged.borrow_and_update().elapsed() > TICK_DUE {
+            tokio::select! {
+                biased;
+                // Until a generation's ticks begin, it is they that wait for the files.
+                _ = self.until(|progress| !progress.ticking) => {}
+                _ = tokio::time::timeout(MAX_GIVING_WAY, logged.changed()) => {}
+            }
+        }
+    }
+
+    /// How long the last tick's record took to write and sync.
+    pub fn last_sync(&self) -> Duration {
+        Duration::from_micros(self.last_sync_micros.load(Relaxed))
+    }
+
+    pub fn disk_usage(&self) -> Usage {
+        *self.disk.lock()
+    }
+
+    /// Waits, without a bound, until `holds` is true.
+    pub(super) async fn until(&self, holds: impl FnMut(&Progress) -> bool) -> Progress {
+        if let Ok(progress) = self.progress.clone().wait_for(holds).await {
+            return progress.clone();
+        }
+        // The node is being dropped, and this task with it.
+        std::future::pending().await
+    }
+
+    /// If the disk is full, this frees the ballast, so that a write that has failed finds room the next time.
+    fn weigh_disk(&self) -> store::Result<()> {
+        let usage = self.store.usage()?;
+        self.folder.tend_ballast(usage);
+        *self.disk.lock() = usage;
+        Ok(())
+    }
+
+    /// Runs for as long as the node. A disk that is too full for the consensus log gets no ticks to weigh it by.
+    async fn watch_disk(self: Arc<Self>) {
+        loop {
+            let replication = self.clone();
+            _ = blocking(move || replication.weigh_disk()).await;
+            self.report_space();
+            tokio::time::sleep(DISK_WATCH_PERIOD).await;
+        }
+    }
+
+    /// Says how much more this node could take over.
+    fn report_space(&self) {
+        // What the allocator keeps is given back before writes have to wait.
+        let used_bytes = self.memory.used_bytes().saturating_sub(heap::warm_bytes() as u64);
+        let memory = Space { used_bytes, spare_bytes: self.memory.bytes_at(Mark::Inserts).saturating_sub(used_bytes) };
+        let usage = self.disk_usage();
+        let spare_bytes = usage.spare_bytes().saturating_sub(usage.reserve_bytes());
+        self.control.set_space(memory, Space { used_bytes: usage.log_bytes + usage.snapshot_bytes, spare_bytes });
+    }
+}

@@ -1,0 +1,117 @@
+//! What the driver is told, and what it has done.
+//!
+//! Actions are done in order. [`Action::Plan`] and [`Action::Seal`] are questions: each comes last among its actions,
+//! and its answer must be the next event.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use control::{Checkpoints, Demand, Directive, Open, RoundCost, Trouble};
+use dataflow::{ArrangementId, Input, Plan, SpineId};
+use sql::{Catalog, RelationId};
+use trace::{Batch, Generation, Time};
+
+use super::Report;
+use crate::core::{Progress, Tenure};
+use crate::history::Timing;
+use crate::workers::StepUnderWay;
+use crate::write::{Quota, Sealed};
+
+pub enum Event {
+    Directive(Directive),
+    Report(Generation, Report),
+    /// Answers [`Action::Plan`].
+    Planned(Arc<Catalog>),
+    /// Answers [`Action::Seal`].
+    Sealed(Sealed),
+    /// The disk has no room at all. It is said before a generation is entered.
+    DiskFull,
+    Watch {
+        oldest_step: Option<StepUnderWay>,
+        have_lost_chunks: bool,
+    },
+}
+
+pub enum Action {
+    /// Make `catalog`, which was made from `earlier`, into what `saved` says.
+    Plan {
+        catalog: Arc<Catalog>,
+        earlier: control::Catalog,
+        saved: control::Catalog,
+        set_aside: BTreeSet<u64>,
+    },
+    /// Have the workers compile a plan, and then tell the coordinator that this node is prepared.
+    Prepare(Arc<Plan>),
+    /// End the generation's tasks and links.
+    Leave,
+    /// Say whether this node has left the cluster on purpose.
+    SetDrained(bool),
+    /// Move the workers into a generation, and start its links and tasks.
+    Enter {
+        tenure: Tenure,
+        plan: Arc<Plan>,
+        missed_ticks: bool,
+    },
+    /// Acknowledge the writes of ticks up to `ended`, and queue the others for the new generation.
+    Readmit {
+        ended: Time,
+        tenure: Tenure,
+        missed_ticks: bool,
+    },
+    /// Tell the coordinator that the generation's ticks may begin.
+    Ready(Generation),
+    /// Take a tick's input from admission.
+    Seal {
+        tick: Open,
+        quota: Quota,
+        catalog: Arc<Catalog>,
+        writable: bool,
+    },
+    /// Give each worker its share of a tick's input.
+    Compute {
+        time: Time,
+        shares: Vec<Vec<Input>>,
+    },
+    /// Save a tick's table batches on every replica. [`Report::Synced`] follows.
+    Save {
+        previous: Time,
+        time: Time,
+        tables: Vec<(SpineId, Batch)>,
+    },
+    /// Vote, adding what readers hold, how far checkpoints are, and how much room is left.
+    Vote {
+        generation: Generation,
+        time: Time,
+        updates: usize,
+        backlog: bool,
+        waited: Duration,
+        cost: RoundCost,
+        last_reopened: Time,
+    },
+    /// Tell the workers of a commit. `since` is the coordinator's, and `readable` allows for holds on everything.
+    Commit {
+        time: Time,
+        since: Time,
+        readable: Time,
+        holds: BTreeMap<ArrangementId, Time>,
+        checkpoints: Checkpoints,
+    },
+    SetPlan(Arc<Plan>),
+    /// Let readers and everything else know how far the node has come.
+    Publish(Progress),
+    /// Answer the writes of a committed tick, and count it.
+    Acknowledge {
+        time: Time,
+        demand: Demand,
+        timing: Timing,
+        writes_stand_still: bool,
+    },
+    /// Ask the coordinator for a tick.
+    Wake,
+    Trouble(Generation, Trouble),
+    /// Record that a worker got stuck in a view.
+    Blame(RelationId),
+    /// The node can't go on.
+    Fail(sql::Error),
+}

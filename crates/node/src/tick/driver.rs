@@ -1,0 +1,403 @@
+//! Decides what a node does in each tick. It has no I/O, clocks or threads: events go in, and actions come out.
+//!
+//! The node votes on a tick only once every worker is done with it and its record is synced, and votes in the order of
+//! the ticks. A commit reaches the workers before readers are shown it, and readers before writers are answered. Reports
+//! from a generation that is over are dropped.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use control::{Checkpoints, Commit, Directive, Era, Open, Preparation, Room, RoundCost, Trouble};
+use dataflow::{ArrangementId, Plan, SpineId};
+use exchange::Address;
+use sql::Catalog;
+use trace::{Batch, Generation, Time};
+
+use super::action::{Action, Event};
+use super::intake::Intake;
+use super::recover::Readiness;
+use super::{Report, oldest_readable};
+use crate::core::{Progress, Tenure};
+use crate::history::Timing;
+use crate::read::{self, ticks};
+use crate::workers::StepUnderWay;
+use crate::write::{Quota, Sealed, saved};
+
+/// How often the driver is to be given [`Event::Watch`].
+pub const WATCH_PERIOD: Duration = Duration::from_millis(100);
+/// A stuck worker stalls every node's round, so only its own node can tell where the fault is.
+const LOOKS_UNTIL_STUCK: u32 = 100;
+
+/// The part of the driver's state that ends with a generation.
+struct Run {
+    tenure: Tenure,
+    readiness: Readiness,
+    entered: Instant,
+    has_reported_lost_chunks: bool,
+    open: VecDeque<OpenTick>,
+    /// When the last round ended, before which the next can't have begun.
+    round_ended: Instant,
+    /// The latest tick that one of this node's workers has reopened.
+    last_reopened: Time,
+}
+
+struct OpenTick {
+    time: Time,
+    previous: Time,
+    opened: Instant,
+    updates: usize,
+    backlog: bool,
+    timing: Timing,
+    cost: RoundCost,
+    tables: Vec<(SpineId, Batch)>,
+    workers_with_tables: usize,
+    workers_done: usize,
+    synced: bool,
+    voted: bool,
+}
+
+/// What goes on once a question is answered.
+enum Suspended {
+    Prepare,
+    Enter(Arc<Era>),
+    Open { previous: Time, time: Time },
+    Commit(Commit),
+}
+
+pub struct Driver {
+    address: Address,
+    workers: usize,
+    run: Option<Run>,
+    /// The last generation entered, to which the workers' state and the sealed writes belong.
+    generation: Option<Generation>,
+    /// As it was last published.
+    progress: Progress,
+    catalog: Arc<Catalog>,
+    /// What `catalog` was made from.
+    saved_catalog: control::Catalog,
+    set_aside: BTreeSet<u64>,
+    plan: Arc<Plan>,
+    intake: Intake,
+    /// When subscribers were last shown a time.
+    shown_at: Instant,
+    /// The oldest step under way, and how many times it has been seen.
+    oldest_step: (Option<StepUnderWay>, u32),
+    suspended: Option<Suspended>,
+    actions: Vec<Action>,
+}
+
+impl Driver {
+    pub fn new(now: Instant, address: Address, workers: usize) -> Self {
+        let catalog = Arc::<Catalog>::default();
+        Self {
+            address,
+            workers,
+            run: None,
+            generation: None,
+            progress: Progress::default(),
+            plan: plan_of(&catalog),
+            catalog,
+            saved_catalog: control::Catalog::default(),
+            set_aside: BTreeSet::new(),
+            intake: Intake::new(workers),
+            shown_at: now,
+            oldest_step: (None, 0),
+            suspended: None,
+            actions: Vec::new(),
+        }
+    }
+
+    pub fn on(&mut self, now: Instant, event: Event) -> Vec<Action> {
+        match (self.suspended.take(), event) {
+            (None, Event::Directive(directive)) => self.follow(now, directive),
+            (None, Event::Report(generation, report)) => self.hear(now, generation, report),
+            (None, Event::Watch { oldest_step, have_lost_chunks }) => self.watch(now, oldest_step, have_lost_chunks),
+            (None, Event::DiskFull) => {
+                // The writes that a full disk failed must not fill it again before a vote has said so.
+                let pressure = &mut self.progress.pressure;
+                pressure.inserts = pressure.inserts.min(Room::NONE_YET);
+                pressure.deletes = pressure.deletes.min(Room::NONE_YET);
+            }
+            (Some(Suspended::Open { previous, time }), Event::Sealed(sealed)) => self.open(now, previous, time, sealed),
+            (Some(suspended), Event::Planned(catalog)) => self.adopt(now, catalog, suspended),
+            _ => unreachable!("a question is answered at once, and nothing else is"),
+        }
+        std::mem::take(&mut self.actions)
+    }
+
+    fn follow(&mut self, now: Instant, directive: Directive) {
+        match directive {
+            Directive::Prepare(Preparation { catalog, set_aside }) => {
+                self.set_aside = set_aside;
+                self.ask_for_plan(catalog, Suspended::Prepare);
+            }
+            Directive::Enter(era) => {
+                self.leave(false);
+                if era.catalog.version == self.saved_catalog.version && era.set_aside == self.set_aside {
+                    return self.enter(now, era);
+                }
+                self.set_aside = era.set_aside.clone();
+                self.ask_for_plan(era.catalog.clone(), Suspended::Enter(era));
+            }
+            Directive::Revise(era) => {
+                self.progress.tenure.iter_mut().for_each(|tenure| tenure.era = era.clone());
+                self.publish();
+            }
+            Directive::Open(tick) => self.ask_for_input(tick),
+            Directive::Commit(commit) => self.commit(now, commit),
+            Directive::Excluded { reason, drained } => {
+                tracing::warn!(reason, "the cluster goes on without this node");
+                self.leave(drained);
+            }
+        }
+    }
+
+    fn publish(&mut self) {
+        self.actions.push(Action::Publish(self.progress.clone()));
+    }
+
+    fn leave(&mut self, is_drained: bool) {
+        self.run = None;
+        self.actions.push(Action::Leave);
+        self.progress.tenure = None;
+        self.progress.ticking = false;
+        self.progress.upcoming = None;
+        self.publish();
+        self.actions.push(Action::SetDrained(is_drained));
+    }
+
+    fn ask_for_plan(&mut self, saved: control::Catalog, then: Suspended) {
+        let earlier = std::mem::replace(&mut self.saved_catalog, saved.clone());
+        let set_aside = self.set_aside.clone();
+        self.actions.push(Action::Plan { catalog: self.catalog.clone(), earlier, saved, set_aside });
+        self.suspended = Some(then);
+    }
+
+    fn adopt(&mut self, now: Instant, catalog: Arc<Catalog>, then: Suspended) {
+        self.plan = plan_of(&catalog);
+        self.catalog = catalog;
+        match then {
+            Suspended::Prepare => self.actions.push(Action::Prepare(self.plan.clone())),
+            Suspended::Enter(era) => self.enter(now, era),
+            Suspended::Commit(commit) => {
+                self.actions.push(Action::SetPlan(self.plan.clone()));
+                self.show(now, &commit);
+            }
+            Suspended::Open { .. } => unreachable!("an open tick waits for its input, not for a plan"),
+        }
+    }
+
+    fn enter(&mut self, now: Instant, era: Arc<Era>) {
+        let Some(me) = era.node_at(&self.address) else {
+            return self.actions.push(Action::Fail(sql::Error::internal("told to enter as no member")));
+        };
+        let ended = self.generation.replace(era.generation).map(|last| era.ended_at(last));
+        let missed_ticks = ended != Some(era.start);
+        let tenure = Tenure::new(era, me);
+        self.actions.push(Action::Enter { tenure: tenure.clone(), plan: self.plan.clone(), missed_ticks });
+
+        self.progress.tenure = Some(tenure.clone());
+        self.publish_commit(tenure.era.start, tenure.era.checkpoints);
+        self.actions.push(Action::Readmit { ended: ended.unwrap_or(Time::MIN), tenure: tenure.clone(), missed_ticks });
+        self.run = Some(Run {
+            tenure,
+            readiness: Readiness::default(),
+            entered: now,
+            has_reported_lost_chunks: false,
+            open: VecDeque::new(),
+            round_ended: now,
+            last_reopened: Time::MIN,
+        });
+    }
+
+    fn publish_commit(&mut self, time: Time, checkpoints: Checkpoints) {
+        self.progress.committed = time;
+        self.progress.checkpoints = checkpoints;
+        self.progress.catalog = self.catalog.clone();
+        self.progress.catalog_version = self.saved_catalog.version;
+        self.publish();
+    }
+
+    fn ask_for_input(&mut self, tick: Open) {
+        let Some(run) = &self.run else { return };
+        let quota = Quota { updates: self.intake.limit(), pressure: self.progress.pressure, workers: self.workers };
+        let writable = run.tenure.era.writable;
+        self.suspended = Some(Suspended::Open { previous: tick.previous, time: tick.time });
+        self.actions.push(Action::Seal { tick, quota, catalog: self.catalog.clone(), writable });
+    }
+
+    fn open(&mut self, now: Instant, previous: Time, time: Time, sealed: Sealed) {
+        let run = self.run.as_mut().expect("input is asked for only within a generation");
+        let Sealed { mut inputs, updates, backlog, waited, .. } = sealed;
+        if run.tenure.era.shards_in(ticks::place()).iter().any(|shard| shard.owner.node == run.tenure.me) {
+            inputs.push(ticks::input(previous, time));
+        }
+        self.actions.push(Action::Compute { time, shares: self.intake.share(inputs) });
+        run.open.push_back(OpenTick {
+            time,
+            previous,
+            opened: now,
+            updates,
+            backlog,
+            timing: Timing { waited, ..Timing::default() },
+            cost: RoundCost { updates: updates.div_ceil(self.workers) as u64, ..RoundCost::default() },
+            tables: Vec::new(),
+            workers_with_tables: 0,
+            workers_done: 0,
+            synced: false,
+            voted: false,
+        });
+        if !std::mem::replace(&mut self.progress.ticking, true) {
+            self.publish();
+        }
+    }
+
+    fn commit(&mut self, now: Instant, commit: Commit) {
+        let Commit { time, since, checkpoints, .. } = commit;
+        let Some(tick) = self.run.as_ref().and_then(|run| run.open.front()) else { return };
+        assert!(tick.time == time && tick.voted, "tick {time} was committed without this node's vote");
+        self.intake.observe(tick.updates, tick.backlog, commit.cost);
+        // Whatever is held can be read `AS OF` a time, which takes the record of ticks.
+        let for_ticks = commit.holds.values().min().map(|time| (ticks::TABLE, *time));
+        let holds = commit.holds.iter().map(|(id, time)| (ArrangementId(*id), *time)).chain(for_ticks).collect();
+        let readable = oldest_readable(since, &commit.holds);
+        self.actions.push(Action::Commit { time, since, readable, holds, checkpoints });
+
+        let Some(edit) = &commit.catalog else { return self.show(now, &commit) };
+        let mut saved = self.saved_catalog.clone();
+        saved.apply(edit, time);
+        self.ask_for_plan(saved, Suspended::Commit(commit));
+    }
+
+    /// Ends the oldest open tick, of whose commit the workers have been told.
+    fn show(&mut self, now: Instant, commit: &Commit) {
+        let &Commit { time, checkpoints, pressure, demand, .. } = commit;
+        let run = self.run.as_mut().expect("a tick commits within a generation");
+        let tick = run.open.pop_front().expect("the committed tick is still open");
+        if read::is_shown(tick.previous, time, run.tenure.era.members.len(), now - self.shown_at) {
+            self.progress.shown = time;
+            self.shown_at = now;
+        }
+        let had_no_room = self.progress.pressure.inserts == Room::NONE_YET;
+        let writes_stand_still = pressure.inserts == Room::NONE_YET;
+        self.progress.pressure = pressure;
+        self.progress.last_reopened = commit.last_reopened;
+        self.progress.upcoming = self.upcoming(now);
+        self.publish_commit(time, checkpoints);
+        let timing = Timing { committed: now - tick.opened, ..tick.timing };
+        self.actions.push(Action::Acknowledge { time, demand, timing, writes_stand_still });
+        if had_no_room && !writes_stand_still {
+            self.actions.push(Action::Wake);
+        }
+    }
+
+    fn hear(&mut self, now: Instant, generation: Generation, report: Report) {
+        let Some(run) = self.run.as_mut().filter(|run| run.tenure.era.generation == generation) else { return };
+        match report {
+            Report::Trouble(trouble) => self.actions.push(Action::Trouble(generation, trouble)),
+            Report::Worker(dataflow::Event::Failed { why }) => self.report_unfit(why),
+            Report::Worker(dataflow::Event::Loaded) => run.readiness.worker_loaded(now),
+            Report::Worker(dataflow::Event::Rebuilt) => {
+                if run.readiness.worker_rebuilt(self.workers) {
+                    tracing::info!(%generation, took = ?(now - run.entered), "loaded and rebuilt");
+                }
+                self.announce_if_ready(now);
+            }
+            Report::Worker(dataflow::Event::Tables { time, batches }) => {
+                let tick = tick_at(&mut run.open, time);
+                tick.tables.extend(batches);
+                tick.workers_with_tables += 1;
+                if tick.workers_with_tables == self.workers {
+                    let tables = std::mem::take(&mut tick.tables);
+                    self.actions.push(Action::Save { previous: tick.previous, time, tables });
+                    let upcoming = self.upcoming(now);
+                    if std::mem::replace(&mut self.progress.upcoming, upcoming) != upcoming {
+                        self.publish();
+                    }
+                }
+            }
+            Report::Worker(dataflow::Event::Done { time, cpu, was_reopened }) => {
+                if was_reopened {
+                    run.last_reopened = run.last_reopened.max(time);
+                }
+                let tick = tick_at(&mut run.open, time);
+                tick.cost.cpu = tick.cost.cpu.max(cpu);
+                tick.workers_done += 1;
+                if tick.workers_done == self.workers {
+                    tick.timing.computed = now - tick.opened;
+                    tick.cost.elapsed = now - tick.opened.max(run.round_ended);
+                    run.round_ended = now;
+                }
+            }
+            Report::Synced(time) => tick_at(&mut run.open, time).synced = true,
+        }
+        self.vote(now);
+    }
+
+    /// The first open tick that subscribers will be shown, once it has its tables. That is when all nodes poll for it.
+    fn upcoming(&self, now: Instant) -> Option<Time> {
+        let run = self.run.as_ref()?;
+        let members = run.tenure.era.members.len();
+        let mut with_tables = run.open.iter().filter(|tick| tick.workers_with_tables == self.workers);
+        let next = with_tables.find(|tick| read::is_shown(tick.previous, tick.time, members, now - self.shown_at))?;
+        Some(next.time)
+    }
+
+    fn vote(&mut self, now: Instant) {
+        let Some(run) = &mut self.run else { return };
+        let generation = run.tenure.era.generation;
+        let unvoted = run.open.iter_mut().filter(|tick| !tick.voted);
+        for tick in unvoted.take_while(|tick| tick.synced && tick.workers_done == self.workers) {
+            tick.voted = true;
+            tick.timing.voted = now - tick.opened;
+            let OpenTick { time, updates, backlog, cost, .. } = *tick;
+            let waited = tick.timing.waited;
+            let last_reopened = run.last_reopened;
+            self.actions.push(Action::Vote { generation, time, updates, backlog, waited, cost, last_reopened });
+        }
+    }
+
+    fn announce_if_ready(&mut self, now: Instant) {
+        let Some(run) = &mut self.run else { return };
+        if run.readiness.becomes_ready(self.workers, now) {
+            self.actions.push(Action::Ready(run.tenure.era.generation));
+        }
+    }
+
+    fn report_unfit(&mut self, reason: String) {
+        let Some(run) = &self.run else { return };
+        self.actions.push(Action::Trouble(run.tenure.era.generation, Trouble::Unfit { reason }));
+    }
+
+    fn watch(&mut self, now: Instant, step: Option<StepUnderWay>, have_lost_chunks: bool) {
+        self.announce_if_ready(now);
+        // Counted in looks, not in seconds, so that a pause of the whole process is not blamed on a worker.
+        let looks = if step.is_some() && step == self.oldest_step.0 { self.oldest_step.1 + 1 } else { 0 };
+        self.oldest_step = (step, looks);
+        if self.generation.is_some() && looks % LOOKS_UNTIL_STUCK == LOOKS_UNTIL_STUCK - 1 {
+            // One step is blamed once, however long it lasts.
+            let relation = step.and_then(|step| step.relation).filter(|_| looks < LOOKS_UNTIL_STUCK);
+            self.actions.extend(relation.map(Action::Blame));
+            self.report_unfit("a worker is stuck".into());
+        }
+        if let Some(run) = &mut self.run
+            && have_lost_chunks
+            && !std::mem::replace(&mut run.has_reported_lost_chunks, true)
+        {
+            self.report_unfit("a snapshot that it took shards over from is damaged".into());
+        }
+    }
+}
+
+/// The catalog's plan, with the node's own tables added.
+fn plan_of(catalog: &Catalog) -> Arc<Plan> {
+    let mut plan = Plan::clone(&catalog.plan());
+    saved::add_to(&mut plan);
+    ticks::add_to(&mut plan);
+    Arc::new(plan)
+}
+
+fn tick_at(open: &mut VecDeque<OpenTick>, time: Time) -> &mut OpenTick {
+    open.iter_mut().find(|tick| tick.time == time).expect("a tick is open until this node has voted on it")
+}

@@ -1,0 +1,234 @@
+//! Connects the driver to the coordinator, the workers, ingest, replication and serving. It decides nothing.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Instant;
+
+use control::{Directive, Trouble, Vote};
+use dataflow::Plan;
+use futures::future::join_all;
+use sql::{Catalog, Result};
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+use trace::Generation;
+
+use super::action::{Action, Event};
+use super::driver::{Driver, WATCH_PERIOD};
+use super::pressure::Gauge;
+use super::save::Saver;
+use super::{Report, Reports, recover};
+use crate::blame;
+use crate::core::{Tenure, blocking};
+use crate::start::Parts;
+
+pub struct Shell {
+    parts: Arc<Parts>,
+    driver: Driver,
+    reports: Reports,
+    gauge: Gauge,
+    running: Option<Running>,
+}
+
+/// What runs for one generation. Dropping it ends the generation's tasks and links.
+struct Running {
+    generation: Generation,
+    saver: Saver,
+    tasks: JoinSet<()>,
+}
+
+impl Shell {
+    pub fn new(parts: Arc<Parts>, reports: Reports) -> Self {
+        let driver = Driver::new(Instant::now(), parts.config.address.clone(), parts.workers.count());
+        Self { parts, driver, reports, gauge: Gauge::default(), running: None }
+    }
+
+    /// Runs until the node can't go on, and says why.
+    pub async fn drive(
+        mut self,
+        mut directives: mpsc::Receiver<Directive>,
+        mut reports: mpsc::UnboundedReceiver<(Generation, Report)>,
+    ) -> sql::Error {
+        let mut watch = tokio::time::interval(WATCH_PERIOD);
+        watch.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+        loop {
+            let event = tokio::select! {
+                biased;
+                directive = directives.recv() => {
+                    let Some(directive) = directive else { return sql::Error::internal(self.parts.core.why_waiting()) };
+                    Event::Directive(directive)
+                }
+                Some((generation, report)) = reports.recv() => Event::Report(generation, report),
+                _ = watch.tick() => self.watch(),
+            };
+            if let Err(failure) = self.handle(event).await {
+                return failure;
+            }
+        }
+    }
+
+    /// Gives the driver an event, and then the answers to whatever it asks.
+    async fn handle(&mut self, event: Event) -> Result<()> {
+        if matches!(event, Event::Directive(Directive::Enter(_)))
+            && self.parts.replication.disk_usage().spare_bytes() == 0
+        {
+            assert!(self.driver.on(Instant::now(), Event::DiskFull).is_empty());
+        }
+        let mut next = Some(event);
+        while let Some(event) = next.take() {
+            for action in self.driver.on(Instant::now(), event) {
+                assert!(next.is_none(), "a question is the last action");
+                next = self.act(action).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the answer, if the action is a question.
+    async fn act(&mut self, action: Action) -> Result<Option<Event>> {
+        let Parts { core, workers, ingest, replication, serving, meters, history, .. } = &*self.parts;
+        match action {
+            Action::Plan { catalog, earlier, saved, set_aside } => {
+                let plan = move || {
+                    let changes = saved.changes_since(&earlier);
+                    let entries = changes.map(|(name, entry)| (name, entry.map(|it| (it.time, &it.bytes[..]))));
+                    catalog.with_entries(entries, |relation| set_aside.contains(&relation.0))
+                };
+                return Ok(Some(Event::Planned(self.plan(plan).await?)));
+            }
+            Action::Prepare(plan) => self.prepare(&plan).await,
+            Action::Leave => {
+                core.pulse.lock().generation_ended = Instant::now();
+                self.running = None;
+            }
+            Action::SetDrained(is) => _ = core.drained.send_if_modified(|was| std::mem::replace(was, is) != is),
+            Action::Enter { tenure, plan, missed_ticks } => self.enter(&tenure, &plan, missed_ticks)?,
+            Action::Readmit { ended, tenure, missed_ticks } => {
+                let mut admission = ingest.admission.lock();
+                admission.commit(ended);
+                admission.enter(tenure.era.generation, tenure.me, missed_ticks);
+            }
+            Action::Ready(generation) => {
+                core.control.ready(generation);
+                if ingest.admission.lock().has_waiting() {
+                    core.control.wake();
+                }
+            }
+            Action::Seal { tick, quota, catalog, writable } => {
+                return Ok(Some(Event::Sealed(ingest.admission.lock().open(&tick, quota, &catalog, writable))));
+            }
+            Action::Compute { time, shares } => {
+                for (worker, inputs) in shares.into_iter().enumerate() {
+                    workers.tell(worker, move |desk| desk.worker.open(time, inputs));
+                }
+            }
+            Action::Save { previous, time, tables } => {
+                self.running.as_ref().expect("ticks are saved within a generation").saver.save(previous, time, tables);
+            }
+            Action::Vote { generation, time, updates, backlog, waited, cost, last_reopened } => {
+                let vote = Vote {
+                    holds: serving.held_times(),
+                    checkpoint: replication.checkpoint_vote(),
+                    pressure: self.gauge.read(&self.parts),
+                    updates: updates as u64,
+                    backlog,
+                    waited_ms: waited.as_millis() as u32,
+                    cost,
+                    last_reopened,
+                };
+                core.control.vote(generation, time, vote);
+            }
+            Action::Commit { time, since, readable, holds, checkpoints } => {
+                self.gauge.since = since;
+                let holds = Arc::new(holds);
+                workers.tell_all(move |desk| {
+                    desk.worker.set_checkpoints(checkpoints.saved, checkpoints.target);
+                    desk.worker.commit(time, readable, &holds);
+                    desk.committed = time;
+                });
+            }
+            Action::SetPlan(plan) => workers.tell_all(move |desk| {
+                desk.worker.set_plan(plan.clone());
+                desk.plan = plan;
+            }),
+            Action::Publish(progress) => core.progress.send_modify(|published| {
+                // Another task may have found that the node can't go on, which is final.
+                if published.failure.is_none() {
+                    *published = progress;
+                }
+            }),
+            Action::Acknowledge { time, demand, timing, writes_stand_still } => {
+                core.pulse.lock().commit(Instant::now(), writes_stand_still);
+                ingest.admission.lock().commit(time);
+                history.lock().count(demand, timing);
+                meters.ticks.fetch_add(1, Relaxed);
+                meters.last_tick_micros.store(timing.committed.as_micros() as u64, Relaxed);
+            }
+            Action::Wake => core.control.wake(),
+            Action::Trouble(generation, trouble) => {
+                if !matches!(trouble, Trouble::Link { .. }) {
+                    tracing::warn!(?trouble, %generation, "this node can't do its part");
+                }
+                core.control.report(generation, trouble);
+            }
+            Action::Blame(relation) => {
+                blame::record(relation);
+                core.control.blame(blame::recent());
+            }
+            Action::Fail(failure) => return Err(failure),
+        }
+        Ok(None)
+    }
+
+    async fn plan(&self, plan: impl FnOnce() -> Result<Catalog> + Send + 'static) -> Result<Arc<Catalog>> {
+        let mut planning = std::pin::pin!(blocking(plan));
+        let catalog = loop {
+            tokio::select! {
+                planned = &mut planning => break Arc::new(planned?),
+                // Writes that wait on a node which is left out must still be refused in time.
+                () = tokio::time::sleep(WATCH_PERIOD), if self.running.is_none() => {
+                    self.parts.ingest.give_up_stalled_writes();
+                }
+            }
+        };
+        self.parts.workers.causes.follow(&catalog);
+        Ok(catalog)
+    }
+
+    /// Does all that follows the catalog's size, while the members go on without this node.
+    async fn prepare(&self, plan: &Arc<Plan>) {
+        let began = Instant::now();
+        let compile = |worker| {
+            let plan = plan.clone();
+            self.parts.workers.ask(worker, move |desk| desk.worker.compile(&plan))
+        };
+        join_all((0..self.parts.workers.count()).map(compile)).await;
+        tracing::info!(compiling = ?began.elapsed(), "planned the catalog");
+        self.parts.core.control.prepared();
+    }
+
+    fn enter(&mut self, tenure: &Tenure, plan: &Arc<Plan>, missed_ticks: bool) -> Result<()> {
+        let era = &tenure.era;
+        tracing::info!(generation = %era.generation, start = %era.start, members = era.members.len(), "entering");
+        self.parts.history.lock().enter(era);
+        self.parts.replication.enter(era.checkpoints);
+        let mut tasks = JoinSet::new();
+        let post = recover::begin(&self.parts, tenure, plan, missed_ticks, &self.reports, &mut tasks)?;
+        let saver = Saver::start(&self.parts.replication, tenure, post, &self.reports, &mut tasks);
+        self.running = Some(Running { generation: era.generation, saver, tasks });
+        Ok(())
+    }
+
+    /// Looks at the workers and the generation's tasks.
+    fn watch(&mut self) -> Event {
+        self.gauge.watch(&self.parts);
+        self.parts.ingest.give_up_stalled_writes();
+        if let Some(running) = &mut self.running
+            && let Some(Err(error)) = running.tasks.try_join_next()
+        {
+            let reason = format!("one of its tasks has failed: {error}");
+            return Event::Report(running.generation, Report::Trouble(Trouble::Unfit { reason }));
+        }
+        let workers = &self.parts.workers;
+        Event::Watch { oldest_step: workers.oldest_step(), have_lost_chunks: workers.have_lost_chunks.load(Relaxed) }
+    }
+}

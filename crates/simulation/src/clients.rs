@@ -1,0 +1,319 @@
+//! Producers, readers and subscribers, which outlive any node.
+//!
+//! A client is a series of sessions, each a task in some node's process that makes the calls which the gateway would. A
+//! session ends with its process or at its first refusal. Any other error than a refusal is a broken promise.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch};
+use arrow::datatypes::Int64Type;
+use futures::TryStreamExt;
+use node::{Node, Start, Time};
+use parking_lot::Mutex;
+use sql::{Catalog, Result, Scan, Source, SqlState, Statement};
+use tokio::task::JoinHandle;
+use tokio::time::sleep;
+
+use crate::context::{self, NodeId, chance, count, draw, ms, pick, up_to};
+use crate::history::{self, History, Insert, PASSING_VIEW, PRODUCERS, RELATIONS, Rows, TABLES, VIEWS};
+use crate::world::World;
+
+/// How long a client takes, at most, to see that its session is over.
+const MAX_RECONNECT_TIME: Duration = ms(400);
+/// At each look, a client leaves a session that is still running, which goes on beside the new one.
+const CHANCE_OF_IMPATIENCE: f64 = 0.01;
+const MAX_BATCHES_IN_FLIGHT: usize = 3;
+const DISK_FULL: SqlState = SqlState::new(b"53100");
+const OUTCOME_UNKNOWN: SqlState = SqlState::new(b"40003");
+
+/// Cheap to clone.
+#[derive(Clone)]
+pub struct Clients(Arc<Mutex<State>>);
+
+pub struct State {
+    pub history: History,
+    /// The longest pause between one producer's batches. With none, they only send again what is not acknowledged.
+    pub max_pause: Option<Duration>,
+    /// The last complete time that the subscriber has, and its rows then.
+    pub subscribed: Option<(Time, Rows)>,
+    subscribed_to: &'static str,
+    pub has_schema: bool,
+}
+
+#[derive(Clone, Copy)]
+enum Role {
+    Producer(usize),
+    Inserter,
+    Reader,
+    Subscriber,
+    Administrator,
+}
+
+/// Does what a process does only once, such as listing SQL's functions, so that each seed need not.
+pub fn warm_up() {
+    let create = |catalog: Catalog, text| altered(&catalog, text).ok()?.catalog;
+    TABLES.into_iter().chain(VIEWS).try_fold(Catalog::default(), create).expect("the schema is valid");
+}
+
+fn altered(catalog: &Catalog, text: &str) -> Result<sql::Altered> {
+    let Some(Statement::Alter(statement)) = sql::parse(text)?.pop() else { unreachable!("{text} defines something") };
+    catalog.alter(&statement)
+}
+
+impl Clients {
+    pub fn start(world: &mut World, max_pause: Duration) -> Self {
+        let clients = Self(Arc::new(Mutex::new(State {
+            history: History::default(),
+            max_pause: Some(max_pause),
+            subscribed: None,
+            subscribed_to: pick(&RELATIONS[..RELATIONS.len() - 1]),
+            has_schema: false,
+        })));
+        for role in (0..PRODUCERS).map(Role::Producer).chain([
+            Role::Inserter,
+            Role::Reader,
+            Role::Subscriber,
+            Role::Administrator,
+        ]) {
+            clients.clone().keep_connected(world, role, None);
+        }
+        clients
+    }
+
+    pub fn state(&self) -> parking_lot::MutexGuard<'_, State> {
+        self.0.lock()
+    }
+
+    /// Records what a node has answered, unless it died before it could.
+    fn record(&self, change: impl FnOnce(&mut State)) {
+        if context::is_alive() {
+            change(&mut self.state());
+        }
+    }
+
+    fn keep_connected(self, world: &mut World, role: Role, mut session: Option<JoinHandle<()>>) {
+        let nodes = world.running_nodes();
+        let is_wanted = self.state().has_schema || matches!(role, Role::Administrator);
+        let is_over = session.as_ref().is_none_or(JoinHandle::is_finished) || chance(CHANCE_OF_IMPATIENCE);
+        if is_wanted && is_over && !nodes.is_empty() {
+            let clients = self.clone();
+            session = Some(world.spawn(pick(&nodes), async move |node| {
+                let outcome = match role {
+                    Role::Producer(producer) => clients.produce(&node, producer).await,
+                    Role::Inserter => clients.insert(&node).await,
+                    Role::Reader => clients.read_any(&node).await,
+                    Role::Subscriber => clients.subscribe(&node).await,
+                    Role::Administrator => clients.administer(&node).await,
+                };
+                outcome.unwrap_or_else(check_refusal);
+            }));
+        }
+        world.after(up_to(MAX_RECONNECT_TIME), move |world| self.keep_connected(world, role, session));
+    }
+
+    /// Creates what is missing, and then now and again creates or drops the passing view.
+    async fn administer(&self, node: &Node) -> Result<()> {
+        if !self.state().has_schema {
+            for (name, text) in RELATIONS.into_iter().zip(TABLES.into_iter().chain(VIEWS)) {
+                let nothing = || sql::Altered { catalog: None, created: None, notices: Vec::new() };
+                node.alter(|it| if it.relation(name).is_ok() { Ok(nothing()) } else { altered(it, text) }).await?;
+            }
+            self.record(|state| state.has_schema = true);
+        }
+        sleep(up_to(ms(20_000))).await;
+        if self.state().max_pause.is_some() {
+            let exists = |catalog: &Catalog| catalog.relation("placed").is_ok();
+            node.alter(|it| altered(it, if exists(it) { "DROP MATERIALIZED VIEW placed" } else { PASSING_VIEW }))
+                .await?;
+            count("views created or dropped", 1);
+        }
+        Ok(())
+    }
+
+    async fn produce(&self, node: &Node, producer: usize) -> Result<()> {
+        if self.state().is_done(producer) {
+            return Ok(());
+        }
+        let table = node.catalog().await?.table(history::table_of(producer))?.clone();
+        let mut stream = node.producer(&format!("p{producer}"), Arc::new(|_| Ok(()))).await?;
+        // Some of what was acknowledged is sent again, and must be recognised.
+        let mut position = self.state().history.acknowledged(producer).saturating_sub(draw(0..3));
+        let mut receipts = VecDeque::new();
+        loop {
+            for _ in 0..draw(1..=MAX_BATCHES_IN_FLIGHT) {
+                let updates = {
+                    let mut state = self.state();
+                    if state.max_pause.is_none() && position == state.history.batches(producer) {
+                        break;
+                    }
+                    state.history.batch(producer, position)
+                };
+                let batch = table.check(&record_batch(&table.signed_schema(), &updates))?;
+                receipts.push_back((position, stream.send(position as u64 + 1, &table, batch).await?));
+                position += 1;
+            }
+            while let Some((position, receipt)) = receipts.pop_front() {
+                let ack = receipt.await?;
+                count("duplicates recognised", ack.duplicate.into());
+                self.record(|state| state.history.acknowledge(producer, position, ack.time));
+            }
+            let max_pause = self.state().max_pause;
+            match max_pause {
+                Some(max_pause) => sleep(up_to(max_pause)).await,
+                None if position == self.state().history.batches(producer) => return Ok(()),
+                None => {}
+            }
+        }
+    }
+
+    /// Inserts a row as a statement does, which can't be sent again.
+    async fn insert(&self, node: &Node) -> Result<()> {
+        let Some(max_pause) = self.state().max_pause else { return Ok(()) };
+        sleep(up_to(max_pause)).await;
+        let table = node.catalog().await?.table("notes")?.clone();
+        let id = self.state().history.begin_insert();
+        let batch = table.check(&record_batch(&table.signed_schema(), &[(vec![id], 1)]))?;
+        let written = node.write(vec![(table, batch)], &[], Arc::new(|_| Ok(()))).await;
+        let outcome = match &written {
+            Ok(time) => Insert::Applied(*time),
+            Err(error) if error.sqlstate == OUTCOME_UNKNOWN => Insert::Unknown,
+            Err(_) => Insert::Refused,
+        };
+        self.record(|state| state.history.end_insert(id, outcome));
+        written.map(drop)
+    }
+
+    async fn read_any(&self, node: &Node) -> Result<()> {
+        sleep(up_to(ms(1000))).await;
+        let latest = self.state().history.latest;
+        let past = Time(latest.0.saturating_sub(draw(0..4000)));
+        let relation = pick(&RELATIONS);
+        let as_of = chance(0.2).then_some(past);
+        match self.read(node, relation, as_of).await {
+            Err(error) if error.sqlstate == SqlState::UNDEFINED_TABLE && relation == "placed" => Ok(()),
+            outcome => outcome,
+        }
+    }
+
+    async fn read(&self, node: &Node, relation: &'static str, as_of: Option<Time>) -> Result<()> {
+        let known = self.state().history.latest;
+        let reading = node.read(as_of).await?;
+        let time = reading.time();
+        assert!(as_of.is_some() || time >= known, "a read is at {time}, though {known} was complete before it began");
+        let named = reading.catalog().relation(relation)?;
+        reading.catalog().check_existed(std::slice::from_ref(named), time)?;
+        let batches: Vec<_> = reading.scan(Arc::new(Scan::everything(named)?)).try_collect().await?;
+        let rows = each_once(&batches);
+        self.record(|state| state.history.answer(time, relation, rows));
+        Ok(())
+    }
+
+    /// Reads every lasting relation through `node`. It is for a cluster without faults, so nothing may be refused.
+    pub fn read_everything(&self, world: &mut World, node: NodeId) -> JoinHandle<()> {
+        let clients = self.clone();
+        world.spawn(node, async move |node| {
+            for relation in RELATIONS.into_iter().filter(|name| node.known_catalog().relation(name).is_ok()) {
+                match clients.read(&node, relation, None).await {
+                    Err(error) if error.sqlstate == SqlState::UNDEFINED_TABLE && relation == "placed" => {}
+                    outcome => outcome.unwrap_or_else(|error| panic!("{relation} can't be read at the end: {error}")),
+                }
+            }
+            count("seeds that end with a hot key", (!node.status().await.hot_keys.is_empty()).into());
+        })
+    }
+
+    /// Ends once the workers store at most three times the live rows of `orders`. Producers must have stopped.
+    pub fn await_compaction(&self, world: &mut World, node: NodeId) -> JoinHandle<()> {
+        let live_rows = self.state().history.live_orders() as u64;
+        world.spawn(node, async move |node| {
+            loop {
+                let workers = node.status().await.nodes.into_iter().flat_map(|node| node.workers);
+                let parts = workers.flat_map(|worker| worker.arrangements);
+                let orders = parts.filter(|part| part.relation.as_deref() == Some("orders"));
+                if (live_rows..=3 * live_rows).contains(&orders.map(|part| part.stored_updates).sum()) {
+                    return count("compactions awaited", 1);
+                }
+                sleep(ms(1000)).await;
+            }
+        })
+    }
+
+    /// Resumes where the last session ended, unless that is too long ago.
+    async fn subscribe(&self, node: &Node) -> Result<()> {
+        let relation = self.state().subscribed_to;
+        let resumed = self.state().subscribed.clone();
+        let follow = async {
+            let named = node.catalog().await?.relation(relation)?.clone();
+            let start = resumed.as_ref().map_or(Start::Snapshot, |(time, _)| Start::After(*time));
+            let scan = Arc::new(Scan::everything(&named)?);
+            let request = node::Subscribe { scan, named: vec![named], start, contact: node::Contact::default() };
+            let mut changes = node.subscribe(request).await?;
+            let (mut position, mut rows) = resumed.unwrap_or_default();
+            let mut parts = Vec::new();
+            let mut unfinished = None;
+            // A session that was left behind ends in time.
+            for _ in 0..draw(20..200) {
+                let change = changes.try_next().await?.expect("a subscription ends only with an error");
+                let time = change.time;
+                assert!(time > position, "a subscriber was given time {time} after {position}");
+                assert!(*unfinished.get_or_insert(time) == time, "a subscriber was given part of a time");
+                parts.push(change.rows);
+                if change.complete {
+                    each_once(&std::mem::take(&mut parts)).into_iter().for_each(|(row, diff)| {
+                        history::add(&mut rows, row, diff);
+                    });
+                    position = unfinished.take().expect("it has just been set");
+                    self.record(|state| {
+                        state.history.answer(time, relation, rows.clone());
+                        state.subscribed = Some((time, rows.clone()));
+                    });
+                }
+            }
+            Ok::<_, sql::Error>(())
+        };
+        follow.await.inspect_err(|error| {
+            if error.sqlstate == node::OUT_OF_RANGE {
+                self.state().subscribed = None;
+            }
+        })
+    }
+}
+
+impl State {
+    /// Whether a producer has stopped, with every batch acknowledged.
+    pub fn is_done(&self, producer: usize) -> bool {
+        self.max_pause.is_none() && self.history.acknowledged(producer) == self.history.batches(producer)
+    }
+}
+
+fn check_refusal(error: sql::Error) {
+    let refusals =
+        [node::UNAVAILABLE, node::SUPERSEDED, node::OUT_OF_RANGE, OUTCOME_UNKNOWN, SqlState::OUT_OF_MEMORY, DISK_FULL];
+    assert!(refusals.contains(&error.sqlstate) || !context::is_alive(), "a client was told: {error:?}");
+    tracing::debug!(%error, "a client is refused");
+    count("refusals", 1);
+}
+
+fn record_batch(schema: &arrow::datatypes::SchemaRef, updates: &[(Vec<i64>, i64)]) -> RecordBatch {
+    let column = |index: usize| -> ArrayRef {
+        Arc::new(Int64Array::from_iter_values(updates.iter().map(|(row, diff)| *row.get(index).unwrap_or(diff))))
+    };
+    RecordBatch::try_new(schema.clone(), (0..schema.fields().len()).map(column).collect()).expect("all are BIGINT")
+}
+
+/// The rows of one answer, which must each come once and with a count that is not zero.
+fn each_once(batches: &[RecordBatch]) -> Rows {
+    let mut rows = Rows::new();
+    for batch in batches {
+        for index in 0..batch.num_rows() {
+            let value = |column: &ArrayRef| column.as_primitive::<Int64Type>().value(index);
+            let mut row = Vec::from_iter(batch.columns().iter().map(value));
+            let diff = row.pop().expect("the last column is the count");
+            assert!(diff != 0 && !rows.contains_key(&row), "an answer has {row:?} twice, or with a count of zero");
+            rows.insert(row, diff);
+        }
+    }
+    rows
+}

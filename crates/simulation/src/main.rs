@@ -1,0 +1,45 @@
+//! Runs whole nodes in one thread, under faults drawn from a seed, and checks what their clients see.
+//!
+//! The nodes are the real ones: driver, coordinator, Raft, store, workers and all, with real tables and views. Only what
+//! lies under them is simulated: `libc_hooks` has the clocks and random numbers, `network` the links, and `disk` what a
+//! loss of power does to files. `world` runs it all in order of time, `scenario` draws the faults, `clients` write and
+//! read, and `history` checks what they saw. Nothing depends on anything but the seed, so a run replays exactly.
+//!
+//! | Variable | Means |
+//! | --- | --- |
+//! | `SIMULATION_SEEDS` | one seed, or a range such as `0..200000` |
+//! | `SIMULATION_JOBS` | how many seeds run at once; by default one for each core |
+//! | `SIMULATION_LOG` | shows the faults and the nodes' logs, through a filter such as `info` or `info,node=debug` |
+//! | `SIMULATION_BUG` | plants a [`host::Bug`], by its name, and stops at the first seed that fails; not in a release build |
+
+#[cfg(target_os = "linux")]
+mod clients;
+#[cfg(target_os = "linux")]
+mod context;
+#[cfg(target_os = "linux")]
+mod disk;
+#[cfg(target_os = "linux")]
+mod history;
+#[cfg(target_os = "linux")]
+mod libc_hooks;
+#[cfg(target_os = "linux")]
+mod network;
+#[cfg(target_os = "linux")]
+mod runner;
+#[cfg(target_os = "linux")]
+mod scenario;
+#[cfg(target_os = "linux")]
+mod world;
+
+#[global_allocator]
+static ALLOCATOR: heap::Allocator = heap::Allocator;
+
+#[cfg(target_os = "linux")]
+fn main() -> std::process::ExitCode {
+    runner::run()
+}
+
+#[cfg(not(target_os = "linux"))]
+fn main() {
+    panic!("the simulation runs only on Linux");
+}

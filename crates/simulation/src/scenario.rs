@@ -1,0 +1,400 @@
+//! Draws a cluster and its faults from a seed, and checks that the cluster mends itself.
+//!
+//! A run is a few storms, each of which begins on a cluster that is whole. Crashes, losses of power, pauses and cuts are
+//! unlimited. Disks keep to the fault budget: a storm harms those of fewer machines than there are copies.
+
+use std::cell::Cell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+use std::time::Duration;
+
+use host::Bug;
+
+use crate::clients::Clients;
+use crate::context::{self, Health, NodeId, Simulator, Trap, chance, count, draw, ms, pick, up_to};
+use crate::disk::Image;
+use crate::history::PRODUCERS;
+use crate::libc_hooks::{self, DISK_BYTES, now};
+use crate::network;
+use crate::world::{Event, MEMORY_BYTES, Shape, World, address_of, folder_of};
+
+/// Nodes, and nodes on each machine. Small clusters are cheap, so they come up more often.
+const SIZES: [(usize, usize); 11] =
+    [(2, 1), (2, 1), (3, 1), (3, 1), (3, 1), (3, 1), (3, 1), (4, 1), (4, 1), (5, 1), (4, 2)];
+/// A node that kept failing may be left out for over a minute, and then has shards to fill.
+const MAX_REPAIR_TIME: Duration = Duration::from_secs(180);
+/// A disk counts as bad until its node has been ready for this long.
+const READY_TIME: Duration = Duration::from_secs(2);
+/// Damage that nobody has seen counts until the scrub has found it, which takes a pass and the wait before one.
+const SCRUB_TIME: Duration = Duration::from_secs(12);
+/// History is kept for many seconds, which cost as much to simulate as the rest of a seed.
+const CHANCE_OF_AWAITING_COMPACTION: f64 = 0.05;
+/// In a long storm, faults meet recoveries that earlier ones have begun. It costs several short ones.
+const CHANCE_OF_LONG_STORM: f64 = 0.1;
+const LOOK_PERIOD: Duration = ms(100);
+
+struct Scenario {
+    world: World,
+    clients: Clients,
+    /// The nodes that belong in the cluster.
+    members: BTreeSet<NodeId>,
+    has_grown: bool,
+    /// It goes on suffering faults with the members, but need never be ready again.
+    drained: Option<NodeId>,
+    /// That of each node, when nothing is wrong with it.
+    usual_health: Health,
+    /// Only one machine's clock is ever wrong.
+    bad_clock: NodeId,
+    /// Earlier states of the disks, to roll them back to.
+    backups: BTreeMap<NodeId, Image>,
+    may_have_unseen_damage: bool,
+    /// Set when the storm that is raging is over, which cancels what it has planned.
+    is_storm_over: Rc<Cell<bool>>,
+}
+
+/// Runs one seed to its end. It panics at the first broken promise.
+pub fn run(seed: u64, bug: Option<Bug>) {
+    context::set_seed(seed);
+    let (nodes, nodes_a_machine) = pick(&SIZES);
+    let max_copies = (nodes / nodes_a_machine).min(3) as u32;
+    let shape = Shape {
+        nodes,
+        nodes_a_machine,
+        workers: pick(&[1, 1, 1, 1, 2]),
+        copies: draw(2..=max_copies),
+        timer_slack_ms: pick(&[1, 7, 17, 17]),
+    };
+    let scale_divisor = pick(&[1, 256, 256, 1024, 1024, 1024, 1024, 4096]);
+    host::install(Box::leak(Box::new(Simulator { scale_divisor, bug })));
+    libc_hooks::set_cpu_time_a_reading(pick(&[ms(0), ms(0), ms(1) / 10, ms(5)]));
+    network::with(|network| network.max_delay = pick(&[ms(1) / 5, ms(2), ms(20)]));
+    tracing::info!(?shape, scale_divisor, "seed {seed}");
+
+    let mut world = World::new(shape);
+    let mut scenario = Scenario {
+        clients: Clients::start(&mut world, pick(&[ms(1500), ms(3000), ms(6000)])),
+        world,
+        members: BTreeSet::new(),
+        has_grown: false,
+        drained: None,
+        usual_health: Health { slowness: pick(&[(0.0, ms(0)), (0.02, ms(50)), (0.2, ms(4))]), ..Health::default() },
+        bad_clock: draw(0..nodes),
+        backups: BTreeMap::new(),
+        may_have_unseen_damage: false,
+        is_storm_over: Rc::default(),
+    };
+    (0..nodes).for_each(|node| scenario.add(node));
+    if chance(0.1) {
+        scenario.storm(false);
+    }
+    for _ in 0..pick(&[1, 1, 1, 1, 1, 2]) {
+        scenario.await_repair();
+        if nodes > 3 && nodes_a_machine == 1 && scenario.drained.is_none() && chance(0.15) {
+            scenario.drain();
+        }
+        // The budget of a cluster that is shrinking is that of its smaller self.
+        scenario.storm(scenario.drained.is_none() && chance(0.5));
+    }
+    scenario.await_repair();
+    scenario.finish();
+    count("simulated ms", now().as_millis() as u64);
+    // The process is about to end, and its nodes need not be taken down.
+    std::mem::forget(scenario);
+}
+
+impl Scenario {
+    fn add(&mut self, node: NodeId) {
+        self.members.insert(node);
+        context::of(node, |it| it.health = self.usual_health);
+        self.world.start(node);
+    }
+
+    fn drain(&mut self) {
+        let leaving = self.victim();
+        tracing::info!("drain n{leaving}");
+        count("nodes drained", 1);
+        let request = self.world.spawn(self.any_member(), async move |node| {
+            while node.drain(address_of(leaving)).await.is_err() {
+                tokio::time::sleep(LOOK_PERIOD).await;
+            }
+        });
+        self.run_while(|_| (!request.is_finished()).then(|| "a drain is refused".to_owned()));
+        self.drained = Some(leaving);
+    }
+
+    fn staying_members(&self) -> Vec<NodeId> {
+        self.members.iter().copied().filter(|node| Some(*node) != self.drained).collect()
+    }
+
+    fn any_member(&self) -> NodeId {
+        pick(&Vec::from_iter(self.members.iter().copied()))
+    }
+
+    /// Any member, with the coordinator more likely than the others.
+    fn victim(&self) -> NodeId {
+        let any = self.any_member();
+        let coordinator = self.world.node(any).and_then(|node| node.outline().coordinator).filter(|_| chance(0.25));
+        self.members.iter().copied().find(|node| Some(address_of(*node).to_string()) == coordinator).unwrap_or(any)
+    }
+
+    fn members_on_machine_of(&self, node: NodeId) -> Vec<NodeId> {
+        self.members.range(self.world.machine_of(node)).copied().collect()
+    }
+
+    fn storm(&mut self, harms_disks: bool) {
+        self.is_storm_over = Rc::default();
+        if harms_disks {
+            self.harm_disks();
+        } else {
+            self.world.run_for(up_to(ms(2000)));
+        }
+        let max_gap = pick(&[ms(100), ms(1000), ms(2000)]);
+        let max_faults = if chance(CHANCE_OF_LONG_STORM) { 25 } else { 5 };
+        for _ in 0..draw(0..=max_faults) + usize::from(!harms_disks) {
+            self.draw_fault();
+            self.world.run_for(up_to(max_gap));
+        }
+        self.world.run_for(up_to(pick(&[ms(500), ms(2000), ms(2000), ms(3000), ms(10_000)])));
+
+        tracing::info!("the storm is over");
+        self.is_storm_over.set(true);
+        network::with(|network| {
+            network.cuts.clear();
+            network.loss = 0.0;
+        });
+        for &node in &self.members {
+            context::of(node, |it| it.health = self.usual_health);
+            self.world.set_trap(node, None, |_| {});
+            self.world.pause(node, Duration::ZERO);
+            self.world.start(node);
+        }
+    }
+
+    /// An event that has `event` happen `delay` after itself, unless the storm is over by then.
+    fn later(&self, delay: Duration, event: impl FnOnce(&mut World) + 'static) -> Event {
+        let is_storm_over = self.is_storm_over.clone();
+        Box::new(move |world| {
+            world.after(delay, move |world| {
+                if !is_storm_over.get() {
+                    event(world);
+                }
+            })
+        })
+    }
+
+    fn draw_fault(&mut self) {
+        count("faults", 1);
+        let node = self.victim();
+        let other = self.any_member();
+        let lasts = up_to(pick(&[ms(300), ms(2000), ms(10_000)]));
+        match draw(0..23) {
+            0..3 => self.crash(node, vec![node], World::kill, lasts, |_| {}),
+            3..6 => self.crash(node, self.members_on_machine_of(node), World::power_off, lasts, |_| {}),
+            6..8 => self.crash(node, self.members.iter().copied().collect(), World::power_off, lasts, |_| {}),
+            8 | 9 => self.world.pause(node, lasts),
+            10 => self.cut(lasts, |from, to| [from, to] == [node, other] || [to, from] == [node, other]),
+            11 => self.cut(lasts, |from, to| from == node || to == node),
+            12 => self.cut(lasts, |from, to| if other.is_multiple_of(2) { from == node } else { to == node }),
+            13 => {
+                let side = Vec::from_iter(self.members.iter().copied().filter(|_| chance(0.5)));
+                self.cut(lasts, |from, to| side.contains(&from) != side.contains(&to));
+            }
+            14 => {
+                tracing::info!("reset connections of n{node}");
+                network::with(|network| network.reset(node, draw(0.0..=1.0)));
+            }
+            15 => {
+                tracing::info!("lose packets");
+                network::with(|network| network.loss = draw(0.0..0.2));
+            }
+            16 | 20..23 => {
+                let health = context::of(node, |it| {
+                    worsen(&mut it.health);
+                    it.health
+                });
+                tracing::info!("n{node} now has {health:?}");
+            }
+            17 => {
+                let error_ms = draw(-1000..=1000) * pick(&[1, 30, 3600]);
+                tracing::info!(error_ms, "set the clock of n{}", self.bad_clock);
+                context::of(self.bad_clock, |it| it.clock_error_ms = error_ms);
+            }
+            18 => {
+                tracing::info!("upgrade n{node}");
+                self.crash(node, vec![node], World::kill, lasts, move |_| context::of(node, |it| it.build_id += 1));
+            }
+            _ if !std::mem::replace(&mut self.has_grown, true) => {
+                count("nodes added", 1);
+                self.add(self.world.shape.nodes);
+            }
+            _ => {}
+        }
+    }
+
+    /// Stops `nodes` at once, or when `trigger` is about to sync something. They start again within `lasts`.
+    fn crash(
+        &mut self,
+        trigger: NodeId,
+        nodes: Vec<NodeId>,
+        stop: fn(&mut World, NodeId),
+        lasts: Duration,
+        meanwhile: impl FnOnce(&mut World) + 'static,
+    ) {
+        let restart = |&node: &NodeId| self.later(up_to(lasts), move |world| world.start(node));
+        let restarts = Vec::from_iter(nodes.iter().map(restart));
+        let death = move |world: &mut World| {
+            nodes.into_iter().for_each(|node| stop(world, node));
+            meanwhile(world);
+            restarts.into_iter().for_each(|restart| restart(world));
+        };
+        match draw(0..3) {
+            0 => death(&mut self.world),
+            kind => {
+                let counts_only_directories = kind == 1;
+                let syncs_left = if counts_only_directories { draw(0..3) } else { draw(0..20) };
+                self.world.set_trap(trigger, Some(Trap { syncs_left, counts_only_directories }), death);
+            }
+        }
+    }
+
+    fn cut(&mut self, lasts: Duration, is_cut: impl Fn(NodeId, NodeId) -> bool) {
+        let pairs = self.members.iter().flat_map(|from| self.members.iter().map(|to| (*from, *to)));
+        let cuts = Vec::from_iter(pairs.filter(|&(from, to)| from != to && is_cut(from, to)));
+        tracing::info!("cut {cuts:?} for {lasts:?}");
+        network::with(|network| network.cuts.extend(&cuts));
+        let mend = move |_: &mut World| network::with(|network| network.cuts.retain(|cut| !cuts.contains(cut)));
+        self.later(lasts, mend)(&mut self.world);
+    }
+
+    /// Waits until no disk counts as bad, and then harms as many as the budget allows, or fewer.
+    fn harm_disks(&mut self) {
+        for &node in &self.members {
+            if !self.backups.contains_key(&node) || chance(0.5) {
+                self.backups.insert(node, context::of(node, |it| it.disk.image()));
+            }
+        }
+        let calm = if self.may_have_unseen_damage { SCRUB_TIME } else { READY_TIME };
+        self.await_whole_for(calm + up_to(ms(1000)));
+        let machines = Vec::from_iter((1..self.world.shape.copies).map(|_| self.victim()));
+        let harmed = BTreeSet::from_iter(machines.iter().flat_map(|node| self.members_on_machine_of(*node)));
+        self.may_have_unseen_damage = true;
+        if chance(0.25) {
+            tracing::info!("damage the files of {harmed:?} while they run");
+            // The Raft log is read only at a start, so damage to it would count for ever.
+            return harmed
+                .iter()
+                .for_each(|&node| context::of(node, |it| it.disk.damage(&folder_of(node).join("tables"))));
+        }
+
+        let backups = self.backups.clone();
+        let is_blackout = chance(0.5);
+        let stopped = Vec::from_iter(if is_blackout { &self.members } else { &harmed }.iter().copied());
+        let has_happened = Rc::new(Cell::new(false));
+        let happened = has_happened.clone();
+        let harm = move |_: &mut World| {
+            happened.set(true);
+            harmed.into_iter().for_each(|node| harm_disk(node, &backups[&node]));
+        };
+        let trigger = pick(&stopped);
+        self.crash(trigger, stopped, World::power_off, up_to(pick(&[ms(300), ms(5000)])), harm);
+        // A later fault must not come first, or the cluster would no longer be whole.
+        let deadline = now() + READY_TIME;
+        while !has_happened.get() && now() < deadline {
+            self.world.run_for(ms(20));
+        }
+        self.world.set_trap(trigger, None, |_| {});
+    }
+
+    /// Why the cluster is not whole, if it is not.
+    fn what_is_wrong(&self) -> Option<String> {
+        let mut generation = None;
+        for id in self.staying_members() {
+            let Some(node) = self.world.node(id) else { return Some(format!("n{id} is starting")) };
+            let status = node.outline();
+            let has_all_copies = status.shards_short_of_copies == 0 && status.shards_moving == 0;
+            let agrees = *generation.get_or_insert(status.generation) == status.generation;
+            if !(status.ready && status.waiting.is_none() && has_all_copies && agrees && node.evicted().is_empty()) {
+                return Some(format!("n{id} goes on without {:?}, and says {status:?}", node.evicted()));
+            }
+        }
+        None
+    }
+
+    /// Runs until `problem` is gone, which it must be in time.
+    fn run_while(&mut self, mut problem: impl FnMut(&Self) -> Option<String>) {
+        let deadline = now() + MAX_REPAIR_TIME;
+        while let Some(problem) = problem(self) {
+            assert!(now() < deadline, "service has not come back: {problem}");
+            self.world.run_for(LOOK_PERIOD);
+        }
+    }
+
+    fn await_whole_for(&mut self, time: Duration) {
+        let mut whole_since = now();
+        self.run_while(|scenario| {
+            let problem = scenario.what_is_wrong().inspect(|_| whole_since = now());
+            problem.or_else(|| (now() < whole_since + time).then(|| "it does not stay whole".to_owned()))
+        });
+    }
+
+    fn await_repair(&mut self) {
+        self.await_whole_for(Duration::ZERO);
+        self.run_while(|scenario| (!scenario.clients.state().has_schema).then(|| "nothing can be created".to_owned()));
+        tracing::info!("the cluster is whole");
+    }
+
+    /// Has every batch acknowledged and everything read, and checks all that the clients have seen.
+    fn finish(&mut self) {
+        self.clients.state().max_pause = None;
+        self.run_while(|scenario| {
+            let waiting = (0..PRODUCERS).find(|producer| !scenario.clients.state().is_done(*producer));
+            waiting.map(|producer| format!("producer {producer} is not answered"))
+        });
+        let end = self.clients.state().history.latest;
+        let node = pick(&self.staying_members());
+        let reads = self.clients.read_everything(&mut self.world, node);
+        self.run_while(|scenario| {
+            let is_behind = scenario.clients.state().subscribed.as_ref().is_none_or(|(time, _)| *time < end);
+            (is_behind || !reads.is_finished()).then(|| "a reader or the subscriber is not answered".to_owned())
+        });
+        self.clients.state().history.check();
+        if chance(CHANCE_OF_AWAITING_COMPACTION) {
+            let compacted = self.clients.await_compaction(&mut self.world, node);
+            self.run_while(|_| (!compacted.is_finished()).then(|| "compaction does not catch up".to_owned()));
+        }
+        let status = self.world.node(node).expect("it is running").outline();
+        count("generations", status.generation);
+        count("seeds with a checkpoint", (status.checkpoint > 0).into());
+    }
+}
+
+fn worsen(health: &mut Health) {
+    match draw(0..4) {
+        0 => health.slowness = (draw(0.0..=1.0), pick(&[ms(20), ms(200), ms(2000)])),
+        1 => health.chance_of_failed_sync = pick(&[0.01, 0.1, 1.0]),
+        // These fall between the marks at which a node merges harder, refuses inserts, and stops loading shards.
+        2 => health.used_memory_bytes = MEMORY_BYTES / 100 * pick(&[60, 80, 89]),
+        // Likewise, where it rewrites snapshots, leaves views out of them, refuses inserts, and writes none.
+        _ => health.used_disk_bytes = DISK_BYTES - (pick(&[500, 300, 100, 0]) << 20),
+    }
+}
+
+fn harm_disk(node: NodeId, backup: &Image) {
+    context::of(node, |it| match draw(0..3) {
+        0 => {
+            tracing::info!("empty the disk of n{node}");
+            count("disks emptied", 1);
+            *it.disk.unmount() = Image::default();
+        }
+        1 => {
+            tracing::info!("roll back the disk of n{node}");
+            count("disks rolled back", 1);
+            *it.disk.unmount() = backup.clone();
+            it.disk.unmount().lose_power();
+        }
+        _ => {
+            tracing::info!("damage the disk of n{node}");
+            it.disk.damage(&folder_of(node));
+        }
+    });
+}

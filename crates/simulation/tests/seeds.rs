@@ -1,0 +1,56 @@
+//! Runs the simulation as a program, since it replaces functions of the C library.
+#![cfg(target_os = "linux")]
+
+use std::process::Command;
+
+/// All that the simulation prints with these variables, and whether every seed passed.
+fn simulate(variables: &[(&str, &str)]) -> (String, bool) {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_simulation"));
+    let output = command.env_clear().envs(variables.iter().copied()).output().unwrap();
+    (String::from_utf8([output.stdout, output.stderr].concat()).unwrap(), output.status.success())
+}
+
+#[test]
+fn every_promise_holds_and_the_cluster_mends_itself_whatever_the_faults() {
+    let (output, passed) = simulate(&[("SIMULATION_SEEDS", "0..200")]);
+    assert!(passed && output.contains("seeds: 200\n"), "{output}");
+}
+
+#[test]
+fn a_seed_replays_exactly_whatever_runs_beside_it() {
+    // A seed's digest covers every byte on every link, and every answer, each with its moment. Those of seeds are added.
+    let digest = |seeds: &str, jobs| -> u64 {
+        let (output, _) = simulate(&[("SIMULATION_SEEDS", seeds), ("SIMULATION_JOBS", jobs)]);
+        output.lines().find_map(|line| line.strip_prefix("digest: ")).expect(&output).parse().unwrap()
+    };
+    let alone = Vec::from_iter((0..8).map(|seed| digest(&seed.to_string(), "1")));
+    assert_ne!(alone[0], alone[1]);
+    assert_eq!(digest("0..8", "4"), alone.into_iter().fold(0, u64::wrapping_add));
+}
+
+/// A release build has no bugs to plant.
+#[cfg(debug_assertions)]
+mod planted {
+    /// The search stops at the first seed that fails, which must pass without the bug.
+    fn is_caught(bug: &str) {
+        let (output, _) = super::simulate(&[("SIMULATION_SEEDS", "0..5000"), ("SIMULATION_BUG", bug)]);
+        let failure = output.lines().find(|line| line.contains("FAILED")).expect(&output);
+        let (output, passed) = super::simulate(&[("SIMULATION_SEEDS", failure.split(' ').nth(1).unwrap())]);
+        assert!(passed, "{output}");
+    }
+
+    #[test]
+    fn a_file_that_is_deleted_too_early_is_caught() {
+        is_caught("EarlyDeletion");
+    }
+
+    #[test]
+    fn stale_views_that_are_taken_for_current_are_caught() {
+        is_caught("StaleViews");
+    }
+
+    #[test]
+    fn a_file_that_is_published_before_it_is_synced_is_caught() {
+        is_caught("UnsyncedPublication");
+    }
+}

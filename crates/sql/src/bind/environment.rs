@@ -1,0 +1,175 @@
+//! Tables and functions that are not in the catalog, such as `pg_class` and `version()`.
+//!
+//! A query that uses them is bound by the same rules as any other. One that has to be left to DataFusion's planner,
+//! since it needs what the binder lacks, still gets our arithmetic, casts and functions, through [`OwnRules`].
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use arrow::datatypes::DataType;
+use datafusion::catalog::TableProvider;
+use datafusion::common::config::ConfigOptions;
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::{DFSchema, ScalarValue};
+use datafusion::logical_expr::expr_rewriter::FunctionRewrite;
+use datafusion::logical_expr::{Expr, ExprSchemable, Operator, ScalarUDF, WindowFrameBound, cast};
+
+use super::{Binder, Bound, too_complex};
+use crate::kernel::Arithmetic;
+use crate::scalar::{Column, Op, Scalar, build, builtin};
+use crate::statement::identifier;
+use crate::tree::Origin;
+use crate::types::{self, Declared};
+use crate::{Catalog, Error, Result, ast};
+
+/// Some functions copy their arguments, so that nesting them doubles an expression at each level.
+const MAX_REWRITTEN_PARTS: usize = 10_000;
+/// The aggregates that mean in DataFusion what they do here.
+const SAME_AGGREGATES: [&str; 7] = ["count", "min", "max", "bool_and", "bool_or", "string_agg", "array_agg"];
+
+#[derive(Default)]
+pub struct Environment {
+    /// By the parts of their names, as the query writes them.
+    pub tables: BTreeMap<Vec<String>, Arc<dyn TableProvider>>,
+    /// They take arguments of any type, and give values of SQL's.
+    pub functions: BTreeMap<String, Arc<ScalarUDF>>,
+}
+
+impl Binder<'_> {
+    fn environment(&self) -> Option<Arc<Environment>> {
+        self.session?.config().get_extension()
+    }
+
+    pub(super) fn table_of_environment(&mut self, name: &ast::ObjectName) -> Option<Bound> {
+        let parts = Vec::from_iter(name.0.iter().filter_map(|part| part.as_ident()).map(identifier));
+        let provider = self.environment()?.tables.get(&parts)?.clone();
+        let schema = provider.schema();
+        let mut rows = self.get(Origin::Foreign { name: name.to_string(), provider }, &schema);
+        let (available, mut computed) = (rows.tree.columns(), Vec::new());
+        for (name, column) in &mut rows.outputs {
+            let value = build::cast(column.scalar(), &types::canonical(&column.data_type));
+            *column = self.column_for(value, name, &available, &mut computed);
+        }
+        Some(Bound { tree: rows.tree.map(computed), ..rows })
+    }
+
+    pub(super) fn function_of_environment(&mut self, name: &str, args: &[Scalar]) -> Result<Option<Scalar>> {
+        let Some(function) = self.environment().and_then(|known| known.functions.get(name).cloned()) else {
+            return Ok(None);
+        };
+        let args = args.iter().map(|arg| self.decide(arg.clone(), &DataType::Utf8)).collect::<Result<Vec<_>>>()?;
+        let data_type = function.return_type(&Vec::from_iter(args.iter().map(Scalar::data_type)))?;
+        Ok(Some(build::call(Op::Function(function), args, data_type)))
+    }
+}
+
+/// Replaces the operations in a plan of DataFusion's with ours, and refuses those that differ and can't be replaced.
+#[derive(Debug)]
+pub struct OwnRules;
+
+impl FunctionRewrite for OwnRules {
+    fn name(&self) -> &str {
+        "own rules"
+    }
+
+    fn rewrite(
+        &self,
+        expr: Expr,
+        schema: &DFSchema,
+        _: &ConfigOptions,
+    ) -> datafusion::common::Result<Transformed<Expr>> {
+        if let Some(construct) = differing(&expr) {
+            let refusal = Error::unsupported(format!("{construct}, beside what is there only for tools,"));
+            return Err(refusal
+                .with_hint("Ask for it in a query that has no arrays, and no casts to regclass or oid.")
+                .raise());
+        }
+        let Some(ours) = rebound(&expr, schema) else { return Ok(Transformed::no(expr)) };
+        let mut parts = 0;
+        ours.apply(|_| {
+            parts += 1;
+            if parts > MAX_REWRITTEN_PARTS { Err(too_complex().raise()) } else { Ok(TreeNodeRecursion::Continue) }
+        })?;
+        Ok(Transformed::yes(ours))
+    }
+}
+
+/// The name of what `expr` is, if DataFusion has already given it another type or meaning than ours.
+fn differing(expr: &Expr) -> Option<String> {
+    let aggregate = |name: &str| (!SAME_AGGREGATES.contains(&name)).then(|| format!("{name}()"));
+    let has_offset = |bound: &WindowFrameBound| *bound != WindowFrameBound::CurrentRow && !bound.is_unbounded();
+    match expr {
+        Expr::Literal(ScalarValue::Float64(_) | ScalarValue::UInt64(_), _) => Some("a decimal number".to_owned()),
+        Expr::Literal(value, _) if value.data_type() == types::INTERVAL => Some("an interval".to_owned()),
+        Expr::Cast(cast) if cast.field.data_type().is_decimal() => Some("a decimal number".to_owned()),
+        Expr::AggregateFunction(call) => aggregate(call.func.name()),
+        Expr::WindowFunction(call) => {
+            let frame = &call.params.window_frame;
+            if has_offset(&frame.start_bound) || has_offset(&frame.end_bound) {
+                return Some("a frame with an offset".to_owned());
+            }
+            super::aggregate::is_aggregate(call.fun.name()).then(|| aggregate(call.fun.name())).flatten()
+        }
+        _ => None,
+    }
+}
+
+/// The same operation by our rules, in the type that DataFusion expects. `None` if we have no such operation.
+fn rebound(expr: &Expr, schema: &DFSchema) -> Option<Expr> {
+    let catalog = Catalog::default();
+    let mut binder = Binder::new(&catalog, None);
+    let mut operands = Operands { schema, columns: BTreeMap::new() };
+    let result = match expr {
+        Expr::BinaryExpr(binary) => {
+            let op = match binary.op {
+                Operator::Plus => Arithmetic::Add,
+                Operator::Minus => Arithmetic::Subtract,
+                Operator::Multiply => Arithmetic::Multiply,
+                Operator::Divide => Arithmetic::Divide,
+                Operator::Modulo => Arithmetic::Remainder,
+                _ => return None,
+            };
+            binder.arithmetic(operands.add(&binary.left)?, op, operands.add(&binary.right)?)
+        }
+        Expr::Negative(value) => build::negate(operands.add(value)?),
+        Expr::Cast(cast) => {
+            let (value, to) = (operands.add(&cast.expr)?, types::canonical(cast.field.data_type()));
+            (value.data_type() != to && !to.is_nested()).then(|| binder.cast(value, &Declared::Exactly(to)))?
+        }
+        Expr::ScalarFunction(call) if call.name() != "coalesce" && builtin(call.name()).is_some() => {
+            binder.call(call.name(), call.args.iter().map(|arg| operands.add(arg)).collect::<Option<_>>()?)
+        }
+        _ => return None,
+    };
+    let (result, expected) = (result.ok()?, expr.get_type(schema).ok()?);
+    types::common(&result.data_type(), &types::canonical(&expected))?;
+    let lowered = build::cast(result, &types::canonical(&expected)).expr().ok()?;
+    let filled = lowered.transform_up(|part| match &part {
+        Expr::Column(column) => Ok(Transformed::yes(operands.columns[&column.name].clone())),
+        _ => Ok(Transformed::no(part)),
+    });
+    Some(filled.ok()?.data)
+        .map(|ours| if types::canonical(&expected) == expected { ours } else { cast(ours, expected) })
+}
+
+/// DataFusion's expressions as columns that ours can use.
+struct Operands<'a> {
+    schema: &'a DFSchema,
+    columns: BTreeMap<String, Expr>,
+}
+
+impl Operands<'_> {
+    fn add(&mut self, expr: &Expr) -> Option<Scalar> {
+        if let Expr::Literal(ScalarValue::Int64(Some(whole)), _) = expr {
+            return Some(super::literal::number(&whole.to_string()));
+        }
+        if let Expr::Literal(ScalarValue::Utf8(Some(text)), _) = expr {
+            return Some(super::expr::quoted(text.clone()));
+        }
+        let own = expr.get_type(self.schema).ok().filter(|own| !own.is_nested())?;
+        let column = Column::at(self.columns.len(), &types::canonical(&own));
+        let value = if own == column.data_type { expr.clone() } else { cast(expr.clone(), column.data_type.clone()) };
+        self.columns.insert(column.field_name(), value);
+        Some(column.scalar())
+    }
+}

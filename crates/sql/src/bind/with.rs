@@ -1,0 +1,80 @@
+//! `WITH`. Each of its queries is bound once, where it is defined and whether or not it is used, and each use is a copy.
+
+use std::collections::BTreeSet;
+use std::ops::ControlFlow::{Break, Continue};
+
+use super::scope::name_all;
+use super::{Binder, Bound, last_name, refuse};
+use crate::scalar::Column;
+use crate::statement::identifier;
+use crate::{Error, Result, SqlState, ast};
+
+pub struct Named {
+    name: String,
+    rows: Bound,
+}
+
+impl Binder<'_> {
+    /// Runs `bind` where the queries of `with` are seen.
+    pub(super) fn under_with<T>(
+        &mut self,
+        with: Option<&ast::With>,
+        bind: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<T> {
+        let enclosing = self.with.len();
+        let bound = self.nested(|binder| {
+            with.map_or(Ok(()), |with| binder.define_all(with))?;
+            bind(binder)
+        });
+        self.with.truncate(enclosing);
+        bound
+    }
+
+    fn define_all(&mut self, with: &ast::With) -> Result<()> {
+        let ast::With { with_token: _, recursive, cte_tables } = with;
+        let mut undefined = BTreeSet::new();
+        for name in cte_tables.iter().map(|definition| identifier(&definition.alias.name)) {
+            if let Some(name) = undefined.replace(name) {
+                let message = format!("WITH query name \"{name}\" specified more than once");
+                return Err(Error::new(SqlState::new(b"42712"), message));
+            }
+        }
+        for ast::Cte { alias, query, from, materialized, closing_paren_token: _ } in cte_tables {
+            let look_ahead = |used: &ast::ObjectName| {
+                if used.0.len() == 1 && undefined.contains(&last_name(used)) { Break(()) } else { Continue(()) }
+            };
+            refuse(&[
+                (*recursive && ast::visit_relations(query, look_ahead).is_break(), "WITH RECURSIVE"),
+                (from.is_some(), "FROM after a WITH query"),
+            ])?;
+            let Bound { mut tree, outputs, order } = self.query(query)?;
+            // Once a draw is a column, each copy has one of its own.
+            tree.draw_once(&mut self.ids);
+            // All uses see the same rows anyway, so this is all that MATERIALIZED adds.
+            if *materialized == Some(ast::CteAsMaterialized::Materialized) {
+                tree = tree.fenced();
+            }
+            let outputs = name_all(None, Some(alias), outputs)?.into_iter().map(|name| (name.name, name.column));
+            let name = identifier(&alias.name);
+            undefined.remove(&name);
+            self.with.push(Named { name, rows: Bound { tree, outputs: outputs.collect(), order } });
+        }
+        Ok(())
+    }
+
+    /// The rows of the innermost `WITH` query called `name`, if there is one.
+    pub(super) fn named_query(&mut self, name: &str) -> Result<Option<Bound>> {
+        let Some(Named { rows, .. }) = self.with.iter().rfind(|named| named.name == name) else { return Ok(None) };
+        let (tree, renaming) = rows.tree.renamed(&mut self.ids);
+        for (original, copy) in &renaming {
+            if let Some(&extent) = self.extents.get(&original.id) {
+                self.extents.insert(copy.id, extent);
+            }
+        }
+        let renamed = |column: &Column| renaming[column].clone();
+        let outputs = rows.outputs.iter().map(|(name, column)| (name.clone(), renamed(column))).collect();
+        let order = rows.order.iter().map(|(column, direction)| (renamed(column), *direction)).collect();
+        // This checks how many columns the copy has used up.
+        self.nested(|_| Ok(Some(Bound { tree, outputs, order })))
+    }
+}

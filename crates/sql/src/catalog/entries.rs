@@ -1,0 +1,101 @@
+//! The catalog as it is saved: an entry for each relation and each user, and one for the next id.
+//!
+//! A change is saved and sent as only the entries that it writes or removes.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use trace::Time;
+
+use super::{Catalog, Definition, RelationId, User};
+use crate::{Error, Result, SqlState};
+
+const NEXT_ID: &str = "next id";
+const RELATION_PREFIX: &str = "relation/";
+const USER_PREFIX: &str = "user/";
+
+/// Each new generation brings every node the whole catalog, and a node that starts plans all of it.
+const MAX_CATALOG_BYTES: usize = 16 << 20;
+/// Every tick looks at each arrangement.
+const MAX_RELATIONS: usize = 10_000;
+
+impl Catalog {
+    /// The entries that make this catalog from `earlier`. `None` removes one.
+    pub fn entries_since(&self, earlier: &Self) -> Vec<(String, Option<Bytes>)> {
+        let relations = changed(&earlier.definitions, &self.definitions);
+        let relations = relations.map(|(id, bytes)| (format!("{RELATION_PREFIX}{}", id.0), bytes));
+        let users = changed(&earlier.users, &self.users).map(|(name, bytes)| (format!("{USER_PREFIX}{name}"), bytes));
+        let next_id = (self.next_id != earlier.next_id).then(|| (NEXT_ID.to_owned(), Some(encode(&self.next_id))));
+        relations.chain(users).chain(next_id).collect()
+    }
+
+    /// This catalog, with entries that were written at the given times or removed. Views that `is_blamed` are set aside
+    /// without being planned.
+    pub fn with_entries<'a>(
+        &self,
+        entries: impl IntoIterator<Item = (&'a str, Option<(Time, &'a [u8])>)>,
+        is_blamed: impl Fn(RelationId) -> bool,
+    ) -> Result<Self> {
+        let mut catalog = self.clone();
+        let mut added = BTreeMap::new();
+        for (name, entry) in entries {
+            match (name.strip_prefix(RELATION_PREFIX), name.strip_prefix(USER_PREFIX), entry) {
+                (Some(_), _, Some((time, bytes))) => {
+                    let definition =
+                        Definition { created: Some(time), size_bytes: bytes.len(), ..decode(name, bytes)? };
+                    added.insert(definition.id, definition);
+                }
+                (Some(id), _, None) => catalog.remove(decode(name, id.as_bytes())?),
+                (_, Some(user), Some((_, bytes))) => {
+                    catalog.users.insert(user.into(), Arc::new(decode::<User>(name, bytes)?));
+                }
+                (_, Some(user), None) => _ = catalog.users.remove(user),
+                (None, None, Some((_, bytes))) if name == NEXT_ID => catalog.next_id = decode(name, bytes)?,
+                (None, None, _) => return Err(unreadable(name, "this version knows no such entry")),
+            }
+        }
+        catalog.set_aside_planned(&is_blamed);
+        // A relation depends only on older ones.
+        for definition in added.into_values() {
+            catalog.plan_or_set_aside(&definition, &is_blamed)?;
+            catalog.insert(definition);
+        }
+        catalog.prune_plan();
+        Ok(catalog)
+    }
+
+    pub(super) fn check_room_for(&self, definition: &Definition) -> Result<()> {
+        let used_bytes: usize = self.definitions.values().map(|definition| definition.size_bytes).sum();
+        if self.definitions.len() < MAX_RELATIONS && used_bytes + encode(definition).len() <= MAX_CATALOG_BYTES {
+            return Ok(());
+        }
+        let limits = format!("It holds at most {MAX_RELATIONS} relations, in {} MiB.", MAX_CATALOG_BYTES >> 20);
+        let full = Error::new(SqlState::new(b"54000"), "the catalog is full");
+        Err(full.with_detail(limits).with_hint("Drop some tables or views."))
+    }
+}
+
+/// The values that `later` has removed, and those that it does not share with `earlier`, encoded.
+fn changed<'a, K: Ord, V: Serialize>(
+    earlier: &'a BTreeMap<K, Arc<V>>,
+    later: &'a BTreeMap<K, Arc<V>>,
+) -> impl Iterator<Item = (&'a K, Option<Bytes>)> {
+    let removed = earlier.keys().filter(|key| !later.contains_key(key));
+    let written = later.iter().filter(|(key, value)| earlier.get(key).is_none_or(|old| !Arc::ptr_eq(old, value)));
+    removed.map(|key| (key, None)).chain(written.map(|(key, value)| (key, Some(encode(value)))))
+}
+
+fn encode(value: &impl Serialize) -> Bytes {
+    serde_json::to_vec(value).expect("numbers, strings and lists of them are JSON").into()
+}
+
+fn decode<T: DeserializeOwned>(name: &str, bytes: &[u8]) -> Result<T> {
+    serde_json::from_slice(bytes).map_err(|error| unreadable(name, error))
+}
+
+fn unreadable(name: &str, why: impl std::fmt::Display) -> Error {
+    Error::new(SqlState::DATA_CORRUPTED, format!("the catalog's entry \"{name}\" can't be read: {why}"))
+}

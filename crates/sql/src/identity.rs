@@ -1,0 +1,111 @@
+//! When two rows of a table are the same row: if they have the same primary key or, without one, the same values.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, Int64Array, RecordBatch};
+use arrow::compute::{filter, is_not_null};
+use arrow::row::{RowConverter, Rows, SortField};
+use arrow::util::display::array_value_to_string;
+use datafusion::execution::memory_pool::MemoryReservation;
+use futures::TryStreamExt;
+
+use crate::{Error, Kind, Relation, Result, Scan, Source, SqlState};
+
+const UNIQUE_VIOLATION: SqlState = SqlState::new(b"23505");
+/// What an entry in a set of identities takes beside its bytes: an offset, and its slot in a table that doubles.
+const ENTRY_BYTES: usize = 48;
+/// An error shows this much of a value.
+const MAX_SHOWN_CHARACTERS: usize = 100;
+
+/// Turns rows of one table into bytes that are equal if, and only if, they are the same row.
+pub struct Identity {
+    columns: Vec<usize>,
+    converter: RowConverter,
+}
+
+impl Identity {
+    pub fn new(table: &Relation) -> Result<Self> {
+        let columns = match &table.layout {
+            Some(layout) if table.kind == Kind::UpsertTable => layout.key.clone(),
+            _ => (0..table.schema.fields().len()).collect(),
+        };
+        let fields = columns.iter().map(|&column| SortField::new(table.schema.field(column).data_type().clone()));
+        Ok(Self { converter: RowConverter::new(fields.collect())?, columns })
+    }
+
+    pub fn of(&self, rows: &RecordBatch) -> Result<Rows> {
+        let columns = Vec::from_iter(self.columns.iter().map(|&column| rows.column(column).clone()));
+        Ok(self.converter.convert_columns(&columns)?)
+    }
+
+    /// The identities of each of `batches`. They, and a set of them, are charged to `memory`.
+    pub fn of_all(&self, batches: &[RecordBatch], memory: &MemoryReservation) -> Result<Vec<Rows>> {
+        let charged = |batch| {
+            let rows = self.of(batch)?;
+            memory.try_grow(rows.size() + rows.num_rows() * ENTRY_BYTES).map_err(|_| {
+                Error::new(SqlState::OUT_OF_MEMORY, "this node has too little memory to check the keys of so many rows")
+                    .with_hint("Nothing was applied. Change fewer rows at a time.")
+            })?;
+            Ok(rows)
+        };
+        batches.iter().map(charged).collect()
+    }
+}
+
+/// Fails if replacing the rows `old` by `new` would give two rows of `table` one primary key. As the standard has it,
+/// that is judged after the whole statement, so a row may take a key that another gives up.
+pub(crate) async fn check_unique(
+    table: &Arc<Relation>,
+    old: &[RecordBatch],
+    new: &[RecordBatch],
+    source: &dyn Source,
+) -> Result<()> {
+    let identity = Identity::new(table)?;
+    let keeps_keys = |(old, new): (&RecordBatch, &RecordBatch)| {
+        identity.columns.iter().all(|&column| old.column(column) == new.column(column))
+    };
+    if table.kind != Kind::UpsertTable || old.len() == new.len() && old.iter().zip(new).all(keeps_keys) {
+        return Ok(());
+    }
+    let new_keys = new.iter().map(|batch| identity.of(batch)).collect::<Result<Vec<_>>>()?;
+    let mut must_be_free = HashSet::new();
+    for (batch, keys) in new.iter().zip(&new_keys) {
+        if let Some(row) = keys.iter().position(|key| !must_be_free.insert(key.data())) {
+            return Err(duplicate(table, &identity, batch, row));
+        }
+    }
+    for batch in old {
+        identity.of(batch)?.iter().for_each(|key| _ = must_be_free.remove(key.data()));
+    }
+    if must_be_free.is_empty() {
+        return Ok(());
+    }
+    let mut stored = source.scan(Arc::new(Scan::near(table, new)?));
+    while let Some(batch) = stored.try_next().await? {
+        if let Some(row) = identity.of(&batch)?.iter().position(|key| must_be_free.contains(key.data())) {
+            return Err(duplicate(table, &identity, &batch, row));
+        }
+    }
+    Ok(())
+}
+
+/// A signed batch that removes the rows in `columns`, but for those with a NULL key, which stand for no row.
+pub(crate) fn removal_of(table: &Relation, columns: &[ArrayRef]) -> Result<RecordBatch> {
+    let exists = is_not_null(&columns[table.stored()?.key[0]])?;
+    let mut columns = columns.iter().map(|column| filter(column, &exists)).collect::<Result<Vec<_>, _>>()?;
+    columns.push(Arc::new(Int64Array::from_value(-1, exists.true_count())));
+    table.constrained(columns)
+}
+
+fn duplicate(table: &Relation, identity: &Identity, batch: &RecordBatch, row: usize) -> Error {
+    let name = |&column: &usize| table.schema.field(column).name().as_str();
+    let value = |&column: &usize| {
+        let text = array_value_to_string(batch.column(column), row).unwrap_or_default();
+        String::from_iter(text.chars().take(MAX_SHOWN_CHARACTERS))
+    };
+    let names = Vec::from_iter(identity.columns.iter().map(name)).join(", ");
+    let values = Vec::from_iter(identity.columns.iter().map(value)).join(", ");
+    Error::new(UNIQUE_VIOLATION, format!("duplicate key value violates unique constraint \"{}_pkey\"", table.name))
+        .with_detail(format!("Key ({names})=({values}) already exists."))
+}

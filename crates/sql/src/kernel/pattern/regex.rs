@@ -1,0 +1,217 @@
+//! Regular expressions that are bounded in time and in memory, both to compile and to search with.
+//!
+//! A search can't be interrupted, and at worst takes a step for each pair of a byte and a position in the pattern. Where
+//! that could be long, a lazy DFA is tried first, which takes a step for each byte or else gives up. Steps are counted
+//! from the pattern and the text alone, so a row that is refused is refused on every node, and again when it leaves.
+
+use std::cell::OnceCell;
+
+use regex_automata::hybrid::dfa::DFA;
+use regex_automata::nfa::thompson::{self, WhichCaptures};
+use regex_automata::util::captures::Captures;
+use regex_automata::{Anchored, Input, Match, hybrid, meta};
+use regex_syntax::hir::{Hir, HirKind};
+
+use crate::kernel::Room;
+use crate::kernel::room::count_steps;
+use crate::{Error, Result, SqlState, budget};
+
+/// Its syntax tree takes a few hundred bytes for each.
+const MAX_PATTERN_BYTES: usize = 32 << 10;
+/// A Unicode class, such as `\w`, takes some kilobytes before the size of the whole is known.
+const MAX_CLASSES: usize = 1000;
+/// Folding the case of a wide class takes some milliseconds.
+const MAX_FOLDED_CLASSES: usize = 100;
+/// A pattern within both of these compiles in a few milliseconds.
+const MAX_QUICK_PATTERN_BYTES: usize = 256;
+const MAX_QUICK_ESCAPES: usize = 8;
+/// As in the `regex` crate. `\w{200}` just fits.
+const MAX_AUTOMATON_BYTES: usize = 10 << 20;
+/// To find groups, a search keeps their positions for each state. So this bounds the automaton's size times their number.
+const MAX_SEARCH_BYTES: usize = 32 << 20;
+/// Following one position of the pattern over one byte takes as long as this many steps of a DFA.
+const STEPS_PER_POSITION: usize = 4;
+/// Starting a search and using its match take over a hundred nanoseconds, however little is read.
+const STEPS_PER_MATCH: usize = 256;
+
+pub struct Regex {
+    pattern: String,
+    any_text: meta::Regex,
+    /// Made for the first long text. `None` if the pattern is too large for it.
+    long_texts: OnceCell<Option<hybrid::regex::Regex>>,
+    /// The most that one byte of a text can take.
+    steps_per_byte: usize,
+    /// Of the automaton as it was compiled.
+    pub size_bytes: usize,
+}
+
+impl Regex {
+    pub fn new(pattern: &str) -> Result<Self> {
+        check_size(pattern)?;
+        // Only counted repetition and Unicode's classes can make a short pattern's automaton large.
+        if pattern.len() > MAX_QUICK_PATTERN_BYTES
+            || pattern.contains('{')
+            || pattern.matches('\\').count() > MAX_QUICK_ESCAPES
+        {
+            budget::before_slow_step()?;
+        }
+        budget::after_slow_step();
+        let pattern = &*super::lines::within_lines(pattern);
+        let syntax = regex_syntax::parse(pattern)
+            .map_err(|error| invalid(error.to_string().lines().last().unwrap_or_default()))?;
+        let config = meta::Config::new().nfa_size_limit(Some(MAX_AUTOMATON_BYTES));
+        let any_text = meta::Builder::new().configure(config).build_from_hir(&syntax);
+        let any_text = any_text.map_err(|_| invalid("it is too large"))?;
+        if any_text.memory_usage() * any_text.captures_len() > MAX_SEARCH_BYTES {
+            return Err(invalid("it has too many groups"));
+        }
+        // Each position copies the groups that it has found, about eight of them in a step.
+        let steps_per_byte = positions(&syntax).saturating_mul(STEPS_PER_POSITION + any_text.captures_len() / 8);
+        let size_bytes = any_text.memory_usage();
+        Ok(Self { pattern: pattern.to_owned(), any_text, long_texts: OnceCell::new(), steps_per_byte, size_bytes })
+    }
+
+    /// Not counting the whole match.
+    pub fn groups(&self) -> usize {
+        self.any_text.captures_len() - 1
+    }
+
+    fn worst_steps(&self, bytes: usize) -> usize {
+        self.steps_per_byte.saturating_mul(bytes + 1)
+    }
+
+    pub fn is_match(&self, text: &str, room: Room) -> Result<bool> {
+        if self.worst_steps(text.len()) <= room.search_steps() {
+            count_steps(self.worst_steps(text.len()))?;
+            return Ok(self.any_text.is_match(text));
+        }
+        let mut found = false;
+        self.search(text, false, false, room, |_| {
+            found = true;
+            Ok(())
+        })?;
+        Ok(found)
+    }
+
+    /// Gives `visit` the first match, or `all` of them. Their groups are found only `with_groups`.
+    pub fn search(
+        &self,
+        text: &str,
+        all: bool,
+        with_groups: bool,
+        room: Room,
+        mut visit: impl FnMut(&Captures) -> Result<()>,
+    ) -> Result<()> {
+        let groups = self.any_text.group_info().clone();
+        let mut found = if with_groups { Captures::all(groups) } else { Captures::matches(groups) };
+        // Each search may read all the rest of the text, however near its match is.
+        let searches = if all { text.len() + 1 } else { 1 };
+        let is_long = self.worst_steps(text.len()).saturating_mul(searches) > room.search_steps();
+        let mut dfa = is_long.then(|| self.dfa()).flatten().map(|dfa| (dfa, dfa.create_cache()));
+        let mut steps_left = room.search_steps();
+        let mut start = 0;
+        for _ in 0..searches {
+            self.find(&Input::new(text).range(start..), &mut dfa, &mut steps_left, &mut found)?;
+            let Some(whole) = found.get_match() else { break };
+            count_steps(STEPS_PER_MATCH)?;
+            visit(&found)?;
+            if is_long {
+                room.check()?;
+            }
+            // As in PostgreSQL, an empty match may start where a longer one ended.
+            start = match text[whole.end()..].chars().next() {
+                _ if !whole.is_empty() => whole.end(),
+                Some(next) => whole.end() + next.len_utf8(),
+                None => break,
+            };
+        }
+        Ok(())
+    }
+
+    /// Puts the next match in `found`. `dfa` is dropped once it has given up.
+    fn find(
+        &self,
+        input: &Input,
+        dfa: &mut Option<(&hybrid::regex::Regex, hybrid::regex::Cache)>,
+        steps_left: &mut usize,
+        found: &mut Captures,
+    ) -> Result<()> {
+        let mut spend = |steps| {
+            *steps_left = steps_left.checked_sub(steps).ok_or_else(too_slow)?;
+            count_steps(steps)
+        };
+        let mut input = input.clone();
+        if let Some((automaton, cache)) = dfa {
+            let read_before = cache.forward().search_total_len();
+            let outcome = automaton.try_search(cache, &input);
+            spend(cache.forward().search_total_len() - read_before)?;
+            match outcome {
+                Ok(Some(whole)) if found.slots().len() > 2 => input = input.span(whole.span()).anchored(Anchored::Yes),
+                Ok(whole) => {
+                    set_match(found, whole);
+                    return Ok(());
+                }
+                Err(_) => *dfa = None,
+            }
+        }
+        spend(self.worst_steps(input.get_span().len()))?;
+        self.any_text.search_captures(&input, found);
+        Ok(())
+    }
+
+    fn dfa(&self) -> Option<&hybrid::regex::Regex> {
+        let build = || {
+            let gives_up_when_full = DFA::config().minimum_cache_clear_count(Some(0)).unicode_word_boundary(true);
+            let nfa = thompson::Config::new().which_captures(WhichCaptures::None);
+            let nfa = nfa.nfa_size_limit(Some(MAX_AUTOMATON_BYTES));
+            hybrid::regex::Regex::builder().dfa(gives_up_when_full).thompson(nfa).build(&self.pattern).ok()
+        };
+        self.long_texts.get_or_init(build).as_ref()
+    }
+}
+
+fn set_match(found: &mut Captures, whole: Option<Match>) {
+    use regex_automata::util::primitives::NonMaxUsize;
+    found.set_pattern(whole.map(|whole| whole.pattern()));
+    found.slots_mut()[0] = whole.and_then(|whole| NonMaxUsize::new(whole.start()));
+    found.slots_mut()[1] = whole.and_then(|whole| NonMaxUsize::new(whole.end()));
+}
+
+/// Refuses what would take too long even to parse. It errs on the side of counting too much.
+fn check_size(pattern: &str) -> Result<()> {
+    let follows = |first: u8, seconds: &[u8]| {
+        pattern.as_bytes().windows(2).filter(|pair| pair[0] == first && seconds.contains(&pair[1])).count()
+    };
+    let has_flag = |after: &str| after.chars().take_while(|c| c.is_alphabetic() || *c == '-').any(|c| c == 'i');
+    let folds_case = pattern.split("(?").skip(1).any(has_flag);
+    if pattern.len() > MAX_PATTERN_BYTES
+        || follows(b'\\', b"pPwW") > MAX_CLASSES
+        || (folds_case && follows(b'\\', b"pP") + pattern.matches('[').count() > MAX_FOLDED_CLASSES)
+    {
+        return Err(invalid("it is too large"));
+    }
+    Ok(())
+}
+
+/// How many places a search can be at in the pattern, with its repetitions written out. The parser bounds its depth.
+fn positions(pattern: &Hir) -> usize {
+    match pattern.kind() {
+        HirKind::Literal(literal) => literal.0.len(),
+        HirKind::Empty | HirKind::Class(_) | HirKind::Look(_) => 1,
+        HirKind::Capture(group) => positions(&group.sub).saturating_add(1),
+        HirKind::Repetition(repeated) => {
+            positions(&repeated.sub).saturating_mul(repeated.max.unwrap_or(repeated.min).max(1) as usize)
+        }
+        HirKind::Concat(parts) | HirKind::Alternation(parts) => {
+            parts.iter().map(positions).fold(0, usize::saturating_add)
+        }
+    }
+}
+
+fn invalid(why: &str) -> Error {
+    Error::new(SqlState::new(b"2201B"), format!("invalid regular expression: {why}"))
+}
+
+pub fn too_slow() -> Error {
+    Error::new(SqlState::LIMIT_EXCEEDED, "a pattern would take too long on a text of this length")
+}

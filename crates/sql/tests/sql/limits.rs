@@ -1,0 +1,136 @@
+//! Statements that are long, deep or slow. They are answered or refused, on a test's small stack, and never crash.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use sql::budget::Budget;
+use sql::{Error, SqlState};
+
+use crate::engine::Engine;
+
+const TABLE: &str = "CREATE TABLE t (a INT, b INT); INSERT INTO t VALUES (1, 0), (7, 2), (5000, 1), (NULL, 3)";
+
+fn listed(count: usize, between: &str, item: impl Fn(usize) -> String) -> String {
+    Vec::from_iter((0..count).map(item)).join(between)
+}
+
+/// The values of `a` that pass `condition`, which must be the same in a query and in a view.
+fn passing(engine: &mut Engine, condition: &str) -> String {
+    let query = format!("SELECT a FROM t WHERE {condition}");
+    let rows = engine.rows(&query);
+    assert_eq!(engine.rows(&format!("CREATE MATERIALIZED VIEW v AS {query}; SELECT * FROM v")), rows);
+    engine.run("DROP MATERIALIZED VIEW v").unwrap();
+    rows
+}
+
+#[test]
+fn long_lists_and_many_conditions_are_answered() {
+    let mut engine = Engine::new(TABLE);
+    let numbers = listed(5000, ",", |n| n.to_string());
+    assert_eq!(passing(&mut engine, &format!("a > ALL (ARRAY[{numbers}])")), "5000");
+    assert_eq!(passing(&mut engine, &format!("a < ANY ('{{{numbers}}}')")), "1; 7");
+    assert_eq!(passing(&mut engine, &format!("a NOT IN ({numbers})")), "5000");
+    assert_eq!(passing(&mut engine, &format!("(a, b) IN ({})", listed(2000, ",", |n| format!("({n}, 2)")))), "7");
+    assert_eq!(passing(&mut engine, &listed(3000, " AND ", |n| format!("a <> {n}"))), "5000");
+    assert_eq!(passing(&mut engine, &listed(1500, " OR ", |n| format!("a BETWEEN {n} AND {n} AND b > 0"))), "7");
+}
+
+#[test]
+fn conditions_nested_by_turns_are_answered_and_spare_the_rows_that_would_fail() {
+    let mut engine = Engine::new(TABLE);
+    for pairs in [7, 80] {
+        let opening = listed(pairs, "", |n| format!("a = {} OR (b <> 0 AND (", 5000 + n));
+        assert_eq!(passing(&mut engine, &format!("{opening}14 / b = a{}", "))".repeat(pairs))), "5000; 7");
+    }
+    let coalesced = format!("{}a{}", "coalesce(".repeat(60), ", 1 / b)".repeat(60));
+    assert_eq!(passing(&mut engine, &format!("{coalesced} < 2")), "1; NULL");
+}
+
+#[test]
+fn conditions_that_gather_through_plain_views_make_a_shallow_plan() {
+    let mut engine = Engine::new(&format!("{TABLE}; CREATE VIEW v0 AS SELECT * FROM t"));
+    for level in 0..25 {
+        let conditions = listed(200, " AND ", |n| format!("a <> {}", 200 * level + n));
+        engine.run(&format!("CREATE VIEW v{} AS SELECT * FROM v{level} WHERE {conditions}", level + 1)).unwrap();
+    }
+    assert_eq!(engine.rows("CREATE MATERIALIZED VIEW v AS SELECT a FROM v25; SELECT * FROM v"), "5000");
+}
+
+#[test]
+fn what_is_small_as_text_and_huge_as_a_plan_is_refused() {
+    let mut engine = Engine::new(TABLE);
+    let through = |levels, level: &str| (0..levels).fold("t".to_owned(), |below, _| level.replace("{}", &below));
+    for query in [
+        format!("SELECT num_nulls({}) FROM t", listed(50_000, ",", |_| "a".to_owned())),
+        format!("SELECT * FROM {} WHERE a > 0", through(40, "(SELECT a + a AS a FROM {} GROUP BY a + a) s")),
+        format!("SELECT 1 FROM t WHERE {}", listed(5000, " + ", |_| "CASE WHEN a > 0 AND b > 0 THEN 1 END".to_owned())),
+        format!("SELECT a{} FROM t", " BETWEEN true AND true".repeat(50_000)),
+        format!("SELECT a{} FROM t", " + and".repeat(50_000)),
+        format!("SELECT a{} FROM t", " OPERATOR(+) and".repeat(50_000)),
+    ] {
+        assert!(engine.refusal(&query).starts_with("54000"), "{}", &query[..60]);
+    }
+}
+
+#[test]
+fn a_view_whose_flows_multiply_at_each_level_is_refused() {
+    let mut engine = Engine::new(TABLE);
+    let through = |levels, level: &str| (0..levels).fold("t".to_owned(), |below, _| level.replace("{}", &below));
+    for level in [
+        "(SELECT a + n AS a FROM {}, (VALUES (1), (2), (3), (4)) v (n)) s",
+        "(SELECT s.a FROM {} LEFT JOIN (SELECT 1 AS n) v ON s.a > n) s",
+    ] {
+        let view = |levels| {
+            format!(
+                "CREATE MATERIALIZED VIEW v AS SELECT a FROM {}",
+                through(levels, level).replacen("FROM t", "FROM t s", 1)
+            )
+        };
+        assert!(engine.refusal(&view(60)).starts_with("54000"), "{level}");
+        engine.run(&format!("{}; DROP MATERIALIZED VIEW v", view(3))).unwrap();
+    }
+}
+
+#[test]
+fn patterns_that_would_take_too_much_are_refused_and_simple_ones_search_long_texts() {
+    let mut engine = Engine::new("CREATE TABLE w (s TEXT); INSERT INTO w VALUES (repeat('ab cd ', 500000))");
+    for pattern in [r"repeat('\p{L}', 30000)", r"repeat('[\S]', 5000)", r"repeat('(\w{20})', 9)", "'(a{1000}){1000}'"] {
+        assert!(engine.refusal(&format!("SELECT 'x' ~* {pattern}")).starts_with("2201B"), "{pattern}");
+    }
+    for slow in ["regexp_count(s, '.*x|a')", "btrim(s, repeat('x', 100000) || 'ab cd')"] {
+        assert!(engine.refusal(&format!("SELECT {slow} FROM w")).starts_with("54000"), "{slow}");
+    }
+    let quick = r"regexp_count(s, '\s+'), s ~ '[a-z]{20}x', s LIKE '%c_________cd %', substring(s, '(c)d $'),
+        left(regexp_replace(s, '(\w)(\w)', '\2\1', 'g'), 8)";
+    assert_eq!(engine.rows(&format!("SELECT {quick} FROM w")), "1000000|f|f|c|ba dc ba");
+}
+
+#[test]
+fn a_row_that_takes_a_view_too_much_text_fails_alone_until_it_is_retracted() {
+    let mut engine = Engine::new(
+        "CREATE TABLE w (n INT); INSERT INTO w SELECT generate_series(1, 100);
+         CREATE MATERIALIZED VIEW v AS
+         SELECT max(length(greatest(repeat('a', n), repeat('b', n), repeat('c', n)))) FROM w;
+         INSERT INTO w VALUES (15000000), (5000000), (6000000), (7000000)",
+    );
+    assert!(engine.refusal("SELECT * FROM v").starts_with("54000"));
+    assert_eq!(engine.rows("DELETE FROM w WHERE n = 15000000; SELECT * FROM v"), "7000000");
+}
+
+#[test]
+fn work_that_is_no_longer_wanted_stops_wherever_it_is() {
+    let mut engine = Engine::new(TABLE);
+    let backtracking = format!("SELECT * FROM {}", "((SELECT * FROM ".repeat(60));
+    for endless in [
+        &backtracking,
+        r"SELECT count(regexp_replace('a', '\w{0,20}' || g, '')) FROM generate_series(1, 100000000) g",
+        "SELECT count(*) FROM generate_series(1, 1000000) a, generate_series(1, 100000000000) b",
+    ] {
+        let asked = Arc::new(AtomicUsize::new(0));
+        let budget = Budget::new(move || match asked.fetch_add(1, Ordering::Relaxed) {
+            ..3 => Ok(()),
+            _ => Err(Error::new(SqlState::QUERY_CANCELED, "stopped")),
+        });
+        assert_eq!(budget.run(|| engine.refusal(endless)), "57014 stopped");
+    }
+}

@@ -1,0 +1,124 @@
+//! Chunks whose bytes stay in a file until something reads them.
+//!
+//! A chunk's [`ChunkSummary`] is enough to put it in a spine, to slice around it and to decide on merges. So a worker
+//! can take over any amount of data at a cost that follows the number of chunks. The first read of the bytes blocks
+//! until the source has given them. They are never believed unless they are whole and match the summary.
+
+use super::{Chunk, Shared, Trie, format};
+use crate::{Error, PlaceRange, Result, Schema, Time};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use std::sync::{Arc, Mutex, OnceLock, PoisonError, Weak};
+
+/// What is known of a chunk without its bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChunkSummary {
+    pub(super) places: PlaceRange,
+    pub(super) min_time: Time,
+    pub(super) max_time: Time,
+    pub(super) updates: u16,
+    pub(super) negatives: u16,
+    /// The share of the bytes that the negative updates take, in 65,535ths.
+    pub(super) negative_share: u16,
+    pub(super) repeats: u16,
+    pub(super) encoded_bytes: u32,
+    pub(super) may_overflow: bool,
+}
+
+impl ChunkSummary {
+    /// The places of the first and the last update.
+    pub fn places(&self) -> PlaceRange {
+        self.places
+    }
+}
+
+/// Where one chunk's bytes are. It is dropped once it has given them, or the chunk is gone.
+pub trait ChunkSource: Send {
+    /// The bytes, in an allocation of their own, unless they can't be read or their checksum is wrong.
+    fn read(&self) -> Option<Bytes>;
+    /// Says that they will soon be read.
+    fn prefetch(&self);
+    /// Says that the chunk can't be had from here.
+    fn report_unreadable(&self);
+}
+
+/// What a thread unwinds with if it needs a chunk that its source can't give.
+///
+/// Every read and merge may need a chunk, and none can do anything about its loss: all spines that hold it must be
+/// thrown away. So this is not an [`Error`], which operators would confine to one view and carry on.
+#[derive(Debug)]
+pub struct Unreadable;
+
+/// Loads a chunk ahead of need, without keeping it alive.
+pub struct ChunkLoader(Weak<Shared>);
+
+impl Chunk {
+    /// A chunk whose bytes are read from `source` when they are first needed.
+    pub fn stored(schema: &Schema, summary: ChunkSummary, source: Box<dyn ChunkSource>) -> Result<Self> {
+        let ChunkSummary { places, updates, negatives, repeats, .. } = summary;
+        if places.width() == 0 || usize::from(updates) > format::MAX_ROWS || negatives > updates || repeats >= updates {
+            return Err(Error::Damaged("its summary is impossible"));
+        }
+        let source = Mutex::new(Some(source));
+        let shared = Shared { schema: schema.clone(), summary, trie: OnceLock::new(), was_stored: true, source };
+        Ok(Self { places, shared: Arc::new(shared) })
+    }
+
+    pub fn summary(&self) -> ChunkSummary {
+        self.shared.summary
+    }
+
+    pub fn loader(&self) -> ChunkLoader {
+        ChunkLoader(Arc::downgrade(&self.shared))
+    }
+
+    pub(crate) fn was_stored(&self) -> bool {
+        self.shared.was_stored
+    }
+}
+
+impl ChunkLoader {
+    /// Does nothing if the chunk is loaded or gone. A failure is reported to the source.
+    pub fn load(&self) {
+        if let Some(chunk) = self.0.upgrade() {
+            chunk.load();
+        }
+    }
+
+    pub fn prefetch(&self) {
+        if let Some(chunk) = self.0.upgrade() {
+            chunk.prefetch_source();
+        }
+    }
+}
+
+impl Shared {
+    #[cold]
+    #[inline(never)]
+    pub(super) fn load_or_unwind(&self) -> &Trie {
+        self.load().unwrap_or_else(|| std::panic::resume_unwind(Box::new(Unreadable)))
+    }
+
+    fn load(&self) -> Option<&Trie> {
+        let mut source = self.source.lock().unwrap_or_else(PoisonError::into_inner);
+        if let Some(unread) = &*source {
+            let chunk = unread.read().and_then(|bytes| format::parse(&self.schema, bytes).ok());
+            let Some(chunk) = chunk.filter(|chunk| chunk.summary() == self.summary) else {
+                unread.report_unreadable();
+                return None;
+            };
+            let trie = Arc::into_inner(chunk.shared).and_then(|parsed| parsed.trie.into_inner());
+            self.trie.get_or_init(|| trie.expect("a chunk that was just parsed is loaded, and has no clone"));
+            *source = None;
+        }
+        self.trie.get()
+    }
+
+    #[cold]
+    pub(super) fn prefetch_source(&self) {
+        // If the lock is taken, it is being read already.
+        if let Ok(source) = self.source.try_lock() {
+            source.iter().for_each(|source| source.prefetch());
+        }
+    }
+}

@@ -1,0 +1,147 @@
+//! Sorts updates without leaving the cache.
+//!
+//! Input is taken a block at a time. Each block is grouped into buckets by place and packed small. Then a few buckets
+//! at a time are unpacked from all blocks into one window, and sorted there. Input that fits one window skips the
+//! blocks.
+
+mod block;
+
+use crate::scratch::Scratch;
+use crate::sweep::window_rows;
+use crate::{Chunk, Result, Schema, Updates, cancel, convert, hash, order};
+use block::Block;
+
+const BUCKETS: usize = 256;
+/// With more blocks than this, each would add too few rows to a window. The input is then sorted in pieces.
+const MAX_BLOCKS: usize = 64;
+const MAX_BLOCKS_BYTES: usize = 16 << 20;
+
+/// The chunks of one or more batches that together hold `parts`.
+pub(crate) fn sort(schema: &Schema, parts: &[Updates]) -> Result<Vec<Vec<Chunk>>> {
+    parts.iter().try_for_each(convert::check_lengths)?;
+    let len: usize = parts.iter().map(Updates::len).sum();
+    let chunk_rows = schema.chunk_rows();
+    Scratch::with(schema, |scratch| {
+        let (mut blocks, mut pieces) = (Blocks::default(), Vec::new());
+        if len <= 2 * chunk_rows {
+            parts.iter().try_for_each(|part| convert::import(schema, part, &mut scratch.window.rows))?;
+            let mut chunks = Vec::new();
+            sort_window(schema, scratch, &mut chunks);
+            scratch.builder.flush(schema, &mut chunks);
+            return Ok(vec![chunks]);
+        }
+        let last_places = last_places(schema, parts)?;
+        blocks.last_places = last_places;
+        let blocks_a_piece = len.div_ceil(chunk_rows).div_ceil(len.div_ceil(MAX_BLOCKS * chunk_rows));
+        for part in parts {
+            let mut start = 0;
+            while start < part.len() {
+                let taken = (part.len() - start).min(chunk_rows - scratch.window.rows.len());
+                convert::import(schema, &part.slice(start, taken), &mut scratch.window.rows)?;
+                start += taken;
+                if scratch.window.rows.len() == chunk_rows {
+                    blocks.add(schema, scratch);
+                }
+                if blocks.blocks.len() >= blocks_a_piece || blocks.size_bytes >= MAX_BLOCKS_BYTES {
+                    let next = Blocks { last_places, ..Blocks::default() };
+                    pieces.push(std::mem::replace(&mut blocks, next).sort(schema, scratch));
+                }
+            }
+        }
+        blocks.add(schema, scratch);
+        pieces.push(blocks.sort(schema, scratch));
+        Ok(pieces)
+    })
+}
+
+/// The least and the greatest place of the last few rows. If input is in order, its first block shows only one end.
+fn last_places(schema: &Schema, parts: &[Updates]) -> Result<(u64, u64)> {
+    let last = parts.iter().rfind(|part| !part.is_empty()).expect("there are rows");
+    let last = last.slice(last.len().saturating_sub(16), last.len().min(16));
+    let keys = &last.columns[..schema.key().len().min(last.columns.len())];
+    Ok(order::bounds(&schema.places(keys, last.len())?))
+}
+
+fn sort_window(schema: &Schema, Scratch { window, builder }: &mut Scratch, chunks: &mut Vec<Chunk>) {
+    window.sort(schema);
+    builder.push(schema, window, &window.order, chunks);
+    window.reset(schema);
+}
+
+#[derive(Default)]
+struct Blocks {
+    /// Rows that are ordered only by bucket, and where each bucket starts.
+    blocks: Vec<(Block, [u16; BUCKETS + 1])>,
+    size_bytes: usize,
+    last_places: (u64, u64),
+    /// The least of those places and the first block's, and the bits that their spread has beyond a bucket's number.
+    scale: Option<(u64, u32)>,
+    // Buffers.
+    places: Vec<u64>,
+    buckets: Vec<u8>,
+    kept: Vec<u32>,
+}
+
+impl Blocks {
+    /// Makes a block of the window's rows.
+    fn add(&mut self, schema: &Schema, Scratch { window, .. }: &mut Scratch) {
+        let len = window.rows.len();
+        if len == 0 {
+            return;
+        }
+        hash::places(schema, &window.rows, &mut self.places);
+        let (least, shift) = *self.scale.get_or_insert_with(|| {
+            let (least, greatest) = order::bounds(&self.places);
+            let (least, greatest) = (least.min(self.last_places.0), greatest.max(self.last_places.1));
+            (least, ((greatest - least) / BUCKETS as u64).checked_ilog2().map_or(0, |bits| bits + 1))
+        });
+        self.buckets.resize(len, 0);
+        find_buckets(&self.places, least, shift, &mut self.buckets);
+        // A view's updates come in the order of its input, where the two halves of a correction are neighbours.
+        if !cancel::list_uncancelled(schema, &window.rows, 0..schema.diff_lane(), &mut self.kept) {
+            self.kept.clear();
+            self.kept.extend(0..len as u32);
+        }
+        let bucket = |row: u32| usize::from(self.buckets[row as usize]);
+        let mut starts = [0; BUCKETS + 1];
+        self.kept.iter().for_each(|&row| starts[bucket(row) + 1] += 1);
+        (0..BUCKETS).for_each(|bucket| starts[bucket + 1] += starts[bucket]);
+        window.order.resize(self.kept.len(), 0);
+        let (mut next, order) = (starts, &mut window.order[..]);
+        for &row in &self.kept {
+            let next = &mut next[bucket(row)];
+            order[usize::from(*next)] = row;
+            *next += 1;
+        }
+        let block = Block::new(schema, &window.rows, order, &mut self.places);
+        self.size_bytes += block.size_bytes();
+        self.blocks.push((block, starts));
+        window.reset(schema);
+    }
+
+    fn sort(self, schema: &Schema, scratch: &mut Scratch) -> Vec<Chunk> {
+        let mut before = [0; BUCKETS + 1];
+        for (_, starts) in &self.blocks {
+            before.iter_mut().zip(starts).for_each(|(before, &start)| *before += usize::from(start));
+        }
+        let (mut chunks, mut first) = (Vec::new(), 0);
+        while before[first] < before[BUCKETS] {
+            let end = (before.partition_point(|&rows| rows <= before[first] + window_rows(schema)) - 1).max(first + 1);
+            for (block, starts) in &self.blocks {
+                block.unpack(starts[first].into()..starts[end].into(), &mut scratch.window.rows);
+            }
+            sort_window(schema, scratch, &mut chunks);
+            first = end;
+        }
+        scratch.builder.flush(schema, &mut chunks);
+        chunks
+    }
+}
+
+vectorised! {
+    fn find_buckets(places: &[u64], least: u64, shift: u32, buckets: &mut [u8]) {
+        for (bucket, place) in buckets.iter_mut().zip(places) {
+            *bucket = (place.saturating_sub(least) >> shift).min(BUCKETS as u64 - 1) as u8;
+        }
+    }
+}

@@ -1,0 +1,222 @@
+//! Goes through several runs together, in batch order, a window at a time.
+//!
+//! A window ends after some row, and takes from every run all updates up to and including that row's. A key may span
+//! many windows, and the work for a window is bounded by its input. Each update in a window has its own copy of its
+//! row, so a row with too many bytes of those is taken by itself, a few times at once ([`history`]). Either way, all
+//! updates of a row at one time meet in one window.
+
+mod history;
+
+use crate::builder::CHUNK_BYTES;
+use crate::chunk::MAX_ROWS;
+use crate::hash::Row;
+use crate::run::Run;
+use crate::scratch::Scratch;
+use crate::window::Window;
+use crate::{Chunk, Fuel, PlaceRange, Read, Result, Schema, Updates};
+use history::RowHistory;
+
+/// About how many updates a window takes. Their lanes should fit the second-level cache twice over.
+pub(crate) const WINDOW_ROWS: usize = 3072;
+/// Copying this many bytes of strings costs about as much as merging one update.
+pub(crate) const BYTES_PER_FUEL: usize = 32;
+/// Passing a chunk on whole costs about as much as merging this many updates.
+const PASSING_FUEL: usize = 32;
+/// The most that the copies of a window's last row take. An ordinary row needs tens of thousands of updates to reach it.
+const MAX_COPIES_BYTES: usize = 4 << 20;
+
+/// [`WINDOW_ROWS`], or fewer if they are very wide.
+pub(crate) fn window_rows(schema: &Schema) -> usize {
+    WINDOW_ROWS.min(schema.chunk_rows())
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Sweep {
+    /// None is empty. They are in order of time, which then seldom needs sorting.
+    runs: Vec<Run>,
+    /// What is left of the first row, while that is being taken by itself.
+    history: Option<RowHistory>,
+}
+
+/// What the next window holds.
+enum Next {
+    /// So many updates from each run.
+    Rows(Vec<usize>),
+    /// Some times of the first row.
+    History(RowHistory),
+}
+
+impl Sweep {
+    pub fn new(runs: impl IntoIterator<Item = Run>) -> Self {
+        let mut runs = Vec::from_iter(runs.into_iter().filter(|run| !run.is_empty()));
+        runs.sort_by_key(|run| (run.min_time, run.max_time));
+        Self { runs, history: None }
+    }
+
+    /// A sweep over what `runs` hold in `range` for `read`.
+    pub fn within(runs: &[Run], range: PlaceRange, read: &Read) -> Self {
+        Self::new(runs.iter().map(|run| run.within(range, read)))
+    }
+
+    pub fn runs(&self) -> &[Run] {
+        &self.runs
+    }
+
+    pub fn is_done(&self) -> bool {
+        self.runs.is_empty()
+    }
+
+    /// Moves the next updates to `window`, and consolidates them. Returns how many it took from the runs.
+    pub fn fill(&mut self, schema: &Schema, read: &Read, window: &mut Window) -> usize {
+        window.reset(schema);
+        let taken = match self.history.take().map_or_else(|| self.plan_window(schema), Next::History) {
+            Next::Rows(counts) => {
+                self.runs.iter().for_each(|run| run.chunks()[0].prefetch(run.rows_of(0).start));
+                for (run, count) in self.runs.iter_mut().zip(counts) {
+                    run.take(count, &mut window.rows);
+                    window.end_run();
+                }
+                window.rows.len()
+            }
+            Next::History(history) => {
+                let taken = self.history.insert(history).take(&mut self.runs, read, &mut window.rows);
+                window.end_run();
+                taken
+            }
+        };
+        self.drop_empty_runs();
+        window.merge(schema, read);
+        taken
+    }
+
+    fn drop_empty_runs(&mut self) {
+        self.history = self.history.take().and_then(|history| history.without_empty(&self.runs));
+        self.runs.retain(|run| !run.is_empty());
+    }
+
+    /// The next updates as Arrow arrays.
+    pub fn export(&mut self, schema: &Schema, read: &Read) -> Result<Updates> {
+        let columns = read.columns.as_deref();
+        // One run is consolidated already, unless the read drops some of its times or makes them equal.
+        if let [run] = &mut self.runs[..]
+            && self.history.is_none()
+            && run.tally.overflowing == 0
+            && read.covers(run.min_time, run.max_time)
+            && (run.min_time == run.max_time || read.floor <= run.min_time)
+        {
+            let updates = run.chunks()[0].export(run.rows_of(0), read);
+            run.pop();
+            self.runs.retain(|run| !run.is_empty());
+            return updates;
+        }
+        Scratch::with(schema, |Scratch { window, .. }| {
+            self.fill(schema, read, window);
+            window.export(schema, columns)
+        })
+    }
+
+    /// The chunks that about `fuel` updates of input consolidate to. It makes progress however little that is.
+    pub fn build(&mut self, schema: &Schema, read: &Read, fuel: Fuel) -> Vec<Chunk> {
+        Scratch::with(schema, |Scratch { window, builder }| {
+            let (mut chunks, mut spent) = (Vec::new(), 0);
+            while !self.is_done() && spent < fuel.0.max(1) {
+                if let Some(chunk) = self.pop_untouched(read) {
+                    builder.copy(&chunk, 0..chunk.len(), &mut chunks);
+                    spent += PASSING_FUEL;
+                } else {
+                    let taken = self.fill(schema, read, window);
+                    builder.push(schema, window, &window.order, &mut chunks);
+                    spent += taken * schema.lanes().len().div_ceil(12);
+                    spent += window.rows.all_tail_bytes() / BYTES_PER_FUEL;
+                }
+            }
+            builder.flush(schema, &mut chunks);
+            chunks
+        })
+    }
+
+    fn plan_window(&self, schema: &Schema) -> Next {
+        let total: usize = self.runs.iter().map(Run::len).sum();
+        let window_rows = window_rows(schema);
+        let mut quotas = Vec::from_iter(self.runs.iter().map(|run| {
+            let share = if total <= window_rows { total } else { window_rows * run.len() / total };
+            run.count_in_bytes(share.max(window_rows.div_ceil(16)), CHUNK_BYTES)
+        }));
+        if let Some(index) = self.leader() {
+            // Stopping at the chunk's end lets the ones after it pass whole.
+            quotas[index] = self.runs[index].rows_of(0).len();
+        }
+        // Were a huge row not an end too, a window could take one from every run.
+        for (run, quota) in self.runs.iter().zip(&mut quotas) {
+            *quota = run.count_through_huge_row(*quota).unwrap_or(*quota);
+        }
+        let has_huge_row = |run: &Run, count: usize| run.count_through_huge_row(count).is_some();
+        let is_cut_short =
+            |&index: &usize| quotas[index] < self.runs[index].len() || has_huge_row(&self.runs[index], quotas[index]);
+        let cut_short = || (0..self.runs.len()).filter(is_cut_short);
+        let ends = cut_short().map(|index| (self.runs[index].place_at(quotas[index] - 1), index));
+        let Some((place, mut limiting)) = ends.min() else {
+            return Next::Rows(self.runs.iter().map(Run::len).collect());
+        };
+        // Ending with a whole key needs only places, which are cheap. Rows are compared if that would take too much.
+        let most = quotas.iter().sum::<usize>() * 5 / 4;
+        let mut counts = Vec::from_iter(self.runs.iter().map(|run| run.count_through_place(place, most)));
+        let is_affordable = |(run, &count): (&Run, &usize)| {
+            count == 0 || !has_huge_row(run, count) && run.count_in_bytes(count, 2 * CHUNK_BYTES) >= count
+        };
+        if counts.iter().sum::<usize>() > most || !self.runs.iter().zip(&counts).all(is_affordable) {
+            let ends = cut_short().map(|index| (index, self.runs[index].row(quotas[index] - 1)));
+            let (index, last) = ends.min_by(|(_, a), (_, b)| a.compare(b, schema)).expect("one run is cut short");
+            counts = self.runs.iter().zip(&quotas).map(|(run, &quota)| run.count_through(&last, quota)).collect();
+            if let Some(next) = self.avoid_copies(schema, &last, &counts) {
+                return next;
+            }
+            limiting = index;
+        }
+        // This holds anyway unless a chunk is out of order within itself, which must not stop the sweep.
+        counts[limiting] = counts[limiting].max(quotas[limiting]);
+        Next::Rows(counts)
+    }
+
+    /// What to take in place of `counts`, which end with row `last`, if they hold too many copies of that.
+    fn avoid_copies(&self, schema: &Schema, last: &impl Row, counts: &[usize]) -> Option<Next> {
+        let max_copies = (MAX_COPIES_BYTES / last.size_bytes(schema)).max(1);
+        let total: usize = counts.iter().sum();
+        if total <= max_copies {
+            return None;
+        }
+        let before = Vec::from_iter(self.runs.iter().zip(counts).map(|(run, &count)| run.count_before(last, count)));
+        match before.iter().sum::<usize>() {
+            earlier if total - earlier <= max_copies => None,
+            0 => Some(Next::History(RowHistory::new(counts.to_vec()))),
+            _ => Some(Next::Rows(before)),
+        }
+    }
+
+    /// The run whose first chunk ends before any other's starts.
+    fn leader(&self) -> Option<usize> {
+        let places = |index: usize| self.runs[index].chunks()[0].places();
+        let leader = (0..self.runs.len()).min_by_key(|&index| places(index).first)?;
+        (0..self.runs.len()).all(|other| other == leader || places(leader).last < places(other).first).then_some(leader)
+    }
+
+    /// Removes the next chunk if consolidating could not change it.
+    fn pop_untouched(&mut self, read: &Read) -> Option<Chunk> {
+        if let Some(history) = &mut self.history {
+            let chunk = history.pop_untouched(&mut self.runs, read);
+            self.drop_empty_runs();
+            return chunk;
+        }
+        let leader = self.leader()?;
+        let run = &mut self.runs[leader];
+        let chunk = &run.chunks()[0];
+        let is_large = chunk.len() >= MAX_ROWS / 4 || chunk.size_bytes() >= CHUNK_BYTES / 4;
+        let stands_alone = run.chunks().get(1).is_none_or(|next| chunk.places().last < next.places().first);
+        if !(is_large && stands_alone && run.rows_of(0).len() == chunk.len() && read.keeps(chunk)) {
+            return None;
+        }
+        let chunk = run.pop();
+        self.runs.retain(|run| !run.is_empty());
+        chunk
+    }
+}

@@ -1,0 +1,123 @@
+"""What a transaction sees before its commit, and what its client is told after it. Expectations are PostgreSQL's."""
+
+import contextlib
+import itertools
+import select
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from psycopg import errors
+
+
+@pytest.fixture
+def other(cluster):
+    with contextlib.closing(cluster[1].connect()) as connection:
+        yield connection
+
+
+def rows(db, query):
+    return sorted(db.execute(query).fetchall())
+
+
+def test_a_write_that_is_cancelled_too_late_gives_its_answer_and_no_error(db, other):
+    db.execute("CREATE TABLE t (a INTEGER); INSERT INTO t VALUES (0)")
+    other.execute("BEGIN; UPDATE t SET a = 0")
+    with ThreadPoolExecutor(1) as pool:
+        insert = pool.submit(rows, db, "INSERT INTO t VALUES (1) RETURNING a")
+        time.sleep(1)
+        db.cancel()
+        other.execute("COMMIT")
+    answer = [] if isinstance(insert.exception(), errors.QueryCanceled) else insert.result()
+    assert rows(other, "SELECT a FROM t WHERE a = 1") == answer
+
+
+def test_a_prepared_write_whose_answer_has_other_types_now_takes_no_effect(db, other):
+    db.execute("CREATE TABLE t (a INTEGER)")
+    db.pgconn.prepare(b"insert", b"INSERT INTO t VALUES (1) RETURNING *")
+    other.execute("DROP TABLE t; CREATE TABLE t (a BIGINT)")
+    assert b"cached plan must not change result type" in db.pgconn.exec_prepared(b"insert", []).error_message
+    assert rows(db, "SELECT * FROM t") == []
+
+
+def test_a_write_to_two_tables_gets_its_turn_though_one_of_them_is_always_locked(cluster, db):
+    db.execute("CREATE TABLE a (n INTEGER); CREATE TABLE b (n INTEGER)")
+    holders = [cluster[1].connect(), cluster[2].connect()]
+    written = threading.Event()
+
+    def lock(connection, table):
+        connection.execute(f"BEGIN; DELETE FROM {table} WHERE n < 0")
+
+    def keep_one_locked(pool):
+        """Each lock is given up only once the other table has one, or somebody is ahead in the queue for that."""
+        for turn in itertools.count(1):
+            locked = pool.submit(lock, holders[turn % 2], "ab"[turn % 2])
+            with contextlib.suppress(TimeoutError):
+                locked.result(timeout=3)
+            holders[1 - turn % 2].execute("ROLLBACK")
+            locked.result()
+            if written.is_set():
+                return holders[turn % 2].execute("ROLLBACK")
+
+    with holders[0], holders[1], ThreadPoolExecutor(3) as pool:
+        lock(holders[0], "a")
+        locking = pool.submit(keep_one_locked, pool)
+        try:
+            pool.submit(db.execute, "INSERT INTO a VALUES (1); INSERT INTO b VALUES (1)").result(timeout=45)
+        finally:
+            written.set()
+            locking.result()
+    assert rows(db, "SELECT * FROM a, b") == [(1, 1)]
+
+
+def test_a_condition_on_counts_sees_the_transactions_own_writes_added_in(db):
+    db.execute("CREATE TABLE t (a INTEGER); INSERT INTO t (a, _diff) VALUES (1, 1), (2, 1), (3, -1)")
+    db.execute("BEGIN; INSERT INTO t (a, _diff) VALUES (1, -1), (2, 1), (3, 1), (4, -1)")
+    assert rows(db, "SELECT * FROM negative_rows('t')") == [(4, -1)]
+    assert rows(db, "SELECT * FROM signed_rows('t') WHERE _diff > 1") == [(2, 2)]
+    db.execute("ROLLBACK")
+
+
+def test_serializable_transactions_do_not_both_cancel_one_negative_row(db, other):
+    db.execute("CREATE TABLE t (a INTEGER); INSERT INTO t (a, _diff) VALUES (1, -1)")
+    for connection in [db, other]:
+        connection.execute("BEGIN ISOLATION LEVEL SERIALIZABLE; INSERT INTO t SELECT a FROM negative_rows('t')")
+    db.execute("COMMIT")
+    with pytest.raises(errors.SerializationFailure):
+        other.execute("COMMIT")
+    assert rows(db, "SELECT * FROM signed_rows('t')") == []
+
+
+def test_rolling_back_to_a_savepoint_closes_only_the_cursors_opened_since(db):
+    db.execute("CREATE TABLE t (a INTEGER); INSERT INTO t VALUES (1)")
+    db.execute("BEGIN; SAVEPOINT first; DECLARE older CURSOR FOR SELECT * FROM t; RELEASE first; SAVEPOINT second")
+    db.execute("INSERT INTO t VALUES (2); DECLARE newer CURSOR FOR SELECT * FROM t; ROLLBACK TO second")
+    assert rows(db, "FETCH ALL FROM older") == [(1,)]
+    with pytest.raises(errors.InvalidCursorName):
+        db.execute("FETCH ALL FROM newer")
+    db.execute("ROLLBACK")
+
+
+@pytest.mark.parametrize("reset", ["RESET ALL", "DISCARD ALL", "RESET default_transaction_isolation"])
+def test_a_reset_goes_back_to_what_was_asked_for_on_connecting(cluster, reset):
+    options = "-c default_transaction_isolation=serializable -c default_transaction_read_only=t"
+    with contextlib.closing(cluster[0].connect(options=options)) as db:
+        db.execute("SET default_transaction_isolation = 'read committed'")
+        db.execute(reset)
+        assert rows(db, "SHOW transaction_isolation") == [("serializable",)]
+        assert rows(db, "SHOW transaction_read_only") == [("on",)]
+        db.execute("SET SESSION CHARACTERISTICS AS TRANSACTION READ WRITE")
+        assert rows(db, "SHOW transaction_read_only") == [("off",)]
+
+
+def test_answers_to_writes_that_nobody_reads_do_not_fill_the_node(start_cluster):
+    node = start_cluster(nodes=1, flags=["--copies", 1, "--memory", "512MiB"])[0]
+    node.sql("CREATE TABLE t (a INTEGER PRIMARY KEY)")
+    twenty_megabytes = b"INSERT INTO t SELECT generate_series(1, 20000) RETURNING repeat('x', 1000) || a"
+    with contextlib.ExitStack() as connections:
+        for _ in range(25):
+            silent = connections.enter_context(contextlib.closing(node.connect())).pgconn
+            silent.send_query(twenty_megabytes)
+            assert select.select([silent.socket], [], [], 60)[0], "the answer, or a refusal, has begun to arrive"
+        node.sql("INSERT INTO t VALUES (0)")

@@ -1,0 +1,84 @@
+"""A huge row with a long history is read, merged and reduced within a node's memory."""
+
+import contextlib
+
+import psycopg
+import pytest
+from harness.scales import MIB
+from psycopg.rows import dict_row
+
+LIMIT_MIB = 512
+TEXT_BYTES = 9_000_000
+RETAIN = "WITH (retain = '5 minutes')"
+
+
+@pytest.fixture
+def node(start_cluster):
+    """One of two nodes, with a view of a huge row for each order. Neither may pass its limit or be evicted."""
+    cluster = start_cluster(nodes=2, workers=1, flags=["--memory", f"{LIMIT_MIB}MiB"])
+    node = cluster[0]
+    node.sql(f"CREATE TABLE products (id INT PRIMARY KEY, about TEXT); CREATE TABLE orders (id INT) {RETAIN}")
+    node.sql(f"INSERT INTO products VALUES (1, repeat('x', {TEXT_BYTES}))")
+    node.sql(f"CREATE MATERIALIZED VIEW v {RETAIN} AS SELECT id, about FROM orders JOIN products USING (id)")
+    generation = node.status()["generation"]
+    yield node
+    print("peaks, MiB:", peaks := [node.peak_memory_bytes() // MIB for node in cluster.nodes])
+    assert max(peaks) < LIMIT_MIB
+    assert node.status()["generation"] == generation
+
+
+def come_and_go(node, times):
+    """Returns a time at which the row was there, for each of its visits."""
+    present = []
+    for _ in range(times):
+        node.sql("INSERT INTO orders VALUES (1)")
+        present.append(node.sql("SELECT current_tick() FROM v")[0][0])
+        node.sql("DELETE FROM orders")
+    return present
+
+
+def test_a_huge_row_that_comes_and_goes_can_be_read_at_each_retained_time(node):
+    # The history leaves the node too full to be sure of room for a query that holds the text.
+    for time in come_and_go(node, 12):
+        assert node.sql(f"SELECT id FROM v AS OF {time}") == [(1,)]
+        with contextlib.suppress(psycopg.errors.OutOfMemory):
+            assert node.sql(f"SELECT length(about) FROM v AS OF {time}") == [(TEXT_BYTES,)]
+    assert node.sql("SELECT count(*) FROM v") == [(0,)]
+
+
+def test_a_huge_row_is_whole_at_each_retained_time(node):
+    for time in come_and_go(node, 6):
+        assert node.sql(f"SELECT length(about) FROM v AS OF {time}") == [(TEXT_BYTES,)]
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT about FROM v ORDER BY about LIMIT 1",
+        "SELECT id, max(about) FROM v GROUP BY id",
+        "SELECT length(about) FROM v JOIN orders USING (id)",
+    ],
+)
+def test_a_view_of_a_huge_rows_history_is_built_or_refused_within_memory(node, query):
+    come_and_go(node, 7)
+    with contextlib.suppress(psycopg.errors.OutOfMemory):
+        node.sql(f"CREATE MATERIALIZED VIEW w {RETAIN} AS {query}")
+        assert node.sql("SELECT count(*) FROM w") == [(0,)]
+
+
+def test_a_subscriber_gets_a_huge_rows_history_within_memory(node):
+    [(start,)] = node.sql("SELECT current_tick()")
+    come_and_go(node, 10)
+    node.sql("INSERT INTO products VALUES (2, 'last'); INSERT INTO orders VALUES (2)")
+    count = 0
+    is_last = False
+    with node.connect() as connection:
+        cursor = connection.cursor(row_factory=dict_row)
+        for change in cursor.stream(f"SUBSCRIBE v AFTER {start}"):
+            if change["id"] == 1:
+                assert len(change["about"]) == TEXT_BYTES
+                count += change["_diff"]
+            is_last = is_last or change["id"] == 2
+            if is_last and change["_complete"]:
+                break
+    assert count == 0

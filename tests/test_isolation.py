@@ -1,0 +1,237 @@
+"""Each isolation level forbids what PostgreSQL's does. The anomalies are those of its manual, chapter 13."""
+
+import contextlib
+import random
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from harness import Producer
+from psycopg import errors
+
+LEVELS = ["REPEATABLE READ", "SERIALIZABLE"]
+TABLES = ["(k INTEGER PRIMARY KEY, n INTEGER)", "(k INTEGER, n INTEGER) WITH (key = 'k')", "(k INTEGER, n INTEGER)"]
+
+
+@pytest.fixture
+def other(cluster):
+    with contextlib.closing(cluster[1].connect()) as connection:
+        yield connection
+
+
+def rows(db, query):
+    return sorted(db.execute(query).fetchall())
+
+
+def create(db, definition=TABLES[0]):
+    db.execute(f"CREATE TABLE t {definition}; INSERT INTO t VALUES (1, 10), (2, 20)")
+
+
+@pytest.mark.parametrize("level", LEVELS)
+@pytest.mark.parametrize(
+    ("definition", "write"),
+    [
+        *((definition, "UPDATE t SET n = n + 1 WHERE k = 1") for definition in TABLES),
+        *((definition, "DELETE FROM t WHERE k = 1") for definition in TABLES),
+        (TABLES[0], "INSERT INTO t VALUES (1, 11)"),
+        (TABLES[0], "INSERT INTO t SELECT k, n + 1 FROM t"),
+        (TABLES[0], "INSERT INTO t VALUES (1, 0) ON CONFLICT (k) DO UPDATE SET n = t.n + 1"),
+        (TABLES[0], "UPDATE t SET k = 3 WHERE k = 2"),
+    ],
+)
+def test_of_two_writes_to_a_row_the_first_to_commit_wins(db, other, level, definition, write):
+    create(db, definition)
+    db.execute(f"BEGIN ISOLATION LEVEL {level}; SELECT * FROM t")
+    other.execute("UPDATE t SET n = 15 WHERE k = 1; INSERT INTO t VALUES (3, 30)")
+    with pytest.raises(errors.SerializationFailure):
+        db.execute(f"{write}; COMMIT")
+    assert rows(other, "SELECT * FROM t") == [(1, 15), (2, 20), (3, 30)]
+
+
+@pytest.mark.parametrize("level", LEVELS)
+@pytest.mark.parametrize("definition", TABLES)
+def test_transactions_on_different_rows_both_commit(db, other, level, definition):
+    create(db, definition)
+    for k, connection in enumerate([db, other], 1):
+        connection.execute(f"BEGIN ISOLATION LEVEL {level}; SELECT n FROM t WHERE k = {k}")
+        connection.execute(f"UPDATE t SET n = n + 1 WHERE k = {k}")
+    db.execute("COMMIT")
+    other.execute("COMMIT")
+    assert rows(db, "SELECT * FROM t") == [(1, 11), (2, 21)]
+
+
+@pytest.mark.parametrize(
+    "begin",
+    [
+        "BEGIN ISOLATION LEVEL SERIALIZABLE",
+        "BEGIN; SET TRANSACTION ISOLATION LEVEL SERIALIZABLE",
+        "BEGIN; SET transaction_isolation = 'serializable'",
+        "SET TRANSACTION ISOLATION LEVEL SERIALIZABLE; BEGIN",
+        "SET SESSION CHARACTERISTICS AS TRANSACTION ISOLATION LEVEL SERIALIZABLE; BEGIN",
+        "SET default_transaction_isolation = serializable; BEGIN",
+    ],
+)
+@pytest.mark.parametrize("read", ["SELECT sum(n) FROM t", "SELECT * FROM t WHERE n > 20", "SELECT * FROM total"])
+def test_serializable_allows_no_write_skew_however_it_is_set(db, other, begin, read):
+    create(db)
+    db.execute("CREATE MATERIALIZED VIEW total AS SELECT sum(n) FROM t")
+    for k, connection in enumerate([db, other], 3):
+        connection.execute(f"{begin}; {read}; INSERT INTO t VALUES ({k}, 50)")
+    db.execute("COMMIT")
+    with pytest.raises(errors.SerializationFailure):
+        other.execute("COMMIT")
+    assert rows(db, "SELECT k FROM t") == [(1,), (2,), (3,)]
+
+
+def test_an_update_that_changes_nothing_still_makes_transactions_conflict(db, other):
+    create(db)
+    for k, connection in enumerate([db, other], 3):
+        connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT sum(n) FROM t")
+        connection.execute(f"UPDATE t SET n = n WHERE k = 1; INSERT INTO t VALUES ({k}, 50)")
+    db.execute("COMMIT")
+    with pytest.raises(errors.SerializationFailure):
+        other.execute("COMMIT")
+
+
+@pytest.mark.parametrize("level", LEVELS)
+@pytest.mark.parametrize(
+    "between",
+    ["DELETE FROM t WHERE k = 9", "CREATE TABLE u (a INTEGER)", "SAVEPOINT s; TRUNCATE t; ROLLBACK TO s", "RESET ALL"],
+)
+def test_reads_repeat_whatever_comes_between_them(db, other, level, between):
+    create(db)
+    db.execute(f"BEGIN ISOLATION LEVEL {level}; SELECT * FROM t")
+    other.execute("UPDATE t SET n = 0")
+    db.execute(between)
+    assert rows(db, "SELECT * FROM t") == [(1, 10), (2, 20)]
+    db.execute("COMMIT")
+
+
+def test_a_serializable_transaction_can_use_a_table_that_it_creates(db):
+    create(db)
+    db.execute("BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT * FROM t; CREATE TABLE u (a INTEGER)")
+    db.execute("INSERT INTO u SELECT n FROM t; DELETE FROM u WHERE a = 10; COMMIT")
+    assert rows(db, "SELECT * FROM u") == [(20,)]
+    db.execute("BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT * FROM t; CREATE TABLE w (a INTEGER PRIMARY KEY)")
+    db.execute("INSERT INTO w VALUES (1); COMMIT")
+    assert rows(db, "SELECT * FROM w") == [(1,)]
+
+
+def test_a_level_is_set_on_connecting_and_never_misspelt_or_changed_after_a_read(cluster, db):
+    create(db)
+    with contextlib.closing(cluster[0].connect(options=r"-c default_transaction_isolation=repeatable\ read")) as new:
+        assert rows(new, "SHOW transaction_isolation") == [("repeatable read",)]
+    with pytest.raises(errors.InvalidParameterValue):
+        db.execute("SET default_transaction_isolation = 'serialisable'")
+    with pytest.raises(errors.ActiveSqlTransaction):
+        db.execute("BEGIN; SELECT * FROM t; SET TRANSACTION ISOLATION LEVEL SERIALIZABLE")
+    db.execute("ROLLBACK")
+
+
+@pytest.mark.parametrize("level", LEVELS)
+def test_concurrent_transfers_that_the_clients_work_out_keep_every_balance(cluster, db, level):
+    db.execute(f"CREATE TABLE t {TABLES[0]}; INSERT INTO t SELECT k, 0 FROM generate_series(0, 3) k")
+    transfers = [random.Random(seed).sample(range(4), 2) for seed in range(40)]
+
+    def transfer(index):
+        with contextlib.closing(cluster[index % 3].connect()) as connection:
+            while True:
+                with contextlib.suppress(errors.SerializationFailure):
+                    connection.execute(f"BEGIN ISOLATION LEVEL {level}")
+                    for k, change in zip(transfers[index], [-1, 1]):
+                        ((n,),) = rows(connection, f"SELECT n FROM t WHERE k = {k}")
+                        connection.execute("UPDATE t SET n = %s WHERE k = %s", [n + change, k])
+                    return connection.execute("COMMIT")
+
+    with ThreadPoolExecutor(6) as pool:
+        list(pool.map(transfer, range(len(transfers))))
+    expected = [(k, sum((to == k) - (source == k) for source, to in transfers)) for k in range(4)]
+    assert rows(db, "SELECT * FROM t") == expected
+
+
+@pytest.mark.parametrize("definition", TABLES)
+@pytest.mark.parametrize("write", ["DELETE FROM t WHERE n = 0", "UPDATE t SET n = 99 WHERE n = 0"])
+def test_no_expression_fails_on_a_row_that_the_transaction_has_removed(db, definition, write):
+    db.execute(f"CREATE TABLE t {definition}; INSERT INTO t VALUES (1, 0), (2, 5)")
+    db.execute(f"BEGIN; {write}")
+    assert rows(db, "SELECT k FROM t WHERE 10 / n > 0") == [(2,)]
+    assert rows(db, "SELECT 10 / n FROM t WHERE k = 2 AND 10 / n > 0") == [(2,)]
+    db.execute("ROLLBACK")
+
+
+def test_on_conflict_moves_a_row_only_to_a_free_key(db):
+    create(db)
+    for insert in [
+        "INSERT INTO t VALUES (1, 0) ON CONFLICT (k) DO UPDATE SET k = 2",
+        "INSERT INTO t VALUES (1, 0), (2, 0) ON CONFLICT (k) DO UPDATE SET k = 7",
+        "INSERT INTO t VALUES (1, 0), (7, 0) ON CONFLICT (k) DO UPDATE SET k = 7",
+        "INSERT INTO t VALUES (1, 0), (2, 0) ON CONFLICT (k) DO UPDATE SET k = 2 WHERE t.k = 1",
+    ]:
+        with pytest.raises(errors.UniqueViolation, match="t_pkey"):
+            db.execute(insert)
+    moved = "INSERT INTO t VALUES (1, 0), (3, 30) ON CONFLICT (k) DO UPDATE SET k = t.k + 100 RETURNING *"
+    assert rows(db, moved) == [(3, 30), (101, 10)]
+    assert rows(db, "SELECT * FROM t") == [(2, 20), (3, 30), (101, 10)]
+
+
+def test_an_update_never_moves_a_row_onto_another(db):
+    create(db)
+    for update in [
+        "UPDATE t SET k = 2 WHERE k = 1",
+        "UPDATE t SET k = 7",
+        "INSERT INTO t VALUES (5, 50); UPDATE t SET k = 5 WHERE k = 1",
+    ]:
+        with pytest.raises(errors.UniqueViolation, match="t_pkey"):
+            db.execute(update)
+    db.execute("UPDATE t SET k = 3 - k")
+    assert rows(db, "SELECT * FROM t") == [(1, 20), (2, 10)]
+    db.execute("DELETE FROM t WHERE k = 2; UPDATE t SET k = 2")
+    assert rows(db, "SELECT * FROM t") == [(2, 20)]
+
+
+@pytest.mark.parametrize("write", ["DELETE FROM {}", "INSERT INTO {} VALUES (1)"])
+def test_of_two_transactions_that_wait_for_each_other_one_commits(db, other, write):
+    db.execute("CREATE TABLE a (n INTEGER); CREATE TABLE b (n INTEGER)")
+    db.execute("INSERT INTO a VALUES (0); INSERT INTO b VALUES (0)")
+    db.execute("BEGIN; UPDATE a SET n = 2")
+    other.execute("BEGIN; UPDATE b SET n = 2")
+    with ThreadPoolExecutor(2) as pool:
+        first = pool.submit(db.execute, f"{write.format('b')}; COMMIT")
+        second = pool.submit(other.execute, f"{write.format('a')}; COMMIT")
+    assert {type(first.exception()), type(second.exception())} == {type(None), errors.DeadlockDetected}
+
+
+def test_a_lock_holds_back_neither_its_own_commit_nor_the_producers_of_other_tables(start_cluster):
+    node = start_cluster(nodes=1, flags=["--copies", 1, "--memory", "512MiB"])[0]
+    node.sql("CREATE TABLE t (k BIGINT PRIMARY KEY, note TEXT); CREATE TABLE u (a BIGINT); INSERT INTO t VALUES (0, '')")
+    with node.connect() as db, Producer(node, "t") as blocked, Producer(node, "u") as free:
+        db.execute("BEGIN; UPDATE t SET note = 'new'")
+        # More than may be unanswered on so small a node.
+        blocked.send(1, {"k": range(1, 41), "note": ["x" * (1 << 20)] * 40})
+        for seq in range(1, 21):
+            free.write(seq, {"a": [seq]})
+        # Had either waited for the lock's lease to end, this would fail.
+        db.execute("COMMIT")
+        blocked.ack()
+    assert node.sql("SELECT note FROM t WHERE k = 0") == [("new",)]
+
+
+def test_large_batches_that_wait_for_a_lock_hold_back_no_large_batch_of_another_table(start_cluster):
+    node = start_cluster(nodes=1, flags=["--copies", 1, "--memory", "1GiB"])[0]
+    node.sql("CREATE TABLE t (k BIGINT, note TEXT); CREATE TABLE u (k BIGINT, note TEXT); INSERT INTO t VALUES (0, '')")
+
+    def write(table):
+        with Producer(node, table) as producer:
+            producer.write(1, {"k": range(1, 9), "note": ["x" * (1 << 20)] * 8})
+
+    with ThreadPoolExecutor(20) as pool, node.connect() as db:
+        db.execute("BEGIN; UPDATE t SET note = 'new'")
+        # More than may be unanswered and on its way in together.
+        blocked = [pool.submit(write, "t") for _ in range(20)]
+        time.sleep(2)
+        write("u")
+        # Had that waited for the lock's lease to end, this would fail.
+        db.execute("COMMIT")
+        for batch in blocked:
+            batch.result()
+    assert node.sql("SELECT count(*) FROM t") == [(161,)]

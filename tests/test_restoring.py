@@ -1,0 +1,239 @@
+"""Whatever can be stored comes back from a dump, and a load never reports success for rows that are not there."""
+
+import collections
+import decimal
+import json
+import random
+import struct
+
+import psycopg
+import pyarrow as pa
+import pyarrow.parquet
+import pytest
+from harness import Producer, deltrie, read
+
+FORMATS = ["csv", "jsonl", "parquet"]
+PIECES = ["a", "B", " ", '"', '""', "'", "''", "\\", ",", "\n", "\r", "\t", ".", "\\.", "/", "é", "😀", "\ufeff", "null"]
+PIECES += ["arrow:", ";", "--", "$1", "{}", "x" * 300]
+
+
+def run(node, *arguments):
+    done = deltrie(*arguments, "--at", node.address)
+    assert done.returncode == 0, done.stderr
+
+
+def refusal(node, *arguments):
+    done = deltrie(*arguments, "--at", node.address)
+    assert done.returncode == 1, done.stdout
+    return done.stderr
+
+
+def quoted(name, quote='"'):
+    return quote + name.replace(quote, 2 * quote) + quote
+
+
+def text(rng, least=0):
+    return "".join(rng.choices(PIECES, k=rng.randint(least, 3)))
+
+
+def integer(rng, bits):
+    """Of any magnitude, and often an extreme."""
+    bound = 2 ** (rng.choice([bits, rng.randint(1, bits)]) - 1)
+    return rng.choice([-bound, bound - 1, rng.randrange(-bound, bound)])
+
+
+def double(rng):
+    extremes = [5e-324, 1.7976931348623157e308, float("inf"), float("-inf"), float("nan"), 0.1, -0.0]
+    return rng.choice([rng.choice(extremes), struct.unpack("d", rng.randbytes(8))[0]])
+
+
+def interval(rng):
+    return integer(rng, 32), integer(rng, 32), rng.choice([integer(rng, 64), integer(rng, 54) * 1000])
+
+
+def decimals(precision, scale):
+    def draw(rng):
+        most = 10 ** rng.choice([precision, rng.randint(1, precision)]) - 1
+        return decimal.Decimal(f"{rng.choice([most, -most, rng.randint(-most, most)])}e-{scale}")
+
+    return pa.decimal128(precision, scale), draw
+
+
+# Each type's twin in Arrow, and a way to draw any value that the twin can hold.
+TYPES = {
+    "BOOLEAN": (pa.bool_(), lambda rng: rng.random() < 0.5),
+    "SMALLINT": (pa.int16(), lambda rng: integer(rng, 16)),
+    "INTEGER": (pa.int32(), lambda rng: integer(rng, 32)),
+    "BIGINT": (pa.int64(), lambda rng: integer(rng, 64)),
+    "DOUBLE PRECISION": (pa.float64(), double),
+    "TEXT": (pa.string(), text),
+    "VARCHAR(1000)": (pa.string(), text),
+    "DATE": (pa.date32(), lambda rng: integer(rng, 32)),
+    "TIMESTAMP": (pa.timestamp("us"), lambda rng: integer(rng, 64)),
+    "TIMESTAMPTZ": (pa.timestamp("us", "UTC"), lambda rng: integer(rng, 64)),
+    "INTERVAL": (pa.month_day_nano_interval(), interval),
+    **{f"DECIMAL({p}, {s})": decimals(p, s) for p, s in [(1, 0), (9, 2), (18, 18), (38, 0), (38, 9), (38, 38)]},
+}
+
+
+def create_at_random(node, rng, name, types):
+    """A table of these types with odd names, rows, an index and views. Values that the table refuses are left out."""
+    columns = {f"{text(rng)}{index}": kind for index, kind in enumerate(types)}
+    first, is_upsert = quoted(next(iter(columns))), rng.random() < 0.3
+    definitions = [f"{quoted(column)} {kind}" for column, kind in columns.items()]
+    definitions += [f"note TEXT DEFAULT {quoted(text(rng), chr(39))}"] + [f"PRIMARY KEY ({first})"] * is_upsert
+    node.sql(f"""CREATE TABLE {quoted(name)} ({", ".join(definitions)});
+        CREATE INDEX ON {quoted(name)} (note); CREATE INDEX ON {quoted(name)} (note);
+        DROP INDEX {quoted(name + "_note_idx")};
+        CREATE VIEW {quoted(name + "v")} AS SELECT note FROM {quoted(name)};
+        CREATE MATERIALIZED VIEW {quoted(name + "m")} AS SELECT DISTINCT note FROM {quoted(name + "v")}""")
+
+    def is_taken(batch):
+        with Producer(node, name) as producer:
+            try:
+                return bool(producer.write(1, batch))
+            except pa.ArrowException as error:
+                assert "INVALID_ARGUMENT" in str(error)
+                return False
+
+    # One column at a time, so that a value which is refused takes few others with it.
+    for column in columns:
+        values = {}
+        for index, (other, kind) in enumerate(columns.items()):
+            is_drawn = other == column or (is_upsert and index == 0)
+            drawn = [TYPES[kind][1](rng) if is_drawn else None for _ in range(12)]
+            values[other] = pa.array(drawn, TYPES[kind][0])
+        values["note"] = pa.array([rng.choice([None, "", text(rng)]) for _ in range(12)], pa.string())
+        values["_diff"] = pa.array([1 if is_upsert else rng.choice([1, 1, 3, -2, 10**15]) for _ in range(12)])
+        batch = pa.record_batch(values)
+        if not is_taken(batch):
+            for row in range(batch.num_rows):
+                is_taken(batch.slice(row, 1))
+
+
+def stored(node, name):
+    """Each row's count, with its values spelled so that no two differ unnoticed."""
+    _, table = read(node, f"SELECT * FROM signed_rows({quoted(name, chr(39))})")
+
+    def exactly(column):
+        if pa.types.is_date(column.type) or pa.types.is_timestamp(column.type):
+            column = column.cast(pa.int32() if pa.types.is_date(column.type) else pa.int64())
+        return column.to_pylist()
+
+    counts = collections.Counter()
+    for *row, count in zip(*map(exactly, table.columns)):
+        counts[repr(row)] += count
+    return dict(counts)
+
+
+def drop(node, names):
+    for name in names:
+        node.sql(f"DROP TABLE {quoted(name)} CASCADE")
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_random_schemas_names_and_values_come_back_from_every_format(start_cluster, tmp_path, seed):
+    node, rng = start_cluster(nodes=1, flags=["--copies", 1])[0], random.Random(seed)
+    kinds = rng.sample(list(TYPES), len(TYPES))
+    tables = {f"{text(rng)}{index}": kinds[index::3] for index in range(3)}
+    for name, types in tables.items():
+        create_at_random(node, rng, name, types)
+
+    def everything():
+        rows = {name: stored(node, name) for table in tables for name in [table, table + "m"]}
+        return rows, sorted(node.sql("SELECT name, definition FROM pg_definitions"))
+
+    before = everything()
+    assert all(len(before[0][name]) > 10 for name in tables)
+    for format in FORMATS:
+        run(node, "dump", tmp_path / format, "--format", format)
+        drop(node, tables)
+        run(node, "load", tmp_path / format)
+        assert everything() == before, format
+
+
+@pytest.mark.parametrize("format", FORMATS)
+def test_the_largest_row_and_the_most_extreme_counts_come_back(cluster, tmp_path, format):
+    node, quotes = cluster[0], " || ".join(["repeat('\"', 11000000)"] * 6)
+    node.sql(f'CREATE TABLE t ("\ufeffs" TEXT); INSERT INTO t SELECT {quotes}')
+    with pytest.raises(psycopg.errors.ProgramLimitExceeded, match="64 MiB"):
+        node.sql(f"INSERT INTO t SELECT {quotes} || repeat('x', 2000000)")
+    for value, count in [("most", 2**63 - 1), ("least", 1 - 2**63), ("least", -1)]:
+        node.sql(f"INSERT INTO t (\"\ufeffs\", _diff) VALUES ('{value}', {count})")
+    run(node, "dump", tmp_path / "dump", "--format", format)
+    drop(node, ["t"])
+    run(node, "load", tmp_path / "dump")
+    found = node.sql("SELECT length(\"\ufeffs\"), _diff FROM signed_rows('t') ORDER BY 1")
+    assert found == [(4, 2**63 - 1), (5, -(2**63)), (66_000_000, 1)]
+
+
+def test_truncate_and_copy_tell_one_quote_in_a_name_from_two(cluster):
+    node, one, two = cluster[0], quoted('a"b'), quoted('a""b')
+    node.sql(f"CREATE TABLE {one} (n INT); CREATE TABLE {two} (n INT)")
+    node.sql(f"INSERT INTO {one} VALUES (1); INSERT INTO {two} VALUES (2)")
+    with node.connect() as db, db.cursor().copy(f"COPY {two} TO STDOUT") as copy:
+        assert list(copy.rows()) == [("2",)]
+    node.sql(f"TRUNCATE {two}")
+    assert (stored(node, 'a"b'), stored(node, 'a""b')) == ({"[1]": 1}, {})
+    drop(node, ['a"b', 'a""b'])
+
+
+def test_a_lone_table_keeps_counts_that_plain_rows_cannot_stand_for(cluster, tmp_path):
+    node = cluster[0]
+    node.sql("CREATE TABLE t (n INT); CREATE TABLE back (n INT); INSERT INTO t (n, _diff) VALUES (1, 2)")
+    run(node, "dump", tmp_path / "plain.csv", "--table", "t")
+    assert (tmp_path / "plain.csv").read_text() == "n\n1\n1\n"
+    node.sql("INSERT INTO t (n, _diff) VALUES (2, -1), (3, 1000000000000)")
+    run(node, "dump", tmp_path / "t.csv", "--table", "t")
+    run(node, "load", tmp_path / "t.csv", "--table", "back")
+    assert stored(node, "back") == {"[1]": 2, "[2]": -1, "[3]": 10**12}
+
+
+def test_a_restore_fills_a_table_that_was_emptied_and_fails_on_one_that_was_changed(cluster, tmp_path):
+    node, dump = cluster[0], tmp_path / "dump"
+    node.sql("CREATE TABLE t (n INT); INSERT INTO t VALUES (1), (2)")
+    run(node, "dump", dump, "--format", "csv")
+    for _ in range(3):
+        node.sql("TRUNCATE t")
+        run(node, "load", dump)
+        assert stored(node, "t") == {"[1]": 1, "[2]": 1}
+    node.sql("UPDATE t SET n = 3 WHERE n = 2")
+    assert "does not hold what the dump holds" in refusal(node, "load", dump)
+
+    drop(node, ["t"])
+    (file,) = dump.glob("*.csv")
+    file.write_text("".join(file.read_text().splitlines(keepends=True)[:-1]))
+    assert "not as it was dumped" in refusal(node, "load", dump)
+
+
+def test_a_file_is_not_taken_for_loaded_once_its_table_is_emptied_or_its_early_rows_change(cluster, tmp_path):
+    node, path, numbers = cluster[0], tmp_path / "t.parquet", list(range(2100))
+    node.sql("CREATE TABLE t (n BIGINT)")
+
+    def load(command):
+        # Each row group is a batch, so there are more than a node remembers of one producer.
+        pyarrow.parquet.write_table(pa.table({"n": numbers}), path, row_group_size=1)
+        return command(node, "load", path, "--table", "t")
+
+    load(run)
+    load(run)
+    numbers[1] = -1
+    assert "went on differently" in load(refusal)
+    assert node.sql("SELECT count(*), min(n) FROM t") == [(2100, 0)]
+    node.sql("TRUNCATE t")
+    assert "is empty now" in load(refusal)
+
+
+def test_a_dump_that_spells_out_its_rows_and_has_no_checksums_still_restores(cluster, tmp_path):
+    """As the first release wrote them."""
+    relations = [
+        {"name": "t", "is_table": True, "sql": "CREATE TABLE t (a INT)", "files": ["0-t.csv", "0-t.negative.csv"]},
+        {"name": "t_a_idx1", "is_table": False, "sql": "CREATE INDEX ON t (a)"},
+    ]
+    (tmp_path / "dump.json").write_text(json.dumps({"format": 1, "time": 1, "relations": relations}))
+    (tmp_path / "0-t.csv").write_text("a\n1\n1\n\n")
+    (tmp_path / "0-t.negative.csv").write_text("a,_diff\n2,-3\n")
+    for _ in range(2):
+        run(cluster[0], "load", tmp_path)
+        assert stored(cluster[0], "t") == {"[1]": 2, "[None]": 1, "[2]": -3}
+    assert cluster[0].sql("SELECT indexname FROM pg_indexes") == [("t_a_idx1",)]

@@ -1,0 +1,58 @@
+"""What earlier builds wrote is read, or refused untouched, and their dumps load. See `samples`."""
+
+import pytest
+from harness import Producer, deltrie, eventually
+from samples import ARCHIVES, EARLY_ROWS, LATE_ROWS, SCHEMA, format_of, lone_node, unpack
+
+QUERIES = [
+    "SELECT * FROM kinds",
+    "SELECT * FROM kinds WHERE t = 'é'",
+    "SELECT * FROM latest",
+    "SELECT * FROM latest WHERE id = 1234",
+    "SELECT * FROM latest WHERE note = 'changed'",
+    "SELECT * FROM notes",
+]
+
+
+def contents(node):
+    return [sorted(map(repr, node.sql(query))) for query in QUERIES]
+
+
+@pytest.fixture
+def expected(cluster):
+    """What the statements that made the samples give now."""
+    for statements in (SCHEMA, EARLY_ROWS, "INSERT INTO latest VALUES (0, 'produced')", LATE_ROWS):
+        cluster[0].sql(statements)
+    answers = contents(cluster[0])
+    cluster[0].sql("DROP TABLE kinds, latest CASCADE")
+    return answers
+
+
+@pytest.mark.parametrize("archive", ARCHIVES, ids=lambda archive: archive.name)
+def test_the_dump_of_every_format_loads(archive, cluster, expected, tmp_path):
+    _, dump = unpack(archive, tmp_path)
+    loaded = deltrie("load", dump, "--at", cluster[0].address)
+    assert loaded.returncode == 0, loaded.stderr
+    assert contents(cluster[0]) == expected
+
+
+def test_a_folder_of_this_format_is_read_and_those_of_others_are_refused_untouched(cluster, expected, tmp_path):
+    folders = [unpack(archive, tmp_path / archive.name)[0] for archive in ARCHIVES]
+    folders = {format_of(folder): folder for folder in folders}
+    node = lone_node(folders.pop(format_of(cluster[0].dir)))
+    node.start()
+    try:
+        eventually(lambda: node.status()["ready"])
+        assert contents(node) == expected
+        with Producer(node, "latest", "loader") as producer:
+            assert producer.last_saved()["seq"] == 1
+        assert "damaged" not in node.log()
+    finally:
+        node.kill()
+
+    for folder in folders.values():
+        before = {path: path.read_bytes() for path in folder.rglob("*") if path.is_file()}
+        refused = deltrie(*lone_node(folder).arguments())
+        assert refused.returncode == 1
+        assert "dump it with the release that wrote it" in refused.stderr
+        assert {path: path.read_bytes() for path in folder.rglob("*") if path.is_file()} == before

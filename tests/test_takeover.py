@@ -1,0 +1,129 @@
+"""Heirs take views over from snapshots, compute only what came after them, and believe none that is stale or damaged."""
+
+import shutil
+
+import duckdb
+import pytest
+from harness import BINARY, eventually
+from harness.faults import damage, files
+
+ROWS = 600_000
+VIEWS = {
+    "totals": "SELECT customer, count(*), sum(cents), max(cents) FROM orders GROUP BY customer",
+    "large": "SELECT o.id, c.region FROM orders o JOIN customers c ON o.customer = c.id WHERE o.cents > 990",
+}
+
+
+def size(paths):
+    return sum(path.stat().st_size for path in paths)
+
+
+def has_saved_the_orders(node):
+    return size(files(node, "tables/*.snapshot")) > 8 * ROWS and not files(node, "tables/*.pending")
+
+
+class Shop:
+    """A cluster and DuckDB, which are given the same statements."""
+
+    def __init__(self, cluster):
+        self.cluster, self.duck, self.changes = cluster, duckdb.connect(), 0
+        self.run("CREATE TABLE orders (id BIGINT PRIMARY KEY, customer BIGINT, cents BIGINT, note TEXT)")
+        self.run("CREATE TABLE customers (id BIGINT PRIMARY KEY, region BIGINT)")
+        self.run("INSERT INTO customers SELECT g, g % 7 FROM generate_series(0, 4999) s (g)")
+        for name, query in VIEWS.items():
+            cluster[0].sql(f"CREATE MATERIALIZED VIEW {name} AS {query}")
+        self.run(f"INSERT INTO orders SELECT g, g % 5000, g * 919 % 1000, md5(g::text) FROM generate_series(1, {ROWS}) s (g)")
+        eventually(lambda: all(map(has_saved_the_orders, cluster.nodes)), what="a checkpoint")
+        self.built = self.status()["time"]
+
+    def status(self):
+        return self.cluster.running()[0].status()
+
+    def run(self, statement):
+        self.cluster.running()[0].sql(statement)
+        self.duck.execute(statement)
+
+    def change(self):
+        """Changes both sides of the join and some maximums, by too little for another checkpoint."""
+        self.changes += 1
+        self.run(f"UPDATE orders SET cents = cents + 1000 WHERE id IN ({self.changes}, {5000 + self.changes})")
+        self.run(f"DELETE FROM orders WHERE id = {self.changes - 1}")
+        self.run(f"UPDATE customers SET region = region + 1 WHERE id % 50 = {self.changes}")
+
+    def check(self):
+        for name, query in VIEWS.items():
+            found = self.cluster.running()[-1].sql(f"SELECT * FROM {name}")
+            assert sorted(found) == sorted(self.duck.sql(query).fetchall()), name
+
+    def was_recomputed(self):
+        workers = [worker for node in self.status()["nodes"] for worker in node["workers"]]
+        return any(part["built_at"] > self.built for worker in workers for part in worker["arrangements"])
+
+
+@pytest.fixture
+def shop(start_cluster):
+    return Shop(start_cluster(nodes=4, workers=1))
+
+
+def test_views_are_not_computed_again_after_a_failure_a_return_a_join_or_a_cold_start(shop):
+    cluster = shop.cluster
+    for event in (cluster[3].kill, cluster[3].start, cluster[1].restart, cluster.add_node, cluster.restart_all):
+        shop.change()
+        event()
+        cluster.wait_settled()
+        shop.check()
+        assert not shop.was_recomputed(), event
+
+
+def test_a_node_that_returns_keeps_the_snapshots_that_are_still_good(shop):
+    node = shop.cluster[3]
+    node.kill()
+    kept = set(files(node, "tables/*.snapshot"))
+    shop.cluster.wait_whole()
+    shop.change()
+    node.start()
+    shop.cluster.wait_settled()
+    now = set(files(node, "tables/*.snapshot"))
+    assert size(now & kept) > size(now - kept)
+    shop.check()
+
+
+def test_views_that_another_build_saved_are_computed_again(shop, tmp_path):
+    other = shutil.copy(BINARY, tmp_path / "other-build")
+    with open(other, "ab") as program:
+        program.write(b"\0")
+    shop.change()
+    for node in shop.cluster.nodes:
+        node.binary = other
+    shop.cluster.restart_all()
+    shop.check()
+    assert shop.was_recomputed()
+
+
+@pytest.mark.parametrize("share", [0.1, 0.9], ids=["views", "tables"])
+def test_damage_that_is_met_only_after_a_takeover_is_never_believed(shop, share):
+    shop.change()
+    for node in shop.cluster.nodes:
+        node.kill()
+    for path in files(shop.cluster[1], "tables/*.snapshot"):
+        damage(path, share)
+    for node in shop.cluster.nodes:
+        node.start()
+    eventually(lambda: "is damaged" in shop.cluster[1].log(), what="word of the damage")
+    eventually(lambda: shop.cluster[0].sql("SELECT count(*) FROM orders") == [(ROWS,)], what="service")
+    shop.cluster.wait_settled()
+    shop.change()
+    shop.check()
+
+
+def test_an_owner_that_has_lost_its_snapshots_takes_the_views_from_the_other_replicas(shop):
+    shop.change()
+    for node in shop.cluster.nodes:
+        node.kill()
+    for path in files(shop.cluster[1], "tables/*.snapshot"):
+        path.unlink()
+    for node in shop.cluster.nodes:
+        node.start()
+    shop.cluster.wait_settled()
+    shop.check()
+    assert not shop.was_recomputed()
