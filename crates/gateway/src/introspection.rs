@@ -39,10 +39,12 @@ static LIBRARY: LazyLock<Result<SessionState>> = LazyLock::new(|| {
     let mut context = SessionContext::new_with_config(config);
     context.register_function_rewrite(Arc::new(sql::OwnRules))?;
     datafusion_pg_catalog::setup_pg_catalog(&context, DATABASE, EmptyContextProvider).map_err(|error| *error)?;
-    // This rule takes time that is exponential in the number of joins, and saves little on so few rows.
+    // The first rule takes time that is exponential in the number of joins, and saves little on so few rows.
+    // The second answers from statistics, which can be wrong.
+    let unwanted = ["ProjectionPushdown", "aggregate_statistics"];
     let state = context.state();
     let rules =
-        state.physical_optimizers().iter().filter(|rule| rule.name() != "ProjectionPushdown").cloned().collect();
+        state.physical_optimizers().iter().filter(|rule| !unwanted.contains(&rule.name())).cloned().collect();
     Ok(SessionStateBuilder::new_from_existing(state).with_physical_optimizer_rules(rules).build())
 });
 

@@ -6,6 +6,7 @@
 mod execute;
 mod float_sum;
 mod pace;
+mod rules;
 mod self_sorting;
 mod source;
 mod stage;
@@ -115,6 +116,7 @@ impl Default for Session {
         options.execution.sort_spill_reservation_bytes = 0;
         options.optimizer.enable_dynamic_filter_pushdown = false;
         let state = SessionStateBuilder::new_with_default_features().with_config(config);
+        let state = state.with_physical_optimizer_rules(rules::all());
         Self { state: Arc::new(state.with_runtime_env(runtime.expect("with no disk, nothing can fail")).build()) }
     }
 }

@@ -264,7 +264,7 @@ impl<'a> Executor<'a> {
     /// DataFusion's sums wrap, so they are given a type with ten digits to spare, and their result is checked.
     fn call(&mut self, aggregate: &Aggregate, computed: &mut Vec<(Column, Scalar)>) -> (Arc<AggregateUDF>, Vec<Expr>) {
         let (function, mut args) = (&aggregate.function, aggregate.args.clone());
-        let exact = *function == Aggregator::Sum && args[0].data_type() == DataType::Float64 && !aggregate.distinct;
+        let exact = *function == Aggregator::Sum && args[0].data_type() == DataType::Float64;
         args.resize(args.len().max(if exact { 2 } else { 1 }), build::literal(1_i64));
         let roomy = |arg: &Scalar| match (function, arg.data_type()) {
             (_, data_type) if exact => data_type,
@@ -317,7 +317,7 @@ impl<'a> Executor<'a> {
         Ok(StreamingTable::try_new(schema, vec![Arc::new(Stage { plan, state: self.state.clone() })])?)
     }
 
-    /// The input of a window, sorted through its ties. DataFusion is told so, and does not sort it again.
+    /// The input of a window, sorted through its ties. DataFusion is told so, and finds the partitions by it.
     fn sorted_for(&self, rows: LogicalPlan, window: &Window) -> Result<LogicalPlan> {
         let partition = Columns::from_iter(window.partition.clone()).into_iter().map(|key| (key, Direction::ASCENDING));
         let mut order = Vec::from_iter(partition.chain(window.order.iter().chain(&window.ties).cloned()));
@@ -340,12 +340,16 @@ impl<'a> Executor<'a> {
             return self.lower(input, needed).and_then(|rows| self.staged(rows));
         }
         if top.limit == Some(0) {
-            // DataFusion would move the limit into a sort, which panics on it.
+            // DataFusion's sort panics on this limit.
             let columns = Vec::from_iter(input.columns().into_iter().chain(top.rank.clone()));
             return table(Arc::new(MemTable::try_new(schema_of(&columns), vec![Vec::new()])?));
         }
         let reach = top.limit.map(|limit| limit.saturating_add(top.offset).min(i64::MAX as u64) as i64);
         if top.partition.is_empty() && top.rank.is_none() && top.ranking == Ranking::RowNumber {
+            // Nothing is computed for the rows that are cut off, so none of them can fail.
+            if let (Tree::Map { input, computed }, []) = (input, &top.order[..]) {
+                return self.lower(&Tree::Top { input: input.clone(), top: top.clone() }.map(computed.clone()), needed);
+            }
             let rows =
                 self.lower(input, &needed.iter().chain(top.order.iter().map(|(column, _)| column)).cloned().collect())?;
             let rows = self.sort(rows, &top.order, reach.map(|reach| reach as usize))?;
@@ -392,7 +396,7 @@ impl<'a> Executor<'a> {
             .chain(computed.iter().map(|(arg, _)| arg));
         let carried = with_used(&needed.iter().chain(keys).cloned().collect(), &window.args);
         let rows = self.lower(&input.clone().map(computed), &carried)?;
-        let rows = if window.ties.is_empty() { self.staged(rows)? } else { self.sorted_for(rows, window)? };
+        let rows = self.sorted_for(rows, window)?;
         let call = Expr::from(call).alias(self.scratch(&column.data_type).field_name());
         self.name_last(LogicalPlan::Window(logical::Window::try_new(vec![call], Arc::new(rows))?), column)
     }

@@ -2,6 +2,7 @@
 //!
 //! Rows arrive from the workers in no fixed order, so a running float would give different answers for one time.
 
+use std::collections::HashSet;
 use std::sync::{Arc, LazyLock};
 
 use arrow::array::{ArrayRef, AsArray};
@@ -11,14 +12,17 @@ use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::function::AccumulatorArgs;
 use datafusion::logical_expr::{Accumulator, AggregateUDF, Volatility, create_udaf};
 
+use crate::Error;
 use crate::kernel::out_of_range;
 
-/// Its arguments are a float, and how many times to add it.
+/// Its arguments are a float, and how many times to add it. With `DISTINCT`, each float is added once.
 pub fn udaf() -> Arc<AggregateUDF> {
     static SUM: LazyLock<Arc<AggregateUDF>> = LazyLock::new(|| {
         let (inputs, result) = (vec![DataType::Float64, DataType::Int64], Arc::new(DataType::Float64));
         let state = Arc::new(vec![DataType::new_list(DataType::Float64, true), DataType::Int64]);
-        let start = Arc::new(|_: AccumulatorArgs| Ok(Box::<Sum>::default() as _));
+        let start = Arc::new(|args: AccumulatorArgs| {
+            Ok(Box::new(Sum { seen: args.is_distinct.then(HashSet::new), ..Sum::default() }) as _)
+        });
         Arc::new(create_udaf("exact_sum", inputs, result, Volatility::Immutable, start, state))
     });
     SUM.clone()
@@ -28,6 +32,8 @@ pub fn udaf() -> Arc<AggregateUDF> {
 struct Sum {
     total: Exact,
     terms: i64,
+    /// With `DISTINCT`, the bits of the terms. Equal floats have equal bits.
+    seen: Option<HashSet<u64>>,
 }
 
 impl Sum {
@@ -35,7 +41,8 @@ impl Sum {
         for (value, &times) in
             args[0].as_primitive::<Float64Type>().iter().zip(args[1].as_primitive::<Int64Type>().values())
         {
-            if let Some(value) = value {
+            if let Some(value) = value
+ && self.seen.as_mut().is_none_or(|seen| seen.insert(value.to_bits())) {
                 self.total.add_float(value, times.saturating_mul(sign));
                 self.terms = self.terms.saturating_add(times.saturating_mul(sign));
             }
@@ -72,6 +79,9 @@ impl Accumulator for Sum {
 
     /// Floats that add up to the total exactly.
     fn state(&mut self) -> Result<Vec<ScalarValue>> {
+        if self.seen.is_some() {
+            return Err(Error::internal("a sum of distinct floats is computed in two phases").raise());
+        }
         let (mut rest, mut parts) = (self.total.clone(), Vec::new());
         loop {
             let part = rounded(&rest)?;

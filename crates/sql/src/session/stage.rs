@@ -1,8 +1,8 @@
 //! Part of a one-off query that is planned apart, so that all DataFusion knows of it is its columns.
 //!
-//! DataFusion reasons about which columns are sorted, equal or constant, and moves sorts accordingly. It gets some of
-//! that wrong: it has moved a sort below an `OFFSET`, and counted one distinct constant in no rows. Nothing can be
-//! moved into a stage, or inferred from one.
+//! DataFusion reasons about which columns are sorted, equal or constant, and gets some of that wrong. Even with none
+//! of its optimizer's rules, an aggregate, a sort or a window acts on what it believes of its input. So each of them
+//! reads a stage, from which nothing can be inferred.
 //!
 //! A union is a stage too. Its branches run one after another, so that only one has memory and scans under way.
 
