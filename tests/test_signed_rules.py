@@ -74,9 +74,6 @@ def test_sums_joins_and_subscriptions_carry_negative_counts_and_the_rest_pass_ov
                 assert subscribers[number].through(time) == expected, query
                 shown = +collections.Counter(expected)
                 assert collections.Counter(db.execute(f"SELECT * FROM v{number}").fetchall()) == shown, query
-                # A query that is run once drops negative rows as it reads them, unless it counts or sums them.
-                if model is joined or "UNION" in query:
-                    shown = model(*(+collections.Counter(bag(written[name])) for name in "ab"))
                 assert collections.Counter(db.execute(query).fetchall()) == shown, query
 
 

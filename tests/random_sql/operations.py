@@ -316,9 +316,12 @@ def rounded(draw, type):
 @gives(DOUBLE, weight=2)
 def mathematics(draw, _):
     value = draw.of(DOUBLE)
-    forms = ["sqrt(abs({0}))", "ln(abs({0}) + 1)", "exp({0})", "power({0}, 2)", "({0} ^ 3)", "atan({0})", "cos({0})"]
+    # The last bit of these depends on the library that computes them, so they are compared to about nine places.
+    near = "(round({} * 1e9::float8) / 1e9::float8)".format
+    exp, cube = near("ln(exp({0}))"), near("atan({0} ^ 3)")
+    forms = ["sqrt(abs({0}))", near("ln(abs({0}) + 1)"), exp, "power({0}, 2)", cube, near("atan({0})"), near("cos({0})")]
     if draw.may_fail:
-        forms = ["sqrt({0})", "ln({0})", "log({0})", "exp({0})", "power({0}, 0.5)", "power({0}, -1)", "asin({0})"]
+        forms = ["sqrt({0})", near("ln({0})"), near("log({0})"), exp, "power({0}, 0.5)", "power({0}, -1)", near("asin({0})")]
     node = Node(DOUBLE, draw.pick(forms), (value,), size=10**9, scale=INEXACT)
     return checked(node, draw.may_fail or value.size > 20 or value.scale >= INEXACT)
 

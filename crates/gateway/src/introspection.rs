@@ -43,8 +43,7 @@ static LIBRARY: LazyLock<Result<SessionState>> = LazyLock::new(|| {
     // The second answers from statistics, which can be wrong.
     let unwanted = ["ProjectionPushdown", "aggregate_statistics"];
     let state = context.state();
-    let rules =
-        state.physical_optimizers().iter().filter(|rule| !unwanted.contains(&rule.name())).cloned().collect();
+    let rules = state.physical_optimizers().iter().filter(|rule| !unwanted.contains(&rule.name())).cloned().collect();
     Ok(SessionStateBuilder::new_from_existing(state).with_physical_optimizer_rules(rules).build())
 });
 

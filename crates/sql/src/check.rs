@@ -90,6 +90,7 @@ impl Relation {
             if !field.is_nullable() && columns[position].null_count() > 0 {
                 columns[position] = self.without_nulls(field, position, &columns)?;
             }
+            self.check_characters(field, position, &columns)?;
             let Some(max) = self.rules.get(position).and_then(|rule| rule.max_characters) else { continue };
             let too_long = |text: &str| text.len() as u64 > max && text.chars().count() as u64 > max;
             if let Some(row) = columns[position].as_string::<i32>().iter().position(|text| text.is_some_and(too_long)) {
@@ -110,6 +111,30 @@ impl Relation {
         let signed = RecordBatch::try_new(schema, columns)?;
         row_size::check(&self.name, &signed)?;
         Ok(signed)
+    }
+
+    /// Refuses a NUL, at which clients would cut the text short, and a blank at the end of a `CHAR(n)`, which would count
+    /// here and not in PostgreSQL. A row that has either can still be removed.
+    fn check_characters(&self, field: &Field, position: usize, columns: &[ArrayRef]) -> Result<()> {
+        let Some(texts) = columns[position].as_string_opt::<i32>() else { return Ok(()) };
+        let diffs = columns[columns.len() - 1].as_primitive::<Int64Type>().values();
+        let first_added = |test: fn(&str) -> bool| {
+            texts.iter().zip(diffs).position(|(text, &diff)| diff > 0 && text.is_some_and(test))
+        };
+        let offsets = texts.value_offsets();
+        let bytes = &texts.value_data()[offsets[0] as usize..offsets[texts.len()] as usize];
+        if bytes.contains(&0)
+            && let Some(row) = first_added(|text| text.contains('\0'))
+        {
+            return Err(self.fault(SqlState::new(b"22021"), field, "TEXT", row, "a NUL character"));
+        }
+        if self.rules.get(position).is_some_and(|rule| rule.is_char)
+            && let Some(row) = first_added(|text| text.ends_with(' '))
+        {
+            let error = self.fault(SqlState::DATA_EXCEPTION, field, "CHAR", row, "text that ends in a blank");
+            return Err(error.with_hint("Trim the text, or make the column a VARCHAR, in which blanks count."));
+        }
+        Ok(())
     }
 
     /// A row that deletes by primary key needs no other values. Its NULLs give way to zeros that nobody will see,

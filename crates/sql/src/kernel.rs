@@ -13,6 +13,7 @@ mod function;
 mod grow;
 pub mod interval;
 mod limit;
+mod math;
 mod packed;
 mod pattern;
 mod room;
@@ -35,6 +36,7 @@ pub use datetime::CYCLE_DAYS;
 pub use function::Function;
 pub use grow::Fill;
 pub use limit::Limit;
+pub use math::Math;
 pub use packed::PACKED;
 pub use pattern::{Syntax, check_regex};
 pub use room::{Room, VIEW_BYTES, longest_text_bytes, text_bytes};
@@ -107,6 +109,9 @@ pub enum Kernel {
     Spread(Spread),
     /// A hash of its arguments, as a float from 0 up to 1. The last is never NULL.
     Draw,
+    Math(Math),
+    /// A text as a decimal, or an error if that would drop a digit.
+    ExactDecimal,
 }
 
 impl Kernel {
@@ -165,6 +170,8 @@ impl Kernel {
                 room.take(4 * text_bytes(template)).and_then(|()| template::print(template, value))
             }
             (Self::Read, [template, text]) => template::read(template, text, result),
+            (Self::Math(math), _) => math.apply(args),
+            (Self::ExactDecimal, [text]) => text::exact_decimals(text, result),
             (Self::Draw, _) => draw::apply(args),
             (Self::Spread(spread), _) => spread.apply(args, result),
             _ => Err(Error::internal(format!("{self:?} was given {} arguments", args.len()))),
@@ -185,7 +192,7 @@ fn finite(arguments: &[ArrayRef], values: &ArrayRef) -> Result<ArrayRef> {
 }
 
 fn exponential(exponent: f64) -> Result<f64> {
-    let result = exponent.exp();
+    let result = math::exp(exponent);
     if (result.is_infinite() || result == 0.0) && exponent.is_finite() {
         return Err(out_of_range(&DataType::Float64));
     }
@@ -207,7 +214,7 @@ fn power(base: f64, exponent: f64) -> Result<f64> {
     if base < 0.0 && !exponent.is_nan() && exponent.floor() != exponent {
         return undefined("a negative number has only whole powers");
     }
-    let result = base.powf(exponent);
+    let result = libm::pow(base, exponent);
     let has_underflowed = result == 0.0 && base != 0.0;
     if (result.is_infinite() || has_underflowed) && base.is_finite() && exponent.is_finite() {
         return Err(out_of_range(&DataType::Float64));

@@ -39,6 +39,11 @@ pub trait Source: Send + Sync {
     /// What [`Scan::apply`] makes of the arrangement's consolidated contents, negative counts included.
     /// The stream fails if any arrangement in [`Scan::fallible`] has an error row.
     fn scan(&self, scan: Arc<Scan>) -> SignedStream;
+
+    /// As [`Self::scan`], for a scan that only decides how a query is run. No answer depends on its rows.
+    fn probe(&self, scan: Arc<Scan>) -> SignedStream {
+        self.scan(scan)
+    }
 }
 
 #[derive(Debug)]
@@ -91,6 +96,25 @@ impl Scan {
             relation.clone(),
             through.clone(),
         )
+    }
+
+    /// The counts that are negative, of at least the rows that pass `predicates`. No row makes it fail.
+    pub(crate) fn negative_counts(
+        catalog: &Catalog,
+        relation: &Arc<Relation>,
+        columns: &[Column],
+        predicates: &[Scalar],
+    ) -> Result<Self> {
+        let safe = Vec::from_iter(predicates.iter().filter(|predicate| !predicate.can_fail()).cloned());
+        Self::of(catalog, relation, columns, &safe, Vec::new())?.only_negative()
+    }
+
+    /// Those of its rows whose count is negative.
+    pub(crate) fn only_negative(self) -> Result<Self> {
+        let count = Column::at(self.relation.schema.fields().len(), diff_field().data_type());
+        let is_negative = build::test(count.scalar(), Operator::Lt, build::literal(0_i64));
+        let filter = build::and([is_negative, self.request.filter]);
+        Self::compile(Request { filter, ..self.request }, self.relation, self.through)
     }
 
     fn compile(request: Request, relation: Arc<Relation>, through: Arc<Relation>) -> Result<Self> {

@@ -5,6 +5,7 @@
 
 mod execute;
 mod float_sum;
+mod negative;
 mod pace;
 mod rules;
 mod self_sorting;
@@ -34,8 +35,10 @@ use crate::identity::{check_unique, removal_of};
 use crate::kernel::{convert, text_bytes};
 use crate::scalar::{Scalar, build};
 use crate::statement::write_in;
-use crate::tree::{Origin, Tree};
-use crate::{Catalog, Error, Moment, Relation, Result, Scan, Source, SqlState, Statement, Verb, Write, ast, types};
+use crate::tree::{Counts, Origin, Tree};
+use crate::{
+    Catalog, Error, Kind, Moment, Relation, Result, Scan, Source, SqlState, Statement, Verb, Write, ast, types,
+};
 use execute::Executor;
 use pace::run_plan;
 
@@ -309,12 +312,17 @@ impl Prepared {
         if let Some(source) = &source {
             self.catalog.check_existed(&self.named, source.time())?;
         }
-        let plan = || {
+        let bind = || {
             let bound = self.with_values(source.as_ref().map(|source| source.time()), parameters)?;
             let schema = self.schema_of_answer(&bound, scales)?;
-            Ok((Executor::new(&self.catalog, &self.state, source).plan(bound)?, schema))
+            Ok((negative::probes(&self.catalog, &bound)?, bound, schema))
         };
-        let (plan, schema) = Planning::Statement.run(plan)?;
+        let (probes, bound, schema) = Planning::Statement.run(bind)?;
+        let counts = match &source {
+            Some(source) => negative::counts(&**source, probes).await?,
+            None => Counts::Positive,
+        };
+        let plan = Planning::Statement.run(|| Executor::new(&self.catalog, &self.state, source, counts).plan(bound))?;
         let batches = run_plan(&plan, &self.state).await?;
         let promised = move |batch: RecordBatch| {
             let columns =
@@ -347,6 +355,15 @@ impl Prepared {
         let mut batches = self.rows(source.clone(), parameters, Scales::Promised).await?;
         let (mut removed, mut added, mut rows, mut bytes) = (Vec::new(), Vec::new(), 0, 0);
         let mut returned = Vec::new();
+        let mut charge = |batch: &RecordBatch| {
+            let sizes = batch.columns().iter().map(|array| array.to_data().get_slice_memory_size());
+            bytes += sizes.sum::<Result<usize, _>>()?;
+            if bytes > limit_bytes {
+                let message = format!("the statement changes more than {} MiB", limit_bytes >> 20);
+                return Err(Error::new(SqlState::LIMIT_EXCEEDED, message).with_hint("Change fewer rows at a time."));
+            }
+            Ok(())
+        };
         while let Some(batch) = batches.try_next().await? {
             let signed = |columns: &[ArrayRef], diff| {
                 table.constrained([columns, &[Arc::new(Int64Array::from_value(diff, batch.num_rows()))]].concat())
@@ -370,14 +387,16 @@ impl Prepared {
                 Verb::Delete | Verb::Truncate => removed.push(signed(old, -1)?),
             }
             rows += batch.num_rows() as u64;
-            bytes += batch
-                .columns()
-                .iter()
-                .map(|array| array.to_data().get_slice_memory_size())
-                .sum::<Result<usize, _>>()?;
-            if bytes > limit_bytes {
-                let message = format!("the statement changes more than {} MiB", limit_bytes >> 20);
-                return Err(Error::new(SqlState::LIMIT_EXCEEDED, message).with_hint("Change fewer rows at a time."));
+            charge(&batch)?;
+        }
+        if let (Verb::Truncate, Kind::Table, Some(source)) = (write.verb, table.kind, &source) {
+            // A negative row that was left would swallow a later insert.
+            let mut negative = source.scan(Arc::new(Scan::everything(table)?.only_negative()?));
+            while let Some(batch) = negative.try_next().await? {
+                charge(&batch)?;
+                if batch.num_rows() > 0 {
+                    removed.push(negative::cancelling(table, &batch)?);
+                }
             }
         }
         if let Some(source) = source.filter(|_| !removed.is_empty() && !added.is_empty()) {

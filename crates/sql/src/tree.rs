@@ -25,6 +25,7 @@ use datafusion::common::ScalarValue;
 use datafusion::logical_expr::{AggregateUDF, Operator, WindowFrame, WindowFrameUnits, WindowUDF};
 
 pub use decorrelate::Dependent;
+pub use weigh::Counts;
 
 use crate::Relation;
 use crate::scalar::{Column, Columns, Scalar, build};

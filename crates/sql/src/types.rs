@@ -25,6 +25,8 @@ pub enum Declared {
     AnyDecimal,
     /// Text of at most so many characters.
     Varchar(u64),
+    /// The same, and it never ends in a blank.
+    Char(u64),
 }
 
 impl Declared {
@@ -41,13 +43,14 @@ impl Declared {
                 return Err(Error::unsupported(format!("the type {spelled}")).with_hint("Use DOUBLE PRECISION."));
             }
             Sql::Decimal(digits) | Sql::Numeric(digits) | Sql::Dec(digits) => return Self::decimal(*digits),
-            Sql::Varchar(length) | Sql::CharacterVarying(length) | Sql::Char(length) | Sql::Character(length) => {
-                match length {
-                    Some(IntegerLength { length, .. }) => return Ok(Self::Varchar(*length)),
-                    _ if matches!(spelled, Sql::Char(_) | Sql::Character(_)) => return Ok(Self::Varchar(1)),
-                    _ => DataType::Utf8,
-                }
-            }
+            Sql::Varchar(length) | Sql::CharacterVarying(length) => match length {
+                Some(IntegerLength { length, .. }) => return Ok(Self::Varchar(*length)),
+                _ => DataType::Utf8,
+            },
+            Sql::Char(length) | Sql::Character(length) => match length {
+                Some(IntegerLength { length, .. }) => return Ok(Self::Char(*length)),
+                _ => return Ok(Self::Char(1)),
+            },
             Sql::Text => DataType::Utf8,
             Sql::Date => DataType::Date32,
             Sql::Timestamp(None | Some(6), TimezoneInfo::None | TimezoneInfo::WithoutTimeZone) => TIMESTAMP,
@@ -74,7 +77,7 @@ impl Declared {
         match self {
             Self::Exactly(data_type) => data_type.clone(),
             Self::AnyDecimal => LOOSE_DECIMAL,
-            Self::Varchar(_) => DataType::Utf8,
+            Self::Varchar(_) | Self::Char(_) => DataType::Utf8,
         }
     }
 }

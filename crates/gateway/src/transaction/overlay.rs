@@ -53,6 +53,10 @@ impl Source for Overlay {
         if let Some(Err(error)) = self.reads.as_ref().map(|reads| reads.add(&scan)) {
             return futures::stream::iter([Err(error)]).boxed();
         }
+        self.probe(scan)
+    }
+
+    fn probe(&self, scan: Arc<Scan>) -> SignedStream {
         let writes = self.writes.iter().filter(|(table, _)| table.id == scan.relation().id);
         let writes: Vec<_> = writes.map(|(_, batch)| batch.clone()).collect();
         if writes.is_empty() {

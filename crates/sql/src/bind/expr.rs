@@ -205,9 +205,13 @@ impl Binder<'_> {
         }
         match (declared, Digits::of(&from)) {
             (Declared::AnyDecimal, Some(digits)) => Ok(build::cast(value, &digits.data_type())),
-            (&Declared::Varchar(length), _) => {
+            (Declared::AnyDecimal, None) if from == DataType::Utf8 => {
+                Ok(build::kernel(crate::kernel::Kernel::ExactDecimal, vec![value], to))
+            }
+            (&(Declared::Varchar(length) | Declared::Char(length)), _) => {
                 let length = build::literal(i64::try_from(length).unwrap_or(i64::MAX));
-                self.call("left", vec![build::cast(value, &to), length])
+                let text = self.call("left", vec![build::cast(value, &to), length])?;
+                if let Declared::Char(_) = declared { self.call("rtrim", vec![text]) } else { Ok(text) }
             }
             _ => Ok(build::cast(value, &to)),
         }

@@ -10,13 +10,14 @@ use datafusion::logical_expr::{Operator, ReturnFieldArgs};
 use super::call::CallClauses;
 use super::{Binder, refuse};
 use crate::kernel::decimal::Decimal;
-use crate::kernel::{Arithmetic, Fill, Kernel, Limit};
+use crate::kernel::{Arithmetic, Fill, Kernel, Limit, Math};
 use crate::scalar::{Op, Scalar, build, builtin, listed};
 use crate::types::{self, Declared, Digits};
 use crate::{Error, Result, SqlState, ast};
 
 /// DataFusion's functions that need nothing but their arguments' types decided: `t` is text, `i` a whole number and
-/// `f` a float. The last ones may be left out where DataFusion allows.
+/// `f` a float. The last ones may be left out where DataFusion allows. Those that are a [`Math`] take only their types
+/// from here.
 const BORROWED: &[(&str, &[&str])] = &[
     ("", &["pi"]),
     ("t", &["ascii", "bit_length", "char_length", "character_length", "initcap", "length", "lower", "md5"]),
@@ -195,7 +196,6 @@ impl Binder<'_> {
                 self.library_function(name, vec![build::within(Limit::CharacterCode, code)])
             }
             ("log", [_]) => self.library_function("log10", args),
-            ("log", [base, value]) => self.logarithm(base, value),
             ("replace", [text, old, new]) => {
                 let texts = [old, new, text].map(|arg| self.implicit(arg.clone(), &DataType::Utf8));
                 Ok(build::kernel(Kernel::Substitute, texts.into_iter().collect::<Result<_>>()?, DataType::Utf8))
@@ -210,20 +210,6 @@ impl Binder<'_> {
             }
             _ => self.library_function(name, args),
         }
-    }
-
-    /// A quotient of two natural logarithms can miss a whole number by its last bit, which `floor` then makes a unit.
-    fn logarithm(&mut self, base: &Scalar, value: &Scalar) -> Result<Scalar> {
-        let quotient = self.library_function("log", vec![base.clone(), value.clone()])?;
-        let whole = self.call("round", vec![quotient.clone()])?;
-        let power = borrowed("power", vec![self.implicit(base.clone(), &DataType::Float64)?, whole.clone()])?;
-        let is_exact = build::test(power, Operator::Eq, self.implicit(value.clone(), &DataType::Float64)?);
-        let logarithm = build::case([(is_exact, whole)], quotient);
-        // A base of zero gives a finite quotient. As for any function, a NULL for the value hides the error.
-        let base = self.implicit(base.clone(), &DataType::Float64)?;
-        let base = build::case([(build::is_null(logarithm.clone()), build::null(&DataType::Float64))], base);
-        let is_zero = build::cast(build::test(base, Operator::Eq, build::literal(0.0)), &DataType::Int32);
-        Ok(build::kernel(Kernel::Within(Limit::ZeroBases), vec![is_zero, logarithm], DataType::Float64))
     }
 
     fn width_bucket(&mut self, value: &Scalar, low: &Scalar, high: &Scalar, count: &Scalar) -> Result<Scalar> {
@@ -280,7 +266,10 @@ impl Binder<'_> {
             ("exp", 1) => return Ok(build::kernel(Kernel::Exponential, args, DataType::Float64)),
             _ => {}
         }
-        let result = borrowed(name, args.clone())?;
+        let result = match Math::named(name, args.len()) {
+            Some(math) => build::kernel(Kernel::Math(math), args.clone(), DataType::Float64),
+            None => borrowed(name, args.clone())?,
+        };
         Ok(if result.data_type() == DataType::Float64 { finite(args, result) } else { result })
     }
 

@@ -99,7 +99,7 @@ pub fn tiny_result(left: &Scalar, op: Arithmetic, right: &Scalar) -> Option<Scal
         }
         Arithmetic::Divide => {
             let size = left.to_float() / right.to_float();
-            let zeros = -size.abs().log10().ceil();
+            let zeros = -libm::log10(size.abs()).ceil();
             (size, left.over(right, (zeros as i8).checked_add(QUOTIENT_DIGITS)?)?)
         }
         _ => return None,

@@ -113,7 +113,9 @@ impl Catalog {
 
     fn define_column(&self, column: &ast::ColumnDef) -> Result<(Field, Rule)> {
         let (name, declared) = (identifier(&column.name), Declared::of(&column.data_type)?);
-        let max_characters = if let Declared::Varchar(length) = declared { Some(length) } else { None };
+        let max_characters =
+            if let Declared::Varchar(length) | Declared::Char(length) = declared { Some(length) } else { None };
+        let is_char = matches!(declared, Declared::Char(_));
         let (mut nullable, mut default) = (true, None);
         for option in &column.options {
             match &option.option {
@@ -127,7 +129,7 @@ impl Catalog {
                 other => return Err(Error::unsupported(format!("the constraint {other}"))),
             }
         }
-        Ok((Field::new(name, declared.data_type(), nullable), Rule { default, max_characters }))
+        Ok((Field::new(name, declared.data_type(), nullable), Rule { default, max_characters, is_char }))
     }
 
     /// Gives the offers that the view uses.

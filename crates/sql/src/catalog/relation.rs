@@ -60,6 +60,8 @@ pub struct Relation {
 pub(crate) struct Rule {
     pub default: Option<Scalar>,
     pub max_characters: Option<u64>,
+    /// Whether it is a `CHAR(n)`.
+    pub is_char: bool,
 }
 
 /// How a relation's rows lie in an arrangement.

@@ -23,8 +23,6 @@ pub enum Limit {
     Calendar,
     /// A character's number, which is above 0.
     CharacterCode,
-    /// How many of a logarithm's bases are zero.
-    ZeroBases,
 }
 
 impl Limit {
@@ -42,7 +40,6 @@ impl Limit {
             Self::Clock(most) => (0..=most.into()).contains(&amount),
             Self::Calendar => civil(amount).is_ok(),
             Self::CharacterCode => amount > 0,
-            Self::ZeroBases => amount == 0,
         };
         if ends.into_iter().flatten().all(is_within) { Ok(()) } else { Err(self.error()) }
     }
@@ -57,7 +54,6 @@ impl Limit {
             Self::Clock(_) => (SqlState::DATETIME_OVERFLOW, "time field value out of range"),
             Self::Calendar => (SqlState::DATETIME_OVERFLOW, "timestamp out of range"),
             Self::CharacterCode => (SqlState::LIMIT_EXCEEDED, "a character's number must be above zero"),
-            Self::ZeroBases => (SqlState::NUMERIC_OUT_OF_RANGE, "cannot take logarithm of zero"),
         };
         Error::new(sqlstate, message)
     }

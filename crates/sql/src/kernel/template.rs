@@ -43,7 +43,11 @@ fn pieces(mut template: &str) -> Result<Vec<Piece<'_>>> {
             {
                 pieces.push(Piece::Field { written, format, padded: std::mem::replace(&mut padded, true) });
             }
-            None if !written.contains('\\') => pieces.push(Piece::Text(written)),
+            None if !written.contains('\\') => {
+                // `FM` applies only to a field right after it.
+                padded = true;
+                pieces.push(Piece::Text(written));
+            }
             _ => return Err(Error::unsupported(format!("{written} in the template of a time"))),
         }
         template = rest;

@@ -9,10 +9,11 @@ use arrow::array::{
 use arrow::compute::cast_with_options;
 use arrow::datatypes::{
     DataType, Date32Type, Decimal128Type, Float64Type, Int64Type, IntervalMonthDayNanoType, TimestampMicrosecondType,
+    i256,
 };
 
 use super::datetime::DateTime;
-use super::decimal::Decimal;
+use super::decimal::{Decimal, scale_of};
 use super::interval::{self, Qualifier};
 use super::{STRICT, convert, one_nan_and_zero, out_of_range};
 use crate::{Error, Result, SqlState, print, types};
@@ -47,6 +48,22 @@ pub fn parse(texts: &StringArray, to: &DataType) -> Result<ArrayRef> {
         }
         _ => Ok(cast_with_options(texts, to, &STRICT)?),
     }
+}
+
+/// As [`parse`] to a decimal type, but nothing is rounded.
+pub fn exact_decimals(texts: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
+    let places = i32::from(scale_of(to));
+    let is_too_fine = |text: &&str| {
+        let mantissa = text.trim().split(['e', 'E']).next().unwrap_or_default();
+        let last_zeros = mantissa.chars().rev().filter(|&c| c != '.').take_while(|&c| c == '0').count();
+        Decimal::parse(text)
+            .is_some_and(|number| number.units != i256::ZERO && number.scale - last_zeros as i32 > places)
+    };
+    if let Some(text) = texts.as_string::<i32>().iter().flatten().find(is_too_fine) {
+        let message = format!("\"{text:.100}\" has more than {places} places: cast it to a NUMERIC with a scale");
+        return Err(Error::new(SqlState::NUMERIC_OUT_OF_RANGE, message));
+    }
+    parse(texts.as_string(), to)
 }
 
 /// `parse` gives `None` for text that does not spell a value of `to`.

@@ -18,7 +18,7 @@ use datafusion::functions_window::{rank, row_number};
 use datafusion::logical_expr::expr::{AggregateFunction, WindowFunction as WindowCall};
 use datafusion::logical_expr::{self as logical, AggregateUDF, Expr, LogicalPlan, SortExpr, WindowFrame, lit};
 
-use super::source::Scanned;
+use super::source::{Negative, Scanned};
 use super::stage::Stage;
 use super::{float_sum, self_sorting};
 use crate::bind::Bound;
@@ -26,7 +26,7 @@ use crate::kernel::decimal::scale_of;
 use crate::kernel::{Function, Kernel, Room};
 use crate::scalar::{Column, Columns, Scalar, batch_of, build, schema_of};
 use crate::tree::{self, Aggregate, Aggregator, Branch, Direction, Join, JoinKey, JoinKind, Order, Origin, Top, Tree};
-use crate::tree::{Ids, Window, WindowFunction, with_used};
+use crate::tree::{Counts, Ids, Window, WindowFunction, with_used};
 use crate::{Catalog, Error, Relation, Result, Scan, Source, budget};
 
 /// DataFusion takes up to exponential time to plan, and can't be interrupted. So it is given this many operators at a time.
@@ -39,19 +39,27 @@ pub struct Executor<'a> {
     state: &'a Arc<SessionState>,
     source: Option<Arc<dyn Source>>,
     ids: Ids,
+    counts: Counts,
+    /// Whether it is within an operator to which a view gives negative counts as they are. None is settled there.
+    wants_signs: bool,
 }
 
 impl<'a> Executor<'a> {
-    pub fn new(catalog: &'a Catalog, state: &'a Arc<SessionState>, source: Option<Arc<dyn Source>>) -> Self {
-        Self { catalog, state, source, ids: Ids::apart() }
+    pub fn new(
+        catalog: &'a Catalog,
+        state: &'a Arc<SessionState>,
+        source: Option<Arc<dyn Source>>,
+        counts: Counts,
+    ) -> Self {
+        Self { catalog, state, source, ids: Ids::apart(), counts, wants_signs: false }
     }
 
     pub fn plan(&mut self, mut bound: Bound) -> Result<LogicalPlan> {
         bound.tree.seed_draws(RandomState::new().hash_one(()));
-        bound.tree.weigh_groups(&mut self.ids)?;
+        bound.tree.weigh_groups(&mut self.ids, self.counts)?;
         let columns = bound.columns();
         let needed = columns.iter().chain(bound.order.iter().map(|(column, _)| column)).cloned().collect();
-        let rows = self.lower(&bound.tree, &needed)?;
+        let rows = self.settled(&bound.tree, &needed)?;
         let rows = self.sort(rows, &bound.order, None)?;
         let outputs = Vec::from_iter(columns.iter().map(|column| (self.scratch(&column.data_type), column.expr())));
         self.project(rows, outputs)
@@ -95,6 +103,24 @@ impl<'a> Executor<'a> {
         budget::after_slow_step();
         budget::step();
         if operators_in(&rows) >= STAGE_OPERATORS { self.staged(rows) } else { Ok(rows) }
+    }
+
+    /// As [`Self::lower`], but a negative count cancels rows that are equal in the `needed` columns, as in a view.
+    fn settled(&mut self, tree: &Tree, needed: &Columns) -> Result<LogicalPlan> {
+        if self.counts == Counts::Positive || self.wants_signs {
+            return self.lower(tree, needed);
+        }
+        let (kept, mut tree) = (needed & &tree.columns(), tree.clone());
+        let Some(weight) = tree.weigh(&mut self.ids, self.counts)? else { return self.lower(&tree, needed) };
+        let (sum, count) = (self.scratch(&DataType::Int64), self.scratch(&DataType::Int64));
+        let keys = Vec::from_iter(kept.iter().map(|column| (column.clone(), column.scalar())));
+        let groups = tree.reduce(keys, vec![(sum.clone(), Aggregate::of(Aggregator::Sum, vec![weight]))]);
+        let rows = self.lower(&groups, &with_used(&kept, [&sum.scalar()]))?;
+        let mut outputs = Vec::from_iter(kept.iter().map(|column| (column.clone(), column.expr())));
+        outputs.push((count, build::coalesce(sum.scalar(), build::literal(0_i64)).expr()?));
+        let plan = self.project(rows, outputs)?;
+        let rows = table(Arc::new(self.stage(plan, true)?))?;
+        self.keep(rows, needed, &[])
     }
 
     fn operator(&mut self, tree: &Tree, needed: &Columns) -> Result<LogicalPlan> {
@@ -143,7 +169,10 @@ impl<'a> Executor<'a> {
             }
             Tree::Except { columns, branches } => {
                 let numbered = self.except(columns, &branches[0], &branches[1]);
-                return self.lower(&numbered, needed);
+                let outside = std::mem::replace(&mut self.wants_signs, true);
+                let rows = self.lower(&numbered, needed);
+                self.wants_signs = outside;
+                return rows;
             }
             Tree::Top { input, top } => self.top(input, top, needed)?,
             Tree::Window { input, column, window } => self.window(input, column, window, needed)?,
@@ -164,10 +193,14 @@ impl<'a> Executor<'a> {
         let wanted = Vec::from_iter(own.iter().filter(|column| needed.contains(column)));
         let outputs = wanted.iter().map(|column| (column.name.to_string(), column.scalar())).collect();
         let scan = Arc::new(Scan::of(self.catalog, relation, columns, predicates, outputs)?);
-        let (signed, count) =
-            (!count.is_empty(), count.first().cloned().unwrap_or_else(|| self.scratch(&DataType::Int64)));
+        let negative = match self.counts {
+            _ if !count.is_empty() => Negative::Kept,
+            Counts::Positive => Negative::PassedOver,
+            Counts::Signed => Negative::Refused,
+        };
+        let count = count.first().cloned().unwrap_or_else(|| self.scratch(&DataType::Int64));
         let schema = schema_of(wanted.into_iter().chain([&count]));
-        let scanned = Scanned { source, scan, schema: schema.clone(), signed };
+        let scanned = Scanned { source, scan, schema: schema.clone(), negative };
         table(Arc::new(StreamingTable::try_new(schema, vec![Arc::new(scanned)])?))
     }
 
@@ -309,12 +342,12 @@ impl<'a> Executor<'a> {
     }
 
     fn staged(&self, plan: LogicalPlan) -> Result<LogicalPlan> {
-        table(Arc::new(self.stage(plan)?))
+        table(Arc::new(self.stage(plan, false)?))
     }
 
-    fn stage(&self, plan: LogicalPlan) -> Result<StreamingTable> {
+    fn stage(&self, plan: LogicalPlan, repeats: bool) -> Result<StreamingTable> {
         let schema = plan.schema().inner().clone();
-        Ok(StreamingTable::try_new(schema, vec![Arc::new(Stage { plan, state: self.state.clone() })])?)
+        Ok(StreamingTable::try_new(schema, vec![Arc::new(Stage { plan, state: self.state.clone(), repeats })])?)
     }
 
     /// The input of a window, sorted through its ties. DataFusion is told so, and finds the partitions by it.
@@ -324,7 +357,7 @@ impl<'a> Executor<'a> {
         let mut seen = Columns::new();
         order.retain(|(key, _)| seen.insert(key.clone()));
         let keys = order.iter().map(|(key, direction)| sort_expr(key.expr(), *direction)).collect();
-        table(Arc::new(self.stage(self.sort(rows, &order, None)?)?.with_sort_order(keys)))
+        table(Arc::new(self.stage(self.sort(rows, &order, None)?, false)?.with_sort_order(keys)))
     }
 
     fn sort(&self, rows: LogicalPlan, order: &Order, fetch: Option<usize>) -> Result<LogicalPlan> {
@@ -347,11 +380,13 @@ impl<'a> Executor<'a> {
         let reach = top.limit.map(|limit| limit.saturating_add(top.offset).min(i64::MAX as u64) as i64);
         if top.partition.is_empty() && top.rank.is_none() && top.ranking == Ranking::RowNumber {
             // Nothing is computed for the rows that are cut off, so none of them can fail.
-            if let (Tree::Map { input, computed }, []) = (input, &top.order[..]) {
+            if let (Tree::Map { input, computed }, []) = (input, &top.order[..])
+                && self.counts == Counts::Positive
+            {
                 return self.lower(&Tree::Top { input: input.clone(), top: top.clone() }.map(computed.clone()), needed);
             }
-            let rows =
-                self.lower(input, &needed.iter().chain(top.order.iter().map(|(column, _)| column)).cloned().collect())?;
+            let rows = self
+                .settled(input, &needed.iter().chain(top.order.iter().map(|(column, _)| column)).cloned().collect())?;
             let rows = self.sort(rows, &top.order, reach.map(|reach| reach as usize))?;
             let count = |count: u64| Box::new(lit(count as i64));
             let (skip, fetch) = (Some(count(top.offset)), top.limit.map(count));
@@ -395,7 +430,12 @@ impl<'a> Executor<'a> {
             .chain(window.order.iter().chain(&window.ties).map(|(key, _)| key))
             .chain(computed.iter().map(|(arg, _)| arg));
         let carried = with_used(&needed.iter().chain(keys).cloned().collect(), &window.args);
-        let rows = self.lower(&input.clone().map(computed), &carried)?;
+        let input = input.clone().map(computed);
+        // A view's sums over a window carry negative counts, and its ranks pass over them.
+        let rows = match window.function {
+            WindowFunction::Aggregate(_) => self.lower(&input, &carried)?,
+            WindowFunction::Other(_) => self.settled(&input, &carried)?,
+        };
         let rows = self.sorted_for(rows, window)?;
         let call = Expr::from(call).alias(self.scratch(&column.data_type).field_name());
         self.name_last(LogicalPlan::Window(logical::Window::try_new(vec![call], Arc::new(rows))?), column)

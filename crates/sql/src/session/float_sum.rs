@@ -42,7 +42,8 @@ impl Sum {
             args[0].as_primitive::<Float64Type>().iter().zip(args[1].as_primitive::<Int64Type>().values())
         {
             if let Some(value) = value
- && self.seen.as_mut().is_none_or(|seen| seen.insert(value.to_bits())) {
+                && self.seen.as_mut().is_none_or(|seen| seen.insert(value.to_bits()))
+            {
                 self.total.add_float(value, times.saturating_mul(sign));
                 self.terms = self.terms.saturating_add(times.saturating_mul(sign));
             }

@@ -1,6 +1,7 @@
 //! Feeds a scan's signed batches to DataFusion, which knows only plain rows.
 //!
 //! A row is repeated as often as its count says, a bounded batch at a time, and not at all if that is negative.
+//! Where to pass over such a row could change the answer, the scan fails instead.
 
 use std::fmt;
 use std::sync::Arc;
@@ -11,9 +12,9 @@ use arrow::datatypes::{Int64Type, SchemaRef};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::streaming::PartitionStream;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 
-use crate::{Result, Scan, Source};
+use crate::{Error, Result, RowStream, Scan, Source, SqlState};
 
 const BATCH_ROWS: usize = 8192;
 const BATCH_BYTES: usize = 4 << 20;
@@ -23,8 +24,16 @@ pub struct Scanned {
     pub scan: Arc<Scan>,
     /// The scan's columns, the last of which is the count.
     pub schema: SchemaRef,
-    /// Gives each row once, whatever its count.
-    pub signed: bool,
+    pub negative: Negative,
+}
+
+/// What a scan does with a row whose count is negative.
+#[derive(Clone, Copy)]
+pub enum Negative {
+    /// It gives each row once, whatever its count.
+    Kept,
+    PassedOver,
+    Refused,
 }
 
 impl fmt::Debug for Scanned {
@@ -44,13 +53,29 @@ impl PartitionStream for Scanned {
             Ok(RecordBatch::try_new(schema.clone(), batch?.columns().to_vec())?)
         };
         let batches = self.source.scan(self.scan.clone()).map(renamed);
-        let rows = if self.signed {
-            batches.boxed()
-        } else {
-            batches.map_ok(|batch| stream::iter(repeated(batch))).try_flatten().boxed()
+        let relation = self.scan.relation().clone();
+        let rows = match self.negative {
+            Negative::Kept => batches.boxed(),
+            Negative::PassedOver => repeating(batches),
+            Negative::Refused => repeating(batches.map(move |batch| without_negative(batch?, &relation.name))),
         };
         Box::pin(RecordBatchStreamAdapter::new(self.schema.clone(), rows.map_err(Into::into)))
     }
+}
+
+fn without_negative(batch: RecordBatch, relation: &str) -> Result<RecordBatch> {
+    let counts = batch.column(batch.num_columns() - 1).as_primitive::<Int64Type>();
+    if counts.values().iter().all(|&count| count >= 0) {
+        return Ok(batch);
+    }
+    let message = format!("\"{relation}\" has a row whose count is negative, which this query can't take into account");
+    let hint = "negative_rows() lists such rows. Insert them to cancel them, or read a materialized view of the query.";
+    Err(Error::new(SqlState::DATA_EXCEPTION, message).with_hint(hint))
+}
+
+/// Each row as often as its last column says.
+pub fn repeating(batches: impl Stream<Item = Result<RecordBatch>> + Send + 'static) -> RowStream {
+    batches.map_ok(|batch| stream::iter(repeated(batch))).try_flatten().boxed()
 }
 
 fn repeated(batch: RecordBatch) -> Box<dyn Iterator<Item = Result<RecordBatch>> + Send> {

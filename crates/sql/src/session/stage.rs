@@ -18,10 +18,13 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tokio::task::unconstrained;
 
 use super::run_plan;
+use super::source::repeating;
 
 pub struct Stage {
     pub plan: LogicalPlan,
     pub state: Arc<SessionState>,
+    /// Whether the last column is a count, and each row is given that often.
+    pub repeats: bool,
 }
 
 impl fmt::Debug for Stage {
@@ -47,7 +50,8 @@ impl PartitionStream for Stage {
         });
         // Each stage spends a unit of the runtime's budget for a poll, so a poll would never reach the bottom of a long
         // chain of them. Within a stage, only time makes the task yield.
-        let mut rows = rows.try_flatten().boxed();
+        let rows = rows.try_flatten();
+        let mut rows = if self.repeats { repeating(rows.err_into()).err_into().boxed() } else { rows.boxed() };
         let rows = stream::poll_fn(move |context| unconstrained(rows.next()).poll_unpin(context));
         Box::pin(RecordBatchStreamAdapter::new(self.schema().clone(), rows))
     }

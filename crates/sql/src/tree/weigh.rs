@@ -1,25 +1,78 @@
 //! Makes a one-off query's counts and sums carry signed counts as a view's do.
 //!
 //! Where groups are formed from filters, inner joins and unions of relations, each row keeps its count as a column, its
-//! *weight*, and is not repeated. Everywhere else a query sees only rows whose count is positive.
+//! *weight*, and is not repeated. Everywhere else a query sees only rows whose count is positive. That is the view's
+//! answer as long as no count is negative, so a query first looks at [`Tree::scans_that_drop_counts`].
+
+use std::sync::Arc;
 
 use arrow::datatypes::DataType;
 use datafusion::logical_expr::Operator;
 
-use super::{Aggregate, Aggregator, Ids, JoinKind, Origin, Tree};
-use crate::Result;
+use super::{Aggregate, Aggregator, Ids, Join, JoinKey, JoinKind, Origin, Tree, same};
 use crate::kernel::{Arithmetic, Kernel, decimal::scale_of};
 use crate::scalar::{Column, Scalar, build};
+use crate::{Relation, Result};
+
+/// What is known of the counts of the rows that a query reads.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Counts {
+    /// None is negative where that would matter.
+    Positive,
+    /// Some are negative. Weights go through all that a view carries them through, whatever it costs.
+    Signed,
+}
+
+/// A relation, its columns, and the filter that sits on it.
+pub type FilteredScan<'a> = (&'a Arc<Relation>, &'a [Column], &'a [Scalar]);
 
 impl Tree {
-    pub fn weigh_groups(&mut self, ids: &mut Ids) -> Result<()> {
-        let Self::Reduce { input, keys, aggregates } = self else {
-            return self.inputs_mut().into_iter().try_for_each(|input| input.weigh_groups(ids));
-        };
-        if aggregates.iter().any(|(_, each)| matches!(each.function, Aggregator::Other(..))) {
-            return input.weigh_groups(ids);
+    /// The scans in which a negative count would make the rows of `outputs` differ from a view's.
+    pub fn scans_that_drop_counts(&self, outputs: &[Column]) -> Vec<FilteredScan<'_>> {
+        let mut bottom = self;
+        while let Self::Map { input, .. } | Self::Filter { input, .. } | Self::Top { input, .. } = bottom {
+            bottom = input;
         }
-        let Some(weight) = input.weigh(ids)? else { return Ok(()) };
+        // Whole rows stay distinct, so none can cancel another.
+        if matches!(bottom, Self::Get { columns, .. } if columns.iter().all(|column| outputs.contains(column))) {
+            return Vec::new();
+        }
+        let (mut scans, mut pending) = (Vec::new(), vec![(self, false)]);
+        while let Some((tree, is_weighed)) = pending.pop() {
+            let (source, predicates) = match tree {
+                Self::Filter { input, predicates } => (&**input, &predicates[..]),
+                _ => (tree, &[][..]),
+            };
+            if let Self::Get { origin: Origin::Relation(relation), columns } = source {
+                scans.extend((!is_weighed).then_some((relation, &columns[..], predicates)));
+                continue;
+            }
+            let is_weighed = match tree {
+                Self::Reduce { aggregates, .. } => aggregates.iter().all(|(_, each)| each.is_linear()),
+                _ => is_weighed && tree.carries_weights(Counts::Positive),
+            };
+            pending.extend(tree.inputs().into_iter().map(|input| (input, is_weighed)));
+        }
+        scans
+    }
+
+    pub fn weigh_groups(&mut self, ids: &mut Ids, counts: Counts) -> Result<()> {
+        self.inputs_mut().into_iter().try_for_each(|input| input.weigh_groups(ids, counts))?;
+        self.weigh_own_groups(ids, counts)
+    }
+
+    fn weigh_own_groups(&mut self, ids: &mut Ids, counts: Counts) -> Result<()> {
+        let Self::Reduce { input, keys, aggregates } = self else { return Ok(()) };
+        if aggregates.iter().any(|(_, each)| matches!(each.function, Aggregator::Other(..))) {
+            return Ok(());
+        }
+        if counts == Counts::Signed && !aggregates.iter().all(|(_, each)| each.is_linear()) {
+            if Self::clone(input).weigh(ids, counts)?.is_some() {
+                *self = reduced_apart(input, keys, aggregates, ids)?;
+            }
+            return Ok(());
+        }
+        let Some(weight) = input.weigh(ids, counts)? else { return Ok(()) };
         let mut sums = Sums { ids, weight, aggregates: Vec::new() };
         let present = is_positive(sums.count(None));
         let mut results = Vec::new();
@@ -36,8 +89,23 @@ impl Tree {
         Ok(())
     }
 
+    /// Whether each row that this operator gives counts as often as the rows that it is made from.
+    fn carries_weights(&self, counts: Counts) -> bool {
+        match self {
+            // Each copy of a row has random numbers of its own.
+            Self::Map { computed, .. } => !computed.iter().any(|(_, scalar)| scalar.is_volatile()),
+            Self::Get { .. } | Self::Filter { .. } | Self::Union { .. } => true,
+            Self::Join(join) => join.kind == JoinKind::Inner || counts == Counts::Signed && join.is_linear_in_left(),
+            Self::Top { top, .. } => counts == Counts::Signed && top.is_fence(),
+            _ => false,
+        }
+    }
+
     /// Gives the rows a weight, and says what it is. `None` if each row counts once.
-    fn weigh(&mut self, ids: &mut Ids) -> Result<Option<Scalar>> {
+    pub fn weigh(&mut self, ids: &mut Ids, counts: Counts) -> Result<Option<Scalar>> {
+        if !self.carries_weights(counts) {
+            return Ok(None);
+        }
         Ok(match self {
             Self::Get { origin, columns } => {
                 let Origin::Relation(relation) = origin else { return Ok(None) };
@@ -45,18 +113,22 @@ impl Tree {
                 columns.push(ids.column(crate::DIFF, DataType::Int64));
                 columns.last().map(Column::scalar)
             }
-            // Each copy of a row has random numbers of its own.
-            Self::Map { input, computed } if !computed.iter().any(|(_, scalar)| scalar.is_volatile()) => {
-                input.weigh(ids)?
+            Self::Map { input, .. } | Self::Filter { input, .. } | Self::Top { input, .. } => {
+                input.weigh(ids, counts)?
             }
-            Self::Filter { input, .. } => input.weigh(ids)?,
-            Self::Join(join) if join.kind == JoinKind::Inner => match (join.left.weigh(ids)?, join.right.weigh(ids)?) {
+            Self::Join(join) if join.kind != JoinKind::Inner => join.left.weigh(ids, counts)?,
+            Self::Join(join) => match (join.left.weigh(ids, counts)?, join.right.weigh(ids, counts)?) {
                 (Some(left), Some(right)) => Some(build::arithmetic(left, Arithmetic::Multiply, right)?),
                 (left, right) => left.or(right),
             },
             Self::Union { columns, branches } => {
-                for branch in branches {
-                    let weight = branch.tree.weigh(ids)?.unwrap_or_else(|| build::literal(1_i64));
+                let weights = branches.iter_mut().map(|branch| branch.tree.weigh(ids, counts));
+                let weights = weights.collect::<Result<Vec<_>>>()?;
+                if weights.iter().all(Option::is_none) {
+                    return Ok(None);
+                }
+                for (branch, weight) in branches.iter_mut().zip(weights) {
+                    let weight = weight.unwrap_or_else(|| build::literal(1_i64));
                     let column = ids.column(crate::DIFF, DataType::Int64);
                     branch.tree = std::mem::replace(&mut branch.tree, Self::unit()).map(vec![(column.clone(), weight)]);
                     branch.columns.push(column);
@@ -64,9 +136,68 @@ impl Tree {
                 columns.push(ids.column(crate::DIFF, DataType::Int64));
                 columns.last().map(Column::scalar)
             }
-            _ => self.weigh_groups(ids).map(|()| None)?,
+            _ => None,
         })
     }
+}
+
+impl Aggregate {
+    fn is_linear(&self) -> bool {
+        matches!(self.function, Aggregator::Count | Aggregator::Sum) && !self.distinct
+    }
+}
+
+impl Join {
+    /// Whether a view matches a left row without regard to its count. It does if only keys pair the two sides.
+    fn is_linear_in_left(&self) -> bool {
+        let left = self.left.columns();
+        let (_, rest) = JoinKey::split(&self.on, &left, &self.right.columns());
+        self.kind != JoinKind::Full && rest.iter().all(|test| test.uses_only(&left))
+    }
+}
+
+/// Groups as a view forms them. Counts and sums decide whether a group has a row. The extremes, and each aggregate with
+/// `DISTINCT`, see those values of their arguments whose counts add up to more than zero.
+fn reduced_apart(
+    input: &Tree,
+    keys: &[(Column, Scalar)],
+    aggregates: &[(Column, Aggregate)],
+    ids: &mut Ids,
+) -> Result<Tree> {
+    let (mut linear, mut rest): (Vec<_>, Vec<_>) = aggregates.iter().cloned().partition(|(_, each)| each.is_linear());
+    let count = ids.column("count", DataType::Int64);
+    linear.push((count.clone(), Aggregate::of(Aggregator::Count, Vec::new())));
+    let mut groups = input.clone().reduce(keys.to_vec(), linear);
+    groups.weigh_own_groups(ids, Counts::Signed)?;
+
+    let key_columns = Vec::from_iter(keys.iter().map(|(column, _)| column.clone()));
+    let mut results = Vec::new();
+    while let Some((_, first)) = rest.first().cloned() {
+        let is_alike =
+            |each: &Aggregate| each.distinct == first.distinct && (!each.distinct || each.args == first.args);
+        let mut distinct = Vec::from_iter(keys.iter().map(|(column, key)| (ids.copy(column), key.clone())));
+        let own_keys = Vec::from_iter(distinct.iter().map(|(column, _)| (ids.copy(column), column.scalar())));
+        let mut own_aggregates = Vec::new();
+        for (column, mut aggregate) in rest.extract_if(.., |(_, each)| is_alike(each)) {
+            for arg in &mut aggregate.args {
+                let value = ids.column("", arg.data_type());
+                distinct.push((value.clone(), std::mem::replace(arg, value.scalar())));
+            }
+            let own = ids.copy(&column);
+            let result = build::case([(is_positive(count.scalar()), own.scalar())], of_no_rows(&column, &aggregate));
+            results.push((column, result));
+            own_aggregates.push((own, aggregate));
+        }
+        let mut values = input.clone().reduce(distinct, Vec::new());
+        values.weigh_own_groups(ids, Counts::Signed)?;
+        let on = same(&key_columns, &Vec::from_iter(own_keys.iter().map(|(column, _)| column.clone())));
+        groups = groups.join(JoinKind::Inner, values.reduce(own_keys, own_aggregates), on);
+    }
+    Ok(groups.map(results))
+}
+
+fn of_no_rows(column: &Column, aggregate: &Aggregate) -> Scalar {
+    if aggregate.function == Aggregator::Count { build::literal(0_i64) } else { build::null(&column.data_type) }
 }
 
 /// The aggregates that stand in for those of one `Reduce`.
@@ -97,11 +228,7 @@ impl Sums<'_> {
 
     /// The aggregate's value, and its value for no rows.
     fn result(&mut self, column: &Column, aggregate: Aggregate) -> (Scalar, Scalar) {
-        let of_nothing = if aggregate.function == Aggregator::Count {
-            build::literal(0_i64)
-        } else {
-            build::null(&column.data_type)
-        };
+        let of_nothing = of_no_rows(column, &aggregate);
         let result = match (&aggregate.function, aggregate.args.first(), aggregate.distinct) {
             (Aggregator::Count, value, false) => self.count(value),
             (Aggregator::Sum, Some(value), false) => {

@@ -3,13 +3,16 @@
 //! A search can't be interrupted, and at worst takes a step for each pair of a byte and a position in the pattern. Where
 //! that could be long, a lazy DFA is tried first, which takes a step for each byte or else gives up. Steps are counted
 //! from the pattern and the text alone, so a row that is refused is refused on every node, and again when it leaves.
+//!
+//! Of the matches that start first, PostgreSQL takes the longest, and the `regex` crate the one that the pattern lists
+//! first. Where those can differ, a second search from the same start finds the longest.
 
 use std::cell::OnceCell;
 
 use regex_automata::hybrid::dfa::DFA;
 use regex_automata::nfa::thompson::{self, WhichCaptures};
 use regex_automata::util::captures::Captures;
-use regex_automata::{Anchored, Input, Match, hybrid, meta};
+use regex_automata::{Anchored, Input, Match, MatchKind, hybrid, meta};
 use regex_syntax::hir::{Hir, HirKind};
 
 use crate::kernel::Room;
@@ -39,6 +42,11 @@ pub struct Regex {
     any_text: meta::Regex,
     /// Made for the first long text. `None` if the pattern is too large for it.
     long_texts: OnceCell<Option<hybrid::regex::Regex>>,
+    /// Whether a longer match may start where the first one found does.
+    may_go_on: bool,
+    /// The same two for the longest match. They are made when first needed.
+    longest: OnceCell<Option<meta::Regex>>,
+    longest_in_long_texts: OnceCell<Option<DFA>>,
     /// The most that one byte of a text can take.
     steps_per_byte: usize,
     /// Of the automaton as it was compiled.
@@ -56,6 +64,7 @@ impl Regex {
             budget::before_slow_step()?;
         }
         budget::after_slow_step();
+        super::dialect::check(pattern)?;
         let pattern = &*super::lines::within_lines(pattern);
         let syntax = regex_syntax::parse(pattern)
             .map_err(|error| invalid(error.to_string().lines().last().unwrap_or_default()))?;
@@ -68,7 +77,16 @@ impl Regex {
         // Each position copies the groups that it has found, about eight of them in a step.
         let steps_per_byte = positions(&syntax).saturating_mul(STEPS_PER_POSITION + any_text.captures_len() / 8);
         let size_bytes = any_text.memory_usage();
-        Ok(Self { pattern: pattern.to_owned(), any_text, long_texts: OnceCell::new(), steps_per_byte, size_bytes })
+        Ok(Self {
+            pattern: pattern.to_owned(),
+            any_text,
+            long_texts: OnceCell::new(),
+            may_go_on: !has_lazy_part(&syntax) && choices(&syntax) > 1,
+            longest: OnceCell::new(),
+            longest_in_long_texts: OnceCell::new(),
+            steps_per_byte,
+            size_bytes,
+        })
     }
 
     /// Not counting the whole match.
@@ -85,12 +103,11 @@ impl Regex {
             count_steps(self.worst_steps(text.len()))?;
             return Ok(self.any_text.is_match(text));
         }
-        let mut found = false;
-        self.search(text, false, false, room, |_| {
-            found = true;
-            Ok(())
-        })?;
-        Ok(found)
+        let mut found = Captures::matches(self.any_text.group_info().clone());
+        let mut dfa = self.dfa().map(|dfa| (dfa, dfa.create_cache()));
+        self.find(&Input::new(text), &mut dfa, &mut room.search_steps(), &mut found)?;
+        room.check()?;
+        Ok(found.is_match())
     }
 
     /// Gives `visit` the first match, or `all` of them. Their groups are found only `with_groups`.
@@ -106,12 +123,18 @@ impl Regex {
         let mut found = if with_groups { Captures::all(groups) } else { Captures::matches(groups) };
         // Each search may read all the rest of the text, however near its match is.
         let searches = if all { text.len() + 1 } else { 1 };
-        let is_long = self.worst_steps(text.len()).saturating_mul(searches) > room.search_steps();
+        let passes = searches * (1 + usize::from(self.may_go_on));
+        let is_long = self.worst_steps(text.len()).saturating_mul(passes) > room.search_steps();
         let mut dfa = is_long.then(|| self.dfa()).flatten().map(|dfa| (dfa, dfa.create_cache()));
+        let longest_dfa = (is_long && self.may_go_on).then(|| self.longest_dfa()).flatten();
+        let mut longest_dfa = longest_dfa.map(|dfa| (dfa, dfa.create_cache()));
         let mut steps_left = room.search_steps();
         let mut start = 0;
         for _ in 0..searches {
             self.find(&Input::new(text).range(start..), &mut dfa, &mut steps_left, &mut found)?;
+            if self.may_go_on {
+                self.lengthen(text, &mut longest_dfa, &mut steps_left, &mut found)?;
+            }
             let Some(whole) = found.get_match() else { break };
             count_steps(STEPS_PER_MATCH)?;
             visit(&found)?;
@@ -136,15 +159,11 @@ impl Regex {
         steps_left: &mut usize,
         found: &mut Captures,
     ) -> Result<()> {
-        let mut spend = |steps| {
-            *steps_left = steps_left.checked_sub(steps).ok_or_else(too_slow)?;
-            count_steps(steps)
-        };
         let mut input = input.clone();
         if let Some((automaton, cache)) = dfa {
             let read_before = cache.forward().search_total_len();
             let outcome = automaton.try_search(cache, &input);
-            spend(cache.forward().search_total_len() - read_before)?;
+            spend(steps_left, cache.forward().search_total_len() - read_before)?;
             match outcome {
                 Ok(Some(whole)) if found.slots().len() > 2 => input = input.span(whole.span()).anchored(Anchored::Yes),
                 Ok(whole) => {
@@ -154,9 +173,48 @@ impl Regex {
                 Err(_) => *dfa = None,
             }
         }
-        spend(self.worst_steps(input.get_span().len()))?;
+        spend(steps_left, self.worst_steps(input.get_span().len()))?;
         self.any_text.search_captures(&input, found);
         Ok(())
+    }
+
+    /// Replaces the match in `found` by the longest that has its start. `dfa` is dropped once it has given up.
+    fn lengthen(
+        &self,
+        text: &str,
+        dfa: &mut Option<(&DFA, hybrid::dfa::Cache)>,
+        steps_left: &mut usize,
+        found: &mut Captures,
+    ) -> Result<()> {
+        let Some(first) = found.get_match().filter(|first| first.end() < text.len()) else { return Ok(()) };
+        let mut input = Input::new(text).range(first.start()..).anchored(Anchored::Yes);
+        if let Some((automaton, cache)) = dfa {
+            let read_before = cache.search_total_len();
+            let outcome = automaton.try_search_fwd(cache, &input);
+            spend(steps_left, cache.search_total_len() - read_before)?;
+            match outcome {
+                Ok(Some(end)) if end.offset() > first.end() => input.set_end(end.offset()),
+                Ok(_) => return Ok(()),
+                Err(_) => *dfa = None,
+            }
+        }
+        spend(steps_left, self.worst_steps(input.get_span().len()))?;
+        let build = || {
+            let config = meta::Config::new().nfa_size_limit(Some(MAX_AUTOMATON_BYTES)).match_kind(MatchKind::All);
+            meta::Builder::new().configure(config).build(&self.pattern).ok()
+        };
+        self.longest
+            .get_or_init(build)
+            .as_ref()
+            .ok_or_else(|| invalid("it is too large"))?
+            .search_captures(&input, found);
+        Ok(())
+    }
+
+    fn longest_dfa(&self) -> Option<&DFA> {
+        let config = DFA::config().minimum_cache_clear_count(Some(0)).match_kind(MatchKind::All);
+        let build = || DFA::builder().configure(config).build_from_nfa(self.dfa()?.forward().get_nfa().clone()).ok();
+        self.longest_in_long_texts.get_or_init(build).as_ref()
     }
 
     fn dfa(&self) -> Option<&hybrid::regex::Regex> {
@@ -167,6 +225,27 @@ impl Regex {
             hybrid::regex::Regex::builder().dfa(gives_up_when_full).thompson(nfa).build(&self.pattern).ok()
         };
         self.long_texts.get_or_init(build).as_ref()
+    }
+}
+
+fn spend(steps_left: &mut usize, steps: usize) -> Result<()> {
+    *steps_left = steps_left.checked_sub(steps).ok_or_else(too_slow)?;
+    count_steps(steps)
+}
+
+/// Whether it has a quantifier such as `*?`, which asks for a short match.
+fn has_lazy_part(pattern: &Hir) -> bool {
+    matches!(pattern.kind(), HirKind::Repetition(repeated) if !repeated.greedy)
+        || pattern.kind().subs().iter().any(has_lazy_part)
+}
+
+/// Above 1 unless the pattern's only choice is how often to repeat one part. That is tried longest first.
+fn choices(pattern: &Hir) -> usize {
+    let within: usize = pattern.kind().subs().iter().map(choices).sum();
+    match pattern.kind() {
+        HirKind::Alternation(_) => 2,
+        HirKind::Repetition(repeated) => 2 * within.min(1) + usize::from(repeated.max != Some(repeated.min)),
+        _ => within,
     }
 }
 

@@ -1,0 +1,95 @@
+//! While a count is negative, a one-off query gives what its view holds, or is refused.
+
+use crate::engine::Engine;
+
+const TABLES: &str = "
+    CREATE TABLE t (k INT, v INT, s TEXT); CREATE TABLE u (k INT, w INT); CREATE TABLE p (k INT PRIMARY KEY, name TEXT);
+    CREATE MATERIALIZED VIEW copy AS SELECT k, v FROM t WHERE v > 0;
+    INSERT INTO p VALUES (1, 'one'), (2, 'two')";
+
+const ANSWERED: [&str; 22] = [
+    "SELECT k FROM t",
+    "SELECT 1 AS one FROM t",
+    "SELECT k + v AS total FROM t WHERE v <> 2",
+    "SELECT k FROM copy",
+    "SELECT DISTINCT k FROM t",
+    "SELECT max(v) FROM t",
+    "SELECT min(k), max(v), count(DISTINCT s) FROM t",
+    "SELECT k, min(v), max(s), sum(DISTINCT v), count(*), count(DISTINCT s) AS d FROM t GROUP BY k",
+    "SELECT k, v * w AS product FROM t JOIN u USING (k)",
+    "SELECT k FROM t UNION ALL SELECT w FROM u",
+    "SELECT k FROM t UNION SELECT w FROM u",
+    "SELECT v FROM t ORDER BY v LIMIT 3",
+    "SELECT k FROM (SELECT k FROM t OFFSET 0) s",
+    "SELECT k, v FROM (SELECT k, v, rank() OVER (PARTITION BY k ORDER BY v) AS r FROM t) s WHERE r = 1",
+    "SELECT sum(v) FROM t LEFT JOIN p USING (k)",
+    "SELECT name, v FROM t LEFT JOIN p USING (k)",
+    "SELECT sum(v) FROM t WHERE k IN (SELECT k FROM p)",
+    "SELECT v FROM t WHERE NOT EXISTS (SELECT FROM p WHERE p.k = t.k)",
+    "SELECT v FROM t WHERE v < (SELECT max(w) FROM u)",
+    "SELECT name, (SELECT max(v) FROM t WHERE t.k = p.k) AS most FROM p",
+    "SELECT max(total) FROM (SELECT sum(v) AS total FROM t GROUP BY k) s",
+    "SELECT * FROM t",
+];
+
+const MAY_BE_REFUSED: [&str; 10] = [
+    "SELECT sum(v) FROM p LEFT JOIN t USING (k)",
+    "SELECT v, w FROM t FULL JOIN u USING (k)",
+    "SELECT name FROM p WHERE k IN (SELECT v FROM t)",
+    "SELECT k FROM p WHERE k NOT IN (SELECT v FROM t)",
+    "SELECT v FROM t WHERE EXISTS (SELECT FROM p WHERE p.k > t.v)",
+    "SELECT sum(v), string_agg(s, ',' ORDER BY s) FROM t",
+    "SELECT DISTINCT sum(v) OVER () FROM t",
+    "SELECT k FROM t EXCEPT ALL SELECT w FROM u",
+    "SELECT k FROM t EXCEPT SELECT w FROM u",
+    "SELECT k FROM t INTERSECT ALL SELECT w FROM u",
+];
+
+#[test]
+fn a_query_equals_its_view_while_counts_are_negative() {
+    let mut engine = Engine::new(TABLES);
+    let queries = Vec::from_iter(ANSWERED.into_iter().chain(MAY_BE_REFUSED));
+    for (number, query) in queries.iter().enumerate() {
+        engine.run(&format!("CREATE MATERIALIZED VIEW v{number} AS {query}")).unwrap();
+    }
+    let mut draws = (0_u64..).map(|index| xxhash_rust::xxh3::xxh3_64(&index.to_le_bytes()) as usize);
+    let mut pick = |choices: &[&'static str]| choices[draws.next().unwrap() % choices.len()];
+    let (keys, values, counts) = (["1", "2", "3", "NULL"], ["1", "2", "3", "4"], ["-2", "-1", "1", "1", "2"]);
+    let mut wrong = Vec::new();
+    for step in 0..8 {
+        for _ in 0..3 {
+            let t = [pick(&keys), pick(&values), pick(&["'a'", "'b'"]), pick(&counts)].join(", ");
+            let u = [pick(&keys), pick(&values), pick(&counts)].join(", ");
+            let inserts =
+                format!("INSERT INTO t (k, v, s, _diff) VALUES ({t}); INSERT INTO u (k, w, _diff) VALUES ({u})");
+            engine.run(&inserts).unwrap();
+        }
+        for (number, query) in queries.iter().enumerate() {
+            let mut sorted = |query: &str| engine.run(query).map(|mut rows| (rows.sort(), rows).1);
+            match (sorted(query), sorted(&format!("SELECT * FROM v{number}")).unwrap()) {
+                (Ok(once), kept) if once == kept => {}
+                (Err(error), _) if number >= ANSWERED.len() && error.message.contains("count is negative") => {}
+                (once, kept) => wrong.push(format!("after step {step}, {query} gave {once:?} and its view {kept:?}")),
+            }
+        }
+    }
+    assert!(wrong.is_empty(), "{} wrong:\n{}", wrong.len(), wrong.join("\n"));
+}
+
+#[test]
+fn a_negative_row_that_a_query_does_not_read_refuses_nothing() {
+    let mut engine = Engine::new(&format!(
+        "{TABLES}; INSERT INTO t (k, v, s, _diff) VALUES (1, 1, 'a', 2), (1, 2, 'b', 1), (2, 3, 'c', -1)"
+    ));
+    assert_eq!(engine.rows("SELECT string_agg(s, '' ORDER BY s) FROM t WHERE k = 1"), "aab");
+    assert_eq!(engine.rows("SELECT string_agg(s, '' ORDER BY s) FROM t WHERE k % 2 = 1"), "aab");
+    assert_eq!(engine.rows("DELETE FROM t WHERE v > 1 AND k IN (SELECT k FROM p)"), "1");
+    assert_eq!(engine.rows("UPDATE t SET v = 5; SELECT * FROM t"), "1|5|a; 1|5|a");
+}
+
+#[test]
+fn truncate_cancels_negative_rows_too() {
+    let mut engine = Engine::new("CREATE TABLE t (id INT); INSERT INTO t (id, _diff) VALUES (1, -2), (3, 2)");
+    assert_eq!(engine.rows("TRUNCATE t; SELECT * FROM negative_rows('t')"), "");
+    assert_eq!(engine.rows("INSERT INTO t VALUES (1), (2); SELECT * FROM t"), "1; 2");
+}

@@ -1,0 +1,102 @@
+//! Values that once came out wrong: those of tables of several batches, and those of single functions.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, DurationNanosecondArray, RecordBatch, StringArray};
+
+use crate::answers::check;
+use crate::engine::Engine;
+
+#[test]
+fn tables_of_several_batches_equal_postgresql() {
+    let tables = "CREATE TABLE orders (id INT PRIMARY KEY, customer INT, amount INT);
+                  CREATE TABLE customers (id INT PRIMARY KEY, spent INT)";
+    let rows = "INSERT INTO orders SELECT g, g % 10, 1 FROM generate_series(1, 20000) g;
+                INSERT INTO customers SELECT g, g * 100 FROM generate_series(0, 9) g";
+    check("batches", &[tables, rows].map(str::to_owned));
+}
+
+#[test]
+fn times_numbers_and_matches_at_their_edges_equal_postgresql() {
+    let table = "CREATE TABLE t (at TIMESTAMPTZ, day TEXT, took INTERVAL, n INT, x FLOAT8, word TEXT)";
+    let rows = "INSERT INTO t VALUES ('2020-10-25 00:30:10+00', '2020-07-01', '01:00:10', 1000, 0.5, 'abcd'),
+                                     ('2020-10-25 01:30:10+00', '2020-01-05', '-00:00:01', 999, 3, 'ab')";
+    check("values", &[table, rows].map(str::to_owned));
+}
+
+#[test]
+fn a_sum_of_distinct_floats_is_exact() {
+    let mut engine = Engine::new(
+        "CREATE TABLE t (k INT, x FLOAT8);
+         INSERT INTO t SELECT k, x FROM generate_series(1, 50) k, (VALUES (1e20), (-1e20), (1), (2), (2), (NULL)) v (x)",
+    );
+    assert_eq!(engine.rows("SELECT DISTINCT sum(DISTINCT x), avg(DISTINCT x) FROM t GROUP BY k"), "3.0|0.75");
+}
+
+#[test]
+fn rows_that_a_limit_cuts_off_fail_nothing() {
+    assert_eq!(Engine::new("").rows("SELECT 4 / (3 - g) FROM generate_series(1, 5) g LIMIT 2"), "2; 4");
+}
+
+/// The system's library differs from `libm` in the last bit of some of these, and from itself on another processor.
+#[test]
+fn transcendental_functions_do_not_come_from_the_system() {
+    let mut engine = Engine::new("");
+    let functions: [(&str, fn(f64) -> f64); 8] = [
+        ("exp(x)", libm::exp),
+        ("ln(x)", libm::log),
+        ("log(x)", libm::log10),
+        ("power(x, 1.5::float8)", |x| libm::pow(x, 1.5)),
+        ("sin(x)", libm::sin),
+        ("cos(x)", libm::cos),
+        ("tan(x)", libm::tan),
+        ("atan(x)", libm::atan),
+    ];
+    for (call, function) in functions {
+        let query =
+            format!("SELECT x, {call} FROM (SELECT g / 97::float8 - 0.01 AS x FROM generate_series(1, 2000) g) s");
+        for row in engine.run(&query).unwrap() {
+            assert_eq!(row[1].parse(), Ok(function(row[0].parse().unwrap())), "{call} of {}", row[0]);
+        }
+    }
+    assert_eq!(engine.rows("SELECT exp(1), ln(exp(1))"), "2.718281828459045|1.0");
+}
+
+#[test]
+fn a_cast_of_text_to_numeric_drops_no_digit() {
+    let mut engine = Engine::new(
+        "CREATE TABLE t (k INT, s TEXT);
+         INSERT INTO t VALUES (1, '0.123456789012345678'), (2, '1e-17'), (3, '0.50000000000000000000'), (3, '10e-17'), (3, '0e-30')",
+    );
+    for k in [1, 2] {
+        assert!(engine.refusal(&format!("SELECT s::numeric FROM t WHERE k = {k}")).starts_with("22003"));
+    }
+    assert_eq!(engine.rows("SELECT sum(s::numeric) FROM t WHERE k = 3"), "0.5000000000000001");
+    assert_eq!(engine.rows("SELECT s::numeric(38, 18) FROM t WHERE k = 1"), "0.123456789012345678");
+}
+
+#[test]
+fn a_pattern_that_postgresql_reads_otherwise_is_refused() {
+    let mut engine = Engine::new("");
+    for pattern in [r"a\b", r"a\B", r"\<a\>", "[a-z&&b]", "[a~~b]", "[a-z--b]"] {
+        assert!(engine.refusal(&format!("SELECT 'a b' ~ '{pattern}'")).starts_with("0A000"), "{pattern}");
+    }
+    assert_eq!(engine.rows(r"SELECT 'a\b' ~ 'a\\b', 'a--b&&' ~ '^a--b&&$'"), "t|t");
+}
+
+#[test]
+fn a_table_takes_no_nul_no_padded_char_and_no_nanoseconds() {
+    let mut engine = Engine::new("CREATE TABLE t (s TEXT); CREATE TABLE c (s CHAR(3)); CREATE TABLE i (s INTERVAL)");
+    let refusal = |table: &str, column: ArrayRef| {
+        let batch = RecordBatch::try_from_iter([("s", column)]).unwrap();
+        engine.catalog.table(table).unwrap().check(&batch).err().map(|error| error.sqlstate.as_str().to_owned())
+    };
+    let texts = StringArray::from(vec!["a", "b\0c"]);
+    assert_eq!(refusal("t", Arc::new(texts.slice(0, 1))), None);
+    assert_eq!(refusal("t", Arc::new(texts)).unwrap(), "22021");
+    assert_eq!(refusal("i", Arc::new(DurationNanosecondArray::from(vec![1_000_100]))).unwrap(), "22008");
+    let with_nul = engine.run_with("INSERT INTO t VALUES ($1)", &["a\0".into()]);
+    assert_eq!(with_nul.unwrap_err().sqlstate.as_str(), "22021");
+    assert!(engine.refusal("INSERT INTO c VALUES ('a ')").starts_with("22000"));
+    assert_eq!(engine.rows("INSERT INTO c VALUES (' a'), ('b '::char(3)); SELECT s || '.' FROM c"), " a.; b.");
+}
