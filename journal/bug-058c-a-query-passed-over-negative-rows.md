@@ -13,4 +13,4 @@ a view does, and adds them up where the view would. Where it cannot, the row is 
 **Cost:** One more scan, of counts and filtered columns, for each use of a table without a primary key or of a view that
 can pass on its negative counts. Even a `LIMIT` waits for it. Counts, sums, `DISTINCT` and reads of whole rows need
 none. While a count is negative, a query holds its distinct rows in memory, and [some are
-refused](../docs/sql.md#negative-counts). Speed was not measured.
+refused](../docs/sql.md#negative-counts).

@@ -13,4 +13,6 @@ from statistics.
 **Test:** `crates/sql/tests/sql/values.rs`, `tables_of_several_batches_equal_postgresql`.
 
 **Cost:** No join changes sides, no projection is folded into a join, and `LIMIT` stops a join or a `DISTINCT` only
-between batches. Speed was not measured.
+between batches.
+TPC-H's 22 queries at scale 0.1 took 5.2 s of CPU, against 4.9 s at c57a5c8 (one run of a development
+build, with the extra scans of case 58c).

@@ -42,7 +42,8 @@ fn rows_that_a_limit_cuts_off_fail_nothing() {
 #[test]
 fn transcendental_functions_do_not_come_from_the_system() {
     let mut engine = Engine::new("");
-    let functions: [(&str, fn(f64) -> f64); 8] = [
+    type Function = fn(f64) -> f64;
+    let functions: [(&str, Function); 8] = [
         ("exp(x)", libm::exp),
         ("ln(x)", libm::log),
         ("log(x)", libm::log10),
