@@ -34,7 +34,7 @@ import time
 class Record:
     def __init__(self, path):
         self._file, self._lock, self._origin = open(path, "w"), threading.Lock(), time.monotonic()
-        # The latest time that any client has seen, and for each kind of event the latest start.
+        # The latest time that any client has seen, and for each kind of event the latest start of its request.
         self.time, self.started = 0, {}
 
     def now(self):
@@ -47,7 +47,9 @@ class Record:
             self._file.write(json.dumps(event, separators=(",", ":"), default=int) + "\n")
             self._file.flush()
             self.time = max(self.time, fields.get("time") or 0)
-            self.started[kind] = max(self.started.get(kind, 0), fields.get("start", 0))
+            # The wait for an acknowledgement may start long after it has arrived, and a duplicate's needs no commit.
+            if not fields.get("duplicate"):
+                self.started[kind] = max(self.started.get(kind, 0), fields.get("sent", fields.get("start", 0)))
 
     def close(self):
         self._file.close()

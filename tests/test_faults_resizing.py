@@ -1,5 +1,7 @@
 """Nodes join and are drained under the audit's load, and others fail meanwhile. Each test checks every promise."""
 
+import itertools
+import re
 import time
 
 import pytest
@@ -50,17 +52,61 @@ def test_a_cluster_can_double_and_then_lose_most_of_its_voters_to_drains(audited
         settle(run)
 
 
+def generation_of_a_move(run, victim):
+    """Waits for a generation that has `victim` in it and moves shards, and returns it; or None once all moves are over."""
+    witness = run.others(victim)[0]
+
+    def moving_or_settled():
+        status = witness.status()
+        up = {node["address"] for node in status["nodes"] if node["up"]}
+        needed = [victim] if status["shards_moving"] else run.cluster.running()
+        return all(node.address in up for node in needed) and status
+
+    status = eventually(moving_or_settled, what="a move, or the end of all moves")
+    return status["generation"] if status["shards_moving"] else None
+
+
+def moved_before_eviction(run, victim, generation):
+    """Whether the move of `generation` ended while `victim` was still a member. It takes a new generation to end one."""
+    logs = "".join(node.log() for node in run.others(victim))
+    causes = {int(number): cause for number, cause in re.findall(r"Generation (\d+): (.*) severity", logs)}
+    later = [causes[number] for number in sorted(causes) if number > generation]
+    assert later, f"service returned in generation {generation}, which waits for {victim.address}"
+    return "shards are moving" in itertools.takewhile(lambda cause: not cause.startswith(f"{victim.address} is "), later)
+
+
+def start_another_move(run, node):
+    """A node that was out for long enough to be replaced takes its shards back."""
+    run.repaired()
+    run.do("kill", node)
+    run.repaired()
+    run.do("start", node)
+
+
+def fail_during_a_move(run, victim, stop, go, taker):
+    """A move can end at any moment. A fault that came too late is checked like any other, but is followed by another."""
+    for delay_s in (run.random.uniform(0, 1), 0, 0, 0, 0):
+        if generation := generation_of_a_move(run, victim):
+            time.sleep(delay_s)
+            run.do(stop, victim)
+            run.serve(0)
+            came_too_late = moved_before_eviction(run, victim, generation)
+            run.do(go, victim)
+            if stop == "wipe":
+                run.repaired()
+            if not came_too_late:
+                return
+        else:
+            start_another_move(run, taker)
+    pytest.fail(f"no {stop} of {victim.address} met a move")
+
+
 def test_nodes_that_give_and_take_shards_can_fail_during_the_move(audited):
     with audited(nodes=3, workers=2, flags=["--copies", 2]) as run:
         for stop, go in [("kill", "start"), ("pause", "resume"), ("wipe", "start")]:
             (new,) = add(run, 1)
-            until_moving(run)
             for victim in (run.random.choice(run.others(new)), new):
-                time.sleep(run.random.uniform(0, 1))
-                run.do(stop, victim)
-                run.serve(0)
-                run.do(go, victim)
-                run.repaired() if stop == "wipe" else until_moving(run)
+                fail_during_a_move(run, victim, stop, go, new)
             settle(run)
 
 
