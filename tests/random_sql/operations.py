@@ -15,78 +15,13 @@ from .values import (
 )  # fmt: skip
 
 OPERATIONS = collections.defaultdict(list)
-COMPARISONS = [
-    "=",
-    "=",
-    "<>",
-    "<",
-    "<=",
-    ">",
-    ">=",
-    "IS DISTINCT FROM",
-    "IS NOT DISTINCT FROM",
-]
-PATTERNS = [
-    "%",
-    "a%",
-    "%b",
-    "_",
-    "%a%",
-    "a_c",
-    "a\\_c",
-    "\\%",
-    "",
-    "__%",
-    "A%",
-    "%é%",
-    "abcdefgh%",
-]
+COMPARISONS = ["=", "=", "<>", "<", "<=", ">", ">=", "IS DISTINCT FROM", "IS NOT DISTINCT FROM"]
+PATTERNS = ["%", "a%", "%b", "_", "%a%", "a_c", "a\\_c", "\\%", "", "__%", "A%", "%é%", "abcdefgh%"]
 REGEXES = ["^a", "b$", "a|b", "[a-c]+", "^.$", "\\d", "(a)(b)?", "\\s+", "^$"]
-INTERVALS = [
-    "1 day",
-    "1 month",
-    "-1 month",
-    "1 year",
-    "90 minutes",
-    "1 second",
-    "2 weeks",
-    "1 month 1 day 01:00:00",
-]
-UNITS = [
-    "year",
-    "quarter",
-    "month",
-    "week",
-    "day",
-    "hour",
-    "minute",
-    "second",
-    "milliseconds",
-    "decade",
-    "century",
-]
-DAY_FIELDS = [
-    "year",
-    "quarter",
-    "month",
-    "week",
-    "day",
-    "dow",
-    "isodow",
-    "doy",
-    "isoyear",
-    "decade",
-    "century",
-]
-FORMATS = [
-    "YYYY-MM-DD",
-    "HH24:MI:SS",
-    "YYYY-MM",
-    "Mon DD, YYYY",
-    "HH12:MI AM",
-    "Dy",
-    "YYYYMMDD HH24:MI:SS.MS",
-]
+INTERVALS = ["1 day", "1 month", "-1 month", "1 year", "90 minutes", "1 second", "2 weeks", "1 month 1 day 01:00:00"]
+UNITS = ["year", "quarter", "month", "week", "day", "hour", "minute", "second", "milliseconds", "decade", "century"]
+DAY_FIELDS = ["year", "quarter", "month", "week", "day", "dow", "isodow", "doy", "isoyear", "decade", "century"]
+FORMATS = ["YYYY-MM-DD", "HH24:MI:SS", "YYYY-MM", "Mon DD, YYYY", "HH12:MI AM", "Dy", "YYYYMMDD HH24:MI:SS.MS"]
 
 
 class MayFail(Exception):
@@ -110,11 +45,7 @@ def fits(node):
 
 def checked(node, fails=False):
     if node.sort == DECIMAL and not fits(node):
-        raise MayFail(
-            Node(DECIMAL, f"{{0}}::decimal(38, {node.scale})", (node,))
-            if node.scale <= 38
-            else None
-        )
+        raise MayFail(Node(DECIMAL, f"{{0}}::decimal(38, {node.scale})", (node,)) if node.scale <= 38 else None)
     if fails or not fits(node):
         raise MayFail(node)
     return node
@@ -122,25 +53,14 @@ def checked(node, fails=False):
 
 def scale_as(type, node):
     """The scale of `node` once it has been converted to `type`."""
-    return (
-        INEXACT
-        if type == DOUBLE and node.sort == DECIMAL and node.scale
-        else node.scale
-    )
+    return INEXACT if type == DOUBLE and node.sort == DECIMAL and node.scale else node.scale
 
 
 def one_of(type, text, parts, among):
     """An expression whose value is that of one of `among`."""
     scales = {scale_as(type, node) for node in among}
     padded = len(scales) > 1 or any(node.padded for node in among)
-    node = Node(
-        type,
-        text,
-        tuple(parts),
-        size=max(node.size for node in among),
-        scale=max(scales),
-        padded=padded,
-    )
+    node = Node(type, text, tuple(parts), size=max(node.size for node in among), scale=max(scales), padded=padded)
     if type == DECIMAL and not fits(node):
         raise MayFail(None)
     return node
@@ -151,12 +71,7 @@ def simple(type, *templates, size=0, weight=1):
     for text, *arguments in templates:
 
         def operation(draw, _, text=text, arguments=arguments):
-            return Node(
-                type,
-                text,
-                tuple(draw.argument(argument) for argument in arguments),
-                size=size,
-            )
+            return Node(type, text, tuple(draw.argument(argument) for argument in arguments), size=size)
 
         gives(type, weight=weight)(operation)
 
@@ -164,30 +79,14 @@ def simple(type, *templates, size=0, weight=1):
 # An argument may also be a small number, a literal out of a list, or what a function spells.
 FEW, COUNT = "few", ["0", "1", "2", "5"]
 PATTERN, REGEX = list(map(quoted, PATTERNS)), list(map(quoted, REGEXES))
-INTERVAL = [f"INTERVAL '{interval}'" for interval in INTERVALS] + [
-    "INTERVAL '3' DAY",
-    "2 * INTERVAL '1 hour'",
-]
+INTERVAL = [f"INTERVAL '{interval}'" for interval in INTERVALS] + ["INTERVAL '3' DAY", "2 * INTERVAL '1 hour'"]
 ZONE = ["'UTC'", "'America/New_York'", "'Asia/Kolkata'"]
-UNIT, STRIDE = (
-    list(map(quoted, UNITS)),
-    ["'15 minutes'", "INTERVAL '1 hour'", "INTERVAL '7 days'", "'10 seconds'"],
-)
+UNIT, STRIDE = list(map(quoted, UNITS)), ["'15 minutes'", "INTERVAL '1 hour'", "INTERVAL '7 days'", "'10 seconds'"]
 
+simple(BOOL, ("({0} AND {1})", BOOL, BOOL), ("({0} OR {1})", BOOL, BOOL), ("(NOT {0})", BOOL), weight=5)
 simple(
     BOOL,
-    ("({0} AND {1})", BOOL, BOOL),
-    ("({0} OR {1})", BOOL, BOOL),
-    ("(NOT {0})", BOOL),
-    weight=5,
-)
-simple(
-    BOOL,
-    (
-        "({0} IS {1})",
-        BOOL,
-        ["TRUE", "FALSE", "UNKNOWN", "NOT TRUE", "NOT FALSE", "NOT UNKNOWN"],
-    ),
+    ("({0} IS {1})", BOOL, ["TRUE", "FALSE", "UNKNOWN", "NOT TRUE", "NOT FALSE", "NOT UNKNOWN"]),
     ("({0} {1} {2})", TEXT, ["LIKE", "NOT LIKE", "ILIKE", "NOT ILIKE"], PATTERN),
     ("({0} LIKE replace({1}, '\\', '') || '%')", TEXT, TEXT),
     ("({0} LIKE {1} ESCAPE '!')", TEXT, ["'a!_c'", "'!%'", "'\\'", "'a%'"]),
@@ -226,11 +125,7 @@ simple(
 simple(INT, ("ascii({0})", TEXT), ("({0} - {1})", DATE, DATE), size=4_000_000)
 simple(
     TEXT,
-    (
-        "{1}({0})",
-        TEXT,
-        ["lower", "upper", "initcap", "reverse", "md5", "trim", "ltrim", "rtrim"],
-    ),
+    ("{1}({0})", TEXT, ["lower", "upper", "initcap", "reverse", "md5", "trim", "ltrim", "rtrim"]),
     ("({0} || {1})", TEXT, TEXT),
     ("({0}::text || {1} + {2})", TEXT, FEW, FEW),
     ("trim({2} {1} FROM {0})", TEXT, TEXT, ["BOTH", "LEADING", "TRAILING"]),
@@ -252,32 +147,12 @@ simple(
     ("{0}::varchar(2)", TEXT),
     ("to_char({0}, {1})", TIMESTAMP, list(map(quoted, FORMATS))),
 )
-simple(
-    DATE,
-    ("({0} {2} {1})", DATE, FEW, ["+", "-"]),
-    ("{0}::date", TIMESTAMP),
-    ("CAST({0} AS date)", TIMESTAMPTZ),
-)
+simple(DATE, ("({0} {2} {1})", DATE, FEW, ["+", "-"]), ("{0}::date", TIMESTAMP), ("CAST({0} AS date)", TIMESTAMPTZ))
 simple(DATE, ("make_date(2000 + {0}, 2, 28)", FEW))
-simple(
-    TIMESTAMP, ("({0} {2} {1})", DATE, INTERVAL, ["+", "-"]), ("{0}::timestamp", DATE)
-)
-simple(
-    TIMESTAMP,
-    ("{0}::timestamp", TIMESTAMPTZ),
-    ("({0} AT TIME ZONE {1})", TIMESTAMPTZ, ZONE),
-)
-simple(
-    TIMESTAMPTZ,
-    ("{0}::timestamptz", DATE),
-    ("{0}::timestamptz", TIMESTAMP),
-    ("to_timestamp({0})", INT),
-)
-simple(
-    TIMESTAMPTZ,
-    ("date_trunc({1}, {0})", DATE, UNIT),
-    ("({0} AT TIME ZONE {1})", TIMESTAMP, ZONE),
-)
+simple(TIMESTAMP, ("({0} {2} {1})", DATE, INTERVAL, ["+", "-"]), ("{0}::timestamp", DATE))
+simple(TIMESTAMP, ("{0}::timestamp", TIMESTAMPTZ), ("({0} AT TIME ZONE {1})", TIMESTAMPTZ, ZONE))
+simple(TIMESTAMPTZ, ("{0}::timestamptz", DATE), ("{0}::timestamptz", TIMESTAMP), ("to_timestamp({0})", INT))
+simple(TIMESTAMPTZ, ("date_trunc({1}, {0})", DATE, UNIT), ("({0} AT TIME ZONE {1})", TIMESTAMP, ZONE))
 for _type in (TIMESTAMP, TIMESTAMPTZ):
     simple(
         _type,
@@ -290,29 +165,9 @@ for _type in (TIMESTAMP, TIMESTAMPTZ):
 
 # Equal intervals may differ in their parts, so only a literal is printed, taken apart or added to a time.
 SPELLED = spellings.interval
-PARTS = [
-    "epoch",
-    "century",
-    "decade",
-    "year",
-    "month",
-    "day",
-    "hour",
-    "minute",
-    "second",
-    "milliseconds",
-]
-simple(
-    DURATION,
-    ("({0} {2} {1})", DURATION, DURATION, ["+", "-"]),
-    ("(-{0})", DURATION),
-    ("({0} * {1})", DURATION, FEW),
-)
-simple(
-    DURATION,
-    ("({0} - {1})", TIMESTAMP, TIMESTAMP),
-    ("({0} * INTERVAL '12 hours')", FEW),
-)
+PARTS = ["epoch", "century", "decade", "year", "month", "day", "hour", "minute", "second", "milliseconds"]
+simple(DURATION, ("({0} {2} {1})", DURATION, DURATION, ["+", "-"]), ("(-{0})", DURATION), ("({0} * {1})", DURATION, FEW))
+simple(DURATION, ("({0} - {1})", TIMESTAMP, TIMESTAMP), ("({0} * INTERVAL '12 hours')", FEW))
 simple(
     TEXT,
     ("({0} {1} {2})::text", SPELLED, ["*", "/"], ["1", "-3", "0.7", "7", "1.0000001"]),
@@ -326,22 +181,14 @@ simple(
 @gives(BOOL, weight=24)
 def compare(draw, _):
     left = draw.any()
-    return Node(
-        BOOL,
-        f"({{0}} {draw.pick(COMPARISONS)} {{1}})",
-        (left, draw.comparable(left.sort)),
-    )
+    return Node(BOOL, f"({{0}} {draw.pick(COMPARISONS)} {{1}})", (left, draw.comparable(left.sort)))
 
 
 @gives(BOOL, weight=4)
 def compare_with_untyped(draw, _):
     left = draw.any()
-    text = draw.pick(
-        [None, *domain(draw.chance, left.sort, draw.chance.random() < 0.2).values * 3]
-    )
-    return Node(
-        BOOL, f"({{0}} {draw.pick(COMPARISONS)} {{1}})", (left, clause(quoted(text)))
-    )
+    text = draw.pick([None, *domain(draw.chance, left.sort, draw.chance.random() < 0.2).values * 3])
+    return Node(BOOL, f"({{0}} {draw.pick(COMPARISONS)} {{1}})", (left, clause(quoted(text))))
 
 
 @gives(BOOL, weight=4)
@@ -352,12 +199,7 @@ def is_null(draw, _):
 @gives(BOOL, weight=5)
 def among(draw, _):
     left = draw.any()
-    forms = [
-        "IN ({1}, {2})",
-        "NOT IN ({1}, {2})",
-        "IN ({1}, NULL, {2})",
-        "BETWEEN {1} AND {2}",
-    ]
+    forms = ["IN ({1}, {2})", "NOT IN ({1}, {2})", "IN ({1}, NULL, {2})", "BETWEEN {1} AND {2}"]
     forms += ["NOT BETWEEN {1} AND {2}", "= ANY (ARRAY[{1}, {2}])"]
     others = draw.of(left.sort), draw.of(left.sort)
     one_of(left.sort, "", (), (left, *others))
@@ -371,12 +213,7 @@ def among_mixed(draw, _):
     type = draw.pick(family(left.sort))
     typed = literal(draw.chance, type)
     untyped = clause(quoted(draw.pick(domain(draw.chance, type, extreme=False).values)))
-    forms = [
-        "IN ({1}, {2})",
-        "NOT IN ({2}, {1})",
-        "= ANY (ARRAY[{2}, {1}])",
-        "< ALL (ARRAY[{1}, {2}])",
-    ]
+    forms = ["IN ({1}, {2})", "NOT IN ({2}, {1})", "= ANY (ARRAY[{2}, {1}])", "< ALL (ARRAY[{1}, {2}])"]
     return Node(BOOL, f"({{0}} {draw.pick(forms)})", (left, typed, untyped))
 
 
@@ -384,50 +221,27 @@ def among_mixed(draw, _):
 def quantified(draw, _):
     left = draw.any()
     test = f"{draw.pick(COMPARISONS[:7])} {draw.pick(['ANY', 'ALL'])}"
-    return Node(
-        BOOL,
-        f"({{0}} {test} ({{1}}))",
-        (left, array(draw.chance, draw.pick(family(left.sort)))),
-    )
+    return Node(BOOL, f"({{0}} {test} ({{1}}))", (left, array(draw.chance, draw.pick(family(left.sort)))))
 
 
 @gives(BOOL)
 def compare_durations(draw, _):
     type = draw.pick([TIMESTAMP, TIMESTAMPTZ])
-    return Node(
-        BOOL,
-        "({0} - {1} > {2})",
-        (draw.of(type), draw.of(type), draw.argument(INTERVAL)),
-    )
+    return Node(BOOL, "({0} - {1} > {2})", (draw.of(type), draw.of(type), draw.argument(INTERVAL)))
 
 
 @gives(*TYPES, weight=4)
 def choose(draw, type):
     values = draw.mixed(type)
     if draw.chance.random() < 0.5:
-        forms = [
-            "coalesce({0}, {1})",
-            "greatest({0}, {1})",
-            "least({0}, {1})",
-            "coalesce({0}, NULL, {1})",
-        ]
+        forms = ["coalesce({0}, {1})", "greatest({0}, {1})", "least({0}, {1})", "coalesce({0}, NULL, {1})"]
         return one_of(type, draw.pick(forms), values, values)
     if draw.chance.random() < 0.3:
         subject = draw.any()
         parts = *values, subject, draw.of(subject.sort)
         return one_of(type, "CASE {2} WHEN {3} THEN {0} ELSE {1} END", parts, values)
-    form = draw.pick(
-        [
-            "CASE WHEN {2} THEN {0} ELSE {1} END",
-            "CASE WHEN {2} THEN {0} WHEN {3} THEN {1} END",
-        ]
-    )
-    return one_of(
-        type,
-        form,
-        (*values, *(draw.of(BOOL) for _ in range(form.count("WHEN")))),
-        values,
-    )
+    form = draw.pick(["CASE WHEN {2} THEN {0} ELSE {1} END", "CASE WHEN {2} THEN {0} WHEN {3} THEN {1} END"])
+    return one_of(type, form, (*values, *(draw.of(BOOL) for _ in range(form.count("WHEN")))), values)
 
 
 @gives(*TYPES)
@@ -436,10 +250,7 @@ def null_if(draw, type):
     if type in (DECIMAL, DOUBLE):
         value, other = draw.mixed(type)
     else:
-        value, other = (
-            draw.of(type),
-            draw.of(draw.pick(INTEGERS if type in INTEGERS else family(type))),
-        )
+        value, other = draw.of(type), draw.of(draw.pick(INTEGERS if type in INTEGERS else family(type)))
     return one_of(type, "nullif({0}, {1})", (value, other), [value])
 
 
@@ -451,48 +262,26 @@ def arithmetic(draw, type):
         size, scale = max(left.size, 1) * max(right.size, 1), sum(scales)
     else:
         size, scale = left.size + right.size, max(scales)
-    node = Node(
-        type, f"({{0}} {operator} {{1}})", (left, right), size=size, scale=scale
-    )
+    node = Node(type, f"({{0}} {operator} {{1}})", (left, right), size=size, scale=scale)
     underflows = type == DOUBLE and operator == "*" and scale >= INEXACT
     return checked(node.but(padded=left.padded or right.padded), underflows)
 
 
 @gives(*NUMBERS, weight=3)
 def divide(draw, type):
-    operator, (left, right) = (
-        draw.pick("/" if type == DOUBLE else "/%"),
-        draw.mixed(type),
-    )
-    guards = ["({0} @ nullif({1}, 0))", "CASE WHEN {1} <> 0 THEN {0} @ {1} END"][
-        right.sort == SMALL :
-    ]
+    operator, (left, right) = draw.pick("/" if type == DOUBLE else "/%"), draw.mixed(type)
+    guards = ["({0} @ nullif({1}, 0))", "CASE WHEN {1} <> 0 THEN {0} @ {1} END"][right.sort == SMALL :]
     text = "({0} @ {1})" if draw.may_fail else draw.pick(guards)
-    node = Node(
-        type, text.replace("@", operator), (left, right), size=left.size, padded=True
-    )
+    node = Node(type, text.replace("@", operator), (left, right), size=left.size, padded=True)
     if type == DOUBLE:
         node = node.but(size=left.size * 2**right.scale, scale=INEXACT)
-        return checked(
-            node,
-            draw.may_fail
-            or max(scale_as(type, left), scale_as(type, right)) >= INEXACT,
-        )
+        return checked(node, draw.may_fail or max(scale_as(type, left), scale_as(type, right)) >= INEXACT)
     if operator == "/" and type == DECIMAL:
-        if (
-            left.size * 10**right.scale > 10**20
-            or right.size * 10**right.scale > 1000
-            or left.scale > 4
-        ):
+        if left.size * 10**right.scale > 10**20 or right.size * 10**right.scale > 1000 or left.scale > 4:
             raise MayFail(None)
         precise = node.text.replace("{0}", "{0}::numeric(200, 60)")
         size = left.size * 10**right.scale + 1
-        node = node.but(
-            text=f"round({node.text}, 2)",
-            reference=f"round({precise}, 2)",
-            size=size,
-            scale=2,
-        )
+        node = node.but(text=f"round({node.text}, 2)", reference=f"round({precise}, 2)", size=size, scale=2)
         return checked(node, draw.may_fail)
     return checked(node.but(scale=max(left.scale, right.scale)), draw.may_fail)
 
@@ -500,37 +289,22 @@ def divide(draw, type):
 @gives(*NUMBERS)
 def sign(draw, type):
     value = draw.of(type)
-    text = draw.pick(
-        ["(-{0})", "abs({0})", "(+{0})"] + ["sign({0})"] * (type in (DECIMAL, DOUBLE))
-    )
-    node = one_of(type, text, [value], [value]).but(
-        padded=value.padded or "sign" in text
-    )
+    text = draw.pick(["(-{0})", "abs({0})", "(+{0})"] + ["sign({0})"] * (type in (DECIMAL, DOUBLE)))
+    node = one_of(type, text, [value], [value]).but(padded=value.padded or "sign" in text)
     return checked(node) if type in INTEGERS else node
 
 
 @gives(*INTEGERS)
 def bits(draw, type):
     left, right = draw.mixed(type)
-    text = draw.pick(
-        [
-            "({0} & {1})",
-            "({0} | {1})",
-            "({0} # {1})",
-            "(~{0} & {1})",
-            "mod({0}, nullif({1}, 0)::@)",
-        ]
-    )
+    text = draw.pick(["({0} & {1})", "({0} | {1})", "({0} # {1})", "(~{0} & {1})", "mod({0}, nullif({1}, 0)::@)"])
     size = min(2 * max(left.size, right.size) + 1, LARGEST[type] + 1)
     return Node(type, text.replace("@", type), (left, right), size=size)
 
 
 @gives(DECIMAL, DOUBLE, weight=2)
 def rounded(draw, type):
-    value, places = (
-        draw.of(type),
-        draw.pick([None, 0, 1, 3, -1]) if type == DECIMAL else None,
-    )
+    value, places = draw.of(type), draw.pick([None, 0, 1, 3, -1]) if type == DECIMAL else None
     if places is None:
         text = draw.pick(["round({0})", "trunc({0})", "ceil({0})", "floor({0})"])
     else:
@@ -545,25 +319,10 @@ def mathematics(draw, _):
     # The last bit of these depends on the library that computes them, so they are compared to about nine places.
     near = "(round({} * 1e9::float8) / 1e9::float8)".format
     exp, cube = near("ln(exp({0}))"), near("atan({0} ^ 3)")
-    forms = [
-        "sqrt(abs({0}))",
-        near("ln(abs({0}) + 1)"),
-        exp,
-        "power({0}, 2)",
-        cube,
-        near("atan({0})"),
-        near("cos({0})"),
-    ]
+    forms = ["sqrt(abs({0}))", near("ln(abs({0}) + 1)"), exp, "power({0}, 2)", cube]
+    forms += [near("atan({0})"), near("cos({0})")]
     if draw.may_fail:
-        forms = [
-            "sqrt({0})",
-            near("ln({0})"),
-            near("log({0})"),
-            exp,
-            "power({0}, 0.5)",
-            "power({0}, -1)",
-            near("asin({0})"),
-        ]
+        forms = ["sqrt({0})", near("ln({0})"), near("log({0})"), exp, "power({0}, 0.5)", "power({0}, -1)", near("asin({0})")]
     node = Node(DOUBLE, draw.pick(forms), (value,), size=10**9, scale=INEXACT)
     return checked(node, draw.may_fail or value.size > 20 or value.scale >= INEXACT)
 
@@ -571,25 +330,15 @@ def mathematics(draw, _):
 @gives(*NUMBERS, weight=3)
 def convert(draw, type):
     value = draw.of(draw.pick(NUMBERS))
-    node = Node(
-        type, draw.pick(["{0}::@", "CAST({0} AS @)"]), (value,), size=value.size + 1
-    )
+    node = Node(type, draw.pick(["{0}::@", "CAST({0} AS @)"]), (value,), size=value.size + 1)
     if type != DECIMAL:
         node = node.but(text=node.text.replace("@", type))
-        return (
-            node.but(scale=scale_as(type, value)) if type == DOUBLE else checked(node)
-        )
+        return node.but(scale=scale_as(type, value)) if type == DOUBLE else checked(node)
     digits, scale = draw.pick([(4, 1), (10, 2), (20, 0), (38, 6)])
-    node = node.but(
-        text=node.text.replace("@", f"decimal({digits}, {scale})"), scale=scale
-    )
+    node = node.but(text=node.text.replace("@", f"decimal({digits}, {scale})"), scale=scale)
     if node.size >= 10 ** (digits - scale):
         # A decimal has no NaN.
-        raise MayFail(
-            node.but(parts=(Node(DOUBLE, "nullif({0}, 'NaN')", (value,)),))
-            if value.sort == DOUBLE
-            else node
-        )
+        raise MayFail(node.but(parts=(Node(DOUBLE, "nullif({0}, 'NaN')", (value,)),)) if value.sort == DOUBLE else node)
     return node
 
 
@@ -601,11 +350,7 @@ def printed(draw, _):
     if value.sort == DOUBLE:
         # Which of 0 and -0 stands for both is anyone's choice.
         value = Node(DOUBLE, "({0} + 0)", (value,))
-    return Node(
-        TEXT,
-        draw.pick(["{0}::text", "concat({0}, '/')", "('<'::text || {0})"]),
-        (value,),
-    )
+    return Node(TEXT, draw.pick(["{0}::text", "concat({0}, '/')", "('<'::text || {0})"]), (value,))
 
 
 @gives(BOOL, *INTEGERS, DOUBLE)
@@ -622,25 +367,10 @@ def printed_and_parsed(draw, type):
 @gives(DECIMAL, DOUBLE, weight=2)
 def field(draw, type):
     value = draw.of(draw.pick(TIMES))
-    name = draw.pick(
-        DAY_FIELDS
-        + ["epoch"]
-        + ["hour", "minute", "second", "epoch"] * (value.sort != DATE)
-    )
-    text = (
-        f"extract({name} FROM {{0}})"
-        if type == DECIMAL
-        else f"date_part('{name}', {{0}})"
-    )
+    name = draw.pick(DAY_FIELDS + ["epoch"] + ["hour", "minute", "second", "epoch"] * (value.sort != DATE))
+    text = f"extract({name} FROM {{0}})" if type == DECIMAL else f"date_part('{name}', {{0}})"
     scale = 0 if name not in ("second", "epoch") else 6 if type == DECIMAL else INEXACT
-    return Node(
-        type,
-        text,
-        (value,),
-        size=10**12 if name == "epoch" else 20_000,
-        scale=scale,
-        padded=True,
-    )
+    return Node(type, text, (value,), size=10**12 if name == "epoch" else 20_000, scale=scale, padded=True)
 
 
 @gives(DECIMAL)
