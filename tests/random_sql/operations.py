@@ -322,7 +322,8 @@ def mathematics(draw, _):
     forms = ["sqrt(abs({0}))", near("ln(abs({0}) + 1)"), exp, "power({0}, 2)", cube]
     forms += [near("atan({0})"), near("cos({0})")]
     if draw.may_fail:
-        forms = ["sqrt({0})", near("ln({0})"), near("log({0})"), exp, "power({0}, 0.5)", "power({0}, -1)", near("asin({0})")]
+        forms = ["sqrt({0})", near("ln({0})"), near("log({0})"), exp, "power({0}, 0.5)", "power({0}, -1)"]
+        forms += [near("asin({0})")]
     node = Node(DOUBLE, draw.pick(forms), (value,), size=10**9, scale=INEXACT)
     return checked(node, draw.may_fail or value.size > 20 or value.scale >= INEXACT)
 
