@@ -81,7 +81,8 @@ fn main() -> ExitCode {
             process::runtime(if let Command::Node(node) = &command { node.cores() } else { process::cores() })?;
         let outcome = runtime.block_on(command.run());
         // Everything that was acknowledged is already synced, so nothing is worth waiting for.
-        runtime.shutdown_background();
+        // Nor is it shut down: that detaches threads while they end, which can crash glibc's `pthread_detach`.
+        std::mem::forget(runtime);
         outcome
     });
     match outcome {
