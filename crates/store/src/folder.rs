@@ -4,6 +4,7 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io::ErrorKind;
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use parking_lot::Mutex;
@@ -34,7 +35,11 @@ impl Folder {
     /// Creates the folder if need be. One that is refused is left untouched.
     pub fn open(path: impl Into<PathBuf>) -> Result<Self> {
         let path = path.into();
-        disk::create_directory(&path)?;
+        // One that is there already may be a home or a mount point, which others have a right to enter.
+        if !path.exists() {
+            disk::create_directory(&path)?;
+            close_to_others(&path);
+        }
         let lock = File::open(&path).map_err(during("open", &path))?;
         lock.try_lock().map_err(|error| match error {
             TryLockError::WouldBlock => Error::Locked(path.clone()),
@@ -76,12 +81,21 @@ impl Folder {
         space::tend_ballast(&self.path, usage, &mut self.has_ballast.lock());
     }
 
-    /// A directory within the folder, durably created if need be.
+    /// A directory within the folder, durably created if need be. Only its owner can enter it.
     pub fn subfolder(&self, name: &str) -> Result<PathBuf> {
         let path = self.path.join(name);
         disk::create_directory(&path)?;
+        close_to_others(&path);
         disk::sync_entry(&path)?;
         Ok(path)
+    }
+}
+
+/// Some file systems keep no modes, which is no reason not to start.
+fn close_to_others(path: &Path) {
+    let closed = |metadata: fs::Metadata| fs::Permissions::from_mode(metadata.permissions().mode() & !0o077);
+    if let Err(error) = fs::metadata(path).and_then(|metadata| fs::set_permissions(path, closed(metadata))) {
+        tracing::warn!(path = %path.display(), %error, "cannot close a folder to this machine's other users");
     }
 }
 
@@ -131,6 +145,22 @@ mod tests {
         assert!(matches!(Folder::open(&path), Err(Error::Locked(_))));
         drop(folder);
         Folder::open(&path).unwrap();
+    }
+
+    #[test]
+    fn other_users_cannot_reach_what_a_node_stores() {
+        let root = tempfile::tempdir().unwrap();
+        let mode = |path: &Path| fs::metadata(path).unwrap().permissions().mode() & 0o777;
+        let [new, given, tables] = ["new", "given", "given/tables"].map(|name| root.path().join(name));
+        Folder::open(&new).unwrap();
+        assert_eq!(mode(&new), 0o700);
+
+        for path in [&given, &tables] {
+            fs::create_dir(path).unwrap();
+            fs::set_permissions(path, fs::Permissions::from_mode(0o755)).unwrap();
+        }
+        Folder::open(&given).unwrap().subfolder("tables").unwrap();
+        assert_eq!((mode(&given), mode(&tables)), (0o755, 0o700));
     }
 
     #[test]
