@@ -148,8 +148,12 @@ impl Reader {
         while let Some(&byte) = self.input.get(*position) {
             if matches!(byte, b'\n' | b'\r') && !*in_quotes {
                 let line_end = match (self.line_end, byte, self.input.get(*position + 1)) {
+                    (None | Some(b'\n'), b'\r', None) if !input_ended => return Ok(None),
+                    (Some(b'\n'), b'\r', Some(next)) if *next != b'\n' => {
+                        return Err(Error::new(BAD_FORMAT, "a carriage return in data whose lines end in a newline")
+                            .with_hint("One that is part of a value must be quoted, or escaped."));
+                    }
                     (Some(known), ..) => known,
-                    (None, b'\r', None) if !input_ended => return Ok(None),
                     (None, b'\r', Some(b'\n')) => b'\n',
                     (None, ..) => byte,
                 };
@@ -363,6 +367,13 @@ mod tests {
             }
         }
         assert_eq!(read(Dialect::csv(), b"a,b\r1,x\n2,y\r", 99).unwrap_err().sqlstate, BAD_FORMAT);
+    }
+
+    #[test]
+    fn a_carriage_return_that_ends_only_some_lines_does_not_join_their_rows() {
+        for message_bytes in [1, 99] {
+            assert_eq!(read(Dialect::csv(), b"a,b\n1\r2,y\n", message_bytes).unwrap_err().sqlstate, BAD_FORMAT);
+        }
     }
 
     proptest! {
