@@ -419,6 +419,11 @@ impl Transaction {
         self.write(table, signed)
     }
 
+    /// Has all that was written go to `table`, which has the same definition as the one that it was written for.
+    pub fn redirect(&mut self, table: &Arc<Relation>) {
+        self.state.writes.iter_mut().for_each(|(target, _)| *target = table.clone());
+    }
+
     fn write(&mut self, table: &Arc<Relation>, signed: RecordBatch) -> Result<()> {
         let bytes = kept_bytes(&signed);
         if bytes > self.room_bytes() {

@@ -3,14 +3,14 @@
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use arrow::datatypes::{DataType, Schema};
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Schema};
 use arrow_flight::sql::{CommandStatementIngest, TableExistsOption, TableNotExistOption};
 use datafusion::common::ScalarValue;
 use futures::stream::BoxStream;
 use futures::{Stream, TryStreamExt};
-use sql::{Altered, Error, Result, Rights, SqlState, Statement};
+use sql::{Altered, Catalog, Error, Relation, Result, Rights, SqlState, Statement};
 
-use super::{Call, only_statement, types};
+use super::{Call, listing, only_statement, types};
 use crate::postgres::value::postgres_type;
 use crate::transaction::Transaction;
 
@@ -58,22 +58,32 @@ impl Call {
     ) -> Result<u64> {
         self.gateway.access.require(&self.caller, Rights::Write)?;
         let (name, options) = (&ingest.table, ingest.table_definition_options.unwrap_or_default());
+        refuse_other("catalog", ingest.catalog.as_deref(), listing::CATALOG)?;
+        refuse_other("schema", ingest.schema.as_deref(), listing::SCHEMA)?;
         let mut batch = batches.try_next().await?;
-        match (self.gateway.node.catalog().await?.relation(name).is_ok(), &batch) {
+        let catalog = self.gateway.node.catalog().await?;
+        let may_append = options.if_exists() == TableExistsOption::Append;
+        let creation = match (catalog.relation(name).is_ok(), &batch) {
             _ if ingest.temporary => return Err(Error::unsupported("a temporary table")),
             (true, _) if options.if_exists() == TableExistsOption::Replace => {
                 return Err(Error::unsupported("replacing a table").with_hint("Drop it first."));
             }
-            (true, _) if options.if_exists() != TableExistsOption::Append => {
-                return Err(Error::new(SqlState::DUPLICATE_TABLE, format!("relation \"{name}\" already exists")));
-            }
+            (true, _) if !may_append => return Err(already_exists(name)),
             (false, Some(first)) if options.if_not_exist() == TableNotExistOption::Create => {
-                self.to_its_end(self.alter(&only_statement(&create_table(name, &first.schema()))?)).await?;
+                self.gateway.access.require(&self.caller, Rights::Administer)?;
+                Some(only_statement(&create_table(name, &first.schema()))?)
             }
-            _ => {}
-        }
+            _ => None,
+        };
+        // A new table is made only once all its rows are known to fit it. To drop it after a failure instead would
+        // take along whatever others had written to it.
+        let table = match &creation {
+            Some(Statement::Alter(create)) => {
+                Catalog::default().alter(create)?.catalog.unwrap_or_default().table(name)?.clone()
+            }
+            _ => catalog.table(name)?.clone(),
+        };
         let (mut transaction, mut rows) = (Transaction::new(&self.gateway, self.caller.clone()), 0);
-        let table = self.gateway.node.catalog().await?.table(name)?.clone();
         let now = transaction.time_for(&table).await?;
         while let Some(some) = batch {
             rows += some.num_rows() as u64;
@@ -81,17 +91,60 @@ impl Call {
             transaction.insert(&table, &some, now)?;
             batch = batches.try_next().await?;
         }
-        self.to_its_end(transaction.commit()).await.map(|()| rows)
+        let finish = async {
+            if let Some(creation) = &creation {
+                transaction.redirect(&self.create(creation, &table, may_append).await?);
+            }
+            transaction.commit().await
+        };
+        self.to_its_end(finish).await.map(|()| rows)
+    }
+
+    /// Makes the table that `draft` stands for. If `may_append`, the same one that another call has just made will do.
+    async fn create(&self, creation: &Statement, draft: &Relation, may_append: bool) -> Result<Arc<Relation>> {
+        match self.alter(creation).await {
+            Err(error) if may_append && error.sqlstate == SqlState::DUPLICATE_TABLE => {}
+            outcome => outcome?,
+        }
+        let table = self.gateway.node.catalog().await?.table(&draft.name)?.clone();
+        if table.sql == draft.sql { Ok(table) } else { Err(already_exists(&draft.name)) }
     }
 }
 
+fn refuse_other(what: &str, given: Option<&str>, own: &str) -> Result<()> {
+    match given.filter(|name| !name.is_empty() && *name != own) {
+        Some(name) => {
+            Err(Error::unsupported(format!("the {what} \"{name}\"")).with_hint(format!("There is only {own}.")))
+        }
+        None => Ok(()),
+    }
+}
+
+fn already_exists(name: &str) -> Error {
+    Error::new(SqlState::DUPLICATE_TABLE, format!("relation \"{name}\" already exists"))
+}
+
 fn create_table(name: &str, schema: &Schema) -> String {
-    let columns = schema.fields().iter().filter(|field| field.name() != sql::DIFF).map(|field| {
-        let kind = match field.data_type() {
-            DataType::Decimal128(precision, scale) => format!("DECIMAL({precision}, {scale})"),
-            other => postgres_type(other).name().to_owned(),
-        };
-        format!("{} {kind}", sql::quote_identifier(field.name()))
-    });
+    let columns = schema.fields().iter().filter(|field| field.name() != sql::DIFF);
+    let columns =
+        columns.map(|field| format!("{} {}", sql::quote_identifier(field.name()), column_type(field.data_type())));
     format!("CREATE TABLE {} ({})", sql::quote_identifier(name), Vec::from_iter(columns).join(", "))
+}
+
+/// A decimal keeps all its places, so a value that has too many digits is refused, and never rounded.
+fn column_type(data_type: &DataType) -> String {
+    use DataType::{Decimal32, Decimal64, Decimal128, Decimal256, Dictionary, RunEndEncoded};
+    match data_type {
+        Dictionary(_, values) => column_type(values),
+        RunEndEncoded(_, values) => column_type(values.data_type()),
+        Decimal32(precision, scale)
+        | Decimal64(precision, scale)
+        | Decimal128(precision, scale)
+        | Decimal256(precision, scale) => {
+            let whole_digits = (i16::from(*precision) - i16::from(*scale)).max(0);
+            let places = i16::from(*scale).max(0);
+            format!("DECIMAL({}, {places})", (whole_digits + places).min(DECIMAL128_MAX_PRECISION.into()))
+        }
+        other => postgres_type(other).name().to_owned(),
+    }
 }

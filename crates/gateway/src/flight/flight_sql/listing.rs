@@ -7,8 +7,8 @@ use sql::{Error, Kind, Result};
 
 use crate::Gateway;
 
-const CATALOG: &str = "deltrie";
-const SCHEMA: &str = "public";
+pub const CATALOG: &str = "deltrie";
+pub const SCHEMA: &str = "public";
 const KINDS: [&str; 3] = ["TABLE", "VIEW", "MATERIALIZED VIEW"];
 
 pub async fn of(gateway: &Gateway, command: Command) -> Result<RecordBatch> {

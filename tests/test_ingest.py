@@ -1,0 +1,47 @@
+"""Flight SQL's ingest puts exactly its rows in exactly the table that it names, or changes nothing."""
+
+from decimal import Decimal
+
+import adbc_driver_flightsql.dbapi as adbc
+import pyarrow as pa
+import pyarrow.compute
+import pytest
+
+
+@pytest.fixture
+def ingest(cluster):
+    with adbc.connect(f"grpc://{cluster[0].host}:{cluster[0].port + 1}", autocommit=True) as connection:
+
+        def ingest(*arguments, **options):
+            with connection.cursor() as cursor:
+                return cursor.adbc_ingest(*arguments, **options)
+
+        yield ingest
+
+
+@pytest.mark.parametrize("kind", [pa.decimal64(18, 18), pa.decimal256(38, 18), pa.decimal256(76, 38)], ids=str)
+def test_a_new_column_keeps_every_place_of_its_decimals(db, ingest, kind):
+    amounts = [Decimal("0.000000000000000001"), Decimal("0.123456789012345678")]
+    plain = pa.array(amounts, kind)
+    ingest("t", pa.table({"plain": plain, "coded": pa.DictionaryArray.from_arrays([0, 1], plain)}))
+    assert db.execute("SELECT * FROM t ORDER BY 1").fetchall() == [(amount, amount) for amount in amounts]
+
+
+def test_runs_of_integers_make_a_column_of_integers(db, ingest):
+    ingest("t", pa.table({"n": pyarrow.compute.run_end_encode(pa.array([7, 7, 10]))}))
+    assert db.execute("SELECT n FROM t ORDER BY n").fetchall() == [(7,), (7,), (10,)]
+
+
+def test_an_ingest_that_is_refused_leaves_no_table(db, ingest):
+    batches = [pa.record_batch({"n": pa.array([n], pa.uint64())}) for n in (1, 2**63)]
+    with pytest.raises(adbc.Error, match="BIGINT"):
+        ingest("t", pa.Table.from_batches(batches))
+    assert db.execute("SELECT * FROM pg_tables").fetchall() == []
+
+
+@pytest.mark.parametrize("elsewhere", [{"db_schema_name": "staging"}, {"catalog_name": "staging"}])
+def test_rows_for_another_schema_or_catalog_are_refused(db, ingest, elsewhere):
+    ingest("t", pa.table({"n": [1]}), "create_append", db_schema_name="public", catalog_name="deltrie")
+    with pytest.raises(adbc.Error, match="staging"):
+        ingest("t", pa.table({"n": [2]}), "create_append", **elsewhere)
+    assert db.execute("SELECT * FROM t").fetchall() == [(1,)]
