@@ -1,12 +1,14 @@
 """`deltrie load` and `deltrie dump`."""
 
 import contextlib
+import datetime
 import json
 import os
 import pty
 import subprocess
 import threading
 
+import duckdb
 import pyarrow as pa
 import pyarrow.parquet
 import pytest
@@ -211,6 +213,8 @@ def test_a_dump_that_is_unfinished_or_of_another_format_or_in_the_way_touches_no
         ("t.csv", "n\n1\n", None, "give --table"),
         ("t.csv", "n\n1\n", "v", "is a view"),
         ("t.csv", "1\n2\n", "t", "first line must name columns"),
+        ("t.csv", "\nn\n1\n", "t", "it is blank"),
+        ("t.csv", "\ufeff\r\nn\r\n1\r\n", "t", "it is blank"),
         ("t.csv", "n\n1\nx\n", "t", "row 2 holds x. This run loaded nothing"),
         ("t.json", '[{"n": 1}]', "t", "each line must be one JSON object"),
     ],
@@ -242,3 +246,38 @@ def test_a_load_can_be_run_again_though_its_table_has_a_default_of_now(cluster, 
     for _ in range(2):
         run(cluster[0], "load", tmp_path / "t.csv", "--table", "t")
     assert cluster[0].sql("SELECT a FROM t WHERE at <= now() ORDER BY a") == [(1,), (2,)]
+
+
+def test_every_character_that_json_escapes_is_loaded_as_itself(cluster, tmp_path):
+    texts = [chr(plane << 16 | 0xBB7) + "\u7530" for plane in range(17)]
+    texts += [r"\ud842\udfb7", "\\\U00020bb7", '\n"', "\U00020bb7" * 5000]
+    cluster[0].sql("CREATE TABLE t (n INT, s TEXT)")
+    (tmp_path / "t.jsonl").write_text("\n".join(json.dumps({"n": n, "s": s}) for n, s in enumerate(texts)))
+    run(cluster[0], "load", tmp_path / "t.jsonl", "--table", "t")
+    assert cluster[0].sql("SELECT * FROM t ORDER BY n") == list(enumerate(texts))
+
+
+@pytest.mark.parametrize("store_schema", [False, True])
+def test_int96_timestamps_are_loaded_whatever_their_year(cluster, tmp_path, store_schema):
+    times = [datetime.datetime.min, datetime.datetime(2027, 1, 4, 9, 30, 0, 1), datetime.datetime.max]
+    zoned = [time.replace(tzinfo=datetime.UTC) for time in times]
+    rows, path = pa.table({"n": [0, 1, 2], "at": times, "atz": zoned}), tmp_path / "t.parquet"
+    pyarrow.parquet.write_table(rows, path, use_deprecated_int96_timestamps=True, store_schema=store_schema)
+    cluster[0].sql("CREATE TABLE t (n INT, at TIMESTAMP, atz TIMESTAMPTZ)")
+    run(cluster[0], "load", path, "--table", "t")
+    assert cluster[0].sql("SELECT at, atz FROM t ORDER BY n") == list(zip(times, zoned, strict=True))
+
+
+def test_a_parquet_interval_is_refused_and_not_stripped_of_its_months(cluster, tmp_path):
+    cluster[0].sql("CREATE TABLE t (term INTERVAL)")
+    duckdb.sql(f"COPY (SELECT '1 year 3 days'::interval AS term) TO '{tmp_path}/t.parquet'")
+    assert "write it as text" in refusal(cluster[0], "load", tmp_path / "t.parquet", "--table", "t")
+    assert cluster[0].sql("SELECT * FROM t") == []
+
+
+def test_many_tables_are_dumped_with_few_open_files(cluster, tmp_path):
+    names = [f"t{n}" for n in range(100)]
+    cluster[0].sql(";".join(f"CREATE TABLE {name} (n INT); INSERT INTO {name} VALUES (1)" for name in names))
+    command = [BINARY, "dump", tmp_path / "dump", "--format", "csv", "--at", cluster[0].address]
+    subprocess.run(["sh", "-c", 'ulimit -n 100 && exec "$@"', "sh", *command], check=True)
+    assert [file.read_text() for file in (tmp_path / "dump").glob("*.csv")] == ["n,_diff\n1,1\n"] * len(names)

@@ -237,3 +237,35 @@ def test_a_dump_that_spells_out_its_rows_and_has_no_checksums_still_restores(clu
         run(cluster[0], "load", tmp_path)
         assert stored(cluster[0], "t") == {"[1]": 2, "[None]": 1, "[2]": -3}
     assert cluster[0].sql("SELECT indexname FROM pg_indexes") == [("t_a_idx1",)]
+
+
+@pytest.mark.parametrize(("dumped", "other"), [("(1, 1), (1, -1)", "(7, 1)"), ("(1, 1), (2, 1)", "(1, -1)")])
+def test_a_restore_is_refused_over_other_rows_of_either_sign(cluster, tmp_path, dumped, other):
+    node = cluster[0]
+    node.sql(f"CREATE TABLE t (n INT); INSERT INTO t (n, _diff) VALUES {dumped}")
+    run(node, "dump", tmp_path / "dump")
+    node.sql(f"DELETE FROM t; INSERT INTO t (n, _diff) VALUES {other}")
+    before = stored(node, "t")
+    assert "already has rows" in refusal(node, "load", tmp_path / "dump")
+    assert stored(node, "t") == before
+
+
+@pytest.mark.parametrize(
+    ("change", "complaint"),
+    [
+        ({"sql": "DROP TABLE kept; CREATE TABLE t (a INT)"}, "other than create it"),
+        ({"sql": "DROP TABLE kept", "is_table": False}, "other than create it"),
+        ({"sql": "CREATE VIEW other AS SELECT * FROM kept", "is_table": False}, "other than create it"),
+        ({"files": ["../private.csv"]}, "outside the dump"),
+        ({"files": ["link.csv"]}, "outside the dump"),
+    ],
+)
+def test_a_dump_can_neither_run_other_statements_nor_read_other_files(cluster, tmp_path, change, complaint):
+    cluster[0].sql("CREATE TABLE kept (a INT)")
+    (dump := tmp_path / "dump").mkdir()
+    (tmp_path / "private.csv").write_text("a\n1\n")
+    (dump / "link.csv").symlink_to(tmp_path / "private.csv")
+    relation = {"name": "t", "is_table": True, "sql": "CREATE TABLE t (a INT)"} | change
+    (dump / "dump.json").write_text(json.dumps({"format": 1, "time": 1, "relations": [relation]}))
+    assert complaint in refusal(cluster[0], "load", dump)
+    assert cluster[0].sql("SELECT name FROM pg_definitions") == [("kept",)]

@@ -40,9 +40,9 @@ def secure(tmp_path_factory):
         cluster.stop()
 
 
-def as_user(name, password=None):
+def as_user(name, password=None, timeout=None):
     words = base64.b64encode(f"{name}:{password or name + ' secret'}".encode())
-    return flight.FlightCallOptions(headers=[(b"authorization", b"Basic " + words)])
+    return flight.FlightCallOptions(headers=[(b"authorization", b"Basic " + words)], timeout=timeout)
 
 
 def connect(node, name):
@@ -137,6 +137,17 @@ def test_a_writer_can_load_and_a_reader_can_only_dump(secure, tmp_path):
     assert (tmp_path / "out.csv").read_text() == "a\n1\n"
 
 
+def test_a_load_that_another_user_runs_again_doubles_nothing(secure, tmp_path):
+    secure[0].sql("CREATE TABLE loaded_twice (a INTEGER)")
+    (tmp_path / "ca.pem").write_bytes((secure.credentials / "ca.pem").read_bytes())
+    (tmp_path / "password").write_text("writer secret")
+    (tmp_path / "in.csv").write_text("a\n1\n")
+    for user, credentials in [("writer", tmp_path), ("deltrie", secure.credentials)]:
+        login = ["--at", secure[0].address, "--credentials", credentials, "--user", user]
+        assert deltrie("load", tmp_path / "in.csv", "--table", "loaded_twice", *login).returncode == 0
+    assert secure[0].sql("SELECT * FROM loaded_twice") == [(1,)]
+
+
 def test_sql_over_http_runs_as_its_user(secure):
     for login in (False, ("writer", "wrong"), ("nobody", "writer secret")):
         with pytest.raises(urllib.error.HTTPError, match="401"):
@@ -152,6 +163,12 @@ def test_another_site_cannot_use_a_browser_against_a_node_on_loopback(cluster):
         with pytest.raises(urllib.error.HTTPError, match=code):
             cluster[0].http("/sql", post={"sql": "SELECT 1"}, headers=headers)
     assert cluster[0].http("/sql", post={"sql": "SELECT 1"}, headers={"Host": "localhost:9999"})
+
+
+@pytest.mark.parametrize("path", ["/status", "/metrics"])
+def test_another_site_cannot_watch_a_node_on_loopback(cluster, path):
+    with pytest.raises(urllib.error.HTTPError, match="421"):
+        cluster[0].http(path, headers={"Host": "attacker.example:7402"})
 
 
 def test_a_wrong_password_is_told_even_to_a_producer_that_sends_much(secure):

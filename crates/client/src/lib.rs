@@ -6,11 +6,13 @@ mod evictions;
 mod failure;
 mod login;
 mod producer;
+mod session;
 mod subscriber;
 
 pub use failure::{Failure, OutOfSequence, Superseded};
 pub use login::Login;
 pub use producer::{Acknowledgements, Producer};
+pub use session::Session;
 pub use subscriber::{Changes, subscribe};
 
 use std::sync::Arc;
@@ -24,10 +26,8 @@ use arrow_flight::flight_service_client::FlightServiceClient;
 use arrow_flight::{Action, Ticket};
 use futures::TryStreamExt;
 use serde_json::{Value, json};
-use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, timeout};
-use tokio_postgres::{SimpleQueryMessage, SimpleQueryRow};
 use tonic::transport::{Channel, Endpoint};
 
 use crate::evictions::{Evictions, unless};
@@ -111,20 +111,24 @@ impl Client {
 
     /// Runs one statement over the Postgres protocol. Its rows come back as text, with NULL as empty text.
     pub async fn execute(&self, statement: &str) -> Result<Vec<Vec<String>>> {
-        let session = timeout(GREETING, self.session()).await.map_err(Failure::from)??;
-        let text = |row: SimpleQueryRow| (0..row.len()).map(|at| row.get(at).unwrap_or("").to_owned()).collect();
-        let row = |message| if let SimpleQueryMessage::Row(row) = message { Some(text(row)) } else { None };
-        Ok(session.simple_query(statement).await.map_err(plainly)?.into_iter().filter_map(row).collect())
+        self.session().await?.execute(statement).await
     }
 
-    async fn session(&self) -> Result<tokio_postgres::Client> {
+    /// A connection to the Postgres port of this client's node.
+    pub async fn session(&self) -> Result<Session> {
+        timeout(GREETING, self.connect()).await.map_err(Failure::from)?
+    }
+
+    async fn connect(&self) -> Result<Session> {
         let (host, port) = &self.cluster.nodes[self.node];
         let socket = timeout(DEAD_AFTER, TcpStream::connect(format!("{host}:{port}"))).await;
         let socket = socket.unwrap_or_else(|late| Err(late.into()));
         let socket = socket.with_context(|| format!("cannot reach {host}:{port}"))?;
         match &self.cluster.login {
-            Some(login) => sign_in(login.secure_postgres(socket, host).await?, &login.user, &login.password).await,
-            None => sign_in(socket, USER, "").await,
+            Some(login) => {
+                Session::sign_in(login.secure_postgres(socket, host).await?, &login.user, &login.password).await
+            }
+            None => Session::sign_in(socket, USER, "").await,
         }
     }
 
@@ -239,23 +243,4 @@ impl Answer {
         }
         Ok(None)
     }
-}
-
-async fn sign_in(
-    socket: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
-    user: &str,
-    password: &str,
-) -> Result<tokio_postgres::Client> {
-    let mut config = tokio_postgres::Config::new();
-    config.user(user).dbname("deltrie").password(password);
-    let (session, connection) = config.connect_raw(socket, tokio_postgres::NoTls).await.map_err(plainly)?;
-    tokio::spawn(connection);
-    Ok(session)
-}
-
-/// What the node said, without the driver's wrapping.
-fn plainly(error: tokio_postgres::Error) -> anyhow::Error {
-    let Some(refusal) = error.as_db_error() else { return error.into() };
-    let sentences = [Some(refusal.message()), refusal.detail(), refusal.hint()].into_iter().flatten();
-    anyhow::Error::msg(Vec::from_iter(sentences.map(|sentence| sentence.trim_end_matches('.'))).join(". "))
 }

@@ -66,6 +66,19 @@ fn allow_many_open_files() {
     }
 }
 
+/// How many of `wanted` connections each port for clients can take, so that the node always has files for its own work.
+pub fn connections_within_open_files(wanted: usize) -> usize {
+    /// For the store, the peers, and strangers at the peers' port. Under a low limit, half of that is kept.
+    const OWN_FILES: u64 = 4096;
+    let Ok(files) = rlimit::increase_nofile_limit(4 * wanted as u64 + 2 * OWN_FILES) else { return wanted };
+    let sockets = usize::try_from(files - OWN_FILES.min(files / 2)).unwrap_or(usize::MAX);
+    let connections = wanted.min(gateway::Limits::connections_within(sockets));
+    if connections < wanted {
+        tracing::warn!(files, connections, "the limit on open files allows fewer connections than --max-connections");
+    }
+    connections
+}
+
 /// Resolves on Ctrl-C or a request to terminate. A supervised process also exits when its parent is gone.
 ///
 /// Signals are caught from this call on, not from the first poll.

@@ -85,7 +85,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let config = node_config(&arguments, credentials.as_ref());
     let address = config.address.clone();
     let limits = Limits {
-        connections: arguments.max_connections as usize,
+        connections: process::connections_within_open_files(arguments.max_connections as usize),
         query_time: Duration::from_secs(arguments.max_query_seconds.into()),
     };
     let (secure, sql_runtime) = (credentials.is_some(), process::sql_runtime(arguments.cores())?);

@@ -6,7 +6,6 @@
 
 use std::collections::HashMap;
 use std::fmt;
-use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -27,8 +26,12 @@ use crate::listener::Guest;
 /// The user that always exists and may do everything. Its password comes with the cluster's credentials.
 pub const ADMINISTRATOR: &str = "deltrie";
 
+/// A producer whose name starts so is the same for all users.
+pub const SHARED_PRODUCER_PREFIX: &str = "deltrie load: ";
+
 pub const NOT_AUTHENTICATED: SqlState = SqlState::new(b"28P01");
 
+const SALT_BYTES: usize = 16;
 const MOST_WAITING_STRANGERS: usize = 16_384;
 /// How long a request that only watches the node waits for the cluster's latest list of users.
 const WATCHERS_PATIENCE: Duration = Duration::from_secs(1);
@@ -38,8 +41,6 @@ pub struct Access {
     node: Node,
     /// `None` if the node runs without credentials.
     administrator: Option<Verifier>,
-    /// Gives each unknown user a salt that stays the same, as a real user's does.
-    decoys: RandomState,
     /// For each user, a quick hash of the last password that was right, so that each request need not pay for a slow one.
     proven: Mutex<HashMap<String, Vec<u8>>>,
     hashing: Semaphore,
@@ -76,7 +77,6 @@ impl Access {
         Self {
             node,
             administrator: credentials.map(|credentials| credentials.administrator.clone()),
-            decoys: RandomState::new(),
             proven: Mutex::default(),
             hashing: Semaphore::new(1),
             waiting_strangers: Semaphore::new(MOST_WAITING_STRANGERS),
@@ -92,26 +92,38 @@ impl Access {
 
     /// For an unknown user, one that no password matches.
     pub async fn verifier(&self, name: &str, purpose: Purpose) -> Result<Verifier> {
-        if let Some(administrator) = self.administrator.as_ref().filter(|_| name == ADMINISTRATOR) {
-            return Ok(administrator.clone());
+        if name == ADMINISTRATOR {
+            return Ok(self.verifier_in(&self.node.known_catalog(), name));
         }
         let catalog = tokio::select! {
             latest = self.node.catalog() => latest?,
-            () = tokio::time::sleep(WATCHERS_PATIENCE), if purpose == Purpose::Watching => self.node.known_catalog(),
+            () = tokio::time::sleep(WATCHERS_PATIENCE), if purpose == Purpose::Watching => {
+                if !self.node.knows_catalog() {
+                    let message = "this node has not reached its cluster since it started, so it knows no users yet";
+                    return Err(Error::new(node::UNAVAILABLE, message).with_hint("Try again."));
+                }
+                self.node.known_catalog()
+            }
         };
-        Ok(catalog.user(name).and_then(|user| Verifier::parse(&user.verifier)).unwrap_or_else(|| Verifier {
-            salt: [0, 1].map(|half| self.decoys.hash_one((half, name)).to_le_bytes()).concat(),
-            salted_password: rand::random::<[u8; 32]>().into(),
-        }))
+        Ok(self.verifier_in(&catalog, name))
+    }
+
+    fn verifier_in(&self, catalog: &Catalog, name: &str) -> Verifier {
+        let administrator = self.administrator.as_ref().expect("only a node with credentials asks for passwords");
+        if name == ADMINISTRATOR {
+            return administrator.clone();
+        }
+        let decoy = administrator.decoy(name);
+        catalog.user(name).and_then(|user| Verifier::parse(&user.verifier)).unwrap_or(decoy)
     }
 
     /// Checks the `authorization` header of an HTTP or Flight request. Every user may read.
     pub async fn admit(&self, guest: &Guest, header: Option<&[u8]>, purpose: Purpose) -> Result<Caller> {
         let caller = match self.anyone() {
             Some(anyone) => anyone,
-            None => self.sign_in(guest, header, purpose).await?,
+            None => self.sign_in(guest, header, purpose).await.inspect_err(|_| guest.turn_down())?,
         };
-        guest.recognise();
+        guest.recognise(&caller);
         Ok(caller)
     }
 
@@ -119,24 +131,28 @@ impl Access {
         let (name, password) = header.and_then(parse_authorization).ok_or_else(|| {
             Error::new(NOT_AUTHENTICATED, "this node needs a user and a password, in a Basic authorization header")
         })?;
-        let _waiting = guest.is_stranger().then(|| self.waiting_strangers.try_acquire()).transpose().map_err(|_| {
+        let is_proven = |verifier: &Verifier| {
+            let quick = verifier.quick_hash(&password);
+            self.proven.lock().get(&name).is_some_and(|proven| proven.ct_eq(&quick).into())
+        };
+        let must_queue = guest.is_stranger() && !is_proven(&self.verifier_in(&self.node.known_catalog(), &name));
+        let _waiting = must_queue.then(|| self.waiting_strangers.try_acquire()).transpose().map_err(|_| {
             Error::new(node::UNAVAILABLE, "too many clients are signing in at once").with_hint("Try again.")
         })?;
         let verifier = self.verifier(&name, purpose).await?;
-        let (caller, quick) = (Caller::new(&name, &verifier), verifier.quick_hash(&password));
-        let is_proven = || self.proven.lock().get(&name).is_some_and(|proven| proven.ct_eq(&quick).into());
-        if is_proven() {
+        let caller = Caller::new(&name, &verifier);
+        if is_proven(&verifier) {
             return Ok(caller);
         }
         let turn = self.hashing.acquire().await.map_err(Error::internal)?;
-        if is_proven() {
+        if is_proven(&verifier) {
             return Ok(caller);
         }
         // Not on a thread of its own, which would go on hashing after its client had left and its turn had passed.
         if !tokio::task::block_in_place(|| verifier.matches(&password)) {
             return Err(self.refuse(guest, &name));
         }
-        self.proven.lock().insert(name, quick);
+        self.proven.lock().insert(name, verifier.quick_hash(&password));
         drop(turn);
         Ok(caller)
     }
@@ -174,6 +190,11 @@ impl Caller {
         &*self.name == ADMINISTRATOR
     }
 
+    /// Whether the user has been dropped, or has a new password.
+    pub fn is_gone_from(&self, catalog: &Catalog) -> bool {
+        !self.is_administrator() && catalog.user(&self.name).is_none_or(|user| user.verifier != *self.verifier)
+    }
+
     fn require(&self, catalog: &Catalog, needed: Rights) -> Result<()> {
         if self.is_administrator() {
             return Ok(());
@@ -198,8 +219,8 @@ impl Caller {
         Arc::new(move |catalog| caller.require(catalog, Rights::Write))
     }
 
-    /// The name under which the cluster knows this user's producer `name`. No other user can reach it, and the
-    /// separator sorts before all that a name may hold, so producers keep the order of their names.
+    /// The name under which the cluster knows this user's producer `name`. Unless it is shared, no other user can reach
+    /// it. The separator sorts before all that a name may hold, so producers keep the order of their names.
     pub fn producer(&self, name: &str) -> Result<String> {
         Self::producer_of(&self.name, name)
     }
@@ -210,7 +231,8 @@ impl Caller {
             let message = "a producer's name has from 1 to 256 bytes, and no control characters";
             return Err(Error::new(SqlState::INVALID_PARAMETER_VALUE, message));
         }
-        Ok(if user == ADMINISTRATOR { name.to_owned() } else { format!("{name}\t{user}") })
+        let is_plain = user == ADMINISTRATOR || name.starts_with(SHARED_PRODUCER_PREFIX);
+        Ok(if is_plain { name.to_owned() } else { format!("{name}\t{user}") })
     }
 }
 
@@ -218,7 +240,7 @@ impl Verifier {
     const SCHEME: &str = "SCRAM-SHA-256";
 
     pub fn new(password: &str) -> Self {
-        let salt = rand::random::<[u8; 16]>().to_vec();
+        let salt = rand::random::<[u8; SALT_BYTES]>().to_vec();
         Self { salted_password: gen_salted_password(password, &salt, SCRAM_ITERATIONS), salt }
     }
 
@@ -233,7 +255,18 @@ impl Verifier {
 
     /// Differs from one verifier to the next, even for the same password.
     fn quick_hash(&self, password: &str) -> Vec<u8> {
-        gen_salted_password(password, &self.salted_password, 1)
+        self.keyed_hash("password", password)
+    }
+
+    /// For a user who does not exist. Its salt is the same on every node and after a restart, as a real user's is.
+    fn decoy(&self, name: &str) -> Self {
+        let salt = self.keyed_hash("decoy", name)[..SALT_BYTES].to_vec();
+        Self { salt, salted_password: rand::random::<[u8; 32]>().into() }
+    }
+
+    /// One round of HMAC. `text` goes in as the salt, since a password is normalised first, which can take milliseconds.
+    fn keyed_hash(&self, purpose: &str, text: &str) -> Vec<u8> {
+        gen_salted_password(purpose, &[&self.salted_password, text.as_bytes()].concat(), 1)
     }
 
     fn matches(&self, password: &str) -> bool {
@@ -253,4 +286,17 @@ fn parse_authorization(header: &[u8]) -> Option<(String, String)> {
     let words = base64::engine::general_purpose::STANDARD_NO_PAD.decode(token.trim().trim_end_matches('=')).ok()?;
     let (name, password) = str::from_utf8(&words).ok()?.split_once(':')?;
     Some((name.to_owned(), password.to_owned()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_password_is_normalised_only_for_the_slow_hash_which_waits_its_turn() {
+        let (ligature, letters) = ("\u{fb01}ne", "fine");
+        let verifier = Verifier::new(letters);
+        assert!(verifier.matches(ligature));
+        assert_ne!(verifier.quick_hash(ligature), verifier.quick_hash(letters));
+    }
 }

@@ -56,14 +56,18 @@ type Answers<T> = BoxStream<'static, std::result::Result<T, Status>>;
 struct Service {
     gateway: Arc<Gateway>,
     room: Room,
+    /// For the parameters of users who may only read, who must not be able to hold up a write.
+    readers_room: Room,
 }
 
 pub async fn serve(gateway: Arc<Gateway>, sockets: BoxStream<'static, Socket>) -> io::Result<()> {
     let memory = gateway.node.memory();
     let window_bytes = memory.limit_bytes() / STREAM_WINDOWS_IN_MEMORY;
     let window_bytes = window_bytes.clamp(LEAST_STREAM_WINDOW_BYTES, MOST_STREAM_WINDOW_BYTES);
-    let room = Room::new(INBOX_BYTES.min(memory.limit_bytes() / 16) as usize, window_bytes as usize, memory.clone());
-    let server = FlightServiceServer::new(Service { gateway: gateway.clone(), room });
+    let lane_bytes = INBOX_BYTES.min(memory.limit_bytes() / 16) as usize;
+    let [room, readers_room] = [lane_bytes, lane_bytes.min(flight_sql::MAX_PARAMETER_BYTES)]
+        .map(|lane_bytes| Room::new(lane_bytes, window_bytes as usize, memory.clone()));
+    let server = FlightServiceServer::new(Service { gateway: gateway.clone(), room, readers_room });
     let service = tower::service_fn(move |request| admit(gateway.clone(), server.clone(), request));
     tonic::transport::Server::builder()
         .initial_stream_window_size(window_bytes as u32)
@@ -105,6 +109,13 @@ impl Service {
         Ok(Call::new(self.gateway.clone(), self.caller(extensions, Rights::Read)?))
     }
 
+    fn room_for(&self, caller: &Caller) -> Room {
+        let may_write = self.gateway.access.require(caller, Rights::Write).is_ok();
+        let (room, rights) = if may_write { (&self.room, Rights::Write) } else { (&self.readers_room, Rights::Read) };
+        let (gateway, caller) = (self.gateway.clone(), caller.clone());
+        room.clone().while_allowed(move || gateway.access.require(&caller, rights))
+    }
+
     async fn act(&self, caller: &Caller, action: Action) -> Result<serde_json::Value> {
         #[derive(Deserialize)]
         struct Producer {
@@ -144,7 +155,8 @@ impl FlightService for Service {
     }
 
     async fn do_put(&self, request: Request<Streaming<FlightData>>) -> Answer<Self::DoPutStream> {
-        let (call, mut input) = (self.call(request.extensions())?, Inbox::of(request.extensions(), self.room.clone()));
+        let call = self.call(request.extensions())?;
+        let mut input = Inbox::of(request.extensions(), self.room_for(&call.caller));
         answers(async_stream::try_stream! {
             let first = input.next().await?.unwrap_or_default();
             match first.flight_descriptor.as_ref().and_then(|descriptor| flight_sql::command(&descriptor.cmd)) {

@@ -54,14 +54,10 @@ pub async fn serve(
 ) -> io::Result<()> {
     let admitting = |purpose| middleware::from_fn_with_state((gateway.clone(), purpose), admit);
     let acting = Router::new().route("/sql", post(run_sql)).route("/drain", post(drain));
-    let for_browsers = (acting.route_layer(admitting(Purpose::Data)))
-        .merge(console::routes().route_layer(admitting(Purpose::Watching)))
-        .route_layer(middleware::from_fn_with_state(local_host, check_host));
-    let router = Router::new()
-        .route("/status", get(status))
-        .route("/metrics", get(metrics))
-        .route_layer(admitting(Purpose::Watching))
-        .merge(for_browsers)
+    let watching = console::routes().route("/status", get(status)).route("/metrics", get(metrics));
+    let router = (acting.route_layer(admitting(Purpose::Data)))
+        .merge(watching.route_layer(admitting(Purpose::Watching)))
+        .route_layer(middleware::from_fn_with_state(local_host, check_host))
         .route("/health", get(async || "alive\n"))
         .route("/ready", get(ready))
         .layer(DefaultBodyLimit::max(BODY_LIMIT_BYTES))

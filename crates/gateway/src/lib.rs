@@ -19,7 +19,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub use access::ADMINISTRATOR;
+pub use access::{ADMINISTRATOR, SHARED_PRODUCER_PREFIX};
 pub use credentials::{Credentials, NODE_NAME};
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryPool, MemoryReservation};
 use listener::Listener;
@@ -53,6 +53,13 @@ pub struct Limits {
     pub query_time: Duration,
 }
 
+impl Limits {
+    /// The most connections that each port can take, if all three may have `sockets` between them.
+    pub fn connections_within(sockets: usize) -> usize {
+        (sockets.saturating_sub(postgres::SPARE_CONNECTIONS) / 3).max(1)
+    }
+}
+
 /// The ports, bound and not yet served. Binding comes first, so that a node that can't listen touches nothing.
 pub struct Ports {
     postgres: Listener,
@@ -78,7 +85,7 @@ impl Ports {
     /// Listens on `host`, at the ports of the node named `address`.
     pub async fn bind(host: &str, address: &Address, config: Config) -> io::Result<Self> {
         let bind = |protocol, offset, spare| {
-            Listener::bind(protocol, host, address.port() + offset, config.limits.connections + spare)
+            Listener::bind(protocol, host, address.port() + offset, config.limits.connections, spare)
         };
         let postgres = bind("Postgres", 0, postgres::SPARE_CONNECTIONS).await?;
         let flight = bind("Flight", FLIGHT_PORT_OFFSET, 0).await?.reading_from_strangers(flight::STRANGER_BYTES);
@@ -88,8 +95,11 @@ impl Ports {
     }
 
     /// Serves until dropped, or until a port fails.
-    pub async fn serve(self, node: Node) -> io::Result<()> {
+    pub async fn serve(mut self, node: Node) -> io::Result<()> {
         let Config { credentials, limits, sql_runtime } = self.config;
+        if credentials.is_some() {
+            [&mut self.postgres, &mut self.flight, &mut self.http].into_iter().for_each(|port| port.guard(&node));
+        }
         let tls = |protocol| credentials.as_ref().map(|credentials| credentials.acceptor(protocol));
         let memory: Arc<dyn MemoryPool> = Arc::new(memory::Pool::new(node.clone()));
         sql::budget::share(memory.clone(), sql_runtime.metrics().num_workers());

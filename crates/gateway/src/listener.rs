@@ -2,6 +2,9 @@
 //!
 //! A client is a stranger until it has signed in. Strangers can't keep others out: when the port is full, the oldest of
 //! them gives its place to the newcomer. One that is slow to shake hands delays no other.
+//!
+//! On a node with credentials, strangers together hold a bounded share of its memory, and a full port closes the
+//! connections of users who are gone.
 
 mod guest;
 
@@ -10,28 +13,48 @@ use std::io;
 use std::os::fd::AsRawFd;
 use std::pin::Pin;
 use std::sync::{Arc, Weak};
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use futures::stream::{self, BoxStream, StreamExt};
 pub use guest::Guest;
-use guest::Watched;
+use guest::{Patience, Watched};
+use node::Node;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite, DuplexStream, ReadBuf};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::Instant;
 use tokio_rustls::TlsAcceptor;
 
 /// How long a client has to start TLS and, on the Postgres port, to prove who it is.
 pub const GREETING_TIME: Duration = Duration::from_secs(20);
 /// Enough for every subscriber of a lost node to reconnect at once.
 const BACKLOG: u32 = 4096;
+/// A port takes one stranger for this much of the node's memory. One may hold a sixteenth of it, in buffers.
+const MEMORY_BYTES_PER_STRANGER: u64 = 2 << 20;
+const MIN_STRANGERS: usize = 64;
+/// While a port has places left, a stranger is given this long before it makes way for another. So a crowd of clients
+/// that reconnect at once waits in the backlog, where it would otherwise oust itself.
+const STRANGER_GRACE: Duration = Duration::from_secs(1);
+/// The least time between two searches for users who are gone, each of which looks at every connection.
+const SWEEP_SPACING: Duration = Duration::from_millis(100);
+/// A stranger's calls are read in pieces this small, so that only a few start between two counts.
+const STRANGER_READ_BYTES: usize = 128;
 
 pub struct Listener {
     protocol: &'static str,
     listener: TcpListener,
     places: Arc<Semaphore>,
     connections: usize,
+    /// The port is full for clients when only so many places are left.
+    spare: usize,
+    places_for_strangers: Arc<Semaphore>,
+    /// `None` without credentials, where every client is known as soon as it speaks.
+    node: Option<Node>,
+    /// Some have since left.
+    guests: Vec<Weak<Guest>>,
+    next_sweep: Instant,
     /// Oldest first. Some have since signed in, or left.
     strangers: VecDeque<Weak<Guest>>,
     stranger_bytes: usize,
@@ -46,12 +69,19 @@ pub struct Socket {
     pub guest: Arc<Guest>,
     /// Is shown every byte that is read.
     observer: Option<Observer>,
+    patience: Patience,
 }
 
 type Observer = Box<dyn FnMut(&[u8]) + Send + Sync>;
 
 impl Listener {
-    pub async fn bind(protocol: &'static str, host: &str, port: u16, connections: usize) -> io::Result<Self> {
+    pub async fn bind(
+        protocol: &'static str,
+        host: &str,
+        port: u16,
+        connections: usize,
+        spare: usize,
+    ) -> io::Result<Self> {
         let listener = listen(host, port).await.map_err(|error| {
             let advice = match error.kind() {
                 io::ErrorKind::AddrInUse => "Stop what uses it, or choose another --port",
@@ -59,8 +89,28 @@ impl Listener {
             };
             io::Error::new(error.kind(), format!("cannot listen for {protocol} on {host}:{port}: {error}. {advice}"))
         })?;
-        let places = Arc::new(Semaphore::new(connections));
-        Ok(Self { protocol, listener, places, connections, strangers: VecDeque::new(), stranger_bytes: usize::MAX })
+        Ok(Self {
+            protocol,
+            listener,
+            places: Arc::new(Semaphore::new(connections + spare)),
+            connections: connections + spare,
+            spare,
+            places_for_strangers: Arc::new(Semaphore::new(Semaphore::MAX_PERMITS)),
+            node: None,
+            guests: Vec::new(),
+            next_sweep: Instant::now(),
+            strangers: VecDeque::new(),
+            stranger_bytes: usize::MAX,
+        })
+    }
+
+    /// For a node whose clients must sign in.
+    pub fn guard(&mut self, node: &Node) {
+        let strangers = (node.memory().limit_bytes() / MEMORY_BYTES_PER_STRANGER) as usize;
+        if strangers < self.connections {
+            self.places_for_strangers = Arc::new(Semaphore::new(strangers.max(MIN_STRANGERS)));
+        }
+        self.node = Some(node.clone());
     }
 
     pub fn is_loopback(&self) -> bool {
@@ -78,10 +128,12 @@ impl Listener {
             match self.listener.accept().await {
                 Ok((stream, client)) => match self.place() {
                     Some(place) => {
-                        let guest = Guest::new(self.protocol, client, stream.as_raw_fd(), place);
+                        let among_strangers = self.place_among_strangers().await;
+                        let guest = Guest::new(self.protocol, client, stream.as_raw_fd(), place, among_strangers);
+                        self.guests.push(Arc::downgrade(&guest));
                         self.strangers.push_back(Arc::downgrade(&guest));
                         let io = Box::new(Watched::new(tuned(stream), guest.clone(), self.stranger_bytes));
-                        return Socket { io, guest, observer: None };
+                        return Socket::new(io, guest);
                     }
                     None => tracing::debug!(protocol = self.protocol, %client, "too many connections"),
                 },
@@ -97,8 +149,42 @@ impl Listener {
         if self.strangers.len() > 2 * self.connections {
             self.strangers.retain(|guest| guest.upgrade().is_some_and(|guest| guest.is_stranger()));
         }
+        if self.guests.len() > 2 * self.connections {
+            self.guests.retain(|guest| guest.strong_count() > 0);
+        }
+        if self.places.available_permits() <= self.spare && self.next_sweep <= Instant::now() {
+            self.oust_users_who_are_gone();
+            self.next_sweep = Instant::now() + SWEEP_SPACING;
+        }
         let mut oldest_first = std::iter::from_fn(|| self.strangers.pop_front());
         self.places.clone().try_acquire_owned().ok().or_else(|| oldest_first.find_map(|guest| guest.upgrade()?.oust()))
+    }
+
+    fn oust_users_who_are_gone(&self) {
+        let Some(catalog) = self.node.as_ref().map(Node::known_catalog) else { return };
+        for guest in self.guests.iter().filter_map(Weak::upgrade) {
+            guest.oust_if(|caller| caller.is_some_and(|caller| caller.is_gone_from(&catalog)));
+        }
+    }
+
+    async fn place_among_strangers(&mut self) -> OwnedSemaphorePermit {
+        loop {
+            let oldest = self.strangers.front().and_then(Weak::upgrade).filter(|guest| guest.is_stranger());
+            // Not kept during the wait, or it would keep its places after it had left.
+            let due = oldest.map_or_else(Instant::now, |guest| guest.arrived + STRANGER_GRACE);
+            if let Ok(place) = tokio::time::timeout_at(due, self.places_for_strangers.clone().acquire_owned()).await {
+                return place.expect("the semaphore is never closed");
+            }
+            while let Some(guest) = self.strangers.pop_front() {
+                let Some(stranger) = guest.upgrade().filter(|guest| guest.is_stranger()) else { continue };
+                if stranger.arrived + STRANGER_GRACE <= Instant::now() {
+                    stranger.oust();
+                } else {
+                    self.strangers.push_front(guest);
+                }
+                break;
+            }
+        }
     }
 
     /// For protocols that start with TLS if they use it.
@@ -132,15 +218,20 @@ fn tuned(stream: TcpStream) -> TcpStream {
 }
 
 impl Socket {
+    fn new(io: Box<dyn Io>, guest: Arc<Guest>) -> Self {
+        Self { io, guest, observer: None, patience: Patience::default() }
+    }
+
     pub async fn encrypt(self, tls: &TlsAcceptor) -> io::Result<Self> {
         Ok(Self { io: Box::new(tls.accept(self.io).await?), ..self })
     }
 
     /// A connection within the process, on behalf of a client that has a place on another port.
     pub fn within(pipe: DuplexStream, guest: Arc<Guest>) -> Self {
-        Self { io: Box::new(pipe), guest, observer: None }
+        Self::new(Box::new(pipe), guest)
     }
 
+    /// `observer` is to count the calls that a stranger starts. See [`Guest::count_calls`].
     pub fn observed_by(self, observer: Observer) -> Self {
         Self { observer: Some(observer), ..self }
     }
@@ -149,7 +240,17 @@ impl Socket {
 impl AsyncRead for Socket {
     fn poll_read(mut self: Pin<&mut Self>, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
         let before = buffer.filled().len();
-        std::task::ready!(Pin::new(&mut self.io).poll_read(context, buffer))?;
+        if self.observer.is_some() && self.guest.is_stranger() {
+            if self.guest.poll_may_call(context)?.is_pending() {
+                return self.patience.poll_end(context);
+            }
+            let mut piece = [0; STRANGER_READ_BYTES];
+            let mut piece = ReadBuf::new(&mut piece[..STRANGER_READ_BYTES.min(buffer.remaining())]);
+            ready!(Pin::new(&mut self.io).poll_read(context, &mut piece))?;
+            buffer.put_slice(piece.filled());
+        } else {
+            ready!(Pin::new(&mut self.io).poll_read(context, buffer))?;
+        }
         if let Some(observer) = &mut self.observer {
             observer(&buffer.filled()[before..]);
         }
@@ -188,5 +289,28 @@ impl tonic::transport::server::Connected for Socket {
 
     fn connect_info(&self) -> Arc<Guest> {
         self.guest.clone()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::AsyncReadExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn the_oldest_stranger_makes_way_when_there_is_memory_for_no_more_but_only_after_its_grace() {
+        let mut listener = Listener::bind("test", "127.0.0.1", 0, 100, 0).await.unwrap();
+        listener.places_for_strangers = Arc::new(Semaphore::new(2));
+        let address = listener.listener.local_addr().unwrap();
+        let (mut clients, mut sockets) = (Vec::new(), Vec::new());
+        for _ in 0..3 {
+            clients.push(TcpStream::connect(address).await.unwrap());
+            sockets.push(listener.accept().await);
+        }
+        assert!(sockets[2].guest.arrived >= sockets[0].guest.arrived + STRANGER_GRACE);
+        drop(clients);
+        assert_eq!(sockets[0].read(&mut [0]).await.unwrap_err().kind(), io::ErrorKind::ConnectionAborted);
+        assert_eq!(sockets[1].read(&mut [0]).await.unwrap(), 0);
     }
 }

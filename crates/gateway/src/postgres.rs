@@ -39,7 +39,7 @@ struct Port {
     gateway: Arc<Gateway>,
     tls: Option<TlsAcceptor>,
     places: Semaphore,
-    /// For all long messages that are arriving or being answered.
+    /// For all long messages that are arriving, and not yet charged for.
     lanes: Lanes,
     cancellers: interrupt::Cancellers,
 }

@@ -94,6 +94,11 @@ impl Node {
         self.0.core.progress.borrow().catalog.clone()
     }
 
+    /// Whether [`Self::known_catalog`] is the cluster's. It is empty from the node's start until it first sees a commit.
+    pub fn knows_catalog(&self) -> bool {
+        self.0.core.progress.borrow().committed > Time::MIN
+    }
+
     /// A catalog with every change that was confirmed before this call.
     pub async fn catalog(&self) -> Result<Arc<Catalog>> {
         Ok(self.0.core.latest().await?.catalog)

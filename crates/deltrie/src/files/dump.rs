@@ -1,16 +1,20 @@
 //! `deltrie dump`: every table at one time, with the schema, or one table or view.
 //!
-//! All tables are read at once, because a time stays readable only while some reader holds it.
+//! A time stays readable only while some reader holds it. So one transaction is kept open, and reading, throughout.
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::fs::File;
+use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use arrow::array::{AsArray, BooleanArray, Int64Array, RecordBatch};
 use arrow::datatypes::Int64Type;
-use client::{Client, Cluster};
-use futures::future::try_join_all;
+use client::{Client, Cluster, Session};
+use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
 
 use super::digest::checksum;
@@ -23,6 +27,9 @@ use crate::remote::Remote;
 const MAX_REPEATS: i64 = 1_000;
 /// A table's name may be longer than a file's can be.
 const MAX_STEM_CHARACTERS: usize = 64;
+/// Each takes a connection, a file and its buffers.
+const MAX_TABLES_AT_ONCE: usize = 16;
+const HOLD_PERIOD: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -81,11 +88,14 @@ async fn query_of(client: &mut Client, name: &str) -> Result<String> {
 async fn dump_all(cluster: &Cluster, dir: &Path, format: Format, bar: &ProgressBar) -> Result<u64> {
     let names_a_file = dir.is_file() || !dir.is_dir() && Format::of(dir).is_ok();
     ensure!(!names_a_file, "a dump is a folder. To write one table to {}, give --table", dir.display());
-    std::fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
+    create_durably(dir, |parent| File::open(parent)?.sync_all())
+        .with_context(|| format!("cannot create {}", dir.display()))?;
     ensure!(dir.read_dir()?.next().is_none(), "{} is not empty; a dump needs a folder of its own", dir.display());
     let mut client = cluster.client(0);
     let before = definitions(&mut client).await?;
-    let time = latest_time(&mut client).await?;
+    let holder = client.session().await?;
+    let time = holder.execute_unless_silent("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT current_tick()").await?;
+    let time: u64 = time.concat().concat().parse().context("the cluster gave no time")?;
 
     let dump = async |(index, mut relation): (usize, Definition)| {
         if !relation.is_table {
@@ -107,7 +117,11 @@ async fn dump_all(cluster: &Cluster, dir: &Path, format: Format, bar: &ProgressB
         relation.files.push(file);
         anyhow::Ok(relation)
     };
-    let relations = try_join_all(before.iter().cloned().enumerate().map(dump)).await?;
+    let dumps = stream::iter(before.iter().cloned().enumerate()).map(dump).buffered(MAX_TABLES_AT_ONCE);
+    let relations: Vec<_> = tokio::select! {
+        relations = dumps.try_collect() => relations?,
+        never = keep_holding(holder, before.iter().find(|it| it.is_table)) => match never {},
+    };
     // Views and indexes have no rows in a dump, so they are those of its beginning, whatever has become of them.
     let after = definitions(&mut client).await?;
     let tables_are_the_same = before.iter().filter(|it| it.is_table).eq(after.iter().filter(|it| it.is_table));
@@ -122,10 +136,24 @@ async fn dump_all(cluster: &Cluster, dir: &Path, format: Format, bar: &ProgressB
     draft.publish().map(|()| time)
 }
 
-async fn latest_time(client: &mut Client) -> Result<u64> {
-    let (_, mut answer) = client.read("SELECT current_tick()", None).await?;
-    let rows = answer.next().await?.context("the cluster gave no time")?;
-    Ok(rows.column(0).as_primitive::<Int64Type>().value(0) as u64)
+/// Makes `dir` and any folders above it, and has `sync` save each one's name in its parent.
+fn create_durably(dir: &Path, sync: impl FnMut(&Path) -> io::Result<()>) -> io::Result<()> {
+    let dir = std::path::absolute(dir)?;
+    let missing = dir.ancestors().take_while(|folder| !folder.exists()).count();
+    std::fs::create_dir_all(&dir)?;
+    dir.ancestors().skip(1).take(missing).try_for_each(sync)
+}
+
+/// A transaction keeps its time only while it goes on reading. If this fails, the tables' own readers may hold the time
+/// for long enough, and they say so if not.
+async fn keep_holding(holder: Session, table: Option<&Definition>) -> Infallible {
+    if let Some(table) = table {
+        let any_row = format!("SELECT 1 FROM {} LIMIT 1", signed_rows(&table.name));
+        while holder.execute(&any_row).await.is_ok() {
+            tokio::time::sleep(HOLD_PERIOD).await;
+        }
+    }
+    std::future::pending().await
 }
 
 impl Export {
@@ -160,4 +188,21 @@ fn with_writable_counts(rows: RecordBatch) -> Result<Vec<RecordBatch>> {
     let all = RecordBatch::try_new(rows.schema(), columns)?;
     let again = arrow::compute::filter_record_batch(&all, &is_lowest)?;
     Ok(vec![all, again])
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_folder_that_gets_a_new_entry_is_synced() {
+        let top = tempfile::tempdir().unwrap();
+        let mut synced = Vec::new();
+        let note = |folder: &Path| {
+            synced.push(folder.to_owned());
+            Ok(())
+        };
+        create_durably(&top.path().join("backups/monday"), note).unwrap();
+        assert_eq!(synced, [&top.path().join("backups"), top.path()]);
+    }
 }

@@ -25,6 +25,8 @@ use sql::{Catalog, Relation, Statement};
 
 use crate::output::say;
 
+const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Format {
     /// With a line of column names. An empty field is NULL, and "" is empty text

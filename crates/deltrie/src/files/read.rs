@@ -1,26 +1,27 @@
 //! Reads a file as batches of a table. The same file always gives the same batches, which is what lets a load resume.
 
 use std::fs::File;
-use std::io::{BufRead, BufReader, Seek};
+use std::io::{BufRead, BufReader, Read, Seek};
 use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use arrow::array::{AsArray, RecordBatch, StringArray};
-use arrow::datatypes::{DataType, Field, Schema};
+use arrow::datatypes::{DataType, Field, Schema, TimeUnit};
 use gateway::text::{Dialect, Reader};
 use parquet::arrow::arrow_reader::{
     ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReader, ParquetRecordBatchReaderBuilder,
 };
+use parquet::basic::{ConvertedType, Type as PhysicalType};
 use sql::{DIFF, Relation};
 
-use super::Format;
+use super::{BYTE_ORDER_MARK, Format};
 
 const BATCH_ROWS: usize = 32 << 10;
 /// Fewer rows are read at once if they are long, which bounds memory.
 const MAX_JSON_BATCH_BYTES: usize = 16 << 20;
 /// Spelled out and quoted, the largest row that a table takes grows a few times. More than this is a quote left open.
-const MAX_CSV_ROW_BYTES: usize = 8 * sql::MAX_ROW_BYTES;
+const MAX_LINE_BYTES: usize = 8 * sql::MAX_ROW_BYTES;
 
 /// Rows as the file has them, and the share of the file that has been read with them.
 pub struct Part {
@@ -48,6 +49,12 @@ fn with_shares(mut file: File, batches: impl Iterator<Item = Result<RecordBatch>
 
 /// CSV means what it does to `COPY`.
 fn csv(mut file: File, table: &Relation) -> Result<impl Iterator<Item = Result<RecordBatch>> + use<>> {
+    // The names are found by a reader that passes over blank lines, and the rows by one that does not.
+    let mut start = Vec::new();
+    (&file).take(BYTE_ORDER_MARK.len() as u64 + 1).read_to_end(&mut start)?;
+    let is_blank = matches!(start.strip_prefix(BYTE_ORDER_MARK).unwrap_or(&start), [b'\n' | b'\r', ..]);
+    ensure!(!is_blank, "its first line must name columns, but it is blank");
+    file.rewind()?;
     let (header, _) = arrow::csv::reader::Format::default().with_header(true).infer_schema(&file, Some(0))?;
     let columns = table.signed_schema();
     if let Some(unknown) = header.fields().iter().find(|field| columns.index_of(field.name()).is_err()) {
@@ -59,7 +66,7 @@ fn csv(mut file: File, table: &Relation) -> Result<impl Iterator<Item = Result<R
     }
     file.rewind()?;
     let fields = Vec::from_iter(header.fields().iter().map(|field| text_field(field.name())));
-    let mut reader = Reader::new(Dialect::csv(), &fields).with_max_row_bytes(MAX_CSV_ROW_BYTES);
+    let mut reader = Reader::new(Dialect::csv(), &fields).with_max_row_bytes(MAX_LINE_BYTES);
     let mut input = BufReader::new(file);
     let mut ended = false;
     let mut next = move || loop {
@@ -82,7 +89,7 @@ fn json_lines(file: File, table: &Relation) -> Result<impl Iterator<Item = Resul
     let fields = Vec::from_iter(table.signed_schema().fields().iter().map(|field| text_field(field.name())));
     let reader = arrow::json::ReaderBuilder::new(Arc::new(Schema::new(fields))).with_batch_size(BATCH_ROWS);
     let mut decoder = reader.with_coerce_primitive(true).with_strict_mode(true).build_decoder()?;
-    let mut input = BufReader::new(file);
+    let mut input = JsonLines { file: BufReader::new(file), line: Vec::new(), taken_bytes: 0 };
     let batches = std::iter::from_fn(move || next_objects(&mut decoder, &mut input).transpose());
     Ok(batches.map(|batch| {
         let batch = batch.context("each line must be one JSON object, whose keys are columns of the table")?;
@@ -93,13 +100,13 @@ fn json_lines(file: File, table: &Relation) -> Result<impl Iterator<Item = Resul
     }))
 }
 
-fn next_objects(decoder: &mut arrow::json::reader::Decoder, input: &mut impl BufRead) -> Result<Option<RecordBatch>> {
+fn next_objects(decoder: &mut arrow::json::reader::Decoder, input: &mut JsonLines) -> Result<Option<RecordBatch>> {
     let mut read_bytes = 0;
     while read_bytes < MAX_JSON_BATCH_BYTES || decoder.is_empty() || decoder.has_partial_record() {
-        let Some(line) = input.fill_buf()?.split_inclusive(|byte| *byte == b'\n').next() else { break };
+        let line @ [_, ..] = input.rest_of_line()? else { break };
         let taken = decoder.decode(line)?;
         let is_full = taken < line.len();
-        input.consume(taken);
+        input.taken_bytes += taken;
         read_bytes += taken;
         if is_full {
             break;
@@ -108,9 +115,60 @@ fn next_objects(decoder: &mut arrow::json::reader::Decoder, input: &mut impl Buf
     Ok(decoder.flush()?)
 }
 
+/// The lines of a file, with each escaped surrogate pair replaced by its character. Arrow's decoder gets half of all
+/// such characters wrong.
+struct JsonLines {
+    file: BufReader<File>,
+    line: Vec<u8>,
+    taken_bytes: usize,
+}
+
+impl JsonLines {
+    /// It is empty at the file's end.
+    fn rest_of_line(&mut self) -> Result<&[u8]> {
+        if self.taken_bytes == self.line.len() {
+            self.taken_bytes = 0;
+            self.line.clear();
+            (&mut self.file).take(MAX_LINE_BYTES as u64).read_until(b'\n', &mut self.line)?;
+            ensure!(self.line.len() < MAX_LINE_BYTES, "a line is longer than {} MiB", MAX_LINE_BYTES >> 20);
+            if self.line.contains(&b'\\') {
+                self.line = without_surrogate_pairs(&self.line);
+            }
+        }
+        Ok(&self.line[self.taken_bytes..])
+    }
+}
+
+fn without_surrogate_pairs(mut json: &[u8]) -> Vec<u8> {
+    const ESCAPE_BYTES: usize = r"\uD83D".len();
+    let unit_at = |json: &[u8], start: usize| {
+        let digits = json.get(start..start + ESCAPE_BYTES)?.strip_prefix(br"\u")?;
+        u16::from_str_radix(str::from_utf8(digits).ok()?, 16).ok()
+    };
+    let pair = |json: &[u8]| {
+        let character = char::decode_utf16([unit_at(json, 0)?, unit_at(json, ESCAPE_BYTES)?]).next()?.ok()?;
+        (character.len_utf16() == 2).then_some(character)
+    };
+    let mut output = Vec::with_capacity(json.len());
+    while let Some(start) = json.iter().position(|byte| *byte == b'\\') {
+        if let Some(character) = pair(&json[start..]) {
+            output.extend_from_slice(&json[..start]);
+            output.extend_from_slice(character.encode_utf8(&mut [0; 4]).as_bytes());
+            json = &json[start + 2 * ESCAPE_BYTES..];
+        } else {
+            // The byte after a backslash may be another, which starts no escape.
+            let (kept, rest) = json.split_at(json.len().min(start + 2));
+            output.extend_from_slice(kept);
+            json = rest;
+        }
+    }
+    output.extend_from_slice(json);
+    output
+}
+
 /// No batch spans two row groups, so one of long rows is no larger than its writer allowed.
 fn parquet(file: File) -> Result<Parts> {
-    let metadata = ArrowReaderMetadata::load(&file, ArrowReaderOptions::new())?;
+    let metadata = with_exact_types(ArrowReaderMetadata::load(&file, ArrowReaderOptions::new())?)?;
     let all_rows = metadata.metadata().file_metadata().num_rows().max(1) as f64;
     let mut groups = 0..metadata.metadata().num_row_groups();
     let mut reader: Option<ParquetRecordBatchReader> = None;
@@ -126,6 +184,33 @@ fn parquet(file: File) -> Result<Parts> {
         reader = Some(builder.with_row_groups(vec![group]).with_batch_size(BATCH_ROWS).build()?);
     };
     Ok(Box::new(std::iter::from_fn(move || next().transpose())))
+}
+
+/// Left to itself, the reader takes `INT96` as nanoseconds, which wrap around outside the years 1677 to 2262. And it has
+/// no way to read all three parts of an `INTERVAL`.
+fn with_exact_types(inferred: ArrowReaderMetadata) -> Result<ArrowReaderMetadata> {
+    let mut fields = inferred.schema().fields().to_vec();
+    let leaves = inferred.parquet_schema();
+    for (index, leaf) in leaves.columns().iter().enumerate() {
+        let field = &mut fields[leaves.get_column_root_idx(index)];
+        let name = field.name();
+        ensure!(
+            leaf.converted_type() != ConvertedType::INTERVAL,
+            "column \"{name}\" has Parquet's type INTERVAL, which is not supported; write it as text"
+        );
+        if leaf.physical_type() == PhysicalType::INT96 {
+            let DataType::Timestamp(_, zone) = field.data_type() else {
+                bail!("column \"{name}\" has INT96 timestamps within another type, which is not supported");
+            };
+            let in_microseconds = DataType::Timestamp(TimeUnit::Microsecond, zone.clone());
+            *field = Arc::new(field.as_ref().clone().with_data_type(in_microseconds));
+        }
+    }
+    if fields[..] == inferred.schema().fields()[..] {
+        return Ok(inferred);
+    }
+    let options = ArrowReaderOptions::new().with_schema(Arc::new(Schema::new(fields)));
+    Ok(ArrowReaderMetadata::try_new(inferred.metadata().clone(), options)?)
 }
 
 fn text_field(name: &str) -> Field {

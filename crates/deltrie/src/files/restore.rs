@@ -7,6 +7,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use client::{Cluster, Failure};
+use sql::{Alter, Catalog, Statement};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::digest::{Digest, checksum};
@@ -28,6 +29,22 @@ struct Restore<'a> {
 /// Views and indexes come last, since building one is quicker than keeping it up to date through the load.
 pub async fn run(cluster: &Cluster, dir: &Path, label: &str) -> Result<()> {
     let Manifest { mut relations, time, checksums, .. } = manifest(dir)?;
+    // Whoever made the dump may have fewer rights than whoever restores it.
+    for relation in &mut relations {
+        // Older dumps may have an index whose statement leaves its name to chance.
+        relation.sql = sql::with_name(&relation.sql, &relation.name);
+        check_statement(relation)
+            .with_context(|| format!("cannot restore {}, so nothing was restored", relation.name))?;
+    }
+    for file in relations.iter().flat_map(|relation| &relation.files).chain(checksums.keys()) {
+        let path = dir.join(file);
+        let real = path.canonicalize().with_context(|| format!("cannot read {}", path.display()))?;
+        ensure!(
+            real.starts_with(dir.canonicalize()?),
+            "{} is outside the dump, so nothing was restored",
+            path.display()
+        );
+    }
     for (file, expected) in &checksums {
         let path = dir.join(file);
         ensure!(
@@ -39,9 +56,7 @@ pub async fn run(cluster: &Cluster, dir: &Path, label: &str) -> Result<()> {
     let restore = Restore { cluster, dir, identity: xxh3_128(format!("{time} {checksums:?} {label:?}").as_bytes()) };
     let mut client = cluster.client(0);
     let present = definitions(&mut client).await?;
-    for relation in &mut relations {
-        // Older dumps may have an index whose statement leaves its name to chance.
-        relation.sql = sql::with_name(&relation.sql, &relation.name);
+    for relation in &relations {
         let Some(existing) = present.iter().find(|other| other.name == relation.name) else { continue };
         let name = &relation.name;
         ensure!(
@@ -56,7 +71,8 @@ pub async fn run(cluster: &Cluster, dir: &Path, label: &str) -> Result<()> {
     for relation in &relations {
         if !present.iter().any(|other| other.name == relation.name) {
             say!("Creating {}", relation.name);
-            client.execute(&relation.sql).await.with_context(|| format!("cannot create {}", relation.name))?;
+            let creating = async { client.session().await?.execute_unless_silent(&relation.sql).await };
+            creating.await.with_context(|| format!("cannot create {}", relation.name))?;
         }
         if relation.is_table {
             let created = definitions(&mut client).await?.into_iter().find(|it| it.name == relation.name);
@@ -122,6 +138,17 @@ impl Restore<'_> {
             }
         }
         unreachable!("the last attempt returns")
+    }
+}
+
+fn check_statement(relation: &Definition) -> Result<()> {
+    let creates_it = |statement: &Alter| {
+        let named = Catalog::default().name_to_create(&statement.ast);
+        named.is_ok_and(|(name, _)| name == relation.name) && relation.is_table == (statement.tag == "CREATE TABLE")
+    };
+    match &sql::parse(&relation.sql)?[..] {
+        [Statement::Alter(statement)] if creates_it(statement) => Ok(()),
+        _ => bail!("its definition in {} does something other than create it", Manifest::FILE),
     }
 }
 

@@ -4,6 +4,7 @@
 //! itself knows how far a load came. A later run sends them all again, and is refused at the first that differs.
 
 use std::collections::VecDeque;
+use std::fmt::Display;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -44,8 +45,9 @@ pub async fn has_begun(cluster: &Cluster, load: &str) -> Result<bool> {
     Ok(cluster.client(0).last_saved(&producer_name(load, 0)).await? > 0)
 }
 
-fn producer_name(load: &str, index: u64) -> String {
-    format!("{load} {index}")
+/// It is the same producer for every user, so whoever runs a load again doubles nothing.
+fn producer_name(load: &str, part: impl Display) -> String {
+    format!("{}{load} {part}", gateway::SHARED_PRODUCER_PREFIX)
 }
 
 /// Sends `parts` under the name `load`, and adds them to `digest` if there is one.
@@ -78,12 +80,12 @@ async fn first_time(cluster: &Cluster, load: &str, table: &Relation) -> Result<n
     let (output, input) = mpsc::channel(1);
     output.send((RecordBatch::new_empty(schema.clone()), reply)).await?;
     drop(output);
-    Producer::new(cluster.client(0), format!("{load} time"), &table.name, &schema, Replies).run(input).await?;
+    Producer::new(cluster.client(0), producer_name(load, "time"), &table.name, &schema, Replies).run(input).await?;
     Ok(node::Time(time.await?))
 }
 
 async fn send_batches(cluster: &Cluster, load: &str, mut batches: Batches, bar: &ProgressBar) -> Result<Tally> {
-    for index in 0.. {
+    for index in 0u64.. {
         let name = producer_name(load, index);
         let mut client = cluster.client(0);
         let saved = client.last_saved(&name).await?;

@@ -17,11 +17,10 @@ use parquet::basic::Compression;
 use parquet::file::properties::WriterProperties;
 use tempfile::NamedTempFile;
 
-use super::{Format, exact, size_bytes};
+use super::{BYTE_ORDER_MARK, Format, exact, size_bytes};
 
 /// As Arrow holds it, and not as it is compressed, since a load may hold a whole group.
 const MAX_ROW_GROUP_BYTES: usize = 64 << 20;
-const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
 /// A file that is removed unless it is published.
 pub struct Draft {

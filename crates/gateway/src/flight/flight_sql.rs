@@ -30,7 +30,7 @@ use crate::access::Caller;
 use crate::{Gateway, timed_out};
 
 /// A query's parameters come back in its ticket, and a call other than `DoPut` takes no more than this.
-const MAX_PARAMETER_BYTES: usize = 4 << 20;
+pub const MAX_PARAMETER_BYTES: usize = 4 << 20;
 
 /// A statement, with its parameters as a stream of one row if they have been bound.
 #[derive(Message)]

@@ -43,6 +43,8 @@ pub struct Room {
     memory: Arc<Memory>,
     /// Whether the table of the stream that has this copy is locked.
     is_locked: Arc<dyn Fn() -> bool + Send + Sync>,
+    /// Fails if the user of that stream has lost the right to be here.
+    check_rights: Arc<dyn Fn() -> Result<()> + Send + Sync>,
 }
 
 /// A request's body, on its way past tonic.
@@ -68,7 +70,13 @@ impl Room {
             window_bytes,
             memory,
             is_locked: Arc::new(|| false),
+            check_rights: Arc::new(|| Ok(())),
         }
+    }
+
+    /// A message gives its turn up at once if `check_rights` fails when it comes.
+    pub fn while_allowed(self, check_rights: impl Fn() -> Result<()> + Send + Sync + 'static) -> Self {
+        Self { check_rights: Arc::new(check_rights), ..self }
     }
 
     /// Waits until a message may take `bytes` more, for as long as the turn is kept.
@@ -77,6 +85,7 @@ impl Room {
             return Ok(None);
         }
         let turn = lanes.turn_for_table(bytes, &*self.is_locked).await;
+        (self.check_rights)()?;
         if bytes > lanes.lane_bytes {
             self.memory.wait_for(bytes, Mark::Statements, "so large a batch").await?;
         }

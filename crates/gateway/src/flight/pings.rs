@@ -2,7 +2,7 @@
 //!
 //! A subscriber that answers needs little history held for it; one that has gone silent keeps what it needs to resume.
 //! Missing an answer therefore costs only history. The server library sends the pings but doesn't report the answers,
-//! so the frames' headers are read here.
+//! so the frames' headers are read here. So are those that start calls, of which a stranger may have only a few.
 
 use std::time::Duration;
 
@@ -13,20 +13,22 @@ pub const PERIOD: Duration = Duration::from_millis(500);
 /// Ending a connection is another matter: a client that is only paused, or slow, should survive.
 pub const TIMEOUT: Duration = Duration::from_secs(180);
 
-// RFC 9113, sections 3.4, 4.1 and 6.7.
+// RFC 9113, sections 3.4, 4.1, 6.2 and 6.7.
 const PREFACE_BYTES: usize = 24;
 const HEADER_BYTES: usize = 9;
+const HEADERS_TYPE: u8 = 0x1;
 const PING_TYPE: u8 = 0x6;
 const ACK_FLAG: u8 = 0x1;
 
-/// Confirms the socket's contact at each answer.
+/// Confirms the socket's contact at each answer, and counts its calls.
 pub fn watch(socket: Socket) -> Socket {
-    let contact = socket.guest.contact.clone();
+    let guest = socket.guest.clone();
     let mut frames = Frames::new();
     socket.observed_by(Box::new(move |bytes| {
         if frames.count_answers(bytes) > 0 {
-            contact.confirm();
+            guest.contact.confirm();
         }
+        guest.count_calls(std::mem::take(&mut frames.calls));
     }))
 }
 
@@ -36,11 +38,13 @@ struct Frames {
     skip_bytes: usize,
     /// As much of that header as has arrived.
     header: Vec<u8>,
+    /// How many have been started, and not yet counted.
+    calls: usize,
 }
 
 impl Frames {
     fn new() -> Self {
-        Self { skip_bytes: PREFACE_BYTES, header: Vec::with_capacity(HEADER_BYTES) }
+        Self { skip_bytes: PREFACE_BYTES, header: Vec::with_capacity(HEADER_BYTES), calls: 0 }
     }
 
     /// Moves past `bytes`, and says how many answers to pings they hold.
@@ -56,6 +60,7 @@ impl Frames {
             bytes = &bytes[taken..];
             if let [high, middle, low, kind, flags, _, _, _, _] = self.header[..] {
                 answers += usize::from(kind == PING_TYPE && flags & ACK_FLAG != 0);
+                self.calls += usize::from(kind == HEADERS_TYPE);
                 self.skip_bytes = u32::from_be_bytes([0, high, middle, low]) as usize;
                 self.header.clear();
             }

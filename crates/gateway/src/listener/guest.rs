@@ -1,6 +1,6 @@
 //! One connection's standing: a stranger, known, or ousted.
 //!
-//! Only a stranger can be ousted. Its place is free at once, and its next read or write fails.
+//! Only a stranger can be ousted, or a user who is gone. Its place is free at once, and its next read or write fails.
 
 use std::io;
 use std::net::SocketAddr;
@@ -14,14 +14,19 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::sync::OwnedSemaphorePermit;
-use tokio::time::Sleep;
+use tokio::time::{Instant, Sleep};
 
 use super::GREETING_TIME;
+use crate::access::Caller;
+
+/// How many calls a stranger may start at once. More are read once one of them has signed in.
+const MAX_STRANGER_CALLS: usize = 16;
 
 pub struct Guest {
     pub protocol: &'static str,
     pub client: SocketAddr,
     pub contact: node::Contact,
+    pub(super) arrived: Instant,
     /// Its socket, which is only ever looked at.
     socket: RawFd,
     standing: Mutex<Standing>,
@@ -29,9 +34,14 @@ pub struct Guest {
 }
 
 struct Standing {
-    known: bool,
+    /// Who signed in last. `None` for a stranger.
+    caller: Option<Caller>,
     /// `None` once it is ousted.
     place: Option<OwnedSemaphorePermit>,
+    /// `None` once it is known, or ousted.
+    place_among_strangers: Option<OwnedSemaphorePermit>,
+    calls: usize,
+    was_turned_down: bool,
 }
 
 impl Guest {
@@ -40,12 +50,20 @@ impl Guest {
         client: SocketAddr,
         socket: RawFd,
         place: OwnedSemaphorePermit,
+        place_among_strangers: OwnedSemaphorePermit,
     ) -> Arc<Self> {
-        let standing = Mutex::new(Standing { known: false, place: Some(place) });
+        let standing = Mutex::new(Standing {
+            caller: None,
+            place: Some(place),
+            place_among_strangers: Some(place_among_strangers),
+            calls: 0,
+            was_turned_down: false,
+        });
         Arc::new(Self {
             protocol,
             client,
             contact: node::Contact::default(),
+            arrived: Instant::now(),
             socket,
             standing,
             waker: AtomicWaker::new(),
@@ -53,7 +71,7 @@ impl Guest {
     }
 
     pub fn is_stranger(&self) -> bool {
-        !self.standing.lock().known
+        self.standing.lock().caller.is_none()
     }
 
     /// Whether the client has closed its end, for a task that is too busy to read. The socket must still be open.
@@ -67,55 +85,94 @@ impl Guest {
         unsafe { libc::poll(&raw mut asked, 1, 0) > 0 }
     }
 
-    /// Says that someone has signed in on this connection.
-    pub fn recognise(&self) {
-        self.standing.lock().known = true;
+    /// Says that `caller` has signed in on this connection.
+    pub fn recognise(&self, caller: &Caller) {
+        let mut standing = self.standing.lock();
+        standing.place_among_strangers = None;
+        if standing.caller.replace(caller.clone()).is_none() {
+            self.waker.wake();
+        }
+    }
+
+    /// Says that a call has failed to sign in.
+    pub fn turn_down(&self) {
+        self.standing.lock().was_turned_down = true;
         self.waker.wake();
     }
 
+    /// For a protocol in which a few bytes start a call, and many calls run at once.
+    pub fn count_calls(&self, calls: usize) {
+        self.standing.lock().calls += calls;
+    }
+
+    /// Waits while a stranger has started all the calls that it may, and fails if it has been turned down as well.
+    pub(super) fn poll_may_call(&self, context: &Context) -> Poll<io::Result<()>> {
+        self.waker.register(context.waker());
+        let standing = self.standing.lock();
+        if standing.caller.is_some() || standing.calls <= MAX_STRANGER_CALLS {
+            Poll::Ready(Ok(()))
+        } else if standing.was_turned_down || standing.place.is_none() {
+            Poll::Ready(Err(io::Error::new(io::ErrorKind::ConnectionAborted, "too many calls before signing in")))
+        } else {
+            Poll::Pending
+        }
+    }
+
+    /// Takes the place of a stranger.
     pub(super) fn oust(&self) -> Option<OwnedSemaphorePermit> {
+        self.oust_if(|caller| caller.is_none())
+    }
+
+    pub(super) fn oust_if(&self, is_unwanted: impl Fn(Option<&Caller>) -> bool) -> Option<OwnedSemaphorePermit> {
         let mut standing = self.standing.lock();
-        let place = if standing.known { None } else { standing.place.take() };
+        if !is_unwanted(standing.caller.as_ref()) {
+            return None;
+        }
+        standing.place_among_strangers = None;
         self.waker.wake();
-        place
+        standing.place.take()
     }
 }
 
 /// A guest's stream, which stops reading from a stranger that has sent its allowance.
 pub(super) struct Watched {
     stream: TcpStream,
-    /// `None` once it is known.
-    stranger: Option<Arc<Guest>>,
+    guest: Arc<Guest>,
     allowance_bytes: usize,
-    out_of_patience: Option<Pin<Box<Sleep>>>,
+    patience: Patience,
 }
 
 impl Watched {
     pub fn new(stream: TcpStream, guest: Arc<Guest>, allowance_bytes: usize) -> Self {
-        Self { stream, stranger: Some(guest), allowance_bytes, out_of_patience: None }
+        Self { stream, guest, allowance_bytes, patience: Patience::default() }
     }
 
-    /// Also has the task woken when the guest's standing changes.
-    fn check(&mut self, context: &Context) -> io::Result<()> {
-        let Some(guest) = &self.stranger else { return Ok(()) };
-        guest.waker.register(context.waker());
-        let standing = guest.standing.lock();
-        let (known, ousted) = (standing.known, standing.place.is_none());
-        drop(standing);
-        if ousted {
-            return Err(io::Error::new(io::ErrorKind::ConnectionAborted, "its place was needed before it signed in"));
+    /// Fails if the guest is ousted. Also has the task woken when its standing changes.
+    fn check(&self, context: &Context) -> io::Result<()> {
+        self.guest.waker.register(context.waker());
+        match self.guest.standing.lock().place {
+            Some(_) => Ok(()),
+            None => Err(io::Error::new(io::ErrorKind::ConnectionAborted, "its place was needed")),
         }
-        self.stranger.take_if(|_| known);
-        Ok(())
+    }
+}
+
+/// How long a stranger that is no longer read from is kept, in case what it has sent signs it in.
+#[derive(Default)]
+pub(super) struct Patience(Option<Pin<Box<Sleep>>>);
+
+impl Patience {
+    pub fn poll_end(&mut self, context: &mut Context) -> Poll<io::Result<()>> {
+        let sleep = self.0.get_or_insert_with(|| Box::pin(tokio::time::sleep(GREETING_TIME)));
+        sleep.as_mut().poll(context).map(|()| Err(io::ErrorKind::TimedOut.into()))
     }
 }
 
 impl AsyncRead for Watched {
     fn poll_read(mut self: Pin<&mut Self>, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
         self.check(context)?;
-        if self.stranger.is_some() && self.allowance_bytes == 0 {
-            let patience = self.out_of_patience.get_or_insert_with(|| Box::pin(tokio::time::sleep(GREETING_TIME)));
-            return patience.as_mut().poll(context).map(|()| Err(io::ErrorKind::TimedOut.into()));
+        if self.allowance_bytes == 0 && self.guest.is_stranger() {
+            return self.patience.poll_end(context);
         }
         let before = buffer.filled().len();
         ready!(Pin::new(&mut self.stream).poll_read(context, buffer))?;

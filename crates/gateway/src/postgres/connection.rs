@@ -100,6 +100,7 @@ impl Connection {
                 Ok(request) => self.answer(request).await,
                 Err(error) => Err(error),
             };
+            self.wire.end_turn();
             if let Err(error) = outcome {
                 if error.sqlstate == CONNECTION_FAILURE {
                     return Err(error);
@@ -159,6 +160,7 @@ impl Connection {
             return self.complete(format!("INSERT 0 {rows}"), true).await;
         }
         let _memory = self.gateway.memory_for(text)?;
+        self.wire.end_turn();
         let mut statements = self.parse_in_time(text)?.into_iter().peekable();
         if statements.peek().is_none() {
             self.wire.put(EmptyQueryResponse::new());

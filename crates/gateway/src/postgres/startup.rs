@@ -34,7 +34,7 @@ pub async fn serve(port: Arc<Port>, socket: Socket) {
     else {
         return;
     };
-    wire.guest().recognise();
+    wire.guest().recognise(&caller);
     let Ok(_place) = port.places.try_acquire() else {
         let message = format!("too many connections: this node allows {}", port.gateway.limits.connections);
         return refuse(wire, Error::new(TOO_MANY_CONNECTIONS, message)).await;

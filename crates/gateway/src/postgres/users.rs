@@ -42,6 +42,7 @@ impl Connection {
         if let Some(verifier) = verifier.filter(|_| own_password) {
             self.caller = Caller::new(name, &verifier);
             self.transaction.set_caller(self.caller.clone());
+            self.wire.guest().recognise(&self.caller);
         }
         Ok((*tag).to_owned())
     }

@@ -108,7 +108,7 @@ pub struct Wire {
     output: BytesMut,
     limit_bytes: usize,
     lanes: Option<Lanes>,
-    /// The turn of a long message that is arriving, and of the last one until the next is asked for.
+    /// The turn of a long message that is arriving, and of the last one until it is ended or the next is asked for.
     arriving: Option<Turn>,
     arrived: Option<Turn>,
 }
@@ -154,6 +154,11 @@ impl Wire {
     pub async fn frame(&mut self) -> Result<Frame> {
         let mut frame = self.frame_after(1).await?;
         Ok(Frame { tag: frame[0], body: Fields(frame.split_off(5)) })
+    }
+
+    /// Lets other long messages in. What is left of the last one must be charged for in some other way.
+    pub fn end_turn(&mut self) {
+        self.arrived = None;
     }
 
     /// The type of the next message, if it has begun to arrive.
@@ -279,13 +284,15 @@ fn report(severity: &str, error: &Error) -> Vec<(u8, String)> {
         (b'D', error.detail.as_deref()),
         (b'H', error.hint.as_deref()),
     ];
-    fields.into_iter().filter_map(|(code, text)| Some((code, text?.replace('\0', "\\0")))).collect()
+    // A message may quote a long statement, and nothing is charged for output that waits for its client.
+    let brief = |text: &str| text[..text.floor_char_boundary(BUFFER_BYTES)].replace('\0', "\\0");
+    fields.into_iter().filter_map(|(code, text)| Some((code, brief(text?)))).collect()
 }
 
 impl Frame {
     pub fn decode(self) -> Result<Request> {
         let mut body = self.body;
-        Ok(match self.tag {
+        let request = match self.tag {
             b'Q' => Request::Query(body.until_zero()?),
             b'P' => Request::Parse {
                 name: body.name()?,
@@ -308,12 +315,14 @@ impl Frame {
             b'H' => Request::Flush,
             b'S' => Request::Sync,
             b'X' => Request::Terminate,
-            b'd' => Request::CopyData(body.0),
+            b'd' => Request::CopyData(std::mem::take(&mut body.0)),
             b'c' => Request::CopyDone,
             b'f' => Request::CopyFail(body.text()?),
-            b'p' => Request::Password(body.0),
+            b'p' => Request::Password(std::mem::take(&mut body.0)),
             tag => return Err(violation(format!("there is no message of type {:?}", char::from(tag)))),
-        })
+        };
+        // Or a message that is cheap to run could be made long, and keep its turn and its memory for as long as it runs.
+        if body.0.is_empty() { Ok(request) } else { Err(violation("a message goes on after its last field")) }
     }
 }
 
@@ -407,6 +416,14 @@ mod tests {
     fn a_name_too_long_to_keep_is_refused() {
         let body = [&[b'n'; 1000][..], b"\0SELECT 1\0\0\0"].concat();
         assert_eq!(Frame { tag: b'P', body: Fields(body.into()) }.decode().unwrap_err().sqlstate, NAME_TOO_LONG);
+    }
+
+    #[test]
+    fn a_message_that_is_padded_is_refused() {
+        for (tag, body) in [(b'Q', &b"SUBSCRIBE t\0   "[..]), (b'E', b"\0\0\0\0\0   "), (b'H', b"   ")] {
+            let refusal = Frame { tag, body: Fields(body.into()) }.decode().unwrap_err();
+            assert_eq!(refusal.sqlstate, SqlState::PROTOCOL_VIOLATION);
+        }
     }
 
     proptest! {

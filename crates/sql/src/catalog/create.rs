@@ -22,7 +22,7 @@ const MAX_COLUMNS: usize = 1_600;
 
 impl Catalog {
     /// The name that `statement` creates, and whether it says `IF NOT EXISTS`.
-    pub(super) fn name_to_create(&self, statement: &ast::Statement) -> Result<(String, bool)> {
+    pub fn name_to_create(&self, statement: &ast::Statement) -> Result<(String, bool)> {
         match statement {
             ast::Statement::CreateTable(table) => Ok((relation_name(&table.name)?, table.if_not_exists)),
             ast::Statement::CreateView(view) => Ok((relation_name(&view.name)?, view.if_not_exists)),
