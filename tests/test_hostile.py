@@ -77,6 +77,20 @@ def test_lookups_and_subscriptions_go_on_beside_more_slow_queries_than_there_are
         eventually(lambda: quick.next() is not None and (50000,) in quick.contents)
 
 
+def test_long_lists_and_repeated_values_are_answered_or_refused_within_the_nodes_memory(node):
+    long_text = "CASE WHEN g = 1 THEN repeat('x', 100000) ELSE '' END"
+    times = " AND ".join(f"current_tick() > a + {n}" for n in range(26))
+    for query in [
+        f"SELECT num_nonnulls({','.join(['a'] * 100_000)}) FROM notes WHERE a = 1",
+        f"SELECT 1 FROM notes WHERE a = 1 GROUP BY ROLLUP ({','.join(['a'] * 5000)})",
+        f"EXPLAIN CREATE MATERIALIZED VIEW v AS SELECT a FROM notes WHERE {times}",
+        f"SELECT max(length(x)) FROM (SELECT max({long_text}) OVER () AS x FROM generate_series(1, 8000) g) s",
+    ]:
+        with contextlib.suppress(psycopg.Error):
+            node.sql(query)
+        assert node.sql("SELECT 1") == [(1,)], query[:80]
+
+
 def test_a_join_repeats_a_long_value_for_thousands_of_rows(node):
     for on in ["true", "l.b = n.b * 0 + 1", "l.s > n.s || l.a OR n.a > 0"]:
         query = f"SELECT sum(length(l.s)) FROM long l JOIN (SELECT * FROM notes WHERE a <= 300) n ON {on}"

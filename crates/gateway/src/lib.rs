@@ -56,7 +56,7 @@ pub struct Limits {
 impl Limits {
     /// The most connections that each port can take, if all three may have `sockets` between them.
     pub fn connections_within(sockets: usize) -> usize {
-        (sockets.saturating_sub(postgres::SPARE_CONNECTIONS) / 3).max(1)
+        (sockets.saturating_sub(postgres::SPARE_CONNECTIONS) / 3).saturating_sub(listener::CLOSING_SOCKETS).max(1)
     }
 }
 

@@ -31,6 +31,8 @@ use tokio_rustls::TlsAcceptor;
 pub const GREETING_TIME: Duration = Duration::from_secs(20);
 /// Enough for every subscriber of a lost node to reconnect at once.
 const BACKLOG: u32 = 4096;
+/// So many of a port's sockets may have lost their places and not yet be closed.
+pub const CLOSING_SOCKETS: usize = 32;
 /// A port takes one stranger for this much of the node's memory. One may hold a sixteenth of it, in buffers.
 const MEMORY_BYTES_PER_STRANGER: u64 = 2 << 20;
 const MIN_STRANGERS: usize = 64;
@@ -46,6 +48,7 @@ pub struct Listener {
     protocol: &'static str,
     listener: TcpListener,
     places: Arc<Semaphore>,
+    open_files: Arc<Semaphore>,
     connections: usize,
     /// The port is full for clients when only so many places are left.
     spare: usize,
@@ -93,6 +96,7 @@ impl Listener {
             protocol,
             listener,
             places: Arc::new(Semaphore::new(connections + spare)),
+            open_files: Arc::new(Semaphore::new(connections + spare + CLOSING_SOCKETS)),
             connections: connections + spare,
             spare,
             places_for_strangers: Arc::new(Semaphore::new(Semaphore::MAX_PERMITS)),
@@ -125,6 +129,7 @@ impl Listener {
     /// A connection is closed at once if all places belong to clients that have signed in.
     pub async fn accept(&mut self) -> Socket {
         loop {
+            let file = self.open_files.clone().acquire_owned().await.expect("the semaphore is never closed");
             match self.listener.accept().await {
                 Ok((stream, client)) => match self.place() {
                     Some(place) => {
@@ -132,7 +137,7 @@ impl Listener {
                         let guest = Guest::new(self.protocol, client, stream.as_raw_fd(), place, among_strangers);
                         self.guests.push(Arc::downgrade(&guest));
                         self.strangers.push_back(Arc::downgrade(&guest));
-                        let io = Box::new(Watched::new(tuned(stream), guest.clone(), self.stranger_bytes));
+                        let io = Box::new(Watched::new(tuned(stream), file, guest.clone(), self.stranger_bytes));
                         return Socket::new(io, guest);
                     }
                     None => tracing::debug!(protocol = self.protocol, %client, "too many connections"),

@@ -137,14 +137,16 @@ impl Guest {
 /// A guest's stream, which stops reading from a stranger that has sent its allowance.
 pub(super) struct Watched {
     stream: TcpStream,
+    /// Given back just after the stream is closed.
+    _file: OwnedSemaphorePermit,
     guest: Arc<Guest>,
     allowance_bytes: usize,
     patience: Patience,
 }
 
 impl Watched {
-    pub fn new(stream: TcpStream, guest: Arc<Guest>, allowance_bytes: usize) -> Self {
-        Self { stream, guest, allowance_bytes, patience: Patience::default() }
+    pub fn new(stream: TcpStream, file: OwnedSemaphorePermit, guest: Arc<Guest>, allowance_bytes: usize) -> Self {
+        Self { stream, _file: file, guest, allowance_bytes, patience: Patience::default() }
     }
 
     /// Fails if the guest is ousted. Also has the task woken when its standing changes.
