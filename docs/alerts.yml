@@ -3,10 +3,10 @@ groups:
   - name: deltrie
     rules:
       - alert: DeltrieStopped
-        expr: max(deltrie_ready) == 0
+        expr: (max(deltrie_ready) or vector(0)) == 0
         for: 30s
         labels: {severity: page}
-        annotations: {summary: "No node is committing ticks. Any node's console says what it waits for."}
+        annotations: {summary: "No node is committing ticks. If any is running, its console says what it waits for."}
       - alert: DeltrieDataOutOfReach
         expr: max(deltrie_shards_missing) > 0
         labels: {severity: page}

@@ -66,6 +66,20 @@ def test_up_remembers_that_one_copy_was_asked_for(tmp_path, port):
         Node(port).sql("CREATE TABLE t (a INTEGER); INSERT INTO t VALUES (1)")
 
 
+def test_up_remembers_its_credentials_memory_and_workers(tmp_path, port):
+    keys, data = tmp_path / "keys", tmp_path / "data"
+    assert deltrie("credentials", "--dir", keys, "--hosts", "127.0.0.1").returncode == 0
+    settings = ["--nodes", 1, "--copies", 1, "--workers", 7, "--memory", "600MiB", "--credentials", keys]
+    with up("--dir", data, "--port", port, *settings) as (process, _):
+        process.send_signal(signal.SIGINT)
+        assert process.wait() == 0
+    with up("--dir", data):
+        with pytest.raises(psycopg.OperationalError):
+            Node(port).connect()
+        (node,) = Node(port, credentials=keys).status()["nodes"]
+        assert (len(node["workers"]), node["memory_limit_bytes"]) == (7, 600 << 20)
+
+
 def test_status_prints_what_the_http_port_serves(cluster):
     status = json.loads(deltrie("status", "--at", cluster[1].address, "--json").stdout)
     assert status.keys() == cluster[1].status().keys()

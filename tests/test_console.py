@@ -186,6 +186,15 @@ def test_the_example_alerts_are_valid_and_name_only_metrics_that_exist(cluster):
     assert set(re.findall(r"deltrie_\w+", alerts.read_text())) <= served
 
 
+def test_the_example_alerts_page_when_no_node_answers(tmp_path):
+    require("promtool")
+    dead = [{"series": 'up{job="deltrie",instance="a"}', "values": "0x5"}]
+    pages = {"expr": 'count(ALERTS{severity="page",alertstate="firing"})', "eval_time": "3m"}
+    case = {"interval": "1m", "input_series": dead, "promql_expr_test": [pages | {"exp_samples": [{"value": 1}]}]}
+    (tmp_path / "test.yml").write_text(json.dumps({"rule_files": [str(ROOT / "docs/alerts.yml")], "tests": [case]}))
+    subprocess.run(["promtool", "test", "rules", tmp_path / "test.yml"], check=True)
+
+
 def test_the_log_can_be_lines_of_json(start_cluster):
     (node,) = start_cluster(nodes=1, flags=["--copies", 1, "--log-json"]).nodes
     node.sql("CREATE TABLE t (a INTEGER)")

@@ -1,5 +1,6 @@
 //! `deltrie up`: a cluster on this machine that runs until Ctrl-C, and comes back with its data on the same folder.
 
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
@@ -15,7 +16,7 @@ pub struct Arguments {
     /// How many nodes [default: 3, or as many as the folder had]
     #[arg(long, env = "DELTRIE_NODES", value_parser = clap::value_parser!(u16).range(1..))]
     nodes: Option<u16>,
-    /// Workers on each node [default: a share of the cores, up to 4]
+    /// Workers on each node [default: a share of the cores, up to 4, or what the folder was given]
     #[arg(long, env = "DELTRIE_WORKERS", value_parser = clap::value_parser!(u16).range(1..))]
     workers: Option<u16>,
     /// How many machines the nodes stand in for [default: one each]
@@ -30,29 +31,32 @@ pub struct Arguments {
     /// Copies of each shard [default: 3, or 2 on two machines, or what the folder was given]
     #[arg(long, env = "DELTRIE_COPIES", value_parser = clap::value_parser!(u32).range(1..))]
     copies: Option<u32>,
-    /// Each node's memory limit, such as 2GiB
+    /// Each node's memory limit, such as 2GiB [default: what the folder was given]
     #[arg(long, env = "DELTRIE_MEMORY")]
     memory: Option<Size>,
-    /// The folder made by `deltrie credentials`. Turns on TLS and passwords
+    /// The folder made by `deltrie credentials`. Turns on TLS and passwords [default: what the folder was given]
     #[arg(long, env = "DELTRIE_CREDENTIALS", value_name = "DIR")]
     credentials: Option<PathBuf>,
 }
 
-/// The shape of a folder's cluster. It is kept there, so that the same cluster comes back.
-#[derive(Serialize, Deserialize, Clone, Copy)]
+/// The shape and the settings of a folder's cluster. They are kept there, so that the same cluster comes back.
+#[derive(Serialize, Deserialize)]
 struct Roster {
     nodes: u16,
     machines: u16,
     port: u16,
     copies: Option<u32>,
+    workers: Option<u16>,
+    memory_bytes: Option<u64>,
+    credentials: Option<PathBuf>,
 }
 
 impl Roster {
     const FILE: &str = "cluster.json";
 
     fn choose(arguments: &Arguments) -> anyhow::Result<Self> {
-        let saved = std::fs::read(arguments.dir.join(Self::FILE)).ok();
-        let saved = saved.and_then(|bytes| serde_json::from_slice::<Self>(&bytes).ok());
+        let saved = Self::read(&arguments.dir)?;
+        let saved = saved.as_ref();
         let nodes = arguments.nodes.or(saved.map(|saved| saved.nodes)).unwrap_or(3);
         let port = arguments.port.or(saved.map(|saved| saved.port)).unwrap_or(USUAL_PORT);
         let same_size = saved.filter(|saved| saved.nodes == nodes);
@@ -65,7 +69,26 @@ impl Roster {
                 saved.port
             );
         }
-        Ok(Self { nodes, machines, port, copies: arguments.copies.or(saved.and_then(|saved| saved.copies)) })
+        let credentials = arguments.credentials.as_ref().map(std::path::absolute).transpose()?;
+        Ok(Self {
+            nodes,
+            machines,
+            port,
+            copies: arguments.copies.or(saved.and_then(|saved| saved.copies)),
+            workers: arguments.workers.or(saved.and_then(|saved| saved.workers)),
+            memory_bytes: arguments.memory.map(|size| size.bytes).or(saved.and_then(|saved| saved.memory_bytes)),
+            credentials: credentials.or(saved.and_then(|saved| saved.credentials.clone())),
+        })
+    }
+
+    /// A file that can't be read is an error, since the defaults would open a cluster that had passwords.
+    fn read(dir: &Path) -> anyhow::Result<Option<Self>> {
+        let path = dir.join(Self::FILE);
+        let advice = || format!("cannot read {}. Delete it, and give the cluster's flags again", path.display());
+        match std::fs::read(&path) {
+            Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => Ok(None),
+            bytes => serde_json::from_slice(&bytes.with_context(advice)?).with_context(advice),
+        }
     }
 
     fn save(&self, dir: &Path) -> anyhow::Result<()> {
@@ -81,13 +104,13 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let layout = Layout {
         dir: arguments.dir,
         nodes,
-        workers: arguments.workers.map_or((process::cores() / nodes).clamp(1, 4), usize::from),
+        workers: roster.workers.map_or((process::cores() / nodes).clamp(1, 4), usize::from),
         machines: roster.machines.into(),
         port: Some(roster.port),
         copies: roster.copies,
-        memory: arguments.memory,
+        memory: roster.memory_bytes.map(|bytes| Size { bytes }),
         cores: None,
-        credentials: arguments.credentials,
+        credentials: roster.credentials.clone(),
     };
     say!("Starting {nodes} node{} in {}", if nodes == 1 { "" } else { "s" }, layout.dir.display());
     if layout.machines == 1 && layout.copies != Some(1) {

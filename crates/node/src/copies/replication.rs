@@ -18,8 +18,15 @@ use crate::workers::Workers;
 const DISK_WATCH_PERIOD: Duration = Duration::from_millis(250);
 /// A tick that nothing hinders is logged within this long of the last, at any load.
 const TICK_DUE: Duration = Duration::from_millis(200);
-/// Files are still written and copied, a step at a time, while ticks stand still.
+/// Writing and copying files gives way to ticks for at most this long, and then goes on for as long.
 const MAX_GIVING_WAY: Duration = Duration::from_millis(500);
+
+/// How long a step may give way to ticks if it is due at `uptime`. Repairs, moves and drains all wait for files, so
+/// those get half of the time however slow ticks are.
+fn time_to_give_way(uptime: Duration) -> Duration {
+    let into_period_ms = uptime.as_millis() % (2 * MAX_GIVING_WAY).as_millis();
+    MAX_GIVING_WAY.saturating_sub(Duration::from_millis(into_period_ms as u64))
+}
 
 /// This node's replicas. Nothing else touches its store.
 pub struct Replication {
@@ -36,6 +43,7 @@ pub struct Replication {
     last_sync_micros: AtomicU64,
     /// When the last tick was logged.
     last_logged: watch::Sender<Instant>,
+    started: Instant,
 }
 
 impl Replication {
@@ -55,6 +63,7 @@ impl Replication {
             disk: Mutex::default(),
             last_sync_micros: AtomicU64::new(0),
             last_logged: watch::Sender::new(Instant::now()),
+            started: Instant::now(),
             network,
             workers,
             memory,
@@ -94,12 +103,13 @@ impl Replication {
     /// of a machine's cores and network for seconds, and every tick waits for every machine.
     pub(super) async fn give_way_to_ticks(&self) {
         let mut logged = self.last_logged.subscribe();
-        if logged.borrow_and_update().elapsed() > TICK_DUE {
+        let limit = time_to_give_way(self.started.elapsed());
+        if logged.borrow_and_update().elapsed() > TICK_DUE && !limit.is_zero() {
             tokio::select! {
                 biased;
                 // Until a generation's ticks begin, it is they that wait for the files.
                 _ = self.until(|progress| !progress.ticking) => {}
-                _ = tokio::time::timeout(MAX_GIVING_WAY, logged.changed()) => {}
+                _ = tokio::time::timeout(limit, logged.changed()) => {}
             }
         }
     }
@@ -148,5 +158,20 @@ impl Replication {
         let usage = self.disk_usage();
         let spare_bytes = usage.spare_bytes().saturating_sub(usage.reserve_bytes());
         self.control.set_space(memory, Space { used_bytes: usage.log_bytes + usage.snapshot_bytes, spare_bytes });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn files_are_written_at_half_speed_though_every_tick_is_overdue() {
+        let step = Duration::from_millis(5);
+        let mut uptime = Duration::ZERO;
+        for _ in 0..1000 {
+            uptime += time_to_give_way(uptime) + step;
+        }
+        assert!(uptime <= 2 * 1000 * step, "{uptime:?}");
     }
 }

@@ -1,0 +1,12 @@
+# `deltrie up` forgot its credentials
+
+**Showed as:** started again on the same folder with no flags, a cluster that had passwords served its data with none. It
+lost `--memory` and `--workers` too.
+
+**Cause:** the folder's `cluster.json` kept only the nodes, the machines, the port and the copies.
+
+**Fix:** it keeps those three as well. A file that can't be read is an error, and no longer means the defaults.
+
+**Test:** `test_up_remembers_its_credentials_memory_and_workers` in `tests/test_commands.py`.
+
+**Cost:** to drop the passwords on purpose, delete `cluster.json` and give the other flags again.
