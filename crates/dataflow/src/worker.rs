@@ -84,6 +84,8 @@ pub enum Event {
     /// its waits for other workers or the work with which it filled them. If any worker says that it
     /// `was_reopened`, what the views showed of `time` before that may have been wrong.
     Done { time: Time, cpu: Duration, was_reopened: bool },
+    /// Workers that run the same program differ on whether the plan has these. [`Event::Failed`] follows.
+    Disputed { arrangements: Vec<ArrangementId> },
     /// A peer's frame, the node's input or its plan was unusable. The worker only merges until the next `enter`.
     Failed { why: String },
 }
@@ -416,8 +418,12 @@ impl Worker {
             Progress::Moved => return Ok(true),
             Progress::Done(milestone) => milestone,
         };
-        if let Milestone::Opened { note, .. } = &milestone {
-            note.check_plan(rounds.links.me)?;
+        if let Milestone::Opened { note, .. } = &milestone
+            && let Err(fault) = note.check_plan(rounds.links.me)
+        {
+            let arrangements = note.disputed();
+            self.events.extend((!arrangements.is_empty()).then_some(Event::Disputed { arrangements }));
+            return Err(fault);
         }
         let shelf = &mut self.shelf;
         match (round.members.round, milestone) {
@@ -501,6 +507,7 @@ impl Worker {
             Some(Queued::Rebuild { since }) => {
                 note.saved_times = self.trailing.0.clone();
                 note.programs.insert(self.tuning.program);
+                note.planned_by = self.plan.arrangements().map(|(id, _)| (id, 1)).collect();
                 note.history_lost = self.hold.lost;
                 self.recovery.write(&mut note, self.time, since, shelf)?;
                 let rebuild = Round::new(RoundId::Rebuild, self.time, self.tuning);

@@ -1,6 +1,6 @@
 //! What happens at the edges: huge keys and fan-outs, overflow, holds, damaged frames and idle ticks.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
@@ -507,6 +507,29 @@ fn a_damaged_frame_fails_the_generation_and_finishes_no_tick() {
 }
 
 #[test]
+fn workers_that_plan_a_view_differently_name_it_unless_their_programs_differ() {
+    for odd_program in [0, 1] {
+        let (mut workers, mut views) = (Vec::new(), BTreeSet::new());
+        for (me, exchange) in (0..).zip(LocalExchange::connect(&[2], 1 << 16)) {
+            let mut plan = tables(DataType::Int64);
+            plan.derive(plan.get(LEFT).unwrap(), 1, None).unwrap();
+            views.insert(plan.derive(plan.get(LEFT).unwrap(), 1 + me as usize, Some(Reducer::Distinct)).unwrap());
+            let mut worker = Worker::new(Tuning { program: odd_program * u64::from(me), ..Tuning::default() });
+            worker.enter(Routes::even(2), WorkerId(me), Box::new(exchange), Time(1), Arc::new(plan));
+            worker.rebuild(Time(1));
+            workers.push(worker);
+        }
+        while workers.iter_mut().map(Worker::step).filter(|&step| step == Step::Busy).count() > 0 {}
+        let events = workers.iter_mut().flat_map(|worker| std::iter::from_fn(|| worker.poll()));
+        let named = events.flat_map(|event| match event {
+            Event::Disputed { arrangements } => arrangements,
+            _ => Vec::new(),
+        });
+        assert_eq!(BTreeSet::from_iter(named), if odd_program == 0 { views } else { BTreeSet::new() });
+    }
+}
+
+#[test]
 fn a_worker_whose_plan_differs_from_the_others_fails_alone_and_finishes_nothing() {
     let with_view = |key_columns| {
         let mut plan = tables(DataType::Int64);
@@ -529,7 +552,9 @@ fn a_worker_whose_plan_differs_from_the_others_fails_alone_and_finishes_nothing(
         while bench.workers.iter_mut().map(Worker::step).filter(|&step| step == Step::Busy).count() > 0 {}
         for (me, worker) in bench.workers.iter_mut().enumerate() {
             match &Vec::from_iter(std::iter::from_fn(|| worker.poll()))[..] {
-                [Event::Failed { why }] => assert!(me == 2 && why.contains("same build"), "{me}: {why}"),
+                [Event::Disputed { .. }, Event::Failed { why }] | [Event::Failed { why }] => {
+                    assert!(me == 2 && why.contains("same build"), "{me}: {why}");
+                }
                 events => assert!(me != 2 && !events.iter().any(|event| matches!(event, Event::Done { .. }))),
             }
         }

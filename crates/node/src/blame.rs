@@ -1,4 +1,5 @@
-//! Remembers which view was under way whenever this node aborted or a worker got stuck.
+//! Remembers which view was under way whenever this node aborted or a worker got stuck, and which it has planned
+//! differently from other nodes of the same build.
 //!
 //! The record is a file, so it outlives the process. The coordinator sets aside a view that is blamed more than once.
 //! A node that is killed from outside blames nothing.

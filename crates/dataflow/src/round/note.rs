@@ -47,6 +47,8 @@ pub(crate) struct Note {
     pub plans: BTreeMap<u64, BTreeSet<WorkerId>>,
     /// A generation's first note: the programs that the workers run.
     pub programs: BTreeSet<u64>,
+    /// A generation's first note: how many workers have each arrangement in their plan.
+    pub planned_by: BTreeMap<ArrangementId, usize>,
     /// A generation's first note: what the workers have of each view.
     pub holdings: BTreeMap<ArrangementId, Holdings>,
     /// A generation's first note: the latest time before which some worker has merged each arrangement's history.
@@ -85,6 +87,7 @@ impl Note {
         self.aliases.merge(other.aliases);
         other.plans.into_iter().for_each(|(plan, workers)| self.plans.entry(plan).or_default().extend(workers));
         self.programs.extend(other.programs);
+        merge_by(&mut self.planned_by, other.planned_by, usize::saturating_add);
         merge_by(&mut self.holdings, other.holdings, Holdings::merge);
         merge_by(&mut self.latest_since, other.latest_since, Ord::max);
         merge_by(&mut self.saved_times, other.saved_times, Ord::min);
@@ -107,6 +110,15 @@ impl Note {
             ))),
             _ => Ok(()),
         }
+    }
+
+    /// The arrangements that only some workers have planned, though all run one program. No restart would mend that.
+    pub fn disputed(&self) -> Vec<ArrangementId> {
+        if self.programs.len() != 1 {
+            return Vec::new();
+        }
+        let workers: usize = self.plans.values().map(BTreeSet::len).sum();
+        self.planned_by.iter().filter(|(_, planners)| **planners < workers).map(|(id, _)| *id).collect()
     }
 
     /// A note that says nothing takes no bytes.

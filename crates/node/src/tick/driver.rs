@@ -18,6 +18,7 @@ use super::action::{Action, Event};
 use super::intake::Intake;
 use super::recover::Readiness;
 use super::{Report, oldest_readable};
+use crate::blame::Causes;
 use crate::core::{Progress, Tenure};
 use crate::history::Timing;
 use crate::read::{self, ticks};
@@ -35,6 +36,7 @@ struct Run {
     readiness: Readiness,
     entered: Instant,
     has_reported_lost_chunks: bool,
+    has_blamed_disputed_view: bool,
     open: VecDeque<OpenTick>,
     /// When the last round ended, before which the next can't have begun.
     round_ended: Instant,
@@ -205,6 +207,7 @@ impl Driver {
             readiness: Readiness::default(),
             entered: now,
             has_reported_lost_chunks: false,
+            has_blamed_disputed_view: false,
             open: VecDeque::new(),
             round_ended: now,
             last_reopened: Time::MIN,
@@ -297,6 +300,15 @@ impl Driver {
         match report {
             Report::Trouble(trouble) => self.actions.push(Action::Trouble(generation, trouble)),
             Report::Worker(dataflow::Event::Failed { why }) => self.report_unfit(why),
+            // No tick can run, not even to drop the view, until it is set aside. All workers may say so, and count as one.
+            Report::Worker(dataflow::Event::Disputed { arrangements }) => {
+                if !std::mem::replace(&mut run.has_blamed_disputed_view, true) {
+                    let causes = Causes::default();
+                    causes.follow(&self.catalog);
+                    let oldest = arrangements.into_iter().filter_map(|id| causes.of(id)).min();
+                    self.actions.extend(oldest.map(Action::Blame));
+                }
+            }
             Report::Worker(dataflow::Event::Loaded) => run.readiness.worker_loaded(now),
             Report::Worker(dataflow::Event::Rebuilt) => {
                 if run.readiness.worker_rebuilt(self.workers) {

@@ -9,7 +9,7 @@ use super::{Catalog, Definition, Kind, RelationId};
 use crate::budget::Planning;
 use crate::{Error, Result, SqlState, under_way};
 
-const BLAMED: &str = "nodes kept crashing or getting stuck while they worked on it";
+const BLAMED: &str = "nodes kept crashing or getting stuck while they worked on it, or planned it differently";
 
 impl Catalog {
     /// The name of each relation that is set aside, and why it is.
