@@ -8,6 +8,7 @@ mod aggregate;
 mod array;
 mod call;
 mod conflict;
+mod constant;
 mod environment;
 mod expr;
 mod frame;
@@ -80,6 +81,8 @@ pub struct Binder<'a> {
     /// What `now()` is, if the statement is about to run.
     pub time: Option<Time>,
     pub asked_for_time: bool,
+    /// How many counts of rows or ends of series depend on `random()`. If any does, each run binds the statement anew.
+    pub drawn_constants: usize,
     /// Whether `ON CONFLICT` may change a key. Each row to insert is then followed by the row that it replaces, or NULLs.
     pub moves_keys: bool,
     /// The relations that the statement names itself.
@@ -101,6 +104,7 @@ impl<'a> Binder<'a> {
             parameters: None,
             time: None,
             asked_for_time: false,
+            drawn_constants: 0,
             moves_keys: false,
             named: BTreeSet::new(),
             ids: Ids::default(),

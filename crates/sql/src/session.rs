@@ -54,6 +54,7 @@ pub struct Prepared {
     /// With its parameters and the time unknown.
     bound: Bound,
     uses_now: bool,
+    draws_constants: bool,
     moves_keys: bool,
     parameter_types: Vec<DataType>,
     reads: Vec<Arc<Relation>>,
@@ -161,6 +162,7 @@ impl Session {
             reads: BTreeMap::from_iter(reads).into_values().collect(),
             named: binder.named.iter().filter_map(|id| catalog.by_id(*id)).cloned().collect(),
             uses_now: binder.asked_for_time,
+            draws_constants: binder.drawn_constants > 0,
             moves_keys: binder.moves_keys,
             parameter_types: parameter_types.into_iter().map(|decided| decided.unwrap_or(DataType::Utf8)).collect(),
             catalog: catalog.clone(),
@@ -258,7 +260,7 @@ impl Prepared {
     }
 
     fn with_values(&self, time: Option<Time>, parameters: &[ScalarValue]) -> Result<Bound> {
-        if self.parameter_types.is_empty() && !self.uses_now {
+        if self.parameter_types.is_empty() && !self.uses_now && !self.draws_constants {
             return Ok(self.bound.clone());
         }
         let mut binder = Binder::new(&self.catalog, Some(&self.state));

@@ -230,7 +230,11 @@ fn parse_standard(tokens: Vec<TokenWithSpan>) -> Result<ast::Statement> {
 /// Parses one expression, within the same bounds as a statement.
 pub fn parse_expression(text: &str) -> Result<ast::Expr> {
     let dialect = dialect::Bounded::for_tokens(text.len());
-    Planning::Statement.run(|| Ok(Parser::new(&dialect).try_with_sql(text)?.parse_expr()?))
+    Planning::Statement.run(|| {
+        let tokens = tokens::tokenize(text)?;
+        depth::check(&tokens)?;
+        Ok(Parser::new(&dialect).with_tokens_with_locations(tokens).parse_expr()?)
+    })
 }
 
 /// Parses a query that this crate wrote.

@@ -1,7 +1,10 @@
 //! Arrays, which are no type here: only lists of values for `ANY`, `ALL` and `unnest`.
 
-use arrow::array::Array;
-use arrow::datatypes::DataType;
+use std::sync::Arc;
+
+use arrow::array::{Array, ListArray, new_empty_array};
+use arrow::buffer::OffsetBuffer;
+use arrow::datatypes::{DataType, FieldRef};
 use datafusion::common::ScalarValue;
 
 use super::Binder;
@@ -49,6 +52,22 @@ impl Binder<'_> {
             _ => return Err(refusal()),
         };
         Ok(Items { items, item_type: DataType::Null })
+    }
+
+    /// A quoted literal that meets the result of `array_agg`.
+    pub(super) fn spelled_array(&mut self, text: &str, item: &FieldRef) -> Result<Scalar> {
+        let refusal = || Error::unsupported(format!("the array '{text:.100}'"));
+        let item_type = item.data_type();
+        let mut values = Vec::new();
+        for spelled in spelled_items(text).ok_or_else(refusal)? {
+            let value = self.decide(spelled, item_type)?;
+            // A decimal has the digits that it is written with, and must keep them.
+            let value = if value.data_type() == *item_type { Some(value) } else { build::narrowed(&value, item_type) };
+            values.push(value.as_ref().and_then(Scalar::as_literal).ok_or_else(refusal)?.clone());
+        }
+        let values = if values.is_empty() { new_empty_array(item_type) } else { ScalarValue::iter_to_array(values)? };
+        let list = ListArray::try_new(item.clone(), OffsetBuffer::from_lengths([values.len()]), values, None)?;
+        Ok(Scalar::Literal(ScalarValue::List(Arc::new(list))))
     }
 
     /// Each item is read as a parameter of the array's own type would be, whatever it is then compared with.

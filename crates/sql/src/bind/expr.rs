@@ -116,6 +116,7 @@ impl Binder<'_> {
         let is_decimal = matches!(data_type, DataType::Decimal128(..));
         match scalar.as_call() {
             Some((Op::Quoted(text), _)) if is_decimal => self.decide(numeric(text), data_type),
+            Some((Op::Quoted(text), _)) if let DataType::List(item) = data_type => self.spelled_array(text, item),
             Some((Op::Quoted(text), _)) => Evaluator::cast(&text.as_str().into(), data_type).map(Scalar::Literal),
             Some((Op::Numeral(text), _)) => approximate(text, data_type),
             // Materialize's `mz_now()` is a timestamp beside timestamps, and milliseconds elsewhere.

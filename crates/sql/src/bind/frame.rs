@@ -9,7 +9,7 @@ use datafusion::logical_expr::{Operator, WindowFrame, WindowFrameBound, WindowFr
 
 use super::{Binder, refuse};
 use crate::kernel::{Arithmetic, MICROS_PER_DAY};
-use crate::scalar::{Evaluator, Op, Scalar, build};
+use crate::scalar::{Evaluator, Scalar, build};
 use crate::tree::Direction;
 use crate::types::{self, Digits, INTERVAL, MAX_DIGITS};
 use crate::{Error, Result, SqlState, ast};
@@ -88,12 +88,9 @@ impl Binder<'_> {
 
     /// The value of an offset. One that is known only when the statement runs is zero until then.
     fn offset(&mut self, offset: Scalar) -> Result<ScalarValue> {
-        refuse(&[(!offset.columns().is_empty() || offset.is_volatile(), "a frame whose offset is not constant")])?;
+        refuse(&[(offset.is_volatile(), "a frame's offset that is not constant")])?;
         let zero = ScalarValue::new_zero(&offset.data_type())?;
-        if offset.any(&mut |part| matches!(part.as_call(), Some((Op::Now | Op::Parameter(_), _)))) {
-            return Ok(zero);
-        }
-        let value = Evaluator::constant(&offset)?;
+        let Some(value) = self.constant(&offset, "a frame's offset")? else { return Ok(zero) };
         if value.is_null() {
             return Err(Error::new(SqlState::new(b"22004"), "a frame's offset must not be null"));
         }

@@ -166,7 +166,9 @@ impl Binder<'_> {
             ("abs" | "sign" | "ceil" | "ceiling" | "floor" | "round" | "trunc", [value, places @ ..])
                 if places.len() < 2 =>
             {
-                let value = self.decide(value.clone(), &DataType::Float64)?;
+                // In PostgreSQL only a `NUMERIC` is rounded to places.
+                let guess = if places.is_empty() { DataType::Float64 } else { types::LOOSE_DECIMAL };
+                let value = self.decide(value.clone(), &guess)?;
                 self.rounding(name, value, places.first())
             }
             ("substr" | "substring", [text, start, length @ ..]) if length.len() < 2 => {
@@ -327,6 +329,14 @@ impl Binder<'_> {
             ("round" | "trunc", Some(places), _) => match self.implicit(places.clone(), &DataType::Int64)? {
                 Scalar::Literal(ScalarValue::Int64(Some(places @ -37..=37))) => {
                     round_exactly(name, value, places as i8)
+                }
+                null @ Scalar::Literal(ScalarValue::Int64(None)) => {
+                    Ok(build::cast(null, &build::digits(&value)?.data_type()))
+                }
+                // Until the statement runs, it is promised all the places that it has.
+                open if open.any(&mut |part| matches!(part.as_call(), Some((Op::Parameter(_), _)))) => {
+                    let scale = build::digits(&value)?.scale;
+                    round_exactly(name, value, scale as i8)
                 }
                 _ => Err(Error::unsupported(format!("{name}() to a number of places that is not a small literal"))),
             },

@@ -1,5 +1,7 @@
 //! `GROUP BY`. Several grouping sets are a union of one `Reduce` for each, with NULL for the keys that it lacks.
 
+use std::ops::ControlFlow;
+
 use arrow::datatypes::DataType;
 
 use super::function::arguments;
@@ -20,20 +22,30 @@ const MAX_SETS: usize = 64;
 pub type Sets = Vec<Vec<Scalar>>;
 
 impl Binder<'_> {
-    /// `None` if there is no `GROUP BY`.
+    /// `None` if there is no `GROUP BY`. `written` has the expression of each output that does not come from a `*`.
     pub(super) fn grouping_sets(
         &mut self,
         group_by: &ast::GroupByExpr,
         outputs: &[(String, Scalar)],
+        written: &[Option<&ast::Expr>],
     ) -> Result<Option<Sets>> {
         let listed = match group_by {
             ast::GroupByExpr::Expressions(listed, modifiers) if modifiers.is_empty() => listed,
             other => return Err(Error::unsupported(other)),
         };
         let mut sets = vec![Vec::new()];
+        let mut spellings = Vec::new();
+        let mut bind_key = |key: &ast::Expr| {
+            let bound = self.group_key(key, outputs)?;
+            if self.scope().has_sets {
+                let output = self.output_named_by(key, outputs)?;
+                spellings.push((bound.clone(), spelling(output.map_or(Some(key), |output| written[output]))));
+            }
+            Ok(bound)
+        };
         for item in listed {
             let mut bind = |lists: &[Vec<ast::Expr>]| -> Result<Sets> {
-                lists.iter().map(|list| list.iter().map(|key| self.group_key(key, outputs)).collect()).collect()
+                lists.iter().map(|list| list.iter().map(&mut bind_key).collect()).collect()
             };
             let choices = match without_parentheses(item) {
                 ast::Expr::GroupingSets(lists) => bind(lists)?,
@@ -44,11 +56,28 @@ impl Binder<'_> {
                     .iter()
                     .try_fold(vec![Vec::new()], |so_far, list| product(&so_far, &[list.clone(), Vec::new()]))?,
                 ast::Expr::Tuple(keys) => bind(std::slice::from_ref(keys))?,
-                key => vec![vec![self.group_key(key, outputs)?]],
+                key => vec![vec![bind_key(key)?]],
             };
             sets = product(&sets, &choices)?;
         }
+        // Keys are found by what they compute, so `a` and `+a` would be one, and never NULL apart.
+        let is_respelled = |(key, spelled): &(Scalar, _)| {
+            spellings.iter().find(|(other, _)| other == key).is_some_and(|(_, first)| first != spelled)
+        };
+        let are_alike = sets.len() > 1 && spellings.iter().any(is_respelled);
+        refuse(&[(are_alike, "among grouping sets, a key that is written in two ways")])?;
         Ok((!listed.is_empty()).then_some(sets))
+    }
+
+    /// The position of the output that a valid `key` stands for, if it is an output's name or number.
+    fn output_named_by(&mut self, key: &ast::Expr, outputs: &[(String, Scalar)]) -> Result<Option<usize>> {
+        Ok(match without_parentheses(key) {
+            ast::Expr::Identifier(name) if self.scope().find(None, &identifier(name))?.is_none() => {
+                outputs.iter().position(|(output, _)| *output == identifier(name))
+            }
+            number @ ast::Expr::Value(_) => number.to_string().parse().ok().and_then(|n: usize| n.checked_sub(1)),
+            _ => None,
+        })
     }
 
     /// A name means a column of the input before one of the output, and a number means one of the output.
@@ -176,13 +205,28 @@ impl Binder<'_> {
     }
 }
 
-/// `scalar`, with each key's column in the place of its expression.
+/// The form of a key, whatever its parentheses and however it names its columns. `None` is a column from a `*`.
+fn spelling(key: Option<&ast::Expr>) -> String {
+    let column = ast::Expr::Identifier("column".into());
+    let mut key = key.unwrap_or(&column).clone();
+    _ = ast::visit_expressions_mut(&mut key, |part| {
+        match part {
+            ast::Expr::Nested(inner) => *part = std::mem::replace(inner, column.clone()),
+            ast::Expr::Identifier(_) | ast::Expr::CompoundIdentifier(_) => part.clone_from(&column),
+            _ => {}
+        }
+        ControlFlow::<()>::Continue(())
+    });
+    key.to_string().to_lowercase()
+}
+
+/// `scalar`, with each key's column in the place of its expression. A literal stays one, as some arguments must.
 ///
 /// Binding cancels two `NOT`s and merges nested `AND`s or `OR`s, so a key may no longer be one part of what held it.
 /// It is found all the same if it is `in_every_set`, and so always equals its expression.
 fn in_terms_of(keys: &[(Column, Scalar)], in_every_set: bool, scalar: &Scalar) -> Scalar {
     scalar.rewrite(&|part| {
-        if let Some((column, _)) = keys.iter().find(|(_, key)| key == part) {
+        if let Some((column, _)) = keys.iter().find(|(_, key)| key == part && key.as_literal().is_none()) {
             return Some(column.scalar());
         }
         keys.iter().filter(|_| in_every_set).find_map(|(column, key)| match key.as_call()? {

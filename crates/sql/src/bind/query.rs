@@ -8,8 +8,8 @@ use datafusion::logical_expr::Operator;
 use super::scope::Scope;
 use super::select::Selection;
 use super::{Binder, Bound, check_size, refuse, refuse_foreign, syntax};
-use crate::scalar::{Column, Evaluator, Scalar, build};
-use crate::tree::{Aggregate, Aggregator, Branch, Direction, Order, Top, Tree, definitions};
+use crate::scalar::{Column, Scalar, build};
+use crate::tree::{Aggregate, Aggregator, Branch, Direction, Order, Top, Tree, definitions, with_used};
 use crate::{Error, Result, SqlState, ast, types};
 
 /// A query's body, and what is written around it.
@@ -99,7 +99,13 @@ impl Binder<'_> {
     /// As [`Self::query`], but leaves the types of quoted literals and `NULL`s to the caller.
     pub(super) fn selection(&mut self, query: &ast::Query) -> Result<Selection> {
         let clauses = QueryClauses::of(query)?;
-        self.under_with(clauses.with, |binder| binder.limited(&clauses))
+        let earlier = self.drawn_constants;
+        let selection = self.under_with(clauses.with, |binder| binder.limited(&clauses))?;
+        self.refuse_draws(earlier, || {
+            let outputs = selection.outputs.iter().map(|(_, output)| output);
+            !with_used(&selection.tree.free_columns(), outputs).is_subset(&selection.tree.columns())
+        })?;
+        Ok(selection)
     }
 
     fn limited(&mut self, clauses: &QueryClauses) -> Result<Selection> {
@@ -135,11 +141,9 @@ impl Binder<'_> {
         let Some(count) = count else { return Ok(None) };
         let count = self.within(Scope::default(), |binder| binder.expr(count))?;
         let count = build::cast(self.decide(count, &DataType::Int64)?, &DataType::Int64);
-        refuse(&[(!count.columns().is_empty() || count.uses_now(), "a LIMIT or OFFSET that is not constant")])?;
-        if count.as_literal().is_none() && self.session.is_some() && self.parameters.is_none() {
-            return Ok(Some(1));
-        }
-        let ScalarValue::Int64(Some(count)) = Evaluator::constant(&count)? else { return Ok(None) };
+        // Any count will do to settle the statement's types.
+        let Some(count) = self.constant(&count, "a LIMIT or OFFSET")? else { return Ok(Some(1)) };
+        let ScalarValue::Int64(Some(count)) = count else { return Ok(None) };
         let negative = || Error::new(SqlState::new(b"2201W"), "LIMIT and OFFSET must not be negative");
         count.try_into().map(Some).map_err(|_| negative())
     }

@@ -3,10 +3,12 @@
 use arrow::datatypes::DataType;
 
 use super::from::Source;
+use super::group::Sets;
 use super::naming::output_name;
 use super::scope::{Grouping, Scope, name_all, table_name};
+use super::subquery::take_dependents;
 use super::{Binder, Bound, alias_name, refuse, refuse_foreign, syntax};
-use crate::scalar::{Column, Scalar, build};
+use crate::scalar::{Column, Columns, Scalar, build};
 use crate::statement::identifier;
 use crate::tree::{Direction, JoinKind, Order, Tree};
 use crate::{Error, Result, SqlState, ast};
@@ -123,8 +125,14 @@ impl Binder<'_> {
             |key: &ast::Expr| matches!(key, ast::Expr::Rollup(_) | ast::Expr::Cube(_) | ast::Expr::GroupingSets(_));
         self.scope().has_sets = matches!(group_by, ast::GroupByExpr::Expressions(keys, _) if keys.iter().any(is_sets));
         (self.scope().grouping, self.scope().windows) = (Some(Grouping::default()), Some(Vec::new()));
+        let mut written = Vec::new();
         for item in items {
             self.add_outputs(item, &mut clauses.outputs)?;
+            let expr = match item {
+                ast::SelectItem::UnnamedExpr(expr) | ast::SelectItem::ExprWithAlias { expr, alias: _ } => Some(expr),
+                _ => None,
+            };
+            written.resize(clauses.outputs.len(), expr);
         }
         clauses.order = self.order_by(order_by, &clauses.outputs)?;
         if let Some(ast::Distinct::On(keys)) = distinct {
@@ -135,18 +143,31 @@ impl Binder<'_> {
         let (mut series, series_order) = self.scope().series.take().map(|rows| (rows.tree, rows.order)).unzip();
         let mut windows = self.scope().windows.take().unwrap_or_default();
         clauses.having = having.iter().map(|having| self.condition(having)).collect::<Result<_>>()?;
-        let grouping = self.scope().grouping.take().unwrap_or_default();
+        let mut grouping = self.scope().grouping.take().unwrap_or_default();
         let mut subqueries = std::mem::take(&mut self.scope().subqueries);
-        let sets = self.grouping_sets(group_by, &clauses.outputs)?;
+        let mut sets = self.grouping_sets(group_by, &clauses.outputs, &written)?;
+        let window_columns: Columns = windows.iter().map(|window| window.column.clone()).collect();
+        if series.as_ref().is_some_and(|series| !take_dependents(&mut subqueries, series.columns()).is_empty()) {
+            return Err(Error::new(SqlState::DATATYPE_MISMATCH, "a series can't be compared with a subquery"));
+        }
         let mut given_order = std::mem::take(&mut self.scope().order);
 
+        if let Some(sets) = sets.as_mut().filter(|sets| sets.len() > 1) {
+            tree = tree.map(self.constant_keys(sets, &mut grouping, &mut clauses)?);
+        }
         if sets.is_some() || !grouping.aggregates.is_empty() || !grouping.bits.is_empty() || having.is_some() {
             let scalars = clauses.scalars_mut().chain(windows.iter_mut().flat_map(|window| window.scalars_mut()));
             tree = self.group(tree, &sets.unwrap_or_else(|| vec![Vec::new()]), grouping, scalars, &mut subqueries)?;
             given_order.clear();
+            if !tree.free_columns().is_disjoint(&window_columns) {
+                return Err(Error::new(SqlState::GROUPING_ERROR, "windows are not allowed in GROUP BY"));
+            }
         }
+        // In `rank() OVER () IN (SELECT ...)` the subquery needs the rank.
+        let after_windows = take_dependents(&mut subqueries, window_columns);
         let tree = self.attach_around(tree, subqueries, std::mem::take(&mut clauses.having))?;
         let tree = windows.into_iter().fold(tree, |tree, window| self.add_window(tree, window, &given_order));
+        let tree = self.attach(tree, after_windows)?;
 
         // As in PostgreSQL, a series that no key of the sort needs comes after the sort, and so after DISTINCT ON.
         let is_distinct = distinct == Some(&ast::Distinct::Distinct);
@@ -166,6 +187,31 @@ impl Binder<'_> {
             order.extend(series_order.into_iter().flatten());
         }
         Ok(Selection { tree: late_series.into_iter().fold(tree, repeated), outputs, order })
+    }
+
+    /// Makes a column of each key that is a literal. It is NULL in the sets that lack it, but only where it is a whole
+    /// output or sort key: an equal literal inside an expression is something else.
+    fn constant_keys(
+        &mut self,
+        sets: &mut Sets,
+        grouping: &mut Grouping,
+        clauses: &mut Clauses,
+    ) -> Result<Vec<(Column, Scalar)>> {
+        let mut computed = Vec::new();
+        for key in sets.iter_mut().flatten().filter(|key| key.as_literal().is_some()) {
+            *key = self.column_for(key.clone(), "key", &Columns::new(), &mut computed).scalar();
+        }
+        for (column, literal) in &computed {
+            let is_key = |scalar: &&mut Scalar| {
+                *scalar == literal || scalar.as_text().is_some_and(|text| Some(text) == literal.as_text())
+            };
+            let outputs = Vec::from_iter(clauses.outputs.iter_mut().map(|(_, output)| output).filter(is_key));
+            refuse(&[(outputs.len() > 1, "among grouping sets, a constant key that equals several outputs")])?;
+            let sort_keys = clauses.order.iter_mut().map(|(key, _)| key).chain(&mut clauses.distinct_on);
+            let others = sort_keys.chain(grouping.bits.iter_mut().flat_map(|(_, args)| args)).filter(is_key);
+            outputs.into_iter().chain(others).for_each(|scalar| *scalar = column.scalar());
+        }
+        Ok(computed)
     }
 
     pub(super) fn add_outputs(&mut self, item: &ast::SelectItem, outputs: &mut Vec<(String, Scalar)>) -> Result<()> {

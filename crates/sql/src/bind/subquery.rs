@@ -53,6 +53,16 @@ impl Subquery {
     }
 }
 
+/// Takes out the subqueries that need any of `columns`, or that need a subquery which does.
+pub fn take_dependents(subqueries: &mut Vec<Subquery>, mut columns: Columns) -> Vec<Subquery> {
+    let is_dependent = |subquery: &mut Subquery| {
+        let is_dependent = !columns.is_empty() && !subquery.rows.tree.free_columns().is_disjoint(&columns);
+        columns.extend(is_dependent.then(|| subquery.column.clone()));
+        is_dependent
+    };
+    subqueries.extract_if(.., is_dependent).collect()
+}
+
 impl Binder<'_> {
     /// Applies a `WHERE` clause. Tests of subqueries among its conjuncts need no column: they are semi- and antijoins.
     pub(super) fn filter(&mut self, tree: Tree, clause: Option<&ast::Expr>) -> Result<Tree> {

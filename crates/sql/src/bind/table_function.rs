@@ -11,7 +11,7 @@ use super::function::{arguments, no_function};
 use super::scope::{Scope, name_all};
 use super::{Binder, Bound, refuse};
 use crate::kernel::Arithmetic::{Add, Multiply, Subtract};
-use crate::scalar::{Evaluator, Op, Scalar, build};
+use crate::scalar::{Scalar, build};
 use crate::tree::{Branch, Direction, JoinKind, Origin, Tree};
 use crate::types::{self, INTERVAL};
 use crate::{Error, Kind, Result, SqlState, ast};
@@ -41,7 +41,9 @@ impl Binder<'_> {
 
     /// A series in a select list, which repeats each row once for each of its values.
     pub(super) fn listed_series(&mut self, args: &[ast::FunctionArg]) -> Result<Scalar> {
+        let earlier = self.drawn_constants;
         let series = self.table_function("generate_series", args)?;
+        self.refuse_draws(earlier, || true)?;
         let value = series.outputs[0].1.scalar();
         let scope = self.scope();
         let misplaced = scope.windows.is_none() || scope.grouping.is_none() || scope.series.replace(series).is_some();
@@ -89,14 +91,10 @@ impl Binder<'_> {
             args = self.unify("generate_series", args)?;
         }
         let data_type = args[0].data_type();
-        refuse(&[(args.iter().any(|arg| !arg.columns().is_empty()), "generate_series() of columns")])?;
-        let is_open =
-            |arg: &Scalar| arg.any(&mut |part| matches!(part.as_call(), Some((Op::Now | Op::Parameter(_), _))));
-        if args.iter().any(is_open) {
-            refuse(&[(self.session.is_none(), "generate_series() of now() in a view")])?;
+        let values = args.iter().take(3).map(|arg| self.constant(arg, "generate_series()"));
+        let Some(values) = values.collect::<Result<Vec<_>>>()?.into_iter().collect::<Option<Vec<_>>>() else {
             return Ok(self.column_of(&data_type, Vec::new()));
-        }
-        let values = args.iter().take(3).map(Evaluator::constant).collect::<Result<Vec<_>>>()?;
+        };
         let (step, zero) =
             (Scalar::Literal(values[2].clone()), Scalar::Literal(ScalarValue::new_zero(&args[2].data_type())?));
         let holds = |a: &Scalar, operator, b: &Scalar| {

@@ -64,9 +64,7 @@ impl Binder<'_> {
                 self.call(name, vec![today, start.clone()])?
             }
             ("age", [end, start]) => {
-                let end =
-                    if start.data_type() == TIMESTAMP { self.decide(end.clone(), &TIMESTAMP)? } else { end.clone() };
-                let end = self.instant(&end)?;
+                let end = self.instant_beside(end, start)?;
                 let start = self.decide(start.clone(), &end.data_type())?;
                 build::kernel(Kernel::Age, vec![end, self.instant(&start)?], INTERVAL)
             }
@@ -143,6 +141,13 @@ impl Binder<'_> {
         if value.data_type() == TIMESTAMP { Ok(value.clone()) } else { self.implicit(value.clone(), &timestamptz()) }
     }
 
+    /// As [`Self::instant`], but a value whose type is open has no zone if `other` has none.
+    fn instant_beside(&mut self, value: &Scalar, other: &Scalar) -> Result<Scalar> {
+        let value =
+            if other.data_type() == TIMESTAMP { self.decide(value.clone(), &TIMESTAMP)? } else { value.clone() };
+        self.instant(&value)
+    }
+
     /// The year before 1 is -1 here, and 0 to DataFusion.
     fn date_of(&mut self, year: &Scalar, month: &Scalar, day: &Scalar) -> Result<Scalar> {
         let mut whole = |field: &Scalar| self.implicit(field.clone(), &DataType::Int32);
@@ -181,7 +186,8 @@ impl Binder<'_> {
 
     /// The latest time not after `value` that is a whole number of strides from `origin`.
     pub(super) fn bucket(&mut self, stride: &Scalar, value: &Scalar, origin: Scalar) -> Result<Scalar> {
-        let (length, value) = (self.stride_micros(stride)?, self.instant(value)?);
+        let length = self.stride_micros(stride)?;
+        let value = self.instant_beside(value, &origin)?;
         let origin = self.decide(origin, &value.data_type())?;
         let value =
             build::cast(value.clone(), &types::common(&value.data_type(), &origin.data_type()).unwrap_or(TIMESTAMP));

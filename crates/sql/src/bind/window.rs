@@ -19,7 +19,7 @@ use crate::{Error, Result, SqlState, ast, types};
 
 /// A window function whose column expressions use, and which is not computed yet.
 pub struct Windowed {
-    column: Column,
+    pub column: Column,
     computation: Computation,
     args: Vec<Scalar>,
     over: Over,

@@ -59,7 +59,11 @@ impl Offer {
         let deferred = rows.filters.iter().filter(|filter| !self.has(filter)).flat_map(Scalar::columns);
         let holds =
             |position| self.key.contains(&position) || self.values.as_ref().is_none_or(|v| v.contains(&position));
-        self.filters.iter().all(|text| rows.filters.iter().any(|filter| describe(filter) == *text))
+        // A filter that is put off can't keep a row from one that fails on it.
+        let fails_early = rows.filters.iter().any(|filter| filter.can_fail() && self.has(filter))
+            && !rows.filters.iter().all(|filter| self.has(filter));
+        !fails_early
+            && self.filters.iter().all(|text| rows.filters.iter().any(|filter| describe(filter) == *text))
             && used.iter().copied().chain(deferred.map(|column| column.id)).all(holds)
     }
 }

@@ -69,10 +69,13 @@ fn ends_an_operand(token: &Token) -> bool {
 }
 
 /// The parser limits nesting, but not `a + b + c + ...`, whose tree is as deep as the chain is long, with the tree of
-/// `a` below all of it.
+/// `a` below all of it. Nor does it limit the nesting of types, which it follows down before it finds that a parenthesis
+/// is never closed.
 pub fn check(tokens: &[TokenWithSpan]) -> Result<()> {
-    let (mut enclosing, mut group, mut unions) = (Vec::new(), Group::default(), 0);
+    let (mut enclosing, mut group, mut unions) = (Vec::<Group>::new(), Group::default(), 0);
     let mut follows_operand = false;
+    // What the enclosing groups will add to the depth of this one.
+    let mut depth_above = 0;
     for token in tokens {
         let keyword = if let Token::Word(word) = &token.token { word.keyword } else { Keyword::NoKeyword };
         let mut is_connective = matches!(keyword, Keyword::AND | Keyword::OR) && follows_operand && group.cases == 0;
@@ -90,9 +93,13 @@ pub fn check(tokens: &[TokenWithSpan]) -> Result<()> {
         follows_operand = ends_an_operand(&token.token);
         match &token.token {
             _ if is_connective => (group.chain, group.inner, group.is_joined) = (0, 0, true),
-            Token::LParen | Token::LBracket | Token::LBrace => enclosing.push(std::mem::take(&mut group)),
+            Token::LParen | Token::LBracket | Token::LBrace => {
+                depth_above += group.chain + 1;
+                enclosing.push(std::mem::take(&mut group));
+            }
             Token::RParen | Token::RBracket | Token::RBrace => {
-                let closed = std::mem::replace(&mut group, enclosing.pop().unwrap_or_default());
+                let outer = enclosing.pop().inspect(|outer| depth_above -= outer.chain + 1);
+                let closed = std::mem::replace(&mut group, outer.unwrap_or_default());
                 (group.chain, group.inner) =
                     (group.chain + 1, group.inner.max(closed.depth + usize::from(closed.is_joined)));
             }
@@ -103,7 +110,7 @@ pub fn check(tokens: &[TokenWithSpan]) -> Result<()> {
             _ => group.chain += 1,
         }
         group.depth = group.depth.max(group.chain + group.inner);
-        if group.depth + unions > MAX_CHAIN_TOKENS {
+        if depth_above + group.depth + unions > MAX_CHAIN_TOKENS {
             return Err(Error::new(SqlState::LIMIT_EXCEEDED, "the statement has too long a chain of operators")
                 .with_hint("Use IN (...) for a long list of alternatives, and VALUES for many rows."));
         }

@@ -11,7 +11,7 @@ use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::Token;
 
-use crate::ast::{BinaryOperator, Expr, TrimWhereField, UnaryOperator};
+use crate::ast::{BinaryOperator, DataType, Expr, TrimWhereField, UnaryOperator};
 use crate::budget;
 
 const POSTGRES: PostgreSqlDialect = PostgreSqlDialect {};
@@ -72,6 +72,26 @@ fn prefix_operator(token: &Token) -> Option<(UnaryOperator, Precedence)> {
 fn is_at_isnull(parser: &Parser) -> bool {
     let next = &parser.peek_token_ref().token;
     matches!(next, Token::Word(word) if word.quote_style.is_none() && word.value.eq_ignore_ascii_case("isnull"))
+}
+
+/// Whether the next word is a column that has a type's name. The parser itself reads `interval + grace` as
+/// `INTERVAL (+grace)`, and `text "Body"` as `TEXT 'Body'`.
+fn is_at_column_named_like_a_type(parser: &Parser) -> bool {
+    let first @ Token::Word(word) = &parser.peek_token_ref().token else { return false };
+    match &parser.peek_nth_token_ref(1).token {
+        Token::Word(alias) if alias.quote_style.is_some() => {
+            let data_type = Parser::new(&POSTGRES).with_tokens(vec![first.clone()]).parse_data_type();
+            data_type.is_ok_and(|data_type| !matches!(data_type, DataType::Custom(..)))
+        }
+        Token::SingleQuotedString(_)
+        | Token::EscapedStringLiteral(_)
+        | Token::UnicodeStringLiteral(_)
+        | Token::DollarQuotedString(_)
+        | Token::Placeholder(_)
+        | Token::Number(..)
+        | Token::LParen => false,
+        _ => word.keyword == Keyword::INTERVAL,
+    }
 }
 
 type Lists = Vec<Vec<Expr>>;
@@ -172,6 +192,9 @@ impl Dialect for Bounded {
             parser.advance_token();
             let operand = parser.parse_subexpr(self.prec_value(precedence));
             return Some(operand.map(|operand| Expr::UnaryOp { op, expr: Box::new(operand) }));
+        }
+        if is_at_column_named_like_a_type(parser) {
+            return Some(parser.parse_identifier().map(Expr::Identifier));
         }
         if parser.parse_keyword_with_tokens(Keyword::TRIM, &[Token::LParen]) {
             return Some(parse_trim(parser));

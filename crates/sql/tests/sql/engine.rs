@@ -127,7 +127,7 @@ impl Engine {
         }
     }
 
-    fn run_prepared(&mut self, prepared: &Prepared, parameters: &[ScalarValue]) -> Result<Rows> {
+    pub fn run_prepared(&mut self, prepared: &Prepared, parameters: &[ScalarValue]) -> Result<Rows> {
         let source = prepared.needs_source().then(|| self.contents(prepared));
         let Some(table) = prepared.target() else {
             let batches = async { prepared.query(source, parameters).await?.try_collect::<Vec<_>>().await };

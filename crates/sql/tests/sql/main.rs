@@ -1,6 +1,7 @@
 //! SQL from text to answers, on workers in this process.
 
 mod answers;
+mod binding;
 mod catalog;
 mod clauses;
 mod engine;
