@@ -9,6 +9,7 @@
 
 mod functions;
 mod limits;
+mod names;
 mod plan;
 mod rewrite;
 mod system;

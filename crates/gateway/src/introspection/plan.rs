@@ -20,7 +20,7 @@ use node::Time;
 use sql::budget::{Kept, Planning, aside};
 use sql::{Environment, Error, Prepared, Result, RowStream, Scan, SignedStream, Source, ast};
 
-use super::{Context, functions, limits, parts, rewrite};
+use super::{Context, functions, limits, names, parts, rewrite};
 
 pub struct Plan {
     planned: Planned,
@@ -48,6 +48,7 @@ impl Context {
         declared: &[Option<DataType>],
         parameters: &[ScalarValue],
     ) -> Result<Plan> {
+        let query = &Planning::Statement.run(|| names::shown(query))?;
         let context = Arc::new(self);
         let (state, memory) = context.state()?;
         let functions = functions::of(context.clone()).map(|function| (function.name().to_owned(), function));
@@ -146,6 +147,7 @@ async fn tables_in(query: &ast::Query, state: &SessionState) -> BTreeMap<Vec<Str
 
 async fn table(name: &ast::ObjectName, state: &SessionState) -> Result<Arc<dyn TableProvider>> {
     let is_empty = parts(name).last().is_some_and(|name| rewrite::ALWAYS_EMPTY.contains(&name.as_str()));
+    let name = Vec::from_iter(parts(name).iter().map(|part| sql::quote_identifier(part))).join(".");
     let ast::Expr::Subquery(all) = rewrite::parse(format!("(SELECT * FROM {name} WHERE {})", !is_empty))? else {
         return Err(Error::internal("a table's rows are no query"));
     };

@@ -2,6 +2,8 @@
 //!
 //! Most of what it can't plan concerns things that Deltrie does not have, such as triggers and sequences. A `SELECT`
 //! from one of their tables has no rows whatever else it says, so it is replaced without being understood.
+//!
+//! No part of a query is printed and parsed again. The printer does not escape all quotes, so a value could become SQL.
 
 use std::collections::{HashMap, HashSet};
 use std::ops::ControlFlow;
@@ -102,23 +104,23 @@ impl Rewriter<'_> {
         let value = literal(self.parameters.get(index).unwrap_or(&ScalarValue::Null))?;
         *expression = match self.declared.get(index) {
             Some(Some(scalar)) if !scalar.is_nested() => {
-                parse(format!("CAST({value} AS {})", postgres_type(scalar).name()))?
+                fill(format!("CAST($1 AS {})", postgres_type(scalar).name()), &[&value])?
             }
-            _ => parse(value)?,
+            _ => value,
         };
         Ok(())
     }
 }
 
-fn literal(value: &ScalarValue) -> Result<String> {
+fn literal(value: &ScalarValue) -> Result<Expr> {
     Ok(match value {
-        _ if value.is_null() => "NULL".into(),
+        _ if value.is_null() => Expr::value(ast::Value::Null),
         ScalarValue::List(list) => {
             let items =
                 (0..list.values().len()).map(|item| literal(&ScalarValue::try_from_array(list.values(), item)?));
-            format!("ARRAY[{}]", items.collect::<Result<Vec<_>>>()?.join(", "))
+            Expr::Array(ast::Array { elem: items.collect::<Result<_>>()?, named: true })
         }
-        _ => format!("'{}'", value.to_string().replace('\'', "''")),
+        _ => Expr::value(ast::Value::SingleQuotedString(value.to_string())),
     })
 }
 
@@ -200,7 +202,7 @@ fn ungrouped() -> ast::GroupByExpr {
     ast::GroupByExpr::Expressions(Vec::new(), Vec::new())
 }
 
-fn column_name(expression: &Expr) -> String {
+pub fn column_name(expression: &Expr) -> String {
     match expression {
         Expr::Identifier(word) => identifier(word),
         Expr::CompoundIdentifier(words) => words.last().map(identifier).unwrap_or_default(),
@@ -235,25 +237,26 @@ fn simplified(expression: &Expr) -> Option<Result<Expr>> {
         }
         // DataFusion can correlate a subquery anywhere only if it aggregates.
         Expr::Exists { subquery, negated } => {
-            let count = aggregated(subquery, |_| Some("count(*)".into()))?;
-            count.and_then(|count| parse(format!("({count} {} 0)", if *negated { "=" } else { ">" })))
+            let count = aggregated(subquery, |_| Some(parse("count(*)")))?;
+            count.and_then(|count| fill(if *negated { "($1 = 0)" } else { "($1 > 0)" }, &[&count]))
         }
         Expr::Subquery(query) => {
-            aggregated(query, |value| function_name(value).is_none().then(|| format!("max({value})")))?
+            aggregated(query, |value| function_name(value).is_none().then(|| fill("max($1)", &[value])))?
         }
         Expr::CompoundFieldAccess { root, access_chain } => match &access_chain[..] {
-            [ast::AccessExpr::Dot(Expr::Identifier(field))] => parse(format!("get_field({root}, '{}')", field.value)),
+            [ast::AccessExpr::Dot(Expr::Identifier(field))] => {
+                fill("get_field($1, $2)", &[root, &Expr::value(ast::Value::SingleQuotedString(field.value.clone()))])
+            }
             _ => return None,
         },
         Expr::Collate { expr, .. } => Ok(*expr.clone()),
         Expr::BinaryOp { left, op: BinaryOperator::PGCustomBinaryOperator(name), right } => {
-            parse(format!("({left}) {} ({right})", name.last()?))
+            let operator = name.last().filter(|name| name.chars().all(|each| "+-*/<>=~!@#%^&|".contains(each)))?;
+            fill(format!("($1) {operator} ($2)"), &[left, right])
         }
-        Expr::AnyOp { left, compare_op: BinaryOperator::Eq, right, .. } => in_array(left, "IN", right)?,
-        Expr::AllOp { left, compare_op: BinaryOperator::NotEq, right } => in_array(left, "NOT IN", right)?,
-        Expr::Cast { expr, data_type, .. } => {
-            cast(expr, data_type.to_string().to_lowercase().trim_start_matches("pg_catalog."))?
-        }
+        Expr::AnyOp { left, compare_op: BinaryOperator::Eq, right, .. } => in_array(left, false, right)?,
+        Expr::AllOp { left, compare_op: BinaryOperator::NotEq, right } => in_array(left, true, right)?,
+        Expr::Cast { expr, data_type, .. } => cast(expr, &type_name(data_type))?,
         Expr::Identifier(_) => parse(format!("\"{}\"()", function_name(expression)?)),
         Expr::Function(function) => call(&function_name(expression)?, &function.args)?,
         _ => return None,
@@ -272,7 +275,7 @@ fn is_null(expression: &Expr) -> bool {
 }
 
 /// A plain subquery of one column, with what `aggregate` makes of that column in its place.
-fn aggregated(query: &Query, aggregate: impl Fn(&Expr) -> Option<String>) -> Option<Result<Expr>> {
+fn aggregated(query: &Query, aggregate: impl Fn(&Expr) -> Option<Result<Expr>>) -> Option<Result<Expr>> {
     let mut query = Box::new(query.clone());
     let SetExpr::Select(select) = &mut *query.body else { return None };
     let [SelectItem::UnnamedExpr(value) | SelectItem::ExprWithAlias { expr: value, .. }] = &mut select.projection[..]
@@ -282,26 +285,40 @@ fn aggregated(query: &Query, aggregate: impl Fn(&Expr) -> Option<String>) -> Opt
     if query.limit_clause.is_some() || select.group_by != ungrouped() {
         return None;
     }
-    Some(parse(aggregate(value)?).map(|aggregate| *value = aggregate).map(|()| Expr::Subquery(query)))
+    Some(aggregate(value)?.map(|aggregate| *value = aggregate).map(|()| Expr::Subquery(query)))
 }
 
-fn in_array(value: &Expr, operator: &str, array: &Expr) -> Option<Result<Expr>> {
+fn in_array(value: &Expr, negated: bool, array: &Expr) -> Option<Result<Expr>> {
     let Expr::Array(ast::Array { elem: items, .. }) = array else { return None };
-    let items: Vec<_> = items.iter().map(Expr::to_string).collect();
-    (!items.is_empty()).then(|| parse(format!("({value}) {operator} ({})", items.join(", "))))
+    let expr = Box::new(Expr::Nested(Box::new(value.clone())));
+    (!items.is_empty()).then(|| Ok(Expr::InList { expr, list: items.clone(), negated }))
 }
 
 /// A name cast to `regclass` or `regtype` stands for its number, and a number is cast so as to be shown by name.
 fn cast(value: &Expr, data_type: &str) -> Option<Result<Expr>> {
-    let is_name = value.to_string().trim_start_matches("CAST(").starts_with(['\'', 'N']);
-    Some(parse(match data_type {
-        "regclass" | "regtype" if is_name => format!("to_{data_type}({value})"),
-        "regclass" => format!("regclass_name({value})"),
-        "regtype" => format!("format_type({value}, -1)"),
-        "oid" | "regproc" | "regnamespace" => format!("CAST({value} AS INT)"),
-        "name" | "\"char\"" | "varchar" => format!("CAST({value} AS TEXT)"),
+    let template = match data_type {
+        "regclass" if is_name(value) => "to_regclass($1)",
+        "regtype" if is_name(value) => "to_regtype($1)",
+        "regclass" => "regclass_name($1)",
+        "regtype" => "format_type($1, -1)",
+        "oid" | "regproc" | "regnamespace" => "CAST($1 AS INT)",
+        "name" | "\"char\"" | "varchar" => "CAST($1 AS TEXT)",
         _ => return None,
-    }))
+    };
+    Some(fill(template, &[value]))
+}
+
+/// Whether `value` is, or starts with, a quoted text, a parameter or NULL.
+pub fn is_name(value: &Expr) -> bool {
+    match value {
+        Expr::Cast { expr, .. } | Expr::Nested(expr) | Expr::BinaryOp { left: expr, .. } => is_name(expr),
+        Expr::Value(literal) => !matches!(literal.value, ast::Value::Number(..)),
+        _ => false,
+    }
+}
+
+pub fn type_name(data_type: &ast::DataType) -> String {
+    data_type.to_string().to_lowercase().trim_start_matches("pg_catalog.").to_owned()
 }
 
 fn call(name: &str, arguments: &ast::FunctionArguments) -> Option<Result<Expr>> {
@@ -311,21 +328,40 @@ fn call(name: &str, arguments: &ast::FunctionArguments) -> Option<Result<Expr>> 
         }
         ("array", ast::FunctionArguments::Subquery(_)) => parse("CAST(ARRAY[] AS TEXT[])"),
         ("_pg_expandarray", ast::FunctionArguments::List(list)) => {
-            let array = list.args.first()?;
-            parse(format!("named_struct('x', unnest({array}), 'n', generate_subscripts({array}, 1) + 1)"))
+            fill("named_struct('x', unnest($1), 'n', generate_subscripts($1, 1) + 1)", &[first_argument(list)?])
         }
         // Only an index's columns are asked about, and they count from 0.
         ("generate_subscripts", ast::FunctionArguments::List(list)) => {
-            parse(format!("unnest(range(0, CAST(array_length({}) AS BIGINT)))", list.args.first()?))
+            fill("unnest(range(0, CAST(array_length($1) AS BIGINT)))", &[first_argument(list)?])
         }
         _ => return None,
     })
+}
+
+fn first_argument(list: &ast::FunctionArgumentList) -> Option<&Expr> {
+    let ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(first)) = list.args.first()? else { return None };
+    Some(first)
+}
+
+/// The expression `template`, with `parts` in the places of `$1`, `$2` and so on.
+pub fn fill(template: impl AsRef<str>, parts: &[&Expr]) -> Result<Expr> {
+    let mut filled = parse(template)?;
+    // This visits an expression after what is inside it, and so never looks into a part.
+    _ = ast::visit_expressions_mut(&mut filled, |expression| {
+        if let Expr::Value(ast::ValueWithSpan { value: ast::Value::Placeholder(name), .. }) = expression
+            && let Some((_, &part)) = (1..).zip(parts).find(|(number, _)| *name == format!("${number}"))
+        {
+            expression.clone_from(part);
+        }
+        ControlFlow::<()>::Continue(())
+    });
+    Ok(filled)
 }
 
 pub fn parse(text: impl AsRef<str>) -> Result<Expr> {
     sql::parse_expression(text.as_ref())
 }
 
-fn flow(outcome: Result<()>) -> ControlFlow<Error> {
+pub fn flow(outcome: Result<()>) -> ControlFlow<Error> {
     outcome.map_or_else(ControlFlow::Break, ControlFlow::Continue)
 }
