@@ -20,7 +20,7 @@ def test_a_parameter_never_becomes_sql(db, text):
 
 
 def test_a_relation_or_a_type_is_shown_by_name_and_compared_by_number(db):
-    db.execute("CREATE TABLE orders (id INT)")
+    db.execute('CREATE TABLE orders (id INT); CREATE TABLE "Mixed" (id INT)')
     for query, expected in {
         "SELECT to_regclass('orders')": "orders",
         "SELECT to_regclass('public.orders')::text": "orders",
@@ -29,6 +29,8 @@ def test_a_relation_or_a_type_is_shown_by_name_and_compared_by_number(db):
         "SELECT (SELECT to_regclass('orders'))": "orders",
         "SELECT 'in ' || to_regclass('orders')": "in orders",
         "SELECT to_regclass('orders')::text = 'orders'": True,
+        "SELECT CASE WHEN true THEN to_regclass('orders') END": "orders",
+        """SELECT to_regclass('"Mixed"')""": '"Mixed"',
         "SELECT to_regtype('int4')": "integer",
         "SELECT 'orders'::regclass FROM pg_class LIMIT 1": "orders",
         "SELECT 'int4'::regtype::text FROM pg_class LIMIT 1": "integer",

@@ -190,6 +190,7 @@ impl<'a> Simulation<'a> {
                     self.uncommitted[tick].done += 1;
                 }
                 Event::Failed { why } => panic!("{why}"),
+                Event::Disputed { arrangements } => panic!("the workers differ on {arrangements:?}"),
             }
         }
         step

@@ -53,7 +53,7 @@ const FUNCTIONS: &[(&[&str], DataType, Body)] = &[
     (&["format_type"], Utf8, format_type),
     (&["to_regtype"], Int32, |_, arguments| Some(type_named(text(arguments, 0)?)?.oid().to_string())),
     (&["to_regclass"], Int32, |context, arguments| with_class(context, arguments, |class| Some(class.oid.to_string()))),
-    (&["regclass_name"], Utf8, |context, arguments| with_class(context, arguments, |class| Some(class.name.clone()))),
+    (&["regclass_name"], Utf8, |context, arguments| with_class(context, arguments, |class| Some(spelled(&class.name)))),
     (&["pg_get_viewdef"], Utf8, |context, arguments| with_class(context, arguments, view_definition)),
     (&["pg_get_indexdef"], Utf8, |context, arguments| with_class(context, arguments, |class| index(class, arguments))),
     (&["pg_get_constraintdef"], Utf8, |context, arguments| {
@@ -176,6 +176,13 @@ fn with_class(
     let name = wanted.strip_prefix("public.").unwrap_or(wanted);
     let name = if name.starts_with('"') { name.trim_matches('"').to_owned() } else { name.to_lowercase() };
     classes(&context.catalog).iter().find(|class| Ok(class.oid) == wanted.parse() || class.name == name).and_then(then)
+}
+
+/// A name as it would be written in SQL.
+fn spelled(name: &str) -> String {
+    let is_plain =
+        |(at, each): (usize, char)| each.is_ascii_lowercase() || each == '_' || at > 0 && each.is_ascii_digit();
+    if name.char_indices().all(is_plain) { name.to_owned() } else { sql::quote_identifier(name) }
 }
 
 fn view_definition(class: &Class) -> Option<String> {

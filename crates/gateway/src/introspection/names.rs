@@ -58,6 +58,9 @@ fn namer(value: &Expr) -> Option<&'static str> {
     let kind = match value {
         Expr::Nested(inner) => return namer(inner),
         Expr::Cast { expr, data_type, .. } if is_name(expr) => type_name(data_type),
+        Expr::Case { conditions, else_result, .. } => {
+            return conditions.iter().map(|arm| &arm.result).chain(else_result.as_deref()).find_map(namer);
+        }
         Expr::Function(call) if function_name(value)? == "coalesce" => {
             let ast::FunctionArguments::List(list) = &call.args else { return None };
             return list.args.iter().find_map(|argument| match argument {

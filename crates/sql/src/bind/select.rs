@@ -147,7 +147,7 @@ impl Binder<'_> {
         let mut subqueries = std::mem::take(&mut self.scope().subqueries);
         let mut sets = self.grouping_sets(group_by, &clauses.outputs, &written)?;
         let window_columns: Columns = windows.iter().map(|window| window.column.clone()).collect();
-        if series.as_ref().is_some_and(|series| !take_dependents(&mut subqueries, series.columns()).is_empty()) {
+        if series.as_ref().is_some_and(|series| subqueries.iter().any(|each| each.needs_any(&series.columns()))) {
             return Err(Error::new(SqlState::DATATYPE_MISMATCH, "a series can't be compared with a subquery"));
         }
         let mut given_order = std::mem::take(&mut self.scope().order);

@@ -37,6 +37,10 @@ pub struct Test {
 }
 
 impl Subquery {
+    pub fn needs_any(&self, columns: &Columns) -> bool {
+        !self.rows.tree.free_columns().is_disjoint(columns)
+    }
+
     fn new(rows: Branch, column: Column, exists: bool) -> Self {
         Self { rows, user: column.scalar(), read_through: [column.clone()].into(), column, exists }
     }
@@ -53,10 +57,11 @@ impl Subquery {
     }
 }
 
-/// Takes out the subqueries that need any of `columns`, or that need a subquery which does.
+/// Takes out the subqueries that need any of `columns`, or may be spared by a test of them, or need a subquery that does.
 pub fn take_dependents(subqueries: &mut Vec<Subquery>, mut columns: Columns) -> Vec<Subquery> {
     let is_dependent = |subquery: &mut Subquery| {
-        let is_dependent = !columns.is_empty() && !subquery.rows.tree.free_columns().is_disjoint(&columns);
+        let is_dependent = !columns.is_empty()
+            && (subquery.needs_any(&columns) || subquery.user.has_branches() && subquery.user.uses_any(&columns));
         columns.extend(is_dependent.then(|| subquery.column.clone()));
         is_dependent
     };
