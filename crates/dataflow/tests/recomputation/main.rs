@@ -7,7 +7,7 @@ mod simulation;
 mod views;
 
 use dataflow::Tuning;
-use simulation::{Seen, Simulation, Weather};
+use simulation::{Outcome, Seen, Simulation, Storm, Weather};
 use views::{KEY_KEEPING_VIEWS, VIEWS, View};
 
 /// A view that reads three pieces in one tick trails.
@@ -107,19 +107,47 @@ fn stormy(tuning: Tuning) -> Weather {
     Weather { failures: true, absences: false, new_views: false, tuning }
 }
 
+const LIGHT_INPUT: Storm = Storm { saves_checkpoints: true, has_full_input: false };
+const FULL_INPUT: Storm = Storm { saves_checkpoints: true, has_full_input: true };
+
+fn run_storm(seed: u64, storm: Storm) -> Outcome {
+    let tuning = if seed.is_multiple_of(2) { Tuning::default() } else { feverish(Tuning::default()) };
+    let mut seen = Seen::default();
+    let outcome = Simulation::run_storm(seed, stormy(tuning), storm, &mut seen);
+    assert!(seen.resumed_builds > 0 || !storm.saves_checkpoints, "seed {seed}");
+    outcome
+}
+
 #[test]
 fn views_are_built_though_each_worker_fails_many_times_meanwhile() {
-    for seed in seeds(4) {
-        let tuning = if seed % 2 == 0 { Tuning::default() } else { feverish(Tuning::default()) };
-        let mut seen = Seen::default();
-        assert!(Simulation::run_storm(seed, stormy(tuning), true, &mut seen), "seed {seed}");
-        assert!(seen.resumed_builds > 0, "seed {seed}");
-    }
+    seeds(4).for_each(|seed| assert_eq!(run_storm(seed, LIGHT_INPUT), Outcome::Current, "seed {seed}"));
+}
+
+#[test]
+fn under_full_input_views_are_built_in_such_a_storm_and_are_right_after_it() {
+    seeds(4).for_each(|seed| assert!(run_storm(seed, FULL_INPUT) >= Outcome::Built, "seed {seed}"));
+}
+
+/// Known to fail. After each failure a view waits until its inputs have caught up, so if that takes them until the next
+/// failure, it never goes on.
+#[test]
+#[should_panic(expected = "built, but stale for as long as the storm lasts")]
+fn under_full_input_views_become_current_in_such_a_storm() {
+    assert_ne!(run_storm(0, FULL_INPUT), Outcome::Built, "built, but stale for as long as the storm lasts");
+}
+
+/// Known to fail, for the same reason.
+#[test]
+#[should_panic(expected = "built, but stale for as long as the storm lasts")]
+fn under_light_input_views_become_current_in_the_storm_of_seed_7217() {
+    assert_ne!(run_storm(7217, LIGHT_INPUT), Outcome::Built, "built, but stale for as long as the storm lasts");
 }
 
 #[test]
 fn such_a_storm_starves_builds_that_no_checkpoint_saves() {
-    assert!(!Simulation::run_storm(0, stormy(Tuning::default()), false, &mut Seen::default()));
+    for storm in [LIGHT_INPUT, FULL_INPUT] {
+        assert_eq!(run_storm(0, Storm { saves_checkpoints: false, ..storm }), Outcome::Unbuilt);
+    }
 }
 
 #[test]

@@ -14,6 +14,8 @@ use dataflow::{ArrangementId, Event, Input, Plan, Reader, Routes, SpineId, Step,
 use rand::prelude::*;
 use trace::{Batch, PlaceRange, Read, Time, Updates};
 
+pub use storms::{Outcome, Storm};
+
 use crate::views::{BOUNDS, Bag, FACTS, LATEST, Row, View, World, bag, tables};
 
 const SHAPES: &[&[u32]] = &[&[1], &[2], &[3], &[4], &[2, 2], &[3, 2], &[2, 1, 2], &[2, 2, 2]];
@@ -116,13 +118,17 @@ impl<'a> Simulation<'a> {
         while run.committed.len() <= ticks {
             run.act();
         }
-        run.settle();
+        run.check_caught_up();
+    }
+
+    fn check_caught_up(&mut self) {
+        self.settle();
         for _ in 0..3 {
-            run.open();
-            run.settle();
+            self.open();
+            self.settle();
         }
-        let time = run.time();
-        assert!(run.views.clone().into_keys().all(|view| run.check(view, time)), "every view catches up");
+        let time = self.time();
+        assert!(self.views.clone().into_keys().all(|view| self.check(view, time)), "every view catches up");
     }
 
     fn time(&self) -> Time {

@@ -11,13 +11,30 @@ const WORKERS: u32 = 3;
 const FILLING_TICKS: usize = 60;
 /// A build that nothing disturbs would last through this many failures, so every worker fails twice meanwhile.
 const FAILURES_A_BUILD: usize = 2 * WORKERS as usize;
-/// A row costs a pass, so with input in every tick the views would fall behind even if nothing failed.
+/// With light input, most failures leave the views nothing to catch up on.
 const TICKS_AN_INPUT: usize = 7;
 const MAX_FAILURES: usize = 8 * FAILURES_A_BUILD;
 
+#[derive(Clone, Copy)]
+pub struct Storm {
+    pub saves_checkpoints: bool,
+    /// Whether all producers write in every tick. Otherwise one writes now and then.
+    pub has_full_input: bool,
+}
+
+/// How far the views came while the failures lasted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Outcome {
+    Unbuilt,
+    /// At some moment all were built, if only as of earlier times.
+    Built,
+    /// At some moment all could be read at the latest time.
+    Current,
+}
+
 impl Simulation<'_> {
-    /// Says whether views that are built from nothing come to be readable, and checks them if so.
-    pub fn run_storm(seed: u64, weather: Weather, saves_checkpoints: bool, seen: &mut Seen) -> bool {
+    /// Builds views from nothing. Checks them once they are current, or else after the last failure.
+    pub fn run_storm(seed: u64, weather: Weather, storm: Storm, seen: &mut Seen) -> Outcome {
         let mut run = Simulation::new(seed, weather, crate::views::VIEWS, seen);
         run.disks.is_scripted = true;
         run.fail_all();
@@ -28,25 +45,30 @@ impl Simulation<'_> {
         run.fail_all();
         let calm_steps = std::iter::from_fn(|| run.step_all().then_some(())).count();
         run.fail_all();
+        let mut outcome = Outcome::Unbuilt;
         for victim in (0..WORKERS as usize).cycle().take(MAX_FAILURES) {
             // Half of the work between two failures comes after the checkpoint.
             for is_first_half in [true, false] {
-                run.tick();
+                run.tick(storm);
                 (0..calm_steps / FAILURES_A_BUILD / 2).for_each(|_| _ = run.step_all());
-                if saves_checkpoints && is_first_half {
+                if storm.saves_checkpoints && is_first_half {
                     run.disks.target = run.time();
-                    run.tick();
+                    run.tick(storm);
                     run.save_checkpoint();
                 }
             }
             let time = run.time();
             if run.views.clone().into_keys().all(|view| run.check(view, time)) {
-                return true;
+                return Outcome::Current;
+            }
+            if run.workers.iter().flat_map(|worker| worker.stats()).all(|stats| stats.built_share == 1.0) {
+                outcome = Outcome::Built;
             }
             run.workers[victim].clear();
             run.enter_unmoved();
         }
-        false
+        run.check_caught_up();
+        outcome
     }
 
     fn fail_all(&mut self) {
@@ -72,8 +94,12 @@ impl Simulation<'_> {
     }
 
     /// Steps no further than one tick needs, and commits it.
-    fn tick(&mut self) {
-        self.open_with(if self.committed.len().is_multiple_of(TICKS_AN_INPUT) { &["a"] } else { &[] });
+    fn tick(&mut self, storm: Storm) {
+        if storm.has_full_input {
+            self.open();
+        } else {
+            self.open_with(if self.committed.len().is_multiple_of(TICKS_AN_INPUT) { &["a"] } else { &[] });
+        }
         while !self.uncommitted.is_empty() {
             assert!(self.step_all(), "a tick is stuck");
             self.commit();
