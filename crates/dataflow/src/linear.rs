@@ -25,6 +25,7 @@ use trace::Updates;
 
 use crate::fault::{Fault, Result};
 use crate::flow::{Flow, Operator};
+use crate::plan::ArrangementId;
 use crate::reader::error_rows;
 use crate::sorter::column_text_bytes;
 use expression::Evaluator;
@@ -110,6 +111,12 @@ impl Branch {
             branch.push(step.clone(), input);
         }
         Ok(branches)
+    }
+
+    /// Whether its source is the join of `left` and `right`, and it uses that `column` of it.
+    pub fn reads_join(&self, left: ArrangementId, right: ArrangementId, column: usize) -> bool {
+        matches!(self.source, Source::Join(own_left, own_right, _) if (own_left, own_right) == (left, right))
+            && self.needed[column]
     }
 
     /// Adds a step that is applied to `input`, of which this is a branch.

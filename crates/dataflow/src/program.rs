@@ -19,6 +19,8 @@ pub(crate) struct Guests {
     /// Where a key is hot on both sides, the left side's pieces take the right side's rows.
     pub host_is_left: bool,
     pub part: Part,
+    /// The guest's value columns that no branch reads.
+    pub unused: Vec<usize>,
 }
 
 pub(crate) struct Program {
@@ -100,7 +102,13 @@ impl Program {
             if let Some((hosting, visiting)) = plan.arrangement(host).zip(plan.arrangement(guest))
                 && hosting.may_spread
             {
-                self.guests.push(Guests { host, guest, host_is_left, part: Part(self.parts.len() as u8) });
+                // The right side's values come after the left side's.
+                let offset = if host_is_left { hosting.schema.value().len() } else { 0 };
+                let is_used =
+                    |column| self.branches.iter().any(|branch| branch.reads_join(left, right, offset + column));
+                let values = visiting.schema.key().len()..visiting.schema.columns().len();
+                let unused = values.filter(|&column| !is_used(column)).collect();
+                self.guests.push(Guests { host, guest, host_is_left, part: Part(self.parts.len() as u8), unused });
                 self.parts.push(in_pieces(&visiting.schema)?);
             }
         }

@@ -4,7 +4,7 @@
 //! time at which any arrangement upstream has one must be answered with that error. All error rows
 //! are at [`error_place`], so only its owner need be asked.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use arrow::array::{ArrayRef, AsArray, Int32Array, StringArray};
 use arrow::datatypes::DataType;
@@ -25,8 +25,36 @@ pub struct Reader {
     pub since: Time,
     /// The latest time that can be read. It may not be committed yet, and lags while the view trails.
     pub frontier: Time,
-    pub(crate) errors: Vec<Snapshot>,
+    pub(crate) errors: Vec<Errors>,
     pub(crate) failure: Option<String>,
+}
+
+/// One arrangement's error rows, with their history.
+#[derive(Clone, Debug)]
+pub(crate) struct Errors {
+    pub rows: Snapshot,
+    pub latest: LatestError,
+}
+
+/// The message of an error row that is left after all the updates to a spine, once a reader has looked for one. Those
+/// that were put right may be retained in their millions, so readers share this until the spine is next changed.
+pub(crate) type LatestError = Arc<OnceLock<Option<String>>>;
+
+impl Errors {
+    pub fn is_empty(&self) -> bool {
+        self.rows.stored_updates(&Read::all()) == 0
+    }
+
+    fn at(&self, time: Time) -> Option<String> {
+        let find = || {
+            self.rows.read(Read::contents(time)).find_map(|found| match found {
+                Ok(errors) => errors.columns[0].as_string::<i32>().iter().flatten().next().map(str::to_owned),
+                Err(error) => Some(error.to_string()),
+            })
+        };
+        let has_later_updates = self.rows.stored_updates(&Read::net_changes(time, Time::MAX)) > 0;
+        if has_later_updates { find() } else { self.latest.get_or_init(find).clone() }
+    }
 }
 
 /// A key that is spread over all workers.
@@ -83,15 +111,17 @@ impl Reader {
         self.failure.as_deref()
     }
 
+    /// Whether this worker stores any error row for it or upstream, present or past. If so, `error_at` may take long.
+    pub fn has_had_errors(&self) -> bool {
+        self.errors.iter().any(|errors| !errors.is_empty())
+    }
+
     /// The message of an error row that is present at `time`, here or upstream, if this worker has one.
     pub fn error_at(&self, time: Time) -> Option<String> {
         if self.failure.is_some() {
             return self.failure.clone();
         }
-        self.errors.iter().flat_map(|errors| errors.read(Read::contents(time))).find_map(|found| match found {
-            Ok(errors) => errors.columns[0].as_string::<i32>().iter().flatten().next().map(str::to_owned),
-            Err(error) => Some(error.to_string()),
-        })
+        self.errors.iter().find_map(|errors| errors.at(time))
     }
 }
 
@@ -127,6 +157,18 @@ mod tests {
     use arrow::datatypes::Int32Type;
 
     use super::*;
+
+    #[test]
+    fn readers_of_times_after_the_last_change_to_the_errors_share_one_search() {
+        let failed = Updates::new(vec![Arc::new(Int32Array::from(vec![0]))], Time(5), vec![1]);
+        let rows = error_rows(&failed, vec!["division by zero".into()]).unwrap();
+        let batch = trace::Batch::sort(&error_schema(), &[rows]).unwrap();
+        let errors = Errors { rows: Snapshot::of(&error_schema(), [batch]), latest: LatestError::default() };
+        assert_eq!(errors.at(Time(4)), None);
+        assert_eq!(errors.latest.get(), None);
+        assert!(errors.clone().at(Time(5)).is_some());
+        assert_eq!(errors.latest.get(), Some(&Some("division by zero".to_owned())));
+    }
 
     #[test]
     fn no_two_of_many_failing_rows_could_cancel_each_other() {

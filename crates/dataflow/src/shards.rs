@@ -4,6 +4,7 @@
 //! reader, a trailing view or anything downstream still needs.
 
 mod passes;
+mod pauses;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -16,7 +17,9 @@ use crate::hot::{HotKeys, RECENT_MS, Rows};
 use crate::plan::{ArrangementId, Plan};
 use crate::probed::{ProbeCache, Probed};
 use crate::program::Program;
+use crate::reader::{Errors, LatestError};
 use crate::reduce::Method;
+use pauses::Pauses;
 
 /// The merging that each new update owes. More than a spine needs, so that merges keep up on a worker
 /// that is never idle, but not much more: what is left over fills the waits for other workers.
@@ -87,6 +90,10 @@ pub(crate) struct Shards {
     pub work_updates: u64,
     pub hot: Arc<HotKeys>,
     retain_ms: u64,
+    /// Whether it is retained, and depends on the time itself. Between two ticks it is then read as of the earlier.
+    retains_ticks: bool,
+    /// Replaced whenever the sum of its error rows may change.
+    latest_error: LatestError,
     spines: Vec<Spine>,
     /// One for each spine.
     caches: Vec<ProbeCache>,
@@ -107,6 +114,16 @@ impl Shards {
         self.pending(part).into_iter().fold(stored, Snapshot::plus)
     }
 
+    pub fn errors(&self) -> Errors {
+        Errors { rows: self.snapshot(Part::ERRORS), latest: self.latest_error.clone() }
+    }
+
+    fn note_change(&mut self, part: Part) {
+        if part == Part::ERRORS {
+            self.latest_error = LatestError::default();
+        }
+    }
+
     pub fn probed(&self, part: Part) -> Probed {
         let stored = self.caches[part.index()].probed(&self.spines[part.index()]);
         self.pending(part).into_iter().fold(stored, Probed::plus)
@@ -119,6 +136,7 @@ impl Shards {
 
     pub fn push(&mut self, part: Part, batch: Batch) {
         if !self.gaps.is_empty() {
+            self.note_change(part);
             self.pending.push((part, batch));
         } else if !batch.is_empty() {
             self.owed.0 += batch.len() * FUEL_PER_UPDATE;
@@ -135,12 +153,14 @@ impl Shards {
 
     /// Adds a batch, and leaves it to the caller to say who pays for merging it.
     fn push_merged(&mut self, part: Part, batch: Batch) {
+        self.note_change(part);
         self.caches[part.index()].spine.iter_mut().for_each(|cache| cache.push(batch.clone()));
         self.spines[part.index()].push(batch);
     }
 
     /// Adds a batch from a replica. It is merged when there is time, and holds up no tick.
     pub fn inherit(&mut self, part: Part, batch: Batch) {
+        self.note_change(part);
         self.caches[part.index()].spine.iter_mut().for_each(|cache| cache.inherit(batch.clone()));
         self.spines[part.index()].inherit(batch);
     }
@@ -183,6 +203,7 @@ impl Shards {
 
     /// Discards what is later than `after`, and what is outside `places`.
     pub fn cut(&mut self, after: Time, places: &PlaceSet) {
+        self.note_change(Part::ERRORS);
         self.caches.iter_mut().for_each(ProbeCache::clear);
         for spine in &mut self.spines {
             spine.pop(after);
@@ -197,6 +218,7 @@ impl Shards {
 
     /// Discards what a round landed before the arrangement left it.
     pub fn rewind(&mut self) {
+        self.note_change(Part::ERRORS);
         self.pending.clear();
         self.caches.iter_mut().for_each(ProbeCache::clear);
         for spine in &mut self.spines {
@@ -268,6 +290,7 @@ pub(crate) struct Shelf {
     pub owned: Arc<PlaceSet>,
     /// The program that all workers ran when they last compared their views, if they ran the same.
     pub common_program: Option<u64>,
+    pauses: Pauses,
 }
 
 impl Shelf {
@@ -287,6 +310,7 @@ impl Shelf {
                 self.order.push(id);
             }
             self[id].retain_ms = arrangement.retain_ms;
+            self[id].retains_ticks = arrangement.retain_ms > 0 && plan.follows_the_clock(id);
         }
         self.compiled.clear();
         // Not by age, which a worker that has just joined can't know.
@@ -306,7 +330,7 @@ impl Shelf {
     /// One with no arrangements, that need not compile these again.
     pub fn emptied(mut self) -> Shelf {
         self.compiled.extend(self.shards.into_iter().map(|(id, shards)| (id, shards.program)));
-        Shelf { compiled: self.compiled, ..Shelf::default() }
+        Shelf { compiled: self.compiled, pauses: self.pauses, ..Shelf::default() }
     }
 
     fn empty(&mut self, program: Arc<Program>) -> Shards {
@@ -327,6 +351,8 @@ impl Shelf {
             work_updates: 0,
             hot: Arc::default(),
             retain_ms: 0,
+            retains_ticks: false,
+            latest_error: LatestError::default(),
             pending: Vec::new(),
             owed: Fuel(0),
             owed_by_build: Fuel(0),
@@ -338,7 +364,8 @@ impl Shelf {
         let empty = self.empty(self[id].program.clone());
         let old = &mut self[id];
         let since = old.since();
-        *old = Shards { retain_ms: old.retain_ms, failure: old.failure.take(), ..empty };
+        *old =
+            Shards { retain_ms: old.retain_ms, retains_ticks: old.retains_ticks, failure: old.failure.take(), ..empty };
         old.set_since(since);
     }
 
@@ -377,6 +404,12 @@ impl Shelf {
         failures
     }
 
+    /// Notes that there is a committed tick at `time`.
+    pub fn note_tick(&mut self, time: Time) {
+        let retained = self.shards.values().filter(|shards| shards.retains_ticks);
+        self.pauses.note_tick(time, retained.map(|shards| shards.retain_ms).max().unwrap_or(0));
+    }
+
     /// The earliest time that each arrangement must keep readable once `time` is committed.
     pub fn needed_since(
         &self,
@@ -388,7 +421,10 @@ impl Shelf {
         needed.retain(|id, _| self.shards.contains_key(id));
         for id in self.order.iter().rev() {
             let shards = &self.shards[id];
-            let retained = Time(time.0.saturating_sub(shards.retain_ms));
+            let mut retained = Time(time.0.saturating_sub(shards.retain_ms));
+            if shards.retains_ticks {
+                retained = self.pauses.before_last_tick(retained);
+            }
             let bounds = [Some(retained), shards.needs_history_from(), needed.get(id).copied()];
             let own = bounds.into_iter().flatten().fold(since, Time::min);
             for id in shards.program.inputs.iter().chain([id]) {

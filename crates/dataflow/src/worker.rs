@@ -32,7 +32,7 @@ use crate::reader::Reader;
 use crate::round::{Entry, Links, Milestone, Note, Progress, Round};
 use crate::routes::{Routes, WorkerId};
 use crate::saved::SpineId;
-use crate::shards::{Part, Shelf};
+use crate::shards::{Shards, Shelf};
 use background::Background;
 use evenness::Evenness;
 use image::CheckpointHold;
@@ -188,7 +188,7 @@ struct Rounds {
 }
 
 enum Queued {
-    Rebuild { since: Time },
+    Rebuild { since: Time, holds: BTreeMap<ArrangementId, Time> },
     Plan(Arc<Plan>),
     Tick(Time, Entry),
 }
@@ -225,6 +225,7 @@ impl Worker {
             tick_cpu: Duration::ZERO,
         });
         self.follow(plan);
+        self.shelf.note_tick(start);
         for id in self.shelf.order() {
             if self.shelf[id].program.is_table() {
                 self.shelf[id].cut(start, &self.loaded);
@@ -262,8 +263,13 @@ impl Worker {
     /// Says that loading is over, and starts to rebuild the views. Every worker calls it in every
     /// generation. What it rebuilds is readable from `since`, less each arrangement's `retain_ms`.
     pub fn rebuild(&mut self, since: Time) {
+        self.rebuild_holding(since, BTreeMap::new());
+    }
+
+    /// The same, for a generation that begins with `holds`.
+    pub fn rebuild_holding(&mut self, since: Time, holds: BTreeMap<ArrangementId, Time>) {
         self.loaded = PlaceSet::clone(&self.shelf.owned);
-        self.queue(Queued::Rebuild { since });
+        self.queue(Queued::Rebuild { since, holds });
     }
 
     /// All workers call it between the same two ticks, once the first of them is committed. A
@@ -286,6 +292,7 @@ impl Worker {
     pub fn commit(&mut self, time: Time, since: Time, holds: &BTreeMap<ArrangementId, Time>) {
         let held = self.hold.time(&self.shelf, self.thrift, self.tuning);
         self.trailing.follow(held, self.hold.target, &self.shelf);
+        self.shelf.note_tick(time);
         self.shelf.commit(time, since, holds, held, &self.trailing.times(Time::MIN));
     }
 
@@ -336,10 +343,23 @@ impl Worker {
     pub fn reader(&self, id: ArrangementId) -> Option<Reader> {
         let (frontier, shards) = (self.frontier(id)?, self.shelf.get(id)?);
         let upstream = self.plan.upstream(id).into_iter().filter_map(|id| self.shelf.get(id));
-        let errors = upstream.filter(|shards| !shards.program.is_table()).map(|shards| shards.snapshot(Part::ERRORS));
+        let errors = upstream.filter(|shards| !shards.program.is_table()).map(Shards::errors);
         let rows = self.shelf.rows(shards, shards.hot.clone());
         let since = shards.since().max(shards.readable_since);
         Some(Reader { rows, since, frontier, errors: errors.collect(), failure: self.failure(id) })
+    }
+
+    /// The arrangements for which this worker stores error rows, present or past, and all that are made from them.
+    pub fn views_with_errors(&self) -> BTreeSet<ArrangementId> {
+        let mut views = BTreeSet::new();
+        for id in self.shelf.order() {
+            let shards = &self.shelf[id];
+            let inherits = shards.program.inputs.iter().any(|input| views.contains(input));
+            if inherits || !shards.program.is_table() && !shards.errors().is_empty() {
+                views.insert(id);
+            }
+        }
+        views
     }
 
     /// The views that this generation could not take over in full, once it has said `Loaded`.
@@ -498,11 +518,11 @@ impl Worker {
                 }
                 rounds.foreground = Some(tick.open(entry, note, shelf, &rounds.links));
             }
-            Some(Queued::Rebuild { since }) => {
+            Some(Queued::Rebuild { since, holds }) => {
                 note.saved_times = self.trailing.0.clone();
                 note.programs.insert(self.tuning.program);
                 note.history_lost = self.hold.lost;
-                self.recovery.write(&mut note, self.time, since, shelf)?;
+                self.recovery.write(&mut note, self.time, since, holds, shelf)?;
                 let rebuild = Round::new(RoundId::Rebuild, self.time, self.tuning);
                 rounds.foreground = Some(rebuild.open(Entry::default(), note, shelf, &rounds.links));
             }

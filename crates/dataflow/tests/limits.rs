@@ -9,8 +9,8 @@ use arrow::datatypes::{DataType, Decimal128Type, Decimal256Type, Float64Type, In
 use bytes::Bytes;
 use dataflow::local::{LocalCluster, LocalExchange};
 use dataflow::{
-    ArrangementId, Event, Exchange, Extreme, Flow, Frame, Input, Plan, Ranking, Received, Reducer, Routes, Step,
-    Stream, Top, Tuning, Worker, WorkerId,
+    ArrangementId, Event, Exchange, Extreme, Flow, Frame, Input, Plan, Ranking, Received, Reducer, Routes, Shortage,
+    Step, Stream, Top, Tuning, Worker, WorkerId,
 };
 use datafusion::common::ScalarValue;
 use datafusion::functions::string::repeat;
@@ -365,6 +365,37 @@ fn a_key_with_half_of_the_rows_is_spread_evenly_whether_it_grew_or_was_there_fir
 }
 
 #[test]
+fn the_pieces_of_a_hot_key_get_only_those_texts_of_the_other_side_that_the_join_uses() {
+    const NOTES: ArrangementId = ArrangementId(3);
+    const TEXT_BYTES: usize = 200_000;
+    let column = |data_type| Column::new(data_type, false);
+    let schema = Schema::new(vec![column(DataType::Int64)], vec![column(DataType::Utf8), column(DataType::Utf8)]);
+    let mut plan = tables(DataType::Int64);
+    plan.add_table(NOTES, schema.unwrap()).unwrap();
+    let sides = [(plan.join(LEFT, NOTES), 3), (plan.join(NOTES, LEFT), 2)];
+    let views = sides.map(|(join, short)| plan.derive(join.unwrap().project([short]).unwrap(), 1, None).unwrap());
+    let note = |long: &str, short: &str, diff| {
+        let mut input = under_one_key(NOTES, Arc::new(StringArray::from(vec![long.repeat(TEXT_BYTES)])), diff);
+        input.updates.columns.push(Arc::new(StringArray::from(vec![short])));
+        input
+    };
+    let mut bench = Bench::new(plan, Tuning { allowance_updates: 100_000_000, ..Tuning::default() }, false);
+    bench.tick(100, vec![note("a", "old", 1), note("b", "new", 1), under_one_key(LEFT, integers(0..50_000), 1)], &[]);
+    (2..6).for_each(|time| bench.tick(time * 100, Vec::new(), &[]));
+    assert!(bench.weigh(LEFT, 500, 1).0.iter().all(|&rows| rows > 0), "the key is not spread");
+    bench.tick(600, vec![note("a", "old", -1), note("c", "new", 1)], &[]);
+    for view in views {
+        assert_eq!(bench.frontier(view), Some(Time(600)));
+        let readers = bench.workers.iter().map(|worker| worker.reader(view).unwrap());
+        let found = Vec::from_iter(readers.flat_map(|it| it.read(Read::contents(Time(600)))).map(Result::unwrap));
+        let found = Updates::concat(&found).unwrap();
+        assert_eq!((found.columns[0].as_string::<i32>().value(0), &found.diffs[..]), ("new", &[100_000][..]));
+        let stats = bench.workers.iter().flat_map(Worker::stats).filter(|stats| stats.id == view);
+        assert!(stats.map(|stats| stats.spines.stored_bytes).sum::<usize>() < TEXT_BYTES);
+    }
+}
+
+#[test]
 fn a_table_with_few_keys_of_one_size_is_spread_evenly() {
     let mut bench = Bench::of(16, tables(DataType::Int64), Tuning::default(), false);
     bench.tick(100, vec![rows(LEFT, integers((0..800_000).map(|id| id % 20)), integers(0..800_000), 1)], &[]);
@@ -451,6 +482,111 @@ fn a_hold_or_a_retention_on_a_view_holds_back_its_inputs_and_nothing_else() {
     bench.tick(100, Vec::new(), &[(held, Time(10))]);
     let since = [held, LEFT, retained, RIGHT, sibling].map(|id| bench.workers[0].reader(id).unwrap().since.0);
     assert_eq!(since, [10, 10, 70, 70, 100]);
+}
+
+#[test]
+fn a_view_of_the_clock_retains_the_last_tick_before_an_outage_until_the_outage_has_passed() {
+    let mut plan = tables(DataType::Int64);
+    let due = plan.during(plan.get(LEFT).unwrap(), Some(1), None).unwrap();
+    let late = plan.derive(due, 1, None).unwrap();
+    plan.retain(late, 30_000);
+    let mut bench = Bench::new(plan, Tuning::default(), false);
+    let ticks = Vec::from_iter((1..=10).chain(30..90).map(|second| second * 1_000));
+    for &time in &ticks {
+        bench.tick(time, Vec::new(), &[]);
+        let oldest_retained = time.saturating_sub(29_500);
+        let tick_before = ticks.iter().copied().rfind(|&tick| tick <= oldest_retained).unwrap_or(0);
+        let since = bench.workers[0].reader(late).unwrap().since.0;
+        assert!((tick_before.saturating_sub(3_000)..=tick_before).contains(&since), "{since} at {time}");
+    }
+}
+
+/// One write makes a view trail behind a join, while a reducer under the view runs in the tick's last stage. Unless it is
+/// `None`, a worker fails a view after so many steps. Gives what each worker then shows of the view at that tick.
+fn trail_over_a_reducer(fault: Option<(usize, usize)>) -> (Vec<Option<i64>>, bool) {
+    let mut plan = tables(DataType::Int64);
+    let distinct = plan.derive(plan.get(LEFT).unwrap().project([1, 0]).unwrap(), 1, Some(Reducer::Distinct)).unwrap();
+    let pairs = plan.join(RIGHT, RIGHT).unwrap().project([0]).unwrap();
+    let paired = plan.derive(pairs, 1, Some(Reducer::Distinct)).unwrap();
+    let view = plan.derive(plan.join(distinct, paired).unwrap().project([1, 0]).unwrap(), 1, None).unwrap();
+    let mut bench = Bench::of(2, plan, Tuning { allowance_updates: 10_000, ..Tuning::default() }, false);
+    bench.tick(1, vec![rows(RIGHT, integers(0..10), integers([0; 10]), 1)], &[]);
+    let keys = |count| integers((0..count).map(|id| id % 10));
+    bench.open(2, vec![rows(LEFT, integers(0..200), keys(200), 1), rows(RIGHT, keys(3_000), integers(0..3_000), 1)]);
+    let mut has_failed = false;
+    for step in 0.. {
+        if let Some((worker, _)) = fault.filter(|(_, steps)| *steps == step) {
+            bench.workers[worker].shed(Shortage { share_bytes: 0, is_acute: true }, |_| None);
+            has_failed = bench.workers[worker].stats().iter().any(|it| it.id == distinct && it.failure.is_some());
+        }
+        if !bench.step() {
+            break;
+        }
+    }
+    assert!(bench.workers[0].stats().iter().any(|it| it.id == view && it.trailing));
+    let shown = |worker: &Worker| {
+        let reader = worker.reader(view).filter(|reader| reader.frontier >= Time(2) && reader.failure().is_none())?;
+        Some(reader.read(Read::contents(Time(2))).map(|rows| rows.unwrap().diffs.iter().sum::<i64>()).sum())
+    };
+    (bench.workers.iter().map(shown).collect(), has_failed)
+}
+
+#[test]
+fn a_trailing_view_is_never_computed_from_an_input_that_has_failed_on_some_worker() {
+    let (whole, _) = trail_over_a_reducer(None);
+    assert_eq!(whole.iter().flatten().sum::<i64>(), 200);
+    let mut failures = 0;
+    for fault in (0..2).flat_map(|worker| (0..80).map(move |steps| (worker, steps))) {
+        let (shown, has_failed) = trail_over_a_reducer(Some(fault));
+        assert!(
+            shown.iter().zip(&whole).all(|(shown, whole)| shown.is_none() || shown == whole),
+            "{fault:?}: {shown:?}"
+        );
+        failures += usize::from(has_failed);
+    }
+    assert!(failures > 0);
+}
+
+#[test]
+fn a_view_with_a_row_for_each_of_its_tables_is_not_blamed_for_a_full_node_and_one_with_many_is() {
+    for (copies, is_blamed) in [(1, false), (8, true)] {
+        let mut plan = tables(DataType::Int64);
+        let flow = plan.join(LEFT, RIGHT).unwrap();
+        let length = Arc::new(BinaryExpr::new(lit(300_i64), Operator::Plus, flow.column(1).unwrap()));
+        let text = ScalarFunctionExpr::try_new(repeat(), vec![lit("x"), length], flow.columns(), Arc::default());
+        let columns = vec![flow.column(1).unwrap(), flow.column(2).unwrap(), Arc::new(text.unwrap())];
+        plan.derive(flow.map(columns).unwrap(), 3, None).unwrap();
+        let mut bench = Bench::of(1, plan, Tuning::default(), false);
+        let inputs = vec![under_one_key(LEFT, integers(0..1_000), 1), under_one_key(RIGHT, integers(0..copies), 1)];
+        bench.tick(1, inputs, &[]);
+        assert_eq!(bench.workers[0].shed(Shortage { share_bytes: 1 << 20, is_acute: false }, |_| None), is_blamed);
+    }
+}
+
+#[test]
+fn each_time_has_its_own_errors_whatever_was_found_for_another_or_in_a_tick_that_was_discarded() {
+    let mut plan = tables(DataType::Int64);
+    let flow = plan.get(LEFT).unwrap();
+    let inverse = Arc::new(BinaryExpr::new(lit(1_i64), Operator::Divide, flow.column(1).unwrap()));
+    let inverses = plan.derive(flow.map(vec![inverse]).unwrap(), 1, None).unwrap();
+    plan.retain(inverses, 100);
+    let mut bench = Bench::of(1, plan.clone(), Tuning::default(), false);
+    let fails_at = |bench: &Bench, time| bench.workers[0].reader(inverses).unwrap().error_at(Time(time)).is_some();
+    let zero = |diff| vec![under_one_key(LEFT, integers([0]), diff)];
+    let fails = [false, false, true, true, false, false, true, false];
+    for (time, pair) in (1..).zip(fails.windows(2)) {
+        let diff = i64::from(pair[1]) - i64::from(pair[0]);
+        bench.tick(time, if diff == 0 { Vec::new() } else { zero(diff) }, &[]);
+        (1..=time).for_each(|past| assert_eq!(fails_at(&bench, past), fails[past as usize], "{past} at {time}"));
+    }
+    bench.open(8, zero(1));
+    while bench.step() {}
+    assert!(fails_at(&bench, 8));
+    let exchange = LocalExchange::connect(&[1], 1 << 16).remove(0);
+    bench.workers[0].enter(Routes::even(1), WorkerId(0), Box::new(exchange), Time(7), Arc::new(plan));
+    bench.workers[0].rebuild(Time(7));
+    while bench.step() {}
+    assert!(!fails_at(&bench, 7));
 }
 
 #[test]

@@ -5,7 +5,8 @@
 
 use std::sync::Arc;
 
-use arrow::array::{BooleanArray, Int32Array, UInt32Array};
+use arrow::array::{BinaryArray, BooleanArray, Int32Array, StringArray, UInt32Array};
+use arrow::datatypes::DataType;
 use trace::{PlaceSet, Read, Schema, Time, Times, Updates};
 
 use super::{HotKeys, Rows, only};
@@ -124,13 +125,33 @@ pub(crate) fn own_moves(
     moving(rows, &hot, span, places).map(move |old| place(&schema, &hot, &old?, false, span))
 }
 
+/// The same updates, with empty texts and bytes in `columns`. Values of other types are short.
+fn without_texts(mut rows: Updates, columns: &[usize]) -> Updates {
+    let len = rows.len();
+    for &column in columns {
+        match rows.columns[column].data_type() {
+            DataType::Utf8 => rows.columns[column] = Arc::new(StringArray::new_repeated("", len)),
+            DataType::Binary => rows.columns[column] = Arc::new(BinaryArray::new_repeated([], len)),
+            _ => {}
+        }
+    }
+    rows
+}
+
 /// The updates that keep a copy of `rows` in every piece of the keys that another arrangement spreads.
-pub(crate) fn guests(rows: &Rows, hosts: Arc<HotKeys>, span: Span) -> impl Iterator<Item = Result<Updates>> + use<> {
+/// Texts in the `unused` columns are left out.
+pub(crate) fn guests(
+    rows: &Rows,
+    unused: Vec<usize>,
+    hosts: Arc<HotKeys>,
+    span: Span,
+) -> impl Iterator<Item = Result<Updates>> + use<> {
     let schema = rows.home.schema().clone();
     let keys = schema.key().len();
     let new = rows.read_keys(&hosts.homes(), span.changes()).map(|rows| (rows, true));
     let all = new.chain(moving(rows, &hosts, span, PlaceSet::all()).map(|rows| (rows, false)));
     all.flat_map(move |(rows, new)| -> Box<dyn Iterator<Item = Result<Updates>> + Send> {
+        let rows = rows.map(|rows| without_texts(rows, &unused));
         let found =
             rows.map_err(Into::into).and_then(|rows| Ok((stays(&schema, &hosts, &rows, new, span.upper)?.1, rows)));
         let (stays, rows) = match found {

@@ -185,11 +185,11 @@ impl Job {
     /// Keeps the guests of an arrangement's joins up to date.
     pub fn host(context: &Context) -> Result<Job> {
         let mut sources = Vec::new();
-        for &Guests { host, guest, host_is_left, part } in &context.own.program.guests {
+        for &Guests { host, guest, host_is_left, part, ref unused } in &context.own.program.guests {
             let Some(hosts) = context.hot.get(&host) else { continue };
             let mut rows = context.rows(guest)?;
             rows.spread.take_if(|_| !host_is_left);
-            let copies = hot::guests(&rows, hosts.clone(), context.span);
+            let copies = hot::guests(&rows, unused.clone(), hosts.clone(), context.span);
             sources.push(copies.map(move |copies| {
                 copies.map(|copies| Yield { read_updates: copies.len(), outputs: vec![(part, copies)] })
             }));

@@ -2,7 +2,7 @@
 
 use trace::{PlaceSet, Spine, Time};
 
-use super::{FUEL_PER_UPDATE, Shards};
+use super::{FUEL_PER_UPDATE, Part, Shards};
 use crate::gaps::{Gaps, Pass, Work};
 
 impl Shards {
@@ -38,6 +38,7 @@ impl Shards {
 
     /// Discards what is later than `after` at some places.
     pub fn pop_within(&mut self, places: &PlaceSet, after: Time) {
+        self.note_change(Part::ERRORS);
         for spine in &mut self.spines {
             let snapshot = spine.snapshot();
             spine.retain(&places.complement());

@@ -84,12 +84,23 @@ impl Recovery {
         self.offers.iter().map(|(id, offers)| (*id, earliest(offers))).filter(|(_, time)| *time < since).collect()
     }
 
-    /// Puts what this worker has in the first note. `since` is how far back it would have history if it knew no better.
-    pub fn write(&self, note: &mut Note, start: Time, since: Time, shelf: &Shelf) -> Result<()> {
+    /// Puts what this worker has in the first note. `since` is how far back it would have history if it knew no better,
+    /// and but for the readers' `held` times.
+    pub fn write(
+        &self,
+        note: &mut Note,
+        start: Time,
+        since: Time,
+        mut held: BTreeMap<ArrangementId, Time>,
+        shelf: &Shelf,
+    ) -> Result<()> {
         let trailing = self.offered_before(since);
+        for (&id, &time) in &trailing {
+            held.entry(id).and_modify(|other| *other = time.min(*other)).or_insert(time);
+        }
         note.kept_since = match self.knows_holds {
             true => shelf.iter().map(|(id, shards)| (id, shards.since())).collect(),
-            false => shelf.needed_since(start, since, &trailing),
+            false => shelf.needed_since(start, since, &held),
         };
         // Which checkpoint they are of is not known here, so they count as one at the start.
         let mut holds = TrailingHolds(std::mem::take(&mut note.saved_times));

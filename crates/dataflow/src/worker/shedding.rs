@@ -20,6 +20,11 @@ const RETRY_MS: u64 = 300_000;
 /// Less than this, freed on one worker, is no such sign.
 const LEAST_RELIEF_BYTES: usize = 1 << 20;
 
+/// A view merely grows with the tables while it has at most so many rows for each of theirs. Workers' shares differ.
+const MAX_ROWS_A_TABLE_ROW: usize = 2;
+/// That is, unless its rows are larger than this on average.
+const MAX_ORDINARY_ROW_BYTES: usize = 4 << 10;
+
 /// How short of memory a node is.
 #[derive(Clone, Copy, Debug)]
 pub struct Shortage {
@@ -57,9 +62,16 @@ pub(super) fn shed<'a>(
         let taken = bytes.div_ceil(1 << 20);
         Some(Fault(format!("{OUT_OF_MEMORY}{what} had taken {taken} of one worker's {} MiB", share_bytes >> 20)))
     };
+    let table_rows: usize = tables.iter().map(|(id, _)| rows(*id, shelf)).sum();
+    let grows_with_tables = |id: ArrangementId, bytes: usize| {
+        let own_rows = rows(id, shelf);
+        let is_ordinary = own_rows <= MAX_ROWS_A_TABLE_ROW * table_rows && bytes <= MAX_ORDINARY_ROW_BYTES * own_rows;
+        is_ordinary && !is_acute && !is_new(id)
+    };
     let is_to_blame = |&(id, bytes): &(ArrangementId, usize)| {
         let allowed_bytes = if is_acute { Some(acute_bytes) } else { is_new(id).then_some(share_bytes / 16) };
-        let is_over = bytes > exploded_bytes || allowed_bytes.is_some_and(|allowed| unfinished(id) > allowed);
+        let has_exploded = bytes > exploded_bytes && !grows_with_tables(id, bytes);
+        let is_over = has_exploded || allowed_bytes.is_some_and(|allowed| unfinished(id) > allowed);
         shelf[id].fault.is_none() && is_over
     };
     if let Some((id, bytes)) = views.iter().copied().filter(is_to_blame).max_by_key(|(_, bytes)| *bytes) {

@@ -1,0 +1,36 @@
+//! Remembers the long pauses between ticks, such as outages.
+//!
+//! A view of the clock is read as of the last tick before the time that is asked for. To retain a time, it must
+//! therefore retain that tick. A worker knows only the pauses that it has seen end.
+
+use std::collections::VecDeque;
+
+use trace::Time;
+
+/// Ticks that are closer together are not remembered, and every time is taken to be this long after a tick.
+const MIN_PAUSE_MS: u64 = 2_000;
+
+#[derive(Default)]
+pub(super) struct Pauses {
+    last_tick: Option<Time>,
+    /// The ticks before and after each, oldest first.
+    between: VecDeque<(Time, Time)>,
+}
+
+impl Pauses {
+    /// Also forgets the pauses that ended more than `retain_ms` before it.
+    pub fn note_tick(&mut self, time: Time, retain_ms: u64) {
+        if let Some(last) = self.last_tick.filter(|last| time.0.saturating_sub(last.0) > MIN_PAUSE_MS) {
+            self.between.push_back((last, time));
+        }
+        self.last_tick = self.last_tick.max(Some(time));
+        while self.between.pop_front_if(|(_, end)| end.0.saturating_add(retain_ms) < time.0).is_some() {}
+    }
+
+    /// A time that is no later than the last tick at or before `time`.
+    pub fn before_last_tick(&self, time: Time) -> Time {
+        let usual = Time(time.0.saturating_sub(MIN_PAUSE_MS));
+        let next = self.between.partition_point(|(_, end)| *end <= time);
+        self.between.get(next).map_or(usual, |(start, _)| usual.min(*start))
+    }
+}
