@@ -6,21 +6,25 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use control::{Era, Measurements, Member, Remedy, Straggler};
-use dataflow::ArrangementId;
+use dataflow::{ArrangementId, Reader};
 use exchange::{Call, Survey, Traffic};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use sql::{Catalog, Relation};
+use trace::Time;
 
-use crate::core::Progress;
+use crate::core::{Progress, blocking};
 use crate::hot_keys::HotKeysStatus;
+use crate::read::unless_unreadable;
 use crate::start::Parts;
 use crate::system::{resident_bytes, thread_cpu_time};
 use crate::workers::Desk;
 
 /// A second for the answer, and some more for making a few dozen links at the first request.
 const STATUS_TIMEOUT: Duration = Duration::from_millis(1250);
+/// A long history of error rows must not make a node seem down. The next request finds the search done.
+const MAX_ERROR_SEARCH: Duration = Duration::from_millis(250);
 static STATUS: Survey<NodeStatus> =
     Survey { direct: Call::bulk("node.status"), relayed: Call::bulk("node.statuses"), timeout: STATUS_TIMEOUT };
 
@@ -140,7 +144,7 @@ pub struct ArrangementStatus {
     pub batches: usize,
     /// The time through which it is complete. It is `None` while it is being built.
     pub frontier: Option<u64>,
-    /// Why it can't be read, if it has failed.
+    /// Why it can't be read, if it has failed or a row makes it fail. Only one worker knows of such a row.
     pub failure: Option<String>,
     /// Whether it is being built or caught up outside the tick.
     pub trailing: bool,
@@ -190,7 +194,11 @@ impl Parts {
         let catalog = self.core.progress.borrow().catalog.clone();
         let ask = |worker| {
             let catalog = catalog.clone();
-            self.workers.ask(worker, move |desk| worker_status(desk, &catalog))
+            let answer = self.workers.ask(worker, move |desk| (worker_status(desk, &catalog), views_with_errors(desk)));
+            async {
+                let (status, views) = answer.await;
+                with_errors_of_rows(status, views).await
+            }
         };
         let workers = join_all((0..self.workers.count()).map(ask)).await;
         let measurements = self.core.control.outlook().measurements;
@@ -306,6 +314,30 @@ pub(crate) fn relation_names(catalog: &Catalog) -> BTreeMap<ArrangementId, &str>
         }
     }
     names
+}
+
+/// The views that a row may be making fail, each with its latest committed time.
+fn views_with_errors(desk: &Desk) -> Vec<(ArrangementId, Reader, Time)> {
+    let view = |id| {
+        let reader = desk.worker.reader(id)?;
+        let time = reader.frontier.min(desk.committed);
+        (reader.since <= time).then_some((id, reader, time))
+    };
+    desk.worker.views_with_errors().into_iter().filter_map(view).collect()
+}
+
+async fn with_errors_of_rows(mut status: WorkerStatus, views: Vec<(ArrangementId, Reader, Time)>) -> WorkerStatus {
+    if views.is_empty() {
+        return status;
+    }
+    let error = |(id, reader, time): (ArrangementId, Reader, Time)| Some((id.to_string(), reader.error_at(time)?));
+    let search = move || unless_unreadable(|| Ok(BTreeMap::from_iter(views.into_iter().filter_map(error))));
+    if let Ok(Ok(mut errors)) = tokio::time::timeout(MAX_ERROR_SEARCH, blocking(search)).await {
+        for part in status.arrangements.iter_mut().filter(|part| part.failure.is_none()) {
+            part.failure = errors.remove(&part.id);
+        }
+    }
+    status
 }
 
 fn worker_status(desk: &Desk, catalog: &Catalog) -> WorkerStatus {

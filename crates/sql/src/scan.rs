@@ -36,6 +36,11 @@ pub type SignedStream = BoxStream<'static, Result<RecordBatch>>;
 pub trait Source: Send + Sync {
     fn time(&self) -> Time;
 
+    /// Says that a statement is computing, and may yet scan, until what this gives is dropped.
+    fn in_use(&self) -> Box<dyn Send> {
+        Box::new(())
+    }
+
     /// What [`Scan::apply`] makes of the arrangement's consolidated contents, negative counts included.
     /// The stream fails if any arrangement in [`Scan::fallible`] has an error row.
     fn scan(&self, scan: Arc<Scan>) -> SignedStream;

@@ -307,6 +307,8 @@ impl Prepared {
         if let Some(source) = &source {
             self.catalog.check_existed(&self.named, source.time())?;
         }
+        let used = source.clone();
+        let _in_use = used.as_ref().map(|source| source.in_use());
         let plan = || {
             let bound = self.with_values(source.as_ref().map(|source| source.time()), parameters)?;
             let schema = self.schema_of_answer(&bound, scales)?;
@@ -320,7 +322,11 @@ impl Prepared {
             let rows = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
             Ok(RecordBatch::try_new_with_options(schema.clone(), columns.collect::<Result<_>>()?, &rows)?)
         };
-        Ok(batches.map(move |batch| promised(batch?)).boxed())
+        let batches = futures::stream::unfold((batches, used), |(mut batches, used)| async {
+            let _in_use = used.as_ref().map(|source| source.in_use());
+            Some((batches.next().await?, (batches, used)))
+        });
+        Ok(batches.fuse().map(move |batch| promised(batch?)).boxed())
     }
 
     /// Works out a write's changes, or fails once they pass `limit_bytes`. Applying them is up to the caller.

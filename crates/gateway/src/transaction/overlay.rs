@@ -49,6 +49,10 @@ impl Source for Overlay {
         self.committed.time()
     }
 
+    fn in_use(&self) -> Box<dyn Send> {
+        self.committed.in_use()
+    }
+
     fn scan(&self, scan: Arc<Scan>) -> SignedStream {
         if let Some(Err(error)) = self.reads.as_ref().map(|reads| reads.add(&scan)) {
             return futures::stream::iter([Err(error)]).boxed();

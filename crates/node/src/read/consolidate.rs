@@ -2,7 +2,7 @@
 //! move from one owner to another.
 //!
 //! Such rows can come from different owners, so nothing may be sent until all are in. They wait in a spine, packed
-//! and consolidated as they come. Rows that can be asked for again need not all fit: they are added up a range of their
+//! and consolidated as they come. They need not all fit: they are then asked for again, and added up a range of their
 //! hashes at a time.
 
 use std::sync::Arc;
@@ -20,15 +20,26 @@ use crate::memory::{Mark, Memory};
 /// Each pass reads all the rows again. With this many, even a node that is short of memory adds up as much as it has.
 const MAX_PASSES: u128 = 256;
 
-/// `rows` have `schema`, whose last column is the count.
-pub fn consolidate(memory: Arc<Memory>, schema: SchemaRef, mut rows: SignedStream) -> SignedStream {
+/// `rows` have `schema`, whose last column is the count. `again` gives rows with the same sum.
+pub fn consolidate(
+    memory: Arc<Memory>,
+    schema: SchemaRef,
+    rows: SignedStream,
+    again: impl Fn() -> SignedStream + Send + 'static,
+) -> SignedStream {
     let consolidated = async_stream::try_stream! {
-        let mut tally = Tally::new(schema)?;
-        while let Some(batch) = rows.try_next().await? {
-            tally = tally.add(batch, &memory).await?;
-        }
-        for rows in tally.into_rows() {
-            yield rows?;
+        let mut first = Some(rows);
+        let mut next_hashes = Some(PlaceRange::ALL);
+        while let Some(hashes) = next_hashes {
+            let mut rows = if let Some(rows) = first.take() { rows } else { again() };
+            let mut tally = Tally::within(schema.clone(), hashes)?;
+            while let Some(batch) = rows.try_next().await? {
+                tally = tally.add_or_narrow(batch, &memory).await?;
+            }
+            next_hashes = tally.next_hashes();
+            for rows in tally.into_rows() {
+                yield rows?;
+            }
         }
     };
     consolidated.boxed()
@@ -43,24 +54,13 @@ pub struct Tally {
 }
 
 impl Tally {
-    pub fn new(schema: SchemaRef) -> Result<Self> {
-        Self::within(schema, PlaceRange::ALL)
-    }
-
     pub fn within(schema: SchemaRef, hashes: PlaceRange) -> Result<Self> {
         let fields = &schema.fields()[..schema.fields().len() - 1];
         let key = fields.iter().map(|field| Column::new(field.data_type().clone(), true));
         Ok(Self { spine: Spine::new(&Schema::new(key.collect(), Vec::new()).map_err(from_trace)?), schema, hashes })
     }
 
-    pub async fn add(self, rows: RecordBatch, memory: &Memory) -> Result<Self> {
-        if self.is_full(memory) {
-            return Err(too_many());
-        }
-        blocking(move || self.push(&rows)).await
-    }
-
-    /// Like [`Self::add`], but makes room by giving up the upper half of its hashes. The caller must then go through
+    /// Adds `rows`. If it is full, it first gives up the upper half of its hashes. The caller must then go through
     /// the rows again, for the [`Self::next_hashes`].
     pub async fn add_or_narrow(mut self, rows: RecordBatch, memory: &Memory) -> Result<Self> {
         if !self.is_full(memory) {
@@ -109,7 +109,7 @@ impl Tally {
 
 fn too_many() -> Error {
     Error::new(SqlState::OUT_OF_MEMORY, "too many rows of this subscription have to be added up at once")
-        .with_hint("Select all the columns, or make the projection a materialized view and subscribe to that.")
+        .with_hint("Select all the columns, follow fewer rows, or give the node more memory.")
 }
 
 #[cfg(test)]
@@ -122,6 +122,20 @@ mod tests {
         let diffs: ArrayRef = Arc::new(Int64Array::from_iter_values(ids.clone().map(|_| diff)));
         let ids: ArrayRef = Arc::new(Int64Array::from_iter_values(ids));
         RecordBatch::try_from_iter_with_nullable([("id", ids, true), ("_diff", diffs, false)]).unwrap()
+    }
+
+    #[tokio::test]
+    async fn a_subscribers_rows_that_do_not_fit_at_once_are_each_given_once() {
+        let rows = || {
+            let hundreds = |count: i64, diff| (0..count).map(move |n| Ok(signed(100 * n..100 * n + 100, diff)));
+            futures::stream::iter(hundreds(300, 1).chain(hundreds(100, -1))).boxed()
+        };
+        let sums = consolidate(Arc::new(Memory::new(8 << 20)), signed(0..0, 1).schema(), rows(), rows);
+        let sums: Vec<RecordBatch> = sums.try_collect().await.unwrap();
+        let mut ids =
+            Vec::from_iter(sums.iter().flat_map(|it| it.column(0).as_primitive::<Int64Type>().values().to_vec()));
+        ids.sort_unstable();
+        assert_eq!(ids, Vec::from_iter(10_000..30_000));
     }
 
     #[tokio::test]

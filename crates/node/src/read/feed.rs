@@ -11,7 +11,6 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use arrow::array::RecordBatch;
 use bytes::Bytes;
 use dataflow::ArrangementId;
 use parking_lot::Mutex;
@@ -20,7 +19,7 @@ use tokio::sync::oneshot;
 use trace::{PlaceSet, Time};
 
 use super::Serving;
-use super::bundle::Polled;
+use super::bundle::{Changed, Polled};
 use super::protocol::{Ask, Poll, Subject};
 use super::relay::FAN_OUT;
 use crate::core::{Progress, Tenure};
@@ -60,7 +59,7 @@ struct Ticket {
 /// The net changes up to `through`, unless they are too many to be had at once.
 pub struct News {
     pub through: Time,
-    pub rows: Option<Vec<RecordBatch>>,
+    pub rows: Option<Changed>,
 }
 
 impl Serving {
@@ -81,7 +80,7 @@ impl Serving {
         let ticket = Ticket { interest: interest.clone(), after, began: Wait::begin().began, reply };
         self.feeds.0.lock().entry(interest.arrangement).or_insert_with(feed).push(ticket);
         match self.core.patiently(news).await?.map_err(unavailable)? {
-            (through, Polled::Changed(changed)) => Ok(News { through, rows: Some(changed.rows) }),
+            (through, Polled::Changed(changed)) => Ok(News { through, rows: Some(changed) }),
             (through, Polled::Many) => Ok(News { through, rows: None }),
             (through, Polled::Spread) => {
                 Arc::make_mut(interest).places = PlaceSet::all();

@@ -24,6 +24,7 @@ use super::ticks;
 use crate::errors::{OUT_OF_RANGE, UNAVAILABLE, dropped, unavailable};
 use crate::memory::Mark;
 use crate::patience;
+use crate::workers::Desk;
 use crate::write::saved::{self, Saved};
 
 /// An owner speaks every second, even if it has nothing to say.
@@ -31,6 +32,10 @@ pub const OWNER_TIMEOUT: Duration = Duration::from_secs(8);
 /// While a view is being built, ticks are asked for this often at first, and then ever more rarely.
 const FIRST_WAKE_AFTER: Duration = Duration::from_millis(5);
 const MAX_WAKE_SPACING: Duration = Duration::from_millis(100);
+/// A read that has had no row from an index looks this often at whether the index is built.
+const INDEX_CHECK_SPACING: Duration = Duration::from_millis(50);
+/// One that is built is worth a wait, since a crowd of scans in its place would only put it further behind.
+const MAX_TRAILING_INDEX_WAIT: Duration = Duration::from_secs(3);
 /// How many owners stream to one reader at a time.
 const OWNERS_AT_ONCE: usize = 16;
 /// A scan is taken to have at most so many times as much on its way as it has had. That leaves short answers uncharged.
@@ -72,9 +77,10 @@ fn by_owner(era: &Era, places: &PlaceSet) -> Vec<(Address, PlaceSet)> {
     owned.into_iter().map(|(node, owned)| (era.member(node).address.clone(), owned.intersection(places))).collect()
 }
 
-/// Whether a read through an index may have failed only because the index is gone, or has less history than its relation.
+/// Whether a read through an index may have failed only because the index is gone, has less history than its relation, or
+/// did not fit in memory.
 pub(super) fn may_be_the_index(error: &sql::Error) -> bool {
-    [SqlState::UNDEFINED_TABLE, OUT_OF_RANGE].contains(&error.sqlstate)
+    [SqlState::UNDEFINED_TABLE, OUT_OF_RANGE, SqlState::OUT_OF_MEMORY].contains(&error.sqlstate)
 }
 
 fn only(place: u64) -> PlaceSet {
@@ -104,25 +110,63 @@ impl Serving {
         }
         let serving = self.clone();
         let rows = async_stream::try_stream! {
-            let mut delivered = false;
-            while let Some(next) = rows.next().await {
+            let first = tokio::select! {
+                biased;
+                first = rows.next() => match first {
+                    Some(Err(error)) if may_be_the_index(&error) => None,
+                    first => Some(first),
+                },
+                () = serving.until_index_is_late(scan.arrangement(), span.through) => None,
+            };
+            let Some(first) = first else {
+                drop(rows);
+                for await batch in serving.gather_as_planned(Arc::new(scan.without_index()?), span) {
+                    yield batch?;
+                }
+                return;
+            };
+            let Some(first) = first else { return };
+            for await next in stream::iter([first]).chain(rows) {
                 match next {
-                    Err(error) if !delivered && may_be_the_index(&error) => {
-                        for await batch in serving.gather_as_planned(Arc::new(scan.without_index()?), span) {
-                            yield batch?;
-                        }
-                        break;
-                    }
                     Err(error) if error.sqlstate == SqlState::UNDEFINED_TABLE => {
                         let name = &scan.relation().name;
                         Err(unavailable(format!("an index of {name} was dropped while it was being read")))?;
                     }
                     next => yield next?,
                 }
-                delivered = true;
             }
         };
         rows.boxed()
+    }
+
+    /// Completes if an index is not built, or stays short of `through` for long. Any worker knows that of all its places.
+    async fn until_index_is_late(&self, index: ArrangementId, through: Time) {
+        let began = Instant::now();
+        loop {
+            tokio::time::sleep(INDEX_CHECK_SPACING).await;
+            let has_waited = began.elapsed() >= MAX_TRAILING_INDEX_WAIT;
+            let is_late = move |desk: &mut Desk| {
+                let is_short = desk.worker.frontier(index).is_none_or(|frontier| has_waited && frontier < through);
+                desk.loaded && desk.committed >= through && is_short
+            };
+            if self.workers.ask(0, is_late).await {
+                return;
+            }
+        }
+    }
+
+    /// Whether one of this node's workers has let go of an arrangement's `time`. A hold could then save nothing, and
+    /// would only keep all later history, so the owners must be asked before one is taken.
+    pub(super) async fn seems_gone(&self, arrangement: ArrangementId, time: Time) -> Result<bool> {
+        let is_gone = move |desk: &mut Desk| desk.worker.reader(arrangement).is_some_and(|reader| time < reader.since);
+        self.core.patiently(self.workers.ask(0, is_gone)).await
+    }
+
+    /// Fails unless the owners of its places could give the changes of `scan` over `span`.
+    pub(super) async fn check_readable(self: &Arc<Self>, scan: &Scan, span: Span) -> Result<()> {
+        let (arrangement, name) = (scan.arrangement(), scan.relation().name.clone());
+        let question = Question { arrangement, name, span, want: Want::NoErrors };
+        self.clone().ask_owners(question, self.places_of(scan)?).try_collect::<Vec<_>>().await.map(drop)
     }
 
     fn gather_as_planned(self: &Arc<Self>, scan: Arc<Scan>, span: Span) -> SignedStream {
@@ -290,6 +334,8 @@ impl Serving {
                     Err(error) => break unavailable(error),
                 };
                 let item = tokio::select! {
+                    // The wait may have run out only because the reader was not listening.
+                    biased;
                     item = items.next() => item,
                     error = patience::too_late(failing_since.unwrap_or(last_heard)), if !heard => break error,
                     () = self.left(generation), if !delivered => break unavailable("nodes have joined or left"),

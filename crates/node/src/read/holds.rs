@@ -5,22 +5,24 @@
 //!
 //! A subscriber's hold also covers the times from which it may resume. What it was sent proves nothing, since the way to
 //! it can be cut in silence. So the hold starts shortly before its last [`Contact`], but never trails by more than the
-//! window in which it may resume.
+//! window in which it may resume. Its node may be gone before that is over, so each generation begins with the
+//! holds of the last.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
-use control::Room;
+use control::{Era, Resource, Room};
 use dataflow::ArrangementId;
 use parking_lot::Mutex;
-use trace::Time;
+use trace::{Generation, Time};
 
 use super::Serving;
 
 /// How long a hold outlasts its reader's last progress.
 const LEASE: Duration = Duration::from_secs(20);
-/// The same while writes have no room, which the history may be taking.
+/// The same while writes have no room, which the history may be taking. A disk that has stayed full is not helped by it.
 const SHORT_LEASE: Duration = Duration::from_secs(3);
 /// How long one time can be held, however busy its reader.
 const LONGEST: Duration = Duration::from_secs(600);
@@ -38,6 +40,8 @@ pub struct Holds {
     holds: Mutex<Vec<Weak<Hold>>>,
     /// What was committed at some recent moments, oldest first. Times can't stand for moments, as clocks may jump.
     commits: Mutex<VecDeque<(Instant, Time)>>,
+    /// When this node first voted in its generation.
+    first_vote: Mutex<Option<(Generation, Instant)>>,
 }
 
 /// When a client last proved that it receives what it is sent. Clones share it. By default it never has.
@@ -65,6 +69,18 @@ pub struct Hold {
     lease: Mutex<Lease>,
     /// Only a subscriber's hold has one.
     contact: Option<Contact>,
+    /// How many [`InUse`] it has.
+    users: AtomicUsize,
+}
+
+/// Keeps a lease from lapsing while its reader computes.
+pub struct InUse(Arc<Hold>);
+
+impl Drop for InUse {
+    fn drop(&mut self) {
+        self.0.renew();
+        self.0.users.fetch_sub(1, Relaxed);
+    }
 }
 
 struct Lease {
@@ -80,19 +96,41 @@ impl Lease {
     }
 }
 
+/// The holds with which the last generation ended, of which some may be for subscribers that have yet to resume.
+pub(crate) fn inherited_holds(era: &Era) -> BTreeMap<ArrangementId, Time> {
+    // This also keeps a series of failures from holding one time for ever.
+    let oldest_resumable = Time(era.start.0.saturating_sub((RESUME_WINDOW + MAX_RESUMABLE_LAG).as_millis() as u64));
+    let holds = era.holds.iter().filter(|(what, _)| **what != EVERYTHING);
+    holds.map(|(what, time)| (ArrangementId(*what), oldest_resumable.max(*time))).collect()
+}
+
+fn lease_for(room: Room) -> Duration {
+    if [Room::NONE_YET, Room::Full(Resource::Memory)].contains(&room) { SHORT_LEASE } else { LEASE }
+}
+
 impl Serving {
     /// How long a reader may now stall before it loses what it holds.
     pub(crate) fn lease(&self) -> Duration {
         let progress = self.core.progress.borrow();
-        if progress.ticking && progress.pressure.inserts <= Room::NONE_YET { SHORT_LEASE } else { LEASE }
+        if progress.ticking { lease_for(progress.pressure.inserts) } else { LEASE }
     }
 
     /// The oldest time held of each thing, for a vote.
     pub(crate) fn held_times(&self) -> control::Holds {
         let now = Instant::now();
-        let committed = self.core.progress.borrow().committed;
+        let (committed, era) = {
+            let progress = self.core.progress.borrow();
+            (progress.committed, progress.tenure.as_ref().map(|tenure| tenure.era.clone()))
+        };
+        let length = self.lease();
         self.holds.note_commit(now, committed);
-        self.holds.oldest(now, self.lease())
+        let mut oldest = self.holds.oldest(now, length);
+        if let Some(era) = era.filter(|era| self.holds.age_of(era.generation, now) < RESUME_WINDOW.min(length)) {
+            for (ArrangementId(what), held) in inherited_holds(&era) {
+                oldest.entry(what).and_modify(|time| *time = held.min(*time)).or_insert(held);
+            }
+        }
+        oldest
     }
 }
 
@@ -108,9 +146,16 @@ impl Holds {
     }
 
     fn add(&self, what: u64, time: Time, contact: Option<Contact>) -> Arc<Hold> {
-        let hold = Arc::new(Hold { what, lease: Mutex::new(Lease::new(time)), contact });
+        let hold = Arc::new(Hold { what, lease: Mutex::new(Lease::new(time)), contact, users: AtomicUsize::new(0) });
         self.holds.lock().push(Arc::downgrade(&hold));
         hold
+    }
+
+    /// For how long this node has been voting in `generation`.
+    fn age_of(&self, generation: Generation, now: Instant) -> Duration {
+        let mut first_vote = self.first_vote.lock();
+        first_vote.take_if(|(known, _)| *known != generation);
+        now.saturating_duration_since(first_vote.get_or_insert((generation, now)).1)
     }
 
     fn note_commit(&self, now: Instant, committed: Time) {
@@ -135,7 +180,8 @@ impl Holds {
         self.holds.lock().retain(|hold| {
             let Some(hold) = hold.upgrade() else { return false };
             let lease = hold.lease.lock();
-            if now < lease.renewed + length && now < lease.taken + LONGEST {
+            let is_active = hold.users.load(Relaxed) > 0 || now < lease.renewed + length;
+            if is_active && now < lease.taken + LONGEST {
                 let held = hold.contact.iter().filter_map(resumable_from).fold(lease.time, Time::min);
                 oldest.entry(hold.what).and_modify(|time| *time = held.min(*time)).or_insert(held);
             }
@@ -148,6 +194,11 @@ impl Holds {
 impl Hold {
     fn renew(&self) {
         self.lease.lock().renewed = Instant::now();
+    }
+
+    pub fn in_use(self: &Arc<Self>) -> InUse {
+        self.users.fetch_add(1, Relaxed);
+        InUse(self.clone())
     }
 
     /// Keeps the lease while the reader waits for the cluster, which is not the reader's fault.
@@ -179,6 +230,23 @@ mod tests {
         drop(early);
         assert_eq!(holds.oldest(Instant::now(), LEASE)[&EVERYTHING], Time(9));
         assert!(holds.oldest(Instant::now() + LEASE, LEASE).is_empty());
+    }
+
+    #[test]
+    fn a_hold_lasts_while_its_reader_computes_but_not_for_ever() {
+        let holds = Holds::default();
+        let hold = holds.hold(None, Time(5));
+        let computing = hold.in_use();
+        assert_eq!(holds.oldest(Instant::now() + 2 * LEASE, LEASE)[&EVERYTHING], Time(5));
+        assert!(holds.oldest(Instant::now() + LONGEST, LEASE).is_empty());
+        drop(computing);
+        assert!(holds.oldest(Instant::now() + LEASE, LEASE).is_empty());
+    }
+
+    #[test]
+    fn a_full_disk_leaves_a_subscriber_its_whole_window() {
+        assert!(lease_for(Room::Full(Resource::Disk)) >= RESUME_WINDOW);
+        assert_eq!(lease_for(Room::Full(Resource::Memory)), SHORT_LEASE);
     }
 
     #[test]

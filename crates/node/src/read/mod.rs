@@ -14,6 +14,7 @@ mod owner;
 mod protocol;
 mod relay;
 mod sieve;
+mod stalls;
 mod starts;
 mod subscribe;
 pub(crate) mod ticks;
@@ -29,7 +30,7 @@ use trace::Time;
 
 pub(crate) use feed::is_shown;
 pub use holds::Contact;
-pub(crate) use holds::EVERYTHING;
+pub(crate) use holds::{EVERYTHING, inherited_holds};
 pub(crate) use owner::unless_unreadable;
 pub use subscribe::{Change, Start, Subscribe};
 
@@ -79,7 +80,8 @@ impl Serving {
     }
 }
 
-/// One complete time, held while it is being read. The hold is a lease, which lapses if no rows are taken for 20 s.
+/// One complete time, held while it is being read. The hold is a lease, which lapses once nobody has waited for
+/// rows for 20 s.
 pub struct Reading {
     serving: Arc<Serving>,
     /// The time that was asked for, and the last tick at or before it.
@@ -93,6 +95,9 @@ impl Reading {
     pub(crate) async fn begin(serving: Arc<Serving>, as_of: Option<Time>) -> Result<Self> {
         let latest = serving.core.latest().await?;
         let asked = as_of.map_or(Ok(latest.committed), |time| complete(time, latest.committed))?;
+        if asked != latest.committed && serving.seems_gone(ticks::TABLE, asked).await? {
+            serving.tick_at(asked).await?;
+        }
         let hold = serving.holds.hold(None, asked);
         let time = if asked == latest.committed { asked } else { hold.during(serving.tick_at(asked)).await? };
         hold.advance(time);
@@ -120,6 +125,10 @@ impl Reading {
 impl Source for Reading {
     fn time(&self) -> Time {
         self.time
+    }
+
+    fn in_use(&self) -> Box<dyn Send> {
+        Box::new(self.hold.in_use())
     }
 
     fn scan(&self, scan: Arc<Scan>) -> SignedStream {

@@ -104,7 +104,12 @@ impl Serving {
             }
             match want {
                 Want::Complete => {}
-                Want::NoErrors => unless_unreadable(|| check_errors(&readers, &subject.name, span.through))?,
+                Want::NoErrors => {
+                    if readers.iter().any(|(reader, _)| reader.has_had_errors()) {
+                        let name = subject.name.clone();
+                        read_chunks(move || check_errors(&readers, &name, span.through)).await?;
+                    }
+                }
                 Want::Saved(producer) => {
                     for (reader, _) in &readers {
                         let read = || saved::read(reader, &producer, span.through).map_err(from_trace);

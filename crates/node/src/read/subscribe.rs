@@ -17,18 +17,20 @@ use sql::{Relation, Result, Scan, SignedStream, SqlState};
 use trace::Time;
 
 use super::Serving;
+use super::bundle::Changed;
 use super::consolidate::consolidate;
 use super::feed::{Interest, News};
 use super::gather::may_be_the_index;
 use super::holds::{Contact, Hold, RESUME_WINDOW};
+use super::owner::STEP_BYTES;
 use super::protocol::Span;
+use super::stalls::{pieces, unless_stalled};
 use crate::core::Progress;
+use crate::memory::Mark;
 use crate::patience;
 
 /// A subscriber is owed a time each second. An index that takes longer is being built, or has fallen behind.
 const MAX_INDEX_WAIT: Duration = Duration::from_secs(1);
-/// Up to this many changed rows go out as one batch.
-const ONE_BATCH_ROWS: usize = 16_384;
 
 /// Where a subscription begins.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -103,11 +105,16 @@ impl Serving {
         let arrangement = direct.scan.arrangement();
         let may_be_between_ticks = asked != latest && catalog.plan().follows_the_clock(arrangement);
         let position = if may_be_between_ticks { self.tick_at(asked).await? } else { asked };
+        if position != latest && self.seems_gone(arrangement, position).await? {
+            self.check_readable(&direct.scan, Span::changes(position, latest)).await?;
+        }
 
         let hold = self.holds.hold_for_subscriber(arrangement, position, contact.clone());
         self.subscribers.fetch_add(1, Ordering::Relaxed);
         let subscription = Subscription { serving: self.clone(), named, direct, indexed, hold, contact };
-        Ok(subscription.follow(position, start == Start::Snapshot))
+        let serving = self.clone();
+        let is_too_long = move |stall| stall >= serving.lease() && serving.memory.is_past(Mark::Tidy);
+        Ok(unless_stalled(subscription.follow(position, start == Start::Snapshot), is_too_long))
     }
 }
 
@@ -125,10 +132,10 @@ impl Route {
     async fn next_stretch(&mut self, serving: &Arc<Serving>, after: Time) -> Result<(Time, SignedStream)> {
         let News { through, rows } = serving.news(&mut self.interest, after).await?;
         let rows = match rows {
-            Some(rows) if rows.len() > 1 && rows.iter().map(RecordBatch::num_rows).sum::<usize>() <= ONE_BATCH_ROWS => {
+            Some(Changed { rows, size_bytes }) if rows.len() > 1 && size_bytes <= STEP_BYTES => {
                 stream::iter([Ok(arrow::compute::concat_batches(&self.scan.schema(), &rows)?)]).boxed()
             }
-            Some(rows) => stream::iter(rows).map(Ok).boxed(),
+            Some(Changed { rows, .. }) => stream::iter(rows.into_iter().flat_map(pieces)).boxed(),
             None => serving.gather(self.scan.clone(), Span::changes(after, through)),
         };
         Ok((through, rows))
@@ -140,10 +147,11 @@ impl Subscription {
         let changes = async_stream::try_stream! {
             let scan = self.indexed.as_ref().unwrap_or(&self.direct).scan.clone();
             let mut rows = snapshot.then(|| self.serving.gather(scan, Span::contents(position)));
+            let mut span = Span::contents(position);
             let hold = self.hold.clone();
             loop {
                 if let Some(rows) = rows {
-                    for await change in self.one_time(position, rows) {
+                    for await change in self.one_time(span, rows) {
                         yield change?;
                     }
                 }
@@ -153,6 +161,7 @@ impl Subscription {
                 // This node's catalog is at least as new as any time that it shows.
                 let catalog = self.serving.core.progress.borrow().catalog.clone();
                 catalog.check_existed(&self.named, through)?;
+                span = Span::changes(position, through);
                 (position, rows) = (through, Some(changed));
             }
         };
@@ -171,13 +180,15 @@ impl Subscription {
         self.direct.next_stretch(&self.serving, after).await
     }
 
-    /// `rows` as the changes at `time`, each row once, with the last batch marked.
-    fn one_time(&self, time: Time, rows: SignedStream) -> BoxStream<'static, Result<Change>> {
+    /// The `rows` of `span` as the changes at its end, each row once, with the last batch marked.
+    fn one_time(&self, span: Span, rows: SignedStream) -> BoxStream<'static, Result<Change>> {
+        let time = span.through;
         let (schema, hold) = (self.direct.scan.schema(), self.hold.clone());
         let mut rows = if self.direct.scan.keeps_rows_distinct() {
             rows
         } else {
-            consolidate(self.serving.memory.clone(), schema.clone(), rows)
+            let (serving, scan) = (self.serving.clone(), self.direct.scan.clone());
+            consolidate(self.serving.memory.clone(), schema.clone(), rows, move || serving.gather(scan.clone(), span))
         };
         let changes = async_stream::try_stream! {
             let mut last = None;

@@ -122,9 +122,10 @@ async fn recover(parts: Arc<Parts>, tenure: Tenure, plan: Arc<Plan>, trouble: im
     copies::load(&parts.replication, &tenure, &plan, missing, &trouble).await;
     let generation = tenure.era.generation;
     let since = super::oldest_readable(tenure.era.since, &tenure.era.holds).min(held);
+    let holds = crate::read::inherited_holds(&tenure.era);
     parts.workers.tell_all(move |desk| {
         if desk.generation == generation {
-            desk.worker.rebuild(since);
+            desk.worker.rebuild_holding(since, holds);
         }
     });
     copies::keep(parts.replication.clone(), generation).await;
