@@ -58,6 +58,7 @@ pub struct Prepared {
     /// With its parameters and the time unknown.
     bound: Bound,
     uses_now: bool,
+    draws_constants: bool,
     moves_keys: bool,
     parameter_types: Vec<DataType>,
     reads: Vec<Arc<Relation>>,
@@ -166,6 +167,7 @@ impl Session {
             reads: BTreeMap::from_iter(reads).into_values().collect(),
             named: binder.named.iter().filter_map(|id| catalog.by_id(*id)).cloned().collect(),
             uses_now: binder.asked_for_time,
+            draws_constants: binder.drawn_constants > 0,
             moves_keys: binder.moves_keys,
             parameter_types: parameter_types.into_iter().map(|decided| decided.unwrap_or(DataType::Utf8)).collect(),
             catalog: catalog.clone(),
@@ -263,7 +265,7 @@ impl Prepared {
     }
 
     fn with_values(&self, time: Option<Time>, parameters: &[ScalarValue]) -> Result<Bound> {
-        if self.parameter_types.is_empty() && !self.uses_now {
+        if self.parameter_types.is_empty() && !self.uses_now && !self.draws_constants {
             return Ok(self.bound.clone());
         }
         let mut binder = Binder::new(&self.catalog, Some(&self.state));
@@ -312,6 +314,8 @@ impl Prepared {
         if let Some(source) = &source {
             self.catalog.check_existed(&self.named, source.time())?;
         }
+        let used = source.clone();
+        let _in_use = used.as_ref().map(|source| source.in_use());
         let bind = || {
             let bound = self.with_values(source.as_ref().map(|source| source.time()), parameters)?;
             let schema = self.schema_of_answer(&bound, scales)?;
@@ -330,7 +334,11 @@ impl Prepared {
             let rows = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
             Ok(RecordBatch::try_new_with_options(schema.clone(), columns.collect::<Result<_>>()?, &rows)?)
         };
-        Ok(batches.map(move |batch| promised(batch?)).boxed())
+        let batches = futures::stream::unfold((batches, used), |(mut batches, used)| async {
+            let _in_use = used.as_ref().map(|source| source.in_use());
+            Some((batches.next().await?, (batches, used)))
+        });
+        Ok(batches.fuse().map(move |batch| promised(batch?)).boxed())
     }
 
     /// Works out a write's changes, or fails once they pass `limit_bytes`. Applying them is up to the caller.
