@@ -4,7 +4,12 @@
 #   kubectl create namespace deltrie
 #   kubectl -n deltrie create secret generic deltrie-credentials --from-file=secrets/ca.pem \
 #       --from-file=secrets/node.pem --from-file=secrets/node.key --from-file=secrets/password.scram
+#   kubectl -n deltrie create configmap deltrie-first-start --from-literal=DELTRIE_EXPECT=3
 #   kubectl -n deltrie apply -f deploy/kubernetes.yaml
+#
+# Once the pods are ready, take away their right to found a cluster, so that pods which lose their volumes wait for the data:
+#
+#   kubectl -n deltrie delete configmap deltrie-first-start
 #
 # To grow, raise `replicas`. To shrink, first `deltrie drain` the pods with the highest numbers.
 # A rolling update restarts pods without draining them, so each pauses the cluster as a failure does.
@@ -69,6 +74,8 @@ spec:
         - name: deltrie
           image: deltrie
           args: [node]
+          envFrom:
+            - configMapRef: {name: deltrie-first-start, optional: true}
           env:
             - name: POD
               valueFrom:
@@ -79,7 +86,6 @@ spec:
             - {name: DELTRIE_HOST, value: $(POD).deltrie.deltrie.svc}
             - name: DELTRIE_SEEDS
               value: deltrie-0.deltrie.deltrie.svc:7400,deltrie-1.deltrie.deltrie.svc:7400,deltrie-2.deltrie.deltrie.svc:7400
-            - {name: DELTRIE_EXPECT, value: "3"}
             - {name: DELTRIE_DIR, value: /data}
             - {name: DELTRIE_CREDENTIALS, value: /credentials}
             - {name: DELTRIE_WORKERS, value: "4"}

@@ -158,6 +158,7 @@ def test_the_stateful_set_gives_its_pods_what_they_need_to_form_a_cluster(tmp_pa
     with contextlib.ExitStack() as pods:
         for index, node in enumerate(nodes):
             environment = {each["name"]: local(each.get("value", f"given-{index}"), index) for each in container["env"]}
+            environment |= dict(re.findall(r"--from-literal=(\w+)=(\S+)", text))
             pods.enter_context(running([BINARY, *container["args"], "--port", str(node.port)], env=environment))
         for node in nodes:
             for probe in ("livenessProbe", "readinessProbe"):

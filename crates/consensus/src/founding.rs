@@ -1,7 +1,7 @@
 //! When a node with an empty folder may found a cluster. No I/O and no clocks.
 //!
-//! Only the first seed in sorted order ever founds, so two nodes cannot do it at once. It needs `expect` nodes, the
-//! seeds among them, to say that their folders are empty, and it must have listened for a while without any sign of a
+//! Only the first seed in sorted order ever founds, so two nodes cannot do it at once. It needs `expect` nodes, and
+//! all the seeds, to say that their folders are empty, and it must have listened for a while without any sign of a
 //! cluster. Leaders, and members that know no leader, greet the seeds several times a second for just this reason: a
 //! cluster is not founded again even if it has outgrown `expect` and all its seeds come back empty.
 
@@ -27,6 +27,13 @@ pub enum Wait {
     Nodes(usize),
     #[error("the cluster that holds data to answer")]
     Cluster,
+    #[error("its cluster to answer; a new one is founded only by nodes that are started with --expect")]
+    NotAFounder,
+    #[error(
+        "{0} to stop calling, whose cluster has other seeds, and this address among them. To join that cluster, start \
+         without --expect; to found another, take this address out of its --seeds"
+    )]
+    OtherCluster(Address),
 }
 
 /// The nodes to found a cluster with. `seeds` is sorted, and `applicants` includes `me`.
@@ -37,7 +44,7 @@ pub fn founders(
     applicants: &BTreeMap<Address, Applicant>,
     cluster_may_exist: bool,
 ) -> Result<Vec<Node>, Wait> {
-    if let Some(seed) = seeds.iter().take(expect).find(|seed| !applicants.contains_key(seed)) {
+    if let Some(seed) = seeds.iter().find(|seed| !applicants.contains_key(seed)) {
         return Err(Wait::Seed(seed.clone()));
     }
     let founder = applicants.values().map(|applicant| &applicant.first_seed).min().unwrap_or(me);

@@ -1,8 +1,9 @@
 //! How nodes find their cluster and its leader: they exchange greetings.
 //!
-//! A node joins the first cluster whose charter it is shown, and never another. A cluster has a charter only once it
-//! has confirmed an entry, so a founding that fails half-way binds nobody. While there is a leader, each node sends one
-//! greeting a second, or fewer in a large cluster, and the leader greets only the seats and a few seeds.
+//! A node joins the first cluster whose charter it is shown, unless it was started to found a different one, and never
+//! joins another. A cluster has a charter only once it has confirmed an entry, so a founding that fails half-way binds
+//! nobody. While there is a leader, each node sends one greeting a second, or fewer in a large cluster, and the leader
+//! greets only the seats and a few seeds.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -37,6 +38,8 @@ const MEMORY: Duration = Duration::from_secs(5);
 const SEEDS_GREETED: usize = 5;
 /// Greetings a round, when all of a cluster's nodes are searching at once. Each sends at least one.
 const SEARCH_GREETINGS: usize = 200;
+/// Paces the greetings of a node that was not told how many nodes to expect.
+const USUAL_NODES: usize = 32;
 const MAX_APPLICANTS: usize = 100_000;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -44,8 +47,10 @@ pub(crate) struct Greeting {
     from: Node,
     /// Perhaps one that is still being founded.
     cluster: Option<ClusterId>,
-    /// Present only if the sender's folder is empty.
-    first_seed: Option<Address>,
+    /// The first few of the sender's.
+    seeds: Vec<Address>,
+    has_empty_folder: bool,
+    may_found: bool,
     confirmed: Option<Seating>,
     /// With the time since it last vouched for itself.
     leader: Option<(Leader, Duration)>,
@@ -69,6 +74,8 @@ pub(crate) struct Heard {
     /// Seats that include this node, and are later than any that it knows to be confirmed.
     invitation: Option<(ClusterId, Seating, Instant)>,
     sign_of_cluster: Option<Instant>,
+    /// A caller from a cluster that this node, with its empty folder, was not meant to join.
+    stranger: Option<(Address, Instant)>,
     met_own_cluster: bool,
     seeds_of_other_clusters: BTreeSet<Address>,
     /// Why each node that was last found to have another version, or other credentials, can't be spoken to.
@@ -95,6 +102,7 @@ impl Heard {
             presence: Presence::new(),
             invitation: None,
             sign_of_cluster: None,
+            stranger: None,
             met_own_cluster: false,
             seeds_of_other_clusters: BTreeSet::new(),
             incompatible: BTreeMap::new(),
@@ -135,13 +143,21 @@ impl Heard {
     }
 
     /// The nodes to found a cluster with, or nothing if this node's folder is not empty.
-    pub(crate) fn founders(&mut self, me: &Node, expect: usize) -> Option<Result<Vec<Node>, founding::Wait>> {
+    pub(crate) fn founders(&mut self, me: &Node, expect: Option<usize>) -> Option<Result<Vec<Node>, founding::Wait>> {
         let first_seed = self.seeds.first().filter(|_| !self.used && self.cluster.is_none())?.clone();
+        let Some(expect) = expect else { return Some(Err(founding::Wait::NotAFounder)) };
+        if let Some((stranger, _)) = self.stranger.as_ref().filter(|(_, at)| at.elapsed() < MEMORY) {
+            return Some(Err(founding::Wait::OtherCluster(stranger.clone())));
+        }
         self.applicants.retain(|_, (_, at)| at.elapsed() < MEMORY);
         let others = self.applicants.iter().map(|(address, (applicant, _))| (address.clone(), applicant.clone()));
         let myself = (me.address.clone(), Applicant { machine: me.machine.clone(), first_seed });
         let may_exist = self.started.elapsed() < LISTEN || self.sign_of_cluster.is_some_and(|at| at.elapsed() < MEMORY);
         Some(founding::founders(&me.address, &self.seeds, expect, &others.chain([myself]).collect(), may_exist))
+    }
+
+    fn first_seeds(&self) -> &[Address] {
+        &self.seeds[..self.seeds.len().min(SEEDS_GREETED)]
     }
 
     /// A seed of another cluster, if most of the other seeds are and no node of this one has answered. A cluster is
@@ -161,10 +177,14 @@ impl Shared {
         joined.or(contents.last().and(contents.cluster))
     }
 
+    fn nodes_expected(&self) -> usize {
+        self.config.expect.unwrap_or(USUAL_NODES).max(1)
+    }
+
     /// How long news of the leader lasts. A new coordinator calls on its members, so they seldom need any.
     fn fresh(&self, heard: &Heard) -> Duration {
         let is_seated = heard.confirmed.as_ref().is_some_and(|seating| seating.seats.role(self.me()).is_some());
-        if is_seated { LEADER_FRESH } else { LEADER_FRESH * (self.config.expect / QUESTIONS).max(1) as u32 }
+        if is_seated { LEADER_FRESH } else { LEADER_FRESH * (self.nodes_expected() / QUESTIONS).max(1) as u32 }
     }
 
     pub(crate) fn greeting(&self) -> Greeting {
@@ -175,7 +195,9 @@ impl Shared {
         Greeting {
             from: self.config.me.clone(),
             cluster,
-            first_seed: heard.seeds.first().filter(|_| cluster.is_none() && !heard.used).cloned(),
+            seeds: heard.first_seeds().to_vec(),
+            has_empty_folder: cluster.is_none() && !heard.used,
+            may_found: self.config.expect.is_some(),
             confirmed: heard.confirmed.clone(),
             leader: heard.leader(self.fresh(&heard)),
             logged,
@@ -190,8 +212,8 @@ impl Shared {
         let mut heard = self.heard.lock();
         heard.applicants.remove(from);
         let Some(cluster) = greeting.cluster else {
-            match greeting.first_seed.clone() {
-                Some(first_seed) if mine.is_none() && heard.applicants.len() < MAX_APPLICANTS => {
+            match greeting.seeds.first().filter(|_| greeting.has_empty_folder).cloned() {
+                Some(first_seed) if greeting.may_found && mine.is_none() && heard.applicants.len() < MAX_APPLICANTS => {
                     let applicant = Applicant { machine: greeting.from.machine.clone(), first_seed };
                     heard.applicants.insert(from.clone(), (applicant, now));
                 }
@@ -201,6 +223,13 @@ impl Shared {
             return;
         };
         if heard.cluster.or(mine.filter(|_| !gives_way)).is_some_and(|mine| mine != cluster) {
+            return;
+        }
+        // A cluster greets its seeds even once they are drained, when their addresses may have gone to a new cluster.
+        let is_founding = mine.is_none() && !heard.used && self.config.expect.is_some();
+        let has_seat = greeting.logged.iter().chain(&greeting.confirmed).any(|it| it.seats.role(self.me()).is_some());
+        if is_founding && !has_seat && !heard.seeds.contains(from) && heard.first_seeds() != greeting.seeds {
+            heard.stranger = Some((from.clone(), now));
             return;
         }
         heard.sign_of_cluster = Some(now);
@@ -238,19 +267,22 @@ impl Shared {
             }
             _ => drop(heard.incompatible.remove(&to)),
         }
-        let answer = answer.ok();
         if let Ok(position) = heard.seeds.binary_search(&to) {
             heard.seeds_of_other_clusters.remove(&to);
             if foreign {
                 heard.seeds_of_other_clusters.insert(to);
-            } else if let Some(answer) = answer.as_ref().filter(|answer| answer.from.address != to) {
-                heard.seeds[position] = answer.from.address.clone();
+            } else if let Err(exchange::Error::OtherNode { answered, .. }) = &answer
+                // One seed must not stand in for another, which may be the one with the data.
+                && !heard.seeds.contains(answered)
+            {
+                heard.seeds[position] = answered.clone();
                 heard.seeds.sort();
-                heard.seeds.dedup();
             }
         }
         drop(heard);
-        answer.inspect(|answer| self.hear(answer));
+        if let Ok(answer) = answer {
+            self.hear(&answer);
+        }
     }
 
     /// Copies what has been heard to the status.
@@ -287,11 +319,11 @@ impl Shared {
         };
         let fresh = self.fresh(&heard);
         let mut targets = match heard.leader(fresh).map(|(_, age)| age) {
-            _ if leading => heard.seeds.iter().take(SEEDS_GREETED).chain(&seated).cloned().collect(),
+            _ if leading => heard.first_seeds().iter().chain(&seated).cloned().collect(),
             Some(age) if age < fresh => BTreeSet::new(),
             Some(age) if age < 2 * fresh => in_turn(seated.iter().collect(), 1),
             _ => {
-                let count = (SEARCH_GREETINGS / self.config.expect.max(1)).clamp(1, 2 * SEEDS_GREETED);
+                let count = (SEARCH_GREETINGS / self.nodes_expected()).clamp(1, 2 * SEEDS_GREETED);
                 let mut targets = in_turn(seated.iter().chain(&heard.seeds).collect(), count);
                 targets.extend(heard.seeds.first().filter(|_| heard.cluster.is_none()).cloned());
                 targets.extend(seated.iter().filter(|_| is_seated).cloned());

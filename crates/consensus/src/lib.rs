@@ -53,8 +53,9 @@ pub struct Config {
     pub dir: PathBuf,
     pub me: Node,
     pub seeds: Vec<Address>,
-    /// How many nodes with empty folders, this one included, it takes to found a cluster.
-    pub expect: usize,
+    /// How many nodes with empty folders, this one included, it takes to found a cluster. Without it, this node takes
+    /// part in no founding.
+    pub expect: Option<usize>,
     /// How many machines' disks may be old, empty or damaged at once.
     pub bad_disks: usize,
     /// Whether a log that is read back undamaged is taken to be complete, so that this node starts warm.
@@ -117,7 +118,11 @@ pub enum Error {
     /// A proposal that ends so may still take effect: the next term's `read` tells.
     #[error("this node no longer leads the cluster; ask the new leader")]
     TermEnded,
-    #[error("{dir} belongs to another cluster than the seed {seed} does; use this node's own folder or an empty one")]
+    #[error(
+        "{dir} belongs to another cluster than the seed {seed} does. If the seeds came back empty and founded a new one, \
+         this folder has the old cluster's data: keep it, stop the seeds, set their folders aside, and start all \
+         without --expect. Otherwise check --dir and --seeds"
+    )]
     OtherCluster { dir: PathBuf, seed: Address },
     #[error("{dir} belongs to {owner}, a node of this or another cluster; use that address, or an empty folder")]
     OtherNode { dir: PathBuf, owner: Address },

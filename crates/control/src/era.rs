@@ -230,6 +230,12 @@ impl Era {
             || self.absent.iter().any(|member| member.address == *address)
     }
 
+    /// Whether writes can still be saved without `address`, the members that are draining, and those `about_to_drain`.
+    pub(crate) fn can_spare(&self, address: &Address, about_to_drain: &BTreeSet<Address>) -> bool {
+        let leaves = |it: &Address| it == address || self.draining.contains(it) || about_to_drain.contains(it);
+        self.node_at(address).is_none() || can_save(self.members.iter().filter(|it| !leaves(&it.address)), self.copies)
+    }
+
     /// Whether the shards cover every place once, and name only workers that exist. An era comes from a peer.
     pub(crate) fn is_well_formed(&self) -> bool {
         let mut next = Some(0);

@@ -31,8 +31,8 @@ pub struct Config {
     pub machine: String,
     pub workers: u32,
     pub seeds: Vec<Address>,
-    /// How many nodes a new cluster waits for.
-    pub expect: usize,
+    /// How many nodes a new cluster waits for. Without it, this node never founds one.
+    pub expect: Option<usize>,
     /// See [`consensus::Config::disk_never_goes_back`].
     pub disk_never_goes_back: bool,
     /// By default 3, or 2 on two machines. The cluster keeps the most that any of its nodes asks for.
@@ -57,6 +57,7 @@ pub struct Witnessed {
 pub struct Outlook {
     /// Whether this node is a member of a cluster that is committing ticks.
     pub ready: bool,
+    pub incarnation: Incarnation,
     /// The last time that this node knows to be committed.
     pub time: Time,
     /// The last era that this node entered, at its latest revision.
@@ -129,7 +130,7 @@ impl Control {
         };
         let (directives, received) = mpsc::channel(MOST_DIRECTIVES);
         let shell = Shell::new(log, network, Membership::new(member, witnessed), directives);
-        let settings = Settings { address: config.address, expect, fan_out: FAN_OUT };
+        let settings = Settings { address: config.address, expect: expect.unwrap_or(1), fan_out: FAN_OUT };
         let task = tokio::spawn(shell.clone().run(settings, scratch));
         Ok((Self { shell, task: Arc::new(AbortOnDropHandle::new(task)) }, received))
     }
@@ -224,7 +225,7 @@ impl Control {
     }
 
     /// Starts moving the shards off the node at `address`, which is then left out until its process restarts. An
-    /// absent node is just forgotten. Returns once that is decided; the node has left when it is not a member.
+    /// absent node has none to move. Returns once that is decided; the node has left when it is not a member.
     pub async fn drain(&self, address: Address) -> Result<(), Error> {
         self.shell.call(Call::Drain(address)).await.map(drop)
     }

@@ -65,7 +65,7 @@ pub(crate) struct Draft {
     pub absent: Vec<Member>,
     pub shed: Vec<Shed>,
     pub draining: BTreeSet<Address>,
-    /// Members of the last era that have finished draining.
+    /// Processes that have finished draining, or were drained while they were absent.
     pub drained: Vec<Incarnation>,
     pub set_aside: BTreeSet<u64>,
     pub shards: Vec<Shard>,

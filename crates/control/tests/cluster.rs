@@ -55,7 +55,7 @@ impl Node {
             machine: address.to_string(),
             workers: 2,
             seeds: seeds.to_vec(),
-            expect: seeds.len(),
+            expect: Some(seeds.len()),
             disk_never_goes_back: false,
             copies: None,
             witnessed: Witnessed::default(),

@@ -28,21 +28,21 @@ pub struct Arguments {
     /// Nodes through which to find the cluster; the same on every node
     #[arg(long, env = "DELTRIE_SEEDS", value_name = "H:P,...", value_delimiter = ',', required = true)]
     seeds: Vec<Address>,
-    /// How many nodes must have joined before a new cluster forms
+    /// For a cluster's first start only: found it, once this many nodes and all the seeds are there with this flag
     #[arg(long, env = "DELTRIE_EXPECT", value_parser = clap::value_parser!(u16).range(1..))]
-    expect: u16,
+    expect: Option<u16>,
     /// Trust this disk after a restart, so that a majority of such nodes go on without the rest. Restoring it from a
     /// snapshot or a backup can then lose acknowledged writes
     #[arg(long, env = "DELTRIE_DISK_NEVER_GOES_BACK", value_parser = clap::builder::BoolishValueParser::new())]
     disk_never_goes_back: bool,
-    /// The failure domain; copies go on different machines [default: the host's name]
+    /// The failure domain; copies go on different machines [default: the host's name, or in a container its boot id]
     #[arg(long, env = "DELTRIE_MACHINE")]
     machine: Option<String>,
     /// Threads that keep tables and views [default: one for each core]
     #[arg(long, env = "DELTRIE_WORKERS", value_parser = clap::value_parser!(u16).range(1..))]
     workers: Option<u16>,
-    /// Copies of each shard [default: 3, or 2 on two machines]
-    #[arg(long, env = "DELTRIE_COPIES", value_parser = clap::value_parser!(u32).range(1..))]
+    /// Copies of each shard, up to 7, the most voters that hold the catalog [default: 3, or 2 on two machines]
+    #[arg(long, env = "DELTRIE_COPIES", value_parser = clap::value_parser!(u32).range(1..=7))]
     copies: Option<u32>,
     /// The limit on the whole process's memory, such as 2GiB [default: the container's limit, or the machine's memory]
     #[arg(long, env = "DELTRIE_MEMORY")]
@@ -121,9 +121,9 @@ fn node_config(arguments: &Arguments, credentials: Option<&Credentials>) -> node
         dir: arguments.dir.clone(),
         address: Address::new(&arguments.host, arguments.port),
         seeds: arguments.seeds.clone(),
-        expect: arguments.expect.into(),
+        expect: arguments.expect.map(usize::from),
         disk_never_goes_back: arguments.disk_never_goes_back,
-        machine: arguments.machine.clone().unwrap_or_else(host_name),
+        machine: arguments.machine.clone().or_else(host_of_container).unwrap_or_else(host_name),
         workers: arguments.workers.map_or_else(process::cores, usize::from),
         copies: arguments.copies,
         memory_bytes: arguments.memory.map(|memory| memory.bytes),
@@ -131,6 +131,15 @@ fn node_config(arguments: &Arguments, credentials: Option<&Credentials>) -> node
         listen_everywhere: arguments.listen_everywhere,
         tls: credentials.map(Credentials::for_peers),
     }
+}
+
+/// Containers have names of their own, but those on one host share its kernel. There is nothing outside a container.
+fn host_of_container() -> Option<String> {
+    /// Linux always gives this number to the namespace that has the host's own name.
+    const HOSTS_NAMESPACE: &str = "uts:[4026531838]";
+    std::fs::read_link("/proc/self/ns/uts").ok().filter(|namespace| namespace.as_os_str() != HOSTS_NAMESPACE)?;
+    let boot_id = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
+    Some(format!("boot-{}", boot_id.get(..8)?))
 }
 
 fn start_log(json: bool) {

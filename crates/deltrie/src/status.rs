@@ -46,6 +46,9 @@ impl Display for Status {
         for Straggler { address, shed, cause, remedy } in &self.stragglers {
             writeln!(f, "{address} {} ticks up, because {cause}. {remedy}.", if *shed { "held" } else { "holds" })?;
         }
+        for address in &self.foreign_nodes {
+            writeln!(f, "{address} has called with the data of another cluster, perhaps one that this has replaced")?;
+        }
         row(f, ["NODE", "MACHINE", "STATE", "WORKERS", "UPDATES", "STORED"])?;
         self.nodes.iter().try_for_each(|node| node_row(f, node))
     }

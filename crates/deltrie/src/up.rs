@@ -28,7 +28,7 @@ pub struct Arguments {
     #[arg(long, env = "DELTRIE_PORT", value_parser = clap::value_parser!(u16).range(1..))]
     port: Option<u16>,
     /// Copies of each shard [default: 3, or 2 on two machines, or what the folder was given]
-    #[arg(long, env = "DELTRIE_COPIES", value_parser = clap::value_parser!(u32).range(1..))]
+    #[arg(long, env = "DELTRIE_COPIES", value_parser = clap::value_parser!(u32).range(1..=7))]
     copies: Option<u32>,
     /// Each node's memory limit, such as 2GiB
     #[arg(long, env = "DELTRIE_MEMORY")]

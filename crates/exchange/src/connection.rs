@@ -2,7 +2,8 @@
 //!
 //! No message passes until both ends have shown the same protocol version, clusters that don't
 //! differ, and, with TLS, a certificate that the other trusts. A node that has not yet learned its
-//! cluster may talk to anyone, since that is how it learns it.
+//! cluster may talk to anyone, since that is how it learns it. The node that answers must be the one
+//! that was dialled: otherwise it could vote, or keep a copy, under two names.
 
 use std::io;
 use std::net::SocketAddr;
@@ -162,9 +163,13 @@ pub(crate) async fn dial(peer: &Address, hello: &Hello, tls: Option<&Tls>) -> Re
     if clusters_differ(hello.cluster, connection.peer.cluster) {
         return Err(Error::OtherCluster { peer: peer.clone() });
     }
+    if connection.peer.address != *peer {
+        return Err(Error::OtherNode { peer: peer.clone(), answered: connection.peer.address });
+    }
     Ok(connection)
 }
 
+/// The caller must still check the peer's cluster.
 pub(crate) async fn accept(stream: Stream, hello: &Hello, tls: Option<&Tls>) -> io::Result<Connection> {
     let open = async {
         let stream = match stream {
@@ -179,11 +184,7 @@ pub(crate) async fn accept(stream: Stream, hello: &Hello, tls: Option<&Tls>) -> 
         }
         greet(split(stream), hello).await
     };
-    let connection = timeout(HANDSHAKE_TIMEOUT, open).await??;
-    if clusters_differ(hello.cluster, connection.peer.cluster) {
-        return Err(rejected("it belongs to another cluster"));
-    }
-    Ok(connection)
+    timeout(HANDSHAKE_TIMEOUT, open).await?
 }
 
 /// The two ends of a node's connection to itself, in memory.

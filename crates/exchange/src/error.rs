@@ -20,6 +20,8 @@ pub enum Error {
     Unreachable { peer: Address, refused: bool, reason: String },
     #[error("{peer} belongs to another cluster; check the seeds, and the folder of each node")]
     OtherCluster { peer: Address },
+    #[error("{peer} leads to the node {answered}; check what that name resolves to, and each node's --host")]
+    OtherNode { peer: Address, answered: Address },
     /// The peer speaks another version of the protocol, or the two don't trust each other.
     #[error("can't work with {peer}: {reason}")]
     Rejected { peer: Address, reason: String },

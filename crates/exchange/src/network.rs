@@ -3,7 +3,7 @@
 //! Links are made when first needed, made again by the next request after a failure, and closed
 //! when idle. A node reaches itself in the same way as any peer, but through memory.
 
-use std::collections::{HashMap, HashSet, VecDeque};
+use std::collections::{BTreeSet, HashMap, HashSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
@@ -27,6 +27,7 @@ const IDLE_PERIODS: u32 = 45;
 /// With more links than this, two are enough. A scan makes one to every owner, and each costs keep-alives.
 const MANY_LINKS: usize = 96;
 const MAX_HANDSHAKES: usize = 1024;
+const MAX_FOREIGN_CALLERS: usize = 16;
 /// How long a handshake is left alone, however many others wait.
 const ASSURED_HANDSHAKE: Duration = Duration::from_secs(1);
 const ACCEPT_RETRY: Duration = Duration::from_millis(50);
@@ -84,6 +85,7 @@ struct Shared {
     handlers: RwLock<HashMap<&'static str, Handler>>,
     links: Mutex<HashMap<(Address, Lane), Arc<Link>>>,
     lobby: Lobby,
+    foreign_callers: Mutex<BTreeSet<Address>>,
     counters: Arc<Counters>,
     listener: Mutex<Option<JoinHandle<()>>>,
 }
@@ -119,6 +121,7 @@ impl Network {
             handlers: RwLock::default(),
             links: Mutex::default(),
             lobby: Lobby::default(),
+            foreign_callers: Mutex::default(),
             counters: Arc::default(),
             listener: Mutex::default(),
         }));
@@ -137,6 +140,11 @@ impl Network {
     /// From now on, refuses nodes of any other cluster.
     pub fn set_cluster(&self, cluster: ClusterId) {
         self.0.policy.send_modify(|policy| policy.cluster = Some(cluster));
+    }
+
+    /// Some of the nodes whose last call was turned away because they belong to another cluster.
+    pub fn foreign_callers(&self) -> Vec<Address> {
+        self.0.foreign_callers.lock().iter().cloned().collect()
     }
 
     /// Answers `call`, in place of any earlier handler. The handler is given the caller's address.
@@ -395,7 +403,16 @@ impl Network {
             _ = ended => return,
         };
         match accepted {
-            Ok(connection) => self.receive(connection).await,
+            Ok(Connection { peer, .. }) if clusters_differ(hello.cluster, peer.cluster) => {
+                let mut callers = self.0.foreign_callers.lock();
+                if callers.len() < MAX_FOREIGN_CALLERS && callers.insert(peer.address.clone()) {
+                    tracing::warn!(node = %peer.address, "turned away a node that has another cluster's data");
+                }
+            }
+            Ok(connection) => {
+                self.0.foreign_callers.lock().remove(&connection.peer.address);
+                self.receive(connection).await;
+            }
             Err(error) => tracing::debug!(%error, "turned a connection away"),
         }
     }

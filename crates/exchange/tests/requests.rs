@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use exchange::{Call, ClusterId, Error, Network, NetworkConfig, Notice, Streaming};
+use exchange::{Address, Call, ClusterId, Error, Network, NetworkConfig, Notice, Streaming};
 use futures::{StreamExt, TryStreamExt, future, stream};
 use tokio::io::AsyncWriteExt;
 use tokio::sync::mpsc;
@@ -135,6 +135,17 @@ async fn a_node_talks_to_newcomers_but_not_to_another_cluster() {
     there.set_cluster(ClusterId(2));
     assert!(echo(&there, &here).await.is_err());
     assert!(matches!(echo(&here, &there).await, Err(Error::OtherCluster { .. })));
+}
+
+#[tokio::test]
+async fn a_link_that_ends_at_a_node_of_another_name_carries_nothing() {
+    let (here, there) = pair().await;
+    // The second leads back to the caller.
+    for node in [&there, &here] {
+        let other_name = Address::new("localhost", node.address().port());
+        let error = here.call(&other_name, ECHO, &Bytes::new(), PATIENCE).await.unwrap_err();
+        assert!(error.to_string().contains(&format!("leads to the node {}", node.address())), "{error}");
+    }
 }
 
 #[tokio::test]

@@ -16,18 +16,42 @@ const PIECE_PERIOD: Duration = Duration::from_millis(20);
 /// It takes nine seconds, which is longer than a link may be silent.
 const ANSWER_BYTES: usize = 450 * PIECE_BYTES;
 
+/// The two messages with which a node opens a connection: its version and its name.
+async fn read_greeting(stream: &mut TcpStream) -> Vec<u8> {
+    let mut greeting = Vec::new();
+    for _ in 0..2 {
+        let head_bytes = stream.read_u32_le().await.unwrap();
+        let mut checksum_and_head = vec![0; 4 + head_bytes as usize];
+        stream.read_exact(&mut checksum_and_head).await.unwrap();
+        greeting.extend(head_bytes.to_le_bytes().into_iter().chain(checksum_and_head));
+    }
+    greeting
+}
+
+/// A free address, and the greeting of a node that has it. The host is random, so that nothing else takes the port.
+async fn vacant_node() -> (Address, Vec<u8>) {
+    let [a, b, c] = [(); 3].map(|()| rand::random_range(2..250u8));
+    let node = Network::bind(NetworkConfig::new(Address::new(&format!("127.{a}.{b}.{c}"), 0))).await.unwrap();
+    let address = node.address().clone();
+    let greeting = read_greeting(&mut TcpStream::connect((address.host(), address.peer_port())).await.unwrap()).await;
+    node.close().await;
+    (address, greeting)
+}
+
 /// A caller, and the address of a server whose answers reach it slowly and stop after `max_bytes`.
 async fn slow_link(max_bytes: usize) -> (Network, Address) {
     let server = Network::bind(NetworkConfig::loopback()).await.unwrap();
     let answer = || future::ready(Bytes::from(vec![7; ANSWER_BYTES]));
     server.serve(CALL, move |_, ()| answer());
     server.serve_stream(STREAM, move |_, ()| stream::once(answer()));
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let offset = server.address().peer_port() - server.address().port();
-    let address = Address::new("127.0.0.1", listener.local_addr().unwrap().port() - offset);
+    let (address, greeting) = vacant_node().await;
+    let listener = TcpListener::bind((address.host(), address.peer_port())).await.unwrap();
     tokio::spawn(async move {
         let (mut requests, mut to_caller) = listener.accept().await.unwrap().0.into_split();
-        let far = TcpStream::connect(("127.0.0.1", server.address().peer_port())).await.unwrap();
+        let mut far = TcpStream::connect(("127.0.0.1", server.address().peer_port())).await.unwrap();
+        // The caller must hear the name that it dialled.
+        read_greeting(&mut far).await;
+        to_caller.write_all(&greeting).await.unwrap();
         let (answers, mut to_server) = far.into_split();
         tokio::spawn(async move { tokio::io::copy(&mut requests, &mut to_server).await });
         let mut answers = answers.take(max_bytes as u64);

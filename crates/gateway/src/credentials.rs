@@ -115,6 +115,8 @@ fn node_name() -> ServerName<'static> {
 fn certificate_for(subject: &str, names: Vec<String>) -> io::Result<CertificateParams> {
     let mut parameters = CertificateParams::new(names).map_err(|error| io::Error::other(format!("a host: {error}")))?;
     parameters.distinguished_name.push(DnType::CommonName, subject);
+    // A machine that has lost the time of day starts from here.
+    parameters.not_before = rcgen::date_time_ymd(1970, 1, 1);
     Ok(parameters)
 }
 

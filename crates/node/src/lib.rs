@@ -56,8 +56,8 @@ pub struct Config {
     /// The node's name, H:P.
     pub address: Address,
     pub seeds: Vec<Address>,
-    /// How many nodes a new cluster waits for.
-    pub expect: usize,
+    /// How many nodes a new cluster waits for. Without it, this node never founds one.
+    pub expect: Option<usize>,
     /// Whether this node's disk is trusted after a restart, unless it is found empty or damaged.
     pub disk_never_goes_back: bool,
     /// The failure domain.

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use control::{Era, Measurements, Member, Remedy, Straggler};
+use control::{Era, Incarnation, Measurements, Member, NodeId, Outlook, Remedy, Shard, Straggler};
 use dataflow::ArrangementId;
 use exchange::{Call, Survey, Traffic};
 use futures::future::join_all;
@@ -21,7 +21,7 @@ use crate::workers::Desk;
 
 /// A second for the answer, and some more for making a few dozen links at the first request.
 const STATUS_TIMEOUT: Duration = Duration::from_millis(1250);
-static STATUS: Survey<NodeStatus> =
+static STATUS: Survey<(Incarnation, NodeStatus)> =
     Survey { direct: Call::bulk("node.status"), relayed: Call::bulk("node.statuses"), timeout: STATUS_TIMEOUT };
 
 /// The cluster, as one node sees it.
@@ -48,6 +48,8 @@ pub struct Status {
     pub waiting: Option<String>,
     /// Shards of which no good copy can be reached.
     pub missing: Vec<String>,
+    /// Nodes that have called this one with another cluster's data, which may be all that is left of an older one.
+    pub foreign_nodes: Vec<String>,
     /// The views that are not computed, each with the reason.
     pub set_aside: BTreeMap<String, String>,
     /// One entry for each arrangement that has any.
@@ -73,7 +75,7 @@ impl From<Straggler> for StragglerStatus {
     }
 }
 
-/// One node. If it is down, or did not answer, only its name and machine are known.
+/// One node. If it is down, did not answer, or has yet to join after a restart, only its name and machine are known.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct NodeStatus {
     pub address: String,
@@ -177,7 +179,7 @@ pub(crate) fn serve(parts: &Arc<Parts>) {
     parts.network.relay(&STATUS);
     parts.network.serve(STATUS.direct, move |_, ()| {
         let parts = serving.clone();
-        async move { parts.own_status().await }
+        async move { (parts.core.control.outlook().incarnation, parts.own_status().await) }
     });
 }
 
@@ -218,15 +220,21 @@ impl Parts {
     }
 
     pub(crate) fn outline(&self) -> Status {
-        let outlook = self.core.control.outlook();
-        let Progress { catalog, committed, checkpoints, .. } = self.core.progress.borrow().clone();
+        self.outline_of(self.core.control.outlook())
+    }
+
+    /// Readiness and the counts of shards must be of one outlook: until a generation is ready, it may count copies
+    /// that are lost.
+    fn outline_of(&self, outlook: Outlook) -> Status {
+        let Progress { catalog, committed, checkpoints, ticking, .. } = self.core.progress.borrow().clone();
         let alone = Status {
-            ready: self.is_ready(),
+            ready: outlook.ready && ticking,
             time: committed.0,
             checkpoint: checkpoints.saved.0,
             waiting: outlook.waiting,
             voters: outlook.voters.iter().map(ToString::to_string).collect(),
             missing: outlook.missing.iter().map(|range| format!("{range:?}")).collect(),
+            foreign_nodes: self.network.foreign_callers().iter().map(ToString::to_string).collect(),
             set_aside: catalog.set_aside().map(|(name, why)| (name.to_owned(), why.to_owned())).collect(),
             ..Status::default()
         };
@@ -254,13 +262,27 @@ impl Parts {
     }
 
     pub(crate) async fn status(&self) -> Status {
-        let outline = self.outline();
-        let Some(era) = self.core.control.outlook().era else {
+        let outlook = self.core.control.outlook();
+        let mut outline = self.outline_of(outlook.clone());
+        let Some(era) = outlook.era else {
             return Status { nodes: vec![self.own_status().await], ..outline };
         };
         let asked = || era.members.iter().chain(era.shed.iter().map(|shed| &shed.member));
         let addresses = Vec::from_iter(asked().map(|member| member.address.clone()));
         let answers = self.network.survey(&STATUS, &addresses).await;
+        // Another process at a member's address has yet to join, and its disk may be empty.
+        let is_replaced = |node: NodeId| {
+            answers[node.index()].as_ref().is_some_and(|(answered, _)| *answered != era.member(node).incarnation)
+        };
+        let is_short =
+            |shard: &&Shard| era.is_short_of_copies(shard) || shard.copies.iter().any(|copy| is_replaced(copy.node));
+        if era.nodes().any(is_replaced) {
+            outline.shards_short_of_copies = era.shards.iter().filter(is_short).count();
+        }
+        let of_member = |(member, answer): (&Member, Option<(Incarnation, NodeStatus)>)| {
+            answer.filter(|(answered, _)| *answered == member.incarnation).map(|(_, own)| own)
+        };
+        let answers = asked().zip(answers).map(of_member);
         let describe = |(member, answer): (&Member, Option<NodeStatus>)| match answer {
             None => down(member),
             Some(own) if era.shed_at(&member.address).is_some() => {

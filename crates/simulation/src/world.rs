@@ -143,7 +143,7 @@ impl World {
             dir: folder_of(id),
             address: address_of(id),
             seeds: (0..self.shape.nodes).map(address_of).collect(),
-            expect: self.shape.nodes,
+            expect: Some(self.shape.nodes),
             disk_never_goes_back: false,
             machine: format!("m{}", self.machine_of(id).start),
             workers: self.shape.workers,

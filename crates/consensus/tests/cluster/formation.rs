@@ -25,6 +25,16 @@ fn a_cluster_forms_only_once_the_expected_nodes_have_joined() {
 }
 
 #[test]
+fn a_cluster_forms_only_once_every_seed_has_joined_however_few_nodes_are_expected() {
+    let mut cluster = Cluster::new("abc");
+    cluster.expect = 2;
+    cluster.start(0..2);
+    cluster.assert_nobody_leads_for_a_while();
+    cluster.start([2]);
+    cluster.write(1);
+}
+
+#[test]
 fn many_nodes_on_six_machines_seat_six_apart_and_all_learn_the_leader() {
     let cluster = Cluster::running("aaaabbbbccccddddeeeeffff");
     let mut machines: Vec<_> = cluster.voters().into_iter().map(|node| &cluster.nodes[node].machine).collect();

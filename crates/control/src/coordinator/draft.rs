@@ -57,13 +57,17 @@ impl Coordinator {
         let is_gone = |old: &&Member| !members.iter().any(|member| member.address == old.address);
         let (drained, evicted): (Vec<_>, Vec<_>) =
             old.members.iter().filter(is_gone).partition(|it| self.has_left(old, it));
-        let remembered = old.absent.iter().filter(is_gone).filter(|it| !self.drains.contains(&it.address));
-        let absent = remembered.chain(evicted).cloned().collect();
+        let (forgotten, remembered): (Vec<_>, Vec<_>) =
+            old.absent.iter().filter(is_gone).partition(|it| self.drains.contains(&it.address));
+        let absent = remembered.into_iter().chain(evicted).cloned().collect();
 
         let mut draft = self.draft_members(members, absent);
         let is_absent = |shed: &&Shed| draft.absent.contains(&shed.member);
         draft.shed = old.shed.iter().chain(self.stragglers.to_shed()).filter(is_absent).cloned().collect();
-        draft.drained = drained.into_iter().map(|member| member.incarnation).collect();
+        // A node that is forgotten may only be paused, or have restarted and be waiting to join.
+        let last_heard =
+            forgotten.into_iter().map(|it| self.roster.answer(&it.address).map_or(it, |last| &last.member));
+        draft.drained = drained.into_iter().chain(last_heard).map(|member| member.incarnation).collect();
         let is_known = |address: &&Address| draft.members.iter().chain(&draft.absent).any(|it| it.address == **address);
         draft.draining = old.draining.union(&self.drains).filter(is_known).cloned().collect();
         if !can_save(draft.members.iter().filter(|it| !draft.draining.contains(&it.address)), draft.copies) {

@@ -266,7 +266,9 @@ impl Coordinator {
                     suspects(&era, node).for_each(|address| self.roster.probe_silent(awake, address, out));
                 }
             }
-            Request::Drain(address) if era.awaits_drain(&address) => drop(self.drains.insert(address)),
+            Request::Drain(address) if era.awaits_drain(&address) && era.can_spare(&address, &self.drains) => {
+                self.drains.insert(address);
+            }
             Request::Drain(_) => {}
             Request::Trouble(Trouble::Link { peer }) => {
                 let Some(peer) = era.node_at(&peer) else { return };

@@ -3,7 +3,7 @@
 //! They outlive generations: whatever is known to have taken no effect is asked again in the next one. A read is
 //! answered only from a ticket that was asked for after the read began.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use exchange::Address;
@@ -89,6 +89,11 @@ impl Calls {
         self.catalog_is(era.catalog.version, out);
         let decided = self.drains.extract_if(.., |_, (_, address)| !era.awaits_drain(address));
         out.extend(decided.map(|(id, _)| Action::Answer(id, Ok(Time::MIN))));
+        self.drains.retain(|id, (_, address)| {
+            let Err(refusal) = check_drain(Some(era), address) else { return true };
+            out.push(Action::Answer(*id, Err(refusal)));
+            false
+        });
     }
 
     pub fn want_read(&self) -> bool {
@@ -141,8 +146,7 @@ fn check_drain(era: Option<&Era>, address: &Address) -> Result<bool, Error> {
     if !era.members.iter().chain(&era.absent).any(|member| member.address == *address) {
         return Err(Error::Refused(format!("{address} is not a node of this cluster; the status lists them")));
     }
-    let staying = era.members.iter().filter(|it| it.address != *address && !era.draining.contains(&it.address));
-    if era.node_at(address).is_some() && !crate::era::can_save(staying, era.copies) {
+    if !era.can_spare(address, &BTreeSet::new()) {
         return Err(Error::Refused(format!("without {address} there are too few machines; add one first")));
     }
     Ok(era.awaits_drain(address))

@@ -166,6 +166,7 @@ impl Membership {
         let notice = self.recent_notice(now).filter(|_| !ready);
         Outlook {
             ready,
+            incarnation: self.me.incarnation,
             time: self.witnessed.time,
             era: self.era.clone(),
             voters: Vec::new(),

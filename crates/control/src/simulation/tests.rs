@@ -402,6 +402,30 @@ fn a_drained_node_hands_over_its_shards_and_stays_out() {
 }
 
 #[test]
+fn a_node_that_is_drained_while_it_is_paused_stays_out_until_it_is_restarted() {
+    let mut world = settled(shape(5));
+    world.inflict(Fault::Pause(4, ms(8_000))).unwrap();
+    world.time_until(|world| !world.is_member(4));
+    world.call(0, Call::Drain(world.hosts[4].address.clone())).unwrap();
+    world.time_until(|world| world.era().absent.is_empty());
+    world.run_for(ms(40_000)).unwrap();
+    assert!(!world.is_member(4) && world.outlook(4).waiting.unwrap().contains("drained"));
+    world.crash(|host| host == 4, true, ms(100));
+    world.time_until(|world| world.is_member(4));
+}
+
+#[test]
+fn of_two_drains_that_together_would_leave_one_machine_one_is_done() {
+    let mut world = settled(shape(3));
+    for leaving in [1, 2] {
+        world.call(0, Call::Drain(world.hosts[leaving].address.clone())).unwrap();
+    }
+    let generations = world.count_during(ms(30_000)).0;
+    assert!(generations <= 5, "{generations} generations");
+    assert_eq!(world.era().members.len(), 2);
+}
+
+#[test]
 fn among_a_thousand_nodes_none_hears_from_all_in_a_tick_and_a_machine_is_evicted_in_one_generation() {
     let mut world = World::new(1, Shape { nodes_a_machine: 8, fan_out: crate::tree::FAN_OUT, ..shape(1000) }, None);
     world.clients_in = 20_000;

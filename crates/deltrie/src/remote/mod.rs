@@ -60,6 +60,8 @@ pub struct Status {
     pub voters: Vec<String>,
     pub waiting: Option<String>,
     #[serde(default)]
+    pub foreign_nodes: Vec<String>,
+    #[serde(default)]
     pub stragglers: Vec<Straggler>,
     pub nodes: Vec<NodeStatus>,
 }

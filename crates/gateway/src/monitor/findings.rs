@@ -32,7 +32,7 @@ pub struct Finding {
 
 /// The worst first. If nothing is wrong, the first says so.
 pub fn of(cluster: &Status, survey: &Survey, samples: &[Sample]) -> Vec<Finding> {
-    let mut findings = Vec::from_iter(availability(cluster));
+    let mut findings = Vec::from_iter(availability(cluster).into_iter().chain(foreign_nodes(cluster)));
     findings.extend(stragglers(cluster, survey));
     findings.extend(lateness(survey, samples).filter(|_| cluster.ready));
     findings.extend([members(cluster, survey), memory(survey), merging(survey)].into_iter().flatten());
@@ -60,6 +60,18 @@ fn all_is_well(survey: &Survey, samples: &[Sample]) -> Finding {
     let busiest = percent(survey.workers.iter().map(|worker| worker.busy_share).fold(0.0, f64::max));
     let detail = format!("Every write is committed within {freshness_ms:.0} ms. The busiest worker is {busiest} busy.");
     finding(Severity::Good, "Keeping up", detail)
+}
+
+fn foreign_nodes(cluster: &Status) -> Option<Finding> {
+    let names = Vec::from_iter(cluster.foreign_nodes.iter().map(String::as_str));
+    (!names.is_empty()).then(|| {
+        let detail = format!(
+            "Turned away: {}. If this cluster was founded by seeds that had lost their disks, the old cluster's data is \
+             there, so keep it. Otherwise check --dir and --seeds.",
+            listed(&names)
+        );
+        finding(Severity::Warning, "A node of another cluster has called", detail)
+    })
 }
 
 fn availability(cluster: &Status) -> Option<Finding> {

@@ -1,0 +1,136 @@
+"""Which cluster a node founds or joins, and when it counts as a member of it."""
+
+import socket
+import ssl
+import subprocess
+import sys
+
+import pytest
+from harness import deltrie, eventually, require
+
+
+def set_flag(node, name, value=None):
+    """For the node's next start. Without a value, the flag is left out."""
+    at = node.flags.index(name)
+    node.flags[at : at + 2] = [] if value is None else [name, value]
+
+
+def wait_for_reason(node, words):
+    eventually(lambda: words in (node.status()["waiting"] or ""), what=f"a wait with {words!r}")
+
+
+def test_a_process_that_has_yet_to_join_is_not_up_and_its_copies_do_not_count(start_cluster):
+    cluster = start_cluster(flags=["--copies", 2]).wait_settled()
+    asked, emptied, paused = cluster.nodes
+    # No generation can start without a quorum, so the node that is asked stays in the last one.
+    paused.pause()
+    emptied.wipe()
+    emptied.start()
+    eventually(emptied.status)
+    assert emptied.address not in [node["address"] for node in asked.status()["nodes"] if node["up"]]
+    eventually(lambda: asked.status()["shards_short_of_copies"], what="shards short of copies")
+
+
+def test_a_seed_may_be_given_by_another_name_than_its_own(start_cluster):
+    cluster = start_cluster(nodes=2, workers=1)
+    for node in cluster.nodes:
+        node.wipe()
+        set_flag(node, "--seeds", ",".join(f"localhost:{seed.port}" for seed in cluster.nodes))
+    cluster.restart_all()
+
+
+def test_empty_seeds_without_expect_found_nothing(start_cluster):
+    cluster = start_cluster(nodes=2, workers=1)
+    cluster[0].sql("CREATE TABLE t (a INTEGER); INSERT INTO t VALUES (1)")
+    cluster[1].kill()
+    cluster[0].wipe()
+    for node in cluster.nodes:
+        set_flag(node, "--expect")
+    set_flag(cluster[0], "--seeds", cluster[0].address)
+    cluster[0].start()
+    wait_for_reason(cluster[0], "--expect")
+    cluster[1].start()
+    assert cluster.wait_ready()[0].sql("SELECT * FROM t") == [(1,)]
+
+
+def test_a_cluster_that_empty_seeds_founded_names_the_node_with_the_old_data(start_cluster):
+    cluster = start_cluster(nodes=2, workers=1)
+    seeds, old = list(cluster.nodes), cluster.add_node()
+    cluster.wait_settled()
+    old.kill()
+    for seed in seeds:
+        seed.wipe()
+    for seed in seeds:
+        seed.start()
+    cluster.wait_ready()
+    old.start()
+    eventually(old.has_died, what="the old node's exit")
+    old.kill()
+    assert "keep it" in old.log()
+    for seed in seeds:
+        eventually(lambda: old.address in str(seed.sql("SELECT detail FROM system.findings")), what="a finding")
+
+
+def test_a_new_cluster_on_the_address_of_a_drained_seed_does_not_join_the_old_one(start_cluster):
+    cluster = start_cluster(workers=1)
+    drained = cluster[2]
+    assert cluster.drain(drained, cluster[0]).wait(120) == 0
+    drained.wipe()
+    # Its second seed never comes, so that it is sure to be greeted before it founds anything.
+    set_flag(drained, "--seeds", f"{drained.address},{drained.host}:{drained.port + 4}")
+    drained.start()
+    wait_for_reason(drained, "other seeds")
+    set_flag(drained, "--expect")
+    drained.restart()
+    cluster.wait_whole()
+
+
+@pytest.mark.xfail(strict=False, reason="no disk that is left shows that the write was made")
+def test_a_write_that_was_only_on_two_lost_disks_of_three_is_not_given_up_in_silence(start_cluster):
+    cluster = start_cluster(workers=1)
+    cluster[0].sql("CREATE TABLE t (a INTEGER)")
+    eventually(lambda: cluster[2].sql("SELECT * FROM t") == [])
+    cluster[2].kill()
+    eventually(lambda: cluster[0].sql("INSERT INTO t VALUES (1)") is None)
+    cluster[0].wipe()
+    cluster[1].wipe()
+    for node in cluster.nodes:
+        set_flag(node, "--expect")
+        node.start()
+    try:
+        cluster.wait_ready()
+    except AssertionError:
+        return  # To wait, or to stop, would be right.
+    assert cluster[0].sql("SELECT count(*) > 0 FROM t") == [(True,)]
+
+
+def test_more_copies_than_there_can_be_voters_are_refused(tmp_path):
+    for command in (["up"], ["node", "--seeds", "127.0.0.1:9"]):
+        # The second mistake ends a command that lets the first pass.
+        done = deltrie(*command, "--dir", tmp_path, "--copies", 8, "--workers", 0)
+        assert done.returncode == 2 and "--copies" in done.stderr.splitlines()[0]
+
+
+def test_containers_on_one_host_are_one_machine(start_cluster):
+    require("unshare")
+    require("support for namespaces", subprocess.run(["unshare", "-ru", "true"], check=False).returncode == 0)
+    cluster = start_cluster(nodes=2, workers=1)
+    machines = set()
+    for index, node in enumerate(cluster.nodes):
+        node.wipe()
+        set_flag(node, "--machine")
+        rename = f"import os, socket, sys; socket.sethostname('container{index}'); os.execv(sys.argv[1], sys.argv[1:])"
+        node.prefix = ["unshare", "-ru", sys.executable, "-c", rename]
+    for node in cluster.nodes:
+        node.start()
+        machines.add(eventually(node.status)["nodes"][0]["machine"])
+        node.kill()
+    assert len(machines) == 1
+
+
+def test_a_certificate_is_valid_for_a_clock_that_has_started_again_from_1970(start_cluster, tmp_path):
+    assert deltrie("credentials", "--dir", tmp_path / "secrets").returncode == 0
+    (node,) = start_cluster(nodes=1, workers=1, credentials=tmp_path / "secrets").nodes
+    context = ssl.create_default_context(cafile=node.credentials / "ca.pem")
+    with context.wrap_socket(socket.create_connection((node.host, node.port + 2)), server_hostname=node.host) as tls:
+        assert ssl.cert_time_to_seconds(tls.getpeercert()["notBefore"]) == 0
