@@ -4,6 +4,9 @@ use std::time::Duration;
 
 use trace::Time;
 
+/// Once a member has had a tick open for this long, no read that begins is answered until that tick has committed or
+/// is discarded. So a read settles the outcome of any write in it.
+pub const OVERDUE_TICK: Duration = Duration::from_millis(1500);
 /// How often a state machine is given the chance to notice that time has passed.
 pub(crate) const BEAT: Duration = Duration::from_millis(100);
 /// How often neighbours in the tree repeat themselves. This is also what makes up for a lost message.

@@ -37,6 +37,7 @@ mod tree;
 
 pub use catalog::{Catalog, CatalogEntry, Edit, EditedEntries};
 pub use checkpoint::{CheckpointVote, Checkpoints};
+pub use clock::OVERDUE_TICK;
 pub use era::{Ends, Era, Goal, Holds, Incarnation, Member, NodeId, Owner, Shard, ShardCopy, Shed};
 pub use handle::{Config, Control, Error, Outlook, Witnessed};
 pub use measurements::{Measurements, Remedy, Slowness, Space, Straggler};

@@ -151,7 +151,7 @@ impl Coordinator {
             Event::Decided(ledger) => self.decided(now, awake, ledger, &mut out),
             Event::Confirmed(generation) => {
                 if let Some(run) = self.run_in(generation) {
-                    run.confirmed();
+                    run.confirmed(now.uptime);
                 }
             }
         }
@@ -159,7 +159,7 @@ impl Coordinator {
             if let Some(took) = run.became_ready(awake) {
                 self.moves.recovered(awake, took);
             }
-            run.advance(awake, &self.ledger, || self.clocks.median(now), &mut out);
+            run.advance(awake, now.uptime, &self.ledger, || self.clocks.median(now), &mut out);
             run.send(awake, heartbeat, &mut out);
         }
         out

@@ -12,7 +12,7 @@ use trace::Time;
 
 use super::Action;
 use super::pace::Pace;
-use crate::clock::{Every, HEARTBEAT};
+use crate::clock::{Every, HEARTBEAT, OVERDUE_TICK};
 use crate::ledger::{Command, CopyReport, Ledger};
 use crate::message::{CallId, Change, Message, Tally, Tick, ToMember, Up};
 use crate::tree::{Children, Feed};
@@ -35,6 +35,8 @@ pub(super) struct Run {
     opened_at: VecDeque<Duration>,
     /// The same for the last tick that has committed.
     committed_opened_at: Option<Duration>,
+    /// The latest ticks, each with the uptime at its opening. Unlike `opened_at`, that counts this process's pauses.
+    latest_ticks: VecDeque<(Time, Duration)>,
     proposing: bool,
     orders: Vec<Order>,
     /// For each member, the number of its next order.
@@ -69,6 +71,7 @@ impl Run {
             timer: None,
             opened_at: VecDeque::new(),
             committed_opened_at: None,
+            latest_ticks: VecDeque::new(),
             proposing: false,
             orders: Vec::new(),
             orders_taken: vec![0; era.members.len()],
@@ -147,10 +150,12 @@ impl Run {
         }
     }
 
-    /// Every time announced so far was announced by this coordinator, or is at most the era's start.
-    pub fn confirmed(&mut self) {
+    /// Every time announced so far was announced by this coordinator, or is at most the era's start. Members hold
+    /// back an answer that names an overdue tick, until that has committed.
+    pub fn confirmed(&mut self, uptime: Duration) {
         self.confirming = false;
-        self.children.answer_reads(self.feed.known().committed);
+        let overdue = self.latest_ticks.iter().rfind(|(_, opened)| uptime >= *opened + OVERDUE_TICK);
+        self.children.answer_reads(self.feed.known().committed.max(overdue.map_or(Time::MIN, |(time, _)| *time)));
     }
 
     /// If ticks have committed, says how long ago the newest of them was opened.
@@ -172,7 +177,14 @@ impl Run {
     }
 
     /// Proposes, opens and confirms whatever is due.
-    pub fn advance(&mut self, now: Duration, ledger: &Ledger, wall: impl FnOnce() -> Time, out: &mut Vec<Action>) {
+    pub fn advance(
+        &mut self,
+        now: Duration,
+        uptime: Duration,
+        ledger: &Ledger,
+        wall: impl FnOnce() -> Time,
+        out: &mut Vec<Action>,
+    ) {
         if !self.proposing {
             let command = self.revision(now).or_else(|| self.commit(ledger));
             self.proposing = command.is_some();
@@ -180,7 +192,7 @@ impl Run {
         }
         self.change.take_if(|change| change.catalog.version != ledger.catalog.version + 1);
         match self.next_open() {
-            Some(at) if at <= now => self.open(now, wall()),
+            Some(at) if at <= now => self.open(now, uptime, wall()),
             Some(at) if self.timer.is_none_or(|timer| timer <= now || at < timer) => {
                 self.timer = Some(at);
                 out.push(Action::Timer(at - now));
@@ -241,9 +253,11 @@ impl Run {
         self.pace.next_open(ticks.is_empty(), self.tally.vote.backlog, self.workers).filter(|_| self.ready && has_room)
     }
 
-    fn open(&mut self, now: Duration, wall: Time) {
+    fn open(&mut self, now: Duration, uptime: Duration, wall: Time) {
         let previous = self.feed.known().opened;
         let open = Open { time: wall.max(Time(previous.0 + 1)), previous, orders: std::mem::take(&mut self.orders) };
+        self.latest_ticks.retain(|(time, _)| self.feed.ticks.iter().any(|tick| tick.open.time == *time));
+        self.latest_ticks.push_back((open.time, uptime));
         self.feed.ticks.push_back(Tick { open, change: self.change.take() });
         self.opened_at.push_back(now);
         self.pace.opened(now);

@@ -82,6 +82,10 @@ impl History {
         CallId(self.names)
     }
 
+    pub fn has_calls(&self) -> bool {
+        !self.calls.is_empty()
+    }
+
     /// A process that is killed answers nothing.
     pub fn drop_calls(&mut self, host: HostId) {
         self.calls.retain(|_, asked| asked.host != host);

@@ -426,6 +426,19 @@ fn of_two_drains_that_together_would_leave_one_machine_one_is_done() {
 }
 
 #[test]
+fn a_read_waits_for_a_tick_that_has_been_open_for_long() {
+    let mut world = settled(shape(3));
+    world.clients_in = u32::MAX;
+    world.run_for(ms(2_000)).unwrap();
+    world.inflict(Fault::SlowDisk((world.log.leader.unwrap() + 1) % 3, ms(4_000))).unwrap();
+    world.run_for(ms(2_200)).unwrap();
+    let committed = world.log.ledger.committed;
+    world.call(1, Call::ReadTime).unwrap();
+    world.time_until(|world| !world.history.has_calls());
+    assert!(world.log.ledger.committed > committed);
+}
+
+#[test]
 fn among_a_thousand_nodes_none_hears_from_all_in_a_tick_and_a_machine_is_evicted_in_one_generation() {
     let mut world = World::new(1, Shape { nodes_a_machine: 8, fan_out: crate::tree::FAN_OUT, ..shape(1000) }, None);
     world.clients_in = 20_000;

@@ -10,7 +10,7 @@ use std::collections::{HashMap, VecDeque};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
-use control::{NodeId, Open, Pressure, Room};
+use control::{NodeId, OVERDUE_TICK, Open, Pressure, Room};
 use dataflow::{ArrangementId, Input};
 use sql::{Catalog, Error, Relation, RelationId, Result, SqlState};
 use tokio::sync::oneshot;
@@ -120,6 +120,7 @@ pub struct Sealed {
 
 struct OpenTick {
     time: Time,
+    opened: Instant,
     writes: Vec<Write>,
     granted: Vec<oneshot::Sender<Result<()>>>,
 }
@@ -242,7 +243,7 @@ impl Admission {
 
         let own_locks = self.locks.grant(tick.time).into_iter().filter(|ticket| ticket.node == me);
         granted.extend(own_locks.filter_map(|ticket| self.asked.remove(&ticket.number)).map(|(_, grant)| grant));
-        self.open.push_back(OpenTick { time: tick.time, writes, granted });
+        self.open.push_back(OpenTick { time: tick.time, opened: Instant::now(), writes, granted });
         sealed
     }
 
@@ -265,10 +266,15 @@ impl Admission {
             return;
         }
         let why = why();
-        for write in self.open.iter_mut().flat_map(|tick| tick.writes.extract_if(.., |write| is_overdue(write.began))) {
-            match write.author {
-                Author::Statement { .. } => write.fail(outcome_unknown(&why)),
-                Author::Producer { .. } => write.fail(unavailable(&why)),
+        for tick in &mut self.open {
+            // A statement's client will read to learn the outcome, and reads wait only for a tick that is overdue.
+            let reads_wait = tick.opened.elapsed() >= OVERDUE_TICK;
+            let may_end = |write: &Write| reads_wait || matches!(write.author, Author::Producer { .. });
+            for write in tick.writes.extract_if(.., |write| is_overdue(write.began) && may_end(write)) {
+                match write.author {
+                    Author::Statement { .. } => write.fail(outcome_unknown(&why)),
+                    Author::Producer { .. } => write.fail(unavailable(&why)),
+                }
             }
         }
         let overdue: VecDeque<_>;
