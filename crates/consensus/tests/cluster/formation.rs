@@ -78,6 +78,23 @@ fn seeds_that_all_come_back_empty_join_the_cluster_that_outgrew_them() {
     cluster.write(1);
 }
 
+#[test]
+fn empty_seeds_that_may_not_found_wait_for_the_node_that_has_the_log() {
+    let mut cluster = Cluster::new("abc");
+    (cluster.seeds, cluster.expect) = (2, 2);
+    cluster.start(0..2);
+    cluster.write(1);
+    cluster.start([2]);
+    cluster.settle();
+    cluster.kill(0..3);
+    (0..2).for_each(|seed| cluster.empty(seed));
+    cluster.may_found = false;
+    cluster.start(0..2);
+    cluster.assert_nobody_leads_for_a_while();
+    cluster.start([2]);
+    cluster.write(1);
+}
+
 /// The cluster grows by a fourth node, and then all its seeds come back empty.
 fn with_empty_seeds(machines: &str) -> Cluster {
     let mut cluster = Cluster::new(machines);

@@ -25,7 +25,7 @@ async fn a_few_large_commands_do_not_pile_up_in_the_log() {
         dir: dir.path().into(),
         me: Node { address: network.address().clone(), machine: "a".into() },
         seeds: Vec::new(),
-        expect: 1,
+        expect: Some(1),
         bad_disks: 0,
         disk_never_goes_back: false,
         cluster: None,
