@@ -61,7 +61,7 @@ pub(crate) struct Office {
 /// Returns when the term is over.
 pub(crate) async fn lead(shared: &Shared, voter: &Arc<Voter>, vote: Vote) {
     confirmed_as_leader(&voter.confirmed);
-    let (proposals, queue) = mpsc::channel(QUEUED_PROPOSALS);
+    let (proposals, mut queue) = mpsc::channel(QUEUED_PROPOSALS);
     let resign = Arc::new(Notify::new());
     let mut chair = Chair {
         shared,
@@ -75,13 +75,17 @@ pub(crate) async fn lead(shared: &Shared, voter: &Arc<Voter>, vote: Vote) {
         wanted: None,
         blank: None,
     };
+    let mut batch = Vec::new();
+    // Declared last, so that however the term ends, the status says so before any caller is told.
+    let term_end = TermEnd(shared);
     let hand_over = tokio::select! {
         hand_over = chair.preside() => hand_over,
-        _ = log_proposals(voter, &vote, queue) => false,
+        _ = log_proposals(voter, &vote, &mut queue, &mut batch) => false,
         () = resign.notified() => true,
     };
     tracing::info!(term = ?chair.term, "no longer leading");
-    shared.end_term();
+    drop(term_end);
+    drop((queue, batch));
     let successor = chair.successor().filter(|_| hand_over);
     drop(chair);
     if let Some(successor) = successor {
@@ -91,10 +95,23 @@ pub(crate) async fn lead(shared: &Shared, voter: &Arc<Voter>, vote: Vote) {
     }
 }
 
+/// Ends the term when it is dropped.
+struct TermEnd<'a>(&'a Shared);
+
+impl Drop for TermEnd<'_> {
+    fn drop(&mut self) {
+        self.0.end_term();
+    }
+}
+
 /// Logs one batch at a time, so that a batch that Raft turns away for the moment can be offered again in its place.
-async fn log_proposals(voter: &Voter, vote: &Vote, mut queue: mpsc::Receiver<Proposal>) -> Option<()> {
-    let mut batch = Vec::new();
-    while !batch.is_empty() || queue.recv_many(&mut batch, QUEUED_PROPOSALS).await > 0 {
+async fn log_proposals(
+    voter: &Voter,
+    vote: &Vote,
+    queue: &mut mpsc::Receiver<Proposal>,
+    batch: &mut Vec<Proposal>,
+) -> Option<()> {
+    while !batch.is_empty() || queue.recv_many(batch, QUEUED_PROPOSALS).await > 0 {
         let commands: Vec<_> = batch.iter().map(|(command, _)| command.clone()).collect();
         let option = WriteOption::default().with_leader(vote.leader_id.clone());
         let results: Vec<_> = voter.raft.client_write_many(commands, option).await.ok()?.collect().await;
@@ -102,8 +119,8 @@ async fn log_proposals(voter: &Voter, vote: &Vote, mut queue: mpsc::Receiver<Pro
             sleep(POLL).await;
             continue;
         }
-        for ((_, caller), result) in batch.drain(..).zip(results) {
-            let written = result.ok()?.ok()?;
+        let written = Option::<Vec<_>>::from_iter(results.into_iter().map(|result| result.ok()?.ok()))?;
+        for ((_, caller), written) in batch.drain(..).zip(written) {
             let _ = caller.send((written.log_id, written.response));
         }
     }

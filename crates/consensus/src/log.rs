@@ -110,9 +110,9 @@ impl Shared {
 
     /// Also forgets the list of nodes, which would be stale by this node's next term.
     pub(crate) fn end_term(&self) {
+        self.update_status(|status| status.leading = None);
         *self.office.lock() = None;
         *self.nodes.lock() = Default::default();
-        self.update_status(|status| status.leading = None);
     }
 
     /// Does blocking work. There is no result only if the runtime is shutting down.
