@@ -16,6 +16,8 @@ use crate::tree::{self, Children, Feed};
 use crate::{Catalog, Commit, Directive, Era, Measurements, NodeId, Straggler, Trouble, Vote};
 
 const MOST_ORDERS: usize = 4096;
+/// Orders that so many ticks have passed over, for so long, are not reaching the coordinator.
+const MAX_PASSED_OVER: (u32, Duration) = (8, Duration::from_secs(5));
 
 pub(super) struct Part {
     me: NodeId,
@@ -34,6 +36,8 @@ pub(super) struct Part {
     /// The orders that no tick has shown yet.
     orders: VecDeque<Bytes>,
     orders_shown: u64,
+    /// How many ticks in a row have shown none of the waiting orders, and when the first of those came.
+    passed_over: Option<(u32, Duration)>,
     /// The node's last word on each of its copies that it has spoken of.
     copy_reports: BTreeMap<usize, bool>,
     /// The latest trouble of each kind.
@@ -58,6 +62,7 @@ impl Part {
             read_in_flight: false,
             orders: VecDeque::new(),
             orders_shown: 0,
+            passed_over: None,
             copy_reports: BTreeMap::new(),
             troubles: Vec::new(),
             measured: BTreeMap::new(),
@@ -169,7 +174,7 @@ impl Part {
         }
         for tick in down.ticks {
             if tick.open.previous == self.known().opened && tick.open.previous < tick.open.time {
-                self.open(tick, calls, out);
+                self.open(now, tick, calls, out);
             }
         }
         if self.read_in_flight && down.read.ticket == self.read_ticket && down.read.time <= self.known().committed {
@@ -179,10 +184,12 @@ impl Part {
         }
     }
 
-    fn open(&mut self, tick: Tick, calls: &mut Calls, out: &mut Vec<Action>) {
+    fn open(&mut self, now: Duration, tick: Tick, calls: &mut Calls, out: &mut Vec<Action>) {
         let shown = tick.open.orders.iter().filter(|order| order.from == self.me).count().min(self.orders.len());
         self.orders.drain(..shown);
         self.orders_shown += shown as u64;
+        let (ticks, since) = self.passed_over.unwrap_or((0, now));
+        self.passed_over = (shown == 0 && !self.orders.is_empty()).then_some((ticks + 1, since));
         if let Some(change) = tick.change.as_ref().filter(|change| change.from == self.me) {
             calls.change_opened(change.call, self.era().generation, tick.open.time);
         }
@@ -216,7 +223,12 @@ impl Part {
         }
         let down = |to, down| out.push(Action::Send(to, Message::Member(ToMember::Down(down))));
         self.children.send(now, &self.feed, heartbeat, down);
-        self.send_up(now, has_input, heartbeat, out);
+        // Ticks come through the tree, but no complaint would reach the coordinator. Silence does: it causes a probe.
+        let (max_ticks, max_wait) = MAX_PASSED_OVER;
+        let is_unheard = self.passed_over.is_some_and(|(ticks, since)| ticks >= max_ticks && now >= since + max_wait);
+        if !is_unheard {
+            self.send_up(now, has_input, heartbeat, out);
+        }
         out.extend(calls.requests(heartbeat).into_iter().map(|request| self.request(request)));
         if heartbeat {
             self.repeat_requests(out);

@@ -380,6 +380,36 @@ fn a_node_reports_a_fork_and_enters_nothing_if_its_last_generation_ended_before_
 }
 
 #[test]
+fn a_member_whose_order_is_passed_over_by_tick_after_tick_falls_silent_so_that_it_is_probed() {
+    let world = settled(shape(8));
+    let (era, mut now) = (world.era().clone(), world.clocks(7));
+    let (generation, start) = (era.generation, era.start);
+    let mut node = Membership::new(era.members[7].clone(), Witnessed::default());
+    let mut down = Down {
+        generation,
+        era: Some(era.into()),
+        marks: None,
+        commit: None,
+        ticks: Vec::new(),
+        read: Read::default(),
+        stragglers: None,
+        omits_catalog: false,
+    };
+    node.on(now, Event::Message(ToMember::Down(down.clone())));
+    node.on(now, Event::Report(generation, Report::Order("lock".into())));
+    let speaks_after_tick = |tick: u64| {
+        now.uptime += ms(200);
+        let [previous, time] = [tick, tick + 1].map(|ticks| trace::Time(start.0 + ticks));
+        let open = crate::Open { time, previous, orders: Vec::new() };
+        down.ticks = vec![crate::message::Tick { open, change: None }];
+        node.on(now, Event::Message(ToMember::Down(down.clone())));
+        node.on(now, Event::Beat).iter().any(|it| matches!(it, Action::Send(_, Message::Member(ToMember::Up(_)))))
+    };
+    let spoke = Vec::from_iter((0..50).map(speaks_after_tick));
+    assert!(spoke[15..20].contains(&true) && !spoke[40..].contains(&true), "{spoke:?}");
+}
+
+#[test]
 fn since_trails_by_three_seconds_and_stands_still_for_fifteen_after_a_failure() {
     let mut world = settled(shape(4));
     world.run_for(ms(5000)).unwrap();
