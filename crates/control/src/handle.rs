@@ -14,6 +14,7 @@ use trace::{Generation, PlaceRange, Time};
 use crate::coordinator::Settings;
 use crate::ledger::Ledger;
 use crate::membership::{Call, Event, Membership, Report};
+use crate::message::Drain;
 use crate::shell::Shell;
 use crate::tree::FAN_OUT;
 use crate::{Directive, EditedEntries, Era, Incarnation, Measurements, Member, Space, Straggler, Trouble, Vote};
@@ -30,6 +31,8 @@ pub struct Config {
     pub address: Address,
     pub machine: String,
     pub workers: u32,
+    /// How much its workers can store in memory. No drain or join gives it more.
+    pub capacity_bytes: u64,
     pub seeds: Vec<Address>,
     /// How many nodes a new cluster waits for. Without it, this node never founds one.
     pub expect: Option<usize>,
@@ -129,7 +132,7 @@ impl Control {
             incarnation: Incarnation(rand::random()),
         };
         let (directives, received) = mpsc::channel(MOST_DIRECTIVES);
-        let shell = Shell::new(log, network, Membership::new(member, witnessed), directives);
+        let shell = Shell::new(log, network, Membership::new(member, config.capacity_bytes, witnessed), directives);
         let settings = Settings { address: config.address, expect: expect.unwrap_or(1), fan_out: FAN_OUT };
         let task = tokio::spawn(shell.clone().run(settings, scratch));
         Ok((Self { shell, task: Arc::new(AbortOnDropHandle::new(task)) }, received))
@@ -219,15 +222,16 @@ impl Control {
         self.shell.tell(Event::Blame(views));
     }
 
-    /// Says how full this node is, so that it is given no straggler's shards that would not fit. Say so a few times a second.
-    pub fn set_space(&self, memory: Space, disk: Space) {
-        *self.shell.meter.space.lock() = (memory, disk);
+    /// Says how full this node is, so that it is given no shards that would not fit. Say so a few times a second.
+    pub fn set_space(&self, memory: Space, disk: Space, stored_bytes: u64) {
+        *self.shell.meter.space.lock() = (memory, disk, stored_bytes);
     }
 
     /// Starts moving the shards off the node at `address`, which is then left out until its process restarts. An
     /// absent node has none to move. Returns once that is decided; the node has left when it is not a member.
-    pub async fn drain(&self, address: Address) -> Result<(), Error> {
-        self.shell.call(Call::Drain(address)).await.map(drop)
+    /// Unless it `is_forced`, it is refused if the others lack the memory or the disk.
+    pub async fn drain(&self, address: Address, is_forced: bool) -> Result<(), Error> {
+        self.shell.call(Call::Drain(Drain { address, is_forced })).await.map(drop)
     }
 
     /// The cluster as this node sees it now.

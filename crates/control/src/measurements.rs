@@ -34,6 +34,8 @@ pub struct Measurements {
     pub round_trip_ms: u32,
     pub memory: Space,
     pub disk: Space,
+    /// The part of its memory that holds its shards, and would move with them.
+    pub stored_bytes: u64,
 }
 
 impl Measurements {

@@ -33,6 +33,11 @@ pub(crate) enum ToMember {
     Notice(Notice),
     /// For a node that is left out until it has planned the catalog.
     Prepare(CatalogAt, Preparation),
+    /// The other members have no room for the shards of `address`.
+    DrainRefused {
+        address: Address,
+        reason: String,
+    },
     /// From a node that must show that it can reach this one, or that measures how far it is. `sent` is its uptime.
     Ping {
         from: Address,
@@ -185,6 +190,8 @@ pub(crate) struct Status {
     /// As in [`Tally`], for this node alone.
     pub voted: Option<Time>,
     pub measurements: Measurements,
+    /// See [`crate::Config::capacity_bytes`].
+    pub capacity_bytes: u64,
     /// Those of [`Notice::must_reach`] that have just answered.
     pub reached: Vec<Address>,
     /// The view that was under way, for each time that the node has lately crashed or been stuck.
@@ -234,7 +241,14 @@ pub(crate) enum Request {
     Trouble(Trouble),
     /// Neighbours in the tree that have not been heard from.
     Silent(Vec<NodeId>),
-    Drain(Address),
+    Drain(Drain),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Drain {
+    pub address: Address,
+    /// Whether to go ahead although the others seem to lack the room.
+    pub is_forced: bool,
 }
 
 #[cfg(test)]

@@ -31,8 +31,8 @@ const HUNG_SYNC: Duration = Duration::from_millis(1500);
 #[derive(Default)]
 pub(crate) struct Meter {
     sync: Mutex<SyncTests>,
-    /// For memory and for the disk, as the node last said.
-    pub space: Mutex<(Space, Space)>,
+    /// For memory and for the disk, and the bytes that its workers store, as the node last said.
+    pub space: Mutex<(Space, Space, u64)>,
 }
 
 #[derive(Default)]
@@ -139,7 +139,7 @@ impl Meter {
     fn measurements(&self, window: &VecDeque<Times>) -> Measurements {
         let total = |part: fn(&Times) -> Duration| window.iter().map(part).sum::<Duration>();
         let percent = |part| (100.0 * total(part).div_duration_f64(total(|times| times.elapsed))) as u32;
-        let (memory, disk) = *self.space.lock();
+        let (memory, disk, stored_bytes) = *self.space.lock();
         Measurements {
             paused_percent: percent(|times| times.paused),
             running_percent: percent(|times| times.running),
@@ -150,6 +150,7 @@ impl Meter {
             round_trip_ms: 0,
             memory,
             disk,
+            stored_bytes,
         }
     }
 }

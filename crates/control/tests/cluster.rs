@@ -54,6 +54,7 @@ impl Node {
             address: address.clone(),
             machine: address.to_string(),
             workers: 2,
+            capacity_bytes: 1 << 30,
             seeds: seeds.to_vec(),
             expect: Some(seeds.len()),
             disk_never_goes_back: false,
@@ -166,6 +167,6 @@ async fn ticks_go_on_without_the_coordinators_node_and_it_gets_its_share_back() 
     let owned = |era: &Era| era.shards.iter().filter(|shard| era.member(shard.owner.node).address == lost).count();
     returned.until(|era| 4 * owned(era) == era.shards.len() && era.shards_short_of_copies() == 0).await;
 
-    returned.control.drain(lost.clone()).await.unwrap();
+    returned.control.drain(lost.clone(), false).await.unwrap();
     nodes[0].until(|era| era.members.len() == 3 && era.absent.is_empty() && era.shards_short_of_copies() == 0).await;
 }

@@ -19,7 +19,7 @@ pub struct Arguments {
     /// The node that is to leave. One that is down is forgotten
     #[arg(value_name = "H:P")]
     node: Address,
-    /// Go ahead although the other nodes seem to lack the memory
+    /// Go ahead although the other nodes seem to lack the memory or the disk
     #[arg(long)]
     force: bool,
     #[command(flatten)]
@@ -28,7 +28,7 @@ pub struct Arguments {
 
 pub async fn run(Arguments { node, force, remote }: Arguments) -> anyhow::Result<()> {
     let (leaving, login) = (node.to_string(), remote.login()?);
-    let (login, request) = (login.as_ref(), json!({ "node": leaving }));
+    let (login, request) = (login.as_ref(), json!({ "node": leaving, "force": force }));
     let mut known = Status::fetch(&remote.at, login).await?;
     if !force {
         check_room(&known, &leaving)?;
@@ -53,7 +53,7 @@ pub async fn run(Arguments { node, force, remote }: Arguments) -> anyhow::Result
     Ok(())
 }
 
-/// Shards that don't fit stop the cluster until it is given more memory, and a drain can't be called off.
+/// The coordinator refuses a drain that would not fit at all. This also leaves room for the history that writes bring.
 fn check_room(status: &Status, leaving: &str) -> anyhow::Result<()> {
     if status.node(leaving).is_some_and(|node| !node.up) {
         return Ok(());

@@ -40,6 +40,8 @@ const REPLIES_A_WRITE: usize = 256;
 #[derive(serde::Deserialize)]
 struct Drain {
     node: String,
+    #[serde(default)]
+    force: bool,
 }
 
 #[derive(serde::Deserialize)]
@@ -145,12 +147,16 @@ fn line(reply: Result<Reply>) -> String {
 async fn drain(
     State(gateway): State<Arc<Gateway>>,
     Extension(caller): Extension<Caller>,
-    Json(Drain { node }): Json<Drain>,
+    Json(Drain { node, force }): Json<Drain>,
 ) -> Response {
     let decided = async {
         gateway.access.require(&caller, Rights::Administer)?;
         let address = node.parse().map_err(|why| Error::new(SqlState::INVALID_PARAMETER_VALUE, format!("{why}")))?;
-        gateway.node.drain(address).await.inspect(|()| tracing::info!(by = &*caller.name, node, "draining a node"))
+        gateway
+            .node
+            .drain(address, force)
+            .await
+            .inspect(|()| tracing::info!(by = &*caller.name, node, "draining a node"))
     };
     decided.await.map_or_else(refusal, |()| Json(json!({ "draining": node })).into_response())
 }

@@ -195,9 +195,9 @@ impl Node {
         self.0.serving.subscribe(request).await
     }
 
-    /// Starts moving the shards off a node, so that it can leave.
-    pub async fn drain(&self, address: Address) -> Result<()> {
-        self.0.core.control.drain(address).await.map_err(from_control)
+    /// Starts moving the shards off a node, so that it can leave. The others must have room, unless it `is_forced`.
+    pub async fn drain(&self, address: Address, is_forced: bool) -> Result<()> {
+        self.0.core.control.drain(address, is_forced).await.map_err(from_control)
     }
 
     /// Whether this node is a member of a cluster that is committing ticks.

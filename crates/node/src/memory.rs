@@ -21,6 +21,8 @@ const GIVE_BACK_SPACING: Duration = Duration::from_millis(10);
 const IDLE: Duration = Duration::from_secs(8);
 /// Below this limit, memory that comes two megabytes at a time is too coarse.
 const LEAST_LIMIT_FOR_HUGE_PAGES: u64 = 1 << 30;
+/// About what a node takes before it has any rows.
+const EMPTY_NODE_BYTES: u64 = 64 << 20;
 /// Long enough for what is stored to pass `since` and cancel, and shorter than an asker waits for an owner.
 pub(crate) const LONGEST_WAIT: Duration = Duration::from_secs(6);
 pub(crate) const WAIT_STEP: Duration = Duration::from_millis(20);
@@ -83,6 +85,11 @@ impl Memory {
 
     pub fn limit_bytes(&self) -> u64 {
         self.limit_bytes
+    }
+
+    /// How much the workers can store before inserts stop.
+    pub(crate) fn capacity_bytes(&self) -> u64 {
+        self.bytes_at(Mark::Inserts).saturating_sub(EMPTY_NODE_BYTES.min(self.limit_bytes / 4))
     }
 
     pub(crate) fn bytes_at(&self, mark: Mark) -> u64 {

@@ -50,14 +50,14 @@ pub async fn start(config: Config) -> Result<Arc<Parts>> {
     blame::start(&config.dir).map_err(fatal)?;
     let Config { address, listen_everywhere, tls, .. } = config.clone();
     let network = Network::bind(NetworkConfig { address, listen_everywhere, tls }).await.map_err(fatal)?;
-    let joining = control_config(&config, &folder, &store).map_err(fatal)?;
+    let memory = Arc::new(Memory::new(config.memory_bytes.unwrap_or_else(system::available_bytes)));
+    let joining = control_config(&config, &memory, &folder, &store).map_err(fatal)?;
     let (control, directives) = Control::start(joining, network.clone()).await.map_err(fatal)?;
     control.blame(blame::recent());
 
     let (reports, heard) = mpsc::unbounded_channel();
     let reporting = reports.clone();
     let report = move |generation, event| _ = reporting.send((generation, Report::Worker(event)));
-    let memory = Arc::new(Memory::new(config.memory_bytes.unwrap_or_else(system::available_bytes)));
     let workers = Arc::new(Workers::start(config.workers.max(1), &memory, report).map_err(fatal)?);
     let core = Arc::new(Core::new(control));
     let replication = Replication::start(&core, network.clone(), workers.clone(), memory.clone(), folder, store);
@@ -103,13 +103,14 @@ async fn join(parts: &Parts) -> Result<()> {
     blocking(move || replication.set_cluster(cluster.0)).await.map_err(fatal)
 }
 
-fn control_config(config: &Config, folder: &Folder, store: &Store) -> store::Result<control::Config> {
+fn control_config(config: &Config, memory: &Memory, folder: &Folder, store: &Store) -> store::Result<control::Config> {
     let (generation, time) = store.witnessed();
     Ok(control::Config {
         dir: folder.subfolder("coordinator")?,
         address: config.address.clone(),
         machine: config.machine.clone(),
         workers: config.workers.max(1) as u32,
+        capacity_bytes: memory.capacity_bytes(),
         seeds: config.seeds.clone(),
         expect: config.expect,
         disk_never_goes_back: config.disk_never_goes_back,

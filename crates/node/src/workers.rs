@@ -44,6 +44,9 @@ struct WaitingReader {
     reply: oneshot::Sender<Reader>,
 }
 
+/// How often a worker says how much it stores. That visits every arrangement.
+const WEIGHING_PERIOD: Duration = Duration::from_millis(500);
+
 type Job = Box<dyn FnOnce(&mut Desk) + Send>;
 
 /// The node's workers. Their queues are bounded by their senders, each of which waits for an answer or for a tick.
@@ -63,6 +66,7 @@ struct Handle {
     step: Arc<Mutex<Option<StepUnderWay>>>,
     /// The worker's [`Growth`].
     grown_bytes: Arc<AtomicUsize>,
+    stored_bytes: Arc<AtomicUsize>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -90,7 +94,14 @@ impl Workers {
             let grown_bytes = Arc::<AtomicUsize>::default();
             let published_bytes = grown_bytes.clone();
             let mut growth = Growth::default();
+            let stored_bytes = Arc::<AtomicUsize>::default();
+            let weight = stored_bytes.clone();
+            let mut weighed = Instant::now();
             let before_step = move |desk: &mut Desk| {
+                if weighed.elapsed() >= WEIGHING_PERIOD {
+                    weight.store(desk.worker.stats().iter().map(|it| it.spines.stored_bytes).sum(), Relaxed);
+                    weighed = Instant::now();
+                }
                 desk.mind(&memory, &causes, count);
                 published_bytes.store(growth.follow(&desk.worker, &memory), Relaxed);
             };
@@ -104,7 +115,7 @@ impl Workers {
             };
             let builder = thread::Builder::new().name(format!("worker {index}")).stack_size(sql::budget::STACK_BYTES);
             host::spawn_thread(builder, work)?;
-            Ok(Handle { jobs, wake, step, grown_bytes })
+            Ok(Handle { jobs, wake, step, grown_bytes, stored_bytes })
         };
         Ok(Self {
             handles: (0..count).map(start).collect::<std::io::Result<_>>()?,
@@ -126,6 +137,11 @@ impl Workers {
 
     pub fn oldest_step(&self) -> Option<StepUnderWay> {
         self.handles.iter().filter_map(|handle| *handle.step.lock()).min()
+    }
+
+    /// The size of all their arrangements, a moment ago.
+    pub fn stored_bytes(&self) -> u64 {
+        self.handles.iter().map(|handle| handle.stored_bytes.load(Relaxed) as u64).sum()
     }
 
     /// What writes have added to all their arrangements since the node last had memory to spare.

@@ -114,7 +114,7 @@ impl Scenario {
         tracing::info!("drain n{leaving}");
         count("nodes drained", 1);
         let request = self.world.spawn(self.any_member(), async move |node| {
-            while node.drain(address_of(leaving)).await.is_err() {
+            while node.drain(address_of(leaving), false).await.is_err() {
                 tokio::time::sleep(LOOK_PERIOD).await;
             }
         });

@@ -3,6 +3,7 @@
 //! It starts a generation of its own before it opens any tick, and tells members only what the log has confirmed. So
 //! a deposed coordinator can neither commit nor answer a read, and all that it knew and did not log can be lost.
 
+mod capacity;
 mod clocks;
 mod draft;
 mod links;
@@ -23,7 +24,7 @@ use trace::Generation;
 
 use crate::clock::{Awake, BEAT, Every, HEARTBEAT, Now, SILENCE};
 use crate::ledger::{Command, Ledger};
-use crate::message::{Message, Notice, Request, ToCoordinator, ToMember};
+use crate::message::{Drain, Message, Notice, Request, ToCoordinator, ToMember};
 use crate::{Era, Member, NodeId, Remedy, Trouble, tree};
 use clocks::Clocks;
 use draft::Moves;
@@ -227,7 +228,7 @@ impl Coordinator {
                 }
             }
             ToCoordinator::Hello(member) => {
-                out.push(self.notice_for(&member));
+                out.push(self.notice_for(awake, &member));
                 self.roster.hello(awake, &member, out);
             }
             ToCoordinator::Answer { asked, status } => {
@@ -266,10 +267,17 @@ impl Coordinator {
                     suspects(&era, node).for_each(|address| self.roster.probe_silent(awake, address, out));
                 }
             }
-            Request::Drain(address) if era.awaits_drain(&address) && era.can_spare(&address, &self.drains) => {
+            Request::Drain(Drain { address, is_forced }) => {
+                let is_new = era.awaits_drain(&address) && !self.drains.contains(&address);
+                if !is_new || !era.can_spare(&address, &self.drains) {
+                    return;
+                }
+                if let Some(reason) = self.objection_to_drain(awake, &era, &address).filter(|_| !is_forced) {
+                    let refusal = ToMember::DrainRefused { address, reason };
+                    return out.push(Action::Send(sender.clone(), Message::Member(refusal)));
+                }
                 self.drains.insert(address);
             }
-            Request::Drain(_) => {}
             Request::Trouble(Trouble::Link { peer }) => {
                 let Some(peer) = era.node_at(&peer) else { return };
                 if self.concerns.links.broken.insert((from, peer)) {
@@ -308,7 +316,9 @@ impl Coordinator {
         self.phase = Phase::Running(Box::new(Run::new(era.clone(), awake)));
         let is_gone = |member: &&Member| era.node_at(&member.address).is_none();
         let last = last.era.as_deref();
-        out.extend(last.iter().flat_map(|last| &last.members).filter(is_gone).map(|member| self.notice_for(member)));
+        out.extend(
+            last.iter().flat_map(|last| &last.members).filter(is_gone).map(|member| self.notice_for(awake, member)),
+        );
         out.push(Action::Seat(standings(&era, last, self.clocks.voters())));
         // What made this node a bad member, a slow disk for one, makes it a bad leader too.
         let me = &self.settings.address;
@@ -319,7 +329,7 @@ impl Coordinator {
     }
 
     /// Tells a node why it sees no ticks.
-    fn notice_for(&self, member: &Member) -> Action {
+    fn notice_for(&self, awake: Duration, member: &Member) -> Action {
         let generation = self.ledger.generation();
         let excluded = self.ledger.era.is_some() && !self.roster.is_member(member);
         let mut notice = Notice { generation, excluded, ..Notice::default() };
@@ -335,6 +345,8 @@ impl Coordinator {
             let remedy = Remedy::Shed { probation_s: shed.probation_s };
             notice.reason = format!("this node held ticks up, because {}. {remedy}", shed.slowness);
             notice.shed = true;
+        } else if let Some(reason) = self.objection_to_join(awake, &member.address) {
+            notice.reason = reason;
         } else if excluded {
             let (because, must_reach) = self.roster.explain_absence(&member.address);
             (notice.reason, notice.must_reach) =

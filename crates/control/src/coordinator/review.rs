@@ -197,6 +197,10 @@ impl Coordinator {
         let is_kept_out = |it: &Status| self.roster.is_banned(now, it) || self.stragglers.keeps_out(&it.member);
         let is_welcome = |it: &&Status| eligible(it) && !is_kept_out(it) && !self.has_left(era, &it.member);
         let (mut welcome, mut unwelcome): (Vec<_>, Vec<_>) = self.roster.present(now).partition(is_welcome);
+        // A cluster that has stopped takes whatever help it can get.
+        if !self.concerns.stall.lacks_data() {
+            unwelcome.extend(self.take_too_small(now, era, &mut welcome));
+        }
         let intact = welcome.iter().filter(|it| self.roster.is_member(&it.member)).count() == era.members.len();
         if intact && !self.concerns.stall.lacks_data() {
             unwelcome.clear();

@@ -133,7 +133,7 @@ impl Stall {
         let named: Vec<_> = self.laggards.iter().take(MOST_NAMED).map(Address::to_string).collect();
         let missing: PlaceSet = self.missing.values().flat_map(|(_, ranges)| ranges.iter().copied()).collect();
         if let Some((node, _)) = self.too_large.iter().find(|(_, (_, ranges))| !ranges.is_empty()) {
-            let advice = "start any nodes that are down, or restart it with more --memory";
+            let advice = "start any nodes that are down, add a node, or restart it with more --memory";
             return (format!("the shards of {node} don't fit in its memory; {advice}"), missing.into());
         }
         let reason = match (missing.ranges(), self.laggards.len()) {

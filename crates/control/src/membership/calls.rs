@@ -10,7 +10,7 @@ use exchange::Address;
 use trace::{Generation, Time};
 
 use super::Action;
-use crate::message::{CallId, Request};
+use crate::message::{CallId, Drain, Request};
 use crate::{Edit, EditedEntries, Era, Error};
 
 const MOST_CALLS: usize = 1 << 16;
@@ -19,7 +19,7 @@ const MOST_CALLS: usize = 1 << 16;
 pub(crate) enum Call {
     ReadTime,
     ChangeCatalog { expected_version: u64, entries: EditedEntries },
-    Drain(Address),
+    Drain(Drain),
 }
 
 /// Ids rise with time, so each map is also in the order of its deadlines.
@@ -30,7 +30,7 @@ pub(super) struct Calls {
     reads_asked: Option<CallId>,
     changes: BTreeMap<CallId, Change>,
     catalog_version: u64,
-    drains: BTreeMap<CallId, (Duration, Address)>,
+    drains: BTreeMap<CallId, (Duration, Drain)>,
 }
 
 struct Change {
@@ -54,8 +54,8 @@ impl Calls {
                 self.changes.insert(id, Change { deadline, catalog, sent: false, opened: None });
                 self.catalog_is(self.catalog_version, out);
             }
-            Call::Drain(address) => match check_drain(era, &address) {
-                Ok(true) => drop(self.drains.insert(id, (deadline, address))),
+            Call::Drain(drain) => match check_drain(era, &drain.address) {
+                Ok(true) => drop(self.drains.insert(id, (deadline, drain))),
                 answer => out.push(Action::Answer(id, answer.map(|_| Time::MIN))),
             },
         }
@@ -87,13 +87,18 @@ impl Calls {
             committed.is_none()
         });
         self.catalog_is(era.catalog.version, out);
-        let decided = self.drains.extract_if(.., |_, (_, address)| !era.awaits_drain(address));
+        let decided = self.drains.extract_if(.., |_, (_, drain)| !era.awaits_drain(&drain.address));
         out.extend(decided.map(|(id, _)| Action::Answer(id, Ok(Time::MIN))));
-        self.drains.retain(|id, (_, address)| {
-            let Err(refusal) = check_drain(Some(era), address) else { return true };
+        self.drains.retain(|id, (_, drain)| {
+            let Err(refusal) = check_drain(Some(era), &drain.address) else { return true };
             out.push(Action::Answer(*id, Err(refusal)));
             false
         });
+    }
+
+    pub fn drain_refused(&mut self, address: &Address, reason: &str, out: &mut Vec<Action>) {
+        let refused = self.drains.extract_if(.., |_, (_, drain)| drain.address == *address && !drain.is_forced);
+        out.extend(refused.map(|(id, _)| Action::Answer(id, Err(Error::Refused(reason.to_owned())))));
     }
 
     pub fn want_read(&self) -> bool {
@@ -134,7 +139,7 @@ impl Calls {
             }
         }
         if again {
-            requests.extend(self.drains.values().map(|(_, address)| Request::Drain(address.clone())));
+            requests.extend(self.drains.values().map(|(_, drain)| Request::Drain(drain.clone())));
         }
         requests
     }

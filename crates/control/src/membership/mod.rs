@@ -70,6 +70,7 @@ pub(crate) enum Action {
 
 pub(crate) struct Membership {
     me: Member,
+    capacity_bytes: u64,
     witnessed: Witnessed,
     awake: Awake,
     /// The last era entered. It outlives `part`, for the sake of the outlook.
@@ -95,9 +96,10 @@ pub(crate) struct Membership {
 }
 
 impl Membership {
-    pub fn new(me: Member, witnessed: Witnessed) -> Self {
+    pub fn new(me: Member, capacity_bytes: u64, witnessed: Witnessed) -> Self {
         Self {
             me,
+            capacity_bytes,
             witnessed,
             awake: Awake::default(),
             era: None,
@@ -216,6 +218,7 @@ impl Membership {
             entered: self.era.as_ref().map(|era| era.generation),
             voted: self.part.as_ref().and_then(Part::voted),
             measurements: self.measurements,
+            capacity_bytes: self.capacity_bytes,
             reached: self.reached.clone(),
             blamed_views: self.blamed_views.clone(),
             prepared: self.prepared,
@@ -251,6 +254,7 @@ impl Membership {
             }
             ToMember::Notice(notice) => self.take_notice(now, notice, out),
             ToMember::Prepare(at, preparation) => self.prepare(at, preparation, out),
+            ToMember::DrainRefused { address, reason } => self.calls.drain_refused(&address, &reason, out),
             ToMember::Ping { from, sent } => {
                 out.push(Action::Send(from, Message::Member(ToMember::Pong { from: self.me.address.clone(), sent })));
             }

@@ -11,7 +11,6 @@ use rand::{Rng, SeedableRng};
 
 use super::disk::Disk;
 use super::{Bug, Checked, Event, HostId, Shape, World, host_at, ms};
-use crate::membership::Call;
 
 const FAULTS_LAST: Duration = Duration::from_secs(40);
 /// A node that kept failing may be left out for over a minute, and then has shards to fill.
@@ -105,7 +104,7 @@ impl World {
             15 => self.hosts[bad_clock].clock_error_ms = self.rng.random_range(-3_600_000..3_600_000),
             16 => self.destroy_two_disks(host, other)?,
             17 => self.roll_back_beside_a_voter_that_is_behind(lasts),
-            _ if self.is_running(host) => self.call(host, Call::Drain(self.hosts[other].address.clone()))?,
+            _ if self.is_running(host) => self.drain(host, other, false)?,
             _ => self.start(host),
         }
         Ok(())

@@ -37,6 +37,7 @@ pub(super) struct History {
     calls: BTreeMap<CallId, Asked>,
     catalogs: BTreeMap<EditedEntries, Time>,
     refused_catalogs: BTreeSet<EditedEntries>,
+    pub refused_drains: Vec<String>,
 }
 
 struct Asked {
@@ -243,6 +244,10 @@ impl World {
             (Expects::Catalog(bytes), Err(Error::Conflict | Error::Unavailable(_))) => {
                 self.history.refused_catalogs.insert(bytes.clone());
                 require(!self.history.catalogs.contains_key(&bytes), || "a refused catalog change was made".into())
+            }
+            (Expects::Nothing, Err(Error::Refused(reason))) => {
+                self.history.refused_drains.push(reason);
+                Ok(())
             }
             _ => Ok(()),
         }

@@ -4,6 +4,7 @@
 //! work and disk in [`node`] and [`disk`]. [`history`] checks safety as things happen, and [`faults`] checks that
 //! the cluster repairs itself once the faults stop. Nothing depends on anything but the seed, so a run replays exactly.
 
+mod capacity;
 mod disk;
 mod faults;
 mod history;
@@ -85,6 +86,9 @@ struct Host {
     clock_error_ms: i64,
     sync_takes: Duration,
     machine_state: Machine,
+    /// What its shards may take, in memory and on its disk.
+    capacity_bytes: u64,
+    disk_bytes: u64,
     messages_heard: u64,
 }
 
@@ -130,6 +134,8 @@ struct World {
     /// On each beat a node's clients act with a chance of 37 in this many.
     clients_in: u32,
     sent_large_catalog: BTreeSet<HostId>,
+    /// The size of one copy of all shards.
+    data_bytes: u64,
     log: Log,
     history: History,
     /// The faults and generations so far, to explain a failure.
@@ -156,6 +162,8 @@ impl World {
             clock_error_ms: 0,
             sync_takes: ms(3),
             machine_state: Machine::default(),
+            capacity_bytes: u64::MAX,
+            disk_bytes: u64::MAX,
             messages_heard: 0,
         };
         let mut world = Self {
@@ -171,6 +179,7 @@ impl World {
             noise: 0.0,
             clients_in: 100,
             sent_large_catalog: BTreeSet::new(),
+            data_bytes: 0,
             log: Log::new((0..shape.nodes).step_by(shape.nodes_a_machine).take(3)),
             history: History::default(),
             story: Vec::new(),
@@ -216,7 +225,7 @@ impl World {
                 copies: Some(self.shape.copies),
                 incarnation,
             };
-            let membership = Membership::new(member, host.disk.witnessed);
+            let membership = Membership::new(member, host.capacity_bytes, host.disk.witnessed);
             let work = node::Work::default();
             host.process = Some(Process { incarnation, started: self.now, membership, coordinator: None, work });
             let delay = self.up_to(BEAT);

@@ -81,7 +81,7 @@ impl World {
             memory: machine.memory,
             ..Measurements::default()
         };
-        self.tell(host, membership::Event::Measured(measurements))
+        self.tell(host, membership::Event::Measured(self.with_sizes(host, measurements)))
     }
 
     fn machine(&mut self, host: HostId) -> &mut Machine {

@@ -327,7 +327,7 @@ fn a_node_that_lacks_a_copy_is_not_ready_until_the_era_says_so() {
     let world = settled(shape(3));
     let (mut era, now) = (world.era().clone(), world.clocks(0));
     let (generation, range) = (era.generation, era.shards[0].range);
-    let mut node = Membership::new(era.members[1].clone(), Witnessed::default());
+    let mut node = Membership::new(era.members[1].clone(), u64::MAX, Witnessed::default());
     let mut says_ready = |event| {
         let is_ready = |action: &Action| matches!(action, Action::Send(_, Message::Coordinator(ToCoordinator::Up(up))) if up.tally.voted.is_some());
         node.on(now, event).iter().any(is_ready)
@@ -363,7 +363,7 @@ fn a_node_reports_a_fork_and_enters_nothing_if_its_last_generation_ended_before_
     era.ends.push(era.generation.next(), trace::Time(60));
     era.generation = era.generation.next().next();
     era.start = trace::Time(60);
-    let mut node = Membership::new(era.members[1].clone(), seen);
+    let mut node = Membership::new(era.members[1].clone(), u64::MAX, seen);
     let down = Down {
         generation: era.generation,
         era: Some(era.into()),
@@ -384,7 +384,7 @@ fn a_member_whose_order_is_passed_over_by_tick_after_tick_falls_silent_so_that_i
     let world = settled(shape(8));
     let (era, mut now) = (world.era().clone(), world.clocks(7));
     let (generation, start) = (era.generation, era.start);
-    let mut node = Membership::new(era.members[7].clone(), Witnessed::default());
+    let mut node = Membership::new(era.members[7].clone(), u64::MAX, Witnessed::default());
     let mut down = Down {
         generation,
         era: Some(era.into()),
@@ -425,7 +425,7 @@ fn since_trails_by_three_seconds_and_stands_still_for_fifteen_after_a_failure() 
 #[test]
 fn a_drained_node_hands_over_its_shards_and_stays_out() {
     let mut world = settled(shape(5));
-    world.call(4, Call::Drain(world.hosts[4].address.clone())).unwrap();
+    world.drain(4, 4, false).unwrap();
     world.time_until(|world| !world.is_member(4));
     assert_eq!((world.count_during(ms(30_000)).0, world.era().shards_short_of_copies()), (0, 0));
     assert!(world.era().absent.is_empty() && world.outlook(4).waiting.unwrap().contains("drained"));
@@ -436,7 +436,7 @@ fn a_node_that_is_drained_while_it_is_paused_stays_out_until_it_is_restarted() {
     let mut world = settled(shape(5));
     world.inflict(Fault::Pause(4, ms(8_000))).unwrap();
     world.time_until(|world| !world.is_member(4));
-    world.call(0, Call::Drain(world.hosts[4].address.clone())).unwrap();
+    world.drain(0, 4, false).unwrap();
     world.time_until(|world| world.era().absent.is_empty());
     world.run_for(ms(40_000)).unwrap();
     assert!(!world.is_member(4) && world.outlook(4).waiting.unwrap().contains("drained"));
@@ -448,7 +448,7 @@ fn a_node_that_is_drained_while_it_is_paused_stays_out_until_it_is_restarted() {
 fn of_two_drains_that_together_would_leave_one_machine_one_is_done() {
     let mut world = settled(shape(3));
     for leaving in [1, 2] {
-        world.call(0, Call::Drain(world.hosts[leaving].address.clone())).unwrap();
+        world.drain(0, leaving, false).unwrap();
     }
     let generations = world.count_during(ms(30_000)).0;
     assert!(generations <= 5, "{generations} generations");

@@ -157,7 +157,8 @@ impl Replication {
         let memory = Space { used_bytes, spare_bytes: self.memory.bytes_at(Mark::Inserts).saturating_sub(used_bytes) };
         let usage = self.disk_usage();
         let spare_bytes = usage.spare_bytes().saturating_sub(usage.reserve_bytes());
-        self.control.set_space(memory, Space { used_bytes: usage.log_bytes + usage.snapshot_bytes, spare_bytes });
+        let disk = Space { used_bytes: usage.log_bytes + usage.snapshot_bytes, spare_bytes };
+        self.control.set_space(memory, disk, self.workers.stored_bytes());
     }
 }
 

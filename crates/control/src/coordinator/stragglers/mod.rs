@@ -120,6 +120,10 @@ impl Stragglers {
         self.nodes.entry(from.address.clone()).or_default().measured = Some((now, measurements));
     }
 
+    pub fn recent_measurements(&self, now: Duration, address: &Address) -> Option<Measurements> {
+        self.nodes.get(address)?.recent(now)
+    }
+
     /// A tick has committed that was opened `latency` ago.
     pub fn committed(&mut self, uptime: Duration, latency: Duration) {
         self.note_lateness(uptime);
@@ -150,7 +154,7 @@ impl Stragglers {
     pub fn watch(&mut self, now: Duration, uptime: Duration, era: &Era, progress: Progress) {
         let elapsed = now - self.last_watch.replace(now).unwrap_or(now);
         self.note_lateness(uptime);
-        let recent = |member: &Member| self.nodes.get(&member.address)?.recent(now);
+        let recent = |member: &Member| self.recent_measurements(now, &member.address);
         let measured = Vec::from_iter(era.members.iter().map(recent));
         let median = diagnosis::median(&Vec::from_iter(measured.iter().flatten().copied()));
         // Among a few, a median means nothing.

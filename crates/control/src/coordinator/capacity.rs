@@ -1,0 +1,138 @@
+//! Starts no drain or join whose moves would not fit on the nodes that receive them.
+//!
+//! A move can't be taken back, and a shard that its owner can't load stops the cluster. Sizes are estimated from the
+//! median member, so one that is stale or has a hot key counts for little. What has not been measured is taken to fit.
+//! Repair after a failure is never held back.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use exchange::Address;
+use trace::PlaceSet;
+
+use super::Coordinator;
+use crate::message::Status;
+use crate::placement::{self, Site};
+use crate::{Era, Measurements, Member, NodeId, Shard};
+
+const MIB: u64 = 1 << 20;
+const ALL_PLACES: f64 = (1_u128 << 64) as f64;
+
+impl Coordinator {
+    /// Why `leaving` can't be drained along with the members that have been asked to leave already, if it can't.
+    pub(super) fn objection_to_drain(&self, now: Duration, era: &Era, leaving: &Address) -> Option<String> {
+        era.node_at(leaving)?;
+        let draining = BTreeSet::from_iter(era.draining.iter().chain(&self.drains).chain([leaving]).cloned());
+        let site = Site { members: &era.members, draining: &draining, copies: era.copies };
+        let planned = placement::repair(era, &site, &PlaceSet::default());
+
+        let (owned, saved) = (shares(era, &era.shards, owner), shares(era, &era.shards, whole_copies));
+        let stored_bytes = self.total_bytes(now, era, &owned, |it| it.stored_bytes);
+        let file_bytes = self.total_bytes(now, era, &saved, |it| it.disk.used_bytes);
+        let will_own = shares(era, &planned, |it| vec![it.goal.as_ref().map_or(it.owner, |goal| goal.owner).node]);
+        // Old copies stay until all the new ones are whole.
+        let will_save = shares(era, &planned, |it| Vec::from_iter(it.copies.iter().map(|copy| copy.node)));
+
+        era.members.iter().enumerate().find_map(|(node, member)| {
+            let disk = self.measured(now, member)?.disk;
+            let disk_bytes = disk.used_bytes.saturating_add(disk.spare_bytes);
+            let memory_bytes = self.roster.answer(&member.address)?.capacity_bytes;
+            let needs = [
+                ("in memory", owned[node], will_own[node], stored_bytes, memory_bytes),
+                ("on its disk", saved[node], will_save[node], file_bytes, disk_bytes),
+            ];
+            needs.into_iter().find_map(|(place, share, next_share, total_bytes, room_bytes)| {
+                let needed_bytes = (total_bytes * next_share as f64 / ALL_PLACES) as u64;
+                (next_share > share && room_bytes > 0 && needed_bytes > room_bytes).then(|| {
+                    let (address, needed, room) = (&member.address, needed_bytes.div_ceil(MIB), room_bytes / MIB);
+                    format!(
+                        "without {leaving}, {address} would hold about {needed} MiB {place}, and has room for {room}. \
+                         Add a node, or give --force"
+                    )
+                })
+            })
+        })
+    }
+
+    /// Takes out of `nodes` the newcomers that could not hold their shares, the smallest first.
+    pub(super) fn take_too_small<'a>(&self, now: Duration, era: &Era, nodes: &mut Vec<&'a Status>) -> Vec<&'a Status> {
+        let mut too_small = Vec::new();
+        loop {
+            let newcomers = nodes.iter().copied().filter(|it| !self.roster.is_member(&it.member));
+            let Some(smallest) = newcomers.min_by_key(|it| capacity_a_worker(it)) else { return too_small };
+            let workers = staying_workers(era, nodes.iter().map(|it| &it.member));
+            if self.excessive_share_bytes(now, era, smallest, workers).is_none() {
+                return too_small;
+            }
+            nodes.retain(|it| it.member != smallest.member);
+            too_small.push(smallest);
+        }
+    }
+
+    /// Why a node that is left out could not hold its share, if it could not.
+    pub(super) fn objection_to_join(&self, now: Duration, address: &Address) -> Option<String> {
+        let (era, node) = (self.ledger.era.as_ref()?, self.roster.answer(address)?);
+        let workers = staying_workers(era, era.members.iter().chain([&node.member]));
+        let needed = self.excessive_share_bytes(now, era, node, workers)?.div_ceil(MIB);
+        Some(format!(
+            "this node is left out, because it would hold about {needed} MiB in memory, and has room for {}; restart it \
+             with more --memory or fewer --workers",
+            node.capacity_bytes / MIB
+        ))
+    }
+
+    /// The share of a newcomer in a cluster of so many `workers`, if that is too much for it. One whose workers have as
+    /// much memory as some member's can only help, however full the cluster is.
+    fn excessive_share_bytes(&self, now: Duration, era: &Era, node: &Status, workers: u64) -> Option<u64> {
+        let mut members = era.members.iter().filter_map(|member| self.roster.answer(&member.address));
+        if era.node_at(&node.member.address).is_some()
+            || members.any(|member| capacity_a_worker(member) <= capacity_a_worker(node))
+        {
+            return None;
+        }
+        let stored_bytes = self.total_bytes(now, era, &shares(era, &era.shards, owner), |it| it.stored_bytes);
+        let share_bytes = (stored_bytes * f64::from(node.member.workers) / workers.max(1) as f64) as u64;
+        (share_bytes > node.capacity_bytes).then_some(share_bytes)
+    }
+
+    /// What all places would take, going by the `bytes` that members use for their `shares`.
+    fn total_bytes(&self, now: Duration, era: &Era, shares: &[u128], bytes: fn(&Measurements) -> u64) -> f64 {
+        let estimate = |(member, share): (&Member, &u128)| {
+            Some(bytes(&self.measured(now, member).filter(|_| *share > 0)?) as f64 * ALL_PLACES / *share as f64)
+        };
+        let mut estimates = Vec::from_iter(era.members.iter().zip(shares).filter_map(estimate));
+        estimates.sort_by(f64::total_cmp);
+        estimates.get(estimates.len().saturating_sub(1) / 2).copied().unwrap_or(0.0)
+    }
+
+    /// A new coordinator has only the answers to its probes.
+    fn measured(&self, now: Duration, member: &Member) -> Option<Measurements> {
+        let answered = || Some(self.roster.answer(&member.address)?.measurements);
+        self.stragglers.recent_measurements(now, &member.address).or_else(answered)
+    }
+}
+
+/// For each member, the number of places in those `shards` of which it is among the `holders`.
+fn shares(era: &Era, shards: &[Shard], holders: fn(&Shard) -> Vec<NodeId>) -> Vec<u128> {
+    let mut shares = vec![0; era.members.len()];
+    for shard in shards {
+        holders(shard).into_iter().for_each(|node| shares[node.index()] += shard.range.width());
+    }
+    shares
+}
+
+fn owner(shard: &Shard) -> Vec<NodeId> {
+    vec![shard.owner.node]
+}
+
+fn whole_copies(shard: &Shard) -> Vec<NodeId> {
+    Vec::from_iter(shard.copies.iter().filter(|copy| copy.whole).map(|copy| copy.node))
+}
+
+fn capacity_a_worker(node: &Status) -> u64 {
+    node.capacity_bytes / u64::from(node.member.workers.max(1))
+}
+
+fn staying_workers<'a>(era: &Era, nodes: impl Iterator<Item = &'a Member>) -> u64 {
+    nodes.filter(|node| !era.draining.contains(&node.address)).map(|node| u64::from(node.workers)).sum()
+}
