@@ -25,6 +25,16 @@ fn a_cluster_forms_only_once_the_expected_nodes_have_joined() {
 }
 
 #[test]
+fn a_cluster_forms_only_once_every_seed_has_joined_however_few_nodes_are_expected() {
+    let mut cluster = Cluster::new("abc");
+    cluster.expect = 2;
+    cluster.start(0..2);
+    cluster.assert_nobody_leads_for_a_while();
+    cluster.start([2]);
+    cluster.write(1);
+}
+
+#[test]
 fn many_nodes_on_six_machines_seat_six_apart_and_all_learn_the_leader() {
     let cluster = Cluster::running("aaaabbbbccccddddeeeeffff");
     let mut machines: Vec<_> = cluster.voters().into_iter().map(|node| &cluster.nodes[node].machine).collect();
@@ -65,6 +75,23 @@ fn seeds_that_all_come_back_empty_join_the_cluster_that_outgrew_them() {
     cluster.start(0..3);
     let identity = cluster.status(3).cluster;
     (0..3).for_each(|seed| assert_eq!(cluster.block_on(seed, cluster.log(seed).cluster()).unwrap().ok(), identity));
+    cluster.write(1);
+}
+
+#[test]
+fn empty_seeds_that_may_not_found_wait_for_the_node_that_has_the_log() {
+    let mut cluster = Cluster::new("abc");
+    (cluster.seeds, cluster.expect) = (2, 2);
+    cluster.start(0..2);
+    cluster.write(1);
+    cluster.start([2]);
+    cluster.settle();
+    cluster.kill(0..3);
+    (0..2).for_each(|seed| cluster.empty(seed));
+    cluster.may_found = false;
+    cluster.start(0..2);
+    cluster.assert_nobody_leads_for_a_while();
+    cluster.start([2]);
     cluster.write(1);
 }
 
