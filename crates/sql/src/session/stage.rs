@@ -1,8 +1,8 @@
 //! Part of a one-off query that is planned apart, so that all DataFusion knows of it is its columns.
 //!
-//! DataFusion reasons about which columns are sorted, equal or constant, and moves sorts accordingly. It gets some of
-//! that wrong: it has moved a sort below an `OFFSET`, and counted one distinct constant in no rows. Nothing can be
-//! moved into a stage, or inferred from one.
+//! DataFusion reasons about which columns are sorted, equal or constant, and gets some of that wrong. Even with none
+//! of its optimizer's rules, an aggregate, a sort or a window acts on what it believes of its input. So each of them
+//! reads a stage, from which nothing can be inferred.
 //!
 //! A union is a stage too. Its branches run one after another, so that only one has memory and scans under way.
 
@@ -18,10 +18,13 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tokio::task::unconstrained;
 
 use super::run_plan;
+use super::source::repeating;
 
 pub struct Stage {
     pub plan: LogicalPlan,
     pub state: Arc<SessionState>,
+    /// Whether the last column is a count, and each row is given that often.
+    pub repeats: bool,
 }
 
 impl fmt::Debug for Stage {
@@ -47,7 +50,8 @@ impl PartitionStream for Stage {
         });
         // Each stage spends a unit of the runtime's budget for a poll, so a poll would never reach the bottom of a long
         // chain of them. Within a stage, only time makes the task yield.
-        let mut rows = rows.try_flatten().boxed();
+        let rows = rows.try_flatten();
+        let mut rows = if self.repeats { repeating(rows.err_into()).err_into().boxed() } else { rows.boxed() };
         let rows = stream::poll_fn(move |context| unconstrained(rows.next()).poll_unpin(context));
         Box::pin(RecordBatchStreamAdapter::new(self.schema().clone(), rows))
     }
