@@ -20,13 +20,16 @@ use tokio::sync::{mpsc, oneshot};
 
 use crate::{
     folder::{Contents, Edit, Folder, LoadId, Snapshot},
-    frames::Writer,
+    frames::{Synced, Writer},
     raft::{Entry, Position, Types, Vote},
     trim,
 };
 
 /// A disk this far behind counts as failed.
 const QUEUED_JOBS: usize = 4096;
+
+/// How often a running node reads its files back.
+pub(crate) const SCRUB_PERIOD: Duration = Duration::from_secs(10);
 
 /// After a vote, an election takes this many more syncs, one after another, before its winner is heard.
 const SYNCS_AN_ELECTION: u32 = 3;
@@ -47,6 +50,7 @@ pub(crate) struct Disk {
     pub contents: Arc<Mutex<Contents>>,
     jobs: mpsc::Sender<(Work, Done)>,
     election_ends: Arc<Mutex<Instant>>,
+    synced: Arc<Mutex<Synced>>,
 }
 
 impl Disk {
@@ -55,8 +59,9 @@ impl Disk {
         let (jobs, queue) = mpsc::channel(QUEUED_JOBS);
         let first = contents.lock().clone();
         let thread = std::thread::Builder::new().name("consensus-log".into());
-        host::spawn_thread(thread, async move { write(&folder, &first, queue).await })?;
-        let disk = Self { contents, jobs, election_ends: Arc::new(Mutex::new(Instant::now())) };
+        let disk = Self { contents, jobs, election_ends: Arc::new(Mutex::new(Instant::now())), synced: Arc::default() };
+        let synced = disk.synced.clone();
+        host::spawn_thread(thread, async move { write(&folder, &first, queue, &synced).await })?;
         disk.flush().await?;
         Ok(disk)
     }
@@ -94,6 +99,27 @@ impl Disk {
         .await
     }
 
+    /// Reads the file back now and then, and writes it again from memory if it is damaged or gone. Returns if that fails.
+    pub(crate) async fn scrub(&self, folder: &Folder) -> io::Result<()> {
+        let is_damaged = async || {
+            self.flush().await?;
+            let (folder, synced) = (folder.clone(), *self.synced.lock());
+            io::Result::Ok(host::spawn_blocking(move || folder.log_lacks(synced)).await.unwrap_or(false))
+        };
+        loop {
+            tokio::time::sleep(SCRUB_PERIOD).await;
+            // A file that is replaced while it is being read looks damaged once.
+            if is_damaged().await? && is_damaged().await? {
+                tracing::warn!("the consensus log is damaged, and is written again");
+                synced(|done| {
+                    let contents = self.contents.lock();
+                    self.submit(Work::Rewrite(Box::new(contents.clone())), done)
+                })
+                .await?;
+            }
+        }
+    }
+
     /// Whether the election last voted in may still be under way, if other disks are as slow as this one. Raft's
     /// timeouts are fixed, so on slow disks each election would be cut short by the next.
     pub(crate) fn election_needs_time(&self) -> bool {
@@ -128,7 +154,7 @@ async fn synced(start: impl FnOnce(Done) -> io::Result<()>) -> io::Result<()> {
     result.await.map_err(|_| failed())?
 }
 
-async fn write(folder: &Folder, first: &Contents, mut queue: mpsc::Receiver<(Work, Done)>) {
+async fn write(folder: &Folder, first: &Contents, mut queue: mpsc::Receiver<(Work, Done)>, synced: &Mutex<Synced>) {
     let mut writer = folder.write_log(first);
     let (mut jobs, mut closing) = (Vec::new(), false);
     while !closing && queue.recv_many(&mut jobs, QUEUED_JOBS).await > 0 {
@@ -136,6 +162,7 @@ async fn write(folder: &Folder, first: &Contents, mut queue: mpsc::Receiver<(Wor
         let (works, dones): (Vec<_>, Vec<_>) = jobs.drain(..).unzip();
         closing = works.iter().any(|work| matches!(work, Work::Close));
         writer = writer.and_then(|writer| perform(folder, writer, works));
+        writer.iter().for_each(|writer| *synced.lock() = writer.synced);
         if let Err(error) = &writer {
             tracing::error!(%error, "cannot write the consensus log");
             queue.close();

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
     Config, Error,
-    frames::{self, Writer},
+    frames::{self, Synced, Writer},
     raft::{self, Ballot, Entry, Position, StoredMembership, Vote},
     seats::{Seating, Seats},
 };
@@ -197,13 +197,22 @@ impl Folder {
             let edits: Vec<Edit> = postcard::from_bytes(frame).map_err(|error| unusable(&self.dir, error))?;
             edits.into_iter().for_each(|edit| contents.apply(edit));
         }
-        contents.drop_superseded_entries();
         if damaged {
             tracing::warn!(dir = %self.dir.display(), "the consensus log is damaged, and must be refilled by a peer");
         }
         contents.was_filled &= !damaged;
-        contents.is_warm = contents.was_filled && self.never_goes_back;
-        Ok(contents)
+        Ok(self.load(contents))
+    }
+
+    /// The contents as a start would find them, had they all been synced.
+    pub(crate) fn load(&self, mut contents: Contents) -> Contents {
+        contents.drop_superseded_entries();
+        Contents { load: LoadId::default(), is_warm: contents.was_filled && self.never_goes_back, ..contents }
+    }
+
+    /// Whether the log is known to have lost something that was `synced`.
+    pub(crate) fn log_lacks(&self, synced: Synced) -> bool {
+        synced.is_in(&self.dir.join("log")).is_ok_and(|is_in| !is_in)
     }
 
     pub(crate) fn write_log(&self, contents: &Contents) -> io::Result<Writer> {

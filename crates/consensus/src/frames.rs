@@ -6,7 +6,7 @@
 
 use std::{
     fs::{self, File},
-    io::{self, Write},
+    io::{self, Read, Write},
     path::Path,
 };
 
@@ -40,17 +40,52 @@ pub(crate) fn parse(file: &[u8]) -> (Vec<&[u8]>, bool) {
     (payloads, damaged)
 }
 
+/// Names the last frame that a [`Writer`] has synced.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(crate) struct Synced {
+    frames: usize,
+    checksum: [u8; 4],
+}
+
+impl Synced {
+    /// Whether the file at `path` still has every frame through this one. An error says nothing either way.
+    pub(crate) fn is_in(self, path: &Path) -> io::Result<bool> {
+        let mut file = match File::open(path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(false),
+            opened => opened?,
+        };
+        evict(&file);
+        let mut bytes = Vec::new();
+        // What can't be read is missing from `bytes`.
+        let _ = file.read_to_end(&mut bytes);
+        let last = parse(&bytes).0.into_iter().nth(self.frames.saturating_sub(1));
+        Ok(last.is_some_and(|last| checksum(last) == self.checksum))
+    }
+}
+
+/// Has the next read go to the disk, and not to the page cache.
+#[cfg(target_os = "linux")]
+fn evict(file: &File) {
+    use std::os::fd::AsRawFd;
+    // SAFETY: this call takes only integers, and the descriptor is open.
+    unsafe { libc::posix_fadvise(file.as_raw_fd(), 0, 0, libc::POSIX_FADV_DONTNEED) };
+}
+
+#[cfg(not(target_os = "linux"))]
+fn evict(_: &File) {}
+
 /// An open file. An error consumes it, so that a failed sync cannot be tried again.
 pub(crate) struct Writer {
     file: File,
     offset: usize,
+    pub synced: Synced,
 }
 
 impl Writer {
     /// Replaces the file, atomically and durably, with one of a single frame.
     pub(crate) fn create(path: &Path, payload: &[u8]) -> io::Result<Self> {
         let draft = path.with_extension("draft");
-        let writer = Self { file: File::create(&draft)?, offset: 0 }.append(payload)?;
+        let writer = Self { file: File::create(&draft)?, offset: 0, synced: Synced::default() }.append(payload)?;
         fs::rename(&draft, path)?;
         sync_entry(path)?;
         Ok(writer)
@@ -58,11 +93,13 @@ impl Writer {
 
     pub(crate) fn append(mut self, payload: &[u8]) -> io::Result<Self> {
         let length = u32::try_from(payload.len()).map_err(io::Error::other)?;
-        let header = [length.to_le_bytes(), checksum(payload)].concat();
+        let checksum = checksum(payload);
+        let header = [length.to_le_bytes(), checksum].concat();
         let frame = [&header[..], &seal(self.offset, &header), payload].concat();
         self.file.write_all(&frame)?;
         self.file.sync_data()?;
         self.offset += frame.len();
+        self.synced = Synced { frames: self.synced.frames + 1, checksum };
         Ok(self)
     }
 }

@@ -18,6 +18,7 @@ use tokio::{
 use crate::{
     Config, Error, Machine, Node, Standing, Status, Term,
     answers::{self, VoterState},
+    disk,
     folder::{Charter, Contents, Folder},
     gossip::{self, GREET, Heard},
     leader::Office,
@@ -125,9 +126,14 @@ impl Shared {
     }
 }
 
-/// Keeps the folder's charter up to date, so that the node can find its cluster even if the seeds are gone.
+/// Keeps the folder's charter sound and up to date, so that the node can find its cluster even if the seeds are gone.
 async fn save_charters(shared: Arc<Shared>, mut saved: Option<Charter>) {
+    let mut scrubbed = Instant::now();
     while !*shared.stopping.borrow() {
+        if scrubbed.elapsed() >= disk::SCRUB_PERIOD {
+            scrubbed = Instant::now();
+            saved = shared.in_folder(Folder::read_charter).await.and_then(Result::ok).flatten();
+        }
         let charter = shared.heard.lock().charter();
         if let Some(charter) = charter.filter(|charter| Some(charter) != saved.as_ref()) {
             match shared.in_folder(move |folder| folder.write_charter(&charter).map(|()| charter)).await {

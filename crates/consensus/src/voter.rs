@@ -53,10 +53,19 @@ pub(crate) async fn run(shared: Arc<Shared>) {
         if let Err(error) = outcome {
             tracing::error!(%error, "this node's part in the consensus log failed, and starts again from its disk");
             shared.wait_for(Some(format!("a working disk: {error}")));
-            *shared.contents.lock() = shared.in_folder(Folder::read_log).await.and_then(Result::ok).unwrap_or_default();
+            reload(&shared).await;
             sleep(RETRY_AFTER_FAILURE).await;
         }
     }
+}
+
+/// Goes back to what the disk holds, which may fit where the rest did not. If the log can't be read, or is damaged or
+/// gone, what is in memory stands in for it. Either is written to a new file before it counts.
+async fn reload(shared: &Shared) {
+    let read = shared.in_folder(Folder::read_log).await.and_then(Result::ok);
+    let mut contents = shared.contents.lock();
+    let read = read.filter(|read| read.was_filled || !contents.was_filled);
+    *contents = read.unwrap_or_else(|| shared.folder.load(std::mem::take(&mut contents)));
 }
 
 impl Shared {
@@ -139,6 +148,7 @@ async fn run_raft(shared: &Arc<Shared>, cluster: ClusterId, disk: &Disk) -> io::
     let outcome = tokio::select! {
         outcome = take_part(shared, &voter) => outcome,
         failure = trim::run(&voter) => failure,
+        failure = disk.scrub(&shared.folder) => failure,
         () = succession::run(shared, &voter) => Ok(()),
         () = explain_waits(shared) => Ok(()),
         () = voter.replace.notified() => Ok(()),

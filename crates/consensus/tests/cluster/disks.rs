@@ -1,4 +1,9 @@
-use std::{fs, thread::sleep};
+use std::{
+    fs,
+    io::Write,
+    path::{Path, PathBuf},
+    thread::sleep,
+};
 
 use consensus::Error;
 
@@ -294,4 +299,48 @@ fn a_voter_whose_disk_fails_is_left_behind_and_returns_once_it_works() {
     cluster.write(1);
     fs::remove_dir(&obstacle).unwrap();
     cluster.settle();
+}
+
+#[test]
+fn a_voter_that_can_neither_write_nor_read_its_log_for_a_while_does_not_forget_it() {
+    let mut cluster = Cluster::running("abc");
+    let [leader, failing, other] = cluster.roles();
+    let (dir, aside) = (cluster.dir(failing), cluster.dir(failing).with_extension("aside"));
+    fs::rename(&dir, &aside).unwrap();
+    // A path that leads through a file is an error, and not that of a missing file.
+    fs::write(&dir, "").unwrap();
+    (0..5).for_each(|_| cluster.write(500));
+    let has_failed = |cluster: &Cluster| cluster.status(failing).waiting_for.is_some_and(|it| it.contains("working"));
+    cluster.until("failure", || has_failed(&cluster).then_some(()));
+    cluster.kill([leader, other]);
+    fs::remove_file(&dir).unwrap();
+    fs::rename(&aside, &dir).unwrap();
+    cluster.until("a new start", || (!has_failed(&cluster)).then_some(()));
+    assert!(!cluster.log(failing).last_known().unwrap().0.is_empty());
+    cluster.start([leader, other]);
+    cluster.write(1);
+}
+
+#[test]
+fn files_that_are_damaged_or_deleted_under_a_running_voter_are_written_again() {
+    let mut cluster = Cluster::running("abc");
+    let harms: [fn(&Path); 2] = [|path| overwrite_start(path, b"harm"), |path| fs::remove_file(path).unwrap()];
+    let paths = |node| ["charter", "log"].map(|name| cluster.dir(node).join(name));
+    cluster.until("charters", || (0..2).flat_map(paths).all(|path| path.exists()).then_some(()));
+    for (node, harm) in harms.into_iter().enumerate() {
+        paths(node).iter().for_each(|path| harm(path));
+    }
+    let is_mended = |path: PathBuf| fs::read(path).is_ok_and(|bytes| !bytes.starts_with(b"harm"));
+    cluster.until("repair", || (0..2).flat_map(paths).all(is_mended).then_some(()));
+    // Both of the others must then have the write.
+    cluster.kill([2]);
+    cluster.write(1);
+    cluster.kill(0..3);
+    [1, 2].into_iter().for_each(|node| cluster.empty(node));
+    cluster.start(0..3);
+    cluster.write(1);
+}
+
+fn overwrite_start(path: &Path, bytes: &[u8]) {
+    fs::File::options().write(true).open(path).unwrap().write_all(bytes).unwrap();
 }
