@@ -1,4 +1,4 @@
-//! Every call that changes the disk, and the hints that keep the page cache small.
+//! The calls that read or change the disk, and the hints that keep the page cache small.
 //!
 //! Tests make any one of these calls fail, to show that no failure is taken for success.
 
@@ -7,17 +7,29 @@ use std::io::{self, IoSlice, Write};
 use std::mem::MaybeUninit;
 use std::ops::Range;
 use std::os::fd::AsRawFd;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use bytes::Bytes;
 
 use crate::error::{Result, during};
 #[cfg(test)]
-use crate::tests::injected_failure;
+use crate::tests::{injected_failure, injected_read_failure};
+
+#[cfg(not(test))]
+use injected_failure as injected_read_failure;
 
 #[cfg(not(test))]
 fn injected_failure() -> io::Result<()> {
     Ok(())
+}
+
+pub(crate) fn open(path: &Path) -> io::Result<File> {
+    injected_read_failure().and_then(|()| File::open(path))
+}
+
+pub(crate) fn read_exactly(file: &File, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+    injected_read_failure().and_then(|()| file.read_exact_at(buffer, offset))
 }
 
 pub(crate) fn create(path: &Path) -> Result<File> {

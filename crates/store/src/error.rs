@@ -21,6 +21,8 @@ pub enum Error {
     Format { path: PathBuf, found: u32, supported: u32 },
     #[error("{0} belongs to another cluster; check the seeds, or give this node an empty folder")]
     OtherCluster(PathBuf),
+    #[error("{0} holds files of two clusters; restore the whole folder from one, or empty it")]
+    TwoClusters(PathBuf),
     #[error("this disk has not yet entered generation {0}, so it can't tell what was committed; ask again shortly")]
     Behind(Generation),
     #[error("generation {generation}, starting at time {start}, is behind what this disk knows to be committed")]
@@ -44,8 +46,10 @@ impl Error {
         matches!(self, Self::Io { action: "open", source, .. } if !source.raw_os_error().is_some_and(is_shortage))
     }
 
-    pub(crate) fn is_forbidden(&self) -> bool {
-        matches!(self, Self::Io { source, .. } if source.kind() == io::ErrorKind::PermissionDenied)
+    /// Wrong rights and a failing disk say nothing about what a file holds.
+    pub(crate) fn may_be_of_every_file(&self) -> bool {
+        let Self::Io { source, .. } = self else { return false };
+        source.kind() == io::ErrorKind::PermissionDenied || source.raw_os_error() == Some(libc::EIO)
     }
 }
 

@@ -1,6 +1,7 @@
 //! A node's folder: open in one process at a time, in a format we can read, and of one cluster.
 //!
-//! The folder's identity is one checksummed line. It is kept in two files, so damage to one is mended.
+//! The folder's identity is one checksummed line. It is kept in three files, so damage to any is mended. One lies
+//! with the tables, whose own files don't name their cluster.
 
 use std::fs::{self, File, TryLockError};
 use std::io::ErrorKind;
@@ -14,7 +15,8 @@ use crate::space::{self, Usage};
 
 /// Of the identity, and of a store's files and the chunks in them. The Raft log has a number of its own.
 const FORMAT: u32 = 2;
-const IDENTITY_FILES: [&str; 2] = ["identity", "identity.spare"];
+const IDENTITY_FILES: [&str; 3] = ["identity", "identity.spare", "tables/identity"];
+const TABLES: &str = "tables";
 
 /// The lock is held until this is dropped.
 pub struct Folder {
@@ -40,13 +42,15 @@ impl Folder {
             TryLockError::WouldBlock => Error::Locked(path.clone()),
             TryLockError::Error(error) => during("lock", &path)(error),
         })?;
-        let [first, spare] = IDENTITY_FILES.map(|name| Identity::read(&path.join(name)));
-        let found = [first?, spare?];
+        let found = Identity::read_all(&path)?;
         if let Some(other) = found.iter().flatten().find(|identity| identity.format != FORMAT) {
             return Err(Error::Format { path, found: other.format, supported: FORMAT });
         }
         let identity = Identity { format: FORMAT, cluster: found.iter().flatten().find_map(|found| found.cluster) };
-        if found != [Some(identity); 2] {
+        if found.iter().flatten().any(|other| other.cluster.is_some() && *other != identity) {
+            return Err(Error::TwoClusters(path));
+        }
+        if found.iter().any(|found| *found != Some(identity)) {
             identity.write(&path)?;
         }
         Ok(Self { path, cluster: Mutex::new(identity.cluster), has_ballast: Mutex::default(), _lock: lock })
@@ -71,6 +75,22 @@ impl Folder {
         }
     }
 
+    /// Writes the identity again if any record of it is damaged or gone.
+    pub fn scrub(&self) -> Result<()> {
+        let cluster = self.cluster.lock();
+        let identity = Identity { format: FORMAT, cluster: *cluster };
+        if Identity::read_all(&self.path)?.iter().all(|found| *found == Some(identity)) {
+            return Ok(());
+        }
+        tracing::warn!(dir = %self.path.display(), "the folder's identity is damaged, and is written again");
+        identity.write(&self.path)
+    }
+
+    /// The directory of the [`Store`](crate::Store).
+    pub fn tables(&self) -> Result<PathBuf> {
+        self.subfolder(TABLES)
+    }
+
     /// Sets a little room aside while the disk has plenty, and gives it up when the disk has none.
     pub fn tend_ballast(&self, usage: Usage) {
         space::tend_ballast(&self.path, usage, &mut self.has_ballast.lock());
@@ -86,6 +106,10 @@ impl Folder {
 }
 
 impl Identity {
+    fn read_all(folder: &Path) -> Result<Vec<Option<Self>>> {
+        IDENTITY_FILES.iter().map(|name| Self::read(&folder.join(name))).collect()
+    }
+
     /// `None` if the file is missing or damaged.
     fn read(path: &Path) -> Result<Option<Self>> {
         match fs::read(path) {
@@ -105,8 +129,9 @@ impl Identity {
     fn write(self, folder: &Path) -> Result<()> {
         let cluster = self.cluster.map_or("none".to_owned(), |cluster| format!("{cluster:032x}"));
         let text = sealed(&format!("deltrie format {} cluster {cluster}", self.format));
-        let draft = folder.join("identity.partial");
+        disk::create_directory(&folder.join(TABLES))?;
         IDENTITY_FILES.iter().try_for_each(|name| {
+            let draft = folder.join(name).with_file_name("identity.partial");
             let file = disk::create(&draft)?;
             disk::write_all(&file, &[text.as_bytes()]).map_err(during("write", &draft))?;
             disk::sync(&file, &draft)?;
@@ -134,7 +159,7 @@ mod tests {
     }
 
     #[test]
-    fn a_folder_remembers_its_cluster_through_damage_to_either_record_of_it() {
+    fn a_folder_remembers_its_cluster_through_damage_to_any_record_of_it() {
         let root = tempfile::tempdir().unwrap();
         Folder::open(root.path()).unwrap().set_cluster(7).unwrap();
         for name in IDENTITY_FILES {
@@ -144,6 +169,31 @@ mod tests {
             assert_eq!(folder.cluster(), Some(7));
             assert!(matches!(folder.set_cluster(8), Err(Error::OtherCluster(_))));
         }
+    }
+
+    #[test]
+    fn a_folder_with_the_tables_of_another_cluster_is_refused() {
+        let roots = [7, 8].map(|cluster| {
+            let root = tempfile::tempdir().unwrap();
+            let folder = Folder::open(root.path()).unwrap();
+            folder.set_cluster(cluster).unwrap();
+            root
+        });
+        let [own, foreign] = roots.each_ref().map(|root| root.path().join("tables"));
+        fs::remove_dir_all(&own).unwrap();
+        fs::rename(foreign, own).unwrap();
+        assert!(matches!(Folder::open(roots[0].path()), Err(Error::TwoClusters(_))));
+    }
+
+    #[test]
+    fn an_open_folder_writes_its_identity_again_once_that_is_gone() {
+        let root = tempfile::tempdir().unwrap();
+        let folder = Folder::open(root.path()).unwrap();
+        folder.set_cluster(7).unwrap();
+        IDENTITY_FILES.iter().for_each(|name| fs::remove_file(root.path().join(name)).unwrap());
+        folder.scrub().unwrap();
+        drop(folder);
+        assert_eq!(Folder::open(root.path()).unwrap().cluster(), Some(7));
     }
 
     #[test]

@@ -227,6 +227,28 @@ impl Index {
         }
     }
 
+    /// Claims a file again that has been read to its end since it was `listed`, but for the `losses` that were met.
+    pub fn regain(&mut self, listed: &Listing, losses: &[Span]) {
+        let Some(mut listing) = self.files.remove(&listed.file.number) else { return };
+        match listing.kind {
+            Kind::Segment => {
+                let read = Span::new(PlaceRange::ALL, Time::MIN, listed.spans.through());
+                let mut sound = listing.spans.within(&read);
+                losses.iter().for_each(|lost| sound.remove(lost));
+                listing.readable.remove(&read);
+                listing.readable.iter().for_each(|later| sound.add(later.clone()));
+                self.add_segment(Listing { readable: sound, ..listing });
+            }
+            Kind::Snapshot => {
+                assert!(losses.is_empty(), "a snapshot counts only as a whole");
+                // Narrower ones may have taken some of its times meanwhile, and now give them back.
+                let (after, through) = listing.times();
+                let spans = Spans::from(Span::new(listing.spans.places(), after, through));
+                self.add_snapshot(Listing { readable: spans.clone(), spans, is_damaged: false, ..listing });
+            }
+        }
+    }
+
     pub fn report(&mut self, damage: Damage) {
         match damage.harm {
             Harm::TornTail => tracing::info!("{damage}"),

@@ -3,7 +3,7 @@
 //! A [`Store`] keeps the tables' batches for the shards that its node copies: a log with one record
 //! a tick, and chains of snapshots that let the log be trimmed. It never looks inside a chunk. Its promise is
 //! to be exact about its *holdings*: what it claims was synced, what it returns was verified, and
-//! damage only makes the claim smaller. A shard is put together again from the holdings of any
+//! damage only makes the claim smaller. So does a read that fails, until it has been tried again. A shard is put together again from the holdings of any
 //! nodes, as [`cover()`] directs.
 //!
 //! All I/O blocks. A store may be shared by threads, and appending waits for none of the others.

@@ -15,9 +15,9 @@ use std::fs::{self, File};
 use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicI32, Ordering};
 
 use bytes::{Buf, BufMut, Bytes};
 use crc_fast::crc32_iscsi as checksum;
@@ -42,6 +42,19 @@ pub(crate) struct RecordFile {
     pub number: u64,
     marker: u64,
     discarded: AtomicBool,
+    read_failure: ReadFailure,
+}
+
+/// The system's code for the last failure to open or read a file, or zero. Unlike damage, such a failure may pass.
+#[derive(Clone, Default)]
+struct ReadFailure(Arc<AtomicI32>);
+
+impl ReadFailure {
+    fn note(&self, error: &io::Error) {
+        if let Some(code) = error.raw_os_error() {
+            self.0.store(code, Ordering::Release);
+        }
+    }
 }
 
 impl RecordFile {
@@ -52,14 +65,26 @@ impl RecordFile {
 
     pub fn name_with_marker(directory: &Path, number: u64, marker: u64, extension: &str) -> Self {
         let path = directory.join(format!("{number:010}-{marker:016x}.{extension}"));
-        Self { path: RwLock::new(path), number, marker, discarded: AtomicBool::new(false) }
+        Self {
+            path: RwLock::new(path),
+            number,
+            marker,
+            discarded: AtomicBool::new(false),
+            read_failure: ReadFailure::default(),
+        }
     }
 
     /// `None` if the name is not one of ours.
     pub fn existing(path: PathBuf) -> Option<Self> {
         let (number, marker) = path.file_stem()?.to_str()?.split_once('-')?;
         let (number, marker) = (number.parse().ok()?, u64::from_str_radix(marker, 16).ok()?);
-        Some(Self { path: RwLock::new(path), number, marker, discarded: AtomicBool::new(false) })
+        Some(Self {
+            path: RwLock::new(path),
+            number,
+            marker,
+            discarded: AtomicBool::new(false),
+            read_failure: ReadFailure::default(),
+        })
     }
 
     pub fn path(&self) -> PathBuf {
@@ -77,6 +102,12 @@ impl RecordFile {
 
     pub fn set_discarded(&self, discarded: bool) {
         self.discarded.store(discarded, Ordering::Release);
+    }
+
+    /// Why it could not be opened or read, if that has happened since this was last called.
+    pub fn take_read_failure(&self) -> Option<io::Error> {
+        let code = self.read_failure.0.swap(0, Ordering::AcqRel);
+        (code != 0).then(|| io::Error::from_raw_os_error(code))
     }
 
     /// Leaves an empty file beside this one, so that the next start looks for the damage that this run found.
@@ -129,10 +160,13 @@ impl RecordFile {
     /// A file that has vanished reads as an empty one.
     pub fn open(&self) -> Result<Source> {
         let path = self.path.read();
-        match File::open(&*path).and_then(|file| Ok((file.metadata()?.len(), file))) {
+        match disk::open(&path).and_then(|file| Ok((file.metadata()?.len(), file))) {
             Ok((bytes, file)) => Ok(Source { file: Some(file), bytes, ..self.empty() }),
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(self.empty()),
-            Err(error) => Err(during("open", &path)(error)),
+            Err(error) => {
+                self.read_failure.note(&error);
+                Err(during("open", &path)(error))
+            }
         }
     }
 
@@ -152,7 +186,14 @@ impl RecordFile {
 
     /// The file, had it no bytes.
     pub fn empty(&self) -> Source {
-        Source { file: None, bytes: 0, marker: self.marker, window: Bytes::new(), window_offset: 0 }
+        Source {
+            file: None,
+            bytes: 0,
+            marker: self.marker,
+            window: Bytes::new(),
+            window_offset: 0,
+            read_failure: self.read_failure.clone(),
+        }
     }
 }
 
@@ -196,7 +237,7 @@ pub(crate) struct Record<H> {
     pub end: u64,
 }
 
-/// An open file. Whatever can't be read, for any reason, is `None`.
+/// An open file. Whatever can't be read, for any reason, is `None`. See also [`RecordFile::take_read_failure`].
 pub(crate) struct Source {
     file: Option<File>,
     /// The length when it was opened.
@@ -204,6 +245,7 @@ pub(crate) struct Source {
     marker: u64,
     window: Bytes,
     window_offset: u64,
+    read_failure: ReadFailure,
 }
 
 impl Source {
@@ -259,7 +301,8 @@ impl Source {
         let end = offset.checked_add(bytes).filter(|&end| end <= self.bytes)?;
         let read_exactly = |bytes: u64| {
             let mut buffer = vec![0; bytes as usize];
-            self.file.as_ref()?.read_exact_at(&mut buffer, offset).ok().map(|()| buffer)
+            let outcome = disk::read_exactly(self.file.as_ref()?, &mut buffer, offset);
+            outcome.inspect_err(|error| self.read_failure.note(error)).ok().map(|()| buffer)
         };
         if offset < self.window_offset || end > self.window_offset + self.window.len() as u64 {
             let window_bytes = (self.bytes - offset).min(WINDOW_BYTES as u64);

@@ -58,10 +58,14 @@ struct Tail {
     time: Time,
 }
 
+fn require_whole_reading(file: &RecordFile) -> Result<()> {
+    file.take_read_failure().map_or(Ok(()), |failure| Err(during("read", &file.path())(failure)))
+}
+
 impl Store {
     /// Learns what `directory` holds from the heads of its records. Chunks are verified when they are
     /// read or scrubbed, and now in files where damage was found before. Damage is no error: see
-    /// [`Store::take_damage`].
+    /// [`Store::take_damage`]. A read that fails is one, since a file that seems to hold nothing is deleted.
     pub fn open(directory: impl Into<PathBuf>) -> Result<Self> {
         let directory = directory.into();
         disk::create_directory(&directory)?;
@@ -92,9 +96,10 @@ impl Store {
                     continue;
                 }
             };
-            match survey(file, &mut reports) {
-                // It is left as it is, since it may be readable another time. Wrong rights are for an operator to mend.
-                Err(error) if error.blames_the_file() && !error.is_forbidden() => {
+            match survey(file.clone(), &mut reports).and_then(|listing| require_whole_reading(&file).map(|()| listing))
+            {
+                // It is left as it is, since it may be readable another time.
+                Err(error) if error.blames_the_file() && !error.may_be_of_every_file() => {
                     tracing::warn!(%error);
                     let (places, after, through) = (PlaceSet::all(), Time::MIN, Time::MAX);
                     reports.push(Damage { path, harm: Harm::Corrupt, places, after, through });
@@ -371,6 +376,29 @@ impl Store {
         // So that the next pass, too, reads the disk and not the cache.
         source.hint(Hint::Evict, if ended { 0..source.bytes } else { start..scan.position.offset });
         scan.remember_damage().map(|()| ended)
+    }
+
+    /// Reads again the damaged files in which a read has failed, and takes what is sound back into the holdings.
+    pub fn retry_failed_reads(&self) {
+        let has_failed = |listing: &&Listing| listing.is_damaged && listing.file.take_read_failure().is_some();
+        let failed = Vec::from_iter(self.0.index.lock().files.values().filter(has_failed).cloned());
+        for listing in failed {
+            let mut scan = Scan::of_all(&listing, Position::default());
+            let Ok(mut source) = scan.open() else { continue };
+            let mut losses = Vec::new();
+            while let Some(step) = scan.step(&mut source).transpose() {
+                losses.extend(step.err());
+            }
+            let _promoting = self.0.promoting.lock();
+            if listing.kind == Kind::Segment || losses.is_empty() {
+                if listing.kind == Kind::Snapshot
+                    && let Err(error) = self.verify_wider_than(&listing)
+                {
+                    tracing::warn!(%error, "a wider snapshot is left to the scrub");
+                }
+                self.change(|index| index.regain(&listing, &losses));
+            }
+        }
     }
 
     /// The damage found since this was last called, by opening, reading or scrubbing.

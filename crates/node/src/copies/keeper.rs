@@ -214,7 +214,7 @@ async fn review(core: &Replication, generation: Generation) -> store::Result<()>
 }
 
 /// Reads all that the disk holds, over and over. What is damaged leaves the holdings, and is then filled again.
-async fn scrub(core: &Replication) {
+async fn scrub(core: &Arc<Replication>) {
     let mut pass_began = Instant::now();
     loop {
         tokio::time::sleep(PERIOD).await;
@@ -223,6 +223,10 @@ async fn scrub(core: &Replication) {
             Ok(false) => continue,
             Ok(true) => {}
             Err(error) => tracing::warn!(%error, "the scrub can't go on, and will try again"),
+        }
+        let owner = core.clone();
+        if let Err(error) = blocking(move || owner.folder.scrub()).await {
+            tracing::warn!(%error, "the folder's identity can't be checked or mended");
         }
         tokio::time::sleep_until((pass_began + SCRUB_SPACING).into()).await;
         pass_began = Instant::now();

@@ -16,6 +16,7 @@ use crate::memory::{Mark, Memory};
 use crate::workers::Workers;
 
 const DISK_WATCH_PERIOD: Duration = Duration::from_millis(250);
+const READ_RETRY: Duration = Duration::from_secs(1);
 /// A tick that nothing hinders is logged within this long of the last, at any load.
 const TICK_DUE: Duration = Duration::from_millis(200);
 /// Files are still written and copied, a step at a time, while ticks stand still.
@@ -32,7 +33,7 @@ pub struct Replication {
     pub(super) keeping: Mutex<Keeping>,
     /// Weighed after each tick's record, and a few times a second besides.
     pub(super) disk: Mutex<Usage>,
-    folder: Folder,
+    pub(super) folder: Folder,
     last_sync_micros: AtomicU64,
     /// When the last tick was logged.
     last_logged: watch::Sender<Instant>,
@@ -62,6 +63,7 @@ impl Replication {
             store,
         });
         tokio::spawn(replication.clone().watch_disk());
+        tokio::spawn(replication.clone().retry_failed_reads());
         super::serve(&replication);
         replication
     }
@@ -137,6 +139,16 @@ impl Replication {
             _ = blocking(move || replication.weigh_disk()).await;
             self.report_space();
             tokio::time::sleep(DISK_WATCH_PERIOD).await;
+        }
+    }
+
+    /// Runs for as long as the node. While ticks go on, owners replace what can't be read. Otherwise it may be the last copy.
+    async fn retry_failed_reads(self: Arc<Self>) {
+        loop {
+            tokio::time::sleep(READ_RETRY).await;
+            self.until(|progress| !progress.ticking).await;
+            let store = self.store.clone();
+            blocking(move || store.retry_failed_reads()).await;
         }
     }
 

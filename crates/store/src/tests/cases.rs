@@ -7,7 +7,7 @@ use std::path::Path;
 use tempfile::{TempDir, tempdir};
 use trace::{Generation, PlaceRange, PlaceSet, Time};
 
-use super::{description, edit, files, page, with_failure};
+use super::{description, edit, files, page, with_failing_reads, with_failure};
 use crate::{Entry, Error, Harm, Page, Part, Snapshot, SnapshotWriter, Store, TickRecord, VIEW_SPINE_BIT};
 
 const LEFT: PlaceRange = PlaceRange::new(0, 99);
@@ -371,4 +371,72 @@ fn no_damaged_head_or_chunk_is_passed_on_to_a_copy() {
         assert_eq!(sections.filter(|section| matches!(section, Err(Error::Damaged(_)))).count(), 1, "byte {at}");
         assert!(store.pending(ALL, Time(5)).is_none());
     }
+}
+
+/// A base through 2, an increment through 3, and the log through 5.
+fn chain_and_log() -> TempDir {
+    let directory = five_ticks();
+    let store = open(&directory);
+    save_base(&store, ALL, 2);
+    begin_snapshot(&store, ALL, 2, 3).finish().unwrap();
+    store.promote(Time(3)).unwrap();
+    directory
+}
+
+fn read_all(store: &Store) -> crate::Result<Vec<Entry>> {
+    store.read(FIRST, ALL, Time::MIN, Time(5))?.collect()
+}
+
+#[test]
+fn reads_that_fail_at_a_start_stop_it_and_cost_no_file() {
+    for sound in 0..20 {
+        let directory = chain_and_log();
+        let before = files(directory.path());
+        if let Ok(store) = with_failing_reads(sound, || Store::open(directory.path())) {
+            store.enter(FIRST, Time::MIN, |_| Time::MIN).unwrap();
+            store.forget(FIRST, &PlaceSet::empty());
+            assert_eq!(holdings(&store), [(ALL, 0, 5)], "{sound}");
+        }
+        assert_eq!(files(directory.path()), before, "{sound}");
+    }
+}
+
+#[test]
+fn what_failed_reads_took_from_the_holdings_is_back_once_it_can_be_read() {
+    for sound in 0..6 {
+        let directory = chain_and_log();
+        let store = open(&directory);
+        let expected = read_all(&store).unwrap();
+        with_failing_reads(sound, || {
+            store.scrub(u64::MAX).unwrap();
+            store.retry_failed_reads();
+        });
+        assert_ne!(holdings(&store), [(ALL, 0, 5)], "{sound}");
+        store.retry_failed_reads();
+        assert_eq!((chain(&store, ALL), read_all(&store).unwrap()), (vec![2, 3], expected), "{sound}");
+    }
+}
+
+#[test]
+fn a_retry_brings_back_neither_damage_nor_what_has_been_replaced() {
+    let directory = chain_and_log();
+    let store = open(&directory);
+    with_failing_reads(0, || store.scrub(u64::MAX).unwrap());
+    flip(&files(directory.path())[0], "<left 5>", 0);
+    save_base(&store, LEFT, 4);
+    store.retry_failed_reads();
+    assert_eq!(holdings(&store), [(LEFT, 0, 4), (RIGHT, 0, 5)]);
+    assert_eq!((chain(&store, LEFT), chain(&store, RIGHT)), (vec![4], vec![2, 3]));
+}
+
+#[test]
+fn a_base_that_is_read_again_takes_its_times_back_from_an_older_one() {
+    let directory = five_ticks();
+    let store = open(&directory);
+    save_base(&store, ALL, 4);
+    let expected = read_all(&store).unwrap();
+    with_failing_reads(0, || store.scrub(u64::MAX).unwrap());
+    save_base(&store, ALL, 2);
+    store.retry_failed_reads();
+    assert_eq!((chain(&store, ALL), read_all(&store).unwrap()), (vec![4], expected));
 }

@@ -15,12 +15,28 @@ use crate::{Description, Page, SnapshotId};
 thread_local! {
     /// How many calls this thread has made, and the number of the one that is to fail.
     static CALLS: Cell<(u32, Option<u32>)> = const { Cell::new((0, None)) };
+    /// How many more of this thread's reads are to succeed, if any are to fail.
+    static READS_LEFT: Cell<Option<u32>> = const { Cell::new(None) };
 }
 
 pub(crate) fn injected_failure() -> io::Result<()> {
     let (made, failing) = CALLS.get();
     CALLS.set((made + 1, failing));
     if failing == Some(made) { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
+}
+
+pub(crate) fn injected_read_failure() -> io::Result<()> {
+    let left = READS_LEFT.get();
+    READS_LEFT.set(left.map(|left| left.saturating_sub(1)));
+    if left == Some(0) { Err(io::Error::from_raw_os_error(libc::EIO)) } else { Ok(()) }
+}
+
+/// Runs `work` on a disk that fails to open or read files once it has done so `sound` times.
+fn with_failing_reads<T>(sound: u32, work: impl FnOnce() -> T) -> T {
+    READS_LEFT.set(Some(sound));
+    let result = work();
+    READS_LEFT.set(None);
+    result
 }
 
 /// Runs `work` with its call numbered `failing` made to fail, and also returns how many calls it made.
