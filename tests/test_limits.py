@@ -78,6 +78,38 @@ def test_deleting_is_a_way_out_of_a_full_disk(start_cluster, request, tmp_path):
     gets_out_by_deleting(start_cluster(nodes=2), "disk")
 
 
+@in_namespace
+def test_a_write_that_is_larger_than_the_disk_is_refused_and_fails_no_node(start_cluster, request, tmp_path):
+    shell("ip", "link", "set", "lo", "up")
+    (disk := tmp_path / "cluster" / "node-0").mkdir(parents=True)
+    shell("mount", "-t", "tmpfs", "-o", "size=40m", "disk", disk)
+    (node,) = start_cluster(nodes=1, flags=["--copies", 1, "--memory", "2GiB"]).nodes
+    node.sql(TABLE)
+    a, b = np.random.default_rng(0).integers(0, 2**62, (2, 30 * BATCH_ROWS))
+    with Producer(node, "t") as producer, expect_status("RESOURCE_EXHAUSTED", "disk has no room"):
+        producer.write(1, {"a": a, "b": b})
+    node.sql("INSERT INTO t VALUES (1, 1)")
+    assert node.sql("SELECT count(*) FROM t") == [(1,)]
+    assert "No space left" not in node.log()
+
+
+@in_namespace
+def test_repair_leaves_room_for_deletes_and_ends_once_there_is_more(start_cluster, request, tmp_path):
+    shell("ip", "link", "set", "lo", "up")
+    for disk in (disks := [tmp_path / "cluster" / f"node-{index}" for index in range(4)]):
+        disk.mkdir(parents=True)
+        shell("mount", "-t", "tmpfs", "-o", "size=120m", "disk", disk)
+    cluster = start_cluster(nodes=4)
+    cluster[0].sql(f"{TABLE}; CREATE TABLE other (x INT); INSERT INTO other VALUES (1)")
+    fill(cluster[0], "disk")
+    cluster[3].kill()
+    eventually(lambda: any("no room for a new copy" in node.log() for node in cluster.running()), 120)
+    eventually(lambda: cluster[0].sql("DELETE FROM other") is None)
+    for disk in disks:
+        shell("mount", "-o", "remount,size=400m", "--options-mode=ignore", disk)
+    cluster.wait_whole()
+
+
 @pytest.mark.parametrize("created", ["before", "after"])
 def test_a_view_that_outgrows_memory_fails_alone_and_returns_when_it_fits(start_small, created):
     first, second = start_small(2).nodes

@@ -51,6 +51,12 @@ impl Usage {
         bytes.saturating_add(self.reserve_bytes() / 2 * 3) <= self.spare_bytes()
     }
 
+    /// Whether `bytes` more of a new copy would leave half the reserve, so that deletes can still make room for the rest.
+    /// Small bases always fit: the log of a new copy goes only once it has one.
+    pub fn fits_new_copy(&self, bytes: u64, is_base: bool) -> bool {
+        bytes.saturating_add(self.reserve_bytes() / 2) <= self.spare_bytes() || (is_base && bytes <= SMALL_BASE_BYTES)
+    }
+
     /// Whether to rewrite snapshots for small gains too.
     pub fn is_short(&self) -> bool {
         self.spare_bytes() < 2 * self.reserve_bytes()

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use control::{Era, NodeId, Shard};
 use exchange::{Streaming, WithBytes};
@@ -69,6 +69,10 @@ pub async fn fetch(core: &Replication, era: &Era, source: NodeId, shard: &Shard,
     let has = has.iter().map(|snapshot| snapshot.description().id).collect();
     let request = Request { generation: era.generation, range: shard.range, wanted, has, base };
     let mut items = core.network.stream(&era.member(source).address, SNAPSHOTS, &request, TIMEOUT)?;
+    let is_moving_or_moved = shard.goal.is_some() || !shard.former.is_empty();
+    let own_copy =
+        era.node_at(core.network.address()).filter(|me| *me != shard.owner.node).and_then(|me| shard.copy_on(me));
+    let is_new_copy = is_moving_or_moved && own_copy.is_some_and(|copy| !copy.whole);
     let mut writer = None;
     while let Some(item) = items.next().await {
         let store = core.store.clone();
@@ -78,6 +82,8 @@ pub async fn fetch(core: &Replication, era: &Era, source: NodeId, shard: &Shard,
             (Item::Begin(id), None) => Some(blocking(move || store.begin_copy(id)).await?),
             (Item::Section { is_base, has_views }, Some(mut writer)) => {
                 super::require_room(core, is_base, has_views, section.len() as u64)?;
+                let fits = !is_new_copy || core.store.usage()?.fits_new_copy(section.len() as u64, is_base);
+                ensure!(fits, "the disk has no room for a new copy; delete rows, drop a table, or add nodes");
                 Some(blocking(move || writer.copy(section).map(|()| writer)).await?)
             }
             (Item::End, Some(writer)) => blocking(move || writer.finish_copy().map(|()| None)).await?,

@@ -28,6 +28,7 @@ use orders::{Asked, Number, Order};
 pub use producer::{Ack, Producer, Receipt};
 pub use statement::Lock;
 
+use crate::copies::Replication;
 use crate::core::Core;
 use crate::memory::Memory;
 use crate::patience::Wait;
@@ -46,6 +47,7 @@ pub(crate) struct Ingest {
     /// A producer's new stream reads the record of its saved batches.
     serving: Arc<Serving>,
     memory: Arc<Memory>,
+    replication: Arc<Replication>,
     budget: Budget,
     workers: usize,
     /// Bounds the threads that sort large writes, each of which has buffers of its own.
@@ -54,7 +56,13 @@ pub(crate) struct Ingest {
 }
 
 impl Ingest {
-    pub fn new(core: Arc<Core>, serving: Arc<Serving>, memory: Arc<Memory>, config: &crate::Config) -> Self {
+    pub fn new(
+        core: Arc<Core>,
+        serving: Arc<Serving>,
+        memory: Arc<Memory>,
+        replication: Arc<Replication>,
+        config: &crate::Config,
+    ) -> Self {
         let wanted_bytes = ROOM_BYTES_A_WORKER * config.workers.max(1) as u64;
         let room_bytes = wanted_bytes.min(memory.limit_bytes() / 16).clamp(1 << 20, u32::MAX.into());
         let admission = Mutex::new(Admission::new(&config.address.to_string()));
@@ -63,6 +71,7 @@ impl Ingest {
             core,
             serving,
             memory,
+            replication,
             budget: Budget::new(room_bytes as u32),
             workers,
             sorting: Semaphore::new(workers),
@@ -103,6 +112,7 @@ impl Ingest {
         };
         let updates = parts.iter().map(|part| part.updates.len()).sum();
         self.wait_for_room(&parts, size_bytes, inserts).await?;
+        self.require_disk(size_bytes)?;
         let is_presorted = self.presort(&mut parts).await?;
         let reservation = loop {
             let reservation = reserve().await?;
