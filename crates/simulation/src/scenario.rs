@@ -280,7 +280,7 @@ impl Scenario {
         self.may_have_unseen_damage = true;
         if chance(0.25) {
             tracing::info!("damage the files of {harmed:?} while they run");
-            // The Raft log is read only at a start, so damage to it would count for ever.
+            // The Raft log is scrubbed only while its node has a seat, so damage to it might count for ever.
             return harmed
                 .iter()
                 .for_each(|&node| context::of(node, |it| it.disk.damage(&folder_of(node).join("tables"))));
