@@ -74,7 +74,8 @@ impl Reader {
     }
 
     pub fn push(&mut self, bytes: &[u8]) {
-        if !self.saw_end_marker {
+        // PostgreSQL passes over text after the end marker, but nothing may follow the binary trailer.
+        if !self.saw_end_marker || self.dialect.syntax == Syntax::Binary {
             self.input.extend_from_slice(bytes);
         }
     }
@@ -115,6 +116,9 @@ impl Reader {
     /// Consumes a header, a row or an end marker, if a whole one has arrived.
     fn advance(&mut self, input_ended: bool) -> Result<bool> {
         let length = match self.dialect.syntax {
+            Syntax::Binary if self.saw_end_marker && !self.input.is_empty() => {
+                return Err(Error::new(BAD_FORMAT, "data follows the trailer"));
+            }
             _ if self.saw_end_marker || self.input.is_empty() => return Ok(false),
             Syntax::Binary => self.binary_length(),
             _ => self.line_length(input_ended)?.or((input_ended && !self.scanned.1).then_some(self.input.len())),
@@ -202,8 +206,10 @@ impl Reader {
 
     fn gather_binary(&mut self, record: Bytes) -> Result<()> {
         let mut fields = Fields(record);
-        match usize::try_from(fields.i16()?) {
-            Err(_) => self.saw_end_marker = true,
+        let count = fields.i16()?;
+        match usize::try_from(count) {
+            Err(_) if count == -1 => self.saw_end_marker = true,
+            Err(_) => return Err(Error::new(BAD_FORMAT, format!("a row has {count} fields"))),
             Ok(count) if count != self.columns.len() => return Err(self.wrong_count(count)),
             Ok(_) => {
                 for column in &mut self.columns {
@@ -363,6 +369,20 @@ mod tests {
             }
         }
         assert_eq!(read(Dialect::csv(), b"a,b\r1,x\n2,y\r", 99).unwrap_err().sqlstate, BAD_FORMAT);
+    }
+
+    #[test]
+    fn nothing_may_follow_the_binary_trailer() {
+        let binary = Dialect { syntax: Syntax::Binary, ..Dialect::csv() };
+        let empty = binary.trailer(0).unwrap();
+        assert_eq!(read(binary.clone(), &empty, 1).unwrap(), Rows::new());
+        let row_of_nulls = [&[0, 2][..], &[0xff; 8]].concat();
+        let negative_count = [&empty[..empty.len() - 1], &[0xfe]].concat();
+        for data in [[&empty[..], &row_of_nulls].concat(), negative_count] {
+            for message_bytes in [1, 99] {
+                assert_eq!(read(binary.clone(), &data, message_bytes).unwrap_err().sqlstate, BAD_FORMAT);
+            }
+        }
     }
 
     proptest! {
