@@ -8,6 +8,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from harness import eventually
 from psycopg import errors
 
 
@@ -121,3 +122,76 @@ def test_answers_to_writes_that_nobody_reads_do_not_fill_the_node(start_cluster)
             silent.send_query(twenty_megabytes)
             assert select.select([silent.socket], [], [], 60)[0], "the answer, or a refusal, has begun to arrive"
         node.sql("INSERT INTO t VALUES (0)")
+
+
+@pytest.mark.parametrize(
+    "write", ["INSERT INTO t VALUES (1)", "BEGIN; INSERT INTO t VALUES (1); INSERT INTO u VALUES (1); COMMIT"]
+)
+def test_a_write_that_waits_for_a_lock_is_withdrawn_at_its_timeout(start_cluster, write):
+    # An eviction would end the lock, and a lone node has none.
+    node = start_cluster(nodes=1, flags=["--copies", 1])[0]
+    db, other = node.connect(), node.connect()
+    db.execute("CREATE TABLE t (a INTEGER); CREATE TABLE u (a INTEGER)")
+    other.execute("BEGIN; DELETE FROM t")
+    db.execute("SET statement_timeout = '1500ms'")
+    with pytest.raises(errors.QueryCanceled):
+        db.execute(write)
+    other.execute("ROLLBACK; INSERT INTO t VALUES (2)")
+    assert rows(other, "SELECT * FROM t UNION ALL SELECT * FROM u") == [(2,)]
+
+
+def test_a_write_that_is_cancelled_while_its_answer_is_sent_gives_all_of_it(db, other):
+    db.execute("CREATE TABLE t (a INTEGER)")
+    db.pgconn.send_query(b"INSERT INTO t SELECT generate_series(1, 20000) RETURNING repeat('x', 1000) || a")
+    eventually(lambda: rows(other, "SELECT count(*) FROM t") == [(20000,)])
+    db.cancel()
+    answer = db.pgconn.get_result()
+    assert (answer.error_message, answer.ntuples) == (b"", 20000)
+
+
+def test_a_misspelt_level_among_the_options_refuses_the_connection(cluster):
+    with pytest.raises(errors.OperationalError, match="default_transaction_isolation"):
+        cluster[0].connect(options="-c default_transaction_isolation=repeatable_read").close()
+
+
+def test_read_only_holds_for_the_statements_that_are_sent_with_it(db):
+    db.execute("CREATE TABLE t (a INTEGER)")
+    with pytest.raises(errors.ReadOnlySqlTransaction):
+        db.execute("SET TRANSACTION READ ONLY; DELETE FROM t")
+
+
+def test_a_prepared_query_is_refused_once_its_columns_have_other_names(db, other):
+    db.execute("CREATE TABLE t (debit INTEGER, credit INTEGER)")
+    db.pgconn.prepare(b"query", b"SELECT * FROM t")
+    other.execute("DROP TABLE t; CREATE TABLE t (credit INTEGER, debit INTEGER)")
+    assert b"cached plan must not change result type" in db.pgconn.exec_prepared(b"query", []).error_message
+
+
+def test_a_node_that_is_behind_does_not_answer_from_a_view_that_was_replaced(start_cluster):
+    cluster = start_cluster()
+    define = "CREATE OR REPLACE VIEW rates AS SELECT {} AS percent".format
+    cluster[0].sql(define(0))
+    for percent in range(1, 4):
+        eventually(lambda: cluster[2].sql("SELECT percent, current_tick() FROM rates"))
+        with contextlib.closing(eventually(cluster[2].connect)) as behind:
+            cluster[2].pause()
+            try:
+                eventually(lambda percent=percent: cluster[0].sql(define(percent)) is None)
+                behind.pgconn.send_query(b"SELECT percent FROM rates")
+            finally:
+                cluster[2].resume()
+            for answer in iter(behind.pgconn.get_result, None):
+                assert answer.error_message or answer.get_value(0, 0) == b"%d" % percent
+
+
+def test_a_large_delete_commits_past_the_insert_that_its_lock_holds_back(start_cluster):
+    node = start_cluster(nodes=1, flags=["--copies", 1, "--memory", "512MiB"])[0]
+    node.sql("CREATE TABLE t (id INTEGER PRIMARY KEY, body TEXT)")
+    for first in range(1, 1500, 250):
+        node.sql(f"INSERT INTO t SELECT g, repeat(md5(g::text), 1000) FROM generate_series({first}, {first + 249}) g")
+    with node.connect() as db, node.connect() as writer:
+        db.execute("BEGIN; DELETE FROM t WHERE id < 0")
+        writer.pgconn.send_query(b"INSERT INTO t VALUES (0, '')")
+        db.execute("DELETE FROM t WHERE id > 0; COMMIT")
+        assert [answer.error_message for answer in iter(writer.pgconn.get_result, None)] == [b""]
+    assert node.sql("SELECT id FROM t") == [(0,)]

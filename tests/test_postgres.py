@@ -1,6 +1,8 @@
 """The Postgres protocol, through psycopg and through a bare socket."""
 
+import contextlib
 import datetime as dt
+import ipaddress
 import math
 import socket
 import struct
@@ -10,6 +12,8 @@ from decimal import Decimal
 import psycopg
 import pytest
 from psycopg import errors
+from psycopg.types.json import Json
+from psycopg.types.numeric import Float4
 
 COLUMNS = """b BOOLEAN, s SMALLINT, i INTEGER, l BIGINT, n DECIMAL(38, 4), f DOUBLE PRECISION, t TEXT, v VARCHAR,
     d DATE, ts TIMESTAMP, tz TIMESTAMPTZ"""
@@ -287,3 +291,33 @@ def test_malformed_messages_get_errors_and_an_oversized_one_ends_the_connection(
     assert client.answers() == "IZ"
     client.socket.sendall(b"Q\x7f\xff\xff\xff")
     assert client.answers() == "E"
+
+
+def test_a_binary_parameter_of_an_unknown_type_is_refused_and_its_text_is_stored(db):
+    db.execute("CREATE TABLE t (words TEXT, number BIGINT)")
+    address = ipaddress.ip_address("10.0.0.1")
+    for column in ["words", "number"]:
+        with pytest.raises(errors.FeatureNotSupported, match="inet"):
+            db.execute(f"INSERT INTO t ({column}) VALUES (%b)", [address])
+    db.execute("INSERT INTO t (words) VALUES (%t), (%b)", [address, Json([1])])
+    assert sorted(db.execute("SELECT words FROM t")) == [("10.0.0.1",), ("[1]",)]
+
+
+def test_a_binary_real_gains_no_digits(db):
+    db.execute("CREATE TABLE t (price DECIMAL(18, 8), label TEXT)")
+    db.execute("INSERT INTO t VALUES (%b, %b)", [Float4(19.99)] * 2)
+    assert db.execute("SELECT * FROM t").fetchall() == [(Decimal("19.99"), "19.99")]
+
+
+def test_an_answer_keeps_all_the_places_of_a_decimal_parameter(db):
+    assert db.execute("SELECT 3 * %s", [Decimal("0.000000000000000001")]).fetchone() == (Decimal("3e-18"),)
+
+
+@pytest.mark.parametrize(
+    "array, items",
+    [("{a,\n\tb\r\n}", ["a", "b"]), (r"{\NULL, null}", ["NULL"]), (r'{ "a " , b\  }', ["a ", "b "]), ('{a,"b}', None)],
+)
+def test_an_array_in_text_is_read_as_postgresql_reads_it(db, array, items):
+    db.execute("CREATE TABLE t (name TEXT); INSERT INTO t VALUES ('a'), ('a '), ('b'), ('b '), ('NULL'), ('null')")
+    with pytest.raises(errors.InvalidTextRepresentation) if items is None else contextlib.nullcontext():
+        assert sorted(name for (name,) in db.execute("SELECT name FROM t WHERE name = ANY(%s)", [array])) == items

@@ -4,6 +4,7 @@
 //! turned into calls on the [`Node`], and every answer is streamed at the pace that its client reads.
 
 mod access;
+mod alter;
 mod credentials;
 mod flight;
 mod http;
@@ -106,18 +107,6 @@ impl Ports {
 }
 
 impl Gateway {
-    /// Runs a `CREATE` or a `DROP`, without waiting for what it creates to be built.
-    async fn alter(&self, caller: &access::Caller, statement: &sql::Alter) -> sql::Result<sql::Altered> {
-        let allowed = || self.access.require(caller, sql::Rights::Administer);
-        let altered = self.node.alter(|catalog| allowed().and_then(|()| catalog.alter(statement))).await?;
-        if let Some(catalog) = &altered.catalog {
-            let created = altered.created.and_then(|id| catalog.by_id(id));
-            let what = created.map_or_else(|| statement.ast.to_string(), |relation| relation.name.clone());
-            tracing::info!(by = &*caller.name, command = statement.tag, what, "changed the catalog");
-        }
-        Ok(altered)
-    }
-
     /// Runs `work` where SQL is run, within a budget that ends at the limit on a query's time. Dropping the future stops it.
     fn spawn_sql<T: Send + 'static, F: Future<Output = sql::Result<T>> + Send + 'static>(
         &self,

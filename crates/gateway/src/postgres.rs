@@ -3,6 +3,7 @@
 //! [`startup`] lets a client in. Its [`connection`] then turns the simple and extended protocols into statements,
 //! [`execute`] runs each within a [`transaction`](crate::transaction), and [`rows`] streams what they answer.
 
+mod alter;
 mod connection;
 pub mod copy;
 mod execute;

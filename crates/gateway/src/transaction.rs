@@ -6,7 +6,10 @@
 //! `UPDATE` and `DELETE` lock their tables until the commit and move the time to after the lock, which makes them
 //! serializable. Under `REPEATABLE READ` and `SERIALIZABLE` the time can't move once it is taken. They then go on
 //! without a lock, and [`validate`] finds out at the commit whether that did any harm.
+//!
+//! A `DROP` waits here too, and so does each `CREATE` after it. The transaction sees the catalog as they will leave it.
 
+mod commit;
 mod overlay;
 mod validate;
 
@@ -17,10 +20,11 @@ use arrow::array::{Array, RecordBatch};
 use datafusion::common::ScalarValue;
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use node::{Lock, Node, Reading, Time};
-use sql::{Catalog, Error, Prepared, Relation, RelationId, Result, Source, SqlState};
+use sql::{Alter, Catalog, Deferred, Error, Kind, Prepared, Relation, RelationId, Result, Source, SqlState};
 
 use crate::Gateway;
 use crate::access::Caller;
+pub use commit::after_part;
 use overlay::Overlay;
 use validate::{Checks, ReadSet};
 
@@ -63,7 +67,10 @@ pub struct Mode {
 }
 
 pub struct Transaction {
+    gateway: Arc<Gateway>,
     node: Node,
+    /// Fails once the statement now running has been cancelled, or has timed out.
+    is_wanted: Box<dyn Fn() -> Result<()> + Send + Sync>,
     caller: Caller,
     memory: MemoryReservation,
     default_mode: Mode,
@@ -90,6 +97,7 @@ struct State {
     /// Whether an `UPDATE` has left a row as it was, which is done to make transactions conflict.
     touched_a_row: bool,
     writes: Vec<(Arc<Relation>, RecordBatch)>,
+    deferred: Deferred,
     locks: Vec<Lock>,
     locked: Vec<RelationId>,
     savepoints: Vec<Savepoint>,
@@ -101,14 +109,28 @@ struct Savepoint {
     /// Counts from 1 in each transaction.
     number: u64,
     writes_before: usize,
+    deferred_before: usize,
     /// `READ ONLY` that is set after a savepoint ends with it.
     was_read_only: bool,
 }
 
 impl Transaction {
-    pub fn new(gateway: &Gateway, caller: Caller) -> Self {
+    pub fn new(gateway: &Arc<Gateway>, caller: Caller) -> Self {
         let memory = MemoryConsumer::new("transaction").register(&gateway.memory);
-        Self { node: gateway.node.clone(), caller, memory, default_mode: Mode::default(), state: State::default() }
+        Self {
+            gateway: gateway.clone(),
+            node: gateway.node.clone(),
+            is_wanted: Box::new(|| Ok(())),
+            caller,
+            memory,
+            default_mode: Mode::default(),
+            state: State::default(),
+        }
+    }
+
+    /// Lets `is_wanted` end a commit that waits for another's lock.
+    pub fn while_wanted(self, is_wanted: impl Fn() -> Result<()> + Send + Sync + 'static) -> Self {
+        Self { is_wanted: Box::new(is_wanted), ..self }
     }
 
     pub fn set_caller(&mut self, caller: Caller) {
@@ -121,8 +143,32 @@ impl Transaction {
 
     /// Whether a statement run now, and committed at once, could be run again if that failed.
     pub fn is_blank(&self) -> bool {
-        let State { explicit, mode, reading, writes, locks, .. } = &self.state;
-        !explicit && mode.is_none() && reading.is_none() && writes.is_empty() && locks.is_empty()
+        let State { explicit, mode, reading, locks, .. } = &self.state;
+        !explicit && mode.is_none() && reading.is_none() && !self.has_changes() && locks.is_empty()
+    }
+
+    pub fn has_changes(&self) -> bool {
+        !self.state.writes.is_empty() || self.has_deferred()
+    }
+
+    /// Whether changes to the catalog wait for the commit.
+    pub fn has_deferred(&self) -> bool {
+        !self.state.deferred.is_empty()
+    }
+
+    pub fn drops_anything(&self) -> bool {
+        self.state.deferred.drops_anything()
+    }
+
+    /// Keeps `statement` for the commit. Gives its notices, and the kind of what it creates.
+    pub fn defer(&mut self, latest: &Arc<Catalog>, statement: &Alter) -> Result<(Vec<String>, Option<Kind>)> {
+        self.forget_time();
+        self.state.deferred.push(latest, statement)
+    }
+
+    /// `committed`, with the changes that wait for the commit.
+    pub fn preview(&mut self, committed: &Arc<Catalog>) -> Result<Arc<Catalog>> {
+        self.state.deferred.preview(committed)
     }
 
     pub fn has_failed(&self) -> bool {
@@ -182,48 +228,6 @@ impl Transaction {
         self.memory.free();
     }
 
-    pub async fn commit_if_implicit(&mut self) -> Result<()> {
-        if self.state.explicit { Ok(()) } else { self.commit().await }
-    }
-
-    /// Ends the transaction, whatever the outcome.
-    pub async fn commit(&mut self) -> Result<()> {
-        let isolation = self.mode().isolation;
-        let mut state = std::mem::take(&mut self.state);
-        let memory = self.memory.take();
-        if state.writes.is_empty() {
-            return Ok(());
-        }
-        // Rights are checked by the node's catalog, which must know all that was confirmed before this request.
-        if !self.caller.is_administrator() && (state.explicit || !state.catalog_confirmed) {
-            self.node.catalog().await?;
-        }
-        let writes = coalesced(state.writes)?;
-        if let Some(snapshot) = state.reading.filter(|_| isolation.repeats_reads()) {
-            let reads = (isolation == Isolation::Serializable || state.touched_a_row).then_some(&*state.reads);
-            let checks = Checks::new(reads, &writes);
-            let tables = tables_under(snapshot.catalog(), checks.relations());
-            // A lock that is held was taken before the snapshot, so nothing has changed under it.
-            if !tables.keys().all(|table| state.locked.contains(table)) {
-                // With no lock held, this can't be refused as a deadlock.
-                state.locks.clear();
-                state.locked = tables.keys().copied().collect();
-                state.locks.push(self.node.lock(&Vec::from_iter(tables.into_values()), &[]).await?);
-                checks.run(&snapshot, &*self.node.read(None).await?, &memory).await?;
-            }
-        }
-        match self.node.write(writes.clone(), &state.locks, self.caller.permission()).await {
-            Err(error) if error.sqlstate == node::NEEDS_LOCK => {
-                let mut tables = tables_under(&self.node.known_catalog(), writes.iter().map(|(table, _)| table));
-                tables.retain(|table, _| !state.locked.contains(table));
-                let lock = self.node.lock(&Vec::from_iter(tables.into_values()), &state.locks).await?;
-                state.locks.push(lock);
-                self.node.write(writes, &state.locks, self.caller.permission()).await.map(drop)
-            }
-            outcome => outcome.map(drop),
-        }
-    }
-
     pub fn savepoint(&mut self, name: String) -> Result<()> {
         if !self.state.explicit {
             return Err(Error::new(NO_TRANSACTION, "SAVEPOINT can only be used in transaction blocks"));
@@ -237,7 +241,13 @@ impl Transaction {
         self.state.savepoints_made += 1;
         let number = self.state.savepoints_made;
         let was_read_only = self.mode().read_only;
-        self.state.savepoints.push(Savepoint { name, number, writes_before: self.state.writes.len(), was_read_only });
+        self.state.savepoints.push(Savepoint {
+            name,
+            number,
+            writes_before: self.state.writes.len(),
+            deferred_before: self.state.deferred.len(),
+            was_read_only,
+        });
         Ok(())
     }
 
@@ -259,6 +269,7 @@ impl Transaction {
         self.restore_mode(index);
         self.state.savepoints.truncate(index + 1);
         self.state.writes.truncate(self.state.savepoints[index].writes_before);
+        self.state.deferred.truncate(self.state.savepoints[index].deferred_before);
         self.state.failed = false;
         self.memory.resize(self.state.writes.iter().map(|(_, batch)| kept_bytes(batch)).sum());
         Ok(self.state.savepoints[index].number)
@@ -275,12 +286,10 @@ impl Transaction {
 
     /// A catalog at least as new as the transaction. Only the first call asks the cluster.
     pub async fn catalog(&mut self) -> Result<Arc<Catalog>> {
-        if self.state.catalog_confirmed {
-            return Ok(self.node.known_catalog());
-        }
-        let catalog = self.node.catalog().await?;
+        let catalog =
+            if self.state.catalog_confirmed { self.node.known_catalog() } else { self.node.catalog().await? };
         self.state.catalog_confirmed = true;
-        Ok(catalog)
+        self.preview(&catalog)
     }
 
     /// Has the next read take a new time, as it must to see a change to the catalog, if the isolation level allows.
@@ -352,6 +361,7 @@ impl Transaction {
 
     /// What `plan` is to run over: `reading`, with the uncommitted writes laid over it.
     pub fn source(&mut self, reading: Arc<Reading>, plan: &Prepared) -> Result<Arc<dyn Source>> {
+        refuse_provisional(plan.reads().iter().filter(|relation| !relation.is_table()))?;
         if let Some(view) = self.stale_view(reading.catalog(), plan) {
             let what = format!("reading view \"{}\" after writing to its tables in the same transaction", view.name);
             return Err(Error::unsupported(what).with_hint("COMMIT first, or read the tables."));
@@ -377,7 +387,7 @@ impl Transaction {
         }
         if plan.needs_lock() || plan.needs_source() {
             let reading = self.reading().await?;
-            let latest = plan_again(reading.catalog())?;
+            let latest = plan_again(&self.preview(reading.catalog())?)?;
             if latest.target().map(|latest| latest.id) != Some(table.id) {
                 return Err(Error::new(SqlState::SERIALIZATION_FAILURE, "the table was replaced during the statement"));
             }
@@ -394,7 +404,7 @@ impl Transaction {
     /// Locks the tables that `plan` writes and reads.
     async fn lock(&mut self, catalog: &Catalog, plan: &Prepared) -> Result<()> {
         let mut tables = tables_under(catalog, plan.reads().iter().chain(plan.target()));
-        tables.retain(|table, _| !self.state.locked.contains(table));
+        tables.retain(|table, _| !table.is_provisional() && !self.state.locked.contains(table));
         if tables.is_empty() {
             return Ok(());
         }
@@ -429,16 +439,13 @@ impl Transaction {
         self.state.writes.extend((signed.num_rows() > 0).then(|| (table.clone(), signed)));
         Ok(())
     }
+}
 
-    /// Forgets what was written to tables that are gone from `catalog`, having been dropped by this transaction.
-    pub fn forget_dropped(&mut self, catalog: &Catalog) {
-        let kept = |(table, _): &(Arc<Relation>, RecordBatch)| catalog.by_id(table.id).is_some();
-        for Savepoint { writes_before, .. } in &mut self.state.savepoints {
-            *writes_before = self.state.writes[..*writes_before].iter().filter(|write| kept(write)).count();
-        }
-        self.state.writes.retain(kept);
-        self.state.reads.forget_dropped(catalog);
-    }
+/// Fails if one of `relations` is not created until the commit.
+pub fn refuse_provisional<'a>(mut relations: impl Iterator<Item = &'a Arc<Relation>>) -> Result<()> {
+    let Some(relation) = relations.find(|relation| relation.id.is_provisional()) else { return Ok(()) };
+    let what = format!("reading \"{}\", which was created after a DROP in the same transaction,", relation.name);
+    Err(Error::unsupported(what).with_hint("COMMIT first."))
 }
 
 pub fn out_of_memory() -> Error {

@@ -5,6 +5,7 @@
 //! or dropped after it. A change plans only the relations that it adds.
 
 mod create;
+mod deferred;
 mod entries;
 mod explain;
 mod lifetime;
@@ -19,6 +20,7 @@ use dataflow::Plan;
 use serde::{Deserialize, Serialize};
 use trace::Time;
 
+pub use deferred::Deferred;
 pub(crate) use relation::Rule;
 pub use relation::{Kind, Layout, Relation, RelationId};
 
@@ -175,6 +177,13 @@ impl Catalog {
         catalog.insert(definition);
         catalog.prune_plan();
         Ok(Altered { catalog: Some(catalog), created: Some(id), notices: Vec::new() })
+    }
+
+    /// Drops `relation`, whose build has failed, unless that has been done. Fails if another has made a view of it.
+    pub fn undo(&self, relation: &Relation) -> Result<Altered> {
+        let name = ast::ObjectName::from(vec![ast::Ident::with_quote('"', &relation.name)]);
+        let names = if self.definitions.contains_key(&relation.id) { vec![name] } else { Vec::new() };
+        self.drop(relation.kind.noun(), &names, false, false)
     }
 
     /// The arrangements that a new view's joins may use, the preferred first.

@@ -83,7 +83,7 @@ impl Scan {
         let filter = build::and(predicates.iter().map(|predicate| predicate.substitute(&positions)));
         let outputs = outputs.into_iter().map(|(name, output)| (name, output.substitute(&positions))).collect();
         let indexes = catalog.relations().filter(|index| index.kind == Kind::Index { on: relation.id });
-        let mut ways = [relation].into_iter().chain(indexes);
+        let mut ways = [relation].into_iter().chain(indexes.filter(|index| !index.id.is_provisional()));
         let through =
             ways.find(|way| way.layout.iter().any(|layout| keys(&filter, &layout.key).is_some())).unwrap_or(relation);
         Self::compile(

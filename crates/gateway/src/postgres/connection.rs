@@ -24,7 +24,7 @@ use super::value::{decode_parameter, decoding_bytes};
 use super::wire::{Bind, CONNECTION_FAILURE, Formats, Request, Subject, Wire, utf8, violation};
 use crate::Gateway;
 use crate::access::Caller;
-use crate::transaction::Transaction;
+use crate::transaction::{Transaction, after_part};
 
 const MOST_STATEMENTS: usize = 10_000;
 const MOST_PORTALS: usize = 256;
@@ -47,6 +47,8 @@ pub struct Connection {
     pub settings: Settings,
     pub interrupt: Interrupt,
     pub transaction: Transaction,
+    /// Whether some of the statements that were sent together have had to be committed before the rest.
+    pub committed_early: bool,
     pub statements: HashMap<String, Arc<Parsed>>,
     /// Cursors are portals too.
     pub portals: HashMap<String, Portal>,
@@ -71,9 +73,9 @@ pub enum Progress {
 
 impl Connection {
     pub fn new(gateway: Arc<Gateway>, caller: Caller, wire: Wire, settings: Settings, interrupt: Interrupt) -> Self {
-        let transaction = Transaction::new(&gateway, caller.clone());
+        let transaction = Transaction::new(&gateway, caller.clone()).while_wanted(interrupt.is_wanted());
         let (statements, portals) = (HashMap::new(), HashMap::new());
-        Self { gateway, caller, wire, settings, interrupt, transaction, statements, portals }
+        Self { gateway, caller, wire, settings, interrupt, transaction, committed_early: false, statements, portals }
     }
 
     /// Returns when the client says goodbye, or with what ended the connection.
@@ -104,6 +106,8 @@ impl Connection {
                 if error.sqlstate == CONNECTION_FAILURE {
                     return Err(error);
                 }
+                let done = "The earlier statements were committed, before a CREATE or a read that needed them.";
+                let error = if self.committed_early { after_part(done, error) } else { error };
                 self.wire.put_error("ERROR", &error);
                 self.transaction.fail();
                 skipping = true;
@@ -119,6 +123,7 @@ impl Connection {
     }
 
     fn put_ready(&mut self) {
+        self.committed_early = false;
         if !self.transaction.is_explicit() {
             self.undo_local_settings();
             self.portals.clear();
@@ -257,7 +262,12 @@ impl Connection {
         let _memory = (!is_free).then(|| self.gateway.charge(bytes)).transpose()?;
         let parameters = bind.parameters.into_iter().zip(&parsed.parameter_types).enumerate();
         let parameters = parameters
-            .map(|(index, (bytes, postgres))| decode_parameter(postgres, bind.parameter_formats.of(index), bytes))
+            .map(|(index, (bytes, postgres))| match bytes {
+                None => Ok(ScalarValue::Null),
+                bytes => {
+                    decode_parameter(postgres, parsed.format_to_read(index, bind.parameter_formats.of(index))?, bytes)
+                }
+            })
             .collect::<Result<_>>()?;
         let savepoints_made = self.transaction.savepoints_made();
         let portal = Portal {

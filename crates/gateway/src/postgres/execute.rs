@@ -2,31 +2,28 @@
 //!
 //! A statement is planned with the catalog that the node already has, and again if the cluster turns out to have a
 //! newer one. Rights are checked again then too, since they may have just been taken away through another node.
-//! Changes to the catalog take effect at once, in or out of a transaction.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use arrow::datatypes::{DataType, Field, Schema};
 use bytes::BufMut;
 use datafusion::common::ScalarValue;
 use futures::StreamExt;
 use futures::stream::BoxStream;
-use node::{Node, Reading, Start};
+use node::{Reading, Start};
 use pgwire::messages::copy::{CopyDone, CopyInResponse, CopyOutResponse};
-use sql::{Alter, Altered, CopyFrom, CopyTo, Error, Prepared, Relation, Result, Rights, Source, SqlState, Statement};
+use sql::{CopyFrom, CopyTo, Error, Prepared, Relation, Result, Rights, Source, SqlState, Statement};
 
 use super::connection::Connection;
 use super::copy::{Dialect, Reader};
 use super::rows::{Layout, Rows, subscription_schema};
 use super::statement::Parsed;
-use super::wire::{Request, Wire, violation};
+use super::wire::{Request, violation};
 use crate::introspection::{self, Context};
-use crate::transaction::{kept_bytes, out_of_memory};
+use crate::transaction::{kept_bytes, out_of_memory, refuse_provisional};
 
 /// How often a lone `UPDATE` or `DELETE` is tried, if failures keep taking its lock away.
 const ATTEMPTS: usize = 3;
-const PROGRESS_PERIOD: Duration = Duration::from_secs(2);
 /// A `COPY` is charged in steps of this much, and not for each of a driver's one-row messages. The first step
 /// must count as a tiny write, so that a few rows are taken beside a greedy query.
 const COPY_CHARGE_BYTES: usize = 16 << 10;
@@ -87,7 +84,7 @@ impl Connection {
             return Ok((plan.parameter_types(), Some(plan.schema())));
         }
         let mut plan = self.plan(parsed, subject).await?;
-        if !plan.reads().is_empty() || plan.target().is_some() {
+        if !plan.named().is_empty() || !plan.reads().is_empty() || plan.target().is_some() {
             plan = self.plan_confirmed(parsed, subject).await?;
         }
         let schema = match subject {
@@ -108,14 +105,18 @@ impl Connection {
             }
             Statement::CopyTo(copy) => self.copy_to(parsed, copy, parameters).await.map(Outcome::Done),
             Statement::CopyFrom(copy) => self.copy_from(copy).await.map(Outcome::Done),
-            Statement::Alter(alter) => self.alter(alter).await.map(|()| Outcome::Done(alter.tag.into())),
+            Statement::Alter(alter) => self.alter(alter, is_last).await.map(|()| Outcome::Done(alter.tag.into())),
             Statement::User(change) => self.change_user(change).await.map(Outcome::Done),
             Statement::DropProducer(producer) => {
                 self.drop_producer(producer).await.map(|()| Outcome::Done("DROP PRODUCER".into()))
             }
             Statement::Explain(subject) => {
                 self.begin_statement(false)?;
-                let lines = self.gateway.node.explain(subject).await?;
+                let lines = if self.transaction.has_deferred() {
+                    self.transaction.catalog().await?.explain(subject, &Default::default())?
+                } else {
+                    self.gateway.node.explain(subject).await?
+                };
                 self.require(Rights::Read)?;
                 Rows::text("EXPLAIN", vec![(PLAN_COLUMN.to_owned(), lines)]).map(Outcome::Rows)
             }
@@ -130,10 +131,11 @@ impl Connection {
     /// Asks the cluster only if the statement makes no sense with the catalog at hand.
     async fn plan(&mut self, parsed: &Parsed, subject: &Statement) -> Result<Arc<Prepared>> {
         let (node, session) = (&self.gateway.node, &self.gateway.session);
-        match parsed.plan(session, &node.known_catalog(), subject) {
-            Ok(plan) => Ok(plan),
-            Err(_) => parsed.plan(session, &self.interrupt.guard(&mut self.wire, node.catalog()).await?, subject),
+        if let Ok(plan) = parsed.plan(session, &self.transaction.preview(&node.known_catalog())?, subject) {
+            return Ok(plan);
         }
+        let latest = self.interrupt.guard(&mut self.wire, node.catalog()).await?;
+        parsed.plan(session, &self.transaction.preview(&latest)?, subject)
     }
 
     async fn plan_confirmed(&mut self, parsed: &Parsed, subject: &Statement) -> Result<Arc<Prepared>> {
@@ -145,7 +147,7 @@ impl Connection {
     async fn introspection<'a>(&mut self, subject: &'a Statement) -> Result<Option<(Context, &'a sql::ast::Query)>> {
         let Statement::Query(sql::Query { query, as_of }) = subject else { return Ok(None) };
         let (gateway, mut facts) = (&self.gateway, None);
-        let catalog = match introspection::subject(query, &gateway.node.known_catalog()) {
+        let catalog = match introspection::subject(query, &*self.transaction.preview(&gateway.node.known_catalog())?) {
             introspection::Subject::Data => return Ok(None),
             _ if as_of.is_some() => {
                 return Err(Error::unsupported("AS OF, in a query about the catalog or the connection,"));
@@ -158,6 +160,7 @@ impl Connection {
             }
         };
         self.require(Rights::Read)?;
+        let catalog = self.transaction.preview(&catalog)?;
         let settings = self.settings.all().map(|(name, value)| (name, value.to_owned())).collect();
         let context =
             Context { catalog, facts, user: self.caller.name.clone(), settings, session: self.gateway.session.clone() };
@@ -168,10 +171,10 @@ impl Connection {
     async fn read(&mut self, parsed: &Parsed, subject: &Statement) -> Result<(Arc<Prepared>, Arc<dyn Source>)> {
         let mut reading = self.interrupt.guard(&mut self.wire, self.transaction.reading()).await?;
         self.require(Rights::Read)?;
-        let mut plan = parsed.plan(&self.gateway.session, reading.catalog(), subject)?;
+        let mut plan = parsed.plan(&self.gateway.session, &self.transaction.preview(reading.catalog())?, subject)?;
         if !self.transaction.is_explicit() && self.transaction.stale_view(reading.catalog(), &plan).is_some() {
             // No transaction was asked for, so the writes so far need not wait for those to come.
-            self.transaction.commit().await?;
+            self.commit_early().await?;
             reading = self.interrupt.guard(&mut self.wire, self.transaction.reading()).await?;
             plan = parsed.plan(&self.gateway.session, reading.catalog(), subject)?;
         }
@@ -205,7 +208,8 @@ impl Connection {
                 (parsed.plan(&self.gateway.session, reading.catalog(), subject)?, Some(reading as _))
             }
             _ => match self.plan(parsed, subject).await? {
-                plan if plan.needs_source() => {
+                // A plain view may scan nothing, and yet have been replaced through another node.
+                plan if plan.needs_source() || !plan.named().is_empty() => {
                     self.read(parsed, subject).await.map(|(plan, source)| (plan, Some(source)))?
                 }
                 plan => (plan, None),
@@ -229,8 +233,9 @@ impl Connection {
         values: &[ScalarValue],
         start: Start,
     ) -> Result<Rows> {
-        self.transaction.commit_if_implicit().await?;
+        self.commit_early().await?;
         let plan = self.plan_confirmed(parsed, subject).await?;
+        refuse_provisional(plan.named().iter())?;
         let scan = Arc::new(plan.subscription(values)?);
         // In this protocol a client says nothing while it receives, so there is never any contact.
         let request = node::Subscribe { scan, named: plan.named().to_vec(), start, contact: node::Contact::default() };
@@ -298,14 +303,15 @@ impl Connection {
         subject: &Statement,
         parameters: &[ScalarValue],
     ) -> Result<(u64, Option<Rows>)> {
-        let plan = self.plan_confirmed(parsed, subject).await?;
+        let mut plan = self.plan_confirmed(parsed, subject).await?;
         self.require(Rights::Write)?;
         // The write may be committed before its answer is sent, and from then on nothing may fail.
         if parsed.schema.is_some() {
             parsed.check_unchanged(&plan.schema())?;
         }
         if self.transaction.stale_view(&self.gateway.node.known_catalog(), &plan).is_some() {
-            self.transaction.commit_if_implicit().await?;
+            self.commit_early().await?;
+            plan = self.plan_confirmed(parsed, subject).await?;
         }
         let (gateway, caller, schema) = (&self.gateway, &self.caller, plan.schema());
         let plan_again = |catalog: &_| {
@@ -321,29 +327,6 @@ impl Connection {
             Ok(batch)
         });
         Ok((rows, (!schema.fields().is_empty()).then(|| Rows::new(schema, returned.boxed()))))
-    }
-
-    async fn alter(&mut self, statement: &Alter) -> Result<()> {
-        self.begin_change(Rights::Administer)?;
-        self.transaction.commit_if_implicit().await?;
-        let node = self.gateway.node.clone();
-        let Altered { catalog, created, notices } = self.gateway.alter(&self.caller, statement).await?;
-        notices.iter().for_each(|notice| self.wire.put_notice("NOTICE", notice));
-        let Some(catalog) = catalog else { return Ok(()) };
-        if self.transaction.is_explicit() {
-            self.wire.put_notice("NOTICE", &format!("{} has taken effect, and ROLLBACK won't undo it", statement.tag));
-        }
-        self.transaction.forget_time();
-        self.transaction.forget_dropped(&catalog);
-        let Some(relation) = created.and_then(|id| catalog.by_id(id)) else { return Ok(()) };
-        match self.interrupt.watch(build(&node, relation, &mut self.wire)).await {
-            Ok(()) => Ok(()),
-            Err(error) if error.sqlstate == node::UNAVAILABLE => Err(unfinished(relation, &error)),
-            Err(error) => match node.alter(|catalog| without(catalog, relation, statement.tag)).await {
-                Ok(_) => Err(error),
-                Err(_) => Err(unfinished(relation, &error)),
-            },
-        }
     }
 
     async fn copy_to(&mut self, parsed: &Parsed, copy: &CopyTo, parameters: &[ScalarValue]) -> Result<String> {
@@ -365,8 +348,8 @@ impl Connection {
     async fn copy_from(&mut self, copy: &CopyFrom) -> Result<String> {
         self.begin_change(Rights::Write)?;
         let dialect = Dialect::new(&copy.options)?;
-        let table =
-            self.interrupt.guard(&mut self.wire, self.gateway.node.catalog()).await?.table(&copy.table)?.clone();
+        let latest = self.interrupt.guard(&mut self.wire, self.gateway.node.catalog()).await?;
+        let table = self.transaction.preview(&latest)?.table(&copy.table)?.clone();
         self.require(Rights::Write)?;
         let now = self.interrupt.guard(&mut self.wire, self.transaction.time_for(&table)).await?;
         let (format, fields) = (dialect.format(), copied_fields(&table, &copy.columns)?);
@@ -417,36 +400,4 @@ fn copied_fields(table: &Relation, names: &[String]) -> Result<Vec<Field>> {
         }
     };
     names.iter().map(field).collect()
-}
-
-/// Waits until a new relation can be read, and meanwhile tells the client how far it has come.
-async fn build(node: &Node, relation: &Relation, wire: &mut Wire) -> Result<()> {
-    let mut built = std::pin::pin!(node.built(relation));
-    loop {
-        let progress = async {
-            tokio::time::sleep(PROGRESS_PERIOD).await;
-            node.built_share(relation).await
-        };
-        let share = tokio::select! {
-            outcome = &mut built => return outcome,
-            share = progress => share,
-        };
-        wire.put_notice("NOTICE", &format!("\"{}\" is about {:.0}% built", relation.name, 100.0 * share));
-        // The build goes on without its client.
-        _ = wire.flush().await;
-    }
-}
-
-/// Undoes the command with this `tag`, which created `relation`.
-fn without(catalog: &sql::Catalog, relation: &Relation, tag: &str) -> Result<Altered> {
-    let text = format!("{} {}", tag.replace("CREATE", "DROP"), sql::quote_identifier(&relation.name));
-    match sql::parse(&text)?.pop() {
-        Some(Statement::Alter(drop)) if catalog.by_id(relation.id).is_some() => catalog.alter(&drop),
-        _ => Ok(Altered { catalog: None, created: None, notices: Vec::new() }),
-    }
-}
-
-fn unfinished(relation: &Relation, why: &Error) -> Error {
-    Error::new(SqlState::OUTCOME_UNKNOWN, format!("\"{}\" was created, but can't be read yet: {why}", relation.name))
-        .with_hint("It goes on being built unless it is dropped.")
 }

@@ -1,7 +1,7 @@
 //! What ends a statement early: a request to cancel it, its time limit, or its client going away.
 //!
-//! Only work that has no effect is ever interrupted. Once a commit has begun it runs to its end, so that the client
-//! learns its outcome.
+//! Only work that has no effect is ever interrupted. Once a write has gone into a tick it runs to its end, so that the
+//! client learns its outcome.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -91,16 +91,24 @@ impl Interrupt {
 
     /// Stops computation for the same reasons that [`Self::guard`] stops waiting.
     pub fn budget(&self, has_left: impl Fn() -> bool + Send + Sync + 'static) -> Budget {
-        let shared = self.shared.clone();
+        let is_wanted = self.is_wanted();
         Budget::new(move || {
+            is_wanted()?;
+            if has_left() { Err(Error::new(CONNECTION_FAILURE, "the client has left")) } else { Ok(()) }
+        })
+    }
+
+    /// A check that fails once the statement then running has been cancelled, or has timed out.
+    pub fn is_wanted(&self) -> impl Fn() -> Result<()> + Send + Sync + use<> {
+        let shared = self.shared.clone();
+        move || {
             let terms = shared.lock();
             match terms.limit {
                 _ if terms.cancelled.has_changed().unwrap_or(true) => Err(cancelled()),
                 Some((started, limit)) if started.elapsed() >= limit => Err(timed_out(limit)),
-                _ if has_left() => Err(Error::new(CONNECTION_FAILURE, "the client has left")),
                 _ => Ok(()),
             }
-        })
+        }
     }
 
     /// Runs `work` unless it is interrupted. While it waits, buffered output goes to the client.

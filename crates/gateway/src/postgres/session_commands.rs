@@ -90,7 +90,7 @@ impl Connection {
             Ast::Commit { chain: false, .. } if !failed => {
                 self.portals.clear();
                 self.undo_local_settings();
-                return self.transaction.commit().await.map(|()| Some("COMMIT"));
+                return self.commit().await.map(|()| Some("COMMIT"));
             }
             Ast::Commit { chain: false, .. } | Ast::Rollback { chain: false, .. } => {
                 self.portals.clear();

@@ -50,7 +50,10 @@ pub async fn serve(port: Arc<Port>, socket: Socket) {
         return refuse(wire, Error::new(SqlState::FEATURE_NOT_SUPPORTED, message)).await;
     }
     let (key, interrupt) = port.cancellers.register();
-    let settings = initial_settings(&parameters);
+    let settings = match initial_settings(&parameters) {
+        Ok(settings) => settings,
+        Err(error) => return refuse(wire, error).await,
+    };
     wire.set_limit(MESSAGE_LIMIT_BYTES.min(port.lanes.lane_bytes), Some(port.lanes.clone()));
     wire.put(Authentication::Ok);
     for (name, value) in settings.reported() {
@@ -130,15 +133,21 @@ async fn password_message(wire: &mut Wire) -> Result<Bytes> {
 }
 
 /// Drivers send their own time zone and more unasked, so what can't be set is passed over. They are told what holds.
-fn initial_settings(parameters: &Parameters) -> Settings {
+/// But a setting of transactions with a value that means nothing is refused: to pass it over would weaken them.
+fn initial_settings(parameters: &Parameters) -> Result<Settings> {
     let words = parameters.get("options").map_or_else(Vec::new, |options| split_options(options));
     let options =
         words.iter().filter_map(|word| word.trim_start_matches("-c").trim_start_matches("--").split_once('='));
     let mut settings = Settings::default();
     for (name, value) in options.chain(parameters.iter().map(|(name, value)| (name.as_str(), value.as_str()))) {
-        settings.set(&name.replace('-', "_"), Some(value)).ok();
+        match settings.set(&name.replace('-', "_"), Some(value)) {
+            Err(error) if error.sqlstate == SqlState::INVALID_PARAMETER_VALUE && name.contains("transaction") => {
+                return Err(error);
+            }
+            _ => {}
+        }
     }
-    settings.with_these_as_defaults()
+    Ok(settings.with_these_as_defaults())
 }
 
 /// Splits at spaces, except those after a backslash, as in `-c default_transaction_isolation=repeatable\ read`.

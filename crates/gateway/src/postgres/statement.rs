@@ -3,13 +3,14 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use arrow::datatypes::{DataType, Schema, SchemaRef};
+use arrow::datatypes::{DataType, FieldRef, Schema, SchemaRef};
 use datafusion::execution::memory_pool::MemoryReservation;
 use parking_lot::Mutex;
 use pgwire::api::Type;
 use sql::{Catalog, Error, Prepared, Result, Session, Statement};
 
 use super::value::{arrow_type, postgres_type};
+use super::wire::Format;
 
 pub struct Parsed {
     /// `None` if the text was empty.
@@ -22,6 +23,8 @@ pub struct Parsed {
     /// What a long statement takes, for as long as it is kept.
     pub memory: Option<MemoryReservation>,
     pub size_bytes: usize,
+    /// What the client declared, which may be types that are not known here.
+    declared_oids: Vec<u32>,
     /// How often the text names each parameter, by its number.
     uses: BTreeMap<u16, usize>,
     plan: Mutex<Option<(Arc<Catalog>, Arc<Prepared>)>>,
@@ -37,6 +40,7 @@ impl Parsed {
             parameter_types,
             schema: None,
             declared,
+            declared_oids: parameter_oids.to_vec(),
             memory: None,
             size_bytes: 0,
             uses: BTreeMap::new(),
@@ -56,6 +60,20 @@ impl Parsed {
     /// At least one, since even a parameter that is not used is decoded. `index` counts from 0.
     pub fn uses_of(&self, index: usize) -> usize {
         u16::try_from(index + 1).ok().and_then(|number| self.uses.get(&number)).copied().unwrap_or(1)
+    }
+
+    /// A parameter of a type that is not known here can be read as text. Its binary form is not that of any other type.
+    pub fn format_to_read(&self, index: usize, sent: Format) -> Result<Format> {
+        let is_open = |oid: u32| oid == 0 || oid == Type::UNKNOWN.oid();
+        match self.declared_oids.get(index) {
+            // Its two forms are the same.
+            Some(&oid) if oid == Type::JSON.oid() => Ok(Format::Text),
+            Some(&oid) if sent == Format::Binary && !is_open(oid) && self.declared[index].is_none() => {
+                let name = Type::from_oid(oid).map_or_else(|| oid.to_string(), |postgres| postgres.name().to_owned());
+                Err(Error::unsupported(format!("a binary parameter of type {name}")).with_hint("Send it as text."))
+            }
+            _ => Ok(sent),
+        }
     }
 
     /// Fills in the types of parameters that the client left open.
@@ -84,9 +102,9 @@ impl Parsed {
 
     /// A table may have been dropped, and made again with other columns, since the statement was described.
     pub fn check_unchanged(&self, now: &Schema) -> Result<()> {
-        let types = |schema: &Schema| schema.fields().iter().map(|field| postgres_type(field.data_type())).collect();
-        let now: Vec<Type> = types(now);
-        if self.schema.as_deref().map(types) == Some(now) {
+        let column = |field: &FieldRef| (field.name().clone(), postgres_type(field.data_type()));
+        let columns = |schema: &Schema| Vec::from_iter(schema.fields().iter().map(column));
+        if self.schema.as_deref().map(columns) == Some(columns(now)) {
             return Ok(());
         }
         Err(Error::new(sql::SqlState::FEATURE_NOT_SUPPORTED, "cached plan must not change result type"))

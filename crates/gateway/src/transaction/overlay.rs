@@ -50,19 +50,20 @@ impl Source for Overlay {
     }
 
     fn scan(&self, scan: Arc<Scan>) -> SignedStream {
-        if let Some(Err(error)) = self.reads.as_ref().map(|reads| reads.add(&scan)) {
+        let is_new = scan.relation().id.is_provisional();
+        if let Some(Err(error)) = self.reads.as_ref().filter(|_| !is_new).map(|reads| reads.add(&scan)) {
             return futures::stream::iter([Err(error)]).boxed();
         }
         let writes = self.writes.iter().filter(|(table, _)| table.id == scan.relation().id);
         let writes: Vec<_> = writes.map(|(_, batch)| batch.clone()).collect();
         if writes.is_empty() {
-            return self.committed.scan(scan);
+            return if is_new { futures::stream::empty().boxed() } else { self.committed.scan(scan) };
         }
         let committed = self.committed.clone();
         Box::pin(async_stream::try_stream! {
             let mut pending = Pending::new(scan.relation(), writes)?;
             let candidates = Arc::new(scan.whole_rows()?);
-            let mut batches = committed.scan(candidates.clone());
+            let mut batches = if is_new { futures::stream::empty().boxed() } else { committed.scan(candidates.clone()) };
             while let Some(batch) = batches.next().await {
                 yield scan.apply_to(&pending.untouched(&batch?)?)?;
             }

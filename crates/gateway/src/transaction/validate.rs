@@ -13,7 +13,7 @@ use datafusion::execution::memory_pool::MemoryReservation;
 use futures::{StreamExt, TryStreamExt, stream};
 use node::Reading;
 use parking_lot::Mutex;
-use sql::{Catalog, Error, Identity, Kind, Relation, RelationId, Result, Scan, Source, SqlState};
+use sql::{Error, Identity, Kind, Relation, RelationId, Result, Scan, Source, SqlState};
 
 use super::overlay::diffs;
 
@@ -40,11 +40,6 @@ impl ReadSet {
         }
         Ok(())
     }
-
-    /// Forgets the relations that are gone from `catalog`, having been dropped by this transaction.
-    pub fn forget_dropped(&self, catalog: &Catalog) {
-        self.0.lock().retain(|relation, _| catalog.by_id(*relation).is_some());
-    }
 }
 
 /// What must not have changed.
@@ -58,7 +53,7 @@ impl Checks {
     pub fn new(reads: Option<&ReadSet>, writes: &[(Arc<Relation>, RecordBatch)]) -> Self {
         let scans = reads.map_or_else(Vec::new, |reads| reads.0.lock().values().flatten().cloned().collect());
         let mut checks = Self { scans, writes: BTreeMap::new() };
-        for (table, batch) in writes {
+        for (table, batch) in writes.iter().filter(|(table, _)| !table.id.is_provisional()) {
             if diffs(batch).iter().any(|&diff| overwrites(table, diff)) {
                 checks.writes.entry(table.id).or_insert_with(|| (table.clone(), Vec::new())).1.push(batch.clone());
             }

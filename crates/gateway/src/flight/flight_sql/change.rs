@@ -46,7 +46,7 @@ impl Call {
         self.gateway.access.require(&self.caller, Rights::Administer)?;
         let Altered { catalog, created, .. } = self.gateway.alter(&self.caller, alter).await?;
         match created.and_then(|id| catalog?.by_id(id).cloned()) {
-            Some(relation) => self.gateway.node.built(&relation).await,
+            Some(relation) => self.gateway.settle_build(&relation, self.gateway.node.built(&relation).await).await,
             None => Ok(()),
         }
     }

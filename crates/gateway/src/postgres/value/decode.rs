@@ -69,7 +69,7 @@ pub fn decode_binary(postgres: &Type, bytes: Bytes) -> Result<ScalarValue> {
         Type::INT4 => i32::from_be_bytes(exactly(postgres, &bytes)?).into(),
         Type::INT8 => i64::from_be_bytes(exactly(postgres, &bytes)?).into(),
         Type::OID => i64::from(u32::from_be_bytes(exactly(postgres, &bytes)?)).into(),
-        Type::FLOAT4 => f32::from_be_bytes(exactly(postgres, &bytes)?).into(),
+        Type::FLOAT4 => widened(f32::from_be_bytes(exactly(postgres, &bytes)?)).into(),
         Type::FLOAT8 => f64::from_be_bytes(exactly(postgres, &bytes)?).into(),
         Type::NUMERIC => numeric::decode(Fields(bytes))?.into(),
         Type::TEXT | Type::VARCHAR | Type::BPCHAR | Type::NAME | Type::CHAR => utf8(&bytes)?.into(),
@@ -93,6 +93,11 @@ pub fn decode_binary(postgres: &Type, bytes: Bytes) -> Result<ScalarValue> {
             None => return Err(Error::unsupported(format!("a binary value of type {postgres}"))),
         },
     })
+}
+
+/// The double that the text of `real` stands for, so that it gains no digits, and means the same in both formats.
+fn widened(real: f32) -> f64 {
+    real.to_string().parse().unwrap_or(real.into())
 }
 
 fn exactly<const N: usize>(postgres: &Type, bytes: &[u8]) -> Result<[u8; N]> {
@@ -120,23 +125,37 @@ fn binary_items(item: &Type, mut fields: Fields) -> Result<Vec<Option<ScalarValu
 
 fn text_items(text: &str) -> Result<Vec<Option<ScalarValue>>> {
     let inner = text.trim().strip_prefix('{').and_then(|rest| rest.strip_suffix('}'));
-    let inner = inner.ok_or_else(|| Error::new(SqlState::INVALID_TEXT, format!("\"{text}\" is not an array")))?;
-    let (mut items, mut item, mut in_quotes, mut literal) = (Vec::new(), String::new(), false, false);
-    let mut characters = inner.chars().chain((!inner.trim().is_empty()).then_some(','));
+    let malformed = || Error::new(SqlState::INVALID_TEXT, format!("\"{text}\" is not an array"));
+    let inner = inner.ok_or_else(malformed)?;
+    let is_blank = |character| matches!(character, ' ' | '\t'..='\r');
+    let mut items = Vec::new();
+    let mut item = String::new();
+    let mut in_quotes = false;
+    // The length of `item` up to its last quote or escape, if it has any. That much is text as it stands.
+    let mut literal_bytes = None;
+    let mut characters = inner.chars().chain((!inner.trim_matches(is_blank).is_empty()).then_some(','));
     while let Some(character) = characters.next() {
         match character {
-            '\\' => item.extend(characters.next()),
-            '"' => (in_quotes, literal) = (!in_quotes, true),
+            '\\' => {
+                item.extend(characters.next());
+                literal_bytes = Some(item.len());
+            }
+            '"' => (in_quotes, literal_bytes) = (!in_quotes, Some(item.len())),
             _ if in_quotes => item.push(character),
             '{' => return Err(Error::unsupported("an array of several dimensions")),
             ',' => {
-                let text = if literal { &item } else { item.trim_end() };
-                items.push((literal || !text.eq_ignore_ascii_case("null")).then(|| text.into()));
-                (item, literal) = (String::new(), false);
+                item.truncate(item.trim_end_matches(is_blank).len().max(literal_bytes.unwrap_or(0)));
+                let is_null = literal_bytes.take().is_none() && item.eq_ignore_ascii_case("null");
+                let text = std::mem::take(&mut item);
+                items.push((!is_null).then(|| text.into()));
             }
-            ' ' if item.is_empty() || literal => {}
+            _ if is_blank(character) && item.is_empty() => {}
             _ => item.push(character),
         }
+    }
+    // An open quote, or a backslash at the end, has swallowed the last comma.
+    if literal_bytes.is_some() {
+        return Err(malformed());
     }
     Ok(items)
 }

@@ -1,0 +1,108 @@
+//! Changes to the catalog, on any port.
+//!
+//! Each is logged with its user, even if the client leaves before its outcome is known. Only the build of a
+//! materialized view or an index is ever undone: a table may hold others' rows as soon as it exists.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use sql::{Alter, Altered, Catalog, Deferred, Error, Kind, Relation, RelationId, Result, Rights, SqlState, ast};
+
+use crate::Gateway;
+use crate::access::Caller;
+
+/// Writes its lines when it is dropped.
+struct Log<'a> {
+    caller: &'a Caller,
+    /// The tag and subject of each change that has been proposed, and not refused.
+    proposed: Mutex<Vec<(&'static str, String)>>,
+    is_confirmed: bool,
+}
+
+impl Drop for Log<'_> {
+    fn drop(&mut self) {
+        let outcome = if self.is_confirmed { "changed the catalog" } else { "may have changed the catalog" };
+        for (command, what) in self.proposed.get_mut().drain(..) {
+            tracing::info!(by = &*self.caller.name, command, what, "{outcome}");
+        }
+    }
+}
+
+impl Gateway {
+    /// Runs a `CREATE` or a `DROP`, without waiting for what it creates to be built.
+    pub(crate) async fn alter(&self, caller: &Caller, statement: &Alter) -> Result<Altered> {
+        let change = |catalog: &Catalog| {
+            let altered = catalog.alter(statement)?;
+            let created = altered.created.and_then(|id| altered.catalog.as_ref()?.by_id(id));
+            let what = created.map_or_else(|| subject(statement), |relation| relation.name.clone());
+            Ok((altered, vec![(statement.tag, what)]))
+        };
+        self.alter_and_log(caller, change).await
+    }
+
+    /// Makes all of a transaction's changes at one time. Gives what they have created, by its provisional id.
+    pub(crate) async fn alter_all(
+        &self,
+        caller: &Caller,
+        deferred: &Deferred,
+    ) -> Result<BTreeMap<RelationId, Arc<Relation>>> {
+        let created = Mutex::new(BTreeMap::new());
+        let change = |catalog: &Catalog| {
+            let (catalog, ids) = deferred.apply(catalog)?;
+            *created.lock() = ids.iter().filter_map(|(old, new)| Some((*old, catalog.by_id(*new)?.clone()))).collect();
+            // To create waits for memory, but a `DROP` is the way out of a lack of it.
+            let created = ids.into_values().next().filter(|_| !deferred.drops_anything());
+            let lines = deferred.statements().map(|statement| (statement.tag, subject(statement))).collect();
+            Ok((Altered { catalog: Some(catalog), created, notices: Vec::new() }, lines))
+        };
+        self.alter_and_log(caller, change).await?;
+        Ok(created.into_inner())
+    }
+
+    async fn alter_and_log(
+        &self,
+        caller: &Caller,
+        change: impl Fn(&Catalog) -> Result<(Altered, Vec<(&'static str, String)>)> + Send + Sync,
+    ) -> Result<Altered> {
+        let mut log = Log { caller, proposed: Mutex::default(), is_confirmed: false };
+        let outcome = self.node.alter(|catalog| {
+            self.access.require(caller, Rights::Administer)?;
+            let (altered, lines) = change(catalog)?;
+            *log.proposed.lock() = if altered.catalog.is_some() { lines } else { Vec::new() };
+            Ok(altered)
+        });
+        let outcome = outcome.await;
+        log.is_confirmed = outcome.is_ok();
+        if outcome.as_ref().is_err_and(|error| error.sqlstate != SqlState::OUTCOME_UNKNOWN) {
+            log.proposed.get_mut().clear();
+        }
+        outcome
+    }
+
+    /// What a `CREATE` comes to, once the wait for its relation has ended in `waited`.
+    pub(crate) async fn settle_build(&self, relation: &Relation, waited: Result<()>) -> Result<()> {
+        let Err(error) = waited else { return Ok(()) };
+        if !needs_build(relation.kind) {
+            return Ok(());
+        }
+        if error.sqlstate != node::UNAVAILABLE && self.node.alter(|catalog| catalog.undo(relation)).await.is_ok() {
+            return Err(error);
+        }
+        let message = format!("\"{}\" was created, but can't be read yet: {error}", relation.name);
+        Err(Error::new(SqlState::OUTCOME_UNKNOWN, message).with_hint("It goes on being built unless it is dropped."))
+    }
+}
+
+pub fn needs_build(kind: Kind) -> bool {
+    matches!(kind, Kind::MaterializedView | Kind::Index { .. })
+}
+
+/// A definition may hold a secret, so only its name is logged.
+fn subject(statement: &Alter) -> String {
+    match &*statement.ast {
+        ast::Statement::CreateTable(table) => table.name.to_string(),
+        ast::Statement::CreateView(view) => view.name.to_string(),
+        other => other.to_string(),
+    }
+}

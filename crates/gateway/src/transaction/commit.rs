@@ -1,0 +1,164 @@
+//! A transaction's commit: its checks, its writes, and the changes to the catalog that waited for it.
+//!
+//! Nothing is dropped until the writes to the tables that stay are saved. Tables that wait to be created are filled
+//! last. An error after the first of those steps has SQLSTATE 40003, and any other error means that nothing was done.
+
+use std::convert::Infallible;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use arrow::array::RecordBatch;
+use datafusion::execution::memory_pool::MemoryReservation;
+use node::Lock;
+use sql::{Error, Relation, Result, SqlState};
+
+use super::validate::Checks;
+use super::{Isolation, State, Transaction, coalesced, tables_under};
+
+/// How often a commit that waits for a lock asks whether it is still wanted.
+const WANTED_PERIOD: Duration = Duration::from_millis(50);
+
+type Writes = Vec<(Arc<Relation>, RecordBatch)>;
+
+impl Transaction {
+    pub async fn commit_if_implicit(&mut self) -> Result<()> {
+        if self.state.explicit { Ok(()) } else { self.commit().await }
+    }
+
+    /// Ends the transaction, whatever the outcome.
+    pub async fn commit(&mut self) -> Result<()> {
+        self.commit_and_list().await.map(drop)
+    }
+
+    /// As [`Self::commit`]. Gives the relations that had waited to be created, which may not be built yet.
+    pub async fn commit_and_list(&mut self) -> Result<Vec<Arc<Relation>>> {
+        let isolation = self.mode().isolation;
+        let has_changes = self.has_changes();
+        let mut state = std::mem::take(&mut self.state);
+        let memory = self.memory.take();
+        if !has_changes {
+            return Ok(Vec::new());
+        }
+        // Rights are checked by the node's catalog, which must know all that was confirmed before this request.
+        if !self.caller.is_administrator() && (state.explicit || !state.catalog_confirmed) {
+            self.node.catalog().await?;
+        }
+        let mut writes = std::mem::take(&mut state.writes);
+        writes.retain(|(table, _)| !state.deferred.drops(table.id));
+        let (first_rows, writes): (Writes, Writes) =
+            coalesced(writes)?.into_iter().partition(|(table, _)| table.id.is_provisional());
+        if isolation.repeats_reads() {
+            self.validate(&mut state, isolation, &writes, &memory).await?;
+        }
+        if state.deferred.is_empty() {
+            return self.save(&mut state, writes).await.map(|()| Vec::new());
+        }
+
+        let has_writes = !writes.is_empty();
+        if has_writes {
+            // What can be seen to fail must do so before anything is written.
+            state.deferred.preview(&self.node.catalog().await?)?;
+            self.gateway.access.require(&self.caller, sql::Rights::Administer)?;
+            self.save(&mut state, writes).await?;
+        }
+        let created = match self.gateway.alter_all(&self.caller, &state.deferred).await {
+            Err(error) if has_writes => return Err(after_part("The writes were committed.", error)),
+            outcome => outcome?,
+        };
+        // The locks were for the writes so far, and to lose one must not fail the rest.
+        let mut state = State::default();
+        let first_rows =
+            first_rows.into_iter().filter_map(|(table, rows)| Some((created.get(&table.id)?.clone(), rows)));
+        let saved = self.save(&mut state, first_rows.collect()).await;
+        saved.map_err(|error| after_part("All was committed but the rows of the new tables.", error))?;
+        Ok(created.into_values().collect())
+    }
+
+    async fn validate(
+        &self,
+        state: &mut State,
+        isolation: Isolation,
+        writes: &Writes,
+        memory: &MemoryReservation,
+    ) -> Result<()> {
+        let Some(snapshot) = state.reading.take() else { return Ok(()) };
+        let reads = (isolation == Isolation::Serializable || state.touched_a_row).then_some(&*state.reads);
+        let checks = Checks::new(reads, writes);
+        let tables = tables_under(snapshot.catalog(), checks.relations());
+        // A lock that is held was taken before the snapshot, so nothing has changed under it.
+        if tables.keys().all(|table| state.locked.contains(table)) {
+            return Ok(());
+        }
+        // With no lock held, this can't be refused as a deadlock.
+        state.locks.clear();
+        state.locked = tables.keys().copied().collect();
+        state.locks.push(self.lock_while_wanted(&Vec::from_iter(tables.into_values()), &[]).await?);
+        checks.run(&snapshot, &*self.node.read(None).await?, memory).await
+    }
+
+    async fn save(&self, state: &mut State, writes: Writes) -> Result<()> {
+        if writes.is_empty() {
+            return Ok(());
+        }
+        match self.write_while_wanted(&writes, &state.locks).await {
+            Err(error) if error.sqlstate == node::NEEDS_LOCK => {
+                let mut tables = tables_under(&self.node.known_catalog(), writes.iter().map(|(table, _)| table));
+                tables.retain(|table, _| !state.locked.contains(table));
+                let lock = self.lock_while_wanted(&Vec::from_iter(tables.into_values()), &state.locks).await?;
+                state.locks.push(lock);
+                self.write_while_wanted(&writes, &state.locks).await
+            }
+            outcome => outcome,
+        }
+    }
+
+    async fn lock_while_wanted(&self, tables: &[Arc<Relation>], held: &[Lock]) -> Result<Lock> {
+        tokio::select! {
+            biased;
+            lock = self.node.lock(tables, held) => lock,
+            error = self.unwanted(|| true) => Err(error),
+        }
+    }
+
+    /// A write that another's lock holds back is withdrawn by taking its permission away. That is asked for as the
+    /// write goes into a tick, so one that is in a tick already runs to its end.
+    async fn write_while_wanted(&self, writes: &Writes, locks: &[Lock]) -> Result<()> {
+        let withdrawal = Arc::new(OnceLock::<Error>::new());
+        let permission: node::Permission = {
+            let withdrawal = withdrawal.clone();
+            let is_allowed = self.caller.permission();
+            Arc::new(move |catalog| withdrawal.get().map_or_else(|| is_allowed(catalog), |why| Err(why.clone())))
+        };
+        let is_held_back = || locks.is_empty() && writes.iter().any(|(table, _)| self.node.is_locked(table.id));
+        let withdraw = async {
+            _ = withdrawal.set(self.unwanted(is_held_back).await);
+            std::future::pending::<Infallible>().await
+        };
+        tokio::select! {
+            biased;
+            outcome = self.node.write(writes.clone(), locks, permission) => outcome.map(drop),
+            never = withdraw => match never {},
+        }
+    }
+
+    /// Returns once the statement has been cancelled or has timed out, and `may_stop`.
+    async fn unwanted(&self, may_stop: impl Fn() -> bool) -> Error {
+        loop {
+            tokio::time::sleep(WANTED_PERIOD).await;
+            if let Err(why) = (self.is_wanted)()
+                && may_stop()
+            {
+                return why;
+            }
+        }
+    }
+}
+
+/// `error`, for a client that must not take it to mean that nothing has happened. `done` says what has.
+pub fn after_part(done: &str, error: Error) -> Error {
+    if error.sqlstate == SqlState::OUTCOME_UNKNOWN {
+        return error;
+    }
+    let message = format!("only a part of the transaction took effect: {}", error.message);
+    Error::new(SqlState::OUTCOME_UNKNOWN, message).with_detail(done).with_hint("Do not just run it again.")
+}

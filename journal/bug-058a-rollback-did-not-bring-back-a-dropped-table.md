@@ -1,0 +1,17 @@
+# ROLLBACK did not bring back a dropped table
+
+**Showed as:** `BEGIN; DROP TABLE t; ROLLBACK` succeeded, and the table was gone. So was it after a `DROP`, a `CREATE`
+and an `INSERT` that failed, which is how pandas replaces a table.
+
+**Cause:** Every change to the catalog took effect at once.
+
+**Fix:** A transaction keeps a `DROP` or a replacement, and each `CREATE` after it, as statements (`sql::Deferred`). It
+plans against the catalog as they will leave it, in which new relations have provisional ids, and its reads of a new
+table see only its own writes. The commit saves the writes to the tables that stay, makes all the changes in one step,
+and then fills the new tables. It fails with 40001 if it would drop a table that another has made since.
+
+**Test:** `tests/test_drops.py`, `test_a_dropped_table_is_back_after_a_rollback` and the four after it.
+
+**Cost:** A materialized view that is created after a `DROP` can't be read before `COMMIT`. Such a commit takes up to
+three ticks, between which readers can look, and a failure between them is reported as 40003. A `DROP` frees its memory
+only at the commit.

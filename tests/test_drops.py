@@ -1,0 +1,163 @@
+"""A `DROP` waits for its commit, and an error says what took effect. Expectations are PostgreSQL's, but for refusals."""
+
+import contextlib
+import time
+
+import adbc_driver_flightsql.dbapi as adbc
+import pyarrow
+import pytest
+from harness import eventually
+from psycopg import errors
+from psycopg.pq import DiagnosticField
+from pyarrow import flight
+
+REPLACE = "DROP TABLE t; CREATE TABLE t (b TEXT); INSERT INTO t VALUES ('new')"
+
+
+@pytest.fixture
+def other(cluster):
+    """A connection to another node, which has made a table."""
+    with contextlib.closing(cluster[1].connect()) as connection:
+        connection.execute("CREATE TABLE t (a INTEGER); INSERT INTO t VALUES (1)")
+        yield connection
+
+
+def rows(db, query):
+    return sorted(db.execute(query).fetchall())
+
+
+def tables(db):
+    return [name for (name,) in rows(db, "SELECT tablename FROM pg_tables")]
+
+
+@pytest.mark.parametrize("changes", ["DROP TABLE t", REPLACE])
+@pytest.mark.parametrize(
+    "script", ["BEGIN; {}; ROLLBACK", "BEGIN; SAVEPOINT s; {}; ROLLBACK TO s; COMMIT", "{}; SELECT 1 / 0"]
+)
+def test_a_dropped_table_is_back_after_a_rollback(db, other, script, changes):
+    with contextlib.suppress(errors.DivisionByZero):
+        db.execute(script.format(changes))
+    assert rows(other, "SELECT * FROM t") == [(1,)]
+
+
+def test_a_replaced_view_is_back_after_a_rollback(db, other):
+    db.execute("CREATE VIEW v AS SELECT a FROM t")
+    db.execute("BEGIN; CREATE OR REPLACE VIEW v AS SELECT a + 1 AS a FROM t")
+    assert rows(db, "SELECT * FROM v") == [(2,)]
+    db.execute("ROLLBACK")
+    assert rows(db, "SELECT * FROM v") == [(1,)]
+
+
+def test_only_its_own_transaction_misses_a_table_before_the_commit(db, other):
+    db.execute("BEGIN; INSERT INTO t VALUES (2); DROP TABLE t; SAVEPOINT s")
+    assert (tables(db), tables(other)) == ([], ["t"])
+    for statement in ["SELECT * FROM t", "INSERT INTO t VALUES (3)", "DROP TABLE t", "EXPLAIN SELECT * FROM t"]:
+        with pytest.raises(errors.UndefinedTable):
+            db.execute(statement)
+        db.execute("ROLLBACK TO s")
+    db.execute("COMMIT")
+    assert tables(other) == []
+
+
+@pytest.mark.parametrize("level", ["", "ISOLATION LEVEL READ COMMITTED", "ISOLATION LEVEL SERIALIZABLE"])
+def test_a_table_that_is_made_again_can_be_used_before_the_commit(db, other, level):
+    db.execute(f"CREATE TABLE archive (a INTEGER); BEGIN {level}; INSERT INTO archive SELECT * FROM t; DROP TABLE t")
+    db.execute("CREATE TABLE t (k INTEGER PRIMARY KEY, b TEXT); CREATE INDEX ON t (b); CREATE INDEX ON archive (a)")
+    db.execute("CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM t")
+    assert rows(db, "SELECT * FROM t") == []
+    db.execute("INSERT INTO t VALUES (%s, 'x'), (2, 'y')", [1])
+    with db.cursor().copy("COPY t FROM STDIN") as copy:
+        copy.write_row([3, "z"])
+    other.execute("CREATE TABLE unrelated (a INTEGER)")
+    db.execute("UPDATE t SET b = 'w' WHERE b = 'y'; DELETE FROM t WHERE k = 1")
+    assert rows(db, "SELECT * FROM t") == [(2, "w"), (3, "z")]
+    assert rows(db, "SELECT * FROM archive WHERE a = 1") == [(1,)]
+    assert rows(other, "SELECT * FROM t") == [(1,)]
+    with pytest.raises(errors.FeatureNotSupported, match='"v"'), db.transaction():
+        db.execute("SELECT * FROM v")
+    db.execute("COMMIT")
+    assert rows(other, "SELECT * FROM t, v, archive") == [(2, "w", 2, 1), (3, "z", 2, 1)]
+
+
+def test_a_commit_never_drops_a_table_that_another_has_made_since(db, other):
+    db.execute("CREATE TABLE log (a INTEGER)")
+    db.execute("BEGIN; INSERT INTO log VALUES (1); DROP TABLE t")
+    other.execute(REPLACE)
+    with pytest.raises(errors.SerializationFailure):
+        db.execute("COMMIT")
+    assert (rows(db, "SELECT * FROM t"), rows(db, "SELECT * FROM log")) == ([("new",)], [])
+
+
+def test_a_commit_fails_whole_if_another_has_dropped_a_table_that_it_writes(db, other):
+    db.execute("CREATE TABLE debits (a INTEGER)")
+    db.execute("BEGIN; INSERT INTO debits VALUES (5); INSERT INTO t VALUES (5)")
+    other.execute(REPLACE)
+    db.execute("CREATE TABLE scratch (a INTEGER)")
+    with pytest.raises(errors.UndefinedTable):
+        db.execute("COMMIT")
+    assert rows(db, "SELECT * FROM debits") == []
+
+
+def test_an_error_among_statements_sent_together_says_whether_a_write_took_effect(db, other):
+    db.execute("CREATE MATERIALIZED VIEW v AS SELECT count(*) AS n FROM t")
+    with pytest.raises(errors.DuplicateTable):
+        db.execute("INSERT INTO t VALUES (2); CREATE TABLE t (a INTEGER)")
+    with pytest.raises(errors.StatementCompletionUnknown, match="division by zero"):
+        db.execute("INSERT INTO t VALUES (3); SELECT n / (n - n) FROM v")
+    with pytest.raises(errors.DivisionByZero):
+        db.execute("SELECT 1 / 0")
+    assert rows(db, "SELECT * FROM t") == [(1,), (3,)]
+
+
+def test_a_create_table_that_times_out_was_never_seen(cluster, db):
+    """Each change is logged, so the log shows a table that came and went."""
+    db.execute("SET statement_timeout = 1")
+    for number in range(10):
+        with contextlib.suppress(errors.QueryCanceled):
+            db.execute(f"CREATE TABLE hurried{number} (a INTEGER)")
+    log = cluster[0].log()
+    with cluster[1].connect() as reader:
+        assert tables(reader) == [f"hurried{number}" for number in range(10) if f"hurried{number}" in log]
+
+
+def test_a_view_whose_replacement_is_cancelled_during_its_commit_is_the_old_or_the_new(start_cluster):
+    cluster = start_cluster()
+    cluster[0].sql("CREATE VIEW v AS SELECT 'old' AS age")
+    with contextlib.closing(cluster[0].connect()) as db:
+        cluster[2].pause()
+        db.pgconn.send_query(b"CREATE OR REPLACE VIEW v AS SELECT 'new' AS age")
+        time.sleep(0.3)
+        db.cancel()
+        cluster[2].resume()
+        state = db.pgconn.get_result().error_field(DiagnosticField.SQLSTATE)
+    ((age,),) = eventually(lambda: cluster[0].sql("SELECT * FROM v"))
+    assert state == b"40003" or age == ("old" if state else "new")
+
+
+def test_a_view_that_outgrows_memory_is_dropped_again_over_flight_sql(start_cluster):
+    node = start_cluster(nodes=1, flags=["--copies", 1, "--memory", "384MiB"])[0]
+    node.sql("CREATE TABLE t (a BIGINT); INSERT INTO t SELECT generate_series(1, 20000)")
+    with adbc.connect(f"grpc://{node.host}:{node.port + 1}", autocommit=True) as connection:
+        with connection.cursor() as cursor, pytest.raises(adbc.Error, match="RESOURCE_EXHAUSTED"):
+            cursor.execute("CREATE MATERIALIZED VIEW v AS SELECT x.a, md5(x.a::text || y.a::text) FROM t x, t y")
+    assert eventually(lambda: node.sql("SELECT count(*) FROM pg_matviews")) == [(0,)]
+
+
+def test_a_drop_is_logged_though_its_client_leaves_before_the_commit(start_cluster):
+    cluster = start_cluster()
+    names = [f"victim{number:02}" for number in range(24)]
+    client = cluster[0].flight()
+    for number, name in enumerate(names):
+        cluster[0].sql(f"CREATE TABLE {name} (a INTEGER)")
+        query = field(1, b"type.googleapis.com/arrow.flight.protocol.sql.CommandStatementQuery")
+        command = flight.FlightDescriptor.for_command(query + field(2, field(1, f"DROP TABLE {name}".encode())))
+        # The answer has no descriptor, which this client takes for an error too.
+        with contextlib.suppress(flight.FlightError, pyarrow.ArrowInvalid):
+            client.get_flight_info(command, flight.FlightCallOptions(timeout=0.001 * 1.3**number))
+    dropped = set(names) - {name for (name,) in cluster[0].sql("SELECT tablename FROM pg_tables")}
+    eventually(lambda: all(f"DROP TABLE {name}" in cluster[0].log() for name in dropped))
+
+
+def field(number, content):
+    """A short field of a protocol buffer."""
+    return bytes([number << 3 | 2, len(content)]) + content
