@@ -79,6 +79,13 @@ def test_a_table_that_is_made_again_can_be_used_before_the_commit(db, other, lev
     assert rows(other, "SELECT * FROM t, v, archive") == [(2, "w", 2, 1), (3, "z", 2, 1)]
 
 
+def test_tables_that_wait_to_be_created_have_oids_of_their_own(start_cluster):
+    with start_cluster(nodes=1, flags=["--copies", 1])[0].connect() as db:
+        db.execute("CREATE TABLE kept (a INTEGER); CREATE TABLE t (a INTEGER)")
+        db.execute("BEGIN; DROP TABLE t;" + "".join(f"CREATE TABLE t{number} (a INTEGER);" for number in range(20)))
+        assert rows(db, "SELECT oid FROM pg_class GROUP BY oid HAVING count(*) > 1") == []
+
+
 def test_a_commit_never_drops_a_table_that_another_has_made_since(db, other):
     db.execute("CREATE TABLE log (a INTEGER)")
     db.execute("BEGIN; INSERT INTO log VALUES (1); DROP TABLE t")
