@@ -3,14 +3,14 @@
 //! They outlive generations: whatever is known to have taken no effect is asked again in the next one. A read is
 //! answered only from a ticket that was asked for after the read began.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use exchange::Address;
 use trace::{Generation, Time};
 
 use super::Action;
-use crate::message::{CallId, Request};
+use crate::message::{CallId, Drain, Request};
 use crate::{Edit, EditedEntries, Era, Error};
 
 const MOST_CALLS: usize = 1 << 16;
@@ -19,7 +19,7 @@ const MOST_CALLS: usize = 1 << 16;
 pub(crate) enum Call {
     ReadTime,
     ChangeCatalog { expected_version: u64, entries: EditedEntries },
-    Drain(Address),
+    Drain(Drain),
 }
 
 /// Ids rise with time, so each map is also in the order of its deadlines.
@@ -30,7 +30,7 @@ pub(super) struct Calls {
     reads_asked: Option<CallId>,
     changes: BTreeMap<CallId, Change>,
     catalog_version: u64,
-    drains: BTreeMap<CallId, (Duration, Address)>,
+    drains: BTreeMap<CallId, (Duration, Drain)>,
 }
 
 struct Change {
@@ -54,8 +54,8 @@ impl Calls {
                 self.changes.insert(id, Change { deadline, catalog, sent: false, opened: None });
                 self.catalog_is(self.catalog_version, out);
             }
-            Call::Drain(address) => match check_drain(era, &address) {
-                Ok(true) => drop(self.drains.insert(id, (deadline, address))),
+            Call::Drain(drain) => match check_drain(era, &drain.address) {
+                Ok(true) => drop(self.drains.insert(id, (deadline, drain))),
                 answer => out.push(Action::Answer(id, answer.map(|_| Time::MIN))),
             },
         }
@@ -87,8 +87,18 @@ impl Calls {
             committed.is_none()
         });
         self.catalog_is(era.catalog.version, out);
-        let decided = self.drains.extract_if(.., |_, (_, address)| !era.awaits_drain(address));
+        let decided = self.drains.extract_if(.., |_, (_, drain)| !era.awaits_drain(&drain.address));
         out.extend(decided.map(|(id, _)| Action::Answer(id, Ok(Time::MIN))));
+        self.drains.retain(|id, (_, drain)| {
+            let Err(refusal) = check_drain(Some(era), &drain.address) else { return true };
+            out.push(Action::Answer(*id, Err(refusal)));
+            false
+        });
+    }
+
+    pub fn drain_refused(&mut self, address: &Address, reason: &str, out: &mut Vec<Action>) {
+        let refused = self.drains.extract_if(.., |_, (_, drain)| drain.address == *address && !drain.is_forced);
+        out.extend(refused.map(|(id, _)| Action::Answer(id, Err(Error::Refused(reason.to_owned())))));
     }
 
     pub fn want_read(&self) -> bool {
@@ -129,7 +139,7 @@ impl Calls {
             }
         }
         if again {
-            requests.extend(self.drains.values().map(|(_, address)| Request::Drain(address.clone())));
+            requests.extend(self.drains.values().map(|(_, drain)| Request::Drain(drain.clone())));
         }
         requests
     }
@@ -141,8 +151,7 @@ fn check_drain(era: Option<&Era>, address: &Address) -> Result<bool, Error> {
     if !era.members.iter().chain(&era.absent).any(|member| member.address == *address) {
         return Err(Error::Refused(format!("{address} is not a node of this cluster; the status lists them")));
     }
-    let staying = era.members.iter().filter(|it| it.address != *address && !era.draining.contains(&it.address));
-    if era.node_at(address).is_some() && !crate::era::can_save(staying, era.copies) {
+    if !era.can_spare(address, &BTreeSet::new()) {
         return Err(Error::Refused(format!("without {address} there are too few machines; add one first")));
     }
     Ok(era.awaits_drain(address))
