@@ -62,6 +62,7 @@ impl Source for Overlay {
     }
 
     fn probe(&self, scan: Arc<Scan>) -> SignedStream {
+        let is_new = scan.relation().id.is_provisional();
         let writes = self.writes.iter().filter(|(table, _)| table.id == scan.relation().id);
         let writes: Vec<_> = writes.map(|(_, batch)| batch.clone()).collect();
         if writes.is_empty() {
