@@ -112,13 +112,13 @@ def saved(node, folder=""):
     return roll_back
 
 
-def with_slow_disk_switch(node):
-    """From the node's next start, its syncs are slow whenever the returned file exists."""
+def with_slow_disk_switch(node, seconds=1):
+    """From the node's next start, its syncs take that long whenever the returned file exists."""
     require("cc")
     require("LD_PRELOAD", sys.platform == "linux")
     library, switch = node.dir.with_suffix(".so"), node.dir.with_suffix(".slow")
     subprocess.run(["cc", "-shared", "-fPIC", "-o", library, Path(__file__).with_name("slow_disk.c")], check=True)
-    node.prefix = (*node.prefix, "env", f"LD_PRELOAD={library}", f"SLOW_DISK={switch}")
+    node.prefix = (*node.prefix, "env", f"LD_PRELOAD={library}", f"SLOW_DISK={switch}", f"SLOW_DISK_S={seconds}")
     return switch
 
 

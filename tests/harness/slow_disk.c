@@ -1,4 +1,4 @@
-// Preloaded into a node, this makes syncs queue, and take a second each, for as long as the file named by SLOW_DISK exists.
+// Preloaded into a node, this makes syncs queue, and take SLOW_DISK_S seconds each, for as long as the file named by SLOW_DISK exists.
 
 #define _GNU_SOURCE
 #include <pthread.h>
@@ -9,7 +9,7 @@
 static int slowly(long call, int file) {
     static pthread_mutex_t disk = PTHREAD_MUTEX_INITIALIZER;
     pthread_mutex_lock(&disk);
-    if (access(getenv("SLOW_DISK"), F_OK) == 0) sleep(1);
+    if (access(getenv("SLOW_DISK"), F_OK) == 0) sleep(atoi(getenv("SLOW_DISK_S")));
     pthread_mutex_unlock(&disk);
     return syscall(call, file);
 }

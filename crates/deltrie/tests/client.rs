@@ -1,5 +1,7 @@
 //! The `client` crate against a real node, which is why these tests are here.
 
+mod ports;
+
 use std::io::{BufRead, BufReader};
 use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
@@ -20,9 +22,8 @@ struct Node {
 }
 
 impl Node {
-    /// Tests that run side by side give different numbers.
-    async fn start(number: u32) -> Self {
-        let (dir, port) = (tempfile::tempdir().unwrap(), 20_000 + std::process::id() % 1_000 * 12 + 4 * number);
+    async fn start() -> Self {
+        let (dir, port) = (tempfile::tempdir().unwrap(), ports::free());
         let mut command = Command::new(env!("CARGO_BIN_EXE_deltrie"));
         command.args(format!("up --nodes 1 --workers 1 --copies 1 --port {port}").split(' ')).current_dir(&dir);
         let cluster = Cluster::new(&[format!("127.0.0.1:{port}")], None).unwrap();
@@ -84,7 +85,7 @@ fn batch(words: &[&str]) -> RecordBatch {
 
 #[tokio::test]
 async fn a_producer_sends_columns_that_have_dictionaries() {
-    let node = Node::start(0).await;
+    let node = Node::start().await;
     let producer = node.producer(0);
     producer.write(&["b", "a", "b"]).await;
     producer.write(&["c"]).await;
@@ -93,7 +94,7 @@ async fn a_producer_sends_columns_that_have_dictionaries() {
 
 #[tokio::test]
 async fn a_producer_that_is_taken_over_stops_and_leaves_its_successor_alone() {
-    let node = Node::start(1).await;
+    let node = Node::start().await;
     let old = node.producer(0);
     old.write(&["a"]).await;
     let new = node.producer(1);

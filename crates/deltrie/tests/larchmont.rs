@@ -1,5 +1,7 @@
 //! `deltrie bench` and `deltrie demo`, run as a user would. They check answers and never speed.
 
+mod ports;
+
 use std::io::{BufRead, BufReader};
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
@@ -87,10 +89,12 @@ async fn one_stray_parcel_voids_the_run() {
 #[test]
 fn two_load_machines_add_up_to_one_right_report() {
     let dir = tempfile::tempdir().unwrap();
-    let port = 20_000 + std::process::id() % 1_000 * 12;
+    let port = ports::free();
     let mut up = start(dir.path(), &format!("up --nodes 3 --workers 1 --port {port}"));
     let mut welcome = BufReader::new(up.stdout.as_mut().unwrap()).lines();
-    assert!(welcome.any(|line| line.unwrap().contains("ready")), "the cluster did not start");
+    if !welcome.any(|line| line.unwrap().contains("ready")) {
+        panic!("the cluster did not start: {}", String::from_utf8_lossy(&up.wait_with_output().unwrap().stderr));
+    }
     let shared = format!("{SMALL} --at 127.0.0.1:{port} --seconds 3 --load-machines 2");
     let machines =
         [0, 1].map(|machine| start(dir.path(), &format!("{shared} --load-machine {machine} --record {machine}")));
