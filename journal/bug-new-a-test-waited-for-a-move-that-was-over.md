@@ -7,7 +7,8 @@ The cluster served throughout, and its longest gap between acknowledgements was 
 acknowledgements that had arrived before the pause, so the node was resumed before it could be evicted, and nothing had to move.
 
 **Fix:** in every fault test, service now counts as back only once a batch that was sent after the fault is acknowledged as new.
-The test reads from the nodes' logs whether each fault met a move. If one came too late it brings about another, and it fails
+The test reads from the victim's log whether shards were moving in the last generation that it entered, and waits for
+its eviction. If one came too late it brings about another, and it fails
 unless each of its six faults has met one.
 
 **Test:** that test, in `tests/test_faults_resizing.py`.

@@ -1,6 +1,5 @@
 """Nodes join and are drained under the audit's load, and others fail meanwhile. Each test checks every promise."""
 
-import itertools
 import re
 import time
 
@@ -52,9 +51,8 @@ def test_a_cluster_can_double_and_then_lose_most_of_its_voters_to_drains(audited
         settle(run)
 
 
-def generation_of_a_move(run, victim):
+def generation_of_a_move(run, victim, witness):
     """Waits for a generation that has `victim` in it and moves shards, and returns it; or None once all moves are over."""
-    witness = run.others(victim)[0]
 
     def moving_or_settled():
         status = witness.status()
@@ -66,13 +64,18 @@ def generation_of_a_move(run, victim):
     return status["generation"] if status["shards_moving"] else None
 
 
-def moved_before_eviction(run, victim, generation):
-    """Whether the move of `generation` ended while `victim` was still a member. It takes a new generation to end one."""
-    logs = "".join(node.log() for node in run.others(victim))
-    causes = {int(number): cause for number, cause in re.findall(r"Generation (\d+): (.*) severity", logs)}
-    later = [causes[number] for number in sorted(causes) if number > generation]
-    assert later, f"service returned in generation {generation}, which waits for {victim.address}"
-    return "shards are moving" in itertools.takewhile(lambda cause: not cause.startswith(f"{victim.address} is "), later)
+def last_entered(node):
+    """The last generation that `node` has entered, and how many shards were moving in it."""
+    entered = re.findall(r"entering generation=(\d+) .* moving=(\d+)", node.log())
+    return tuple(map(int, entered[-1])) if entered else (0, 0)
+
+
+def was_stopped_in_a_move(run, victim, generation):
+    """`generation` had `victim` in it and moved shards. Only a later one that `victim` has entered can have ended that."""
+    last, moving = last_entered(victim)
+    newest = max(last, generation)
+    eventually(lambda: any(last_entered(node)[0] > newest for node in run.others(victim)), what="an eviction")
+    return last < generation or moving > 0
 
 
 def start_another_move(run, node):
@@ -83,18 +86,18 @@ def start_another_move(run, node):
     run.do("start", node)
 
 
-def fail_during_a_move(run, victim, stop, go, taker):
+def fail_during_a_move(run, victim, stop, go, taker, witness):
     """A move can end at any moment. A fault that came too late is checked like any other, but is followed by another."""
-    for delay_s in (run.random.uniform(0, 1), 0, 0, 0, 0):
-        if generation := generation_of_a_move(run, victim):
+    for delay_s in [run.random.uniform(0, 1)] + [0] * 8:
+        if generation := generation_of_a_move(run, victim, witness):
             time.sleep(delay_s)
             run.do(stop, victim)
             run.serve(0)
-            came_too_late = moved_before_eviction(run, victim, generation)
+            met_a_move = was_stopped_in_a_move(run, victim, generation)
             run.do(go, victim)
             if stop == "wipe":
                 run.repaired()
-            if not came_too_late:
+            if met_a_move:
                 return
         else:
             start_another_move(run, taker)
@@ -105,8 +108,11 @@ def test_nodes_that_give_and_take_shards_can_fail_during_the_move(audited):
     with audited(nodes=3, workers=2, flags=["--copies", 2]) as run:
         for stop, go in [("kill", "start"), ("pause", "resume"), ("wipe", "start")]:
             (new,) = add(run, 1)
-            for victim in (run.random.choice(run.others(new)), new):
-                fail_during_a_move(run, victim, stop, go, new)
+            giver = run.random.choice(run.others(new))
+            # It is never stopped, so the second fault need not wait until the first victim is back in the cluster.
+            witness = run.others(giver, new)[0]
+            for victim in (giver, new):
+                fail_during_a_move(run, victim, stop, go, new, witness)
             settle(run)
 
 

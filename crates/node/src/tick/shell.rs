@@ -208,7 +208,8 @@ impl Shell {
 
     fn enter(&mut self, tenure: &Tenure, plan: &Arc<Plan>, missed_ticks: bool) -> Result<()> {
         let era = &tenure.era;
-        tracing::info!(generation = %era.generation, start = %era.start, members = era.members.len(), "entering");
+        let (members, moving) = (era.members.len(), era.shards_moving());
+        tracing::info!(generation = %era.generation, start = %era.start, members, moving, "entering");
         self.parts.history.lock().enter(era);
         self.parts.replication.enter(era.checkpoints);
         let mut tasks = JoinSet::new();
