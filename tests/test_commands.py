@@ -80,6 +80,14 @@ def test_up_remembers_its_credentials_memory_and_workers(tmp_path, port):
         assert (len(node["workers"]), node["memory_limit_bytes"]) == (7, 600 << 20)
 
 
+def test_up_replaces_its_settings_and_never_writes_over_them(tmp_path, port):
+    with up("--dir", tmp_path, "--port", port, "--nodes", 1, "--copies", 1, "--workers", 1) as (process, _):
+        process.send_signal(signal.SIGINT)
+        assert process.wait() == 0
+    with open(tmp_path / "cluster.json") as before, up("--dir", tmp_path, "--workers", 2):
+        assert json.load(before)["workers"] == 1
+
+
 def test_status_prints_what_the_http_port_serves(cluster):
     status = json.loads(deltrie("status", "--at", cluster[1].address, "--json").stdout)
     assert status.keys() == cluster[1].status().keys()

@@ -10,7 +10,7 @@ import psycopg
 import pyarrow as pa
 import pyarrow.parquet
 import pytest
-from harness import Producer, deltrie, read
+from harness import Producer, deltrie, expect_status, read
 
 FORMATS = ["csv", "jsonl", "parquet"]
 PIECES = ["a", "B", " ", '"', '""', "'", "''", "\\", ",", "\n", "\r", "\t", ".", "\\.", "/", "é", "😀", "\ufeff", "null"]
@@ -269,3 +269,55 @@ def test_a_dump_can_neither_run_other_statements_nor_read_other_files(cluster, t
     (dump / "dump.json").write_text(json.dumps({"format": 1, "time": 1, "relations": [relation]}))
     assert complaint in refusal(cluster[0], "load", dump)
     assert cluster[0].sql("SELECT name FROM pg_definitions") == [("kept",)]
+
+
+def test_a_restore_brings_back_each_producers_last_number(start_cluster, tmp_path):
+    old, new = start_cluster("old", workers=2)[0], start_cluster("new", nodes=2, workers=1)[0]
+    old.sql("CREATE TABLE t (n BIGINT)")
+    last_numbers = {f"till-{n}": 1 + n % 3 for n in range(8)}
+    for name, last in last_numbers.items():
+        with Producer(old, "t", name) as producer:
+            for seq in range(1, last + 1):
+                producer.write(seq, {"n": [seq]})
+    run(old, "dump", tmp_path / "dump")
+    for _ in range(2):
+        run(new, "load", tmp_path / "dump")
+    for name, last in last_numbers.items():
+        with Producer(new, "t", name) as producer, expect_status("FAILED_PRECONDITION"):
+            producer.write(1, {"n": [1]})
+        with Producer(new, "t", name) as producer:
+            assert producer.last_saved()["seq"] == last
+            assert not producer.write(last + 1, {"n": [0]})["duplicate"]
+    assert stored(new, "t") == stored(old, "t") | {"[0]": len(last_numbers)}
+
+
+def test_a_restore_is_refused_while_a_producer_is_behind_the_dump(cluster, tmp_path):
+    node, name = cluster[0], "behind the dump"
+    node.sql("CREATE TABLE t (n BIGINT)")
+    with Producer(node, "t", name) as producer:
+        for seq in (1, 2):
+            producer.write(seq, {"n": [seq]})
+            run(node, "dump", tmp_path / str(seq))
+    node.sql(f'DROP PRODUCER "{name}"')
+    node.sql("DROP TABLE t")
+    run(node, "load", tmp_path / "1")
+    node.sql("DROP TABLE t")
+    node.sql(refusal(node, "load", tmp_path / "2").split("First run ")[1])
+    run(node, "load", tmp_path / "2")
+    with Producer(node, "t", name) as producer:
+        assert producer.last_saved()["seq"] == 2
+
+
+@pytest.mark.parametrize("columns", ["n BIGINT", "n BIGINT, at TIMESTAMPTZ DEFAULT now()"])
+def test_a_file_that_was_loaded_before_a_dump_is_not_doubled_after_its_restore(cluster, tmp_path, columns):
+    node, path = cluster[0], tmp_path / "monday.csv"
+    path.write_text("n\n1\n")
+    node.sql(f"CREATE TABLE t ({columns}); CREATE TABLE other ({columns})")
+    run(node, "load", path, "--table", "t")
+    for dump in ("first", "second"):
+        run(node, "dump", tmp_path / dump)
+        node.sql("DROP TABLE t, other")
+        run(node, "load", tmp_path / dump)
+        assert "came in with a restore" in refusal(node, "load", path, "--table", "t")
+    run(node, "load", path, "--table", "other")
+    assert node.sql("SELECT n FROM t") == node.sql("SELECT n FROM other") == [(1,)]

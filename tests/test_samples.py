@@ -1,5 +1,7 @@
 """What earlier builds wrote is read, or refused untouched, and their dumps load. See `samples`."""
 
+import json
+
 import pytest
 from harness import Producer, deltrie, eventually
 from samples import ARCHIVES, EARLY_ROWS, LATE_ROWS, SCHEMA, format_of, lone_node, unpack
@@ -34,6 +36,18 @@ def test_the_dump_of_every_format_loads(archive, cluster, expected, tmp_path):
     loaded = deltrie("load", dump, "--at", cluster[0].address)
     assert loaded.returncode == 0, loaded.stderr
     assert contents(cluster[0]) == expected
+
+
+def test_a_dump_of_the_first_format_takes_the_producers_numbers_by_hand_and_loads_twice(cluster, expected, tmp_path):
+    _, dump = unpack(ARCHIVES[0], tmp_path)
+    manifest = dump / "dump.json"
+    manifest.write_text(json.dumps(json.loads(manifest.read_text()) | {"producers": {"carried over": 41}}))
+    for _ in range(2):
+        loaded = deltrie("load", dump, "--at", cluster[0].address)
+        assert loaded.returncode == 0, loaded.stderr
+    assert contents(cluster[0]) == expected
+    with Producer(cluster[0], "latest", "carried over") as producer:
+        assert producer.last_saved()["seq"] == 41
 
 
 def test_a_folder_of_this_format_is_read_and_those_of_others_are_refused_untouched(cluster, expected, tmp_path):

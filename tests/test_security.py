@@ -148,6 +148,21 @@ def test_a_load_that_another_user_runs_again_doubles_nothing(secure, tmp_path):
     assert secure[0].sql("SELECT * FROM loaded_twice") == [(1,)]
 
 
+def test_only_an_administrator_restores_the_number_of_another_users_producer(secure):
+    def restore(user, known_name):
+        with secure[0].flight() as client:
+            return list(client.do_action(flight.Action("restore producers", json.dumps({known_name: 7}).encode()), user))
+
+    for user, known_name in [("reader", "kept\treader"), ("writer", "kept"), ("writer", "kept\treader")]:
+        with expect_status("PERMISSION_DENIED"):
+            restore(as_user(user), known_name)
+    restore(as_user("writer"), "own\twriter")
+    restore(as_user("deltrie", secure[0].password()), "given\twriter")
+    for name in ("own", "given"):
+        with Producer(secure[0], "t", name, as_user("writer")) as producer:
+            assert producer.last_saved()["seq"] == 7
+
+
 def test_sql_over_http_runs_as_its_user(secure):
     for login in (False, ("writer", "wrong"), ("nobody", "writer secret")):
         with pytest.raises(urllib.error.HTTPError, match="401"):

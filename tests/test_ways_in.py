@@ -79,8 +79,9 @@ def test_large_messages_that_are_only_announced_hold_up_no_write(start_alone, ri
     node.sql(f"CREATE TABLE t (a BIGINT); CREATE USER u PASSWORD 'u secret'; GRANT {rights} TO u")
     calls = b"".join(put_call("u", n) + frame(DATA, 0, n, struct.pack(">BI", 0, 64 << 20)) for n in streams)
     with http2(node, calls) as announcer:
-        answered = answers(announcer)
-        assert {next(answered) for _ in streams} == set(streams)
+        answered, unanswered = answers(announcer), set(streams)
+        while unanswered:
+            unanswered.discard(next(answered))
         if rights == "WRITE":
             node.sql("DROP USER u")
         with Producer(node, "t", options=as_user("deltrie", node.password(), timeout=120)) as producer:

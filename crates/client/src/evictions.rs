@@ -94,7 +94,7 @@ impl Client {
     async fn ask_for_evictions(mut self) {
         let asked = Instant::now();
         let answer = timeout(ASK_TIMEOUT, self.act("evicted", String::new())).await;
-        let answer = answer.ok().and_then(|answer| serde_json::from_value(answer.ok()?).ok());
+        let answer = answer.ok().and_then(|answer| serde_json::from_value(answer.ok()?.pop()?).ok());
         let mut state = self.cluster.evictions.0.lock().expect("no holder panics");
         state.next_question = Some(asked + ASK_PERIOD);
         if let Some(answer) = answer {

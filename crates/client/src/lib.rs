@@ -15,6 +15,7 @@ pub use producer::{Acknowledgements, Producer};
 pub use session::Session;
 pub use subscriber::{Changes, subscribe};
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -145,25 +146,37 @@ impl Client {
 
     /// The number of a producer's last saved batch, or 0.
     pub async fn last_saved(&mut self, producer: &str) -> Result<u64> {
+        let answers = self.act_anywhere("producer", json!({"producer": producer})).await?;
+        answers.first().and_then(|answer| answer["seq"].as_u64()).context("cannot read a producer's number")
+    }
+
+    /// For a dump: the last number of every user's producers, at a time that is still held.
+    pub async fn dump_producers(&mut self, time: u64) -> Result<BTreeMap<String, u64>> {
+        let answers = self.act_anywhere("dump producers", json!({"as_of": time})).await?;
+        answers.into_iter().map(|answer| Ok(serde_json::from_value::<(String, u64)>(answer)?)).collect()
+    }
+
+    /// Gives some of a dump's producers their numbers, unless they have others. Says which they have now.
+    pub async fn restore_producers(&mut self, numbers: &BTreeMap<&str, u64>) -> Result<BTreeMap<String, u64>> {
+        let mut answers = self.act_anywhere("restore producers", json!(numbers)).await?;
+        Ok(serde_json::from_value(answers.pop().unwrap_or_default())?)
+    }
+
+    /// Tries each node in turn, so the action must be one that can be taken twice.
+    async fn act_anywhere(&mut self, action: &str, body: Value) -> Result<Vec<Value>> {
         let started = Instant::now();
         loop {
-            match unless(self.until_evicted(Instant::now()), self.ask_last_saved(producer)).await {
+            match unless(self.until_evicted(Instant::now()), self.act(action, body.to_string())).await {
                 Err(Failure::Refused(_) | Failure::Broken(_)) if started.elapsed() < PATIENCE => self.move_on().await,
                 outcome => return Ok(outcome?),
             }
         }
     }
 
-    async fn ask_last_saved(&mut self, producer: &str) -> Result<u64, Failure> {
-        let answer = self.act("producer", json!({"producer": producer}).to_string()).await?;
-        Ok(answer["seq"].as_u64().context("cannot read a producer's number")?)
-    }
-
-    async fn act(&mut self, action: &str, body: String) -> Result<Value, Failure> {
+    async fn act(&mut self, action: &str, body: String) -> Result<Vec<Value>, Failure> {
         let request = self.request(Action::new(action, body));
-        let mut answers = timeout(SILENCE, self.flight().await?.do_action(request)).await??.into_inner();
-        let answer = answers.message().await?.and_then(|answer| serde_json::from_slice::<Value>(&answer.body).ok());
-        Ok(answer.unwrap_or_default())
+        let answers = timeout(SILENCE, self.flight().await?.do_action(request)).await??.into_inner();
+        Ok(answers.map_ok(|answer| serde_json::from_slice(&answer.body).unwrap_or_default()).try_collect().await?)
     }
 
     /// The columns and the rows of `sql`, at the time `as_of` or else the latest.

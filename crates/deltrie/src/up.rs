@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, bail, ensure};
 use serde::{Deserialize, Serialize};
 
+use crate::files::Draft;
 use crate::local_cluster::{Layout, LocalCluster, USUAL_PORT};
 use crate::output::{remark, say};
 use crate::process;
@@ -40,7 +41,7 @@ pub struct Arguments {
 }
 
 /// The shape and the settings of a folder's cluster. They are kept there, so that the same cluster comes back.
-#[derive(Serialize, Deserialize)]
+#[derive(PartialEq, Serialize, Deserialize)]
 struct Roster {
     nodes: u16,
     machines: u16,
@@ -91,9 +92,15 @@ impl Roster {
         }
     }
 
+    /// A power cut leaves the old file whole, and a start with the same settings needs no room on the disk.
     fn save(&self, dir: &Path) -> anyhow::Result<()> {
+        if Self::read(dir)?.as_ref() == Some(self) {
+            return Ok(());
+        }
         let path = dir.join(Self::FILE);
-        std::fs::write(&path, serde_json::to_vec(self)?).with_context(|| format!("cannot write {}", path.display()))
+        let draft = Draft::new(&path)?;
+        serde_json::to_writer(draft.file(), self).with_context(|| format!("cannot write {}", path.display()))?;
+        draft.publish()
     }
 }
 

@@ -18,7 +18,7 @@ use pgwire::api::auth::Password;
 use pgwire::api::auth::sasl::scram::{SCRAM_ITERATIONS, gen_salted_password};
 use sql::{Catalog, Error, Result, Rights, SqlState};
 use subtle::ConstantTimeEq;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::Credentials;
 use crate::listener::Guest;
@@ -41,12 +41,17 @@ pub struct Access {
     node: Node,
     /// `None` if the node runs without credentials.
     administrator: Option<Verifier>,
-    /// For each user, a quick hash of the last password that was right, so that each request need not pay for a slow one.
-    proven: Mutex<HashMap<String, Vec<u8>>>,
+    queue: Queue,
     hashing: Semaphore,
-    waiting_strangers: Semaphore,
     refusals: AtomicU64,
     refusal_logged: Mutex<Option<Instant>>,
+}
+
+/// The strangers who wait for the slow hash, and the passwords that need not.
+struct Queue {
+    /// For each user, a quick hash of the last password that was right, so that each request need not pay for a slow one.
+    proven: Mutex<HashMap<String, Vec<u8>>>,
+    places: Semaphore,
 }
 
 /// A user whose password has been checked.
@@ -77,9 +82,8 @@ impl Access {
         Self {
             node,
             administrator: credentials.map(|credentials| credentials.administrator.clone()),
-            proven: Mutex::default(),
+            queue: Queue::new(MOST_WAITING_STRANGERS),
             hashing: Semaphore::new(1),
-            waiting_strangers: Semaphore::new(MOST_WAITING_STRANGERS),
             refusals: AtomicU64::new(0),
             refusal_logged: Mutex::default(),
         }
@@ -131,14 +135,11 @@ impl Access {
         let (name, password) = header.and_then(parse_authorization).ok_or_else(|| {
             Error::new(NOT_AUTHENTICATED, "this node needs a user and a password, in a Basic authorization header")
         })?;
-        let is_proven = |verifier: &Verifier| {
-            let quick = verifier.quick_hash(&password);
-            self.proven.lock().get(&name).is_some_and(|proven| proven.ct_eq(&quick).into())
+        let is_proven = |verifier: &Verifier| self.queue.is_proven(&name, &password, verifier);
+        let _waiting = match guest.is_stranger() {
+            true => self.queue.join(&name, &password, &self.verifier_in(&self.node.known_catalog(), &name))?,
+            false => None,
         };
-        let must_queue = guest.is_stranger() && !is_proven(&self.verifier_in(&self.node.known_catalog(), &name));
-        let _waiting = must_queue.then(|| self.waiting_strangers.try_acquire()).transpose().map_err(|_| {
-            Error::new(node::UNAVAILABLE, "too many clients are signing in at once").with_hint("Try again.")
-        })?;
         let verifier = self.verifier(&name, purpose).await?;
         let caller = Caller::new(&name, &verifier);
         if is_proven(&verifier) {
@@ -152,7 +153,7 @@ impl Access {
         if !tokio::task::block_in_place(|| verifier.matches(&password)) {
             return Err(self.refuse(guest, &name));
         }
-        self.proven.lock().insert(name, verifier.quick_hash(&password));
+        self.queue.prove(name, &password, &verifier);
         drop(turn);
         Ok(caller)
     }
@@ -176,6 +177,30 @@ impl Access {
 
     pub fn require(&self, caller: &Caller, needed: Rights) -> Result<()> {
         if caller.is_administrator() { Ok(()) } else { caller.require(&self.node.known_catalog(), needed) }
+    }
+}
+
+impl Queue {
+    fn new(places: usize) -> Self {
+        Self { proven: Mutex::default(), places: Semaphore::new(places) }
+    }
+
+    /// A stranger's place, unless its password needs none.
+    fn join(&self, name: &str, password: &str, verifier: &Verifier) -> Result<Option<SemaphorePermit<'_>>> {
+        if self.is_proven(name, password, verifier) {
+            return Ok(None);
+        }
+        let full = |_| Error::new(node::UNAVAILABLE, "too many clients are signing in at once").with_hint("Try again.");
+        self.places.try_acquire().map(Some).map_err(full)
+    }
+
+    fn is_proven(&self, name: &str, password: &str, verifier: &Verifier) -> bool {
+        let quick = verifier.quick_hash(password);
+        self.proven.lock().get(name).is_some_and(|proven| proven.ct_eq(&quick).into())
+    }
+
+    fn prove(&self, name: String, password: &str, verifier: &Verifier) {
+        self.proven.lock().insert(name, verifier.quick_hash(password));
     }
 }
 
@@ -223,6 +248,12 @@ impl Caller {
     /// it. The separator sorts before all that a name may hold, so producers keep the order of their names.
     pub fn producer(&self, name: &str) -> Result<String> {
         Self::producer_of(&self.name, name)
+    }
+
+    /// Whether the producer that the cluster knows as `known_name` is this user's.
+    pub fn has_producer(&self, known_name: &str) -> bool {
+        let name = known_name.split_once('\t').map_or(known_name, |(name, _)| name);
+        self.producer(name).is_ok_and(|own| own == known_name)
     }
 
     /// The same for any `user`, even one that has been dropped.
@@ -298,5 +329,14 @@ mod tests {
         let verifier = Verifier::new(letters);
         assert!(verifier.matches(ligature));
         assert_ne!(verifier.quick_hash(ligature), verifier.quick_hash(letters));
+    }
+
+    #[test]
+    fn a_password_that_has_been_right_passes_a_full_queue() {
+        let (queue, verifier) = (Queue::new(1), Verifier::new("right"));
+        queue.prove("user".into(), "right", &verifier);
+        let _guesser = queue.join("user", "wrong", &verifier).unwrap();
+        assert!(queue.join("user", "wrong too", &verifier).is_err());
+        assert!(queue.join("user", "right", &verifier).is_ok());
     }
 }

@@ -6,6 +6,7 @@ mod flight_sql;
 mod get;
 mod inbox;
 mod ipc;
+mod numbers;
 mod pings;
 mod put;
 
@@ -121,6 +122,9 @@ impl Service {
         struct Producer {
             producer: String,
         }
+        if action.r#type == "restore producers" {
+            return numbers::restore(&self.gateway, caller, &action.body).await;
+        }
         if action.r#type != "producer" {
             return Err(invalid(format!(
                 "there is no action \"{}\"; there are \"producer\" and \"evicted\"",
@@ -191,6 +195,11 @@ impl FlightService for Service {
         if request.get_ref().r#type == "evicted" {
             let body = json!({ "evicted": self.gateway.node.evicted() });
             return answers(stream::iter([Ok(arrow_flight::Result::new(body.to_string()))]));
+        }
+        if request.get_ref().r#type == "dump producers" {
+            self.caller(request.extensions(), Rights::Read)?;
+            let numbers = numbers::dump(&self.gateway, &request.get_ref().body).await.map_err(status)?;
+            return answers(stream::iter(numbers.map(|number| Ok(arrow_flight::Result::new(number.to_string())))));
         }
         let caller = self.caller(request.extensions(), Rights::Write)?;
         let body = self.act(&caller, request.into_inner()).await.map_err(status)?;

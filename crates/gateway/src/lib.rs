@@ -54,6 +54,9 @@ pub struct Limits {
     pub query_time: Duration,
 }
 
+/// How many producers' numbers one call may restore.
+pub const MAX_PRODUCERS_A_CALL: usize = 256;
+
 impl Limits {
     /// The most connections that each port can take, if all three may have `sockets` between them.
     pub fn connections_within(sockets: usize) -> usize {

@@ -21,6 +21,7 @@ mod tick;
 mod workers;
 mod write;
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -188,6 +189,12 @@ impl Node {
     /// The number and time of a producer's last saved batch.
     pub async fn last_saved(&self, name: &str) -> Result<Option<(u64, Time)>> {
         Ok(self.0.serving.saved_batches(name).await?.last().map(|saved| (saved.seq, saved.time)))
+    }
+
+    /// The number of each producer's last batch at a time that is still held.
+    pub async fn last_numbers(&self, time: Time) -> Result<BTreeMap<String, u64>> {
+        let _held = self.read(Some(time)).await?;
+        self.0.serving.last_numbers(time).await
     }
 
     /// Follows a scan. Times with no changes are given too, several a second.

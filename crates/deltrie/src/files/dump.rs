@@ -19,7 +19,7 @@ use indicatif::ProgressBar;
 
 use super::digest::checksum;
 use super::write::{Draft, Writer};
-use super::{Definition, Format, Manifest, counted, definitions, progress_bar, signed_rows};
+use super::{Definition, Format, Manifest, counted, definitions, progress_bar, send, signed_rows};
 use crate::output::{remark, say};
 use crate::remote::Remote;
 
@@ -118,8 +118,12 @@ async fn dump_all(cluster: &Cluster, dir: &Path, format: Format, bar: &ProgressB
         anyhow::Ok(relation)
     };
     let dumps = stream::iter(before.iter().cloned().enumerate()).map(dump).buffered(MAX_TABLES_AT_ONCE);
-    let relations: Vec<_> = tokio::select! {
-        relations = dumps.try_collect() => relations?,
+    let reading = async {
+        let producers = client.dump_producers(time).await.context("cannot list the producers")?;
+        anyhow::Ok((producers, dumps.try_collect::<Vec<_>>().await?))
+    };
+    let (mut producers, mut relations) = tokio::select! {
+        read = reading => read?,
         never = keep_holding(holder, before.iter().find(|it| it.is_table)) => match never {},
     };
     // Views and indexes have no rows in a dump, so they are those of its beginning, whatever has become of them.
@@ -127,12 +131,21 @@ async fn dump_all(cluster: &Cluster, dir: &Path, format: Format, bar: &ProgressB
     let tables_are_the_same = before.iter().filter(|it| it.is_table).eq(after.iter().filter(|it| it.is_table));
     ensure!(tables_are_the_same, "a table was created or dropped during the dump; start again");
 
+    // The names of loads are tied to this cluster's tables.
+    let loads = Vec::from_iter(producers.keys().filter_map(|name| send::load_of(name)));
+    for relation in &mut relations {
+        let prefix = relation.load_name("");
+        relation.loaded = loads.iter().filter_map(|load| load.strip_prefix(&prefix)).map(str::to_owned).collect();
+    }
+    producers.retain(|name, _| !name.starts_with(gateway::SHARED_PRODUCER_PREFIX));
+
     let mut checksums = BTreeMap::new();
     for file in relations.iter().flat_map(|relation| &relation.files) {
         checksums.insert(file.clone(), checksum(&dir.join(file))?);
     }
     let draft = Draft::new(&dir.join(Manifest::FILE))?;
-    serde_json::to_writer_pretty(draft.file(), &Manifest { format: Manifest::FORMAT, time, relations, checksums })?;
+    let manifest = Manifest { format: Manifest::FORMAT, time, relations, checksums, producers: Some(producers) };
+    serde_json::to_writer_pretty(draft.file(), &manifest)?;
     draft.publish().map(|()| time)
 }
 

@@ -65,7 +65,7 @@ async fn load(cluster: &Cluster, definition: &Definition, path: &Path, format: F
     let mut parts = read::parts(path, format, &table)?;
     let Some(first) = parts.next().transpose()? else { return Ok(Tally::default()) };
     let first_row = first.rows.slice(0, first.rows.num_rows().min(1));
-    let name = format!("load {} {:032x}", definition.oid, identity(path, label, &first_row)?);
+    let name = definition.load_name(&format!("{:032x}", identity(path, label, &first_row)?));
     // Finishing such a load would report success for rows that are gone. But the file itself may have removed them.
     if !retracts(&first.rows) && has_begun(cluster, &name).await? && is_empty(cluster, &table.name).await? {
         bail!("it was loaded before, but \"{}\" is empty now. To load all of it again, give it a --label", table.name);

@@ -22,6 +22,7 @@ use client::{Client, Cluster};
 use indicatif::{HumanCount, ProgressBar, ProgressStyle};
 use serde::{Deserialize, Serialize};
 use sql::{Catalog, Relation, Statement};
+pub use write::Draft;
 
 use crate::output::say;
 
@@ -64,6 +65,8 @@ struct Manifest {
     /// For each file of rows. Older dumps have none.
     #[serde(default)]
     checksums: BTreeMap<String, String>,
+    /// Each producer's last number at `time`, but for those of loads. Older dumps don't say.
+    producers: Option<BTreeMap<String, u64>>,
 }
 
 impl Manifest {
@@ -83,9 +86,17 @@ struct Definition {
     /// In a dump, the files that hold a table's rows.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     files: Vec<String>,
+    /// In a dump, the identities of the files that had been loaded into a table, wholly or in part.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    loaded: Vec<String>,
 }
 
 impl Definition {
+    /// The name under which the rows of the file with this `identity` are sent to the table.
+    fn load_name(&self, identity: &str) -> String {
+        format!("load {} {identity}", self.oid)
+    }
+
     /// The table as the cluster knows it, so that values are converted here just as `COPY` would convert them there.
     fn table(&self) -> Result<Arc<Relation>> {
         let Some(Statement::Alter(create)) = sql::parse(&self.sql)?.pop() else { bail!("it creates nothing") };
@@ -98,7 +109,7 @@ async fn definitions(client: &mut Client) -> Result<Vec<Definition>> {
     let query = "SELECT oid, name, kind, definition FROM pg_catalog.pg_definitions ORDER BY oid";
     let definition = |row: Vec<String>| {
         let [oid, name, kind, sql] = row.try_into().ok()?;
-        Some(Definition { oid, name, is_table: kind == "r", sql, files: Vec::new() })
+        Some(Definition { oid, name, is_table: kind == "r", sql, files: Vec::new(), loaded: Vec::new() })
     };
     let rows = client.execute_anywhere(query).await.context("cannot list the tables")?;
     rows.into_iter().map(definition).collect::<Option<_>>().context("the cluster's catalog has other columns")

@@ -3,18 +3,19 @@
 //! What the cluster remembers of earlier runs only keeps rows from being doubled. It is never taken as proof that they
 //! are still there.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
-use client::{Cluster, Failure};
+use client::{Client, Cluster, Failure};
 use sql::{Alter, Catalog, Statement};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::digest::{Digest, checksum};
 use super::read::{self, Parts};
-use super::send::{has_begun, send};
+use super::send::{first_producer, has_begun, send};
 use super::{Definition, Format, Manifest, definitions, is_empty, report_loaded, signed_rows};
-use crate::output::say;
+use crate::output::{remark, say};
 
 /// Reading a table back starts over if a node fails. After this many tries, running the command again does the same.
 const MAX_READS: usize = 5;
@@ -28,7 +29,7 @@ struct Restore<'a> {
 
 /// Views and indexes come last, since building one is quicker than keeping it up to date through the load.
 pub async fn run(cluster: &Cluster, dir: &Path, label: &str) -> Result<()> {
-    let Manifest { mut relations, time, checksums, .. } = manifest(dir)?;
+    let Manifest { mut relations, time, checksums, producers, .. } = manifest(dir)?;
     // Whoever made the dump may have fewer rights than whoever restores it.
     for relation in &mut relations {
         // Older dumps may have an index whose statement leaves its name to chance.
@@ -67,6 +68,11 @@ pub async fn run(cluster: &Cluster, dir: &Path, label: &str) -> Result<()> {
             restore.load_name(existing).await?;
         }
     }
+    // Before any row, so that a producer which starts too early doubles none.
+    match &producers {
+        Some(numbers) => restore_producers(&mut client, numbers).await.context("cannot restore the producers")?,
+        None => remark!("This dump has no producers' numbers, so producers must not send again what it holds"),
+    }
     relations.sort_by_key(|relation| !relation.is_table);
     for relation in &relations {
         if !present.iter().any(|other| other.name == relation.name) {
@@ -77,6 +83,8 @@ pub async fn run(cluster: &Cluster, dir: &Path, label: &str) -> Result<()> {
         if relation.is_table {
             let created = definitions(&mut client).await?.into_iter().find(|it| it.name == relation.name);
             let created = created.with_context(|| format!("{} has just been dropped", relation.name))?;
+            let loads = relation.loaded.iter().map(|identity| (first_producer(&created.load_name(identity)), 1));
+            set_numbers(&mut client, &loads.collect()).await.context("cannot restore which files were loaded")?;
             restore
                 .fill(&created, &relation.files)
                 .await
@@ -139,6 +147,36 @@ impl Restore<'_> {
         }
         unreachable!("the last attempt returns")
     }
+}
+
+async fn restore_producers(client: &mut Client, numbers: &BTreeMap<String, u64>) -> Result<()> {
+    let present = set_numbers(client, numbers).await?;
+    for (name, &dumped) in numbers {
+        let last = present.get(name).copied().unwrap_or(0);
+        let name = match name.split_once('\t') {
+            Some((name, user)) => format!("{} FOR USER {}", sql::quote_identifier(name), sql::quote_identifier(user)),
+            None => sql::quote_identifier(name).to_string(),
+        };
+        ensure!(
+            last >= dumped,
+            "one is at number {last} here, and would double the dump's batches up to {dumped}, so no rows were \
+             restored. First run DROP PRODUCER {name}"
+        );
+        if last > dumped {
+            remark!("Producer {name} stays at number {last}, though the dump has its batches only up to {dumped}");
+        }
+    }
+    Ok(())
+}
+
+/// Gives the numbers that the producers have afterwards. One that the cluster knows keeps its own.
+async fn set_numbers(client: &mut Client, numbers: &BTreeMap<String, u64>) -> Result<BTreeMap<String, u64>> {
+    let all = Vec::from_iter(numbers.iter().map(|(name, seq)| (name.as_str(), *seq)));
+    let mut present = BTreeMap::new();
+    for some in all.chunks(gateway::MAX_PRODUCERS_A_CALL) {
+        present.extend(client.restore_producers(&some.iter().copied().collect()).await?);
+    }
+    Ok(present)
 }
 
 fn check_statement(relation: &Definition) -> Result<()> {

@@ -26,8 +26,8 @@ const MAX_PRODUCER_BATCHES: u64 = 1_000;
 /// Well under what a node accepts, so that even a small one has room for it.
 const MAX_BATCH_BYTES: usize = 16 << 20;
 
-const CHANGED: &str = "a file with this name and this first row was loaded before, but went on differently. \
-     To load all of this one as well, give it a --label";
+const CHANGED: &str = "a file with this name and this first row was loaded before, but went on differently, \
+     or came in with a restore and can't be compared. To load all of this one as well, give it a --label";
 
 /// What has been sent.
 #[derive(Clone, Copy, Default)]
@@ -42,7 +42,17 @@ pub struct Tally {
 
 /// Whether any rows have been saved under the name `load`.
 pub async fn has_begun(cluster: &Cluster, load: &str) -> Result<bool> {
-    Ok(cluster.client(0).last_saved(&producer_name(load, 0)).await? > 0)
+    Ok(cluster.client(0).last_saved(&first_producer(load)).await? > 0)
+}
+
+/// If this producer has saved other batches than a load's, none of the load is applied.
+pub fn first_producer(load: &str) -> String {
+    producer_name(load, 0)
+}
+
+/// The load whose first producer this is, if any.
+pub fn load_of(producer: &str) -> Option<&str> {
+    producer.strip_prefix(gateway::SHARED_PRODUCER_PREFIX)?.strip_suffix(" 0")
 }
 
 /// It is the same producer for every user, so whoever runs a load again doubles nothing.

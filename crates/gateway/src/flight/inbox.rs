@@ -254,4 +254,17 @@ mod tests {
         drop(silent);
         assert!(inbox(&large, LARGE, &room).next().await.is_ok());
     }
+
+    /// A known bug: each message that a writer only announces keeps its turn for as long as it may be silent.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "held up")]
+    async fn many_silent_messages_hold_up_a_whole_one_no_longer_than_one_does() {
+        let (room, (_, large)) = (room(), framed(LARGE));
+        for _ in 0..10 {
+            let mut silent = inbox(&large[..PREFIX_BYTES], PREFIX_BYTES, &room);
+            tokio::spawn(async move { silent.next().await.is_ok() });
+        }
+        tokio::time::sleep(SILENCE / 2).await;
+        tokio::time::timeout(2 * SILENCE, inbox(&large, LARGE, &room).next()).await.expect("held up").unwrap();
+    }
 }

@@ -261,6 +261,15 @@ impl Serving {
             .collect())
     }
 
+    /// The number of each producer's last batch as of `time`, which is committed.
+    pub(crate) async fn last_numbers(self: &Arc<Self>, time: Time) -> Result<BTreeMap<String, u64>> {
+        let (span, want) = (Span::contents(time), Want::LastNumbers);
+        let question = Question { arrangement: saved::TABLE, name: "producers".into(), span, want };
+        let answers = self.clone().ask_owners(question, PlaceSet::all()).try_collect::<Vec<_>>().await?;
+        let numbers = |rows| if let Rows::LastNumbers(numbers) = rows { numbers } else { Vec::new() };
+        Ok(answers.into_iter().flat_map(numbers).collect())
+    }
+
     /// The last tick at or before `time`, which is committed.
     pub(super) async fn tick_at(self: &Arc<Self>, time: Time) -> Result<Time> {
         let (span, want) = (Span::contents(time), Want::Tick);

@@ -37,6 +37,7 @@ const MAX_UNCHARGED_BYTES: usize = 2 * STEP_BYTES;
 const SLOW_STEP_TIME: Duration = Duration::from_millis(15);
 /// A scan that is longer than this takes too long to decode on a thread that serves the network.
 const SHORT_SCAN_BYTES: usize = 1 << 10;
+const MAX_PRODUCERS_A_MESSAGE: usize = 1_000;
 
 pub fn serve(serving: &Arc<Serving>) {
     let (fetching, polling) = (serving.clone(), serving.clone());
@@ -114,6 +115,18 @@ impl Serving {
                     for (reader, _) in &readers {
                         let read = || saved::read(reader, &producer, span.through).map_err(from_trace);
                         yield Some(Rows::Saved(unless_unreadable(read)?));
+                    }
+                }
+                Want::LastNumbers => {
+                    for (reader, places) in readers {
+                        let read = move || {
+                            let records = saved::summarize(&reader, span.through).map_err(from_trace)?.into_iter();
+                            let owned = records.filter(|(producer, _)| places.contains(saved::place(producer)));
+                            Ok(Vec::from_iter(owned.map(|(producer, record)| (producer, record.last_seq))))
+                        };
+                        for some in read_chunks(read).await?.chunks(MAX_PRODUCERS_A_MESSAGE) {
+                            yield Some(Rows::LastNumbers(some.to_vec()));
+                        }
                     }
                 }
                 Want::Tick => {

@@ -95,6 +95,8 @@ pub enum Want {
     Saved(String),
     /// The time of the last tick.
     Tick,
+    /// The last number of every producer.
+    LastNumbers,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -103,6 +105,7 @@ pub enum Rows {
     HotKeys(HotKeys),
     Saved(Vec<Saved>),
     Tick(Time),
+    LastNumbers(Vec<(String, u64)>),
 }
 
 /// The changes for many subscribers at once, so that an owner reads them once. It is answered with `None` while the

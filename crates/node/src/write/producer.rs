@@ -22,6 +22,8 @@ use crate::core::in_place;
 use crate::errors::{OUT_OF_SEQUENCE, outcome_unknown, unavailable};
 
 const LONGEST_NAME_BYTES: usize = 1024;
+/// Of a batch that was restored from a dump.
+const UNKNOWN_HASH: u64 = 0;
 
 /// The answer to a batch that has been queued.
 pub type Receipt = BoxFuture<'static, Result<Ack>>;
@@ -114,6 +116,15 @@ impl Producer {
         Ok(time.map_ok(move |time| Ack { seq, time, duplicate: false }).boxed())
     }
 
+    /// Has a producer that has saved nothing go on after number `seq`, and gives its last number. What that batch held
+    /// is not known, so it is refused if it is sent again.
+    pub async fn restore(self, seq: u64) -> Result<u64> {
+        if !self.recent.is_empty() {
+            return Ok(self.next - 1);
+        }
+        self.change_record(Some((seq, UNKNOWN_HASH)), Vec::new()).await.map(|()| seq)
+    }
+
     /// Erases the record of this producer, whose next stream then starts at number 1.
     pub async fn erase(self) -> Result<()> {
         self.forget_oldest(self.recent.len()).await
@@ -125,7 +136,11 @@ impl Producer {
         for (seq, sent) in (self.oldest()..).zip(&self.recent).take(batches) {
             forgets.push(Saved { seq, time: sent.time.clone().await?, hash: sent.hash });
         }
-        let author = Author::Producer { claim: self.claim.clone(), batch: None, forgets };
+        self.change_record(None, forgets).await
+    }
+
+    async fn change_record(&self, batch: Option<(u64, u64)>, forgets: Vec<Saved>) -> Result<()> {
+        let author = Author::Producer { claim: self.claim.clone(), batch, forgets };
         match self.ingest.submit(&[], author, self.permission.clone()).await?.await {
             Ok(Err(error)) if error.sqlstate == crate::UNAVAILABLE => Err(outcome_unknown(error)),
             Ok(outcome) => outcome.map(drop),
@@ -158,6 +173,7 @@ impl Producer {
             Some(first) if Some(first.hash) == hash => {
                 return Ok(first.time.clone().map_ok(move |time| Ack { seq, time, duplicate: true }).boxed());
             }
+            Some(first) if first.hash == UNKNOWN_HASH => format!("number {seq} came in with a restore"),
             Some(first) => {
                 let time = first.time.clone().await?;
                 format!("number {seq} was saved at time {time} with other content, or to another table")

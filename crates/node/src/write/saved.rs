@@ -76,6 +76,7 @@ pub fn read(table: &Reader, producer: &str, time: Time) -> trace::Result<Vec<Sav
 #[derive(Default)]
 pub struct Summary {
     pub batches: usize,
+    pub last_seq: u64,
     pub last_time: Time,
 }
 
@@ -85,9 +86,11 @@ pub fn summarize(table: &Reader, time: Time) -> trace::Result<BTreeMap<String, S
     for updates in table.read(Read::contents(time)) {
         let updates = updates?;
         let producers = updates.columns[0].as_string::<i32>().iter().flatten();
-        for (producer, &saved_at) in producers.zip(updates.columns[2].as_primitive::<UInt64Type>().values()) {
+        let [seqs, times] = [1, 2].map(|column| updates.columns[column].as_primitive::<UInt64Type>().values());
+        for (producer, (&seq, &saved_at)) in producers.zip(seqs.iter().zip(times)) {
             let record = records.entry(producer.to_owned()).or_default();
             record.batches += 1;
+            record.last_seq = record.last_seq.max(seq);
             record.last_time = record.last_time.max(Time(saved_at));
         }
     }

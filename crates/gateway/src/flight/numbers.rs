@@ -1,0 +1,45 @@
+//! The producers' last numbers, which go with a dump. Without them a producer would send all its batches again.
+//!
+//! Producers are named here as the cluster knows them, which includes their users.
+
+use std::collections::BTreeMap;
+
+use futures::future::try_join_all;
+use node::Time;
+use serde::Deserialize;
+use serde_json::{Value, json};
+use sql::{Result, Rights};
+
+use super::{from_json, invalid};
+use crate::access::Caller;
+use crate::{Gateway, MAX_PRODUCERS_A_CALL};
+
+/// One answer for each producer.
+pub async fn dump(gateway: &Gateway, body: &[u8]) -> Result<impl Iterator<Item = Value> + use<>> {
+    #[derive(Deserialize)]
+    struct Body {
+        as_of: u64,
+    }
+    let Body { as_of } = from_json("the action's body", body)?;
+    Ok(gateway.node.last_numbers(Time(as_of)).await?.into_iter().map(|number| json!(number)))
+}
+
+/// Gives each producer's last number afterwards. One that has saved a batch already is left as it is.
+pub async fn restore(gateway: &Gateway, caller: &Caller, body: &[u8]) -> Result<Value> {
+    let numbers: BTreeMap<String, u64> = from_json("the action's body", body)?;
+    if numbers.len() > MAX_PRODUCERS_A_CALL || numbers.values().any(|seq| !(1..=i64::MAX as u64).contains(seq)) {
+        return Err(invalid(format!("a call restores up to {MAX_PRODUCERS_A_CALL} numbers, each from 1 to 2^63 - 1")));
+    }
+    if !numbers.keys().all(|name| caller.has_producer(name)) {
+        gateway.access.require(caller, Rights::Administer)?;
+    }
+    let restore = async |(name, seq): (String, u64)| {
+        // A claim would end the stream of a producer that is at work.
+        let last = match gateway.node.last_saved(&name).await? {
+            Some((last, _)) => last,
+            None => gateway.node.producer(&name, caller.permission()).await?.restore(seq).await?,
+        };
+        Result::<_>::Ok((name, last))
+    };
+    Ok(json!(BTreeMap::from_iter(try_join_all(numbers.into_iter().map(restore)).await?)))
+}
