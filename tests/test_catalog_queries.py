@@ -1,5 +1,6 @@
 """Queries about the catalog take values for values, and show relations and types by name, as PostgreSQL does."""
 
+import psycopg
 import pytest
 
 # A cast to regtype sends a query to the planner for tools.
@@ -17,6 +18,18 @@ def test_a_parameter_never_becomes_sql(db, text):
         (f"SELECT (SELECT %s::text), {FOR_TOOLS} {tables} table_name = 't'", text, text),
     ]:
         assert db.execute(query, [value]).fetchall() == [(expected, True)], query
+
+
+def test_an_array_of_a_subquery_that_has_rows_is_not_taken_for_empty(db):
+    db.execute("CREATE TABLE t (a INT)")
+    with pytest.raises(psycopg.errors.FeatureNotSupported):
+        db.execute("SELECT ARRAY(SELECT tablename FROM pg_tables)")
+
+
+@pytest.mark.xfail(strict=False, reason="the planner for tools takes the greatest of the rows")
+def test_a_subquery_that_stands_for_one_value_may_not_have_two_rows(db):
+    with pytest.raises(psycopg.Error):
+        db.execute(f"SELECT (SELECT relname FROM pg_class), {FOR_TOOLS}")
 
 
 def test_a_relation_or_a_type_is_shown_by_name_and_compared_by_number(db):

@@ -70,6 +70,8 @@ def test_psql_lists_and_describes(node, command, lines):
         (r"\d+", "materialized view"),
         (r"\l", "UTF8"),
         (r"\du", "Superuser"),
+        (r"\dp", "parcels"),
+        (r"\dD", "(0 rows)"),
         (r"\df", "(0 rows)"),
         (r"\dx", "(0 rows)"),
         ("SELECT data_type FROM information_schema.columns WHERE table_name = 'parcels'", "timestamp with time zone"),

@@ -326,7 +326,12 @@ fn call(name: &str, arguments: &ast::FunctionArguments) -> Option<Result<Expr>> 
         (_, ast::FunctionArguments::None) if functions::ABOUT_CONNECTION.contains(&name) => {
             parse(format!("\"{name}\"()"))
         }
-        ("array", ast::FunctionArguments::Subquery(_)) => parse("CAST(ARRAY[] AS TEXT[])"),
+        ("array", ast::FunctionArguments::Subquery(query)) if is_empty(&query.body) || lists_nothing(&query.body) => {
+            parse("CAST(ARRAY[] AS TEXT[])")
+        }
+        ("array", ast::FunctionArguments::Subquery(_)) => {
+            Err(Error::unsupported("ARRAY of a subquery").with_hint("Use array_agg."))
+        }
         ("_pg_expandarray", ast::FunctionArguments::List(list)) => {
             fill("named_struct('x', unnest($1), 'n', generate_subscripts($1, 1) + 1)", &[first_argument(list)?])
         }
@@ -336,6 +341,21 @@ fn call(name: &str, arguments: &ast::FunctionArguments) -> Option<Result<Expr>> 
         }
         _ => return None,
     })
+}
+
+/// Whether `body` is one of the ways in which psql lists what nothing has: the options of a TOAST table or of a foreign
+/// column, a column's privileges, and a domain's constraints.
+fn lists_nothing(body: &SetExpr) -> bool {
+    let text = body.to_string();
+    [
+        " FROM pg_catalog.unnest(tc.reloptions) x",
+        " FROM pg_catalog.pg_options_to_table(attfdwoptions)",
+        " WHERE attrelid = c.oid AND NOT attisdropped AND attacl IS NOT NULL",
+        " WHERE t.oid = r.contypid",
+        " WHERE t.oid = r.contypid AND r.contype = 'c'",
+    ]
+    .iter()
+    .any(|ending| text.ends_with(ending))
 }
 
 fn first_argument(list: &ast::FunctionArgumentList) -> Option<&Expr> {
