@@ -59,6 +59,8 @@ struct Service {
     room: Room,
     /// For the parameters of users who may only read, who must not be able to hold up a write.
     readers_room: Room,
+    /// Producers' numbers are gathered or restored by one call at a time, since nothing else bounds what that takes.
+    numbers_turn: tokio::sync::Mutex<()>,
 }
 
 pub async fn serve(gateway: Arc<Gateway>, sockets: BoxStream<'static, Socket>) -> io::Result<()> {
@@ -68,7 +70,7 @@ pub async fn serve(gateway: Arc<Gateway>, sockets: BoxStream<'static, Socket>) -
     let lane_bytes = INBOX_BYTES.min(memory.limit_bytes() / 16) as usize;
     let [room, readers_room] = [lane_bytes, lane_bytes.min(flight_sql::MAX_PARAMETER_BYTES)]
         .map(|lane_bytes| Room::new(lane_bytes, window_bytes as usize, memory.clone()));
-    let server = FlightServiceServer::new(Service { gateway: gateway.clone(), room, readers_room });
+    let server = FlightServiceServer::new(Service { gateway: gateway.clone(), room, readers_room, numbers_turn: Default::default() });
     let service = tower::service_fn(move |request| admit(gateway.clone(), server.clone(), request));
     tonic::transport::Server::builder()
         .initial_stream_window_size(window_bytes as u32)
@@ -123,6 +125,7 @@ impl Service {
             producer: String,
         }
         if action.r#type == "restore producers" {
+            let _turn = self.numbers_turn.lock().await;
             return numbers::restore(&self.gateway, caller, &action.body).await;
         }
         if action.r#type != "producer" {
@@ -198,6 +201,7 @@ impl FlightService for Service {
         }
         if request.get_ref().r#type == "dump producers" {
             self.caller(request.extensions(), Rights::Read)?;
+            let _turn = self.numbers_turn.lock().await;
             let numbers = numbers::dump(&self.gateway, &request.get_ref().body).await.map_err(status)?;
             return answers(stream::iter(numbers.map(|number| Ok(arrow_flight::Result::new(number.to_string())))));
         }

@@ -8,20 +8,30 @@ use futures::future::try_join_all;
 use node::Time;
 use serde::Deserialize;
 use serde_json::{Value, json};
-use sql::{Result, Rights};
+use sql::{Error, Result, Rights};
 
 use super::{from_json, invalid};
 use crate::access::Caller;
 use crate::{Gateway, MAX_PRODUCERS_A_CALL};
 
-/// One answer for each producer.
+/// What a map takes for an entry, beside the name's own bytes.
+const ENTRY_BYTES: usize = 96;
+
+/// One answer for each producer. They count as memory for queries until the client has read them.
 pub async fn dump(gateway: &Gateway, body: &[u8]) -> Result<impl Iterator<Item = Value> + use<>> {
     #[derive(Deserialize)]
     struct Body {
         as_of: u64,
     }
     let Body { as_of } = from_json("the action's body", body)?;
-    Ok(gateway.node.last_numbers(Time(as_of)).await?.into_iter().map(|number| json!(number)))
+    let numbers = gateway.node.last_numbers(Time(as_of)).await?;
+    let memory = gateway.charge(numbers.keys().map(|name| name.len() + ENTRY_BYTES).sum()).map_err(|error| {
+        Error::new(error.sqlstate, "this node has no memory to spare for the producers' numbers").with_hint("Try again.")
+    })?;
+    Ok(numbers.into_iter().map(move |number| {
+        let _charged = &memory;
+        json!(number)
+    }))
 }
 
 /// Gives each producer's last number afterwards. One that has saved a batch already is left as it is.
