@@ -70,7 +70,12 @@ pub async fn serve(gateway: Arc<Gateway>, sockets: BoxStream<'static, Socket>) -
     let lane_bytes = INBOX_BYTES.min(memory.limit_bytes() / 16) as usize;
     let [room, readers_room] = [lane_bytes, lane_bytes.min(flight_sql::MAX_PARAMETER_BYTES)]
         .map(|lane_bytes| Room::new(lane_bytes, window_bytes as usize, memory.clone()));
-    let server = FlightServiceServer::new(Service { gateway: gateway.clone(), room, readers_room, numbers_turn: Default::default() });
+    let server = FlightServiceServer::new(Service {
+        gateway: gateway.clone(),
+        room,
+        readers_room,
+        numbers_turn: Default::default(),
+    });
     let service = tower::service_fn(move |request| admit(gateway.clone(), server.clone(), request));
     tonic::transport::Server::builder()
         .initial_stream_window_size(window_bytes as u32)

@@ -26,7 +26,8 @@ pub async fn dump(gateway: &Gateway, body: &[u8]) -> Result<impl Iterator<Item =
     let Body { as_of } = from_json("the action's body", body)?;
     let numbers = gateway.node.last_numbers(Time(as_of)).await?;
     let memory = gateway.charge(numbers.keys().map(|name| name.len() + ENTRY_BYTES).sum()).map_err(|error| {
-        Error::new(error.sqlstate, "this node has no memory to spare for the producers' numbers").with_hint("Try again.")
+        Error::new(error.sqlstate, "this node has no memory to spare for the producers' numbers")
+            .with_hint("Try again.")
     })?;
     Ok(numbers.into_iter().map(move |number| {
         let _charged = &memory;
