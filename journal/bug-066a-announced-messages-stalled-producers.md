@@ -5,7 +5,8 @@
 **Cause:** Readers and writers queued in the same lanes, and rights were not looked at there.
 
 **Fix:** Readers have small lanes of their own, and a message whose user has lost its right gives its turn up at once. A
-writer can still delay other writers so, as it can with a lock. That is open, and
-`many_silent_messages_hold_up_a_whole_one_no_longer_than_one_does` in `crates/gateway/src/flight/inbox.rs` shows it.
+user's messages queue for a lane one at a time. So however many a writer announces, another user's large batch waits only for
+those that have their turn and for one more, which is 20 s at most, as long as a lock lasts.
 
-**Test:** `tests/test_ways_in.py`, `test_large_messages_that_are_only_announced_hold_up_no_write`.
+**Test:** `tests/test_ways_in.py`, `test_large_messages_that_are_only_announced_hold_up_no_write`, and
+`many_silent_messages_hold_up_a_whole_one_no_longer_than_one_does` in `crates/gateway/src/flight/inbox.rs`.

@@ -121,7 +121,7 @@ impl Service {
         let may_write = self.gateway.access.require(caller, Rights::Write).is_ok();
         let (room, rights) = if may_write { (&self.room, Rights::Write) } else { (&self.readers_room, Rights::Read) };
         let (gateway, caller) = (self.gateway.clone(), caller.clone());
-        room.clone().while_allowed(move || gateway.access.require(&caller, rights))
+        room.of_user(&caller.name).while_allowed(move || gateway.access.require(&caller, rights))
     }
 
     async fn act(&self, caller: &Caller, action: Action) -> Result<serde_json::Value> {

@@ -3,10 +3,14 @@
 //! A message takes a turn for its whole length before it is read, so none waits for another's room halfway. One that is
 //! slow to arrive moves to a second lane as large as the first, where it waits only for other slow ones. So does one
 //! whose table gets locked. One whose table is locked already queues in a small third lane.
+//!
+//! A user's messages queue for the first lane one at a time, so however many they are, another's waits behind only one.
 
-use std::sync::Arc;
+use std::collections::HashMap;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 
@@ -20,6 +24,9 @@ pub struct Lanes {
     quick: Arc<Semaphore>,
     slow: Arc<Semaphore>,
     locked: Arc<Semaphore>,
+    /// Has one permit, for whichever message of this copy's user is queuing for the first lane.
+    queuing: Arc<Semaphore>,
+    queuing_by_user: Arc<Mutex<HashMap<String, Weak<Semaphore>>>>,
     pub lane_bytes: usize,
 }
 
@@ -35,12 +42,32 @@ impl Lanes {
     pub fn new(lane_bytes: usize) -> Self {
         let lane = |bytes| Arc::new(Semaphore::new(bytes));
         let locked = lane(lane_bytes / LOCKED_LANES_IN_A_LANE);
-        Self { quick: lane(lane_bytes), slow: lane(lane_bytes), locked, lane_bytes }
+        Self {
+            quick: lane(lane_bytes),
+            slow: lane(lane_bytes),
+            locked,
+            queuing: lane(1),
+            queuing_by_user: Arc::default(),
+            lane_bytes,
+        }
+    }
+
+    /// The same lanes, for the messages of `user`.
+    pub fn of_user(&self, user: &str) -> Self {
+        let mut users = self.queuing_by_user.lock();
+        let queuing = users.get(user).and_then(Weak::upgrade).unwrap_or_else(|| {
+            let queuing = Arc::new(Semaphore::new(1));
+            users.retain(|_, queuing| queuing.strong_count() > 0);
+            users.insert(user.to_owned(), Arc::downgrade(&queuing));
+            queuing
+        });
+        Self { queuing, ..self.clone() }
     }
 
     /// A message that is longer than a lane takes all of it.
     pub async fn turn(&self, length: usize) -> Turn {
         let bytes = length.min(self.lane_bytes) as u32;
+        let _queuing = place_in(&self.queuing, 1).await;
         let place = place_in(&self.quick, bytes).await;
         Turn { place, bytes, demotion: Some((Instant::now() + QUICK, self.slow.clone())), is_in_locked_lane: false }
     }

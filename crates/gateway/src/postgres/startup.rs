@@ -54,7 +54,7 @@ pub async fn serve(port: Arc<Port>, socket: Socket) {
         Ok(settings) => settings,
         Err(error) => return refuse(wire, error).await,
     };
-    wire.set_limit(MESSAGE_LIMIT_BYTES.min(port.lanes.lane_bytes), Some(port.lanes.clone()));
+    wire.set_limit(MESSAGE_LIMIT_BYTES.min(port.lanes.lane_bytes), Some(port.lanes.of_user(&caller.name)));
     wire.put(Authentication::Ok);
     for (name, value) in settings.reported() {
         wire.put(ParameterStatus::new(name.into(), value.into()));
