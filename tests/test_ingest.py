@@ -45,3 +45,17 @@ def test_rows_for_another_schema_or_catalog_are_refused(db, ingest, elsewhere):
     with pytest.raises(adbc.Error, match="staging"):
         ingest("t", pa.table({"n": [2]}), "create_append", **elsewhere)
     assert db.execute("SELECT * FROM t").fetchall() == [(1,)]
+
+
+def test_nanoseconds_are_taken_only_if_they_are_whole_microseconds(cluster, db, ingest):
+    fine, whole = (pa.array([1000, last], pa.timestamp("ns")) for last in (1001, 2000))
+    for column in (fine, fine.dictionary_encode()):
+        with pytest.raises(adbc.Error, match="row 1 .* rounded to microseconds"):
+            ingest("t", pa.table({"at": column}))
+    ingest("t", pa.table({"at": whole}))
+    address = f"grpc://{cluster[0].host}:{cluster[0].port + 1}"
+    with adbc.connect(address, autocommit=True) as connection, connection.cursor() as cursor:
+        with pytest.raises(adbc.Error, match="fraction of a microsecond"):
+            cursor.executemany("INSERT INTO t VALUES ($1)", pa.record_batch({"at": fine}))
+        cursor.executemany("INSERT INTO t VALUES ($1)", pa.record_batch({"at": whole}))
+    assert sorted(at.microsecond for (at,) in db.execute("SELECT at FROM t")) == [1, 1, 2, 2]

@@ -268,6 +268,21 @@ def test_int96_timestamps_are_loaded_whatever_their_year(cluster, tmp_path, stor
     assert cluster[0].sql("SELECT at, atz FROM t ORDER BY n") == list(zip(times, zoned, strict=True))
 
 
+@pytest.mark.parametrize("int96", [False, True])
+def test_nanoseconds_are_loaded_only_if_they_are_whole_microseconds(cluster, tmp_path, int96):
+    def load(command, name, nanos):
+        rows = pa.table({"at": pa.array(nanos, pa.timestamp("ns"))})
+        pyarrow.parquet.write_table(rows, tmp_path / name, use_deprecated_int96_timestamps=int96)
+        return command(cluster[0], "load", tmp_path / name, "--table", "t")
+
+    cluster[0].sql("CREATE TABLE t (at TIMESTAMP)")
+    error = load(refusal, "fine.parquet", [1000, None, 1001])
+    assert "row 3" in error and "rounded to microseconds" in error
+    load(run, "whole.parquet", [-1000, None, 1000])
+    found = cluster[0].sql("SELECT at::text FROM t ORDER BY t.at")
+    assert found == [("1969-12-31 23:59:59.999999",), ("1970-01-01 00:00:00.000001",), (None,)]
+
+
 def test_a_parquet_interval_is_refused_and_not_stripped_of_its_months(cluster, tmp_path):
     cluster[0].sql("CREATE TABLE t (term INTERVAL)")
     duckdb.sql(f"COPY (SELECT '1 year 3 days'::interval AS term) TO '{tmp_path}/t.parquet'")

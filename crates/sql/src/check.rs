@@ -12,7 +12,9 @@ use arrow::array::{Array, ArrayRef, AsArray, Int64Array, RecordBatch, new_null_a
 use arrow::compute::cast_with_options;
 use arrow::compute::kernels::cmp::distinct;
 use arrow::compute::kernels::zip::zip;
-use arrow::datatypes::{DataType, Decimal128Type, Field, Int64Type, Schema, SchemaRef};
+use arrow::datatypes::{
+    DataType, Decimal128Type, Field, Int64Type, Schema, SchemaRef, TimeUnit, TimestampNanosecondType,
+};
 use arrow::util::display::array_value_to_string;
 use datafusion::common::ScalarValue;
 pub use row_size::MAX_ROW_BYTES;
@@ -179,7 +181,7 @@ impl Relation {
         }
         let attempt = |array: &ArrayRef| match conversion {
             Conversion::Lossless => losslessly(array, to),
-            Conversion::AsInsert { .. } => convert(array, to),
+            Conversion::AsInsert { .. } => require_whole_microseconds(array).and_then(|()| convert(array, to)),
         };
         attempt(array).map_err(|error| {
             let (mut row, mut end) = (0, array.len());
@@ -188,7 +190,11 @@ impl Relation {
                 if attempt(&array.slice(row, middle - row)).is_ok() { row = middle } else { end = middle }
             }
             let value = if row < end { array_value_to_string(array, row).unwrap_or_default() } else { String::new() };
-            self.fault(error.sqlstate, field, &types::name(to), row, &String::from_iter(value.chars().take(100)))
+            let mut value = String::from_iter(value.chars().take(100));
+            if row < end && require_whole_microseconds(&array.slice(row, 1)).is_err() {
+                value.push_str(", which must be rounded to microseconds first");
+            }
+            self.fault(error.sqlstate, field, &types::name(to), row, &value)
         })
     }
 
@@ -205,6 +211,22 @@ pub fn can_be_stored(data_type: &DataType) -> bool {
 
 pub(crate) fn diff_field() -> Field {
     Field::new(DIFF, DataType::Int64, false)
+}
+
+/// Refuses timestamps that are finer than any here. To cut them would make equal keys of different ones.
+pub fn require_whole_microseconds(array: &ArrayRef) -> Result<()> {
+    let values = match array.data_type() {
+        DataType::Dictionary(_, values) => values,
+        DataType::RunEndEncoded(_, values) => values.data_type(),
+        plain => plain,
+    };
+    if let DataType::Timestamp(TimeUnit::Nanosecond, _) = values {
+        let nanos = cast_with_options(array, values, &STRICT)?;
+        if nanos.as_primitive::<TimestampNanosecondType>().iter().flatten().any(|nanos| nanos % 1000 != 0) {
+            return Err(Error::new(SqlState::DATETIME_OVERFLOW, "a timestamp has a fraction of a microsecond"));
+        }
+    }
+    Ok(())
 }
 
 /// Converts, and makes sure of it by converting back.

@@ -30,7 +30,7 @@ pub mod under_way;
 pub use bind::{Environment, OwnRules};
 pub use catalog::{Altered, Catalog, Deferred, Kind, Layout, Relation, RelationId, Rights, User};
 pub use check::spelled_out_bytes;
-pub use check::{MAX_ROW_BYTES, can_be_stored};
+pub use check::{MAX_ROW_BYTES, can_be_stored, require_whole_microseconds};
 pub use error::{Error, Result, SqlState};
 pub use identity::Identity;
 pub use kernel::{Syntax, convert, text_bytes};

@@ -7,8 +7,9 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use arrow::array::{AsArray, RecordBatch, StringArray};
-use arrow::datatypes::{DataType, Field, Schema, TimeUnit};
+use arrow::datatypes::{DataType, Field, Schema, TimeUnit, TimestampMicrosecondType, TimestampNanosecondType};
 use gateway::text::{Dialect, Reader};
+use parquet::arrow::ProjectionMask;
 use parquet::arrow::arrow_reader::{
     ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReader, ParquetRecordBatchReaderBuilder,
 };
@@ -168,49 +169,88 @@ fn without_surrogate_pairs(mut json: &[u8]) -> Vec<u8> {
 
 /// No batch spans two row groups, so one of long rows is no larger than its writer allowed.
 fn parquet(file: File) -> Result<Parts> {
-    let metadata = with_exact_types(ArrowReaderMetadata::load(&file, ArrowReaderOptions::new())?)?;
-    let all_rows = metadata.metadata().file_metadata().num_rows().max(1) as f64;
-    let mut groups = 0..metadata.metadata().num_row_groups();
+    let inferred = ArrowReaderMetadata::load(&file, ArrowReaderOptions::new())?;
+    let int96 = int96_columns(&inferred)?;
+    let in_micros = with_unit(&inferred, &int96, TimeUnit::Microsecond)?;
+    let in_nanos = with_unit(&inferred, &int96, TimeUnit::Nanosecond)?;
+    let only_int96 = ProjectionMask::roots(inferred.parquet_schema(), int96.clone());
+    let all_rows = inferred.metadata().file_metadata().num_rows().max(1) as f64;
+    let mut groups = 0..inferred.metadata().num_row_groups();
     let mut reader: Option<ParquetRecordBatchReader> = None;
+    let mut nanos_reader: Option<ParquetRecordBatchReader> = None;
     let mut read_rows = 0;
     let mut next = move || loop {
         if let Some(rows) = reader.as_mut().and_then(Iterator::next) {
             let rows = rows?;
+            if let Some(nanos) = nanos_reader.as_mut().and_then(Iterator::next) {
+                require_same_times(&rows.project(&int96)?, &nanos?, read_rows)?;
+            }
             read_rows += rows.num_rows();
             return Ok(Some(Part { rows, share: read_rows as f64 / all_rows }));
         }
         let Some(group) = groups.next() else { return Ok(None) };
-        let builder = ParquetRecordBatchReaderBuilder::new_with_metadata(file.try_clone()?, metadata.clone());
-        reader = Some(builder.with_row_groups(vec![group]).with_batch_size(BATCH_ROWS).build()?);
+        let open = |metadata: &ArrowReaderMetadata, columns| {
+            let builder = ParquetRecordBatchReaderBuilder::new_with_metadata(file.try_clone()?, metadata.clone());
+            let builder = builder.with_projection(columns).with_row_groups(vec![group]);
+            anyhow::Ok(builder.with_batch_size(BATCH_ROWS).build()?)
+        };
+        reader = Some(open(&in_micros, ProjectionMask::all())?);
+        nanos_reader = (!int96.is_empty()).then(|| open(&in_nanos, only_int96.clone())).transpose()?;
     };
     Ok(Box::new(std::iter::from_fn(move || next().transpose())))
 }
 
-/// Left to itself, the reader takes `INT96` as nanoseconds, which wrap around outside the years 1677 to 2262. And it has
-/// no way to read all three parts of an `INTERVAL`.
-fn with_exact_types(inferred: ArrowReaderMetadata) -> Result<ArrowReaderMetadata> {
-    let mut fields = inferred.schema().fields().to_vec();
+/// The positions of the `INT96` columns. Refuses an `INTERVAL`, since the reader has no way to read all three parts of one.
+fn int96_columns(inferred: &ArrowReaderMetadata) -> Result<Vec<usize>> {
+    let mut positions = Vec::new();
     let leaves = inferred.parquet_schema();
     for (index, leaf) in leaves.columns().iter().enumerate() {
-        let field = &mut fields[leaves.get_column_root_idx(index)];
+        let position = leaves.get_column_root_idx(index);
+        let field = inferred.schema().field(position);
         let name = field.name();
         ensure!(
             leaf.converted_type() != ConvertedType::INTERVAL,
             "column \"{name}\" has Parquet's type INTERVAL, which is not supported; write it as text"
         );
         if leaf.physical_type() == PhysicalType::INT96 {
-            let DataType::Timestamp(_, zone) = field.data_type() else {
-                bail!("column \"{name}\" has INT96 timestamps within another type, which is not supported");
-            };
-            let in_microseconds = DataType::Timestamp(TimeUnit::Microsecond, zone.clone());
-            *field = Arc::new(field.as_ref().clone().with_data_type(in_microseconds));
+            ensure!(
+                matches!(field.data_type(), DataType::Timestamp(..)),
+                "column \"{name}\" has INT96 timestamps within another type, which is not supported"
+            );
+            positions.push(position);
+        }
+    }
+    Ok(positions)
+}
+
+/// Has the timestamps at `positions` read in `unit`.
+fn with_unit(inferred: &ArrowReaderMetadata, positions: &[usize], unit: TimeUnit) -> Result<ArrowReaderMetadata> {
+    let mut fields = inferred.schema().fields().to_vec();
+    for &position in positions {
+        let field = &mut fields[position];
+        if let DataType::Timestamp(_, zone) = field.data_type() {
+            *field = Arc::new(field.as_ref().clone().with_data_type(DataType::Timestamp(unit, zone.clone())));
         }
     }
     if fields[..] == inferred.schema().fields()[..] {
-        return Ok(inferred);
+        return Ok(inferred.clone());
     }
     let options = ArrowReaderOptions::new().with_schema(Arc::new(Schema::new(fields)));
     Ok(ArrowReaderMetadata::try_new(inferred.metadata().clone(), options)?)
+}
+
+/// As nanoseconds, `INT96` wraps around outside the years 1677 to 2262, and as microseconds it is cut short. So it is
+/// read both ways. The two agree, wrapped or not, unless something was cut.
+fn require_same_times(micros: &RecordBatch, nanos: &RecordBatch, rows_before: usize) -> Result<()> {
+    for ((field, micros), nanos) in micros.schema_ref().fields().iter().zip(micros.columns()).zip(nanos.columns()) {
+        let micros = micros.as_primitive::<TimestampMicrosecondType>().iter();
+        let mut pairs = micros.zip(nanos.as_primitive::<TimestampNanosecondType>());
+        if let Some(row) = pairs.position(|(micros, nanos)| micros.map(|micros| micros.wrapping_mul(1000)) != nanos) {
+            let (name, row) = (field.name(), rows_before + row + 1);
+            bail!("in column \"{name}\", row {row} holds a time which must be rounded to microseconds first");
+        }
+    }
+    Ok(())
 }
 
 fn text_field(name: &str) -> Field {

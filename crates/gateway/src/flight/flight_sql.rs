@@ -243,7 +243,12 @@ fn parameters_too_large() -> Error {
 }
 
 fn row_of(batch: &RecordBatch, row: usize) -> Result<Vec<ScalarValue>> {
-    batch.columns().iter().map(|column| Ok(ScalarValue::try_from_array(column, row)?)).collect()
+    let mut values = Vec::new();
+    for column in batch.columns() {
+        sql::require_whole_microseconds(&column.slice(row, 1))?;
+        values.push(ScalarValue::try_from_array(column, row)?);
+    }
+    Ok(values)
 }
 
 /// Text and NULL leave a parameter's type to the statement, as a quoted literal does.

@@ -1,0 +1,15 @@
+# Nanoseconds were cut in silence
+
+**Showed as:** `deltrie load` of Parquet, and Flight SQL's ingest and parameters, dropped a timestamp's fraction of a microsecond.
+`DoPut` refused the same rows. Times that differed became equal, so in a primary key one row could replace another.
+
+**Cause:** These ways in convert as `INSERT` does, and left nanoseconds to Arrow's cast, which cuts. Parquet's `INT96` was read in
+microseconds.
+
+**Fix:** Such a timestamp is refused, as such an interval already was. Nanoseconds that are whole microseconds, as pandas usually
+has, are taken. Text is still read as `COPY` reads it.
+
+**Test:** `tests/test_load_and_dump.py`, `test_nanoseconds_are_loaded_only_if_they_are_whole_microseconds`, and
+`tests/test_ingest.py`, `test_nanoseconds_are_taken_only_if_they_are_whole_microseconds`.
+
+**Cost:** Such data must be rounded first. `INT96` columns are read twice.
