@@ -321,3 +321,23 @@ def test_a_file_that_was_loaded_before_a_dump_is_not_doubled_after_its_restore(c
         assert "came in with a restore" in refusal(node, "load", path, "--table", "t")
     run(node, "load", path, "--table", "other")
     assert node.sql("SELECT n FROM t") == node.sql("SELECT n FROM other") == [(1,)]
+
+
+def test_a_restore_that_is_refused_or_replaced_leaves_no_producer_to_skip_batches(cluster, tmp_path):
+    node = cluster[0]
+
+    def load(command, producers):
+        manifest = {"format": 1, "time": 1, "relations": [], "producers": producers}
+        (tmp_path / "dump.json").write_text(json.dumps(manifest))
+        return command(node, "load", tmp_path)
+
+    def last_numbers():
+        with Producer(node, "t", "replaced") as replaced, Producer(node, "t", "bystander") as bystander:
+            return replaced.last_saved()["seq"], bystander.last_saved()["seq"]
+
+    load(run, {"replaced": 5})
+    load(refusal, {"replaced": 9, "bystander": 9})
+    assert last_numbers() == (5, 0)
+    node.sql(load(refusal, {"replaced": 2, "bystander": 2}).split("First run ")[1])
+    load(run, {"replaced": 2, "bystander": 2})
+    assert last_numbers() == (2, 2)

@@ -156,8 +156,9 @@ impl Client {
         answers.into_iter().map(|answer| Ok(serde_json::from_value::<(String, u64)>(answer)?)).collect()
     }
 
-    /// Gives some of a dump's producers their numbers, unless they have others. Says which they have now.
-    pub async fn restore_producers(&mut self, numbers: &BTreeMap<&str, u64>) -> Result<BTreeMap<String, u64>> {
+    /// Gives some of a dump's producers their numbers, unless they have others. Says which each has now, and whether
+    /// that is from a restore. A number of 0 only asks.
+    pub async fn restore_producers(&mut self, numbers: &BTreeMap<&str, u64>) -> Result<BTreeMap<String, (u64, bool)>> {
         let mut answers = self.act_anywhere("restore producers", json!(numbers)).await?;
         Ok(serde_json::from_value(answers.pop().unwrap_or_default())?)
     }

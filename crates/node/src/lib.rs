@@ -191,6 +191,17 @@ impl Node {
         Ok(self.0.serving.saved_batches(name).await?.last().map(|saved| (saved.seq, saved.time)))
     }
 
+    /// A producer's last number, and whether that came in with a restore and not with a batch.
+    pub async fn last_number(&self, name: &str) -> Result<Option<(u64, bool)>> {
+        Ok(self
+            .0
+            .serving
+            .saved_batches(name)
+            .await?
+            .last()
+            .map(|saved| (saved.seq, saved.hash == write::saved::UNKNOWN_HASH)))
+    }
+
     /// The number of each producer's last batch at a time that is still held.
     pub async fn last_numbers(&self, time: Time) -> Result<BTreeMap<String, u64>> {
         let _held = self.read(Some(time)).await?;

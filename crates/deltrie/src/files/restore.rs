@@ -149,28 +149,47 @@ impl Restore<'_> {
     }
 }
 
+/// Asks first, since a producer that a refused restore had given a number would skip batches whose rows are not here.
 async fn restore_producers(client: &mut Client, numbers: &BTreeMap<String, u64>) -> Result<()> {
+    let only_asking = numbers.keys().map(|name| (name.clone(), 0)).collect();
+    check_numbers(numbers, &set_numbers(client, &only_asking).await?)?;
     let present = set_numbers(client, numbers).await?;
-    for (name, &dumped) in numbers {
-        let last = present.get(name).copied().unwrap_or(0);
-        let name = match name.split_once('\t') {
-            Some((name, user)) => format!("{} FOR USER {}", sql::quote_identifier(name), sql::quote_identifier(user)),
-            None => sql::quote_identifier(name).to_string(),
-        };
-        ensure!(
-            last >= dumped,
-            "one is at number {last} here, and would double the dump's batches up to {dumped}, so no rows were \
-             restored. First run DROP PRODUCER {name}"
-        );
-        if last > dumped {
+    check_numbers(numbers, &present)?;
+    for (name, dumped) in numbers {
+        if let Some((last, _)) = present.get(name).filter(|(last, _)| last > dumped) {
+            let name = spelled(name);
             remark!("Producer {name} stays at number {last}, though the dump has its batches only up to {dumped}");
         }
     }
     Ok(())
 }
 
-/// Gives the numbers that the producers have afterwards. One that the cluster knows keeps its own.
-async fn set_numbers(client: &mut Client, numbers: &BTreeMap<String, u64>) -> Result<BTreeMap<String, u64>> {
+/// A producer may be ahead of the dump only by batches that this cluster has applied itself.
+fn check_numbers(dumped: &BTreeMap<String, u64>, present: &BTreeMap<String, (u64, bool)>) -> Result<()> {
+    let is_in_the_way = |name: &&String| {
+        let (last, is_restored) = present.get(*name).copied().unwrap_or_default();
+        (1..dumped[*name]).contains(&last) || is_restored && last > dumped[*name]
+    };
+    let drops =
+        Vec::from_iter(dumped.keys().filter(is_in_the_way).map(|name| format!("DROP PRODUCER {};", spelled(name))));
+    ensure!(
+        drops.is_empty(),
+        "some have other numbers here, and would double or skip batches, so no rows were restored. First run {}",
+        drops.join("\n")
+    );
+    Ok(())
+}
+
+/// As `DROP PRODUCER` names it.
+fn spelled(producer: &str) -> String {
+    match producer.split_once('\t') {
+        Some((name, user)) => format!("{} FOR USER {}", sql::quote_identifier(name), sql::quote_identifier(user)),
+        None => sql::quote_identifier(producer).to_string(),
+    }
+}
+
+/// As [`Client::restore_producers`], for any number of them.
+async fn set_numbers(client: &mut Client, numbers: &BTreeMap<String, u64>) -> Result<BTreeMap<String, (u64, bool)>> {
     let all = Vec::from_iter(numbers.iter().map(|(name, seq)| (name.as_str(), *seq)));
     let mut present = BTreeMap::new();
     for some in all.chunks(gateway::MAX_PRODUCERS_A_CALL) {

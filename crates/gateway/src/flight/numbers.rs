@@ -35,19 +35,21 @@ pub async fn dump(gateway: &Gateway, body: &[u8]) -> Result<impl Iterator<Item =
     }))
 }
 
-/// Gives each producer's last number afterwards. One that has saved a batch already is left as it is.
+/// Gives each producer's last number afterwards, and whether that is from a restore. One that has a number already is
+/// left as it is, and so is one that is given 0.
 pub async fn restore(gateway: &Gateway, caller: &Caller, body: &[u8]) -> Result<Value> {
     let numbers: BTreeMap<String, u64> = from_json("the action's body", body)?;
-    if numbers.len() > MAX_PRODUCERS_A_CALL || numbers.values().any(|seq| !(1..=i64::MAX as u64).contains(seq)) {
-        return Err(invalid(format!("a call restores up to {MAX_PRODUCERS_A_CALL} numbers, each from 1 to 2^63 - 1")));
+    if numbers.len() > MAX_PRODUCERS_A_CALL || numbers.values().any(|seq| *seq > i64::MAX as u64) {
+        return Err(invalid(format!("a call restores up to {MAX_PRODUCERS_A_CALL} numbers, each below 2^63")));
     }
     if !numbers.keys().all(|name| caller.has_producer(name)) {
         gateway.access.require(caller, Rights::Administer)?;
     }
     let restore = async |(name, seq): (String, u64)| {
         // A claim would end the stream of a producer that is at work.
-        let last = match gateway.node.last_saved(&name).await? {
-            Some((last, _)) => last,
+        let last = match gateway.node.last_number(&name).await? {
+            Some(last) => last,
+            None if seq == 0 => (0, false),
             None => gateway.node.producer(&name, caller.permission()).await?.restore(seq).await?,
         };
         Result::<_>::Ok((name, last))

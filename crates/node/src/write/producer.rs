@@ -16,14 +16,12 @@ use trace::Time;
 use super::Ingest;
 use super::admission::Author;
 use super::orders::{Asked, Claim, Number, Order, Purpose};
-use super::saved::{REMEMBERED, Saved};
+use super::saved::{REMEMBERED, Saved, UNKNOWN_HASH};
 use super::{Permission, content};
 use crate::core::in_place;
 use crate::errors::{OUT_OF_SEQUENCE, outcome_unknown, unavailable};
 
 const LONGEST_NAME_BYTES: usize = 1024;
-/// Of a batch that was restored from a dump.
-const UNKNOWN_HASH: u64 = 0;
 
 /// The answer to a batch that has been queued.
 pub type Receipt = BoxFuture<'static, Result<Ack>>;
@@ -116,13 +114,13 @@ impl Producer {
         Ok(time.map_ok(move |time| Ack { seq, time, duplicate: false }).boxed())
     }
 
-    /// Has a producer that has saved nothing go on after number `seq`, and gives its last number. What that batch held
-    /// is not known, so it is refused if it is sent again.
-    pub async fn restore(self, seq: u64) -> Result<u64> {
-        if !self.recent.is_empty() {
-            return Ok(self.next - 1);
+    /// Has a producer that has saved nothing go on after number `seq`. What that batch held is not known, so it is
+    /// refused if it is sent again. Answers as [`crate::Node::last_number`] would afterwards.
+    pub async fn restore(self, seq: u64) -> Result<(u64, bool)> {
+        if let Some(last) = self.recent.back() {
+            return Ok((self.next - 1, last.hash == UNKNOWN_HASH));
         }
-        self.change_record(Some((seq, UNKNOWN_HASH)), Vec::new()).await.map(|()| seq)
+        self.change_record(Some((seq, UNKNOWN_HASH)), Vec::new()).await.map(|()| (seq, true))
     }
 
     /// Erases the record of this producer, whose next stream then starts at number 1.

@@ -15,6 +15,8 @@ use trace::{Column, Read, Schema, Time, Updates};
 pub const TABLE: ArrangementId = ArrangementId(1);
 /// How many of a producer's batches are remembered, and how many it may have unanswered.
 pub const REMEMBERED: usize = 1024;
+/// Of a batch that was restored from a dump.
+pub const UNKNOWN_HASH: u64 = 0;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Saved {
