@@ -180,9 +180,10 @@ impl Catalog {
     }
 
     /// Drops `relation`, whose build has failed, unless that has been done. Fails if another has made a view of it.
+    /// One that has been set aside stays, for the status to name it.
     pub fn undo(&self, relation: &Relation) -> Result<Altered> {
         let name = ast::ObjectName::from(vec![ast::Ident::with_quote('"', &relation.name)]);
-        let names = if self.definitions.contains_key(&relation.id) { vec![name] } else { Vec::new() };
+        let names = if self.relations.contains_key(&relation.id) { vec![name] } else { Vec::new() };
         self.drop(relation.kind.noun(), &names, false, false)
     }
 

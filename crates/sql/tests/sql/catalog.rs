@@ -135,6 +135,14 @@ fn a_view_that_is_set_aside_takes_its_dependents_with_it_and_can_be_dropped() {
 }
 
 #[test]
+fn a_failed_build_is_undone_unless_its_view_has_been_set_aside() {
+    let engine = Engine::new(&format!("{TABLES} {}", join("a", "id", "true")));
+    let view = engine.catalog.relation("a").unwrap();
+    assert!(engine.catalog.undo(view).unwrap().catalog.unwrap().relation("a").is_err());
+    assert!(follow(&engine.catalog, &[], &[view.id]).unwrap().undo(view).unwrap().catalog.is_none());
+}
+
+#[test]
 fn dropping_needs_cascade_for_views_but_not_for_indexes_and_never_frees_an_id() {
     let mut engine =
         Engine::new(&format!("{TABLES} CREATE INDEX ON routes (eta); CREATE VIEW p AS SELECT * FROM parcels"));
