@@ -190,6 +190,7 @@ impl Control {
 
     /// Edits the catalog if its version is still `expected_version`, and returns the time of the tick that did
     /// so. By then the directive with the edit has been sent. Waits through failures, for under 15 s.
+    /// If this is dropped, no coordinator is asked again.
     pub async fn change_catalog(&self, expected_version: u64, entries: EditedEntries) -> Result<Time, Error> {
         self.shell.call(Call::ChangeCatalog { expected_version, entries }).await
     }

@@ -62,6 +62,21 @@ struct Lead {
     proposals: mpsc::Sender<Proposal>,
 }
 
+/// Withdraws a change when its caller gives up. Asked for again in a later generation, it could take effect after a read
+/// had shown that it did not.
+struct AwaitedChange<'a> {
+    shell: &'a Shell,
+    id: CallId,
+}
+
+impl Drop for AwaitedChange<'_> {
+    fn drop(&mut self) {
+        let mut state = self.shell.state.lock();
+        state.calls.remove(&self.id);
+        state.membership.withdraw(self.id);
+    }
+}
+
 enum Event {
     Member(membership::Event),
     Coordinator(coordinator::Event),
@@ -135,13 +150,16 @@ impl Shell {
 
     pub async fn call(self: &Arc<Self>, call: membership::Call) -> Result<Time, Error> {
         let (answer, answered) = oneshot::channel();
-        {
+        let is_change = matches!(call, membership::Call::ChangeCatalog { .. });
+        let id = {
             let mut state = self.state.lock();
             state.last_call += 1;
             let id = CallId(state.last_call);
             state.calls.insert(id, answer);
             self.handle(&mut state, Event::Member(membership::Event::Call(id, call)));
-        }
+            id
+        };
+        let _awaited = is_change.then(|| AwaitedChange { shell: self, id });
         let answer = answered.await.unwrap_or_else(|_| Err(Error::Unknown("this node is stopping".into())));
         answer.map_err(|error| match (error, self.log_waits()) {
             (Error::Unavailable(_), Some(why)) => Error::Unavailable(why),

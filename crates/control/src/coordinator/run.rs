@@ -151,11 +151,14 @@ impl Run {
     }
 
     /// Every time announced so far was announced by this coordinator, or is at most the era's start. Members hold
-    /// back an answer that names an overdue tick, until that has committed.
+    /// back an answer that names an open tick, until that has committed. One is named if it is overdue or changes the
+    /// catalog, since whoever asked for that may have given up, and be reading to find out.
     pub fn confirmed(&mut self, uptime: Duration) {
         self.confirming = false;
         let overdue = self.latest_ticks.iter().rfind(|(_, opened)| uptime >= *opened + OVERDUE_TICK);
-        self.children.answer_reads(self.feed.known().committed.max(overdue.map_or(Time::MIN, |(time, _)| *time)));
+        let changing = self.feed.ticks.iter().find(|tick| tick.change.is_some());
+        let awaited = overdue.map(|(time, _)| *time).max(changing.map(|tick| tick.open.time));
+        self.children.answer_reads(self.feed.known().committed.max(awaited.unwrap_or(Time::MIN)));
     }
 
     /// If ticks have committed, says how long ago the newest of them was opened.
@@ -199,8 +202,8 @@ impl Run {
             }
             _ => {}
         }
-        // A read waits for the first commit, since only then can every member serve it.
-        if self.has_committed() && !self.confirming && self.children.want_read() {
+        // A read waits for the first commit, since only then can every member serve it, and for a change to have a tick.
+        if self.has_committed() && self.change.is_none() && !self.confirming && self.children.want_read() {
             self.confirming = true;
             self.children.forward_reads();
             out.push(Action::Confirm(self.era().generation));

@@ -78,6 +78,10 @@ impl Calls {
         self.drains.extract_if(.., |_, (deadline, _)| *deadline <= uptime).for_each(|(id, _)| fail(id, true));
     }
 
+    pub fn withdraw(&mut self, change: CallId) {
+        self.changes.remove(&change);
+    }
+
     /// Answers what a new era settles.
     pub fn enter(&mut self, era: &Era, out: &mut Vec<Action>) {
         self.changes.retain(|id, change| {

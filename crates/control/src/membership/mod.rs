@@ -154,6 +154,11 @@ impl Membership {
         out
     }
 
+    /// Stops asking for a change to the catalog, and won't answer its call. The coordinator may have it already.
+    pub fn withdraw(&mut self, change: CallId) {
+        self.calls.withdraw(change);
+    }
+
     /// Whether an order for `generation` would be taken.
     pub fn check_order(&self, generation: Generation) -> Result<(), Error> {
         match self.part.as_ref().filter(|part| part.era().generation == generation) {

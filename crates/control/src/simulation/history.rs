@@ -87,6 +87,10 @@ impl History {
         !self.calls.is_empty()
     }
 
+    pub fn has_reads(&self) -> bool {
+        self.calls.values().any(|asked| matches!(asked.expects, Expects::AtLeast(_)))
+    }
+
     /// A process that is killed answers nothing.
     pub fn drop_calls(&mut self, host: HostId) {
         self.calls.retain(|_, asked| asked.host != host);

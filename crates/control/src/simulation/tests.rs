@@ -7,8 +7,8 @@ use std::time::Duration;
 use super::faults::{Fault, run};
 use super::{Bug, HostId, Shape, World, host_at, ms};
 use crate::membership::{Action, Call, Event, Membership, Report};
-use crate::message::{Down, Marks, Message, Read, ToCoordinator, ToMember};
-use crate::{Era, NodeId, Outlook, Witnessed};
+use crate::message::{CallId, Down, Marks, Message, Read, Request, ToCoordinator, ToMember};
+use crate::{Edit, Era, NodeId, Outlook, Witnessed};
 
 const FOR_EVER: Duration = Duration::from_secs(100_000);
 
@@ -466,6 +466,38 @@ fn a_read_waits_for_a_tick_that_has_been_open_for_long() {
     world.call(1, Call::ReadTime).unwrap();
     world.time_until(|world| !world.history.has_calls());
     assert!(world.log.ledger.committed > committed);
+}
+
+#[test]
+fn a_read_waits_for_a_change_to_the_catalog_that_is_behind_a_slow_tick() {
+    let mut world = settled(shape(3));
+    world.clients_in = u32::MAX;
+    world.run_for(ms(2_000)).unwrap();
+    world.inflict(Fault::SlowDisk((world.log.leader.unwrap() + 1) % 3, ms(1_000))).unwrap();
+    world.run_for(ms(600)).unwrap();
+    let expected_version = world.work(0).catalog_version;
+    let entries = vec![("entry".into(), Some(world.history.new_name()))];
+    world.call(0, Call::ChangeCatalog { expected_version, entries }).unwrap();
+    world.run_for(ms(50)).unwrap();
+    world.call(1, Call::ReadTime).unwrap();
+    world.time_until(|world| !world.history.has_reads());
+    assert_eq!(world.log.ledger.catalog.version, expected_version + 1);
+}
+
+/// A known issue: the network holds the request until its caller has given up, and yet the generation goes on.
+#[test]
+#[should_panic(expected = "the change took effect")]
+fn a_change_that_reaches_the_coordinator_after_its_caller_has_given_up_takes_no_effect() {
+    let mut world = settled(shape(3));
+    world.clients_in = u32::MAX;
+    world.run_for(ms(2_000)).unwrap();
+    let version = world.log.ledger.catalog.version;
+    let catalog = Edit { version: version + 1, entries: vec![("entry".into(), Some(world.history.new_name()))] };
+    let request = Request::Catalog { call: CallId(u64::MAX), catalog };
+    let late = ToCoordinator::Request { generation: world.era().generation, from: NodeId(0), request };
+    world.send(0, world.log.leader.unwrap(), Message::Coordinator(late));
+    world.run_for(ms(2_000)).unwrap();
+    assert_eq!(world.log.ledger.catalog.version, version, "the change took effect");
 }
 
 #[test]
