@@ -7,8 +7,8 @@ and an `INSERT` that failed, which is how pandas replaces a table.
 
 **Fix:** A transaction keeps a `DROP` or a replacement, and each `CREATE` after it, as statements (`sql::Deferred`). It
 plans against the catalog as they will leave it, in which new relations have provisional ids, and its reads of a new
-table see only its own writes. The commit saves the writes to the tables that stay, makes all the changes in one step,
-and then fills the new tables. It fails with 40001 if it would drop a table that another has made since.
+table see only its own writes. The commit [saves the writes](bug-new-a-commit-dropped-a-table-before-its-rows-were-saved.md), and then
+makes all the changes in one step. It fails with 40001 if it would drop a table that another has made since.
 
 **Test:** `tests/test_drops.py`, `test_a_dropped_table_is_back_after_a_rollback` and the four after it.
 

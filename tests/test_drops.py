@@ -1,17 +1,20 @@
 """A `DROP` waits for its commit, and an error says what took effect. Expectations are PostgreSQL's, but for refusals."""
 
 import contextlib
+import re
 import time
 
 import adbc_driver_flightsql.dbapi as adbc
 import pyarrow
 import pytest
 from harness import eventually
+from harness.network import in_namespace, shell
 from psycopg import errors
 from psycopg.pq import DiagnosticField
 from pyarrow import flight
 
 REPLACE = "DROP TABLE t; CREATE TABLE t (b TEXT); INSERT INTO t VALUES ('new')"
+COUNT = "CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM t"
 
 
 @pytest.fixture
@@ -30,7 +33,9 @@ def tables(db):
     return [name for (name,) in rows(db, "SELECT tablename FROM pg_tables")]
 
 
-@pytest.mark.parametrize("changes", ["DROP TABLE t", REPLACE])
+@pytest.mark.parametrize(
+    "changes", ["DROP TABLE t", REPLACE, f"{REPLACE}; CREATE INDEX ON t (b)", f"{REPLACE}; {COUNT}"]
+)
 @pytest.mark.parametrize(
     "script", ["BEGIN; {}; ROLLBACK", "BEGIN; SAVEPOINT s; {}; ROLLBACK TO s; COMMIT", "{}; SELECT 1 / 0"]
 )
@@ -77,6 +82,44 @@ def test_a_table_that_is_made_again_can_be_used_before_the_commit(db, other, lev
         db.execute("SELECT * FROM v")
     db.execute("COMMIT")
     assert rows(other, "SELECT * FROM t, v, archive") == [(2, "w", 2, 1), (3, "z", 2, 1)]
+
+
+def test_statements_sent_together_can_read_a_view_that_they_create_after_a_drop(db, other):
+    assert db.pgconn.exec_(f"{REPLACE}; {COUNT}; SELECT * FROM v".encode()).get_value(0, 0) == b"1"
+
+
+def test_a_table_that_is_made_again_has_its_rows_from_its_first_time_and_after_a_restart(start_cluster):
+    cluster = start_cluster(nodes=1, flags=["--copies", 1])
+    node = cluster[0]
+    node.sql("CREATE TABLE t (a INTEGER) WITH (retain = '1 hour')")
+    ((before,),) = node.sql("SELECT current_tick()")
+    node.sql("DROP TABLE t; CREATE TABLE t (b TEXT DEFAULT 'new') WITH (retain = '1 hour'); INSERT INTO t VALUES ('x')")
+    with pytest.raises(errors.SnapshotTooOld) as refusal:
+        node.sql(f"SELECT * FROM t AS OF {before}")
+    created = re.search(r"created at time (\d+)", str(refusal.value))[1]
+    assert node.sql(f"SELECT * FROM t AS OF {created}") == [("x",)]
+    node.sql("INSERT INTO t VALUES (DEFAULT)")
+    node.restart()
+    cluster.wait_ready()
+    assert node.sql("SELECT * FROM t ORDER BY b") == [("new",), ("x",)]
+    assert node.sql("SELECT tablename FROM pg_tables") == [("t",)]
+
+
+@in_namespace
+def test_a_commit_whose_rows_do_not_fit_drops_nothing_and_creates_nothing(start_cluster, request, tmp_path):
+    shell("ip", "link", "set", "lo", "up")
+    (disk := tmp_path / "cluster" / "node-0").mkdir(parents=True)
+    shell("mount", "-t", "tmpfs", "-o", "size=40m", "disk", disk)
+    (node,) = start_cluster(nodes=1, flags=["--copies", 1, "--memory", "2GiB"]).nodes
+    with node.connect() as db:
+        db.execute("CREATE TABLE t (a INTEGER); INSERT INTO t VALUES (1)")
+        db.execute(f"BEGIN; {REPLACE}; INSERT INTO t SELECT repeat('x', 10000) || g FROM generate_series(1, 5000) g")
+        with pytest.raises(errors.DiskFull):
+            db.execute("COMMIT")
+        with adbc.connect(f"grpc://{node.host}:{node.port + 1}", autocommit=True) as connection:
+            with connection.cursor() as cursor, pytest.raises(adbc.Error, match="disk has no room"):
+                cursor.adbc_ingest("u", pyarrow.Table.from_batches(50 * [pyarrow.record_batch({"b": ["x" * 10**6]})]))
+        assert (tables(db), rows(db, "SELECT * FROM t")) == (["t"], [(1,)])
 
 
 def test_tables_that_wait_to_be_created_have_oids_of_their_own(start_cluster):

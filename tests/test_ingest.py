@@ -1,5 +1,6 @@
 """Flight SQL's ingest puts exactly its rows in exactly the table that it names, or changes nothing."""
 
+from concurrent.futures import ThreadPoolExecutor
 from decimal import Decimal
 
 import adbc_driver_flightsql.dbapi as adbc
@@ -37,6 +38,19 @@ def test_an_ingest_that_is_refused_leaves_no_table(db, ingest):
     with pytest.raises(adbc.Error, match="BIGINT"):
         ingest("t", pa.Table.from_batches(batches))
     assert db.execute("SELECT * FROM pg_tables").fetchall() == []
+
+
+def test_ingests_that_create_one_table_at_once_all_add_their_rows(cluster, db):
+    def ingest(number):
+        node = cluster[number % 3]
+        with adbc.connect(f"grpc://{node.host}:{node.port + 1}", autocommit=True) as connection:
+            with connection.cursor() as cursor:
+                cursor.adbc_ingest("t", pa.table({"n": [number]}), "create_append")
+
+    with ThreadPoolExecutor(6) as pool:
+        list(pool.map(ingest, range(6)))
+    assert db.execute("SELECT n FROM t ORDER BY n").fetchall() == [(number,) for number in range(6)]
+    assert db.execute("SELECT tablename FROM pg_tables").fetchall() == [("t",)]
 
 
 @pytest.mark.parametrize("elsewhere", [{"db_schema_name": "staging"}, {"catalog_name": "staging"}])

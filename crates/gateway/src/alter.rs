@@ -3,11 +3,12 @@
 //! Each is logged with its user, even if the client leaves before its outcome is known. Only the build of a
 //! materialized view or an index is ever undone: a table may hold others' rows as soon as it exists.
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::collections::BTreeSet;
 
 use parking_lot::Mutex;
-use sql::{Alter, Altered, Catalog, Deferred, Error, Kind, Relation, RelationId, Result, Rights, SqlState, ast};
+use sql::{
+    Alter, Altered, Catalog, Created, Deferred, Error, Kind, Relation, RelationId, Result, Rights, SqlState, ast,
+};
 
 use crate::Gateway;
 use crate::access::Caller;
@@ -41,23 +42,48 @@ impl Gateway {
         self.alter_and_log(caller, change).await
     }
 
-    /// Makes all of a transaction's changes at one time. Gives what they have created, by its provisional id.
-    pub(crate) async fn alter_all(
+    /// Creates the `wanted` among a transaction's new tables, under other names.
+    pub(crate) async fn stage(
         &self,
         caller: &Caller,
         deferred: &Deferred,
-    ) -> Result<BTreeMap<RelationId, Arc<Relation>>> {
-        let created = Mutex::new(BTreeMap::new());
+        wanted: &BTreeSet<RelationId>,
+    ) -> Result<Created> {
+        let staged = Mutex::new(Created::new());
         let change = |catalog: &Catalog| {
-            let (catalog, ids) = deferred.apply(catalog)?;
-            *created.lock() = ids.iter().filter_map(|(old, new)| Some((*old, catalog.by_id(*new)?.clone()))).collect();
-            // To create waits for memory, but a `DROP` is the way out of a lack of it.
-            let created = ids.into_values().next().filter(|_| !deferred.drops_anything());
+            let (catalog, tables) = deferred.stage(catalog, wanted)?;
+            let lines = tables.values().map(|table| ("CREATE TABLE", table.name.clone())).collect();
+            let created = tables.values().next().map(|table| table.id);
+            *staged.lock() = tables;
+            Ok((Altered { catalog: Some(catalog), created, notices: Vec::new() }, lines))
+        };
+        self.alter_and_log(caller, change).await?;
+        Ok(staged.into_inner())
+    }
+
+    /// Drops those of the `staged` tables that have not been given their own names. Says whether none is left.
+    pub(crate) async fn unstage(&self, staged: &Created) -> bool {
+        let mut is_clean = true;
+        for table in staged.values() {
+            is_clean = is_clean && self.node.alter(|catalog| catalog.undo(table)).await.is_ok();
+        }
+        is_clean
+    }
+
+    /// Makes all of a transaction's changes at one time, though the client has left or cancelled.
+    pub(crate) async fn alter_all(&self, caller: &Caller, deferred: &Deferred, staged: &Created) -> Result<Created> {
+        let all_created = Mutex::new(Created::new());
+        let change = |catalog: &Catalog| {
+            let (catalog, relations) = sql::budget::to_its_end(|| deferred.apply(catalog, staged))?;
+            // To create waits for memory, but a `DROP` is the way out of a lack of it, and staged tables have theirs.
+            let needs_room = !deferred.drops_anything() && staged.is_empty();
+            let created = relations.values().next().map(|relation| relation.id).filter(|_| needs_room);
+            *all_created.lock() = relations;
             let lines = deferred.statements().map(|statement| (statement.tag, subject(statement))).collect();
             Ok((Altered { catalog: Some(catalog), created, notices: Vec::new() }, lines))
         };
         self.alter_and_log(caller, change).await?;
-        Ok(created.into_inner())
+        Ok(all_created.into_inner())
     }
 
     async fn alter_and_log(
@@ -94,7 +120,7 @@ impl Gateway {
     }
 }
 
-pub fn needs_build(kind: Kind) -> bool {
+fn needs_build(kind: Kind) -> bool {
     matches!(kind, Kind::MaterializedView | Kind::Index { .. })
 }
 

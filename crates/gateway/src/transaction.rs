@@ -20,7 +20,7 @@ use arrow::array::{Array, RecordBatch};
 use datafusion::common::ScalarValue;
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use node::{Lock, Node, Reading, Time};
-use sql::{Alter, Catalog, Deferred, Error, Kind, Prepared, Relation, RelationId, Result, Source, SqlState};
+use sql::{Alter, Catalog, Deferred, Error, Prepared, Relation, RelationId, Result, Source, SqlState};
 
 use crate::Gateway;
 use crate::access::Caller;
@@ -160,8 +160,8 @@ impl Transaction {
         self.state.deferred.drops_anything()
     }
 
-    /// Keeps `statement` for the commit. Gives its notices, and the kind of what it creates.
-    pub fn defer(&mut self, latest: &Arc<Catalog>, statement: &Alter) -> Result<(Vec<String>, Option<Kind>)> {
+    /// Keeps `statement` for the commit. Gives its notices, and whether it creates something.
+    pub fn defer(&mut self, latest: &Arc<Catalog>, statement: &Alter) -> Result<(Vec<String>, bool)> {
         self.forget_time();
         self.state.deferred.push(latest, statement)
     }
@@ -352,11 +352,13 @@ impl Transaction {
         Ok(if table.has_default_of_now() { Some(self.reading().await?.time()) } else { None })
     }
 
-    /// A view that `plan` reads, and that the uncommitted writes would change.
+    /// A view that `plan` reads, and that the uncommitted writes would change, or that is not created yet.
     pub fn stale_view<'a>(&self, catalog: &Catalog, plan: &'a Prepared) -> Option<&'a Relation> {
         let written = |table: &RelationId| self.state.writes.iter().any(|(relation, _)| relation.id == *table);
         let mut views = plan.reads().iter().filter(|relation| !relation.is_table());
-        views.find(|view| tables_under(catalog, [*view]).keys().any(written)).map(Arc::as_ref)
+        views
+            .find(|view| view.id.is_provisional() || tables_under(catalog, [*view]).keys().any(written))
+            .map(Arc::as_ref)
     }
 
     /// What `plan` is to run over: `reading`, with the uncommitted writes laid over it.
@@ -429,12 +431,12 @@ impl Transaction {
         self.write(table, signed)
     }
 
-    /// Has all that was written go to `table`, which has the same definition as the one that it was written for.
-    pub fn redirect(&mut self, table: &Arc<Relation>) {
-        self.state.writes.iter_mut().for_each(|(target, _)| *target = table.clone());
+    /// The signed batches that wait for the commit.
+    pub fn written(&self) -> Vec<RecordBatch> {
+        self.state.writes.iter().map(|(_, signed)| signed.clone()).collect()
     }
 
-    fn write(&mut self, table: &Arc<Relation>, signed: RecordBatch) -> Result<()> {
+    pub fn write(&mut self, table: &Arc<Relation>, signed: RecordBatch) -> Result<()> {
         let bytes = kept_bytes(&signed);
         if bytes > self.room_bytes() {
             let message = "a transaction may write at most 1 GiB";

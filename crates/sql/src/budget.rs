@@ -225,6 +225,15 @@ pub fn check() -> Result<()> {
     })
 }
 
+/// Runs `work` though it is no longer wanted, because to stop would leave something half done.
+pub fn to_its_end<T>(work: impl FnOnce() -> T) -> T {
+    let exchange = |budget| RUN.with_borrow_mut(|run| Some(std::mem::replace(&mut run.as_mut()?.budget, budget)));
+    let budget = exchange(Budget::default());
+    let outcome = work();
+    budget.and_then(exchange);
+    outcome
+}
+
 /// Gives way now, for a caller whose next step has no checks and may outlast a time slice.
 pub(crate) fn before_slow_step() -> Result<()> {
     let give_way = |run: &mut Run| if run.slices == 0 { run.end_slice() } else { Ok(()) };

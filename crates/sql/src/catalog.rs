@@ -20,7 +20,7 @@ use dataflow::Plan;
 use serde::{Deserialize, Serialize};
 use trace::Time;
 
-pub use deferred::Deferred;
+pub use deferred::{Created, Deferred};
 pub(crate) use relation::Rule;
 pub use relation::{Kind, Layout, Relation, RelationId};
 
@@ -201,6 +201,16 @@ impl Catalog {
     fn insert(&mut self, definition: Definition) {
         self.ids.insert(definition.name.as_str().into(), definition.id);
         self.definitions.insert(definition.id, Arc::new(definition));
+    }
+
+    /// Gives a table another name, and the statement to go with it. Its arrangement stays.
+    fn rename(&mut self, table: Definition) -> Result<()> {
+        let (relation, _) =
+            Planning::Replay.run(|| Self::default().plan_relation(table.id, &table.name, &table.sql, &[]))?;
+        self.remove(table.id);
+        self.relations.insert(table.id, Arc::new(relation));
+        self.insert(table);
+        Ok(())
     }
 
     fn remove(&mut self, id: RelationId) {

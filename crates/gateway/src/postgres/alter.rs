@@ -11,7 +11,6 @@ use sql::{Alter, Altered, Relation, Result, Rights, SqlState};
 
 use super::connection::Connection;
 use super::wire::Wire;
-use crate::alter::needs_build;
 use crate::transaction::after_part;
 
 const PROGRESS_PERIOD: Duration = Duration::from_secs(2);
@@ -30,10 +29,9 @@ impl Connection {
             return self.alter_at_once(statement).await;
         }
         self.require(Rights::Administer)?;
-        let (notices, created) = self.transaction.defer(&latest, statement)?;
+        let (notices, creates) = self.transaction.defer(&latest, statement)?;
         notices.iter().for_each(|notice| self.wire.put_notice("NOTICE", notice));
-        // No transaction was asked for, so the statements that follow may expect to read a view.
-        if created.is_some_and(|kind| needs_build(kind) || !self.transaction.drops_anything()) {
+        if creates && !self.transaction.drops_anything() {
             self.commit_early().await?;
         }
         Ok(())
@@ -66,6 +64,14 @@ impl Connection {
             self.gateway.settle_build(&relation, waited).await?;
         }
         Ok(())
+    }
+
+    pub async fn commit_if_implicit(&mut self) -> Result<()> {
+        if self.transaction.is_explicit() {
+            return Ok(());
+        }
+        // The limit on a query's time is not for builds.
+        if self.transaction.has_deferred() { self.commit().await } else { self.transaction.commit().await }
     }
 
     /// `COMMIT`. A request to cancel that comes after it has taken effect ends only the wait for its views.

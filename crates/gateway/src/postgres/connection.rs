@@ -152,7 +152,7 @@ impl Connection {
                 Ok(())
             }
             Request::Flush => self.wire.flush().await,
-            Request::Sync => self.transaction.commit_if_implicit().await,
+            Request::Sync => self.commit_if_implicit().await,
             // What is left of a COPY that has already failed.
             Request::CopyData(_) | Request::CopyDone | Request::CopyFail(_) => Ok(()),
             Request::Password(_) | Request::Terminate => Err(violation("a password was not asked for")),
@@ -185,7 +185,7 @@ impl Connection {
             };
             self.complete(tag, is_last).await?;
         }
-        self.transaction.commit_if_implicit().await
+        self.commit_if_implicit().await
     }
 
     fn parse_in_time(&mut self, text: &str) -> Result<Vec<sql::Statement>> {
@@ -195,7 +195,7 @@ impl Connection {
 
     async fn complete(&mut self, tag: String, is_last: bool) -> Result<()> {
         if is_last {
-            self.transaction.commit_if_implicit().await?;
+            self.commit_if_implicit().await?;
         }
         self.wire.put(CommandComplete::new(tag));
         Ok(())

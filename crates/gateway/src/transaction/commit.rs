@@ -1,8 +1,10 @@
 //! A transaction's commit: its checks, its writes, and the changes to the catalog that waited for it.
 //!
-//! Nothing is dropped until the writes to the tables that stay are saved. Tables that wait to be created are filled
-//! last. An error after the first of those steps has SQLSTATE 40003, and any other error means that nothing was done.
+//! All the writes are saved at one time, those of new tables under other names. Only then does the catalog change, also
+//! at one time, so no failure leaves a row in neither the table that it came from nor the one that it went to. An error
+//! that may have changed some table has SQLSTATE 40003, and any other means that nothing was done.
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -10,7 +12,7 @@ use std::time::Duration;
 use arrow::array::RecordBatch;
 use datafusion::execution::memory_pool::MemoryReservation;
 use node::Lock;
-use sql::{Error, Relation, Result, SqlState};
+use sql::{Created, Error, Relation, Result, SqlState};
 
 use super::validate::Checks;
 use super::{Isolation, State, Transaction, coalesced, tables_under};
@@ -21,10 +23,6 @@ const WANTED_PERIOD: Duration = Duration::from_millis(50);
 type Writes = Vec<(Arc<Relation>, RecordBatch)>;
 
 impl Transaction {
-    pub async fn commit_if_implicit(&mut self) -> Result<()> {
-        if self.state.explicit { Ok(()) } else { self.commit().await }
-    }
-
     /// Ends the transaction, whatever the outcome.
     pub async fn commit(&mut self) -> Result<()> {
         self.commit_and_list().await.map(drop)
@@ -45,33 +43,61 @@ impl Transaction {
         }
         let mut writes = std::mem::take(&mut state.writes);
         writes.retain(|(table, _)| !state.deferred.drops(table.id));
-        let (first_rows, writes): (Writes, Writes) =
-            coalesced(writes)?.into_iter().partition(|(table, _)| table.id.is_provisional());
+        let writes = coalesced(writes)?;
         if isolation.repeats_reads() {
             self.validate(&mut state, isolation, &writes, &memory).await?;
         }
         if state.deferred.is_empty() {
             return self.save(&mut state, writes).await.map(|()| Vec::new());
         }
+        self.save_and_alter(&mut state, writes).await.map(|created| created.into_values().collect())
+    }
 
-        let has_writes = !writes.is_empty();
-        if has_writes {
+    async fn save_and_alter(&self, state: &mut State, mut writes: Writes) -> Result<Created> {
+        if !writes.is_empty() {
             // What can be seen to fail must do so before anything is written.
             state.deferred.preview(&self.node.catalog().await?)?;
             self.gateway.access.require(&self.caller, sql::Rights::Administer)?;
-            self.save(&mut state, writes).await?;
         }
-        let created = match self.gateway.alter_all(&self.caller, &state.deferred).await {
-            Err(error) if has_writes => return Err(after_part("The writes were committed.", error)),
+        let has_old_tables = writes.iter().any(|(table, _)| !table.id.is_provisional());
+        let staged = self.stage(state, &mut writes).await?;
+        let saved = self.save(state, writes).await;
+        let error = match saved {
+            Ok(()) => match self.gateway.alter_all(&self.caller, &state.deferred, &staged).await {
+                Ok(created) => return Ok(created),
+                // The staged tables stay, since they may hold rows that have left the others.
+                Err(error) if has_old_tables => {
+                    let done = format!("The writes were committed.{}", whereabouts(&staged));
+                    return Err(after_part(&done, error).with_detail(done));
+                }
+                Err(error) => error,
+            },
+            Err(error) if error.sqlstate != SqlState::OUTCOME_UNKNOWN => error,
+            Err(error) if has_old_tables => {
+                return Err(error.with_detail(format!("Nothing was dropped or created.{}", whereabouts(&staged))));
+            }
+            Err(error) => interrupted(&error),
+        };
+        if self.gateway.unstage(&staged).await {
+            return Err(error);
+        }
+        Err(error.with_detail(format!("Drop these tables, if they are left: {}.", names(&staged))))
+    }
+
+    /// Creates the new tables that have `writes` under other names, and has the writes go there.
+    async fn stage(&self, state: &State, writes: &mut Writes) -> Result<Created> {
+        let wanted = BTreeSet::from_iter(writes.iter().map(|(table, _)| table.id).filter(|id| id.is_provisional()));
+        if wanted.is_empty() {
+            return Ok(Created::new());
+        }
+        let staged = match self.gateway.stage(&self.caller, &state.deferred, &wanted).await {
+            Err(error) if error.sqlstate == SqlState::OUTCOME_UNKNOWN => return Err(interrupted(&error)),
             outcome => outcome?,
         };
-        // The locks were for the writes so far, and to lose one must not fail the rest.
-        let mut state = State::default();
-        let first_rows =
-            first_rows.into_iter().filter_map(|(table, rows)| Some((created.get(&table.id)?.clone(), rows)));
-        let saved = self.save(&mut state, first_rows.collect()).await;
-        saved.map_err(|error| after_part("All was committed but the rows of the new tables.", error))?;
-        Ok(created.into_values().collect())
+        for (table, _) in writes {
+            *table = staged.get(&table.id).unwrap_or(table).clone();
+        }
+        Ok(staged)
     }
 
     async fn validate(
@@ -152,6 +178,21 @@ impl Transaction {
             }
         }
     }
+}
+
+/// The error of a commit that is in `doubt` only about its staged tables.
+fn interrupted(doubt: &Error) -> Error {
+    Error::new(node::UNAVAILABLE, "the cluster is unavailable, and the transaction was not committed")
+        .with_detail(format!("In preparing its new tables, {}.", doubt.message))
+        .with_hint("Try again, on any node.")
+}
+
+fn whereabouts(staged: &Created) -> String {
+    if staged.is_empty() { String::new() } else { format!(" Look for the new tables' rows in {}.", names(staged)) }
+}
+
+fn names(tables: &Created) -> String {
+    Vec::from_iter(tables.values().map(|table| sql::quote_identifier(&table.name))).join(", ")
 }
 
 /// `error`, for a client that must not take it to mean that nothing has happened. `done` says what has.

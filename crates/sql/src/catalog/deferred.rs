@@ -2,12 +2,18 @@
 //!
 //! They are kept as statements, and run again on whatever catalog the transaction meets. That never drops a table but
 //! those that the statements first dropped. Until the commit, what they create has a provisional id, which no node knows.
+//!
+//! A new table that has rows is *staged* first: created under another name, so that the rows can be saved before
+//! anything is dropped. It gets its own name with the rest of the changes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use super::{Altered, Catalog, Kind, RelationId};
+use super::{Altered, Catalog, Definition, Kind, Relation, RelationId};
 use crate::{Alter, Error, Result, SqlState, ast};
+
+/// Relations that have been created, by their provisional ids.
+pub type Created = BTreeMap<RelationId, Arc<Relation>>;
 
 #[derive(Default)]
 pub struct Deferred {
@@ -48,15 +54,14 @@ impl Deferred {
         self.steps.iter().any(|step| !step.dropped.is_empty())
     }
 
-    /// Adds `statement`, unless it fails or does nothing. Gives its notices, and the kind of what it creates.
-    pub fn push(&mut self, committed: &Arc<Catalog>, statement: &Alter) -> Result<(Vec<String>, Option<Kind>)> {
+    /// Adds `statement`, unless it fails or does nothing. Gives its notices, and whether it creates something.
+    pub fn push(&mut self, committed: &Arc<Catalog>, statement: &Alter) -> Result<(Vec<String>, bool)> {
         let before = if self.is_empty() { Arc::new(provisional(committed)) } else { self.preview(committed)? };
         let Altered { catalog, created, notices } = before.alter(statement)?;
-        let Some(after) = catalog else { return Ok((notices, None)) };
-        let kind = created.map(|id| after.definitions[&id].kind);
+        let Some(after) = catalog else { return Ok((notices, false)) };
         self.steps.push(Step { statement: statement.clone(), created, dropped: dropped(&before, &after) });
         self.previewed = Some((committed.clone(), Arc::new(after)));
-        Ok((notices, kind))
+        Ok((notices, created.is_some()))
     }
 
     /// `committed` as the transaction sees it.
@@ -65,19 +70,37 @@ impl Deferred {
             _ if self.is_empty() => Ok(committed.clone()),
             Some((base, preview)) if Arc::ptr_eq(base, committed) => Ok(preview.clone()),
             _ => {
-                let preview = Arc::new(self.apply(&provisional(committed))?.0);
+                let preview = Arc::new(self.apply(&provisional(committed), &Created::new())?.0);
                 self.previewed = Some((committed.clone(), preview.clone()));
                 Ok(preview)
             }
         }
     }
 
-    /// The catalog after all the changes, and the id in it for each provisional one.
-    pub fn apply(&self, base: &Catalog) -> Result<(Catalog, BTreeMap<RelationId, RelationId>)> {
+    /// `base` with those of the new tables that are among `wanted`, under other names.
+    pub fn stage(&self, base: &Catalog, wanted: &BTreeSet<RelationId>) -> Result<(Catalog, Created)> {
+        let mut catalog = base.clone();
+        let mut staged = Created::new();
+        for step in &self.steps {
+            let Some(id) = step.created.filter(|id| wanted.contains(id)) else { continue };
+            let name = format!("uncommitted_{}_{}", catalog.next_id.0, catalog.name_to_create(&step.statement.ast)?.0);
+            let altered = catalog.alter(&step.statement.with_table_name(&name)?)?;
+            catalog = altered.catalog.ok_or_else(|| Error::internal(&name))?;
+            staged.insert(id, catalog.table(&name)?.clone());
+        }
+        Ok((catalog, staged))
+    }
+
+    /// The catalog after all the changes, and what they have created that is still there. That includes the `staged`.
+    pub fn apply(&self, base: &Catalog, staged: &Created) -> Result<(Catalog, Created)> {
         let mut catalog = base.clone();
         let mut ids = BTreeMap::new();
         for step in &self.steps {
-            let altered = catalog.alter(&step.statement).map_err(|error| match error.sqlstate {
+            let altered = match step.created.and_then(|id| staged.get(&id)) {
+                Some(table) => catalog.publish(table, &step.statement),
+                None => catalog.alter(&step.statement),
+            };
+            let altered = altered.map_err(|error| match error.sqlstate {
                 SqlState::QUERY_CANCELED | SqlState::OUT_OF_MEMORY => error,
                 _ => conflict(error.message),
             })?;
@@ -93,11 +116,29 @@ impl Deferred {
             ids.extend(step.created.zip(altered.created));
             catalog = after;
         }
-        Ok((catalog, ids))
+        let created = ids.into_iter().filter_map(|(old, new)| Some((old, catalog.by_id(new)?.clone()))).collect();
+        Ok((catalog, created))
     }
 }
 
 impl Catalog {
+    /// Makes `staged` the table that `statement` creates.
+    fn publish(&self, staged: &Relation, statement: &Alter) -> Result<Altered> {
+        let (name, _) = self.name_to_create(&statement.ast)?;
+        if self.definition(&name).is_ok() {
+            return Err(Error::new(SqlState::DUPLICATE_TABLE, format!("relation \"{name}\" already exists")));
+        }
+        // A statement that has the staged name in it could not be planned again.
+        let is_named = self.definitions.values().any(|other| other.depends_on.contains(&staged.id));
+        let Some(definition) = self.definitions.get(&staged.id).filter(|_| !is_named) else {
+            let message = format!("\"{}\" has been dropped, or something depends on it", staged.name);
+            return Err(Error::new(SqlState::DEPENDENT_OBJECTS, message));
+        };
+        let mut catalog = self.clone();
+        catalog.rename(Definition { name, sql: statement.text.clone(), ..Definition::clone(definition) })?;
+        Ok(Altered { catalog: Some(catalog), created: Some(staged.id), notices: Vec::new() })
+    }
+
     /// Whether `statement` is a `DROP`, or replaces something.
     pub fn is_destructive(&self, statement: &Alter) -> bool {
         match &*statement.ast {

@@ -60,8 +60,12 @@ impl Catalog {
         catalog.set_aside_planned(&is_blamed);
         // A relation depends only on older ones.
         for definition in added.into_values() {
-            catalog.plan_or_set_aside(&definition, &is_blamed)?;
-            catalog.insert(definition);
+            if catalog.definitions.contains_key(&definition.id) {
+                catalog.rename(definition)?;
+            } else {
+                catalog.plan_or_set_aside(&definition, &is_blamed)?;
+                catalog.insert(definition);
+            }
         }
         catalog.prune_plan();
         Ok(catalog)

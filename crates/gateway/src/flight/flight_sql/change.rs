@@ -8,7 +8,7 @@ use arrow_flight::sql::{CommandStatementIngest, TableExistsOption, TableNotExist
 use datafusion::common::ScalarValue;
 use futures::stream::BoxStream;
 use futures::{Stream, TryStreamExt};
-use sql::{Altered, Catalog, Error, Relation, Result, Rights, SqlState, Statement};
+use sql::{Altered, Error, Result, Rights, SqlState, Statement};
 
 use super::{Call, listing, only_statement, types};
 use crate::postgres::value::postgres_type;
@@ -75,15 +75,13 @@ impl Call {
             }
             _ => None,
         };
-        // A new table is made only once all its rows are known to fit it. To drop it after a failure instead would
-        // take along whatever others had written to it.
-        let table = match &creation {
-            Some(Statement::Alter(create)) => {
-                Catalog::default().alter(create)?.catalog.unwrap_or_default().table(name)?.clone()
-            }
-            _ => catalog.table(name)?.clone(),
-        };
+        // A new table appears only with all its rows. To drop it after a failure instead would take along whatever
+        // others had written to it.
         let (mut transaction, mut rows) = (Transaction::new(&self.gateway, self.caller.clone()), 0);
+        if let Some(Statement::Alter(create)) = &creation {
+            transaction.defer(&catalog, create)?;
+        }
+        let table = transaction.preview(&catalog)?.table(name)?.clone();
         let now = transaction.time_for(&table).await?;
         while let Some(some) = batch {
             rows += some.num_rows() as u64;
@@ -92,22 +90,22 @@ impl Call {
             batch = batches.try_next().await?;
         }
         let finish = async {
-            if let Some(creation) = &creation {
-                transaction.redirect(&self.create(creation, &table, may_append).await?);
+            let written = transaction.written();
+            match transaction.commit().await {
+                Err(error) if creation.is_some() && error.sqlstate == SqlState::SERIALIZATION_FAILURE => {
+                    // The same table, which another call has just made, will do.
+                    let catalog = self.gateway.node.catalog().await?;
+                    let made = catalog.relation(name).map_err(|_| error)?;
+                    if !may_append || made.sql != table.sql {
+                        return Err(already_exists(name));
+                    }
+                    written.into_iter().try_for_each(|signed| transaction.write(made, signed))?;
+                    transaction.commit().await
+                }
+                outcome => outcome,
             }
-            transaction.commit().await
         };
         self.to_its_end(finish).await.map(|()| rows)
-    }
-
-    /// Makes the table that `draft` stands for. If `may_append`, the same one that another call has just made will do.
-    async fn create(&self, creation: &Statement, draft: &Relation, may_append: bool) -> Result<Arc<Relation>> {
-        match self.alter(creation).await {
-            Err(error) if may_append && error.sqlstate == SqlState::DUPLICATE_TABLE => {}
-            outcome => outcome?,
-        }
-        let table = self.gateway.node.catalog().await?.table(&draft.name)?.clone();
-        if table.sql == draft.sql { Ok(table) } else { Err(already_exists(&draft.name)) }
     }
 }
 
