@@ -9,7 +9,8 @@ a `CREATE INDEX` or `CREATE MATERIALIZED VIEW` also committed the `DROP` before 
 
 **Fix:** The commit creates each new table that has rows under another name, saves all its writes at one time, and then
 gives the tables their names in the step that drops the old ones. A cancellation no longer stops the planning of that
-step. Flight SQL's ingest commits in the same way. After a `DROP`, only a read of a new materialized view commits early.
+step. Flight SQL's ingest commits in the same way, even if its client leaves.
+After a `DROP`, only a read of a new materialized view commits early.
 
 **Test:** `tests/test_drops.py`, `test_a_commit_whose_rows_do_not_fit_drops_nothing_and_creates_nothing`, the test before
 it, and `test_a_dropped_table_is_back_after_a_rollback`.

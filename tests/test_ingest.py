@@ -1,5 +1,6 @@
 """Flight SQL's ingest puts exactly its rows in exactly the table that it names, or changes nothing."""
 
+import contextlib
 from concurrent.futures import ThreadPoolExecutor
 from decimal import Decimal
 
@@ -7,6 +8,7 @@ import adbc_driver_flightsql.dbapi as adbc
 import pyarrow as pa
 import pyarrow.compute
 import pytest
+from harness import eventually
 
 
 @pytest.fixture
@@ -51,6 +53,19 @@ def test_ingests_that_create_one_table_at_once_all_add_their_rows(cluster, db):
         list(pool.map(ingest, range(6)))
     assert db.execute("SELECT n FROM t ORDER BY n").fetchall() == [(number,) for number in range(6)]
     assert db.execute("SELECT tablename FROM pg_tables").fetchall() == [("t",)]
+
+
+def test_an_ingest_whose_client_leaves_makes_its_whole_table_or_none(start_cluster):
+    node = start_cluster(nodes=1, flags=["--copies", 1])[0]
+    with adbc.connect(f"grpc://{node.host}:{node.port + 1}", autocommit=True) as connection:
+        for number in range(24):
+            with connection.cursor() as cursor, contextlib.suppress(adbc.Error):
+                timeout = {"adbc.flight.sql.rpc.timeout_seconds.update": f"{0.001 * 1.3**number:.4f}"}
+                cursor.adbc_statement.set_options(**timeout)
+                cursor.adbc_ingest(f"t{number}", pa.table({"n": [number]}))
+    eventually(lambda: not node.sql("SELECT * FROM pg_tables WHERE tablename LIKE 'uncommitted%'"))
+    for (name,) in node.sql("SELECT tablename FROM pg_tables WHERE tablename LIKE 't%'"):
+        assert node.sql(f"SELECT 't' || n FROM {name}") == [(name,)]
 
 
 @pytest.mark.parametrize("elsewhere", [{"db_schema_name": "staging"}, {"catalog_name": "staging"}])

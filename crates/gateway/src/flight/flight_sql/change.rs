@@ -89,15 +89,16 @@ impl Call {
             transaction.insert(&table, &some, now)?;
             batch = batches.try_next().await?;
         }
-        let finish = async {
+        let node = self.gateway.node.clone();
+        let finish = async move {
             let written = transaction.written();
             match transaction.commit().await {
-                Err(error) if creation.is_some() && error.sqlstate == SqlState::SERIALIZATION_FAILURE => {
+                Err(error) if table.id.is_provisional() && error.sqlstate == SqlState::SERIALIZATION_FAILURE => {
                     // The same table, which another call has just made, will do.
-                    let catalog = self.gateway.node.catalog().await?;
-                    let made = catalog.relation(name).map_err(|_| error)?;
+                    let catalog = node.catalog().await?;
+                    let made = catalog.relation(&table.name).map_err(|_| error)?;
                     if !may_append || made.sql != table.sql {
-                        return Err(already_exists(name));
+                        return Err(already_exists(&table.name));
                     }
                     written.into_iter().try_for_each(|signed| transaction.write(made, signed))?;
                     transaction.commit().await
@@ -105,6 +106,8 @@ impl Call {
                 outcome => outcome,
             }
         };
+        // In a task of its own, so that a client that leaves does not leave a staged table behind.
+        let finish = async { self.gateway.sql_runtime.spawn(node::request(finish)).await.map_err(Error::internal)? };
         self.to_its_end(finish).await.map(|()| rows)
     }
 }
