@@ -4,8 +4,9 @@ import struct
 import time
 
 import pyarrow as pa
+import pyarrow.parquet
 import pytest
-from harness import Producer, expect_status
+from harness import Producer, deltrie, expect_status
 from psycopg import errors
 
 
@@ -66,6 +67,26 @@ def test_an_idle_producer_s_record_shrinks_to_its_last_batch_and_nothing_is_appl
     assert send(cluster[0], "idle", 3, {"a": [3]}) == last | {"duplicate": True}
     assert not send(cluster[0], "idle", 4, {"a": [4]})["duplicate"]
     assert cluster[0].sql("SELECT a FROM t ORDER BY a") == [(1,), (2,), (3,), (4,)]
+
+
+def test_a_load_can_be_run_again_however_long_it_has_been_idle(start_cluster, tmp_path):
+    node = start_cluster(nodes=1, workers=1, flags=["--copies", 1, "--producer-idle-seconds", 1])[0]
+    node.sql("CREATE TABLE t (a BIGINT); CREATE TABLE loaded (a BIGINT)")
+    path = tmp_path / "three batches.parquet"
+    pyarrow.parquet.write_table(pa.table({"a": [1, 2, 3]}), path, row_group_size=1)
+
+    def load():
+        done = deltrie("load", path, "--table", "loaded", "--at", node.address)
+        assert done.returncode == 0, done.stderr
+
+    load()
+    # This producer falls idle later than the load's, and comes after it in the order of trimming.
+    with Producer(node, "t", "idle") as producer, expect_status("UNAVAILABLE", "idle"):
+        for seq in (1, 2):
+            producer.write(seq, {"a": [seq]})
+        producer.ack()
+    load()
+    assert node.sql("SELECT count(*) FROM loaded") == [(3,)]
 
 
 def is_remembered(node, seq):

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
-use node::Node;
+use node::{Node, SHARED_PRODUCER_PREFIX};
 use parking_lot::Mutex;
 use pgwire::api::auth::Password;
 use pgwire::api::auth::sasl::scram::{SCRAM_ITERATIONS, gen_salted_password};
@@ -25,9 +25,6 @@ use crate::listener::Guest;
 
 /// The user that always exists and may do everything. Its password comes with the cluster's credentials.
 pub const ADMINISTRATOR: &str = "deltrie";
-
-/// A producer whose name starts so is the same for all users.
-pub const SHARED_PRODUCER_PREFIX: &str = "deltrie load: ";
 
 pub const NOT_AUTHENTICATED: SqlState = SqlState::new(b"28P01");
 

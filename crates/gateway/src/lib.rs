@@ -20,7 +20,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub use access::{ADMINISTRATOR, SHARED_PRODUCER_PREFIX};
+pub use access::ADMINISTRATOR;
 pub use credentials::{Credentials, NODE_NAME};
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryPool, MemoryReservation};
 use listener::Listener;

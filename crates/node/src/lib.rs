@@ -41,7 +41,7 @@ pub use patience::{next_request, request};
 pub use read::{Change, Contact, Reading, Start, Subscribe};
 pub use status::{ArrangementStatus, NodeStatus, Status, WorkerStatus};
 pub use trace::Time;
-pub use write::{Ack, Lock, Permission, Producer, Receipt};
+pub use write::{Ack, Lock, Permission, Producer, Receipt, SHARED_PRODUCER_PREFIX};
 
 use crate::core::Progress;
 use crate::errors::{from_control, outcome_unknown};

@@ -137,7 +137,7 @@ async fn dump_all(cluster: &Cluster, dir: &Path, format: Format, bar: &ProgressB
         let prefix = relation.load_name("");
         relation.loaded = loads.iter().filter_map(|load| load.strip_prefix(&prefix)).map(str::to_owned).collect();
     }
-    producers.retain(|name, _| !name.starts_with(gateway::SHARED_PRODUCER_PREFIX));
+    producers.retain(|name, _| !name.starts_with(node::SHARED_PRODUCER_PREFIX));
 
     let mut checksums = BTreeMap::new();
     for file in relations.iter().flat_map(|relation| &relation.files) {

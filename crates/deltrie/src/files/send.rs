@@ -52,12 +52,12 @@ pub fn first_producer(load: &str) -> String {
 
 /// The load whose first producer this is, if any.
 pub fn load_of(producer: &str) -> Option<&str> {
-    producer.strip_prefix(gateway::SHARED_PRODUCER_PREFIX)?.strip_suffix(" 0")
+    producer.strip_prefix(node::SHARED_PRODUCER_PREFIX)?.strip_suffix(" 0")
 }
 
 /// It is the same producer for every user, so whoever runs a load again doubles nothing.
 fn producer_name(load: &str, part: impl Display) -> String {
-    format!("{}{load} {part}", gateway::SHARED_PRODUCER_PREFIX)
+    format!("{}{load} {part}", node::SHARED_PRODUCER_PREFIX)
 }
 
 /// Sends `parts` under the name `load`, and adds them to `digest` if there is one.

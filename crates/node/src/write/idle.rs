@@ -10,7 +10,7 @@ use std::time::Duration;
 use sql::Result;
 use trace::Time;
 
-use super::{Ingest, Producer, saved};
+use super::{Ingest, Producer, SHARED_PRODUCER_PREFIX, saved};
 use crate::core::blocking;
 use crate::errors::{from_trace, unavailable};
 use crate::read::unless_unreadable;
@@ -36,7 +36,9 @@ impl Ingest {
     async fn trim_producers(self: &Arc<Self>, workers: &Workers, idle_since: Time) -> Result<()> {
         for worker in 0..workers.count() {
             for (name, record) in self.records_of(workers, worker).await? {
-                if record.batches > 1 && record.last_time <= idle_since {
+                // A load that is run again sends all its batches again, and each must be recognised.
+                let is_a_load = name.starts_with(SHARED_PRODUCER_PREFIX);
+                if record.batches > 1 && record.last_time <= idle_since && !is_a_load {
                     Producer::trim(self.clone(), &name, idle_since).await?;
                 }
             }

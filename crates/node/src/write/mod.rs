@@ -25,7 +25,7 @@ use admission::{Admission, Author, Part, Write};
 pub(crate) use admission::{Quota, Sealed};
 use budget::Budget;
 use orders::{Asked, Number, Order};
-pub use producer::{Ack, Producer, Receipt};
+pub use producer::{Ack, Producer, Receipt, SHARED_PRODUCER_PREFIX};
 pub use statement::Lock;
 
 use crate::copies::Replication;

@@ -21,6 +21,8 @@ use super::{Permission, content};
 use crate::core::in_place;
 use crate::errors::{OUT_OF_SEQUENCE, outcome_unknown, unavailable};
 
+/// A producer whose name starts so is the same for all users.
+pub const SHARED_PRODUCER_PREFIX: &str = "deltrie load: ";
 const LONGEST_NAME_BYTES: usize = 1024;
 
 /// The answer to a batch that has been queued.
