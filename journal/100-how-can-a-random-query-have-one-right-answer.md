@@ -22,7 +22,7 @@ generator writes only queries that have one answer:
 | Which rows an expression meets | Knows a bound on every number, and so which operations can fail. Those go only in the outermost select list, or behind a guard. |
 | The scale of a quotient, an average or a variance | Rounds it. PostgreSQL computes with 60 places first. |
 | A sum of floats | Sums only short binary fractions. Other floats are tested against exact fractions in `test_signed_rules.py`. |
-| A negative count | Retracts some rows a step before inserting them, and compares again once they have cancelled. The time between is judged by a model in `test_signed_rules.py`. |
+| A negative count | Retracts some rows a step before inserting them, and compares again once they have cancelled. In the time between, each view must equal its own query, and a model in `test_signed_rules.py` judges both. |
 | `now()` | Keeps values far from the present. One test uses near ones, and gives PostgreSQL each tick's time. |
 
 A seed makes two to four tables, seven transactions, and tens of queries that share them: as views made before or after the

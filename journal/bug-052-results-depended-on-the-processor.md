@@ -10,4 +10,4 @@ the row that it was to cancel.
 **Test:** `crates/sql/tests/sql/values.rs`, `transcendental_functions_do_not_come_from_the_system`.
 
 **Cost:** A result may differ from PostgreSQL's in its last bit, so the random tester compares these functions to nine
-places. Scans have a new kernel.
+places, and a test of their own to within 2^-50 of the result. Scans have a new kernel.

@@ -6,9 +6,11 @@
 **Cause:** A view adds up counts after it drops columns. A query passed over negative rows as it read them.
 
 **Fix:** A query first asks whether it will read a negative row (`sql::session::negative`). If so, it carries counts as
-a view does, and adds them up where the view would. Where it cannot, the row is an error.
+a view does, and adds them up where the view would. Where it cannot, the row is an error. As in a view, an aggregate
+that nothing uses is dropped first.
 
-**Test:** `crates/sql/tests/sql/negative.rs`, `a_query_equals_its_view_while_counts_are_negative`.
+**Test:** `crates/sql/tests/sql/negative.rs`, `a_query_equals_its_view_while_counts_are_negative`. The random tester
+now compares each view with its own query while a count is negative.
 
 **Cost:** One more scan, of counts and filtered columns, for each use of a table without a primary key or of a view that
 can pass on its negative counts. Even a `LIMIT` waits for it. Counts, sums, `DISTINCT` and reads of whole rows need

@@ -7,10 +7,15 @@
 
 **Fix:** A second search from the same start finds the longest match. `\b` and the other syntax that means something
 else are refused. A cast to `CHAR(n)` drops trailing blanks, and a column refuses them: to trim them there would hide a
-row from the very text that was inserted. `asin` of an infinity has been an error since c57a5c8.
+row from the very text that was inserted. To compare one with a constant that ends in a blank is refused. `asin` of an
+infinity has been an error since c57a5c8.
 
 **Test:** `crates/sql/tests/sql/values.rs`, `times_numbers_and_matches_at_their_edges_equal_postgresql`,
-`a_pattern_that_postgresql_reads_otherwise_is_refused` and `a_table_takes_no_nul_no_padded_char_and_no_nanoseconds`.
+`a_pattern_that_postgresql_reads_otherwise_is_refused`, `a_table_takes_no_nul_no_padded_char_and_no_nanoseconds` and
+`a_char_is_not_compared_with_a_constant_that_ends_in_a_blank`.
 
 **Cost:** A pattern with alternatives or several quantifiers is searched twice for each match. Padded text must be
 trimmed before it is loaded into a `CHAR(n)`.
+
+**Still open:** The last blanks of a `VARCHAR` column count when it is compared with a `CHAR(n)`
+(`a_char_equals_a_varchar_column_that_ends_in_a_blank`). `VARCHAR` would have to be a type apart from `TEXT`.

@@ -5,6 +5,12 @@
 **Cause:** There is no `regclass` type, and its number stood for it everywhere.
 
 **Fix:** In the outermost select list, and wherever it becomes a text, the name is looked up
-(`gateway::introspection::names`). As a column of a subquery in `FROM` it is still a number.
+(`gateway::introspection::names`). Such a value is followed through subqueries, and is compared by its number. The
+catalog's own tables have numbers too, and a cast of an unknown name is an error.
 
 **Test:** `tests/test_catalog_queries.py`, `test_a_relation_or_a_type_is_shown_by_name_and_compared_by_number`.
+
+**Cost:** A `*` or a set operation through which the value can't be followed is refused.
+
+**Still open:** In an array, and as an unqualified outer column of a subquery that reads a table, it is still a number
+(`test_a_relation_in_an_array_is_shown_by_name`). That needs a real type.

@@ -1,5 +1,6 @@
 """Queries about the catalog take values for values, and show relations and types by name, as PostgreSQL does."""
 
+import psycopg
 import pytest
 
 # A cast to regtype sends a query to the planner for tools.
@@ -36,6 +37,38 @@ def test_a_relation_or_a_type_is_shown_by_name_and_compared_by_number(db):
         "SELECT 'int4'::regtype::text FROM pg_class LIMIT 1": "integer",
         "SELECT attname FROM pg_attribute WHERE attrelid = to_regclass('orders')": "id",
         "SELECT attname FROM pg_attribute WHERE attrelid = 'orders'::regclass": "id",
+        "SELECT 'orders'::regclass": "orders",
+        "SELECT to_regclass('pg_class')": "pg_class",
+        "SELECT to_regclass('information_schema.tables')": "information_schema.tables",
+        "SELECT r FROM (SELECT to_regclass('orders') AS r) s": "orders",
+        "WITH w (r) AS (SELECT 'orders'::regclass FROM pg_class LIMIT 1) SELECT * FROM w": "orders",
+        "SELECT attname FROM pg_attribute, (SELECT to_regclass('orders') AS r) s WHERE attrelid = r": "id",
+        "SELECT relname FROM pg_class WHERE oid::regclass = 'orders'::regclass": "orders",
+        "SELECT relname FROM pg_class WHERE oid::regclass IN ('public.orders', 'pg_type')": "orders",
+        "SELECT attname FROM pg_attribute WHERE attrelid = 'orders'::regclass AND atttypid::regtype = 'int4'": "id",
     }.items():
         assert db.execute(query).fetchall() == [(expected,)], query
     assert db.execute("SELECT to_regclass('orders')::text").description[0].name == "to_regclass"
+    with pytest.raises(psycopg.errors.UndefinedTable):
+        db.execute("SELECT 'nothing'::regclass")
+
+
+def test_stars_that_multiply_columns_are_refused(db):
+    steps = ", ".join(f"w{n + 1} AS (SELECT *, *, * FROM w{n})" for n in range(40))
+    with pytest.raises(psycopg.errors.ProgramLimitExceeded):
+        db.execute(f"WITH w0 AS (SELECT oid FROM pg_class), {steps} SELECT 1 FROM w40")
+
+
+@pytest.mark.xfail(strict=False, reason="in an array, a relation is shown by its number")
+def test_a_relation_in_an_array_is_shown_by_name(db):
+    db.execute("CREATE TABLE orders (id INT)")
+    assert db.execute("SELECT array_agg(to_regclass('orders'))").fetchall() in ([(["orders"],)], [("{orders}",)])
+
+
+def test_groups_above_an_outer_join_are_whole(db):
+    """There are more pairs than fit in a batch, and `tier` is constant only below the join."""
+    numbers = ", ".join(f"({n})" for n in range(40))
+    pairs = f"(VALUES {numbers}) a (x) CROSS JOIN (VALUES {numbers}) b (y)"
+    tagged = "(SELECT oid, 'gold' AS tier FROM pg_type WHERE oid < 20) t"
+    query = f"SELECT tier, count(*), {FOR_TOOLS} FROM {tagged} RIGHT JOIN ({pairs}) ON oid = x GROUP BY 1 ORDER BY 1 DESC"
+    assert db.execute(query).fetchall() == [(None, 36 * 40, True), ("gold", 4 * 40, True)]

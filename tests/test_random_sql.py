@@ -48,6 +48,43 @@ def test_what_was_found_stays_fixed(cluster, path):
         slt.run(path.read_text(), db)
 
 
+def test_transcendental_functions_differ_from_postgresql_only_in_their_last_bits(postgres, cluster):
+    """The random queries compare them to nine places, which would hide an error in a very large or small result."""
+    chance = random.Random(0)
+    numbers = [chance.uniform(-1, 1) * 10.0 ** chance.randint(-12, 12) for _ in range(300)]
+    rows = ", ".join(f"({index}, '{number!r}'::float8)" for index, number in enumerate(numbers))
+    calls = "exp(greatest(-700, least(x, 700))), ln(abs(x)), log(abs(x)), x ^ 3, atan(x), cos(x), asin(x / (1 + abs(x)))"
+    query = f"SELECT {calls} FROM (VALUES {rows}) v (n, x) ORDER BY n"
+    with closing(engines.connect(cluster[0])) as ours, closing(engines.Connection(postgres)) as theirs:
+        theirs.must("SET statement_timeout = 0")
+        got, wanted = ([float(cell) for row in db.must(query) for cell in row] for db in (ours, theirs))
+    assert got == pytest.approx(wanted, rel=2**-50, abs=0)
+
+
+def test_random_patterns_match_and_divide_a_text_as_in_postgresql(postgres, cluster):
+    chance = random.Random(0)
+    quantifiers = ["", "", "", "*", "+", "?", "*?", "+?", "??", "{2}", "{0,2}", "{1,2}?", "{1,1}?"]
+
+    def atom(depth):
+        if depth and chance.random() < 0.4:
+            return f"({chance.choice(['', '', '?:'])}{pattern(depth - 1)})"
+        return chance.choice(["a", "a", "b", "é", ".", "[ab]"])
+
+    def pattern(depth):
+        branches = [range(chance.randint(1, 3)) for _ in range(chance.choice([1, 1, 2]))]
+        return "|".join("".join(atom(depth) + chance.choice(quantifiers) for _ in branch) for branch in branches)
+
+    def case():
+        text = "".join(chance.choices("aaabbé", k=chance.randint(0, 7)))
+        return f"('{text}', '{chance.choice(['', '', '^'])}{pattern(2)}{chance.choice(['', '', '$'])}')"
+
+    rows = ", ".join(case() for _ in range(500))
+    query = rf"SELECT t, p, regexp_replace(t, p, '<\&|\1|\2|\3>', 'g'), substring(t FROM p) FROM (VALUES {rows}) v (t, p)"
+    with closing(engines.connect(cluster[0])) as ours, closing(engines.Connection(postgres)) as theirs:
+        theirs.must("SET statement_timeout = 0")
+        assert not difference(ours.run(query), theirs.run(query))
+
+
 def test_random_queries_of_now_agree_with_postgresql_while_their_rows_fall_due(postgres, cluster):
     """PostgreSQL is given each tick's time in the place of `now()`."""
     chance, began = random.Random(0), datetime.now(UTC)

@@ -316,9 +316,11 @@ def rounded(draw, type):
 @gives(DOUBLE, weight=2)
 def mathematics(draw, _):
     value = draw.of(DOUBLE)
-    # The last bit of these depends on the library that computes them, so they are compared to about nine places.
+    # The last bit of these depends on the library that computes them, so they are compared to about nine places here,
+    # and more closely by a test of their own. A cube that a float can hold is exact in any library.
     near = "(round({} * 1e9::float8) / 1e9::float8)".format
-    exp, cube = near("ln(exp({0}))"), near("atan({0} ^ 3)")
+    exp = near("ln(exp({0}))")
+    cube = "({0} ^ 3)" if value.size * 2**value.scale < 2**17 else near("atan({0} ^ 3)")
     forms = ["sqrt(abs({0}))", near("ln(abs({0}) + 1)"), exp, "power({0}, 2)", cube]
     forms += [near("atan({0})"), near("cos({0})")]
     if draw.may_fail:

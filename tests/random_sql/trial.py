@@ -1,7 +1,7 @@
 """Runs a scenario on a cluster, through all of its nodes, and says where it differs from PostgreSQL.
 
 Rows, their counts, the columns' types and the class of an error must all agree. While a count is negative PostgreSQL
-has no answer, so reads need only end. They are compared again once the insertion has come.
+has no answer. Each view must then equal its own query, unless that is refused for the negative count.
 """
 
 import collections
@@ -171,6 +171,9 @@ class _Trial:
             for watch in self.watches:
                 if watch.start <= number and watch.way != "as of":
                     self.read(watch, self.expected[watch.name][number])
+            for watch in self.watches:
+                if watch.start <= number and watch.name in self.created and not self.expected[watch.name][number]:
+                    self.read_while_negative(watch)
         for watch in self.watches:
             if watch.way == "as of":
                 self.read_the_past(watch)
@@ -228,6 +231,19 @@ class _Trial:
             self.compare(watch, ours, theirs)
         elif ours.code and ours.code[:2] not in ("21", "22"):
             self.fail(watch, f"error {_gist(ours)}", ours.message)
+
+    def read_while_negative(self, watch):
+        """Only errors may differ: a row that another cancels can fail an expression in one and not in the other."""
+        query = watch.query.sql()
+        # Rows that differ in a sort key can't cancel each other. A view has no order, and a join loses it.
+        query = f"SELECT sorted.* FROM ({query}) sorted, (SELECT 1) one" if "ORDER BY" in query else query
+        kept, once = self.ask(reading(watch)), self.ask(query)
+        if once.code and once.code[:2] not in ("21", "22"):
+            self.fail(watch, f"error {_gist(once)}", once.message)
+        elif not kept.code and not once.code:
+            self.counts["answers while a count is negative"] += 1
+            if found := difference(once, kept):
+                self.fail(watch, f"{found[0]} while a count is negative", found[1])
 
     def read_the_past(self, watch):
         for time, theirs in list(zip(self.times, self.expected[watch.name]))[watch.start :]:

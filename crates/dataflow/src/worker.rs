@@ -84,7 +84,7 @@ pub enum Event {
     /// its waits for other workers or the work with which it filled them. If any worker says that it
     /// `was_reopened`, what the views showed of `time` before that may have been wrong.
     Done { time: Time, cpu: Duration, was_reopened: bool },
-    /// Workers that run the same program differ on whether the plan has these. [`Event::Failed`] follows.
+    /// These are in this worker's plan, but not in that of another that runs the same program. [`Event::Failed`] follows.
     Disputed { arrangements: Vec<ArrangementId> },
     /// A peer's frame, the node's input or its plan was unusable. The worker only merges until the next `enter`.
     Failed { why: String },
@@ -441,7 +441,7 @@ impl Worker {
         if let Milestone::Opened { note, .. } = &milestone
             && let Err(fault) = note.check_plan(rounds.links.me)
         {
-            let arrangements = note.disputed();
+            let arrangements = note.disputed(&self.plan);
             self.events.extend((!arrangements.is_empty()).then_some(Event::Disputed { arrangements }));
             return Err(fault);
         }
@@ -527,7 +527,7 @@ impl Worker {
             Some(Queued::Rebuild { since, holds }) => {
                 note.saved_times = self.trailing.0.clone();
                 note.programs.insert(self.tuning.program);
-                note.planned_by = self.plan.arrangements().map(|(id, _)| (id, 1)).collect();
+                note.planned_by_all = Some(self.plan.arrangements().map(|(id, _)| id).collect());
                 note.history_lost = self.hold.lost;
                 self.recovery.write(&mut note, self.time, since, holds, shelf)?;
                 let rebuild = Round::new(RoundId::Rebuild, self.time, self.tuning);

@@ -1,6 +1,6 @@
 //! What happens at the edges: huge keys and fan-outs, overflow, holds, damaged frames and idle ticks.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
@@ -644,24 +644,31 @@ fn a_damaged_frame_fails_the_generation_and_finishes_no_tick() {
 
 #[test]
 fn workers_that_plan_a_view_differently_name_it_unless_their_programs_differ() {
-    for odd_program in [0, 1] {
-        let (mut workers, mut views) = (Vec::new(), BTreeSet::new());
-        for (me, exchange) in (0..).zip(LocalExchange::connect(&[2], 1 << 16)) {
+    // With several hops, one that waits for a late neighbour hears notes that it then sends back.
+    for (radices, odd_program) in [(&[3][..], 0), (&[2, 3], 0), (&[3, 3], 0), (&[2, 2, 3], 0), (&[2, 3], 1)] {
+        let (mut workers, mut expected) = (Vec::new(), Vec::new());
+        for (me, exchange) in (0..).zip(LocalExchange::connect(radices, 1 << 16)) {
+            let count: u32 = radices.iter().product();
+            let is_odd = me >= count - count / 3;
             let mut plan = tables(DataType::Int64);
             plan.derive(plan.get(LEFT).unwrap(), 1, None).unwrap();
-            views.insert(plan.derive(plan.get(LEFT).unwrap(), 1 + me as usize, Some(Reducer::Distinct)).unwrap());
-            let mut worker = Worker::new(Tuning { program: odd_program * u64::from(me), ..Tuning::default() });
-            worker.enter(Routes::even(2), WorkerId(me), Box::new(exchange), Time(1), Arc::new(plan));
+            let view = plan.derive(plan.get(LEFT).unwrap(), 1 + usize::from(is_odd), Some(Reducer::Distinct)).unwrap();
+            expected.push(Vec::from_iter((is_odd && odd_program == 0).then_some(view)));
+            let mut worker = Worker::new(Tuning { program: odd_program * u64::from(is_odd), ..Tuning::default() });
+            worker.enter(Routes::even(count), WorkerId(me), Box::new(exchange), Time(1), Arc::new(plan));
             worker.rebuild(Time(1));
             workers.push(worker);
         }
-        while workers.iter_mut().map(Worker::step).filter(|&step| step == Step::Busy).count() > 0 {}
-        let events = workers.iter_mut().flat_map(|worker| std::iter::from_fn(|| worker.poll()));
-        let named = events.flat_map(|event| match event {
-            Event::Disputed { arrangements } => arrangements,
-            _ => Vec::new(),
-        });
-        assert_eq!(BTreeSet::from_iter(named), if odd_program == 0 { views } else { BTreeSet::new() });
+        for first in (0..workers.len()).rev() {
+            while workers[first..].iter_mut().map(Worker::step).filter(|&step| step == Step::Busy).count() > 0 {}
+        }
+        for (worker, expected) in workers.iter_mut().zip(expected) {
+            let named = std::iter::from_fn(|| worker.poll()).flat_map(|event| match event {
+                Event::Disputed { arrangements } => arrangements,
+                _ => Vec::new(),
+            });
+            assert_eq!(Vec::from_iter(named), expected, "{radices:?}");
+        }
     }
 }
 

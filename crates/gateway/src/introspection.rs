@@ -92,6 +92,7 @@ pub fn subject(query: &ast::Query, catalog: &Catalog) -> Subject {
     let system_function = visit_expressions(query, |expression| match rewrite::function_name(expression) {
         Some(name) if functions::ABOUT_CONNECTION.contains(&&*name) => ControlFlow::Break(Subject::Connection),
         Some(name) if name.starts_with("pg_") || name.starts_with("to_reg") => ControlFlow::Break(Subject::Catalog),
+        _ if names::is_cast_to_reference(expression) => ControlFlow::Break(Subject::Catalog),
         _ => ControlFlow::Continue(()),
     });
     system_function.break_value().filter(|_| !names_a_relation).unwrap_or(Subject::Data)

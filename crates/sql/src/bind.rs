@@ -7,6 +7,7 @@
 mod aggregate;
 mod array;
 mod call;
+mod character;
 mod conflict;
 mod constant;
 mod environment;
@@ -93,6 +94,8 @@ pub struct Binder<'a> {
     with: Vec<with::Named>,
     depth: usize,
     extents: BTreeMap<usize, Extent>,
+    /// The results of casts to `CHAR(n)`, as they are printed.
+    char_casts: BTreeSet<String>,
 }
 
 impl<'a> Binder<'a> {
@@ -112,6 +115,7 @@ impl<'a> Binder<'a> {
             with: Vec::new(),
             depth: 0,
             extents: BTreeMap::new(),
+            char_casts: BTreeSet::new(),
         }
     }
 
@@ -170,6 +174,7 @@ impl<'a> Binder<'a> {
     fn new_column(&mut self, scalar: Scalar, name: &str, computed: &mut Vec<(Column, Scalar)>) -> Column {
         let column = self.ids.column(name, scalar.data_type());
         self.extents.insert(column.id, self.extent(&scalar));
+        self.follow_chars(&column, [&scalar]);
         computed.push((column.clone(), scalar));
         column
     }

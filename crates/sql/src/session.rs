@@ -181,9 +181,11 @@ impl Session {
     }
 }
 
-/// The rows of an optimised plan, for a client.
-pub async fn answer(plan: &LogicalPlan, state: &SessionState) -> Result<RowStream> {
-    budget::metered_rows(async { Ok(with_room_to_send(run_plan(plan, state).await?.err_into().boxed())) }).await
+/// The rows of a plan that DataFusion has made and optimised, for a client.
+pub async fn answer(plan: LogicalPlan, state: SessionState) -> Result<RowStream> {
+    let state = Arc::new(state);
+    let plan = Planning::Statement.run(|| stage::with_stages(plan, &state))?;
+    budget::metered_rows(async { Ok(with_room_to_send(run_plan(&plan, &state).await?.err_into().boxed())) }).await
 }
 
 /// Whoever sends a batch will copy it, into a buffer that doubles. That is charged for until the next is asked for.

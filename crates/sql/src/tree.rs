@@ -15,7 +15,7 @@ mod walk;
 mod weigh;
 mod witness;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
@@ -205,12 +205,14 @@ pub struct Ids {
     last: usize,
     /// For each column of a [`Tree::renamed`] copy, the id of the column that it stands for.
     originals: BTreeMap<usize, usize>,
+    /// The ids of the columns that may be a `CHAR(n)`.
+    pub chars: BTreeSet<usize>,
 }
 
 impl Ids {
     /// Ids that no statement's own come near.
     pub fn apart() -> Self {
-        Self { last: usize::MAX / 2, originals: BTreeMap::new() }
+        Self { last: usize::MAX / 2, ..Self::default() }
     }
 
     pub fn column(&mut self, name: &str, data_type: DataType) -> Column {
@@ -220,7 +222,9 @@ impl Ids {
     }
 
     pub fn copy(&mut self, column: &Column) -> Column {
-        self.column(&column.name, column.data_type.clone())
+        let copy = self.column(&column.name, column.data_type.clone());
+        self.chars.extend(self.chars.contains(&column.id).then_some(copy.id));
+        copy
     }
 
     fn renamed(&mut self, column: &Column) -> Column {

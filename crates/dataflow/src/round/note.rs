@@ -11,7 +11,7 @@ use trace::{PlaceSet, Time};
 
 use crate::fault::{Fault, Result};
 use crate::hot::{HotKeys, Weights};
-use crate::plan::ArrangementId;
+use crate::plan::{ArrangementId, Plan};
 use crate::reduce::Aliases;
 use crate::routes::WorkerId;
 use crate::worker::{Fallback, Holdings, SavedTimes};
@@ -47,8 +47,8 @@ pub(crate) struct Note {
     pub plans: BTreeMap<u64, BTreeSet<WorkerId>>,
     /// A generation's first note: the programs that the workers run.
     pub programs: BTreeSet<u64>,
-    /// A generation's first note: how many workers have each arrangement in their plan.
-    pub planned_by: BTreeMap<ArrangementId, usize>,
+    /// A generation's first note: the arrangements that are in every worker's plan.
+    pub planned_by_all: Option<BTreeSet<ArrangementId>>,
     /// A generation's first note: what the workers have of each view.
     pub holdings: BTreeMap<ArrangementId, Holdings>,
     /// A generation's first note: the latest time before which some worker has merged each arrangement's history.
@@ -87,7 +87,7 @@ impl Note {
         self.aliases.merge(other.aliases);
         other.plans.into_iter().for_each(|(plan, workers)| self.plans.entry(plan).or_default().extend(workers));
         self.programs.extend(other.programs);
-        merge_by(&mut self.planned_by, other.planned_by, usize::saturating_add);
+        self.planned_by_all = self.planned_by_all.take().into_iter().chain(other.planned_by_all).reduce(|a, b| &a & &b);
         merge_by(&mut self.holdings, other.holdings, Holdings::merge);
         merge_by(&mut self.latest_since, other.latest_since, Ord::max);
         merge_by(&mut self.saved_times, other.saved_times, Ord::min);
@@ -112,13 +112,10 @@ impl Note {
         }
     }
 
-    /// The arrangements that only some workers have planned, though all run one program. No restart would mend that.
-    pub fn disputed(&self) -> Vec<ArrangementId> {
-        if self.programs.len() != 1 {
-            return Vec::new();
-        }
-        let workers: usize = self.plans.values().map(BTreeSet::len).sum();
-        self.planned_by.iter().filter(|(_, planners)| **planners < workers).map(|(id, _)| *id).collect()
+    /// Those of `plan`'s arrangements that some worker lacks, though all run one program. No restart would mend that.
+    pub fn disputed(&self, plan: &Plan) -> Vec<ArrangementId> {
+        let Some(agreed) = self.planned_by_all.as_ref().filter(|_| self.programs.len() == 1) else { return Vec::new() };
+        plan.arrangements().map(|(id, _)| id).filter(|id| !agreed.contains(id)).collect()
     }
 
     /// A note that says nothing takes no bytes.

@@ -9,10 +9,13 @@ use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::{
     ColumnarValue, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, TypeSignature, Volatility,
 };
+use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
+use datafusion::sql::sqlparser::parser::Parser;
 use pgwire::api::Type;
+use sql::{Error, SqlState};
 
 use super::Context;
-use super::tables::{Class, SYSTEM_OIDS, classes};
+use super::tables::{BUILT_IN, Class, SYSTEM_OIDS, classes};
 use crate::ADMINISTRATOR;
 use crate::postgres::SERVER_VERSION;
 
@@ -39,8 +42,10 @@ const FUNCTIONS: &[(&[&str], DataType, Body)] = &[
     (&["current_setting"], Utf8, setting),
     (&["pg_get_userbyid"], Utf8, |_, _| Some(ADMINISTRATOR.into())),
     (&["pg_encoding_to_char"], Utf8, |_, _| Some("UTF8".into())),
-    (&["pg_table_is_visible"], Boolean, |_, arguments| {
-        Some((!SYSTEM_OIDS.contains(&text(arguments, 0)?.parse().ok()?)).to_string())
+    (&["pg_table_is_visible"], Boolean, |context, arguments| {
+        let wanted = text(arguments, 0)?;
+        let oid = wanted.parse().ok().or_else(|| Some(relation(context, wanted)?.0))?;
+        Some((!SYSTEM_OIDS.contains(&oid)).to_string())
     }),
     (&["pg_type_is_visible", "pg_function_is_visible"], Boolean, |_, _| Some("true".into())),
     (&["pg_collation_is_visible"], Boolean, |_, _| Some("true".into())),
@@ -52,8 +57,20 @@ const FUNCTIONS: &[(&[&str], DataType, Body)] = &[
     (&["pg_advisory_unlock_all"], Utf8, |_, _| None),
     (&["format_type"], Utf8, format_type),
     (&["to_regtype"], Int32, |_, arguments| Some(type_named(text(arguments, 0)?)?.oid().to_string())),
-    (&["to_regclass"], Int32, |context, arguments| with_class(context, arguments, |class| Some(class.oid.to_string()))),
-    (&["regclass_name"], Utf8, |context, arguments| with_class(context, arguments, |class| Some(spelled(&class.name)))),
+    (&["to_regclass"], Int32, |context, arguments| Some(relation(context, text(arguments, 0)?)?.0.to_string())),
+    // These three are not PostgreSQL's. They take a name or a number, and stand for its casts.
+    (&["regtype_oid"], Int32, |_, arguments| {
+        let wanted = text(arguments, 0)?;
+        Some(wanted.parse().ok().or_else(|| Some(type_named(wanted)?.oid()))?.to_string())
+    }),
+    (&["regclass_oid"], Int32, |context, arguments| {
+        let wanted = text(arguments, 0)?;
+        Some(wanted.parse().ok().or_else(|| Some(relation(context, wanted)?.0))?.to_string())
+    }),
+    (&["regclass_name"], Utf8, |context, arguments| {
+        let wanted = text(arguments, 0)?;
+        relation(context, wanted).map(|(_, name)| name).or_else(|| Some(wanted.parse::<i32>().ok()?.to_string()))
+    }),
     (&["pg_get_viewdef"], Utf8, |context, arguments| with_class(context, arguments, view_definition)),
     (&["pg_get_indexdef"], Utf8, |context, arguments| with_class(context, arguments, |class| index(class, arguments))),
     (&["pg_get_constraintdef"], Utf8, |context, arguments| {
@@ -99,11 +116,25 @@ impl ScalarUDFImpl for Function {
             let text = |column: &arrow::array::ArrayRef| {
                 ScalarValue::try_from_array(column, row).map(|v| (!v.is_null()).then(|| v.to_string()))
             };
-            Ok((self.body)(&self.context, &columns.iter().map(text).collect::<Result<Vec<_>>>()?))
+            let arguments = columns.iter().map(text).collect::<Result<Vec<_>>>()?;
+            match ((self.body)(&self.context, &arguments), &arguments[..]) {
+                (None, [Some(name)]) if let Some(error) = failed_cast(self.name, name) => Err(error.into()),
+                (answer, _) => Ok(answer),
+            }
         };
         let answers = (0..call.number_rows).map(answer).collect::<Result<arrow::array::StringArray>>()?;
         Ok(ColumnarValue::Array(arrow::compute::cast(&answers, self.returns)?))
     }
+}
+
+/// Where `to_regclass` gives NULL, the cast fails.
+fn failed_cast(function: &str, name: &str) -> Option<Error> {
+    let (sqlstate, noun) = match function {
+        "regclass_oid" | "regclass_name" => (SqlState::UNDEFINED_TABLE, "relation"),
+        "regtype_oid" => (SqlState::new(b"42704"), "type"),
+        _ => return None,
+    };
+    Some(Error::new(sqlstate, format!("{noun} \"{name:.100}\" does not exist")))
 }
 
 /// Within one query a name stands for one function.
@@ -155,6 +186,12 @@ fn sql_name(postgres: &Type) -> &str {
 }
 
 fn type_named(name: &str) -> Option<Type> {
+    let name = name.to_lowercase();
+    let name = match name.trim_start_matches("pg_catalog.") {
+        "int" => "int4",
+        "decimal" => "numeric",
+        other => other,
+    };
     (0..10_000).filter_map(Type::from_oid).find(|postgres| postgres.name() == name || sql_name(postgres) == name)
 }
 
@@ -172,10 +209,25 @@ fn with_class(
     arguments: &[Option<String>],
     then: impl Fn(&Class) -> Option<String>,
 ) -> Option<String> {
-    let wanted = text(arguments, 0)?;
-    let name = wanted.strip_prefix("public.").unwrap_or(wanted);
-    let name = if name.starts_with('"') { name.trim_matches('"').to_owned() } else { name.to_lowercase() };
-    classes(&context.catalog).iter().find(|class| Ok(class.oid) == wanted.parse() || class.name == name).and_then(then)
+    let (oid, _) = relation(context, text(arguments, 0)?)?;
+    classes(&context.catalog).iter().find(|class| class.oid == oid).and_then(then)
+}
+
+/// The number and the shortest name of the relation that has `wanted` as its number, or as its name in SQL.
+fn relation(context: &Context, wanted: &str) -> Option<(i32, String)> {
+    let words =
+        Parser::new(&PostgreSqlDialect {}).try_with_sql(wanted).and_then(|mut it| it.parse_multipart_identifier());
+    let words = Vec::from_iter(words.unwrap_or_default().iter().map(sql::identifier));
+    let classes = classes(&context.catalog);
+    let own = classes.iter().map(|class| (class.oid, "public", class.name.as_str()));
+    let is_on_path = |schema| ["public", "pg_catalog"].contains(&schema);
+    let (oid, schema, name) = own.chain(BUILT_IN.iter().copied()).find(|&(oid, schema, name)| match &words[..] {
+        [only] => only == name && is_on_path(schema),
+        [first, second] => first == schema && second == name,
+        [database, first, second] => database == super::DATABASE && first == schema && second == name,
+        _ => wanted.parse() == Ok(oid),
+    })?;
+    Some((oid, if is_on_path(schema) { spelled(name) } else { format!("{schema}.{name}") }))
 }
 
 /// A name as it would be written in SQL.

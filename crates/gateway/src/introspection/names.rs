@@ -1,89 +1,435 @@
 //! `regclass` and `regtype`, which are numbers that are shown as names.
 //!
-//! Here they are plain numbers. Where one goes to the client or becomes a text, its name is put in its place.
+//! No such types exist here, so a value of one is a plain number or a plain text, according to how it was written. This
+//! follows each such value through subqueries. It gets its name where it goes to the client or becomes a text, and its
+//! number where it is compared.
 
-use sql::Result;
-use sql::ast::{self, BinaryOperator, Expr, Ident, Query, SelectItem, SetExpr};
+use std::ops::ControlFlow;
 
+use sql::ast::{
+    self, BinaryOperator, Expr, Ident, JoinConstraint, JoinOperator, Query, Select, SelectItem,
+    SelectItemQualifiedWildcardKind, SetExpr, TableFactor, VisitMut, VisitorMut,
+};
+use sql::{Error, Result, budget, identifier};
+
+use super::parts;
 use super::rewrite::{column_name, fill, flow, function_name, is_name, type_name};
 
+/// Each `*` can multiply the columns of a subquery. No query may have nearly this many.
+const MAX_COLUMNS: usize = 4096;
+const TYPES: [&str; 2] = ["regclass", "regtype"];
+
+#[derive(Clone, Copy, PartialEq)]
+enum Form {
+    Name,
+    Number,
+}
+
+/// What a `regclass` or a `regtype` refers to, and the form that it is in.
+#[derive(Clone, Copy)]
+struct Reference {
+    is_type: bool,
+    form: Form,
+}
+
+/// Something that can be selected from.
+#[derive(Clone, Default)]
+struct Source {
+    name: Option<String>,
+    columns: Vec<(String, Option<Reference>)>,
+    /// Whether `columns` are all that it has, in order. Those of a table are not looked up, as none is a reference.
+    is_complete: bool,
+}
+
+/// What is in scope, outermost first.
+#[derive(Default)]
+struct Scopes {
+    with_queries: Vec<Vec<Source>>,
+    from_lists: Vec<Vec<Source>>,
+    /// Set once something is met that can't be followed.
+    refusal: Option<Error>,
+}
+
 pub fn shown(query: &Query) -> Result<Query> {
-    let mut query = query.clone();
-    show_outputs(&mut query.body)?;
-    let outcome = ast::visit_expressions_mut(&mut query, |expression| {
+    let (mut query, mut scopes) = (query.clone(), Scopes::default());
+    scopes.convert_query(&mut query, Form::Name)?;
+    query.visit(&mut scopes).break_value().or(scopes.refusal).map_or(Ok(query), Err)
+}
+
+pub fn is_cast_to_reference(value: &Expr) -> bool {
+    matches!(value, Expr::Cast { data_type, .. } if TYPES.contains(&&*type_name(data_type)))
+}
+
+impl VisitorMut for Scopes {
+    type Break = Error;
+
+    fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<Error> {
+        self.enter_with(query);
+        // For `ORDER BY`, which is not a part of the `SELECT`.
+        let sources = query.body.as_select().map(|select| self.sources(select));
+        self.from_lists.push(sources.unwrap_or_default());
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_query(&mut self, _: &mut Query) -> ControlFlow<Error> {
+        self.from_lists.pop();
+        self.with_queries.pop();
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<Error> {
+        self.enter_select(select);
+        select.projection.iter_mut().for_each(|item| self.keep_name(item));
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_select(&mut self, _: &mut Select) -> ControlFlow<Error> {
+        self.from_lists.pop();
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_expr(&mut self, expression: &mut Expr) -> ControlFlow<Error> {
+        use BinaryOperator::{Eq, Gt, GtEq, Lt, LtEq, NotEq, StringConcat};
         flow(match expression {
-            Expr::Cast { expr, data_type, .. } if is_text(data_type) => show(expr),
-            Expr::BinaryOp { left, op: BinaryOperator::StringConcat, right } => show(left).and_then(|()| show(right)),
+            Expr::Cast { expr, data_type, .. } if is_text(data_type) => self.convert(expr, Form::Name),
+            Expr::Cast { expr, data_type, .. } if is_whole_number(data_type) => self.convert(expr, Form::Number),
+            Expr::BinaryOp { left, op: StringConcat, right } => {
+                self.convert(left, Form::Name).and_then(|()| self.convert(right, Form::Name))
+            }
+            Expr::BinaryOp { left, op: Eq | NotEq | Lt | LtEq | Gt | GtEq, right }
+            | Expr::IsDistinctFrom(left, right)
+            | Expr::IsNotDistinctFrom(left, right) => self.compare(vec![left, right]),
+            Expr::InList { expr, list, .. } => self.compare(list.iter_mut().chain([&mut **expr]).collect()),
+            Expr::AnyOp { left, right, .. } | Expr::AllOp { left, right, .. } => match &mut **right {
+                Expr::Array(array) => self.compare(array.elem.iter_mut().chain([&mut **left]).collect()),
+                _ => Ok(()),
+            },
+            Expr::InSubquery { expr, subquery, .. } => {
+                self.convert(expr, Form::Number).and_then(|()| self.convert_query(subquery, Form::Number))
+            }
             _ if function_name(expression).is_some_and(|name| ["concat", "concat_ws", "format"].contains(&&*name)) => {
-                arguments(expression).into_iter().try_for_each(show)
+                arguments(expression).into_iter().try_for_each(|argument| self.convert(argument, Form::Name))
             }
             _ => Ok(()),
         })
-    });
-    outcome.break_value().map_or(Ok(query), Err)
-}
-
-fn show_outputs(body: &mut SetExpr) -> Result<()> {
-    match body {
-        SetExpr::SetOperation { left, right, .. } => show_outputs(left).and_then(|()| show_outputs(right)),
-        SetExpr::Query(query) => show_outputs(&mut query.body),
-        SetExpr::Select(select) => select.projection.iter_mut().try_for_each(|item| {
-            // It keeps the name that it had.
-            if let SelectItem::UnnamedExpr(expr) = item
-                && namer(without_casts_to_text(expr)).is_some()
-            {
-                let alias = Ident::with_quote('"', column_name(expr));
-                *item = SelectItem::ExprWithAlias { expr: expr.clone(), alias };
-            }
-            match item {
-                SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } => show(expr),
-                _ => Ok(()),
-            }
-        }),
-        _ => Ok(()),
     }
 }
 
-fn show(value: &mut Expr) -> Result<()> {
-    if let Some(template) = namer(value) {
-        *value = fill(template, &[value])?;
-    } else if let Expr::Subquery(query) = value {
-        show_outputs(&mut query.body)?;
-    }
-    Ok(())
-}
-
-/// The call that gives the name of `value`, if that is the number of a relation or of a type.
-fn namer(value: &Expr) -> Option<&'static str> {
-    let kind = match value {
-        Expr::Nested(inner) => return namer(inner),
-        Expr::Cast { expr, data_type, .. } if is_name(expr) => type_name(data_type),
-        Expr::Case { conditions, else_result, .. } => {
-            return conditions.iter().map(|arm| &arm.result).chain(else_result.as_deref()).find_map(namer);
+impl Scopes {
+    fn enter_with(&mut self, query: &Query) {
+        let level = self.with_queries.len();
+        self.with_queries.push(Vec::new());
+        for with in query.with.iter().flat_map(|with| &with.cte_tables) {
+            let source = self.outputs_of_query(&with.query).called(Some(&with.alias));
+            self.with_queries[level].push(source);
         }
-        Expr::Function(call) if function_name(value)? == "coalesce" => {
-            let ast::FunctionArguments::List(list) = &call.args else { return None };
-            return list.args.iter().find_map(|argument| match argument {
-                ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(argument)) => namer(argument),
-                _ => None,
-            });
-        }
-        _ => function_name(value)?.strip_prefix("to_")?.to_owned(),
-    };
-    match &*kind {
-        "regclass" => Some("regclass_name($1)"),
-        "regtype" => Some("format_type($1, -1)"),
-        _ => None,
     }
+
+    fn enter_select(&mut self, select: &Select) {
+        let sources = self.sources(select);
+        self.from_lists.push(sources);
+    }
+
+    fn sources(&mut self, select: &Select) -> Vec<Source> {
+        let level = self.from_lists.len();
+        self.from_lists.push(Vec::new());
+        select.from.iter().for_each(|tables| self.add_sources(tables, level));
+        self.from_lists.remove(level)
+    }
+
+    fn add_sources(&mut self, tables: &ast::TableWithJoins, level: usize) {
+        for table in [&tables.relation].into_iter().chain(tables.joins.iter().map(|join| &join.relation)) {
+            let source = match table {
+                TableFactor::Derived { subquery, alias, .. } => self.outputs_of_query(subquery).called(alias.as_ref()),
+                TableFactor::Table { name, alias, .. } => {
+                    let mut parts = parts(name);
+                    let name = parts.pop();
+                    let with = self.with_queries.iter().flatten().rfind(|with| parts.is_empty() && with.name == name);
+                    with.cloned().unwrap_or(Source { name, ..Source::default() }).called(alias.as_ref())
+                }
+                TableFactor::NestedJoin { table_with_joins, alias: None } => {
+                    self.add_sources(table_with_joins, level);
+                    continue;
+                }
+                _ => Source::default(),
+            };
+            self.from_lists[level].push(source);
+        }
+    }
+
+    fn outputs_of_query(&mut self, query: &Query) -> Source {
+        self.enter_with(query);
+        let outputs = self.outputs(&query.body);
+        self.with_queries.pop();
+        outputs
+    }
+
+    fn outputs(&mut self, body: &SetExpr) -> Source {
+        budget::step();
+        match body {
+            _ if self.refusal.is_some() => Source::default(),
+            SetExpr::Query(query) => self.outputs_of_query(query),
+            SetExpr::SetOperation { left, right, .. } => {
+                let (mut left, right) = (self.outputs(left), self.outputs(right));
+                if left.is_complete && right.is_complete {
+                    for ((_, reference), (_, other)) in left.columns.iter_mut().zip(right.columns) {
+                        if reference.zip(other).is_some_and(|(own, other)| own.form != other.form) {
+                            let refusal = Error::unsupported("this set operation over a regclass or a regtype");
+                            self.refusal = Some(refusal.with_hint("Cast it to text."));
+                        }
+                        *reference = reference.or(other);
+                    }
+                }
+                left
+            }
+            SetExpr::Values(values) => {
+                let mut columns = Vec::new();
+                for (index, value) in values.rows.iter().flat_map(|row| row.iter().enumerate()) {
+                    columns.extend((index == columns.len()).then(|| (format!("column{}", index + 1), None)));
+                    columns[index].1 = columns[index].1.or_else(|| self.reference(value));
+                }
+                Source { name: None, columns, is_complete: true }
+            }
+            SetExpr::Select(select) => {
+                self.enter_select(select);
+                let mut outputs = Source { is_complete: true, ..Source::default() };
+                for item in &select.projection {
+                    budget::step();
+                    if outputs.columns.len() > MAX_COLUMNS {
+                        self.refusal = Some(budget::too_complex());
+                        break;
+                    }
+                    match item {
+                        SelectItem::UnnamedExpr(expr) => {
+                            outputs.columns.push((column_name(expr), self.reference(expr)))
+                        }
+                        SelectItem::ExprWithAlias { expr, alias } => {
+                            outputs.columns.push((identifier(alias), self.reference(expr)));
+                        }
+                        star => {
+                            for source in self.starred(star) {
+                                budget::step();
+                                outputs.columns.extend_from_slice(&source.columns);
+                                outputs.is_complete &= source.is_complete && !merges_columns(select);
+                            }
+                        }
+                    }
+                }
+                self.from_lists.pop();
+                outputs
+            }
+            _ => Source::default(),
+        }
+    }
+
+    /// What a `*` or a `t.*` of the innermost `SELECT` stands for.
+    fn starred(&self, star: &SelectItem) -> Vec<&Source> {
+        let is_meant = |source: &&Source| match star {
+            SelectItem::QualifiedWildcard(SelectItemQualifiedWildcardKind::ObjectName(name), _) => {
+                parts(name).pop() == source.name
+            }
+            _ => matches!(star, SelectItem::Wildcard(_)),
+        };
+        self.from_lists.last().into_iter().flatten().filter(is_meant).collect()
+    }
+
+    fn column(&self, table: Option<&Ident>, name: &Ident) -> Option<Reference> {
+        let (table, name) = (table.map(identifier), identifier(name));
+        for sources in self.from_lists.iter().rev() {
+            budget::step();
+            let mut sources = sources.iter().filter(|source| table.is_none() || source.name == table);
+            let found = sources.clone().flat_map(|source| &source.columns).find(|(column, _)| *column == name);
+            if found.is_some() || sources.any(|source| !source.is_complete) {
+                return found?.1;
+            }
+        }
+        None
+    }
+
+    fn reference(&mut self, value: &Expr) -> Option<Reference> {
+        let (type_name, form) = match value {
+            Expr::Nested(inner) => return self.reference(inner),
+            Expr::Identifier(name) => return self.column(None, name),
+            Expr::CompoundIdentifier(words) => return self.column(words.iter().nth_back(1), words.last()?),
+            Expr::Subquery(query) => return self.outputs_of_query(query).columns.first()?.1,
+            Expr::Cast { expr, data_type, .. } => {
+                (type_name(data_type), if is_name(expr) { Form::Number } else { Form::Name })
+            }
+            Expr::Case { conditions, else_result, .. } => {
+                let mut results = conditions.iter().map(|arm| &arm.result).chain(else_result.as_deref());
+                return results.find_map(|result| self.reference(result));
+            }
+            Expr::Function(call) if ["coalesce", "nullif"].contains(&&*function_name(value)?) => {
+                let ast::FunctionArguments::List(list) = &call.args else { return None };
+                return list.args.iter().find_map(|argument| match argument {
+                    ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(argument)) => self.reference(argument),
+                    _ => None,
+                });
+            }
+            _ => (function_name(value)?.strip_prefix("to_")?.to_owned(), Form::Number),
+        };
+        TYPES.contains(&&*type_name).then(|| Reference { is_type: type_name == "regtype", form })
+    }
+
+    /// Puts `value` into `form`, if it is a reference.
+    fn convert(&mut self, value: &mut Expr, form: Form) -> Result<()> {
+        if let Some(reference) = self.reference(value).filter(|reference| reference.form != form) {
+            *value = reference.converted(value, form)?;
+        }
+        Ok(())
+    }
+
+    /// Makes numbers of all `operands`, if one is a reference. A quoted text beside a reference is a name.
+    fn compare(&mut self, operands: Vec<&mut Expr>) -> Result<()> {
+        let references = Vec::from_iter(operands.iter().map(|operand| self.reference(operand)));
+        let Some(&first) = references.iter().flatten().next() else { return Ok(()) };
+        let as_name = |(operand, reference): (&&mut Expr, Option<Reference>)| match operand {
+            Expr::Value(_) if is_name(operand) => Some(first),
+            _ => reference.filter(|reference| reference.form == Form::Name),
+        };
+        let names = Vec::from_iter(operands.iter().zip(references).map(as_name));
+        for (operand, name) in operands.into_iter().zip(names) {
+            if let Some(name) = name {
+                *operand = name.converted(operand, Form::Number)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Puts the outputs that are references into `form`.
+    fn convert_query(&mut self, query: &mut Query, form: Form) -> Result<()> {
+        self.enter_with(query);
+        self.convert_outputs(&mut query.body, form)?;
+        self.with_queries.pop();
+        Ok(())
+    }
+
+    fn convert_outputs(&mut self, body: &mut SetExpr, form: Form) -> Result<()> {
+        let select = match body {
+            SetExpr::SetOperation { left, right, .. } => {
+                return self.convert_outputs(left, form).and_then(|()| self.convert_outputs(right, form));
+            }
+            SetExpr::Query(query) => return self.convert_query(query, form),
+            SetExpr::Values(values) => {
+                return values.rows.iter_mut().flat_map(|row| row.iter_mut()).try_for_each(|it| self.convert(it, form));
+            }
+            SetExpr::Select(select) => select,
+            _ => return Ok(()),
+        };
+        self.enter_select(select);
+        let mut items = Vec::new();
+        for item in &select.projection {
+            items.extend(self.spelled_out(item, select, form)?);
+            if items.len() > MAX_COLUMNS {
+                return Err(budget::too_complex());
+            }
+        }
+        select.projection = items;
+        for item in &mut select.projection {
+            self.keep_name(item);
+            if let SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } = item {
+                self.convert(expr, form)?;
+            }
+        }
+        self.from_lists.pop();
+        Ok(())
+    }
+
+    /// Gives an output that may be converted the name that it has now.
+    fn keep_name(&mut self, item: &mut SelectItem) {
+        if let SelectItem::UnnamedExpr(expr) = item
+            && self.reference(without_casts(expr)).is_some()
+        {
+            *item = SelectItem::ExprWithAlias { alias: quoted(&column_name(expr)), expr: expr.clone() };
+        }
+    }
+
+    /// `item`, or its columns if it is a `*` that covers a reference which is not in `form`.
+    fn spelled_out(&self, item: &SelectItem, select: &Select, form: Form) -> Result<Vec<SelectItem>> {
+        let needs_it = |source: &Source| source.columns.iter().any(|(_, it)| it.is_some_and(|it| it.form != form));
+        let sources = self.starred(item);
+        if !sources.iter().any(|source| needs_it(source)) {
+            return Ok(vec![item.clone()]);
+        }
+        let refusal = || Error::unsupported("this * over a regclass or a regtype").with_hint("Name the columns.");
+        let is_merged = matches!(item, SelectItem::Wildcard(_)) && merges_columns(select);
+        let mut items = Vec::new();
+        for source in sources {
+            let table = source.name.as_deref().map(quoted);
+            if is_merged || !source.is_complete && needs_it(source) {
+                return Err(refusal());
+            } else if source.is_complete {
+                items.extend(source.columns.iter().map(|(name, _)| match &table {
+                    Some(table) => SelectItem::UnnamedExpr(Expr::CompoundIdentifier(vec![table.clone(), quoted(name)])),
+                    None => SelectItem::UnnamedExpr(Expr::Identifier(quoted(name))),
+                }));
+            } else {
+                let table = SelectItemQualifiedWildcardKind::ObjectName(vec![table.ok_or_else(refusal)?].into());
+                items.push(SelectItem::QualifiedWildcard(table, ast::WildcardAdditionalOptions::default()));
+            }
+        }
+        Ok(items)
+    }
+}
+
+impl Reference {
+    fn converted(self, value: &Expr, form: Form) -> Result<Expr> {
+        let template = match (self.is_type, form) {
+            (false, Form::Name) => "regclass_name($1)",
+            (false, Form::Number) => "regclass_oid($1)",
+            (true, Form::Name) => "format_type(regtype_oid($1), -1)",
+            (true, Form::Number) => "regtype_oid($1)",
+        };
+        fill(template, &[value])
+    }
+}
+
+impl Source {
+    fn called(mut self, alias: Option<&ast::TableAlias>) -> Self {
+        let Some(alias) = alias else { return self };
+        for ((name, _), renamed) in self.columns.iter_mut().zip(&alias.columns).filter(|_| self.is_complete) {
+            *name = identifier(&renamed.name);
+        }
+        Self { name: Some(identifier(&alias.name)), ..self }
+    }
+}
+
+/// Whether a `USING` or a `NATURAL` may make one column of two.
+fn merges_columns(select: &Select) -> bool {
+    use JoinOperator::{FullOuter, Inner, Join, Left, LeftOuter, Right, RightOuter};
+    fn merges(tables: &ast::TableWithJoins) -> bool {
+        let nests = |table: &TableFactor| match table {
+            TableFactor::NestedJoin { table_with_joins, .. } => merges(table_with_joins),
+            _ => false,
+        };
+        nests(&tables.relation)
+            || tables.joins.iter().any(|join| match &join.join_operator {
+                Join(on) | Inner(on) | Left(on) | LeftOuter(on) | Right(on) | RightOuter(on) | FullOuter(on)
+                    if !matches!(on, JoinConstraint::On(_)) =>
+                {
+                    true
+                }
+                _ => nests(&join.relation),
+            })
+    }
+    select.from.iter().any(merges)
+}
+
+fn quoted(name: &str) -> Ident {
+    Ident::with_quote('"', name)
 }
 
 fn is_text(data_type: &ast::DataType) -> bool {
     ["text", "name", "varchar", "character varying"].iter().any(|text| type_name(data_type).starts_with(text))
 }
 
-fn without_casts_to_text(value: &Expr) -> &Expr {
+fn is_whole_number(data_type: &ast::DataType) -> bool {
+    ["oid", "int", "integer", "int4", "int8", "bigint"].contains(&&*type_name(data_type))
+}
+
+fn without_casts(value: &Expr) -> &Expr {
     match value {
-        Expr::Cast { expr, data_type, .. } if is_text(data_type) => without_casts_to_text(expr),
+        Expr::Cast { expr, data_type, .. } if is_text(data_type) || is_whole_number(data_type) => without_casts(expr),
         _ => value,
     }
 }

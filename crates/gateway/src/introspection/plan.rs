@@ -183,7 +183,7 @@ impl Rows {
         let (state, plan) = self.frame.clone().into_parts();
         let batches = stream::once(async move {
             let plan = aside(async { Planning::Statement.run(|| limits::optimized(plan, &state)) }).await??;
-            sql::answer(&plan, &state).await
+            sql::answer(plan, state).await
         });
         let batches = batches.try_flatten();
         let batches = batches.map(move |batch| Ok(with_schema(&batch?, &schema)?));

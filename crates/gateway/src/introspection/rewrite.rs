@@ -49,7 +49,7 @@ pub const ALWAYS_EMPTY: [&str; 24] = [
 /// Sets apart columns of one name, which DataFusion does not allow and clients expect.
 const REPEAT_MARK: char = '\u{1f}';
 
-static VIEWS: LazyLock<HashMap<String, Box<Query>>> = LazyLock::new(|| {
+pub static VIEWS: LazyLock<HashMap<String, Box<Query>>> = LazyLock::new(|| {
     let statements = Parser::parse_sql(&PostgreSqlDialect {}, include_str!("views.sql")).expect("views.sql is valid");
     let view = |statement| match statement {
         ast::Statement::CreateView(view) => Some((view.name.to_string(), view.query)),
@@ -297,10 +297,10 @@ fn in_array(value: &Expr, negated: bool, array: &Expr) -> Option<Result<Expr>> {
 /// A name cast to `regclass` or `regtype` stands for its number, and a number is cast so as to be shown by name.
 fn cast(value: &Expr, data_type: &str) -> Option<Result<Expr>> {
     let template = match data_type {
-        "regclass" if is_name(value) => "to_regclass($1)",
-        "regtype" if is_name(value) => "to_regtype($1)",
+        "regclass" if is_name(value) => "regclass_oid($1)",
+        "regtype" if is_name(value) => "regtype_oid($1)",
         "regclass" => "regclass_name($1)",
-        "regtype" => "format_type($1, -1)",
+        "regtype" => "format_type(regtype_oid($1), -1)",
         "oid" | "regproc" | "regnamespace" => "CAST($1 AS INT)",
         "name" | "\"char\"" | "varchar" => "CAST($1 AS TEXT)",
         _ => return None,

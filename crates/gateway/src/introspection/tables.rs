@@ -1,15 +1,17 @@
 //! The catalog as plain lists, which `views.sql` dresses up as PostgreSQL's tables.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use arrow::array::{ArrayRef, BooleanArray, Int16Array, Int32Array, RecordBatch, StringArray};
 use arrow::datatypes::FieldRef;
 use datafusion::catalog::{MemorySchemaProvider, SchemaProvider};
 use datafusion::datasource::MemTable;
+use datafusion_pg_catalog::pg_catalog::PG_CATALOG_TABLES;
 use sql::{Catalog, Kind, Relation, Result, Rights};
 
-use super::{Context, system};
+use super::{Context, rewrite, system};
 use crate::ADMINISTRATOR;
 use crate::postgres::value::{modifier, postgres_type, size_bytes};
 
@@ -18,6 +20,31 @@ const FIRST_OID: i32 = 16_384;
 /// For the tables of `system`, which are not on the search path.
 pub const SYSTEM_OIDS: Range<i32> = 15_001..FIRST_OID;
 const ADMINISTRATOR_OID: i32 = 10;
+/// Tools know these by number. The other tables of the catalog are numbered from [`FIRST_CATALOG_OID`].
+const FIXED_OIDS: [(&str, i32); 8] = [
+    ("pg_type", 1247),
+    ("pg_attribute", 1249),
+    ("pg_proc", 1255),
+    ("pg_class", 1259),
+    ("pg_database", 1262),
+    ("pg_constraint", 2606),
+    ("pg_index", 2610),
+    ("pg_namespace", 2615),
+];
+const FIRST_CATALOG_OID: i32 = 14_000;
+
+/// The number, the schema and the name of each table that every cluster has.
+pub static BUILT_IN: LazyLock<Vec<(i32, &str, &str)>> = LazyLock::new(|| {
+    let names: BTreeSet<_> =
+        PG_CATALOG_TABLES.iter().copied().chain(rewrite::VIEWS.keys().map(String::as_str)).collect();
+    let of_catalog = (FIRST_CATALOG_OID..).zip(names).map(|(oid, name)| {
+        let oid = FIXED_OIDS.iter().find(|(fixed, _)| *fixed == name).map_or(oid, |(_, fixed)| *fixed);
+        let (schema, name) = name.split_once('.').unwrap_or(("pg_catalog", name));
+        (oid, schema, name)
+    });
+    let of_system = SYSTEM_OIDS.zip(system::TABLES.iter()).map(|(oid, (name, _))| (oid, system::SCHEMA, *name));
+    of_catalog.chain(of_system).collect()
+});
 
 /// What PostgreSQL would list as a relation: one of ours, or the index that it makes for a primary key.
 pub struct Class<'a> {

@@ -53,6 +53,7 @@ impl Binder<'_> {
             scope.references > before || scope.names.iter().any(|name| used.contains(&name.column))
         });
         let level = level.unwrap_or(self.scopes.len() - 1);
+        let gives_char = name != "string_agg" && call.args.first().is_some_and(|arg| self.may_be_char(arg));
         let scope = &mut self.scopes[level];
         let misplaced = || Error::new(SqlState::GROUPING_ERROR, format!("the aggregate {name}() is not allowed here"));
         let grouping = scope.grouping.as_mut().ok_or_else(misplaced)?;
@@ -68,6 +69,7 @@ impl Binder<'_> {
                 return Ok(column.scalar());
             }
             let column = self.ids.column(&aggregate.to_string(), data_type);
+            self.ids.chars.extend(gives_char.then_some(column.id));
             grouping.aggregates.push((column.clone(), aggregate));
             Ok(column.scalar())
         })

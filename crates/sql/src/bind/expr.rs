@@ -212,7 +212,10 @@ impl Binder<'_> {
             (&(Declared::Varchar(length) | Declared::Char(length)), _) => {
                 let length = build::literal(i64::try_from(length).unwrap_or(i64::MAX));
                 let text = self.call("left", vec![build::cast(value, &to), length])?;
-                if let Declared::Char(_) = declared { self.call("rtrim", vec![text]) } else { Ok(text) }
+                let Declared::Char(_) = declared else { return Ok(text) };
+                let trimmed = self.call("rtrim", vec![text])?;
+                self.char_casts.insert(trimmed.to_string());
+                Ok(trimmed)
             }
             _ => Ok(build::cast(value, &to)),
         }

@@ -200,7 +200,12 @@ impl Binder<'_> {
                 Err(Error::new(SqlState::WRONG_OBJECT_TYPE, format!("\"{}\" is an index", relation.name)))
             }
             Kind::View => self.expand(relation),
-            _ => Ok(self.get(Origin::Relation(relation.clone()), &relation.schema)),
+            _ => {
+                let rows = self.get(Origin::Relation(relation.clone()), &relation.schema);
+                let chars = rows.outputs.iter().zip(&relation.rules).filter(|(_, rule)| rule.is_char);
+                self.ids.chars.extend(chars.map(|((_, column), _)| column.id));
+                Ok(rows)
+            }
         }
     }
 

@@ -147,7 +147,9 @@ impl Binder<'_> {
             }
             if defined.iter().all(|(_, other)| other != key) {
                 let own = key.as_column().filter(|column| available.contains(column) && sets.len() == 1).cloned();
-                defined.push((own.unwrap_or_else(|| self.ids.column(&key.to_string(), key.data_type())), key.clone()));
+                let column = own.unwrap_or_else(|| self.ids.column(&key.to_string(), key.data_type()));
+                self.follow_chars(&column, [key]);
+                defined.push((column, key.clone()));
             }
         }
         Ok(defined)

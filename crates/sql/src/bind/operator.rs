@@ -184,6 +184,7 @@ impl Binder<'_> {
     pub(super) fn compare(&mut self, left: Scalar, operator: Operator, right: Scalar) -> Result<Scalar> {
         let left = self.decide(left, &right.data_type()).and_then(|left| self.decide(left, &DataType::Utf8))?;
         let right = self.decide(right, &left.data_type())?;
+        self.refuse_padding(&left, &right)?;
         build::compare(left, operator, right)
     }
 

@@ -207,7 +207,9 @@ impl Binder<'_> {
     /// The rows whose cells are given column by column. There is at least one.
     pub(super) fn rows(&mut self, cells: Vec<Vec<Scalar>>) -> Branch {
         let column = |(index, cells): (usize, &Vec<Scalar>)| {
-            self.ids.column(&format!("column{}", index + 1), cells[0].data_type())
+            let column = self.ids.column(&format!("column{}", index + 1), cells[0].data_type());
+            self.follow_chars(&column, cells);
+            column
         };
         let columns: Vec<_> = cells.iter().enumerate().map(column).collect();
         let rows = 0..cells.first().map_or(1, Vec::len);
@@ -245,7 +247,9 @@ impl Binder<'_> {
                 first.data_type() == types::INTERVAL && op != ast::SetOperator::Union && all,
                 "INTERSECT ALL or EXCEPT ALL of intervals",
             )])?;
-            columns.push(self.ids.column(name, first.data_type()));
+            let column = self.ids.column(name, first.data_type());
+            self.follow_chars(&column, &both);
+            columns.push(column);
         }
         let outputs = columns.iter().map(|column| (column.name.to_string(), column.scalar())).collect();
         let sides = [self.present(left)?, self.present(right)?];

@@ -25,6 +25,8 @@ pub struct Subquery {
     read_through: Columns,
     /// The whole expression that reads them.
     pub user: Scalar,
+    /// What those two were within each operand of a test that it is a part of.
+    in_operands: Vec<(Columns, Scalar)>,
 }
 
 /// A test of a subquery, before any `NOT`.
@@ -42,7 +44,14 @@ impl Subquery {
     }
 
     fn new(rows: Branch, column: Column, exists: bool) -> Self {
-        Self { rows, user: column.scalar(), read_through: [column.clone()].into(), column, exists }
+        Self {
+            rows,
+            user: column.scalar(),
+            read_through: [column.clone()].into(),
+            in_operands: Vec::new(),
+            column,
+            exists,
+        }
     }
 
     pub fn is_used_by(&self, scalar: &Scalar) -> bool {
@@ -125,13 +134,23 @@ impl Binder<'_> {
         let enclosing = self.scopes.iter().rev().skip(1).flat_map(|scope| &scope.names).map(|name| name.column.clone());
         let given = &tree.columns() | &enclosing.collect();
         let mut source = Tree::unit();
-        for Subquery { mut rows, column, exists, read_through, user } in subqueries {
+        for Subquery { mut rows, column, exists, read_through, user, in_operands } in subqueries {
             let is_small = tree.operators().len() <= MAX_COPIED_FOR_GUARD;
             let for_choices = &(&given | lateral) | &if is_small { tree.columns() } else { Columns::new() };
-            let reach = Reach { columns: &read_through, for_choices: &for_choices, for_connectives: Some(&given) };
-            let guard = if user.uses_any(&read_through) { reach.guard(&user) } else { build::boolean(true) };
+            let guard_with = |for_connectives: Option<&Columns>| {
+                let guard = |columns: &Columns, user: &Scalar| {
+                    user.uses_any(columns)
+                        .then(|| Reach { columns, for_choices: &for_choices, for_connectives }.guard(user))
+                };
+                // These are evaluated for rows that may not reach the test.
+                let inner = in_operands.iter().filter_map(|(columns, user)| guard(columns, user));
+                let mut guards = Vec::from_iter(guard(&read_through, &user));
+                guards.extend(inner.filter(|guard| !guard.can_fail()));
+                build::and(guards)
+            };
+            let guard = guard_with(Some(&given));
             if guard != build::boolean(true) {
-                let only_connectives = Reach { for_connectives: None, ..reach }.guard(&user) == build::boolean(true);
+                let only_connectives = guard_with(None) == build::boolean(true);
                 let reached = self.ids.column("reached", DataType::Boolean);
                 guard::apply(&mut rows.tree, &reached.scalar(), only_connectives);
                 if rows.tree.free_columns().contains(&reached) {
@@ -176,6 +195,9 @@ impl Binder<'_> {
         let earlier = &mut self.scope().subqueries;
         let is_operand = |subquery: &&mut Subquery| !subquery.read_through.is_disjoint(&operands);
         for subquery in earlier.iter_mut().filter(is_operand).chain(&mut parts) {
+            if subquery.user.has_branches() {
+                subquery.in_operands.push((subquery.read_through.clone(), subquery.user.clone()));
+            }
             subquery.read_through.extend(columns.iter().cloned());
         }
         earlier.append(&mut parts);

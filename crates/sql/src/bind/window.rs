@@ -53,8 +53,9 @@ impl Binder<'_> {
             ));
         };
         let over = self.over(over)?;
-        let mut add = |binder: &mut Self, computation, args, data_type| {
+        let mut add = |binder: &mut Self, computation, args: Vec<Scalar>, data_type| {
             let column = binder.ids.column(name, data_type);
+            binder.follow_chars(&column, args.first());
             windows.push(Windowed { column: column.clone(), computation, args, over: over.clone() });
             column.scalar()
         };

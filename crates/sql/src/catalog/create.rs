@@ -142,6 +142,12 @@ impl Catalog {
         let options = Options::parse(&statement.options)?;
         let mut binder = Binder::new(self, None);
         let bound = binder.plan(&statement.query)?;
+        let rule = |(_, column): &(String, crate::scalar::Column)| Rule {
+            default: None,
+            max_characters: None,
+            is_char: binder.may_be_char(&column.scalar()),
+        };
+        view.rules = bound.outputs.iter().map(rule).collect();
         view.depends_on = binder.named.into_iter().collect();
         if statement.columns.len() > bound.outputs.len() {
             return Err(invalid("the view names more columns than its query has"));

@@ -56,7 +56,7 @@ pub struct Relation {
     pub sql: String,
     /// The relations that the statement names.
     pub depends_on: Vec<RelationId>,
-    /// One for each column of a table.
+    /// One for each column of a table or a view. A view's say only which may be a `CHAR(n)`.
     pub(crate) rules: Vec<Rule>,
     /// What it has arranged that later views may use.
     pub(crate) offers: Vec<Offer>,

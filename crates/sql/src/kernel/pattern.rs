@@ -3,6 +3,7 @@
 mod cache;
 mod dialect;
 mod lines;
+mod preference;
 mod regex;
 
 use std::rc::Rc;

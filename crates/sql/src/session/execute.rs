@@ -56,7 +56,6 @@ impl<'a> Executor<'a> {
 
     pub fn plan(&mut self, mut bound: Bound) -> Result<LogicalPlan> {
         bound.tree.seed_draws(RandomState::new().hash_one(()));
-        bound.tree.weigh_groups(&mut self.ids, self.counts)?;
         let columns = bound.columns();
         let needed = columns.iter().chain(bound.order.iter().map(|(column, _)| column)).cloned().collect();
         let rows = self.settled(&bound.tree, &needed)?;
@@ -154,7 +153,15 @@ impl<'a> Executor<'a> {
             }
             Tree::Filter { input, predicates } => self.filter(input, predicates, needed)?,
             Tree::Join(join) => self.join(join, needed)?,
-            Tree::Reduce { input, keys, aggregates } => return self.reduce(input, keys, aggregates, needed),
+            Tree::Reduce { input, keys, aggregates } => {
+                // As in a view, an aggregate that is not needed has no say in which counts cancel.
+                let wanted = Vec::from_iter(aggregates.iter().filter(|(column, _)| needed.contains(column)).cloned());
+                let mut weighed = Tree::clone(input).reduce(keys.clone(), wanted.clone());
+                return match weighed.weigh_groups(&mut self.ids, self.counts)? {
+                    true => self.lower(&weighed, needed),
+                    false => self.reduce(input, keys, &wanted, needed),
+                };
+            }
             Tree::Union { columns, branches } => {
                 let kept = &(needed & &columns.iter().cloned().collect());
                 let mut branch = |Branch { tree, columns: own }: &Branch| {
@@ -263,15 +270,14 @@ impl<'a> Executor<'a> {
         &mut self,
         input: &Tree,
         keys: &[(Column, Scalar)],
-        aggregates: &[(Column, Aggregate)],
+        wanted: &[(Column, Aggregate)],
         needed: &Columns,
     ) -> Result<LogicalPlan> {
         let (mut computed, mut calls) = (keys.to_vec(), Vec::new());
-        let wanted = Vec::from_iter(aggregates.iter().filter(|(column, _)| needed.contains(column)));
         if keys.is_empty() && wanted.is_empty() {
             return self.lower(&Tree::unit(), needed);
         }
-        for (column, aggregate) in &wanted {
+        for (column, aggregate) in wanted {
             let (udaf, mut args) = self.call(aggregate, &mut computed);
             let directions =
                 if let Aggregator::Other(_, directions) = &aggregate.function { &directions[..] } else { &[] };
@@ -289,7 +295,7 @@ impl<'a> Executor<'a> {
         let rows = self.staged(rows)?;
         let groups =
             logical::Aggregate::try_new(Arc::new(rows), keys.iter().map(|(key, _)| key.expr()).collect(), calls)?;
-        let typed = |(column, _): &&(Column, Aggregate)| (column.clone(), cast(column.expr(), &column.data_type));
+        let typed = |(column, _): &(Column, Aggregate)| (column.clone(), cast(column.expr(), &column.data_type));
         let keys = keys.iter().filter(|(key, _)| needed.contains(key)).map(|(key, _)| (key.clone(), key.expr()));
         self.project(LogicalPlan::Aggregate(groups), keys.chain(wanted.iter().map(typed)).collect())
     }

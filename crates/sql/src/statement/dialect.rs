@@ -94,6 +94,14 @@ fn is_at_column_named_like_a_type(parser: &Parser) -> bool {
     }
 }
 
+/// The parser itself drops the 3 of `INTERVAL (3) '1.2345 seconds'`.
+fn is_at_interval_with_precision(parser: &Parser) -> bool {
+    matches!(
+        parser.peek_tokens_ref().map(|next| &next.token),
+        [Token::Word(word), Token::LParen, Token::Number(..), Token::RParen] if word.keyword == Keyword::INTERVAL
+    )
+}
+
 type Lists = Vec<Vec<Expr>>;
 
 /// Consumes the start of `ROLLUP (...)` or the like. The parser itself fails on a key such as `(a + b) * 2` in one.
@@ -195,6 +203,9 @@ impl Dialect for Bounded {
         }
         if is_at_column_named_like_a_type(parser) {
             return Some(parser.parse_identifier().map(Expr::Identifier));
+        }
+        if is_at_interval_with_precision(parser) {
+            return Some(parser.expected_ref("INTERVAL with no precision before its text", parser.peek_token_ref()));
         }
         if parser.parse_keyword_with_tokens(Keyword::TRIM, &[Token::LParen]) {
             return Some(parse_trim(parser));

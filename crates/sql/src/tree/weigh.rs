@@ -56,23 +56,20 @@ impl Tree {
         scans
     }
 
-    pub fn weigh_groups(&mut self, ids: &mut Ids, counts: Counts) -> Result<()> {
-        self.inputs_mut().into_iter().try_for_each(|input| input.weigh_groups(ids, counts))?;
-        self.weigh_own_groups(ids, counts)
-    }
-
-    fn weigh_own_groups(&mut self, ids: &mut Ids, counts: Counts) -> Result<()> {
-        let Self::Reduce { input, keys, aggregates } = self else { return Ok(()) };
+    /// Has a `Reduce` add up weights, and says whether it found any. Asked again, no `Reduce` that it has made finds any.
+    pub fn weigh_groups(&mut self, ids: &mut Ids, counts: Counts) -> Result<bool> {
+        let Self::Reduce { input, keys, aggregates } = self else { return Ok(false) };
         if aggregates.iter().any(|(_, each)| matches!(each.function, Aggregator::Other(..))) {
-            return Ok(());
+            return Ok(false);
         }
         if counts == Counts::Signed && !aggregates.iter().all(|(_, each)| each.is_linear()) {
-            if Self::clone(input).weigh(ids, counts)?.is_some() {
+            let has_weights = Self::clone(input).weigh(ids, counts)?.is_some();
+            if has_weights {
                 *self = reduced_apart(input, keys, aggregates, ids)?;
             }
-            return Ok(());
+            return Ok(has_weights);
         }
-        let Some(weight) = input.weigh(ids, counts)? else { return Ok(()) };
+        let Some(weight) = input.weigh(ids, counts)? else { return Ok(false) };
         let mut sums = Sums { ids, weight, aggregates: Vec::new() };
         let present = is_positive(sums.count(None));
         let mut results = Vec::new();
@@ -86,7 +83,7 @@ impl Tree {
         let filter = if keys.is_empty() { Vec::new() } else { vec![present] };
         *aggregates = sums.aggregates;
         *self = std::mem::replace(self, Self::unit()).filter(filter).map(results);
-        Ok(())
+        Ok(true)
     }
 
     /// Whether each row that this operator gives counts as often as the rows that it is made from.
@@ -168,7 +165,7 @@ fn reduced_apart(
     let count = ids.column("count", DataType::Int64);
     linear.push((count.clone(), Aggregate::of(Aggregator::Count, Vec::new())));
     let mut groups = input.clone().reduce(keys.to_vec(), linear);
-    groups.weigh_own_groups(ids, Counts::Signed)?;
+    groups.weigh_groups(ids, Counts::Signed)?;
 
     let key_columns = Vec::from_iter(keys.iter().map(|(column, _)| column.clone()));
     let mut results = Vec::new();
@@ -189,7 +186,7 @@ fn reduced_apart(
             own_aggregates.push((own, aggregate));
         }
         let mut values = input.clone().reduce(distinct, Vec::new());
-        values.weigh_own_groups(ids, Counts::Signed)?;
+        values.weigh_groups(ids, Counts::Signed)?;
         let on = same(&key_columns, &Vec::from_iter(own_keys.iter().map(|(column, _)| column.clone())));
         groups = groups.join(JoinKind::Inner, values.reduce(own_keys, own_aggregates), on);
     }

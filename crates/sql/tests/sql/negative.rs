@@ -7,7 +7,7 @@ const TABLES: &str = "
     CREATE MATERIALIZED VIEW copy AS SELECT k, v FROM t WHERE v > 0;
     INSERT INTO p VALUES (1, 'one'), (2, 'two')";
 
-const ANSWERED: [&str; 22] = [
+const ANSWERED: [&str; 24] = [
     "SELECT k FROM t",
     "SELECT 1 AS one FROM t",
     "SELECT k + v AS total FROM t WHERE v <> 2",
@@ -29,6 +29,8 @@ const ANSWERED: [&str; 22] = [
     "SELECT v FROM t WHERE v < (SELECT max(w) FROM u)",
     "SELECT name, (SELECT max(v) FROM t WHERE t.k = p.k) AS most FROM p",
     "SELECT max(total) FROM (SELECT sum(v) AS total FROM t GROUP BY k) s",
+    "SELECT most FROM (SELECT max(v) AS most, min(k), min(s) AS least FROM t) s",
+    "SELECT k, total FROM (SELECT k, sum(v) AS total, string_agg(s, ',') FROM t GROUP BY k) s",
     "SELECT * FROM t",
 ];
 

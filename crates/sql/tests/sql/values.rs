@@ -79,10 +79,47 @@ fn a_cast_of_text_to_numeric_drops_no_digit() {
 #[test]
 fn a_pattern_that_postgresql_reads_otherwise_is_refused() {
     let mut engine = Engine::new("");
-    for pattern in [r"a\b", r"a\B", r"\<a\>", "[a-z&&b]", "[a~~b]", "[a-z--b]"] {
+    for pattern in
+        [r"a\b", r"a\B", r"\<a\>", "[a-z&&b]", "[a~~b]", "[a-z--b]", "[a[b]]", "[[:<:]]a", "[[.a.]]", "(a){0}"]
+    {
         assert!(engine.refusal(&format!("SELECT 'a b' ~ '{pattern}'")).starts_with("0A000"), "{pattern}");
     }
     assert_eq!(engine.rows(r"SELECT 'a\b' ~ 'a\\b', 'a--b&&' ~ '^a--b&&$'"), "t|t");
+}
+
+#[test]
+fn a_char_is_not_compared_with_a_constant_that_ends_in_a_blank() {
+    let mut engine = Engine::new(
+        "CREATE TABLE t (c CHAR(3), s TEXT); INSERT INTO t VALUES ('a', 'a ');
+         CREATE MATERIALIZED VIEW v AS SELECT s, max(c) AS c FROM t GROUP BY s",
+    );
+    for query in [
+        "SELECT FROM t WHERE c = 'a '",
+        "DELETE FROM t WHERE c NOT IN ('b', 'a ')",
+        "SELECT 'a ' > coalesce(c, 'b') FROM v",
+        "SELECT s::char(3) = 'a ' FROM t",
+        "SELECT 'a'::char(3) = 'a '",
+        "SELECT CASE (SELECT c FROM t) WHEN 'a ' THEN 1 END",
+        "WITH w AS (SELECT c FROM t UNION SELECT 'b') SELECT FROM w WHERE c = ANY (ARRAY['a '])",
+        "SELECT FROM (SELECT lag(c) OVER () AS c FROM t GROUP BY ROLLUP (c)) w WHERE c = 'a '",
+    ] {
+        assert!(engine.refusal(query).contains("ends in a blank"), "{query}");
+    }
+    assert!(engine.run_with("SELECT s FROM t WHERE c = $1", &["a ".into()]).is_err());
+    assert_eq!(engine.rows("SELECT c = 'a', s = 'a ', c || ' ' = 'a ' FROM v"), "t|t|t");
+}
+
+/// PostgreSQL compares the two as `CHAR`, and so ignores the blank.
+#[test]
+#[should_panic(expected = "the blank counted")]
+fn a_char_equals_a_varchar_column_that_ends_in_a_blank() {
+    let mut engine = Engine::new("CREATE TABLE t (c CHAR(3), v VARCHAR(3)); INSERT INTO t VALUES ('a', 'a ')");
+    assert_eq!(engine.rows("SELECT c = v FROM t"), "t", "the blank counted");
+}
+
+#[test]
+fn the_precision_before_an_intervals_text_is_not_dropped() {
+    assert!(Engine::new("").refusal("SELECT INTERVAL (3) '1.23456 seconds'").contains("precision"));
 }
 
 #[test]

@@ -5,7 +5,8 @@
 //! from the pattern and the text alone, so a row that is refused is refused on every node, and again when it leaves.
 //!
 //! Of the matches that start first, PostgreSQL takes the longest, and the `regex` crate the one that the pattern lists
-//! first. Where those can differ, a second search from the same start finds the longest.
+//! first. Where those can differ, a second search from the same start finds the longest. [`super::preference`] finds the
+//! shortest for a lazy pattern, and divides a match among its groups.
 
 use std::cell::OnceCell;
 
@@ -15,6 +16,7 @@ use regex_automata::util::captures::Captures;
 use regex_automata::{Anchored, Input, Match, MatchKind, hybrid, meta};
 use regex_syntax::hir::{Hir, HirKind};
 
+use super::preference::{Chooser, Part};
 use crate::kernel::Room;
 use crate::kernel::room::count_steps;
 use crate::{Error, Result, SqlState, budget};
@@ -42,11 +44,15 @@ pub struct Regex {
     any_text: meta::Regex,
     /// Made for the first long text. `None` if the pattern is too large for it.
     long_texts: OnceCell<Option<hybrid::regex::Regex>>,
-    /// Whether a longer match may start where the first one found does.
-    may_go_on: bool,
     /// The same two for the longest match. They are made when first needed.
     longest: OnceCell<Option<meta::Regex>>,
     longest_in_long_texts: OnceCell<Option<DFA>>,
+    /// Whether it has more to choose than how often to repeat one part.
+    has_choices: bool,
+    is_lazy: bool,
+    /// Whether the first way to match is sure to be the one that PostgreSQL takes. If not, `parts` is made when needed.
+    is_plain: bool,
+    parts: OnceCell<Option<Part>>,
     /// The most that one byte of a text can take.
     steps_per_byte: usize,
     /// Of the automaton as it was compiled.
@@ -77,13 +83,20 @@ impl Regex {
         // Each position copies the groups that it has found, about eight of them in a step.
         let steps_per_byte = positions(&syntax).saturating_mul(STEPS_PER_POSITION + any_text.captures_len() / 8);
         let size_bytes = any_text.memory_usage();
+        // The syntax tree has lost a count of one, which may be lazy.
+        let hides_lazy_part = pattern.contains(",1}?");
+        let has_choices = hides_lazy_part || choices(&syntax) > 1;
+        let is_lazy = hides_lazy_part || has_lazy_part(&syntax);
         Ok(Self {
             pattern: pattern.to_owned(),
             any_text,
             long_texts: OnceCell::new(),
-            may_go_on: !has_lazy_part(&syntax) && choices(&syntax) > 1,
             longest: OnceCell::new(),
             longest_in_long_texts: OnceCell::new(),
+            has_choices,
+            is_lazy,
+            is_plain: !is_lazy && (!has_choices || repeats_only_characters(&syntax)),
+            parts: OnceCell::new(),
             steps_per_byte,
             size_bytes,
         })
@@ -121,24 +134,34 @@ impl Regex {
     ) -> Result<()> {
         let groups = self.any_text.group_info().clone();
         let mut found = if with_groups { Captures::all(groups) } else { Captures::matches(groups) };
+        let parts = (self.is_lazy || with_groups && !self.is_plain).then(|| self.parts()).transpose()?;
+        let wants_shortest = parts.is_some_and(Part::prefers_shortest);
+        let may_go_on = !wants_shortest && (self.has_choices || self.is_lazy);
         // Each search may read all the rest of the text, however near its match is.
         let searches = if all { text.len() + 1 } else { 1 };
-        let passes = searches * (1 + usize::from(self.may_go_on));
+        let passes = searches * (1 + usize::from(may_go_on));
         let is_long = self.worst_steps(text.len()).saturating_mul(passes) > room.search_steps();
         let mut dfa = is_long.then(|| self.dfa()).flatten().map(|dfa| (dfa, dfa.create_cache()));
-        let longest_dfa = (is_long && self.may_go_on).then(|| self.longest_dfa()).flatten();
+        let longest_dfa = (is_long && may_go_on).then(|| self.longest_dfa()).flatten();
         let mut longest_dfa = longest_dfa.map(|dfa| (dfa, dfa.create_cache()));
         let mut steps_left = room.search_steps();
         let mut start = 0;
         for _ in 0..searches {
             self.find(&Input::new(text).range(start..), &mut dfa, &mut steps_left, &mut found)?;
-            if self.may_go_on {
+            if may_go_on {
                 self.lengthen(text, &mut longest_dfa, &mut steps_left, &mut found)?;
+            }
+            if let Some((parts, whole)) = parts.zip(found.get_match()).filter(|_| self.has_choices) {
+                let mut chooser = Chooser { text, whole: whole.range(), steps_left: &mut steps_left };
+                if wants_shortest {
+                    chooser.shorten(parts)?;
+                }
+                chooser.write(parts, &mut found)?;
             }
             let Some(whole) = found.get_match() else { break };
             count_steps(STEPS_PER_MATCH)?;
             visit(&found)?;
-            if is_long {
+            if is_long || parts.is_some() && text.len() > super::MAX_PLAIN_BYTES {
                 room.check()?;
             }
             // As in PostgreSQL, an empty match may start where a longer one ended.
@@ -211,6 +234,10 @@ impl Regex {
         Ok(())
     }
 
+    fn parts(&self) -> Result<&Part> {
+        self.parts.get_or_init(|| Part::of(&self.pattern)).as_ref().ok_or_else(|| invalid("it has too many flags"))
+    }
+
     fn longest_dfa(&self) -> Option<&DFA> {
         let config = DFA::config().minimum_cache_clear_count(Some(0)).match_kind(MatchKind::All);
         let build = || DFA::builder().configure(config).build_from_nfa(self.dfa()?.forward().get_nfa().clone()).ok();
@@ -228,7 +255,7 @@ impl Regex {
     }
 }
 
-fn spend(steps_left: &mut usize, steps: usize) -> Result<()> {
+pub(super) fn spend(steps_left: &mut usize, steps: usize) -> Result<()> {
     *steps_left = steps_left.checked_sub(steps).ok_or_else(too_slow)?;
     count_steps(steps)
 }
@@ -239,7 +266,19 @@ fn has_lazy_part(pattern: &Hir) -> bool {
         || pattern.kind().subs().iter().any(has_lazy_part)
 }
 
-/// Above 1 unless the pattern's only choice is how often to repeat one part. That is tried longest first.
+/// Whether its only choices are how often to repeat single characters. Then no part gains by another's taking less.
+fn repeats_only_characters(pattern: &Hir) -> bool {
+    match pattern.kind() {
+        HirKind::Alternation(_) => false,
+        HirKind::Repetition(repeated) => match repeated.sub.kind() {
+            HirKind::Literal(literal) => literal.0.len() == 1,
+            other => matches!(other, HirKind::Class(_)),
+        },
+        other => other.subs().iter().all(repeats_only_characters),
+    }
+}
+
+/// Above 1 unless the pattern's only choice is how often to repeat one part.
 fn choices(pattern: &Hir) -> usize {
     let within: usize = pattern.kind().subs().iter().map(choices).sum();
     match pattern.kind() {
