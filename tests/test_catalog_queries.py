@@ -26,10 +26,20 @@ def test_an_array_of_a_subquery_that_has_rows_is_not_taken_for_empty(db):
         db.execute("SELECT ARRAY(SELECT tablename FROM pg_tables)")
 
 
-@pytest.mark.xfail(strict=False, reason="the planner for tools takes the greatest of the rows")
 def test_a_subquery_that_stands_for_one_value_may_not_have_two_rows(db):
-    with pytest.raises(psycopg.Error):
-        db.execute(f"SELECT (SELECT relname FROM pg_class), {FOR_TOOLS}")
+    db.execute("CREATE TABLE one (a INT); CREATE TABLE two (a INT, b INT)")
+    column = "SELECT attname FROM pg_attribute WHERE attrelid = c.oid"
+    for query in ["(SELECT relname FROM pg_class)", f"({column})"]:
+        with pytest.raises(psycopg.errors.CardinalityViolation):
+            db.execute(f"SELECT {query}, {FOR_TOOLS} FROM pg_class c WHERE relname = 'two'")
+    for query, expected in {
+        f"CASE WHEN relname = 'one' THEN ({column}) END": ["a", None],
+        f"({column} AND attnum = 2)": [None, "b"],
+        "(SELECT DISTINCT atttypid FROM pg_attribute WHERE attrelid = c.oid)": [23, 23],
+    }.items():
+        tables = "pg_class c WHERE relname IN ('one', 'two') ORDER BY relname"
+        rows = db.execute(f"SELECT {query}, {FOR_TOOLS} FROM {tables}")
+        assert [value for value, _ in rows] == expected, query
 
 
 def test_a_relation_or_a_type_is_shown_by_name_and_compared_by_number(db):
@@ -82,5 +92,6 @@ def test_groups_above_an_outer_join_are_whole(db):
     numbers = ", ".join(f"({n})" for n in range(40))
     pairs = f"(VALUES {numbers}) a (x) CROSS JOIN (VALUES {numbers}) b (y)"
     tagged = "(SELECT oid, 'gold' AS tier FROM pg_type WHERE oid < 20) t"
-    query = f"SELECT tier, count(*), {FOR_TOOLS} FROM {tagged} RIGHT JOIN ({pairs}) ON oid = x GROUP BY 1 ORDER BY 1 DESC"
+    joined = f"{tagged} RIGHT JOIN ({pairs}) ON oid = x"
+    query = f"SELECT tier, count(*), {FOR_TOOLS} FROM {joined} GROUP BY 1 ORDER BY 1 DESC"
     assert db.execute(query).fetchall() == [(None, 36 * 40, True), ("gold", 4 * 40, True)]

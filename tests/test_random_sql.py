@@ -53,7 +53,8 @@ def test_transcendental_functions_differ_from_postgresql_only_in_their_last_bits
     chance = random.Random(0)
     numbers = [chance.uniform(-1, 1) * 10.0 ** chance.randint(-12, 12) for _ in range(300)]
     rows = ", ".join(f"({index}, '{number!r}'::float8)" for index, number in enumerate(numbers))
-    calls = "exp(greatest(-700, least(x, 700))), ln(abs(x)), log(abs(x)), x ^ 3, atan(x), cos(x), asin(x / (1 + abs(x)))"
+    calls = "exp(greatest(-700, least(x, 700))), ln(abs(x)), log(abs(x)), x ^ 3, "
+    calls += "atan(x), cos(x), asin(x / (1 + abs(x)))"
     query = f"SELECT {calls} FROM (VALUES {rows}) v (n, x) ORDER BY n"
     with closing(engines.connect(cluster[0])) as ours, closing(engines.Connection(postgres)) as theirs:
         theirs.must("SET statement_timeout = 0")
@@ -79,7 +80,8 @@ def test_random_patterns_match_and_divide_a_text_as_in_postgresql(postgres, clus
         return f"('{text}', '{chance.choice(['', '', '^'])}{pattern(2)}{chance.choice(['', '', '$'])}')"
 
     rows = ", ".join(case() for _ in range(500))
-    query = rf"SELECT t, p, regexp_replace(t, p, '<\&|\1|\2|\3>', 'g'), substring(t FROM p) FROM (VALUES {rows}) v (t, p)"
+    calls = r"regexp_replace(t, p, '<\&|\1|\2|\3>', 'g'), substring(t FROM p)"
+    query = f"SELECT t, p, {calls} FROM (VALUES {rows}) v (t, p)"
     with closing(engines.connect(cluster[0])) as ours, closing(engines.Connection(postgres)) as theirs:
         theirs.must("SET statement_timeout = 0")
         assert not difference(ours.run(query), theirs.run(query))

@@ -71,6 +71,8 @@ const FUNCTIONS: &[(&[&str], DataType, Body)] = &[
         let wanted = text(arguments, 0)?;
         relation(context, wanted).map(|(_, name)| name).or_else(|| Some(wanted.parse::<i32>().ok()?.to_string()))
     }),
+    // Nor is this. It takes the count of a subquery's rows.
+    (&["at_most_one_row"], Boolean, |_, arguments| matches!(text(arguments, 0)?, "0" | "1").then(|| "true".into())),
     (&["pg_get_viewdef"], Utf8, |context, arguments| with_class(context, arguments, view_definition)),
     (&["pg_get_indexdef"], Utf8, |context, arguments| with_class(context, arguments, |class| index(class, arguments))),
     (&["pg_get_constraintdef"], Utf8, |context, arguments| {
@@ -118,7 +120,7 @@ impl ScalarUDFImpl for Function {
             };
             let arguments = columns.iter().map(text).collect::<Result<Vec<_>>>()?;
             match ((self.body)(&self.context, &arguments), &arguments[..]) {
-                (None, [Some(name)]) if let Some(error) = failed_cast(self.name, name) => Err(error.into()),
+                (None, [Some(only)]) if let Some(error) = failure(self.name, only) => Err(error.into()),
                 (answer, _) => Ok(answer),
             }
         };
@@ -127,14 +129,17 @@ impl ScalarUDFImpl for Function {
     }
 }
 
-/// Where `to_regclass` gives NULL, the cast fails.
-fn failed_cast(function: &str, name: &str) -> Option<Error> {
-    let (sqlstate, noun) = match function {
-        "regclass_oid" | "regclass_name" => (SqlState::UNDEFINED_TABLE, "relation"),
-        "regtype_oid" => (SqlState::new(b"42704"), "type"),
+/// What it means that `function` has no answer for an `argument`, if that is not simply NULL.
+fn failure(function: &str, argument: &str) -> Option<Error> {
+    let missing = |sqlstate, noun| Error::new(sqlstate, format!("{noun} \"{argument:.100}\" does not exist"));
+    Some(match function {
+        "regclass_oid" | "regclass_name" => missing(SqlState::UNDEFINED_TABLE, "relation"),
+        "regtype_oid" => missing(SqlState::new(b"42704"), "type"),
+        "at_most_one_row" => {
+            Error::new(SqlState::new(b"21000"), "more than one row returned by a subquery used as an expression")
+        }
         _ => return None,
-    };
-    Some(Error::new(sqlstate, format!("{noun} \"{name:.100}\" does not exist")))
+    })
 }
 
 /// Within one query a name stands for one function.

@@ -35,7 +35,7 @@ pub const MAX_RELATIONS: usize = 48;
 const MAX_COPIES: usize = 1000;
 /// For a plan with its views and `WITH` queries written out, and its expressions with the columns that they use.
 const MAX_PLAN_PARTS: usize = 50_000;
-const MAX_OPERATORS: usize = 400;
+pub const MAX_OPERATORS: usize = 400;
 /// What a function may make of one row. The planner copies a constant that it has worked out many times.
 const MAX_ROW_BYTES: usize = 4 << 20;
 /// A constant this short is not worth counting, even in every row of a batch.

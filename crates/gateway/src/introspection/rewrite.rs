@@ -62,6 +62,7 @@ struct Rewriter<'a> {
     declared: &'a [Option<DataType>],
     parameters: &'a [ScalarValue],
     parameter_count: usize,
+    queries: usize,
 }
 
 /// Also counts the parameters. Those without a value are NULL.
@@ -71,7 +72,8 @@ pub fn for_datafusion(
     parameters: &[ScalarValue],
 ) -> Result<(Box<Query>, usize)> {
     limits::check_query(query)?;
-    let (mut query, mut rewriter) = (Box::new(query.clone()), Rewriter { declared, parameters, parameter_count: 0 });
+    let (mut query, mut rewriter) =
+        (Box::new(query.clone()), Rewriter { declared, parameters, parameter_count: 0, queries: 0 });
     if let ControlFlow::Break(error) =
         ast::visit_expressions_mut(&mut query, |expression| flow(rewriter.bind(expression)))
     {
@@ -128,6 +130,11 @@ impl VisitorMut for Rewriter<'_> {
     type Break = Error;
 
     fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<Error> {
+        // A subquery that stands for a value is copied, with all those within it.
+        self.queries += 1;
+        if self.queries > limits::MAX_OPERATORS {
+            return ControlFlow::Break(sql::budget::too_complex());
+        }
         if is_empty(&query.body) {
             query.order_by = None;
         }
@@ -241,7 +248,16 @@ fn simplified(expression: &Expr) -> Option<Result<Expr>> {
             count.and_then(|count| fill(if *negated { "($1 = 0)" } else { "($1 > 0)" }, &[&count]))
         }
         Expr::Subquery(query) => {
-            aggregated(query, |value| function_name(value).is_none().then(|| fill("max($1)", &[value])))?
+            let greatest =
+                aggregated(query, |value| function_name(value).is_none().then(|| fill("max($1)", &[value])))?;
+            let count = match &query.body.as_select()?.distinct {
+                Some(ast::Distinct::On(_)) => return None,
+                Some(ast::Distinct::Distinct) => "greatest(count(DISTINCT $1), count(DISTINCT $1 IS NULL))",
+                _ => "count(*)",
+            };
+            let count = aggregated(query, |value| Some(fill(count, &[value])))?;
+            // The count is checked outside, and so only for the rows that ask for the value.
+            count.and_then(|count| fill("CASE WHEN at_most_one_row($1) THEN $2 END", &[&count, &greatest?]))
         }
         Expr::CompoundFieldAccess { root, access_chain } => match &access_chain[..] {
             [ast::AccessExpr::Dot(Expr::Identifier(field))] => {
