@@ -20,7 +20,7 @@ use dataflow::Plan;
 use serde::{Deserialize, Serialize};
 use trace::Time;
 
-pub use deferred::Deferred;
+pub use deferred::{Created, Deferred};
 pub(crate) use relation::Rule;
 pub use relation::{Kind, Layout, Relation, RelationId};
 
@@ -180,9 +180,10 @@ impl Catalog {
     }
 
     /// Drops `relation`, whose build has failed, unless that has been done. Fails if another has made a view of it.
+    /// One that has been set aside stays, for the status to name it.
     pub fn undo(&self, relation: &Relation) -> Result<Altered> {
         let name = ast::ObjectName::from(vec![ast::Ident::with_quote('"', &relation.name)]);
-        let names = if self.definitions.contains_key(&relation.id) { vec![name] } else { Vec::new() };
+        let names = if self.relations.contains_key(&relation.id) { vec![name] } else { Vec::new() };
         self.drop(relation.kind.noun(), &names, false, false)
     }
 
@@ -200,6 +201,16 @@ impl Catalog {
     fn insert(&mut self, definition: Definition) {
         self.ids.insert(definition.name.as_str().into(), definition.id);
         self.definitions.insert(definition.id, Arc::new(definition));
+    }
+
+    /// Gives a table another name, and the statement to go with it. Its arrangement stays.
+    fn rename(&mut self, table: Definition) -> Result<()> {
+        let (relation, _) =
+            Planning::Replay.run(|| Self::default().plan_relation(table.id, &table.name, &table.sql, &[]))?;
+        self.remove(table.id);
+        self.relations.insert(table.id, Arc::new(relation));
+        self.insert(table);
+        Ok(())
     }
 
     fn remove(&mut self, id: RelationId) {
