@@ -75,6 +75,17 @@ def test_a_relation_or_a_type_is_shown_by_name_and_compared_by_number(db):
         db.execute("SELECT 'nothing'::regclass")
 
 
+def test_an_aggregate_of_a_table_that_is_always_empty_has_a_row(db):
+    db.execute("CREATE TABLE t (a INT)")
+    triggers = "FROM pg_trigger WHERE tgrelid = 't'::regclass"
+    for query, expected in {
+        f"SELECT count(*) > 0 {triggers}": False,
+        f"SELECT max(tgname) {triggers}": None,
+        f"SELECT (SELECT coalesce(max(tgname), 'none') {triggers})": "none",
+    }.items():
+        assert db.execute(query).fetchall() == [(expected,)], query
+
+
 def test_stars_that_multiply_columns_are_refused(db):
     steps = ", ".join(f"w{n + 1} AS (SELECT *, *, * FROM w{n})" for n in range(40))
     with pytest.raises(psycopg.errors.ProgramLimitExceeded):

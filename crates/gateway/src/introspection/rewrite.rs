@@ -218,21 +218,57 @@ pub fn column_name(expression: &Expr) -> String {
     }
 }
 
-/// Whether `body` selects named columns from a table with no rows, and does not count them.
+/// Whether `body` selects named columns from a table with no rows, and does not aggregate them.
 fn is_empty(body: &SetExpr) -> bool {
+    selects_from_nothing(body, |value| !has_aggregate(value))
+}
+
+/// Whether `body` reads a table with no rows, and all its outputs are expressions that pass `test`.
+fn selects_from_nothing(body: &SetExpr, test: impl Fn(&Expr) -> bool) -> bool {
     let SetExpr::Select(select) = body else { return false };
     let is_inner =
         |join: &&ast::Join| matches!(join.join_operator, ast::JoinOperator::Join(_) | ast::JoinOperator::Inner(_));
     let joined = select.from.iter().flat_map(|from| from.joins.iter().filter(is_inner).map(|join| &join.relation));
     let mut tables = select.from.iter().map(|from| &from.relation).chain(joined);
-    let needs_planning = |item: &SelectItem| match item {
-        SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } => {
-            function_name(expr).is_some_and(|name| name == "count")
-        }
-        _ => true,
+    let passes = |item: &SelectItem| match item {
+        SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } => test(expr),
+        _ => false,
     };
-    !select.projection.iter().any(needs_planning)
+    select.projection.iter().all(passes)
         && tables.any(|table| matches!(table, TableFactor::Table { name, .. } if parts(name).pop().is_some_and(|name| ALWAYS_EMPTY.contains(&&*name))))
+}
+
+/// Whether `value` is an aggregate that is NULL for no rows.
+fn is_strict_aggregate(value: &Expr) -> bool {
+    const NAMES: [&str; 9] = ["min", "max", "sum", "avg", "bool_and", "bool_or", "every", "string_agg", "array_agg"];
+    function_name(value).is_some_and(|name| NAMES.contains(&&*name))
+}
+
+/// Not counting those of subqueries and windows.
+fn has_aggregate(value: &Expr) -> bool {
+    struct Search {
+        depth: usize,
+    }
+    impl ast::Visitor for Search {
+        type Break = ();
+
+        fn pre_visit_query(&mut self, _: &Query) -> ControlFlow<()> {
+            self.depth += 1;
+            ControlFlow::Continue(())
+        }
+
+        fn post_visit_query(&mut self, _: &Query) -> ControlFlow<()> {
+            self.depth -= 1;
+            ControlFlow::Continue(())
+        }
+
+        fn pre_visit_expr(&mut self, part: &Expr) -> ControlFlow<()> {
+            let is_aggregate = matches!(part, Expr::Function(call) if call.over.is_none())
+                && (is_strict_aggregate(part) || function_name(part).is_some_and(|name| name == "count"));
+            if is_aggregate && self.depth == 0 { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        }
+    }
+    ast::Visit::visit(value, &mut Search { depth: 0 }).is_break()
 }
 
 /// The same value in other words, if DataFusion needs them.
@@ -244,12 +280,13 @@ fn simplified(expression: &Expr) -> Option<Result<Expr>> {
         }
         // DataFusion can correlate a subquery anywhere only if it aggregates.
         Expr::Exists { subquery, negated } => {
-            let count = aggregated(subquery, |_| Some(parse("count(*)")))?;
+            let count = aggregated(subquery, |value| (!has_aggregate(value)).then(|| parse("count(*)")))?;
             count.and_then(|count| fill(if *negated { "($1 = 0)" } else { "($1 > 0)" }, &[&count]))
         }
         Expr::Subquery(query) => {
-            let greatest =
-                aggregated(query, |value| function_name(value).is_none().then(|| fill("max($1)", &[value])))?;
+            let greatest = aggregated(query, |value| {
+                (function_name(value).is_none() && !has_aggregate(value)).then(|| fill("max($1)", &[value]))
+            })?;
             let count = match &query.body.as_select()?.distinct {
                 Some(ast::Distinct::On(_)) => return None,
                 Some(ast::Distinct::Distinct) => "greatest(count(DISTINCT $1), count(DISTINCT $1 IS NULL))",
@@ -282,7 +319,7 @@ fn simplified(expression: &Expr) -> Option<Result<Expr>> {
 fn is_null(expression: &Expr) -> bool {
     match expression {
         Expr::Value(literal) => literal.value == ast::Value::Null,
-        Expr::Subquery(query) => is_empty(&query.body),
+        Expr::Subquery(query) => is_empty(&query.body) || selects_from_nothing(&query.body, is_strict_aggregate),
         Expr::Case { conditions, else_result, .. } => {
             conditions.iter().map(|branch| &branch.result).chain(else_result.as_deref()).all(is_null)
         }
