@@ -89,6 +89,19 @@ fn a_negative_row_that_a_query_does_not_read_refuses_nothing() {
     assert_eq!(engine.rows("UPDATE t SET v = 5; SELECT * FROM t"), "1|5|a; 1|5|a");
 }
 
+/// The subquery is computed for the distinct values of `f`, among which a negative row's is missing.
+#[test]
+#[should_panic(expected = "the view differs")]
+fn a_correlated_subquery_sees_an_outer_row_whose_count_is_negative() {
+    let query = "SELECT i FROM t
+        WHERE f >= (SELECT t.f FROM u HAVING TIMESTAMPTZ '1960-01-01' < now() OR count(*) > 1) GROUP BY i";
+    let mut engine = Engine::new(&format!(
+        "CREATE TABLE t (f INT, i INT); CREATE TABLE u (i INT); CREATE MATERIALIZED VIEW v AS {query};
+         INSERT INTO t (f, i, _diff) VALUES (1, 3, 1), (0, 3, -1)"
+    ));
+    assert_eq!(engine.rows("SELECT * FROM v"), engine.rows(query), "the view differs");
+}
+
 #[test]
 fn truncate_cancels_negative_rows_too() {
     let mut engine = Engine::new("CREATE TABLE t (id INT); INSERT INTO t (id, _diff) VALUES (1, -2), (3, 2)");
