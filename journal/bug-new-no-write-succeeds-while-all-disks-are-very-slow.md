@@ -1,0 +1,11 @@
+# No write succeeds while all disks are very slow
+
+**Showed as:** While each sync on each of three nodes took 3 s, and queued behind the others, no write was acknowledged in 40 s.
+At 2 s that happened in one run of two. At 1 s each write took up to 7 s. Writes went on at once when the disks recovered.
+
+**Cause:** A tick needs several syncs in a row, and took up to 15 s. Ticks still commit, but a write that waits for one and is saved in the
+next passes its deadline. No node is slower than the rest, so none is left out.
+
+**Fix:** None yet. Deadlines could grow with the time that syncs take, but then a request would wait for more than 15 s.
+
+**Test:** `tests/known_bugs/test_promises.py`, `test_writes_go_on_while_every_sync_takes_three_seconds`, which is expected to fail.
