@@ -205,3 +205,46 @@ def test_subscriptions_with_long_filters_leave_no_lasting_memory_behind(start_cl
 
     for n in range(170):
         eventually(lambda n=n: is_served(n))
+
+
+def test_a_scan_that_rests_while_its_transaction_works_goes_on(start_cluster):
+    node = start_cluster(nodes=1, workers=1, flags=["--copies", 1])[0]
+    node.sql("CREATE TABLE t (n INT, body TEXT); CREATE TABLE other (n INT)")
+    # Far more than an owner sends ahead.
+    node.sql("INSERT INTO t SELECT g, repeat(md5(g::text), 30) FROM generate_series(1, 20000) g")
+    with contextlib.closing(node.connect()) as reader:
+        reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; DECLARE c CURSOR FOR SELECT * FROM t; FETCH 1 FROM c")
+        # An owner gives up on a reader that holds nothing after 40 s.
+        end = time.monotonic() + 44
+        while time.monotonic() < end:
+            reader.execute("SELECT * FROM other")
+            time.sleep(0.5)
+        assert len(reader.execute("FETCH ALL FROM c").fetchall()) == 19999
+
+
+def test_readers_of_a_retained_time_hold_no_history_of_other_tables(cluster):
+    node = cluster[0]
+    node.sql("CREATE TABLE plain (n INT); CREATE TABLE retained (n INT) WITH (retain = '1 hour')")
+    node.sql("INSERT INTO retained SELECT * FROM generate_series(1, 300)")
+    past, stop = latest(node), threading.Event()
+
+    def oldest():
+        try:
+            node.sql(f"SELECT * FROM plain AS OF {past}")
+        except psycopg.errors.SnapshotTooOld as refusal:
+            return int(re.search(r"the oldest that is, is (\d+)", str(refusal))[1])
+
+    def keep_reading(each):
+        with each.connect() as connection:
+            while not stop.is_set():
+                assert connection.execute(f"SELECT sum(n) FROM retained AS OF {past}").fetchall() == [(45150,)]
+
+    eventually(lambda: time.sleep(2) or oldest())
+    with ThreadPoolExecutor(12) as pool:
+        readers = [pool.submit(keep_reading, cluster[n % 3]) for n in range(12)]
+        try:
+            began = latest(node)
+            eventually(lambda: oldest() > began + 1000)
+        finally:
+            stop.set()
+        assert all(reader.result() is None for reader in readers)

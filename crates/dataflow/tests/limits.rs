@@ -501,6 +501,28 @@ fn a_view_of_the_clock_retains_the_last_tick_before_an_outage_until_the_outage_h
     }
 }
 
+/// Known to fail. Workers neither save the pauses between ticks nor tell each other of them.
+#[test]
+#[should_panic(expected = "the tick before the outage is gone")]
+fn a_worker_that_starts_after_an_outage_retains_the_last_tick_before_it() {
+    let mut plan = tables(DataType::Int64);
+    let due = plan.during(plan.get(LEFT).unwrap(), Some(1), None).unwrap();
+    let late = plan.derive(due, 1, None).unwrap();
+    plan.retain(late, 30_000);
+    let mut bench = Bench::of(2, plan.clone(), Tuning::default(), false);
+    (1..=10).chain(30..=32).for_each(|second| bench.tick(second * 1_000, Vec::new(), &[]));
+    bench.workers[1] = Worker::new(Tuning::default());
+    for ((me, exchange), worker) in (0..).zip(LocalExchange::connect(&[2], 1 << 16)).zip(&mut bench.workers) {
+        worker.enter(Routes::even(2), WorkerId(me), Box::new(exchange), Time(32_000), Arc::new(plan.clone()));
+        worker.rebuild(Time(32_000));
+    }
+    while bench.step() {}
+    (33..=50).for_each(|second| bench.tick(second * 1_000, Vec::new(), &[]));
+    let since = |worker: usize| bench.workers[worker].reader(late).unwrap().since;
+    assert!(since(0) <= Time(10_000));
+    assert!(since(1) <= Time(10_000), "the tick before the outage is gone");
+}
+
 /// One write makes a view trail behind a join, while a reducer under the view runs in the tick's last stage. Unless it is
 /// `None`, a worker fails a view after so many steps. Gives what each worker then shows of the view at that tick.
 fn trail_over_a_reducer(fault: Option<(usize, usize)>) -> (Vec<Option<i64>>, bool) {

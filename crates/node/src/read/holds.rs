@@ -1,29 +1,32 @@
 //! The past times that this node's readers still need.
 //!
 //! A hold is a lease on a monotonic clock. It lapses when its reader stops making progress, and in any case once the
-//! same time has been held for long, so that no reader can pin history. A read whose time has gone fails explicitly.
+//! same time has been held for long, so that no reader can pin history. Nor can readers that take turns: a time that
+//! is long past is held only where `retain` would have kept it until lately. A read whose time has gone fails explicitly.
 //!
 //! A subscriber's hold also covers the times from which it may resume. What it was sent proves nothing, since the way to
 //! it can be cut in silence. So the hold starts shortly before its last [`Contact`], but never trails by more than the
 //! window in which it may resume. Its node may be gone before that is over, so each generation begins with the
 //! holds of the last.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use control::{Era, Resource, Room};
-use dataflow::ArrangementId;
+use dataflow::{ArrangementId, ArrangementStats, Plan};
+use futures::future::join_all;
 use parking_lot::Mutex;
 use trace::{Generation, Time};
 
 use super::Serving;
+use crate::core::Progress;
 
 /// How long a hold outlasts its reader's last progress.
 const LEASE: Duration = Duration::from_secs(20);
 /// The same while writes have no room, which the history may be taking. A disk that has stayed full is not helped by it.
-const SHORT_LEASE: Duration = Duration::from_secs(3);
+pub const SHORT_LEASE: Duration = Duration::from_secs(3);
 /// How long one time can be held, however busy its reader.
 const LONGEST: Duration = Duration::from_secs(600);
 /// A subscriber has 15 s to resume. The rest is for its request, and the new hold, to arrive.
@@ -32,16 +35,39 @@ pub const RESUME_WINDOW: Duration = Duration::from_secs(16);
 const MAX_RESUMABLE_LAG: Duration = Duration::from_secs(3);
 /// Commits are remembered no closer together than this, which bounds their number.
 const MIN_COMMIT_SPACING: Duration = Duration::from_millis(50);
+/// A subscriber's hold is never shortened while its history takes less than one part in this many of a node's memory.
+const LIGHT_HISTORY_SHARE: u64 = 256;
+/// How often histories are weighed while writes have no room.
+const WEIGHING_SPACING: Duration = Duration::from_millis(250);
 /// In a vote, the hold that applies to every arrangement. No arrangement has this id.
 pub const EVERYTHING: u64 = 0;
 
 #[derive(Default)]
 pub struct Holds {
     holds: Mutex<Vec<Weak<Hold>>>,
-    /// What was committed at some recent moments, oldest first. Times can't stand for moments, as clocks may jump.
+    /// What was committed at some moments of the last [`LONGEST`], oldest first. Times can't stand for moments, as
+    /// clocks may jump.
     commits: Mutex<VecDeque<(Instant, Time)>>,
     /// When this node first voted in its generation.
     first_vote: Mutex<Option<(Generation, Instant)>>,
+    kept: Mutex<Kept>,
+    /// While writes have no room, the arrangements whose history is worth freeing, and all that are made from them.
+    heavy: Mutex<BTreeSet<ArrangementId>>,
+}
+
+/// What the workers have been told to keep, besides what is retained.
+#[derive(Default)]
+struct Kept {
+    /// Everything is readable from this time on.
+    since: Time,
+    /// The whole cluster's holds, in the last commit.
+    holds: Arc<BTreeMap<ArrangementId, Time>>,
+}
+
+impl Kept {
+    fn holds(&self, what: ArrangementId, time: Time) -> bool {
+        self.holds.get(&what).is_some_and(|held| *held <= time)
+    }
 }
 
 /// When a client last proved that it receives what it is sent. Clones share it. By default it never has.
@@ -108,29 +134,80 @@ fn lease_for(room: Room) -> Duration {
     if [Room::NONE_YET, Room::Full(Resource::Memory)].contains(&room) { SHORT_LEASE } else { LEASE }
 }
 
+fn current_lease(progress: &Progress) -> Duration {
+    if progress.ticking { lease_for(progress.pressure.inserts) } else { LEASE }
+}
+
+fn hold_back(holds: &mut control::Holds, what: u64, held: Time) {
+    holds.entry(what).and_modify(|time| *time = held.min(*time)).or_insert(held);
+}
+
+/// The arrangements that have over `max_bytes` of history, with that of all that they read.
+fn with_heavy_history(plan: &Plan, stats: &[ArrangementStats], max_bytes: usize) -> BTreeSet<ArrangementId> {
+    let mut history_bytes = BTreeMap::<ArrangementId, usize>::new();
+    for ArrangementStats { id, spines, .. } in stats {
+        *history_bytes.entry(*id).or_default() += spines.stored_bytes.saturating_sub(spines.live_bytes);
+    }
+    let held_bytes = |id| plan.upstream(id).iter().filter_map(|id| history_bytes.get(id)).sum::<usize>();
+    history_bytes.keys().copied().filter(|&id| held_bytes(id) > max_bytes).collect()
+}
+
 impl Serving {
     /// How long a reader may now stall before it loses what it holds.
     pub(crate) fn lease(&self) -> Duration {
-        let progress = self.core.progress.borrow();
-        if progress.ticking { lease_for(progress.pressure.inserts) } else { LEASE }
+        current_lease(&self.core.progress.borrow())
     }
 
     /// The oldest time held of each thing, for a vote.
     pub(crate) fn held_times(&self) -> control::Holds {
         let now = Instant::now();
-        let (committed, era) = {
+        let (committed, era, plan, length) = {
             let progress = self.core.progress.borrow();
-            (progress.committed, progress.tenure.as_ref().map(|tenure| tenure.era.clone()))
+            let era = progress.tenure.as_ref().map(|tenure| tenure.era.clone());
+            (progress.committed, era, progress.catalog.plan(), current_lease(&progress))
         };
-        let length = self.lease();
         self.holds.note_commit(now, committed);
-        let mut oldest = self.holds.oldest(now, length);
-        if let Some(era) = era.filter(|era| self.holds.age_of(era.generation, now) < RESUME_WINDOW.min(length)) {
+        let mut oldest = self.holds.oldest(now, length, &plan);
+        if let Some(era) = era {
+            let age = self.holds.age_of(era.generation, now);
             for (ArrangementId(what), held) in inherited_holds(&era) {
-                oldest.entry(what).and_modify(|time| *time = held.min(*time)).or_insert(held);
+                if age < RESUME_WINDOW.min(self.holds.lease_of(what, length)) {
+                    hold_back(&mut oldest, what, held);
+                }
             }
         }
         oldest
+    }
+
+    /// Notes what a commit has the workers keep: everything from `since` on, and the whole cluster's `holds`.
+    pub(crate) fn note_kept(&self, since: Time, holds: Arc<BTreeMap<ArrangementId, Time>>) {
+        self.holds.note_kept(since, holds);
+    }
+
+    /// Whether an owner should still wait for a scan of `time` that has not been read for `stall`. Its reader may be
+    /// computing for as long as that time is held, unless writes need the room.
+    pub(super) fn may_yet_be_read(&self, arrangement: ArrangementId, time: Time, stall: Duration) -> bool {
+        let length = self.lease();
+        let kept = self.holds.kept.lock();
+        let is_held = kept.holds(ArrangementId(EVERYTHING), time) || kept.holds(arrangement, time);
+        stall < if is_held && length == LEASE { LONGEST } else { 2 * length }
+    }
+
+    /// Finds the subscribers' holds that are worth shortening, whenever writes have no room. This node's shards stand
+    /// for all.
+    pub(super) async fn weigh_histories(self: Arc<Self>) {
+        loop {
+            let plan = self.core.until(|progress| current_lease(progress) < LEASE).await.catalog.plan();
+            let ask = |worker| self.workers.ask(worker, |desk| desk.worker.stats());
+            // A worker that meets damage never answers.
+            let stats = tokio::time::timeout(LEASE, join_all((0..self.workers.count()).map(ask))).await;
+            let max_bytes = (self.memory.limit_bytes() / LIGHT_HISTORY_SHARE) as usize;
+            *self.holds.heavy.lock() = with_heavy_history(&plan, &stats.unwrap_or_default().concat(), max_bytes);
+            tokio::time::sleep(WEIGHING_SPACING).await;
+            if self.lease() == LEASE {
+                self.holds.heavy.lock().clear();
+            }
+        }
     }
 }
 
@@ -163,31 +240,78 @@ impl Holds {
         if commits.back().is_none_or(|(at, _)| *at + MIN_COMMIT_SPACING <= now) {
             commits.push_back((now, committed));
         }
-        while commits.get(1).is_some_and(|(at, _)| *at + RESUME_WINDOW + MAX_RESUMABLE_LAG <= now) {
+        while commits.get(1).is_some_and(|(at, _)| *at + LONGEST <= now) {
             commits.pop_front();
         }
     }
 
+    fn note_kept(&self, since: Time, holds: Arc<BTreeMap<ArrangementId, Time>>) {
+        let mut kept = self.kept.lock();
+        *kept = Kept { since: kept.since.max(since), holds };
+    }
+
+    /// How long a hold on `what` lasts, while one that pins much history lasts for `length`.
+    fn lease_of(&self, what: u64, length: Duration) -> Duration {
+        if what == EVERYTHING || self.heavy.lock().contains(&ArrangementId(what)) { length } else { LEASE }
+    }
+
     /// `length` is how long a lease lasts, which also bounds the window for resuming.
-    fn oldest(&self, now: Instant, length: Duration) -> control::Holds {
+    fn oldest(&self, now: Instant, length: Duration, plan: &Plan) -> control::Holds {
         let commits = self.commits.lock();
-        let resumable_from = |contact: &Contact| {
+        let resumable_from = |contact: &Contact, length| {
             let age = contact.silence(now).min(RESUME_WINDOW).min(length) + MAX_RESUMABLE_LAG;
             let old_enough = commits.partition_point(|(at, _)| *at + age <= now);
             commits.get(old_enough.saturating_sub(1)).map(|(_, time)| *time)
         };
         let mut oldest = control::Holds::new();
+        let mut read_times = BTreeSet::new();
         self.holds.lock().retain(|hold| {
             let Some(hold) = hold.upgrade() else { return false };
             let lease = hold.lease.lock();
+            let length = self.lease_of(hold.what, length);
             let is_active = hold.users.load(Relaxed) > 0 || now < lease.renewed + length;
             if is_active && now < lease.taken + LONGEST {
-                let held = hold.contact.iter().filter_map(resumable_from).fold(lease.time, Time::min);
-                oldest.entry(hold.what).and_modify(|time| *time = held.min(*time)).or_insert(held);
+                let resumable = hold.contact.as_ref().and_then(|contact| resumable_from(contact, length));
+                match hold.what {
+                    EVERYTHING => _ = read_times.insert(lease.time),
+                    what => hold_back(&mut oldest, what, resumable.map_or(lease.time, |time| time.min(lease.time))),
+                }
             }
             true
         });
+        let long_ago = commits.front().filter(|(at, _)| *at + LONGEST <= now).map_or(Time::MIN, |(_, time)| *time);
+        let committed = commits.back().map_or(Time::MIN, |(_, time)| *time);
+        self.hold_read_times(&read_times, long_ago, committed, plan, &mut oldest);
         oldest
+    }
+
+    /// Holds the `times` that statements read, but only where they are still kept: a hold on a time that is gone would
+    /// save nothing, and stop compaction. Those before `long_ago` have been held for long enough, but for `retain`.
+    fn hold_read_times(
+        &self,
+        times: &BTreeSet<Time>,
+        long_ago: Time,
+        committed: Time,
+        plan: &Plan,
+        oldest: &mut control::Holds,
+    ) {
+        let kept = self.kept.lock();
+        let kept_for_all = kept.since.max(long_ago);
+        if let Some(&time) = times.range(kept_for_all..).next() {
+            hold_back(oldest, EVERYTHING, time);
+        }
+        if times.first().is_none_or(|time| *time >= kept_for_all) {
+            return;
+        }
+        for (id, arrangement) in plan.arrangements() {
+            let retained = |time: Time| Time(time.0.saturating_sub(arrangement.retain_ms));
+            let kept_since = kept.holds.get(&id).map_or(retained(committed), |held| retained(committed).min(*held));
+            if let Some(&time) = times.range(kept_since.max(retained(long_ago))..).next()
+                && time < kept_for_all
+            {
+                hold_back(oldest, id.0, time);
+            }
+        }
     }
 }
 
@@ -226,10 +350,10 @@ mod tests {
     fn a_hold_ends_when_it_is_dropped_or_its_reader_stalls() {
         let holds = Holds::default();
         let (early, _late) = (holds.hold(None, Time(5)), holds.hold(None, Time(9)));
-        assert_eq!(holds.oldest(Instant::now(), LEASE)[&EVERYTHING], Time(5));
+        assert_eq!(holds.oldest(Instant::now(), LEASE, &Plan::default())[&EVERYTHING], Time(5));
         drop(early);
-        assert_eq!(holds.oldest(Instant::now(), LEASE)[&EVERYTHING], Time(9));
-        assert!(holds.oldest(Instant::now() + LEASE, LEASE).is_empty());
+        assert_eq!(holds.oldest(Instant::now(), LEASE, &Plan::default())[&EVERYTHING], Time(9));
+        assert!(holds.oldest(Instant::now() + LEASE, LEASE, &Plan::default()).is_empty());
     }
 
     #[test]
@@ -237,10 +361,76 @@ mod tests {
         let holds = Holds::default();
         let hold = holds.hold(None, Time(5));
         let computing = hold.in_use();
-        assert_eq!(holds.oldest(Instant::now() + 2 * LEASE, LEASE)[&EVERYTHING], Time(5));
-        assert!(holds.oldest(Instant::now() + LONGEST, LEASE).is_empty());
+        assert_eq!(holds.oldest(Instant::now() + 2 * LEASE, LEASE, &Plan::default())[&EVERYTHING], Time(5));
+        assert!(holds.oldest(Instant::now() + LONGEST, LEASE, &Plan::default()).is_empty());
         drop(computing);
-        assert!(holds.oldest(Instant::now() + LEASE, LEASE).is_empty());
+        assert!(holds.oldest(Instant::now() + LEASE, LEASE, &Plan::default()).is_empty());
+    }
+
+    const PLAIN: ArrangementId = ArrangementId(16);
+    const RETAINED: ArrangementId = ArrangementId(17);
+
+    /// Ticks once a second from the hour on, while a new statement in each tick reads the time `read_s`. One of the two
+    /// tables retains five minutes. Gives the second from which each is readable after `seconds`.
+    fn readable_beside_readers_of(read_s: u64, seconds: u64) -> [u64; 2] {
+        let mut plan = Plan::default();
+        for table in [PLAIN, RETAINED] {
+            plan.add_table(table, trace::Schema::new(Vec::new(), Vec::new()).unwrap()).unwrap();
+        }
+        plan.retain(RETAINED, 300_000);
+        let holds = Holds::default();
+        let start = Instant::now();
+        let mut readable = [3_597_000, 3_300_000];
+        holds.note_kept(Time(readable[0]), Arc::default());
+        for second in 0..seconds {
+            let now = start + Duration::from_secs(second);
+            let committed_ms = 1000 * (3600 + second);
+            let hold = holds.hold(None, Time(1000 * read_s));
+            *hold.lease.lock() = Lease { time: Time(1000 * read_s), taken: now, renewed: now };
+            holds.note_commit(now, Time(committed_ms));
+            let vote = holds.oldest(now, LEASE, &plan);
+            let held_ms = |what| vote.get(&what).map_or(u64::MAX, |time| time.0);
+            let since_ms = held_ms(EVERYTHING).min(committed_ms - 3000);
+            readable[0] = readable[0].max(since_ms.min(held_ms(PLAIN.0)));
+            readable[1] = readable[1].max(since_ms.min(held_ms(RETAINED.0)).min(committed_ms - 300_000));
+            let held = vote.iter().map(|(what, time)| (ArrangementId(*what), *time));
+            holds.note_kept(Time(since_ms), Arc::new(held.collect()));
+        }
+        readable.map(|time_ms| time_ms / 1000)
+    }
+
+    #[test]
+    fn statements_that_take_turns_hold_one_time_for_ten_minutes_beyond_what_is_retained() {
+        assert_eq!(readable_beside_readers_of(3600, 600), [3600, 3600]);
+        assert_eq!(readable_beside_readers_of(3600, 611), [4207, 3910]);
+        assert_eq!(readable_beside_readers_of(3500, 800)[1], 3500);
+        assert_eq!(readable_beside_readers_of(3500, 811)[1], 4110);
+    }
+
+    #[test]
+    fn statements_hold_a_past_time_only_where_it_is_still_kept() {
+        assert_eq!(readable_beside_readers_of(3310, 101), [3697, 3310]);
+        assert_eq!(readable_beside_readers_of(3000, 101), [3697, 3400]);
+    }
+
+    /// Whether a subscriber of `PLAIN` that left 10 s ago can resume, while writes have no room.
+    fn can_resume_without_room(heavy: ArrangementId) -> bool {
+        let holds = Holds::default();
+        holds.heavy.lock().insert(heavy);
+        let _hold = holds.hold_for_subscriber(PLAIN, Time(5), Contact::default());
+        holds.oldest(Instant::now() + Duration::from_secs(10), SHORT_LEASE, &Plan::default()).contains_key(&PLAIN.0)
+    }
+
+    #[test]
+    fn lack_of_room_leaves_a_subscriber_with_little_history_its_whole_window() {
+        assert!(can_resume_without_room(RETAINED));
+    }
+
+    /// Known to fail. Its history is freed, so that writes need not be refused.
+    #[test]
+    #[should_panic(expected = "the window was cut short")]
+    fn lack_of_room_leaves_a_subscriber_with_much_history_its_whole_window() {
+        assert!(can_resume_without_room(PLAIN), "the window was cut short");
     }
 
     #[test]
@@ -265,7 +455,7 @@ mod tests {
                 31..=46 => 27,
                 47.. => second - 19,
             };
-            assert_eq!(holds.oldest(at(second), LEASE)[&16], Time(expected), "at second {second}");
+            assert_eq!(holds.oldest(at(second), LEASE, &Plan::default())[&16], Time(expected), "at second {second}");
         }
     }
 }

@@ -72,6 +72,7 @@ impl Serving {
             memory,
         });
         owner::serve(&serving);
+        tokio::spawn(serving.clone().weigh_histories());
         serving
     }
 

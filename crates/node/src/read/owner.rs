@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use dataflow::Reader;
+use dataflow::{ArrangementId, Reader};
 use futures::{FutureExt, Stream, StreamExt};
 use sql::budget::{Budget, Kept, refusable};
 use sql::{Error, Result, Scan};
@@ -217,7 +217,7 @@ impl Serving {
             drop(readers);
             let mut memory = Kept::default();
             while let Some(mut cursor) = remaining {
-                let place = self.wait_for_asker(&sender).await?;
+                let place = self.wait_for_asker(&sender, scan.arrangement(), span.through).await?;
                 if scan.keys().is_none() {
                     self.memory.wait_for(STEP_BYTES, Mark::Reads, "this read").await?;
                 }
@@ -245,10 +245,15 @@ impl Serving {
         }
     }
 
-    /// Waits until the asker has taken the last step's rows, for twice as long as its hold would last.
-    async fn wait_for_asker<'a, T>(&self, sender: &'a mpsc::Sender<T>) -> Result<mpsc::Permit<'a, T>> {
+    /// Waits until the asker has taken the last step's rows, unless it seems to have stalled.
+    async fn wait_for_asker<'a, T>(
+        &self,
+        sender: &'a mpsc::Sender<T>,
+        arrangement: ArrangementId,
+        time: Time,
+    ) -> Result<mpsc::Permit<'a, T>> {
         let stalled = Instant::now();
-        while stalled.elapsed() < 2 * self.lease() && !sender.is_closed() {
+        while self.may_yet_be_read(arrangement, time, stalled.elapsed()) && !sender.is_closed() {
             if let Ok(Ok(place)) = timeout(SILENCE, sender.reserve()).await {
                 return Ok(place);
             }

@@ -16,8 +16,10 @@ use sql::{Error, Result};
 use tokio::time::Instant;
 
 use super::Change;
+use super::holds::SHORT_LEASE;
 use super::owner::STEP_BYTES;
 use crate::errors::OUT_OF_RANGE;
+use crate::memory::Mark;
 
 const WATCH_SPACING: Duration = Duration::from_secs(1);
 
@@ -46,6 +48,12 @@ pub fn pieces(rows: RecordBatch) -> impl Iterator<Item = Result<RecordBatch>> {
         let end = rows.num_rows().min(first + piece_rows);
         Ok(take_record_batch(&rows, &UInt64Array::from_iter_values(first as u64..end as u64))?)
     })
+}
+
+/// Whether a subscriber must lose the rest of a time. Small writes go on while subscribers fill a node, so the `lease`
+/// stays long, and a crowd that stalls within it would have the node refuse connections and queries.
+pub fn must_give_way(stall: Duration, lease: Duration, is_past: impl Fn(Mark) -> bool) -> bool {
+    stall >= lease && is_past(Mark::Tidy) || stall >= SHORT_LEASE && is_past(Mark::Inserts)
 }
 
 /// `changes`, which are dropped and end in an error if their subscriber's stall within one time `is_too_long`.
@@ -107,6 +115,15 @@ mod tests {
             let found = pieces.iter().flat_map(|piece| piece.column(0).as_primitive::<Int64Type>().values().to_vec());
             assert!(found.eq((first as i64..).take(count)));
         }
+    }
+
+    #[test]
+    fn a_stalled_subscriber_gives_way_soon_on_a_node_that_is_about_to_refuse_queries() {
+        let gives_way = |stall_s, percent| {
+            must_give_way(Duration::from_secs(stall_s), Duration::from_secs(20), |mark| percent > mark as u64)
+        };
+        assert!(gives_way(4, 80) && gives_way(21, 60));
+        assert!(!gives_way(2, 80) && !gives_way(19, 70) && !gives_way(600, 50));
     }
 
     #[tokio::test(start_paused = true)]

@@ -24,9 +24,8 @@ use super::gather::may_be_the_index;
 use super::holds::{Contact, Hold, RESUME_WINDOW};
 use super::owner::STEP_BYTES;
 use super::protocol::Span;
-use super::stalls::{pieces, unless_stalled};
+use super::stalls::{must_give_way, pieces, unless_stalled};
 use crate::core::Progress;
-use crate::memory::Mark;
 use crate::patience;
 
 /// A subscriber is owed a time each second. An index that takes longer is being built, or has fallen behind.
@@ -113,7 +112,7 @@ impl Serving {
         self.subscribers.fetch_add(1, Ordering::Relaxed);
         let subscription = Subscription { serving: self.clone(), named, direct, indexed, hold, contact };
         let serving = self.clone();
-        let is_too_long = move |stall| stall >= serving.lease() && serving.memory.is_past(Mark::Tidy);
+        let is_too_long = move |stall| must_give_way(stall, serving.lease(), |mark| serving.memory.is_past(mark));
         Ok(unless_stalled(subscription.follow(position, start == Start::Snapshot), is_too_long))
     }
 }

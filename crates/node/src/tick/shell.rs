@@ -140,6 +140,7 @@ impl Shell {
             Action::Commit { time, since, readable, holds, checkpoints } => {
                 self.gauge.since = since;
                 let holds = Arc::new(holds);
+                serving.note_kept(readable, Arc::clone(&holds));
                 workers.tell_all(move |desk| {
                     desk.worker.set_checkpoints(checkpoints.saved, checkpoints.target);
                     desk.worker.commit(time, readable, &holds);
