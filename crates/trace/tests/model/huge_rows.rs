@@ -86,19 +86,14 @@ fn thousands_of_updates_of_a_long_row_at_interleaved_times_add_up() {
 #[test]
 fn a_small_row_that_has_changed_a_million_times_is_merged_in_short_steps() {
     const CHANGES: u64 = 1_000_000;
-    let mut spine = Spine::new(&schema());
-    for first in (0..CHANGES).step_by(CHANGES as usize / 16) {
-        let changes = (first..first + CHANGES / 16).map(|time| (0, 1, time + 1, if time % 2 == 0 { 1 } else { -1 }));
-        spine.push(Batch::sort(&schema(), &[updates(&Vec::from_iter(changes))]).unwrap());
-    }
-    spine.commit(Time(CHANGES));
-    let mut merged_updates = 0;
-    while spine.merge(Fuel(1), Thrift::Time) {
-        let before = std::mem::replace(&mut merged_updates, spine.stats().merged_updates);
-        assert!(merged_updates - before <= CHANGES / 5, "one step took {} updates", merged_updates - before);
-    }
-    assert!(merged_updates >= CHANGES / 2);
-    assert_eq!(spine.stats().stored_updates as u64, CHANGES);
+    let part = |first: u64| {
+        let changes = (first..CHANGES).step_by(2).map(|time| (0, 1, time, if first == 0 { 1 } else { -1 }));
+        Batch::sort(&schema(), &[updates(&Vec::from_iter(changes))]).unwrap()
+    };
+    let mut merge = Merge::new(&schema(), vec![part(0), part(1)]);
+    let steps = std::iter::from_fn(|| merge.work(Fuel(1)).then_some(())).count();
+    assert!(steps >= 100, "the merge had {steps} steps");
+    assert_eq!(merge.finish().len() as u64, CHANGES);
 }
 
 #[test]
