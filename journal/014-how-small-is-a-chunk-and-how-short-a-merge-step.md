@@ -48,3 +48,4 @@ On another machine, at 684e79f, the longest of all in three runs were 4.98, 4.49
 ## What is not bounded
 
 All the times of one row meet in one window. A row that changes at every tick of an hour's `retain` makes one long step.
+That has since been bounded: a window takes at most 4 MiB of one row's copies (`trace::sweep::history`).

@@ -4,9 +4,15 @@
 
 **Cause:** Every hold was shortened whenever writes had no room, whatever was short.
 
-**Fix:** A disk that has stayed full shortens no hold. They are still shortened for memory, and for the ten seconds or
-so in which writes wait before they are refused, since a vote does not then say what is short.
+**Fix:** A disk that has stayed full shortens no hold. While memory is short, or writes wait for room, a subscriber's
+hold is shortened only if the history of its relation and of that one's inputs takes over a 256th of a node's memory. With
+memory full, a subscriber of another table then resumed after 12 s, which c2a730b refused.
 
-**Test:** `crates/node/src/read/holds.rs`, `a_full_disk_leaves_a_subscriber_its_whole_window`
+**Still open:** A subscriber with more history than that has 3 s. Keeping it would have writes refused for the sake of a
+subscriber that has stalled, which `test_readers_that_stall_keep_no_memory_from_writers` forbids.
+
+**Test:** `crates/node/src/read/holds.rs`, `a_full_disk_leaves_a_subscriber_its_whole_window` and
+`lack_of_room_leaves_a_subscriber_with_little_history_its_whole_window`.
+`lack_of_room_leaves_a_subscriber_with_much_history_its_whole_window` is expected to fail.
 
 **Cost:** Deleted rows that a stalled reader holds can leave a full disk up to 17 s later.

@@ -9,6 +9,7 @@
 after an outage has ended does not know of it, and may still refuse those times.
 
 **Test:** `crates/dataflow/tests/limits.rs`,
-`a_view_of_the_clock_retains_the_last_tick_before_an_outage_until_the_outage_has_passed`
+`a_view_of_the_clock_retains_the_last_tick_before_an_outage_until_the_outage_has_passed`.
+`a_worker_that_starts_after_an_outage_retains_the_last_tick_before_it` is expected to fail.
 
 **Cost:** Such a view and its inputs keep 2 s more history than `retain`.
