@@ -110,6 +110,17 @@ mod tests {
         }
     }
 
+    /// Known to fail. Outages use up a window, so that a series of them leaves each rebuild little to replay.
+    #[test]
+    #[should_panic(expected = "a second outage used up the window")]
+    fn a_subscriber_has_fifteen_seconds_of_service_however_many_outages_follow() {
+        let commits = flap(9_000, 40_000);
+        let ready = 1 + commits.windows(2).rposition(|pair| pair[0].0 < 100_000 && pair[1].0 > 100_000).unwrap();
+        let (cut_off, _) = commits[ready - 1];
+        let (_, since) = commits[ready + (15_000 / TICK_MS) as usize];
+        assert!(since <= cut_off, "a second outage used up the window");
+    }
+
     #[test]
     fn the_more_of_the_time_is_outage_the_fewer_ticks_are_kept() {
         let most_kept_ms = |commits: Vec<(u64, u64)>| {
