@@ -84,6 +84,19 @@ fn thousands_of_updates_of_a_long_row_at_interleaved_times_add_up() {
 }
 
 #[test]
+fn a_small_row_that_has_changed_a_million_times_is_merged_in_short_steps() {
+    const CHANGES: u64 = 1_000_000;
+    let part = |first: u64| {
+        let changes = (first..CHANGES).step_by(2).map(|time| (0, 1, time, if first == 0 { 1 } else { -1 }));
+        Batch::sort(&schema(), &[updates(&Vec::from_iter(changes))]).unwrap()
+    };
+    let mut merge = Merge::new(&schema(), vec![part(0), part(1)]);
+    let steps = std::iter::from_fn(|| merge.work(Fuel(1)).then_some(())).count();
+    assert!(steps >= 100, "the merge had {steps} steps");
+    assert_eq!(merge.finish().len() as u64, CHANGES);
+}
+
+#[test]
 fn a_huge_rows_count_that_overflows_is_an_error_until_enough_is_retracted() {
     let part = |time: u64| updates(&[(0, HUGE_BYTES, time, if time <= 6 { i64::MAX } else { -i64::MAX })]);
     let snapshot = Snapshot::of(&schema(), (1..=11).map(|time| Batch::sort(&schema(), &[part(time)]).unwrap()));
