@@ -7,5 +7,4 @@ The read and the proposal had both been refused, as they must be, and the status
 
 **Fix:** The status is updated first, on every way out of a term.
 
-**Test:** That one, in `crates/consensus/tests/cluster/disks.rs`. It shows the bug only if the leader's thread loses its
-core between the two steps.
+**Test:** `crates/consensus/tests/cluster/failover.rs`, `a_term_has_ended_in_the_status_before_any_caller_is_told`

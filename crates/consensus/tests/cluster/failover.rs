@@ -1,6 +1,12 @@
-use std::thread::sleep;
+use std::{
+    pin::pin,
+    sync::{Arc, mpsc},
+    task::{Context, Wake, Waker},
+    thread::sleep,
+};
 
-use consensus::Error;
+use consensus::{Error, Status, Term};
+use tokio::sync::watch;
 
 use crate::harness::{A_WHILE, Cluster};
 
@@ -65,6 +71,28 @@ fn a_leader_that_is_cut_off_resigns() {
     cluster.write_among(&[b, c], 1);
     cluster.mend();
     cluster.settle();
+}
+
+/// Reports which term the node leads at the very moment when a caller is woken.
+struct Caller(watch::Receiver<Status>, mpsc::Sender<Option<Term>>);
+
+impl Wake for Caller {
+    fn wake(self: Arc<Self>) {
+        let _ = self.1.send(self.0.borrow().leading);
+    }
+}
+
+#[test]
+fn a_term_has_ended_in_the_status_before_any_caller_is_told() {
+    let mut cluster = Cluster::running("abc");
+    let (leader, term) = cluster.leader();
+    cluster.kill(cluster.all().filter(|node| *node != leader));
+    let (report, reports) = mpsc::channel();
+    let waker = Waker::from(Arc::new(Caller(cluster.log(leader).status(), report)));
+    let mut proposal = pin!(cluster.log(leader).propose(term, &u64::MAX));
+    if proposal.as_mut().poll(&mut Context::from_waker(&waker)).is_pending() {
+        assert_eq!(reports.recv(), Ok(None));
+    }
 }
 
 #[test]
