@@ -221,7 +221,7 @@ pub(crate) struct Notice {
     pub shed: bool,
     pub reason: String,
     pub missing: Vec<PlaceRange>,
-    /// Nodes that the receiver must reach before it is let in again.
+    /// Nodes that the receiver must reach before it is let in again, or that it should try in the coordinator's place.
     pub must_reach: Vec<Address>,
 }
 

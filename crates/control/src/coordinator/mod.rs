@@ -37,6 +37,10 @@ use stragglers::{Progress, Stragglers};
 const CLOCK_PERIOD: Duration = Duration::from_millis(500);
 /// News of a failure comes in bursts. This is how long to wait for the rest, before deciding ahead of the next beat.
 const BURST: Duration = Duration::from_millis(10);
+/// For how long a stopped cluster waits for nodes that only other voters can reach, before one of those takes over.
+const MAX_CUT_OFF: Duration = Duration::from_secs(5);
+/// How many such nodes the voters are asked to try.
+const MAX_SOUGHT: usize = 8;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Settings {
@@ -97,6 +101,8 @@ pub(crate) struct Coordinator {
     review_is_timed: bool,
     /// The uptime at the last beat.
     last_beat: Option<Duration>,
+    /// Since when some voter has been reaching one of [`Self::sought`].
+    cut_off_since: Option<Duration>,
 }
 
 enum Phase {
@@ -125,6 +131,7 @@ impl Coordinator {
             read_clocks: Every::default(),
             review_is_timed: false,
             last_beat: None,
+            cut_off_since: None,
         }
     }
 
@@ -214,6 +221,21 @@ impl Coordinator {
         {
             out.push(Action::Resign);
         }
+        let sought = self.sought(awake);
+        let others = self.roster.present(awake).filter(|status| voters.contains(&status.member.address));
+        let is_cut_off = !sought.is_empty() && others.flat_map(|it| &it.reached).any(|node| sought.contains(node));
+        self.cut_off_since = is_cut_off.then(|| self.cut_off_since.unwrap_or(awake));
+        if self.cut_off_since.is_some_and(|since| awake >= since + MAX_CUT_OFF) {
+            out.push(Action::Resign);
+        }
+    }
+
+    /// While the cluster waits for nodes or their data: some of those that this node can't reach.
+    fn sought(&self, awake: Duration) -> Vec<Address> {
+        let waits = self.concerns.blocked.is_some() || self.concerns.stall.lacks_data();
+        let era = self.ledger.era.iter().filter(|_| waits);
+        let nodes = era.flat_map(|era| era.members.iter().chain(era.absent.iter().rev())).map(|node| &node.address);
+        nodes.filter(|node| self.roster.health(awake, node) == Health::Dead).take(MAX_SOUGHT).cloned().collect()
     }
 
     fn receive(&mut self, now: Now, awake: Duration, message: ToCoordinator, out: &mut Vec<Action>) {
@@ -355,6 +377,9 @@ impl Coordinator {
             (notice.reason, notice.missing) = self.concerns.stall.explain(generation);
         } else {
             notice.reason = "a new generation is being formed".into();
+        }
+        if self.clocks.voters().contains(&member.address) {
+            notice.must_reach.extend(self.sought(awake));
         }
         Action::Send(member.address.clone(), Message::Member(ToMember::Notice(notice)))
     }

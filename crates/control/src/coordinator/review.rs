@@ -94,7 +94,7 @@ impl Coordinator {
 
     fn review_founding(&self, now: Duration) -> Result<Option<Draft>, Blocked> {
         self.check_not_behind(now)?;
-        let members = sorted(self.roster.present(now));
+        let members = sorted(self.roster.present(now).map(|status| &status.member));
         let expect = self.settings.expect;
         // The log was founded by all of them, so any that stay away have failed since.
         if members.is_empty() || (members.len() < expect && now < self.roster.last_arrival + 4 * COLD_WAIT) {
@@ -142,7 +142,8 @@ impl Coordinator {
             return Ok(None);
         }
         self.blame_links(now, era);
-        let members = self.choose_members(now, era);
+        let wanted = self.choose_members(now, era);
+        let members = self.choose_connected(now, era, &wanted).unwrap_or_else(|| wanted.clone());
         if gathering {
             self.check_cold_start(now, era, &members)?;
         }
@@ -151,6 +152,10 @@ impl Coordinator {
 
         for dead in self.with_health(now, era, Health::Dead).collect::<Vec<_>>() {
             self.roster.ban(now, &dead.address, Offence::Died);
+        }
+        for left_out in wanted.iter().filter(|it| members.binary_search_by_key(&order(it), order).is_err()) {
+            let peers = members.iter().filter(|member| self.concerns.links.is_cut(member, left_out));
+            self.roster.ban(now, &left_out.address, Offence::CutOffFrom(peers.map(|it| it.address.clone()).collect()));
         }
         if retry && members == era.members {
             self.concerns.retried(now);
@@ -189,7 +194,8 @@ impl Coordinator {
         let is_cold_start = 2 * self.restarted(now, era).count() > era.members.len();
         let prepared = self.choose_among(now, era, |node| self.is_prepared(node));
         let must_wait = is_cold_start || prepared.iter().any(|node| !self.is_prepared(node));
-        sorted(if must_wait { self.choose_among(now, era, |_| true) } else { prepared }.into_iter())
+        let chosen = if must_wait { self.choose_among(now, era, |_| true) } else { prepared };
+        sorted(chosen.into_iter().map(|status| &status.member))
     }
 
     /// The nodes that are present, `eligible` and welcome, and those others that the cluster can't do without.
@@ -237,6 +243,28 @@ impl Coordinator {
         }
     }
 
+    /// If the `wanted` members include both ends of a link that keeps breaking, no tick could commit. This keeps one
+    /// end or the other, calls back former holders of shards, and returns the better set if it may hold every shard.
+    fn choose_connected(&self, now: Duration, era: &Era, wanted: &[Member]) -> Option<Vec<Member>> {
+        let links = &self.concerns.links;
+        let ends = links.cut_among(era, wanted).filter(|_| !self.concerns.stall.lacks_data())?;
+        let former = BTreeSet::from_iter(era.shards.iter().flat_map(|shard| &shard.former));
+        let keeping = |end| {
+            let present = self.roster.present(now).map(|status| &status.member);
+            let called_back = present.filter(|node| former.contains(&node.address));
+            links.connected([end].into_iter().chain(wanted).chain(called_back))
+        };
+        let whole_shards = |members: &[&Member]| {
+            let present = members.iter().map(|member| &member.address).collect();
+            let stranded = Vec::from_iter(era.shards.iter().filter(|shard| !has_whole_copy(era, shard, &present)));
+            let may_hold_all = stranded.iter().all(|shard| shard.former.iter().any(|holder| present.contains(holder)));
+            (may_hold_all && can_save(members.iter().copied(), era.copies)).then(|| era.shards.len() - stranded.len())
+        };
+        let viable = ends.map(keeping).into_iter().filter_map(|members| Some((whole_shards(&members)?, members)));
+        let (_, best) = viable.max_by_key(|(whole_shards, members)| (*whole_shards, members.len()))?;
+        Some(sorted(best.into_iter()))
+    }
+
     /// After a power cut nodes come back one by one, and evicting the slower ones would move their data for nothing.
     fn check_cold_start(&self, now: Duration, era: &Era, members: &[Member]) -> Result<(), Blocked> {
         let fresh = self.roster.present(now).filter(|status| status.entered.is_none()).count();
@@ -256,8 +284,8 @@ fn order(member: &Member) -> (&str, &Address) {
     (&member.machine, &member.address)
 }
 
-fn sorted<'a>(nodes: impl Iterator<Item = &'a Status>) -> Vec<Member> {
-    let mut members: Vec<_> = nodes.map(|status| status.member.clone()).collect();
+fn sorted<'a>(nodes: impl Iterator<Item = &'a Member>) -> Vec<Member> {
+    let mut members: Vec<_> = nodes.cloned().collect();
     members.sort_by(|a, b| order(a).cmp(&order(b)));
     members
 }

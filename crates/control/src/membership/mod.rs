@@ -8,6 +8,7 @@ mod calls;
 mod part;
 mod round_trips;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -86,7 +87,8 @@ pub(crate) struct Membership {
     round_trips: RoundTrips,
     calls: Calls,
     notice: Option<(Duration, Notice)>,
-    reached: Vec<Address>,
+    /// The uptime at the last answer of each node that a notice has named.
+    reached: BTreeMap<Address, Duration>,
     blamed_views: Vec<u64>,
     /// The last catalog that the node was told to prepare for, and the last that it has.
     preparing: CatalogAt,
@@ -111,7 +113,7 @@ impl Membership {
             round_trips: RoundTrips::default(),
             calls: Calls::default(),
             notice: None,
-            reached: Vec::new(),
+            reached: BTreeMap::new(),
             blamed_views: Vec::new(),
             preparing: CatalogAt::default(),
             prepared: CatalogAt::default(),
@@ -219,7 +221,7 @@ impl Membership {
             voted: self.part.as_ref().and_then(Part::voted),
             measurements: self.measurements,
             capacity_bytes: self.capacity_bytes,
-            reached: self.reached.clone(),
+            reached: self.reached.keys().cloned().collect(),
             blamed_views: self.blamed_views.clone(),
             prepared: self.prepared,
             is_preparing: self.preparing != self.prepared,
@@ -231,6 +233,7 @@ impl Membership {
             let reason = self.why_waiting(now);
             self.calls.expire(now.uptime, &reason, out);
         }
+        self.reached.retain(|_, at| now.uptime < *at + STALE);
         let nodes = self.era.as_ref().map_or(0, |era| era.members.len());
         // Until a coordinator has answered there is nobody to overwhelm, and joining should be quick.
         let period = if self.era.is_none() && self.notice.is_none() { Duration::ZERO } else { patience(nodes) / 3 };
@@ -261,8 +264,8 @@ impl Membership {
             ToMember::Pong { from, sent } => {
                 self.round_trips.observe(now.uptime.saturating_sub(sent));
                 let asked = self.notice.as_ref().is_some_and(|(_, notice)| notice.must_reach.contains(&from));
-                if asked && !self.reached.contains(&from) {
-                    self.reached.push(from);
+                if asked {
+                    self.reached.insert(from, now.uptime);
                 }
             }
         }

@@ -211,6 +211,56 @@ fn a_link_that_stays_broken_costs_one_node_and_then_no_more_generations() {
     }
 }
 
+/// Requires that ticks go on within `limit`, and then in one generation, and that the cluster mends with its links.
+fn assert_serves_around_its_cuts(mut world: World, limit: Duration, case: &str) {
+    world.run_for(limit).unwrap();
+    let ticks = world.count_during(ms(5_000)).1;
+    assert!(ticks > 0, "{case}: {:?}", world.outlook(world.log.leader.unwrap()).waiting);
+    world.run_for(ms(100_000)).unwrap();
+    assert_eq!(world.count_during(ms(100_000)).0, 0, "{case}");
+    world.heal();
+    world.await_repair(ms(90_000)).unwrap();
+}
+
+#[test]
+fn a_coordinator_that_alone_cannot_reach_the_copies_of_a_shard_makes_way() {
+    let mut world = settled(Shape { copies: 2, fan_out: 16, ..shape(5) });
+    let leader = world.log.leader.unwrap();
+    world.cut(|from, to| from.min(to) == leader && from.max(to) >= 3, FOR_EVER);
+    assert_serves_around_its_cuts(world, ms(45_000), "two of five");
+}
+
+#[test]
+fn of_two_sides_that_only_the_coordinator_can_hear_one_goes_on() {
+    for (seed, partner) in (0..8).flat_map(|seed| (1..4).map(move |partner| (seed, partner))) {
+        let mut world = World::new(seed, Shape { fan_out: 16, ..shape(5) }, None);
+        world.await_repair(ms(30_000)).unwrap();
+        let others = Vec::from_iter((0..5).filter(|host| Some(*host) != world.log.leader));
+        let side = |host| others.contains(&host).then(|| [others[0], others[partner]].contains(&host));
+        world.cut(|from, to| side(from).zip(side(to)).is_some_and(|(from, to)| from != to), FOR_EVER);
+        assert_serves_around_its_cuts(world, ms(40_000), &format!("seed {seed}, partner {partner}"));
+    }
+}
+
+#[test]
+fn a_new_node_is_left_out_if_the_node_that_it_cannot_reach_is_needed() {
+    for pick in 0..2 {
+        let mut world = settled(Shape { copies: 2, spares: 1, fan_out: 16, ..shape(3) });
+        let others = Vec::from_iter((0..3).filter(|host| Some(*host) != world.log.leader));
+        let (unreached, dying) = (others[pick], others[1 - pick]);
+        // Among ends that are alike, the last machine is blamed.
+        world.hosts[unreached].machine = 9;
+        world.crash(|host| host == unreached, true, ms(100));
+        world.run_for(ms(1_000)).unwrap();
+        world.await_repair(ms(60_000)).unwrap();
+        world.cut(|from, to| [from.min(to), from.max(to)] == [unreached, 3], FOR_EVER);
+        world.start(3);
+        world.time_until(|world| world.is_member(3));
+        world.crash(|host| host == dying, true, FOR_EVER);
+        assert_serves_around_its_cuts(world, ms(20_000), &format!("node {unreached}"));
+    }
+}
+
 #[test]
 fn a_node_whose_disk_hangs_is_evicted_and_tried_less_and_less_often() {
     let mut world = settled(shape(5));
