@@ -1,18 +1,23 @@
-# A write that was only on two lost disks of three is given up in silence
+# A write that was only on two lost disks of three was given up in silence
 
 **Showed as:** Of three machines, C goes down. A and B acknowledge a write, and both their disks are lost. When all
 three start, the cluster goes on from C's disk, without the write and without a word.
 
-**Cause:** The write was never on C. What is left, C's disk and two empty ones, is byte for byte what is left if all
-three lose power at the moment when C did, and A and B never acknowledge anything more. In that history nothing is lost,
-it is within the budget, and the cluster must go on. No rule that reads the disks can act differently in the two.
+**Cause:** A quorum of all the voters was always enough, even if a majority of them had no log. The write was never on C,
+and C's disk is just as if all three had stopped together, in which case nothing is lost.
 
-**Fix:** None is possible that keeps the other promises. To put the write on a third disk, three machines would have to
-refuse writes whenever one is down, which ends rolling restarts. To stop whenever a voter that has restarted finds the
-others empty would not bring the write back, and would also stop every cluster that lost power and two disks, with an
-operator who knows no more than the nodes do. A mark on C that it missed something can't be written while it is down. A
-fourth machine narrows the gap to the time that a repair takes. The guarantees count a machine that is down as a bad
-disk, and now name this case.
+**Fix:** The nodes can't tell the two histories apart, but an operator can, so the cluster waits in both. Voters whose logs
+were found empty or damaged, and have not been refilled, may not be a majority. The status names them. They go on
+once they are started with `--expect`, which already means that a majority of empty folders is intended. The write itself
+could be saved only by refusing writes whenever one of three machines is down.
 
-**Test:** `tests/test_membership.py`,
-`test_a_write_that_was_only_on_two_lost_disks_of_three_is_not_given_up_in_silence`, which is expected to fail.
+**Test:** `tests/test_membership.py`, `test_a_write_that_was_only_on_two_lost_disks_of_three_is_not_given_up_in_silence`;
+`crates/consensus/tests/cluster/disks.rs`, `a_leader_that_was_paused_does_not_go_on_with_two_empty_disks`
+
+**Cost:** Losing two disks of three at once needs an operator, even if no write was lost. So does damage to the consensus
+log of a lone node, if it is found at a start. A voter's answers have one more field.
+
+**Still open:** If A's and B's disks are rolled back to when C stopped, all three are byte for byte as after a loss of
+power, so no rule that lets a cluster start again can notice. That is
+`test_a_write_that_was_only_on_two_disks_that_went_back_is_not_given_up_in_silence`, which is expected to fail. Nodes
+that keep `--expect` after their first start go on as before.

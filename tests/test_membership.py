@@ -1,5 +1,6 @@
 """Which cluster a node founds or joins, and when it counts as a member of it."""
 
+import shutil
 import socket
 import ssl
 import subprocess
@@ -85,15 +86,40 @@ def test_a_new_cluster_on_the_address_of_a_drained_seed_does_not_join_the_old_on
     cluster.wait_whole()
 
 
-@pytest.mark.xfail(strict=False, reason="no disk that is left shows that the write was made")
 def test_a_write_that_was_only_on_two_lost_disks_of_three_is_not_given_up_in_silence(start_cluster):
     cluster = start_cluster(workers=1)
-    cluster[0].sql("CREATE TABLE t (a INTEGER)")
-    eventually(lambda: cluster[2].sql("SELECT * FROM t") == [])
+    cluster[0].sql("CREATE TABLE t (a INTEGER); INSERT INTO t VALUES (1)")
+    eventually(lambda: cluster[2].sql("SELECT * FROM t") == [(1,)])
     cluster[2].kill()
-    eventually(lambda: cluster[0].sql("INSERT INTO t VALUES (1)") is None)
+    eventually(lambda: cluster[0].sql("INSERT INTO t VALUES (2)") is None)
     cluster[0].wipe()
     cluster[1].wipe()
+    for node in cluster.nodes:
+        set_flag(node, "--expect")
+        node.start()
+    for node in cluster.nodes:
+        wait_for_reason(node, "the only ones with the last writes")
+    for node in cluster.nodes[:2]:
+        node.flags += ["--expect", 3]
+        node.restart()
+    assert cluster.wait_ready()[0].sql("SELECT * FROM t") == [(1,)]
+
+
+@pytest.mark.xfail(strict=False, reason="the disks are just as if all three had lost power")
+def test_a_write_that_was_only_on_two_disks_that_went_back_is_not_given_up_in_silence(start_cluster, tmp_path):
+    cluster = start_cluster(workers=1)
+    cluster[0].sql("CREATE TABLE t (a INTEGER)")
+    for node in cluster.nodes:
+        node.pause()
+    cluster[2].kill()
+    for node in cluster.nodes[:2]:
+        shutil.copytree(node.dir, tmp_path / f"old-{node.port}")
+    for node in cluster.nodes[:2]:
+        node.resume()
+    eventually(lambda: cluster[0].sql("INSERT INTO t VALUES (1)") is None)
+    for node in cluster.nodes[:2]:
+        node.wipe()
+        shutil.copytree(tmp_path / f"old-{node.port}", node.dir, dirs_exist_ok=True)
     for node in cluster.nodes:
         set_flag(node, "--expect")
         node.start()

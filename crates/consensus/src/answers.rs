@@ -22,6 +22,8 @@ pub(crate) struct VoterState {
     pub cold_since: Option<LoadId>,
     /// As it was configured. The most that any answer asks for applies, so one mistaken flag weakens nothing.
     pub bad_disks: usize,
+    /// Whether its log was found empty or damaged and is not yet refilled, unless it was started to found a cluster.
+    pub has_lost_log: bool,
 }
 
 impl VoterState {
@@ -45,6 +47,7 @@ impl Answer {
 pub(crate) fn is_quorum(seats: &Seats, answer: impl Fn(&Address) -> Option<VoterState>) -> bool {
     let bad_disks = seats.voters().filter_map(&answer).map(|state| state.bad_disks).max().unwrap_or(0);
     seats.is_quorum(bad_disks, |voter| answer(voter).map(VoterState::warmth))
+        && seats.every_majority_has(|voter| answer(voter).is_some_and(|state| !state.has_lost_log))
 }
 
 /// The last entry that a quorum has synced. Where all of a majority could be on bad disks, every voter that keeps
@@ -168,7 +171,7 @@ mod tests {
     use super::*;
     use crate::{Ballot, Node};
 
-    const WARM: VoterState = VoterState { cold_since: None, bad_disks: 2 };
+    const WARM: VoterState = VoterState { cold_since: None, bad_disks: 2, has_lost_log: false };
 
     fn node(port: u16) -> Address {
         Address::new("node", port)
@@ -200,7 +203,7 @@ mod tests {
 
     #[test]
     fn a_candidate_that_allows_for_no_bad_disk_defers_to_a_voter_that_does() {
-        let cold = |bad_disks| VoterState { cold_since: Some(LoadId::default()), bad_disks };
+        let cold = |bad_disks| VoterState { cold_since: Some(LoadId::default()), bad_disks, ..WARM };
         for (bad_disks, is_won) in [(0, true), (2, false)] {
             let mut election = election(3, cold(0));
             election.grant(node(1), Answer { asked: Instant::now(), state: cold(bad_disks) });

@@ -3,7 +3,7 @@
 //! A node joins the first cluster whose charter it is shown, unless it was started to found a different one, and never
 //! joins another. A cluster has a charter only once it has confirmed an entry, so a founding that fails half-way binds
 //! nobody. While there is a leader, each node sends one greeting a second, or fewer in a large cluster, and the leader
-//! greets only the seats and a few seeds.
+//! greets only the seats, a few seeds and one evicted node at a time.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use crate::{
-    Error, Leader, Node,
+    Error, Leader, Node, Standing,
     folder::Charter,
     founding::{self, Applicant},
     log::Shared,
@@ -308,6 +308,12 @@ impl Shared {
     fn targets(&self, round: usize) -> BTreeSet<Address> {
         let logged = self.contents.lock().seating();
         let leading = self.status.borrow().leading.is_some();
+        // A node that has been away for long may know none of the voters, and its seeds may be gone too.
+        let evicted = {
+            let (_, nodes) = &*self.nodes.lock();
+            let evicted = Vec::from_iter(nodes.iter().filter(|(_, standing)| *standing == Standing::Evicted));
+            round.checked_rem(evicted.len()).map(|turn| evicted[turn].0.address.clone())
+        };
         let heard = self.heard.lock();
         let logged = logged.filter(|logged| heard.is_later_than_charter(logged));
         let seated = heard.confirmed.iter().chain(&logged).flat_map(|seating| seating.seats.0.keys());
@@ -319,7 +325,7 @@ impl Shared {
         };
         let fresh = self.fresh(&heard);
         let mut targets = match heard.leader(fresh).map(|(_, age)| age) {
-            _ if leading => heard.first_seeds().iter().chain(&seated).cloned().collect(),
+            _ if leading => heard.first_seeds().iter().chain(&seated).chain(&evicted).cloned().collect(),
             Some(age) if age < fresh => BTreeSet::new(),
             Some(age) if age < 2 * fresh => in_turn(seated.iter().collect(), 1),
             _ => {

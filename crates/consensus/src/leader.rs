@@ -197,9 +197,10 @@ impl Chair<'_> {
 
     /// This is only for noticing that the term is useless, so a voter of which nothing is known passes for warm.
     fn hears_quorum(&self, metrics: &Metrics, seats: &Seats, max_silence: Duration) -> bool {
-        seats.is_quorum(self.shared.config.bad_disks, |voter| {
+        let warm = VoterState { cold_since: None, bad_disks: self.shared.config.bad_disks, has_lost_log: false };
+        answers::is_quorum(seats, |voter| {
             let is_heard = self.paces.silence(metrics, voter) < max_silence;
-            is_heard.then(|| self.state(voter).map_or(Warmth::Warm, VoterState::warmth))
+            is_heard.then(|| self.state(voter).unwrap_or(warm))
         })
     }
 
@@ -343,7 +344,8 @@ impl Chair<'_> {
         let is_evicted = |voter: &&Address| {
             nodes.1.iter().any(|(node, standing)| node.address == **voter && *standing == Standing::Evicted)
         };
-        fit.min_by_key(is_evicted).cloned()
+        // The lead goes round in order, so that two voters that each give it up don't keep it between them.
+        fit.min_by_key(|voter| (is_evicted(voter), *voter < self.shared.me())).cloned()
     }
 }
 

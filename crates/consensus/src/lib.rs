@@ -54,7 +54,7 @@ pub struct Config {
     pub me: Node,
     pub seeds: Vec<Address>,
     /// How many nodes with empty folders, this one included, it takes to found a cluster. Without it, this node takes
-    /// part in no founding.
+    /// part in no founding, and the cluster waits if most of its voters have lost their logs.
     pub expect: Option<usize>,
     /// How many machines' disks may be old, empty or damaged at once.
     pub bad_disks: usize,

@@ -100,7 +100,11 @@ impl Shared {
 
     pub(crate) fn voter_state(&self) -> VoterState {
         let contents = self.contents.lock();
-        VoterState { cold_since: (!contents.is_warm).then_some(contents.load), bad_disks: self.config.bad_disks }
+        VoterState {
+            cold_since: (!contents.is_warm).then_some(contents.load),
+            bad_disks: self.config.bad_disks,
+            has_lost_log: !contents.was_filled && self.config.expect.is_none(),
+        }
     }
 
     pub(crate) fn begin_term(&self, office: Office) {

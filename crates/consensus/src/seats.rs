@@ -82,6 +82,14 @@ impl Seats {
         })
     }
 
+    /// Whether no majority, of the old voters or of the new, is without one that is `chosen`.
+    pub(crate) fn every_majority_has(&self, chosen: impl Fn(&Address) -> bool) -> bool {
+        self.voter_sets().into_iter().all(|set| {
+            let (chosen, others): (Vec<_>, Vec<_>) = set.partition(|(voter, _)| chosen(voter));
+            chosen.len() >= others.len()
+        })
+    }
+
     pub(crate) fn majority_is_at_risk(&self, bad_disks: usize) -> bool {
         let machines = self.voter_sets().map(|set| Vec::from_iter(set.map(|(_, seat)| &seat.machine)));
         machines.iter().any(|machines| quorum::majority_is_at_risk(machines, bad_disks))

@@ -22,6 +22,7 @@ const ABSENT_AFTER: Duration = Duration::from_secs(2);
 enum Wait {
     Voters(Vec<Address>),
     Log,
+    LostLogs(Vec<Address>),
 }
 
 impl fmt::Display for Wait {
@@ -35,6 +36,12 @@ impl fmt::Display for Wait {
             Self::Log => {
                 write!(f, "a node that holds the cluster's log: those that answer have empty, damaged or old disks")
             }
+            Self::LostLogs(voters) => write!(
+                f,
+                "the disks of {}, which came back empty or damaged and may have been the only ones with the last \
+                 writes. If they are gone for good, restart those nodes once with --expect to go on without such writes",
+                Vec::from_iter(voters.iter().map(Address::to_string)).join(", ")
+            ),
         }
     }
 }
@@ -100,8 +107,10 @@ impl Shared {
         let absent = Vec::from_iter(seats.voters().filter(|voter| report(voter).is_none()).cloned());
         let has_quorum = answers::is_quorum(&seats, |voter| Some(report(voter)?.state));
         let has_log = seats.voters().filter_map(report).any(|report| report.last >= confirmed);
+        let lost = seats.voters().filter(|voter| report(voter).is_some_and(|report| report.state.has_lost_log));
         presence.wait = match (has_quorum && has_log, absent.is_empty()) {
             (true, _) => None,
+            (false, true) if has_log => Some(Wait::LostLogs(lost.cloned().collect())),
             (false, true) => Some(Wait::Log),
             (false, false) => Some(Wait::Voters(absent)),
         };

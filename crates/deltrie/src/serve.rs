@@ -28,7 +28,8 @@ pub struct Arguments {
     /// Nodes through which to find the cluster; the same on every node
     #[arg(long, env = "DELTRIE_SEEDS", value_name = "H:P,...", value_delimiter = ',', required = true)]
     seeds: Vec<Address>,
-    /// For a cluster's first start only: found it, once this many nodes and all the seeds are there with this flag
+    /// For a cluster's first start only: found it, once this many nodes and all the seeds are there with this flag.
+    /// It also lets a cluster go on after most of its voters have lost their disks
     #[arg(long, env = "DELTRIE_EXPECT", value_parser = clap::value_parser!(u16).range(1..))]
     expect: Option<u16>,
     /// Trust this disk after a restart, so that a majority of such nodes go on without the rest. Restoring it from a

@@ -220,6 +220,31 @@ fn an_empty_disk_makes_no_majority_with_a_running_voter_that_was_cut_off() {
 }
 
 #[test]
+fn a_leader_that_was_paused_does_not_go_on_with_two_empty_disks() {
+    let mut cluster = Cluster::running("abc");
+    let [leader, b, c] = cluster.roles();
+    let paused = cluster.pause(leader);
+    cluster.kill([b, c]);
+    [b, c].into_iter().for_each(|node| cluster.empty(node));
+    cluster.may_found = false;
+    cluster.start([b, c]);
+    drop(paused);
+    cluster.assert_waits_for_lost_disks([b, c]);
+}
+
+#[test]
+fn as_many_as_half_the_disks_are_replaced_unasked_after_a_cold_start() {
+    for machines in ["ab", "abc", "aabb", "abcde"] {
+        let mut cluster = Cluster::running(machines);
+        cluster.kill(cluster.all());
+        (0..machines.len() / 2).for_each(|node| cluster.empty(node));
+        cluster.may_found = false;
+        cluster.start(cluster.all());
+        cluster.settle();
+    }
+}
+
+#[test]
 fn an_old_disk_and_a_voter_that_stopped_earlier_wait_for_the_third() {
     let mut cluster = Cluster::running("abc");
     let [leader, old, behind] = cluster.roles();

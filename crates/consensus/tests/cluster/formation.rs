@@ -92,7 +92,27 @@ fn empty_seeds_that_may_not_found_wait_for_the_node_that_has_the_log() {
     cluster.start(0..2);
     cluster.assert_nobody_leads_for_a_while();
     cluster.start([2]);
-    cluster.write(1);
+    cluster.assert_waits_for_lost_disks([0, 1]);
+}
+
+#[test]
+fn a_node_whose_voters_and_seeds_have_all_left_while_it_was_away_is_found() {
+    let mut cluster = Cluster::new("abcdef");
+    (cluster.seeds, cluster.expect) = (2, 3);
+    cluster.start(0..3);
+    cluster.settle();
+    cluster.kill([2]);
+    cluster.start(3..6);
+    for leaver in 0..2 {
+        cluster.leaving = Some(leaver);
+        cluster.settle();
+        cluster.kill([leaver]);
+    }
+    assert_eq!(cluster.voters(), [3, 4, 5]);
+    cluster.start([2]);
+    // The leader is not told that it is up, since only the node itself could say so.
+    cluster.unheard = Some(2);
+    cluster.until("word of the leader", || cluster.status(2).leader);
 }
 
 /// The cluster grows by a fourth node, and then all its seeds come back empty.

@@ -51,6 +51,8 @@ pub struct Cluster {
     pub disks_never_go_back: bool,
     processes: BTreeMap<usize, Process>,
     pub leaving: Option<usize>,
+    /// Stays evicted although it runs.
+    pub unheard: Option<usize>,
     /// The number confirmed at each place in the machine.
     confirmed: BTreeMap<usize, u64>,
     proposed: u64,
@@ -79,6 +81,7 @@ impl Cluster {
             disks_never_go_back: false,
             processes: BTreeMap::new(),
             leaving: None,
+            unheard: None,
             confirmed: BTreeMap::new(),
             proposed: 0,
             last_term: None,
@@ -199,7 +202,7 @@ impl Cluster {
     }
 
     fn standings(&self) -> Vec<(Node, Standing)> {
-        let standing = |node| match self.processes.contains_key(&node) {
+        let standing = |node| match self.processes.contains_key(&node) && self.unheard != Some(node) {
             _ if self.leaving == Some(node) => Standing::Leaving,
             true => Standing::Up,
             false => Standing::Evicted,
@@ -305,6 +308,20 @@ impl Cluster {
         };
         self.until("word of who is missing", || self.up().into_iter().all(names_them).then_some(()));
         self.start(absent.iter().copied());
+        self.write(1);
+    }
+
+    /// Requires every node to wait for the disks that were `lost`. Then gives those up, and checks that nothing is lost.
+    pub fn assert_waits_for_lost_disks(&mut self, lost: [usize; 2]) {
+        let names_them = |node| {
+            let said = self.status(node).waiting_for.unwrap_or_default();
+            said.contains("--expect") && lost.iter().all(|it| said.contains(&self.nodes[*it].address.to_string()))
+        };
+        self.until("word of the lost disks", || self.all().all(names_them).then_some(()));
+        self.assert_nobody_leads_for_a_while();
+        self.kill(lost);
+        self.may_found = true;
+        self.start(lost);
         self.write(1);
     }
 
