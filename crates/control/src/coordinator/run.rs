@@ -35,13 +35,16 @@ pub(super) struct Run {
     opened_at: VecDeque<Duration>,
     /// The same for the last tick that has committed.
     committed_opened_at: Option<Duration>,
-    /// The latest ticks, each with the uptime at its opening. Unlike `opened_at`, that counts this process's pauses.
+    /// The latest ticks, each with the uptime at which it opened, or its change came. Unlike `opened_at`, that counts
+    /// this process's pauses.
     latest_ticks: VecDeque<(Time, Duration)>,
     proposing: bool,
     orders: Vec<Order>,
     /// For each member, the number of its next order.
     orders_taken: Vec<u64>,
     change: Option<Change>,
+    /// The uptime since which a change has been waiting for a tick. Its caller may give up, as a writer does.
+    change_since: Option<Duration>,
     copy_reports: BTreeMap<(NodeId, usize), bool>,
     /// Whether former holders have had the chance to be forgotten. Later revisions give it again anyway.
     released: bool,
@@ -76,6 +79,7 @@ impl Run {
             orders: Vec::new(),
             orders_taken: vec![0; era.members.len()],
             change: None,
+            change_since: None,
             copy_reports: BTreeMap::new(),
             released: era.shards.iter().all(|shard| shard.former.is_empty()),
             revise: Every::default(),
@@ -191,6 +195,7 @@ impl Run {
             out.extend(command.map(Action::Propose));
         }
         self.change.take_if(|change| change.catalog.version != ledger.catalog.version + 1);
+        self.change_since = self.change.is_some().then(|| self.change_since.unwrap_or(uptime));
         match self.next_open() {
             Some(at) if at <= now => self.open(now, uptime, wall()),
             Some(at) if self.timer.is_none_or(|timer| timer <= now || at < timer) => {
@@ -200,7 +205,8 @@ impl Run {
             _ => {}
         }
         // A read waits for the first commit, since only then can every member serve it.
-        if self.has_committed() && !self.confirming && self.children.want_read() {
+        let awaits_change = self.change_since.is_some_and(|since| uptime >= since + OVERDUE_TICK);
+        if self.has_committed() && !awaits_change && !self.confirming && self.children.want_read() {
             self.confirming = true;
             self.children.forward_reads();
             out.push(Action::Confirm(self.era().generation));
@@ -257,7 +263,7 @@ impl Run {
         let previous = self.feed.known().opened;
         let open = Open { time: wall.max(Time(previous.0 + 1)), previous, orders: std::mem::take(&mut self.orders) };
         self.latest_ticks.retain(|(time, _)| self.feed.ticks.iter().any(|tick| tick.open.time == *time));
-        self.latest_ticks.push_back((open.time, uptime));
+        self.latest_ticks.push_back((open.time, self.change_since.take().unwrap_or(uptime)));
         self.feed.ticks.push_back(Tick { open, change: self.change.take() });
         self.opened_at.push_back(now);
         self.pace.opened(now);

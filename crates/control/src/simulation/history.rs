@@ -83,8 +83,8 @@ impl History {
         CallId(self.names)
     }
 
-    pub fn has_calls(&self) -> bool {
-        !self.calls.is_empty()
+    pub fn waiting_calls(&self) -> usize {
+        self.calls.len()
     }
 
     /// A process that is killed answers nothing.

@@ -122,6 +122,8 @@ struct World {
     bug: Option<Bug>,
     /// For a process to plan its first catalog.
     planning_takes: Duration,
+    /// Whether copies are filled only in a generation that has committed a tick.
+    filling_needs_ticks: bool,
     rng: SmallRng,
     now: Duration,
     events: BTreeMap<(Duration, u64), Event>,
@@ -170,6 +172,7 @@ impl World {
             shape,
             bug,
             planning_takes: ms(50),
+            filling_needs_ticks: false,
             rng: SmallRng::seed_from_u64(seed),
             now: Duration::ZERO,
             events: BTreeMap::new(),

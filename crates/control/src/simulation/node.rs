@@ -251,6 +251,9 @@ impl World {
             self.soon(2000, host, era.generation, Step::Fill);
         }
         let through = self.work(host).committed;
+        if self.filling_needs_ticks && through == era.start {
+            return Ok(());
+        }
         for shard in filling {
             let owner = self.peer(host, host_at(&era.member(shard.owner.node).address), era.generation);
             if owner.is_some_and(|it| it.loaded.covers(shard.range) && it.committed >= through)

@@ -235,6 +235,7 @@ fn of_two_sides_that_only_the_coordinator_can_hear_one_goes_on() {
     for (seed, partner) in (0..8).flat_map(|seed| (1..4).map(move |partner| (seed, partner))) {
         let mut world = World::new(seed, Shape { fan_out: 16, ..shape(5) }, None);
         world.await_repair(ms(30_000)).unwrap();
+        world.filling_needs_ticks = true;
         let others = Vec::from_iter((0..5).filter(|host| Some(*host) != world.log.leader));
         let side = |host| others.contains(&host).then(|| [others[0], others[partner]].contains(&host));
         world.cut(|from, to| side(from).zip(side(to)).is_some_and(|(from, to)| from != to), FOR_EVER);
@@ -514,8 +515,28 @@ fn a_read_waits_for_a_tick_that_has_been_open_for_long() {
     world.run_for(ms(2_200)).unwrap();
     let committed = world.log.ledger.committed;
     world.call(1, Call::ReadTime).unwrap();
-    world.time_until(|world| !world.history.has_calls());
+    world.time_until(|world| world.history.waiting_calls() == 0);
     assert!(world.log.ledger.committed > committed);
+}
+
+#[test]
+fn a_read_waits_for_a_change_of_the_catalog_that_has_long_been_behind_two_open_ticks() {
+    let mut world = settled(shape(3));
+    world.clients_in = u32::MAX;
+    world.run_for(ms(2_000)).unwrap();
+    let slow = (world.log.leader.unwrap() + 1) % 3;
+    world.inflict(Fault::SlowDisk(slow, ms(2_800))).unwrap();
+    world.run_for(ms(400)).unwrap();
+    world.inflict(Fault::SlowDisk(slow, ms(500))).unwrap();
+    world.tell(1, Event::Wake).unwrap();
+    world.run_for(ms(300)).unwrap();
+    let expected_version = world.log.ledger.catalog.version;
+    let entries = vec![("entry".into(), Some(world.history.new_name()))];
+    world.call(1, Call::ChangeCatalog { expected_version, entries }).unwrap();
+    world.run_for(ms(1_600)).unwrap();
+    world.call(2, Call::ReadTime).unwrap();
+    world.time_until(|world| world.history.waiting_calls() < 2);
+    assert!(world.log.ledger.catalog.version > expected_version);
 }
 
 #[test]
