@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use control::Era;
+use control::{Era, Trouble};
 use dataflow::{ArrangementId, HotKeys};
 use exchange::{Address, STREAM_CREDIT_BYTES};
 use futures::stream::{self, BoxStream};
@@ -36,6 +36,8 @@ const MAX_WAKE_SPACING: Duration = Duration::from_millis(100);
 const INDEX_CHECK_SPACING: Duration = Duration::from_millis(50);
 /// One that is built is worth a wait, since a crowd of scans in its place would only put it further behind.
 const MAX_TRAILING_INDEX_WAIT: Duration = Duration::from_secs(3);
+/// Ticks don't use every link, so one to an owner that can't be dialled for this long is reported as broken.
+const MAX_UNREACHABLE: Duration = Duration::from_secs(5);
 /// How many owners stream to one reader at a time.
 const OWNERS_AT_ONCE: usize = 16;
 /// A scan is taken to have at most so many times as much on its way as it has had. That leaves short answers uncharged.
@@ -328,10 +330,17 @@ impl Serving {
             let fetch = Fetch { subject, places: places.clone(), span, want };
             let (mut delivered, mut heard, mut last_heard) = (false, false, Instant::now());
             let mut items = self.network.stream(&owner, FETCH, &fetch, OWNER_TIMEOUT);
+            let began = failing_since.unwrap_or(last_heard);
+            let link_failed = |error: &exchange::Error| {
+                if began.elapsed() >= MAX_UNREACHABLE && matches!(error, exchange::Error::Unreachable { .. }) {
+                    self.core.control.report(generation, Trouble::Link { peer: owner.clone() });
+                }
+                unavailable(error)
+            };
             let failure = loop {
                 let items = match &mut items {
                     Ok(items) => items,
-                    Err(error) => break unavailable(error),
+                    Err(error) => break link_failed(error),
                 };
                 let item = tokio::select! {
                     // The wait may have run out only because the reader was not listening.
@@ -340,7 +349,7 @@ impl Serving {
                     error = patience::too_late(failing_since.unwrap_or(last_heard)), if !heard => break error,
                     () = self.left(generation), if !delivered => break unavailable("nodes have joined or left"),
                 };
-                match item.map(|item| item.map_err(unavailable).flatten()).transpose() {
+                match item.map(|item| item.map_err(|error| link_failed(&error)).flatten()).transpose() {
                     Ok(None) => return,
                     Ok(Some(rows)) => {
                         (delivered, heard, last_heard) = (delivered || rows.is_some(), true, Instant::now());
