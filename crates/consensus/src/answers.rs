@@ -62,6 +62,7 @@ pub(crate) fn synced_by_quorum<'a>(
     positions.sort();
     let reached = |position, voter: &Address| synced(voter).filter(|(synced, _)| *synced >= position);
     let mut last = positions.into_iter().rfind(|it| is_quorum(seats, |voter| Some(reached(*it, voter)?.1)))?;
+    let bad_disks = seats.voters().filter_map(&synced).map(|(_, state)| state.bad_disks).fold(bad_disks, usize::max);
     if seats.majority_is_at_risk(bad_disks) {
         let prompt = seats.voters().filter(|voter| keeps_up(voter));
         last = prompt.filter_map(|voter| Some(synced(voter)?.0)).fold(last, Ord::min);
@@ -189,6 +190,15 @@ mod tests {
         let synced = |voter: &Address| Some((&positions[usize::from(voter.port())], WARM));
         assert_eq!(synced_by_quorum(&seats, 2, synced, |_| true), Some(&positions[2]));
         assert_eq!(synced_by_quorum(&seats, 2, synced, |voter| *voter != node(2)), Some(&positions[0]));
+    }
+
+    #[test]
+    fn a_leader_that_allows_for_one_bad_disk_waits_for_the_third_voter_if_another_allows_for_two() {
+        let Election { ballot, seats, .. } = election(3, WARM);
+        let positions = [9, 9, 3].map(|index| Position::new(ballot.leader_id.clone(), index));
+        let state = |voter: &Address| VoterState { bad_disks: if *voter == node(0) { 1 } else { 2 }, ..WARM };
+        let synced = |voter: &Address| Some((&positions[usize::from(voter.port())], state(voter)));
+        assert_eq!(synced_by_quorum(&seats, 1, synced, |_| true), Some(&positions[2]));
     }
 
     #[test]
