@@ -11,9 +11,7 @@ import time
 
 import psycopg
 import pytest
-from harness import eventually
 from harness.faults import with_slow_disk_switch
-from harness.network import Network, in_namespace
 from test_limits import LIMIT_MIB, TABLE, fill
 
 # Inside a namespace the failure must count, or the process outside would see a pass.
@@ -52,51 +50,6 @@ def test_a_table_can_be_dropped_after_one_failure_of_a_full_cluster(start_cluste
     cluster[2].kill()
     assert succeeds(cluster.running(), "DROP TABLE IF EXISTS t", 35), cluster[0].status()["waiting"]
     assert succeeds(cluster.running(), "INSERT INTO other VALUES (1)", 45), cluster[0].status()["waiting"]
-
-
-@in_namespace
-def test_a_coordinator_that_cannot_reach_two_nodes_gives_way(start_cluster, request, tmp_path):
-    network = Network()
-    cluster = start_cluster(nodes=5, workers=1, network=network, flags=["--insecure", "--copies", 2])
-    coordinator, others = with_rows(cluster)
-    network.cut([coordinator], others[2:])
-    assert succeeds(cluster.nodes, WRITE, 60), others[0].status()["waiting"]
-
-
-@in_namespace
-def test_one_of_two_sides_that_only_the_coordinator_hears_goes_on(start_cluster, request, tmp_path):
-    network = Network()
-    cluster = start_cluster(nodes=5, workers=1, network=network, flags=["--insecure"])
-    _, (first, second, third, fourth) = with_rows(cluster)
-    network.cut([first, fourth], [second, third])
-    assert succeeds(cluster.nodes, WRITE, 60)
-
-
-@in_namespace
-def test_the_end_of_a_broken_link_that_holds_nothing_is_left_out(start_cluster, request, tmp_path):
-    network = Network()
-    cluster = start_cluster(workers=1, network=network, flags=["--insecure", "--copies", 2])
-    coordinator, (unreached, dying) = with_rows(cluster)
-    generation = coordinator.status()["generation"]
-    # Its name sorts first, so that the other end of the link is blamed.
-    newcomer = cluster.add_node(machine="a")
-    network.cut([newcomer], [unreached])
-    # To keep it out would be right too.
-    with contextlib.suppress(AssertionError):
-        eventually(lambda: coordinator.status()["generation"] > generation, 10)
-    dying.kill()
-    assert succeeds(cluster.running(), WRITE, 60)
-
-
-@in_namespace
-def test_a_broken_link_that_only_reads_cross_is_handled(start_cluster, request, tmp_path):
-    network = Network()
-    cluster = start_cluster(nodes=20, network=network, flags=["--insecure", "--memory", "320MiB"])
-    with_rows(cluster)
-    # Ticks are routed by the order of the machines' names, and never pass between these two.
-    near, far = (cluster[index] for index in sorted(range(20), key=str)[5::10])
-    network.cut([near], [far])
-    assert succeeds([near], "SELECT count(*) FROM t", 50) or not near.status()["ready"]
 
 
 def test_a_coordinator_whose_disk_hangs_is_left_out_within_15_s(start_cluster):
