@@ -83,8 +83,12 @@ impl History {
         CallId(self.names)
     }
 
-    pub fn waiting_calls(&self) -> usize {
-        self.calls.len()
+    pub fn has_calls(&self) -> bool {
+        !self.calls.is_empty()
+    }
+
+    pub fn has_reads(&self) -> bool {
+        self.calls.values().any(|asked| matches!(asked.expects, Expects::AtLeast(_)))
     }
 
     /// A process that is killed answers nothing.
