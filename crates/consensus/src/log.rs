@@ -172,7 +172,13 @@ fn read_folder(config: &Config) -> Result<(Folder, Option<Charter>, Contents, He
         return Err(Error::Folder { path: config.dir.clone(), problem });
     }
     let seeds = if config.seeds.is_empty() { vec![config.me.address.clone()] } else { config.seeds.clone() };
-    let heard = Heard::new(seeds, folder.is_used(), cluster, charter.clone().map(|charter| charter.seating));
+    let mut heard = Heard::new(seeds, folder.is_used(), cluster, charter.clone().map(|charter| charter.seating));
+    // A charter is saved a moment after the log shows it to be confirmed, so a crash may leave none.
+    let logged =
+        contents.seating().filter(|seating| charter.is_none() && Some(&seating.at) <= contents.confirmed.as_ref());
+    if let Some((cluster, seating)) = contents.cluster.zip(logged) {
+        heard.note_charter(cluster, seating);
+    }
     Ok((folder, charter, contents, heard))
 }
 

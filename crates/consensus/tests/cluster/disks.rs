@@ -233,6 +233,18 @@ fn a_leader_that_was_paused_does_not_go_on_with_two_empty_disks() {
 }
 
 #[test]
+fn a_voter_that_died_before_it_saved_its_charter_still_tells_empty_ones_what_is_waited_for() {
+    let mut cluster = Cluster::running("abc");
+    let [leader, b, c] = cluster.roles();
+    cluster.kill(0..3);
+    fs::remove_file(cluster.dir(leader).join("charter")).unwrap();
+    [b, c].into_iter().for_each(|node| cluster.empty(node));
+    cluster.may_found = false;
+    cluster.start(0..3);
+    cluster.assert_waits_for_lost_disks([b, c]);
+}
+
+#[test]
 fn as_many_as_half_the_disks_are_replaced_unasked_after_a_cold_start() {
     for machines in ["ab", "abc", "aabb", "abcde"] {
         let mut cluster = Cluster::running(machines);
