@@ -70,6 +70,25 @@ def test_deleting_is_a_way_out_of_full_memory(start_small):
     gets_out_by_deleting(start_small(2), "memory")
 
 
+def test_drop_is_a_way_out_of_a_recovery_that_does_not_fit(start_cluster):
+    cluster = start_cluster(nodes=1, workers=1, flags=["--copies", 1])
+    (node,) = cluster.nodes
+    node.sql(f"{TABLE}; CREATE VIEW v AS SELECT a FROM t; CREATE TABLE other (x INT); INSERT INTO other VALUES (1)")
+    write(node, range(200))
+    node.flags += ["--memory", "320MiB"]
+    node.restart()
+    eventually(lambda: "DROP" in node.status()["waiting"], 120)
+    with pytest.raises(psycopg.errors.CannotConnectNow, match="depend"):
+        node.sql("DROP TABLE t")
+    node.sql("DROP TABLE t CASCADE")
+    cluster.wait_ready()
+    node.sql("INSERT INTO other VALUES (2)")
+    cluster.restart_all()
+    assert node.sql("SELECT sum(x) FROM other") == [(3,)]
+    with pytest.raises(psycopg.errors.UndefinedTable):
+        node.sql("SELECT * FROM t")
+
+
 @in_namespace
 def test_deleting_is_a_way_out_of_a_full_disk(start_cluster, request, tmp_path):
     shell("ip", "link", "set", "lo", "up")

@@ -37,6 +37,13 @@ pub struct Edit {
 /// The new bytes of some entries, or `None` for those that are removed.
 pub type EditedEntries = Vec<(String, Option<Bytes>)>;
 
+impl Edit {
+    /// Whether it writes no entry, and so needs no tick to give one its time.
+    pub(crate) fn only_removes(&self) -> bool {
+        self.entries.iter().all(|(_, bytes)| bytes.is_none())
+    }
+}
+
 impl Catalog {
     /// Makes the next version, by an edit that committed at `time`.
     pub fn apply(&mut self, edit: &Edit, time: Time) {
@@ -48,6 +55,12 @@ impl Catalog {
                 None => entries.remove(name.as_str()),
             };
         }
+    }
+
+    /// Whether `edit` only removes entries, and they are gone by its version.
+    pub(crate) fn reflects_removal(&self, edit: &Edit) -> bool {
+        let are_gone = || edit.entries.iter().all(|(name, _)| !self.entries.contains_key(name.as_str()));
+        edit.version <= self.version && edit.only_removes() && are_gone()
     }
 
     /// Whether sending it would hold up what is behind it.

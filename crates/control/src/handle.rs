@@ -69,6 +69,8 @@ pub struct Outlook {
     pub waiting: Option<String>,
     /// Shards of which no good copy can be reached.
     pub missing: Vec<PlaceRange>,
+    /// Whether recovery has stopped because shards don't fit. Entries of the catalog can still be removed then.
+    pub lacks_memory: bool,
     /// The nodes of which a quorum must be up, as last heard.
     pub voters: Vec<Address>,
     /// The members that hold ticks up, the worst first. Those that were shed for it are in the era.

@@ -51,6 +51,8 @@ pub(crate) enum Command {
         copy_reports: Vec<(NodeId, CopyReport)>,
         release: bool,
     },
+    /// Removes entries of the catalog and begins a generation without them, when no tick can run to do that.
+    RemoveAndBegin(Edit, Box<Draft>),
 }
 
 /// The part of an era that the coordinator chooses. The rest depends on what has committed when it is applied.
@@ -142,6 +144,12 @@ impl consensus::Machine for Ledger {
         let current = self.generation();
         match command {
             Command::Begin(draft) if draft.generation == current.next() => self.begin(*draft),
+            Command::RemoveAndBegin(edit, draft)
+                if draft.generation == current.next() && edit.version == self.catalog.version + 1 =>
+            {
+                self.catalog.apply(&edit, self.committed);
+                self.begin(*draft);
+            }
             Command::Commit { generation, previous, time, gap, holds, checkpoints, catalog }
                 if generation == current && previous == self.committed && previous < time =>
             {

@@ -223,6 +223,8 @@ pub(crate) struct Notice {
     pub missing: Vec<PlaceRange>,
     /// Nodes that the receiver must reach before it is let in again.
     pub must_reach: Vec<Address>,
+    /// See [`crate::Outlook::lacks_memory`].
+    pub lacks_memory: bool,
 }
 
 /// Something that a member wants of the coordinator.

@@ -322,7 +322,7 @@ impl Shell {
                 });
             }
             coordinator::Action::Propose(command) => {
-                if let Command::Begin(draft) = &command {
+                if let Command::Begin(draft) | Command::RemoveAndBegin(_, draft) = &command {
                     let (generation, members) = (draft.generation.0, draft.members.len());
                     tracing::info!(generation, members, cause = draft.cause, "starting a generation");
                 }

@@ -4,7 +4,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use control::{Checkpoints, Control, Era, NodeId, Pressure, Room};
 use parking_lot::Mutex;
@@ -14,6 +14,8 @@ use trace::{PlaceSet, Time};
 
 use crate::errors::{from_control, unavailable};
 use crate::patience::Pulse;
+
+const OUTLOOK_PERIOD: Duration = Duration::from_millis(200);
 
 pub struct Core {
     pub control: Control,
@@ -109,6 +111,16 @@ impl Core {
     pub async fn serving(&self) -> Result<Tenure> {
         let progress = self.patiently(self.until(|progress| progress.ticking)).await?;
         progress.tenure.ok_or_else(|| unavailable(self.why_waiting()))
+    }
+
+    /// Waits, without a bound, until recovery has stopped because shards don't fit in memory.
+    pub async fn lacking_memory(&self) -> Progress {
+        loop {
+            tokio::time::sleep(OUTLOOK_PERIOD).await;
+            if self.control.outlook().lacks_memory {
+                return self.progress.borrow().clone();
+            }
+        }
     }
 
     /// This node's progress, once it includes everything that any node had confirmed or shown before the call.

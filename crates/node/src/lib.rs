@@ -107,8 +107,7 @@ impl Node {
     /// Commits what `change` makes of the current catalog, calling it again if another change comes first.
     pub async fn alter(&self, change: impl Fn(&Catalog) -> Result<Altered> + Send + Sync) -> Result<Altered> {
         loop {
-            let latest = self.0.core.latest().await?;
-            let altered = change(&latest.catalog)?;
+            let (latest, altered) = self.draft_change(&change).await?;
             let Some(catalog) = &altered.catalog else { return Ok(altered) };
             let has_room = |progress: &Progress| progress.pressure.inserts.full() != Some(control::Resource::Memory);
             if altered.created.is_some()
@@ -120,7 +119,8 @@ impl Node {
             let entries = catalog.entries_since(&latest.catalog);
             let changed = async {
                 let time = self.0.core.control.change_catalog(latest.catalog_version, entries).await?;
-                Ok(self.0.core.until(|progress| progress.committed >= time).await)
+                let shows_it = |it: &Progress| it.committed >= time && it.catalog_version > latest.catalog_version;
+                Ok(self.0.core.until(shows_it).await)
             };
             match self.0.core.patiently(changed).await.map_err(|_| outcome_unknown(self.0.core.why_waiting()))? {
                 Ok(_) => return Ok(altered),
@@ -128,6 +128,35 @@ impl Node {
                 Err(error) => return Err(from_control(error)),
             }
         }
+    }
+
+    /// What `change` makes of the latest catalog. That can't be confirmed while recovery lacks memory, but a `DROP` is a way
+    /// out, so it goes by the catalog at hand: it commits only if that was the latest.
+    async fn draft_change(&self, change: impl Fn(&Catalog) -> Result<Altered>) -> Result<(Progress, Altered)> {
+        let core = &self.0.core;
+        let mut confirmed = std::pin::pin!(core.latest());
+        let mut objection = None;
+        let latest = tokio::select! {
+            biased;
+            latest = &mut confirmed => latest,
+            known = core.lacking_memory() => {
+                let only_removes = |catalog: &Catalog| {
+                    let entries = catalog.entries_since(&known.catalog);
+                    !entries.is_empty() && entries.iter().all(|(_, bytes)| bytes.is_none())
+                };
+                match change(&known.catalog) {
+                    Ok(altered) if altered.catalog.as_ref().is_some_and(only_removes) => return Ok((known, altered)),
+                    outcome => objection = outcome.err(),
+                }
+                confirmed.await
+            }
+        };
+        let latest = latest.map_err(|error| match objection {
+            Some(why) => error.with_detail(format!("By the last catalog that this node has seen: {why}")),
+            None => error,
+        })?;
+        let altered = change(&latest.catalog)?;
+        Ok((latest, altered))
     }
 
     /// Waits until a new view or index can be read. Dropping the future only stops the waiting.

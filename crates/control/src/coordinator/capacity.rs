@@ -10,12 +10,14 @@ use std::time::Duration;
 use exchange::Address;
 use trace::PlaceSet;
 
-use super::Coordinator;
+use super::{Coordinator, Phase};
 use crate::message::Status;
 use crate::placement::{self, Site};
 use crate::{Era, Measurements, Member, NodeId, Shard};
 
 const MIB: u64 = 1 << 20;
+/// Once members have loaded their shards, it takes this long for the coordinator to hear how large those are.
+const MEASURING_TIME: Duration = Duration::from_secs(2);
 const ALL_PLACES: f64 = (1_u128 << 64) as f64;
 
 impl Coordinator {
@@ -61,7 +63,9 @@ impl Coordinator {
             let newcomers = nodes.iter().copied().filter(|it| !self.roster.is_member(&it.member));
             let Some(smallest) = newcomers.min_by_key(|it| capacity_a_worker(it)) else { return too_small };
             let workers = staying_workers(era, nodes.iter().map(|it| &it.member));
-            if self.excessive_share_bytes(now, era, smallest, workers).is_none() {
+            if !self.awaits_sizes(now, era, smallest)
+                && self.excessive_share_bytes(now, era, smallest, workers).is_none()
+            {
                 return too_small;
             }
             nodes.retain(|it| it.member != smallest.member);
@@ -81,13 +85,24 @@ impl Coordinator {
         ))
     }
 
-    /// The share of a newcomer in a cluster of so many `workers`, if that is too much for it. One whose workers have as
-    /// much memory as some member's can only help, however full the cluster is.
-    fn excessive_share_bytes(&self, now: Duration, era: &Era, node: &Status, workers: u64) -> Option<u64> {
+    /// A node whose workers have as much memory as some member's can only help, however full the cluster is.
+    fn is_small_newcomer(&self, era: &Era, node: &Status) -> bool {
         let mut members = era.members.iter().filter_map(|member| self.roster.answer(&member.address));
-        if era.node_at(&node.member.address).is_some()
-            || members.any(|member| capacity_a_worker(member) <= capacity_a_worker(node))
-        {
+        era.node_at(&node.member.address).is_none()
+            && members.all(|member| capacity_a_worker(member) > capacity_a_worker(node))
+    }
+
+    /// Members that are loading their shards seem to store little. Only a node that has had its share before is let in
+    /// on those figures.
+    fn awaits_sizes(&self, now: Duration, era: &Era, node: &Status) -> bool {
+        let ready_at = if let Phase::Running(run) = &self.phase { run.ready_at() } else { None };
+        let is_returning = era.absent.iter().any(|absent| absent.address == node.member.address);
+        ready_at.is_none_or(|at| now < at + MEASURING_TIME) && !is_returning && self.is_small_newcomer(era, node)
+    }
+
+    /// The share of a newcomer in a cluster of so many `workers`, if that is too much for it.
+    fn excessive_share_bytes(&self, now: Duration, era: &Era, node: &Status, workers: u64) -> Option<u64> {
+        if !self.is_small_newcomer(era, node) {
             return None;
         }
         let stored_bytes = self.total_bytes(now, era, &shares(era, &era.shards, owner), |it| it.stored_bytes);

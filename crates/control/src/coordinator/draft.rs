@@ -10,7 +10,7 @@ use super::{Coordinator, Phase};
 use crate::era::{can_save, machines};
 use crate::ledger::Draft;
 use crate::placement::{self, Site};
-use crate::{Era, Member, NodeId, Shed};
+use crate::{Edit, Era, Member, NodeId, Shed};
 
 const LONGEST_REST: Duration = Duration::from_secs(20);
 /// A checkpoint is fresh for this long after it is saved.
@@ -91,6 +91,12 @@ impl Coordinator {
         placement::can_relieve(era, &self.concerns.stall.unloadable())
     }
 
+    /// A `DROP` that waits for a tick, while ticks wait for shards that don't fit. It takes effect between generations.
+    pub(super) fn removal_for_room(&self) -> Option<&Edit> {
+        let Phase::Running(run) = &self.phase else { return None };
+        run.waiting_removal().filter(|_| self.concerns.stall.lacks_memory())
+    }
+
     fn draft_members(&self, members: Vec<Member>, mut absent: Vec<Member>) -> Draft {
         absent.drain(..absent.len().saturating_sub(MOST_ABSENT));
         // The most that any node asks for, so that one mistaken flag never makes the others drop their copies.
@@ -127,6 +133,7 @@ impl Coordinator {
             (_, _, Some((from, peer)), _) => format!("the link from {} to {} broke", name(from), name(peer)),
             (.., Some(unfit)) => format!("{} is unfit, but can't be spared", name(unfit)),
             _ if draft.set_aside != old.set_aside => "a view is set aside, because nodes keep failing in it".into(),
+            _ if self.removal_for_room().is_some() => "something is dropped, so that the shards may fit".into(),
             _ if self.can_relieve(old) => "some shards don't fit in their owner's memory".into(),
             _ if self.concerns.stall.is_hopeless() => "the last generation has stalled".into(),
             _ if matches!(self.phase, Phase::Gathering) => "there is a new coordinator".into(),

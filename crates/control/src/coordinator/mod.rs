@@ -353,6 +353,7 @@ impl Coordinator {
                 (format!("this node is left out for now, because {because}"), must_reach);
         } else if matches!(self.phase, Phase::Running(_)) {
             (notice.reason, notice.missing) = self.concerns.stall.explain(generation);
+            notice.lacks_memory = self.concerns.stall.lacks_memory();
         } else {
             notice.reason = "a new generation is being formed".into();
         }

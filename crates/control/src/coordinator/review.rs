@@ -84,8 +84,11 @@ impl Coordinator {
         self.concerns.blocked = None;
         match drafted {
             Ok(Some(draft)) => {
+                out.push(Action::Propose(match self.removal_for_room() {
+                    Some(edit) => Command::RemoveAndBegin(edit.clone(), Box::new(draft)),
+                    None => Command::Begin(Box::new(draft)),
+                }));
                 (self.phase, self.drains) = (Phase::Beginning, BTreeSet::new());
-                out.push(Action::Propose(Command::Begin(Box::new(draft))));
             }
             Ok(None) => {}
             Err(blocked) => self.concerns.blocked = Some(blocked),
@@ -126,7 +129,7 @@ impl Coordinator {
         let gathering = matches!(self.phase, Phase::Gathering);
         let retry = self.concerns.want_retry(now);
         let sets_aside = !self.roster.views_to_set_aside().is_subset(&era.set_aside);
-        let is_stuck = retry || sets_aside || self.can_relieve(era);
+        let is_stuck = retry || sets_aside || self.can_relieve(era) || self.removal_for_room().is_some();
         let failed = gathering || is_stuck || self.has_lost_member(now, era, &members);
         if !failed && !self.has_plans(now, era, &members) {
             self.concerns.wanted_since = None;
@@ -197,8 +200,8 @@ impl Coordinator {
         let is_kept_out = |it: &Status| self.roster.is_banned(now, it) || self.stragglers.keeps_out(&it.member);
         let is_welcome = |it: &&Status| eligible(it) && !is_kept_out(it) && !self.has_left(era, &it.member);
         let (mut welcome, mut unwelcome): (Vec<_>, Vec<_>) = self.roster.present(now).partition(is_welcome);
-        // A cluster that has stopped takes whatever help it can get.
-        if !self.concerns.stall.lacks_data() {
+        // A cluster that has stopped for lack of memory takes whatever it can get.
+        if !self.concerns.stall.lacks_memory() {
             unwelcome.extend(self.take_too_small(now, era, &mut welcome));
         }
         let intact = welcome.iter().filter(|it| self.roster.is_member(&it.member)).count() == era.members.len();

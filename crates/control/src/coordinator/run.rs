@@ -27,7 +27,8 @@ pub(super) struct Run {
     tally: Tally,
     workers: u64,
     began: Duration,
-    ready: bool,
+    /// When every member had recovered.
+    ready_at: Option<Duration>,
     pace: Pace,
     /// When the timer that was last asked for goes off.
     timer: Option<Duration>,
@@ -66,7 +67,7 @@ impl Run {
             tally: Tally::default(),
             workers: era.members.iter().map(|member| u64::from(member.workers)).sum(),
             began: now,
-            ready: false,
+            ready_at: None,
             pace: Pace::default(),
             timer: None,
             opened_at: VecDeque::new(),
@@ -94,7 +95,11 @@ impl Run {
     }
 
     pub fn is_ready(&self) -> bool {
-        self.ready
+        self.ready_at.is_some()
+    }
+
+    pub fn ready_at(&self) -> Option<Duration> {
+        self.ready_at
     }
 
     /// The members are told with the next heartbeat.
@@ -107,7 +112,7 @@ impl Run {
     }
 
     pub fn awaited(&self) -> Option<Awaited> {
-        if !self.ready {
+        if !self.is_ready() {
             return Some(Awaited { time: self.era().start, since: self.began });
         }
         let mut open = self.feed.ticks.iter().zip(&self.opened_at);
@@ -117,7 +122,11 @@ impl Run {
 
     /// How long recovery took, the first time that it is seen to be over.
     pub fn became_ready(&mut self, now: Duration) -> Option<Duration> {
-        (self.tally.voted.is_some() && !std::mem::replace(&mut self.ready, true)).then(|| now - self.began)
+        if self.is_ready() || self.tally.voted.is_none() {
+            return None;
+        }
+        self.ready_at = Some(now);
+        Some(now - self.began)
     }
 
     pub fn hear(&mut self, now: Duration, up: Up) {
@@ -135,10 +144,18 @@ impl Run {
     }
 
     /// Of several changes to one version, any will do: the members that asked for the others learn that they lost.
+    /// A removal is preferred, since a recovery may be waiting for the room.
     pub fn take_change(&mut self, from: NodeId, call: CallId, catalog: Edit) {
-        if self.change.as_ref().is_none_or(|waiting| waiting.catalog.version < catalog.version) {
+        let rank = |edit: &Edit| (edit.version, edit.only_removes());
+        if self.change.as_ref().is_none_or(|waiting| rank(&waiting.catalog) < rank(&catalog)) {
             self.change = Some(Change { from, call, catalog });
         }
+    }
+
+    /// A change that only removes entries, and waits for the generation's first tick.
+    pub fn waiting_removal(&self) -> Option<&Edit> {
+        let edit = &self.change.as_ref().filter(|_| !self.is_ready())?.catalog;
+        (edit.version == self.era().catalog.version + 1 && edit.only_removes()).then_some(edit)
     }
 
     pub fn take_copy_reports(&mut self, from: NodeId, copy_reports: Vec<CopyReport>) {
@@ -250,7 +267,9 @@ impl Run {
             self.pace.want(ticks.is_empty());
         }
         let has_room = ticks.len() < MOST_OPEN_TICKS && ticks.iter().all(|tick| tick.change.is_none());
-        self.pace.next_open(ticks.is_empty(), self.tally.vote.backlog, self.workers).filter(|_| self.ready && has_room)
+        self.pace
+            .next_open(ticks.is_empty(), self.tally.vote.backlog, self.workers)
+            .filter(|_| self.ready_at.is_some() && has_room)
     }
 
     fn open(&mut self, now: Duration, uptime: Duration, wall: Time) {

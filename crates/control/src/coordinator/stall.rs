@@ -71,6 +71,10 @@ impl Stall {
         self.too_large.values().flat_map(|(_, ranges)| ranges.iter().copied()).collect()
     }
 
+    pub fn lacks_memory(&self) -> bool {
+        self.too_large.values().any(|(_, ranges)| !ranges.is_empty())
+    }
+
     /// Whether recovery waits for data that no member has, or that its owner can't load.
     pub fn lacks_data(&self) -> bool {
         self.missing.values().chain(self.too_large.values()).any(|(_, ranges)| !ranges.is_empty())
@@ -133,7 +137,8 @@ impl Stall {
         let named: Vec<_> = self.laggards.iter().take(MOST_NAMED).map(Address::to_string).collect();
         let missing: PlaceSet = self.missing.values().flat_map(|(_, ranges)| ranges.iter().copied()).collect();
         if let Some((node, _)) = self.too_large.iter().find(|(_, (_, ranges))| !ranges.is_empty()) {
-            let advice = "start any nodes that are down, add a node, or restart it with more --memory";
+            let advice = "start any nodes that are down, add a node, restart it with more --memory, or DROP a table \
+                          or a view, outside a transaction";
             return (format!("the shards of {node} don't fit in its memory; {advice}"), missing.into());
         }
         let reason = match (missing.ranges(), self.laggards.len()) {

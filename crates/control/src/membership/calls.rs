@@ -81,9 +81,12 @@ impl Calls {
     /// Answers what a new era settles.
     pub fn enter(&mut self, era: &Era, out: &mut Vec<Action>) {
         self.changes.retain(|id, change| {
-            change.sent = false;
-            let committed = change.opened.take().filter(|(generation, time)| *time <= era.ended_at(*generation));
-            out.extend(committed.map(|(_, time)| Action::Answer(*id, Ok(time))));
+            let was_sent = std::mem::take(&mut change.sent);
+            let by_tick = change.opened.take().filter(|(generation, time)| *time <= era.ended_at(*generation));
+            // A removal needs no tick while recovery lacks memory. An equal one from another node counts as this one.
+            let is_removed = was_sent && era.catalog.reflects_removal(&change.catalog);
+            let committed = by_tick.map(|(_, time)| time).or(is_removed.then_some(era.start));
+            out.extend(committed.map(|time| Action::Answer(*id, Ok(time))));
             committed.is_none()
         });
         self.catalog_is(era.catalog.version, out);

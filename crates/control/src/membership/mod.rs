@@ -174,6 +174,7 @@ impl Membership {
             voters: Vec::new(),
             waiting: (!ready).then(|| self.why_waiting(now)),
             missing: notice.map(|notice| notice.missing.clone()).unwrap_or_default(),
+            lacks_memory: notice.is_some_and(|notice| notice.lacks_memory),
             stragglers: self.part.as_ref().map(|part| part.stragglers().to_vec()).unwrap_or_default(),
             measurements: self.measurements,
         }

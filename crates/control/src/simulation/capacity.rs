@@ -1,10 +1,10 @@
-//! A model of how much room shards take, and what the cluster does about drains and joins that lack it.
+//! A model of how much room shards take, and what the cluster does about drains, joins and recoveries that lack it.
 
 use super::tests::{settled, shape};
 use super::{Checked, HostId, Shape, World, host_at, ms};
 use crate::membership::Call;
 use crate::message::Drain;
-use crate::{Measurements, Shard, Space};
+use crate::{Era, Measurements, Shard, Space};
 
 const MIB: u64 = 1 << 20;
 
@@ -13,13 +13,28 @@ impl World {
         self.call(asked, Call::Drain(Drain { address: self.hosts[leaving].address.clone(), is_forced }))
     }
 
+    fn shard_bytes(&self, shard: &Shard) -> u64 {
+        ((u128::from(self.data_bytes) * shard.range.width()) >> 64) as u64
+    }
+
+    pub(super) fn owned_bytes(&self, era: &Era, host: HostId) -> u64 {
+        let is_owned = |shard: &&Shard| self.data_bytes > 0 && host_at(&era.member(shard.owner.node).address) == host;
+        era.shards.iter().filter(is_owned).map(|shard| self.shard_bytes(shard)).sum()
+    }
+
+    fn change_entry(&mut self, host: HostId, name: &str, bytes: Option<&'static str>) {
+        let expected_version = self.work(host).catalog_version;
+        let entries = vec![(name.into(), bytes.map(Into::into))];
+        self.call(host, Call::ChangeCatalog { expected_version, entries }).unwrap();
+    }
+
     pub(super) fn with_sizes(&self, host: HostId, measurements: Measurements) -> Measurements {
         let Some(era) = self.log.ledger.era.as_ref().filter(|_| self.data_bytes > 0) else { return measurements };
-        let size = |shard: &Shard| ((u128::from(self.data_bytes) * shard.range.width()) >> 64) as u64;
         let is_host = |node| host_at(&era.member(node).address) == host;
-        let stored_bytes = era.shards.iter().filter(|shard| is_host(shard.owner.node)).map(size).sum();
+        let has_loaded = self.hosts[host].process.as_ref().is_some_and(|process| process.work.has_loaded);
+        let stored_bytes = if has_loaded { self.owned_bytes(era, host) } else { 0 };
         let saved = era.shards.iter().filter(|shard| shard.copies.iter().any(|it| it.whole && is_host(it.node)));
-        let used_bytes = saved.map(size).sum();
+        let used_bytes = saved.map(|shard| self.shard_bytes(shard)).sum();
         let disk = Space { used_bytes, spare_bytes: self.hosts[host].disk_bytes.saturating_sub(used_bytes) };
         Measurements { stored_bytes, disk, ..measurements }
     }
@@ -77,4 +92,53 @@ fn a_node_like_the_others_joins_however_full_they_are() {
     let mut world = filled(3, 140, 10_000);
     world.start(3);
     world.time_until(|world| world.is_member(3));
+}
+
+#[test]
+fn a_node_that_can_not_hold_its_share_stays_out_while_the_others_load_theirs() {
+    let mut world = filled(3, 1_000, 10_000);
+    world.hosts[3].capacity_bytes = 140 * MIB;
+    world.start(3);
+    world.crash(|host| host < 3, true, ms(100));
+    world.run_for(ms(30_000)).unwrap();
+    assert!(world.outlook(0).ready && !world.is_member(3));
+}
+
+/// Two nodes of three, neither of which can load its half. The catalog has an entry called "table".
+fn stopped_for_lack_of_memory() -> World {
+    let mut world = filled(3, 220, 10_000);
+    world.clients_in = u32::MAX;
+    world.run_for(ms(2_000)).unwrap();
+    world.change_entry(0, "table", Some("its definition"));
+    world.run_for(ms(2_000)).unwrap();
+    world.max_loaded_bytes = 250 * MIB;
+    world.crash(|host| host == 2, true, ms(1_000_000));
+    world.time_until(|world| world.outlook(0).lacks_memory);
+    world.run_for(ms(10_000)).unwrap();
+    assert_eq!(world.count_during(ms(30_000)), (0, 0));
+    world
+}
+
+#[test]
+fn a_removal_takes_effect_while_shards_do_not_fit_and_no_other_change_does() {
+    let mut world = stopped_for_lack_of_memory();
+    assert!(world.outlook(1).waiting.unwrap().contains("DROP"));
+    let before = world.log.ledger.catalog.clone();
+    world.change_entry(0, "another", Some("its definition"));
+    assert_eq!(world.count_during(ms(2_000)), (0, 0));
+
+    world.change_entry(1, "table", None);
+    assert_eq!(world.count_during(ms(2_000)), (1, 0));
+    assert_eq!(Vec::from_iter(world.era().catalog.changes_since(&before)), [("table", None)]);
+    assert!(!world.history.has_calls());
+    world.data_bytes = 0;
+    world.time_until(|world| world.outlook(0).ready);
+}
+
+#[test]
+fn a_new_node_takes_shards_that_do_not_fit_even_if_it_is_smaller_than_the_others() {
+    let mut world = stopped_for_lack_of_memory();
+    world.hosts[3].capacity_bytes = 190 * MIB;
+    world.start(3);
+    world.time_until(|world| world.outlook(0).ready);
 }

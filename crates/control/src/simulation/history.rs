@@ -103,7 +103,10 @@ impl World {
         let history = &mut self.history;
         let last = history.ends.last().copied().unwrap_or_default();
         match command {
-            Command::Begin(draft) => {
+            Command::Begin(draft) | Command::RemoveAndBegin(_, draft) => {
+                if let Command::RemoveAndBegin(edit, _) = command {
+                    history.catalogs.insert(edit.entries.clone(), last);
+                }
                 let era = self.log.ledger.era.clone().expect("a generation has just begun");
                 let follows = era.generation.0 == history.ends.len() as u64 + 1 && era.start == last;
                 require(follows, || {
@@ -258,13 +261,17 @@ impl World {
         require(oldest.is_none_or(|asked| self.now < asked.at + Duration::from_secs(15)), || "a call hangs".into())
     }
 
-    /// A shard is taken from a living owner only for a whole copy. Its former holders are let go only if its copies
-    /// really are whole, as far as the processes that run on them could know.
+    /// A shard is taken from a living owner that has room only for a whole copy. Its former holders are let go only if its
+    /// copies really are whole, as far as the processes that run on them could know.
     pub(super) fn check_handover(&self, before: &Era, after: &Era) -> Checked {
         for shard in &after.shards {
             let was = &before.shards[before.shards.partition_point(|it| it.range.last < shard.range.first)];
             let last_owner = &before.member(was.owner.node).address;
-            if after.member(shard.owner.node).address != *last_owner && after.node_at(last_owner).is_some() {
+            let could_keep = || self.owned_bytes(before, host_at(last_owner)) <= self.max_loaded_bytes;
+            if after.member(shard.owner.node).address != *last_owner
+                && after.node_at(last_owner).is_some()
+                && could_keep()
+            {
                 let is_whole = shard.copy_on(shard.owner.node).is_some_and(|copy| copy.whole);
                 require(is_whole, || format!("{} moved before it was filled", shard.range))?;
             }

@@ -136,6 +136,8 @@ struct World {
     sent_large_catalog: BTreeSet<HostId>,
     /// The size of one copy of all shards.
     data_bytes: u64,
+    /// An owner of more than this stops its recovery.
+    max_loaded_bytes: u64,
     log: Log,
     history: History,
     /// The faults and generations so far, to explain a failure.
@@ -180,6 +182,7 @@ impl World {
             clients_in: 100,
             sent_large_catalog: BTreeSet::new(),
             data_bytes: 0,
+            max_loaded_bytes: u64::MAX,
             log: Log::new((0..shape.nodes).step_by(shape.nodes_a_machine).take(3)),
             history: History::default(),
             story: Vec::new(),

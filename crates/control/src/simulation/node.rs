@@ -28,7 +28,7 @@ pub(super) struct Work {
     pub uncommitted: VecDeque<Time>,
     unvoted: VecDeque<Open>,
     pub catalog_version: u64,
-    has_loaded: bool,
+    pub has_loaded: bool,
     is_filling: bool,
     /// Whether a link or the disk has failed in this generation.
     pub spoiled: bool,
@@ -178,7 +178,10 @@ impl World {
     }
 
     fn recover(&mut self, host: HostId, era: &Era, me: NodeId) -> Checked {
-        if !self.work(host).has_loaded {
+        if !self.work(host).has_loaded && self.owned_bytes(era, host) > self.max_loaded_bytes {
+            let ranges = era.shards.iter().filter(|shard| shard.owner.node == me).map(|shard| shard.range).collect();
+            self.report(host, era, Report::Trouble(Trouble::TooLarge { ranges }))?;
+        } else if !self.work(host).has_loaded {
             let believed_whole = |shard: &&Shard| shard.copy_on(me).is_some_and(|copy| copy.whole);
             for shard in era.shards.iter().filter(believed_whole) {
                 if !self.hosts[host].disk.is_whole(shard.range, era.start) && !self.has(Bug::UncheckedDisk) {

@@ -1,0 +1,15 @@
+# A recovery that did not fit stopped DROP
+
+**Showed as:** after one failure of a full cluster, the others could not load its shards, and nothing could be dropped to make room.
+
+**Cause:** a change to the catalog commits with a tick, and no tick opens until every shard is loaded.
+
+**Fix:** while recovery lacks memory, a change that only removes entries is logged together with a new generation
+(`Command::RemoveAndBegin`), whose members then load less. The node makes it from the catalog that it has, and it commits only if that
+was the latest. `deltrie status` names the ways out. Reads and writes still wait until there is room.
+
+**Test:** `crates/control/src/simulation/capacity.rs`, `a_removal_takes_effect_while_shards_do_not_fit_and_no_other_change_does`;
+`tests/test_limits.py`, `test_drop_is_a_way_out_of_a_recovery_that_does_not_fit`.
+
+**Cost:** the log has a new command, and one message a new field. Two equal `DROP`s that run at once across a change of generation
+may both succeed.
