@@ -77,7 +77,7 @@ def test_drop_is_a_way_out_of_a_recovery_that_does_not_fit(start_cluster):
     write(node, range(200))
     node.flags += ["--memory", "320MiB"]
     node.restart()
-    eventually(lambda: "DROP" in node.status()["waiting"], 120)
+    eventually(lambda: "DROP" in (node.status()["waiting"] or ""), 120)
     with pytest.raises(psycopg.errors.CannotConnectNow, match="depend"):
         node.sql("DROP TABLE t")
     node.sql("DROP TABLE t CASCADE")
