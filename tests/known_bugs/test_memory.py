@@ -1,5 +1,6 @@
-"""Open bugs that one very large write shows."""
+"""Known issues that very large writes and values show. Nothing is lost in any of them."""
 
+import contextlib
 import os
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -38,6 +39,16 @@ def test_a_huge_row_in_many_indexes_stays_within_the_memory_limit(start_cluster)
     node.sql(";".join(f"CREATE INDEX ON t ({key})" for key in keys))
     write_unless_refused(node, {"s": [os.urandom(1_900_000).hex()]} | {key: [1] for key in keys})
     eventually(lambda: node.peak_memory_bytes() > 512 * MIB or has_caught_up(node))
+    assert node.peak_memory_bytes() // MIB <= 512
+
+
+def test_a_view_that_makes_huge_texts_stays_within_the_memory_limit(start_cluster):
+    """What one step of a view may make is fixed, and is not reserved before the step. Every worker takes that much at once."""
+    (node,) = start_cluster(nodes=1, workers=8, flags=["--copies", 1, "--memory", "512MiB"]).nodes
+    node.sql("CREATE TABLE t (a INT, s TEXT)")
+    node.sql("INSERT INTO t SELECT g, repeat('ab ', 300000) || g FROM generate_series(1, 32) g")
+    with contextlib.suppress(psycopg.errors.OutOfMemory):
+        node.sql(f"CREATE MATERIALIZED VIEW v AS SELECT {'concat(s, ' * 100}s{')' * 100} FROM t")
     assert node.peak_memory_bytes() // MIB <= 512
 
 
