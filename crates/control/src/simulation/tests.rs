@@ -221,6 +221,17 @@ fn a_node_whose_disk_hangs_is_evicted_and_tried_less_and_less_often() {
 }
 
 #[test]
+fn a_coordinator_whose_disk_hangs_is_evicted_as_soon_as_any_other_node() {
+    for nodes in [3, 5] {
+        let mut world = settled(shape(nodes));
+        let leader = world.log.leader.unwrap();
+        world.inflict(Fault::SlowDisk(leader, FOR_EVER)).unwrap();
+        let took = world.time_until(|world| !world.is_member(leader));
+        assert!(took < ms(12_000), "{took:?} among {nodes} nodes");
+    }
+}
+
+#[test]
 fn a_node_whose_disk_is_very_slow_stays_out_until_it_is_mended() {
     for sync_ms in [3000, 5000, 20_000] {
         let mut world = settled(shape(5));

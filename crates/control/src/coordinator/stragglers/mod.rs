@@ -63,6 +63,7 @@ pub(super) struct Stragglers {
     /// The uptime until which ticks count as late. Measurements describe the last [`WINDOW`], so this does too.
     late_until: Duration,
     last_watch: Option<Duration>,
+    generation_began: Duration,
     /// The members that should not be in the next generation.
     to_shed: Vec<Shed>,
     /// The nodes that were shed, and have yet to finish their probation.
@@ -97,6 +98,7 @@ impl Record {
 
 impl Stragglers {
     pub fn begin(&mut self, now: Duration, era: &Era) {
+        self.generation_began = now;
         self.fresh_as_of = None;
         self.late_until = Duration::ZERO;
         self.to_shed.clear();
@@ -175,6 +177,12 @@ impl Stragglers {
             };
             let record = self.nodes.entry(era.member(node).address.clone()).or_default();
             record.blame_s += rate * elapsed.as_secs_f64();
+            // A disk that hung before this generation did not do so under the load of its recovery. It may have made
+            // the last coordinator resign, whose record of blame is gone.
+            let sync = Duration::from_millis(own.sync_ms.into());
+            if sync.as_secs_f64() >= BLAME_TO_EVICT_S && sync > now - self.generation_began {
+                record.blame_s = record.blame_s.max(BLAME_TO_EVICT_S);
+            }
             record.slowness = Some(slowness);
             slow.insert(node);
         }
