@@ -93,6 +93,45 @@ def test_a_write_that_is_larger_than_the_disk_is_refused_and_fails_no_node(start
     assert "No space left" not in node.log()
 
 
+@pytest.mark.parametrize(
+    ("sizes_mib", "writers"), [((400, 40), 1), ((200, 200, 200), 3)], ids=["another-is-smaller", "all-at-once"]
+)
+@in_namespace
+def test_large_writes_that_fit_only_their_own_nodes_disk_are_refused(
+    start_cluster, request, tmp_path, sizes_mib, writers
+):
+    shell("ip", "link", "set", "lo", "up")
+    for index, size_mib in enumerate(sizes_mib):
+        (disk := tmp_path / "cluster" / f"node-{index}").mkdir(parents=True)
+        shell("mount", "-t", "tmpfs", "-o", f"size={size_mib}m", "disk", disk)
+    cluster = start_cluster(nodes=len(sizes_mib), flags=["--memory", "2GiB"])
+    cluster[0].sql(TABLE)
+
+    def is_refused(index):
+        a, b = np.random.default_rng(index).integers(0, 2**62, (2, 30 * BATCH_ROWS))
+        with Producer(cluster[index], "t") as producer, expect_status("RESOURCE_EXHAUSTED", "disk has no room"):
+            producer.write(1, {"a": a, "b": b})
+
+    with ThreadPoolExecutor() as pool:
+        list(pool.map(is_refused, range(writers)))
+    assert cluster[0].sql("SELECT count(*) FROM t") == [(0,)]
+    assert "No space left" not in cluster.logs()
+
+
+@pytest.mark.xfail(strict=False, reason="a delete must be logged, and the reserve for that is only free space")
+@in_namespace
+def test_rows_can_be_deleted_after_another_program_has_filled_the_disk(start_cluster, request, tmp_path):
+    shell("ip", "link", "set", "lo", "up")
+    (disk := tmp_path / "cluster" / "node-0").mkdir(parents=True)
+    shell("mount", "-t", "tmpfs", "-o", "size=160m", "disk", disk)
+    (node,) = start_cluster(nodes=1, flags=["--copies", 1]).nodes
+    node.sql(f"{TABLE}; INSERT INTO t VALUES (1, 1)")
+    with contextlib.suppress(OSError):
+        (disk / "of another program").write_bytes(bytes(160 * MIB))
+    eventually(lambda: "disk" in (node.status()["waiting"] or ""))
+    node.sql("DELETE FROM t")
+
+
 @in_namespace
 def test_repair_leaves_room_for_deletes_and_ends_once_there_is_more(start_cluster, request, tmp_path):
     shell("ip", "link", "set", "lo", "up")

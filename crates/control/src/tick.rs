@@ -81,11 +81,19 @@ pub struct Commit {
 }
 
 /// How much room a node has left for writes.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Pressure {
     pub inserts: Room,
     /// For writes that only delete.
     pub deletes: Room,
+    /// With its reserve. A large write may overdraw the room above, but not this.
+    pub spare_disk_bytes: u64,
+}
+
+impl Default for Pressure {
+    fn default() -> Self {
+        Self { inserts: Room::default(), deletes: Room::default(), spare_disk_bytes: u64::MAX }
+    }
 }
 
 /// Less room sorts first.
@@ -183,6 +191,7 @@ impl Vote {
         self.checkpoint.merge(other.checkpoint);
         self.pressure.inserts = self.pressure.inserts.min(other.pressure.inserts);
         self.pressure.deletes = self.pressure.deletes.min(other.pressure.deletes);
+        self.pressure.spare_disk_bytes = self.pressure.spare_disk_bytes.min(other.pressure.spare_disk_bytes);
         self.updates = self.updates.saturating_add(other.updates);
         self.backlog |= other.backlog;
         self.waited_ms = self.waited_ms.max(other.waited_ms);

@@ -83,7 +83,7 @@ impl Default for Progress {
             last_reopened: Time::MIN,
             catalog: Arc::default(),
             catalog_version: 0,
-            pressure: Pressure { inserts: Room::NONE_YET, deletes: Room::NONE_YET },
+            pressure: Pressure { inserts: Room::NONE_YET, deletes: Room::NONE_YET, spare_disk_bytes: 0 },
             checkpoints: Checkpoints::default(),
             failure: None,
         }

@@ -51,6 +51,11 @@ pub(crate) fn full(resource: Resource, inserts: bool) -> Error {
     )
 }
 
+pub(crate) fn too_large_for_disk(size_bytes: u64) -> Error {
+    let message = format!("a node's disk has no room for a write of {} MiB", size_bytes.div_ceil(1 << 20));
+    Error::new(SqlState::DISK_FULL, message).with_hint("Try again with fewer rows at a time, or add nodes.")
+}
+
 pub(crate) fn from_control(error: control::Error) -> Error {
     match error {
         control::Error::Unavailable(why) => unavailable(why),

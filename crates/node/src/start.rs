@@ -62,7 +62,7 @@ pub async fn start(config: Config) -> Result<Arc<Parts>> {
     let core = Arc::new(Core::new(control));
     let replication = Replication::start(&core, network.clone(), workers.clone(), memory.clone(), folder, store);
     let serving = Serving::start(core.clone(), network.clone(), workers.clone(), memory.clone());
-    let ingest = Arc::new(Ingest::new(core.clone(), serving.clone(), memory.clone(), replication.clone(), &config));
+    let ingest = Arc::new(Ingest::new(core.clone(), serving.clone(), memory.clone(), &config));
     let parts = Arc::new(Parts {
         meters: Meters::default(),
         history: Mutex::default(),

@@ -224,7 +224,9 @@ impl Driver {
 
     fn ask_for_input(&mut self, tick: Open) {
         let Some(run) = &self.run else { return };
-        let quota = Quota { updates: self.intake.limit(), pressure: self.progress.pressure, workers: self.workers };
+        let copies = run.tenure.era.copies;
+        let quota =
+            Quota { updates: self.intake.limit(), pressure: self.progress.pressure, workers: self.workers, copies };
         let writable = run.tenure.era.writable;
         self.suspended = Some(Suspended::Open { previous: tick.previous, time: tick.time });
         self.actions.push(Action::Seal { tick, quota, catalog: self.catalog.clone(), writable });

@@ -152,7 +152,7 @@ impl Gauge {
             (Some(resource), None) => tracing::info!(%resource, "this node has room for inserts again"),
             _ => {}
         }
-        Pressure { inserts, deletes }
+        Pressure { inserts, deletes, spare_disk_bytes: disk.spare_bytes() }
     }
 }
 

@@ -21,7 +21,9 @@ use super::budget::Reservation;
 use super::locks::{Locks, Ticket};
 use super::orders::{Asked, Claim, Number, Order, Purpose};
 use super::saved::{self, Saved};
-use crate::errors::{NEEDS_LOCK, SUPERSEDED, deadlock, dropped, full, outcome_unknown, unavailable};
+use crate::errors::{
+    NEEDS_LOCK, SUPERSEDED, deadlock, dropped, full, outcome_unknown, too_large_for_disk, unavailable,
+};
 
 /// A tick takes at most this share of the room that is left. Three ticks are sealed before the first is seen to have
 /// taken any, and on its way a row is held several times over.
@@ -59,6 +61,8 @@ pub struct Write {
     /// Whether any count is positive.
     pub inserts: bool,
     pub size_bytes: usize,
+    /// Whether it is so small that the disks' reserves allow for it.
+    pub is_small: bool,
     pub author: Author,
     pub permission: Permission,
     /// When the request began that it is part of.
@@ -91,18 +95,32 @@ pub struct Quota {
     pub updates: usize,
     pub pressure: Pressure,
     pub workers: usize,
+    pub copies: u32,
 }
 
 impl Quota {
-    /// The bytes at which the tick is too full for `write`.
-    fn bytes_for(&self, write: &Write) -> Result<u64> {
+    /// The bytes at which the tick is too full for `write`. The disks have yet to show the `open_bytes` that this node
+    /// has put into open ticks.
+    fn bytes_for(&self, write: &Write, open_bytes: u64) -> Result<u64> {
+        let size_bytes = write.size_bytes as u64;
+        let fits = |bytes| write.is_small || self.fits_disks(bytes, write.inserts);
         match if write.inserts { self.pressure.inserts } else { self.pressure.deletes } {
             Room::Full(resource) => Err(full(resource, write.inserts)),
             Room::NONE_YET => Ok(0),
+            _ if !fits(size_bytes) => Err(too_large_for_disk(size_bytes)),
+            _ if !fits(size_bytes + open_bytes) => Ok(0),
             Room::BytesAWorker(room) => {
                 Ok((room / TICKS_TO_FILL).max(LEAST_TICK_BYTES_A_WORKER).saturating_mul(self.workers as u64))
             }
         }
+    }
+
+    /// A write takes room twice, in the log and in a snapshot, and may all land on the fullest disk. If every node
+    /// inserts as much at once, spread evenly, each disk gets that much for each copy. Deletes are the way out of a
+    /// full disk, and are not held to that.
+    fn fits_disks(&self, bytes: u64, inserts: bool) -> bool {
+        let at_once = if inserts { self.copies.into() } else { 1 };
+        bytes.saturating_mul(2 * at_once) <= self.pressure.spare_disk_bytes
     }
 }
 
@@ -214,10 +232,12 @@ impl Admission {
         let mut granted = self.follow(&tick.orders, me);
 
         let (mut sealed, mut writes, mut held_back) = (Sealed::default(), Vec::new(), Vec::new());
+        let earlier_bytes: u64 = self.open.iter().flat_map(|tick| &tick.writes).map(|it| it.size_bytes as u64).sum();
         while sealed.updates < quota.updates
             && let Some(mut write) = self.waiting.pop_front()
         {
-            match quota.bytes_for(&write).and_then(|bytes| Ok((self.may_seal(&write, catalog, writable)?, bytes))) {
+            let max_bytes = quota.bytes_for(&write, earlier_bytes + sealed.bytes);
+            match max_bytes.and_then(|bytes| Ok((self.may_seal(&write, catalog, writable)?, bytes))) {
                 Ok((true, bytes)) if sealed.bytes >= bytes => {
                     self.waiting.push_front(write);
                     break;

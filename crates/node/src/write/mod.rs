@@ -28,7 +28,6 @@ use orders::{Asked, Number, Order};
 pub use producer::{Ack, Producer, Receipt};
 pub use statement::Lock;
 
-use crate::copies::Replication;
 use crate::core::Core;
 use crate::memory::Memory;
 use crate::patience::Wait;
@@ -47,7 +46,6 @@ pub(crate) struct Ingest {
     /// A producer's new stream reads the record of its saved batches.
     serving: Arc<Serving>,
     memory: Arc<Memory>,
-    replication: Arc<Replication>,
     budget: Budget,
     workers: usize,
     /// Bounds the threads that sort large writes, each of which has buffers of its own.
@@ -56,13 +54,7 @@ pub(crate) struct Ingest {
 }
 
 impl Ingest {
-    pub fn new(
-        core: Arc<Core>,
-        serving: Arc<Serving>,
-        memory: Arc<Memory>,
-        replication: Arc<Replication>,
-        config: &crate::Config,
-    ) -> Self {
+    pub fn new(core: Arc<Core>, serving: Arc<Serving>, memory: Arc<Memory>, config: &crate::Config) -> Self {
         let wanted_bytes = ROOM_BYTES_A_WORKER * config.workers.max(1) as u64;
         let room_bytes = wanted_bytes.min(memory.limit_bytes() / 16).clamp(1 << 20, u32::MAX.into());
         let admission = Mutex::new(Admission::new(&config.address.to_string()));
@@ -71,7 +63,6 @@ impl Ingest {
             core,
             serving,
             memory,
-            replication,
             budget: Budget::new(room_bytes as u32),
             workers,
             sorting: Semaphore::new(workers),
@@ -112,7 +103,6 @@ impl Ingest {
         };
         let updates = parts.iter().map(|part| part.updates.len()).sum();
         self.wait_for_room(&parts, size_bytes, inserts).await?;
-        self.require_disk(size_bytes)?;
         let is_presorted = self.presort(&mut parts).await?;
         let reservation = loop {
             let reservation = reserve().await?;
@@ -125,8 +115,20 @@ impl Ingest {
         };
 
         let (reply, outcome) = oneshot::channel();
-        let write =
-            Write { parts, updates, inserts, size_bytes, author, permission, began, arrived, reply, reservation };
+        let is_small = self.budget.is_small(size_bytes);
+        let write = Write {
+            parts,
+            updates,
+            inserts,
+            size_bytes,
+            is_small,
+            author,
+            permission,
+            began,
+            arrived,
+            reply,
+            reservation,
+        };
         self.admission.lock().submit(write);
         self.core.control.wake();
         Ok(outcome)

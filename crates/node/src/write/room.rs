@@ -50,16 +50,6 @@ impl Ingest {
             .await
     }
 
-    /// Refuses a large write that would fail the disks, in the log or in the snapshot after it. Takes the fullest disk to be
-    /// like this node's.
-    pub(super) fn require_disk(&self, size_bytes: usize) -> Result<()> {
-        if self.budget.is_small(size_bytes) || 2 * size_bytes as u64 <= self.replication.disk_usage().spare_bytes() {
-            return Ok(());
-        }
-        let message = format!("a node's disk has no room for a write of {} MiB", size_bytes.div_ceil(1 << 20));
-        Err(Error::new(SqlState::DISK_FULL, message).with_hint("Try again with fewer rows at a time, or add nodes."))
-    }
-
     /// Claims this node's memory for a write that is about to be queued, if it has enough.
     pub(super) fn claim_room(&self, size_bytes: usize) -> bool {
         self.bytes_to_claim(size_bytes).is_none_or(|bytes| self.memory.claim(bytes, Mark::Statements))

@@ -87,6 +87,18 @@ fn a_failed_sync_leaves_a_hole_that_no_retry_or_restart_fills() {
     }
 }
 
+/// A known issue. Under a user's quota, writes fail while the file system still reports free space. So nothing is
+/// refused in time, and the ballast is never given up.
+#[test]
+#[should_panic = "a quota is not seen"]
+fn a_disk_that_has_refused_a_write_for_lack_of_room_counts_as_full() {
+    let directory = tempdir().unwrap();
+    let store = open(&directory);
+    append(&store, 1..=2);
+    assert!(with_failure(Some(0), || store.append(&tick(3))).0.unwrap_err().is_disk_full());
+    assert_eq!(store.usage().unwrap().spare_bytes(), 0, "a quota is not seen");
+}
+
 #[test]
 fn a_damaged_chunk_costs_one_range_for_one_tick_and_a_restart_does_not_forget_it() {
     let directory = five_ticks();
