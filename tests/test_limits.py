@@ -118,20 +118,6 @@ def test_large_writes_that_fit_only_their_own_nodes_disk_are_refused(
     assert "No space left" not in cluster.logs()
 
 
-@pytest.mark.xfail(strict=False, reason="a delete must be logged, and the reserve for that is only free space")
-@in_namespace
-def test_rows_can_be_deleted_after_another_program_has_filled_the_disk(start_cluster, request, tmp_path):
-    shell("ip", "link", "set", "lo", "up")
-    (disk := tmp_path / "cluster" / "node-0").mkdir(parents=True)
-    shell("mount", "-t", "tmpfs", "-o", "size=160m", "disk", disk)
-    (node,) = start_cluster(nodes=1, flags=["--copies", 1]).nodes
-    node.sql(f"{TABLE}; INSERT INTO t VALUES (1, 1)")
-    with contextlib.suppress(OSError):
-        (disk / "of another program").write_bytes(bytes(160 * MIB))
-    eventually(lambda: "disk" in (node.status()["waiting"] or ""))
-    node.sql("DELETE FROM t")
-
-
 @in_namespace
 def test_repair_leaves_room_for_deletes_and_ends_once_there_is_more(start_cluster, request, tmp_path):
     shell("ip", "link", "set", "lo", "up")

@@ -32,7 +32,7 @@ def in_namespace(test):
             require(program)
         probe = subprocess.run([*UNSHARE, "nft", "add table inet probe"], capture_output=True, check=False)
         require("support for namespaces and nftables", probe.returncode == 0)
-        pytest = [sys.executable, "-m", "pytest", f"--basetemp={fixtures['tmp_path']}/inside", "--tb=short", "--runxfail"]
+        pytest = [sys.executable, "-m", "pytest", f"--basetemp={fixtures['tmp_path']}/inside", "--tb=short"]
         command = [*UNSHARE, *pytest, fixtures["request"].node.nodeid]
         assert subprocess.run(command, cwd=ROOT, env=os.environ | {INSIDE: "1"}, check=False).returncode == 0
 

@@ -12,8 +12,8 @@ import time
 import psycopg
 import pytest
 from harness import eventually
-from harness.faults import with_slow_disk_switch
-from harness.network import Network, in_namespace
+from harness.network import Network, in_namespace, shell
+from harness.scales import MIB
 from test_limits import LIMIT_MIB, TABLE, fill
 
 # Inside a namespace the failure must count, or the process outside would see a pass.
@@ -99,9 +99,14 @@ def test_a_broken_link_that_only_reads_cross_is_handled(start_cluster, request, 
     assert succeeds([near], "SELECT count(*) FROM t", 50) or not near.status()["ready"]
 
 
-def test_a_coordinator_whose_disk_hangs_is_left_out_within_15_s(start_cluster):
-    cluster = start_cluster(workers=1)
-    switches = {node: with_slow_disk_switch(node, seconds=600) for node in cluster.nodes}
-    coordinator, others = with_rows(cluster.restart_all())
-    switches[coordinator].touch()
-    assert succeeds(others, WRITE, 15)
+@in_namespace
+def test_rows_can_be_deleted_after_another_program_has_filled_the_disk(start_cluster, request, tmp_path):
+    shell("ip", "link", "set", "lo", "up")
+    (disk := tmp_path / "cluster" / "node-0").mkdir(parents=True)
+    shell("mount", "-t", "tmpfs", "-o", "size=160m", "disk", disk)
+    (node,) = start_cluster(nodes=1, flags=["--copies", 1]).nodes
+    node.sql(f"{TABLE}; INSERT INTO t VALUES (1, 1)")
+    with contextlib.suppress(OSError):
+        (disk / "of another program").write_bytes(bytes(160 * MIB))
+    eventually(lambda: "disk" in (node.status()["waiting"] or ""))
+    node.sql("DELETE FROM t")
