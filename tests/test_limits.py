@@ -70,6 +70,25 @@ def test_deleting_is_a_way_out_of_full_memory(start_small):
     gets_out_by_deleting(start_small(2), "memory")
 
 
+def test_drop_is_a_way_out_of_a_recovery_that_does_not_fit(start_cluster):
+    cluster = start_cluster(nodes=1, workers=1, flags=["--copies", 1])
+    (node,) = cluster.nodes
+    node.sql(f"{TABLE}; CREATE VIEW v AS SELECT a FROM t; CREATE TABLE other (x INT); INSERT INTO other VALUES (1)")
+    write(node, range(200))
+    node.flags += ["--memory", "320MiB"]
+    node.restart()
+    eventually(lambda: "DROP" in (node.status()["waiting"] or ""), 120)
+    with pytest.raises(psycopg.errors.CannotConnectNow, match="depend"):
+        node.sql("DROP TABLE t")
+    node.sql("DROP TABLE t CASCADE")
+    cluster.wait_ready()
+    node.sql("INSERT INTO other VALUES (2)")
+    cluster.restart_all()
+    assert node.sql("SELECT sum(x) FROM other") == [(3,)]
+    with pytest.raises(psycopg.errors.UndefinedTable):
+        node.sql("SELECT * FROM t")
+
+
 @in_namespace
 def test_deleting_is_a_way_out_of_a_full_disk(start_cluster, request, tmp_path):
     shell("ip", "link", "set", "lo", "up")
@@ -91,6 +110,31 @@ def test_a_write_that_is_larger_than_the_disk_is_refused_and_fails_no_node(start
     node.sql("INSERT INTO t VALUES (1, 1)")
     assert node.sql("SELECT count(*) FROM t") == [(1,)]
     assert "No space left" not in node.log()
+
+
+@pytest.mark.parametrize(
+    ("sizes_mib", "writers"), [((400, 40), 1), ((200, 200, 200), 3)], ids=["another-is-smaller", "all-at-once"]
+)
+@in_namespace
+def test_large_writes_that_fit_only_their_own_nodes_disk_are_refused(
+    start_cluster, request, tmp_path, sizes_mib, writers
+):
+    shell("ip", "link", "set", "lo", "up")
+    for index, size_mib in enumerate(sizes_mib):
+        (disk := tmp_path / "cluster" / f"node-{index}").mkdir(parents=True)
+        shell("mount", "-t", "tmpfs", "-o", f"size={size_mib}m", "disk", disk)
+    cluster = start_cluster(nodes=len(sizes_mib), flags=["--memory", "2GiB"])
+    cluster[0].sql(TABLE)
+
+    def is_refused(index):
+        a, b = np.random.default_rng(index).integers(0, 2**62, (2, 30 * BATCH_ROWS))
+        with Producer(cluster[index], "t") as producer, expect_status("RESOURCE_EXHAUSTED", "disk has no room"):
+            producer.write(1, {"a": a, "b": b})
+
+    with ThreadPoolExecutor() as pool:
+        list(pool.map(is_refused, range(writers)))
+    assert cluster[0].sql("SELECT count(*) FROM t") == [(0,)]
+    assert "No space left" not in cluster.logs()
 
 
 @in_namespace

@@ -69,6 +69,8 @@ pub struct Outlook {
     pub waiting: Option<String>,
     /// Shards of which no good copy can be reached.
     pub missing: Vec<PlaceRange>,
+    /// Whether recovery has stopped because shards don't fit. Entries of the catalog can still be removed then.
+    pub lacks_memory: bool,
     /// The nodes of which a quorum must be up, as last heard.
     pub voters: Vec<Address>,
     /// The members that hold ticks up, the worst first. Those that were shed for it are in the era.
@@ -190,6 +192,7 @@ impl Control {
 
     /// Edits the catalog if its version is still `expected_version`, and returns the time of the tick that did
     /// so. By then the directive with the edit has been sent. Waits through failures, for under 15 s.
+    /// If this is dropped, no coordinator is asked again.
     pub async fn change_catalog(&self, expected_version: u64, entries: EditedEntries) -> Result<Time, Error> {
         self.shell.call(Call::ChangeCatalog { expected_version, entries }).await
     }

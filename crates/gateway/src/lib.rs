@@ -20,7 +20,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub use access::{ADMINISTRATOR, SHARED_PRODUCER_PREFIX};
+pub use access::ADMINISTRATOR;
 pub use credentials::{Credentials, NODE_NAME};
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryPool, MemoryReservation};
 use listener::Listener;
@@ -53,6 +53,9 @@ pub struct Limits {
     /// For one query or write. Subscriptions and the building of views have no limit.
     pub query_time: Duration,
 }
+
+/// How many producers' numbers one call may restore.
+pub const MAX_PRODUCERS_A_CALL: usize = 256;
 
 impl Limits {
     /// The most connections that each port can take, if all three may have `sockets` between them.

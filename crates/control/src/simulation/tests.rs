@@ -7,8 +7,8 @@ use std::time::Duration;
 use super::faults::{Fault, run};
 use super::{Bug, HostId, Shape, World, host_at, ms};
 use crate::membership::{Action, Call, Event, Membership, Report};
-use crate::message::{Down, Marks, Message, Read, ToCoordinator, ToMember};
-use crate::{Era, NodeId, Outlook, Witnessed};
+use crate::message::{CallId, Down, Marks, Message, Read, Request, ToCoordinator, ToMember};
+use crate::{Edit, Era, NodeId, Outlook, Witnessed};
 
 const FOR_EVER: Duration = Duration::from_secs(100_000);
 
@@ -211,6 +211,57 @@ fn a_link_that_stays_broken_costs_one_node_and_then_no_more_generations() {
     }
 }
 
+/// Requires that ticks go on within `limit`, and then in one generation, and that the cluster mends with its links.
+fn assert_serves_around_its_cuts(mut world: World, limit: Duration, case: &str) {
+    world.run_for(limit).unwrap();
+    let ticks = world.count_during(ms(5_000)).1;
+    assert!(ticks > 0, "{case}: {:?}", world.outlook(world.log.leader.unwrap()).waiting);
+    world.run_for(ms(100_000)).unwrap();
+    assert_eq!(world.count_during(ms(100_000)).0, 0, "{case}");
+    world.heal();
+    world.await_repair(ms(90_000)).unwrap();
+}
+
+#[test]
+fn a_coordinator_that_alone_cannot_reach_the_copies_of_a_shard_makes_way() {
+    let mut world = settled(Shape { copies: 2, fan_out: 16, ..shape(5) });
+    let leader = world.log.leader.unwrap();
+    world.cut(|from, to| from.min(to) == leader && from.max(to) >= 3, FOR_EVER);
+    assert_serves_around_its_cuts(world, ms(45_000), "two of five");
+}
+
+#[test]
+fn of_two_sides_that_only_the_coordinator_can_hear_one_goes_on() {
+    for (seed, partner) in (0..8).flat_map(|seed| (1..4).map(move |partner| (seed, partner))) {
+        let mut world = World::new(seed, Shape { fan_out: 16, ..shape(5) }, None);
+        world.await_repair(ms(30_000)).unwrap();
+        world.filling_needs_ticks = true;
+        let others = Vec::from_iter((0..5).filter(|host| Some(*host) != world.log.leader));
+        let side = |host| others.contains(&host).then(|| [others[0], others[partner]].contains(&host));
+        world.cut(|from, to| side(from).zip(side(to)).is_some_and(|(from, to)| from != to), FOR_EVER);
+        assert_serves_around_its_cuts(world, ms(40_000), &format!("seed {seed}, partner {partner}"));
+    }
+}
+
+#[test]
+fn a_new_node_is_left_out_if_the_node_that_it_cannot_reach_is_needed() {
+    for pick in 0..2 {
+        let mut world = settled(Shape { copies: 2, spares: 1, fan_out: 16, ..shape(3) });
+        let others = Vec::from_iter((0..3).filter(|host| Some(*host) != world.log.leader));
+        let (unreached, dying) = (others[pick], others[1 - pick]);
+        // Among ends that are alike, the last machine is blamed.
+        world.hosts[unreached].machine = 9;
+        world.crash(|host| host == unreached, true, ms(100));
+        world.run_for(ms(1_000)).unwrap();
+        world.await_repair(ms(60_000)).unwrap();
+        world.cut(|from, to| [from.min(to), from.max(to)] == [unreached, 3], FOR_EVER);
+        world.start(3);
+        world.time_until(|world| world.is_member(3));
+        world.crash(|host| host == dying, true, FOR_EVER);
+        assert_serves_around_its_cuts(world, ms(20_000), &format!("node {unreached}"));
+    }
+}
+
 #[test]
 fn a_node_whose_disk_hangs_is_evicted_and_tried_less_and_less_often() {
     let mut world = settled(shape(5));
@@ -218,6 +269,17 @@ fn a_node_whose_disk_hangs_is_evicted_and_tried_less_and_less_often() {
     assert!(world.time_until(|world| !world.is_member(4)) < ms(12_000));
     world.run_for(ms(300_000)).unwrap();
     assert!(world.history.evictions[&4] <= 7 && world.history.evictions.len() == 1, "{:?}", world.history.evictions);
+}
+
+#[test]
+fn a_coordinator_whose_disk_hangs_is_evicted_as_soon_as_any_other_node() {
+    for nodes in [3, 5] {
+        let mut world = settled(shape(nodes));
+        let leader = world.log.leader.unwrap();
+        world.inflict(Fault::SlowDisk(leader, FOR_EVER)).unwrap();
+        let took = world.time_until(|world| !world.is_member(leader));
+        assert!(took < ms(12_000), "{took:?} among {nodes} nodes");
+    }
 }
 
 #[test]
@@ -466,6 +528,38 @@ fn a_read_waits_for_a_tick_that_has_been_open_for_long() {
     world.call(1, Call::ReadTime).unwrap();
     world.time_until(|world| !world.history.has_calls());
     assert!(world.log.ledger.committed > committed);
+}
+
+#[test]
+fn a_read_waits_for_a_change_to_the_catalog_that_is_behind_a_slow_tick() {
+    let mut world = settled(shape(3));
+    world.clients_in = u32::MAX;
+    world.run_for(ms(2_000)).unwrap();
+    world.inflict(Fault::SlowDisk((world.log.leader.unwrap() + 1) % 3, ms(1_000))).unwrap();
+    world.run_for(ms(600)).unwrap();
+    let expected_version = world.work(0).catalog_version;
+    let entries = vec![("entry".into(), Some(world.history.new_name()))];
+    world.call(0, Call::ChangeCatalog { expected_version, entries }).unwrap();
+    world.run_for(ms(50)).unwrap();
+    world.call(1, Call::ReadTime).unwrap();
+    world.time_until(|world| !world.history.has_reads());
+    assert_eq!(world.log.ledger.catalog.version, expected_version + 1);
+}
+
+/// A known issue: the network holds the request until its caller has given up, and yet the generation goes on.
+#[test]
+#[should_panic(expected = "the change took effect")]
+fn a_change_that_reaches_the_coordinator_after_its_caller_has_given_up_takes_no_effect() {
+    let mut world = settled(shape(3));
+    world.clients_in = u32::MAX;
+    world.run_for(ms(2_000)).unwrap();
+    let version = world.log.ledger.catalog.version;
+    let catalog = Edit { version: version + 1, entries: vec![("entry".into(), Some(world.history.new_name()))] };
+    let request = Request::Catalog { call: CallId(u64::MAX), catalog };
+    let late = ToCoordinator::Request { generation: world.era().generation, from: NodeId(0), request };
+    world.send(0, world.log.leader.unwrap(), Message::Coordinator(late));
+    world.run_for(ms(2_000)).unwrap();
+    assert_eq!(world.log.ledger.catalog.version, version, "the change took effect");
 }
 
 #[test]

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use dataflow::Reader;
+use dataflow::{ArrangementId, Reader};
 use futures::{FutureExt, Stream, StreamExt};
 use sql::budget::{Budget, Kept, refusable};
 use sql::{Error, Result, Scan};
@@ -37,6 +37,7 @@ const MAX_UNCHARGED_BYTES: usize = 2 * STEP_BYTES;
 const SLOW_STEP_TIME: Duration = Duration::from_millis(15);
 /// A scan that is longer than this takes too long to decode on a thread that serves the network.
 const SHORT_SCAN_BYTES: usize = 1 << 10;
+const MAX_PRODUCERS_A_MESSAGE: usize = 1_000;
 
 pub fn serve(serving: &Arc<Serving>) {
     let (fetching, polling) = (serving.clone(), serving.clone());
@@ -114,6 +115,18 @@ impl Serving {
                     for (reader, _) in &readers {
                         let read = || saved::read(reader, &producer, span.through).map_err(from_trace);
                         yield Some(Rows::Saved(unless_unreadable(read)?));
+                    }
+                }
+                Want::LastNumbers => {
+                    for (reader, places) in readers {
+                        let read = move || {
+                            let records = saved::summarize(&reader, span.through).map_err(from_trace)?.into_iter();
+                            let owned = records.filter(|(producer, _)| places.contains(saved::place(producer)));
+                            Ok(Vec::from_iter(owned.map(|(producer, record)| (producer, record.last_seq))))
+                        };
+                        for some in read_chunks(read).await?.chunks(MAX_PRODUCERS_A_MESSAGE) {
+                            yield Some(Rows::LastNumbers(some.to_vec()));
+                        }
                     }
                 }
                 Want::Tick => {
@@ -217,7 +230,7 @@ impl Serving {
             drop(readers);
             let mut memory = Kept::default();
             while let Some(mut cursor) = remaining {
-                let place = self.wait_for_asker(&sender).await?;
+                let place = self.wait_for_asker(&sender, scan.arrangement(), span.through).await?;
                 if scan.keys().is_none() {
                     self.memory.wait_for(STEP_BYTES, Mark::Reads, "this read").await?;
                 }
@@ -245,10 +258,15 @@ impl Serving {
         }
     }
 
-    /// Waits until the asker has taken the last step's rows, for twice as long as its hold would last.
-    async fn wait_for_asker<'a, T>(&self, sender: &'a mpsc::Sender<T>) -> Result<mpsc::Permit<'a, T>> {
+    /// Waits until the asker has taken the last step's rows, unless it seems to have stalled.
+    async fn wait_for_asker<'a, T>(
+        &self,
+        sender: &'a mpsc::Sender<T>,
+        arrangement: ArrangementId,
+        time: Time,
+    ) -> Result<mpsc::Permit<'a, T>> {
         let stalled = Instant::now();
-        while stalled.elapsed() < 2 * self.lease() && !sender.is_closed() {
+        while self.may_yet_be_read(arrangement, time, stalled.elapsed()) && !sender.is_closed() {
             if let Ok(Ok(place)) = timeout(SILENCE, sender.reserve()).await {
                 return Ok(place);
             }

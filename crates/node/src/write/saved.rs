@@ -15,6 +15,8 @@ use trace::{Column, Read, Schema, Time, Updates};
 pub const TABLE: ArrangementId = ArrangementId(1);
 /// How many of a producer's batches are remembered, and how many it may have unanswered.
 pub const REMEMBERED: usize = 1024;
+/// Of a batch that was restored from a dump.
+pub const UNKNOWN_HASH: u64 = 0;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Saved {
@@ -76,6 +78,7 @@ pub fn read(table: &Reader, producer: &str, time: Time) -> trace::Result<Vec<Sav
 #[derive(Default)]
 pub struct Summary {
     pub batches: usize,
+    pub last_seq: u64,
     pub last_time: Time,
 }
 
@@ -85,9 +88,11 @@ pub fn summarize(table: &Reader, time: Time) -> trace::Result<BTreeMap<String, S
     for updates in table.read(Read::contents(time)) {
         let updates = updates?;
         let producers = updates.columns[0].as_string::<i32>().iter().flatten();
-        for (producer, &saved_at) in producers.zip(updates.columns[2].as_primitive::<UInt64Type>().values()) {
+        let [seqs, times] = [1, 2].map(|column| updates.columns[column].as_primitive::<UInt64Type>().values());
+        for (producer, (&seq, &saved_at)) in producers.zip(seqs.iter().zip(times)) {
             let record = records.entry(producer.to_owned()).or_default();
             record.batches += 1;
+            record.last_seq = record.last_seq.max(seq);
             record.last_time = record.last_time.max(Time(saved_at));
         }
     }
