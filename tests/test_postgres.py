@@ -199,6 +199,27 @@ def test_set_local_lasts_until_its_transaction_ends(db, end):
     assert db.info.parameter_status("application_name") == "depot"
 
 
+@pytest.mark.parametrize(
+    "script, name",
+    [
+        ("BEGIN; SAVEPOINT s; SET LOCAL {} = 'a'; ROLLBACK TO s", "depot"),
+        ("BEGIN; SET LOCAL {} = 'a'; SAVEPOINT s; SET {} = 'b'; SAVEPOINT t; RESET ALL; ROLLBACK TO s", "a"),
+        ("BEGIN; SET LOCAL {} = 'a'; SAVEPOINT s; SET {} = 'b'; ROLLBACK TO s; COMMIT", "depot"),
+        ("BEGIN; SAVEPOINT s; SET {} = 'a'; RELEASE s; SAVEPOINT t; SET {} = 'b'; ROLLBACK TO t; COMMIT", "a"),
+        ("BEGIN; SET {} = 'a'; SET LOCAL {} = 'b'; COMMIT; SELECT 1 / 0", "a"),
+        ("BEGIN; SET {} = 'a'; ROLLBACK", "depot"),
+        ("SET {} = 'a'; SELECT 1 / 0", "depot"),
+        ("RESET ALL", ""),
+    ],
+)
+def test_a_rollback_undoes_settings_and_the_client_is_told(db, script, name):
+    db.execute("SET application_name = 'depot'")
+    with contextlib.suppress(errors.DivisionByZero):
+        db.execute(script.replace("{}", "application_name"))
+    assert db.info.parameter_status("application_name") == name
+    assert db.execute("SHOW application_name").fetchone() == (name,)
+
+
 ENDLESS = "SELECT count(*) FROM generate_series(1, 1000000000000)"
 
 

@@ -251,6 +251,10 @@ impl Transaction {
         Ok(())
     }
 
+    pub fn open_savepoints(&self) -> usize {
+        self.state.savepoints.len()
+    }
+
     /// Those that are gone count too.
     pub fn savepoints_made(&self) -> u64 {
         self.state.savepoints_made

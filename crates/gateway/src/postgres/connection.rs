@@ -12,6 +12,7 @@ use datafusion::execution::memory_pool::MemoryReservation;
 use pgwire::messages::data::{NoData, ParameterDescription};
 use pgwire::messages::extendedquery::{BindComplete, CloseComplete, ParseComplete, PortalSuspended};
 use pgwire::messages::response::{CommandComplete, EmptyQueryResponse, ReadyForQuery, TransactionStatus};
+use pgwire::messages::startup::ParameterStatus;
 use sql::{Error, Result, SqlState};
 
 use super::execute::Outcome;
@@ -111,6 +112,9 @@ impl Connection {
                 let error = if self.committed_early { after_part(done, error) } else { error };
                 self.wire.put_error("ERROR", &error);
                 self.transaction.fail();
+                if !self.transaction.is_explicit() {
+                    self.settings.roll_back();
+                }
                 skipping = true;
             }
             if ends_exchange {
@@ -126,8 +130,11 @@ impl Connection {
     fn put_ready(&mut self) {
         self.committed_early = false;
         if !self.transaction.is_explicit() {
-            self.undo_local_settings();
+            self.settings.commit();
             self.portals.clear();
+        }
+        for (name, value) in self.settings.take_news() {
+            self.wire.put(ParameterStatus::new(name.into(), value.into()));
         }
         self.wire.put(ReadyForQuery::new(match &self.transaction {
             failed if failed.has_failed() => TransactionStatus::Error,

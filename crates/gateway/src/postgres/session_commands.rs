@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use arrow::datatypes::{DataType, SchemaRef};
 use datafusion::common::ScalarValue;
-use pgwire::messages::startup::ParameterStatus;
 use sql::ast::{self, Statement as Ast, TransactionAccessMode, TransactionIsolationLevel, TransactionMode};
 use sql::{Error, Result, SqlState, Statement, identifier};
 
@@ -53,9 +52,15 @@ impl Connection {
                 "BEGIN"
             }
             Ast::Savepoint { name } => {
-                self.transaction.savepoint(kept_name(identifier(name))?).map(|()| "SAVEPOINT")?
+                self.transaction.savepoint(kept_name(identifier(name))?)?;
+                self.settings.savepoint();
+                "SAVEPOINT"
             }
-            Ast::ReleaseSavepoint { name } => self.transaction.release(&identifier(name)).map(|()| "RELEASE")?,
+            Ast::ReleaseSavepoint { name } => {
+                self.transaction.release(&identifier(name))?;
+                self.settings.keep_savepoints(self.transaction.open_savepoints());
+                "RELEASE"
+            }
             Ast::Set(set) => self.set(set).map(|()| "SET")?,
             Ast::Reset(ast::ResetStatement { reset: ast::Reset::ConfigurationParameter(name) }) => {
                 self.set_value(&name.to_string(), None).map(|()| "RESET")?
@@ -86,15 +91,19 @@ impl Connection {
             Ast::Rollback { savepoint: Some(name), .. } => {
                 let number = self.transaction.roll_back_to(&identifier(name))?;
                 self.portals.retain(|_, portal| portal.savepoints_made < number);
+                self.settings.keep_savepoints(self.transaction.open_savepoints());
+                self.settings.roll_back_to_last_savepoint();
             }
             Ast::Commit { chain: false, .. } if !failed => {
                 self.portals.clear();
-                self.undo_local_settings();
-                return self.commit().await.map(|()| Some("COMMIT"));
+                self.settings.undo_local();
+                self.commit().await?;
+                self.settings.commit();
+                return Ok(Some("COMMIT"));
             }
             Ast::Commit { chain: false, .. } | Ast::Rollback { chain: false, .. } => {
                 self.portals.clear();
-                self.undo_local_settings();
+                self.settings.roll_back();
                 self.transaction.roll_back();
             }
             _ => return Ok(None),
@@ -164,12 +173,6 @@ impl Connection {
         self.change_setting(name, value, false)
     }
 
-    pub fn undo_local_settings(&mut self) {
-        for (name, value) in self.settings.end_transaction() {
-            self.wire.put(ParameterStatus::new(name.into(), value.into()));
-        }
-    }
-
     fn change_setting(&mut self, name: &str, value: Option<&str>, is_local: bool) -> Result<()> {
         if name.trim_matches('"').eq_ignore_ascii_case("transaction_isolation") {
             let isolation = value.map_or(Some(self.default_mode().isolation), isolation_named).ok_or_else(|| {
@@ -178,10 +181,7 @@ impl Connection {
             return self.transaction.set_mode(Mode { isolation, ..self.transaction.mode() });
         }
         let set = if is_local { Settings::set_local } else { Settings::set };
-        if let Some(name) = set(&mut self.settings, name.trim_matches('"'), value)? {
-            self.wire.put(ParameterStatus::new(name.into(), self.settings.get(name)?.into()));
-        }
-        Ok(())
+        set(&mut self.settings, name.trim_matches('"'), value)
     }
 
     /// Columns, each with its name.

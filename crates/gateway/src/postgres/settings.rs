@@ -63,37 +63,67 @@ const SETTINGS: &[Setting] = &[
 
 const NAMES_OF_UTC: [&str; 7] = ["etc/utc", "gmt", "etc/gmt", "z", "0", "+00", "+00:00"];
 
-/// The settings of one connection that differ from their initial values.
+/// The settings that have been chosen. The others have their initial values.
+type Chosen = BTreeMap<&'static str, String>;
+
+/// The settings of one connection. A rollback undoes changes to them.
 #[derive(Default)]
 pub struct Settings {
-    changed: BTreeMap<&'static str, String>,
+    current: Values,
     /// What the client asked for on connecting, which is what `RESET` goes back to.
-    defaults: BTreeMap<&'static str, String>,
-    /// What each that `SET LOCAL` has changed will be again once the transaction ends. `None` is the initial value.
-    before_local: BTreeMap<&'static str, Option<String>>,
+    defaults: Chosen,
+    /// As they were when the transaction began.
+    committed: Chosen,
+    /// As they were at each of the transaction's savepoints.
+    savepoints: Vec<Values>,
+    /// As the client was last told.
+    announced: Chosen,
+}
+
+#[derive(Clone, Default)]
+struct Values {
+    in_force: Chosen,
+    /// Without the effects of `SET LOCAL`.
+    lasting: Chosen,
+}
+
+impl Values {
+    fn of(chosen: &Chosen) -> Self {
+        Self { in_force: chosen.clone(), lasting: chosen.clone() }
+    }
 }
 
 impl Settings {
     pub fn with_these_as_defaults(self) -> Self {
-        Self { defaults: self.changed.clone(), ..self }
+        let chosen = self.current.lasting.clone();
+        Self { defaults: chosen.clone(), committed: chosen.clone(), announced: chosen, ..self }
     }
 
     pub fn reset_all(&mut self) {
-        self.changed = self.defaults.clone();
-        self.before_local.clear();
+        self.current = Values::of(&self.defaults);
     }
 
-    /// `None` restores the connection's default. Returns the setting's proper name if the change must be announced.
-    pub fn set(&mut self, name: &str, value: Option<&str>) -> Result<Option<&'static str>> {
+    /// `None` restores the connection's default.
+    pub fn set(&mut self, name: &str, value: Option<&str>) -> Result<()> {
+        self.set_local(name, value)?;
+        let name = find(name)?.name;
+        self.current.lasting.remove(name);
+        self.current.lasting.extend(self.current.in_force.get(name).map(|value| (name, value.clone())));
+        Ok(())
+    }
+
+    /// As [`Self::set`], until the transaction ends.
+    pub fn set_local(&mut self, name: &str, value: Option<&str>) -> Result<()> {
         let setting = find(name)?;
+        let in_force = &mut self.current.in_force;
         match (value, setting.rule) {
             (None, _) => match self.defaults.get(setting.name) {
-                Some(default) => drop(self.changed.insert(setting.name, default.clone())),
-                None => drop(self.changed.remove(setting.name)),
+                Some(default) => drop(in_force.insert(setting.name, default.clone())),
+                None => drop(in_force.remove(setting.name)),
             },
             (Some(value), Rule::Boolean) => {
                 let value = on_or_off(value).ok_or_else(|| setting.invalid_value())?;
-                self.changed.insert(setting.name, value.to_owned());
+                in_force.insert(setting.name, value.to_owned());
             }
             (Some(value), Rule::Fixed(spellings)) => setting.check_same(&value.to_lowercase(), spellings)?,
             (Some(value), rule) => {
@@ -102,28 +132,43 @@ impl Settings {
                 if too_long || is_no_level || matches!(rule, Rule::Milliseconds) && duration(value).is_none() {
                     return Err(setting.invalid_value());
                 }
-                self.changed.insert(setting.name, value.to_owned());
+                in_force.insert(setting.name, value.to_owned());
             }
         }
-        self.before_local.remove(setting.name);
-        Ok(setting.reported.then_some(setting.name))
+        Ok(())
     }
 
-    /// As [`Self::set`], until [`Self::end_transaction`].
-    pub fn set_local(&mut self, name: &str, value: Option<&str>) -> Result<Option<&'static str>> {
-        let name = find(name)?.name;
-        let before = self.before_local.get(name).cloned().unwrap_or_else(|| self.changed.get(name).cloned());
-        let announced = self.set(name, value)?;
-        self.before_local.insert(name, before);
-        Ok(announced)
+    pub fn savepoint(&mut self) {
+        self.savepoints.push(self.current.clone());
     }
 
-    /// Undoes `SET LOCAL`. Returns the names and values that must be announced.
-    pub fn end_transaction(&mut self) -> Vec<(&'static str, &str)> {
-        let undone = std::mem::take(&mut self.before_local);
-        self.changed.retain(|name, _| !undone.contains_key(name));
-        self.changed.extend(undone.iter().filter_map(|(&name, before)| Some((name, before.clone()?))));
-        self.reported().filter(|(name, _)| undone.contains_key(name)).collect()
+    /// Forgets all but the first `count` savepoints.
+    pub fn keep_savepoints(&mut self, count: usize) {
+        self.savepoints.truncate(count);
+    }
+
+    pub fn roll_back_to_last_savepoint(&mut self) {
+        self.current = self.savepoints.last().expect("the transaction has this savepoint too").clone();
+    }
+
+    pub fn undo_local(&mut self) {
+        self.current.in_force.clone_from(&self.current.lasting);
+    }
+
+    pub fn commit(&mut self) {
+        self.committed.clone_from(&self.current.lasting);
+        self.roll_back();
+    }
+
+    pub fn roll_back(&mut self) {
+        self.current = Values::of(&self.committed);
+        self.savepoints.clear();
+    }
+
+    /// The names and values that must be announced, since they have changed after the last call.
+    pub fn take_news(&mut self) -> Vec<(&'static str, &str)> {
+        let before = std::mem::replace(&mut self.announced, self.current.in_force.clone());
+        self.reported().filter(|(name, _)| before.get(name) != self.announced.get(name)).collect()
     }
 
     pub fn get(&self, name: &str) -> Result<&str> {
@@ -132,12 +177,12 @@ impl Settings {
 
     /// `None` unless the connection has set it.
     pub fn chosen(&self, name: &str) -> Option<&str> {
-        self.changed.get(name).map(String::as_str)
+        self.current.in_force.get(name).map(String::as_str)
     }
 
     /// `None` if the setting is zero, which means no limit.
     pub fn limit(&self, name: &str) -> Option<Duration> {
-        duration(self.changed.get(name)?).filter(|limit| !limit.is_zero())
+        duration(self.current.in_force.get(name)?).filter(|limit| !limit.is_zero())
     }
 
     pub fn all(&self) -> impl Iterator<Item = (&'static str, &str)> {
@@ -149,7 +194,7 @@ impl Settings {
     }
 
     fn value(&self, setting: &Setting) -> &str {
-        self.changed.get(setting.name).map_or(setting.initial, String::as_str)
+        self.current.in_force.get(setting.name).map_or(setting.initial, String::as_str)
     }
 }
 
