@@ -138,6 +138,18 @@ def test_a_commit_never_drops_a_table_that_another_has_made_since(db, other):
     assert (rows(db, "SELECT * FROM t"), rows(db, "SELECT * FROM log")) == ([("new",)], [])
 
 
+def test_a_commit_whose_lock_was_lost_does_not_drop_the_rows_that_came_since(start_cluster):
+    cluster = start_cluster()
+    with contextlib.closing(cluster[0].connect()) as db:
+        db.execute("CREATE TABLE t (a INTEGER)")
+        db.execute("BEGIN ISOLATION LEVEL SERIALIZABLE; DELETE FROM t; DROP TABLE t")
+        cluster[2].kill()
+        eventually(lambda: cluster[1].sql("INSERT INTO t VALUES (1) RETURNING a"))
+        with pytest.raises(errors.SerializationFailure, match="lock on the tables was lost"):
+            db.execute("COMMIT")
+        assert rows(db, "SELECT DISTINCT a FROM t") == [(1,)]
+
+
 def test_a_commit_fails_whole_if_another_has_dropped_a_table_that_it_writes(db, other):
     db.execute("CREATE TABLE debits (a INTEGER)")
     db.execute("BEGIN; INSERT INTO debits VALUES (5); INSERT INTO t VALUES (5)")

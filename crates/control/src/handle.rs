@@ -17,7 +17,7 @@ use crate::membership::{Call, Event, Membership, Report};
 use crate::message::Drain;
 use crate::shell::Shell;
 use crate::tree::FAN_OUT;
-use crate::{Directive, EditedEntries, Era, Incarnation, Measurements, Member, Space, Straggler, Trouble, Vote};
+use crate::{Directive, EditedEntries, Era, Incarnation, Lease, Measurements, Member, Space, Straggler, Trouble, Vote};
 
 /// Ticks wait for the node, so only one that is stuck for good falls this far behind.
 const MOST_DIRECTIVES: usize = 4096;
@@ -86,7 +86,7 @@ pub enum Error {
     /// It may yet take effect.
     #[error("the outcome is unknown: {0}")]
     Unknown(String),
-    /// It took no effect, because another change came first. That one has been sent as a directive.
+    /// It took no effect, because its lease was over or another change came first. That one has been sent as a directive.
     #[error("the catalog was changed by someone else; try again")]
     Conflict,
     /// It took no effect, and trying again won't help.
@@ -190,9 +190,15 @@ impl Control {
 
     /// Edits the catalog if its version is still `expected_version`, and returns the time of the tick that did
     /// so. By then the directive with the edit has been sent. Waits through failures, for under 15 s.
-    /// If this is dropped, no coordinator is asked again.
-    pub async fn change_catalog(&self, expected_version: u64, entries: EditedEntries) -> Result<Time, Error> {
-        self.shell.call(Call::ChangeCatalog { expected_version, entries }).await
+    /// A tick outside the `lease` counts as a conflict. Once this has failed or is dropped, only a tick that is open
+    /// already can make the edit, and reads wait for that.
+    pub async fn change_catalog(
+        &self,
+        expected_version: u64,
+        entries: EditedEntries,
+        lease: Option<Lease>,
+    ) -> Result<Time, Error> {
+        self.shell.call(Call::ChangeCatalog { expected_version, entries, lease }).await
     }
 
     /// A committed time no earlier than any that a node acknowledged or showed before this call. By then the

@@ -112,6 +112,8 @@ pub(crate) struct Tally {
     pub vote: Vote,
     /// Some node wants a tick later than this one.
     pub wake_after: Option<Time>,
+    /// The last tick that is to commit without its change to the catalog, as the member that asked for that says.
+    pub struck: Option<Time>,
 }
 
 impl Tally {
@@ -119,6 +121,7 @@ impl Tally {
         self.voted = self.voted.min(other.voted);
         self.vote.merge(&other.vote);
         self.wake_after = self.wake_after.max(other.wake_after);
+        self.struck = self.struck.max(other.struck);
     }
 }
 
@@ -136,7 +139,8 @@ pub(crate) struct Tick {
     pub change: Option<Change>,
 }
 
-/// An edit of the catalog, and who asked for it.
+/// An edit of the catalog, and who asked for it. That member strikes it from its tick if it is no longer wanted. No tick
+/// commits without the member's vote, so a request that comes late can do nothing.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Change {
     pub from: NodeId,

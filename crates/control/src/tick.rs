@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use exchange::Address;
 use serde::{Deserialize, Serialize};
-use trace::{PlaceRange, Time};
+use trace::{Generation, PlaceRange, Time};
 
 use crate::{Catalog, CheckpointVote, Checkpoints, Edit, Era, Holds, NodeId};
 
@@ -58,6 +58,13 @@ pub struct Order {
     pub bytes: Bytes,
 }
 
+/// The ticks in which some locks hold: those of one generation, before a time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Lease {
+    pub generation: Generation,
+    pub end: Time,
+}
+
 /// The end of a tick.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Commit {
@@ -76,6 +83,8 @@ pub struct Commit {
     pub cost: RoundCost,
     /// As in [`Vote`], by this tick's votes or a later tick's.
     pub last_reopened: Time,
+    /// The catalog's version after this tick or a later one. It shows whether a tick's edit was made.
+    pub catalog_version: u64,
     /// The edit of the catalog that this tick made, if any. No later tick is open then.
     pub catalog: Option<Edit>,
 }

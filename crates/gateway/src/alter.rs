@@ -5,6 +5,7 @@
 
 use std::collections::BTreeSet;
 
+use node::Lock;
 use parking_lot::Mutex;
 use sql::{
     Alter, Altered, Catalog, Created, Deferred, Error, Kind, Relation, RelationId, Result, Rights, SqlState, ast,
@@ -39,7 +40,7 @@ impl Gateway {
             let what = created.map_or_else(|| subject(statement), |relation| relation.name.clone());
             Ok((altered, vec![(statement.tag, what)]))
         };
-        self.alter_and_log(caller, change).await
+        self.alter_and_log(caller, &[], change).await
     }
 
     /// Creates the `wanted` among a transaction's new tables, under other names.
@@ -57,7 +58,7 @@ impl Gateway {
             *staged.lock() = tables;
             Ok((Altered { catalog: Some(catalog), created, notices: Vec::new() }, lines))
         };
-        self.alter_and_log(caller, change).await?;
+        self.alter_and_log(caller, &[], change).await?;
         Ok(staged.into_inner())
     }
 
@@ -70,8 +71,14 @@ impl Gateway {
         is_clean
     }
 
-    /// Makes all of a transaction's changes at one time, though the client has left or cancelled.
-    pub(crate) async fn alter_all(&self, caller: &Caller, deferred: &Deferred, staged: &Created) -> Result<Created> {
+    /// Makes all of a transaction's changes at one time and under its `locks`, though the client has left or cancelled.
+    pub(crate) async fn alter_all(
+        &self,
+        caller: &Caller,
+        deferred: &Deferred,
+        staged: &Created,
+        locks: &[Lock],
+    ) -> Result<Created> {
         let all_created = Mutex::new(Created::new());
         let change = |catalog: &Catalog| {
             let (catalog, relations) = sql::budget::to_its_end(|| deferred.apply(catalog, staged))?;
@@ -82,17 +89,18 @@ impl Gateway {
             let lines = deferred.statements().map(|statement| (statement.tag, subject(statement))).collect();
             Ok((Altered { catalog: Some(catalog), created, notices: Vec::new() }, lines))
         };
-        self.alter_and_log(caller, change).await?;
+        self.alter_and_log(caller, locks, change).await?;
         Ok(all_created.into_inner())
     }
 
     async fn alter_and_log(
         &self,
         caller: &Caller,
+        locks: &[Lock],
         change: impl Fn(&Catalog) -> Result<(Altered, Vec<(&'static str, String)>)> + Send + Sync,
     ) -> Result<Altered> {
         let mut log = Log { caller, proposed: Mutex::default(), is_confirmed: false };
-        let outcome = self.node.alter(|catalog| {
+        let outcome = self.node.alter_under(locks, |catalog| {
             self.access.require(caller, Rights::Administer)?;
             let (altered, lines) = change(catalog)?;
             *log.proposed.lock() = if altered.catalog.is_some() { lines } else { Vec::new() };

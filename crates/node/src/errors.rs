@@ -32,6 +32,12 @@ pub(crate) fn deadlock() -> Error {
         .with_hint("Nothing was applied. Run the transaction again.")
 }
 
+pub(crate) fn lock_lost() -> Error {
+    Error::new(SqlState::SERIALIZATION_FAILURE, "the lock on the tables was lost, so nothing was applied")
+        .with_detail("A lock lasts for 20 s, and ends when nodes join or leave.")
+        .with_hint("Run the transaction again.")
+}
+
 pub(crate) fn too_old(time: Time, since: Time) -> Error {
     Error::new(OUT_OF_RANGE, format!("time {time} is no longer readable; the oldest that is, is {since}"))
         .with_hint("Read a later time, or create the table or view WITH (retain = '...') to keep more history.")

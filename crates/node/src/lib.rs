@@ -107,8 +107,21 @@ impl Node {
 
     /// Commits what `change` makes of the current catalog, calling it again if another change comes first.
     pub async fn alter(&self, change: impl Fn(&Catalog) -> Result<Altered> + Send + Sync) -> Result<Altered> {
+        self.alter_under(&[], change).await
+    }
+
+    /// As [`Self::alter`], in a tick in which all the `locks` still hold. Otherwise it fails with SQLSTATE 40001. They are
+    /// to be dropped afterwards.
+    pub async fn alter_under(
+        &self,
+        locks: &[Lock],
+        change: impl Fn(&Catalog) -> Result<Altered> + Send + Sync,
+    ) -> Result<Altered> {
+        locks.iter().try_for_each(Lock::pin)?;
         loop {
             let latest = self.0.core.latest().await?;
+            let leases = locks.iter().map(Lock::lease).collect::<Result<Vec<_>>>()?;
+            let lease = leases.into_iter().min_by_key(|lease| lease.end);
             let altered = change(&latest.catalog)?;
             let Some(catalog) = &altered.catalog else { return Ok(altered) };
             let has_room = |progress: &Progress| progress.pressure.inserts.full() != Some(control::Resource::Memory);
@@ -120,7 +133,7 @@ impl Node {
             }
             let entries = catalog.entries_since(&latest.catalog);
             let changed = async {
-                let time = self.0.core.control.change_catalog(latest.catalog_version, entries).await?;
+                let time = self.0.core.control.change_catalog(latest.catalog_version, entries, lease).await?;
                 Ok(self.0.core.until(|progress| progress.committed >= time).await)
             };
             match self.0.core.patiently(changed).await.map_err(|_| outcome_unknown(self.0.core.why_waiting()))? {

@@ -174,8 +174,18 @@ impl Run {
         let (pressure, demand) = (self.tally.vote.pressure, self.tally.vote.demand());
         let checkpoints = ledger.checkpoints;
         let Vote { cost, last_reopened, .. } = self.tally.vote;
-        self.feed.commit =
-            Some(Commit { time, since, holds, checkpoints, pressure, demand, cost, last_reopened, catalog: None });
+        self.feed.commit = Some(Commit {
+            time,
+            since,
+            holds,
+            checkpoints,
+            pressure,
+            demand,
+            cost,
+            last_reopened,
+            catalog_version: ledger.catalog.version,
+            catalog: None,
+        });
         self.committed_opened_at.map(|opened| now - opened)
     }
 
@@ -235,6 +245,7 @@ impl Run {
         if self.wants_checkpoint {
             vote.wanted_after = Some(ledger.checkpoints.saved);
         }
+        let change = tick.change.as_ref().filter(|_| self.tally.struck != Some(tick.open.time));
         Some(Command::Commit {
             generation: self.era().generation,
             previous: ledger.committed,
@@ -242,7 +253,7 @@ impl Run {
             gap: self.committed_opened_at.map_or(Duration::ZERO, |last| *opened - last),
             holds: self.tally.vote.holds.clone(),
             checkpoints: ledger.checkpoints.after(tick.open.time, vote),
-            catalog: tick.change.as_ref().map(|change| change.catalog.clone()),
+            catalog: change.map(|change| change.catalog.clone()),
         })
     }
 

@@ -11,14 +11,14 @@ use trace::{Generation, Time};
 
 use super::Action;
 use crate::message::{CallId, Drain, Request};
-use crate::{Edit, EditedEntries, Era, Error};
+use crate::{Edit, EditedEntries, Era, Error, Lease};
 
 const MOST_CALLS: usize = 1 << 16;
 
 #[derive(Debug)]
 pub(crate) enum Call {
     ReadTime,
-    ChangeCatalog { expected_version: u64, entries: EditedEntries },
+    ChangeCatalog { expected_version: u64, entries: EditedEntries, lease: Option<Lease> },
     Drain(Drain),
 }
 
@@ -36,6 +36,7 @@ pub(super) struct Calls {
 struct Change {
     deadline: Duration,
     catalog: Edit,
+    lease: Option<Lease>,
     /// Whether the current generation's coordinator may have it.
     sent: bool,
     /// The tick that carries it. No tick commits without this node's vote, so no other tick can.
@@ -49,9 +50,9 @@ impl Calls {
         }
         match call {
             Call::ReadTime => drop(self.reads.insert(id, deadline)),
-            Call::ChangeCatalog { expected_version, entries } => {
+            Call::ChangeCatalog { expected_version, entries, lease } => {
                 let catalog = Edit { version: expected_version.saturating_add(1), entries };
-                self.changes.insert(id, Change { deadline, catalog, sent: false, opened: None });
+                self.changes.insert(id, Change { deadline, catalog, lease, sent: false, opened: None });
                 self.catalog_is(self.catalog_version, out);
             }
             Call::Drain(drain) => match check_drain(era, &drain.address) {
@@ -119,10 +120,16 @@ impl Calls {
         }
     }
 
-    pub fn change_opened(&mut self, id: CallId, generation: Generation, time: Time) {
-        if let Some(change) = self.changes.get_mut(&id) {
-            change.opened = Some((generation, time));
+    /// Whether a change may take effect in the tick that has opened with it. If not, it must be struck from that.
+    pub fn accept_tick(&mut self, id: CallId, generation: Generation, time: Time, out: &mut Vec<Action>) -> bool {
+        let Some(change) = self.changes.get_mut(&id) else { return false };
+        if change.lease.is_some_and(|lease| lease.generation != generation || lease.end <= time) {
+            self.changes.remove(&id);
+            out.push(Action::Answer(id, Err(Error::Conflict)));
+            return false;
         }
+        change.opened = Some((generation, time));
+        true
     }
 
     /// Answers the change that made `version`, if it is this node's, and those that it has overtaken.

@@ -154,7 +154,7 @@ impl Membership {
         out
     }
 
-    /// Stops asking for a change to the catalog, and won't answer its call. The coordinator may have it already.
+    /// Stops asking for a change to the catalog, and won't answer its call. Only a tick that is open here can make it.
     pub fn withdraw(&mut self, change: CallId) {
         self.calls.withdraw(change);
     }

@@ -28,6 +28,8 @@ pub(super) struct Part {
     /// As the node says. See [`Part::voted`] for what the others are told.
     voted: Option<Time>,
     vote: Vote,
+    /// As in [`Tally`].
+    struck: Option<Time>,
     /// The `voted`, `wake_after` and ticket last sent up. Any other change can wait for a heartbeat.
     sent_up: Option<(Option<Time>, Option<Time>, u64)>,
     sent_up_at: Duration,
@@ -56,6 +58,7 @@ impl Part {
             parent_heard: now,
             voted: None,
             vote: Vote::default(),
+            struck: None,
             sent_up: None,
             sent_up_at: now,
             read_ticket: 0,
@@ -190,8 +193,10 @@ impl Part {
         self.orders_shown += shown as u64;
         let (ticks, since) = self.passed_over.unwrap_or((0, now));
         self.passed_over = (shown == 0 && !self.orders.is_empty()).then_some((ticks + 1, since));
-        if let Some(change) = tick.change.as_ref().filter(|change| change.from == self.me) {
-            calls.change_opened(change.call, self.era().generation, tick.open.time);
+        if let Some(change) = tick.change.as_ref().filter(|change| change.from == self.me)
+            && !calls.accept_tick(change.call, self.era().generation, tick.open.time, out)
+        {
+            self.struck = Some(tick.open.time);
         }
         out.push(Action::Direct(Directive::Open(tick.open.clone())));
         self.feed.ticks.push_back(tick);
@@ -203,7 +208,8 @@ impl Part {
             let last_since = self.feed.commit.as_ref().map_or(self.era().since, |last| last.since);
             let since = if tick.open.time == commit.time { commit.since } else { last_since };
             let commit = Commit { time: tick.open.time, since, catalog: None, ..commit.clone() };
-            let catalog = tick.change.map(|change| change.catalog);
+            let catalog =
+                tick.change.map(|change| change.catalog).filter(|edit| edit.version == commit.catalog_version);
             catalog.iter().for_each(|edit| committed.apply(edit, tick.open.time));
             let version = catalog.as_ref().map(|catalog| catalog.version);
             out.push(Action::Direct(Directive::Commit(Commit { catalog, ..commit.clone() })));
@@ -238,7 +244,12 @@ impl Part {
 
     fn send_up(&mut self, now: Duration, has_input: bool, heartbeat: bool, out: &mut Vec<Action>) {
         let known = self.known();
-        let own = Tally { voted: self.voted(), vote: self.vote.clone(), wake_after: has_input.then_some(known.opened) };
+        let own = Tally {
+            voted: self.voted(),
+            vote: self.vote.clone(),
+            wake_after: has_input.then_some(known.opened),
+            struck: self.struck,
+        };
         let tally = self.children.tally(own);
         let wake_after = tally.wake_after.max(self.sent_up.and_then(|(_, wake_after, _)| wake_after));
         let news = Some((tally.voted, wake_after, self.read_ticket));

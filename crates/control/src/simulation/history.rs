@@ -13,7 +13,7 @@ use super::{Checked, EPOCH_MS, HostId, World, host_at};
 use crate::ledger::Command;
 use crate::membership::Call;
 use crate::message::CallId;
-use crate::{Directive, EditedEntries, Era, Error, Member, Open};
+use crate::{Directive, EditedEntries, Era, Error, Lease, Member, Open};
 
 #[derive(Default)]
 pub(super) struct History {
@@ -48,7 +48,7 @@ struct Asked {
 
 enum Expects {
     AtLeast(Time),
-    Catalog(EditedEntries),
+    Catalog(EditedEntries, Option<Lease>),
     Nothing,
 }
 
@@ -75,7 +75,7 @@ impl History {
     pub fn new_call(&mut self, host: HostId, at: Duration, call: &Call) -> CallId {
         let expects = match call {
             Call::ReadTime => Expects::AtLeast(self.shown),
-            Call::ChangeCatalog { entries, .. } => Expects::Catalog(entries.clone()),
+            Call::ChangeCatalog { entries, lease, .. } => Expects::Catalog(entries.clone(), *lease),
             Call::Drain(_) => Expects::Nothing,
         };
         self.names += 1;
@@ -242,10 +242,12 @@ impl World {
                 require(time >= least, || format!("a read got {time}, after {least} had been shown"))?;
                 require(time <= self.work(asked.host).committed, || format!("a read got {time} before its commit"))
             }
-            (Expects::Catalog(bytes), Ok(time)) => {
+            (Expects::Catalog(bytes, lease), Ok(time)) => {
+                let covers = |it: Lease| time < it.end && self.history.committed.get(&time) == Some(&it.generation);
+                require(lease.is_none_or(covers), || "a catalog change was made outside its lease".into())?;
                 require(self.history.catalogs.get(&bytes) == Some(&time), || "a catalog change was not made".into())
             }
-            (Expects::Catalog(bytes), Err(Error::Conflict | Error::Unavailable(_))) => {
+            (Expects::Catalog(bytes, _), Err(Error::Conflict | Error::Unavailable(_))) => {
                 self.history.refused_catalogs.insert(bytes.clone());
                 require(!self.history.catalogs.contains_key(&bytes), || "a refused catalog change was made".into())
             }

@@ -4,11 +4,13 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use trace::{Generation, Time};
+
 use super::faults::{Fault, run};
 use super::{Bug, HostId, Shape, World, host_at, ms};
 use crate::membership::{Action, Call, Event, Membership, Report};
 use crate::message::{CallId, Down, Marks, Message, Read, Request, ToCoordinator, ToMember};
-use crate::{Edit, Era, NodeId, Outlook, Witnessed};
+use crate::{Edit, Era, Lease, NodeId, Outlook, Witnessed};
 
 const FOR_EVER: Duration = Duration::from_secs(100_000);
 
@@ -477,16 +479,15 @@ fn a_read_waits_for_a_change_to_the_catalog_that_is_behind_a_slow_tick() {
     world.run_for(ms(600)).unwrap();
     let expected_version = world.work(0).catalog_version;
     let entries = vec![("entry".into(), Some(world.history.new_name()))];
-    world.call(0, Call::ChangeCatalog { expected_version, entries }).unwrap();
+    world.call(0, Call::ChangeCatalog { expected_version, entries, lease: None }).unwrap();
     world.run_for(ms(50)).unwrap();
     world.call(1, Call::ReadTime).unwrap();
     world.time_until(|world| !world.history.has_reads());
     assert_eq!(world.log.ledger.catalog.version, expected_version + 1);
 }
 
-/// A known issue: the network holds the request until its caller has given up, and yet the generation goes on.
+/// The network holds the request until its caller has given up, and yet the generation goes on.
 #[test]
-#[should_panic(expected = "the change took effect")]
 fn a_change_that_reaches_the_coordinator_after_its_caller_has_given_up_takes_no_effect() {
     let mut world = settled(shape(3));
     world.clients_in = u32::MAX;
@@ -498,6 +499,28 @@ fn a_change_that_reaches_the_coordinator_after_its_caller_has_given_up_takes_no_
     world.send(0, world.log.leader.unwrap(), Message::Coordinator(late));
     world.run_for(ms(2_000)).unwrap();
     assert_eq!(world.log.ledger.catalog.version, version, "the change took effect");
+    assert!((0..3).all(|host| world.work(host).catalog_version == version));
+}
+
+#[test]
+fn a_change_to_the_catalog_takes_effect_only_within_its_lease() {
+    // The last member is two levels below the coordinator.
+    let mut world = settled(Shape { fan_out: 2, ..shape(5) });
+    world.clients_in = u32::MAX;
+    world.run_for(ms(2_000)).unwrap();
+    let (generation, host) = (world.era().generation, host_at(&world.era().members[4].address));
+    let expected_version = world.log.ledger.catalog.version;
+    for (lease, edits) in [
+        (Lease { generation, end: world.log.ledger.committed }, 0),
+        (Lease { generation: Generation(generation.0 - 1), end: Time(u64::MAX) }, 0),
+        (Lease { generation, end: Time(u64::MAX) }, 1),
+    ] {
+        let entries = vec![("entry".into(), Some(world.history.new_name()))];
+        world.call(host, Call::ChangeCatalog { expected_version, entries, lease: Some(lease) }).unwrap();
+        world.run_for(ms(2_000)).unwrap();
+        assert!(!world.history.has_calls());
+        assert!((0..5).all(|host| world.work(host).catalog_version == expected_version + edits));
+    }
 }
 
 #[test]
@@ -526,7 +549,7 @@ fn a_large_catalog_is_sent_only_to_the_nodes_that_lack_it() {
     let expected_version = world.work(0).catalog_version;
     let entries =
         vec![("entry".into(), Some(world.history.new_name())), ("large".into(), Some(vec![7; 1 << 20].into()))];
-    world.call(0, Call::ChangeCatalog { expected_version, entries }).unwrap();
+    world.call(0, Call::ChangeCatalog { expected_version, entries, lease: None }).unwrap();
     world.run_for(ms(2_000)).unwrap();
     assert!(world.log.ledger.catalog.is_large());
 

@@ -62,8 +62,11 @@ impl Transaction {
         let has_old_tables = writes.iter().any(|(table, _)| !table.id.is_provisional());
         let staged = self.stage(state, &mut writes).await?;
         let saved = self.save(state, writes).await;
+        // Once a part is committed, only rows that would be dropped unseen are a reason to leave the rest undone.
+        let needs_locks = !has_old_tables || state.locked.iter().any(|table| state.deferred.drops(*table));
+        let locks = if needs_locks { &state.locks[..] } else { &[] };
         let error = match saved {
-            Ok(()) => match self.gateway.alter_all(&self.caller, &state.deferred, &staged).await {
+            Ok(()) => match self.gateway.alter_all(&self.caller, &state.deferred, &staged, locks).await {
                 Ok(created) => return Ok(created),
                 // The staged tables stay, since they may hold rows that have left the others.
                 Err(error) if has_old_tables => {

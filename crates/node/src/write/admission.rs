@@ -10,9 +10,9 @@ use std::collections::{HashMap, VecDeque};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
-use control::{NodeId, OVERDUE_TICK, Open, Pressure, Room};
+use control::{Lease, NodeId, OVERDUE_TICK, Open, Pressure, Room};
 use dataflow::{ArrangementId, Input};
-use sql::{Catalog, Error, Relation, RelationId, Result, SqlState};
+use sql::{Catalog, Error, Relation, RelationId, Result};
 use tokio::sync::oneshot;
 use trace::{Batch, Generation, Time, Updates};
 
@@ -21,7 +21,7 @@ use super::budget::Reservation;
 use super::locks::{Locks, Ticket};
 use super::orders::{Asked, Claim, Number, Order, Purpose};
 use super::saved::{self, Saved};
-use crate::errors::{NEEDS_LOCK, SUPERSEDED, deadlock, dropped, full, outcome_unknown, unavailable};
+use crate::errors::{NEEDS_LOCK, SUPERSEDED, deadlock, dropped, full, lock_lost, outcome_unknown, unavailable};
 
 /// A tick takes at most this share of the room that is left. Three ticks are sealed before the first is seen to have
 /// taken any, and on its way a row is held several times over.
@@ -345,11 +345,13 @@ impl Admission {
     fn ticket_if_held(&self, lock: Number) -> Result<Ticket> {
         let tenure = self.tenure.filter(|(generation, _)| *generation == lock.generation);
         let ticket = tenure.map(|(_, node)| Ticket { node, number: lock.number });
-        ticket.filter(|ticket| self.locks.is_held(*ticket)).ok_or_else(|| {
-            Error::new(SqlState::SERIALIZATION_FAILURE, "the lock on the tables was lost, so nothing was applied")
-                .with_detail("A lock lasts for 20 s, and ends when nodes join or leave.")
-                .with_hint("Run the transaction again.")
-        })
+        ticket.filter(|ticket| self.locks.is_held(*ticket)).ok_or_else(lock_lost)
+    }
+
+    /// The ticks in which `lock` holds, unless it is given up.
+    pub fn lease(&self, lock: Number) -> Result<Lease> {
+        let end = self.locks.end_of(self.ticket_if_held(lock)?).ok_or_else(lock_lost)?;
+        Ok(Lease { generation: lock.generation, end })
     }
 
     fn seal(&self, write: &Write, sealed: &mut Sealed) {

@@ -100,6 +100,12 @@ impl Locks {
         self.held().any(|request| request.ticket == ticket)
     }
 
+    /// The time from which a lock that is held will no longer be.
+    pub fn end_of(&self, ticket: Ticket) -> Option<Time> {
+        let granted = self.0.iter().find(|request| request.ticket == ticket)?.granted?;
+        Some(Time(granted.0 + LEASE_MS))
+    }
+
     /// Whether a lock other than `own` holds `table`.
     pub fn closes(&self, table: RelationId, own: &[Ticket]) -> bool {
         self.held().any(|request| !own.contains(&request.ticket) && request.tables.contains(&table))

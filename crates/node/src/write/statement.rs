@@ -1,9 +1,11 @@
 //! Writes that come from SQL statements, and the locks that make reading and then writing serializable.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use arrow::array::RecordBatch;
+use control::Lease;
 use sql::{Catalog, Relation, RelationId, Result};
 use tokio::task::JoinSet;
 use trace::Time;
@@ -13,7 +15,7 @@ use super::Permission;
 use super::admission::Author;
 use super::locks::LEASE_MS;
 use super::orders::{Asked, Number, Order};
-use crate::errors::outcome_unknown;
+use crate::errors::{lock_lost, outcome_unknown};
 
 /// Keeps other writers out of some tables, until it is dropped or its lease ends.
 pub struct Lock {
@@ -21,6 +23,19 @@ pub struct Lock {
     number: Number,
     /// Ends the lease by this node's steady clock, since the ticks' times stand nearly still after clocks are set back.
     expiry: JoinSet<()>,
+    /// Cleared by whichever comes first: `expiry`, or a change to the catalog, which goes by the ticks' times alone.
+    may_expire: Arc<AtomicBool>,
+}
+
+impl Lock {
+    /// Keeps the lock from ending before its [`Self::lease`] does, unless it is dropped. Call this only once.
+    pub(crate) fn pin(&self) -> Result<()> {
+        if self.may_expire.swap(false, Relaxed) { Ok(()) } else { Err(lock_lost()) }
+    }
+
+    pub(crate) fn lease(&self) -> Result<Lease> {
+        self.ingest.admission.lock().lease(self.number)
+    }
 }
 
 impl Drop for Lock {
@@ -53,7 +68,8 @@ impl Ingest {
                 // Made before the wait, so that a caller who gives up also withdraws the request.
                 let mut lock = None;
                 let order = |number: Number| {
-                    lock = Some(Lock { ingest: self.clone(), number, expiry: JoinSet::new() });
+                    let may_expire = Arc::new(AtomicBool::new(true));
+                    lock = Some(Lock { ingest: self.clone(), number, expiry: JoinSet::new(), may_expire });
                     let held = held.iter().map(|lock| lock.number).filter(|held| held.generation == number.generation);
                     Order::Lock {
                         number: number.number,
@@ -63,9 +79,12 @@ impl Ingest {
                 };
                 if let Some(((), mut lock)) = self.ask(Asked::Lock, order).await?.zip(lock) {
                     let (ingest, number) = (self.clone(), lock.number);
+                    let may_expire = lock.may_expire.clone();
                     lock.expiry.spawn(async move {
                         tokio::time::sleep(Duration::from_millis(LEASE_MS)).await;
-                        ingest.unlock(number);
+                        if may_expire.swap(false, Relaxed) {
+                            ingest.unlock(number);
+                        }
                     });
                     return Ok(lock);
                 }
