@@ -150,6 +150,47 @@ def test_a_commit_whose_lock_was_lost_does_not_drop_the_rows_that_came_since(sta
         assert rows(db, "SELECT DISTINCT a FROM t") == [(1,)]
 
 
+def begin_moving_rows(db, other):
+    """Sends a commit that stages its table, and then waits for a lock that `other` holds."""
+    other.execute("CREATE TABLE log (a INTEGER); CREATE TABLE t (a INTEGER); INSERT INTO t VALUES (1)")
+    db.execute(f"BEGIN; INSERT INTO log VALUES (1); {REPLACE}")
+    other.execute("BEGIN ISOLATION LEVEL READ COMMITTED; DELETE FROM log")
+    db.pgconn.send_query(b"COMMIT")
+    eventually(lambda: len(tables(other)) == 3)
+
+
+def test_a_table_that_a_crash_left_staged_is_dropped_and_a_users_own_of_such_a_name_is_not(start_cluster):
+    cluster = start_cluster(nodes=1, flags=["--copies", 1])
+    node = cluster[0]
+    with contextlib.closing(node.connect()) as db, contextlib.closing(node.connect()) as other:
+        begin_moving_rows(db, other)
+        staged = tables(other)[-1]
+        node.restart()
+    with cluster.wait_ready()[0].connect() as db:
+        eventually(lambda: tables(db) == ["log", "t"])
+        assert rows(db, "SELECT * FROM t UNION ALL SELECT * FROM log") == [(1,)]
+        own = f"uncommitted_{int(staged.split('_')[1]) + 2}_t"
+        db.execute(f"CREATE TABLE {own} (a INTEGER)")
+        db.execute(REPLACE)
+        assert (tables(db), rows(db, "SELECT * FROM t")) == (["log", "t", own], [("new",)])
+
+
+@pytest.mark.parametrize(
+    "must_be_whole",
+    [False, pytest.param(True, marks=pytest.mark.xfail(strict=False, reason="the catalog changes after the writes"))],
+)
+def test_a_commit_that_cannot_drop_after_it_has_written_loses_no_rows(start_cluster, must_be_whole):
+    node = start_cluster(nodes=1, flags=["--copies", 1])[0]
+    with node.connect() as db, node.connect() as other:
+        begin_moving_rows(db, other)
+        other.execute("CREATE VIEW v AS SELECT * FROM t; ROLLBACK")
+        assert [answer.error_message != b"" for answer in iter(db.pgconn.get_result, None)] == [True]
+        # Time for a sweep, which must leave the rows alone.
+        time.sleep(2.5)
+        logged = rows(db, "SELECT * FROM log")
+        assert not logged or (not must_be_whole and rows(db, f"SELECT * FROM {tables(db)[-1]}") == [("new",)])
+
+
 def test_a_commit_fails_whole_if_another_has_dropped_a_table_that_it_writes(db, other):
     db.execute("CREATE TABLE debits (a INTEGER)")
     db.execute("BEGIN; INSERT INTO debits VALUES (5); INSERT INTO t VALUES (5)")

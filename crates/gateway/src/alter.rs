@@ -8,7 +8,8 @@ use std::collections::BTreeSet;
 use node::Lock;
 use parking_lot::Mutex;
 use sql::{
-    Alter, Altered, Catalog, Created, Deferred, Error, Kind, Relation, RelationId, Result, Rights, SqlState, ast,
+    Alter, Altered, Catalog, Created, Deferred, Error, Kind, Relation, RelationId, Result, Rights, SqlState, Staging,
+    ast,
 };
 
 use crate::Gateway;
@@ -49,10 +50,11 @@ impl Gateway {
         caller: &Caller,
         deferred: &Deferred,
         wanted: &BTreeSet<RelationId>,
+        staging: Staging,
     ) -> Result<Created> {
         let staged = Mutex::new(Created::new());
         let change = |catalog: &Catalog| {
-            let (catalog, tables) = deferred.stage(catalog, wanted)?;
+            let (catalog, tables) = deferred.stage(catalog, wanted, staging)?;
             let lines = tables.values().map(|table| ("CREATE TABLE", table.name.clone())).collect();
             let created = tables.values().next().map(|table| table.id);
             *staged.lock() = tables;
@@ -62,13 +64,13 @@ impl Gateway {
         Ok(staged.into_inner())
     }
 
-    /// Drops those of the `staged` tables that have not been given their own names. Says whether none is left.
-    pub(crate) async fn unstage(&self, staged: &Created) -> bool {
-        let mut is_clean = true;
+    /// Drops those of the `staged` tables that have not been given their own names. If that fails, they are swept up later.
+    pub(crate) async fn unstage(&self, staged: &Created) {
         for table in staged.values() {
-            is_clean = is_clean && self.node.alter(|catalog| catalog.undo(table)).await.is_ok();
+            if self.node.alter(|catalog| catalog.unstage(table)).await.is_err() {
+                return;
+            }
         }
-        is_clean
     }
 
     /// Makes all of a transaction's changes at one time and under its `locks`, though the client has left or cancelled.

@@ -14,6 +14,7 @@ mod listener;
 mod memory;
 mod monitor;
 mod postgres;
+mod staged;
 mod transaction;
 
 use std::io;
@@ -79,6 +80,7 @@ struct Gateway {
     node: Node,
     access: access::Access,
     monitor: monitor::Monitor,
+    stagings: staged::Stagings,
     session: sql::Session,
     memory: Arc<dyn MemoryPool>,
     limits: Limits,
@@ -110,9 +112,11 @@ impl Ports {
         let access = access::Access::new(node.clone(), credentials.as_ref());
         let session = sql::Session::default();
         let (monitor, local_host) = (monitor::Monitor::new(node.clone()), self.local_host);
-        let gateway = Arc::new(Gateway { node, access, monitor, session, memory, limits, sql_runtime });
+        let stagings = staged::Stagings::default();
+        let gateway = Arc::new(Gateway { node, access, monitor, stagings, session, memory, limits, sql_runtime });
         tokio::select! {
             never = postgres::serve(gateway.clone(), self.postgres, tls("postgresql")) => match never {},
+            never = staged::sweep(gateway.clone()) => match never {},
             outcome = flight::serve(gateway.clone(), self.flight.sockets(tls("h2"))) => outcome,
             outcome = http::serve(gateway, self.http.sockets(tls("http/1.1")), local_host) => outcome,
         }

@@ -225,6 +225,17 @@ impl Node {
         self.0.is_ready()
     }
 
+    /// Names this run of the node's process.
+    pub fn incarnation(&self) -> u64 {
+        self.0.core.control.outlook().incarnation.0
+    }
+
+    /// Those of the members, in the same order on each. There are none while this node is in no generation.
+    pub fn member_incarnations(&self) -> Vec<u64> {
+        let progress = self.0.core.progress.borrow();
+        progress.tenure.iter().flat_map(|tenure| &tenure.era.members).map(|member| member.incarnation.0).collect()
+    }
+
     /// The nodes that this node's latest generation goes on without. It answers at once, even during a recovery.
     pub fn evicted(&self) -> Vec<String> {
         let era = self.0.core.control.outlook().era;

@@ -20,7 +20,7 @@ use dataflow::Plan;
 use serde::{Deserialize, Serialize};
 use trace::Time;
 
-pub use deferred::{Created, Deferred};
+pub use deferred::{Created, Deferred, Staging};
 pub(crate) use relation::Rule;
 pub use relation::{Kind, Layout, Relation, RelationId};
 
@@ -58,6 +58,9 @@ struct Definition {
     /// These two follow from `sql`, and are saved so that a relation can be dropped without being planned.
     kind: Kind,
     depends_on: Vec<RelationId>,
+    /// Set while a table waits for a commit to give it its own name.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    staging: Option<Staging>,
     /// The tick that created it, once that has committed.
     #[serde(skip)]
     created: Option<Time>,
@@ -169,6 +172,7 @@ impl Catalog {
             accepted,
             kind: relation.kind,
             depends_on: relation.depends_on.clone(),
+            staging: None,
             created: None,
             size_bytes: 0,
         };

@@ -28,7 +28,7 @@ mod types;
 pub mod under_way;
 
 pub use bind::{Environment, OwnRules};
-pub use catalog::{Altered, Catalog, Created, Deferred, Kind, Layout, Relation, RelationId, Rights, User};
+pub use catalog::{Altered, Catalog, Created, Deferred, Kind, Layout, Relation, RelationId, Rights, Staging, User};
 pub use check::spelled_out_bytes;
 pub use check::{MAX_ROW_BYTES, can_be_stored};
 pub use error::{Error, Result, SqlState};

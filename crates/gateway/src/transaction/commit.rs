@@ -12,7 +12,7 @@ use std::time::Duration;
 use arrow::array::RecordBatch;
 use datafusion::execution::memory_pool::MemoryReservation;
 use node::Lock;
-use sql::{Created, Error, Relation, Result, SqlState};
+use sql::{Created, Error, Relation, Result, SqlState, Staging};
 
 use super::validate::Checks;
 use super::{Isolation, State, Transaction, coalesced, tables_under};
@@ -60,7 +60,8 @@ impl Transaction {
             self.gateway.access.require(&self.caller, sql::Rights::Administer)?;
         }
         let has_old_tables = writes.iter().any(|(table, _)| !table.id.is_provisional());
-        let staged = self.stage(state, &mut writes).await?;
+        let staging = self.gateway.stagings.begin(&self.node, has_old_tables);
+        let staged = self.stage(state, &mut writes, *staging).await?;
         let saved = self.save(state, writes).await;
         // Once a part is committed, only rows that would be dropped unseen are a reason to leave the rest undone.
         let needs_locks = !has_old_tables || state.locked.iter().any(|table| state.deferred.drops(*table));
@@ -75,25 +76,32 @@ impl Transaction {
                 }
                 Err(error) => error,
             },
+            Err(error) if error.sqlstate == SqlState::UNDEFINED_TABLE && self.has_lost_any(&staged) => {
+                interrupted(&error)
+            }
             Err(error) if error.sqlstate != SqlState::OUTCOME_UNKNOWN => error,
             Err(error) if has_old_tables => {
                 return Err(error.with_detail(format!("Nothing was dropped or created.{}", whereabouts(&staged))));
             }
             Err(error) => interrupted(&error),
         };
-        if self.gateway.unstage(&staged).await {
-            return Err(error);
-        }
-        Err(error.with_detail(format!("Drop these tables, if they are left: {}.", names(&staged))))
+        self.gateway.unstage(&staged).await;
+        Err(error)
+    }
+
+    /// Staged tables are dropped while their node is left out of the cluster.
+    fn has_lost_any(&self, staged: &Created) -> bool {
+        let catalog = self.node.known_catalog();
+        staged.values().any(|table| catalog.by_id(table.id).is_none())
     }
 
     /// Creates the new tables that have `writes` under other names, and has the writes go there.
-    async fn stage(&self, state: &State, writes: &mut Writes) -> Result<Created> {
+    async fn stage(&self, state: &State, writes: &mut Writes, staging: Staging) -> Result<Created> {
         let wanted = BTreeSet::from_iter(writes.iter().map(|(table, _)| table.id).filter(|id| id.is_provisional()));
         if wanted.is_empty() {
             return Ok(Created::new());
         }
-        let staged = match self.gateway.stage(&self.caller, &state.deferred, &wanted).await {
+        let staged = match self.gateway.stage(&self.caller, &state.deferred, &wanted, staging).await {
             Err(error) if error.sqlstate == SqlState::OUTCOME_UNKNOWN => return Err(interrupted(&error)),
             outcome => outcome?,
         };
@@ -183,7 +191,7 @@ impl Transaction {
     }
 }
 
-/// The error of a commit that is in `doubt` only about its staged tables.
+/// The error of a commit that has failed, or is in `doubt`, only about its staged tables.
 fn interrupted(doubt: &Error) -> Error {
     Error::new(node::UNAVAILABLE, "the cluster is unavailable, and the transaction was not committed")
         .with_detail(format!("In preparing its new tables, {}.", doubt.message))

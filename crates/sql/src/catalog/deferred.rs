@@ -9,11 +9,24 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use serde::{Deserialize, Serialize};
+
 use super::{Altered, Catalog, Definition, Kind, Relation, RelationId};
 use crate::{Alter, Error, Result, SqlState, ast};
 
 /// Relations that have been created, by their provisional ids.
 pub type Created = BTreeMap<RelationId, Arc<Relation>>;
+
+/// The commit that a table was staged for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Staging {
+    /// The incarnation of the node that runs it.
+    pub process: u64,
+    /// Among that process's commits.
+    pub number: u64,
+    /// Whether it also writes to tables that stay, which the staged rows may have left.
+    pub has_old_tables: bool,
+}
 
 #[derive(Default)]
 pub struct Deferred {
@@ -78,14 +91,19 @@ impl Deferred {
     }
 
     /// `base` with those of the new tables that are among `wanted`, under other names.
-    pub fn stage(&self, base: &Catalog, wanted: &BTreeSet<RelationId>) -> Result<(Catalog, Created)> {
+    pub fn stage(&self, base: &Catalog, wanted: &BTreeSet<RelationId>, staging: Staging) -> Result<(Catalog, Created)> {
         let mut catalog = base.clone();
         let mut staged = Created::new();
         for step in &self.steps {
             let Some(id) = step.created.filter(|id| wanted.contains(id)) else { continue };
-            let name = format!("uncommitted_{}_{}", catalog.next_id.0, catalog.name_to_create(&step.statement.ast)?.0);
+            let mut name =
+                format!("uncommitted_{}_{}", catalog.next_id.0, catalog.name_to_create(&step.statement.ast)?.0);
+            while catalog.definition(&name).is_ok() {
+                name.push('_');
+            }
             let altered = catalog.alter(&step.statement.with_table_name(&name)?)?;
             catalog = altered.catalog.ok_or_else(|| Error::internal(&name))?;
+            catalog.insert(Definition { staging: Some(staging), ..catalog.definition(&name)?.clone() });
             staged.insert(id, catalog.table(&name)?.clone());
         }
         Ok((catalog, staged))
@@ -122,6 +140,20 @@ impl Deferred {
 }
 
 impl Catalog {
+    /// The tables that have yet to get their own names.
+    pub fn staged(&self) -> impl Iterator<Item = (&Arc<Relation>, Staging)> {
+        let staged = self.definitions.values().filter_map(|definition| Some((definition.id, definition.staging?)));
+        staged.map(|(id, staging)| (&self.relations[&id], staging))
+    }
+
+    /// Drops `table` if it is still staged.
+    pub fn unstage(&self, table: &Relation) -> Result<Altered> {
+        match self.definitions.get(&table.id).and_then(|definition| definition.staging) {
+            Some(_) => self.undo(table),
+            None => Ok(Altered { catalog: None, created: None, notices: Vec::new() }),
+        }
+    }
+
     /// Makes `staged` the table that `statement` creates.
     fn publish(&self, staged: &Relation, statement: &Alter) -> Result<Altered> {
         let (name, _) = self.name_to_create(&statement.ast)?;
@@ -135,7 +167,12 @@ impl Catalog {
             return Err(Error::new(SqlState::DEPENDENT_OBJECTS, message));
         };
         let mut catalog = self.clone();
-        catalog.rename(Definition { name, sql: statement.text.clone(), ..Definition::clone(definition) })?;
+        catalog.rename(Definition {
+            name,
+            sql: statement.text.clone(),
+            staging: None,
+            ..Definition::clone(definition)
+        })?;
         Ok(Altered { catalog: Some(catalog), created: Some(staged.id), notices: Vec::new() })
     }
 
