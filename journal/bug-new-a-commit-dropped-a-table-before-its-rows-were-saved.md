@@ -16,4 +16,4 @@ After a `DROP`, only a read of a new materialized view commits early.
 it, and `test_a_dropped_table_is_back_after_a_rollback`.
 
 **Cost:** The old table and the new must fit at once. An ingest that creates its table takes a tick more. A crash during
-the commit can leave a table called `uncommitted_…`, which nothing drops, since it may hold rows that have left another.
+the commit can [leave a table](bug-new-a-crash-left-a-staged-table.md) called `uncommitted_…`.
