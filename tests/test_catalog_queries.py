@@ -26,10 +26,20 @@ def test_an_array_of_a_subquery_that_has_rows_is_not_taken_for_empty(db):
         db.execute("SELECT ARRAY(SELECT tablename FROM pg_tables)")
 
 
-@pytest.mark.xfail(strict=False, reason="the planner for tools takes the greatest of the rows")
 def test_a_subquery_that_stands_for_one_value_may_not_have_two_rows(db):
-    with pytest.raises(psycopg.Error):
-        db.execute(f"SELECT (SELECT relname FROM pg_class), {FOR_TOOLS}")
+    db.execute("CREATE TABLE one (a INT); CREATE TABLE two (a INT, b INT)")
+    column = "SELECT attname FROM pg_attribute WHERE attrelid = c.oid"
+    for query in ["(SELECT relname FROM pg_class)", f"({column})"]:
+        with pytest.raises(psycopg.errors.CardinalityViolation):
+            db.execute(f"SELECT {query}, {FOR_TOOLS} FROM pg_class c WHERE relname = 'two'")
+    for query, expected in {
+        f"CASE WHEN relname = 'one' THEN ({column}) END": ["a", None],
+        f"({column} AND attnum = 2)": [None, "b"],
+        "(SELECT DISTINCT atttypid FROM pg_attribute WHERE attrelid = c.oid)": [23, 23],
+    }.items():
+        tables = "pg_class c WHERE relname IN ('one', 'two') ORDER BY relname"
+        rows = db.execute(f"SELECT {query}, {FOR_TOOLS} FROM {tables}")
+        assert [value for value, _ in rows] == expected, query
 
 
 def test_a_relation_or_a_type_is_shown_by_name_and_compared_by_number(db):
@@ -49,6 +59,50 @@ def test_a_relation_or_a_type_is_shown_by_name_and_compared_by_number(db):
         "SELECT 'int4'::regtype::text FROM pg_class LIMIT 1": "integer",
         "SELECT attname FROM pg_attribute WHERE attrelid = to_regclass('orders')": "id",
         "SELECT attname FROM pg_attribute WHERE attrelid = 'orders'::regclass": "id",
+        "SELECT 'orders'::regclass": "orders",
+        "SELECT to_regclass('pg_class')": "pg_class",
+        "SELECT to_regclass('information_schema.tables')": "information_schema.tables",
+        "SELECT r FROM (SELECT to_regclass('orders') AS r) s": "orders",
+        "WITH w (r) AS (SELECT 'orders'::regclass FROM pg_class LIMIT 1) SELECT * FROM w": "orders",
+        "SELECT attname FROM pg_attribute, (SELECT to_regclass('orders') AS r) s WHERE attrelid = r": "id",
+        "SELECT relname FROM pg_class WHERE oid::regclass = 'orders'::regclass": "orders",
+        "SELECT relname FROM pg_class WHERE oid::regclass IN ('public.orders', 'pg_type')": "orders",
+        "SELECT attname FROM pg_attribute WHERE attrelid = 'orders'::regclass AND atttypid::regtype = 'int4'": "id",
     }.items():
         assert db.execute(query).fetchall() == [(expected,)], query
     assert db.execute("SELECT to_regclass('orders')::text").description[0].name == "to_regclass"
+    with pytest.raises(psycopg.errors.UndefinedTable):
+        db.execute("SELECT 'nothing'::regclass")
+
+
+def test_an_aggregate_of_a_table_that_is_always_empty_has_a_row(db):
+    db.execute("CREATE TABLE t (a INT)")
+    triggers = "FROM pg_trigger WHERE tgrelid = 't'::regclass"
+    for query, expected in {
+        f"SELECT count(*) > 0 {triggers}": False,
+        f"SELECT max(tgname) {triggers}": None,
+        f"SELECT (SELECT coalesce(max(tgname), 'none') {triggers})": "none",
+    }.items():
+        assert db.execute(query).fetchall() == [(expected,)], query
+
+
+def test_stars_that_multiply_columns_are_refused(db):
+    steps = ", ".join(f"w{n + 1} AS (SELECT *, *, * FROM w{n})" for n in range(40))
+    with pytest.raises(psycopg.errors.ProgramLimitExceeded):
+        db.execute(f"WITH w0 AS (SELECT oid FROM pg_class), {steps} SELECT 1 FROM w40")
+
+
+@pytest.mark.xfail(strict=False, reason="in an array, a relation is shown by its number")
+def test_a_relation_in_an_array_is_shown_by_name(db):
+    db.execute("CREATE TABLE orders (id INT)")
+    assert db.execute("SELECT array_agg(to_regclass('orders'))").fetchall() in ([(["orders"],)], [("{orders}",)])
+
+
+def test_groups_above_an_outer_join_are_whole(db):
+    """There are more pairs than fit in a batch, and `tier` is constant only below the join."""
+    numbers = ", ".join(f"({n})" for n in range(40))
+    pairs = f"(VALUES {numbers}) a (x) CROSS JOIN (VALUES {numbers}) b (y)"
+    tagged = "(SELECT oid, 'gold' AS tier FROM pg_type WHERE oid < 20) t"
+    joined = f"{tagged} RIGHT JOIN ({pairs}) ON oid = x"
+    query = f"SELECT tier, count(*), {FOR_TOOLS} FROM {joined} GROUP BY 1 ORDER BY 1 DESC"
+    assert db.execute(query).fetchall() == [(None, 36 * 40, True), ("gold", 4 * 40, True)]

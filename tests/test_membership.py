@@ -1,5 +1,7 @@
 """Which cluster a node founds or joins, and when it counts as a member of it."""
 
+import itertools
+import shutil
 import socket
 import ssl
 import subprocess
@@ -7,6 +9,7 @@ import sys
 
 import pytest
 from harness import deltrie, eventually, require
+from harness.network import Network, in_namespace
 
 
 def set_flag(node, name, value=None):
@@ -85,7 +88,6 @@ def test_a_new_cluster_on_the_address_of_a_drained_seed_does_not_join_the_old_on
     cluster.wait_whole()
 
 
-@pytest.mark.xfail(strict=False, reason="no disk that is left shows that the write was made")
 def test_a_write_that_was_only_on_two_lost_disks_of_three_is_not_given_up_in_silence(start_cluster):
     cluster = start_cluster(workers=1)
     cluster[0].sql("CREATE TABLE t (a INTEGER)")
@@ -94,6 +96,32 @@ def test_a_write_that_was_only_on_two_lost_disks_of_three_is_not_given_up_in_sil
     eventually(lambda: cluster[0].sql("INSERT INTO t VALUES (1)") is None)
     cluster[0].wipe()
     cluster[1].wipe()
+    for node in cluster.nodes:
+        set_flag(node, "--expect")
+        node.start()
+    for node in cluster.nodes:
+        wait_for_reason(node, "the only ones with the last writes")
+    for node in cluster.nodes[:2]:
+        node.flags += ["--expect", 3]
+        node.restart()
+    cluster.wait_ready()
+
+
+@pytest.mark.xfail(strict=False, reason="the disks are just as if all three had lost power")
+def test_a_write_that_was_only_on_two_disks_that_went_back_is_not_given_up_in_silence(start_cluster, tmp_path):
+    cluster = start_cluster(workers=1)
+    cluster[0].sql("CREATE TABLE t (a INTEGER)")
+    for node in cluster.nodes:
+        node.pause()
+    cluster[2].kill()
+    for node in cluster.nodes[:2]:
+        shutil.copytree(node.dir, tmp_path / f"old-{node.port}")
+    for node in cluster.nodes[:2]:
+        node.resume()
+    eventually(lambda: cluster[0].sql("INSERT INTO t VALUES (1)") is None)
+    for node in cluster.nodes[:2]:
+        node.wipe()
+        shutil.copytree(tmp_path / f"old-{node.port}", node.dir, dirs_exist_ok=True)
     for node in cluster.nodes:
         set_flag(node, "--expect")
         node.start()
@@ -134,3 +162,14 @@ def test_a_certificate_is_valid_for_a_clock_that_has_started_again_from_1970(sta
     context = ssl.create_default_context(cafile=node.credentials / "ca.pem")
     with context.wrap_socket(socket.create_connection((node.host, node.port + 2)), server_hostname=node.host) as tls:
         assert ssl.cert_time_to_seconds(tls.getpeercert()["notBefore"]) == 0
+
+
+@in_namespace
+def test_reads_go_on_after_a_cut_between_two_nodes_that_share_no_link_of_the_ticks(start_cluster, request, tmp_path):
+    network = Network()
+    # With more than 32 workers, rows take two hops. These two are on one machine, so they share no copies either.
+    cluster = start_cluster(nodes=9, machines=2, workers=4, network=network, flags=["--insecure"])
+    eventually(lambda: cluster[0].sql("CREATE TABLE IF NOT EXISTS t (a INTEGER)") is None)
+    network.cut([cluster[4]], [cluster[6]])
+    ends = itertools.cycle([cluster[4], cluster[6]])
+    eventually(lambda: next(ends).sql("SELECT * FROM t") == [], 180, "a scan at the end that stays")

@@ -100,7 +100,11 @@ impl Shared {
 
     pub(crate) fn voter_state(&self) -> VoterState {
         let contents = self.contents.lock();
-        VoterState { cold_since: (!contents.is_warm).then_some(contents.load), bad_disks: self.config.bad_disks }
+        VoterState {
+            cold_since: (!contents.is_warm).then_some(contents.load),
+            bad_disks: self.config.bad_disks,
+            has_lost_log: !contents.was_filled && self.config.expect.is_none(),
+        }
     }
 
     pub(crate) fn begin_term(&self, office: Office) {
@@ -168,7 +172,13 @@ fn read_folder(config: &Config) -> Result<(Folder, Option<Charter>, Contents, He
         return Err(Error::Folder { path: config.dir.clone(), problem });
     }
     let seeds = if config.seeds.is_empty() { vec![config.me.address.clone()] } else { config.seeds.clone() };
-    let heard = Heard::new(seeds, folder.is_used(), cluster, charter.clone().map(|charter| charter.seating));
+    let mut heard = Heard::new(seeds, folder.is_used(), cluster, charter.clone().map(|charter| charter.seating));
+    // A charter is saved a moment after the log shows it to be confirmed, so a crash may leave none.
+    let logged =
+        contents.seating().filter(|seating| charter.is_none() && Some(&seating.at) <= contents.confirmed.as_ref());
+    if let Some((cluster, seating)) = contents.cluster.zip(logged) {
+        heard.note_charter(cluster, seating);
+    }
     Ok((folder, charter, contents, heard))
 }
 

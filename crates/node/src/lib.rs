@@ -41,7 +41,7 @@ pub use patience::{next_request, request};
 pub use read::{Change, Contact, Reading, Start, Subscribe};
 pub use status::{ArrangementStatus, NodeStatus, Status, WorkerStatus};
 pub use trace::Time;
-pub use write::{Ack, Lock, Permission, Producer, Receipt};
+pub use write::{Ack, Lock, Permission, Producer, Receipt, SHARED_PRODUCER_PREFIX};
 
 use crate::core::Progress;
 use crate::errors::{from_control, outcome_unknown};
@@ -119,10 +119,9 @@ impl Node {
     ) -> Result<Altered> {
         locks.iter().try_for_each(Lock::pin)?;
         loop {
-            let latest = self.0.core.latest().await?;
+            let (latest, altered) = self.draft_change(&change).await?;
             let leases = locks.iter().map(Lock::lease).collect::<Result<Vec<_>>>()?;
             let lease = leases.into_iter().min_by_key(|lease| lease.end);
-            let altered = change(&latest.catalog)?;
             let Some(catalog) = &altered.catalog else { return Ok(altered) };
             let has_room = |progress: &Progress| progress.pressure.inserts.full() != Some(control::Resource::Memory);
             if altered.created.is_some()
@@ -134,7 +133,8 @@ impl Node {
             let entries = catalog.entries_since(&latest.catalog);
             let changed = async {
                 let time = self.0.core.control.change_catalog(latest.catalog_version, entries, lease).await?;
-                Ok(self.0.core.until(|progress| progress.committed >= time).await)
+                let shows_it = |it: &Progress| it.committed >= time && it.catalog_version > latest.catalog_version;
+                Ok(self.0.core.until(shows_it).await)
             };
             match self.0.core.patiently(changed).await.map_err(|_| outcome_unknown(self.0.core.why_waiting()))? {
                 Ok(_) => return Ok(altered),
@@ -142,6 +142,35 @@ impl Node {
                 Err(error) => return Err(from_control(error)),
             }
         }
+    }
+
+    /// What `change` makes of the latest catalog. That can't be confirmed while recovery lacks memory, but a `DROP` is a way
+    /// out, so it goes by the catalog at hand: it commits only if that was the latest.
+    async fn draft_change(&self, change: impl Fn(&Catalog) -> Result<Altered>) -> Result<(Progress, Altered)> {
+        let core = &self.0.core;
+        let mut confirmed = std::pin::pin!(core.latest());
+        let mut objection = None;
+        let latest = tokio::select! {
+            biased;
+            latest = &mut confirmed => latest,
+            known = core.lacking_memory() => {
+                let only_removes = |catalog: &Catalog| {
+                    let entries = catalog.entries_since(&known.catalog);
+                    !entries.is_empty() && entries.iter().all(|(_, bytes)| bytes.is_none())
+                };
+                match change(&known.catalog) {
+                    Ok(altered) if altered.catalog.as_ref().is_some_and(only_removes) => return Ok((known, altered)),
+                    outcome => objection = outcome.err(),
+                }
+                confirmed.await
+            }
+        };
+        let latest = latest.map_err(|error| match objection {
+            Some(why) => error.with_detail(format!("By the last catalog that this node has seen: {why}")),
+            None => error,
+        })?;
+        let altered = change(&latest.catalog)?;
+        Ok((latest, altered))
     }
 
     /// Waits until a new view or index can be read. Dropping the future only stops the waiting.
@@ -202,6 +231,17 @@ impl Node {
     /// The number and time of a producer's last saved batch.
     pub async fn last_saved(&self, name: &str) -> Result<Option<(u64, Time)>> {
         Ok(self.0.serving.saved_batches(name).await?.last().map(|saved| (saved.seq, saved.time)))
+    }
+
+    /// A producer's last number, and whether that came in with a restore and not with a batch.
+    pub async fn last_number(&self, name: &str) -> Result<Option<(u64, bool)>> {
+        Ok(self
+            .0
+            .serving
+            .saved_batches(name)
+            .await?
+            .last()
+            .map(|saved| (saved.seq, saved.hash == write::saved::UNKNOWN_HASH)))
     }
 
     /// The number of each producer's last batch at a time that is still held.

@@ -54,6 +54,7 @@ impl Calls {
                 let catalog = Edit { version: expected_version.saturating_add(1), entries };
                 self.changes.insert(id, Change { deadline, catalog, lease, sent: false, opened: None });
                 self.catalog_is(self.catalog_version, out);
+                era.into_iter().for_each(|era| self.end_leases_before(era.generation, out));
             }
             Call::Drain(drain) => match check_drain(era, &drain.address) {
                 Ok(true) => drop(self.drains.insert(id, (deadline, drain))),
@@ -86,12 +87,16 @@ impl Calls {
     /// Answers what a new era settles.
     pub fn enter(&mut self, era: &Era, out: &mut Vec<Action>) {
         self.changes.retain(|id, change| {
-            change.sent = false;
-            let committed = change.opened.take().filter(|(generation, time)| *time <= era.ended_at(*generation));
-            out.extend(committed.map(|(_, time)| Action::Answer(*id, Ok(time))));
+            let was_sent = std::mem::take(&mut change.sent);
+            let by_tick = change.opened.take().filter(|(generation, time)| *time <= era.ended_at(*generation));
+            // A removal needs no tick while recovery lacks memory. An equal one from another node counts as this one.
+            let is_removed = was_sent && era.catalog.reflects_removal(&change.catalog);
+            let committed = by_tick.map(|(_, time)| time).or(is_removed.then_some(era.start));
+            out.extend(committed.map(|time| Action::Answer(*id, Ok(time))));
             committed.is_none()
         });
         self.catalog_is(era.catalog.version, out);
+        self.end_leases_before(era.generation, out);
         let decided = self.drains.extract_if(.., |_, (_, drain)| !era.awaits_drain(&drain.address));
         out.extend(decided.map(|(id, _)| Action::Answer(id, Ok(Time::MIN))));
         self.drains.retain(|id, (_, drain)| {
@@ -99,6 +104,12 @@ impl Calls {
             out.push(Action::Answer(*id, Err(refusal)));
             false
         });
+    }
+
+    /// These can't wait to be struck from a tick, since a recovery may make a removal without one.
+    fn end_leases_before(&mut self, generation: Generation, out: &mut Vec<Action>) {
+        let ended = self.changes.extract_if(.., |_, it| it.lease.is_some_and(|lease| lease.generation < generation));
+        out.extend(ended.map(|(id, _)| Action::Answer(id, Err(Error::Conflict))));
     }
 
     pub fn drain_refused(&mut self, address: &Address, reason: &str, out: &mut Vec<Action>) {

@@ -49,7 +49,7 @@ pub const ALWAYS_EMPTY: [&str; 24] = [
 /// Sets apart columns of one name, which DataFusion does not allow and clients expect.
 const REPEAT_MARK: char = '\u{1f}';
 
-static VIEWS: LazyLock<HashMap<String, Box<Query>>> = LazyLock::new(|| {
+pub static VIEWS: LazyLock<HashMap<String, Box<Query>>> = LazyLock::new(|| {
     let statements = Parser::parse_sql(&PostgreSqlDialect {}, include_str!("views.sql")).expect("views.sql is valid");
     let view = |statement| match statement {
         ast::Statement::CreateView(view) => Some((view.name.to_string(), view.query)),
@@ -62,6 +62,7 @@ struct Rewriter<'a> {
     declared: &'a [Option<DataType>],
     parameters: &'a [ScalarValue],
     parameter_count: usize,
+    queries: usize,
 }
 
 /// Also counts the parameters. Those without a value are NULL.
@@ -71,7 +72,8 @@ pub fn for_datafusion(
     parameters: &[ScalarValue],
 ) -> Result<(Box<Query>, usize)> {
     limits::check_query(query)?;
-    let (mut query, mut rewriter) = (Box::new(query.clone()), Rewriter { declared, parameters, parameter_count: 0 });
+    let (mut query, mut rewriter) =
+        (Box::new(query.clone()), Rewriter { declared, parameters, parameter_count: 0, queries: 0 });
     if let ControlFlow::Break(error) =
         ast::visit_expressions_mut(&mut query, |expression| flow(rewriter.bind(expression)))
     {
@@ -128,6 +130,11 @@ impl VisitorMut for Rewriter<'_> {
     type Break = Error;
 
     fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<Error> {
+        // A subquery that stands for a value is copied, with all those within it.
+        self.queries += 1;
+        if self.queries > limits::MAX_OPERATORS {
+            return ControlFlow::Break(sql::budget::too_complex());
+        }
         if is_empty(&query.body) {
             query.order_by = None;
         }
@@ -211,21 +218,57 @@ pub fn column_name(expression: &Expr) -> String {
     }
 }
 
-/// Whether `body` selects named columns from a table with no rows, and does not count them.
+/// Whether `body` selects named columns from a table with no rows, and does not aggregate them.
 fn is_empty(body: &SetExpr) -> bool {
+    selects_from_nothing(body, |value| !has_aggregate(value))
+}
+
+/// Whether `body` reads a table with no rows, and all its outputs are expressions that pass `test`.
+fn selects_from_nothing(body: &SetExpr, test: impl Fn(&Expr) -> bool) -> bool {
     let SetExpr::Select(select) = body else { return false };
     let is_inner =
         |join: &&ast::Join| matches!(join.join_operator, ast::JoinOperator::Join(_) | ast::JoinOperator::Inner(_));
     let joined = select.from.iter().flat_map(|from| from.joins.iter().filter(is_inner).map(|join| &join.relation));
     let mut tables = select.from.iter().map(|from| &from.relation).chain(joined);
-    let needs_planning = |item: &SelectItem| match item {
-        SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } => {
-            function_name(expr).is_some_and(|name| name == "count")
-        }
-        _ => true,
+    let passes = |item: &SelectItem| match item {
+        SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } => test(expr),
+        _ => false,
     };
-    !select.projection.iter().any(needs_planning)
+    select.projection.iter().all(passes)
         && tables.any(|table| matches!(table, TableFactor::Table { name, .. } if parts(name).pop().is_some_and(|name| ALWAYS_EMPTY.contains(&&*name))))
+}
+
+/// Whether `value` is an aggregate that is NULL for no rows.
+fn is_strict_aggregate(value: &Expr) -> bool {
+    const NAMES: [&str; 9] = ["min", "max", "sum", "avg", "bool_and", "bool_or", "every", "string_agg", "array_agg"];
+    function_name(value).is_some_and(|name| NAMES.contains(&&*name))
+}
+
+/// Not counting those of subqueries and windows.
+fn has_aggregate(value: &Expr) -> bool {
+    struct Search {
+        depth: usize,
+    }
+    impl ast::Visitor for Search {
+        type Break = ();
+
+        fn pre_visit_query(&mut self, _: &Query) -> ControlFlow<()> {
+            self.depth += 1;
+            ControlFlow::Continue(())
+        }
+
+        fn post_visit_query(&mut self, _: &Query) -> ControlFlow<()> {
+            self.depth -= 1;
+            ControlFlow::Continue(())
+        }
+
+        fn pre_visit_expr(&mut self, part: &Expr) -> ControlFlow<()> {
+            let is_aggregate = matches!(part, Expr::Function(call) if call.over.is_none())
+                && (is_strict_aggregate(part) || function_name(part).is_some_and(|name| name == "count"));
+            if is_aggregate && self.depth == 0 { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        }
+    }
+    ast::Visit::visit(value, &mut Search { depth: 0 }).is_break()
 }
 
 /// The same value in other words, if DataFusion needs them.
@@ -237,11 +280,21 @@ fn simplified(expression: &Expr) -> Option<Result<Expr>> {
         }
         // DataFusion can correlate a subquery anywhere only if it aggregates.
         Expr::Exists { subquery, negated } => {
-            let count = aggregated(subquery, |_| Some(parse("count(*)")))?;
+            let count = aggregated(subquery, |value| (!has_aggregate(value)).then(|| parse("count(*)")))?;
             count.and_then(|count| fill(if *negated { "($1 = 0)" } else { "($1 > 0)" }, &[&count]))
         }
         Expr::Subquery(query) => {
-            aggregated(query, |value| function_name(value).is_none().then(|| fill("max($1)", &[value])))?
+            let greatest = aggregated(query, |value| {
+                (function_name(value).is_none() && !has_aggregate(value)).then(|| fill("max($1)", &[value]))
+            })?;
+            let count = match &query.body.as_select()?.distinct {
+                Some(ast::Distinct::On(_)) => return None,
+                Some(ast::Distinct::Distinct) => "greatest(count(DISTINCT $1), count(DISTINCT $1 IS NULL))",
+                _ => "count(*)",
+            };
+            let count = aggregated(query, |value| Some(fill(count, &[value])))?;
+            // The count is checked outside, and so only for the rows that ask for the value.
+            count.and_then(|count| fill("CASE WHEN at_most_one_row($1) THEN $2 END", &[&count, &greatest?]))
         }
         Expr::CompoundFieldAccess { root, access_chain } => match &access_chain[..] {
             [ast::AccessExpr::Dot(Expr::Identifier(field))] => {
@@ -266,7 +319,7 @@ fn simplified(expression: &Expr) -> Option<Result<Expr>> {
 fn is_null(expression: &Expr) -> bool {
     match expression {
         Expr::Value(literal) => literal.value == ast::Value::Null,
-        Expr::Subquery(query) => is_empty(&query.body),
+        Expr::Subquery(query) => is_empty(&query.body) || selects_from_nothing(&query.body, is_strict_aggregate),
         Expr::Case { conditions, else_result, .. } => {
             conditions.iter().map(|branch| &branch.result).chain(else_result.as_deref()).all(is_null)
         }
@@ -297,10 +350,10 @@ fn in_array(value: &Expr, negated: bool, array: &Expr) -> Option<Result<Expr>> {
 /// A name cast to `regclass` or `regtype` stands for its number, and a number is cast so as to be shown by name.
 fn cast(value: &Expr, data_type: &str) -> Option<Result<Expr>> {
     let template = match data_type {
-        "regclass" if is_name(value) => "to_regclass($1)",
-        "regtype" if is_name(value) => "to_regtype($1)",
+        "regclass" if is_name(value) => "regclass_oid($1)",
+        "regtype" if is_name(value) => "regtype_oid($1)",
         "regclass" => "regclass_name($1)",
-        "regtype" => "format_type($1, -1)",
+        "regtype" => "format_type(regtype_oid($1), -1)",
         "oid" | "regproc" | "regnamespace" => "CAST($1 AS INT)",
         "name" | "\"char\"" | "varchar" => "CAST($1 AS TEXT)",
         _ => return None,

@@ -7,7 +7,7 @@ const TABLES: &str = "
     CREATE MATERIALIZED VIEW copy AS SELECT k, v FROM t WHERE v > 0;
     INSERT INTO p VALUES (1, 'one'), (2, 'two')";
 
-const ANSWERED: [&str; 22] = [
+const ANSWERED: [&str; 24] = [
     "SELECT k FROM t",
     "SELECT 1 AS one FROM t",
     "SELECT k + v AS total FROM t WHERE v <> 2",
@@ -29,6 +29,8 @@ const ANSWERED: [&str; 22] = [
     "SELECT v FROM t WHERE v < (SELECT max(w) FROM u)",
     "SELECT name, (SELECT max(v) FROM t WHERE t.k = p.k) AS most FROM p",
     "SELECT max(total) FROM (SELECT sum(v) AS total FROM t GROUP BY k) s",
+    "SELECT most FROM (SELECT max(v) AS most, min(k), min(s) AS least FROM t) s",
+    "SELECT k, total FROM (SELECT k, sum(v) AS total, string_agg(s, ',') FROM t GROUP BY k) s",
     "SELECT * FROM t",
 ];
 
@@ -85,6 +87,19 @@ fn a_negative_row_that_a_query_does_not_read_refuses_nothing() {
     assert_eq!(engine.rows("SELECT string_agg(s, '' ORDER BY s) FROM t WHERE k % 2 = 1"), "aab");
     assert_eq!(engine.rows("DELETE FROM t WHERE v > 1 AND k IN (SELECT k FROM p)"), "1");
     assert_eq!(engine.rows("UPDATE t SET v = 5; SELECT * FROM t"), "1|5|a; 1|5|a");
+}
+
+/// The subquery is computed for the distinct values of `f`, among which a negative row's is missing.
+#[test]
+#[should_panic(expected = "the view differs")]
+fn a_correlated_subquery_sees_an_outer_row_whose_count_is_negative() {
+    let query = "SELECT i FROM t
+        WHERE f >= (SELECT t.f FROM u HAVING TIMESTAMPTZ '1960-01-01' < now() OR count(*) > 1) GROUP BY i";
+    let mut engine = Engine::new(&format!(
+        "CREATE TABLE t (f INT, i INT); CREATE TABLE u (i INT); CREATE MATERIALIZED VIEW v AS {query};
+         INSERT INTO t (f, i, _diff) VALUES (1, 3, 1), (0, 3, -1)"
+    ));
+    assert_eq!(engine.rows("SELECT * FROM v"), engine.rows(query), "the view differs");
 }
 
 #[test]
