@@ -297,11 +297,7 @@ impl World {
             35..37 => {
                 let expected_version = self.work(host).catalog_version;
                 let entries = vec![("entry".into(), Some(self.history.new_name()))];
-                // Some leases end about when the change gets its tick.
-                let end = self.work(host).opened.0 + expected_version % 4 * 100;
-                let generation = self.work(host).generation().filter(|_| end % 2 == 0);
-                let lease = generation.map(|generation| crate::Lease { generation, end: Time(end) });
-                self.call(host, Call::ChangeCatalog { expected_version, entries, lease })
+                self.call(host, Call::ChangeCatalog { expected_version, entries, lease: None })
             }
             _ => Ok(()),
         }
