@@ -38,7 +38,7 @@ In the module's tests, 5 s of service between short pauses keep under 20 s of ti
 
 The same audit saw `CREATE MATERIALIZED VIEW` wait over 20 s. A build may rightly take minutes, so its wait was renewed by
 every sign of life from an owner, and between two failures there always was one. Our first rule (a8ddc82) went by when the last
-outage had ended. A reviewer showed that one pause of 2 s, at the wrong moment, then failed a build, and that our test had picked a
+outage had ended. It turned out that one pause of 2 s, at the wrong moment, then failed a build, and that our test had picked a
 lucky moment. Now the node adds up the time in which ticks stand still. After 13 s a request ends if half of its time was lost,
 or 13 s in all, or if it is set back a second time. So a long build outlasts one short failure, but with a series the statement
 ends in SQLSTATE 40003, and the build goes on without it.

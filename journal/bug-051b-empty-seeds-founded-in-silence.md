@@ -14,4 +14,4 @@ calls, in the log, the status and the findings. That node says to keep its folde
 
 **Cost:** Greetings have two more fields, and `/status` has `foreign_nodes`. A node without `--expect` paces its
 greetings as if there were 32 nodes, so a much larger cluster sends more of them than before. Empty seeds that still
-have `--expect` can't tell a first start from a lost one.
+have `--expect` [can't tell](bug-new-empty-seeds-with-expect-found-a-new-cluster.md) a first start from a lost one.

@@ -6,10 +6,13 @@
 
 **Fix:** while recovery lacks memory, a change that only removes entries is logged together with a new generation
 (`Command::RemoveAndBegin`), whose members then load less. The node makes it from the catalog that it has, and it commits only if that
-was the latest. `deltrie status` names the ways out. Reads and writes still wait until there is room.
+was the latest. `deltrie status` names the ways out.
 
 **Test:** `crates/control/src/simulation/capacity.rs`, `a_removal_takes_effect_while_shards_do_not_fit_and_no_other_change_does`;
 `tests/test_limits.py`, `test_drop_is_a_way_out_of_a_recovery_that_does_not_fit`.
 
 **Cost:** the log has a new command, and one message a new field. Two equal `DROP`s that run at once across a change of generation
 may both succeed.
+
+**Still open:** Reads and writes wait until there is room. That is `test_reads_go_on_after_one_failure_of_a_full_cluster` in
+`tests/known_bugs/test_outages.py`, which is expected to fail.

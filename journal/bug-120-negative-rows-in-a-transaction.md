@@ -7,4 +7,4 @@
 **Fix:** Since c57a5c8, it is applied to the sum of both.
 
 **Test:** `tests/test_commits.py`,
-`a_condition_on_counts_sees_the_transactions_own_writes_added_in`.
+`test_a_condition_on_counts_sees_the_transactions_own_writes_added_in`.

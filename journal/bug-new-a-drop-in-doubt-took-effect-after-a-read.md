@@ -14,6 +14,6 @@ and `crates/control/tests/cluster.rs`, `a_change_whose_caller_has_given_up_is_no
 
 **Cost:** A read that meets a `CREATE` or a `DROP` waits for its tick.
 
-**Left open:** A request that the network holds until its caller has given up still takes effect, if the generation
+**Still open:** A request that the network holds until its caller has given up still takes effect, if the generation
 outlasts that. To close this, a member's vote would have to be able to strike its own change from a tick. The test is
-`a_change_that_reaches_the_coordinator_after_its_caller_has_given_up_takes_no_effect`.
+`a_change_that_reaches_the_coordinator_after_its_caller_has_given_up_takes_no_effect`, which is expected to fail.

@@ -1,0 +1,11 @@
+# Millions of upserts in one batch hold up all other writes
+
+**Showed as:** Beside a batch of 15 million rows for a table with a primary key, a write to another table waited for over 2 s.
+
+**Cause:** Such rows are sorted and resolved within their tick, which every other write waits for. Only a write to a table with no
+primary key and no hot key is [sorted beforehand](bug-new-acknowledgements-waited-beside-hostile-users.md).
+
+**Fix:** None yet. Smaller batches avoid it.
+
+**Test:** `tests/known_bugs/test_memory.py`, `test_millions_of_upserts_in_one_batch_hold_up_no_other_write_for_two_seconds`, which is
+expected to fail.
