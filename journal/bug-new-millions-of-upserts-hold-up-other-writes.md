@@ -1,6 +1,7 @@
 # Millions of upserts in one batch hold up all other writes
 
-**Showed as:** Beside a batch of 15 million rows for a table with a primary key, a write to another table waited for over 2 s.
+**Showed as:** Beside a batch of 15 million rows for a table with a primary key, a write to another table waited for 3.4 to 4.4 s,
+in a development build on a busy machine.
 
 **Cause:** Such rows are sorted and resolved within their tick, which every other write waits for. Only a write to a table with no
 primary key and no hot key is [sorted beforehand](bug-new-acknowledgements-waited-beside-hostile-users.md).
