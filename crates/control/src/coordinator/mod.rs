@@ -354,7 +354,10 @@ impl Coordinator {
     fn notice_for(&self, awake: Duration, member: &Member) -> Action {
         let generation = self.ledger.generation();
         let excluded = self.ledger.era.is_some() && !self.roster.is_member(member);
-        let mut notice = Notice { generation, excluded, ..Notice::default() };
+        // Whatever reason it is given, a node that was cut off gets back in only by reaching its peers.
+        let (because, must_reach) =
+            if excluded { self.roster.explain_absence(&member.address) } else { Default::default() };
+        let mut notice = Notice { generation, excluded, must_reach, ..Notice::default() };
         let shed = self.ledger.era.as_ref().and_then(|era| era.shed.iter().find(|shed| shed.member == *member));
         if self.ledger.drained.contains(&member.incarnation) {
             notice.drained = true;
@@ -370,9 +373,7 @@ impl Coordinator {
         } else if let Some(reason) = self.objection_to_join(awake, &member.address) {
             notice.reason = reason;
         } else if excluded {
-            let (because, must_reach) = self.roster.explain_absence(&member.address);
-            (notice.reason, notice.must_reach) =
-                (format!("this node is left out for now, because {because}"), must_reach);
+            notice.reason = format!("this node is left out for now, because {because}");
         } else if matches!(self.phase, Phase::Running(_)) {
             (notice.reason, notice.missing) = self.concerns.stall.explain(generation);
             notice.lacks_memory = self.concerns.stall.lacks_memory();

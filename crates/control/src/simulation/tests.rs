@@ -263,6 +263,19 @@ fn a_new_node_is_left_out_if_the_node_that_it_cannot_reach_is_needed() {
 }
 
 #[test]
+fn a_node_that_is_left_out_for_both_a_link_and_its_disk_returns_once_both_are_mended() {
+    for seed in 0..20 {
+        let mut world = World::new(seed, Shape { fan_out: 16, ..shape(5) }, None);
+        world.await_repair(ms(30_000)).unwrap();
+        world.inflict(Fault::SlowDisk(4, FOR_EVER)).unwrap();
+        world.cut(|from, to| [from.min(to), from.max(to)] == [3, 4], FOR_EVER);
+        world.run_for(ms(30_000)).unwrap();
+        world.heal();
+        world.await_repair(ms(90_000)).unwrap_or_else(|broken| panic!("seed {seed}: {broken}"));
+    }
+}
+
+#[test]
 fn a_node_whose_disk_hangs_is_evicted_and_tried_less_and_less_often() {
     let mut world = settled(shape(5));
     world.inflict(Fault::SlowDisk(4, FOR_EVER)).unwrap();
@@ -603,4 +616,16 @@ fn a_large_catalog_is_sent_only_to_the_nodes_that_lack_it() {
     world.run_for(ms(10)).unwrap();
     world.await_repair(ms(30_000)).unwrap();
     assert!((0..8).all(|host| world.outlook(host).era.unwrap().catalog == world.log.ledger.catalog));
+}
+
+#[test]
+#[should_panic(expected = "a hung disk at one end")]
+fn a_node_that_was_left_out_for_a_cut_is_called_back_if_the_disk_at_the_other_end_hangs() {
+    let mut world = settled(Shape { fan_out: 16, ..shape(3) });
+    let others = Vec::from_iter((0..3).filter(|host| Some(*host) != world.log.leader));
+    world.cut(|from, to| others.contains(&from) && others.contains(&to) && from != to, FOR_EVER);
+    world.time_until(|world| !world.is_member(others[1]));
+    world.inflict(Fault::SlowDisk(others[0], FOR_EVER)).unwrap();
+    world.run_for(ms(120_000)).unwrap();
+    assert!(world.count_during(ms(5_000)).1 > 0, "no ticks with a hung disk at one end of a cut");
 }
