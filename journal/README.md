@@ -135,3 +135,284 @@ wrong. An entry describes the commit that it names, and is not kept up to date.
 - [246](246-how-small-can-an-idle-producers-record-be.md) How small can an idle producer's record be?
 - [240](240-how-is-a-statement-stopped-at-its-memory.md) How is a statement stopped at its memory?
 - [285](285-why-did-leaders-resign-on-an-overloaded-machine.md) Why did leaders resign on an overloaded machine?
+
+## Bugs
+
+One file for each: how it showed, its cause, its fix and its test. Those that are still open are the README's
+[known issues](../README.md#known-issues).
+
+**Found at f0d07c3**, under the numbers that [the list of promises](../audit/PROMISES.md) uses
+
+- [0](bug-000-old-disks-lost-acknowledged-writes.md) Disks that went back in time lost acknowledged writes
+- [1](bug-001-a-deep-plan-killed-every-node.md) A deep plan overflowed the stack of every node, at every start
+- [2a](bug-002a-a-slow-view-got-workers-evicted-in-turn.md) A slow expression got workers evicted in turn, and its view could not be dropped
+- [2b](bug-002b-a-restart-waited-for-every-view.md) After a restart, all writes waited for the slowest view
+- [4](bug-004-each-catalog-change-logged-the-whole-catalog.md) Each change of the catalog logged all of it
+- [5](bug-005-two-uses-of-a-with-query-disagreed.md) Two uses of one WITH query disagreed
+- [6](bug-006-a-commit-waited-behind-the-producer-that-it-blocked.md) A COMMIT waited behind the producer that its lock blocked
+- [7](bug-007-a-timeout-did-not-stop-the-work.md) A timeout stopped the waiting, and not the work
+- [8a](bug-008a-a-new-relation-passed-for-the-dropped-one.md) A new relation passed for the dropped one of its name
+- [8c](bug-008c-a-batch-for-a-new-table-was-taken-for-a-duplicate.md) A batch for a new table was acknowledged as a duplicate, and dropped
+- [9](bug-009-isolation-levels-were-not-kept.md) REPEATABLE READ lost updates, and reads did not repeat
+- [10](bug-010-an-array-parameter-lost-its-type.md) An array parameter lost its type
+- [11](bug-011-equal-values-were-two-keys.md) Equal values were two keys
+- [12](bug-012-window-frames-had-the-wrong-rows.md) Window frames had the wrong rows
+- [13a](bug-013a-one-row-in-a-join-passed-the-memory-limit.md) One long row in a join passed the memory limit
+- [13b](bug-013b-a-small-batch-grew-past-the-memory-limit.md) A batch of no bytes grew past the memory limit
+- [14](bug-014-a-dump-failed-on-an-interval.md) A dump in Parquet failed on an interval
+- [15](bug-015-a-dropped-user-went-on-writing.md) A user went on writing after losing the right
+- [16](bug-016-a-transaction-failed-on-a-row-that-it-had-deleted.md) A transaction failed on a row that it had deleted
+- [17](bug-017-a-subquery-lost-its-order.md) An ordered subquery lost its order
+- [17](bug-017-case-did-not-skip-a-subquery.md) CASE did not keep a subquery from being evaluated
+- [17](bug-017-intervals-and-dates-were-misread.md) Intervals and dates were misread
+- [17](bug-017-literals-got-the-wrong-type.md) Literals got the wrong type, or lost digits
+- [17](bug-017-operators-and-odd-aggregates-were-misbound.md) Some operators and aggregates were misread
+- [18](bug-018-one-pattern-passed-the-memory-limit.md) One pattern passed the memory limit and the timeout
+- [20](bug-020-workers-disagreed-about-a-hot-key.md) After a failure, workers disagreed about a hot key
+- [21](bug-021-a-long-history-kept-a-cluster-from-recovering.md) A top-ten view with a long history kept a healthy cluster from recovering
+- [23](bug-023-garbage-stayed-under-a-trickle-of-writes.md) Garbage stayed for as long as writes trickled in
+- [24](bug-024-a-subscriber-could-not-resume-after-a-silent-cut.md) A subscriber could not resume after a silent cut
+- [25a](bug-025a-spreading-a-key-ended-its-subscribers.md) Spreading a hot key ended its subscribers
+- [25b](bug-025b-spreading-a-key-passed-the-memory-limit.md) Spreading a hot key passed the memory limit
+- [25c](bug-025c-a-view-of-one-row-was-taken-for-hot.md) A view of one row was taken for hot, and ran out of memory
+- [26](bug-026-keys-with-one-hash-stalled-every-table.md) Keys with one hash stalled every table
+- [27](bug-027-an-index-showed-through-to-subscribers.md) An index that came or went showed through to subscribers
+- [28a](bug-028a-a-restore-succeeded-and-restored-nothing.md) A restore reported success and restored nothing
+- [28b](bug-028b-stored-values-could-not-be-read-from-their-text.md) Some stored values could not be read back from their text
+- [29](bug-029-a-view-went-on-failing-without-its-bad-rows.md) A view went on failing after its bad rows were gone
+- [30](bug-030-an-equal-batch-was-refused.md) An equal batch was refused as other content
+- [31](bug-031-a-compressed-batch-lied-about-its-size.md) A compressed batch lied about its size
+- [32](bug-032-a-write-inside-with-was-never-made.md) A write inside WITH was acknowledged and never made
+- [33](bug-033-an-ambiguous-column-deleted-every-row.md) An ambiguous column deleted every row
+- [34](bug-034-a-sort-key-in-parentheses-meant-something-else.md) A sort key in parentheses meant something else
+- [35](bug-035-a-comparison-with-a-negative-number-needed-a-space.md) A comparison with a negative number needed a space
+- [36](bug-036-a-restore-failed-on-an-index-that-was-named-for-us.md) A restore failed on an index whose name had been made up
+- [37](bug-037-a-dump-failed-on-a-name-with-two-quotes.md) A dump failed on a name with two quotes in a row
+- [38](bug-038-a-dump-spelled-out-each-count.md) A dump spelled out a row as often as its count
+- [39](bug-039-a-row-could-be-dumped-and-not-loaded.md) A row could be written and dumped, but not loaded
+- [40k](bug-040k-integers-wrapped-beside-the-catalog.md) Integers wrapped in a query that touched the catalog
+- [40n](bug-040n-an-update-swallowed-a-row.md) An UPDATE that moved a row onto another's key swallowed that row
+- [42b](bug-042b-a-readers-statement-passed-the-limits.md) A reader's statement killed a node, or took it past its memory
+- [43](bug-043-a-large-delete-waited-behind-small-inserts.md) A large DELETE waited behind small inserts
+- [50a](bug-050a-status-took-an-empty-node-for-the-member.md) The status took a process on an empty disk for the member that it replaced
+- [50b](bug-050b-a-drained-node-came-back.md) A node that was paused during its drain came back and took data
+- [50c](bug-050c-two-drains-called-each-other-off.md) Two drains at once called each other off without end
+- [51b](bug-051b-empty-seeds-founded-in-silence.md) Empty seeds founded a new cluster, and turned the old data away in silence
+- [51c](bug-051c-containers-counted-as-machines.md) Containers on one host counted as machines
+- [52](bug-052-results-depended-on-the-processor.md) A view kept rows after its shard moved to another kind of processor
+- [53b](bug-053b-repair-took-the-room-for-deletes.md) Repair took the room that is kept for deletes
+- [54a](bug-054a-a-drain-that-did-not-fit-was-started.md) A drain that did not fit was started
+- [54b](bug-054b-a-recovery-that-did-not-fit-stopped-drop.md) A recovery that did not fit stopped DROP
+- [54e](bug-054e-ended-subscriptions-kept-their-scans.md) Subscriptions that had ended filled memory for good
+- [56b](bug-056b-a-full-disk-cut-the-time-to-resume.md) A full disk cut the time to resume to three seconds
+- [57a](bug-057a-a-damaged-dump-was-restored.md) A damaged dump was restored as if it were whole
+- [57b](bug-057b-a-restore-went-ahead-over-other-rows.md) A restore went ahead over other rows
+- [57c](bug-057c-a-restore-forgot-the-producers.md) A restore forgot the producers' numbers
+- [57d](bug-057d-a-long-file-was-taken-for-loaded.md) A long file that differed early was taken for loaded
+- [58a](bug-058a-rollback-did-not-bring-back-a-dropped-table.md) ROLLBACK did not bring back a dropped table
+- [58b](bug-058b-an-error-hid-that-earlier-statements-had-committed.md) An error hid that earlier statements had been committed
+- [58c](bug-058c-a-query-passed-over-negative-rows.md) A query differed from its view while a count was negative
+- [58d](bug-058d-truncate-left-negative-rows.md) A truncated table swallowed a later insert
+- [58e](bug-058e-alike-grouping-keys-were-one.md) Grouping keys that compute the same were one key
+- [58e](bug-058e-patterns-and-char-differed-silently.md) Patterns and `CHAR(n)` differed from PostgreSQL with no error
+- [59](bug-059-monitoring-missed-a-failing-row.md) Monitoring said that all was well while a row made a view fail
+- [60](bug-060-a-link-never-checked-who-answered.md) A link never checked who answered
+- [61](bug-061-password-null-was-a-password.md) PASSWORD NULL set the password "null"
+- [62a](bug-062a-empty-calls-filled-a-node.md) A stranger filled a node's memory with empty calls
+- [62b](bug-062b-strangers-together-had-no-limit.md) Strangers together could take the memory for writes
+- [63a](bug-063a-passwords-stalled-the-cluster.md) Strangers' passwords stalled the whole cluster
+- [63b](bug-063b-a-full-queue-shut-out-proven-passwords.md) A full queue shut out passwords that had been right
+- [64](bug-064-a-parameter-became-sql.md) A parameter became SQL in a query about the catalog
+- [65](bug-065-open-parentheses-overflowed-the-stack.md) Parentheses that never closed overflowed the stack
+- [66a](bug-066a-announced-messages-stalled-producers.md) A reader stalled producers with five bytes a call
+- [66b](bug-066b-a-long-subscription-kept-its-turn.md) A long subscription stopped all long statements
+- [67](bug-067-the-data-folder-was-open-to-all.md) Every local user could read the salted passwords
+- [68a](bug-068a-a-dropped-user-committed-its-transaction.md) A dropped user committed its transaction
+- [68b](bug-068b-a-dropped-user-kept-its-places.md) A dropped user kept the administrator out
+- [69a](bug-069a-strangers-used-up-the-files.md) Idle strangers used up a node's open files
+- [69b](bug-069b-a-restore-obeyed-its-dump.md) A restore obeyed whatever its dump said
+- [69c](bug-069c-a-drop-left-no-line-in-the-log.md) A DROP left no line in the log
+- [69d](bug-069d-another-site-could-read-the-status.md) Another site could read the status of a node on loopback
+- [69e](bug-069e-a-restarted-node-refused-its-monitor.md) A restarted node called its monitor's password wrong
+- [71](bug-071-a-log-that-could-not-be-read-was-taken-for-empty.md) A voter that could not read its log took it for empty
+- [72](bug-072-a-failed-read-counted-as-damage-for-good.md) A read that failed once counted as damage for good
+- [73](bug-073-writes-went-to-a-deleted-file.md) Writes went to a deleted file after repair
+- [74](bug-074-damage-to-the-consensus-log-was-never-repaired.md) Damage to the consensus log was never repaired
+- [75](bug-075-more-copies-than-voters.md) More copies were promised than there were voters
+- [77a](bug-077a-a-write-larger-than-the-disk-failed-every-node.md) A write that was larger than the free disk failed every node
+- [77c](bug-077c-a-coordinators-hung-disk-stopped-writes-for-20-s.md) A coordinator's hung disk stopped writes for over 20 s
+- [81](bug-081-a-coordinator-that-was-cut-off-kept-the-lead.md) A coordinator that could not reach two nodes stopped everybody
+- [82](bug-082-the-end-of-a-link-that-was-blamed-could-not-be-spared.md) The end of a broken link that was blamed could not be spared
+- [83a](bug-083a-a-living-voter-was-unseated-first.md) A living voter was unseated before the dead one
+- [84a](bug-084a-a-cut-that-no-tick-crossed.md) A cut that no tick crossed was never handled
+- [84b](bug-084b-orders-never-reached-the-coordinator.md) A node that heard ticks but could not reach the coordinator waited for ever
+- [85](bug-085-a-clock-in-1970-refused-the-certificates.md) A clock that started again from 1970 refused the cluster's certificates
+- [86a](bug-086a-some-of-the-seeds-founded-a-cluster.md) Some of the seeds founded a second cluster
+- [86b](bug-086b-an-empty-seed-founded-beside-the-cluster.md) A lone seed on an empty disk founded a cluster beside the running one
+- [87](bug-087-a-new-cluster-joined-the-old-one.md) A new cluster on a drained seed's address was the old cluster
+- [88](bug-088-a-node-joined-with-too-little-memory.md) A node that joined with too little memory stopped the cluster
+- [90a](bug-090a-each-node-drew-its-own-plan.md) Each node drew its own plan for a view
+- [90b](bug-090b-a-disputed-view-could-not-be-dropped.md) A view that nodes planned differently could not be dropped
+- [91](bug-091-false-beliefs-about-constants.md) Groups came out in pieces, and a distinct count of no rows was one
+- [92](bug-092-a-limit-that-was-no-literal-was-one.md) A LIMIT or OFFSET that was not a literal was 1
+- [93a](bug-093a-an-empty-array-had-one-item.md) '{}' was an array of one text
+- [93b](bug-093b-a-window-was-compared-before-it-was-computed.md) A window function was compared with a subquery before it was computed
+- [93c](bug-093c-unnest-did-not-see-its-neighbours.md) unnest had no scope of its own
+- [93e](bug-093e-a-key-lost-its-inner-subquery.md) A key with a subquery before IN was an internal error
+- [94a](bug-094a-a-distinct-aggregate-had-no-order.md) A DISTINCT aggregate came in a hash table's order
+- [94b](bug-094b-a-distinct-aggregate-came-out-backwards.md) A DISTINCT aggregate came out backwards
+- [95a](bug-095a-a-column-called-interval-dropped-out.md) A column called interval dropped out of a sum
+- [95b](bug-095b-a-continued-text-was-cut-short.md) A text that went on in the next line was cut short
+- [95c](bug-095c-clauses-after-parentheses-were-nested.md) Clauses after a query in parentheses were applied to its result
+- [95d](bug-095d-with-recursive-read-a-table.md) WITH RECURSIVE read a table in place of a later query
+- [95e](bug-095e-trim-forgot-its-side.md) trim with a comma forgot its side
+- [95f](bug-095f-a-table-named-again-lost-every-row.md) A table that was named again in USING lost every row
+- [97a](bug-097a-cet-had-summer-time.md) `CET` had summer time
+- [97b](bug-097b-an-hour-that-comes-twice.md) The hour before the clocks go back was cut to the next
+- [97c](bug-097c-seconds-of-mixed-signs.md) The seconds of an interval of mixed signs were wrong
+- [97d](bug-097d-a-time-with-no-type-was-given-a-zone.md) A time with no type was given a zone
+- [97e](bug-097e-fm-reached-past-a-blank.md) `FM` reached past a blank
+- [97f](bug-097f-a-range-frame-ended-too-soon.md) A `RANGE` frame missed peers in later batches
+- [98a](bug-098a-a-parameter-was-rounded-as-a-float.md) A parameter was rounded as a float
+- [98b](bug-098b-a-cast-dropped-digits.md) A cast of text to `NUMERIC` dropped digits
+- [98c](bug-098c-an-answer-with-a-decimal-parameter-was-rounded.md) An answer with a decimal parameter was rounded
+- [98d](bug-098d-a-null-array-had-one-item.md) A NULL array had one item
+- [98e](bug-098e-an-array-parameter-kept-its-blank-space.md) An array parameter kept its blank space
+- [98f](bug-098f-a-logarithm-was-not-whole.md) The logarithm of a power of its base was not whole
+- [99c](bug-099c-a-constant-key-replaced-equal-literals.md) A constant key took the place of every equal literal
+- [99d](bug-099d-a-filter-missed-the-sort-key.md) A DISTINCT aggregate with an order and a filter failed
+- [100a](bug-100a-a-cancelled-create-dropped-what-others-used.md) A cancelled CREATE dropped a table that others had written to
+- [101](bug-101-a-write-with-returning-failed-and-took-effect.md) A write with RETURNING failed and took effect
+- [102](bug-102-a-write-in-doubt-took-effect-after-a-read.md) A write in doubt took effect after a read had shown that it did not
+- [103a](bug-103a-json-lines-changed-characters.md) A load changed characters in JSON lines
+- [103b](bug-103b-lines-that-end-in-returns.md) Lines that ended in carriage returns were taken for one line
+- [103c](bug-103c-a-load-was-known-for-each-user-apart.md) A load that another user ran again doubled its rows
+- [103e](bug-103e-many-tables-could-not-be-dumped.md) A cluster with many tables could not be dumped
+- [103f](bug-103f-int96-timestamps-wrapped.md) A load wrapped far timestamps of a Parquet file
+- [103g](bug-103g-parquet-intervals-lost-their-months.md) A load dropped the months of a Parquet interval
+- [103h](bug-103h-a-header-was-loaded-as-a-row.md) A header after a blank line was loaded as a row
+- [103i](bug-103i-a-restore-waited-for-ever.md) A restore waited for ever on a node that had stopped
+- [103j](bug-103j-a-dumps-folder-was-not-synced.md) A dump was reported before its folder was on disk
+- [104a](bug-104a-a-prepared-query-gave-values-under-the-wrong-names.md) A prepared query gave values under the wrong names
+- [104b](bug-104b-a-binary-parameter-of-an-unknown-type-was-stored-as-garbage.md) A binary parameter of an unknown type was stored as garbage
+- [104c](bug-104c-a-node-that-was-behind-answered-from-a-replaced-view.md) A node that was behind answered from a view that had been replaced
+- [105a](bug-105a-a-write-to-two-busy-tables-never-committed.md) A write to two busy tables never committed
+- [105b](bug-105b-transactions-that-locked-in-one-order-deadlocked.md) Transactions that locked in the same order deadlocked
+- [105d](bug-105d-a-write-that-waited-for-a-lock-ignored-its-timeout.md) A write that waited for a lock ignored its timeout
+- [106](bug-106-a-commit-succeeded-with-part-of-its-writes.md) A commit succeeded with part of its writes
+- [107a](bug-107a-a-setting-of-transactions-was-ignored.md) A setting of transactions was ignored
+- [108b](bug-108b-ingest-passed-over-its-schema.md) An ingest passed over its schema
+- [109](bug-109-intervals-kept-nanoseconds.md) An interval kept nanoseconds that nothing shows
+- [110](bug-110-a-join-paired-all-versions.md) A join that caught up paired every version with every other
+- [111](bug-111-a-large-view-of-sums-had-no-subscribers.md) A large view of sums could not be followed
+- [112](bug-112-lookups-waited-for-an-index.md) Lookups waited for an index that was not built
+- [113](bug-113-a-hold-went-with-its-node.md) The hold of a subscriber that had left went with its node
+- [114a](bug-114a-a-slow-subscriber-seemed-stalled.md) A subscriber that read steadily was taken for stalled
+- [114b](bug-114b-a-computing-query-seemed-stalled.md) A query that computed was taken for stalled
+- [114c](bug-114c-a-resting-cursor-lost-its-owners.md) A cursor that rested was told that a node was unreachable
+- [115](bug-115-hot-keys-copied-unused-texts.md) A hot key's pieces held copies of texts that no view used
+- [116](bug-116-a-growing-view-was-blamed.md) A view that merely grew with its table was emptied
+- [117a](bug-117a-a-view-failed-on-anothers-filter.md) A view failed on a row that only another view's filter failed on
+- [117b](bug-117b-a-trailing-view-read-a-failed-input.md) A trailing view was computed from an input that had failed
+- [118](bug-118-distinct-floats-were-summed-inexactly.md) A one-off sum of distinct floats lost terms
+- [119a](bug-119a-refused-readers-held-history.md) Readers that were refused stopped compaction
+- [119b](bug-119b-lookups-read-all-past-errors.md) Each lookup read the whole history of errors
+- [119c](bug-119c-stalled-subscribers-filled-a-node.md) Subscribers that had stopped reading filled their node
+- [119d](bug-119d-many-subscribers-passed-the-limit.md) One write to many subscribers took their node past its memory
+- [119e](bug-119e-a-view-of-the-clock-forgot-an-outage.md) A view of the clock forgot retained times in an outage
+- [120](bug-120-negative-rows-in-a-transaction.md) `negative_rows` showed what its transaction had deleted
+- [121](bug-121-a-number-in-a-range-of-dates-meant-seconds.md) A number in a RANGE of dates meant seconds
+- [123](bug-123-ingest-rounded-decimals.md) An ingest made a column that rounded its decimals
+- [125](bug-125-a-real-parameter-gained-digits.md) A REAL parameter gained digits
+- [126](bug-126-a-date-was-cut-at-a-blank.md) A date was cut at its first blank
+- [127](bug-127-to-regclass-gave-a-number.md) to_regclass gave a number in place of the name
+
+**Found later, or with no number**
+
+- [A `CASE` before `IN` did not spare its subquery](bug-new-a-case-before-in-did-not-spare-its-subquery.md)
+- [A chain of snapshots was fetched again and again](bug-new-a-chain-of-snapshots-was-fetched-again-and-again.md)
+- [A cluster waited for ever for data that its disks had between them](bug-new-a-cluster-waited-for-data-that-its-disks-had.md)
+- [A cold start left shards on nodes where they did not fit](bug-new-a-cold-start-left-shards-where-they-did-not-fit.md)
+- [A command crashed as it ended](bug-new-a-command-crashed-as-it-ended.md)
+- [A commit dropped a table before the rows of its successor were saved](bug-new-a-commit-dropped-a-table-before-its-rows-were-saved.md)
+- [A correlated subquery misses outer rows while a count is negative](bug-new-a-correlated-subquery-misses-negative-rows.md)
+- [A cursor survived ROLLBACK TO](bug-new-a-cursor-survived-rollback-to.md)
+- [A cut between two machines of many nodes is handled a few nodes at a time](bug-new-a-cut-between-two-machines-is-handled-node-by-node.md)
+- [A deleted log segment went on taking ticks](bug-new-a-deleted-log-segment-went-on-taking-ticks.md)
+- [A disk passes three times its live size under fast churn](bug-new-a-disk-passes-three-times-its-live-size.md)
+- [A disk quota is not seen](bug-new-a-disk-quota-is-not-seen.md)
+- [A change to the catalog that was in doubt took effect after a read had shown that it did not](bug-new-a-drop-in-doubt-took-effect-after-a-read.md)
+- [A failed ingest left its table](bug-new-a-failed-ingest-left-its-table.md)
+- [Filtering inside a join broke a view whose key could be NULL](bug-new-a-filter-inside-a-join-broke-a-view.md)
+- [A float was printed differently from PostgreSQL](bug-new-a-float-was-printed-differently.md)
+- [A follower never caught up on a slow link](bug-new-a-follower-never-caught-up-on-a-slow-link.md)
+- [A huge literal made exact numbers lose digits](bug-new-a-huge-literal-made-exact-numbers-lose-digits.md)
+- [A huge row in many indexes passes the memory limit](bug-new-a-huge-row-in-many-indexes-passes-the-memory-limit.md)
+- [A hung disk at the end of a cut that was kept stops the cluster](bug-new-a-hung-disk-at-the-end-of-a-cut-that-was-kept.md)
+- [A large catalog caused a loop of evictions](bug-new-a-large-catalog-caused-a-loop-of-evictions.md)
+- [A large catalog stops a cold start on slow links](bug-new-a-large-catalog-stops-a-cold-start-on-slow-links.md)
+- [A large row could never cross a slow link](bug-new-a-large-row-never-crossed-a-slow-link.md)
+- [A leader spun on a change of voters that Raft had refused](bug-new-a-leader-spun-on-a-refused-change.md)
+- [A node said that it led for a moment after its term had ended](bug-new-a-leader-still-led-after-its-term.md)
+- [A leader that was given fewer copies did not wait for the third voter](bug-new-a-leader-with-fewer-copies-skipped-the-third-voter.md)
+- [A load could not be run again if its table had DEFAULT now()](bug-new-a-load-could-not-be-run-again.md)
+- [A long INSERT with UNION ALL doubled rows](bug-new-a-long-insert-with-a-union-doubled-rows.md)
+- [A node that was both shed and cut off never returned](bug-new-a-node-that-was-both-shed-and-cut-off-never-returned.md)
+- [A node that had long been away never found its cluster](bug-new-a-node-that-was-long-away-never-found-its-cluster.md)
+- [A refused restore moved producers forward](bug-new-a-refused-restore-moved-producers.md)
+- [One node's restart stalled all writes while it planned the catalog](bug-new-a-restart-stalled-writes-while-it-planned.md)
+- [A scalar subquery turned infinity into the largest float](bug-new-a-scalar-subquery-turned-infinity-into-a-number.md)
+- [A second outage uses up a subscriber's time to resume](bug-new-a-second-outage-uses-up-the-time-to-resume.md)
+- [A shared join paired rows before it filtered them](bug-new-a-shared-join-paired-rows-before-filtering.md)
+- [A subquery of two rows gave the greatest](bug-new-a-subquery-of-two-rows-gave-the-greatest.md)
+- [A fault test waited for a move that was already over](bug-new-a-test-waited-for-a-move-that-was-over.md)
+- [A view that was larger than the disk stopped inserts](bug-new-a-view-larger-than-the-disk-stopped-inserts.md)
+- [A view that makes huge texts passes the memory limit](bug-new-a-view-of-huge-texts-passes-the-memory-limit.md)
+- [A view that was set aside during its build vanished](bug-new-a-view-that-was-set-aside-in-its-build-vanished.md)
+- [A voter that had saved no charter named the wrong wait](bug-new-a-voter-without-a-charter-named-the-wrong-wait.md)
+- [A write that was only on two lost disks of three was given up in silence](bug-new-a-write-on-two-lost-disks-of-three.md)
+- [A write that joins drew one random number for all rows](bug-new-a-write-that-joins-drew-one-random-number.md)
+- [Acknowledgements waited for seconds beside hostile users](bug-new-acknowledgements-waited-beside-hostile-users.md)
+- [An aggregate of an empty table of the catalog had no row](bug-new-an-aggregate-of-an-empty-catalog-table-had-no-row.md)
+- [An array of a subquery about the catalog was always empty](bug-new-an-array-of-a-subquery-was-empty.md)
+- [A worker that had met damage saved an empty snapshot over the good ones](bug-new-an-empty-snapshot-replaced-good-ones.md)
+- [An idle worker passed three times its live records](bug-new-an-idle-worker-passed-three-times-its-live-records.md)
+- [An interval lost its precision](bug-new-an-interval-lost-its-precision.md)
+- [A load could not be run again after a week](bug-new-an-old-load-could-not-be-run-again.md)
+- [Binary COPY ignored what followed its trailer](bug-new-binary-copy-ignored-what-followed-its-trailer.md)
+- [Builds that only evaluate differently are not told apart](bug-new-builds-that-evaluate-differently-are-not-told-apart.md)
+- [Closing a cursor that did not exist succeeded](bug-new-closing-an-unknown-cursor-succeeded.md)
+- [COPY dropped lines that end in a carriage return](bug-new-copy-dropped-lines-that-end-in-a-carriage-return.md)
+- [Decoy salts showed which users exist](bug-new-decoy-salts-showed-which-users-exist.md)
+- [Deletes are refused after another program has filled the disk](bug-new-deletes-are-refused-after-another-program-fills-the-disk.md)
+- [Deletes jammed a full disk](bug-new-deletes-jammed-a-full-disk.md)
+- [DROP did not free a full disk](bug-new-drop-did-not-free-a-full-disk.md)
+- [Empty seeds that still have `--expect` found a new cluster](bug-new-empty-seeds-with-expect-found-a-new-cluster.md)
+- [Reads that failed at a start had sound log files deleted](bug-new-failed-reads-at-a-start-deleted-the-log.md)
+- [Fourteen nested comparisons were refused as too complex](bug-new-fourteen-nested-comparisons-were-too-complex.md)
+- [Hostile statements passed the memory limit](bug-new-hostile-statements-passed-the-memory-limit.md)
+- [Huge texts passed the memory limit](bug-new-huge-texts-passed-the-memory-limit.md)
+- [lag with a long default passed the memory limit](bug-new-lag-with-a-long-default-passed-the-memory-limit.md)
+- [Large batches waited behind another table's lock](bug-new-large-batches-waited-behind-another-tables-lock.md)
+- [Lazy patterns, and groups, took other text than in PostgreSQL](bug-new-lazy-patterns-and-groups-took-other-text.md)
+- [Leaders resigned after their own stalls](bug-new-leaders-resigned-after-their-own-stalls.md)
+- [Millions of upserts in one batch hold up all other writes](bug-new-millions-of-upserts-hold-up-other-writes.md)
+- [Nanoseconds were cut in silence](bug-new-nanoseconds-were-cut-in-silence.md)
+- [The example alerts paged nobody when all nodes were dead](bug-new-no-alert-when-all-nodes-are-dead.md)
+- [No write succeeds while all disks are very slow](bug-new-no-write-succeeds-while-all-disks-are-very-slow.md)
+- [Some patterns and functions differed from PostgreSQL's](bug-new-patterns-and-text-functions-differed-from-postgresql.md)
+- [power and exp gave no error outside their ranges](bug-new-power-and-exp-gave-no-error.md)
+- [READ ONLY outlived its savepoint](bug-new-read-only-outlived-its-savepoint.md)
+- [Readers of one past time stopped all compaction, for ever](bug-new-readers-in-turn-stopped-all-compaction.md)
+- [Records of producers piled up for ever](bug-new-records-of-producers-piled-up.md)
+- [Repair starved behind slow ticks](bug-new-repair-starved-behind-slow-ticks.md)
+- [ROLLBACK does not undo a CREATE](bug-new-rollback-does-not-undo-a-create.md)
+- [`/status` and `/metrics` wait for a busy worker](bug-new-status-and-metrics-wait-for-a-busy-worker.md)
+- [Tests took ports without looking](bug-new-tests-took-ports-without-looking.md)
+- [Text with a NUL was stored](bug-new-text-with-a-nul-was-stored.md)
+- [The consensus log passed the memory limit](bug-new-the-consensus-log-passed-the-memory-limit.md)
+- [The tables did not name their cluster](bug-new-the-tables-did-not-name-their-cluster.md)
+- [Rows of RETURNING that nobody read filled memory](bug-new-unread-returning-rows-filled-memory.md)
+- [`deltrie up` forgot its credentials](bug-new-up-forgot-its-credentials.md)
+- [Views are not always fresh at full size](bug-new-views-are-not-always-fresh-at-full-size.md)
+- [Views of views stay stale while failures come faster than their inputs catch up](bug-new-views-stay-stale-in-a-storm.md)

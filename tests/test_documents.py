@@ -96,8 +96,8 @@ def test_links_between_the_documents_lead_somewhere():
 
 
 def test_the_journals_index_names_every_entry():
-    listed = re.findall(r"\]\((\d.*?\.md)\)", (ROOT / "journal/README.md").read_text())
-    assert set(listed) == {entry.name for entry in ROOT.glob("journal/[0-9]*.md")}
+    listed = re.findall(r"\]\(((?:\d|bug-).*?\.md)\)", (ROOT / "journal/README.md").read_text())
+    assert set(listed) == {entry.name for entry in ROOT.glob("journal/*.md")} - {"README.md"}
 
 
 @pytest.mark.parametrize("language", EXAMPLES)

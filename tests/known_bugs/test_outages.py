@@ -19,8 +19,6 @@ from test_limits import LIMIT_MIB, TABLE, fill
 # Inside a namespace the failure must count, or the process outside would see a pass.
 pytestmark = pytest.mark.xfail("DELTRIE_TEST_IN_NAMESPACE" not in os.environ, reason="a known issue")
 
-WRITE = "INSERT INTO t VALUES (0) ON CONFLICT DO NOTHING"
-
 
 def succeeds(nodes, statement, seconds):
     """Whether `statement` succeeds on one of `nodes` in that time."""
@@ -35,14 +33,6 @@ def succeeds(nodes, statement, seconds):
     for node in nodes:
         threading.Thread(target=keep_trying, args=[node], daemon=True).start()
     return done.wait(seconds)
-
-
-def with_rows(cluster):
-    """Returns the coordinator, and the other nodes."""
-    cluster[0].sql("CREATE TABLE t (n INT PRIMARY KEY); INSERT INTO t SELECT generate_series(1, 10000)")
-    address = cluster.wait_settled()[0].status()["coordinator"]
-    (coordinator,) = (node for node in cluster.nodes if node.address == address)
-    return coordinator, [node for node in cluster.nodes if node is not coordinator]
 
 
 def test_reads_go_on_after_one_failure_of_a_full_cluster(start_cluster):
