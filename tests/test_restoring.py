@@ -341,3 +341,29 @@ def test_a_restore_that_is_refused_or_replaced_leaves_no_producer_to_skip_batche
     node.sql(load(refusal, {"replaced": 2, "bystander": 2}).split("First run ")[1])
     load(run, {"replaced": 2, "bystander": 2})
     assert last_numbers() == (2, 2)
+
+
+@pytest.mark.parametrize("is_given_up", [False, True])
+def test_a_producer_cannot_skip_the_batches_that_a_restore_has_not_brought(cluster, tmp_path, is_given_up):
+    node, name = cluster[0], f"half way {is_given_up}"
+    table = {"name": "t", "is_table": True, "sql": "CREATE TABLE t (n BIGINT)", "files": ["t.csv"]}
+    manifest = {"format": 1, "time": 1, "relations": [table], "producers": {name: 2}}
+    (tmp_path / "dump.json").write_text(json.dumps(manifest))
+    (tmp_path / "t.csv").write_text("n\nunreadable\n")
+    assert "cannot restore t" in refusal(node, "load", tmp_path)
+    with Producer(node, "t", name) as producer, expect_status("FAILED_PRECONDITION", "has not finished"):
+        producer.write(3, {"n": [3]})
+    with Producer(node, "t", name) as producer, expect_status("FAILED_PRECONDITION", "has not finished"):
+        producer.last_saved()
+
+    node.sql("DROP TABLE t")
+    if is_given_up:
+        node.sql(f'DROP PRODUCER "{name}"')
+        node.sql(table["sql"])
+    else:
+        (tmp_path / "t.csv").write_text("n\n1\n2\n")
+        run(node, "load", tmp_path)
+    with Producer(node, "t", name) as producer:
+        for seq in range(producer.last_saved()["seq"] + 1, 4):
+            producer.write(seq, {"n": [seq]})
+    assert node.sql("SELECT n FROM t ORDER BY n") == [(1,), (2,), (3,)]

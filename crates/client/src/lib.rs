@@ -157,9 +157,14 @@ impl Client {
     }
 
     /// Gives some of a dump's producers their numbers, unless they have others. Says which each has now, and whether
-    /// that is from a restore. A number of 0 only asks.
-    pub async fn restore_producers(&mut self, numbers: &BTreeMap<&str, u64>) -> Result<BTreeMap<String, (u64, bool)>> {
-        let mut answers = self.act_anywhere("restore producers", json!(numbers)).await?;
+    /// that is from a restore. A number of 0 only asks. They can't go on until this is called with `has_rows`.
+    pub async fn restore_producers(
+        &mut self,
+        numbers: &BTreeMap<&str, u64>,
+        has_rows: bool,
+    ) -> Result<BTreeMap<String, (u64, bool)>> {
+        let action = if has_rows { "restore producers" } else { "reserve producers" };
+        let mut answers = self.act_anywhere(action, json!(numbers)).await?;
         Ok(serde_json::from_value(answers.pop().unwrap_or_default())?)
     }
 

@@ -129,9 +129,10 @@ impl Service {
         struct Producer {
             producer: String,
         }
-        if action.r#type == "restore producers" {
+        let has_rows = action.r#type == "restore producers";
+        if has_rows || action.r#type == "reserve producers" {
             let _turn = self.numbers_turn.lock().await;
-            return numbers::restore(&self.gateway, caller, &action.body).await;
+            return numbers::restore(&self.gateway, caller, &action.body, has_rows).await;
         }
         if action.r#type != "producer" {
             return Err(invalid(format!(

@@ -26,6 +26,11 @@ pub(crate) fn outcome_unknown(why: impl Display) -> Error {
         .with_hint("It takes effect wholly or not at all. Read, on any node, to find out which.")
 }
 
+pub(crate) fn restore_unfinished() -> Error {
+    Error::new(OUT_OF_SEQUENCE, "this producer's number came with a restore that has not finished")
+        .with_hint("Let the restore finish, or run it again. To give it up, drop its tables and DROP PRODUCER.")
+}
+
 pub(crate) fn deadlock() -> Error {
     Error::new(SqlState::new(b"40P01"), "deadlock detected")
         .with_detail("Another transaction has locked a table that this one needs, and waits for one that this one has.")

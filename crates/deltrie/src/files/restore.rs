@@ -68,28 +68,30 @@ pub async fn run(cluster: &Cluster, dir: &Path, label: &str) -> Result<()> {
             restore.load_name(existing).await?;
         }
     }
-    // Before any row, so that a producer which starts too early doubles none.
+    // Before any row, so that a producer which starts too early is refused, and doubles none.
     match &producers {
-        Some(numbers) => restore_producers(&mut client, numbers).await.context("cannot restore the producers")?,
+        Some(numbers) => reserve_producers(&mut client, numbers).await.context("cannot restore the producers")?,
         None => remark!("This dump has no producers' numbers, so producers must not send again what it holds"),
     }
-    relations.sort_by_key(|relation| !relation.is_table);
-    for relation in &relations {
-        if !present.iter().any(|other| other.name == relation.name) {
-            say!("Creating {}", relation.name);
-            let creating = async { client.session().await?.execute_unless_silent(&relation.sql).await };
-            creating.await.with_context(|| format!("cannot create {}", relation.name))?;
+    let create = async |client: &mut Client, relation: &Definition| {
+        if present.iter().any(|other| other.name == relation.name) {
+            return Ok(());
         }
-        if relation.is_table {
-            let created = definitions(&mut client).await?.into_iter().find(|it| it.name == relation.name);
-            let created = created.with_context(|| format!("{} has just been dropped", relation.name))?;
-            let loads = relation.loaded.iter().map(|identity| (first_producer(&created.load_name(identity)), 1));
-            set_numbers(&mut client, &loads.collect()).await.context("cannot restore which files were loaded")?;
-            restore
-                .fill(&created, &relation.files)
-                .await
-                .with_context(|| format!("cannot restore {}", relation.name))?;
-        }
+        say!("Creating {}", relation.name);
+        let creating = async { client.session().await?.execute_unless_silent(&relation.sql).await };
+        creating.await.map(drop).with_context(|| format!("cannot create {}", relation.name))
+    };
+    for relation in relations.iter().filter(|relation| relation.is_table) {
+        create(&mut client, relation).await?;
+        let created = definitions(&mut client).await?.into_iter().find(|it| it.name == relation.name);
+        let created = created.with_context(|| format!("{} has just been dropped", relation.name))?;
+        let loads = relation.loaded.iter().map(|identity| (first_producer(&created.load_name(identity)), 1));
+        set_numbers(&mut client, &loads.collect(), true).await.context("cannot restore which files were loaded")?;
+        restore.fill(&created, &relation.files).await.with_context(|| format!("cannot restore {}", relation.name))?;
+    }
+    set_numbers(&mut client, &producers.unwrap_or_default(), true).await.context("cannot restore the producers")?;
+    for relation in relations.iter().filter(|relation| !relation.is_table) {
+        create(&mut client, relation).await?;
     }
     say!("Restored the dump of time {time}.");
     Ok(())
@@ -150,10 +152,10 @@ impl Restore<'_> {
 }
 
 /// Asks first, since a producer that a refused restore had given a number would skip batches whose rows are not here.
-async fn restore_producers(client: &mut Client, numbers: &BTreeMap<String, u64>) -> Result<()> {
+async fn reserve_producers(client: &mut Client, numbers: &BTreeMap<String, u64>) -> Result<()> {
     let only_asking = numbers.keys().map(|name| (name.clone(), 0)).collect();
-    check_numbers(numbers, &set_numbers(client, &only_asking).await?)?;
-    let present = set_numbers(client, numbers).await?;
+    check_numbers(numbers, &set_numbers(client, &only_asking, false).await?)?;
+    let present = set_numbers(client, numbers, false).await?;
     check_numbers(numbers, &present)?;
     for (name, dumped) in numbers {
         if let Some((last, _)) = present.get(name).filter(|(last, _)| last > dumped) {
@@ -189,11 +191,15 @@ fn spelled(producer: &str) -> String {
 }
 
 /// As [`Client::restore_producers`], for any number of them.
-async fn set_numbers(client: &mut Client, numbers: &BTreeMap<String, u64>) -> Result<BTreeMap<String, (u64, bool)>> {
+async fn set_numbers(
+    client: &mut Client,
+    numbers: &BTreeMap<String, u64>,
+    has_rows: bool,
+) -> Result<BTreeMap<String, (u64, bool)>> {
     let all = Vec::from_iter(numbers.iter().map(|(name, seq)| (name.as_str(), *seq)));
     let mut present = BTreeMap::new();
     for some in all.chunks(gateway::MAX_PRODUCERS_A_CALL) {
-        present.extend(client.restore_producers(&some.iter().copied().collect()).await?);
+        present.extend(client.restore_producers(&some.iter().copied().collect(), has_rows).await?);
     }
     Ok(present)
 }

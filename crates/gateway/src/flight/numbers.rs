@@ -36,8 +36,9 @@ pub async fn dump(gateway: &Gateway, body: &[u8]) -> Result<impl Iterator<Item =
 }
 
 /// Gives each producer's last number afterwards, and whether that is from a restore. One that has a number already is
-/// left as it is, and so is one that is given 0.
-pub async fn restore(gateway: &Gateway, caller: &Caller, body: &[u8]) -> Result<Value> {
+/// left as it is, and so is one that is given 0. One that is given its number without `has_rows` is refused until it is
+/// given the same with them.
+pub async fn restore(gateway: &Gateway, caller: &Caller, body: &[u8], has_rows: bool) -> Result<Value> {
     let numbers: BTreeMap<String, u64> = from_json("the action's body", body)?;
     if numbers.len() > MAX_PRODUCERS_A_CALL || numbers.values().any(|seq| *seq > i64::MAX as u64) {
         return Err(invalid(format!("a call restores up to {MAX_PRODUCERS_A_CALL} numbers, each below 2^63")));
@@ -48,9 +49,9 @@ pub async fn restore(gateway: &Gateway, caller: &Caller, body: &[u8]) -> Result<
     let restore = async |(name, seq): (String, u64)| {
         // A claim would end the stream of a producer that is at work.
         let last = match gateway.node.last_number(&name).await? {
-            Some(last) => last,
+            Some(last) if !(has_rows && last == (seq, true) && gateway.node.is_being_restored(&name).await?) => last,
             None if seq == 0 => (0, false),
-            None => gateway.node.producer(&name, caller.permission()).await?.restore(seq).await?,
+            _ => gateway.node.producer(&name, caller.permission()).await?.restore(seq, has_rows).await?,
         };
         Result::<_>::Ok((name, last))
     };

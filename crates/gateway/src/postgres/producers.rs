@@ -18,9 +18,9 @@ impl Connection {
         self.begin_change(needed)?;
         let producer = Caller::producer_of(user, name)?;
         let node = self.gateway.node.clone();
-        let last_saved = self.interrupt.guard(&mut self.wire, node.last_saved(&producer)).await?;
+        let last_number = self.interrupt.guard(&mut self.wire, node.last_number(&producer)).await?;
         self.require(needed)?;
-        if last_saved.is_none() {
+        if last_number.is_none() {
             let message = format!("producer \"{name}\" does not exist");
             if !if_exists {
                 return Err(Error::new(UNDEFINED_OBJECT, message));

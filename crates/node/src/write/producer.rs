@@ -16,10 +16,10 @@ use trace::Time;
 use super::Ingest;
 use super::admission::Author;
 use super::orders::{Asked, Claim, Number, Order, Purpose};
-use super::saved::{REMEMBERED, Saved, UNKNOWN_HASH};
+use super::saved::{REMEMBERED, RESTORING_HASH, Saved, UNKNOWN_HASH, is_from_a_restore};
 use super::{Permission, content};
 use crate::core::in_place;
-use crate::errors::{OUT_OF_SEQUENCE, outcome_unknown, unavailable};
+use crate::errors::{OUT_OF_SEQUENCE, outcome_unknown, restore_unfinished, unavailable};
 
 /// A producer whose name starts so is the same for all users.
 pub const SHARED_PRODUCER_PREFIX: &str = "deltrie load: ";
@@ -91,6 +91,9 @@ impl Producer {
     /// Queues signed batch number `seq`, waiting while the cluster is busy. Await the receipts in order.
     pub async fn send(&mut self, seq: u64, table: &Arc<Relation>, signed: RecordBatch) -> Result<Receipt> {
         let hash = in_place(super::size_bytes(&signed), || content::hash(table.id, &signed));
+        if self.is_being_restored() {
+            return Err(restore_unfinished());
+        }
         if seq != self.next {
             return self.recognise(seq, Some(hash)).await;
         }
@@ -116,13 +119,23 @@ impl Producer {
         Ok(time.map_ok(move |time| Ack { seq, time, duplicate: false }).boxed())
     }
 
-    /// Has a producer that has saved nothing go on after number `seq`. What that batch held is not known, so it is
-    /// refused if it is sent again. Answers as [`crate::Node::last_number`] would afterwards.
-    pub async fn restore(self, seq: u64) -> Result<(u64, bool)> {
-        if let Some(last) = self.recent.back() {
-            return Ok((self.next - 1, last.hash == UNKNOWN_HASH));
-        }
-        self.change_record(Some((seq, UNKNOWN_HASH)), Vec::new()).await.map(|()| (seq, true))
+    /// Has a producer that has saved nothing go on after number `seq`, but only once this is called with `has_rows`. What
+    /// that batch held is not known, so it is refused if it is sent again. Answers as [`crate::Node::last_number`] would
+    /// afterwards.
+    pub async fn restore(self, seq: u64, has_rows: bool) -> Result<(u64, bool)> {
+        let forgets = match self.recent.back() {
+            None => Vec::new(),
+            Some(last) if has_rows && self.is_being_restored() && seq == self.next - 1 => {
+                vec![Saved { seq, time: last.time.clone().await?, hash: last.hash }]
+            }
+            Some(last) => return Ok((self.next - 1, is_from_a_restore(last.hash))),
+        };
+        let hash = if has_rows { UNKNOWN_HASH } else { RESTORING_HASH };
+        self.change_record(Some((seq, hash)), forgets).await.map(|()| (seq, true))
+    }
+
+    fn is_being_restored(&self) -> bool {
+        self.recent.back().is_some_and(|last| last.hash == RESTORING_HASH)
     }
 
     /// Erases the record of this producer, whose next stream then starts at number 1.

@@ -17,6 +17,12 @@ pub const TABLE: ArrangementId = ArrangementId(1);
 pub const REMEMBERED: usize = 1024;
 /// Of a batch that was restored from a dump.
 pub const UNKNOWN_HASH: u64 = 0;
+/// The same, until the dump's rows are all in. Its producer must not go on, or it would skip those that are missing.
+pub const RESTORING_HASH: u64 = 1;
+
+pub fn is_from_a_restore(hash: u64) -> bool {
+    [UNKNOWN_HASH, RESTORING_HASH].contains(&hash)
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Saved {
