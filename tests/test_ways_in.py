@@ -2,6 +2,8 @@
 
 import base64
 import contextlib
+import hashlib
+import hmac
 import re
 import socket
 import ssl
@@ -86,6 +88,54 @@ def test_large_messages_that_are_only_announced_hold_up_no_write(start_alone, ri
             node.sql("DROP USER u")
         with Producer(node, "t", options=as_user("deltrie", node.password(), timeout=120)) as producer:
             assert producer.write(1, {"a": range(300_000)})["seq"] == 1
+
+
+def until_ready(connection):
+    received = b""
+    while not received.endswith(b"Z\0\0\0\5I"):
+        received += (more := connection.recv(4096))
+        assert more, received
+
+
+def raw_session(node, user):
+    """Logs in by RFC 5802, so that a test can send parts of messages."""
+    plain = socket.create_connection((node.host, node.port), 100)
+    plain.sendall(struct.pack(">IHH", 8, 1234, 5679))
+    assert plain.recv(1) == b"S"
+    connection, first = encrypted(node, plain, "postgresql"), b"n=,r=nonce"
+
+    def send(tag, body):
+        connection.sendall(tag + struct.pack(">I", len(body) + 4) + body)
+
+    send(b"", b"\0\3\0\0user\0" + user + b"\0\0")
+    connection.recv(4096)
+    send(b"p", b"SCRAM-SHA-256\0" + struct.pack(">I", len(first) + 3) + b"n,," + first)
+    challenge = connection.recv(4096)[9:]
+    nonce, salt, rounds = (part[2:] for part in challenge.split(b","))
+    salted = hashlib.pbkdf2_hmac("sha256", user + b" secret", base64.b64decode(salt), int(rounds))
+    key, last = hmac.digest(salted, b"Client Key", "sha256"), b"c=biws,r=" + nonce
+    signature = hmac.digest(hashlib.sha256(key).digest(), b",".join([first, challenge, last]), "sha256")
+    send(b"p", last + b",p=" + base64.b64encode(bytes(a ^ b for a, b in zip(key, signature, strict=True))))
+    until_ready(connection)
+    return connection
+
+
+def test_another_user_s_long_statement_waits_behind_only_one_of_many_that_are_announced(start_alone):
+    """Each is as long as all may be together, and is waited for, for twenty seconds, unless its connection ends."""
+    node, sync = start_alone("--memory", "1GiB"), b"S\0\0\0\4"
+    node.sql("CREATE USER silent PASSWORD 'silent secret'; CREATE USER other PASSWORD 'other secret'")
+    with contextlib.ExitStack() as held:
+        *silent, other = (held.enter_context(raw_session(node, user)) for user in [b"silent"] * 12 + [b"other"])
+        for connection in silent:
+            connection.sendall(sync + b"Q" + struct.pack(">I", 128 << 20))
+            until_ready(connection)
+        statement = b"SELECT 1" + b" " * 300_000 + b"\0"
+        other.sendall(sync + b"Q" + struct.pack(">I", len(statement) + 4))
+        until_ready(other)
+        for connection in silent[:2]:
+            connection.close()
+        other.sendall(statement)
+        until_ready(other)
 
 
 def test_a_long_subscription_holds_up_no_long_statement(start_cluster):
