@@ -355,6 +355,7 @@ def test_a_producer_cannot_skip_the_batches_that_a_restore_has_not_brought(clust
         producer.write(3, {"n": [3]})
     with Producer(node, "t", name) as producer, expect_status("FAILED_PRECONDITION", "has not finished"):
         producer.last_saved()
+    assert "has not finished" in refusal(node, "dump", tmp_path / "early")
 
     node.sql("DROP TABLE t")
     if is_given_up:
@@ -367,3 +368,4 @@ def test_a_producer_cannot_skip_the_batches_that_a_restore_has_not_brought(clust
         for seq in range(producer.last_saved()["seq"] + 1, 4):
             producer.write(seq, {"n": [seq]})
     assert node.sql("SELECT n FROM t ORDER BY n") == [(1,), (2,), (3,)]
+    run(node, "dump", tmp_path / "late")

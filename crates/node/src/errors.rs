@@ -26,8 +26,8 @@ pub(crate) fn outcome_unknown(why: impl Display) -> Error {
         .with_hint("It takes effect wholly or not at all. Read, on any node, to find out which.")
 }
 
-pub(crate) fn restore_unfinished() -> Error {
-    Error::new(OUT_OF_SEQUENCE, "this producer's number came with a restore that has not finished")
+pub(crate) fn restore_unfinished(producer: &str) -> Error {
+    Error::new(OUT_OF_SEQUENCE, format!("the number of \"{producer}\" came with a restore that has not finished"))
         .with_hint("Let the restore finish, or run it again. To give it up, drop its tables and DROP PRODUCER.")
 }
 

@@ -218,7 +218,7 @@ impl Node {
     /// The number and time of a producer's last saved batch. Fails while a restore has yet to bring that batch's rows.
     pub async fn last_saved(&self, name: &str) -> Result<Option<(u64, Time)>> {
         match self.0.serving.saved_batches(name).await?.last() {
-            Some(last) if last.hash == write::saved::RESTORING_HASH => Err(errors::restore_unfinished()),
+            Some(last) if last.hash == write::saved::RESTORING_HASH => Err(errors::restore_unfinished(name)),
             last => Ok(last.map(|saved| (saved.seq, saved.time))),
         }
     }

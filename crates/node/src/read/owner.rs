@@ -23,7 +23,7 @@ use super::bundle::Bundle;
 use super::protocol::{FETCH, Fetch, POLL, Packed, Rows, Span, Subject, Want};
 use super::ticks;
 use crate::core::{Tenure, blocking};
-use crate::errors::{OUT_OF_RANGE, dropped, from_trace, too_old, unavailable};
+use crate::errors::{OUT_OF_RANGE, dropped, from_trace, restore_unfinished, too_old, unavailable};
 use crate::memory::{LONGEST_WAIT, Mark, WAIT_STEP};
 use crate::write::saved;
 
@@ -122,7 +122,11 @@ impl Serving {
                         let read = move || {
                             let records = saved::summarize(&reader, span.through).map_err(from_trace)?.into_iter();
                             let owned = records.filter(|(producer, _)| places.contains(saved::place(producer)));
-                            Ok(Vec::from_iter(owned.map(|(producer, record)| (producer, record.last_seq))))
+                            let number = |(producer, record): (String, saved::Summary)| match record.is_being_restored {
+                                true => Err(restore_unfinished(&producer)),
+                                false => Ok((producer, record.last_seq)),
+                            };
+                            owned.map(number).collect::<Result<Vec<_>>>()
                         };
                         for some in read_chunks(read).await?.chunks(MAX_PRODUCERS_A_MESSAGE) {
                             yield Some(Rows::LastNumbers(some.to_vec()));

@@ -92,7 +92,7 @@ impl Producer {
     pub async fn send(&mut self, seq: u64, table: &Arc<Relation>, signed: RecordBatch) -> Result<Receipt> {
         let hash = in_place(super::size_bytes(&signed), || content::hash(table.id, &signed));
         if self.is_being_restored() {
-            return Err(restore_unfinished());
+            return Err(restore_unfinished(&self.claim.producer));
         }
         if seq != self.next {
             return self.recognise(seq, Some(hash)).await;

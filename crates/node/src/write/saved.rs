@@ -86,6 +86,7 @@ pub struct Summary {
     pub batches: usize,
     pub last_seq: u64,
     pub last_time: Time,
+    pub is_being_restored: bool,
 }
 
 /// Every record that `table` has as of `time`, by its producer's name.
@@ -94,10 +95,12 @@ pub fn summarize(table: &Reader, time: Time) -> trace::Result<BTreeMap<String, S
     for updates in table.read(Read::contents(time)) {
         let updates = updates?;
         let producers = updates.columns[0].as_string::<i32>().iter().flatten();
-        let [seqs, times] = [1, 2].map(|column| updates.columns[column].as_primitive::<UInt64Type>().values());
-        for (producer, (&seq, &saved_at)) in producers.zip(seqs.iter().zip(times)) {
+        let [seqs, times, hashes] =
+            [1, 2, 3].map(|column| updates.columns[column].as_primitive::<UInt64Type>().values());
+        for (producer, ((&seq, &saved_at), &hash)) in producers.zip(seqs.iter().zip(times).zip(hashes)) {
             let record = records.entry(producer.to_owned()).or_default();
             record.batches += 1;
+            record.is_being_restored |= hash == RESTORING_HASH;
             record.last_seq = record.last_seq.max(seq);
             record.last_time = record.last_time.max(Time(saved_at));
         }
