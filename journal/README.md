@@ -334,8 +334,10 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A cluster waited for ever for data that its disks had between them](bug-new-a-cluster-waited-for-data-that-its-disks-had.md)
 - [A cold start left shards on nodes where they did not fit](bug-new-a-cold-start-left-shards-where-they-did-not-fit.md)
 - [A command crashed as it ended](bug-new-a-command-crashed-as-it-ended.md)
+- [A commit dropped a table after it had lost its lock](bug-new-a-commit-dropped-a-table-after-losing-its-lock.md)
 - [A commit dropped a table before the rows of its successor were saved](bug-new-a-commit-dropped-a-table-before-its-rows-were-saved.md)
 - [A correlated subquery misses outer rows while a count is negative](bug-new-a-correlated-subquery-misses-negative-rows.md)
+- [A crash left a staged table](bug-new-a-crash-left-a-staged-table.md)
 - [A cursor survived ROLLBACK TO](bug-new-a-cursor-survived-rollback-to.md)
 - [A cut between two machines of many nodes is handled a few nodes at a time](bug-new-a-cut-between-two-machines-is-handled-node-by-node.md)
 - [A deleted log segment went on taking ticks](bug-new-a-deleted-log-segment-went-on-taking-ticks.md)
@@ -361,6 +363,8 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A node that had long been away never found its cluster](bug-new-a-node-that-was-long-away-never-found-its-cluster.md)
 - [A refused restore moved producers forward](bug-new-a-refused-restore-moved-producers.md)
 - [One node's restart stalled all writes while it planned the catalog](bug-new-a-restart-stalled-writes-while-it-planned.md)
+- [A restore that was given up let producers skip batches](bug-new-a-restore-that-was-given-up-let-producers-skip.md)
+- [A rollback did not undo settings](bug-new-a-rollback-did-not-undo-settings.md)
 - [A scalar subquery turned infinity into the largest float](bug-new-a-scalar-subquery-turned-infinity-into-a-number.md)
 - [A second outage uses up a subscriber's time to resume](bug-new-a-second-outage-uses-up-the-time-to-resume.md)
 - [A shared join paired rows before it filtered them](bug-new-a-shared-join-paired-rows-before-filtering.md)

@@ -10,4 +10,5 @@ starts a generation, and a second leaves one end out until it reaches the other.
 
 **Test:** `tests/test_membership.py`, `test_reads_go_on_after_a_cut_between_two_nodes_that_share_no_link_of_the_ticks`
 
-**Cost:** Reads at those two nodes are still refused until then.
+**Cost:** Reads at those two nodes are still refused until then. A name that can't be looked up counts as a broken link too,
+so a long outage of DNS may now stop writes as well as reads. That was read, and not tried.
