@@ -17,5 +17,6 @@ infinity has been an error since c57a5c8.
 **Cost:** A pattern with alternatives or several quantifiers is searched twice for each match. Padded text must be
 trimmed before it is loaded into a `CHAR(n)`.
 
-**Still open:** The last blanks of a `VARCHAR` column count when it is compared with a `CHAR(n)`
-(`a_char_equals_a_varchar_column_that_ends_in_a_blank`). `VARCHAR` would have to be a type apart from `TEXT`.
+**Later:** The last blanks of a `VARCHAR` column counted when it was compared with a `CHAR(n)`. The binder now follows
+which values are a `VARCHAR`, and trims them there (`a_char_equals_a_varchar_column_that_ends_in_a_blank`). Such a
+comparison uses no index on the `VARCHAR`, and neither does a column that is cast between `TEXT` and `VARCHAR` or `CHAR`.

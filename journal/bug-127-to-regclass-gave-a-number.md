@@ -12,5 +12,6 @@ catalog's own tables have numbers too, and a cast of an unknown name is an error
 
 **Cost:** A `*` or a set operation through which the value can't be followed is refused.
 
-**Still open:** In an array, and as an unqualified outer column of a subquery that reads a table, it is still a number
-(`test_a_relation_in_an_array_is_shown_by_name`). That needs a real type.
+**Later:** In an array, and as an unqualified outer column of a subquery that reads a table, it was still a number. Arrays
+are now followed too, and a table's columns are looked up (`test_a_relation_in_an_array_is_shown_by_name`). An array
+that would have to be converted after it has left a subquery in `FROM` or `WITH` is refused.

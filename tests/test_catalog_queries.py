@@ -92,10 +92,21 @@ def test_stars_that_multiply_columns_are_refused(db):
         db.execute(f"WITH w0 AS (SELECT oid FROM pg_class), {steps} SELECT 1 FROM w40")
 
 
-@pytest.mark.xfail(strict=False, reason="in an array, a relation is shown by its number")
 def test_a_relation_in_an_array_is_shown_by_name(db):
     db.execute("CREATE TABLE orders (id INT)")
     assert db.execute("SELECT array_agg(to_regclass('orders'))").fetchall() in ([(["orders"],)], [("{orders}",)])
+    orders = "(SELECT to_regclass('orders') AS r) s"
+    for query, expected in {
+        "SELECT array_to_string(ARRAY['orders'::regclass, 'pg_class'::regclass], ' ')": "orders pg_class",
+        "SELECT (ARRAY['int4'::regtype])[1]": "integer",
+        "SELECT unnest(ARRAY['orders'::regclass])": "orders",
+        "SELECT relname FROM pg_class WHERE oid = ANY (ARRAY['orders'::regclass])": "orders",
+        f"SELECT (SELECT r::text FROM pg_namespace WHERE nspname = 'public') FROM {orders}": "orders",
+        f"SELECT (SELECT relname FROM pg_class WHERE oid = r) FROM {orders}": "orders",
+    }.items():
+        assert db.execute(query).fetchall() == [(expected,)], query
+    with pytest.raises(psycopg.errors.FeatureNotSupported):
+        db.execute("SELECT a FROM (SELECT ARRAY['orders'::regclass] AS a) s")
 
 
 def test_groups_above_an_outer_join_are_whole(db):

@@ -234,10 +234,7 @@ class _Trial:
 
     def read_while_negative(self, watch):
         """Only errors may differ: a row that another cancels can fail an expression in one and not in the other."""
-        query = watch.query.sql()
-        # Rows that differ in a sort key can't cancel each other. A view has no order, and a join loses it.
-        query = f"SELECT sorted.* FROM ({query}) sorted, (SELECT 1) one" if "ORDER BY" in query else query
-        kept, once = self.ask(reading(watch)), self.ask(query)
+        kept, once = self.ask(reading(watch)), self.ask(watch.query.sql())
         if once.code and once.code[:2] not in ("21", "22"):
             self.fail(watch, f"error {_gist(once)}", once.message)
         elif not kept.code and not once.code:

@@ -96,6 +96,7 @@ pub struct Binder<'a> {
     extents: BTreeMap<usize, Extent>,
     /// The results of casts to `CHAR(n)`, as they are printed.
     char_casts: BTreeSet<String>,
+    varchar_casts: BTreeSet<String>,
 }
 
 impl<'a> Binder<'a> {
@@ -116,6 +117,7 @@ impl<'a> Binder<'a> {
             depth: 0,
             extents: BTreeMap::new(),
             char_casts: BTreeSet::new(),
+            varchar_casts: BTreeSet::new(),
         }
     }
 

@@ -22,7 +22,7 @@ pub use sharing::Offer;
 use crate::bind::Bound;
 use crate::scalar::{Column, Columns, Scalar, batch_of};
 use crate::tree::{Branch, Ids, Origin, Tree, with_used};
-use crate::{Error, Layout, Result, SqlState};
+use crate::{Error, Kind, Layout, Result, SqlState};
 use rows::Rows;
 
 pub struct Maintainer<'a> {
@@ -74,6 +74,18 @@ impl<'a> Maintainer<'a> {
                 let layout = relation.stored()?;
                 Ok(Rows::stored(self.plan, layout.arrangement)?
                     .naming(columns.iter().zip(layout.columns.iter().copied())))
+            }
+            Tree::Get { origin: Origin::Unsigned(relation), columns } => {
+                let signed = Tree::Get { origin: Origin::Relation(relation.clone()), columns: columns.clone() };
+                let rows = self.lower(&signed, needed)?;
+                let stored = self.plan.arrangement(relation.stored()?.arrangement).map(|stored| &stored.origin);
+                if relation.kind != Kind::Table && matches!(stored, Some(Stored::Derived { reducer: Some(_), .. })) {
+                    return Ok(rows);
+                }
+                let all = rows.flow_of(columns)?;
+                let owed = self.plan.derive(all.clone().negate(), columns.len(), Some(Reducer::Positive))?;
+                let owed = Rows::stored(self.plan, owed)?.naming(columns.iter().zip(0..)).flow_of(columns)?;
+                Ok(Rows::of(Flow::union(vec![all, owed.clone(), owed])?, columns))
             }
             Tree::Get { .. } => Err(unmaintainable("negative_rows()")),
             Tree::Rows { columns, rows } => Ok(Rows::of(constant(columns, rows)?, columns).single_if(rows.len() == 1)),

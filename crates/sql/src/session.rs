@@ -158,9 +158,10 @@ impl Session {
             parameter_types[*index].get_or_insert(DataType::Int64);
         }
         let reads = bound.tree.operators().into_iter().filter_map(|operator| match operator {
-            Tree::Get { origin: Origin::Relation(relation) | Origin::Signed(relation), .. } => {
-                Some((relation.id, relation.clone()))
-            }
+            Tree::Get {
+                origin: Origin::Relation(relation) | Origin::Signed(relation) | Origin::Unsigned(relation),
+                ..
+            } => Some((relation.id, relation.clone())),
             _ => None,
         });
         Ok(Prepared {

@@ -82,6 +82,8 @@ pub enum Origin {
     Relation(Arc<Relation>),
     /// Each row once, whatever its count, which is one more column.
     Signed(Arc<Relation>),
+    /// Each row at least once, even if its count is negative. So none cancels another.
+    Unsigned(Arc<Relation>),
     /// What a table function gave.
     Foreign {
         name: String,
@@ -207,6 +209,8 @@ pub struct Ids {
     originals: BTreeMap<usize, usize>,
     /// The ids of the columns that may be a `CHAR(n)`.
     pub chars: BTreeSet<usize>,
+    /// Those of the columns that are a `VARCHAR`.
+    pub varchars: BTreeSet<usize>,
 }
 
 impl Ids {
@@ -224,6 +228,7 @@ impl Ids {
     pub fn copy(&mut self, column: &Column) -> Column {
         let copy = self.column(&column.name, column.data_type.clone());
         self.chars.extend(self.chars.contains(&column.id).then_some(copy.id));
+        self.varchars.extend(self.varchars.contains(&column.id).then_some(copy.id));
         copy
     }
 

@@ -23,9 +23,9 @@ pub enum Declared {
     Exactly(DataType),
     /// `NUMERIC` with no precision.
     AnyDecimal,
-    /// Text of at most so many characters.
-    Varchar(u64),
-    /// The same, and it never ends in a blank.
+    /// Text, perhaps of at most so many characters.
+    Varchar(Option<u64>),
+    /// Text of at most so many characters that never ends in a blank.
     Char(u64),
 }
 
@@ -44,8 +44,8 @@ impl Declared {
             }
             Sql::Decimal(digits) | Sql::Numeric(digits) | Sql::Dec(digits) => return Self::decimal(*digits),
             Sql::Varchar(length) | Sql::CharacterVarying(length) => match length {
-                Some(IntegerLength { length, .. }) => return Ok(Self::Varchar(*length)),
-                _ => DataType::Utf8,
+                Some(IntegerLength { length, .. }) => return Ok(Self::Varchar(Some(*length))),
+                _ => return Ok(Self::Varchar(None)),
             },
             Sql::Char(length) | Sql::Character(length) => match length {
                 Some(IntegerLength { length, .. }) => return Ok(Self::Char(*length)),

@@ -4,8 +4,10 @@
 //! follows each such value through subqueries. It gets its name where it goes to the client or becomes a text, and its
 //! number where it is compared.
 
+use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
+use arrow::datatypes::SchemaRef;
 use sql::ast::{
     self, BinaryOperator, Expr, Ident, JoinConstraint, JoinOperator, Query, Select, SelectItem,
     SelectItemQualifiedWildcardKind, SetExpr, TableFactor, VisitMut, VisitorMut,
@@ -18,6 +20,7 @@ use super::rewrite::{column_name, fill, flow, function_name, is_name, type_name}
 /// Each `*` can multiply the columns of a subquery. No query may have nearly this many.
 const MAX_COLUMNS: usize = 4096;
 const TYPES: [&str; 2] = ["regclass", "regtype"];
+const PRINTERS: [&str; 4] = ["array_to_string", "concat", "concat_ws", "format"];
 
 #[derive(Clone, Copy, PartialEq)]
 enum Form {
@@ -30,6 +33,8 @@ enum Form {
 struct Reference {
     is_type: bool,
     form: Form,
+    /// Whether the value is an array of them.
+    is_array: bool,
 }
 
 /// Something that can be selected from.
@@ -37,21 +42,25 @@ struct Reference {
 struct Source {
     name: Option<String>,
     columns: Vec<(String, Option<Reference>)>,
-    /// Whether `columns` are all that it has, in order. Those of a table are not looked up, as none is a reference.
+    /// Whether `columns` are all that it has, in order. A table's are not relied on for that.
     is_complete: bool,
+    /// Whether it has no name that `columns` lack.
+    lists_all: bool,
 }
 
 /// What is in scope, outermost first.
 #[derive(Default)]
 struct Scopes {
+    tables: BTreeMap<Vec<String>, SchemaRef>,
     with_queries: Vec<Vec<Source>>,
     from_lists: Vec<Vec<Source>>,
     /// Set once something is met that can't be followed.
     refusal: Option<Error>,
 }
 
-pub fn shown(query: &Query) -> Result<Query> {
-    let (mut query, mut scopes) = (query.clone(), Scopes::default());
+/// `tables` are those that `query` names.
+pub fn shown(query: &Query, tables: BTreeMap<Vec<String>, SchemaRef>) -> Result<Query> {
+    let (mut query, mut scopes) = (query.clone(), Scopes { tables, ..Scopes::default() });
     scopes.convert_query(&mut query, Form::Name)?;
     query.visit(&mut scopes).break_value().or(scopes.refusal).map_or(Ok(query), Err)
 }
@@ -102,12 +111,15 @@ impl VisitorMut for Scopes {
             Expr::InList { expr, list, .. } => self.compare(list.iter_mut().chain([&mut **expr]).collect()),
             Expr::AnyOp { left, right, .. } | Expr::AllOp { left, right, .. } => match &mut **right {
                 Expr::Array(array) => self.compare(array.elem.iter_mut().chain([&mut **left]).collect()),
+                array if self.reference(array).is_some_and(|it| it.is_array) => {
+                    self.convert(array, Form::Number).and_then(|()| self.convert(left, Form::Number))
+                }
                 _ => Ok(()),
             },
             Expr::InSubquery { expr, subquery, .. } => {
                 self.convert(expr, Form::Number).and_then(|()| self.convert_query(subquery, Form::Number))
             }
-            _ if function_name(expression).is_some_and(|name| ["concat", "concat_ws", "format"].contains(&&*name)) => {
+            _ if function_name(expression).is_some_and(|name| PRINTERS.contains(&&*name)) => {
                 arguments(expression).into_iter().try_for_each(|argument| self.convert(argument, Form::Name))
             }
             _ => Ok(()),
@@ -143,9 +155,13 @@ impl Scopes {
                 TableFactor::Derived { subquery, alias, .. } => self.outputs_of_query(subquery).called(alias.as_ref()),
                 TableFactor::Table { name, alias, .. } => {
                     let mut parts = parts(name);
+                    let schema = self.tables.get(&parts);
                     let name = parts.pop();
                     let with = self.with_queries.iter().flatten().rfind(|with| parts.is_empty() && with.name == name);
-                    with.cloned().unwrap_or(Source { name, ..Source::default() }).called(alias.as_ref())
+                    let fields = schema.iter().flat_map(|schema| schema.fields());
+                    let columns = fields.map(|field| (field.name().clone(), None)).collect();
+                    let table = Source { name, columns, is_complete: false, lists_all: schema.is_some() };
+                    with.cloned().unwrap_or(table).called(alias.as_ref())
                 }
                 TableFactor::NestedJoin { table_with_joins, alias: None } => {
                     self.add_sources(table_with_joins, level);
@@ -188,11 +204,11 @@ impl Scopes {
                     columns.extend((index == columns.len()).then(|| (format!("column{}", index + 1), None)));
                     columns[index].1 = columns[index].1.or_else(|| self.reference(value));
                 }
-                Source { name: None, columns, is_complete: true }
+                Source { name: None, columns, is_complete: true, lists_all: true }
             }
             SetExpr::Select(select) => {
                 self.enter_select(select);
-                let mut outputs = Source { is_complete: true, ..Source::default() };
+                let mut outputs = Source { is_complete: true, lists_all: true, ..Source::default() };
                 for item in &select.projection {
                     budget::step();
                     if outputs.columns.len() > MAX_COLUMNS {
@@ -210,6 +226,7 @@ impl Scopes {
                             for source in self.starred(star) {
                                 budget::step();
                                 outputs.columns.extend_from_slice(&source.columns);
+                                outputs.lists_all &= source.lists_all;
                                 outputs.is_complete &= source.is_complete && !merges_columns(select);
                             }
                         }
@@ -239,7 +256,7 @@ impl Scopes {
             budget::step();
             let mut sources = sources.iter().filter(|source| table.is_none() || source.name == table);
             let found = sources.clone().flat_map(|source| &source.columns).find(|(column, _)| *column == name);
-            if found.is_some() || sources.any(|source| !source.is_complete) {
+            if found.is_some() || sources.any(|source| table.is_some() || !source.lists_all) {
                 return found?.1;
             }
         }
@@ -259,24 +276,44 @@ impl Scopes {
                 let mut results = conditions.iter().map(|arm| &arm.result).chain(else_result.as_deref());
                 return results.find_map(|result| self.reference(result));
             }
-            Expr::Function(call) if ["coalesce", "nullif"].contains(&&*function_name(value)?) => {
+            Expr::Array(array) => {
+                return array.elem.iter().find_map(|item| self.reference(item)).map(|it| it.in_array(true));
+            }
+            Expr::CompoundFieldAccess { root, access_chain } => {
+                let [ast::AccessExpr::Subscript(subscript)] = &access_chain[..] else { return None };
+                return Some(self.reference(root)?.in_array(matches!(subscript, ast::Subscript::Slice { .. })));
+            }
+            Expr::Function(call)
+                if ["array_agg", "coalesce", "nullif", "unnest"].contains(&&*function_name(value)?) =>
+            {
                 let ast::FunctionArguments::List(list) = &call.args else { return None };
-                return list.args.iter().find_map(|argument| match argument {
+                let first = list.args.iter().find_map(|argument| match argument {
                     ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(argument)) => self.reference(argument),
                     _ => None,
+                })?;
+                return Some(match &*function_name(value)? {
+                    "array_agg" => first.in_array(true),
+                    "unnest" => first.in_array(false),
+                    _ => first,
                 });
             }
             _ => (function_name(value)?.strip_prefix("to_")?.to_owned(), Form::Number),
         };
-        TYPES.contains(&&*type_name).then(|| Reference { is_type: type_name == "regtype", form })
+        TYPES.contains(&&*type_name).then(|| Reference { is_type: type_name == "regtype", form, is_array: false })
     }
 
     /// Puts `value` into `form`, if it is a reference.
     fn convert(&mut self, value: &mut Expr, form: Form) -> Result<()> {
-        if let Some(reference) = self.reference(value).filter(|reference| reference.form != form) {
-            *value = reference.converted(value, form)?;
+        let Some(reference) = self.reference(value) else { return Ok(()) };
+        let is_gathered = function_name(value).is_some_and(|name| name == "array_agg");
+        match value {
+            Expr::Array(array) => array.elem.iter_mut().try_for_each(|item| self.convert(item, form)),
+            _ if reference.form == form => Ok(()),
+            Expr::Nested(inner) if reference.is_array => self.convert(inner, form),
+            Expr::Subquery(query) if reference.is_array => self.convert_query(query, form),
+            _ if is_gathered => arguments(value).into_iter().try_for_each(|item| self.convert(item, form)),
+            _ => reference.converted(value, form).map(|converted| *value = converted),
         }
-        Ok(())
     }
 
     /// Makes numbers of all `operands`, if one is a reference. A quoted text beside a reference is a name.
@@ -373,7 +410,15 @@ impl Scopes {
 }
 
 impl Reference {
+    fn in_array(self, is_array: bool) -> Self {
+        Self { is_array, ..self }
+    }
+
     fn converted(self, value: &Expr, form: Form) -> Result<Expr> {
+        if self.is_array {
+            let refusal = Error::unsupported("this use of an array of regclass or regtype");
+            return Err(refusal.with_hint("Cast its items to text or to oid."));
+        }
         let template = match (self.is_type, form) {
             (false, Form::Name) => "regclass_name($1)",
             (false, Form::Number) => "regclass_oid($1)",
@@ -390,6 +435,7 @@ impl Source {
         for ((name, _), renamed) in self.columns.iter_mut().zip(&alias.columns).filter(|_| self.is_complete) {
             *name = identifier(&renamed.name);
         }
+        self.lists_all &= self.is_complete || alias.columns.is_empty();
         Self { name: Some(identifier(&alias.name)), ..self }
     }
 }

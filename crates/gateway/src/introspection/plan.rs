@@ -48,11 +48,13 @@ impl Context {
         declared: &[Option<DataType>],
         parameters: &[ScalarValue],
     ) -> Result<Plan> {
-        let query = &Planning::Statement.run(|| names::shown(query))?;
         let context = Arc::new(self);
         let (state, memory) = context.state()?;
+        let tables = tables_in(query, &state).await;
+        let schemas = tables.iter().map(|(name, table)| (name.clone(), table.schema())).collect();
+        let query = &Planning::Statement.run(|| names::shown(query, schemas))?;
         let functions = functions::of(context.clone()).map(|function| (function.name().to_owned(), function));
-        let environment = Environment { tables: tables_in(query, &state).await, functions: functions.collect() };
+        let environment = Environment { tables, functions: functions.collect() };
         let statement = sql::Statement::Query(sql::Query { query: with_calls(query)?, as_of: None });
         let planned = match context.session.with_environment(environment).prepare(&Arc::default(), &statement, declared)
         {

@@ -209,14 +209,16 @@ impl Binder<'_> {
             (Declared::AnyDecimal, None) if from == DataType::Utf8 => {
                 Ok(build::kernel(crate::kernel::Kernel::ExactDecimal, vec![value], to))
             }
-            (&(Declared::Varchar(length) | Declared::Char(length)), _) => {
+            (&(Declared::Varchar(Some(length)) | Declared::Char(length)), _) => {
                 let length = build::literal(i64::try_from(length).unwrap_or(i64::MAX));
                 let text = self.call("left", vec![build::cast(value, &to), length])?;
-                let Declared::Char(_) = declared else { return Ok(text) };
+                let Declared::Char(_) = declared else { return Ok(self.as_varchar(text)) };
                 let trimmed = self.call("rtrim", vec![text])?;
                 self.char_casts.insert(trimmed.to_string());
                 Ok(trimmed)
             }
+            (Declared::Varchar(None), _) => Ok(self.as_varchar(build::cast(value, &to))),
+            _ if to == DataType::Utf8 => Ok(self.as_text(build::cast(value, &to))),
             _ => Ok(build::cast(value, &to)),
         }
     }

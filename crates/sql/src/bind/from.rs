@@ -116,7 +116,7 @@ impl Binder<'_> {
                 pair.push(find(side, None, name)?.ok_or_else(|| no_column(name))?.scalar());
                 side.iter_mut().filter(|each| each.name == *name).for_each(|each| each.merged = true);
             }
-            on.push(build::compare(pair[0].clone(), Operator::Eq, pair[1].clone())?);
+            on.push(self.compare(pair[0].clone(), Operator::Eq, pair[1].clone())?);
             let pair = self.unify("USING", pair)?;
             let value = match kind {
                 JoinKind::Full => build::coalesce(pair[0].clone(), pair[1].clone()),
@@ -204,6 +204,8 @@ impl Binder<'_> {
                 let rows = self.get(Origin::Relation(relation.clone()), &relation.schema);
                 let chars = rows.outputs.iter().zip(&relation.rules).filter(|(_, rule)| rule.is_char);
                 self.ids.chars.extend(chars.map(|((_, column), _)| column.id));
+                let varchars = rows.outputs.iter().zip(&relation.rules).filter(|(_, rule)| rule.is_varchar);
+                self.ids.varchars.extend(varchars.map(|((_, column), _)| column.id));
                 Ok(rows)
             }
         }

@@ -185,6 +185,7 @@ impl Binder<'_> {
         let left = self.decide(left, &right.data_type()).and_then(|left| self.decide(left, &DataType::Utf8))?;
         let right = self.decide(right, &left.data_type())?;
         self.refuse_padding(&left, &right)?;
+        let (left, right) = (self.beside(left.clone(), &right)?, self.beside(right, &left)?);
         build::compare(left, operator, right)
     }
 

@@ -114,8 +114,9 @@ impl Catalog {
     fn define_column(&self, column: &ast::ColumnDef) -> Result<(Field, Rule)> {
         let (name, declared) = (identifier(&column.name), Declared::of(&column.data_type)?);
         let max_characters =
-            if let Declared::Varchar(length) | Declared::Char(length) = declared { Some(length) } else { None };
+            if let Declared::Varchar(Some(length)) | Declared::Char(length) = declared { Some(length) } else { None };
         let is_char = matches!(declared, Declared::Char(_));
+        let is_varchar = matches!(declared, Declared::Varchar(_));
         let (mut nullable, mut default) = (true, None);
         for option in &column.options {
             match &option.option {
@@ -129,7 +130,7 @@ impl Catalog {
                 other => return Err(Error::unsupported(format!("the constraint {other}"))),
             }
         }
-        Ok((Field::new(name, declared.data_type(), nullable), Rule { default, max_characters, is_char }))
+        Ok((Field::new(name, declared.data_type(), nullable), Rule { default, max_characters, is_char, is_varchar }))
     }
 
     /// Gives the offers that the view uses.
@@ -146,6 +147,7 @@ impl Catalog {
             default: None,
             max_characters: None,
             is_char: binder.may_be_char(&column.scalar()),
+            is_varchar: binder.is_varchar(&column.scalar()),
         };
         view.rules = bound.outputs.iter().map(rule).collect();
         view.depends_on = binder.named.into_iter().collect();

@@ -69,6 +69,7 @@ pub(crate) struct Rule {
     pub max_characters: Option<u64>,
     /// Whether it is a `CHAR(n)`.
     pub is_char: bool,
+    pub is_varchar: bool,
 }
 
 /// How a relation's rows lie in an arrangement.

@@ -23,7 +23,7 @@ use super::stage::Stage;
 use super::{float_sum, self_sorting};
 use crate::bind::Bound;
 use crate::kernel::decimal::scale_of;
-use crate::kernel::{Function, Kernel, Room};
+use crate::kernel::{Arithmetic, Function, Kernel, Room};
 use crate::scalar::{Column, Columns, Scalar, batch_of, build, schema_of};
 use crate::tree::{self, Aggregate, Aggregator, Branch, Direction, Join, JoinKey, JoinKind, Order, Origin, Top, Tree};
 use crate::tree::{Counts, Ids, Window, WindowFunction, with_used};
@@ -57,8 +57,7 @@ impl<'a> Executor<'a> {
     pub fn plan(&mut self, mut bound: Bound) -> Result<LogicalPlan> {
         bound.tree.seed_draws(RandomState::new().hash_one(()));
         let columns = bound.columns();
-        let needed = columns.iter().chain(bound.order.iter().map(|(column, _)| column)).cloned().collect();
-        let rows = self.settled(&bound.tree, &needed)?;
+        let rows = self.settled_in_order(&bound.tree, &columns.iter().cloned().collect(), &bound.order)?;
         let rows = self.sort(rows, &bound.order, None)?;
         let outputs = Vec::from_iter(columns.iter().map(|column| (self.scratch(&column.data_type), column.expr())));
         self.project(rows, outputs)
@@ -106,6 +105,12 @@ impl<'a> Executor<'a> {
 
     /// As [`Self::lower`], but a negative count cancels rows that are equal in the `needed` columns, as in a view.
     fn settled(&mut self, tree: &Tree, needed: &Columns) -> Result<LogicalPlan> {
+        self.settled_in_order(tree, needed, &Order::new())
+    }
+
+    /// The same rows as [`Self::settled`], with the keys of `order` too. Of equal rows, the last are cancelled.
+    fn settled_in_order(&mut self, tree: &Tree, shown: &Columns, order: &Order) -> Result<LogicalPlan> {
+        let needed = &shown.iter().chain(order.iter().map(|(key, _)| key)).cloned().collect();
         if self.counts == Counts::Positive || self.wants_signs {
             return self.lower(tree, needed);
         }
@@ -114,12 +119,42 @@ impl<'a> Executor<'a> {
         let (sum, count) = (self.scratch(&DataType::Int64), self.scratch(&DataType::Int64));
         let keys = Vec::from_iter(kept.iter().map(|column| (column.clone(), column.scalar())));
         let groups = tree.reduce(keys, vec![(sum.clone(), Aggregate::of(Aggregator::Sum, vec![weight]))]);
-        let rows = self.lower(&groups, &with_used(&kept, [&sum.scalar()]))?;
+        let (groups, sum) = match needed == shown {
+            true => (groups, sum.scalar()),
+            false => self.first_among_equals(groups, sum.scalar(), &(shown & &kept), order)?,
+        };
+        let rows = self.lower(&groups, &with_used(&kept, [&sum]))?;
         let mut outputs = Vec::from_iter(kept.iter().map(|column| (column.clone(), column.expr())));
-        outputs.push((count, build::coalesce(sum.scalar(), build::literal(0_i64)).expr()?));
+        outputs.push((count, build::coalesce(sum, build::literal(0_i64)).expr()?));
         let plan = self.project(rows, outputs)?;
         let rows = table(Arc::new(self.stage(plan, true)?))?;
         self.keep(rows, needed, &[])
+    }
+
+    /// Shares out the total `count` of the rows that are equal in `shown` among the first of them, and gives each one's share.
+    fn first_among_equals(
+        &mut self,
+        rows: Tree,
+        count: Scalar,
+        shown: &Columns,
+        order: &Order,
+    ) -> Result<(Tree, Scalar)> {
+        let at_most = |value: Scalar, most: Scalar| {
+            build::case([(build::test(value.clone(), logical::Operator::Lt, most.clone()), value)], most)
+        };
+        let minus = |left, right| build::arithmetic(left, Arithmetic::Subtract, right);
+        let own = minus(count.clone(), at_most(count.clone(), build::literal(0_i64)))?;
+        let mut summed = |input: Tree, value: Scalar, order: Order| {
+            let (column, function) = (self.scratch(&DataType::Int64), WindowFunction::Aggregate(Aggregator::Sum));
+            let frame = WindowFrame::new((!order.is_empty()).then_some(true));
+            let partition = Vec::from_iter(shown.iter().cloned());
+            let window = Box::new(Window { function, args: vec![value], partition, order, ties: Vec::new(), frame });
+            (column.scalar(), Tree::Window { input: Box::new(input), column, window })
+        };
+        let (total, rows) = summed(rows, count, Order::new());
+        let (so_far, rows) =
+            summed(rows, own.clone(), order.iter().filter(|(key, _)| !shown.contains(key)).cloned().collect());
+        Ok((rows, at_most(own.clone(), minus(total, minus(so_far, own)?)?)))
     }
 
     fn operator(&mut self, tree: &Tree, needed: &Columns) -> Result<LogicalPlan> {
@@ -127,6 +162,7 @@ impl<'a> Executor<'a> {
             Tree::Get { origin: Origin::Relation(relation) | Origin::Signed(relation), columns } => {
                 self.scan(relation, columns, &[], needed)?
             }
+            Tree::Get { origin: Origin::Unsigned(_), .. } => self.filter(tree, &[], needed)?,
             Tree::Get { origin: Origin::Foreign { provider, .. }, columns } => {
                 let rows = table(provider.clone())?;
                 let outputs =
@@ -214,6 +250,10 @@ impl<'a> Executor<'a> {
     fn filter(&mut self, input: &Tree, predicates: &[Scalar], needed: &Columns) -> Result<LogicalPlan> {
         if let Tree::Get { origin: Origin::Relation(relation) | Origin::Signed(relation), columns } = input {
             return self.scan(relation, columns, predicates, needed);
+        }
+        if let Tree::Get { origin: Origin::Unsigned(relation), columns } = input {
+            let with_count = [&columns[..], &[self.scratch(&DataType::Int64)]].concat();
+            return self.scan(relation, &with_count, predicates, needed);
         }
         filter(self.lower(input, &with_used(needed, predicates))?, predicates.to_vec())
     }

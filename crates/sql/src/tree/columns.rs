@@ -49,7 +49,7 @@ impl Tree {
         let proven =
             |predicates: &[Scalar]| -> Columns { predicates.iter().flat_map(Scalar::proves_non_null).collect() };
         match self {
-            Self::Get { origin: Origin::Relation(relation), columns } => {
+            Self::Get { origin: Origin::Relation(relation) | Origin::Unsigned(relation), columns } => {
                 let fields = columns.iter().zip(relation.schema.fields());
                 fields.filter(|(_, field)| !field.is_nullable()).map(|(column, _)| column.clone()).collect()
             }

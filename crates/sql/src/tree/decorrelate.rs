@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use arrow::datatypes::DataType;
 use datafusion::logical_expr::Operator;
 
-use super::{Aggregate, Aggregator, Branch, Ids, Join, JoinKind, Tree, definitions, same};
+use super::{Aggregate, Aggregator, Branch, Ids, Join, JoinKind, Origin, Tree, definitions, same};
 use crate::kernel::{Kernel, Limit};
 use crate::scalar::{Column, Columns, Scalar, build};
 
@@ -133,7 +133,9 @@ impl Dependent<'_> {
     /// The domain's distinct values, under new columns.
     fn values(&mut self, domain: &Domain) -> (Tree, Vec<Column>) {
         let copies = self.copies(&domain.columns);
-        (self.source.clone().reduce(definitions(&copies, &domain.columns), Vec::new()), copies)
+        let mut source = self.source.clone();
+        drop_signs(&mut source);
+        (source.reduce(definitions(&copies, &domain.columns), Vec::new()), copies)
     }
 
     fn copies(&mut self, columns: &[Column]) -> Vec<Column> {
@@ -217,6 +219,28 @@ impl Dependent<'_> {
         let copies = self.copies(&domain.columns);
         let either = left_copies.iter().zip(&right_copies).map(|(a, b)| build::coalesce(a.scalar(), b.scalar()));
         (left.join(kind, right, on).map(copies.iter().cloned().zip(either).collect()), copies)
+    }
+}
+
+/// Makes the counts that reach the top of `tree` positive. Otherwise a row whose count is negative would take its value
+/// out of the domain, for itself and for other rows.
+fn drop_signs(tree: &mut Tree) {
+    match tree {
+        Tree::Get { origin, .. } => {
+            if let Origin::Relation(relation) = origin {
+                *origin = Origin::Unsigned(relation.clone());
+            }
+        }
+        Tree::Filter { input, .. } | Tree::Map { input, .. } => drop_signs(input),
+        Tree::Top { input, top } if top.is_fence() => drop_signs(input),
+        Tree::Union { branches, .. } => branches.iter_mut().for_each(|branch| drop_signs(&mut branch.tree)),
+        Tree::Join(join) if join.kind != JoinKind::Full => {
+            drop_signs(&mut join.left);
+            if join.kind == JoinKind::Inner {
+                drop_signs(&mut join.right);
+            }
+        }
+        _ => {}
     }
 }
 

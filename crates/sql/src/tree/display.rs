@@ -20,6 +20,7 @@ impl Tree {
         match self {
             Self::Get { origin: Origin::Relation(relation), .. } => format!("Get {}", relation.name),
             Self::Get { origin: Origin::Signed(relation), .. } => format!("Get {} with counts", relation.name),
+            Self::Get { origin: Origin::Unsigned(relation), .. } => format!("Get {} without signs", relation.name),
             Self::Get { origin: Origin::Foreign { name, .. }, .. } => format!("Get {name}"),
             Self::Rows { rows, .. } => format!("Rows: {}", rows.len()),
             Self::Map { computed, .. } => format!("Map {}", listed(computed.iter().map(defined), ", ")),

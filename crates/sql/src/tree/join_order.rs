@@ -100,7 +100,7 @@ impl Part {
 
 fn key_of(tree: &Tree) -> Option<Vec<Column>> {
     match tree {
-        Tree::Get { origin: Origin::Relation(relation), columns } => {
+        Tree::Get { origin: Origin::Relation(relation) | Origin::Unsigned(relation), columns } => {
             Some(relation.layout.as_ref()?.key.iter().map(|&position| columns[position].clone()).collect())
         }
         Tree::Reduce { keys, .. } => Some(keys.iter().map(|(column, _)| column.clone()).collect()),

@@ -7,7 +7,7 @@ const TABLES: &str = "
     CREATE MATERIALIZED VIEW copy AS SELECT k, v FROM t WHERE v > 0;
     INSERT INTO p VALUES (1, 'one'), (2, 'two')";
 
-const ANSWERED: [&str; 24] = [
+const ANSWERED: [&str; 29] = [
     "SELECT k FROM t",
     "SELECT 1 AS one FROM t",
     "SELECT k + v AS total FROM t WHERE v <> 2",
@@ -31,6 +31,11 @@ const ANSWERED: [&str; 24] = [
     "SELECT max(total) FROM (SELECT sum(v) AS total FROM t GROUP BY k) s",
     "SELECT most FROM (SELECT max(v) AS most, min(k), min(s) AS least FROM t) s",
     "SELECT k, total FROM (SELECT k, sum(v) AS total, string_agg(s, ',') FROM t GROUP BY k) s",
+    "SELECT k FROM t ORDER BY v",
+    "SELECT s FROM t ORDER BY s DESC, k + v",
+    "(SELECT k FROM t ORDER BY s) UNION ALL SELECT w FROM u",
+    "SELECT v, (SELECT count(*) FROM p WHERE p.k < t.k) AS below FROM t",
+    "SELECT s, name FROM t, LATERAL (SELECT name FROM p WHERE p.k < t.v ORDER BY k LIMIT 1) first",
     "SELECT * FROM t",
 ];
 
@@ -89,9 +94,8 @@ fn a_negative_row_that_a_query_does_not_read_refuses_nothing() {
     assert_eq!(engine.rows("UPDATE t SET v = 5; SELECT * FROM t"), "1|5|a; 1|5|a");
 }
 
-/// The subquery is computed for the distinct values of `f`, among which a negative row's is missing.
+/// The subquery is computed for the distinct values of `f`, which must include a negative row's.
 #[test]
-#[should_panic(expected = "the view differs")]
 fn a_correlated_subquery_sees_an_outer_row_whose_count_is_negative() {
     let query = "SELECT i FROM t
         WHERE f >= (SELECT t.f FROM u HAVING TIMESTAMPTZ '1960-01-01' < now() OR count(*) > 1) GROUP BY i";
@@ -100,6 +104,26 @@ fn a_correlated_subquery_sees_an_outer_row_whose_count_is_negative() {
          INSERT INTO t (f, i, _diff) VALUES (1, 3, 1), (0, 3, -1)"
     ));
     assert_eq!(engine.rows("SELECT * FROM v"), engine.rows(query), "the view differs");
+}
+
+#[test]
+fn a_negative_row_does_not_take_a_subquerys_value_from_another_row() {
+    let query = "SELECT i, (SELECT count(*) FROM u WHERE u.i < t.f) AS below FROM t";
+    let mut engine = Engine::new(&format!(
+        "CREATE TABLE t (f INT, i INT); CREATE TABLE u (i INT); CREATE MATERIALIZED VIEW v AS {query};
+         INSERT INTO u VALUES (0); INSERT INTO t (f, i, _diff) VALUES (1, 3, 1), (1, 4, -1)"
+    ));
+    assert_eq!([engine.rows("SELECT * FROM v"), engine.rows(query)], ["3|1"; 2]);
+    assert_eq!(engine.rows("INSERT INTO t VALUES (1, 4), (0, 5); SELECT * FROM v ORDER BY i"), "3|1; 5|0");
+}
+
+#[test]
+fn rows_cancel_whatever_they_are_sorted_by() {
+    let mut engine = Engine::new(
+        "CREATE TABLE t (k INT, v INT);
+         INSERT INTO t (k, v, _diff) VALUES (1, 1, 2), (2, 2, 1), (1, 3, 2), (1, 4, -1), (3, 5, 1), (3, 0, -1)",
+    );
+    assert_eq!(engine.run("SELECT k FROM t ORDER BY v").unwrap(), [["1"], ["1"], ["2"], ["1"]]);
 }
 
 #[test]

@@ -111,10 +111,17 @@ fn a_char_is_not_compared_with_a_constant_that_ends_in_a_blank() {
 
 /// PostgreSQL compares the two as `CHAR`, and so ignores the blank.
 #[test]
-#[should_panic(expected = "the blank counted")]
 fn a_char_equals_a_varchar_column_that_ends_in_a_blank() {
-    let mut engine = Engine::new("CREATE TABLE t (c CHAR(3), v VARCHAR(3)); INSERT INTO t VALUES ('a', 'a ')");
-    assert_eq!(engine.rows("SELECT c = v FROM t"), "t", "the blank counted");
+    let mut engine = Engine::new(
+        "CREATE TABLE t (c CHAR(3), v VARCHAR(3), u VARCHAR, s TEXT); INSERT INTO t VALUES ('a', 'a ', 'a ', 'a ');
+         CREATE MATERIALIZED VIEW m AS SELECT c, v, v::text AS s FROM t",
+    );
+    let equal = "c = v, u = c, c >= v, c = s::varchar, c = s::varchar(2), c = coalesce(v, 'b'), c IN (v, 'b'),
+        c IN (SELECT v FROM t), c = CASE WHEN s > '' THEN v END, v = s";
+    assert_eq!(engine.rows(&format!("SELECT {equal} FROM t")), ["t"; 10].join("|"));
+    assert_eq!(engine.rows("SELECT c = s, c = v::text, c::text = v, c = lower(v), v = 'a' FROM t"), "f|f|f|f|f");
+    assert_eq!(engine.rows("SELECT c = v, c = s FROM m"), "t|f");
+    assert_eq!(engine.rows("SELECT count(*) FROM t JOIN (SELECT v AS c FROM t) other USING (c)"), "1");
 }
 
 #[test]
@@ -137,4 +144,9 @@ fn a_table_takes_no_nul_no_padded_char_and_no_nanoseconds() {
     assert_eq!(with_nul.unwrap_err().sqlstate.as_str(), "22021");
     assert!(engine.refusal("INSERT INTO c VALUES ('a ')").starts_with("22000"));
     assert_eq!(engine.rows("INSERT INTO c VALUES (' a'), ('b '::char(3)); SELECT s || '.' FROM c"), " a.; b.");
+}
+
+#[test]
+fn a_lazy_repetition_of_an_empty_group_sets_it() {
+    assert_eq!(Engine::new("").rows("SELECT substring('a' FROM '()*?') = ''"), "t");
 }

@@ -283,6 +283,8 @@ fn choices(pattern: &Hir) -> usize {
     let within: usize = pattern.kind().subs().iter().map(choices).sum();
     match pattern.kind() {
         HirKind::Alternation(_) => 2,
+        // A group that takes no text may be set or not.
+        HirKind::Repetition(repeated) if repeated.sub.properties().maximum_len() == Some(0) => 2,
         HirKind::Repetition(repeated) => 2 * within.min(1) + usize::from(repeated.max != Some(repeated.min)),
         _ => within,
     }

@@ -1,0 +1,15 @@
+# A negative row hid a correlated subquery's value from other rows
+
+**Showed as:** With the row `(1, 3)` and a retraction of `(1, 4)` in `t (f, i)`, `(SELECT count(*) FROM u WHERE u.i < t.f)`
+was 0 for the first, whatever `u` held. A view could also differ from its query, whose plan has `now()` as a constant.
+
+**Cause:** Such a subquery is computed for the distinct values of `f`. A value whose counts did not add up to more than
+zero was not among them.
+
+**Fix:** Those values are taken from the outer relations without their signs (`Origin::Unsigned`).
+
+**Test:** `crates/sql/tests/sql/negative.rs`, `a_negative_row_does_not_take_a_subquerys_value_from_another_row` and
+`a_correlated_subquery_sees_an_outer_row_whose_count_is_negative`.
+
+**Cost:** A view that needs those values keeps one more copy of each outer table that has no primary key, and of each
+outer view that does not end in a reduction. One whose subquery is correlated only by equalities, and can't fail, does not.
