@@ -100,6 +100,8 @@ def test_a_relation_in_an_array_is_shown_by_name(db):
         "SELECT array_to_string(ARRAY['orders'::regclass, 'pg_class'::regclass], ' ')": "orders pg_class",
         "SELECT (ARRAY['int4'::regtype])[1]": "integer",
         "SELECT unnest(ARRAY['orders'::regclass])": "orders",
+        "SELECT r::text FROM unnest(ARRAY['orders'::regclass]) s (r)": "orders",
+        "SELECT greatest(to_regclass('orders'), to_regclass('pg_class'))": "orders",
         "SELECT relname FROM pg_class WHERE oid = ANY (ARRAY['orders'::regclass])": "orders",
         f"SELECT (SELECT r::text FROM pg_namespace WHERE nspname = 'public') FROM {orders}": "orders",
         f"SELECT (SELECT relname FROM pg_class WHERE oid = r) FROM {orders}": "orders",
@@ -107,6 +109,14 @@ def test_a_relation_in_an_array_is_shown_by_name(db):
         assert db.execute(query).fetchall() == [(expected,)], query
     with pytest.raises(psycopg.errors.FeatureNotSupported):
         db.execute("SELECT a FROM (SELECT ARRAY['orders'::regclass] AS a) s")
+    with pytest.raises(psycopg.errors.FeatureNotSupported):
+        db.execute("SELECT ARRAY['orders'::regclass]::text")
+
+
+def test_an_always_empty_table_does_not_empty_a_right_join_or_a_having(db):
+    joined = "pg_trigger RIGHT JOIN pg_namespace n ON n.oid = tgrelid WHERE nspname = 'public'"
+    assert db.execute(f"SELECT nspname, {FOR_TOOLS} FROM {joined}").fetchall() == [("public", True)]
+    assert db.execute(f"SELECT 1, {FOR_TOOLS} FROM pg_trigger HAVING count(*) = 0").fetchall() == [(1, True)]
 
 
 def test_groups_above_an_outer_join_are_whole(db):

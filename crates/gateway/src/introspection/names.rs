@@ -20,6 +20,8 @@ use super::rewrite::{column_name, fill, flow, function_name, is_name, type_name}
 /// Each `*` can multiply the columns of a subquery. No query may have nearly this many.
 const MAX_COLUMNS: usize = 4096;
 const TYPES: [&str; 2] = ["regclass", "regtype"];
+/// Functions whose result is made of their arguments.
+const PASSERS: [&str; 6] = ["array_agg", "coalesce", "greatest", "least", "nullif", "unnest"];
 const PRINTERS: [&str; 4] = ["array_to_string", "concat", "concat_ws", "format"];
 
 #[derive(Clone, Copy, PartialEq)]
@@ -163,6 +165,12 @@ impl Scopes {
                     let table = Source { name, columns, is_complete: false, lists_all: schema.is_some() };
                     with.cloned().unwrap_or(table).called(alias.as_ref())
                 }
+                TableFactor::UNNEST { array_exprs, alias, .. } => {
+                    let mut items = |array| ("unnest".to_owned(), self.reference(array).map(|it| it.in_array(false)));
+                    let columns = Vec::from_iter(array_exprs.iter().map(&mut items));
+                    let is_followed = columns.iter().any(|(_, reference)| reference.is_some());
+                    Source { name: None, columns, is_complete: is_followed, lists_all: false }.called(alias.as_ref())
+                }
                 TableFactor::NestedJoin { table_with_joins, alias: None } => {
                     self.add_sources(table_with_joins, level);
                     continue;
@@ -283,9 +291,7 @@ impl Scopes {
                 let [ast::AccessExpr::Subscript(subscript)] = &access_chain[..] else { return None };
                 return Some(self.reference(root)?.in_array(matches!(subscript, ast::Subscript::Slice { .. })));
             }
-            Expr::Function(call)
-                if ["array_agg", "coalesce", "nullif", "unnest"].contains(&&*function_name(value)?) =>
-            {
+            Expr::Function(call) if PASSERS.contains(&&*function_name(value)?) => {
                 let ast::FunctionArguments::List(list) = &call.args else { return None };
                 let first = list.args.iter().find_map(|argument| match argument {
                     ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(argument)) => self.reference(argument),

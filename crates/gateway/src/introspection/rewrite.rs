@@ -228,13 +228,20 @@ fn selects_from_nothing(body: &SetExpr, test: impl Fn(&Expr) -> bool) -> bool {
     let SetExpr::Select(select) = body else { return false };
     let is_inner =
         |join: &&ast::Join| matches!(join.join_operator, ast::JoinOperator::Join(_) | ast::JoinOperator::Inner(_));
-    let joined = select.from.iter().flat_map(|from| from.joins.iter().filter(is_inner).map(|join| &join.relation));
-    let mut tables = select.from.iter().map(|from| &from.relation).chain(joined);
+    let pads_left = |join: &ast::Join| {
+        use ast::JoinOperator::{FullOuter, Right, RightOuter};
+        matches!(join.join_operator, Right(_) | RightOuter(_) | FullOuter(_))
+    };
+    let lists = select.from.iter().filter(|from| !from.joins.iter().any(pads_left));
+    let joined = lists.clone().flat_map(|from| from.joins.iter().filter(is_inner).map(|join| &join.relation));
+    let mut tables = lists.map(|from| &from.relation).chain(joined);
     let passes = |item: &SelectItem| match item {
         SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } => test(expr),
         _ => false,
     };
-    select.projection.iter().all(passes)
+    // With `HAVING` and no keys, there is a group even of no rows.
+    (select.having.is_none() || select.group_by != ungrouped())
+        && select.projection.iter().all(passes)
         && tables.any(|table| matches!(table, TableFactor::Table { name, .. } if parts(name).pop().is_some_and(|name| ALWAYS_EMPTY.contains(&&*name))))
 }
 
@@ -350,6 +357,10 @@ fn in_array(value: &Expr, negated: bool, array: &Expr) -> Option<Result<Expr>> {
 /// A name cast to `regclass` or `regtype` stands for its number, and a number is cast so as to be shown by name.
 fn cast(value: &Expr, data_type: &str) -> Option<Result<Expr>> {
     let template = match data_type {
+        // DataFusion would print it in another form.
+        "text" | "varchar" if is_built_array(value) => {
+            return Some(Err(Error::unsupported("a cast of an array to text").with_hint("Use array_to_string.")));
+        }
         "regclass" if is_name(value) => "regclass_oid($1)",
         "regtype" if is_name(value) => "regtype_oid($1)",
         "regclass" => "regclass_name($1)",
@@ -359,6 +370,13 @@ fn cast(value: &Expr, data_type: &str) -> Option<Result<Expr>> {
         _ => return None,
     };
     Some(fill(template, &[value]))
+}
+
+fn is_built_array(value: &Expr) -> bool {
+    match value {
+        Expr::Nested(inner) => is_built_array(inner),
+        _ => matches!(value, Expr::Array(_)) || function_name(value).is_some_and(|name| name == "array_agg"),
+    }
 }
 
 /// Whether `value` is, or starts with, a quoted text, a parameter or NULL.

@@ -118,6 +118,17 @@ fn a_negative_row_does_not_take_a_subquerys_value_from_another_row() {
 }
 
 #[test]
+#[should_panic(expected = "the value is missing")]
+fn a_negative_row_on_a_padded_side_does_not_take_a_subquerys_value() {
+    let mut engine = Engine::new(
+        "CREATE TABLE t (f INT, i INT); CREATE TABLE u (i INT);
+         CREATE MATERIALIZED VIEW v AS SELECT i, (SELECT count(*) FROM u w WHERE w.i > t.f) FROM u LEFT JOIN t USING (i);
+         INSERT INTO u VALUES (3), (4); INSERT INTO t (f, i, _diff) VALUES (1, 3, 1), (1, 4, -1)",
+    );
+    assert_eq!(engine.rows("SELECT * FROM v WHERE i = 3"), "3|2", "the value is missing");
+}
+
+#[test]
 fn rows_cancel_whatever_they_are_sorted_by() {
     let mut engine = Engine::new(
         "CREATE TABLE t (k INT, v INT);
