@@ -16,3 +16,7 @@ now compares each view with its own query while a count is negative.
 can pass on its negative counts. Even a `LIMIT` waits for it. Counts, sums, `DISTINCT` and reads of whole rows need
 none. While a count is negative, a query holds its distinct rows in memory, and [some are
 refused](../docs/sql.md#negative-counts).
+
+**Later:** `SELECT k FROM t ORDER BY v` added up only the counts of rows that were equal in `v` too. Now the total for each
+row that is shown is shared out among its copies that sort first (`rows_cancel_whatever_they_are_sorted_by`). That takes
+two more sorts, only while the query reads a negative count.
