@@ -1,14 +1,19 @@
 # A correlated subquery misses outer rows while a count is negative
 
-**Showed as:** The random tester, with many more retractions than usual, found two views that differed from their queries,
-in some 50,000 answers while a count was negative. Each had a correlated subquery and `now()`.
+**Showed as:** With the row `(1, 3)` and a retraction of `(1, 4)` in `t (f, i)`, `(SELECT count(*) FROM u WHERE u.i < t.f)`
+was 0 for the first, whatever `u` held. A view could also differ from its query, whose plan has `now()` as a constant.
 
-**Cause:** Likely, and not confirmed: a subquery that is more than a join is computed for the `DISTINCT` values
-of the outer rows. A value whose counts add up to zero or less is not among them, so its outer rows find nothing. A view
-and a query plan `now()` differently, and so differ in where they take those values from.
+**Cause:** Such a subquery is computed for the distinct values of `f`. A value whose counts did not add up to more than
+zero was not among them.
 
-**Fix:** None yet. The values would have to be those of all outer rows whose count is not zero, which no reducer gives.
-The answers are right again once the negative row is cancelled.
+**Fix:** Those values are taken from the outer relations without their signs (`Origin::Unsigned`).
 
-**Test:** `crates/sql/tests/sql/negative.rs`, `a_correlated_subquery_sees_an_outer_row_whose_count_is_negative`, which is
-expected to fail.
+**Test:** `crates/sql/tests/sql/negative.rs`, `a_negative_row_does_not_take_a_subquerys_value_from_another_row` and
+`a_correlated_subquery_sees_an_outer_row_whose_count_is_negative`.
+
+**Cost:** A view that needs those values keeps one more copy of each outer table that has no primary key, and of each
+outer view that does not end in a reduction. One whose subquery is correlated only by equalities, and can't fail, does not.
+
+**Still open:** The padded side of an outer join keeps its signs, since they decide which rows are padded. So a negative
+row there can still hide a value (`a_negative_row_on_a_padded_side_does_not_take_a_subquerys_value`, which is expected to
+fail). The view is right again once the row is cancelled.
