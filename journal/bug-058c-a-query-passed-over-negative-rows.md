@@ -20,3 +20,6 @@ refused](../docs/sql.md#negative-counts).
 **Later:** `SELECT k FROM t ORDER BY v` added up only the counts of rows that were equal in `v` too. Now the total for each
 row that is shown is shared out among its copies that sort first (`rows_cancel_whatever_they_are_sorted_by`). That takes
 two more sorts, only while the query reads a negative count.
+
+A sort key that is not shown also kept rows from cancelling in a `LIMIT` or a ranking below it, and beside another
+extreme. While a count is negative, such a query is now refused (`a_query_equals_its_view_while_counts_are_negative`).

@@ -16,3 +16,6 @@ catalog's own tables have numbers too, and a cast of an unknown name is an error
 are now followed too, and a table's columns are looked up (`test_a_relation_in_an_array_is_shown_by_name`). An array
 that would have to be converted after it has left a subquery in `FROM` or `WITH` is refused. So is a cast of
 `ARRAY[...]` or `array_agg` to text, which had brackets in place of braces.
+
+An array that became a text, by a cast or in `concat`, was printed as `[1, 2]`. That is now refused by the value's type,
+unless it is NULL (`test_no_array_is_printed_with_brackets`).

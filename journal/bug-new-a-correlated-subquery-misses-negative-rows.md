@@ -14,6 +14,8 @@ zero was not among them.
 **Cost:** A view that needs those values keeps one more copy of each outer table that has no primary key, and of each
 outer view that does not end in a reduction. One whose subquery is correlated only by equalities, and can't fail, does not.
 
-**Still open:** The padded side of an outer join keeps its signs, since they decide which rows are padded. So a negative
-row there can still hide a value (`a_negative_row_on_a_padded_side_does_not_take_a_subquerys_value`, which is expected to
-fail). The view is right again once the row is cancelled.
+**Later:** The signs below an outer join, an `EXISTS` or a window decide which rows it gives, so they can't be dropped there,
+and a negative row still hid a value. They are now dropped above it (`Top::drops_signs`;
+`a_negative_row_on_a_padded_side_does_not_take_a_subquerys_value` and
+`a_negative_row_takes_no_subquerys_value_above_any_join_or_a_window`). Such a view keeps a copy of that operator's rows, in
+the columns that the query uses, and not of the tables below it.

@@ -7,15 +7,30 @@ import pytest
 FOR_TOOLS = "'int4'::regtype IS NOT NULL"
 
 
-@pytest.mark.parametrize("text", [r"none\' OR true) > 0) --", r"none\') OR (true", "two '' quotes", "ends in \\"])
+@pytest.mark.parametrize(
+    "text",
+    [r"none\' OR true) > 0) --", r"none\') OR (true", "two '' quotes", "ends in \\"],
+)
 def test_a_parameter_never_becomes_sql(db, text):
     db.execute("CREATE TABLE t (a INT)")
     tables = "FROM information_schema.tables WHERE"
     for query, value, expected in [
-        (f"SELECT EXISTS (SELECT 1 {tables} table_name = %s), {FOR_TOOLS}", text, False),
-        (f"SELECT count(*), {FOR_TOOLS} {tables} table_name = ANY (ARRAY[%s, 't'])", text, 1),
+        (
+            f"SELECT EXISTS (SELECT 1 {tables} table_name = %s), {FOR_TOOLS}",
+            text,
+            False,
+        ),
+        (
+            f"SELECT count(*), {FOR_TOOLS} {tables} table_name = ANY (ARRAY[%s, 't'])",
+            text,
+            1,
+        ),
         (f"SELECT %s::name, {FOR_TOOLS} {tables} table_name = 't'", text, text),
-        (f"SELECT (SELECT %s::text), {FOR_TOOLS} {tables} table_name = 't'", text, text),
+        (
+            f"SELECT (SELECT %s::text), {FOR_TOOLS} {tables} table_name = 't'",
+            text,
+            text,
+        ),
     ]:
         assert db.execute(query, [value]).fetchall() == [(expected, True)], query
 
@@ -31,7 +46,9 @@ def test_a_subquery_that_stands_for_one_value_may_not_have_two_rows(db):
     column = "SELECT attname FROM pg_attribute WHERE attrelid = c.oid"
     for query in ["(SELECT relname FROM pg_class)", f"({column})"]:
         with pytest.raises(psycopg.errors.CardinalityViolation):
-            db.execute(f"SELECT {query}, {FOR_TOOLS} FROM pg_class c WHERE relname = 'two'")
+            db.execute(
+                f"SELECT {query}, {FOR_TOOLS} FROM pg_class c WHERE relname = 'two'"
+            )
     for query, expected in {
         f"CASE WHEN relname = 'one' THEN ({column}) END": ["a", None],
         f"({column} AND attnum = 2)": [None, "b"],
@@ -70,7 +87,10 @@ def test_a_relation_or_a_type_is_shown_by_name_and_compared_by_number(db):
         "SELECT attname FROM pg_attribute WHERE attrelid = 'orders'::regclass AND atttypid::regtype = 'int4'": "id",
     }.items():
         assert db.execute(query).fetchall() == [(expected,)], query
-    assert db.execute("SELECT to_regclass('orders')::text").description[0].name == "to_regclass"
+    assert (
+        db.execute("SELECT to_regclass('orders')::text").description[0].name
+        == "to_regclass"
+    )
     with pytest.raises(psycopg.errors.UndefinedTable):
         db.execute("SELECT 'nothing'::regclass")
 
@@ -94,7 +114,10 @@ def test_stars_that_multiply_columns_are_refused(db):
 
 def test_a_relation_in_an_array_is_shown_by_name(db):
     db.execute("CREATE TABLE orders (id INT)")
-    assert db.execute("SELECT array_agg(to_regclass('orders'))").fetchall() in ([(["orders"],)], [("{orders}",)])
+    assert db.execute("SELECT array_agg(to_regclass('orders'))").fetchall() in (
+        [(["orders"],)],
+        [("{orders}",)],
+    )
     orders = "(SELECT to_regclass('orders') AS r) s"
     for query, expected in {
         "SELECT array_to_string(ARRAY['orders'::regclass, 'pg_class'::regclass], ' ')": "orders pg_class",
@@ -113,10 +136,29 @@ def test_a_relation_in_an_array_is_shown_by_name(db):
         db.execute("SELECT ARRAY['orders'::regclass]::text")
 
 
+def test_no_array_is_printed_with_brackets(db):
+    for query in [
+        "SELECT a::text FROM (SELECT ARRAY[oid] AS a FROM pg_namespace) s",
+        "SELECT string_to_array(nspname, 'b')::varchar FROM pg_namespace",
+        "SELECT (SELECT array_agg(nspname) FROM pg_namespace)::text",
+        "SELECT concat('x', ARRAY[oid]) FROM pg_namespace",
+    ]:
+        with pytest.raises(psycopg.errors.FeatureNotSupported):
+            db.execute(query)
+    null = "(CASE WHEN oid < 0 THEN ARRAY[1] END)::text"
+    assert db.execute(f"SELECT DISTINCT {null} FROM pg_namespace").fetchall() == [
+        (None,)
+    ]
+
+
 def test_an_always_empty_table_does_not_empty_a_right_join_or_a_having(db):
     joined = "pg_trigger RIGHT JOIN pg_namespace n ON n.oid = tgrelid WHERE nspname = 'public'"
-    assert db.execute(f"SELECT nspname, {FOR_TOOLS} FROM {joined}").fetchall() == [("public", True)]
-    assert db.execute(f"SELECT 1, {FOR_TOOLS} FROM pg_trigger HAVING count(*) = 0").fetchall() == [(1, True)]
+    assert db.execute(f"SELECT nspname, {FOR_TOOLS} FROM {joined}").fetchall() == [
+        ("public", True)
+    ]
+    assert db.execute(
+        f"SELECT 1, {FOR_TOOLS} FROM pg_trigger HAVING count(*) = 0"
+    ).fetchall() == [(1, True)]
 
 
 def test_groups_above_an_outer_join_are_whole(db):
@@ -125,5 +167,10 @@ def test_groups_above_an_outer_join_are_whole(db):
     pairs = f"(VALUES {numbers}) a (x) CROSS JOIN (VALUES {numbers}) b (y)"
     tagged = "(SELECT oid, 'gold' AS tier FROM pg_type WHERE oid < 20) t"
     joined = f"{tagged} RIGHT JOIN ({pairs}) ON oid = x"
-    query = f"SELECT tier, count(*), {FOR_TOOLS} FROM {joined} GROUP BY 1 ORDER BY 1 DESC"
-    assert db.execute(query).fetchall() == [(None, 36 * 40, True), ("gold", 4 * 40, True)]
+    query = (
+        f"SELECT tier, count(*), {FOR_TOOLS} FROM {joined} GROUP BY 1 ORDER BY 1 DESC"
+    )
+    assert db.execute(query).fetchall() == [
+        (None, 36 * 40, True),
+        ("gold", 4 * 40, True),
+    ]

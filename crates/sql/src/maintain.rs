@@ -82,10 +82,7 @@ impl<'a> Maintainer<'a> {
                 if relation.kind != Kind::Table && matches!(stored, Some(Stored::Derived { reducer: Some(_), .. })) {
                     return Ok(rows);
                 }
-                let all = rows.flow_of(columns)?;
-                let owed = self.plan.derive(all.clone().negate(), columns.len(), Some(Reducer::Positive))?;
-                let owed = Rows::stored(self.plan, owed)?.naming(columns.iter().zip(0..)).flow_of(columns)?;
-                Ok(Rows::of(Flow::union(vec![all, owed.clone(), owed])?, columns))
+                self.without_signs(&rows, columns)
             }
             Tree::Get { .. } => Err(unmaintainable("negative_rows()")),
             Tree::Rows { columns, rows } => Ok(Rows::of(constant(columns, rows)?, columns).single_if(rows.len() == 1)),
@@ -112,10 +109,23 @@ impl<'a> Maintainer<'a> {
                 let id = self.plan.derive(Flow::union(flows)?, columns.len(), Some(Reducer::Positive))?;
                 Ok(Rows::stored(self.plan, id)?.naming(columns.iter().zip(0..)))
             }
+            Tree::Top { input, top } if top.drops_signs => {
+                let columns = &needed.iter().chain(&top.partition).cloned().collect::<Columns>() & &input.columns();
+                let rows = self.lower(input, &columns)?;
+                self.without_signs(&rows, &Vec::from_iter(columns))
+            }
             Tree::Top { input, top } if top.is_fence() => self.lower(input, needed),
             Tree::Top { input, top } => self.top(input, top, needed),
             Tree::Window { .. } => self.windows(tree, needed),
         }
+    }
+
+    /// The `columns` of `rows`, with the absolute values of their counts.
+    fn without_signs(&mut self, rows: &Rows, columns: &[Column]) -> Result<Rows> {
+        let all = rows.flow_of(columns)?;
+        let owed = self.plan.derive(all.clone().negate(), columns.len(), Some(Reducer::Positive))?;
+        let owed = Rows::stored(self.plan, owed)?.naming(columns.iter().zip(0..)).flow_of(columns)?;
+        Ok(Rows::of(Flow::union(vec![all, owed.clone(), owed])?, columns))
     }
 
     /// The columns of a branch that are at the positions `kept`.

@@ -10,6 +10,7 @@ mod decorrelate;
 mod display;
 mod draw;
 mod join_order;
+mod lineage;
 mod pushdown;
 mod walk;
 mod weigh;
@@ -166,6 +167,8 @@ pub struct Top {
     pub offset: u64,
     pub limit: Option<u64>,
     pub rank: Option<Column>,
+    /// For a fence: whether it makes counts positive, once those of rows that are equal in `partition` are added up.
+    pub drops_signs: bool,
 }
 
 impl Top {
@@ -272,7 +275,15 @@ impl Tree {
 
     /// The first row of each partition.
     pub fn first(self, partition: Vec<Column>, order: Order) -> Self {
-        let top = Top { partition, order, ranking: Ranking::RowNumber, offset: 0, limit: Some(1), rank: None };
+        let top = Top {
+            partition,
+            order,
+            ranking: Ranking::RowNumber,
+            offset: 0,
+            limit: Some(1),
+            rank: None,
+            drops_signs: false,
+        };
         Self::Top { input: Box::new(self), top }
     }
 
@@ -285,6 +296,7 @@ impl Tree {
             offset: 0,
             limit: None,
             rank: None,
+            drops_signs: false,
         };
         Self::Top { input: Box::new(self), top }
     }

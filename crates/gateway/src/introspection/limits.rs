@@ -16,7 +16,7 @@ use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{
     BinaryExpr, ColumnarValue, Expr, ExprSchemable, LogicalPlan, Operator, ReturnFieldArgs, ScalarFunctionArgs,
-    ScalarUDF, ScalarUDFImpl, Signature, TypeSignature, Volatility,
+    ScalarUDF, ScalarUDFImpl, Signature, TypeSignature, Volatility, create_udf,
 };
 use sql::budget::{self, too_complex};
 use sql::{Error, Result, SqlState, Syntax, ast};
@@ -134,6 +134,7 @@ pub fn optimized(plan: LogicalPlan, state: &SessionState) -> Result<LogicalPlan>
         budget::step();
     };
     let plan = state.analyzer().execute_and_check(plan, state.config_options(), |_, _| after_rule())?;
+    let plan = rewritten(plan, refuse_printed_array)?;
     // The optimiser evaluates constants, so functions are wrapped before it. It makes new expressions too.
     let plan = rewritten(plan, |expression, _| guard_call(expression))?;
     let plan = state.optimizer().optimize(plan, state, |_, _| after_rule())?;
@@ -226,6 +227,25 @@ fn rewritten(plan: LogicalPlan, rewrite: impl Fn(Expr, &DFSchema) -> Transformed
         })
     });
     Ok(plan?.data)
+}
+
+/// DataFusion would print an array in another form than PostgreSQL. Tools cast some that are always NULL, and those pass.
+fn refuse_printed_array(expression: Expr, columns: &DFSchema) -> Transformed<Expr> {
+    let (value, to) = match &expression {
+        Expr::Cast(cast) => (&cast.expr, cast.field.data_type().clone()),
+        Expr::TryCast(cast) => (&cast.expr, cast.field.data_type().clone()),
+        _ => return Transformed::no(expression),
+    };
+    let Some(from) = value.get_type(columns).ok().filter(|from| from.is_nested() && to.is_string()) else {
+        return Transformed::no(expression);
+    };
+    let null = to.clone();
+    let only_null = move |args: &[ColumnarValue]| match args[0].to_array(1)? {
+        arrays if arrays.logical_null_count() == arrays.len() => Ok(ColumnarValue::Scalar((&null).try_into()?)),
+        _ => Err(unsupported("a cast of an array to text").with_hint("Use array_to_string.").into()),
+    };
+    let function = create_udf("array_as_text", vec![from], to, Volatility::Immutable, Arc::new(only_null));
+    Transformed::yes(function.call(vec![Expr::clone(value)]))
 }
 
 fn guard_call(expression: Expr) -> Transformed<Expr> {

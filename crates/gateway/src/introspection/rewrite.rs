@@ -357,10 +357,6 @@ fn in_array(value: &Expr, negated: bool, array: &Expr) -> Option<Result<Expr>> {
 /// A name cast to `regclass` or `regtype` stands for its number, and a number is cast so as to be shown by name.
 fn cast(value: &Expr, data_type: &str) -> Option<Result<Expr>> {
     let template = match data_type {
-        // DataFusion would print it in another form.
-        "text" | "varchar" if is_built_array(value) => {
-            return Some(Err(Error::unsupported("a cast of an array to text").with_hint("Use array_to_string.")));
-        }
         "regclass" if is_name(value) => "regclass_oid($1)",
         "regtype" if is_name(value) => "regtype_oid($1)",
         "regclass" => "regclass_name($1)",
@@ -370,13 +366,6 @@ fn cast(value: &Expr, data_type: &str) -> Option<Result<Expr>> {
         _ => return None,
     };
     Some(fill(template, &[value]))
-}
-
-fn is_built_array(value: &Expr) -> bool {
-    match value {
-        Expr::Nested(inner) => is_built_array(inner),
-        _ => matches!(value, Expr::Array(_)) || function_name(value).is_some_and(|name| name == "array_agg"),
-    }
 }
 
 /// Whether `value` is, or starts with, a quoted text, a parameter or NULL.

@@ -130,7 +130,7 @@ impl Binder<'_> {
         }
         if limit.is_some() || offset.is_some() {
             let (order, offset) = (selection.order.clone(), offset.unwrap_or(0));
-            let top = Top { partition: Vec::new(), order, ranking, offset, limit, rank: None };
+            let top = Top { partition: Vec::new(), order, ranking, offset, limit, rank: None, drops_signs: false };
             selection.tree = Tree::Top { input: Box::new(selection.tree), top };
         }
         check_size(&selection.tree)?;

@@ -180,7 +180,18 @@ impl Binder<'_> {
         match computation {
             Computation::Rank(ranking) => {
                 order.extend(ties.into_iter().filter(|_| ranking == Ranking::RowNumber));
-                Tree::Top { input, top: Top { partition, order, ranking, offset: 0, limit: None, rank: Some(column) } }
+                Tree::Top {
+                    input,
+                    top: Top {
+                        partition,
+                        order,
+                        ranking,
+                        offset: 0,
+                        limit: None,
+                        rank: Some(column),
+                        drops_signs: false,
+                    },
+                }
             }
             Computation::Function(function) => {
                 let mut window = Box::new(Window { function, args, partition, order, ties, frame: over.frame });

@@ -299,6 +299,7 @@ impl Binder<'_> {
             offset: 0,
             limit: None,
             rank: Some(copy.clone()),
+            drops_signs: false,
         };
         let pairs = Tree::Top { input: Box::new(target), top }.join(JoinKind::Inner, others, Vec::new());
         Ok(self.filter(pairs, condition)?.first([columns, &[copy]].concat(), Vec::new()))

@@ -27,7 +27,7 @@ use crate::kernel::{Arithmetic, Function, Kernel, Room};
 use crate::scalar::{Column, Columns, Scalar, batch_of, build, schema_of};
 use crate::tree::{self, Aggregate, Aggregator, Branch, Direction, Join, JoinKey, JoinKind, Order, Origin, Top, Tree};
 use crate::tree::{Counts, Ids, Window, WindowFunction, with_used};
-use crate::{Catalog, Error, Relation, Result, Scan, Source, budget};
+use crate::{Catalog, Error, Relation, Result, Scan, Source, SqlState, budget};
 
 /// DataFusion takes up to exponential time to plan, and can't be interrupted. So it is given this many operators at a time.
 const STAGE_OPERATORS: usize = 24;
@@ -113,6 +113,12 @@ impl<'a> Executor<'a> {
         let needed = &shown.iter().chain(order.iter().map(|(key, _)| key)).cloned().collect();
         if self.counts == Counts::Positive || self.wants_signs {
             return self.lower(tree, needed);
+        }
+        if needed != shown && tree.cancels_less_with(needed, shown) {
+            let message = "a row's count is negative, which this query can't take into account while it sorts by a column \
+                           that it does not show";
+            let hint = "Show the column too. negative_rows() lists such rows. Insert them to cancel them.";
+            return Err(Error::new(SqlState::DATA_EXCEPTION, message).with_hint(hint));
         }
         let (kept, mut tree) = (needed & &tree.columns(), tree.clone());
         let Some(weight) = tree.weigh(&mut self.ids, self.counts)? else { return self.lower(&tree, needed) };
@@ -380,6 +386,7 @@ impl<'a> Executor<'a> {
                 offset: 0,
                 limit: None,
                 rank: Some(rank.clone()),
+                drops_signs: false,
             };
             (Tree::Top { input, top }, [columns, &[rank]].concat())
         };
@@ -415,6 +422,9 @@ impl<'a> Executor<'a> {
     }
 
     fn top(&mut self, input: &Tree, top: &Top, needed: &Columns) -> Result<LogicalPlan> {
+        if top.drops_signs {
+            return self.lower(&input.clone().with_left_unsigned(), needed);
+        }
         if top.is_fence() {
             return self.lower(input, needed).and_then(|rows| self.staged(rows));
         }

@@ -126,6 +126,14 @@ impl Copies<'_> {
             let keys = self.used_inputs(tree);
             break_ties(tree, &keys);
         }
+        if matches!(tree, Tree::Top { top, .. } if top.drops_signs) {
+            // Rows that any copy can tell apart must not cancel. What can fail follows from the other columns.
+            let failing = tree.computed_with_risk();
+            let columns = self.used_inputs(tree).into_iter().filter(|column| !failing.contains(column));
+            if let Tree::Top { top, .. } = tree {
+                top.partition = columns.collect();
+            }
+        }
         tree.inputs_mut().into_iter().for_each(|input| self.remove_choices(input));
         if tree.draws().keys().any(|number| self.draws.contains_key(number)) {
             self.hash_draws(tree);
@@ -160,6 +168,7 @@ impl Copies<'_> {
                 offset: 0,
                 limit: None,
                 rank: Some(rank),
+                drops_signs: false,
             };
             **input = Tree::Top { input: Box::new(std::mem::replace(*input, Tree::unit())), top };
         }

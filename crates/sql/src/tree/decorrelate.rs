@@ -134,7 +134,7 @@ impl Dependent<'_> {
     fn values(&mut self, domain: &Domain) -> (Tree, Vec<Column>) {
         let copies = self.copies(&domain.columns);
         let mut source = self.source.clone();
-        drop_signs(&mut source);
+        source.drop_signs();
         (source.reduce(definitions(&copies, &domain.columns), Vec::new()), copies)
     }
 
@@ -222,25 +222,44 @@ impl Dependent<'_> {
     }
 }
 
-/// Makes the counts that reach the top of `tree` positive. Otherwise a row whose count is negative would take its value
-/// out of the domain, for itself and for other rows.
-fn drop_signs(tree: &mut Tree) {
-    match tree {
-        Tree::Get { origin, .. } => {
-            if let Origin::Relation(relation) = origin {
-                *origin = Origin::Unsigned(relation.clone());
+impl Tree {
+    /// Makes the counts that reach the top positive. Otherwise a row whose count is negative would take its value out of
+    /// the domain, for itself and for other rows.
+    fn drop_signs(&mut self) {
+        match self {
+            Self::Get { origin, .. } => {
+                if let Origin::Relation(relation) = origin {
+                    *origin = Origin::Unsigned(relation.clone());
+                }
             }
-        }
-        Tree::Filter { input, .. } | Tree::Map { input, .. } => drop_signs(input),
-        Tree::Top { input, top } if top.is_fence() => drop_signs(input),
-        Tree::Union { branches, .. } => branches.iter_mut().for_each(|branch| drop_signs(&mut branch.tree)),
-        Tree::Join(join) if join.kind != JoinKind::Full => {
-            drop_signs(&mut join.left);
-            if join.kind == JoinKind::Inner {
-                drop_signs(&mut join.right);
+            Self::Filter { input, .. } | Self::Map { input, .. } => input.drop_signs(),
+            Self::Top { input, top } if top.is_fence() && !top.drops_signs => input.drop_signs(),
+            Self::Union { branches, .. } => branches.iter_mut().for_each(|branch| branch.tree.drop_signs()),
+            Self::Join(join) if join.kind == JoinKind::Inner => {
+                join.left.drop_signs();
+                join.right.drop_signs();
             }
+            // The signs below these decide which rows they give, so they are dropped above.
+            Self::Join(_) | Self::Window { .. } => {
+                *self = std::mem::replace(self, Self::unit()).fenced();
+                if let Self::Top { top, .. } = self {
+                    top.drops_signs = true;
+                }
+            }
+            _ => {}
         }
-        _ => {}
+    }
+
+    /// The input of a fence that drops signs, for a one-off query. Of the negative rows below the fence, that refuses all
+    /// but those on the left of a join that does not depend on their signs.
+    pub fn with_left_unsigned(mut self) -> Self {
+        match &mut self {
+            Self::Join(join) if join.kind == JoinKind::Inner => self.drop_signs(),
+            Self::Join(join) if join.kind != JoinKind::Full => join.left.drop_signs(),
+            Self::Filter { input, .. } => **input = std::mem::replace(&mut **input, Self::unit()).with_left_unsigned(),
+            _ => {}
+        }
+        self
     }
 }
 

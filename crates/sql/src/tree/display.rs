@@ -33,6 +33,7 @@ impl Tree {
             }
             Self::Union { .. } => "Union all".to_owned(),
             Self::Except { .. } => "Except all".to_owned(),
+            Self::Top { top, .. } if top.drops_signs => "Drop signs".to_owned(),
             Self::Top { top, .. } => {
                 let limit = top.limit.map_or_else(|| "all".to_owned(), |limit| limit.to_string());
                 let skipped = if top.offset > 0 { format!(" after {}", top.offset) } else { String::new() };

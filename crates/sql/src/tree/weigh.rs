@@ -93,7 +93,7 @@ impl Tree {
             Self::Map { computed, .. } => !computed.iter().any(|(_, scalar)| scalar.is_volatile()),
             Self::Get { .. } | Self::Filter { .. } | Self::Union { .. } => true,
             Self::Join(join) => join.kind == JoinKind::Inner || counts == Counts::Signed && join.is_linear_in_left(),
-            Self::Top { top, .. } => counts == Counts::Signed && top.is_fence(),
+            Self::Top { top, .. } => counts == Counts::Signed && top.is_fence() && !top.drops_signs,
             _ => false,
         }
     }

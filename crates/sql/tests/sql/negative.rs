@@ -7,7 +7,11 @@ const TABLES: &str = "
     CREATE MATERIALIZED VIEW copy AS SELECT k, v FROM t WHERE v > 0;
     INSERT INTO p VALUES (1, 'one'), (2, 'two')";
 
-const ANSWERED: [&str; 29] = [
+const ANSWERED: [&str; 33] = [
+    "SELECT k FROM t ORDER BY v, k LIMIT 3",
+    "SELECT k FROM t GROUP BY k ORDER BY max(v)",
+    "SELECT s, (SELECT count(*) FROM p o WHERE o.k < t.v + p.k) FROM t LEFT JOIN p USING (k)",
+    "SELECT s, (SELECT count(*) FROM p WHERE p.k < t.v) FROM t WHERE k IN (SELECT k FROM p)",
     "SELECT k FROM t",
     "SELECT 1 AS one FROM t",
     "SELECT k + v AS total FROM t WHERE v <> 2",
@@ -39,7 +43,11 @@ const ANSWERED: [&str; 29] = [
     "SELECT * FROM t",
 ];
 
-const MAY_BE_REFUSED: [&str; 10] = [
+const MAY_BE_REFUSED: [&str; 14] = [
+    "SELECT k FROM (SELECT k, v FROM t ORDER BY k LIMIT 3) s ORDER BY v",
+    "SELECT k, rank() OVER (ORDER BY k) FROM t ORDER BY v + 1",
+    "SELECT k, min(v) FROM t GROUP BY k ORDER BY max(s)",
+    "SELECT w, (SELECT count(*) FROM p WHERE p.k < t.v) FROM u LEFT JOIN t USING (k)",
     "SELECT sum(v) FROM p LEFT JOIN t USING (k)",
     "SELECT v, w FROM t FULL JOIN u USING (k)",
     "SELECT name FROM p WHERE k IN (SELECT v FROM t)",
@@ -118,7 +126,6 @@ fn a_negative_row_does_not_take_a_subquerys_value_from_another_row() {
 }
 
 #[test]
-#[should_panic(expected = "the value is missing")]
 fn a_negative_row_on_a_padded_side_does_not_take_a_subquerys_value() {
     let mut engine = Engine::new(
         "CREATE TABLE t (f INT, i INT); CREATE TABLE u (i INT);
@@ -126,6 +133,32 @@ fn a_negative_row_on_a_padded_side_does_not_take_a_subquerys_value() {
          INSERT INTO u VALUES (3), (4); INSERT INTO t (f, i, _diff) VALUES (1, 3, 1), (1, 4, -1)",
     );
     assert_eq!(engine.rows("SELECT * FROM v WHERE i = 3"), "3|2", "the value is missing");
+}
+
+/// The rows that the subquery is computed for are kept in a view of their own, and a query of that must agree.
+#[test]
+fn a_negative_row_takes_no_subquerys_value_above_any_join_or_a_window() {
+    let subquery = "(SELECT count(*) FROM p WHERE p.k <= coalesce(v, 1))";
+    let mut engine = Engine::new(&format!(
+        "{TABLES}; INSERT INTO u (k, w, _diff) VALUES (1, 1, 1), (2, 2, 1), (3, 3, -1), (4, 4, 1);
+         INSERT INTO t (k, v, _diff) VALUES (1, 1, 1), (2, 1, -1), (3, 2, 1), (4, 2, -1), (5, 2, 1), (6, 2, -1)"
+    ));
+    let sources = [
+        "SELECT k, v FROM u LEFT JOIN t USING (k)",
+        "SELECT k, v FROM u FULL JOIN t USING (k)",
+        "SELECT t.k, w AS v FROM t LEFT JOIN u ON u.k > t.k",
+        "SELECT k, v FROM t WHERE NOT EXISTS (SELECT FROM u WHERE u.k > t.k AND u.w <> t.v)",
+        "SELECT k + sum(k) OVER (PARTITION BY v IS NULL) AS k, v FROM t",
+    ];
+    for (n, source) in sources.iter().enumerate() {
+        let views = format!(
+            "CREATE MATERIALIZED VIEW s{n} AS {source};
+             CREATE MATERIALIZED VIEW v{n} AS SELECT k, v, {subquery} FROM ({source}) s"
+        );
+        engine.run(&views).unwrap();
+        let expected = engine.rows(&format!("SELECT k, v, {subquery} FROM s{n} ORDER BY k, v"));
+        assert_eq!(engine.rows(&format!("SELECT * FROM v{n} ORDER BY k, v")), expected, "{source}");
+    }
 }
 
 #[test]
