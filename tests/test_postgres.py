@@ -220,6 +220,18 @@ def test_a_rollback_undoes_settings_and_the_client_is_told(db, script, name):
     assert db.execute("SHOW application_name").fetchone() == (name,)
 
 
+@pytest.mark.parametrize(
+    "name, local, modes, lasting",
+    [
+        ("default_transaction_isolation", "serializable", "READ WRITE", "read committed"),
+        ("default_transaction_read_only", "on", "ISOLATION LEVEL READ COMMITTED", "off"),
+    ],
+)
+def test_session_characteristics_do_not_make_a_local_setting_last(db, name, local, modes, lasting):
+    db.execute(f"BEGIN; SET LOCAL {name} = '{local}'; SET SESSION CHARACTERISTICS AS TRANSACTION {modes}; COMMIT")
+    assert db.execute(f"SHOW {name}").fetchone() == (lasting,)
+
+
 ENDLESS = "SELECT count(*) FROM generate_series(1, 1000000000000)"
 
 

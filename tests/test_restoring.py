@@ -369,3 +369,22 @@ def test_a_producer_cannot_skip_the_batches_that_a_restore_has_not_brought(clust
             producer.write(seq, {"n": [seq]})
     assert node.sql("SELECT n FROM t ORDER BY n") == [(1,), (2,), (3,)]
     run(node, "dump", tmp_path / "late")
+
+
+@pytest.mark.xfail(strict=False, reason="a restore holds back only the producers that it gives a number")
+def test_a_producer_that_the_cluster_knows_already_waits_for_a_restore_too(cluster, tmp_path):
+    node, name = cluster[0], "known already"
+    table = {"name": "t", "is_table": True, "sql": "CREATE TABLE t (n BIGINT)", "files": ["t.csv"]}
+    node.sql(table["sql"])
+    with Producer(node, "t", name) as producer:
+        producer.write(1, {"n": [1]})
+    node.sql("DROP TABLE t")
+    manifest = {"format": 1, "time": 1, "relations": [table], "producers": {name: 1}}
+    (tmp_path / "dump.json").write_text(json.dumps(manifest))
+    (tmp_path / "t.csv").write_text("n\nunreadable\n")
+    try:
+        assert "cannot restore t" in refusal(node, "load", tmp_path)
+        with Producer(node, "t", name) as producer, expect_status("FAILED_PRECONDITION", "has not finished"):
+            producer.write(2, {"n": [2]})
+    finally:
+        node.sql(f'DROP PRODUCER "{name}"')

@@ -161,9 +161,13 @@ impl Connection {
                 self.transaction.set_mode(with_modes(self.transaction.mode(), modes))
             }
             ast::Set::SetTransaction { modes, snapshot: None, session: true } => {
-                let mode = with_modes(self.default_mode(), modes);
-                self.set_value(DEFAULT_ISOLATION, isolation_name(mode.isolation))?;
-                self.set_value(DEFAULT_READ_ONLY, Some(if mode.read_only { "on" } else { "off" }))
+                let Mode { isolation, read_only } = with_modes(self.default_mode(), modes);
+                modes.iter().try_for_each(|named| match named {
+                    TransactionMode::IsolationLevel(_) => self.set_value(DEFAULT_ISOLATION, isolation_name(isolation)),
+                    TransactionMode::AccessMode(_) => {
+                        self.set_value(DEFAULT_READ_ONLY, Some(if read_only { "on" } else { "off" }))
+                    }
+                })
             }
             other => Err(Error::unsupported(other)),
         }
