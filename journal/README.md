@@ -363,6 +363,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A node that had long been away never found its cluster](bug-new-a-node-that-was-long-away-never-found-its-cluster.md)
 - [A refused restore moved producers forward](bug-new-a-refused-restore-moved-producers.md)
 - [One node's restart stalled all writes while it planned the catalog](bug-new-a-restart-stalled-writes-while-it-planned.md)
+- [A restore does not hold back a producer that the cluster knows already](bug-new-a-restore-does-not-hold-back-a-known-producer.md)
 - [A restore that was given up let producers skip batches](bug-new-a-restore-that-was-given-up-let-producers-skip.md)
 - [A rollback did not undo settings](bug-new-a-rollback-did-not-undo-settings.md)
 - [A scalar subquery turned infinity into the largest float](bug-new-a-scalar-subquery-turned-infinity-into-a-number.md)
@@ -411,6 +412,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [Records of producers piled up for ever](bug-new-records-of-producers-piled-up.md)
 - [Repair starved behind slow ticks](bug-new-repair-starved-behind-slow-ticks.md)
 - [ROLLBACK does not undo a CREATE](bug-new-rollback-does-not-undo-a-create.md)
+- [`SET SESSION CHARACTERISTICS` made a local setting last](bug-new-session-characteristics-made-a-local-setting-last.md)
 - [`/status` and `/metrics` wait for a busy worker](bug-new-status-and-metrics-wait-for-a-busy-worker.md)
 - [Tests took ports without looking](bug-new-tests-took-ports-without-looking.md)
 - [Text with a NUL was stored](bug-new-text-with-a-nul-was-stored.md)
