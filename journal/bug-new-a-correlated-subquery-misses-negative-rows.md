@@ -19,3 +19,8 @@ and a negative row still hid a value. They are now dropped above it (`Top::drops
 `a_negative_row_on_a_padded_side_does_not_take_a_subquerys_value` and
 `a_negative_row_takes_no_subquerys_value_above_any_join_or_a_window`). Such a view keeps a copy of that operator's rows, in
 the columns that the query uses, and not of the tables below it.
+
+Whether a row has a match in a join of more than equalities was found in the same way, from the distinct values of the
+columns that decide it. So a negative row made another one fail an `EXISTS`, or be both matched and padded. That side now
+loses its signs first (`a_negative_row_does_not_take_a_match_from_another_row`). Unless its rows are known to be unique, as
+by a primary key, the view keeps up to two more copies of it.

@@ -121,7 +121,8 @@ impl Maintainer<'_> {
         // Whether a row has a match depends on all of its columns that the condition uses.
         let used = with_used(&Columns::new(), condition.keys.iter().map(|key| &key.left).chain(&condition.rest));
         let deciding = left.among(&used);
-        let pairs = self.inner(left.clone(), right.clone(), condition, &deciding.iter().cloned().collect())?;
+        let asking = self.each_positive(&left, &(&used | needed))?;
+        let pairs = self.inner(asking, right.clone(), condition, &deciding.iter().cloned().collect())?;
         let (found, columns) = self.distinct(&pairs, &scalars(&deciding))?;
         let key =
             |(own, found): (&Column, Column)| JoinKey { left: own.scalar(), right: found.scalar(), nulls_match: true };
@@ -131,6 +132,19 @@ impl Maintainer<'_> {
             &Condition { keys: deciding.iter().zip(columns).map(key).collect(), rest: Vec::new() },
             needed,
         )
+    }
+
+    /// `rows` without signs, so that none takes a match from another that differs in `needed`. Nothing is computed early.
+    fn each_positive(&mut self, rows: &Rows, needed: &Columns) -> Result<Rows> {
+        if rows.unique {
+            return Ok(rows.clone());
+        }
+        let read: Columns = rows.among(needed).iter().flat_map(|column| rows.defined[column].columns()).collect();
+        let positions = Vec::from_iter(read.iter().map(|column| column.id));
+        let names = Vec::from_iter(read.iter().map(|column| self.scratch(&column.data_type)));
+        let unsigned = self.without_signs(&rows.clone().naming(names.iter().zip(positions.iter().copied())), &names)?;
+        let unfiltered = Rows { filters: Vec::new(), ..rows.clone() };
+        Ok(unfiltered.moved_to(unsigned, |position| positions.iter().position(|&kept| kept == position)))
     }
 
     /// The distinct values of `keys`, under columns that no query has.

@@ -4,13 +4,13 @@ use super::{Aggregator, Tree, WindowFunction, with_used};
 use crate::scalar::{Column, Columns};
 
 impl Tree {
-    /// The columns of maps whose computation can fail.
+    /// The columns of maps that can fail, or that use `now()`, which a view can only compare.
     pub(super) fn computed_with_risk(&self) -> Columns {
         let mut failing = Columns::new();
         for operator in self.operators().into_iter().rev() {
             let Self::Map { computed, .. } = operator else { continue };
             for (column, scalar) in computed {
-                if scalar.can_fail() || scalar.uses_any(&failing) {
+                if scalar.can_fail() || scalar.uses_now() || scalar.uses_any(&failing) {
                     failing.insert(column.clone());
                 }
             }

@@ -162,6 +162,27 @@ fn a_negative_row_takes_no_subquerys_value_above_any_join_or_a_window() {
 }
 
 #[test]
+fn a_negative_row_does_not_take_a_match_from_another_row() {
+    let mut engine = Engine::new(&format!(
+        "{TABLES}; CREATE MATERIALIZED VIEW padded AS SELECT v, w FROM t LEFT JOIN u ON u.k > t.k;
+         CREATE MATERIALIZED VIEW found AS SELECT v FROM t WHERE EXISTS (SELECT FROM u WHERE u.k > t.k AND w <> t.k);
+         INSERT INTO u VALUES (2, 7); INSERT INTO t (k, v, _diff) VALUES (1, 3, 1), (1, 4, -1)"
+    ));
+    assert_eq!([engine.rows("SELECT * FROM padded"), engine.rows("SELECT * FROM found")], ["3|7", "3"]);
+}
+
+#[test]
+fn dropping_signs_computes_no_column_that_the_view_would_not() {
+    let mut engine = Engine::new(&format!(
+        "{TABLES}; INSERT INTO t (k, v) VALUES (1, 0), (2, 3); INSERT INTO u VALUES (2, 2);
+         CREATE MATERIALIZED VIEW v AS SELECT k, (SELECT count(*) FROM p WHERE p.k < w) FROM (
+             SELECT *, share + 1 AS unused FROM (SELECT k, 6 / v AS share, now() AS seen FROM t) s LEFT JOIN u USING (k)
+         ) s WHERE seen > TIMESTAMPTZ '1960-01-01'"
+    ));
+    assert_eq!(engine.rows("SELECT * FROM v ORDER BY k"), "1|0; 2|1");
+}
+
+#[test]
 fn rows_cancel_whatever_they_are_sorted_by() {
     let mut engine = Engine::new(
         "CREATE TABLE t (k INT, v INT);
