@@ -107,8 +107,21 @@ impl Node {
 
     /// Commits what `change` makes of the current catalog, calling it again if another change comes first.
     pub async fn alter(&self, change: impl Fn(&Catalog) -> Result<Altered> + Send + Sync) -> Result<Altered> {
+        self.alter_under(&[], change).await
+    }
+
+    /// As [`Self::alter`], in a tick in which all the `locks` still hold. Otherwise it fails with SQLSTATE 40001. They are
+    /// to be dropped afterwards.
+    pub async fn alter_under(
+        &self,
+        locks: &[Lock],
+        change: impl Fn(&Catalog) -> Result<Altered> + Send + Sync,
+    ) -> Result<Altered> {
+        locks.iter().try_for_each(Lock::pin)?;
         loop {
             let (latest, altered) = self.draft_change(&change).await?;
+            let leases = locks.iter().map(Lock::lease).collect::<Result<Vec<_>>>()?;
+            let lease = leases.into_iter().min_by_key(|lease| lease.end);
             let Some(catalog) = &altered.catalog else { return Ok(altered) };
             let has_room = |progress: &Progress| progress.pressure.inserts.full() != Some(control::Resource::Memory);
             if altered.created.is_some()
@@ -119,7 +132,7 @@ impl Node {
             }
             let entries = catalog.entries_since(&latest.catalog);
             let changed = async {
-                let time = self.0.core.control.change_catalog(latest.catalog_version, entries).await?;
+                let time = self.0.core.control.change_catalog(latest.catalog_version, entries, lease).await?;
                 let shows_it = |it: &Progress| it.committed >= time && it.catalog_version > latest.catalog_version;
                 Ok(self.0.core.until(shows_it).await)
             };
@@ -215,9 +228,17 @@ impl Node {
         &self.0.memory
     }
 
-    /// The number and time of a producer's last saved batch.
+    /// The number and time of a producer's last saved batch. Fails while a restore has yet to bring that batch's rows.
     pub async fn last_saved(&self, name: &str) -> Result<Option<(u64, Time)>> {
-        Ok(self.0.serving.saved_batches(name).await?.last().map(|saved| (saved.seq, saved.time)))
+        match self.0.serving.saved_batches(name).await?.last() {
+            Some(last) if last.hash == write::saved::RESTORING_HASH => Err(errors::restore_unfinished(name)),
+            last => Ok(last.map(|saved| (saved.seq, saved.time))),
+        }
+    }
+
+    /// Whether a producer waits for a restore to finish.
+    pub async fn is_being_restored(&self, name: &str) -> Result<bool> {
+        Ok(self.0.serving.saved_batches(name).await?.last().is_some_and(|it| it.hash == write::saved::RESTORING_HASH))
     }
 
     /// A producer's last number, and whether that came in with a restore and not with a batch.
@@ -228,7 +249,7 @@ impl Node {
             .saved_batches(name)
             .await?
             .last()
-            .map(|saved| (saved.seq, saved.hash == write::saved::UNKNOWN_HASH)))
+            .map(|saved| (saved.seq, write::saved::is_from_a_restore(saved.hash))))
     }
 
     /// The number of each producer's last batch at a time that is still held.
@@ -250,6 +271,17 @@ impl Node {
     /// Whether this node is a member of a cluster that is committing ticks.
     pub fn is_ready(&self) -> bool {
         self.0.is_ready()
+    }
+
+    /// Names this run of the node's process.
+    pub fn incarnation(&self) -> u64 {
+        self.0.core.control.outlook().incarnation.0
+    }
+
+    /// Those of the members, in the same order on each. There are none while this node is in no generation.
+    pub fn member_incarnations(&self) -> Vec<u64> {
+        let progress = self.0.core.progress.borrow();
+        progress.tenure.iter().flat_map(|tenure| &tenure.era.members).map(|member| member.incarnation.0).collect()
     }
 
     /// The nodes that this node's latest generation goes on without. It answers at once, even during a recovery.

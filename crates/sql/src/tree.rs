@@ -10,6 +10,7 @@ mod decorrelate;
 mod display;
 mod draw;
 mod join_order;
+mod lineage;
 mod pushdown;
 mod walk;
 mod weigh;
@@ -82,6 +83,8 @@ pub enum Origin {
     Relation(Arc<Relation>),
     /// Each row once, whatever its count, which is one more column.
     Signed(Arc<Relation>),
+    /// Each row at least once, even if its count is negative. So none cancels another.
+    Unsigned(Arc<Relation>),
     /// What a table function gave.
     Foreign {
         name: String,
@@ -164,6 +167,8 @@ pub struct Top {
     pub offset: u64,
     pub limit: Option<u64>,
     pub rank: Option<Column>,
+    /// For a fence: whether it makes counts positive, once those of rows that are equal in `partition` are added up.
+    pub drops_signs: bool,
 }
 
 impl Top {
@@ -207,6 +212,8 @@ pub struct Ids {
     originals: BTreeMap<usize, usize>,
     /// The ids of the columns that may be a `CHAR(n)`.
     pub chars: BTreeSet<usize>,
+    /// Those of the columns that are a `VARCHAR`.
+    pub varchars: BTreeSet<usize>,
 }
 
 impl Ids {
@@ -224,6 +231,7 @@ impl Ids {
     pub fn copy(&mut self, column: &Column) -> Column {
         let copy = self.column(&column.name, column.data_type.clone());
         self.chars.extend(self.chars.contains(&column.id).then_some(copy.id));
+        self.varchars.extend(self.varchars.contains(&column.id).then_some(copy.id));
         copy
     }
 
@@ -267,7 +275,15 @@ impl Tree {
 
     /// The first row of each partition.
     pub fn first(self, partition: Vec<Column>, order: Order) -> Self {
-        let top = Top { partition, order, ranking: Ranking::RowNumber, offset: 0, limit: Some(1), rank: None };
+        let top = Top {
+            partition,
+            order,
+            ranking: Ranking::RowNumber,
+            offset: 0,
+            limit: Some(1),
+            rank: None,
+            drops_signs: false,
+        };
         Self::Top { input: Box::new(self), top }
     }
 
@@ -280,6 +296,7 @@ impl Tree {
             offset: 0,
             limit: None,
             rank: None,
+            drops_signs: false,
         };
         Self::Top { input: Box::new(self), top }
     }

@@ -11,14 +11,14 @@ use trace::{Generation, Time};
 
 use super::Action;
 use crate::message::{CallId, Drain, Request};
-use crate::{Edit, EditedEntries, Era, Error};
+use crate::{Edit, EditedEntries, Era, Error, Lease};
 
 const MOST_CALLS: usize = 1 << 16;
 
 #[derive(Debug)]
 pub(crate) enum Call {
     ReadTime,
-    ChangeCatalog { expected_version: u64, entries: EditedEntries },
+    ChangeCatalog { expected_version: u64, entries: EditedEntries, lease: Option<Lease> },
     Drain(Drain),
 }
 
@@ -36,6 +36,7 @@ pub(super) struct Calls {
 struct Change {
     deadline: Duration,
     catalog: Edit,
+    lease: Option<Lease>,
     /// Whether the current generation's coordinator may have it.
     sent: bool,
     /// The tick that carries it. No tick commits without this node's vote, so no other tick can.
@@ -49,10 +50,11 @@ impl Calls {
         }
         match call {
             Call::ReadTime => drop(self.reads.insert(id, deadline)),
-            Call::ChangeCatalog { expected_version, entries } => {
+            Call::ChangeCatalog { expected_version, entries, lease } => {
                 let catalog = Edit { version: expected_version.saturating_add(1), entries };
-                self.changes.insert(id, Change { deadline, catalog, sent: false, opened: None });
+                self.changes.insert(id, Change { deadline, catalog, lease, sent: false, opened: None });
                 self.catalog_is(self.catalog_version, out);
+                era.into_iter().for_each(|era| self.end_leases_before(era.generation, out));
             }
             Call::Drain(drain) => match check_drain(era, &drain.address) {
                 Ok(true) => drop(self.drains.insert(id, (deadline, drain))),
@@ -94,6 +96,7 @@ impl Calls {
             committed.is_none()
         });
         self.catalog_is(era.catalog.version, out);
+        self.end_leases_before(era.generation, out);
         let decided = self.drains.extract_if(.., |_, (_, drain)| !era.awaits_drain(&drain.address));
         out.extend(decided.map(|(id, _)| Action::Answer(id, Ok(Time::MIN))));
         self.drains.retain(|id, (_, drain)| {
@@ -101,6 +104,12 @@ impl Calls {
             out.push(Action::Answer(*id, Err(refusal)));
             false
         });
+    }
+
+    /// These can't wait to be struck from a tick, since a recovery may make a removal without one.
+    fn end_leases_before(&mut self, generation: Generation, out: &mut Vec<Action>) {
+        let ended = self.changes.extract_if(.., |_, it| it.lease.is_some_and(|lease| lease.generation < generation));
+        out.extend(ended.map(|(id, _)| Action::Answer(id, Err(Error::Conflict))));
     }
 
     pub fn drain_refused(&mut self, address: &Address, reason: &str, out: &mut Vec<Action>) {
@@ -122,10 +131,16 @@ impl Calls {
         }
     }
 
-    pub fn change_opened(&mut self, id: CallId, generation: Generation, time: Time) {
-        if let Some(change) = self.changes.get_mut(&id) {
-            change.opened = Some((generation, time));
+    /// Whether a change may take effect in the tick that has opened with it. If not, it must be struck from that.
+    pub fn accept_tick(&mut self, id: CallId, generation: Generation, time: Time, out: &mut Vec<Action>) -> bool {
+        let Some(change) = self.changes.get_mut(&id) else { return false };
+        if change.lease.is_some_and(|lease| lease.generation != generation || lease.end <= time) {
+            self.changes.remove(&id);
+            out.push(Action::Answer(id, Err(Error::Conflict)));
+            return false;
         }
+        change.opened = Some((generation, time));
+        true
     }
 
     /// Answers the change that made `version`, if it is this node's, and those that it has overtaken.

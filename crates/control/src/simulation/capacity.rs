@@ -25,7 +25,7 @@ impl World {
     fn change_entry(&mut self, host: HostId, name: &str, bytes: Option<&'static str>) {
         let expected_version = self.work(host).catalog_version;
         let entries = vec![(name.into(), bytes.map(Into::into))];
-        self.call(host, Call::ChangeCatalog { expected_version, entries }).unwrap();
+        self.call(host, Call::ChangeCatalog { expected_version, entries, lease: None }).unwrap();
     }
 
     pub(super) fn with_sizes(&self, host: HostId, measurements: Measurements) -> Measurements {

@@ -297,7 +297,7 @@ impl World {
             35..37 => {
                 let expected_version = self.work(host).catalog_version;
                 let entries = vec![("entry".into(), Some(self.history.new_name()))];
-                self.call(host, Call::ChangeCatalog { expected_version, entries })
+                self.call(host, Call::ChangeCatalog { expected_version, entries, lease: None })
             }
             _ => Ok(()),
         }

@@ -4,11 +4,13 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use trace::{Generation, Time};
+
 use super::faults::{Fault, run};
 use super::{Bug, HostId, Shape, World, host_at, ms};
 use crate::membership::{Action, Call, Event, Membership, Report};
 use crate::message::{CallId, Down, Marks, Message, Read, Request, ToCoordinator, ToMember};
-use crate::{Edit, Era, NodeId, Outlook, Witnessed};
+use crate::{Edit, Era, Lease, NodeId, Outlook, Witnessed};
 
 const FOR_EVER: Duration = Duration::from_secs(100_000);
 
@@ -259,6 +261,19 @@ fn a_new_node_is_left_out_if_the_node_that_it_cannot_reach_is_needed() {
         world.time_until(|world| world.is_member(3));
         world.crash(|host| host == dying, true, FOR_EVER);
         assert_serves_around_its_cuts(world, ms(20_000), &format!("node {unreached}"));
+    }
+}
+
+#[test]
+fn a_node_that_is_left_out_for_both_a_link_and_its_disk_returns_once_both_are_mended() {
+    for seed in 0..20 {
+        let mut world = World::new(seed, Shape { fan_out: 16, ..shape(5) }, None);
+        world.await_repair(ms(30_000)).unwrap();
+        world.inflict(Fault::SlowDisk(4, FOR_EVER)).unwrap();
+        world.cut(|from, to| [from.min(to), from.max(to)] == [3, 4], FOR_EVER);
+        world.run_for(ms(30_000)).unwrap();
+        world.heal();
+        world.await_repair(ms(90_000)).unwrap_or_else(|broken| panic!("seed {seed}: {broken}"));
     }
 }
 
@@ -539,16 +554,15 @@ fn a_read_waits_for_a_change_to_the_catalog_that_is_behind_a_slow_tick() {
     world.run_for(ms(600)).unwrap();
     let expected_version = world.work(0).catalog_version;
     let entries = vec![("entry".into(), Some(world.history.new_name()))];
-    world.call(0, Call::ChangeCatalog { expected_version, entries }).unwrap();
+    world.call(0, Call::ChangeCatalog { expected_version, entries, lease: None }).unwrap();
     world.run_for(ms(50)).unwrap();
     world.call(1, Call::ReadTime).unwrap();
     world.time_until(|world| !world.history.has_reads());
     assert_eq!(world.log.ledger.catalog.version, expected_version + 1);
 }
 
-/// A known issue: the network holds the request until its caller has given up, and yet the generation goes on.
+/// The network holds the request until its caller has given up, and yet the generation goes on.
 #[test]
-#[should_panic(expected = "the change took effect")]
 fn a_change_that_reaches_the_coordinator_after_its_caller_has_given_up_takes_no_effect() {
     let mut world = settled(shape(3));
     world.clients_in = u32::MAX;
@@ -560,6 +574,28 @@ fn a_change_that_reaches_the_coordinator_after_its_caller_has_given_up_takes_no_
     world.send(0, world.log.leader.unwrap(), Message::Coordinator(late));
     world.run_for(ms(2_000)).unwrap();
     assert_eq!(world.log.ledger.catalog.version, version, "the change took effect");
+    assert!((0..3).all(|host| world.work(host).catalog_version == version));
+}
+
+#[test]
+fn a_change_to_the_catalog_takes_effect_only_within_its_lease() {
+    // The last member is two levels below the coordinator.
+    let mut world = settled(Shape { fan_out: 2, ..shape(5) });
+    world.clients_in = u32::MAX;
+    world.run_for(ms(2_000)).unwrap();
+    let (generation, host) = (world.era().generation, host_at(&world.era().members[4].address));
+    let expected_version = world.log.ledger.catalog.version;
+    for (lease, edits) in [
+        (Lease { generation, end: world.log.ledger.committed }, 0),
+        (Lease { generation: Generation(generation.0 - 1), end: Time(u64::MAX) }, 0),
+        (Lease { generation, end: Time(u64::MAX) }, 1),
+    ] {
+        let entries = vec![("entry".into(), Some(world.history.new_name()))];
+        world.call(host, Call::ChangeCatalog { expected_version, entries, lease: Some(lease) }).unwrap();
+        world.run_for(ms(2_000)).unwrap();
+        assert!(!world.history.has_calls());
+        assert!((0..5).all(|host| world.work(host).catalog_version == expected_version + edits));
+    }
 }
 
 #[test]
@@ -588,7 +624,7 @@ fn a_large_catalog_is_sent_only_to_the_nodes_that_lack_it() {
     let expected_version = world.work(0).catalog_version;
     let entries =
         vec![("entry".into(), Some(world.history.new_name())), ("large".into(), Some(vec![7; 1 << 20].into()))];
-    world.call(0, Call::ChangeCatalog { expected_version, entries }).unwrap();
+    world.call(0, Call::ChangeCatalog { expected_version, entries, lease: None }).unwrap();
     world.run_for(ms(2_000)).unwrap();
     assert!(world.log.ledger.catalog.is_large());
 
@@ -603,4 +639,16 @@ fn a_large_catalog_is_sent_only_to_the_nodes_that_lack_it() {
     world.run_for(ms(10)).unwrap();
     world.await_repair(ms(30_000)).unwrap();
     assert!((0..8).all(|host| world.outlook(host).era.unwrap().catalog == world.log.ledger.catalog));
+}
+
+#[test]
+#[should_panic(expected = "a hung disk at one end")]
+fn a_node_that_was_left_out_for_a_cut_is_called_back_if_the_disk_at_the_other_end_hangs() {
+    let mut world = settled(Shape { fan_out: 16, ..shape(3) });
+    let others = Vec::from_iter((0..3).filter(|host| Some(*host) != world.log.leader));
+    world.cut(|from, to| others.contains(&from) && others.contains(&to) && from != to, FOR_EVER);
+    world.time_until(|world| !world.is_member(others[1]));
+    world.inflict(Fault::SlowDisk(others[0], FOR_EVER)).unwrap();
+    world.run_for(ms(120_000)).unwrap();
+    assert!(world.count_during(ms(5_000)).1 > 0, "no ticks with a hung disk at one end of a cut");
 }

@@ -228,13 +228,20 @@ fn selects_from_nothing(body: &SetExpr, test: impl Fn(&Expr) -> bool) -> bool {
     let SetExpr::Select(select) = body else { return false };
     let is_inner =
         |join: &&ast::Join| matches!(join.join_operator, ast::JoinOperator::Join(_) | ast::JoinOperator::Inner(_));
-    let joined = select.from.iter().flat_map(|from| from.joins.iter().filter(is_inner).map(|join| &join.relation));
-    let mut tables = select.from.iter().map(|from| &from.relation).chain(joined);
+    let pads_left = |join: &ast::Join| {
+        use ast::JoinOperator::{FullOuter, Right, RightOuter};
+        matches!(join.join_operator, Right(_) | RightOuter(_) | FullOuter(_))
+    };
+    let lists = select.from.iter().filter(|from| !from.joins.iter().any(pads_left));
+    let joined = lists.clone().flat_map(|from| from.joins.iter().filter(is_inner).map(|join| &join.relation));
+    let mut tables = lists.map(|from| &from.relation).chain(joined);
     let passes = |item: &SelectItem| match item {
         SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } => test(expr),
         _ => false,
     };
-    select.projection.iter().all(passes)
+    // With `HAVING` and no keys, there is a group even of no rows.
+    (select.having.is_none() || select.group_by != ungrouped())
+        && select.projection.iter().all(passes)
         && tables.any(|table| matches!(table, TableFactor::Table { name, .. } if parts(name).pop().is_some_and(|name| ALWAYS_EMPTY.contains(&&*name))))
 }
 

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use arrow::datatypes::DataType;
 use datafusion::logical_expr::Operator;
 
-use super::{Aggregate, Aggregator, Branch, Ids, Join, JoinKind, Tree, definitions, same};
+use super::{Aggregate, Aggregator, Branch, Ids, Join, JoinKind, Origin, Tree, definitions, same};
 use crate::kernel::{Kernel, Limit};
 use crate::scalar::{Column, Columns, Scalar, build};
 
@@ -133,7 +133,9 @@ impl Dependent<'_> {
     /// The domain's distinct values, under new columns.
     fn values(&mut self, domain: &Domain) -> (Tree, Vec<Column>) {
         let copies = self.copies(&domain.columns);
-        (self.source.clone().reduce(definitions(&copies, &domain.columns), Vec::new()), copies)
+        let mut source = self.source.clone();
+        source.drop_signs();
+        (source.reduce(definitions(&copies, &domain.columns), Vec::new()), copies)
     }
 
     fn copies(&mut self, columns: &[Column]) -> Vec<Column> {
@@ -217,6 +219,47 @@ impl Dependent<'_> {
         let copies = self.copies(&domain.columns);
         let either = left_copies.iter().zip(&right_copies).map(|(a, b)| build::coalesce(a.scalar(), b.scalar()));
         (left.join(kind, right, on).map(copies.iter().cloned().zip(either).collect()), copies)
+    }
+}
+
+impl Tree {
+    /// Makes the counts that reach the top positive. Otherwise a row whose count is negative would take its value out of
+    /// the domain, for itself and for other rows.
+    fn drop_signs(&mut self) {
+        match self {
+            Self::Get { origin, .. } => {
+                if let Origin::Relation(relation) = origin {
+                    *origin = Origin::Unsigned(relation.clone());
+                }
+            }
+            Self::Filter { input, .. } | Self::Map { input, .. } => input.drop_signs(),
+            Self::Top { input, top } if top.is_fence() && !top.drops_signs => input.drop_signs(),
+            Self::Union { branches, .. } => branches.iter_mut().for_each(|branch| branch.tree.drop_signs()),
+            Self::Join(join) if join.kind == JoinKind::Inner => {
+                join.left.drop_signs();
+                join.right.drop_signs();
+            }
+            // The signs below these decide which rows they give, so they are dropped above.
+            Self::Join(_) | Self::Window { .. } => {
+                *self = std::mem::replace(self, Self::unit()).fenced();
+                if let Self::Top { top, .. } = self {
+                    top.drops_signs = true;
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// The input of a fence that drops signs, for a one-off query. Of the negative rows below the fence, that refuses all
+    /// but those on the left of a join that does not depend on their signs.
+    pub fn with_left_unsigned(mut self) -> Self {
+        match &mut self {
+            Self::Join(join) if join.kind == JoinKind::Inner => self.drop_signs(),
+            Self::Join(join) if join.kind != JoinKind::Full => join.left.drop_signs(),
+            Self::Filter { input, .. } => **input = std::mem::replace(&mut **input, Self::unit()).with_left_unsigned(),
+            _ => {}
+        }
+        self
     }
 }
 

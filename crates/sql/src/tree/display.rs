@@ -20,6 +20,7 @@ impl Tree {
         match self {
             Self::Get { origin: Origin::Relation(relation), .. } => format!("Get {}", relation.name),
             Self::Get { origin: Origin::Signed(relation), .. } => format!("Get {} with counts", relation.name),
+            Self::Get { origin: Origin::Unsigned(relation), .. } => format!("Get {} without signs", relation.name),
             Self::Get { origin: Origin::Foreign { name, .. }, .. } => format!("Get {name}"),
             Self::Rows { rows, .. } => format!("Rows: {}", rows.len()),
             Self::Map { computed, .. } => format!("Map {}", listed(computed.iter().map(defined), ", ")),
@@ -32,6 +33,7 @@ impl Tree {
             }
             Self::Union { .. } => "Union all".to_owned(),
             Self::Except { .. } => "Except all".to_owned(),
+            Self::Top { top, .. } if top.drops_signs => "Drop signs".to_owned(),
             Self::Top { top, .. } => {
                 let limit = top.limit.map_or_else(|| "all".to_owned(), |limit| limit.to_string());
                 let skipped = if top.offset > 0 { format!(" after {}", top.offset) } else { String::new() };

@@ -7,7 +7,11 @@ const TABLES: &str = "
     CREATE MATERIALIZED VIEW copy AS SELECT k, v FROM t WHERE v > 0;
     INSERT INTO p VALUES (1, 'one'), (2, 'two')";
 
-const ANSWERED: [&str; 24] = [
+const ANSWERED: [&str; 33] = [
+    "SELECT k FROM t ORDER BY v, k LIMIT 3",
+    "SELECT k FROM t GROUP BY k ORDER BY max(v)",
+    "SELECT s, (SELECT count(*) FROM p o WHERE o.k < t.v + p.k) FROM t LEFT JOIN p USING (k)",
+    "SELECT s, (SELECT count(*) FROM p WHERE p.k < t.v) FROM t WHERE k IN (SELECT k FROM p)",
     "SELECT k FROM t",
     "SELECT 1 AS one FROM t",
     "SELECT k + v AS total FROM t WHERE v <> 2",
@@ -31,10 +35,19 @@ const ANSWERED: [&str; 24] = [
     "SELECT max(total) FROM (SELECT sum(v) AS total FROM t GROUP BY k) s",
     "SELECT most FROM (SELECT max(v) AS most, min(k), min(s) AS least FROM t) s",
     "SELECT k, total FROM (SELECT k, sum(v) AS total, string_agg(s, ',') FROM t GROUP BY k) s",
+    "SELECT k FROM t ORDER BY v",
+    "SELECT s FROM t ORDER BY s DESC, k + v",
+    "(SELECT k FROM t ORDER BY s) UNION ALL SELECT w FROM u",
+    "SELECT v, (SELECT count(*) FROM p WHERE p.k < t.k) AS below FROM t",
+    "SELECT s, name FROM t, LATERAL (SELECT name FROM p WHERE p.k < t.v ORDER BY k LIMIT 1) first",
     "SELECT * FROM t",
 ];
 
-const MAY_BE_REFUSED: [&str; 10] = [
+const MAY_BE_REFUSED: [&str; 14] = [
+    "SELECT k FROM (SELECT k, v FROM t ORDER BY k LIMIT 3) s ORDER BY v",
+    "SELECT k, rank() OVER (ORDER BY k) FROM t ORDER BY v + 1",
+    "SELECT k, min(v) FROM t GROUP BY k ORDER BY max(s)",
+    "SELECT w, (SELECT count(*) FROM p WHERE p.k < t.v) FROM u LEFT JOIN t USING (k)",
     "SELECT sum(v) FROM p LEFT JOIN t USING (k)",
     "SELECT v, w FROM t FULL JOIN u USING (k)",
     "SELECT name FROM p WHERE k IN (SELECT v FROM t)",
@@ -89,9 +102,8 @@ fn a_negative_row_that_a_query_does_not_read_refuses_nothing() {
     assert_eq!(engine.rows("UPDATE t SET v = 5; SELECT * FROM t"), "1|5|a; 1|5|a");
 }
 
-/// The subquery is computed for the distinct values of `f`, among which a negative row's is missing.
+/// The subquery is computed for the distinct values of `f`, which must include a negative row's.
 #[test]
-#[should_panic(expected = "the view differs")]
 fn a_correlated_subquery_sees_an_outer_row_whose_count_is_negative() {
     let query = "SELECT i FROM t
         WHERE f >= (SELECT t.f FROM u HAVING TIMESTAMPTZ '1960-01-01' < now() OR count(*) > 1) GROUP BY i";
@@ -100,6 +112,83 @@ fn a_correlated_subquery_sees_an_outer_row_whose_count_is_negative() {
          INSERT INTO t (f, i, _diff) VALUES (1, 3, 1), (0, 3, -1)"
     ));
     assert_eq!(engine.rows("SELECT * FROM v"), engine.rows(query), "the view differs");
+}
+
+#[test]
+fn a_negative_row_does_not_take_a_subquerys_value_from_another_row() {
+    let query = "SELECT i, (SELECT count(*) FROM u WHERE u.i < t.f) AS below FROM t";
+    let mut engine = Engine::new(&format!(
+        "CREATE TABLE t (f INT, i INT); CREATE TABLE u (i INT); CREATE MATERIALIZED VIEW v AS {query};
+         INSERT INTO u VALUES (0); INSERT INTO t (f, i, _diff) VALUES (1, 3, 1), (1, 4, -1)"
+    ));
+    assert_eq!([engine.rows("SELECT * FROM v"), engine.rows(query)], ["3|1"; 2]);
+    assert_eq!(engine.rows("INSERT INTO t VALUES (1, 4), (0, 5); SELECT * FROM v ORDER BY i"), "3|1; 5|0");
+}
+
+#[test]
+fn a_negative_row_on_a_padded_side_does_not_take_a_subquerys_value() {
+    let mut engine = Engine::new(
+        "CREATE TABLE t (f INT, i INT); CREATE TABLE u (i INT);
+         CREATE MATERIALIZED VIEW v AS SELECT i, (SELECT count(*) FROM u w WHERE w.i > t.f) FROM u LEFT JOIN t USING (i);
+         INSERT INTO u VALUES (3), (4); INSERT INTO t (f, i, _diff) VALUES (1, 3, 1), (1, 4, -1)",
+    );
+    assert_eq!(engine.rows("SELECT * FROM v WHERE i = 3"), "3|2", "the value is missing");
+}
+
+/// The rows that the subquery is computed for are kept in a view of their own, and a query of that must agree.
+#[test]
+fn a_negative_row_takes_no_subquerys_value_above_any_join_or_a_window() {
+    let subquery = "(SELECT count(*) FROM p WHERE p.k <= coalesce(v, 1))";
+    let mut engine = Engine::new(&format!(
+        "{TABLES}; INSERT INTO u (k, w, _diff) VALUES (1, 1, 1), (2, 2, 1), (3, 3, -1), (4, 4, 1);
+         INSERT INTO t (k, v, _diff) VALUES (1, 1, 1), (2, 1, -1), (3, 2, 1), (4, 2, -1), (5, 2, 1), (6, 2, -1)"
+    ));
+    let sources = [
+        "SELECT k, v FROM u LEFT JOIN t USING (k)",
+        "SELECT k, v FROM u FULL JOIN t USING (k)",
+        "SELECT t.k, w AS v FROM t LEFT JOIN u ON u.k > t.k",
+        "SELECT k, v FROM t WHERE NOT EXISTS (SELECT FROM u WHERE u.k > t.k AND u.w <> t.v)",
+        "SELECT k + sum(k) OVER (PARTITION BY v IS NULL) AS k, v FROM t",
+    ];
+    for (n, source) in sources.iter().enumerate() {
+        let views = format!(
+            "CREATE MATERIALIZED VIEW s{n} AS {source};
+             CREATE MATERIALIZED VIEW v{n} AS SELECT k, v, {subquery} FROM ({source}) s"
+        );
+        engine.run(&views).unwrap();
+        let expected = engine.rows(&format!("SELECT k, v, {subquery} FROM s{n} ORDER BY k, v"));
+        assert_eq!(engine.rows(&format!("SELECT * FROM v{n} ORDER BY k, v")), expected, "{source}");
+    }
+}
+
+#[test]
+fn a_negative_row_does_not_take_a_match_from_another_row() {
+    let mut engine = Engine::new(&format!(
+        "{TABLES}; CREATE MATERIALIZED VIEW padded AS SELECT v, w FROM t LEFT JOIN u ON u.k > t.k;
+         CREATE MATERIALIZED VIEW found AS SELECT v FROM t WHERE EXISTS (SELECT FROM u WHERE u.k > t.k AND w <> t.k);
+         INSERT INTO u VALUES (2, 7); INSERT INTO t (k, v, _diff) VALUES (1, 3, 1), (1, 4, -1)"
+    ));
+    assert_eq!([engine.rows("SELECT * FROM padded"), engine.rows("SELECT * FROM found")], ["3|7", "3"]);
+}
+
+#[test]
+fn dropping_signs_computes_no_column_that_the_view_would_not() {
+    let mut engine = Engine::new(&format!(
+        "{TABLES}; INSERT INTO t (k, v) VALUES (1, 0), (2, 3); INSERT INTO u VALUES (2, 2);
+         CREATE MATERIALIZED VIEW v AS SELECT k, (SELECT count(*) FROM p WHERE p.k < w) FROM (
+             SELECT *, share + 1 AS unused FROM (SELECT k, 6 / v AS share, now() AS seen FROM t) s LEFT JOIN u USING (k)
+         ) s WHERE seen > TIMESTAMPTZ '1960-01-01'"
+    ));
+    assert_eq!(engine.rows("SELECT * FROM v ORDER BY k"), "1|0; 2|1");
+}
+
+#[test]
+fn rows_cancel_whatever_they_are_sorted_by() {
+    let mut engine = Engine::new(
+        "CREATE TABLE t (k INT, v INT);
+         INSERT INTO t (k, v, _diff) VALUES (1, 1, 2), (2, 2, 1), (1, 3, 2), (1, 4, -1), (3, 5, 1), (3, 0, -1)",
+    );
+    assert_eq!(engine.run("SELECT k FROM t ORDER BY v").unwrap(), [["1"], ["1"], ["2"], ["1"]]);
 }
 
 #[test]
