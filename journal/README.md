@@ -357,6 +357,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A leader spun on a change of voters that Raft had refused](bug-new-a-leader-spun-on-a-refused-change.md)
 - [A node said that it led for a moment after its term had ended](bug-new-a-leader-still-led-after-its-term.md)
 - [A leader that was given fewer copies did not wait for the third voter](bug-new-a-leader-with-fewer-copies-skipped-the-third-voter.md)
+- [A `LIMIT` that is computed twice cancels other rows](bug-new-a-limit-that-is-computed-twice-cancels-other-rows.md)
 - [A load could not be run again if its table had DEFAULT now()](bug-new-a-load-could-not-be-run-again.md)
 - [A long INSERT with UNION ALL doubled rows](bug-new-a-long-insert-with-a-union-doubled-rows.md)
 - [A node that was both shed and cut off never returned](bug-new-a-node-that-was-both-shed-and-cut-off-never-returned.md)
@@ -371,6 +372,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A shared join paired rows before it filtered them](bug-new-a-shared-join-paired-rows-before-filtering.md)
 - [A subquery of two rows gave the greatest](bug-new-a-subquery-of-two-rows-gave-the-greatest.md)
 - [A fault test waited for a move that was already over](bug-new-a-test-waited-for-a-move-that-was-over.md)
+- [In some expressions, a `VARCHAR` beside a `CHAR(n)` keeps or loses its last blanks wrongly](bug-new-a-varchar-beside-a-char-keeps-or-loses-blanks.md)
 - [A view that was larger than the disk stopped inserts](bug-new-a-view-larger-than-the-disk-stopped-inserts.md)
 - [A view that makes huge texts passes the memory limit](bug-new-a-view-of-huge-texts-passes-the-memory-limit.md)
 - [A view that was set aside during its build vanished](bug-new-a-view-that-was-set-aside-in-its-build-vanished.md)
@@ -386,6 +388,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A load could not be run again after a week](bug-new-an-old-load-could-not-be-run-again.md)
 - [Binary COPY ignored what followed its trailer](bug-new-binary-copy-ignored-what-followed-its-trailer.md)
 - [Builds that only evaluate differently are not told apart](bug-new-builds-that-evaluate-differently-are-not-told-apart.md)
+- [Catalog queries miss defaults, and print some arrays wrongly](bug-new-catalog-queries-miss-defaults-and-misprint-arrays.md)
 - [Closing a cursor that did not exist succeeded](bug-new-closing-an-unknown-cursor-succeeded.md)
 - [COPY dropped lines that end in a carriage return](bug-new-copy-dropped-lines-that-end-in-a-carriage-return.md)
 - [Decoy salts showed which users exist](bug-new-decoy-salts-showed-which-users-exist.md)

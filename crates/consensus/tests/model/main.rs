@@ -1,7 +1,7 @@
 //! A model check of the rule for quorums, which calls the real `quorum::is_quorum`.
 //!
 //! It covers elections, writes, changes of voters, restarts, and disks that go back to any moment. Reads, snapshots
-//! and founding are left to `tests/cluster`. `cargo test -p consensus --test model -- --ignored` searches further.
+//! and founding are left to `tests/cluster`.
 
 mod search;
 mod world;
@@ -124,7 +124,6 @@ fn the_random_histories_find_such_a_loss_too() {
 }
 
 #[test]
-#[ignore = "takes several minutes"]
 fn longer_histories_lose_nothing_either() {
     assert_always_right(&[
         Setup { elections: 2, writes: 2, ..setup("abc", 2) },
