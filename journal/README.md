@@ -421,6 +421,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [Text with a NUL was stored](bug-new-text-with-a-nul-was-stored.md)
 - [The consensus log passed the memory limit](bug-new-the-consensus-log-passed-the-memory-limit.md)
 - [The tables did not name their cluster](bug-new-the-tables-did-not-name-their-cluster.md)
+- [Two transaction commands differ from PostgreSQL's](bug-new-two-transaction-commands-differ-from-postgresql.md)
 - [Rows of RETURNING that nobody read filled memory](bug-new-unread-returning-rows-filled-memory.md)
 - [`deltrie up` forgot its credentials](bug-new-up-forgot-its-credentials.md)
 - [Views are not always fresh at full size](bug-new-views-are-not-always-fresh-at-full-size.md)
