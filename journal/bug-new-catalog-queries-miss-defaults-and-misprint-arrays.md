@@ -1,15 +1,16 @@
 # Catalog queries miss defaults, and print some arrays wrongly
 
 **Shows as:** A column's `DEFAULT` is not shown by psql's `\d`, and `information_schema.columns.column_default` is NULL.
-`array_append(ARRAY['t'::regclass], 't'::regclass)` has numbers in place of names. `ARRAY[ARRAY[1]]` is printed as `[[1]]`, and
-not as `{{1}}`.
+`ARRAY[ARRAY[1]]` is printed as `[[1]]`, and not as `{{1}}`.
 
-**Cause:** `introspection/views.sql` has constants for `column_default` and `atthasdef`, and `pg_attrdef` is empty. A `regclass` is
-[followed](bug-127-to-regclass-gave-a-number.md) through a list of functions, which lacks `array_append`. Only arrays of one
+**Cause:** `introspection/views.sql` has constants for `column_default` and `atthasdef`, and `pg_attrdef` is empty. Only arrays of one
 dimension have a PostgreSQL type (`postgres/value.rs`).
 
-**Left open:** No fix has been tried. The catalog's views need each default's text, and the two arrays could be refused. Until
-then, take defaults from a dump's `CREATE TABLE`, and cast each `regclass` to `TEXT` before it goes into an array.
+**Fixed in part:** Once a `regclass` was [allowed in arrays](bug-127-to-regclass-gave-a-number.md), `array_append` showed its number. That,
+its kin, and nested arrays of them are refused again (`test_a_relation_in_an_array_is_shown_by_name`).
+
+**Left open:** No fix has been tried for the rest. The catalog's views need each default's text, and nested arrays could be refused. Until
+then, take defaults from a dump's `CREATE TABLE`.
 
 **Tests:** `tests/known_bugs/test_answers.py`, `test_the_catalog_shows_a_columns_default` and
-`test_an_array_of_relations_is_shown_as_in_postgresql`, which are expected to fail.
+`test_a_nested_array_is_shown_as_in_postgresql`, which are expected to fail.

@@ -134,6 +134,9 @@ def test_a_relation_in_an_array_is_shown_by_name(db):
         db.execute("SELECT a FROM (SELECT ARRAY['orders'::regclass] AS a) s")
     with pytest.raises(psycopg.errors.FeatureNotSupported):
         db.execute("SELECT ARRAY['orders'::regclass]::text")
+    for array in ["array_append(ARRAY['orders'::regclass], 'orders'::regclass)", "ARRAY[ARRAY['orders'::regclass]]"]:
+        with pytest.raises(psycopg.errors.FeatureNotSupported):
+            db.execute(f"SELECT {array}")
 
 
 def test_no_array_is_printed_with_brackets(db):

@@ -22,6 +22,8 @@ const MAX_COLUMNS: usize = 4096;
 const TYPES: [&str; 2] = ["regclass", "regtype"];
 /// Functions whose result is made of their arguments.
 const PASSERS: [&str; 6] = ["array_agg", "coalesce", "greatest", "least", "nullif", "unnest"];
+/// Functions that make an array, and through which a reference is not followed.
+const ARRAY_MAKERS: [&str; 5] = ["array_append", "array_cat", "array_prepend", "array_remove", "array_replace"];
 const PRINTERS: [&str; 4] = ["array_to_string", "concat", "concat_ws", "format"];
 
 #[derive(Clone, Copy, PartialEq)]
@@ -123,6 +125,14 @@ impl VisitorMut for Scopes {
             }
             _ if function_name(expression).is_some_and(|name| PRINTERS.contains(&&*name)) => {
                 arguments(expression).into_iter().try_for_each(|argument| self.convert(argument, Form::Name))
+            }
+            Expr::Array(array) => {
+                let is_nested = array.elem.iter().any(|item| self.reference(item).is_some_and(|it| it.is_array));
+                if is_nested { Err(unsupported_array()) } else { Ok(()) }
+            }
+            _ if function_name(expression).is_some_and(|name| ARRAY_MAKERS.contains(&&*name)) => {
+                let has_reference = arguments(expression).into_iter().any(|it| self.reference(it).is_some());
+                if has_reference { Err(unsupported_array()) } else { Ok(()) }
             }
             _ => Ok(()),
         })
@@ -415,6 +425,10 @@ impl Scopes {
     }
 }
 
+fn unsupported_array() -> Error {
+    Error::unsupported("this use of an array of regclass or regtype").with_hint("Cast its items to text or to oid.")
+}
+
 impl Reference {
     fn in_array(self, is_array: bool) -> Self {
         Self { is_array, ..self }
@@ -422,8 +436,7 @@ impl Reference {
 
     fn converted(self, value: &Expr, form: Form) -> Result<Expr> {
         if self.is_array {
-            let refusal = Error::unsupported("this use of an array of regclass or regtype");
-            return Err(refusal.with_hint("Cast its items to text or to oid."));
+            return Err(unsupported_array());
         }
         let template = match (self.is_type, form) {
             (false, Form::Name) => "regclass_name($1)",

@@ -121,6 +121,7 @@ impl Binder<'_> {
                     DataType::Decimal128(..) if value.data_type().is_integer() => {
                         self.cast(value, &Declared::AnyDecimal)?
                     }
+                    _ if self.is_varchar(&value) && !self.may_be_char(&other) => self.as_text(value),
                     _ => value,
                 };
                 Ok(build::case([(equal, build::null(&value.data_type()))], value))

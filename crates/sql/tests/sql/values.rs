@@ -121,6 +121,7 @@ fn a_char_equals_a_varchar_column_that_ends_in_a_blank() {
     assert_eq!(engine.rows(&format!("SELECT {equal} FROM t")), ["t"; 10].join("|"));
     assert_eq!(engine.rows("SELECT c = s, c = v::text, c::text = v, c = lower(v), v = 'a' FROM t"), "f|f|f|f|f");
     assert_eq!(engine.rows("SELECT c = v, c = s FROM m"), "t|f");
+    assert_eq!(engine.rows("SELECT c = nullif(v, 'b'), v = nullif(v, 'b'), nullif(v, u) IS NULL FROM t"), "f|t|t");
     assert_eq!(engine.rows("SELECT count(*) FROM t JOIN (SELECT v AS c FROM t) other USING (c)"), "1");
 }
 
