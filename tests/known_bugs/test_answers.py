@@ -48,6 +48,11 @@ def test_a_nested_array_is_shown_as_in_postgresql(db):
     assert db.execute("SELECT ARRAY[ARRAY[1]] FROM pg_namespace LIMIT 1").pgresult.get_value(0, 0) == b"{{1}}"
 
 
+def test_removing_null_from_an_array_leaves_the_rest(db):
+    query = "SELECT array_remove(array_agg(nspname::text), NULL) FROM pg_namespace WHERE nspname = 'public'"
+    assert db.execute(query).fetchall() == [(["public"],)]
+
+
 def test_the_catalog_shows_a_columns_default(db):
     db.execute("CREATE TABLE t (n INT DEFAULT 1)")
     query = (

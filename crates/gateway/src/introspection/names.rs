@@ -126,10 +126,6 @@ impl VisitorMut for Scopes {
             _ if function_name(expression).is_some_and(|name| PRINTERS.contains(&&*name)) => {
                 arguments(expression).into_iter().try_for_each(|argument| self.convert(argument, Form::Name))
             }
-            Expr::Array(array) => {
-                let is_nested = array.elem.iter().any(|item| self.reference(item).is_some_and(|it| it.is_array));
-                if is_nested { Err(unsupported_array()) } else { Ok(()) }
-            }
             _ if function_name(expression).is_some_and(|name| ARRAY_MAKERS.contains(&&*name)) => {
                 let has_reference = arguments(expression).into_iter().any(|it| self.reference(it).is_some());
                 if has_reference { Err(unsupported_array()) } else { Ok(()) }
@@ -323,6 +319,9 @@ impl Scopes {
         let Some(reference) = self.reference(value) else { return Ok(()) };
         let is_gathered = function_name(value).is_some_and(|name| name == "array_agg");
         match value {
+            Expr::Array(array) if array.elem.iter().any(|item| self.reference(item).is_some_and(|it| it.is_array)) => {
+                Err(unsupported_array())
+            }
             Expr::Array(array) => array.elem.iter_mut().try_for_each(|item| self.convert(item, form)),
             _ if reference.form == form => Ok(()),
             Expr::Nested(inner) if reference.is_array => self.convert(inner, form),
