@@ -1,14 +1,17 @@
-# A `LIMIT` that is computed twice cancels other rows
+# A `LIMIT` that was computed twice cancelled other rows
 
-**Shows as:** `t (a, b)` holds `(1, 1)`, `(3, 2)` and a retraction of `(2, 1)`. `SELECT b FROM t WHERE a > 0 ORDER BY b LIMIT 1`
-gives 2, since the rows whose `b` is 1 cancel. It gives 1 as a `WITH` query that is used twice, or as the outer rows of a
-subquery that is correlated by more than equalities. So does a `LIMIT` in a `LATERAL` subquery there. A view and its one-off
-query agree with each other, but not with the same query over a materialized view of the inner part. It takes a negative count.
+**Showed as:** `t (a, b)` holds `(1, 1)`, `(3, 2)` and a retraction of `(2, 1)`. `SELECT b FROM t WHERE a > 0 ORDER BY b LIMIT 1`
+gives 2, since the rows whose `b` is 1 cancel. It gave 1 as a `WITH` query that is used twice, or as the outer rows of a
+correlated subquery. So did `DISTINCT ON`, `row_number()` and a view's `string_agg`. The uses of a `rank()` or a `WITH TIES`
+could see different rows.
 
-**Cause:** Such a part is copied. So that the copies choose the same rows, each breaks ties by every column that the statement
-uses (`sql::tree::copies`), even one that only a filter below it reads. Rows that differ in such a column no longer cancel.
+**Cause:** Such a part is copied. So that the copies choose the same rows, each broke ties by every column that the statement
+uses, even one that only a filter below it reads. A rank has no ties to break, and each copy cancelled by the columns of its own use.
 
-**Left open:** A fix must break ties only by the columns that are used above some copy. None has been tried. Until then, give the
-inner part a materialized view of its own, or cancel the negative row.
+**Fix:** The copies of an operator share a number, and all go by just the columns that are read in or above one of them
+(`sql::tree::copies`).
 
-**Test:** `tests/known_bugs/test_answers.py`, `test_a_limit_that_is_computed_twice_cancels_the_same_rows`, which is expected to fail.
+**Test:** `crates/sql/tests/sql/negative.rs`, `a_part_that_is_computed_twice_cancels_the_same_rows` and
+`all_uses_of_a_rank_see_the_same_rows`.
+
+**Cost:** Such views are planned differently (protocol 5), so they are computed again after an upgrade, and may break ties otherwise.

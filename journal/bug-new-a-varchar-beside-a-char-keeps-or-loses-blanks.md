@@ -1,17 +1,17 @@
-# In some expressions, a `VARCHAR` beside a `CHAR(n)` keeps or loses its last blanks wrongly
+# In some expressions, a `VARCHAR` beside a `CHAR(n)` kept or lost its last blanks wrongly
 
-**Shows as:** With `'a'` in a `CHAR(3)` column `c` and `'a '` in a `VARCHAR` column `v`, the two are different values in
-`c UNION v`, `c INTERSECT v`, `greatest(c, v)` and `coalesce(c, v)`, and if the `VARCHAR` comes from `VALUES`. In PostgreSQL they
-are equal.
+**Showed as:** With `'a'` in a `CHAR(3)` column `c` and `'a '` in a `VARCHAR` column `v`, the two were different values in
+`c UNION v`, `c INTERSECT v`, `greatest(c, v)` and `coalesce(c, v)`, and if the `VARCHAR` came from `VALUES`. In PostgreSQL they
+are equal. `CASE`, `nullif`, `IN`, `USING`, arrays, `RETURNING` and `ON CONFLICT` had the like.
 
-**Cause:** All three types are one inside, and the binder follows which values are which (`sql::bind::character`). It
-[trims](bug-058e-patterns-and-char-differed-silently.md) a `VARCHAR` in a comparison, but not where PostgreSQL converts one to
-a common type. It loses the type in `VALUES`.
+**Cause:** All three types of text are one inside. The binder guessed a value's type from how it is printed, knew none for a
+constant, and trimmed only in comparisons.
 
-**Fixed in part:** That trimming had also made `c = nullif(v, 'b')` true. Such a `nullif` is now a `TEXT`, as in PostgreSQL
-(`a_char_equals_a_varchar_column_that_ends_in_a_blank`).
+**Fix:** The binder knows each text's type, and trims wherever PostgreSQL converts one to `CHAR` (`sql::bind::character`). A
+constant that ends in a blank is now compared with a `CHAR(n)` too, so nothing that a stored view or default may say is refused.
 
-**Left open:** A fix must trim, or refuse, wherever the two types meet. None has been tried. Until then, cast both sides to
-`TEXT`, and use `rtrim` if last blanks should not count.
+**Test:** `crates/sql/tests/sql/answers/blanks.txt`, which PostgreSQL 15 answered. In `values.rs`,
+`a_char_does_not_meet_a_parameter_that_ends_in_a_blank` and `a_row_that_is_written_has_the_types_of_text_of_its_table`.
 
-**Test:** `tests/known_bugs/test_answers.py`, `test_the_blanks_of_a_varchar_beside_a_char_count_as_in_postgresql`, which is expected to fail.
+**Cost:** `coalesce(c, v)` is shown without its last blanks, as any `CHAR(n)` is. Views that mix or cast the types are planned differently
+(protocol 5), and are computed again after an upgrade. Which type of text a client declares for a parameter is not looked at.

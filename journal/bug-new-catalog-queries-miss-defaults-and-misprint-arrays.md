@@ -1,17 +1,18 @@
-# Catalog queries miss defaults, and print some arrays wrongly
+# Catalog queries missed defaults, and followed DataFusion's rules
 
-**Shows as:** A column's `DEFAULT` is not shown by psql's `\d`, and `information_schema.columns.column_default` is NULL.
-`ARRAY[ARRAY[1]]` is printed as `[[1]]`, and not as `{{1}}`. `array_remove(a, NULL)` is NULL, where PostgreSQL gives `a` without its NULLs.
+**Showed as:** A column's `DEFAULT` was not shown by psql's `\d` or in `information_schema`. `ARRAY[ARRAY[1]]` was printed as `[[1]]`.
+`array_remove(a, NULL)` was NULL, `a[-1]` was the last item, `indkey[0]` was NULL, `'{a,b}'::text[]` had one item, and
+`EXCEPT ALL` did not count. Of 425 expressions that were put to PostgreSQL 15 too, 68 differed.
 
-**Cause:** `introspection/views.sql` has constants for `column_default` and `atthasdef`, and `pg_attrdef` is empty. Only arrays of one
-dimension have a PostgreSQL type (`postgres/value.rs`). Functions of arrays are DataFusion's.
+**Cause:** The catalog's views had constants for defaults. A query that uses arrays is planned by DataFusion, and whatever
+the engine could not replace in that plan was left to DataFusion's rules.
 
-**Fixed in part:** Once a `regclass` was [allowed in arrays](bug-127-to-regclass-gave-a-number.md), `array_append` showed its number. That,
-its kin, and nested arrays of them are refused again (`test_a_relation_in_an_array_is_shown_by_name`), also where they would only be compared.
+**Fix:** `pg_attrdef` has the defaults. Functions of arrays are our own (`introspection/arrays.rs`), and a function that has not been
+replaced is refused. So are nested arrays, rows, and the casts, set operations and uses of `IN` that DataFusion gets wrong.
+`quote_ident`, `format_type`, `current_schemas` and `has_table_privilege` were mended too.
 
-**Left open:** No fix has been tried for the rest. The catalog's views need each default's text, and nested arrays could be refused. Until
-then, take defaults from a dump's `CREATE TABLE`.
+**Test:** `tests/test_catalog_queries.py`, `test_the_catalog_shows_a_columns_default`,
+`test_beside_an_array_an_expression_means_what_it_does_in_postgresql` and `test_beside_an_array_what_would_differ_is_refused`.
 
-**Tests:** `tests/known_bugs/test_answers.py`, `test_the_catalog_shows_a_columns_default`,
-`test_removing_null_from_an_array_leaves_the_rest` and
-`test_a_nested_array_is_shown_as_in_postgresql`, which are expected to fail.
+**Cost:** Some queries that were answered rightly are refused, such as `1 < ANY (a)` or `extract(year ...)` beside an array. A default is
+shown as it was written, where PostgreSQL adds casts and parentheses. `pg_relation_size` is NULL, as the other sizes are, and not 0.

@@ -177,3 +177,81 @@ def test_groups_above_an_outer_join_are_whole(db):
         (None, 36 * 40, True),
         ("gold", 4 * 40, True),
     ]
+
+
+def test_the_catalog_shows_a_columns_default(db):
+    db.execute(
+        r"""CREATE TABLE t (n INT DEFAULT 1 PRIMARY KEY, s TEXT DEFAULT 'a''''b', d DATE DEFAULT '2020-01-01',
+        at TIMESTAMPTZ DEFAULT now(), nothing INT DEFAULT NULL, plain INT)"""
+    )
+    expected = [("1",), ("'a''''b'::text",), ("'2020-01-01'::date",), ("now()",), (None,), (None,)]
+    default = "SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = attrelid AND adnum = attnum AND atthasdef"
+    columns = "FROM pg_attribute WHERE attrelid = 't'::regclass"
+    for query in [
+        "SELECT column_default FROM information_schema.columns WHERE table_name = 't' ORDER BY ordinal_position",
+        f"SELECT ({default}) {columns} ORDER BY attnum",
+        f"SELECT ({default}) {columns} AND attnum > (ARRAY[0])[1] ORDER BY attnum",
+    ]:
+        assert db.execute(query).fetchall() == expected, query
+
+
+def beside_an_array(db, expression):
+    """The expression's text, where `a` is an array and `t`'s primary key is its second column."""
+    rows = "pg_index, (SELECT ARRAY[1, NULL, 1, 2] AS a) s WHERE indrelid = 't'::regclass"
+    value = db.execute(f"SELECT {expression} FROM {rows}").pgresult.get_value(0, 0)
+    return None if value is None else value.decode()
+
+
+def test_beside_an_array_an_expression_means_what_it_does_in_postgresql(db):
+    db.execute("CREATE TABLE t (n INT, k INT PRIMARY KEY)")
+    expected = {
+        "array_remove(a, NULL)": "{1,1,2}",
+        "array_remove(a, 1)": "{NULL,2}",
+        "array_replace(a, 1, 7)": "{7,NULL,7,2}",
+        "a[-1]": None,
+        "a[-2:1]": "{1}",
+        "a || 3": "{1,NULL,1,2,3}",
+        "a <@ a": "f",
+        "9 = ANY (a)": None,
+        "2 <> ALL (a)": "f",
+        "array_length(a[3:2], 1)": None,
+        "generate_subscripts(a, 1)": "1",
+        "generate_subscripts(indkey, 1)": "0",
+        "indkey[0]": "2",
+        "array_upper(indkey, 1)": "0",
+        "'b' = ANY ('{a,b}'::text[])": "t",
+        "array_to_string(ARRAY[true, false], ',')": "t,f",
+        "array_agg(DISTINCT a[4])": "{2}",
+        "current_schemas(true)": "{pg_catalog,public}",
+        "quote_ident('Ab') || quote_ident('order')": '"Ab""order"',
+        "format_type(1007, -1)": "integer[]",
+        "'abc'::char": "a",
+        "TIMESTAMPTZ '2020-01-01 10:00+02'": "2020-01-01 08:00:00+00",
+        "'abc'::varchar(2)": "ab",
+        "TIMESTAMP '2020-01-01 10:00' || ''": "2020-01-01 10:00:00",
+        r"E'a\nb' ~ 'a.b'": "t",
+    }
+    assert {each: beside_an_array(db, each) for each in expected} == expected
+
+
+def test_beside_an_array_what_would_differ_is_refused(db):
+    db.execute("CREATE TABLE t (n INT, k INT PRIMARY KEY)")
+    for expression in [
+        "ARRAY[ARRAY[1]]",
+        "(1, NULL) = (1, NULL)",
+        "a || NULL",
+        "a < ARRAY[1, 5]",
+        "0 > ANY (a)",
+        "array_dims(a)",
+        "a[1:2][1]",
+        "CASE WHEN true THEN 10 ELSE '9' END < '9'",
+        "TIMESTAMP '2020-01-01' AT TIME ZONE 'UTC'",
+        "(SELECT x FROM (VALUES (ARRAY[1, NULL]), (ARRAY[1, 2])) v (x) ORDER BY x NULLS FIRST LIMIT 1)",
+        "'abc'::char(2)",
+        "2200::regnamespace",
+        "extract(second FROM TIMESTAMP '2020-01-01 10:00:01.5')",
+        "(SELECT count(*) FROM (VALUES (1), (1) EXCEPT ALL VALUES (1)) v)",
+        "(SELECT count(*) FROM (VALUES (1)) v (x) WHERE x = 2 OR x NOT IN (SELECT NULL::int))",
+    ]:
+        with pytest.raises(psycopg.errors.FeatureNotSupported):
+            beside_an_array(db, expression)

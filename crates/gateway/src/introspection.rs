@@ -7,6 +7,7 @@
 //! view needs, such as arrays and `regclass`. What the engine refuses for those is planned by DataFusion instead, with
 //! the engine's operations in the place of its own ([`sql::OwnRules`]).
 
+mod arrays;
 mod functions;
 mod limits;
 mod names;
@@ -37,9 +38,12 @@ static LIBRARY: LazyLock<Result<SessionState>> = LazyLock::new(|| {
     let config = SessionConfig::new().with_default_catalog_and_schema(DATABASE, "public").with_target_partitions(1);
     let config =
         config.with_batch_size(limits::BATCH_ROWS).set_bool("datafusion.execution.enable_recursive_ctes", false);
+    let config = config.set_str("datafusion.execution.time_zone", "UTC");
     let mut context = SessionContext::new_with_config(config);
     context.register_function_rewrite(Arc::new(sql::OwnRules))?;
     datafusion_pg_catalog::setup_pg_catalog(&context, DATABASE, EmptyContextProvider).map_err(|error| *error)?;
+    // It does not fold names to lower case.
+    context.deregister_udf("parse_ident");
     // The first rule takes time that is exponential in the number of joins, and saves little on so few rows.
     // The second answers from statistics, which can be wrong.
     let unwanted = ["ProjectionPushdown", "aggregate_statistics"];

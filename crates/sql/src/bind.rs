@@ -94,9 +94,8 @@ pub struct Binder<'a> {
     with: Vec<with::Named>,
     depth: usize,
     extents: BTreeMap<usize, Extent>,
-    /// The results of casts to `CHAR(n)`, as they are printed.
-    char_casts: BTreeSet<String>,
-    varchar_casts: BTreeSet<String>,
+    /// Whether any text has been marked with its type.
+    has_marks: bool,
 }
 
 impl<'a> Binder<'a> {
@@ -116,8 +115,7 @@ impl<'a> Binder<'a> {
             with: Vec::new(),
             depth: 0,
             extents: BTreeMap::new(),
-            char_casts: BTreeSet::new(),
-            varchar_casts: BTreeSet::new(),
+            has_marks: false,
         }
     }
 
@@ -127,10 +125,13 @@ impl<'a> Binder<'a> {
     }
 
     /// A whole statement, ready to be run or maintained.
-    pub fn optimized(&mut self, bound: Bound) -> Bound {
+    pub fn optimized(&mut self, mut bound: Bound) -> Bound {
+        if self.has_marks {
+            bound.tree.rewrite(&Scalar::without_marks);
+        }
         let mut outputs = bound.columns();
         outputs.extend(bound.order.iter().map(|(key, _)| key.clone()));
-        Bound { tree: bound.tree.optimized(&outputs, &mut self.ids), ..bound }
+        Bound { tree: bound.tree.optimized(&outputs, self.session.is_none(), &mut self.ids), ..bound }
     }
 
     /// Runs `bind` one level further down the statement.
@@ -176,7 +177,7 @@ impl<'a> Binder<'a> {
     fn new_column(&mut self, scalar: Scalar, name: &str, computed: &mut Vec<(Column, Scalar)>) -> Column {
         let column = self.ids.column(name, scalar.data_type());
         self.extents.insert(column.id, self.extent(&scalar));
-        self.follow_chars(&column, [&scalar]);
+        self.follow_text_type(&column, &scalar);
         computed.push((column.clone(), scalar));
         column
     }

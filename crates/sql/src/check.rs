@@ -130,7 +130,7 @@ impl Relation {
         {
             return Err(self.fault(SqlState::new(b"22021"), field, "TEXT", row, "a NUL character"));
         }
-        if self.rules.get(position).is_some_and(|rule| rule.is_char)
+        if self.rules.get(position).is_some_and(|rule| rule.text_type == crate::types::TextType::Char)
             && let Some(row) = first_added(|text| text.ends_with(' '))
         {
             let error = self.fault(SqlState::DATA_EXCEPTION, field, "CHAR", row, "text that ends in a blank");

@@ -38,7 +38,8 @@ pub use scan::{Scan, SignedStream, Source};
 pub use session::{Changes, Prepared, RowStream, Session, answer};
 pub use statement::{Alter, CopyFrom, CopyOptions, CopyTo, Moment, Query, Statement, Subscribe, Verb, Write, parse};
 pub use statement::{DropProducer, Password, UserAction, UserChange, identifier, parse_expression};
-pub use statement::{quote_identifier, quote_literal, with_name};
+pub use statement::{printable, quote_identifier, quote_literal, with_name};
+pub use types::canonical;
 
 /// The syntax tree that statements are made of.
 pub use datafusion::sql::sqlparser::ast;

@@ -115,7 +115,7 @@ impl<'a> Maintainer<'a> {
                 self.without_signs(&rows, &Vec::from_iter(columns))
             }
             Tree::Top { input, top } if top.is_fence() => self.lower(input, needed),
-            Tree::Top { input, top } => self.top(input, top, needed),
+            Tree::Top { input, top } => self.top(input, top, &(needed | &top.kept)),
             Tree::Window { .. } => self.windows(tree, needed),
         }
     }

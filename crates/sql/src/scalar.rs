@@ -22,6 +22,7 @@ use serde::{Deserialize, Serialize};
 pub use compile::{Evaluator, batch_of, builtin, schema_of};
 
 use crate::kernel::Kernel;
+use crate::types::TextType;
 use crate::{budget, types};
 
 /// No expression is deeper, so every recursion over one has a bound, whoever made it and on whichever thread.
@@ -109,6 +110,9 @@ pub enum Op {
     Quoted(String),
     /// A number that no decimal holds exactly. Its type is not decided yet.
     Numeral(String),
+    /// Its argument, marked for the binder as a text of this type, or as a parameter that may be of any.
+    #[serde(skip)]
+    Typed(Option<TextType>),
 }
 
 impl Scalar {
@@ -133,6 +137,14 @@ impl Scalar {
         }
     }
 
+    pub fn is_text(&self) -> bool {
+        match self {
+            Self::Column(column) => column.data_type == DataType::Utf8,
+            Self::Literal(value) => matches!(value, ScalarValue::Utf8(_)),
+            Self::Call(call) => call.data_type == DataType::Utf8,
+        }
+    }
+
     pub fn as_column(&self) -> Option<&Column> {
         if let Self::Column(column) = self { Some(column) } else { None }
     }
@@ -145,8 +157,23 @@ impl Scalar {
     pub fn as_text(&self) -> Option<&str> {
         match self.as_call() {
             Some((Op::Quoted(text), _)) => Some(text),
-            _ => self.as_literal()?.try_as_str().flatten(),
+            _ => self.unmarked().as_literal()?.try_as_str().flatten(),
         }
+    }
+
+    /// This text within an [`Op::Typed`].
+    pub fn marked(self, text_type: Option<TextType>) -> Self {
+        Self::call(Op::Typed(text_type), vec![self], DataType::Utf8)
+    }
+
+    /// This value without an [`Op::Typed`] around it.
+    pub fn unmarked(&self) -> &Self {
+        if let Some((Op::Typed(_), [value])) = self.as_call() { value } else { self }
+    }
+
+    /// The same with none inside it either.
+    pub fn without_marks(&self) -> Self {
+        self.rewrite(&|part| matches!(part.as_call(), Some((Op::Typed(_), _))).then(|| part.unmarked().without_marks()))
     }
 
     pub fn as_call(&self) -> Option<(&Op, &[Scalar])> {
@@ -329,6 +356,7 @@ impl fmt::Display for Scalar {
             (Op::Kernel(Kernel::Cast), [value]) => write!(f, "{value}::{}", types::name(&call.data_type)),
             (Op::Kernel(kernel), args) => write!(f, "{}({})", format!("{kernel:?}").to_lowercase(), listed(args, ", ")),
             (Op::Function(udf), args) => write!(f, "{}({})", udf.name(), listed(args, ", ")),
+            (Op::Typed(_), [value]) => value.fmt(f),
             (Op::Random(_), _) => f.write_str("random()"),
             (Op::Parameter(index), _) => write!(f, "${}", index + 1),
             (op, args) => write!(f, "{}({})", format!("{op:?}").to_lowercase(), listed(args, ", ")),

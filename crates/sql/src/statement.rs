@@ -17,7 +17,7 @@ use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::Parser;
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 pub use producer::DropProducer;
-pub use spelling::{quote_identifier, quote_literal, with_name};
+pub use spelling::{printable, quote_identifier, quote_literal, with_name};
 use trace::Time;
 pub use user::{Password, UserAction, UserChange};
 

@@ -16,7 +16,7 @@ mod walk;
 mod weigh;
 mod witness;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
@@ -30,6 +30,7 @@ pub use weigh::Counts;
 
 use crate::Relation;
 use crate::scalar::{Column, Columns, Scalar, build};
+use crate::types::TextType;
 
 #[derive(Clone, Debug)]
 pub enum Tree {
@@ -169,9 +170,33 @@ pub struct Top {
     pub rank: Option<Column>,
     /// For a fence: whether it makes counts positive, once those of rows that are equal in `partition` are added up.
     pub drops_signs: bool,
+    /// What it shares with its copies, and with no other operator. A fence needs none.
+    pub number: Option<usize>,
+    /// Columns that are carried through it even if unused, so that rows which differ in them do not cancel.
+    pub kept: Columns,
 }
 
 impl Top {
+    /// It keeps all rows, and adds nothing.
+    pub fn fence() -> Self {
+        Self {
+            partition: Vec::new(),
+            order: Vec::new(),
+            ranking: Ranking::RowNumber,
+            offset: 0,
+            limit: None,
+            rank: None,
+            drops_signs: false,
+            number: None,
+            kept: Columns::new(),
+        }
+    }
+
+    /// The same, as the start of a new operator that may be copied.
+    pub fn numbered(ids: &mut Ids) -> Self {
+        Self { number: Some(ids.column("", DataType::Null).id), ..Self::fence() }
+    }
+
     /// Whether it keeps all rows and adds nothing, as `OFFSET 0` does. Only a filter that can fail stays above it.
     pub fn is_fence(&self) -> bool {
         self.offset == 0 && self.limit.is_none() && self.rank.is_none()
@@ -210,10 +235,8 @@ pub struct Ids {
     last: usize,
     /// For each column of a [`Tree::renamed`] copy, the id of the column that it stands for.
     originals: BTreeMap<usize, usize>,
-    /// The ids of the columns that may be a `CHAR(n)`.
-    pub chars: BTreeSet<usize>,
-    /// Those of the columns that are a `VARCHAR`.
-    pub varchars: BTreeSet<usize>,
+    /// By the ids of columns. A text that is not here is a `TEXT`.
+    pub text_types: BTreeMap<usize, TextType>,
 }
 
 impl Ids {
@@ -230,8 +253,7 @@ impl Ids {
 
     pub fn copy(&mut self, column: &Column) -> Column {
         let copy = self.column(&column.name, column.data_type.clone());
-        self.chars.extend(self.chars.contains(&column.id).then_some(copy.id));
-        self.varchars.extend(self.varchars.contains(&column.id).then_some(copy.id));
+        self.text_types.extend(self.text_types.get(&column.id).map(|&text_type| (copy.id, text_type)));
         copy
     }
 
@@ -274,36 +296,18 @@ impl Tree {
     }
 
     /// The first row of each partition.
-    pub fn first(self, partition: Vec<Column>, order: Order) -> Self {
-        let top = Top {
-            partition,
-            order,
-            ranking: Ranking::RowNumber,
-            offset: 0,
-            limit: Some(1),
-            rank: None,
-            drops_signs: false,
-        };
-        Self::Top { input: Box::new(self), top }
+    pub fn first(self, partition: Vec<Column>, order: Order, ids: &mut Ids) -> Self {
+        Self::Top { input: Box::new(self), top: Top { partition, order, limit: Some(1), ..Top::numbered(ids) } }
     }
 
     /// The same rows, and no later filter fails on any other.
     pub fn fenced(self) -> Self {
-        let top = Top {
-            partition: Vec::new(),
-            order: Vec::new(),
-            ranking: Ranking::RowNumber,
-            offset: 0,
-            limit: None,
-            rank: None,
-            drops_signs: false,
-        };
-        Self::Top { input: Box::new(self), top }
+        Self::Top { input: Box::new(self), top: Top::fence() }
     }
 
     /// The same rows, for less work.
-    pub fn optimized(mut self, outputs: &[Column], ids: &mut Ids) -> Self {
-        copies::make_agree(&mut self, outputs, ids);
+    pub fn optimized(mut self, outputs: &[Column], is_view: bool, ids: &mut Ids) -> Self {
+        copies::make_agree(&mut self, outputs, is_view, ids);
         pushdown::optimize(self)
     }
 }

@@ -29,6 +29,14 @@ pub enum Declared {
     Char(u64),
 }
 
+/// Which of SQL's types a text is. They differ in whether its last blanks count.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum TextType {
+    Text,
+    Varchar,
+    Char,
+}
+
 impl Declared {
     pub fn of(spelled: &ast::DataType) -> Result<Self> {
         use ast::{CharacterLength::IntegerLength, DataType as Sql, TimezoneInfo};
@@ -71,6 +79,14 @@ impl Declared {
                 .with_hint("The precision is from 1 to 38, and the scale from 0 to the precision."));
         }
         Ok(Self::Exactly(DataType::Decimal128(precision as u8, scale as i8)))
+    }
+
+    pub fn text_type(&self) -> TextType {
+        match self {
+            Self::Varchar(_) => TextType::Varchar,
+            Self::Char(_) => TextType::Char,
+            Self::Exactly(_) | Self::AnyDecimal => TextType::Text,
+        }
     }
 
     pub fn data_type(&self) -> DataType {

@@ -12,10 +12,10 @@ use datafusion::logical_expr::{
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::Parser;
 use pgwire::api::Type;
-use sql::{Error, SqlState};
+use sql::{Error, Rights, SqlState};
 
 use super::Context;
-use super::tables::{BUILT_IN, Class, SYSTEM_OIDS, classes};
+use super::tables::{BUILT_IN, Class, SYSTEM_OIDS, classes, users};
 use crate::ADMINISTRATOR;
 use crate::postgres::SERVER_VERSION;
 
@@ -51,7 +51,13 @@ const FUNCTIONS: &[(&[&str], DataType, Body)] = &[
     (&["pg_collation_is_visible"], Boolean, |_, _| Some("true".into())),
     (&["pg_is_in_recovery"], Boolean, |_, _| Some("false".into())),
     (&["obj_description", "col_description", "shobj_description"], Utf8, |_, _| None),
-    (&["pg_get_expr", "pg_get_serial_sequence", "pg_tablespace_location"], Utf8, |_, _| None),
+    // A default is kept as SQL. The library's tables have PostgreSQL's own trees, which can't be printed here.
+    (&["pg_get_expr"], Utf8, |_, arguments| text(arguments, 0).filter(|it| !it.starts_with("({")).map(String::from)),
+    (&["quote_ident"], Utf8, |_, arguments| text(arguments, 0).map(spelled)),
+    (&["has_table_privilege", "has_any_column_privilege"], Boolean, has_privilege),
+    (&["has_schema_privilege", "has_database_privilege"], Boolean, has_privilege),
+    (&["pg_relation_size", "pg_total_relation_size"], Utf8, |_, _| None),
+    (&["pg_get_serial_sequence", "pg_tablespace_location"], Utf8, |_, _| None),
     (&["pg_table_size", "pg_database_size", "pg_size_pretty"], Utf8, |_, _| None),
     (&["pg_get_function_result", "pg_get_function_arguments"], Utf8, |_, _| None),
     (&["pg_advisory_unlock_all"], Utf8, |_, _| None),
@@ -172,6 +178,22 @@ fn setting(context: &Context, arguments: &[Option<String>]) -> Option<String> {
     context.settings.iter().find(|(name, _)| name.eq_ignore_ascii_case(wanted)).map(|(_, value)| value.clone())
 }
 
+/// A user has the same rights on everything. The arguments are perhaps a user, then an object, then privileges.
+fn has_privilege(context: &Context, arguments: &[Option<String>]) -> Option<String> {
+    let (user, wanted) = match arguments {
+        [Some(_), Some(wanted)] => (&*context.user, wanted),
+        [Some(user), Some(_), Some(wanted)] => (user.as_str(), wanted),
+        _ => return None,
+    };
+    let (.., rights) = users(&context.catalog).find(|(oid, name, _)| *name == user || user.parse() == Ok(*oid))?;
+    let is_held = |privilege: &str| match &*privilege.trim().to_lowercase() {
+        "select" | "usage" | "connect" => true,
+        "insert" | "update" | "delete" | "truncate" => rights != Rights::Read,
+        _ => rights == Rights::Administer,
+    };
+    Some(wanted.split(',').any(is_held).to_string())
+}
+
 /// The types whose name in SQL is not their name in `pg_type`.
 const SQL_NAMES: [(Type, &str); 10] = [
     (Type::BOOL, "boolean"),
@@ -192,6 +214,9 @@ fn sql_name(postgres: &Type) -> &str {
 
 fn type_named(name: &str) -> Option<Type> {
     let name = name.to_lowercase();
+    if let Some(item) = name.strip_suffix("[]") {
+        return type_named(&format!("_{}", type_named(item.trim_end_matches("[]"))?.name()));
+    }
     let name = match name.trim_start_matches("pg_catalog.") {
         "int" => "int4",
         "decimal" => "numeric",
@@ -202,9 +227,16 @@ fn type_named(name: &str) -> Option<Type> {
 
 fn format_type(_: &Context, arguments: &[Option<String>]) -> Option<String> {
     let postgres = Type::from_oid(text(arguments, 0)?.parse().ok()?)?;
+    let (postgres, brackets) = match postgres.kind() {
+        postgres_types::Kind::Array(item) if postgres.name().starts_with('_') => (item, "[]"),
+        _ => (&postgres, ""),
+    };
+    let name = sql_name(postgres);
     Some(match text(arguments, 1).and_then(|modifier| modifier.parse::<u32>().ok()?.checked_sub(4)) {
-        Some(packed) if postgres == Type::NUMERIC => format!("numeric({},{})", packed >> 16, packed & 0xffff),
-        _ => sql_name(&postgres).to_owned(),
+        Some(packed) if *postgres == Type::NUMERIC => format!("{name}({},{}){brackets}", packed >> 16, packed & 0xffff),
+        Some(length) if *postgres == Type::VARCHAR => format!("{name}({length}){brackets}"),
+        Some(length) if *postgres == Type::BPCHAR => format!("character({length}){brackets}"),
+        _ => format!("{name}{brackets}"),
     })
 }
 
@@ -235,29 +267,48 @@ fn relation(context: &Context, wanted: &str) -> Option<(i32, String)> {
     Some((oid, if is_on_path(schema) { spelled(name) } else { format!("{schema}.{name}") }))
 }
 
+/// Those that PostgreSQL quotes when they are names.
+const KEYWORDS: &str = "\
+    all analyse analyze and any array as asc asymmetric authorization between bigint binary bit boolean both case \
+    cast char character check coalesce collate collation column concurrently constraint create cross \
+    current_catalog current_date current_role current_schema current_time current_timestamp current_user dec \
+    decimal default deferrable desc distinct do else end except exists extract false fetch float for foreign freeze \
+    from full grant greatest group grouping having ilike in initially inner inout int integer intersect interval \
+    into is isnull join lateral leading least left like limit localtime localtimestamp national natural nchar none \
+    normalize not notnull null nullif numeric offset on only or order out outer overlaps overlay placing position \
+    precision primary real references returning right row select session_user setof similar smallint some substring \
+    symmetric table tablesample then time timestamp to trailing treat trim true union unique user using values \
+    varchar variadic verbose when where window with xmlattributes xmlconcat xmlelement xmlexists xmlforest \
+    xmlnamespaces xmlparse xmlpi xmlroot xmlserialize xmltable";
+
 /// A name as it would be written in SQL.
 fn spelled(name: &str) -> String {
     let is_plain =
         |(at, each): (usize, char)| each.is_ascii_lowercase() || each == '_' || at > 0 && each.is_ascii_digit();
-    if name.char_indices().all(is_plain) { name.to_owned() } else { sql::quote_identifier(name) }
+    let is_word = !name.is_empty() && name.char_indices().all(is_plain);
+    if is_word && KEYWORDS.split(' ').all(|keyword| keyword != name) {
+        name.to_owned()
+    } else {
+        sql::quote_identifier(name)
+    }
 }
 
 fn view_definition(class: &Class) -> Option<String> {
-    Some(format!("{:#};", class.relation.query().ok()??))
+    Some(format!("{:#};", sql::printable(&class.relation.query().ok()??)))
 }
 
 fn key_names(class: &Class) -> Vec<String> {
-    class.fields().iter().map(|field| field.name().clone()).collect()
+    class.fields().iter().map(|field| spelled(field.name())).collect()
 }
 
 /// The whole definition, or one column's if the second argument numbers one.
 fn index(class: &Class, arguments: &[Option<String>]) -> Option<String> {
-    let (unique, on) = (if class.is_primary_key() { "UNIQUE " } else { "" }, &class.on?.name);
+    let (unique, on) = (if class.is_primary_key() { "UNIQUE " } else { "" }, spelled(&class.on?.name));
     match text(arguments, 1).and_then(|number| number.parse::<usize>().ok()?.checked_sub(1)) {
         Some(column) => key_names(class).get(column).cloned(),
         None => Some(format!(
             "CREATE {unique}INDEX {} ON public.{on} USING btree ({})",
-            class.name,
+            spelled(&class.name),
             key_names(class).join(", ")
         )),
     }

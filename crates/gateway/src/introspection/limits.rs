@@ -16,13 +16,13 @@ use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{
     BinaryExpr, ColumnarValue, Expr, ExprSchemable, LogicalPlan, Operator, ReturnFieldArgs, ScalarFunctionArgs,
-    ScalarUDF, ScalarUDFImpl, Signature, TypeSignature, Volatility, create_udf,
+    ScalarUDF, ScalarUDFImpl, Signature, TypeSignature, Volatility, binary_expr, cast, create_udf, lit,
 };
 use sql::budget::{self, too_complex};
 use sql::{Error, Result, SqlState, Syntax, ast};
 
-use super::parts;
 use super::rewrite::function_name;
+use super::{arrays, parts};
 
 /// Operators repeat rows to fill a batch, so batches are small.
 pub const BATCH_ROWS: usize = 256;
@@ -57,8 +57,7 @@ const UNBOUNDED: [&str; 12] = [
     "array_flatten",
 ];
 /// DataFusion's optimiser must see these, since it evaluates them by rewriting them. None makes anything longer.
-const REWRITTEN: [&str; 8] =
-    ["coalesce", "nvl", "nvl2", "now", "current_date", "current_time", "get_field", "array_has"];
+const REWRITTEN: [&str; 4] = ["coalesce", "now", "current_date", "get_field"];
 
 /// Refuses a query that is too large to be handed to DataFusion.
 pub fn check_query(query: &ast::Query) -> Result<()> {
@@ -122,7 +121,7 @@ impl ast::Visitor for Expressions {
     }
 }
 
-fn unsupported(construct: &str) -> Error {
+pub fn unsupported(construct: &str) -> Error {
     Error::unsupported(format!("{construct}, in a query about the catalog,"))
 }
 
@@ -133,12 +132,16 @@ pub fn optimized(plan: LogicalPlan, state: &SessionState) -> Result<LogicalPlan>
         budget::after_slow_step();
         budget::step();
     };
+    refuse_differing(&plan)?;
+    let plan = rewritten(plan, arrays::refuse_open_item)?;
     let plan = state.analyzer().execute_and_check(plan, state.config_options(), |_, _| after_rule())?;
-    let plan = rewritten(plan, refuse_printed_array)?;
+    let plan = rewritten(plan, |expression, columns| Ok(refuse_printed_array(expression, columns)))?;
+    let plan = rewritten(plan, refuse_printed_value)?;
+    let plan = rewritten(plan, arrays::by_own_rules)?;
     // The optimiser evaluates constants, so functions are wrapped before it. It makes new expressions too.
-    let plan = rewritten(plan, |expression, _| guard_call(expression))?;
+    let plan = rewritten(plan, |expression, _| Ok(guard_call(expression)))?;
     let plan = state.optimizer().optimize(plan, state, |_, _| after_rule())?;
-    rewritten(plan, guard_value)
+    rewritten(plan, |expression, columns| Ok(guard_value(expression, columns)))
 }
 
 /// What has been seen of a plan.
@@ -203,6 +206,36 @@ impl Size {
     }
 }
 
+/// Refuses the operators whose rows would differ from PostgreSQL's.
+fn refuse_differing(plan: &LogicalPlan) -> Result<()> {
+    plan.apply_with_subqueries(|operator| {
+        if operator.expressions().iter().any(|expression| sees_null_of_in(expression, true)) {
+            return Err(unsupported("this use of IN with a subquery").with_hint("Use EXISTS.").into());
+        }
+        // DataFusion would move the NULLs among an array's items too.
+        if let LogicalPlan::Sort(sort) = operator
+            && let mut moved = sort.expr.iter().filter(|key| key.nulls_first == key.asc)
+            && moved.any(|key| key.expr.get_type(sort.input.schema()).is_ok_and(|it| it.is_nested()))
+        {
+            return Err(unsupported("NULLS FIRST or LAST for an array").into());
+        }
+        Ok(TreeNodeRecursion::Continue)
+    })?;
+    Ok(())
+}
+
+/// Whether it matters to `condition` that an `IN` of a subquery can be NULL. DataFusion knows that only of a conjunct.
+fn sees_null_of_in(condition: &Expr, is_conjunct: bool) -> bool {
+    match condition {
+        Expr::BinaryExpr(BinaryExpr { left, op: op @ (Operator::And | Operator::Or), right }) => {
+            [left, right].iter().any(|operand| sees_null_of_in(operand, is_conjunct && *op == Operator::And))
+        }
+        Expr::InSubquery(test) => test.negated && !is_conjunct,
+        Expr::Not(test) if matches!(**test, Expr::InSubquery(_)) => !is_conjunct,
+        other => other.exists(|part| Ok(matches!(part, Expr::InSubquery(_)))).unwrap_or(true),
+    }
+}
+
 /// A NULL of such a type takes as much room as its type says.
 fn is_of_fixed_size(data_type: &DataType) -> bool {
     match data_type {
@@ -213,7 +246,7 @@ fn is_of_fixed_size(data_type: &DataType) -> bool {
 }
 
 /// `plan` with `rewrite` applied to each expression from the leaves up. Columns keep their names.
-fn rewritten(plan: LogicalPlan, rewrite: impl Fn(Expr, &DFSchema) -> Transformed<Expr>) -> Result<LogicalPlan> {
+fn rewritten(plan: LogicalPlan, rewrite: impl Fn(Expr, &DFSchema) -> Result<Transformed<Expr>>) -> Result<LogicalPlan> {
     let plan = plan.transform_up_with_subqueries(|operator| {
         budget::step();
         if matches!(operator, LogicalPlan::Unnest(_) | LogicalPlan::TableScan(_) | LogicalPlan::Limit(_)) {
@@ -223,10 +256,26 @@ fn rewritten(plan: LogicalPlan, rewrite: impl Fn(Expr, &DFSchema) -> Transformed
         let columns = merge_schema(&operator.inputs());
         operator.map_expressions(|expression| {
             let name = names.save(&expression);
-            Ok(expression.transform_up(|part| Ok(rewrite(part, &columns)))?.update_data(|new| name.restore(new)))
+            Ok(expression.transform_up(|part| Ok(rewrite(part, &columns)?))?.update_data(|new| name.restore(new)))
         })
     });
     Ok(plan?.data)
+}
+
+/// The casts of single values that a query asks for are ours by now. So this is one that DataFusion has added, as for a
+/// number beside a quoted number in a `CASE`, or one of an array's items, which it would print in a form of its own.
+fn refuse_printed_value(expression: Expr, columns: &DFSchema) -> Result<Transformed<Expr>> {
+    let Expr::Cast(conversion) = &expression else { return Ok(Transformed::no(expression)) };
+    let differs = match (conversion.expr.get_type(columns).unwrap_or(DataType::Null), conversion.field.data_type()) {
+        (DataType::List(from), DataType::List(to)) => {
+            to.data_type().is_string() && (from.data_type().is_temporal() || from.data_type().is_floating())
+        }
+        (from, to) => to.is_string() && (from.is_numeric() || from.is_temporal()),
+    };
+    if differs {
+        return Err(unsupported("this conversion to text").with_hint("Cast each single value."));
+    }
+    Ok(Transformed::no(expression))
 }
 
 /// DataFusion would print an array in another form than PostgreSQL. Tools cast some that are always NULL, and those pass.
@@ -257,7 +306,9 @@ fn guard_call(expression: Expr) -> Transformed<Expr> {
             negated_if(like.negated, syntax.test(*like.expr, *like.pattern))
         }
         Expr::BinaryExpr(BinaryExpr { left, op, right }) if let Some((syntax, negated)) = syntax_of(op) => {
-            negated_if(negated, syntax.test(*left, *right))
+            // In PostgreSQL a dot matches the end of a line too.
+            let with_flag = |regex| binary_expr(lit("(?s)"), Operator::StringConcat, cast(regex, DataType::Utf8));
+            negated_if(negated, syntax.test(*left, if syntax.is_like { *right } else { with_flag(*right) }))
         }
         Expr::BinaryExpr(BinaryExpr { op: Operator::StringConcat, .. }) => Guard::around(None, vec![expression]),
         other => return Transformed::no(other),

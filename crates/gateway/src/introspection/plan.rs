@@ -20,7 +20,7 @@ use node::Time;
 use sql::budget::{Kept, Planning, aside};
 use sql::{Environment, Error, Prepared, Result, RowStream, Scan, SignedStream, Source, ast};
 
-use super::{Context, functions, limits, names, parts, rewrite};
+use super::{Context, arrays, functions, limits, names, parts, rewrite};
 
 pub struct Plan {
     planned: Planned,
@@ -174,6 +174,9 @@ impl Rows {
             .with_allow_statements(false)
             .verify_plan(&plan)?;
         let fields = plan.schema().fields().iter();
+        if !fields.clone().all(|field| arrays::can_be_shown(field.data_type())) {
+            return Err(limits::unsupported("a row or an array of arrays as a result"));
+        }
         let fields = fields
             .map(|field| field.as_ref().clone().with_name(rewrite::client_name(field.name())).with_nullable(true));
         let schema = Arc::new(Schema::new(fields.collect::<Vec<_>>()));

@@ -19,8 +19,7 @@ use sql::{Error, Result, identifier};
 use super::{functions, limits, parts};
 use crate::postgres::value::postgres_type;
 
-pub const ALWAYS_EMPTY: [&str; 24] = [
-    "pg_attrdef",
+pub const ALWAYS_EMPTY: [&str; 23] = [
     "pg_auth_members",
     "pg_collation",
     "pg_default_acl",
@@ -46,6 +45,9 @@ pub const ALWAYS_EMPTY: [&str; 24] = [
     "pg_trigger",
 ];
 
+/// The columns that are arrays whose first item is number 0.
+const VECTORS: [&str; 4] = ["indkey", "indclass", "indcollation", "proargtypes"];
+
 /// Sets apart columns of one name, which DataFusion does not allow and clients expect.
 const REPEAT_MARK: char = '\u{1f}';
 
@@ -63,6 +65,8 @@ struct Rewriter<'a> {
     parameters: &'a [ScalarValue],
     parameter_count: usize,
     queries: usize,
+    /// Whether one of the [`VECTORS`] gets a name by which it is no longer known for one.
+    renames_vector: bool,
 }
 
 /// Also counts the parameters. Those without a value are NULL.
@@ -72,14 +76,29 @@ pub fn for_datafusion(
     parameters: &[ScalarValue],
 ) -> Result<(Box<Query>, usize)> {
     limits::check_query(query)?;
-    let (mut query, mut rewriter) =
-        (Box::new(query.clone()), Rewriter { declared, parameters, parameter_count: 0, queries: 0 });
+    let (mut query, mut rewriter) = (
+        Box::new(query.clone()),
+        Rewriter { declared, parameters, parameter_count: 0, queries: 0, renames_vector: false },
+    );
     if let ControlFlow::Break(error) =
         ast::visit_expressions_mut(&mut query, |expression| flow(rewriter.bind(expression)))
     {
         return Err(error);
     }
-    query.visit(&mut rewriter).break_value().map_or(Ok((query, rewriter.parameter_count)), Err)
+    let has_subscripts = ast::visit_expressions(&query, |expression| {
+        let name = function_name(expression).unwrap_or_default();
+        let has_one = matches!(expression, Expr::CompoundFieldAccess { .. })
+            || ["array_lower", "array_upper", "array_position", "array_positions", "generate_subscripts"]
+                .contains(&&*name);
+        if has_one { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+    });
+    match query.visit(&mut rewriter) {
+        ControlFlow::Break(error) => Err(error),
+        _ if rewriter.renames_vector && has_subscripts.is_break() => {
+            Err(limits::unsupported("a subscript beside an array that starts at 0 and is renamed"))
+        }
+        _ => Ok((query, rewriter.parameter_count)),
+    }
 }
 
 pub fn client_name(column: &str) -> &str {
@@ -138,10 +157,13 @@ impl VisitorMut for Rewriter<'_> {
         if is_empty(&query.body) {
             query.order_by = None;
         }
-        flow(prepare_selects(&mut query.body))
+        flow(prepare_selects(&mut query.body, &mut self.renames_vector))
     }
 
     fn post_visit_table_factor(&mut self, table: &mut TableFactor) -> ControlFlow<Error> {
+        if matches!(table, TableFactor::Table { sample: Some(_), .. } | TableFactor::Derived { sample: Some(_), .. }) {
+            return ControlFlow::Break(Error::unsupported("TABLESAMPLE"));
+        }
         let TableFactor::Table { name, alias, args, .. } = table else { return ControlFlow::Continue(()) };
         let full_name = parts(name).join(".");
         let short_name = full_name.trim_start_matches("pg_catalog.");
@@ -171,13 +193,78 @@ impl VisitorMut for Rewriter<'_> {
         }
         ControlFlow::Continue(())
     }
+
+    fn post_visit_expr(&mut self, expression: &mut Expr) -> ControlFlow<Error> {
+        sort_distinct_items(expression);
+        flow(count_from_zero(expression))
+    }
+}
+
+/// With `DISTINCT`, PostgreSQL gathers values in their order.
+fn sort_distinct_items(expression: &mut Expr) {
+    if function_name(expression).is_some_and(|name| name.ends_with("_agg"))
+        && let Expr::Function(ast::Function { args: ast::FunctionArguments::List(list), .. }) = expression
+        && list.duplicate_treatment == Some(ast::DuplicateTreatment::Distinct)
+        && list.clauses.is_empty()
+        && let Some(expr) = first_argument(list).cloned()
+    {
+        let key = ast::OrderByExpr { expr, options: ast::OrderByOptions::default(), with_fill: None };
+        list.clauses.push(ast::FunctionArgumentClause::OrderBy(vec![key]));
+    }
+}
+
+fn is_vector(array: &Expr) -> bool {
+    VECTORS.contains(&&*column_name(array))
+}
+
+/// Moves the subscripts that `expression` takes or gives by one, if they are those of one of the [`VECTORS`].
+fn count_from_zero(expression: &mut Expr) -> Result<()> {
+    use ast::{AccessExpr, Subscript};
+    let name = function_name(expression).unwrap_or_default();
+    match expression {
+        Expr::CompoundFieldAccess { root, access_chain } => {
+            let (array, subscript) = match &mut access_chain[..] {
+                [AccessExpr::Subscript(subscript)] => (&**root, subscript),
+                [.., AccessExpr::Dot(column), AccessExpr::Subscript(subscript)] => (&*column, subscript),
+                _ => return Ok(()),
+            };
+            let bounds = match subscript {
+                Subscript::Index { index } => vec![index],
+                Subscript::Slice { lower_bound, upper_bound, stride: _ } => {
+                    lower_bound.iter_mut().chain(upper_bound).collect()
+                }
+            };
+            for bound in bounds.into_iter().filter(|_| is_vector(array)) {
+                *bound = fill("($1) + 1", &[bound])?;
+            }
+        }
+        Expr::Function(ast::Function { args: ast::FunctionArguments::List(list), .. })
+            if first_argument(list).is_some_and(is_vector) =>
+        {
+            match (&*name, list.args.len()) {
+                ("array_lower" | "array_upper" | "array_position", 2) => *expression = fill("($1 - 1)", &[expression])?,
+                ("array_position" | "array_positions", _) => {
+                    return Err(limits::unsupported(&format!("{name}() of an array that starts at 0")));
+                }
+                _ => {}
+            }
+        }
+        _ => {}
+    }
+    Ok(())
 }
 
 /// Names each column as PostgreSQL would, and empties the `SELECT`s that can have no rows.
-fn prepare_selects(body: &mut SetExpr) -> Result<()> {
+fn prepare_selects(body: &mut SetExpr, renames_vector: &mut bool) -> Result<()> {
     let empty = is_empty(body);
     let select = match body {
-        SetExpr::SetOperation { left, right, .. } => return prepare_selects(left).and(prepare_selects(right)),
+        // DataFusion does not count how often each row occurs.
+        SetExpr::SetOperation { op, set_quantifier: ast::SetQuantifier::All, .. } if *op != ast::SetOperator::Union => {
+            return Err(limits::unsupported(&format!("{op} ALL beside arrays or a regclass")));
+        }
+        SetExpr::SetOperation { left, right, .. } => {
+            return prepare_selects(left, renames_vector).and(prepare_selects(right, renames_vector));
+        }
         SetExpr::Select(select) => select,
         _ => return Ok(()),
     };
@@ -188,6 +275,9 @@ fn prepare_selects(body: &mut SetExpr) -> Result<()> {
             SelectItem::ExprWithAlias { expr, alias } => (identifier(alias), expr.clone()),
             _ => continue,
         };
+        if is_vector(&expr) && !VECTORS.contains(&&*name) && !empty {
+            *renames_vector = true;
+        }
         let name = if seen.insert(name.clone()) { name } else { format!("{name}{REPEAT_MARK}{index}") };
         let is_plain =
             matches!(&expr, Expr::CompoundIdentifier(_) | Expr::Identifier(_)) && function_name(&expr).is_none();
@@ -290,9 +380,13 @@ fn simplified(expression: &Expr) -> Option<Result<Expr>> {
             let count = aggregated(subquery, |value| (!has_aggregate(value)).then(|| parse("count(*)")))?;
             count.and_then(|count| fill(if *negated { "($1 = 0)" } else { "($1 > 0)" }, &[&count]))
         }
+        Expr::Subquery(query) if let Some((has_default, query)) = without_test_for_default(query) => {
+            fill("CASE WHEN $1 THEN $2 END", &[&has_default, &Expr::Subquery(query)])
+        }
         Expr::Subquery(query) => {
             let greatest = aggregated(query, |value| {
-                (function_name(value).is_none() && !has_aggregate(value)).then(|| fill("max($1)", &[value]))
+                (function_name(value).is_none_or(|name| name == "pg_get_expr") && !has_aggregate(value))
+                    .then(|| fill("max($1)", &[value]))
             })?;
             let count = match &query.body.as_select()?.distinct {
                 Some(ast::Distinct::On(_)) => return None,
@@ -307,20 +401,58 @@ fn simplified(expression: &Expr) -> Option<Result<Expr>> {
             [ast::AccessExpr::Dot(Expr::Identifier(field))] => {
                 fill("get_field($1, $2)", &[root, &Expr::value(ast::Value::SingleQuotedString(field.value.clone()))])
             }
+            [.., ast::AccessExpr::Subscript(_), ast::AccessExpr::Subscript(_)] => {
+                Err(limits::unsupported("a second subscript"))
+            }
             _ => return None,
         },
+        Expr::AtTimeZone { .. } => Err(limits::unsupported("AT TIME ZONE beside arrays or a regclass")),
+        Expr::Value(literal) if matches!(literal.value, ast::Value::HexStringLiteral(_)) => {
+            Err(Error::unsupported(literal))
+        }
         Expr::Collate { expr, .. } => Ok(*expr.clone()),
         Expr::BinaryOp { left, op: BinaryOperator::PGCustomBinaryOperator(name), right } => {
             let operator = name.last().filter(|name| name.chars().all(|each| "+-*/<>=~!@#%^&|".contains(each)))?;
             fill(format!("($1) {operator} ($2)"), &[left, right])
         }
-        Expr::AnyOp { left, compare_op: BinaryOperator::Eq, right, .. } => in_array(left, false, right)?,
-        Expr::AllOp { left, compare_op: BinaryOperator::NotEq, right } => in_array(left, true, right)?,
+        Expr::AnyOp { right, .. } | Expr::AllOp { right, .. } if matches!(**right, Expr::Subquery(_)) => return None,
+        Expr::AnyOp { left, compare_op: BinaryOperator::Eq, right, .. } => in_array(left, right)?,
+        Expr::AllOp { left, compare_op: BinaryOperator::NotEq, right } => fill("(NOT ($1 = ANY ($2)))", &[left, right]),
+        Expr::AnyOp { compare_op, .. } => Err(limits::unsupported(&format!("{compare_op} ANY of an array"))),
+        Expr::AllOp { compare_op, .. } => Err(limits::unsupported(&format!("{compare_op} ALL of an array"))),
         Expr::Cast { expr, data_type, .. } => cast(expr, &type_name(data_type))?,
         Expr::Identifier(_) => parse(format!("\"{}\"()", function_name(expression)?)),
         Expr::Function(function) => call(&function_name(expression)?, &function.args)?,
         _ => return None,
     })
+}
+
+/// Tools look up a default with `atthasdef` among the conditions, and DataFusion can't correlate a subquery by a test of the
+/// outer row alone. This takes it out of a query that has no rows without it.
+fn without_test_for_default(query: &Query) -> Option<(Expr, Box<Query>)> {
+    fn take(condition: &mut Expr) -> Option<Expr> {
+        match condition {
+            Expr::BinaryOp { left, op: BinaryOperator::And, right } => take(left).or_else(|| take(right)),
+            Expr::Identifier(_) | Expr::CompoundIdentifier(_) if column_name(condition) == "atthasdef" => {
+                Some(std::mem::replace(condition, Expr::value(ast::Value::Boolean(true))))
+            }
+            _ => None,
+        }
+    }
+    let select = query.body.as_select()?;
+    let [ast::TableWithJoins { relation: TableFactor::Table { name, .. }, joins }] = &select.from[..] else {
+        return None;
+    };
+    let [SelectItem::UnnamedExpr(value) | SelectItem::ExprWithAlias { expr: value, .. }] = &select.projection[..]
+    else {
+        return None;
+    };
+    if parts(name).pop()? != "pg_attrdef" || !joins.is_empty() || has_aggregate(value) || select.having.is_some() {
+        return None;
+    }
+    let mut query = Box::new(query.clone());
+    let SetExpr::Select(select) = &mut *query.body else { return None };
+    Some((take(select.selection.as_mut()?)?, query))
 }
 
 fn is_null(expression: &Expr) -> bool {
@@ -342,16 +474,20 @@ fn aggregated(query: &Query, aggregate: impl Fn(&Expr) -> Option<Result<Expr>>) 
     else {
         return None;
     };
-    if query.limit_clause.is_some() || select.group_by != ungrouped() {
+    if query.limit_clause.is_some()
+        || query.fetch.is_some()
+        || select.having.is_some()
+        || select.group_by != ungrouped()
+    {
         return None;
     }
     Some(aggregate(value)?.map(|aggregate| *value = aggregate).map(|()| Expr::Subquery(query)))
 }
 
-fn in_array(value: &Expr, negated: bool, array: &Expr) -> Option<Result<Expr>> {
+fn in_array(value: &Expr, array: &Expr) -> Option<Result<Expr>> {
     let Expr::Array(ast::Array { elem: items, .. }) = array else { return None };
     let expr = Box::new(Expr::Nested(Box::new(value.clone())));
-    (!items.is_empty()).then(|| Ok(Expr::InList { expr, list: items.clone(), negated }))
+    (!items.is_empty()).then(|| Ok(Expr::InList { expr, list: items.clone(), negated: false }))
 }
 
 /// A name cast to `regclass` or `regtype` stands for its number, and a number is cast so as to be shown by name.
@@ -361,8 +497,19 @@ fn cast(value: &Expr, data_type: &str) -> Option<Result<Expr>> {
         "regtype" if is_name(value) => "regtype_oid($1)",
         "regclass" => "regclass_name($1)",
         "regtype" => "format_type(regtype_oid($1), -1)",
-        "oid" | "regproc" | "regnamespace" => "CAST($1 AS INT)",
-        "name" | "\"char\"" | "varchar" => "CAST($1 AS TEXT)",
+        "oid" => "CAST($1 AS INT)",
+        "name" | "varchar" => "CAST($1 AS TEXT)",
+        "\"char\"" | "char" | "character" => "rtrim(left(CAST($1 AS TEXT), 1))",
+        _ if let Some((name, length)) = data_type.strip_suffix(')').and_then(|rest| rest.split_once('('))
+            && ["varchar", "character varying"].contains(&name)
+            && let Ok(length) = length.parse::<u32>() =>
+        {
+            return Some(fill(format!("left(CAST($1 AS TEXT), {length})"), &[value]));
+        }
+        // DataFusion would show a number for a name, or pass over a length or a precision.
+        _ if data_type.starts_with("reg") || data_type.contains('(') => {
+            return Some(Err(limits::unsupported(&format!("this cast to {data_type}"))));
+        }
         _ => return None,
     };
     Some(fill(template, &[value]))
@@ -393,11 +540,13 @@ fn call(name: &str, arguments: &ast::FunctionArguments) -> Option<Result<Expr>> 
             Err(Error::unsupported("ARRAY of a subquery").with_hint("Use array_agg."))
         }
         ("_pg_expandarray", ast::FunctionArguments::List(list)) => {
-            fill("named_struct('x', unnest($1), 'n', generate_subscripts($1, 1) + 1)", &[first_argument(list)?])
+            let numbers = "unnest(range(1, CAST(cardinality($1) AS BIGINT) + 1))";
+            fill(format!("named_struct('x', unnest($1), 'n', {numbers})"), &[first_argument(list)?])
         }
-        // Only an index's columns are asked about, and they count from 0.
-        ("generate_subscripts", ast::FunctionArguments::List(list)) => {
-            fill("unnest(range(0, CAST(array_length($1) AS BIGINT)))", &[first_argument(list)?])
+        ("generate_subscripts", ast::FunctionArguments::List(list)) if list.args.len() == 2 => {
+            let (array, dimension) = (first_argument(list)?, argument(list, 1)?);
+            let first = u8::from(!is_vector(array));
+            fill(format!("unnest(range({first}, CAST(array_length($1, $2) AS BIGINT) + {first}))"), &[array, dimension])
         }
         _ => return None,
     })
@@ -419,8 +568,12 @@ fn lists_nothing(body: &SetExpr) -> bool {
 }
 
 fn first_argument(list: &ast::FunctionArgumentList) -> Option<&Expr> {
-    let ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(first)) = list.args.first()? else { return None };
-    Some(first)
+    argument(list, 0)
+}
+
+fn argument(list: &ast::FunctionArgumentList, index: usize) -> Option<&Expr> {
+    let ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(argument)) = list.args.get(index)? else { return None };
+    Some(argument)
 }
 
 /// The expression `template`, with `parts` in the places of `$1`, `$2` and so on.

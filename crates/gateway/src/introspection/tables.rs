@@ -1,6 +1,6 @@
 //! The catalog as plain lists, which `views.sql` dresses up as PostgreSQL's tables.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::{Arc, LazyLock};
 
@@ -32,6 +32,8 @@ const FIXED_OIDS: [(&str, i32); 8] = [
     ("pg_namespace", 2615),
 ];
 const FIRST_CATALOG_OID: i32 = 14_000;
+/// Above those of relations.
+const FIRST_DEFAULT_OID: i32 = 3 << 29;
 
 /// The number, the schema and the name of each table that every cluster has.
 pub static BUILT_IN: LazyLock<Vec<(i32, &str, &str)>> = LazyLock::new(|| {
@@ -123,7 +125,7 @@ pub fn of(context: &Context) -> Result<Arc<dyn SchemaProvider>> {
         ("system_relations", system_relations()),
         ("columns", columns(&classes)),
         ("indexes", indexes(&classes)),
-        ("users", users(&context.catalog)),
+        ("users", roles(&context.catalog)),
         ("settings", settings),
     ];
     let schema = MemorySchemaProvider::new();
@@ -173,7 +175,14 @@ fn columns(classes: &[Class]) -> Vec<Column> {
     let rows = all.flat_map(|(oid, fields)| (1..).zip(fields).map(move |(number, field)| (oid, number, field)));
     let rows: Vec<(i32, i16, &FieldRef)> = rows.collect();
     let postgres = |field: &FieldRef| postgres_type(field.data_type());
+    let tables = classes.iter().filter(|class| class.on.is_none());
+    let defaults =
+        tables.flat_map(|table| table.relation.defaults().map(|(at, sql)| ((table.oid, at as i16 + 1), sql)));
+    let defaults = BTreeMap::from_iter((FIRST_DEFAULT_OID..).zip(defaults).map(|(oid, (at, sql))| (at, (oid, sql))));
+    let default = |row: &(i32, i16, &FieldRef)| defaults.get(&(row.0, row.1));
     vec![
+        column::<Int32Array, _, _>("default_oid", &rows, |row| default(row).map(|(oid, _)| *oid)),
+        column::<StringArray, _, _>("default_value", &rows, |row| default(row).map(|(_, sql)| *sql)),
         column::<Int32Array, _, _>("relation", &rows, |row| row.0),
         column::<Int16Array, _, _>("number", &rows, |row| row.1),
         column::<StringArray, _, _>("name", &rows, |row| row.2.name().clone()),
@@ -199,9 +208,14 @@ fn indexes(classes: &[Class]) -> Vec<Column> {
     ]
 }
 
-fn users(catalog: &Catalog) -> Vec<Column> {
+/// The number, the name and the rights of each.
+pub fn users(catalog: &Catalog) -> impl Iterator<Item = (i32, &str, Rights)> {
     let others = (FIRST_OID..).zip(catalog.users()).map(|(oid, user)| (oid, user.name.as_str(), user.rights));
-    let rows: Vec<_> = [(ADMINISTRATOR_OID, ADMINISTRATOR, Rights::Administer)].into_iter().chain(others).collect();
+    [(ADMINISTRATOR_OID, ADMINISTRATOR, Rights::Administer)].into_iter().chain(others)
+}
+
+fn roles(catalog: &Catalog) -> Vec<Column> {
+    let rows = Vec::from_iter(users(catalog));
     vec![
         column::<Int32Array, _, _>("oid", &rows, |row| row.0),
         column::<StringArray, _, _>("name", &rows, |row| row.1),

@@ -40,10 +40,15 @@ FROM (
 CREATE VIEW pg_attribute AS
 SELECT relation AS attrelid, name AS attname, type_oid AS atttypid, -1::INT AS attstattarget, type_size AS attlen,
     number AS attnum, 0::INT AS attndims, type_modifier AS atttypmod, 'p' AS attstorage, '' AS attcompression,
-    NOT nullable AS attnotnull, false AS atthasdef, '' AS attidentity, '' AS attgenerated, false AS attisdropped,
+    NOT nullable AS attnotnull, default_value IS NOT NULL AS atthasdef, '' AS attidentity, '' AS attgenerated, false AS attisdropped,
     true AS attislocal, 0::INT AS attinhcount, 0::INT AS attcollation, NULL::TEXT[] AS attacl,
     NULL::TEXT[] AS attoptions, NULL::TEXT[] AS attfdwoptions
 FROM own.columns;
+
+-- adbin is the expression in SQL, which pg_get_expr passes on.
+CREATE VIEW pg_attrdef AS
+SELECT default_oid AS oid, relation AS adrelid, number AS adnum, default_value AS adbin
+FROM own.columns WHERE default_value IS NOT NULL;
 
 CREATE VIEW pg_index AS
 SELECT oid AS indexrelid, relation AS indrelid, key_count AS indnatts, key_count AS indnkeyatts,
@@ -101,7 +106,7 @@ FROM own.relations WHERE kind IN ('v', 'm');
 
 CREATE VIEW information_schema.columns AS
 SELECT 'deltrie' AS table_catalog, 'public' AS table_schema, r.name AS table_name, c.name AS column_name,
-    c.number::INT AS ordinal_position, NULL::TEXT AS column_default,
+    c.number::INT AS ordinal_position, c.default_value AS column_default,
     CASE WHEN c.nullable THEN 'YES' ELSE 'NO' END AS is_nullable, format_type(c.type_oid, -1) AS data_type,
     NULL::INT AS character_maximum_length,
     (CASE WHEN c.type_modifier > 0 THEN (c.type_modifier - 4) / 65536 END)::INT AS numeric_precision,

@@ -53,7 +53,7 @@ impl Binder<'_> {
             scope.references > before || scope.names.iter().any(|name| used.contains(&name.column))
         });
         let level = level.unwrap_or(self.scopes.len() - 1);
-        let gives_char = name != "string_agg" && call.args.first().is_some_and(|arg| self.may_be_char(arg));
+        let text_type = self.result_text_type(name, call.args.first());
         let scope = &mut self.scopes[level];
         let misplaced = || Error::new(SqlState::GROUPING_ERROR, format!("the aggregate {name}() is not allowed here"));
         let grouping = scope.grouping.as_mut().ok_or_else(misplaced)?;
@@ -69,7 +69,7 @@ impl Binder<'_> {
                 return Ok(column.scalar());
             }
             let column = self.ids.column(&aggregate.to_string(), data_type);
-            self.ids.chars.extend(gives_char.then_some(column.id));
+            self.ids.text_types.extend(text_type.map(|text_type| (column.id, text_type)));
             grouping.aggregates.push((column.clone(), aggregate));
             Ok(column.scalar())
         })
@@ -126,7 +126,7 @@ impl Binder<'_> {
             let (value, others) = args.split_at_mut(1);
             let others = others.iter_mut().filter(|arg| arg.can_fail());
             for scalar in value.iter_mut().chain(others).chain(order.iter_mut().map(|(key, _)| key)) {
-                *scalar = build::only_if(filter.clone(), scalar.clone());
+                *scalar = self.marked(build::only_if(filter.clone(), scalar.clone()), self.text_type(scalar));
                 self.scope().subqueries[of_arguments.clone()].iter_mut().for_each(|each| each.note_use(scalar));
             }
         }

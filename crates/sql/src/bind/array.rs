@@ -27,6 +27,9 @@ impl Binder<'_> {
         let Items { items, item_type } = self.array(array, like)?;
         let mut items = items.unwrap_or_else(|| vec![build::null(&item_type)]);
         self.alike(&DataType::Null, items.iter_mut().collect())?;
+        if *like == DataType::Utf8 || items.iter().any(Scalar::is_text) {
+            self.unify_texts(None, items.iter_mut().collect())?;
+        }
         Ok(items)
     }
 
@@ -86,7 +89,10 @@ impl Binder<'_> {
             Some(value) if value.is_null() => None,
             Some(ScalarValue::List(list)) => {
                 let items = list.value(0);
-                let item = |item| self.given(&ScalarValue::try_from_array(&items, item)?, &item_type);
+                let item = |item| {
+                    let item = self.given(&ScalarValue::try_from_array(&items, item)?, &item_type)?;
+                    Ok(self.marked(item, None))
+                };
                 Some((0..items.len()).map(item).collect::<Result<_>>()?)
             }
             Some(_) => return Err(no_array()),

@@ -1,93 +1,94 @@
-//! `CHAR(n)`, which is text that never ends in a blank.
+//! `TEXT`, `VARCHAR` and `CHAR(n)`, which are one type outside the binder. A `CHAR` is text that never ends in a blank.
 //!
-//! PostgreSQL ignores the last blanks of some texts that it compares with one, by types that do not exist here. So the
-//! binder follows which values may be a `CHAR`, and which are a `VARCHAR`. It trims a `VARCHAR` that is compared with a
-//! `CHAR`, and refuses to compare a `CHAR` with a constant that ends in a blank.
+//! PostgreSQL ignores the last blanks of a `CHAR`, so here a text loses them wherever PostgreSQL would convert it to one.
+//! The binder knows which of the three each value is: a column by its id, and any other by a mark around it
+//! ([`Op::Typed`]). What has neither is a `TEXT`. A call drops the marks of its arguments, and a plan has none.
 
 use arrow::datatypes::DataType;
-use datafusion::logical_expr::Operator;
 
 use super::Binder;
 use crate::scalar::{Column, Op, Scalar, build};
-use crate::{Error, Result};
+use crate::types::TextType;
+use crate::{Error, Relation, Result};
 
 impl Binder<'_> {
-    pub fn may_be_char(&self, value: &Scalar) -> bool {
-        value.data_type() == DataType::Utf8
-            && (!self.char_casts.is_empty() && self.char_casts.contains(&value.to_string())
-                || value.as_column().is_some_and(|column| self.ids.chars.contains(&column.id))
-                || value
-                    .as_call()
-                    .is_some_and(|(op, args)| is_chosen(op) && args.iter().any(|it| self.may_be_char(it))))
-    }
-
-    /// Notes that `column` takes its values from `sources`.
-    pub(super) fn follow_chars<'a>(&mut self, column: &Column, sources: impl IntoIterator<Item = &'a Scalar>) {
-        let sources = Vec::from_iter(sources);
-        if sources.iter().any(|source| self.may_be_char(source)) {
-            self.ids.chars.insert(column.id);
-        }
-        if self.first_is_varchar(sources) {
-            self.ids.varchars.insert(column.id);
+    /// `None` if the type of `value` is open, or is none of the three.
+    pub fn text_type(&self, value: &Scalar) -> Option<TextType> {
+        match value.as_call() {
+            Some((&Op::Typed(marked), _)) => marked,
+            _ if !value.is_text() => None,
+            _ => value.as_column().and_then(|it| self.ids.text_types.get(&it.id).copied()).or(Some(TextType::Text)),
         }
     }
 
-    pub fn is_varchar(&self, value: &Scalar) -> bool {
-        value.data_type() == DataType::Utf8
-            && (!self.varchar_casts.is_empty() && self.varchar_casts.contains(&value.to_string())
-                || value.as_column().is_some_and(|column| self.ids.varchars.contains(&column.id))
-                || value.as_call().is_some_and(|(op, args)| match op {
-                    // The type of its `ELSE` counts first.
-                    Op::Case => self.first_is_varchar(args.last().into_iter().chain(args)),
-                    _ => is_chosen(op) && self.first_is_varchar(args),
-                }))
-    }
-
-    /// A choice among texts has the type of the first that is not a constant.
-    fn first_is_varchar<'a>(&self, values: impl IntoIterator<Item = &'a Scalar>) -> bool {
-        let is_typed = |value: &&Scalar| value.data_type() == DataType::Utf8 && value.as_literal().is_none();
-        values.into_iter().find(is_typed).is_some_and(|value| self.is_varchar(value))
-    }
-
-    /// `text` after a cast to `VARCHAR`. Types go by how a value is written, so it is written in another way.
-    pub(super) fn as_varchar(&mut self, text: Scalar) -> Scalar {
-        if text.columns().is_empty() || self.is_varchar(&text) {
-            return text;
+    /// `value` as one of the type `to`. If that is `CHAR`, it must not end in a blank.
+    pub(super) fn marked(&mut self, value: Scalar, to: Option<TextType>) -> Scalar {
+        let value = value.unmarked().clone();
+        if !value.is_text() || self.text_type(&value) == to {
+            return value;
         }
-        let text = concatenated(build::literal(""), text);
-        self.varchar_casts.insert(text.to_string());
-        text
+        self.has_marks = true;
+        value.marked(to)
     }
 
-    /// The same for a cast to `TEXT`.
-    pub(super) fn as_text(&self, text: Scalar) -> Scalar {
-        let is_typed = !text.columns().is_empty() && (self.is_varchar(&text) || self.may_be_char(&text));
-        if is_typed { concatenated(text, build::literal("")) } else { text }
+    /// Notes that `column` is of the same type as `source`.
+    pub(super) fn follow_text_type(&mut self, column: &Column, source: &Scalar) {
+        self.ids.text_types.extend(self.text_type(source).map(|text_type| (column.id, text_type)));
     }
 
-    /// `value` as it is compared with `other`.
-    pub(super) fn beside(&mut self, value: Scalar, other: &Scalar) -> Result<Scalar> {
-        if self.may_be_char(other) && self.is_varchar(&value) { self.call("rtrim", vec![value]) } else { Ok(value) }
+    /// Notes that `columns` are of the types that those of `relation` have.
+    pub(super) fn declare_text_types(&mut self, columns: &[Column], relation: &Relation) {
+        self.ids.text_types.extend(columns.iter().zip(&relation.rules).map(|(it, rule)| (it.id, rule.text_type)));
     }
 
-    pub(super) fn refuse_padding(&self, left: &Scalar, right: &Scalar) -> Result<()> {
-        let is_padded = |value: &Scalar| value.as_text().is_some_and(|text| text.ends_with(' '));
-        if is_padded(right) && self.may_be_char(left) || is_padded(left) && self.may_be_char(right) {
-            let refusal = Error::unsupported("comparing a CHAR(n) with text that ends in a blank");
-            return Err(refusal.with_hint("Trim the text. A CHAR(n) is not padded."));
+    /// The type of the text that an aggregate or a window function makes of its `first` argument.
+    pub(super) fn result_text_type(&self, function: &str, first: Option<&Scalar>) -> Option<TextType> {
+        match (function, self.text_type(first?)?) {
+            ("string_agg", _) | ("min" | "max", TextType::Varchar) => Some(TextType::Text),
+            (_, own) => Some(own),
+        }
+    }
+
+    /// The type that texts have in common, which is that of the first that has one.
+    pub fn common_text_type<'a>(&self, values: impl IntoIterator<Item = &'a Scalar>) -> TextType {
+        values.into_iter().find_map(|value| self.text_type(value)).unwrap_or(TextType::Text)
+    }
+
+    /// The type in which two texts are compared.
+    pub(super) fn compared_text_type(&self, left: &Scalar, right: &Scalar) -> TextType {
+        let types = [self.text_type(left), self.text_type(right)];
+        let as_chars = types.contains(&Some(TextType::Char)) && !types.contains(&Some(TextType::Text));
+        if as_chars { TextType::Char } else { TextType::Text }
+    }
+
+    /// Converts `value`, if it is a text. Its type must be decided.
+    pub(super) fn convert_text(&mut self, value: Scalar, to: TextType) -> Result<Scalar> {
+        let from = self.text_type(&value);
+        if !value.is_text() || to != TextType::Char || from == Some(to) {
+            return Ok(self.marked(value, Some(to)));
+        }
+        // A parameter's blank would count if the client had declared it a `TEXT`, and that is not known here.
+        if from.is_none() && value.as_text().is_some_and(|text| text.ends_with(' ')) {
+            let refusal = Error::unsupported("beside a CHAR(n), a parameter that ends in a blank");
+            return Err(refusal.with_hint("Trim the text, or cast the parameter. A CHAR(n) is not padded."));
+        }
+        let trimmed = match value.as_text() {
+            Some(text) => build::literal(text.trim_end_matches(' ')),
+            None => self.call("rtrim", vec![value])?,
+        };
+        Ok(self.marked(trimmed, Some(to)))
+    }
+
+    /// Converts those of `items` that are texts to the type that they have in common with `first`.
+    pub(super) fn unify_texts(&mut self, first: Option<&Scalar>, items: Vec<&mut Scalar>) -> Result<()> {
+        let common = self.common_text_type(first.into_iter().chain(items.iter().map(|item| &**item)));
+        for item in items.into_iter().filter(|item| matches!(item.data_type(), DataType::Utf8 | DataType::Null)) {
+            let text = self.decide(item.clone(), &DataType::Utf8)?;
+            // Unless it has just been decided, one that has no type is a parameter, which may be of any.
+            if common != TextType::Text || self.text_type(&text).is_some() {
+                *item = self.convert_text(text, common)?;
+            }
         }
         Ok(())
     }
-}
-
-/// Whether its result is one of its arguments.
-fn is_chosen(op: &Op) -> bool {
-    match op {
-        Op::Function(function) => ["greatest", "least"].contains(&function.name()),
-        _ => matches!(op, Op::Case | Op::Coalesce),
-    }
-}
-
-fn concatenated(left: Scalar, right: Scalar) -> Scalar {
-    build::call(Op::Infix(Operator::StringConcat), vec![left, right], DataType::Utf8)
 }

@@ -34,6 +34,7 @@ impl Binder<'_> {
             let first = self.first_of_each(new.tree, new_key, new.order.clone());
             return Ok(Bound { tree: first.join(JoinKind::Anti, existing, on), ..new });
         };
+        self.declare_text_types(&columns, table);
         let excluded = table.schema.fields().iter().map(|field| field.name().clone()).zip(columns.clone());
         let names = [
             name_all(Some(name), None, old.outputs)?,
@@ -78,14 +79,14 @@ impl Binder<'_> {
     /// Of the rows that have one key, the first in `order`, or else the one that comes first.
     fn first_of_each(&mut self, rows: Tree, partition: Vec<Column>, order: Order) -> Tree {
         if !order.is_empty() {
-            return rows.first(partition, order);
+            return rows.first(partition, order, &mut self.ids);
         }
         let number = self.ids.column("row", DataType::Int64);
         let (function, frame) = (WindowFunction::Other(row_number_udwf()), WindowFrame::new(None));
         let window =
             Box::new(Window { function, args: Vec::new(), partition: Vec::new(), order, ties: Vec::new(), frame });
         let order = vec![(number.clone(), Direction::ASCENDING)];
-        Tree::Window { input: Box::new(rows), column: number, window }.first(partition, order)
+        Tree::Window { input: Box::new(rows), column: number, window }.first(partition, order, &mut self.ids)
     }
 }
 
@@ -120,7 +121,7 @@ fn among_literals(rows: &Tree, column: &Column, stored: &Column) -> Option<Scala
             rows.iter().map(|row| Scalar::Literal(row[at].clone())).collect()
         }
         Tree::Map { input, computed } => match computed.iter().find(|(defined, _)| defined == column) {
-            Some((_, value)) => vec![Scalar::Literal(value.as_literal()?.clone())],
+            Some((_, value)) => vec![Scalar::Literal(value.unmarked().as_literal()?.clone())],
             None => return among_literals(input, column, stored),
         },
         _ => return None,

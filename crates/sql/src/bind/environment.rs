@@ -15,7 +15,6 @@ use datafusion::logical_expr::expr_rewriter::FunctionRewrite;
 use datafusion::logical_expr::{Expr, ExprSchemable, Operator, ScalarUDF, WindowFrameBound, cast};
 
 use super::{Binder, Bound, too_complex};
-use crate::kernel::Arithmetic;
 use crate::scalar::{Column, Op, Scalar, build, builtin};
 use crate::statement::identifier;
 use crate::tree::Origin;
@@ -26,6 +25,8 @@ use crate::{Catalog, Error, Result, ast};
 const MAX_REWRITTEN_PARTS: usize = 10_000;
 /// The aggregates that mean in DataFusion what they do here.
 const SAME_AGGREGATES: [&str; 7] = ["count", "min", "max", "bool_and", "bool_or", "string_agg", "array_agg"];
+/// Such functions. The last two take the rows of `_pg_expandarray` apart.
+const SAME_FUNCTIONS: [&str; 5] = ["coalesce", "now", "current_date", "named_struct", "get_field"];
 
 #[derive(Default)]
 pub struct Environment {
@@ -78,13 +79,14 @@ impl FunctionRewrite for OwnRules {
         schema: &DFSchema,
         _: &ConfigOptions,
     ) -> datafusion::common::Result<Transformed<Expr>> {
-        if let Some(construct) = differing(&expr) {
+        let ours = rebound(&expr, schema);
+        if let Some(construct) = differing(&expr).or_else(|| ours.is_none().then(|| needs_own_rules(&expr))?) {
             let refusal = Error::unsupported(format!("{construct}, beside what is there only for tools,"));
             return Err(refusal
                 .with_hint("Ask for it in a query that has no arrays, and no casts to regclass or oid.")
                 .raise());
         }
-        let Some(ours) = rebound(&expr, schema) else { return Ok(Transformed::no(expr)) };
+        let Some(ours) = ours else { return Ok(Transformed::no(expr)) };
         let mut parts = 0;
         ours.apply(|_| {
             parts += 1;
@@ -114,6 +116,20 @@ fn differing(expr: &Expr) -> Option<String> {
     }
 }
 
+/// The name of what `expr` is, if it may not be left to DataFusion.
+fn needs_own_rules(expr: &Expr) -> Option<String> {
+    use Operator::{Divide, Minus, Modulo, Multiply, Plus, StringConcat};
+    match expr {
+        Expr::ScalarFunction(call) if builtin(call.name()).is_some() && !SAME_FUNCTIONS.contains(&call.name()) => {
+            Some(format!("this use of {}()", call.name()))
+        }
+        Expr::BinaryExpr(binary) if matches!(binary.op, Plus | Minus | Multiply | Divide | Modulo | StringConcat) => {
+            Some(format!("this use of {}", binary.op))
+        }
+        _ => None,
+    }
+}
+
 /// The same operation by our rules, in the type that DataFusion expects. `None` if we have no such operation.
 fn rebound(expr: &Expr, schema: &DFSchema) -> Option<Expr> {
     let catalog = Catalog::default();
@@ -122,14 +138,17 @@ fn rebound(expr: &Expr, schema: &DFSchema) -> Option<Expr> {
     let result = match expr {
         Expr::BinaryExpr(binary) => {
             let op = match binary.op {
-                Operator::Plus => Arithmetic::Add,
-                Operator::Minus => Arithmetic::Subtract,
-                Operator::Multiply => Arithmetic::Multiply,
-                Operator::Divide => Arithmetic::Divide,
-                Operator::Modulo => Arithmetic::Remainder,
+                Operator::Plus => ast::BinaryOperator::Plus,
+                Operator::Minus => ast::BinaryOperator::Minus,
+                Operator::Multiply => ast::BinaryOperator::Multiply,
+                Operator::Divide => ast::BinaryOperator::Divide,
+                Operator::Modulo => ast::BinaryOperator::Modulo,
+                Operator::StringConcat => ast::BinaryOperator::StringConcat,
+                Operator::BitwiseShiftLeft => ast::BinaryOperator::PGBitwiseShiftLeft,
+                Operator::BitwiseShiftRight => ast::BinaryOperator::PGBitwiseShiftRight,
                 _ => return None,
             };
-            binder.arithmetic(operands.add(&binary.left)?, op, operands.add(&binary.right)?)
+            binder.binary(operands.add(&binary.left)?, &op, operands.add(&binary.right)?)
         }
         Expr::Negative(value) => build::negate(operands.add(value)?),
         Expr::Cast(cast) => {
@@ -143,6 +162,11 @@ fn rebound(expr: &Expr, schema: &DFSchema) -> Option<Expr> {
     };
     let (result, expected) = (result.ok()?, expr.get_type(schema).ok()?);
     types::common(&result.data_type(), &types::canonical(&expected))?;
+    // DataFusion's type would drop a fraction, or a time zone.
+    let is_other_time = expected.is_temporal() && types::canonical(&expected) != result.data_type();
+    if is_other_time || expected.is_integer() && !result.data_type().is_integer() {
+        return None;
+    }
     let lowered = build::cast(result, &types::canonical(&expected)).expr().ok()?;
     let filled = lowered.transform_up(|part| match &part {
         Expr::Column(column) => Ok(Transformed::yes(operands.columns[&column.name].clone())),

@@ -88,10 +88,11 @@ impl Binder<'_> {
     fn parameter(&mut self, name: &str) -> Result<Scalar> {
         let (index, value) = self.look_up(name)?;
         let data_type = self.parameter_types[index].clone().unwrap_or(DataType::Null);
-        match value {
-            Some(value) => self.given(&value, &data_type),
-            None => Ok(build::call(Op::Parameter(index), Vec::new(), data_type)),
-        }
+        let value = match value {
+            Some(value) => self.given(&value, &data_type)?,
+            None => build::call(Op::Parameter(index), Vec::new(), data_type),
+        };
+        Ok(self.marked(value, None))
     }
 
     pub(super) fn given(&mut self, value: &ScalarValue, data_type: &DataType) -> Result<Scalar> {
@@ -156,7 +157,7 @@ impl Binder<'_> {
             let message = format!("expected a value of type {}, but got {}", types::name(to), types::name(&from));
             return Err(Error::new(SqlState::DATATYPE_MISMATCH, message).with_hint("Add a cast."));
         }
-        Ok(build::cast(scalar, to))
+        Ok(build::cast(scalar.unmarked().clone(), to))
     }
 
     /// Converts `scalars` to one type.
@@ -172,16 +173,18 @@ impl Binder<'_> {
             return Err(refusal);
         }
         let known = Some(common(&scalars)?).filter(|known| *known != DataType::Null).unwrap_or(DataType::Utf8);
+        let text_type = self.common_text_type(&scalars);
         let scalars = scalars.into_iter().map(|scalar| self.decide(scalar, &known)).collect::<Result<Vec<_>>>()?;
         let common = common(&scalars)?;
-        Ok(scalars.into_iter().map(|scalar| build::cast(scalar, &common)).collect())
+        scalars.into_iter().map(|scalar| self.convert_text(build::cast(scalar, &common), text_type)).collect()
     }
 
     /// Prepares the items of a list for comparison with a value of type `like`: they are read as values of the type that
     /// all have in common, if there is one. Exact numbers compare alike in any type, and so keep their own.
     pub(super) fn alike(&mut self, like: &DataType, mut items: Vec<&mut Scalar>) -> Result<()> {
         let common = items.iter().try_fold(like.clone(), |so_far, item| types::common(&so_far, &item.data_type()));
-        let Some(common) = common else { return Ok(()) };
+        // A text that is left open is compared in the other side's type of text.
+        let Some(common) = common.filter(|common| *common != DataType::Utf8) else { return Ok(()) };
         for item in &mut items {
             let decided = self.decide((**item).clone(), &common)?;
             **item = if common == DataType::Float64 { build::cast(decided, &common) } else { decided };
@@ -212,14 +215,9 @@ impl Binder<'_> {
             (&(Declared::Varchar(Some(length)) | Declared::Char(length)), _) => {
                 let length = build::literal(i64::try_from(length).unwrap_or(i64::MAX));
                 let text = self.call("left", vec![build::cast(value, &to), length])?;
-                let Declared::Char(_) = declared else { return Ok(self.as_varchar(text)) };
-                let trimmed = self.call("rtrim", vec![text])?;
-                self.char_casts.insert(trimmed.to_string());
-                Ok(trimmed)
+                self.convert_text(text, declared.text_type())
             }
-            (Declared::Varchar(None), _) => Ok(self.as_varchar(build::cast(value, &to))),
-            _ if to == DataType::Utf8 => Ok(self.as_text(build::cast(value, &to))),
-            _ => Ok(build::cast(value, &to)),
+            _ => self.convert_text(build::cast(value, &to), declared.text_type()),
         }
     }
 
@@ -234,16 +232,23 @@ impl Binder<'_> {
         for arm in arms {
             conditions.push(match &operand {
                 Some(operand) => {
-                    self.expr(&arm.condition).and_then(|value| self.compare(operand.clone(), Operator::Eq, value))?
+                    let value = self.expr(&arm.condition)?;
+                    // A quoted operand is a `TEXT` beside any text.
+                    let is_text = value.is_text();
+                    let operand =
+                        if is_text { self.decide(operand.clone(), &DataType::Utf8)? } else { operand.clone() };
+                    self.compare(operand, Operator::Eq, value)?
                 }
                 None => self.condition(&arm.condition)?,
             });
             results.push(self.expr(&arm.result)?);
         }
-        results.push(otherwise.map_or(Ok(build::null(&DataType::Null)), |otherwise| self.expr(otherwise))?);
-        let results = self.unify("CASE", results)?;
-        let otherwise = results[arms.len()].clone();
-        Ok(build::case(conditions.into_iter().zip(results), otherwise))
+        // The type of the `ELSE` counts first.
+        results.insert(0, otherwise.map_or(Ok(build::null(&DataType::Null)), |otherwise| self.expr(otherwise))?);
+        let mut results = self.unify("CASE", results)?;
+        let otherwise = results.remove(0);
+        let text_type = self.text_type(&otherwise);
+        Ok(self.marked(build::case(conditions.into_iter().zip(results), otherwise), text_type))
     }
 }
 

@@ -119,7 +119,9 @@ impl Binder<'_> {
             on.push(self.compare(pair[0].clone(), Operator::Eq, pair[1].clone())?);
             let pair = self.unify("USING", pair)?;
             let value = match kind {
-                JoinKind::Full => build::coalesce(pair[0].clone(), pair[1].clone()),
+                JoinKind::Full => {
+                    self.marked(build::coalesce(pair[0].clone(), pair[1].clone()), self.text_type(&pair[0]))
+                }
                 _ => pair[usize::from(swapped)].clone(),
             };
             let column = self.column_for(value, name, &available, &mut computed);
@@ -202,10 +204,7 @@ impl Binder<'_> {
             Kind::View => self.expand(relation),
             _ => {
                 let rows = self.get(Origin::Relation(relation.clone()), &relation.schema);
-                let chars = rows.outputs.iter().zip(&relation.rules).filter(|(_, rule)| rule.is_char);
-                self.ids.chars.extend(chars.map(|((_, column), _)| column.id));
-                let varchars = rows.outputs.iter().zip(&relation.rules).filter(|(_, rule)| rule.is_varchar);
-                self.ids.varchars.extend(varchars.map(|((_, column), _)| column.id));
+                self.declare_text_types(&rows.columns(), relation);
                 Ok(rows)
             }
         }

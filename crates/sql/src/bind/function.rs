@@ -95,6 +95,10 @@ impl Binder<'_> {
     }
 
     pub(super) fn call(&mut self, name: &str, args: Vec<Scalar>) -> Result<Scalar> {
+        if let Some(chosen) = self.choice(name, &args)? {
+            return Ok(chosen);
+        }
+        let args = Vec::from_iter(args.iter().map(Scalar::unmarked).cloned());
         if let Some(result) = self.function_of_environment(name, &args)? {
             return Ok(result);
         }
@@ -105,35 +109,6 @@ impl Binder<'_> {
             return Ok(result);
         }
         match (name, &args[..]) {
-            ("coalesce", [_, ..]) => {
-                let values = self.unify("COALESCE", args)?;
-                let data_type = values[0].data_type();
-                Ok(if let [only] = &values[..] { only.clone() } else { build::call(Op::Coalesce, values, data_type) })
-            }
-            ("nullif", [value, other]) => {
-                let equal = self.compare(value.clone(), Operator::Eq, other.clone())?;
-                let value =
-                    self.decide(value.clone(), &other.data_type()).and_then(|v| self.decide(v, &DataType::Utf8))?;
-                // The result is the left operand as `=` takes it. Only integers and times are compared across types.
-                let other = self.decide(other.clone(), &value.data_type())?;
-                let value = match other.data_type() {
-                    DataType::Float64 => build::cast(value, &DataType::Float64),
-                    DataType::Decimal128(..) if value.data_type().is_integer() => {
-                        self.cast(value, &Declared::AnyDecimal)?
-                    }
-                    _ if self.is_varchar(&value) && !self.may_be_char(&other) => self.as_text(value),
-                    _ => value,
-                };
-                Ok(build::case([(equal, build::null(&value.data_type()))], value))
-            }
-            ("greatest" | "least", [_, ..]) => {
-                let values = self.unify(&name.to_uppercase(), args)?;
-                let data_type = values[0].data_type();
-                if data_type == types::INTERVAL {
-                    return borrowed(name, values.into_iter().map(build::packed).collect()).map(build::packed);
-                }
-                Ok(build::cast(borrowed(name, values)?, &data_type))
-            }
             ("random", []) => {
                 let number = self.ids.column(name, DataType::Float64).id;
                 Ok(build::call(Op::Random(number), Vec::new(), DataType::Float64))
@@ -213,6 +188,45 @@ impl Binder<'_> {
             }
             _ => self.library_function(name, args),
         }
+    }
+
+    /// Binds the call if `name` is a function that gives one of its arguments.
+    fn choice(&mut self, name: &str, args: &[Scalar]) -> Result<Option<Scalar>> {
+        let (chosen, text_type) = match (name, args) {
+            ("coalesce", [_, ..]) => {
+                let values = self.unify("COALESCE", args.to_vec())?;
+                let data_type = values[0].data_type();
+                let first =
+                    if let [only] = &values[..] { only.clone() } else { build::call(Op::Coalesce, values, data_type) };
+                (first, self.common_text_type(args))
+            }
+            ("nullif", [value, other]) => {
+                let equal = self.compare(value.clone(), Operator::Eq, other.clone())?;
+                let text_type = self.compared_text_type(value, other);
+                let value =
+                    self.decide(value.clone(), &other.data_type()).and_then(|v| self.decide(v, &DataType::Utf8))?;
+                // The result is the left operand as `=` takes it. Only integers and times are compared across types.
+                let other = self.decide(other.clone(), &value.data_type())?;
+                let value = match other.data_type() {
+                    DataType::Float64 => build::cast(value, &DataType::Float64),
+                    DataType::Decimal128(..) if value.data_type().is_integer() => {
+                        self.cast(value, &Declared::AnyDecimal)?
+                    }
+                    _ => self.convert_text(value, text_type)?,
+                };
+                (build::case([(equal, build::null(&value.data_type()))], value), text_type)
+            }
+            ("greatest" | "least", [_, ..]) => {
+                let values = self.unify(&name.to_uppercase(), args.to_vec())?;
+                let extreme = match values[0].data_type() {
+                    types::INTERVAL => build::packed(borrowed(name, values.into_iter().map(build::packed).collect())?),
+                    data_type => build::cast(borrowed(name, values)?, &data_type),
+                };
+                (extreme, self.common_text_type(args))
+            }
+            _ => return Ok(None),
+        };
+        Ok(Some(self.marked(chosen, Some(text_type))))
     }
 
     fn width_bucket(&mut self, value: &Scalar, low: &Scalar, high: &Scalar, count: &Scalar) -> Result<Scalar> {

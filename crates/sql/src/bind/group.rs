@@ -36,7 +36,7 @@ impl Binder<'_> {
         let mut sets = vec![Vec::new()];
         let mut spellings = Vec::new();
         let mut bind_key = |key: &ast::Expr| {
-            let bound = self.group_key(key, outputs)?;
+            let bound = self.group_key(key, outputs)?.unmarked().clone();
             if self.scope().has_sets {
                 let output = self.output_named_by(key, outputs)?;
                 spellings.push((bound.clone(), spelling(output.map_or(Some(key), |output| written[output]))));
@@ -90,7 +90,8 @@ impl Binder<'_> {
 
     /// `GROUPING(a, b)`, which has a bit set for each argument that the row's set lacks.
     pub(super) fn grouping_bits(&mut self, args: &[ast::FunctionArg]) -> Result<Scalar> {
-        let args = arguments(args)?.into_iter().map(|arg| self.decided(arg)).collect::<Result<Vec<_>>>()?;
+        let args = arguments(args)?.into_iter().map(|arg| Ok(self.decided(arg)?.unmarked().clone()));
+        let args = args.collect::<Result<Vec<_>>>()?;
         let column = self.ids.column("grouping", DataType::Int32);
         let grouping = self.scope().grouping.as_mut().filter(|_| args.len() < 32);
         let grouping = grouping.ok_or_else(|| Error::new(SqlState::GROUPING_ERROR, "GROUPING is not allowed here"))?;
@@ -148,7 +149,7 @@ impl Binder<'_> {
             if defined.iter().all(|(_, other)| other != key) {
                 let own = key.as_column().filter(|column| available.contains(column) && sets.len() == 1).cloned();
                 let column = own.unwrap_or_else(|| self.ids.column(&key.to_string(), key.data_type()));
-                self.follow_chars(&column, [key]);
+                self.follow_text_type(&column, key);
                 defined.push((column, key.clone()));
             }
         }

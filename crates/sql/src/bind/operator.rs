@@ -9,8 +9,8 @@ use super::literal::{number, refuse_numerals, tiny_result};
 use super::select::without_parentheses;
 use super::{Binder, syntax};
 use crate::kernel::Arithmetic;
-use crate::scalar::{Op, Scalar, build};
-use crate::types::{self, INTERVAL};
+use crate::scalar::{Columns, Op, Scalar, build};
+use crate::types::{self, INTERVAL, TextType};
 use crate::{Error, Result, ast};
 
 impl Binder<'_> {
@@ -112,7 +112,7 @@ impl Binder<'_> {
         }
     }
 
-    fn binary(&mut self, left: Scalar, op: &ast::BinaryOperator, right: Scalar) -> Result<Scalar> {
+    pub(super) fn binary(&mut self, left: Scalar, op: &ast::BinaryOperator, right: Scalar) -> Result<Scalar> {
         use ast::BinaryOperator as Sql;
         match op {
             Sql::Plus => self.arithmetic(left, Arithmetic::Add, right),
@@ -182,11 +182,14 @@ impl Binder<'_> {
     }
 
     pub(super) fn compare(&mut self, left: Scalar, operator: Operator, right: Scalar) -> Result<Scalar> {
+        let text_type = self.compared_text_type(&left, &right);
         let left = self.decide(left, &right.data_type()).and_then(|left| self.decide(left, &DataType::Utf8))?;
         let right = self.decide(right, &left.data_type())?;
-        self.refuse_padding(&left, &right)?;
-        let (left, right) = (self.beside(left.clone(), &right)?, self.beside(right, &left)?);
-        build::compare(left, operator, right)
+        if text_type != TextType::Char {
+            return build::compare(left.unmarked().clone(), operator, right.unmarked().clone());
+        }
+        let (left, right) = (self.convert_text(left, text_type)?, self.convert_text(right, text_type)?);
+        build::compare(left.unmarked().clone(), operator, right.unmarked().clone())
     }
 
     fn compare_exprs(&mut self, left: &ast::Expr, operator: Operator, right: &ast::Expr) -> Result<Scalar> {
@@ -254,6 +257,7 @@ impl Binder<'_> {
     /// The constants of an `IN` list have one type between them. Any other item is compared as if it were alone.
     fn decide_list(&mut self, value: &mut [Scalar], list: &mut [Vec<Scalar>]) -> Result<()> {
         let [value] = value else { return Ok(()) };
+        self.decide_listed_texts(value, list)?;
         let mut constants = Vec::from_iter(list.iter_mut().flatten().filter(|item| item.columns().is_empty()));
         let like = value.data_type();
         if like == DataType::Null && constants.len() > 1 {
@@ -262,12 +266,28 @@ impl Binder<'_> {
         self.alike(&like, constants)
     }
 
+    /// For texts, an item is a constant if it reads no column of this query's own, and it takes two to have a common type.
+    fn decide_listed_texts(&mut self, value: &Scalar, list: &mut [Vec<Scalar>]) -> Result<()> {
+        if !value.is_text() && !list.iter().flatten().any(Scalar::is_text) {
+            return Ok(());
+        }
+        let enclosing = self.scopes.iter().rev().skip(1).flat_map(|scope| &scope.names);
+        let mut given = Columns::from_iter(enclosing.map(|name| name.column.clone()));
+        for subquery in &self.scope().subqueries {
+            given.extend(subquery.rows.tree.free_columns().is_subset(&given).then(|| subquery.column.clone()));
+        }
+        let constants = Vec::from_iter(list.iter_mut().flatten().filter(|item| item.uses_only(&given)));
+        if constants.len() > 1 { self.unify_texts(Some(value), constants) } else { Ok(()) }
+    }
+
     fn in_list(&mut self, value: Vec<Scalar>, list: Vec<Vec<Scalar>>) -> Result<Scalar> {
         let (mut literals, mut others) = (Vec::new(), Vec::new());
         for item in list {
             let equal = self.compare_rows(value.clone(), Operator::Eq, item)?;
             match (&value[..], equal.as_call()) {
-                ([value], Some((_, [left, right @ Scalar::Literal(_)]))) if left == value && is_hashable(value) => {
+                ([value], Some((_, [left, right @ Scalar::Literal(_)])))
+                    if left == value.unmarked() && is_hashable(value) =>
+                {
                     literals.push(right.clone());
                 }
                 _ => others.push(equal),

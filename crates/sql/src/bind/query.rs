@@ -130,7 +130,7 @@ impl Binder<'_> {
         }
         if limit.is_some() || offset.is_some() {
             let (order, offset) = (selection.order.clone(), offset.unwrap_or(0));
-            let top = Top { partition: Vec::new(), order, ranking, offset, limit, rank: None, drops_signs: false };
+            let top = Top { order, ranking, offset, limit, ..Top::numbered(&mut self.ids) };
             selection.tree = Tree::Top { input: Box::new(selection.tree), top };
         }
         check_size(&selection.tree)?;
@@ -208,12 +208,12 @@ impl Binder<'_> {
     pub(super) fn rows(&mut self, cells: Vec<Vec<Scalar>>) -> Branch {
         let column = |(index, cells): (usize, &Vec<Scalar>)| {
             let column = self.ids.column(&format!("column{}", index + 1), cells[0].data_type());
-            self.follow_chars(&column, cells);
+            self.follow_text_type(&column, &cells[0]);
             column
         };
         let columns: Vec<_> = cells.iter().enumerate().map(column).collect();
         let rows = 0..cells.first().map_or(1, Vec::len);
-        let literals = |row: usize| cells.iter().map(|column| column[row].as_literal().cloned()).collect();
+        let literals = |row: usize| cells.iter().map(|column| column[row].unmarked().as_literal().cloned()).collect();
         if let Some(rows) = rows.clone().map(literals).collect() {
             return Branch { tree: Tree::Rows { columns: columns.clone(), rows }, columns };
         }
@@ -248,7 +248,7 @@ impl Binder<'_> {
                 "INTERSECT ALL or EXCEPT ALL of intervals",
             )])?;
             let column = self.ids.column(name, first.data_type());
-            self.follow_chars(&column, &both);
+            self.follow_text_type(&column, &both[0]);
             columns.push(column);
         }
         let outputs = columns.iter().map(|column| (column.name.to_string(), column.scalar())).collect();

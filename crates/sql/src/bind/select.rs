@@ -323,7 +323,7 @@ impl Binder<'_> {
             }
         }
         let tree = tree.map(computed);
-        let tree = if partition.is_empty() { tree } else { tree.first(partition, order.clone()) };
+        let tree = if partition.is_empty() { tree } else { tree.first(partition, order.clone(), &mut self.ids) };
         Selection { tree, outputs, order }
     }
 }

@@ -18,7 +18,7 @@ const MAX_COPIED_FOR_GUARD: usize = 100;
 
 pub struct Subquery {
     pub rows: Branch,
-    column: Column,
+    pub column: Column,
     /// Whether the column says if there is a row, or else holds the only one.
     exists: bool,
     /// The columns through which it is read: its own, and those of a test that it is a part or an operand of.

@@ -55,7 +55,7 @@ impl Binder<'_> {
         let over = self.over(over)?;
         let mut add = |binder: &mut Self, computation, args: Vec<Scalar>, data_type| {
             let column = binder.ids.column(name, data_type);
-            binder.follow_chars(&column, args.first());
+            binder.ids.text_types.extend(binder.result_text_type(name, args.first()).map(|it| (column.id, it)));
             windows.push(Windowed { column: column.clone(), computation, args, over: over.clone() });
             column.scalar()
         };
@@ -180,18 +180,8 @@ impl Binder<'_> {
         match computation {
             Computation::Rank(ranking) => {
                 order.extend(ties.into_iter().filter(|_| ranking == Ranking::RowNumber));
-                Tree::Top {
-                    input,
-                    top: Top {
-                        partition,
-                        order,
-                        ranking,
-                        offset: 0,
-                        limit: None,
-                        rank: Some(column),
-                        drops_signs: false,
-                    },
-                }
+                let top = Top { partition, order, ranking, rank: Some(column), ..Top::numbered(&mut self.ids) };
+                Tree::Top { input, top }
             }
             Computation::Function(function) => {
                 let mut window = Box::new(Window { function, args, partition, order, ties, frame: over.frame });

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
-use dataflow::Ranking;
 
 use super::from::{Mention, Source, both};
 use super::query::{QueryClauses, rows_of};
@@ -199,7 +198,9 @@ impl Binder<'_> {
             return Ok(BoundWrite { table, rows });
         }
         let names = table.schema.fields().iter().map(|field| field.name().clone());
-        let names = name_all(Some(name), None, names.zip(rows.columns().split_off(first)).collect())?;
+        let columns = rows.columns().split_off(first);
+        self.declare_text_types(&columns, &table);
+        let names = name_all(Some(name), None, names.zip(columns).collect())?;
         self.within(Scope::of(names), |binder| {
             let mut returned = Vec::new();
             items.iter().try_for_each(|item| binder.add_outputs(item, &mut returned))?;
@@ -282,7 +283,8 @@ impl Binder<'_> {
     ) -> Result<Tree> {
         let matches = self.filter(others.clone(), condition)?;
         if !matches.all_scalars().any(Scalar::is_volatile) {
-            let matches = if kind == JoinKind::Inner { matches.first(Vec::new(), Vec::new()) } else { matches };
+            let matches =
+                if kind == JoinKind::Inner { matches.first(Vec::new(), Vec::new(), &mut self.ids) } else { matches };
             return Ok(Dependent { ids: &mut self.ids, source: &target }.join(
                 target.clone(),
                 kind,
@@ -292,17 +294,9 @@ impl Binder<'_> {
         }
         // As a subquery, the condition would be evaluated once for rows that look alike. Each pair needs its own draw.
         let copy = self.ids.column("copy", DataType::Int64);
-        let top = Top {
-            partition: columns.to_vec(),
-            order: Vec::new(),
-            ranking: Ranking::RowNumber,
-            offset: 0,
-            limit: None,
-            rank: Some(copy.clone()),
-            drops_signs: false,
-        };
+        let top = Top { partition: columns.to_vec(), rank: Some(copy.clone()), ..Top::numbered(&mut self.ids) };
         let pairs = Tree::Top { input: Box::new(target), top }.join(JoinKind::Inner, others, Vec::new());
-        Ok(self.filter(pairs, condition)?.first([columns, &[copy]].concat(), Vec::new()))
+        Ok(self.filter(pairs, condition)?.first([columns, &[copy]].concat(), Vec::new(), &mut self.ids))
     }
 
     pub(super) fn updated(
@@ -363,7 +357,7 @@ impl Binder<'_> {
             let message = format!("column \"{name}\" is of type {to} but expression is of type {from}");
             return Err(Error::new(SqlState::DATATYPE_MISMATCH, message).with_hint("Add a cast."));
         }
-        Ok(build::cast(value, to))
+        Ok(build::cast(value.unmarked().clone(), to))
     }
 }
 

@@ -5,15 +5,16 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use arrow::datatypes::{Field, Schema};
+use arrow::datatypes::{DataType, Field, Schema};
 use dataflow::ArrangementId;
 
 use super::options::Options;
 use super::{Catalog, Kind, Layout, Relation, RelationId, Rule};
 use crate::bind::{Binder, refuse};
 use crate::maintain::{Maintainer, Offer};
-use crate::statement::{identifier, relation_name};
-use crate::types::{Declared, INTERVAL};
+use crate::scalar::Scalar;
+use crate::statement::{identifier, printable, relation_name};
+use crate::types::{self, Declared, INTERVAL};
 use crate::{DIFF, Error, Result, SqlState, Statement, ast, parse};
 
 /// Subscriptions add columns with these names.
@@ -115,9 +116,8 @@ impl Catalog {
         let (name, declared) = (identifier(&column.name), Declared::of(&column.data_type)?);
         let max_characters =
             if let Declared::Varchar(Some(length)) | Declared::Char(length) = declared { Some(length) } else { None };
-        let is_char = matches!(declared, Declared::Char(_));
-        let is_varchar = matches!(declared, Declared::Varchar(_));
-        let (mut nullable, mut default) = (true, None);
+        let text_type = declared.text_type();
+        let (mut nullable, mut default, mut default_sql) = (true, None, None);
         for option in &column.options {
             match &option.option {
                 ast::ColumnOption::Null | ast::ColumnOption::PrimaryKey(_) => {}
@@ -126,11 +126,12 @@ impl Catalog {
                 ast::ColumnOption::Default(value) => {
                     default = Some(Binder::new(self, None).column_default(value, &name, &declared.data_type())?);
                     refuse(&[(default.iter().any(|value| value.is_volatile()), "a DEFAULT that is random")])?;
+                    default_sql = default.as_ref().and_then(|bound| shown_default(value, bound));
                 }
                 other => return Err(Error::unsupported(format!("the constraint {other}"))),
             }
         }
-        Ok((Field::new(name, declared.data_type(), nullable), Rule { default, max_characters, is_char, is_varchar }))
+        Ok((Field::new(name, declared.data_type(), nullable), Rule { default, default_sql, max_characters, text_type }))
     }
 
     /// Gives the offers that the view uses.
@@ -145,9 +146,9 @@ impl Catalog {
         let bound = binder.plan(&statement.query)?;
         let rule = |(_, column): &(String, crate::scalar::Column)| Rule {
             default: None,
+            default_sql: None,
             max_characters: None,
-            is_char: binder.may_be_char(&column.scalar()),
-            is_varchar: binder.is_varchar(&column.scalar()),
+            text_type: binder.common_text_type([&column.scalar()]),
         };
         view.rules = bound.outputs.iter().map(rule).collect();
         view.depends_on = binder.named.into_iter().collect();
@@ -200,6 +201,21 @@ impl Catalog {
         index.offers.push(offer);
         Ok(())
     }
+}
+
+/// A quoted constant is shown with its type, as in PostgreSQL. Any other default is shown as it was written.
+fn shown_default(written: &ast::Expr, bound: &Scalar) -> Option<String> {
+    let ast::Expr::Value(literal) = written else { return Some(printable(written).to_string()) };
+    let type_name = match bound.data_type() {
+        _ if literal.value == ast::Value::Null => return None,
+        _ if literal.value.clone().into_string().is_none() => return Some(written.to_string()),
+        DataType::Timestamp(_, None) => "timestamp without time zone".to_owned(),
+        DataType::Timestamp(..) => "timestamp with time zone".to_owned(),
+        DataType::Decimal128(..) => "numeric".to_owned(),
+        DataType::Boolean | DataType::Int32 => return Some(bound.to_string()),
+        other => types::name(&other).to_lowercase(),
+    };
+    Some(format!("{}::{type_name}", printable(written)))
 }
 
 fn primary_key(table: &ast::CreateTable) -> Result<Option<Vec<String>>> {

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::maintain::Offer;
 use crate::scalar::Scalar;
+use crate::types::TextType;
 use crate::{Error, Result, SqlState, Statement, ast, parse};
 
 /// Never reused. A table's id is also its arrangement's.
@@ -56,7 +57,7 @@ pub struct Relation {
     pub sql: String,
     /// The relations that the statement names.
     pub depends_on: Vec<RelationId>,
-    /// One for each column of a table or a view. A view's say only which may be a `CHAR(n)`.
+    /// One for each column of a table or a view. A view's say only which type of text it is.
     pub(crate) rules: Vec<Rule>,
     /// What it has arranged that later views may use.
     pub(crate) offers: Vec<Offer>,
@@ -66,10 +67,10 @@ pub struct Relation {
 #[derive(Debug)]
 pub(crate) struct Rule {
     pub default: Option<Scalar>,
+    /// The same in SQL, unless it is just NULL.
+    pub default_sql: Option<String>,
     pub max_characters: Option<u64>,
-    /// Whether it is a `CHAR(n)`.
-    pub is_char: bool,
-    pub is_varchar: bool,
+    pub text_type: TextType,
 }
 
 /// How a relation's rows lie in an arrangement.
@@ -116,6 +117,11 @@ impl Relation {
     pub fn query(&self) -> Result<Option<Box<ast::Query>>> {
         let Some(Statement::Alter(alter)) = parse(&self.sql)?.pop() else { return Err(Error::internal(&self.sql)) };
         Ok(if let ast::Statement::CreateView(view) = *alter.ast { Some(view.query) } else { None })
+    }
+
+    /// The position of each column that has a `DEFAULT`, and that in SQL.
+    pub fn defaults(&self) -> impl Iterator<Item = (usize, &str)> {
+        self.rules.iter().enumerate().filter_map(|(position, rule)| Some((position, rule.default_sql.as_deref()?)))
     }
 
     pub(crate) fn stored(&self) -> Result<&Layout> {

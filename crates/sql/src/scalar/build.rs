@@ -17,6 +17,7 @@ use crate::{Error, Result, SqlState, budget};
 pub const SPAN: DataType = DataType::Decimal128(MAX_DIGITS, 0);
 
 pub fn call(op: Op, args: Vec<Scalar>, data_type: DataType) -> Scalar {
+    let args = Vec::from_iter(args.iter().map(Scalar::unmarked).cloned());
     let is_open = matches!(op, Op::Now | Op::Random(_) | Op::Parameter(_) | Op::Quoted(_) | Op::Numeral(_));
     let constant = !is_open && args.iter().all(|arg| arg.as_literal().is_some());
     let given_bytes: usize = args.iter().filter_map(Scalar::as_text).map(str::len).sum();

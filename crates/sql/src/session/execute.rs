@@ -223,7 +223,7 @@ impl<'a> Executor<'a> {
                 self.wants_signs = outside;
                 return rows;
             }
-            Tree::Top { input, top } => self.top(input, top, needed)?,
+            Tree::Top { input, top } => self.top(input, top, &(needed | &top.kept))?,
             Tree::Window { input, column, window } => self.window(input, column, window, needed)?,
         };
         self.keep(rows, needed, &[])
@@ -379,15 +379,7 @@ impl<'a> Executor<'a> {
             let rank = self.scratch(&DataType::Int64);
             // A union of one hides the branch's other columns, which the other side may have too.
             let input = Box::new(Tree::Union { columns: columns.to_vec(), branches: vec![branch.clone()] });
-            let top = Top {
-                partition: columns.to_vec(),
-                order: Vec::new(),
-                ranking: Ranking::RowNumber,
-                offset: 0,
-                limit: None,
-                rank: Some(rank.clone()),
-                drops_signs: false,
-            };
+            let top = Top { partition: columns.to_vec(), rank: Some(rank.clone()), ..Top::fence() };
             (Tree::Top { input, top }, [columns, &[rank]].concat())
         };
         let ((left, left_columns), (right, right_columns)) = (numbered(first, columns), numbered(second, &copies));

@@ -35,3 +35,17 @@ pub fn with_name(statement: &str, name: &str) -> String {
         _ => statement.to_owned(),
     }
 }
+
+/// A copy of `part` that is only good for printing. The parser's own printer does not escape all quotes in texts.
+pub fn printable<T: Clone + ast::VisitMut>(part: &T) -> T {
+    let mut copy = part.clone();
+    _ = ast::visit_expressions_mut(&mut copy, |expression| {
+        if let ast::Expr::Value(literal) = expression
+            && let ast::Value::SingleQuotedString(text) = &literal.value
+        {
+            literal.value = ast::Value::Placeholder(quote_literal(text));
+        }
+        std::ops::ControlFlow::<()>::Continue(())
+    });
+    copy
+}

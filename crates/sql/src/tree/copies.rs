@@ -4,9 +4,9 @@
 //! for some tests and set operations. The copies run apart, each with its own columns and filters. They agree because
 //! none of their operators is left a choice:
 //!
-//! - What depends on the order of rows breaks ties by every column that any copy uses. Rows that still tie can't be
-//!   told apart by the statement.
-//! - `random()` becomes a hash of those columns, and of the row's number among its equals.
+//! - What ranks rows, or depends on their order, tells them apart by the columns that are read in or above any of its
+//!   copies, and breaks ties by those. It goes by no others, so signed counts cancel as they would with no copies.
+//! - `random()` becomes a hash of the columns in which all copies agree, and of the row's number among its equals.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -69,12 +69,9 @@ impl Tree {
         }
     }
 
-    /// The columns of its input that this operator reads outside its expressions.
-    fn columns_read(&self) -> Vec<&Column> {
+    /// The columns that this operator partitions and sorts its input by.
+    fn keys(&self) -> Vec<&Column> {
         match self {
-            Self::Union { branches, .. } | Self::Except { branches, .. } => {
-                branches.iter().flat_map(|branch| &branch.columns).collect()
-            }
             Self::Top { top, .. } => top.partition.iter().chain(top.order.iter().map(|(key, _)| key)).collect(),
             Self::Window { window, .. } => {
                 window.partition.iter().chain(window.order.iter().chain(&window.ties).map(|(key, _)| key)).collect()
@@ -85,27 +82,84 @@ impl Tree {
 }
 
 /// `outputs` are the columns that the statement gives or is sorted by.
-pub(super) fn make_agree(tree: &mut Tree, outputs: &[Column], ids: &mut Ids) {
+pub(super) fn make_agree(tree: &mut Tree, outputs: &[Column], is_view: bool, ids: &mut Ids) {
     tree.draw_once(ids);
-    let read = tree.operators().into_iter().flat_map(Tree::columns_read).chain(outputs).cloned().collect();
-    let used = with_used(&read, tree.all_scalars()).iter().map(|column| ids.original(column)).collect();
-    let leaves = count_leaves(tree, ids);
-    let mut copies = Copies { ids, used, leaves, draws: BTreeMap::new() };
+    let mut copies = Copies { ids, is_view, used: Originals::new(), choosers: BTreeMap::new(), draws: BTreeMap::new() };
+    copies.note_uses(tree, &outputs.iter().cloned().collect());
+    copies.choosers.retain(|_, chooser| chooser.copies > 1);
     copies.draws = copies.find_draws(tree);
     copies.remove_choices(tree);
 }
 
 struct Copies<'a> {
     ids: &'a mut Ids,
+    is_view: bool,
     /// The columns that some copy uses.
     used: Originals,
-    /// How often each leaf occurs in the whole statement.
-    leaves: BTreeMap<usize, usize>,
+    /// By their numbers.
+    choosers: BTreeMap<usize, Chooser>,
     /// For each call of `random()` that has copies, the used columns that all of them have.
     draws: BTreeMap<usize, Originals>,
 }
 
+/// An operator that ranks rows or depends on their order.
+#[derive(Default)]
+struct Chooser {
+    copies: usize,
+    /// The columns that some copy asks of its input.
+    read: Originals,
+}
+
 impl Copies<'_> {
+    /// Follows the `needed` columns of `tree` down to its leaves, as whoever runs it will.
+    fn note_uses(&mut self, tree: &Tree, needed: &Columns) {
+        let is_needed = |column: &Column| needed.contains(column);
+        let below = match tree {
+            Tree::Union { columns, branches } | Tree::Except { columns, branches } => {
+                let is_read = |column: &Column| is_needed(column) || matches!(tree, Tree::Except { .. });
+                for branch in branches {
+                    let read = columns.iter().zip(&branch.columns).filter(|(column, _)| is_read(column));
+                    self.note_uses(&branch.tree, &read.map(|(_, own)| own.clone()).collect());
+                }
+                None
+            }
+            Tree::Map { computed, .. } => {
+                Some(with_used(needed, computed.iter().filter(|(column, _)| is_needed(column)).map(|(_, it)| it)))
+            }
+            Tree::Reduce { keys, aggregates, .. } => {
+                let args = aggregates.iter().filter(|(column, _)| is_needed(column)).flat_map(|(_, it)| &it.args);
+                Some(with_used(&Columns::new(), keys.iter().map(|(_, key)| key).chain(args)))
+            }
+            _ => Some(with_used(&needed.iter().chain(tree.keys()).cloned().collect(), tree.scalars())),
+        };
+        self.used.extend(needed.iter().map(|column| self.ids.original(column)));
+        let Some(below) = below else { return };
+        if let Some(number) = self.chooser_number(tree) {
+            let chooser = self.choosers.entry(number).or_default();
+            chooser.copies += 1;
+            chooser.read.extend(below.iter().map(|column| self.ids.original(column)));
+        }
+        tree.inputs().into_iter().for_each(|input| self.note_uses(input, &below));
+    }
+
+    /// What `operator` shares with its copies, if it is a [`Chooser`].
+    fn chooser_number(&self, operator: &Tree) -> Option<usize> {
+        match operator {
+            Tree::Top { top, .. } => top.number.filter(|_| !top.is_fence()),
+            Tree::Window { column, window, .. } => window.depends_on_ties().then(|| self.ids.original(column)),
+            // In a view, an aggregate breaks ties by its own arguments.
+            Tree::Reduce { aggregates, .. } if !self.is_view => {
+                let ordered = aggregates.iter().find(|(_, each)| matches!(each.function, Aggregator::Other(..)));
+                ordered.map(|(column, _)| self.ids.original(column))
+            }
+            _ => None,
+        }
+    }
+
+    fn copied_chooser(&self, operator: &Tree) -> Option<&Chooser> {
+        self.choosers.get(&self.chooser_number(operator)?)
+    }
+
     fn find_draws(&self, tree: &Tree) -> BTreeMap<usize, Originals> {
         let mut seen = BTreeMap::<usize, Originals>::new();
         let mut copied = BTreeMap::new();
@@ -122,8 +176,8 @@ impl Copies<'_> {
     }
 
     fn remove_choices(&mut self, tree: &mut Tree) {
-        if depends_on_ties(tree) && self.is_copied(tree) {
-            let keys = self.used_inputs(tree);
+        if let Some(chooser) = self.copied_chooser(tree) {
+            let keys = self.inputs_among(tree, &chooser.read);
             break_ties(tree, &keys);
         }
         if matches!(tree, Tree::Top { top, .. } if top.drops_signs) {
@@ -140,16 +194,25 @@ impl Copies<'_> {
         }
     }
 
-    /// Operators have no identity, and decorrelation may have changed each copy in its own way. But all the leaves of a
-    /// copy also occur outside it. Where that is so for another reason, ties are broken needlessly.
-    fn is_copied(&self, tree: &Tree) -> bool {
-        count_leaves(tree, self.ids).iter().all(|(leaf, within)| self.leaves[leaf] > *within)
+    /// The used columns of an operator's inputs, but for those that a chooser below it does not go by. Its copies may
+    /// differ in those.
+    fn used_inputs(&self, operator: &Tree) -> Vec<Column> {
+        let mut columns = self.inputs_among(operator, &self.used);
+        for below in operator.inputs().into_iter().flat_map(Tree::operators) {
+            if let (Some(chooser), Tree::Top { input, .. } | Tree::Window { input, .. }) =
+                (self.copied_chooser(below), below)
+            {
+                let passed = input.columns();
+                columns.retain(|column| !passed.contains(column) || chooser.read.contains(&self.ids.original(column)));
+            }
+        }
+        columns
     }
 
-    /// The used columns of an operator's inputs, in an order that is the same for all its copies.
-    fn used_inputs(&self, operator: &Tree) -> Vec<Column> {
+    /// The `wanted` columns of an operator's inputs, in an order that is the same for all its copies.
+    fn inputs_among(&self, operator: &Tree, wanted: &Originals) -> Vec<Column> {
         let mut columns = Vec::from_iter(operator.inputs().into_iter().flat_map(Tree::columns));
-        columns.retain(|column| self.used.contains(&self.ids.original(column)));
+        columns.retain(|column| wanted.contains(&self.ids.original(column)));
         columns.sort_by_key(|column| (self.ids.original(column), column.id));
         columns
     }
@@ -161,15 +224,7 @@ impl Copies<'_> {
         if let [input] = &mut operator.inputs_mut()[..] {
             let rank = self.ids.column("copy", DataType::Int64);
             ordinal = rank.scalar();
-            let top = Top {
-                partition: columns.clone(),
-                order: Vec::new(),
-                ranking: Ranking::RowNumber,
-                offset: 0,
-                limit: None,
-                rank: Some(rank),
-                drops_signs: false,
-            };
+            let top = Top { partition: columns.clone(), rank: Some(rank), ..Top::fence() };
             **input = Tree::Top { input: Box::new(std::mem::replace(*input, Tree::unit())), top };
         }
         let hashed = |part: &Scalar| {
@@ -182,37 +237,14 @@ impl Copies<'_> {
     }
 }
 
-/// How often each leaf occurs. A leaf is known by its first column.
-fn count_leaves(tree: &Tree, ids: &Ids) -> BTreeMap<usize, usize> {
-    let mut counts = BTreeMap::new();
-    for operator in tree.operators() {
-        if let Tree::Get { columns, .. } | Tree::Rows { columns, .. } = operator
-            && let Some(first) = columns.first()
-        {
-            *counts.entry(ids.original(first)).or_default() += 1;
-        }
-    }
-    counts
-}
-
-fn depends_on_ties(operator: &Tree) -> bool {
-    match operator {
-        Tree::Top { top, .. } => top.ranking == Ranking::RowNumber && !top.is_fence(),
-        Tree::Window { window, .. } => window.depends_on_ties(),
-        Tree::Reduce { aggregates, .. } => {
-            aggregates.iter().any(|(_, aggregate)| matches!(aggregate.function, Aggregator::Other(..)))
-        }
-        _ => false,
-    }
-}
-
 fn break_ties(operator: &mut Tree, keys: &[Column]) {
     let extend = |order: &mut Order| {
         let missing = Vec::from_iter(keys.iter().filter(|key| order.iter().all(|(column, _)| column != *key)));
         order.extend(missing.into_iter().map(|key| (key.clone(), Direction::ASCENDING)));
     };
     match operator {
-        Tree::Top { top, .. } => extend(&mut top.order),
+        Tree::Top { top, .. } if top.ranking == Ranking::RowNumber => extend(&mut top.order),
+        Tree::Top { top, .. } => top.kept.extend(keys.iter().cloned()),
         Tree::Window { window, .. } => extend(&mut window.ties),
         Tree::Reduce { aggregates, .. } => {
             // With DISTINCT the values are in their own order already.

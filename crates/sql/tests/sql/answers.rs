@@ -181,7 +181,17 @@ fn record(url: &str, schema: &str, steps: &[String], cases: &[Case]) -> String {
     for (number, case) in cases.iter().enumerate() {
         let mut own = results.iter().skip(number).step_by(cases.len()).cloned();
         let described = |row: &Vec<String>| {
-            format!("{} {}", row[0], row[1].split('(').next().unwrap().replace("character varying", "text"))
+            format!(
+                "{} {}",
+                row[0],
+                row[1]
+                    .split('(')
+                    .next()
+                    .unwrap()
+                    .replace("character varying", "text")
+                    .replace("character", "text")
+                    .replace("bpchar", "text")
+            )
         };
         match own.next().unwrap() {
             Ok(columns) => {
@@ -211,6 +221,18 @@ fn expressions_mean_what_they_do_in_postgresql() {
 #[test]
 fn functions_of_times_patterns_and_series_mean_what_they_do_in_postgresql() {
     check_small("functions");
+}
+
+#[test]
+fn last_blanks_count_where_they_do_in_postgresql() {
+    let columns = "k, coalesce(c, v) AS a, 'a '::varchar AS b, coalesce(s, c) AS d, coalesce(v, c) AS e";
+    let setup = format!(
+        "CREATE TABLE t (k INT, c CHAR(3), v VARCHAR(3), s TEXT);
+         INSERT INTO t VALUES (1, 'a', 'a ', 'a '), (2, NULL, 'b ', 'b  '), (3, 'b', NULL, NULL), (4, 'a', 'a', 'a');
+         CREATE VIEW plain AS SELECT {columns} FROM t; CREATE MATERIALIZED VIEW stored AS SELECT {columns} FROM t"
+    );
+    // Half of the views start at the second step.
+    check("blanks", &[setup, "DELETE FROM t WHERE false".to_owned()]);
 }
 
 #[test]

@@ -197,3 +197,63 @@ fn truncate_cancels_negative_rows_too() {
     assert_eq!(engine.rows("TRUNCATE t; SELECT * FROM negative_rows('t')"), "");
     assert_eq!(engine.rows("INSERT INTO t VALUES (1), (2); SELECT * FROM t"), "1; 2");
 }
+
+/// Each query has a part that is computed twice, and must give what it does over a view of that part.
+#[test]
+fn a_part_that_is_computed_twice_cancels_the_same_rows() {
+    let mut engine = Engine::new(
+        "CREATE TABLE t (a INT, b INT); CREATE TABLE u (n INT); INSERT INTO u VALUES (0);
+         INSERT INTO t (a, b, _diff) VALUES (1, 1, 1), (2, 1, -1), (3, 2, 1)",
+    );
+    let parts = [
+        "SELECT b FROM t WHERE a > 0 ORDER BY b LIMIT 1",
+        "SELECT b FROM (SELECT b, a + 1 AS unused FROM t ORDER BY b LIMIT 1) s",
+        "SELECT b FROM t JOIN u ON a > n ORDER BY b LIMIT 1",
+        "SELECT DISTINCT ON (b / 9) b FROM t WHERE a > 0 ORDER BY b / 9, b",
+        "SELECT b FROM (SELECT b, row_number() OVER (ORDER BY b) AS r FROM t WHERE a > 0) s WHERE r = 1",
+        "SELECT b FROM u, LATERAL (SELECT b FROM t WHERE a > n ORDER BY b LIMIT 1) s",
+        "SELECT b FROM (SELECT b FROM t WHERE a > 0 ORDER BY b LIMIT 1) s LEFT JOIN u ON n = b",
+        "SELECT b FROM (SELECT * FROM t WHERE a > 0 UNION ALL SELECT n, 7 FROM u) s ORDER BY b LIMIT 1",
+        "SELECT b + 0 * a AS b FROM (SELECT * FROM t ORDER BY b LIMIT 1) s",
+        "SELECT string_agg(b::text, '')::int AS b FROM t WHERE a > 0",
+    ];
+    let uses = [
+        "WITH w AS (PART) SELECT b FROM w UNION ALL SELECT b FROM w",
+        "SELECT b FROM (PART) w WHERE (SELECT count(*) FROM u WHERE n < b) > 0",
+        "SELECT b, count(*) FROM (PART) w GROUP BY ROLLUP (b)",
+        "SELECT n FROM u WHERE n + 2 NOT IN (PART)",
+    ];
+    for (n, part) in parts.iter().enumerate() {
+        engine.run(&format!("CREATE MATERIALIZED VIEW p{n} AS {part}")).unwrap();
+        for (m, around) in uses.iter().enumerate() {
+            let query = around.replace("PART", part);
+            engine.run(&format!("CREATE MATERIALIZED VIEW v{n}_{m} AS {query}")).unwrap();
+            let mut sorted = |query: &str| engine.run(query).map(|mut rows| (rows.sort(), rows).1);
+            let expected = sorted(&around.replace("PART", &format!("SELECT b FROM p{n}"))).unwrap();
+            assert_eq!(sorted(&format!("SELECT * FROM v{n}_{m}")).unwrap(), expected, "a view of {query}");
+            match sorted(&query) {
+                Ok(rows) => assert_eq!(rows, expected, "{query}"),
+                Err(error) => assert!(n > 0 && error.message.contains("count is negative"), "{query}: {error}"),
+            }
+        }
+    }
+}
+
+/// Only one use reads `a`, without which the first two rows would cancel.
+#[test]
+fn all_uses_of_a_rank_see_the_same_rows() {
+    let mut engine = Engine::new(
+        "CREATE TABLE t (a INT, b INT); CREATE TABLE u (n INT); INSERT INTO u VALUES (0);
+         INSERT INTO t (a, b, _diff) VALUES (1, 1, 1), (2, 1, -1), (3, 2, 1)",
+    );
+    let first = "SELECT a, b FROM t ORDER BY b FETCH FIRST ROW WITH TIES";
+    for (query, expected) in [
+        (format!("WITH w AS ({first}) SELECT a + b FROM w UNION ALL SELECT b + 1 FROM w"), "2; 2"),
+        (format!("SELECT a, (SELECT count(*) FROM u WHERE n < b) FROM ({first}) w"), "1|1"),
+    ] {
+        assert_eq!(engine.rows(&query), expected, "{query}");
+        let view = format!("CREATE MATERIALIZED VIEW v AS {query}; SELECT * FROM v");
+        assert_eq!(engine.rows(&view), expected, "{view}");
+        engine.run("DROP MATERIALIZED VIEW v").unwrap();
+    }
+}

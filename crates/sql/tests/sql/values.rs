@@ -87,26 +87,30 @@ fn a_pattern_that_postgresql_reads_otherwise_is_refused() {
     assert_eq!(engine.rows(r"SELECT 'a\b' ~ 'a\\b', 'a--b&&' ~ '^a--b&&$'"), "t|t");
 }
 
+/// In PostgreSQL the blank counts or not by the type that the client declares.
 #[test]
-fn a_char_is_not_compared_with_a_constant_that_ends_in_a_blank() {
-    let mut engine = Engine::new(
-        "CREATE TABLE t (c CHAR(3), s TEXT); INSERT INTO t VALUES ('a', 'a ');
-         CREATE MATERIALIZED VIEW v AS SELECT s, max(c) AS c FROM t GROUP BY s",
-    );
-    for query in [
-        "SELECT FROM t WHERE c = 'a '",
-        "DELETE FROM t WHERE c NOT IN ('b', 'a ')",
-        "SELECT 'a ' > coalesce(c, 'b') FROM v",
-        "SELECT s::char(3) = 'a ' FROM t",
-        "SELECT 'a'::char(3) = 'a '",
-        "SELECT CASE (SELECT c FROM t) WHEN 'a ' THEN 1 END",
-        "WITH w AS (SELECT c FROM t UNION SELECT 'b') SELECT FROM w WHERE c = ANY (ARRAY['a '])",
-        "SELECT FROM (SELECT lag(c) OVER () AS c FROM t GROUP BY ROLLUP (c)) w WHERE c = 'a '",
-    ] {
-        assert!(engine.refusal(query).contains("ends in a blank"), "{query}");
+fn a_char_does_not_meet_a_parameter_that_ends_in_a_blank() {
+    let mut engine = Engine::new("CREATE TABLE t (c CHAR(3), v VARCHAR(3)); INSERT INTO t VALUES ('a', 'a ')");
+    for test in ["c = $1", "c NOT IN ('b', $1)", "c = ANY (ARRAY[$1])", "coalesce($1, c) = c", "nullif($1, c) IS NULL"]
+    {
+        let refusal = engine.run_with(&format!("SELECT {test} FROM t"), &["a ".into()]).unwrap_err();
+        assert!(refusal.message.contains("ends in a blank"), "{test}");
     }
-    assert!(engine.run_with("SELECT s FROM t WHERE c = $1", &["a ".into()]).is_err());
-    assert_eq!(engine.rows("SELECT c = 'a', s = 'a ', c || ' ' = 'a ' FROM v"), "t|t|t");
+    let mut answer = |tests: &str, value: &str| {
+        engine.run_with(&format!("SELECT {tests} FROM t"), &[value.into()]).unwrap().concat().join("|")
+    };
+    assert_eq!(answer("c = $1::varchar, c = $1::text, v = $1, v IN ($1, 'b')", "a "), "t|f|t|t");
+    assert_eq!(answer("c = $1, v = $1, c = coalesce($1, c), v = coalesce($1, c)", "a"), "t|f|t|t");
+}
+
+#[test]
+fn a_row_that_is_written_has_the_types_of_text_of_its_table() {
+    let mut engine = Engine::new("CREATE TABLE t (k INT PRIMARY KEY, c CHAR(3), v VARCHAR(3), s TEXT)");
+    let tests = "RETURNING c = v, c = s, c = 'a '";
+    assert_eq!(engine.rows(&format!("INSERT INTO t VALUES (1, 'a', 'a ', 'a '::varchar) {tests}")), "t|f|t");
+    assert_eq!(engine.rows(&format!("UPDATE t SET c = lower(c), v = s, s = v {tests}")), "t|f|t");
+    let upsert = "INSERT INTO t VALUES (1, 'a', 'a ') ON CONFLICT (k) DO UPDATE SET s = 'new' WHERE t.c = excluded.v";
+    assert_eq!(engine.rows(&format!("{upsert}; SELECT s FROM t")), "new");
 }
 
 /// PostgreSQL compares the two as `CHAR`, and so ignores the blank.
