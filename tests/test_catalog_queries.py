@@ -218,6 +218,11 @@ def test_beside_an_array_an_expression_means_what_it_does_in_postgresql(db):
         "generate_subscripts(a, 1)": "1",
         "generate_subscripts(indkey, 1)": "0",
         "indkey[0]": "2",
+        "indoption[0]": "0",
+        "2200::regnamespace": "public",
+        "2200 = 'public'::regnamespace": "t",
+        """parse_ident('Ab."C d"')""": '{ab,"C d"}',
+        "pg_get_partkeydef(indrelid)": None,
         "array_upper(indkey, 1)": "0",
         "'b' = ANY ('{a,b}'::text[])": "t",
         "array_to_string(ARRAY[true, false], ',')": "t,f",
@@ -248,10 +253,29 @@ def test_beside_an_array_what_would_differ_is_refused(db):
         "TIMESTAMP '2020-01-01' AT TIME ZONE 'UTC'",
         "(SELECT x FROM (VALUES (ARRAY[1, NULL]), (ARRAY[1, 2])) v (x) ORDER BY x NULLS FIRST LIMIT 1)",
         "'abc'::char(2)",
-        "2200::regnamespace",
+        "1::regproc",
+        "(coalesce(indkey, indkey))[0]",
         "extract(second FROM TIMESTAMP '2020-01-01 10:00:01.5')",
         "(SELECT count(*) FROM (VALUES (1), (1) EXCEPT ALL VALUES (1)) v)",
         "(SELECT count(*) FROM (VALUES (1)) v (x) WHERE x = 2 OR x NOT IN (SELECT NULL::int))",
     ]:
         with pytest.raises(psycopg.errors.FeatureNotSupported):
             beside_an_array(db, expression)
+
+
+def test_the_columns_of_an_index_are_shown_as_a_vector(db):
+    db.execute("CREATE TABLE t (n INT, k INT, PRIMARY KEY (k, n))")
+    rows = "pg_index WHERE indrelid = 't'::regclass"
+    for query in [
+        f"SELECT indkey FROM {rows}",
+        f"SELECT * FROM {rows}",
+        f"SELECT indkey::text FROM {rows} AND indkey = '2 1'",
+        f"SELECT k FROM (SELECT indkey AS k FROM {rows} AND 1 = ANY (indkey)) s",
+        f"SELECT array_to_string(indkey, ' ') FROM {rows}",
+    ]:
+        assert "2 1" in db.execute(query).fetchone(), query
+
+
+def test_the_size_of_a_relation_is_an_unknown_number(db):
+    db.execute("CREATE TABLE t (n INT)")
+    assert db.execute("SELECT pg_relation_size(oid) / 1024 FROM pg_class WHERE relname = 't'").fetchall() == [(None,)]

@@ -127,6 +127,19 @@ def test_a_parameter_keeps_its_type_and_its_digits(db, postgres, placeholder):
             assert ours.fetchall() == theirs.fetchall(), query
 
 
+def test_blanks_count_by_the_type_of_text_that_a_parameter_is_declared_to_be(cluster, postgres):
+    rows = "(VALUES ('a'::char(3), 'a '::varchar, 'a '::text)) s (c, v, x)"
+    tests = ["c = $1", "v = $1", "x = $1", "v = coalesce($1, c)", "nullif($1, c) IS NULL", "v IN ($1, 'b')", "$1 || '.'"]
+    text, varchar, char = 25, 1043, 1042
+    arrays = {text: 1009, varchar: 1015, char: 1014}
+    query = f"SELECT {', '.join(tests)}, c = ANY ($2), v = ANY ($2) FROM {rows}"
+    with closing(engines.connect(cluster[0])) as ours, closing(engines.Connection(postgres)) as theirs:
+        for type, array in arrays.items():
+            for value in ["a", "a "]:
+                parameters = [(type, value), (array, f'{{"{value}"}}')]
+                assert ours.run(query, parameters).rows == theirs.run(query, parameters).rows != [], parameters
+
+
 def test_a_number_that_no_decimal_holds_is_stored_with_all_the_digits_that_fit_or_refused(db):
     db.execute("CREATE TABLE t (f FLOAT8, d DECIMAL(38, 30))")
     db.execute(f"INSERT INTO t VALUES (6.62607015e-34, 0.{'6' * 50})")

@@ -42,8 +42,6 @@ static LIBRARY: LazyLock<Result<SessionState>> = LazyLock::new(|| {
     let mut context = SessionContext::new_with_config(config);
     context.register_function_rewrite(Arc::new(sql::OwnRules))?;
     datafusion_pg_catalog::setup_pg_catalog(&context, DATABASE, EmptyContextProvider).map_err(|error| *error)?;
-    // It does not fold names to lower case.
-    context.deregister_udf("parse_ident");
     // The first rule takes time that is exponential in the number of joins, and saves little on so few rows.
     // The second answers from statistics, which can be wrong.
     let unwanted = ["ProjectionPushdown", "aggregate_statistics"];

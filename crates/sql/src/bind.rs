@@ -77,6 +77,8 @@ pub struct Binder<'a> {
     session: Option<&'a SessionState>,
     /// Each parameter's type, once the client or its context has decided it.
     pub parameter_types: Vec<Option<DataType>>,
+    /// Which type of text the client has declared each parameter, or its items, to be.
+    pub parameter_texts: &'a [Option<crate::TextType>],
     /// The parameters' values, if the statement is about to run.
     pub parameters: Option<&'a [ScalarValue]>,
     /// What `now()` is, if the statement is about to run.
@@ -104,6 +106,7 @@ impl<'a> Binder<'a> {
             catalog,
             session,
             parameter_types: Vec::new(),
+            parameter_texts: &[],
             parameters: None,
             time: None,
             asked_for_time: false,

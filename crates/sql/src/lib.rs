@@ -39,7 +39,7 @@ pub use session::{Changes, Prepared, RowStream, Session, answer};
 pub use statement::{Alter, CopyFrom, CopyOptions, CopyTo, Moment, Query, Statement, Subscribe, Verb, Write, parse};
 pub use statement::{DropProducer, Password, UserAction, UserChange, identifier, parse_expression};
 pub use statement::{printable, quote_identifier, quote_literal, with_name};
-pub use types::canonical;
+pub use types::{TextType, canonical};
 
 /// The syntax tree that statements are made of.
 pub use datafusion::sql::sqlparser::ast;

@@ -36,6 +36,7 @@ use crate::kernel::{convert, text_bytes};
 use crate::scalar::{Scalar, build};
 use crate::statement::write_in;
 use crate::tree::{Counts, Origin, Tree};
+use crate::types::TextType;
 use crate::{
     Catalog, Error, Kind, Moment, Relation, Result, Scan, Source, SqlState, Statement, Verb, Write, ast, types,
 };
@@ -61,6 +62,7 @@ pub struct Prepared {
     draws_constants: bool,
     moves_keys: bool,
     parameter_types: Vec<DataType>,
+    parameter_texts: Vec<Option<TextType>>,
     reads: Vec<Arc<Relation>>,
     /// The relations that it names, plain views among them. What those are made from is older, and outlives them.
     named: Vec<Arc<Relation>>,
@@ -140,14 +142,32 @@ impl Session {
         statement: &Statement,
         declared: &[Option<DataType>],
     ) -> Result<Prepared> {
+        self.prepare_with_texts(catalog, statement, declared, &[])
+    }
+
+    /// The same for a client that tells `TEXT`, `VARCHAR` and `CHAR` apart. `texts` has an entry for each parameter.
+    pub fn prepare_with_texts(
+        &self,
+        catalog: &Arc<Catalog>,
+        statement: &Statement,
+        declared: &[Option<DataType>],
+        texts: &[Option<TextType>],
+    ) -> Result<Prepared> {
         let (prepared, size_bytes) =
-            budget::measured(|| Planning::Statement.run(|| self.bind(catalog, statement, declared)));
+            budget::measured(|| Planning::Statement.run(|| self.bind(catalog, statement, declared, texts)));
         let prepared = prepared?;
         Ok(Prepared { size_bytes, _memory: Kept::of(size_bytes)?, ..prepared })
     }
 
-    fn bind(&self, catalog: &Arc<Catalog>, statement: &Statement, declared: &[Option<DataType>]) -> Result<Prepared> {
+    fn bind(
+        &self,
+        catalog: &Arc<Catalog>,
+        statement: &Statement,
+        declared: &[Option<DataType>],
+        texts: &[Option<TextType>],
+    ) -> Result<Prepared> {
         let mut binder = Binder::new(catalog, Some(&self.state));
+        binder.parameter_texts = texts;
         binder.parameter_types = declared.iter().map(|declared| declared.as_ref().map(types::of_parameter)).collect();
         let (bound, target) = bind(&mut binder, statement)?;
         let mut parameter_types = binder.parameter_types;
@@ -171,6 +191,7 @@ impl Session {
             draws_constants: binder.drawn_constants > 0,
             moves_keys: binder.moves_keys,
             parameter_types: parameter_types.into_iter().map(|decided| decided.unwrap_or(DataType::Utf8)).collect(),
+            parameter_texts: texts.to_vec(),
             catalog: catalog.clone(),
             statement: statement.clone(),
             state: self.state.clone(),
@@ -273,6 +294,7 @@ impl Prepared {
         }
         let mut binder = Binder::new(&self.catalog, Some(&self.state));
         binder.parameter_types = self.parameter_types.iter().cloned().map(Some).collect();
+        binder.parameter_texts = &self.parameter_texts;
         (binder.parameters, binder.time) = (Some(parameters), time);
         binder.moves_keys = self.moves_keys;
         Ok(bind(&mut binder, &self.statement)?.0)

@@ -17,6 +17,8 @@ use datafusion::logical_expr::{
     BinaryExpr, ColumnarValue, Expr, ExprSchemable, Operator, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
     Volatility,
 };
+use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
+use datafusion::sql::sqlparser::parser::Parser;
 use sql::{Error, Result, SqlState, budget, convert};
 
 use super::limits::unsupported;
@@ -91,6 +93,8 @@ const BODIES: &[(&str, Body)] = &[
         };
         Some(Many(parts.into_iter().map(|part| Some(part).filter(|it| Some(it) != item(args, 2).as_ref())).collect()))
     }),
+    // It can fail, so `Function::answer` has it.
+    ("parse_ident", |_| None),
     ("current_schemas", |args| {
         let implicit = (item(args, 0).as_ref()? == "true").then_some("pg_catalog");
         Some(Many(implicit.into_iter().chain(["public"]).map(|name| Some(name.to_owned())).collect()))
@@ -236,6 +240,7 @@ impl Function {
         let initial = |truth: &Item| truth.as_ref().map(|word| word.chars().take(1).collect());
         Ok(match self.name {
             PARSE => item(args, 0).as_deref().map(parsed).transpose()?.map(Many),
+            "parse_ident" => item(args, 0).as_deref().map(parts_of_name).transpose()?.map(Many),
             INITIALS => items(args, 0).map(|truths| Many(truths.iter().map(initial).collect())),
             _ => BODIES.iter().find(|(name, _)| *name == self.name).and_then(|(_, body)| body(args)),
         })
@@ -254,6 +259,13 @@ fn parsed(text: &str) -> Result<Vec<Item>> {
         item => Ok(Some(item.to_owned()).filter(|_| !item.eq_ignore_ascii_case("null"))),
     };
     if listed.is_empty() { Ok(Vec::new()) } else { listed.split(',').map(item).collect() }
+}
+
+fn parts_of_name(text: &str) -> Result<Vec<Item>> {
+    let words =
+        Parser::new(&PostgreSqlDialect {}).try_with_sql(text).and_then(|mut it| it.parse_multipart_identifier());
+    let invalid = |_| Error::new(SqlState::new(b"22023"), format!("string is not a valid identifier: \"{text:.100}\""));
+    Ok(words.map_err(invalid)?.iter().map(|word| Some(sql::identifier(word))).collect())
 }
 
 /// That of a column which has one row.

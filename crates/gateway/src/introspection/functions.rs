@@ -4,7 +4,7 @@ use std::fmt;
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
-use arrow::datatypes::DataType::{self, Boolean, Int32, Utf8};
+use arrow::datatypes::DataType::{self, Boolean, Int32, Int64, Utf8};
 use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::{
     ColumnarValue, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, TypeSignature, Volatility,
@@ -56,15 +56,14 @@ const FUNCTIONS: &[(&[&str], DataType, Body)] = &[
     (&["quote_ident"], Utf8, |_, arguments| text(arguments, 0).map(spelled)),
     (&["has_table_privilege", "has_any_column_privilege"], Boolean, has_privilege),
     (&["has_schema_privilege", "has_database_privilege"], Boolean, has_privilege),
-    (&["pg_relation_size", "pg_total_relation_size"], Utf8, |_, _| None),
-    (&["pg_get_serial_sequence", "pg_tablespace_location"], Utf8, |_, _| None),
-    (&["pg_table_size", "pg_database_size", "pg_size_pretty"], Utf8, |_, _| None),
+    (&["pg_relation_size", "pg_total_relation_size", "pg_table_size", "pg_database_size"], Int64, |_, _| None),
+    (&["pg_get_serial_sequence", "pg_tablespace_location", "pg_get_partkeydef", "pg_size_pretty"], Utf8, |_, _| None),
     (&["pg_get_function_result", "pg_get_function_arguments"], Utf8, |_, _| None),
     (&["pg_advisory_unlock_all"], Utf8, |_, _| None),
     (&["format_type"], Utf8, format_type),
     (&["to_regtype"], Int32, |_, arguments| Some(type_named(text(arguments, 0)?)?.oid().to_string())),
     (&["to_regclass"], Int32, |context, arguments| Some(relation(context, text(arguments, 0)?)?.0.to_string())),
-    // These three are not PostgreSQL's. They take a name or a number, and stand for its casts.
+    // These five are not PostgreSQL's. They take a name or a number, and stand for its casts.
     (&["regtype_oid"], Int32, |_, arguments| {
         let wanted = text(arguments, 0)?;
         Some(wanted.parse().ok().or_else(|| Some(type_named(wanted)?.oid()))?.to_string())
@@ -77,6 +76,16 @@ const FUNCTIONS: &[(&[&str], DataType, Body)] = &[
         let wanted = text(arguments, 0)?;
         relation(context, wanted).map(|(_, name)| name).or_else(|| Some(wanted.parse::<i32>().ok()?.to_string()))
     }),
+    (&["regnamespace_oid"], Int32, |_, arguments| {
+        let wanted = text(arguments, 0)?;
+        Some(wanted.parse().ok().or_else(|| Some(schema(wanted)?.0))?.to_string())
+    }),
+    (&["regnamespace_name"], Utf8, |_, arguments| {
+        let wanted = text(arguments, 0)?;
+        schema(wanted).map(|(_, name)| name.to_owned()).or_else(|| Some(wanted.parse::<i32>().ok()?.to_string()))
+    }),
+    // Nor is this. It takes an array of numbers, which arrives as `[1, 2]`, and shows it as an `int2vector`.
+    (&["vector_text"], Utf8, |_, arguments| Some(text(arguments, 0)?.replace(['[', ',', ']'], ""))),
     // Nor is this. It takes the count of a subquery's rows.
     (&["at_most_one_row"], Boolean, |_, arguments| matches!(text(arguments, 0)?, "0" | "1").then(|| "true".into())),
     (&["pg_get_viewdef"], Utf8, |context, arguments| with_class(context, arguments, view_definition)),
@@ -140,6 +149,7 @@ fn failure(function: &str, argument: &str) -> Option<Error> {
     let missing = |sqlstate, noun| Error::new(sqlstate, format!("{noun} \"{argument:.100}\" does not exist"));
     Some(match function {
         "regclass_oid" | "regclass_name" => missing(SqlState::UNDEFINED_TABLE, "relation"),
+        "regnamespace_oid" | "regnamespace_name" => missing(SqlState::new(b"3F000"), "schema"),
         "regtype_oid" => missing(SqlState::new(b"42704"), "type"),
         "at_most_one_row" => {
             Error::new(SqlState::new(b"21000"), "more than one row returned by a subquery used as an expression")
@@ -265,6 +275,14 @@ fn relation(context: &Context, wanted: &str) -> Option<(i32, String)> {
         _ => wanted.parse() == Ok(oid),
     })?;
     Some((oid, if is_on_path(schema) { spelled(name) } else { format!("{schema}.{name}") }))
+}
+
+/// The row of `pg_namespace` that has this number or name.
+fn schema(wanted: &str) -> Option<(i32, &'static str)> {
+    let unquoted = wanted.strip_prefix('"').and_then(|rest| rest.strip_suffix('"'));
+    let is_named = |name: &str| unquoted.map_or_else(|| wanted.eq_ignore_ascii_case(name), |exact| exact == name);
+    let all = [(11, "pg_catalog"), (2200, "public"), (13000, "information_schema"), (15000, "system")];
+    all.into_iter().find(|(oid, name)| wanted.parse() == Ok(*oid) || is_named(name))
 }
 
 /// Those that PostgreSQL quotes when they are names.

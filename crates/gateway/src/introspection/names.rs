@@ -1,13 +1,13 @@
-//! `regclass` and `regtype`, which are numbers that are shown as names.
+//! `regclass`, `regtype` and `regnamespace`, which are numbers that are shown as names.
 //!
 //! No such types exist here, so a value of one is a plain number or a plain text, according to how it was written. This
 //! follows each such value through subqueries. It gets its name where it goes to the client or becomes a text, and its
-//! number where it is compared.
+//! number where it is compared. A vector such as `indkey` is followed too: it is an array that is shown as `1 2`.
 
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
-use arrow::datatypes::SchemaRef;
+use arrow::datatypes::{FieldRef, SchemaRef};
 use sql::ast::{
     self, BinaryOperator, Expr, Ident, JoinConstraint, JoinOperator, Query, Select, SelectItem,
     SelectItemQualifiedWildcardKind, SetExpr, TableFactor, VisitMut, VisitorMut,
@@ -15,16 +15,15 @@ use sql::ast::{
 use sql::{Error, Result, budget, identifier};
 
 use super::parts;
-use super::rewrite::{column_name, fill, flow, function_name, is_name, type_name};
+use super::rewrite::{VECTORS, column_name, fill, flow, function_name, is_name, is_vector, type_name};
 
 /// Each `*` can multiply the columns of a subquery. No query may have nearly this many.
 const MAX_COLUMNS: usize = 4096;
-const TYPES: [&str; 2] = ["regclass", "regtype"];
 /// Functions whose result is made of their arguments.
 const PASSERS: [&str; 6] = ["array_agg", "coalesce", "greatest", "least", "nullif", "unnest"];
 /// Functions that make an array, and through which a reference is not followed.
 const ARRAY_MAKERS: [&str; 5] = ["array_append", "array_cat", "array_prepend", "array_remove", "array_replace"];
-const PRINTERS: [&str; 4] = ["array_to_string", "concat", "concat_ws", "format"];
+const PRINTERS: [&str; 3] = ["concat", "concat_ws", "format"];
 
 #[derive(Clone, Copy, PartialEq)]
 enum Form {
@@ -32,10 +31,30 @@ enum Form {
     Number,
 }
 
-/// What a `regclass` or a `regtype` refers to, and the form that it is in.
+#[derive(Clone, Copy, PartialEq)]
+enum Kind {
+    Class,
+    Type,
+    Namespace,
+    /// Its "number" is the array, and its "name" is the text.
+    Vector,
+}
+
+impl Kind {
+    fn of(type_name: &str) -> Option<Self> {
+        match type_name {
+            "regclass" => Some(Self::Class),
+            "regtype" => Some(Self::Type),
+            "regnamespace" => Some(Self::Namespace),
+            _ => None,
+        }
+    }
+}
+
+/// What a value that is followed refers to, and the form that it is in.
 #[derive(Clone, Copy)]
 struct Reference {
-    is_type: bool,
+    kind: Kind,
     form: Form,
     /// Whether the value is an array of them.
     is_array: bool,
@@ -46,7 +65,7 @@ struct Reference {
 struct Source {
     name: Option<String>,
     columns: Vec<(String, Option<Reference>)>,
-    /// Whether `columns` are all that it has, in order. A table's are not relied on for that.
+    /// Whether `columns` are all that it has, in order. A table's are relied on only if one is a vector.
     is_complete: bool,
     /// Whether it has no name that `columns` lack.
     lists_all: bool,
@@ -70,7 +89,7 @@ pub fn shown(query: &Query, tables: BTreeMap<Vec<String>, SchemaRef>) -> Result<
 }
 
 pub fn is_cast_to_reference(value: &Expr) -> bool {
-    matches!(value, Expr::Cast { data_type, .. } if TYPES.contains(&&*type_name(data_type)))
+    matches!(value, Expr::Cast { data_type, .. } if Kind::of(&type_name(data_type)).is_some())
 }
 
 impl VisitorMut for Scopes {
@@ -107,7 +126,11 @@ impl VisitorMut for Scopes {
             Expr::Cast { expr, data_type, .. } if is_text(data_type) => self.convert(expr, Form::Name),
             Expr::Cast { expr, data_type, .. } if is_whole_number(data_type) => self.convert(expr, Form::Number),
             Expr::BinaryOp { left, op: StringConcat, right } => {
-                self.convert(left, Form::Name).and_then(|()| self.convert(right, Form::Name))
+                self.name_unless_vector(left).and_then(|()| self.name_unless_vector(right))
+            }
+            // Subscripts are moved only for a vector that is known by its name.
+            Expr::CompoundFieldAccess { root, .. } if self.is_vector(root) && !is_vector(root) => {
+                Err(Error::unsupported("this subscript of an array that starts at 0"))
             }
             Expr::BinaryOp { left, op: Eq | NotEq | Lt | LtEq | Gt | GtEq, right }
             | Expr::IsDistinctFrom(left, right)
@@ -122,6 +145,9 @@ impl VisitorMut for Scopes {
             },
             Expr::InSubquery { expr, subquery, .. } => {
                 self.convert(expr, Form::Number).and_then(|()| self.convert_query(subquery, Form::Number))
+            }
+            _ if function_name(expression).is_some_and(|name| name == "array_to_string") => {
+                arguments(expression).into_iter().try_for_each(|argument| self.name_unless_vector(argument))
             }
             _ if function_name(expression).is_some_and(|name| PRINTERS.contains(&&*name)) => {
                 arguments(expression).into_iter().try_for_each(|argument| self.convert(argument, Form::Name))
@@ -167,12 +193,14 @@ impl Scopes {
                     let name = parts.pop();
                     let with = self.with_queries.iter().flatten().rfind(|with| parts.is_empty() && with.name == name);
                     let fields = schema.iter().flat_map(|schema| schema.fields());
-                    let columns = fields.map(|field| (field.name().clone(), None)).collect();
-                    let table = Source { name, columns, is_complete: false, lists_all: schema.is_some() };
+                    let columns =
+                        Vec::from_iter(fields.map(|field| (field.name().clone(), Reference::to_vector(field))));
+                    let is_complete = columns.iter().any(|(_, vector)| vector.is_some());
+                    let table = Source { name, columns, is_complete, lists_all: schema.is_some() };
                     with.cloned().unwrap_or(table).called(alias.as_ref())
                 }
                 TableFactor::UNNEST { array_exprs, alias, .. } => {
-                    let mut items = |array| ("unnest".to_owned(), self.reference(array).map(|it| it.in_array(false)));
+                    let mut items = |array| ("unnest".to_owned(), self.reference(array).and_then(Reference::item));
                     let columns = Vec::from_iter(array_exprs.iter().map(&mut items));
                     let is_followed = columns.iter().any(|(_, reference)| reference.is_some());
                     Source { name: None, columns, is_complete: is_followed, lists_all: false }.called(alias.as_ref())
@@ -295,7 +323,7 @@ impl Scopes {
             }
             Expr::CompoundFieldAccess { root, access_chain } => {
                 let [ast::AccessExpr::Subscript(subscript)] = &access_chain[..] else { return None };
-                return Some(self.reference(root)?.in_array(matches!(subscript, ast::Subscript::Slice { .. })));
+                return Some(self.reference(root)?.item()?.in_array(matches!(subscript, ast::Subscript::Slice { .. })));
             }
             Expr::Function(call) if PASSERS.contains(&&*function_name(value)?) => {
                 let ast::FunctionArguments::List(list) = &call.args else { return None };
@@ -305,13 +333,22 @@ impl Scopes {
                 })?;
                 return Some(match &*function_name(value)? {
                     "array_agg" => first.in_array(true),
-                    "unnest" => first.in_array(false),
+                    "unnest" => first.item()?,
                     _ => first,
                 });
             }
             _ => (function_name(value)?.strip_prefix("to_")?.to_owned(), Form::Number),
         };
-        TYPES.contains(&&*type_name).then(|| Reference { is_type: type_name == "regtype", form, is_array: false })
+        Some(Reference { kind: Kind::of(&type_name)?, form, is_array: false })
+    }
+
+    fn is_vector(&mut self, value: &Expr) -> bool {
+        self.reference(value).is_some_and(|it| it.kind == Kind::Vector && !it.is_array)
+    }
+
+    /// For an operand that may be an array.
+    fn name_unless_vector(&mut self, value: &mut Expr) -> Result<()> {
+        if self.is_vector(value) { Ok(()) } else { self.convert(value, Form::Name) }
     }
 
     /// Puts `value` into `form`, if it is a reference.
@@ -429,6 +466,16 @@ fn unsupported_array() -> Error {
 }
 
 impl Reference {
+    fn to_vector(column: &FieldRef) -> Option<Self> {
+        let is_vector = column.data_type().is_nested() && VECTORS.contains(&column.name().as_str());
+        is_vector.then_some(Self { kind: Kind::Vector, form: Form::Number, is_array: false })
+    }
+
+    /// An item of this array. That of a vector is a plain number.
+    fn item(self) -> Option<Self> {
+        (self.is_array || self.kind != Kind::Vector).then(|| self.in_array(false))
+    }
+
     fn in_array(self, is_array: bool) -> Self {
         Self { is_array, ..self }
     }
@@ -437,11 +484,15 @@ impl Reference {
         if self.is_array {
             return Err(unsupported_array());
         }
-        let template = match (self.is_type, form) {
-            (false, Form::Name) => "regclass_name($1)",
-            (false, Form::Number) => "regclass_oid($1)",
-            (true, Form::Name) => "format_type(regtype_oid($1), -1)",
-            (true, Form::Number) => "regtype_oid($1)",
+        let template = match (self.kind, form) {
+            (Kind::Class, Form::Name) => "regclass_name($1)",
+            (Kind::Class, Form::Number) => "regclass_oid($1)",
+            (Kind::Type, Form::Name) => "format_type(regtype_oid($1), -1)",
+            (Kind::Type, Form::Number) => "regtype_oid($1)",
+            (Kind::Namespace, Form::Name) => "regnamespace_name($1)",
+            (Kind::Namespace, Form::Number) => "regnamespace_oid($1)",
+            (Kind::Vector, Form::Name) => "vector_text($1)",
+            (Kind::Vector, Form::Number) => "CAST(string_to_array($1, ' ') AS INT[])",
         };
         fill(template, &[value])
     }

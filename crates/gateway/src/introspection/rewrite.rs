@@ -19,7 +19,7 @@ use sql::{Error, Result, identifier};
 use super::{functions, limits, parts};
 use crate::postgres::value::postgres_type;
 
-pub const ALWAYS_EMPTY: [&str; 23] = [
+pub const ALWAYS_EMPTY: [&str; 24] = [
     "pg_auth_members",
     "pg_collation",
     "pg_default_acl",
@@ -28,6 +28,7 @@ pub const ALWAYS_EMPTY: [&str; 23] = [
     "pg_enum",
     "pg_event_trigger",
     "pg_extension",
+    "pg_foreign_data_wrapper",
     "pg_foreign_server",
     "pg_foreign_table",
     "pg_inherits",
@@ -46,7 +47,7 @@ pub const ALWAYS_EMPTY: [&str; 23] = [
 ];
 
 /// The columns that are arrays whose first item is number 0.
-const VECTORS: [&str; 4] = ["indkey", "indclass", "indcollation", "proargtypes"];
+pub const VECTORS: [&str; 5] = ["indkey", "indclass", "indcollation", "indoption", "proargtypes"];
 
 /// Sets apart columns of one name, which DataFusion does not allow and clients expect.
 const REPEAT_MARK: char = '\u{1f}';
@@ -213,7 +214,7 @@ fn sort_distinct_items(expression: &mut Expr) {
     }
 }
 
-fn is_vector(array: &Expr) -> bool {
+pub fn is_vector(array: &Expr) -> bool {
     VECTORS.contains(&&*column_name(array))
 }
 
@@ -495,6 +496,8 @@ fn cast(value: &Expr, data_type: &str) -> Option<Result<Expr>> {
     let template = match data_type {
         "regclass" if is_name(value) => "regclass_oid($1)",
         "regtype" if is_name(value) => "regtype_oid($1)",
+        "regnamespace" if is_name(value) => "regnamespace_oid($1)",
+        "regnamespace" => "regnamespace_name($1)",
         "regclass" => "regclass_name($1)",
         "regtype" => "format_type(regtype_oid($1), -1)",
         "oid" => "CAST($1 AS INT)",

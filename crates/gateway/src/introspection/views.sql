@@ -55,7 +55,7 @@ SELECT oid AS indexrelid, relation AS indrelid, key_count AS indnatts, key_count
     is_primary AS indisunique, false AS indnullsnotdistinct, is_primary AS indisprimary, false AS indisexclusion,
     true AS indimmediate, false AS indisclustered, true AS indisvalid, true AS indisready, true AS indislive,
     false AS indisreplident, string_to_array(key, ' ')::SMALLINT[] AS indkey,
-    array_repeat(0::INT, key_count::BIGINT) AS indclass, rtrim(repeat('0 ', key_count)) AS indoption,
+    array_repeat(0::INT, key_count::BIGINT) AS indclass, array_repeat(0::SMALLINT, key_count::BIGINT) AS indoption,
     array_repeat(0::INT, key_count::BIGINT) AS indcollation, NULL::TEXT AS indexprs, NULL::TEXT AS indpred
 FROM own.indexes;
 

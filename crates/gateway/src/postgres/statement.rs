@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use pgwire::api::Type;
 use sql::{Catalog, Error, Prepared, Result, Session, Statement};
 
-use super::value::{arrow_type, postgres_type};
+use super::value::{arrow_type, postgres_type, text_type};
 use super::wire::Format;
 
 pub struct Parsed {
@@ -91,7 +91,8 @@ impl Parsed {
         if let Some((_, plan)) = self.plan.lock().as_ref().filter(|(planned, _)| Arc::ptr_eq(planned, catalog)) {
             return Ok(plan.clone());
         }
-        let plan = Arc::new(session.prepare(catalog, subject, &self.declared)?);
+        let texts = Vec::from_iter(self.declared_oids.iter().map(|&oid| text_type(&Type::from_oid(oid)?)));
+        let plan = Arc::new(session.prepare_with_texts(catalog, subject, &self.declared, &texts)?);
         *self.plan.lock() = Some((catalog.clone(), plan.clone()));
         Ok(plan)
     }

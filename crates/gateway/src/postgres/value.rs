@@ -13,6 +13,7 @@ use arrow::datatypes::{DataType, Field, IntervalUnit, TimeUnit};
 pub use decode::{decode_binary, decode_parameter, decoding_bytes};
 pub use encode::Column;
 use pgwire::api::Type;
+use sql::TextType;
 
 /// From Arrow's epoch, 1970, to Postgres's, 2000.
 const EPOCH_DAYS: i32 = 10_957;
@@ -92,6 +93,16 @@ pub fn arrow_type(postgres: &Type) -> Option<DataType> {
         Type::INTERVAL => DataType::Interval(IntervalUnit::MonthDayNano),
         _ => DataType::List(Arc::new(Field::new_list_field(arrow_type(item_type(postgres)?)?, true))),
     })
+}
+
+/// That of a value of this type, or of its items.
+pub fn text_type(postgres: &Type) -> Option<TextType> {
+    match *item_type(postgres).unwrap_or(postgres) {
+        Type::TEXT | Type::NAME | Type::CHAR => Some(TextType::Text),
+        Type::VARCHAR => Some(TextType::Varchar),
+        Type::BPCHAR => Some(TextType::Char),
+        _ => None,
+    }
 }
 
 fn item_type(postgres: &Type) -> Option<&Type> {

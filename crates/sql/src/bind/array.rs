@@ -91,7 +91,7 @@ impl Binder<'_> {
                 let items = list.value(0);
                 let item = |item| {
                     let item = self.given(&ScalarValue::try_from_array(&items, item)?, &item_type)?;
-                    Ok(self.marked(item, None))
+                    self.as_declared(item, index)
                 };
                 Some((0..items.len()).map(item).collect::<Result<_>>()?)
             }

@@ -31,6 +31,14 @@ impl Binder<'_> {
         value.marked(to)
     }
 
+    /// `value`, which the parameter at `index` gives, with the type of text that the client has declared.
+    pub(super) fn as_declared(&mut self, value: Scalar, index: usize) -> Result<Scalar> {
+        match self.parameter_texts.get(index) {
+            Some(&Some(declared)) => self.convert_text(value, declared),
+            _ => Ok(self.marked(value, None)),
+        }
+    }
+
     /// Notes that `column` is of the same type as `source`.
     pub(super) fn follow_text_type(&mut self, column: &Column, source: &Scalar) {
         self.ids.text_types.extend(self.text_type(source).map(|text_type| (column.id, text_type)));
@@ -67,7 +75,7 @@ impl Binder<'_> {
         if !value.is_text() || to != TextType::Char || from == Some(to) {
             return Ok(self.marked(value, Some(to)));
         }
-        // A parameter's blank would count if the client had declared it a `TEXT`, and that is not known here.
+        // The blank of a parameter that is not declared would count if another of its uses made it a `TEXT`.
         if from.is_none() && value.as_text().is_some_and(|text| text.ends_with(' ')) {
             let refusal = Error::unsupported("beside a CHAR(n), a parameter that ends in a blank");
             return Err(refusal.with_hint("Trim the text, or cast the parameter. A CHAR(n) is not padded."));

@@ -92,7 +92,7 @@ impl Binder<'_> {
             Some(value) => self.given(&value, &data_type)?,
             None => build::call(Op::Parameter(index), Vec::new(), data_type),
         };
-        Ok(self.marked(value, None))
+        self.as_declared(value, index)
     }
 
     pub(super) fn given(&mut self, value: &ScalarValue, data_type: &DataType) -> Result<Scalar> {
