@@ -218,8 +218,7 @@ pub struct Window {
 impl Window {
     /// Whether its values may depend on the order of peers.
     pub fn depends_on_ties(&self) -> bool {
-        let is_whole = self.frame.start_bound.is_unbounded() && self.frame.end_bound.is_unbounded();
-        matches!(self.function, WindowFunction::Other(_)) || self.frame.units == WindowFrameUnits::Rows && !is_whole
+        self.function.depends_on_ties(&self.frame)
     }
 }
 
@@ -227,6 +226,13 @@ impl Window {
 pub enum WindowFunction {
     Aggregate(Aggregator),
     Other(Arc<WindowUDF>),
+}
+
+impl WindowFunction {
+    pub fn depends_on_ties(&self, frame: &WindowFrame) -> bool {
+        let is_whole = frame.start_bound.is_unbounded() && frame.end_bound.is_unbounded();
+        matches!(self, Self::Other(_)) || frame.units == WindowFrameUnits::Rows && !is_whole
+    }
 }
 
 /// Hands out columns whose ids are unique within a statement.

@@ -166,7 +166,7 @@ impl Binder<'_> {
         // In `rank() OVER () IN (SELECT ...)` the subquery needs the rank.
         let after_windows = take_dependents(&mut subqueries, window_columns);
         let tree = self.attach_around(tree, subqueries, std::mem::take(&mut clauses.having))?;
-        let tree = windows.into_iter().fold(tree, |tree, window| self.add_window(tree, window, &given_order));
+        let tree = self.add_windows(tree, windows, &given_order);
         let tree = self.attach(tree, after_windows)?;
 
         // As in PostgreSQL, a series that no key of the sort needs comes after the sort, and so after DISTINCT ON.

@@ -37,7 +37,20 @@ struct Over {
     frame: WindowFrame,
 }
 
+impl Over {
+    fn sorts_like(&self, other: &Self) -> bool {
+        self.partition == other.partition && self.order == other.order
+    }
+}
+
 impl Windowed {
+    fn depends_on_ties(&self) -> bool {
+        match &self.computation {
+            Computation::Rank(ranking) => *ranking == Ranking::RowNumber,
+            Computation::Function(function) => function.depends_on_ties(&self.over.frame),
+        }
+    }
+
     pub fn scalars_mut(&mut self) -> impl Iterator<Item = &mut Scalar> {
         self.args.iter_mut().chain(&mut self.over.partition).chain(self.over.order.iter_mut().map(|(key, _)| key))
     }
@@ -169,9 +182,37 @@ impl Binder<'_> {
     }
 
     /// A window that has no order of its own takes the rows in their `given_order`.
-    pub(super) fn add_window(&mut self, tree: Tree, window: Windowed, given_order: &Order) -> Tree {
+    ///
+    /// Functions whose windows sort alike must see tied rows in one order, though each sorts them anew. So the rows are
+    /// numbered once, and those functions break ties by that number.
+    pub(super) fn add_windows(&mut self, mut tree: Tree, windows: Vec<Windowed>, given_order: &Order) -> Tree {
+        let mut numbers: Vec<(Over, Column)> = Vec::new();
+        let mut windows = windows.into_iter();
+        while let Some(window) = windows.next() {
+            let by = |number: &Column| vec![(number.clone(), Direction::ASCENDING)];
+            let is_peer = |later: &Windowed| later.depends_on_ties() && later.over.sorts_like(&window.over);
+            let mut ties = if window.over.order.is_empty() { given_order.clone() } else { Vec::new() };
+            if let Some((_, number)) = numbers.iter().find(|(over, _)| over.sorts_like(&window.over)) {
+                ties = by(number);
+            } else if window.depends_on_ties() && windows.as_slice().iter().any(is_peer) {
+                let mut number = window.column.clone();
+                if let Computation::Function(_) = window.computation {
+                    number = self.ids.column("row_number", DataType::Int64);
+                    let computation = Computation::Rank(Ranking::RowNumber);
+                    let over = window.over.clone();
+                    let numbering = Windowed { column: number.clone(), computation, args: Vec::new(), over };
+                    tree = self.add_window(tree, numbering, ties);
+                    ties = by(&number);
+                }
+                numbers.push((window.over.clone(), number));
+            }
+            tree = self.add_window(tree, window, ties);
+        }
+        tree
+    }
+
+    fn add_window(&mut self, tree: Tree, window: Windowed, ties: Order) -> Tree {
         let Windowed { column, computation, args, over } = window;
-        let ties = if over.order.is_empty() { given_order.clone() } else { Vec::new() };
         let (available, mut computed) = (tree.columns(), Vec::new());
         let mut column_for = |key: Scalar| self.column_for(key.clone(), &key.to_string(), &available, &mut computed);
         let partition = over.partition.into_iter().map(&mut column_for).collect();

@@ -3,6 +3,7 @@
 //! The tree is already optimised and typed, so the plan goes straight to DataFusion's physical planner. Filters that
 //! sit on a relation go into its [`Scan`], and only the columns that are needed leave the workers.
 
+use std::collections::HashSet;
 use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 
@@ -327,11 +328,10 @@ impl<'a> Executor<'a> {
             let (udaf, mut args) = self.call(aggregate, &mut computed);
             let directions =
                 if let Aggregator::Other(_, directions) = &aggregate.function { &directions[..] } else { &[] };
-            let order = args
-                .split_off(args.len() - directions.len())
-                .into_iter()
-                .zip(directions)
-                .map(|(key, way)| sort_expr(key, *way));
+            // A key's repeat decides nothing, and DataFusion would take it for the next key.
+            let mut seen = HashSet::new();
+            let keys = args.split_off(args.len() - directions.len()).into_iter().zip(directions);
+            let order = keys.filter(|(key, _)| seen.insert(key.clone())).map(|(key, way)| sort_expr(key, *way));
             let udaf = if directions.is_empty() { udaf } else { self_sorting::udaf(&udaf) };
             let call = AggregateFunction::new_udf(udaf, args, aggregate.distinct, None, order.collect(), None);
             calls.push(Expr::AggregateFunction(call).alias(column.field_name()));

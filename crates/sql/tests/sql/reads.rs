@@ -159,3 +159,30 @@ fn the_text_of_a_row_does_not_choose_the_code_of_an_error() {
         assert!(engine.refusal(query).starts_with("22"));
     }
 }
+
+#[test]
+fn functions_over_one_window_see_tied_rows_in_one_order() {
+    let mut engine = Engine::new(
+        "CREATE TABLE t (id INT, k INT, g INT); INSERT INTO t SELECT n, n * 31 % 11, n % 3 FROM generate_series(1, 30000) n",
+    );
+    for functions in [
+        "row_number() OVER w AS a, count(*) OVER (w ROWS UNBOUNDED PRECEDING) AS b",
+        "count(*) OVER (w ROWS UNBOUNDED PRECEDING) AS a, row_number() OVER w AS b",
+        "lag(id) OVER w AS a, sum(id) OVER (ORDER BY id) AS between_them, -lag(-id) OVER w AS b",
+    ] {
+        let rows = format!("SELECT {functions} FROM t WINDOW w AS (PARTITION BY g ORDER BY k)");
+        assert_eq!(engine.rows(&format!("SELECT count(*) FROM ({rows}) s WHERE a <> b")), "0", "{functions}");
+    }
+    // Each use of the query is computed apart, and reads another column.
+    let firsts = "SELECT first_value(a) OVER w AS a, first_value(b) OVER w AS b
+        FROM (VALUES (0, 1, 2), (0, 2, 1)) v (k, a, b) WINDOW w AS (ORDER BY k) LIMIT 1";
+    assert_eq!(engine.rows(&format!("WITH f AS ({firsts}) SELECT (SELECT a FROM f) + (SELECT b FROM f)")), "3");
+}
+
+#[test]
+fn a_key_that_an_aggregate_is_ordered_by_twice_hides_no_other() {
+    let mut engine = Engine::new("CREATE TABLE t (i INT, x TEXT); INSERT INTO t VALUES (1, 'b'), (2, 'c'), (1, 'a')");
+    for (order, expected) in [("i DESC, i, x", "cab"), ("i, i, x DESC", "bac"), ("0 + 1, 0 + 1, x DESC", "cba")] {
+        assert_eq!(engine.rows(&format!("SELECT string_agg(x, '' ORDER BY {order}) FROM t")), expected, "{order}");
+    }
+}
