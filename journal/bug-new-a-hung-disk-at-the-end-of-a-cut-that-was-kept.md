@@ -1,12 +1,12 @@
-# A hung disk at the end of a cut that was kept stops the cluster
+# A hung disk at the end of a cut that was kept stopped the cluster
 
-**Showed as:** Of three nodes, two lose their link, and one of them is left out. Then the other's disk hangs. No tick commits,
-although the third node and the one that was left out could go on.
+**Showed as:** Of three nodes, two lost their link, and one of them was left out. Then the other's disk hung. No tick committed,
+although the third node and the one that was left out could have gone on.
 
-**Cause:** Of the nodes that are unwelcome, the first that makes up the copies is kept, and that may be the one whose disk hangs.
+**Cause:** Of the nodes that are unwelcome, the first that made up the copies was kept, and that could be the one whose disk hung.
 
-**Fix:** None yet. The choice must weigh failing disks and cuts together, or it swaps the two ends for ever where the hung
-disk has the only whole copy of a shard. Nothing is lost, and the cluster goes on once the node with that disk is stopped.
+**Fix:** Nodes with a failing disk, or that have stalled or are unfit, are tried last. If one is needed all the same, for the only
+whole copy of a shard, those that it makes needless are dropped again. So the two ends of a cut are not swapped for ever.
 
 **Test:** `crates/control/src/simulation/tests.rs`,
-`a_node_that_was_left_out_for_a_cut_is_called_back_if_the_disk_at_the_other_end_hangs`, which is expected to fail.
+`a_node_that_was_left_out_for_a_cut_is_called_back_if_the_disk_at_the_other_end_hangs` and the two after it.

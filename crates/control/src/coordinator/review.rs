@@ -219,15 +219,25 @@ impl Coordinator {
             let whole = era.shards.iter().filter(|shard| has_whole_copy(era, shard, &present)).count();
             (whole, can_save(nodes.iter().map(|it| &it.member), era.copies))
         };
+        let is_needed = |node: &Status, others: &[&Status]| {
+            let without = worth(others);
+            let short = without.0 < era.shards.len() || self.concerns.stall.lacks_data();
+            let may_hold_missing = short && era.shards.iter().any(|shard| shard.former.contains(&node.member.address));
+            may_hold_missing || worth(&[others, &[node]].concat()) != without
+        };
+        // A node that was only cut off works well without its peer, but one that is unwell holds everybody up.
+        unwelcome.sort_by_key(|node| self.roster.is_unwell(now, node));
+        let first_unwelcome = welcome.len();
         for node in unwelcome {
-            let without = worth(&welcome);
-            let may_hold_missing = || {
-                let short = without.0 < era.shards.len() || self.concerns.stall.lacks_data();
-                short && era.shards.iter().any(|shard| shard.former.contains(&node.member.address))
-            };
-            welcome.push(node);
-            if worth(&welcome) == without && !may_hold_missing() {
-                welcome.pop();
+            if is_needed(node, &welcome) {
+                welcome.push(node);
+            }
+        }
+        // A node that had to be kept after all may do the part of an earlier one, which may not even reach it.
+        for at in (first_unwelcome..welcome.len()).rev() {
+            let node = welcome.remove(at);
+            if is_needed(node, &welcome) {
+                welcome.insert(at, node);
             }
         }
         welcome

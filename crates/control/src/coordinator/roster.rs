@@ -248,6 +248,13 @@ impl Roster {
         now < *until || (cut_off && contact.member.is_none())
     }
 
+    /// Whether a node would hold ticks up, whoever the other members were.
+    pub fn is_unwell(&self, now: Duration, status: &Status) -> bool {
+        let ban = self.contacts.get(&status.member.address).and_then(|contact| contact.ban.as_ref());
+        let is_at_fault = matches!(ban, Some((until, Offence::Unfit(_) | Offence::Stalled)) if now < *until);
+        is_at_fault || status.measurements.has_failing_disk()
+    }
+
     /// Why a node is not a member, as a clause, and whom it must reach to become one.
     pub fn explain_absence(&self, address: &Address) -> (String, Vec<Address>) {
         let reason = match self.contacts.get(address).and_then(|contact| contact.ban.as_ref()) {

@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use rand::Rng;
 use trace::{Generation, Time};
 
 use super::faults::{Fault, run};
@@ -276,6 +277,65 @@ fn a_node_that_is_left_out_for_both_a_link_and_its_disk_returns_once_both_are_me
         world.await_repair(ms(90_000)).unwrap_or_else(|broken| panic!("seed {seed}: {broken}"));
     }
 }
+
+/// Three nodes, of which one has just been left out for a cut. Gives the end that was kept.
+fn with_one_end_of_a_cut_left_out(seed: u64, copies: u32) -> (World, HostId) {
+    let mut world = World::new(seed, Shape { copies, fan_out: 16, ..shape(3) }, None);
+    world.await_repair(ms(30_000)).unwrap();
+    world.filling_needs_ticks = true;
+    let ends = Vec::from_iter((0..3).filter(|host| Some(*host) != world.log.leader));
+    world.cut(|from, to| ends.contains(&from) && ends.contains(&to), FOR_EVER);
+    world.time_until(|world| world.era().members.len() == 2);
+    let kept = ends.into_iter().find(|end| world.is_member(*end)).unwrap();
+    (world, kept)
+}
+
+#[test]
+fn a_node_that_was_left_out_for_a_cut_is_called_back_if_the_disk_at_the_other_end_hangs() {
+    for seed in 0..10 {
+        let (mut world, kept) = with_one_end_of_a_cut_left_out(seed, 3);
+        world.inflict(Fault::SlowDisk(kept, FOR_EVER)).unwrap();
+        assert_serves_around_its_cuts(world, ms(20_000), &format!("seed {seed}"));
+    }
+}
+
+#[test]
+fn the_ends_of_a_cut_are_not_swapped_for_ever_if_a_slow_disk_has_the_only_whole_copy() {
+    for seed in 0..10 {
+        let (mut world, kept) = with_one_end_of_a_cut_left_out(seed, 2);
+        world.inflict(Fault::SlowDisk(kept, FOR_EVER)).unwrap();
+        let (generations, _) = world.count_during(ms(120_000));
+        assert!(generations <= 4, "seed {seed}: {generations} generations");
+        world.heal();
+        world.await_repair(ms(240_000)).unwrap();
+    }
+}
+
+#[test]
+fn every_node_returns_after_any_mix_of_cuts_and_slow_disks() {
+    for seed in 0..SEEDS {
+        let nodes = 3 + seed as usize % 4;
+        let mut world = World::new(seed, Shape { copies: 2 + seed as u32 / 4 % 2, fan_out: 16, ..shape(nodes) }, None);
+        world.await_repair(ms(30_000)).unwrap();
+        for _ in 0..4 {
+            let [a, b] = [(); 2].map(|()| world.rng.random_range(0..nodes));
+            let lasts = world.up_to(ms(60_000));
+            world.cut(|from, to| [from, to] == [a, b] || [from, to] == [b, a], lasts);
+            let [gap, sync] = [ms(10_000), ms(3_000)].map(|most| world.up_to(most));
+            world.run_for(gap).unwrap();
+            world.inflict(Fault::SlowDisk(a, sync)).unwrap();
+            world.run_for(gap).unwrap();
+            if world.rng.random_bool(0.3) {
+                world.crash(|host| host == b, true, gap);
+            }
+        }
+        world.heal();
+        world
+            .await_repair(ms(120_000))
+            .unwrap_or_else(|broken| panic!("{}\nseed {seed}: {broken}", world.story.join("\n")));
+    }
+}
+const SEEDS: u64 = 1500;
 
 #[test]
 fn a_node_whose_disk_hangs_is_evicted_and_tried_less_and_less_often() {
@@ -639,16 +699,4 @@ fn a_large_catalog_is_sent_only_to_the_nodes_that_lack_it() {
     world.run_for(ms(10)).unwrap();
     world.await_repair(ms(30_000)).unwrap();
     assert!((0..8).all(|host| world.outlook(host).era.unwrap().catalog == world.log.ledger.catalog));
-}
-
-#[test]
-#[should_panic(expected = "a hung disk at one end")]
-fn a_node_that_was_left_out_for_a_cut_is_called_back_if_the_disk_at_the_other_end_hangs() {
-    let mut world = settled(Shape { fan_out: 16, ..shape(3) });
-    let others = Vec::from_iter((0..3).filter(|host| Some(*host) != world.log.leader));
-    world.cut(|from, to| others.contains(&from) && others.contains(&to) && from != to, FOR_EVER);
-    world.time_until(|world| !world.is_member(others[1]));
-    world.inflict(Fault::SlowDisk(others[0], FOR_EVER)).unwrap();
-    world.run_for(ms(120_000)).unwrap();
-    assert!(world.count_during(ms(5_000)).1 > 0, "no ticks with a hung disk at one end of a cut");
 }
