@@ -5,6 +5,7 @@ import time
 
 import pytest
 
+from harness import eventually
 from harness.network import Network, in_namespace
 
 # Longer than any request may wait, so that one which hangs on the side that is cut off is caught.
@@ -96,3 +97,23 @@ def test_a_node_that_missed_megabytes_of_changes_catches_up_over_a_slow_link(sta
     network.slow_down(2, "8mbit")
     cluster[2].start()
     assert cluster.wait_whole()[2].sql("SELECT s FROM v29") == [("a",)]
+
+
+def write_within(seconds, node):
+    eventually(lambda: node.sql("INSERT INTO t VALUES ('a')") is None, seconds, "an acknowledgement")
+
+
+@in_namespace
+def test_a_cluster_with_a_large_catalog_starts_again_over_slow_links(start_cluster, request, tmp_path):
+    """The catalog's 3 MB take 12 s to reach a node."""
+    network = Network()
+    cluster = start_cluster(workers=1, network=network, flags=["--insecure"])
+    cluster[0].sql("CREATE TABLE t (s TEXT)")
+    for number in range(30):
+        cluster[0].sql(f"CREATE VIEW v{number} AS SELECT s FROM t WHERE s <> '{os.urandom(50_000).hex()}'")
+    for index, node in enumerate(cluster.nodes):
+        node.kill()
+        network.slow_down(index, "2mbit")
+    for node in cluster.nodes:
+        node.start()
+    write_within(50, cluster[0])

@@ -115,26 +115,6 @@ def test_writes_go_on_while_every_sync_takes_three_seconds(start_cluster):
     write_within(40, cluster[0])
 
 
-@in_namespace
-def test_a_cluster_with_a_large_catalog_starts_again_over_slow_links(
-    start_cluster, request, tmp_path
-):
-    """The catalog's 3 MB take 12 s to reach a node."""
-    network = Network()
-    cluster = start_cluster(workers=1, network=network, flags=["--insecure"])
-    cluster[0].sql(TABLE)
-    for number in range(30):
-        cluster[0].sql(
-            f"CREATE VIEW v{number} AS SELECT s FROM t WHERE s <> '{os.urandom(50_000).hex()}'"
-        )
-    for index, node in enumerate(cluster.nodes):
-        node.kill()
-        network.slow_down(index, "2mbit")
-    for node in cluster.nodes:
-        node.start()
-    write_within(50, cluster[0])
-
-
 def test_a_node_whose_worker_is_busy_does_not_show_itself_as_down(start_cluster):
     (node,) = start_cluster(nodes=1, workers=1, flags=["--copies", 1]).nodes
     with stopped_worker(node):

@@ -183,7 +183,7 @@ impl Network {
     }
 
     /// Sends a request now, once, and returns its reply. The timeout includes making the link, and starts again while
-    /// a long reply is arriving.
+    /// a long request or reply is arriving.
     pub fn call<Request: Payload, Reply: Payload>(
         &self,
         to: &Address,

@@ -82,7 +82,7 @@ impl Reader {
     pub async fn next_with_progress<H: DeserializeOwned>(
         &mut self,
         limit_bytes: usize,
-        on_progress: impl Fn(&H),
+        mut on_progress: impl FnMut(&H),
     ) -> io::Result<(H, Vec<Bytes>)> {
         let head_bytes = self.0.read_u32_le().await.map_err(|error| match error.kind() {
             io::ErrorKind::UnexpectedEof => io::Error::new(error.kind(), "the peer closed it"),
@@ -105,7 +105,7 @@ impl Reader {
         Ok((head, parts))
     }
 
-    async fn verified(&mut self, part: &PartHead, on_progress: impl Fn()) -> io::Result<Bytes> {
+    async fn verified(&mut self, part: &PartHead, mut on_progress: impl FnMut()) -> io::Result<Bytes> {
         let mut buffer = Vec::with_capacity(part.bytes);
         while buffer.len() < part.bytes {
             let missing = part.bytes - buffer.len();

@@ -1,4 +1,4 @@
-//! Long answers over a link that is slow, but works.
+//! Long requests and answers over a link that is slow, but works.
 
 use std::time::Duration;
 
@@ -6,9 +6,11 @@ use bytes::Bytes;
 use exchange::{Address, Call, Error, Network, NetworkConfig, Streaming};
 use futures::{StreamExt, future, stream};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::net::{TcpListener, TcpStream};
 
 const CALL: Call<(), Bytes> = Call::bulk("call");
+const SEND: Call<Bytes, usize> = Call::bulk("send");
 const STREAM: Streaming<(), Bytes> = Streaming::new("stream");
 const TIMEOUT: Duration = Duration::from_secs(3);
 const PIECE_BYTES: usize = 16 << 10;
@@ -38,11 +40,22 @@ async fn vacant_node() -> (Address, Vec<u8>) {
     (address, greeting)
 }
 
-/// A caller, and the address of a server whose answers reach it slowly and stop after `max_bytes`.
+async fn trickle(from: &mut OwnedReadHalf, to: &mut OwnedWriteHalf, max_bytes: usize) {
+    let mut from = from.take(max_bytes as u64);
+    let mut piece = vec![0; PIECE_BYTES];
+    while let Ok(bytes) = from.read(&mut piece).await
+        && to.write_all(&piece[..bytes]).await.is_ok()
+    {
+        tokio::time::sleep(PIECE_PERIOD).await;
+    }
+}
+
+/// A caller, and the address of a server. Bytes pass slowly between them, and stop after `max_bytes` either way.
 async fn slow_link(max_bytes: usize) -> (Network, Address) {
     let server = Network::bind(NetworkConfig::loopback()).await.unwrap();
     let answer = || future::ready(Bytes::from(vec![7; ANSWER_BYTES]));
     server.serve(CALL, move |_, ()| answer());
+    server.serve(SEND, |_, request| future::ready(request.len()));
     server.serve_stream(STREAM, move |_, ()| stream::once(answer()));
     let (address, greeting) = vacant_node().await;
     let listener = TcpListener::bind((address.host(), address.peer_port())).await.unwrap();
@@ -52,15 +65,9 @@ async fn slow_link(max_bytes: usize) -> (Network, Address) {
         // The caller must hear the name that it dialled.
         read_greeting(&mut far).await;
         to_caller.write_all(&greeting).await.unwrap();
-        let (answers, mut to_server) = far.into_split();
-        tokio::spawn(async move { tokio::io::copy(&mut requests, &mut to_server).await });
-        let mut answers = answers.take(max_bytes as u64);
-        let mut piece = vec![0; PIECE_BYTES];
-        while let Ok(bytes) = answers.read(&mut piece).await
-            && to_caller.write_all(&piece[..bytes]).await.is_ok()
-        {
-            tokio::time::sleep(PIECE_PERIOD).await;
-        }
+        let (mut answers, mut to_server) = far.into_split();
+        let requests = trickle(&mut requests, &mut to_server, max_bytes);
+        future::join(requests, trickle(&mut answers, &mut to_caller, max_bytes)).await;
     });
     (Network::bind(NetworkConfig::loopback()).await.unwrap(), address)
 }
@@ -89,4 +96,19 @@ async fn an_answer_that_stops_halfway_ends_in_an_error() {
     for answer in call_and_stream(16 * PIECE_BYTES).await {
         assert!(matches!(answer, Err(Error::TimedOut { .. } | Error::Broken { .. })));
     }
+}
+
+async fn send(max_bytes: usize) -> Result<usize, Error> {
+    let (caller, to) = slow_link(max_bytes).await;
+    caller.call(&to, SEND, &Bytes::from(vec![7; ANSWER_BYTES]), TIMEOUT).await
+}
+
+#[tokio::test]
+async fn a_request_that_keeps_arriving_outlasts_its_timeout_and_keeps_its_link() {
+    assert_eq!(send(usize::MAX).await.unwrap(), ANSWER_BYTES);
+}
+
+#[tokio::test]
+async fn a_request_that_stops_halfway_ends_in_an_error() {
+    assert!(matches!(send(16 * PIECE_BYTES).await, Err(Error::TimedOut { .. } | Error::Broken { .. })));
 }

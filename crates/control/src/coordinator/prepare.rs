@@ -7,13 +7,15 @@ use std::time::Duration;
 
 use super::{Action, Coordinator};
 use crate::message::{CatalogAt, Message, Status, ToMember};
-use crate::{Era, Preparation};
+use crate::{Era, Member, Preparation};
 
 /// A catalog that keeps changing is never caught up with. Members plan each edit between two ticks, so those of the
 /// last so many milliseconds take less than that to plan.
 const MAX_CATALOG_AGE_MS: u64 = 2_000;
 /// A member that has restarted keeps its shards if it is prepared this soon, as it is for a catalog of the usual size.
-pub(super) const MAX_PREPARATION_WAIT: Duration = Duration::from_millis(500);
+const MAX_PREPARATION_WAIT: Duration = Duration::from_millis(500);
+/// A node that can't be done without gets this long to receive a large catalog. After that it is sent with the era.
+const MAX_TRANSFER_WAIT: Duration = Duration::from_secs(120);
 
 impl Coordinator {
     pub(super) fn is_prepared(&self, node: &Status) -> bool {
@@ -36,6 +38,22 @@ impl Coordinator {
         let at = CatalogAt { generation: era.generation, time: self.ledger.committed, version: catalog.version };
         let message = ToMember::Prepare(at, Preparation { catalog, set_aside: era.set_aside.clone() });
         Some(Action::Send(node.member.address.clone(), Message::Member(message)))
+    }
+
+    /// Whether a generation of `members`, which has been `wanted_for` so long, should still wait for the catalog to be
+    /// planned or to arrive. A member that lacks it can't enter, so it would seem silent, and be sent it a second time.
+    pub(super) fn awaits_preparation(
+        &self,
+        now: Duration,
+        era: &Era,
+        members: &[Member],
+        wanted_for: Duration,
+    ) -> bool {
+        if wanted_for < MAX_PREPARATION_WAIT && self.restarted(now, era).any(|node| !self.is_prepared(node)) {
+            return true;
+        }
+        let lacks_catalog = |node: &Status| self.preparation_for(node).is_some() && members.contains(&node.member);
+        wanted_for < MAX_TRANSFER_WAIT && self.ledger.catalog.is_large() && self.roster.present(now).any(lacks_catalog)
     }
 
     /// The new processes at the addresses of `era`'s members.

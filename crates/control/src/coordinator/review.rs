@@ -11,7 +11,6 @@ use exchange::Address;
 use trace::PlaceRange;
 
 use super::links::Links;
-use super::prepare::MAX_PREPARATION_WAIT;
 use super::roster::{GOOD_STANDING, Health, Offence};
 use super::stall::Stall;
 use super::{Action, Coordinator, Phase};
@@ -141,7 +140,7 @@ impl Coordinator {
         if self.with_health(now, era, Health::Doubtful).next().is_some() && wanted_for < self.roster.patience() {
             return Ok(None);
         }
-        if wanted_for < MAX_PREPARATION_WAIT && self.restarted(now, era).any(|node| !self.is_prepared(node)) {
+        if self.awaits_preparation(now, era, &members, wanted_for) {
             return Ok(None);
         }
         self.blame_links(now, era);

@@ -3,9 +3,9 @@
 //! Every request ends: with its answer, with the link's failure, or at its timeout. A stream ends
 //! without an error only if its server said that it was complete. A link that has
 //! stopped answering fails, even if TCP finds nothing wrong with it, so that the next request gets a new one.
-//! A long answer that is still arriving is not silence: it keeps its link open, and its request from timing out.
+//! A long request or answer that is still arriving is not silence: it keeps its link open, and its request from timing out.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::marker::PhantomData;
 use std::pin::Pin;
 use std::sync::Arc;
@@ -51,8 +51,8 @@ struct State {
     used: bool,
     /// Whether a request that was still waiting has had an answer, or more of one, since the last look.
     answered: bool,
-    /// The request whose answer is partly here, if more has arrived since that request last looked.
-    arriving: Option<u64>,
+    /// The waiting requests of which more has arrived, or of whose answers, since they last looked.
+    arriving: HashSet<u64>,
 }
 
 /// A request that has been sent. Dropping it discards what is yet to come.
@@ -177,19 +177,25 @@ impl Link {
 
     fn note_progress(&self, head: &ToCaller) {
         let mut state = self.state.lock();
-        state.answered |= state.waiting.contains_key(&head.id());
-        state.arriving = Some(head.id());
+        if state.waiting.contains_key(&head.id()) {
+            state.answered = true;
+            state.arriving.insert(head.id());
+        }
     }
 
     fn deliver(&self, head: ToCaller, body: Vec<Bytes>) {
         let state = &mut *self.state.lock();
-        state.arriving = None;
+        state.arriving.remove(&head.id());
         let Some(&(name, ref sender)) = state.waiting.get(&head.id()) else { return };
         state.answered = true;
         let peer = || self.peer.clone();
         let _ = sender.send(match head {
             ToCaller::Reply { .. } | ToCaller::Item { .. } => Ok(Some(body)),
             ToCaller::End { .. } => Ok(None),
+            ToCaller::Receiving { id } => {
+                state.arriving.insert(id);
+                return;
+            }
             ToCaller::Fail { failure: Failure::Unserved, .. } => Err(Error::Unserved { peer: peer(), name }),
             ToCaller::Fail { failure: Failure::Busy, .. } => Err(Error::Busy { peer: peer() }),
             ToCaller::Fail { failure: Failure::Handler(reason), .. } => Err(Error::BadMessage { name, reason }),
@@ -207,15 +213,17 @@ impl Link {
 }
 
 impl Sent {
-    /// Whether more of an unfinished answer has arrived since this was last called.
+    /// Whether more of the request or of an unfinished answer has arrived since this was last called.
     fn take_progress(&self) -> bool {
-        self.link.state.lock().arriving.take_if(|id| *id == self.id).is_some()
+        self.link.state.lock().arriving.remove(&self.id)
     }
 }
 
 impl Drop for Sent {
     fn drop(&mut self) {
-        self.link.state.lock().waiting.remove(&self.id);
+        let mut state = self.link.state.lock();
+        state.waiting.remove(&self.id);
+        state.arriving.remove(&self.id);
     }
 }
 

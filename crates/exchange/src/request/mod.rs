@@ -129,15 +129,32 @@ enum ToServer {
 
 #[derive(Serialize, Deserialize)]
 enum ToCaller {
-    Reply { id: u64 },
-    Item { id: u64 },
-    End { id: u64 },
-    Fail { id: u64, failure: Failure },
+    Reply {
+        id: u64,
+    },
+    Item {
+        id: u64,
+    },
+    End {
+        id: u64,
+    },
+    Fail {
+        id: u64,
+        failure: Failure,
+    },
+    /// More of a long request has arrived.
+    Receiving {
+        id: u64,
+    },
 }
 
 impl ToCaller {
     fn id(&self) -> u64 {
-        let (Self::Reply { id } | Self::Item { id } | Self::End { id } | Self::Fail { id, .. }) = self;
+        let (Self::Reply { id }
+        | Self::Item { id }
+        | Self::End { id }
+        | Self::Fail { id, .. }
+        | Self::Receiving { id }) = self;
         *id
     }
 }

@@ -8,6 +8,7 @@ use std::collections::HashMap;
 use std::io;
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
@@ -20,13 +21,15 @@ use tokio::task::AbortHandle;
 use super::{Failure, STREAM_CREDIT_BYTES, ToCaller, ToServer, charge_bytes};
 use crate::connection::Connection;
 use crate::outbox::{Counters, Outbox};
-use crate::wire::{Message, Reader};
+use crate::wire::{MAX_MESSAGE_BYTES, Message, Reader};
 use crate::{Address, Error};
 
 /// The most calls and streams that one link may have under way.
 const MAX_REQUESTS: usize = 16_384;
 /// No request is read while this much waits to be written. A caller always reads, so that can't deadlock.
 const MAX_QUEUED_BYTES: usize = 64 << 20;
+/// How often a caller is told that its long request is still arriving. Its own socket hides megabytes from it.
+const PROGRESS_PERIOD: Duration = Duration::from_millis(100);
 
 type Start<T> = Arc<dyn Fn(Address, Bytes) -> Result<T, Error> + Send + Sync>;
 
@@ -80,7 +83,15 @@ impl Server {
     async fn read(self: &Arc<Self>, mut reader: Reader, handler: impl Fn(&str) -> Option<Handler>) -> io::Error {
         loop {
             self.outbox.drained_below(MAX_QUEUED_BYTES).await;
-            let (head, body) = match reader.next().await {
+            let mut last_told = None;
+            let on_progress = |head: &ToServer| {
+                let (&ToServer::Call { id, .. } | &ToServer::Stream { id, .. }) = head else { return };
+                if last_told.is_none_or(|at: Instant| at.elapsed() >= PROGRESS_PERIOD) {
+                    last_told = Some(Instant::now());
+                    self.outbox.send(Message::new(&ToCaller::Receiving { id }, Vec::new()));
+                }
+            };
+            let (head, body) = match reader.next_with_progress(MAX_MESSAGE_BYTES, on_progress).await {
                 Ok((head, mut parts)) => (head, parts.pop().unwrap_or_default()),
                 Err(error) => return error,
             };
