@@ -117,3 +117,18 @@ def test_a_cluster_with_a_large_catalog_starts_again_over_slow_links(start_clust
     for node in cluster.nodes:
         node.start()
     write_within(50, cluster[0])
+
+
+@in_namespace
+def test_a_cut_between_two_machines_of_many_nodes_stops_writes_for_at_most_15_s(start_cluster, request, tmp_path):
+    network = Network()
+    cluster = start_cluster(nodes=20, machines=5, workers=1, network=network, flags=["--insecure", "--memory", "320MiB"])
+    cluster[0].sql("CREATE TABLE t (s TEXT)")
+    address = cluster.wait_settled()[0].status()["coordinator"]
+    (coordinator,) = (node for node in cluster.nodes if node.address == address)
+    machines = [cluster.nodes[first::5] for first in range(5)]
+    network.cut(*[nodes for nodes in machines if coordinator not in nodes][:2])
+    began = time.monotonic()
+    write_within(60, coordinator)
+    waited_s = time.monotonic() - began
+    assert waited_s <= 15

@@ -12,7 +12,6 @@ import pyarrow as pa
 import pytest
 from harness import Producer, eventually
 from harness.faults import with_slow_disk_switch
-from harness.network import Network, in_namespace
 from harness.scales import Scales
 
 # Inside a namespace the failure must count, or the process outside would see a pass.
@@ -81,29 +80,6 @@ def test_empty_seeds_that_still_have_expect_do_not_serve_in_place_of_the_old_clu
     except AssertionError:
         return  # To wait for the node that has the data would be right.
     assert seeds[0].sql("SELECT tablename FROM pg_tables") == [("t",)]
-
-
-@in_namespace
-def test_a_cut_between_two_machines_of_many_nodes_stops_writes_for_at_most_15_s(
-    start_cluster, request, tmp_path
-):
-    network = Network()
-    cluster = start_cluster(
-        nodes=20,
-        machines=5,
-        workers=1,
-        network=network,
-        flags=["--insecure", "--memory", "320MiB"],
-    )
-    cluster[0].sql(TABLE)
-    address = cluster.wait_settled()[0].status()["coordinator"]
-    (coordinator,) = (node for node in cluster.nodes if node.address == address)
-    machines = [cluster.nodes[first::5] for first in range(5)]
-    network.cut(*[nodes for nodes in machines if coordinator not in nodes][:2])
-    began = time.monotonic()
-    write_within(60, coordinator)
-    waited_s = time.monotonic() - began
-    assert waited_s <= 15
 
 
 def test_writes_go_on_while_every_sync_takes_three_seconds(start_cluster):

@@ -225,7 +225,7 @@ pub(crate) struct Notice {
     pub shed: bool,
     pub reason: String,
     pub missing: Vec<PlaceRange>,
-    /// Nodes that the receiver must reach before it is let in again, or that it should try in the coordinator's place.
+    /// Nodes that the receiver must reach before it is let in again, or that the coordinator wants it to try.
     pub must_reach: Vec<Address>,
     /// See [`crate::Outlook::lacks_memory`].
     pub lacks_memory: bool,

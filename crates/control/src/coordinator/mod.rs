@@ -16,6 +16,7 @@ mod stall;
 mod stragglers;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use consensus::{Node, Standing};
@@ -98,6 +99,7 @@ pub(crate) struct Coordinator {
     drains: BTreeSet<Address>,
     heartbeat: Every,
     read_clocks: Every,
+    survey: Every,
     review_is_timed: bool,
     /// The uptime at the last beat.
     last_beat: Option<Duration>,
@@ -129,6 +131,7 @@ impl Coordinator {
             drains: BTreeSet::new(),
             heartbeat: Every::default(),
             read_clocks: Every::default(),
+            survey: Every::default(),
             review_is_timed: false,
             last_beat: None,
             cut_off_since: None,
@@ -212,6 +215,14 @@ impl Coordinator {
             }
             self.concerns.stall.watch(awake, run.awaited(), &era, &mut self.roster, out);
         }
+        if let Some(era) = self.era_to_survey().cloned()
+            && self.survey.due(awake, self.roster.patience() / 3)
+        {
+            for member in self.concerns.links.survey(awake, &era, &self.roster) {
+                out.push(self.notice_for(awake, member));
+                self.roster.probe(awake, &member.address, out);
+            }
+        }
         self.roster.beat(awake, out);
         // With its own log stuck, this node could not even evict itself.
         let is_slow = |voter| self.roster.answer(voter).is_none_or(|status| status.measurements.has_failing_disk());
@@ -228,6 +239,12 @@ impl Coordinator {
         if self.cut_off_since.is_some_and(|since| awake >= since + MAX_CUT_OFF) {
             out.push(Action::Resign);
         }
+    }
+
+    /// The current era, until it has committed a tick.
+    fn era_to_survey(&self) -> Option<&Arc<Era>> {
+        let Phase::Running(run) = &self.phase else { return None };
+        (!run.has_committed()).then(|| run.era())
     }
 
     /// While the cluster waits for nodes or their data: some of those that this node can't reach.
@@ -333,7 +350,7 @@ impl Coordinator {
             return;
         }
         self.roster.begin(awake, &era);
-        self.concerns.begin();
+        self.concerns.begin(awake);
         self.stragglers.begin(awake, &era);
         self.phase = Phase::Running(Box::new(Run::new(era.clone(), awake)));
         let is_gone = |member: &&Member| era.node_at(&member.address).is_none();
@@ -379,6 +396,10 @@ impl Coordinator {
             notice.lacks_memory = self.concerns.stall.lacks_memory();
         } else {
             notice.reason = "a new generation is being formed".into();
+        }
+        if let Some(era) = self.era_to_survey().filter(|_| !excluded) {
+            let peers = self.concerns.links.to_survey(era, member);
+            notice.must_reach.extend(peers.map(|peer| era.member(peer).address.clone()));
         }
         if self.clocks.voters().contains(&member.address) {
             notice.must_reach.extend(self.sought(awake));

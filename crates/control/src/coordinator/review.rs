@@ -48,9 +48,9 @@ pub(super) struct Blocked {
 }
 
 impl Concerns {
-    pub fn begin(&mut self) {
+    pub fn begin(&mut self, now: Duration) {
         self.stall.begin();
-        self.links.broken.clear();
+        self.links.begin(now);
         self.unfit.clear();
         (self.blocked, self.wanted_since) = (None, None);
     }
@@ -249,7 +249,10 @@ impl Coordinator {
 
     /// Bans a node at one end of each link that keeps breaking.
     fn blame_links(&mut self, now: Duration, era: &Era) {
-        let is_alive = |address: &Address| self.roster.health(now, address) == Health::Alive;
+        let is_alive = |member: &Member| {
+            let has_restarted = self.roster.answer(&member.address).is_some_and(|status| status.member != *member);
+            !has_restarted && self.roster.health(now, &member.address) == Health::Alive
+        };
         for (culprit, peers) in self.concerns.links.culprits(now, era, is_alive) {
             self.roster.ban(now, &culprit, Offence::CutOffFrom(peers));
         }

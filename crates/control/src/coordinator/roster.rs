@@ -97,6 +97,11 @@ impl Roster {
         self.min_silence_of_dead + self.lateness.get(now)
     }
 
+    /// Within this time a node that is told to ping a living one can connect to it, and have its answer.
+    pub fn time_to_reach(&self, now: Duration) -> Duration {
+        self.patience + 2 * self.silence_of_dead(now)
+    }
+
     /// If this process is starved, so probably are others.
     pub fn ran_late(&mut self, now: Duration, delay: Duration) {
         self.lateness.observe(now, delay);
@@ -190,6 +195,12 @@ impl Roster {
     /// A node's last answer.
     pub fn answer(&self, address: &Address) -> Option<&Status> {
         self.contacts.get(address)?.answer.as_ref().map(|(_, status)| status)
+    }
+
+    /// The last answer at a member's address, if it is from that very process, to a probe sent at `since` or later.
+    pub fn answer_since(&self, since: Duration, member: &Member) -> Option<&Status> {
+        let contact = self.contacts.get(&member.address).filter(|contact| contact.answer_asked >= since)?;
+        contact.answer.as_ref().map(|(_, status)| status).filter(|status| status.member == *member)
     }
 
     /// The last answers of the members that are not dead, and of the other nodes that have just answered.

@@ -122,6 +122,8 @@ struct World {
     bug: Option<Bug>,
     /// For a process to plan its first catalog.
     planning_takes: Duration,
+    /// For a node to give up on a link that carries nothing.
+    link_report_takes: Duration,
     /// Whether copies are filled only in a generation that has committed a tick.
     filling_needs_ticks: bool,
     rng: SmallRng,
@@ -174,6 +176,7 @@ impl World {
             shape,
             bug,
             planning_takes: ms(50),
+            link_report_takes: Duration::ZERO,
             filling_needs_ticks: false,
             rng: SmallRng::seed_from_u64(seed),
             now: Duration::ZERO,

@@ -30,6 +30,8 @@ pub(super) struct Work {
     pub catalog_version: u64,
     pub has_loaded: bool,
     is_filling: bool,
+    /// When a link was first found to carry nothing in this generation.
+    broken_since: Option<Duration>,
     /// Whether a link or the disk has failed in this generation.
     pub spoiled: bool,
 }
@@ -169,6 +171,8 @@ impl World {
         let peers = || era.members.iter().map(|member| host_at(&member.address));
         let is_reset = |peer: HostId| self.hosts[peer].process.is_none() && self.hosts[peer].refuses;
         let broken = peers().find(|peer| is_reset(*peer) || self.cuts.contains(&(host, *peer)));
+        let (now, takes) = (self.now, self.link_report_takes);
+        let broken = broken.filter(|_| now >= *self.work(host).broken_since.get_or_insert(now) + takes);
         if let Some(peer) = broken.filter(|_| self.rng.random_bool(0.3))
             && !std::mem::replace(&mut self.work(host).spoiled, true)
         {

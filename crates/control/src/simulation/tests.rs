@@ -247,6 +247,39 @@ fn of_two_sides_that_only_the_coordinator_can_hear_one_goes_on() {
 }
 
 #[test]
+fn a_cut_between_two_machines_of_many_nodes_costs_one_of_them_and_two_generations() {
+    for seed in 0..10 {
+        let mut world = World::new(seed, Shape { nodes_a_machine: 4, fan_out: 32, ..shape(20) }, None);
+        world.await_repair(ms(30_000)).unwrap();
+        // As in the engine, where it takes several attempts to dial.
+        world.link_report_takes = ms(7_000);
+        let generation = world.era().generation;
+        world.cut(|from, to| [from.min(to) / 4, from.max(to) / 4] == [3, 4], FOR_EVER);
+        world.run_for(ms(14_000)).unwrap();
+        assert!(world.count_during(ms(1_000)).1 > 0, "seed {seed}");
+        assert_eq!((world.era().generation.0 - generation.0, world.era().members.len()), (2, 16), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_link_that_breaks_once_costs_no_node() {
+    for seed in 0..10 {
+        let mut world = World::new(seed, Shape { nodes_a_machine: 2, fan_out: 16, ..shape(10) }, None);
+        world.await_repair(ms(30_000)).unwrap();
+        let generation = world.era().generation;
+        world.cut(|from, to| [from.min(to) / 2, from.max(to) / 2] == [3, 4], FOR_EVER);
+        world.time_until(|world| world.era().generation > generation);
+        world.heal();
+        // One node enters the generation so slowly that the pings have their full time.
+        world.hosts[6].sync_takes = ms(5_000);
+        world.run_for(ms(10)).unwrap();
+        world.heal();
+        world.await_repair(ms(30_000)).unwrap();
+        assert!(world.history.evictions.is_empty(), "seed {seed}: {:?}", world.history.evictions);
+    }
+}
+
+#[test]
 fn a_new_node_is_left_out_if_the_node_that_it_cannot_reach_is_needed() {
     for pick in 0..2 {
         let mut world = settled(Shape { copies: 2, spares: 1, fan_out: 16, ..shape(3) });
