@@ -8,7 +8,8 @@ refused every scan and subscription for good.
 **Fix:** A read reports the link to an owner that it has been unable to dial for 5 s. As with any link, the first report
 starts a generation, and a second leaves one end out until it reaches the other.
 
-**Test:** `tests/test_membership.py`, `test_reads_go_on_after_a_cut_between_two_nodes_that_share_no_link_of_the_ticks`
+**Test:** `tests/test_membership.py`, `test_reads_go_on_after_a_cut_between_two_nodes_that_share_no_link_of_the_ticks`. Neither end
+may be the coordinator, which would notice the cut by itself.
 
-**Cost:** Reads at those two nodes are still refused until then. A name that can't be looked up counts as a broken link too,
-so a long outage of DNS may now stop writes as well as reads. That was read, and not tried.
+**Cost:** Reads at those two nodes are still refused until then. The fix also let
+[an outage of DNS stop writes](bug-new-an-outage-of-dns-stopped-writes.md), which is mended.

@@ -6,7 +6,7 @@ import time
 import pytest
 
 from harness import eventually
-from harness.network import Network, in_namespace
+from harness.network import Network, in_namespace, shell
 
 # Longer than any request may wait, so that one which hangs on the side that is cut off is caught.
 CUT_S = 20
@@ -132,3 +132,30 @@ def test_a_cut_between_two_machines_of_many_nodes_stops_writes_for_at_most_15_s(
     write_within(60, coordinator)
     waited_s = time.monotonic() - began
     assert waited_s <= 15
+
+
+class NamedNetwork(Network):
+    """Its nodes know each other by the names in the file `hosts`."""
+
+    def __init__(self, hosts):
+        super().__init__()
+        hosts.write_text("".join(f"{self.ip(index)} {self.host(index)}\n" for index in range(3)))
+        shell("mount", "--bind", hosts, "/etc/hosts")
+
+    def host(self, index):
+        return f"node{index}.invalid"
+
+
+@in_namespace
+def test_reads_writes_and_recovery_go_on_while_no_name_can_be_looked_up(start_cluster, request, tmp_path):
+    network = NamedNetwork(tmp_path / "hosts")
+    cluster = start_cluster(workers=1, network=network, flags=["--insecure"])
+    cluster[0].sql("CREATE TABLE t (s TEXT)")
+    for index, node in enumerate(cluster.nodes):
+        assert node.sql("SELECT * FROM t") == []
+        node.host = network.ip(index)
+    (tmp_path / "hosts").write_text("")
+    # The next generation makes all its links afresh.
+    cluster[2].kill()
+    write_within(60, cluster[0])
+    assert cluster[1].sql("SELECT DISTINCT s FROM t") == [("a",)]

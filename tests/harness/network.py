@@ -82,8 +82,11 @@ class Network:
         ]
         shell("ip", "-batch", "-", input="\n".join(commands))
 
-    def host(self, index):
+    def ip(self, index):
         return f"10.0.0.{index + 1}"
+
+    def host(self, index):
+        return self.ip(index)
 
     def _prefix(self, index):
         return ["nsenter", f"--target={self.holders[index].pid}", "--net"]
@@ -112,7 +115,7 @@ class Network:
             "netns",
             holder.pid,
         )
-        commands = ["link set lo up", f"address add {self.host(index)}/24 dev eth0", "link set eth0 up"]
+        commands = ["link set lo up", f"address add {self.ip(index)}/24 dev eth0", "link set eth0 up"]
         shell(*prefix, "ip", "-batch", "-", input="\n".join(commands))
         shell(*prefix, "nft", "add table ip cuts; add chain ip cuts in { type filter hook input priority 0; }")
         return prefix

@@ -20,6 +20,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 use trace::Generation;
 
 use crate::address::PEER_PORT_OFFSET;
+use crate::names::Names;
 use crate::outbox::Writer;
 use crate::wire::{Message, Reader};
 use crate::{Address, Error};
@@ -141,13 +142,20 @@ async fn resolve(host: &str, port: u16) -> io::Result<Vec<SocketAddr>> {
     if found.is_empty() { Err(io::Error::other("the host's name has no address")) } else { Ok(found) }
 }
 
-pub(crate) async fn dial(peer: &Address, hello: &Hello, tls: Option<&Tls>) -> Result<Connection, Error> {
-    let connect = async { TcpStream::connect(&resolve(peer.host(), peer.peer_port()).await?[..]).await };
+pub(crate) async fn dial(peer: &Address, hello: &Hello, tls: Option<&Tls>, names: &Names) -> Result<Connection, Error> {
+    let found = match peer.host().parse() {
+        _ if host::simulator().is_some() => Vec::new(),
+        Ok(ip) => vec![SocketAddr::new(ip, peer.peer_port())],
+        Err(_) => {
+            let name = peer.clone();
+            names.find(peer, async move { resolve(name.host(), name.peer_port()).await }).await?
+        }
+    };
     let open = async {
         if let Some(simulator) = host::simulator() {
             return greet(split(timeout(CONNECT_TIMEOUT, simulator.connect(peer.host())).await??), hello).await;
         }
-        let stream = timeout(CONNECT_TIMEOUT, connect).await??;
+        let stream = timeout(CONNECT_TIMEOUT, TcpStream::connect(&found[..])).await??;
         tune(&stream)?;
         let halves = match tls {
             None => split_tcp(stream),

@@ -18,6 +18,9 @@ pub enum Error {
     /// No link could be made. `refused` means that the machine answered, and nothing listens there.
     #[error("can't reach {peer}: {reason}")]
     Unreachable { peer: Address, refused: bool, reason: String },
+    /// This says nothing about the link itself.
+    #[error("can't reach {peer}, since its name can't be looked up: {reason}")]
+    Unresolved { peer: Address, reason: String },
     #[error("{peer} belongs to another cluster; check the seeds, and the folder of each node")]
     OtherCluster { peer: Address },
     #[error("{peer} leads to the node {answered}; check what that name resolves to, and each node's --host")]

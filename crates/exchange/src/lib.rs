@@ -24,6 +24,7 @@ mod connection;
 mod error;
 mod lobby;
 mod mesh;
+mod names;
 mod network;
 mod outbox;
 mod request;

@@ -17,6 +17,7 @@ use tokio::task::JoinHandle;
 
 use crate::connection::{self, ClusterId, Connection, Hello, Purpose, Tls, clusters_differ};
 use crate::lobby::Lobby;
+use crate::names::Names;
 use crate::outbox::Counters;
 use crate::request::{self, Call, Handler, Items, Lane, Link, Notice, Payload, StreamItem, Streaming, decode, encode};
 use crate::{Address, Error};
@@ -84,6 +85,7 @@ struct Shared {
     policy: watch::Sender<Policy>,
     handlers: RwLock<HashMap<&'static str, Handler>>,
     links: Mutex<HashMap<(Address, Lane), Arc<Link>>>,
+    names: Names,
     lobby: Lobby,
     foreign_callers: Mutex<BTreeSet<Address>>,
     counters: Arc<Counters>,
@@ -120,6 +122,7 @@ impl Network {
             policy: watch::Sender::default(),
             handlers: RwLock::default(),
             links: Mutex::default(),
+            names: Names::default(),
             lobby: Lobby::default(),
             foreign_callers: Mutex::default(),
             counters: Arc::default(),
@@ -288,7 +291,7 @@ impl Network {
             return Err(Error::Unreachable { peer: peer.clone(), refused: false, reason: reason.to_owned() });
         }
         if peer != self.address() {
-            return connection::dial(peer, &self.hello(purpose), self.0.tls.as_ref()).await;
+            return connection::dial(peer, &self.hello(purpose), self.0.tls.as_ref(), &self.0.names).await;
         }
         let [near, far] = connection::pipe(&self.hello(purpose));
         self.0.runtime.spawn(self.clone().receive(far));

@@ -245,7 +245,9 @@ impl Shared {
         let address = &self.nodes[node].0;
         for _ in 1..DIAL_ATTEMPTS {
             match self.network.dial(address, purpose).await {
-                Err(Error::Unreachable { refused: false, .. }) => tokio::time::sleep(DIAL_PAUSE).await,
+                Err(Error::Unreachable { refused: false, .. } | Error::Unresolved { .. }) => {
+                    tokio::time::sleep(DIAL_PAUSE).await
+                }
                 settled => return settled,
             }
         }
