@@ -167,9 +167,13 @@ def test_a_certificate_is_valid_for_a_clock_that_has_started_again_from_1970(sta
 @in_namespace
 def test_reads_go_on_after_a_cut_between_two_nodes_that_share_no_link_of_the_ticks(start_cluster, request, tmp_path):
     network = Network()
-    # With more than 32 workers, rows take two hops. These two are on one machine, so they share no copies either.
+    # With more than 32 workers, rows take two hops. Each pair below is on one machine, so it shares no copies either.
     cluster = start_cluster(nodes=9, machines=2, workers=4, network=network, flags=["--insecure"])
     eventually(lambda: cluster[0].sql("CREATE TABLE IF NOT EXISTS t (a INTEGER)") is None)
-    network.cut([cluster[4]], [cluster[6]])
-    ends = itertools.cycle([cluster[4], cluster[6]])
+    # The coordinator has links to everyone, and would notice the cut by itself.
+    coordinator = cluster.wait_settled()[0].status()["coordinator"]
+    pairs = [[cluster[4], cluster[6]], [cluster[2], cluster[8]]]
+    one, other = next(pair for pair in pairs if coordinator not in [node.address for node in pair])
+    network.cut([one], [other])
+    ends = itertools.cycle([one, other])
     eventually(lambda: next(ends).sql("SELECT * FROM t") == [], 180, "a scan at the end that stays")
