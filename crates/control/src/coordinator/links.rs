@@ -5,7 +5,8 @@
 //! spared, the members are chosen anew, as a set with no such link in it.
 //!
 //! A link seldom breaks alone, and ticks would find the others only one generation at a time. So after a break, and
-//! until a tick commits, all the nodes of those two machines ping each other. Two that both get no answer count as cut.
+//! until a tick commits, the nodes of those two machines, or all of a small cluster, ping each other. Two that both get
+//! no answer count as cut.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -19,6 +20,8 @@ use crate::{Era, Incarnation, Member, NodeId};
 
 /// A link that breaks twice within this time is not going to mend by itself.
 const MEMORY: Duration = Duration::from_secs(60);
+/// In a cluster of up to this many nodes, a break has every one ping every other.
+const MAX_FULL_SURVEY: usize = 32;
 
 #[derive(Default)]
 pub(super) struct Links {
@@ -32,43 +35,57 @@ pub(super) struct Links {
     suspects: BTreeMap<Arc<str>, BTreeMap<Arc<str>, Duration>>,
     /// Since when their nodes have been told to ping each other, in this generation and with none of them dead.
     survey_since: Option<Duration>,
+    /// Whether their answers have been weighed in this generation.
+    is_surveyed: bool,
 }
 
 impl Links {
     pub fn begin(&mut self, now: Duration) {
         self.broken.clear();
-        self.survey_since = None;
+        (self.survey_since, self.is_surveyed) = (None, false);
         self.suspects.values_mut().for_each(|others| others.retain(|_, at| now < *at + MEMORY));
         self.suspects.retain(|_, others| !others.is_empty());
     }
 
-    /// The members that `member` should ping.
-    pub fn to_survey<'a>(&'a self, era: &'a Era, member: &Member) -> impl Iterator<Item = NodeId> + use<'a> {
-        let suspects = self.suspects.get(&member.machine).into_iter();
-        suspects.flat_map(|others| era.nodes().filter(|node| others.contains_key(&era.member(*node).machine)))
+    pub fn wants_survey(&self) -> bool {
+        !self.suspects.is_empty() && !self.is_surveyed
     }
 
-    /// Takes the pings that have gone unanswered both ways for broken links. Gives the members that take part.
-    pub fn survey<'a>(&mut self, now: Duration, era: &'a Era, roster: &Roster) -> Vec<&'a Member> {
-        let surveyed =
-            Vec::from_iter(era.nodes().filter(|node| self.suspects.contains_key(&era.member(*node).machine)));
+    /// The members that `member` should ping.
+    pub fn to_survey(&self, era: &Era, member: &Member) -> Vec<NodeId> {
+        if era.members.len() <= MAX_FULL_SURVEY {
+            return era.nodes().filter(|node| era.member(*node) != member).collect();
+        }
+        let Some(machines) = self.suspects.get(&member.machine) else { return Vec::new() };
+        era.nodes().filter(|node| machines.contains_key(&era.member(*node).machine)).collect()
+    }
+
+    /// The members that have some other to ping.
+    pub fn surveyed(&self, era: &Era) -> Vec<NodeId> {
+        let is_full = era.members.len() <= MAX_FULL_SURVEY;
+        era.nodes().filter(|node| is_full || self.suspects.contains_key(&era.member(*node).machine)).collect()
+    }
+
+    /// Once all have had time and have said whom they reach, takes two that miss each other for a broken link.
+    pub fn survey(&mut self, now: Duration, era: &Era, roster: &Roster) {
+        let surveyed = self.surveyed(era);
         // A node that was paused has had no time to answer anyone.
-        self.survey_since
-            .take_if(|_| surveyed.iter().any(|node| roster.health(now, &era.member(*node).address) == Health::Dead));
+        let is_dead = |node: &NodeId| roster.health(now, &era.member(*node).address) == Health::Dead;
+        self.survey_since.take_if(|_| surveyed.iter().any(is_dead));
         let due = *self.survey_since.get_or_insert(now) + roster.time_to_reach(now);
-        let misses = |from: NodeId, to: NodeId| {
-            let answer = roster.answer_since(due, era.member(from));
-            answer.is_some_and(|status| !status.reached.contains(&era.member(to).address))
-        };
-        for &a in surveyed.iter().filter(|_| now >= due) {
-            for b in Vec::from_iter(self.to_survey(era, era.member(a)).filter(|b| misses(a, *b) && misses(*b, a))) {
+        let reached =
+            |node: NodeId| Some((node, BTreeSet::from_iter(&roster.answer_since(due, era.member(node))?.reached)));
+        let Some(reached) = surveyed.into_iter().map(reached).collect::<Option<BTreeMap<_, _>>>() else { return };
+        let misses = |from, to| reached.get(&from).is_some_and(|peers| !peers.contains(&era.member(to).address));
+        for &a in reached.keys() {
+            for b in self.to_survey(era, era.member(a)).into_iter().filter(|&b| misses(a, b) && misses(b, a)) {
                 let ends = ends(era.member(a), era.member(b));
                 self.broken.insert((a, b));
                 self.breaks.entry(ends).or_insert((era.generation, now)).1 = now;
                 self.cut.insert(ends);
             }
         }
-        Vec::from_iter(surveyed.into_iter().map(|node| era.member(node)))
+        self.is_surveyed = true;
     }
 
     /// Few nodes without which no link that keeps breaking is left, each with the peers that it can't reach.
@@ -118,21 +135,10 @@ impl Links {
         self.cut.contains(&ends(a, b))
     }
 
-    /// The ends of some link among `members` that keeps breaking, and has done so in this generation.
-    pub fn cut_among<'a>(&self, era: &'a Era, members: &[Member]) -> Option<[&'a Member; 2]> {
+    /// Whether some link among `members` keeps breaking, and has done so in this generation.
+    pub fn is_any_cut_among(&self, era: &Era, members: &[Member]) -> bool {
         let mut broken = self.broken.iter().map(|(a, b)| [era.member(*a), era.member(*b)]);
-        broken.find(|[a, b]| self.is_cut(a, b) && members.contains(a) && members.contains(b))
-    }
-
-    /// The `candidates`, in their order, without each that is cut off from one that was taken before it.
-    pub fn connected<'a>(&self, candidates: impl Iterator<Item = &'a Member>) -> Vec<&'a Member> {
-        let mut taken: Vec<&Member> = Vec::new();
-        for candidate in candidates {
-            if taken.iter().all(|member| member.address != candidate.address && !self.is_cut(member, candidate)) {
-                taken.push(candidate);
-            }
-        }
-        taken
+        broken.any(|[a, b]| self.is_cut(a, b) && members.contains(a) && members.contains(b))
     }
 }
 

@@ -5,6 +5,7 @@
 
 mod capacity;
 mod clocks;
+mod connected;
 mod draft;
 mod links;
 mod pace;
@@ -103,8 +104,8 @@ pub(crate) struct Coordinator {
     review_is_timed: bool,
     /// The uptime at the last beat.
     last_beat: Option<Duration>,
-    /// Since when some voter has been reaching one of [`Self::sought`].
-    cut_off_since: Option<Duration>,
+    /// When some voter first and last reached one of [`Self::sought`]. Generations that commit nothing leave short gaps.
+    cut_off: Option<(Duration, Duration)>,
 }
 
 enum Phase {
@@ -134,7 +135,7 @@ impl Coordinator {
             survey: Every::default(),
             review_is_timed: false,
             last_beat: None,
-            cut_off_since: None,
+            cut_off: None,
         }
     }
 
@@ -215,12 +216,13 @@ impl Coordinator {
             }
             self.concerns.stall.watch(awake, run.awaited(), &era, &mut self.roster, out);
         }
-        if let Some(era) = self.era_to_survey().cloned()
-            && self.survey.due(awake, self.roster.patience() / 3)
-        {
-            for member in self.concerns.links.survey(awake, &era, &self.roster) {
-                out.push(self.notice_for(awake, member));
-                self.roster.probe(awake, &member.address, out);
+        if let Some(era) = self.era_to_survey().cloned() {
+            self.concerns.links.survey(awake, &era, &self.roster);
+            if self.survey.due(awake, self.roster.patience() / 3) {
+                for member in self.concerns.links.surveyed(&era).into_iter().map(|node| era.member(node)) {
+                    out.push(self.notice_for(awake, member));
+                    self.roster.probe(awake, &member.address, out);
+                }
             }
         }
         self.roster.beat(awake, out);
@@ -235,16 +237,18 @@ impl Coordinator {
         let sought = self.sought(awake);
         let others = self.roster.present(awake).filter(|status| voters.contains(&status.member.address));
         let is_cut_off = !sought.is_empty() && others.flat_map(|it| &it.reached).any(|node| sought.contains(node));
-        self.cut_off_since = is_cut_off.then(|| self.cut_off_since.unwrap_or(awake));
-        if self.cut_off_since.is_some_and(|since| awake >= since + MAX_CUT_OFF) {
-            out.push(Action::Resign);
+        self.cut_off.take_if(|(_, last)| awake >= *last + MAX_CUT_OFF);
+        if is_cut_off {
+            let first = self.cut_off.map_or(awake, |(first, _)| first);
+            self.cut_off = Some((first, awake));
+            out.extend((awake >= first + MAX_CUT_OFF).then_some(Action::Resign));
         }
     }
 
-    /// The current era, until it has committed a tick.
+    /// The current era, while its members should ping each other.
     fn era_to_survey(&self) -> Option<&Arc<Era>> {
         let Phase::Running(run) = &self.phase else { return None };
-        (!run.has_committed()).then(|| run.era())
+        (!run.has_committed() && self.concerns.links.wants_survey()).then(|| run.era())
     }
 
     /// While the cluster waits for nodes or their data: some of those that this node can't reach.
@@ -341,6 +345,8 @@ impl Coordinator {
             if let Phase::Running(run) = &mut self.phase {
                 if let Some(latency) = run.decided(awake, &self.ledger) {
                     self.stragglers.committed(now.uptime, latency);
+                    self.concerns.committed(&era);
+                    self.cut_off = None;
                 }
                 if self.ledger.checkpoints.saved > last.checkpoints.saved {
                     run.wants_checkpoint = false;
@@ -399,7 +405,7 @@ impl Coordinator {
         }
         if let Some(era) = self.era_to_survey().filter(|_| !excluded) {
             let peers = self.concerns.links.to_survey(era, member);
-            notice.must_reach.extend(peers.map(|peer| era.member(peer).address.clone()));
+            notice.must_reach.extend(peers.into_iter().map(|peer| era.member(peer).address.clone()));
         }
         if self.clocks.voters().contains(&member.address) {
             notice.must_reach.extend(self.sought(awake));

@@ -5,11 +5,13 @@
 //! out while the cluster needs it.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use exchange::Address;
 use trace::PlaceRange;
 
+use super::connected::{self, Nodes};
 use super::links::Links;
 use super::roster::{GOOD_STANDING, Health, Offence};
 use super::stall::Stall;
@@ -17,7 +19,7 @@ use super::{Action, Coordinator, Phase};
 use crate::era::can_save;
 use crate::ledger::{Command, Draft};
 use crate::message::Status;
-use crate::{Era, Member, NodeId, Shard};
+use crate::{Era, Incarnation, Member, NodeId, Shard};
 
 /// When most nodes have just started, the others get this long after the last arrival before they are evicted.
 const COLD_WAIT: Duration = Duration::from_secs(8);
@@ -27,6 +29,8 @@ const WHOLE_COPY_WAIT: Duration = Duration::from_secs(5);
 const ARRIVAL_WAIT: Duration = Duration::from_millis(300);
 /// The least time between two generations that only try again. It doubles while the trouble lasts.
 const RETRY_GAP: Duration = Duration::from_secs(1);
+/// How many shards a search for connected members may look at, in all its steps. The coordinator does nothing else meanwhile.
+const MAX_SEARCHED_SHARDS: usize = 200_000;
 
 /// What is wrong with the current generation.
 #[derive(Default)]
@@ -37,6 +41,10 @@ pub(super) struct Concerns {
     pub blocked: Option<Blocked>,
     /// Since when a new generation has been wanted.
     wanted_since: Option<Duration>,
+    /// The era of the last commit, if that was in this term. Later ones forget which of their holders were whole then.
+    last_committed: Option<Arc<Era>>,
+    /// The members of each generation that has waited for data in vain, since the last commit or the last round of tries.
+    lacking: BTreeSet<BTreeSet<Incarnation>>,
     next_retry: Duration,
     retries: u32,
 }
@@ -53,6 +61,11 @@ impl Concerns {
         self.links.begin(now);
         self.unfit.clear();
         (self.blocked, self.wanted_since) = (None, None);
+    }
+
+    pub fn committed(&mut self, era: &Arc<Era>) {
+        self.last_committed = Some(era.clone());
+        self.lacking.clear();
     }
 
     /// Whether a new generation waits only for the verdicts on doubtful members.
@@ -145,7 +158,17 @@ impl Coordinator {
         }
         self.blame_links(now, era);
         let wanted = self.choose_members(now, era);
-        let members = self.choose_connected(now, era, &wanted).unwrap_or_else(|| wanted.clone());
+        if self.concerns.stall.lacks_data() && wanted_for >= WHOLE_COPY_WAIT {
+            self.concerns.lacking.insert(era.members.iter().map(|member| member.incarnation).collect());
+        }
+        let connected = self.choose_connected(now, era, &wanted);
+        if !failed && connected.as_ref() == Some(&era.members) {
+            return Ok(None);
+        }
+        if connected.is_none() {
+            self.concerns.lacking.clear();
+        }
+        let members = connected.unwrap_or_else(|| wanted.clone());
         if gathering {
             self.check_cold_start(now, era, &members)?;
         }
@@ -258,26 +281,40 @@ impl Coordinator {
         }
     }
 
-    /// If the `wanted` members include both ends of a link that keeps breaking, no tick could commit. This keeps one
-    /// end or the other, calls back former holders of shards, and returns the better set if it may hold every shard.
+    /// If the `wanted` members include both ends of a link that keeps breaking, no tick could commit. This calls back
+    /// former holders of shards, and returns the best set with no such link that may hold every shard. What a former
+    /// holder has shows only in a generation, so a set that has lacked data makes way for the next best.
     fn choose_connected(&self, now: Duration, era: &Era, wanted: &[Member]) -> Option<Vec<Member>> {
-        let links = &self.concerns.links;
-        let ends = links.cut_among(era, wanted).filter(|_| !self.concerns.stall.lacks_data())?;
+        let Concerns { links, stall, last_committed, lacking, .. } = &self.concerns;
+        if !stall.lacks_data() && !links.is_any_cut_among(era, wanted) {
+            return None;
+        }
         let former = BTreeSet::from_iter(era.shards.iter().flat_map(|shard| &shard.former));
-        let keeping = |end| {
-            let present = self.roster.present(now).map(|status| &status.member);
-            let called_back = present.filter(|node| former.contains(&node.address));
-            links.connected([end].into_iter().chain(wanted).chain(called_back))
+        let is_candidate = |node: &&Status| wanted.contains(&node.member) || former.contains(&node.member.address);
+        let candidates = Vec::from_iter(self.roster.present(now).filter(is_candidate));
+        // Between members a ping proves nothing, since it is the ticks' own link that has failed.
+        let reaches =
+            |a: &Status, b: &Status| !self.roster.is_member(&a.member) && a.reached.contains(&b.member.address);
+        let is_cut = |a: &Status, b: &Status| links.is_cut(&a.member, &b.member) && !reaches(a, b) && !reaches(b, a);
+        let cuts_of =
+            |node: &&Status| Nodes::from_iter((0..candidates.len()).filter(|at| is_cut(node, candidates[*at])));
+        let cuts = Vec::from_iter(candidates.iter().map(cuts_of));
+        if cuts.iter().all(Nodes::is_empty) {
+            return None;
+        }
+
+        let members = |nodes: &Nodes| Vec::from_iter(nodes.iter().map(|at| &candidates[*at].member));
+        let score = |nodes: &Nodes| {
+            let present = members(nodes).into_iter().map(|member| &member.address).collect();
+            let whole = |era: &Era| era.shards.iter().filter(|shard| has_whole_copy(era, shard, &present)).count();
+            let may_hold_all = era.shards.iter().all(|shard| holders(era, shard).any(|node| present.contains(node)));
+            let well = nodes.iter().filter(|at| !self.roster.is_unwell(now, candidates[**at])).count();
+            let score = (last_committed.as_deref().map(whole), whole(era), well);
+            (may_hold_all && can_save(members(nodes), era.copies)).then_some(score)
         };
-        let whole_shards = |members: &[&Member]| {
-            let present = members.iter().map(|member| &member.address).collect();
-            let stranded = Vec::from_iter(era.shards.iter().filter(|shard| !has_whole_copy(era, shard, &present)));
-            let may_hold_all = stranded.iter().all(|shard| shard.former.iter().any(|holder| present.contains(holder)));
-            (may_hold_all && can_save(members.iter().copied(), era.copies)).then(|| era.shards.len() - stranded.len())
-        };
-        let viable = ends.map(keeping).into_iter().filter_map(|members| Some((whole_shards(&members)?, members)));
-        let (_, best) = viable.max_by_key(|(whole_shards, members)| (*whole_shards, members.len()))?;
-        Some(sorted(best.into_iter()))
+        let is_untried = |nodes: &Nodes| !lacking.contains(&members(nodes).iter().map(|it| it.incarnation).collect());
+        let max_steps = candidates.len().max(MAX_SEARCHED_SHARDS / era.shards.len());
+        Some(sorted(members(&connected::best(&cuts, max_steps, score, is_untried)?).into_iter()))
     }
 
     /// After a power cut nodes come back one by one, and evicting the slower ones would move their data for nothing.
@@ -312,6 +349,11 @@ fn has_drained(era: &Era, address: &Address) -> bool {
     era.draining.contains(address) && era.node_at(address).is_some_and(can_spare)
 }
 
+/// The nodes that may have some of a shard.
+fn holders<'a>(era: &'a Era, shard: &'a Shard) -> impl Iterator<Item = &'a Address> {
+    shard.copies.iter().map(|copy| &era.member(copy.node).address).chain(&shard.former)
+}
+
 fn has_whole_copy(era: &Era, shard: &Shard, present: &BTreeSet<&Address>) -> bool {
     shard.copies.iter().any(|copy| copy.whole && present.contains(&era.member(copy.node).address))
 }
@@ -320,17 +362,13 @@ fn has_whole_copy(era: &Era, shard: &Shard, present: &BTreeSet<&Address>) -> boo
 /// it, since its new owner may be able to piece it together, and will say so if it can't.
 fn check_data(era: &Era, members: &[Member], waited: Duration) -> Result<(), Blocked> {
     let present: BTreeSet<_> = members.iter().map(|member| &member.address).collect();
-    let holders = |shard: &'_ Shard| {
-        let copies = shard.copies.iter().map(|copy| era.member(copy.node).address.clone());
-        copies.chain(shard.former.iter().cloned()).collect::<Vec<_>>()
-    };
     let must_wait = |shard: &&Shard| {
         let may_come = waited < WHOLE_COPY_WAIT && shard.copies.iter().any(|copy| copy.whole);
-        may_come || !holders(shard).iter().any(|address| present.contains(address))
+        may_come || !holders(era, shard).any(|address| present.contains(address))
     };
     let stranded: Vec<_> = era.shards.iter().filter(|shard| !has_whole_copy(era, shard, &present)).collect();
     let Some(example) = stranded.iter().copied().find(must_wait) else { return Ok(()) };
-    let away = holders(example).into_iter().filter(|address| !present.contains(address));
+    let away = holders(era, example).filter(|address| !present.contains(address));
     let away: Vec<_> = away.map(|address| address.to_string()).collect();
     Err(Blocked {
         reason: format!(

@@ -97,9 +97,10 @@ impl Roster {
         self.min_silence_of_dead + self.lateness.get(now)
     }
 
-    /// Within this time a node that is told to ping a living one can connect to it, and have its answer.
+    /// Within this time a node that is told to ping a living one can connect to it and have its answer, even if
+    /// either pauses for nearly long enough to be taken for dead.
     pub fn time_to_reach(&self, now: Duration) -> Duration {
-        self.patience + 2 * self.silence_of_dead(now)
+        self.patience + self.min_silence_of_dead + self.silence_of_dead(now)
     }
 
     /// If this process is starved, so probably are others.

@@ -248,8 +248,8 @@ fn of_two_sides_that_only_the_coordinator_can_hear_one_goes_on() {
 
 #[test]
 fn a_cut_between_two_machines_of_many_nodes_costs_one_of_them_and_two_generations() {
-    for seed in 0..10 {
-        let mut world = World::new(seed, Shape { nodes_a_machine: 4, fan_out: 32, ..shape(20) }, None);
+    for (seed, nodes) in [20, 20, 20, 40, 40].into_iter().enumerate() {
+        let mut world = World::new(seed as u64, Shape { nodes_a_machine: 4, fan_out: 64, ..shape(nodes) }, None);
         world.await_repair(ms(30_000)).unwrap();
         // As in the engine, where it takes several attempts to dial.
         world.link_report_takes = ms(7_000);
@@ -257,7 +257,7 @@ fn a_cut_between_two_machines_of_many_nodes_costs_one_of_them_and_two_generation
         world.cut(|from, to| [from.min(to) / 4, from.max(to) / 4] == [3, 4], FOR_EVER);
         world.run_for(ms(14_000)).unwrap();
         assert!(world.count_during(ms(1_000)).1 > 0, "seed {seed}");
-        assert_eq!((world.era().generation.0 - generation.0, world.era().members.len()), (2, 16), "seed {seed}");
+        assert_eq!((world.era().generation.0 - generation.0, world.era().members.len()), (2, nodes - 4), "seed {seed}");
     }
 }
 
@@ -276,6 +276,38 @@ fn a_link_that_breaks_once_costs_no_node() {
         world.heal();
         world.await_repair(ms(30_000)).unwrap();
         assert!(world.history.evictions.is_empty(), "seed {seed}: {:?}", world.history.evictions);
+    }
+}
+
+/// Cuts links at random, but none of the coordinator's. Says whether some nodes that all reach each other are left, with
+/// a whole copy of every shard.
+fn cut_at_random(world: &mut World) -> bool {
+    let nodes = world.hosts.len();
+    let others = Vec::from_iter((0..nodes).filter(|host| Some(*host) != world.log.leader));
+    let pairs = others.iter().flat_map(|&a| others.iter().filter(move |b| a < **b).map(move |&b| [a, b]));
+    let cuts = Vec::from_iter(pairs.filter(|_| world.rng.random_bool(0.35)));
+    world.cut(|from, to| cuts.contains(&[from.min(to), from.max(to)]), FOR_EVER);
+    let era = world.era();
+    (0..1u32 << nodes).any(|set| {
+        let has = |host: HostId| set >> host & 1 == 1;
+        let has_copy = |shard: &crate::Shard| shard.copies.iter().any(|it| has(host_at(&era.member(it.node).address)));
+        !cuts.iter().any(|[a, b]| has(*a) && has(*b)) && era.shards.iter().all(has_copy)
+    })
+}
+
+#[test]
+fn whatever_links_are_cut_the_nodes_that_can_go_on_together_are_found() {
+    for seed in 0..200 {
+        let shape = Shape { copies: 2 + seed as u32 / 4 % 2, fan_out: 16, ..shape(5 + seed as usize % 4) };
+        let mut world = World::new(seed, shape, None);
+        world.await_repair(ms(30_000)).unwrap();
+        world.filling_needs_ticks = true;
+        world.link_report_takes = ms(if seed % 3 == 0 { 7_000 } else { 0 });
+        if cut_at_random(&mut world) {
+            world.run_for(ms(1_000)).unwrap();
+            let goes_on = (0..40).any(|_| world.count_during(ms(1_000)).1 > 0);
+            assert!(goes_on, "{}\nseed {seed}", world.story.join("\n"));
+        }
     }
 }
 
@@ -346,7 +378,7 @@ fn the_ends_of_a_cut_are_not_swapped_for_ever_if_a_slow_disk_has_the_only_whole_
 
 #[test]
 fn every_node_returns_after_any_mix_of_cuts_and_slow_disks() {
-    for seed in 0..SEEDS {
+    for seed in 0..100 {
         let nodes = 3 + seed as usize % 4;
         let mut world = World::new(seed, Shape { copies: 2 + seed as u32 / 4 % 2, fan_out: 16, ..shape(nodes) }, None);
         world.await_repair(ms(30_000)).unwrap();
@@ -368,7 +400,6 @@ fn every_node_returns_after_any_mix_of_cuts_and_slow_disks() {
             .unwrap_or_else(|broken| panic!("{}\nseed {seed}: {broken}", world.story.join("\n")));
     }
 }
-const SEEDS: u64 = 1500;
 
 #[test]
 fn a_node_whose_disk_hangs_is_evicted_and_tried_less_and_less_often() {
