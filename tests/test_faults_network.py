@@ -1,8 +1,10 @@
 """Packets between nodes are dropped under the audit's load, while clients still reach every node."""
 
+import contextlib
 import os
 import time
 
+import psycopg
 import pytest
 
 from harness import eventually
@@ -120,9 +122,25 @@ def test_a_cluster_with_a_large_catalog_starts_again_over_slow_links(start_clust
 
 
 @in_namespace
+def test_a_large_definition_crosses_slow_links_and_nobody_is_evicted(start_cluster, request, tmp_path):
+    """Its 600 kB take longer to reach a node than that may be silent."""
+    network = Network()
+    cluster = start_cluster(workers=1, network=network, flags=["--insecure"])
+    cluster[0].sql("CREATE TABLE t (s TEXT)")
+    for index in range(3):
+        network.slow_down(index, "2mbit")
+    # It may outlast the statement's wait, and take effect all the same.
+    with contextlib.suppress(psycopg.OperationalError):
+        cluster[0].sql(f"CREATE VIEW v AS SELECT s FROM t WHERE s <> '{os.urandom(300_000).hex()}'")
+    eventually(lambda: cluster[0].sql("SELECT * FROM v") == [])
+    assert "is evicted" not in "".join(node.log() for node in cluster.nodes)
+
+
+@in_namespace
 def test_a_cut_between_two_machines_of_many_nodes_stops_writes_for_at_most_15_s(start_cluster, request, tmp_path):
     network = Network()
-    cluster = start_cluster(nodes=20, machines=5, workers=1, network=network, flags=["--insecure", "--memory", "320MiB"])
+    flags = ["--insecure", "--memory", "320MiB"]
+    cluster = start_cluster(nodes=20, machines=5, workers=1, network=network, flags=flags)
     cluster[0].sql("CREATE TABLE t (s TEXT)")
     address = cluster.wait_settled()[0].status()["coordinator"]
     (coordinator,) = (node for node in cluster.nodes if node.address == address)

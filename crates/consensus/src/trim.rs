@@ -32,6 +32,11 @@ pub(crate) async fn run(voter: &Voter) -> io::Result<()> {
     }
 }
 
+/// Whether `entries` take more than an append usually may, as a single one can.
+pub(crate) fn is_oversized(entries: &[Entry]) -> bool {
+    count_within(MAX_APPEND_BYTES, entries) < entries.len()
+}
+
 enum Step {
     Snapshot,
     TrimThrough(u64),

@@ -38,11 +38,14 @@ use crate::{
     quorum::ANSWER_LIFE,
     raft::{Position, Types, Vote},
     replica::{Confirmed, RaftSnapshot},
+    trim,
     voter::Voter,
 };
 
 /// The reply is `None` if the node is not taking part just now.
 pub(crate) const RAFT: Call<(ClusterId, Request), Option<(VoterState, Reply)>> = Call::new("consensus.raft");
+/// The same by the link for data, for an entry so large that it would hold up heartbeats and probes.
+const BULK_RAFT: Call<(ClusterId, Request), Option<(VoterState, Reply)>> = Call::bulk("consensus.raft");
 const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Serialize, Deserialize)]
@@ -219,8 +222,10 @@ impl Peer {
         expected: fn(Reply) -> Option<T>,
     ) -> Result<(Answer, T), Unreachable<Types>> {
         let timeout = if matches!(request, Request::Snapshot(..)) { SNAPSHOT_TIMEOUT } else { ANSWER_LIFE };
+        let is_large = matches!(&request, Request::Append(append, _) if trim::is_oversized(&append.entries));
+        let call = if is_large { BULK_RAFT } else { RAFT };
         let asked = Instant::now();
-        let reply = self.peers.shared.network.call(&self.address, RAFT, &(self.peers.cluster, request), timeout);
+        let reply = self.peers.shared.network.call(&self.address, call, &(self.peers.cluster, request), timeout);
         let reply = reply.await.map_err(|error| Unreachable::new(&error))?;
         let reply = reply.and_then(|(state, reply)| Some((Answer { asked, state }, expected(reply)?)));
         reply.ok_or_else(|| Unreachable::from_string("it is not taking part"))

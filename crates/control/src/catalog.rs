@@ -42,6 +42,11 @@ impl Edit {
     pub(crate) fn only_removes(&self) -> bool {
         self.entries.iter().all(|(_, bytes)| bytes.is_none())
     }
+
+    /// As [`Catalog::is_large`].
+    pub(crate) fn is_large(&self) -> bool {
+        self.entries.iter().flat_map(|(_, bytes)| bytes).map(Bytes::len).sum::<usize>() >= MIN_LARGE_BYTES
+    }
 }
 
 impl Catalog {

@@ -1,4 +1,4 @@
-//! Sends messages that hold a large catalog, so that they delay no probe and never pile up.
+//! Sends messages that hold a large catalog or edit, so that they delay no probe and never pile up.
 //!
 //! Such a message may take longer to arrive than a node may be silent, and longer than the wait before it is repeated.
 //! So it goes by the link for data, and is dropped if another is still on its way to that node. Like any message, it
@@ -11,7 +11,7 @@ use std::time::Duration;
 use exchange::{Address, Call, Network};
 use parking_lot::Mutex;
 
-use crate::message::{Down, Message, ToMember};
+use crate::message::{Down, Message, Request, ToCoordinator, ToMember};
 
 pub(crate) const TRANSFER: Call<Message, ()> = Call::bulk("control.transfer");
 /// Longer than a link may be silent, so that a message is not repeated while it is still queued.
@@ -39,10 +39,15 @@ impl Transfers {
 }
 
 pub(crate) fn is_large(message: &Message) -> bool {
-    let catalog = match message {
-        Message::Member(ToMember::Down(Down { era: Some(era), .. })) => &era.catalog,
-        Message::Member(ToMember::Prepare(_, preparation)) => &preparation.catalog,
-        _ => return false,
-    };
-    catalog.is_large()
+    match message {
+        Message::Member(ToMember::Down(Down { era, ticks, .. })) => {
+            let mut changes = ticks.iter().filter_map(|tick| tick.change.as_ref());
+            era.as_ref().is_some_and(|era| era.catalog.is_large()) || changes.any(|change| change.catalog.is_large())
+        }
+        Message::Member(ToMember::Prepare(_, preparation)) => preparation.catalog.is_large(),
+        Message::Coordinator(ToCoordinator::Request { request: Request::Catalog { catalog, .. }, .. }) => {
+            catalog.is_large()
+        }
+        _ => false,
+    }
 }
