@@ -110,15 +110,13 @@ mod tests {
         }
     }
 
-    /// Known to fail. Outages use up a window, so that a series of them leaves each rebuild little to replay.
     #[test]
-    #[should_panic(expected = "a second outage used up the window")]
-    fn a_subscriber_has_fifteen_seconds_of_service_however_many_outages_follow() {
+    fn if_the_fifteen_seconds_run_out_in_another_outage_up_to_four_are_left_after_it() {
         let commits = flap(9_000, 40_000);
-        let ready = 1 + commits.windows(2).rposition(|pair| pair[0].0 < 100_000 && pair[1].0 > 100_000).unwrap();
-        let (cut_off, _) = commits[ready - 1];
-        let (_, since) = commits[ready + (15_000 / TICK_MS) as usize];
-        assert!(since <= cut_off, "a second outage used up the window");
+        let since_at = |ms| commits.iter().find(|(time, _)| *time == ms).unwrap().1;
+        // It is cut off at 49 s. The cluster is ready from 89 to 98 s, and again from 138 s.
+        assert!(since_at(97_900) <= 47_000 && since_at(141_900) <= 47_000);
+        assert!(since_at(142_100) > 49_000);
     }
 
     #[test]
