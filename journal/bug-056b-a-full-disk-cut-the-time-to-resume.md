@@ -8,8 +8,10 @@
 hold is shortened only if the history of its relation and of that one's inputs takes over a 256th of a node's memory. With
 memory full, a subscriber of another table then resumed after 12 s, which c2a730b refused.
 
-**Still open:** A subscriber with more history than that has 3 s. Keeping it would have writes refused for the sake of a
-subscriber that has stalled, which `test_readers_that_stall_keep_no_memory_from_writers` forbids.
+**Still open:** A subscriber with more history than that has 3 s. We tried giving every subscriber its whole window. Writes were then
+refused with `RESOURCE_EXHAUSTED` for the sake of subscribers that had stalled, and `test_readers_that_stall_keep_no_memory_from_writers` failed.
+Sparing only those that have left would let any reader stop all writers by leaving. Both can be served only by keeping history
+on disk, which spines can't do.
 
 **Test:** `crates/node/src/read/holds.rs`, `a_full_disk_leaves_a_subscriber_its_whole_window` and
 `lack_of_room_leaves_a_subscriber_with_little_history_its_whole_window`.
