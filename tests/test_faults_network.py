@@ -127,11 +127,12 @@ def test_a_large_definition_crosses_slow_links_and_nobody_is_evicted(start_clust
     network = Network()
     cluster = start_cluster(workers=1, network=network, flags=["--insecure"])
     cluster[0].sql("CREATE TABLE t (s TEXT)")
+    (coordinator,) = (node for node in cluster.nodes if node.address == cluster[0].status()["coordinator"])
     for index in range(3):
         network.slow_down(index, "2mbit")
-    # It may outlast the statement's wait, and take effect all the same.
+    # At the coordinator it has its tick at once, so it takes effect even if it outlasts the statement's wait.
     with contextlib.suppress(psycopg.OperationalError):
-        cluster[0].sql(f"CREATE VIEW v AS SELECT s FROM t WHERE s <> '{os.urandom(300_000).hex()}'")
+        coordinator.sql(f"CREATE VIEW v AS SELECT s FROM t WHERE s <> '{os.urandom(300_000).hex()}'")
     eventually(lambda: cluster[0].sql("SELECT * FROM v") == [])
     assert "is evicted" not in "".join(node.log() for node in cluster.nodes)
 

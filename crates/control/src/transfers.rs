@@ -39,12 +39,23 @@ impl Transfers {
 }
 
 pub(crate) fn is_large(message: &Message) -> bool {
+    has_large_catalog(message) || has_large_edit(message)
+}
+
+pub(crate) fn has_large_catalog(message: &Message) -> bool {
+    let catalog = match message {
+        Message::Member(ToMember::Down(Down { era: Some(era), .. })) => &era.catalog,
+        Message::Member(ToMember::Prepare(_, preparation)) => &preparation.catalog,
+        _ => return false,
+    };
+    catalog.is_large()
+}
+
+fn has_large_edit(message: &Message) -> bool {
     match message {
-        Message::Member(ToMember::Down(Down { era, ticks, .. })) => {
-            let mut changes = ticks.iter().filter_map(|tick| tick.change.as_ref());
-            era.as_ref().is_some_and(|era| era.catalog.is_large()) || changes.any(|change| change.catalog.is_large())
+        Message::Member(ToMember::Down(Down { ticks, .. })) => {
+            ticks.iter().filter_map(|tick| tick.change.as_ref()).any(|change| change.catalog.is_large())
         }
-        Message::Member(ToMember::Prepare(_, preparation)) => preparation.catalog.is_large(),
         Message::Coordinator(ToCoordinator::Request { request: Request::Catalog { catalog, .. }, .. }) => {
             catalog.is_large()
         }

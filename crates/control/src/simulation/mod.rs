@@ -315,7 +315,7 @@ impl World {
             self.after(late, Event::Message(to, message.clone()));
         }
         self.hosts[to].messages_heard += 1;
-        self.sent_large_catalog.extend(crate::transfers::is_large(&message).then_some(to));
+        self.sent_large_catalog.extend(crate::transfers::has_large_catalog(&message).then_some(to));
         let delay = self.up_to(ms(1)) + self.hosts[from].machine_state.send_delay;
         self.after(delay, Event::Message(to, message));
     }
