@@ -23,10 +23,10 @@ The second for tables, and the first for views, with an error that names the vie
 query wants one column: a negative count must cancel against its own row before anything is projected.
 
 Changes to the catalog take effect at once, with a notice. Refusing them in a transaction would be cleaner, and would
-break pandas and every driver in its default mode.
+break pandas and every driver in its default mode. (They have since come to [wait for the commit](bug-new-rollback-does-not-undo-a-create.md).)
 
 ## The cost
 
 Each read hashes the transaction's writes to that table, so a transaction of n statements that each read costs n²
-in all. `ROLLBACK` does not undo a `CREATE`. A driver that is not in autocommit reads one time until it commits, where
+in all. A driver that is not in autocommit reads one time until it commits, where
 PostgreSQL's default would show it newer rows.

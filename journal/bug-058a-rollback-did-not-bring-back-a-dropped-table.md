@@ -12,6 +12,7 @@ makes all the changes in one step. It fails with 40001 if it would drop a table 
 
 **Test:** `tests/test_drops.py`, `test_a_dropped_table_is_back_after_a_rollback` and the four after it.
 
-**Cost:** A materialized view that is created after a `DROP` can't be read before `COMMIT`. Such a commit takes up to
+**Cost:** A materialized view that is created after a `DROP` could not be read before `COMMIT`,
+[until every `CREATE` waited](bug-new-rollback-does-not-undo-a-create.md). Such a commit takes up to
 three ticks, between which readers can look, and a failure between them is reported as 40003. A `DROP` frees its memory
 only at the commit.

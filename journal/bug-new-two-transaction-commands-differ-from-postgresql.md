@@ -1,13 +1,15 @@
 # Two transaction commands differ from PostgreSQL's
 
-**Shows as:** Outside a transaction, `RELEASE s` and `ROLLBACK TO s` fail with SQLSTATE 3B001, where PostgreSQL gives 25P01. And a new
-default mode, as in `SET default_transaction_isolation = serializable; BEGIN`, applies to a `BEGIN` in the same message. In PostgreSQL it
+**Showed as:** Outside a transaction, `RELEASE s` and `ROLLBACK TO s` failed with SQLSTATE 3B001, where PostgreSQL gives 25P01. And a new
+default mode, as in `SET default_transaction_isolation = serializable; BEGIN`, applied to the rest of its own message. In PostgreSQL it
 waits for the next transaction. Random scripts that were compared with PostgreSQL 15 showed both.
 
-**Cause:** `find_savepoint` in `crates/gateway/src/transaction.rs` does not ask whether there is a transaction. The second is what
-`tests/test_isolation.py` demands, so to mend it that test must change too.
+**Cause:** The search for a savepoint did not ask whether there was a transaction, and each statement outside `BEGIN` read the default anew.
 
-**Left open:** No fix has been tried. Take either code for "no such savepoint", and send a new default in a message of its own.
+**Fix:** Both commands need a transaction block, and a transaction keeps the default that it found at its first statement.
 
-**Test:** `tests/known_bugs/test_promises.py`, `test_a_savepoint_named_outside_a_transaction_has_postgresqls_error`, which is expected to
-fail. `test_serializable_allows_no_write_skew_however_it_is_set` shows the second difference, and passes.
+**Test:** `tests/test_creates.py`, `test_savepoints_and_default_modes_answer_as_in_postgresql`. In `tests/test_isolation.py`,
+`test_serializable_allows_no_write_skew_however_it_is_set` relied on the second difference. It now sends a new default before the message
+that has `BEGIN`, or follows it with `COMMIT`.
+
+**Cost:** A client that sends a new default and `BEGIN` in one message gets the old level for that transaction.

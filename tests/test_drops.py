@@ -78,8 +78,7 @@ def test_a_table_that_is_made_again_can_be_used_before_the_commit(db, other, lev
     assert rows(db, "SELECT * FROM t") == [(2, "w"), (3, "z")]
     assert rows(db, "SELECT * FROM archive WHERE a = 1") == [(1,)]
     assert rows(other, "SELECT * FROM t") == [(1,)]
-    with pytest.raises(errors.FeatureNotSupported, match='"v"'), db.transaction():
-        db.execute("SELECT * FROM v")
+    assert rows(db, "SELECT * FROM v") == [(2,)]
     db.execute("COMMIT")
     assert rows(other, "SELECT * FROM t, v, archive") == [(2, "w", 2, 1), (3, "z", 2, 1)]
 

@@ -67,16 +67,19 @@ def test_transactions_on_different_rows_both_commit(db, other, level, definition
         "BEGIN; SET TRANSACTION ISOLATION LEVEL SERIALIZABLE",
         "BEGIN; SET transaction_isolation = 'serializable'",
         "SET TRANSACTION ISOLATION LEVEL SERIALIZABLE; BEGIN",
-        "SET SESSION CHARACTERISTICS AS TRANSACTION ISOLATION LEVEL SERIALIZABLE; BEGIN",
-        "SET default_transaction_isolation = serializable; BEGIN",
+        "SET SESSION CHARACTERISTICS AS TRANSACTION ISOLATION LEVEL SERIALIZABLE\nBEGIN",
+        "SET default_transaction_isolation = serializable\nBEGIN",
+        "SET default_transaction_isolation = serializable; COMMIT; BEGIN",
     ],
 )
 @pytest.mark.parametrize("read", ["SELECT sum(n) FROM t", "SELECT * FROM t WHERE n > 20", "SELECT * FROM total"])
 def test_serializable_allows_no_write_skew_however_it_is_set(db, other, begin, read):
+    """Each line is a message. A new default holds from the next transaction on."""
     create(db)
     db.execute("CREATE MATERIALIZED VIEW total AS SELECT sum(n) FROM t")
     for k, connection in enumerate([db, other], 3):
-        connection.execute(f"{begin}; {read}; INSERT INTO t VALUES ({k}, 50)")
+        for message in f"{begin}; {read}; INSERT INTO t VALUES ({k}, 50)".split("\n"):
+            connection.execute(message)
     db.execute("COMMIT")
     with pytest.raises(errors.SerializationFailure):
         other.execute("COMMIT")

@@ -7,7 +7,6 @@ import time
 from pathlib import Path
 
 import numpy as np
-import psycopg
 import pyarrow as pa
 import pytest
 from harness import Producer, eventually
@@ -50,19 +49,6 @@ def stopped_worker(node):
         # If the node has ended, it can't be waited for until this thread has been.
         if ptrace(detach, thread, None, None) != 0:
             os.waitpid(thread, any_thread)
-
-
-def test_rollback_undoes_a_create(start_cluster):
-    (node,) = start_cluster(nodes=1, workers=1, flags=["--copies", 1]).nodes
-    node.sql(f"BEGIN; {TABLE}; ROLLBACK")
-    assert node.sql("SELECT tablename FROM pg_tables") == []
-
-
-def test_a_savepoint_named_outside_a_transaction_has_postgresqls_error(start_cluster):
-    (node,) = start_cluster(nodes=1, workers=1, flags=["--copies", 1]).nodes
-    for statement in ["RELEASE s", "ROLLBACK TO s"]:
-        with pytest.raises(psycopg.errors.NoActiveSqlTransaction):
-            node.sql(statement)
 
 
 def test_empty_seeds_that_still_have_expect_do_not_serve_in_place_of_the_old_cluster(

@@ -207,6 +207,11 @@ impl Caller {
         Self { name: name.into(), verifier: verifier.to_string().into() }
     }
 
+    /// This user, after setting the password that `verifier` was made from.
+    pub fn with_verifier(&self, verifier: &str) -> Self {
+        Self { name: self.name.clone(), verifier: verifier.into() }
+    }
+
     /// Whether this is the one user whose rights never end.
     pub fn is_administrator(&self) -> bool {
         &*self.name == ADMINISTRATOR

@@ -1,14 +1,15 @@
 //! Changes to the catalog, on any port.
 //!
-//! Each is logged with its user, even if the client leaves before its outcome is known. Only the build of a
-//! materialized view or an index is ever undone: a table may hold others' rows as soon as it exists.
+//! Each is logged with its user, even if the client leaves before its outcome is known. Only views and indexes
+//! are ever undone, when a build fails: a table may hold others' rows as soon as it exists.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use node::Lock;
 use parking_lot::Mutex;
 use sql::{
-    Alter, Altered, Catalog, Created, Deferred, Error, Kind, Relation, RelationId, Result, Rights, SqlState, Staging,
+    Altered, Catalog, Change, Created, Deferred, Error, Kind, Relation, RelationId, Result, Rights, SqlState, Staging,
     ast,
 };
 
@@ -33,15 +34,16 @@ impl Drop for Log<'_> {
 }
 
 impl Gateway {
-    /// Runs a `CREATE` or a `DROP`, without waiting for what it creates to be built.
-    pub(crate) async fn alter(&self, caller: &Caller, statement: &Alter) -> Result<Altered> {
-        let change = |catalog: &Catalog| {
-            let altered = catalog.alter(statement)?;
+    /// Makes one change, without waiting for what it creates to be built.
+    pub(crate) async fn alter(&self, caller: &Caller, change: &Change) -> Result<Altered> {
+        let apply = |catalog: &Catalog| {
+            let altered = change.apply(catalog)?;
             let created = altered.created.and_then(|id| altered.catalog.as_ref()?.by_id(id));
-            let what = created.map_or_else(|| subject(statement), |relation| relation.name.clone());
-            Ok((altered, vec![(statement.tag, what)]))
+            let (tag, what) = line(change);
+            let what = created.map_or(what, |relation| relation.name.clone());
+            Ok((altered, vec![(tag, what)]))
         };
-        self.alter_and_log(caller, &[], change).await
+        self.alter_and_log(caller, change.rights(&caller.name), &[], apply).await
     }
 
     /// Creates the `wanted` among a transaction's new tables, under other names.
@@ -60,7 +62,7 @@ impl Gateway {
             *staged.lock() = tables;
             Ok((Altered { catalog: Some(catalog), created, notices: Vec::new() }, lines))
         };
-        self.alter_and_log(caller, &[], change).await?;
+        self.alter_and_log(caller, Rights::Administer, &[], change).await?;
         Ok(staged.into_inner())
     }
 
@@ -88,22 +90,23 @@ impl Gateway {
             let needs_room = !deferred.drops_anything() && staged.is_empty();
             let created = relations.values().next().map(|relation| relation.id).filter(|_| needs_room);
             *all_created.lock() = relations;
-            let lines = deferred.statements().map(|statement| (statement.tag, subject(statement))).collect();
+            let lines = deferred.changes().map(line).collect();
             Ok((Altered { catalog: Some(catalog), created, notices: Vec::new() }, lines))
         };
-        self.alter_and_log(caller, locks, change).await?;
+        self.alter_and_log(caller, deferred.rights(&caller.name), locks, change).await?;
         Ok(all_created.into_inner())
     }
 
     async fn alter_and_log(
         &self,
         caller: &Caller,
+        needed: Rights,
         locks: &[Lock],
         change: impl Fn(&Catalog) -> Result<(Altered, Vec<(&'static str, String)>)> + Send + Sync,
     ) -> Result<Altered> {
         let mut log = Log { caller, proposed: Mutex::default(), is_confirmed: false };
         let outcome = self.node.alter_under(locks, |catalog| {
-            self.access.require(caller, Rights::Administer)?;
+            self.access.require(caller, needed)?;
             let (altered, lines) = change(catalog)?;
             *log.proposed.lock() = if altered.catalog.is_some() { lines } else { Vec::new() };
             Ok(altered)
@@ -116,13 +119,27 @@ impl Gateway {
         outcome
     }
 
-    /// What a `CREATE` comes to, once the wait for its relation has ended in `waited`.
-    pub(crate) async fn settle_build(&self, relation: &Relation, waited: Result<()>) -> Result<()> {
+    /// What a `CREATE` comes to, once the wait for its relation has ended in `waited`. If the relation is dropped
+    /// again, so are the views and indexes in `along`.
+    pub(crate) async fn settle_build(
+        &self,
+        relation: &Relation,
+        along: &[Arc<Relation>],
+        waited: Result<()>,
+    ) -> Result<()> {
         let Err(error) = waited else { return Ok(()) };
         if !needs_build(relation.kind) {
             return Ok(());
         }
-        if error.sqlstate != node::UNAVAILABLE && self.node.alter(|catalog| catalog.undo(relation)).await.is_ok() {
+        let by_age = BTreeMap::from_iter(along.iter().map(Arc::as_ref).chain([relation]).map(|it| (it.id, it)));
+        let undo = |catalog: &Catalog| {
+            let mut undone = None;
+            for relation in by_age.values().rev() {
+                undone = undone.as_ref().unwrap_or(catalog).undo(relation)?.catalog.or(undone);
+            }
+            Ok(Altered { catalog: undone, created: None, notices: Vec::new() })
+        };
+        if error.sqlstate != node::UNAVAILABLE && self.node.alter(undo).await.is_ok() {
             return Err(error);
         }
         let message = format!("\"{}\" was created, but can't be read yet: {error}", relation.name);
@@ -134,11 +151,14 @@ fn needs_build(kind: Kind) -> bool {
     matches!(kind, Kind::MaterializedView | Kind::Index { .. })
 }
 
-/// A definition may hold a secret, so only its name is logged.
-fn subject(statement: &Alter) -> String {
-    match &*statement.ast {
-        ast::Statement::CreateTable(table) => table.name.to_string(),
-        ast::Statement::CreateView(view) => view.name.to_string(),
-        other => other.to_string(),
+/// The tag and the subject of `change`. A definition may hold a secret, so only its name is logged.
+fn line(change: &Change) -> (&'static str, String) {
+    match change {
+        Change::Relation(statement) => match &*statement.ast {
+            ast::Statement::CreateTable(table) => (statement.tag, table.name.to_string()),
+            ast::Statement::CreateView(view) => (statement.tag, view.name.to_string()),
+            other => (statement.tag, other.to_string()),
+        },
+        Change::User(user, _) => (user.tag, format!("{}: {:?}", user.name, user.action)),
     }
 }

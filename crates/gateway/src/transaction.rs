@@ -7,7 +7,7 @@
 //! serializable. Under `REPEATABLE READ` and `SERIALIZABLE` the time can't move once it is taken. They then go on
 //! without a lock, and [`validate`] finds out at the commit whether that did any harm.
 //!
-//! A `DROP` waits here too, and so does each `CREATE` after it. The transaction sees the catalog as they will leave it.
+//! Changes to the catalog wait here too, and the transaction sees the catalog as they will leave it.
 
 mod commit;
 mod overlay;
@@ -20,7 +20,7 @@ use arrow::array::{Array, RecordBatch};
 use datafusion::common::ScalarValue;
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use node::{Lock, Node, Reading, Time};
-use sql::{Alter, Catalog, Deferred, Error, Prepared, Relation, RelationId, Result, Source, SqlState};
+use sql::{Catalog, Change, Deferred, Error, Prepared, Relation, RelationId, Result, Source, SqlState};
 
 use crate::Gateway;
 use crate::access::Caller;
@@ -73,15 +73,17 @@ pub struct Transaction {
     is_wanted: Box<dyn Fn() -> Result<()> + Send + Sync>,
     caller: Caller,
     memory: MemoryReservation,
+    /// What the connection's default was at the transaction's first statement.
     default_mode: Mode,
     state: State,
 }
 
 #[derive(Default)]
 struct State {
+    has_started: bool,
     explicit: bool,
     failed: bool,
-    /// `None` while the connection's default holds.
+    /// `None` while the default holds.
     mode: Option<Mode>,
     /// Whether the node's catalog is known to be as new as the transaction.
     catalog_confirmed: bool,
@@ -156,14 +158,20 @@ impl Transaction {
         !self.state.deferred.is_empty()
     }
 
-    pub fn drops_anything(&self) -> bool {
-        self.state.deferred.drops_anything()
+    /// Whether to drop what the commit creates would leave nothing of it.
+    pub fn only_creates(&self) -> bool {
+        self.state.writes.is_empty() && self.state.deferred.only_creates()
     }
 
-    /// Keeps `statement` for the commit. Gives its notices, and whether it creates something.
-    pub fn defer(&mut self, latest: &Arc<Catalog>, statement: &Alter) -> Result<(Vec<String>, bool)> {
+    /// Keeps `change` for the commit. Gives its notices.
+    pub fn defer(&mut self, latest: &Arc<Catalog>, change: Change) -> Result<Vec<String>> {
         self.forget_time();
-        self.state.deferred.push(latest, statement)
+        self.state.deferred.push(latest, change)
+    }
+
+    /// That of the password which the commit will give the transaction's own user.
+    pub fn new_verifier(&self) -> Option<String> {
+        self.state.deferred.changes().filter_map(|change| change.new_verifier(&self.caller.name)).last().map(Into::into)
     }
 
     /// `committed`, with the changes that wait for the commit.
@@ -179,12 +187,11 @@ impl Transaction {
         self.state.mode.unwrap_or(self.default_mode)
     }
 
-    /// A transaction that has begun, or has read, keeps the mode that it had.
-    pub fn set_default_mode(&mut self, mode: Mode) {
-        if self.has_fixed_time() || self.state.has_read && mode.isolation.repeats_reads() {
-            self.state.mode = Some(self.mode());
+    /// Before each statement. A transaction keeps the default that it found at its first.
+    pub fn start(&mut self, default_mode: Mode) {
+        if !std::mem::replace(&mut self.state.has_started, true) {
+            self.default_mode = default_mode;
         }
-        self.default_mode = mode;
     }
 
     pub fn set_mode(&mut self, mode: Mode) -> Result<()> {
@@ -228,10 +235,22 @@ impl Transaction {
         self.memory.free();
     }
 
-    pub fn savepoint(&mut self, name: String) -> Result<()> {
-        if !self.state.explicit {
-            return Err(Error::new(NO_TRANSACTION, "SAVEPOINT can only be used in transaction blocks"));
+    fn require_block(&self, command: &str) -> Result<()> {
+        let refusal = || Error::new(NO_TRANSACTION, format!("{command} can only be used in transaction blocks"));
+        if self.state.explicit { Ok(()) } else { Err(refusal()) }
+    }
+
+    pub fn refuse_in_block(&self, command: &str) -> Result<()> {
+        let refusal = || Error::new(ACTIVE, format!("{command} cannot run inside a transaction block"));
+        if self.state.explicit {
+            Err(refusal().with_hint("It can't be undone. Send it in autocommit."))
+        } else {
+            Ok(())
         }
+    }
+
+    pub fn savepoint(&mut self, name: String) -> Result<()> {
+        self.require_block("SAVEPOINT")?;
         if self.state.savepoints.len() == MOST_SAVEPOINTS {
             return Err(Error::new(
                 SqlState::LIMIT_EXCEEDED,
@@ -261,6 +280,7 @@ impl Transaction {
     }
 
     pub fn release(&mut self, name: &str) -> Result<()> {
+        self.require_block("RELEASE SAVEPOINT")?;
         let index = self.find_savepoint(name)?;
         self.restore_mode(index);
         self.state.savepoints.truncate(index);
@@ -269,6 +289,7 @@ impl Transaction {
 
     /// Returns what [`Self::savepoints_made`] was just after that savepoint.
     pub fn roll_back_to(&mut self, name: &str) -> Result<u64> {
+        self.require_block("ROLLBACK TO SAVEPOINT")?;
         let index = self.find_savepoint(name)?;
         self.restore_mode(index);
         self.state.savepoints.truncate(index + 1);
@@ -297,7 +318,7 @@ impl Transaction {
     }
 
     /// Has the next read take a new time, as it must to see a change to the catalog, if the isolation level allows.
-    pub fn forget_time(&mut self) {
+    fn forget_time(&mut self) {
         if self.has_fixed_time() {
             self.state.catalog_changed = true;
         } else {
@@ -324,7 +345,7 @@ impl Transaction {
     }
 
     /// Moves to the latest time if the transaction would have gone just the same had it begun then. Otherwise it stays,
-    /// and does not see what it has created.
+    /// and fails if it has built on what others have created since.
     async fn extend_snapshot(&mut self) -> Result<()> {
         // An open cursor has yet to read all that it will.
         let has_no_cursor = Arc::strong_count(&self.state.reads) == 1;
@@ -455,7 +476,7 @@ impl Transaction {
 /// Fails if one of `relations` is not created until the commit.
 pub fn refuse_provisional<'a>(mut relations: impl Iterator<Item = &'a Arc<Relation>>) -> Result<()> {
     let Some(relation) = relations.find(|relation| relation.id.is_provisional()) else { return Ok(()) };
-    let what = format!("reading \"{}\", which was created after a DROP in the same transaction,", relation.name);
+    let what = format!("reading \"{}\" in this way, in the transaction that creates it,", relation.name);
     Err(Error::unsupported(what).with_hint("COMMIT first."))
 }
 

@@ -20,14 +20,14 @@ use dataflow::Plan;
 use serde::{Deserialize, Serialize};
 use trace::Time;
 
-pub use deferred::{Created, Deferred, Staging};
+pub use deferred::{Change, Created, Deferred, Staging};
 pub(crate) use relation::Rule;
 pub use relation::{Kind, Layout, Relation, RelationId};
 
 use crate::budget::Planning;
 use crate::maintain::Offer;
 use crate::statement::relation_name;
-use crate::{Alter, Error, Result, SqlState, ast};
+use crate::{Alter, Error, Result, SqlState, UserAction, UserChange, ast};
 
 /// Every worker compiles a new view between two ticks, in up to a microsecond for each unit of its
 /// [weight](dataflow::Flow::weight). This is enough for thousands of arrangements, for an outer join of the widest tables,
@@ -165,7 +165,7 @@ impl Catalog {
         // The text is what every node will plan from, so it is what is planned here.
         let (relation, accepted) =
             Planning::Definition.run(|| catalog.plan_relation(id, &name, &statement.text, &self.offers()))?;
-        let definition = Definition {
+        let mut definition = Definition {
             id,
             name,
             sql: relation.sql.clone(),
@@ -176,7 +176,7 @@ impl Catalog {
             created: None,
             size_bytes: 0,
         };
-        self.check_room_for(&definition)?;
+        definition.size_bytes = self.room_for(&definition)?;
         catalog.relations.insert(id, Arc::new(relation));
         catalog.insert(definition);
         catalog.prune_plan();
@@ -280,7 +280,33 @@ impl Catalog {
         catalog
     }
 
-    pub fn without_user(&self, name: &str) -> Self {
+    /// `verifier` stands for the password, if `change` sets one.
+    fn alter_user(&self, change: &UserChange, verifier: &str) -> Result<Altered> {
+        let UserChange { name, action, .. } = change;
+        let error = |code, what| Error::new(SqlState::new(code), format!("user \"{name}\" {what}"));
+        let verifier = verifier.to_owned();
+        let catalog = match (action, self.user(name).cloned()) {
+            (UserAction::Create(_), None) => {
+                self.with_user(User { name: name.clone(), verifier, rights: Rights::Read })
+            }
+            (UserAction::Create(_), Some(_)) => return Err(error(b"42710", "already exists")),
+            (UserAction::SetPassword(_), Some(user)) => self.with_user(User { verifier, ..user }),
+            (UserAction::Grant(rights), Some(user)) => {
+                self.with_user(User { rights: user.rights.max(*rights), ..user })
+            }
+            (UserAction::Limit(rights), Some(user)) => {
+                self.with_user(User { rights: user.rights.min(*rights), ..user })
+            }
+            (UserAction::Drop { .. }, Some(_)) => self.without_user(name),
+            (UserAction::Drop { if_exists: true }, None) => {
+                return Ok(Altered { catalog: None, created: None, notices: Vec::new() });
+            }
+            (_, None) => return Err(error(b"42704", "does not exist")),
+        };
+        Ok(Altered { catalog: Some(catalog), created: None, notices: Vec::new() })
+    }
+
+    fn without_user(&self, name: &str) -> Self {
         let mut catalog = self.clone();
         catalog.users.remove(name);
         catalog

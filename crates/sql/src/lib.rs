@@ -28,7 +28,9 @@ mod types;
 pub mod under_way;
 
 pub use bind::{Environment, OwnRules};
-pub use catalog::{Altered, Catalog, Created, Deferred, Kind, Layout, Relation, RelationId, Rights, Staging, User};
+pub use catalog::{
+    Altered, Catalog, Change, Created, Deferred, Kind, Layout, Relation, RelationId, Rights, Staging, User,
+};
 pub use check::spelled_out_bytes;
 pub use check::{MAX_ROW_BYTES, can_be_stored, require_whole_microseconds};
 pub use error::{Error, Result, SqlState};

@@ -1,13 +1,13 @@
-//! `CREATE` and `DROP`, and the commits that they take part in.
+//! Changes to the catalog, and the commits that they take part in.
 //!
-//! Nothing is dropped or replaced before its transaction commits. A `CREATE` destroys nothing, and takes effect at once
-//! so that what it builds can be read, unless it follows a `DROP` that is still waiting.
+//! Every change to the catalog waits for its transaction's commit, so a rollback has nothing to undo. A statement
+//! that is a whole transaction is made directly, on the latest catalog, and so never conflicts with another.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use node::Node;
-use sql::{Alter, Altered, Relation, Result, Rights, SqlState};
+use sql::{Alter, Altered, Change, Relation, Result, Rights, SqlState};
 
 use super::connection::Connection;
 use super::wire::Wire;
@@ -19,36 +19,37 @@ impl Connection {
     /// `is_last` says that an implicit transaction ends with this statement.
     pub async fn alter(&mut self, statement: &Alter, is_last: bool) -> Result<()> {
         self.begin_change(Rights::Administer)?;
-        let is_explicit = self.transaction.is_explicit();
-        let must_wait = if is_explicit { self.transaction.has_deferred() } else { self.transaction.has_changes() };
-        if is_last && !is_explicit && !must_wait {
-            return self.alter_at_once(statement).await;
+        self.change_catalog(Change::Relation(statement.clone()), is_last).await
+    }
+
+    pub async fn change_catalog(&mut self, change: Change, is_last: bool) -> Result<()> {
+        if is_last && !self.transaction.is_explicit() && !self.transaction.has_changes() {
+            return self.change_at_once(&change).await;
         }
         let latest = self.interrupt.guard(&mut self.wire, self.gateway.node.catalog()).await?;
-        if !must_wait && !latest.is_destructive(statement) {
-            return self.alter_at_once(statement).await;
-        }
-        self.require(Rights::Administer)?;
-        let (notices, creates) = self.transaction.defer(&latest, statement)?;
+        self.require(change.rights(&self.caller.name))?;
+        let notices = self.transaction.defer(&latest, change)?;
         notices.iter().for_each(|notice| self.wire.put_notice("NOTICE", notice));
-        if creates && !self.transaction.drops_anything() {
-            self.commit_early().await?;
-        }
         Ok(())
     }
 
-    async fn alter_at_once(&mut self, statement: &Alter) -> Result<()> {
-        self.commit_early().await?;
-        let Altered { catalog, created, notices } = self.gateway.alter(&self.caller, statement).await?;
+    async fn change_at_once(&mut self, change: &Change) -> Result<()> {
+        // Its locks, if it has any, are let go of before the build.
+        self.transaction.commit().await?;
+        let Altered { catalog, created, notices } = self.gateway.alter(&self.caller, change).await?;
+        self.stay_signed_in(change.new_verifier(&self.caller.name));
         notices.iter().for_each(|notice| self.wire.put_notice("NOTICE", notice));
-        let Some(catalog) = catalog else { return Ok(()) };
-        if self.transaction.is_explicit() {
-            self.wire.put_notice("NOTICE", &format!("{} has taken effect, and ROLLBACK won't undo it", statement.tag));
-        }
-        self.transaction.forget_time();
-        let Some(relation) = created.and_then(|id| catalog.by_id(id)) else { return Ok(()) };
-        let waited = self.wait_for(relation).await;
-        self.gateway.settle_build(relation, waited).await
+        let Some(relation) = created.and_then(|id| catalog?.by_id(id).cloned()) else { return Ok(()) };
+        let waited = self.wait_for(&relation).await;
+        self.gateway.settle_build(&relation, &[], waited).await
+    }
+
+    /// Gives the relations that the transaction has created, which may not be built yet.
+    async fn commit_and_list(&mut self) -> Result<Vec<Arc<Relation>>> {
+        let new_verifier = self.transaction.new_verifier();
+        let created = self.transaction.commit_and_list().await?;
+        self.stay_signed_in(new_verifier.as_deref());
+        Ok(created)
     }
 
     /// Commits what an implicit transaction has done so far, for a statement that can't go on without that.
@@ -56,12 +57,13 @@ impl Connection {
         if self.transaction.is_explicit() {
             return Ok(());
         }
-        let has_changes = self.transaction.has_changes();
-        let created = self.transaction.commit_and_list().await?;
+        let (has_changes, mode) = (self.transaction.has_changes(), self.transaction.mode());
+        let created = self.commit_and_list().await?;
+        self.transaction.start(mode);
         self.committed_early |= has_changes;
-        for relation in created {
-            let waited = self.wait_for(&relation).await;
-            self.gateway.settle_build(&relation, waited).await?;
+        for relation in &created {
+            let waited = self.wait_for(relation).await;
+            self.gateway.settle_build(relation, &dependents(relation, &created), waited).await?;
         }
         Ok(())
     }
@@ -74,28 +76,67 @@ impl Connection {
         if self.transaction.has_deferred() { self.commit().await } else { self.transaction.commit().await }
     }
 
-    /// `COMMIT`. A request to cancel that comes after it has taken effect ends only the wait for its views.
+    /// `COMMIT`. If it only creates views and indexes, it ends as a lone `CREATE` does: with all of them built, or none left.
     pub async fn commit(&mut self) -> Result<()> {
         self.interrupt.start_clock(self.settings.limit("statement_timeout"));
-        for relation in self.transaction.commit_and_list().await? {
-            match self.wait_for(&relation).await {
+        let only_creates = self.transaction.only_creates();
+        let created = self.commit_and_list().await?;
+        if !only_creates || created.iter().any(|relation| relation.is_table()) {
+            return self.build_each(&created).await;
+        }
+        for relation in &created {
+            let waited = self.wait_for(relation).await;
+            self.gateway.settle_build(relation, &created, waited).await?;
+        }
+        Ok(())
+    }
+
+    /// Waits for the views of a commit that can't be taken back, so a request to cancel ends only the wait.
+    async fn build_each(&mut self, created: &[Arc<Relation>]) -> Result<()> {
+        let mut undone = Vec::new();
+        let mut failure = None;
+        for relation in created {
+            if undone.contains(&relation.name) {
+                continue;
+            }
+            let error = match self.wait_for(relation).await {
+                Ok(()) => continue,
                 Err(error) if [SqlState::QUERY_CANCELED, node::UNAVAILABLE].contains(&error.sqlstate) => {
                     self.wire.put_notice("WARNING", "the transaction is committed, and its views go on being built");
                     break;
                 }
-                waited => self
-                    .gateway
-                    .settle_build(&relation, waited)
-                    .await
-                    .map_err(|error| after_part(&format!("All was committed but \"{}\".", relation.name), error))?,
+                Err(error) => error,
+            };
+            let dependents = dependents(relation, created);
+            match self.gateway.settle_build(relation, &dependents, Err(error)).await {
+                Err(error) if error.sqlstate != SqlState::OUTCOME_UNKNOWN => failure = failure.or(Some(error)),
+                outcome => {
+                    outcome?;
+                    continue;
+                }
             }
+            undone.extend([relation].into_iter().chain(&dependents).map(|dropped| dropped.name.clone()));
         }
-        Ok(())
+        match failure {
+            None => Ok(()),
+            Some(error) => Err(after_part(&format!("All was committed but \"{}\".", undone.join("\", \"")), error)),
+        }
     }
 
     async fn wait_for(&mut self, relation: &Arc<Relation>) -> Result<()> {
         self.interrupt.watch(build(&self.gateway.node, relation, &mut self.wire)).await
     }
+}
+
+/// Those of `created` that are made from `relation`, directly or not. Both lists have the oldest first.
+fn dependents(relation: &Relation, created: &[Arc<Relation>]) -> Vec<Arc<Relation>> {
+    let mut found = Vec::<Arc<Relation>>::new();
+    for later in created {
+        if later.depends_on.iter().any(|id| *id == relation.id || found.iter().any(|input| input.id == *id)) {
+            found.push(later.clone());
+        }
+    }
+    found
 }
 
 /// Waits until a new relation can be read, and meanwhile tells the client how far it has come.

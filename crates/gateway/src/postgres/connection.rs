@@ -108,7 +108,7 @@ impl Connection {
                 if error.sqlstate == CONNECTION_FAILURE {
                     return Err(error);
                 }
-                let done = "The earlier statements were committed, before a CREATE or a read that needed them.";
+                let done = "Earlier statements were committed, for a read that needed them or a DROP PRODUCER.";
                 let error = if self.committed_early { after_part(done, error) } else { error };
                 self.wire.put_error("ERROR", &error);
                 self.transaction.fail();
@@ -128,8 +128,8 @@ impl Connection {
     }
 
     fn put_ready(&mut self) {
-        self.committed_early = false;
         if !self.transaction.is_explicit() {
+            self.committed_early = false;
             self.settings.commit();
             self.portals.clear();
         }

@@ -46,9 +46,7 @@ impl Connection {
     pub fn begin_statement(&mut self, endless: bool) -> Result<()> {
         let limits = [self.settings.limit("statement_timeout"), (!endless).then_some(self.gateway.limits.query_time)];
         self.interrupt.start_clock(limits.into_iter().flatten().min());
-        if !self.transaction.is_explicit() {
-            self.transaction.set_default_mode(self.default_mode());
-        }
+        self.transaction.start(self.default_mode());
         self.transaction.check_alive()?;
         self.require(Rights::Read)
     }
@@ -106,7 +104,9 @@ impl Connection {
             Statement::CopyTo(copy) => self.copy_to(parsed, copy, parameters).await.map(Outcome::Done),
             Statement::CopyFrom(copy) => self.copy_from(copy).await.map(Outcome::Done),
             Statement::Alter(alter) => self.alter(alter, is_last).await.map(|()| Outcome::Done(alter.tag.into())),
-            Statement::User(change) => self.change_user(change).await.map(Outcome::Done),
+            Statement::User(change) => {
+                self.change_user(change, is_last).await.map(|()| Outcome::Done(change.tag.into()))
+            }
             Statement::DropProducer(producer) => {
                 self.drop_producer(producer).await.map(|()| Outcome::Done("DROP PRODUCER".into()))
             }

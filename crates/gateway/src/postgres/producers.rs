@@ -1,4 +1,4 @@
-//! `DROP PRODUCER`. It takes effect at once, in or out of a transaction.
+//! `DROP PRODUCER`. It can't be undone, so a transaction block refuses it.
 //!
 //! Nothing else ever forgets a producer's last number: if age did, a batch that is sent again would take effect twice.
 
@@ -16,6 +16,7 @@ impl Connection {
         let user = user.as_deref().unwrap_or(&caller.name);
         let needed = if user == &*caller.name { Rights::Write } else { Rights::Administer };
         self.begin_change(needed)?;
+        self.transaction.refuse_in_block("DROP PRODUCER")?;
         let producer = Caller::producer_of(user, name)?;
         let node = self.gateway.node.clone();
         let last_number = self.interrupt.guard(&mut self.wire, node.last_number(&producer)).await?;
@@ -28,11 +29,10 @@ impl Connection {
             self.wire.put_notice("NOTICE", &format!("{message}, skipping"));
             return Ok(());
         }
+        self.commit_early().await?;
         node.producer(&producer, caller.permission()).await?.erase().await?;
+        self.committed_early = true;
         tracing::info!(by = &*caller.name, producer = name, user, "dropped a producer");
-        if self.transaction.is_explicit() {
-            self.wire.put_notice("NOTICE", "DROP PRODUCER has taken effect, and ROLLBACK won't undo it");
-        }
         Ok(())
     }
 }

@@ -57,7 +57,7 @@ impl Transaction {
         if !writes.is_empty() {
             // What can be seen to fail must do so before anything is written.
             state.deferred.preview(&self.node.catalog().await?)?;
-            self.gateway.access.require(&self.caller, sql::Rights::Administer)?;
+            self.gateway.access.require(&self.caller, state.deferred.rights(&self.caller.name))?;
         }
         let has_old_tables = writes.iter().any(|(table, _)| !table.id.is_provisional());
         let staging = self.gateway.stagings.begin(&self.node, has_old_tables);

@@ -200,6 +200,8 @@ impl Binder<'_> {
                 Err(Error::new(SqlState::WRONG_OBJECT_TYPE, format!("\"{}\" is an index", relation.name)))
             }
             Kind::View => self.expand(relation),
+            // Nothing is built before its transaction commits. Until then a one-off statement computes the rows itself.
+            Kind::MaterializedView if relation.id.is_provisional() && self.session.is_some() => self.expand(relation),
             _ => {
                 let rows = self.get(Origin::Relation(relation.clone()), &relation.schema);
                 let chars = rows.outputs.iter().zip(&relation.rules).filter(|(_, rule)| rule.is_char);
@@ -211,7 +213,7 @@ impl Binder<'_> {
         }
     }
 
-    /// A plain view's query, which sees nothing of the statement that names it.
+    /// A view's query, which sees nothing of the statement that names it.
     fn expand(&mut self, view: &Relation) -> Result<Bound> {
         let query = view.query()?.ok_or_else(|| Error::internal(&view.sql))?;
         let around = (std::mem::take(&mut self.scopes), std::mem::take(&mut self.with), self.named.clone());

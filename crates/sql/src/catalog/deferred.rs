@@ -11,8 +11,11 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Altered, Catalog, Definition, Kind, Relation, RelationId};
-use crate::{Alter, Error, Result, SqlState, ast};
+use super::{Altered, Catalog, Definition, Kind, Relation, RelationId, Rights};
+use crate::{Alter, Error, Result, SqlState, UserAction, UserChange};
+
+/// Enough to drop all that a catalog can hold, and create it again.
+const MAX_STEPS: usize = 30_000;
 
 /// Relations that have been created, by their provisional ids.
 pub type Created = BTreeMap<RelationId, Arc<Relation>>;
@@ -36,9 +39,41 @@ pub struct Deferred {
 }
 
 struct Step {
-    statement: Alter,
+    change: Change,
     created: Option<RelationId>,
     dropped: Vec<RelationId>,
+}
+
+/// What one statement asks of the catalog.
+#[derive(Clone)]
+pub enum Change {
+    Relation(Alter),
+    /// With the verifier of its password, if it sets one.
+    User(UserChange, String),
+}
+
+impl Change {
+    pub fn apply(&self, catalog: &Catalog) -> Result<Altered> {
+        match self {
+            Self::Relation(statement) => catalog.alter(statement),
+            Self::User(change, verifier) => catalog.alter_user(change, verifier),
+        }
+    }
+
+    /// The verifier of the new password, if that is what this gives `user`.
+    pub fn new_verifier(&self, user: &str) -> Option<&str> {
+        match self {
+            Self::User(UserChange { name, action: UserAction::SetPassword(_), .. }, verifier) if name == user => {
+                Some(verifier)
+            }
+            _ => None,
+        }
+    }
+
+    /// What `user` needs to make it.
+    pub fn rights(&self, user: &str) -> Rights {
+        if self.new_verifier(user).is_some() { Rights::Read } else { Rights::Administer }
+    }
 }
 
 impl Deferred {
@@ -55,8 +90,13 @@ impl Deferred {
         self.previewed = None;
     }
 
-    pub fn statements(&self) -> impl Iterator<Item = &Alter> {
-        self.steps.iter().map(|step| &step.statement)
+    pub fn changes(&self) -> impl Iterator<Item = &Change> {
+        self.steps.iter().map(|step| &step.change)
+    }
+
+    /// What `user` needs to make all the changes.
+    pub fn rights(&self, user: &str) -> Rights {
+        self.changes().map(|change| change.rights(user)).max().unwrap_or(Rights::Read)
     }
 
     pub fn drops(&self, id: RelationId) -> bool {
@@ -67,14 +107,22 @@ impl Deferred {
         self.steps.iter().any(|step| !step.dropped.is_empty())
     }
 
-    /// Adds `statement`, unless it fails or does nothing. Gives its notices, and whether it creates something.
-    pub fn push(&mut self, committed: &Arc<Catalog>, statement: &Alter) -> Result<(Vec<String>, bool)> {
+    pub fn only_creates(&self) -> bool {
+        self.steps.iter().all(|step| step.created.is_some() && step.dropped.is_empty())
+    }
+
+    /// Adds `change`, unless it fails or does nothing. Gives its notices.
+    pub fn push(&mut self, committed: &Arc<Catalog>, change: Change) -> Result<Vec<String>> {
+        if self.len() == MAX_STEPS {
+            let message = format!("a transaction may make at most {MAX_STEPS} changes to the catalog");
+            return Err(Error::new(SqlState::LIMIT_EXCEEDED, message));
+        }
         let before = if self.is_empty() { Arc::new(provisional(committed)) } else { self.preview(committed)? };
-        let Altered { catalog, created, notices } = before.alter(statement)?;
-        let Some(after) = catalog else { return Ok((notices, false)) };
-        self.steps.push(Step { statement: statement.clone(), created, dropped: dropped(&before, &after) });
+        let Altered { catalog, created, notices } = change.apply(&before)?;
+        let Some(after) = catalog else { return Ok(notices) };
+        self.steps.push(Step { change, created, dropped: dropped(&before, &after) });
         self.previewed = Some((committed.clone(), Arc::new(after)));
-        Ok((notices, created.is_some()))
+        Ok(notices)
     }
 
     /// `committed` as the transaction sees it.
@@ -96,12 +144,12 @@ impl Deferred {
         let mut staged = Created::new();
         for step in &self.steps {
             let Some(id) = step.created.filter(|id| wanted.contains(id)) else { continue };
-            let mut name =
-                format!("uncommitted_{}_{}", catalog.next_id.0, catalog.name_to_create(&step.statement.ast)?.0);
+            let Change::Relation(statement) = &step.change else { continue };
+            let mut name = format!("uncommitted_{}_{}", catalog.next_id.0, catalog.name_to_create(&statement.ast)?.0);
             while catalog.definition(&name).is_ok() {
                 name.push('_');
             }
-            let altered = catalog.alter(&step.statement.with_table_name(&name)?)?;
+            let altered = catalog.alter(&statement.with_table_name(&name)?)?;
             catalog = altered.catalog.ok_or_else(|| Error::internal(&name))?;
             catalog.insert(Definition { staging: Some(staging), ..catalog.definition(&name)?.clone() });
             staged.insert(id, catalog.table(&name)?.clone());
@@ -114,9 +162,9 @@ impl Deferred {
         let mut catalog = base.clone();
         let mut ids = BTreeMap::new();
         for step in &self.steps {
-            let altered = match step.created.and_then(|id| staged.get(&id)) {
-                Some(table) => catalog.publish(table, &step.statement),
-                None => catalog.alter(&step.statement),
+            let altered = match (step.created.and_then(|id| staged.get(&id)), &step.change) {
+                (Some(table), Change::Relation(statement)) => catalog.publish(table, statement),
+                (_, change) => change.apply(&catalog),
             };
             let altered = altered.map_err(|error| match error.sqlstate {
                 SqlState::QUERY_CANCELED | SqlState::OUT_OF_MEMORY => error,
@@ -174,17 +222,6 @@ impl Catalog {
             ..Definition::clone(definition)
         })?;
         Ok(Altered { catalog: Some(catalog), created: Some(staged.id), notices: Vec::new() })
-    }
-
-    /// Whether `statement` is a `DROP`, or replaces something.
-    pub fn is_destructive(&self, statement: &Alter) -> bool {
-        match &*statement.ast {
-            ast::Statement::Drop { .. } => true,
-            replace @ ast::Statement::CreateView(ast::CreateView { or_replace: true, .. }) => {
-                self.name_to_create(replace).is_ok_and(|(name, _)| self.definition(&name).is_ok())
-            }
-            _ => false,
-        }
     }
 }
 

@@ -71,10 +71,12 @@ impl Catalog {
         Ok(catalog)
     }
 
-    pub(super) fn check_room_for(&self, definition: &Definition) -> Result<()> {
+    /// The size of the entry for `definition`, if the catalog has room for it.
+    pub(super) fn room_for(&self, definition: &Definition) -> Result<usize> {
+        let size_bytes = encode(definition).len();
         let used_bytes: usize = self.definitions.values().map(|definition| definition.size_bytes).sum();
-        if self.definitions.len() < MAX_RELATIONS && used_bytes + encode(definition).len() <= MAX_CATALOG_BYTES {
-            return Ok(());
+        if self.definitions.len() < MAX_RELATIONS && used_bytes + size_bytes <= MAX_CATALOG_BYTES {
+            return Ok(size_bytes);
         }
         let limits = format!("It holds at most {MAX_RELATIONS} relations, in {} MiB.", MAX_CATALOG_BYTES >> 20);
         let full = Error::new(SqlState::new(b"54000"), "the catalog is full");

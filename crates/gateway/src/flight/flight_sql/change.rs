@@ -8,7 +8,7 @@ use arrow_flight::sql::{CommandStatementIngest, TableExistsOption, TableNotExist
 use datafusion::common::ScalarValue;
 use futures::stream::BoxStream;
 use futures::{Stream, TryStreamExt};
-use sql::{Altered, Error, Result, Rights, SqlState, Statement};
+use sql::{Altered, Change, Error, Result, Rights, SqlState, Statement};
 
 use super::{Call, listing, only_statement, types};
 use crate::postgres::value::postgres_type;
@@ -44,9 +44,10 @@ impl Call {
             return Err(Error::unsupported("this statement, in Flight SQL,").with_hint(hint));
         };
         self.gateway.access.require(&self.caller, Rights::Administer)?;
-        let Altered { catalog, created, .. } = self.gateway.alter(&self.caller, alter).await?;
+        let Altered { catalog, created, .. } =
+            self.gateway.alter(&self.caller, &Change::Relation(alter.clone())).await?;
         match created.and_then(|id| catalog?.by_id(id).cloned()) {
-            Some(relation) => self.gateway.settle_build(&relation, self.gateway.node.built(&relation).await).await,
+            Some(relation) => self.gateway.settle_build(&relation, &[], self.gateway.node.built(&relation).await).await,
             None => Ok(()),
         }
     }
@@ -79,7 +80,7 @@ impl Call {
         // others had written to it.
         let (mut transaction, mut rows) = (Transaction::new(&self.gateway, self.caller.clone()), 0);
         if let Some(Statement::Alter(create)) = &creation {
-            transaction.defer(&catalog, create)?;
+            transaction.defer(&catalog, Change::Relation(create.clone()))?;
         }
         let table = transaction.preview(&catalog)?.table(name)?.clone();
         let now = transaction.time_for(&table).await?;
