@@ -141,19 +141,19 @@ def test_a_rollback_that_comes_after_an_early_commit_says_so(db, other):
 @pytest.mark.parametrize(
     ("first", "error", "expected"),
     [
-        ("VIEW u AS SELECT 1", errors.OutOfMemory, (0, None)),
-        ("TABLE u (a INTEGER)", errors.StatementCompletionUnknown, (1, "u")),
+        ("VIEW u AS SELECT 1", errors.OutOfMemory, 0),
+        ("TABLE u (a INTEGER)", errors.StatementCompletionUnknown, 3),
     ],
 )
-def test_a_build_that_fails_leaves_nothing_or_says_what_was_committed(start_cluster, first, error, expected):
+def test_a_build_that_fails_leaves_nothing_of_its_transaction_or_all(start_cluster, first, error, expected):
     node = start_cluster(nodes=1, flags=["--copies", 1, "--memory", "384MiB"])[0]
     node.sql("CREATE TABLE t (a BIGINT); INSERT INTO t SELECT generate_series(1, 20000)")
     views = """CREATE MATERIALIZED VIEW v AS SELECT x.a, md5(x.a::text || y.a::text) FROM t x, t y;
                CREATE VIEW w AS SELECT a FROM v"""
     with pytest.raises(error):
         node.sql(f"BEGIN; CREATE {first}; {views}; COMMIT")
-    left = "SELECT count(*), min(relname) FROM pg_class WHERE relname IN ('u', 'v', 'w')"
-    assert eventually(lambda: node.sql(left)) == [expected]
+    left = "SELECT count(*) FROM pg_class WHERE relname IN ('u', 'v', 'w')"
+    assert eventually(lambda: node.sql(left)) == [(expected,)]
 
 
 def test_a_transaction_block_cannot_drop_a_producer(cluster, db, other):
@@ -196,5 +196,5 @@ def test_savepoints_and_default_modes_answer_as_in_postgresql(db, other, postgre
         return [result.get_value(0, 0) if result.ntuples else result.error_field(state) for result in results]
 
     with contextlib.closing(psycopg.connect(postgres, autocommit=True)) as reference:
-        reference.execute("CREATE TEMPORARY TABLE t (a INTEGER)")
+        reference.execute("CREATE TABLE IF NOT EXISTS t (a INTEGER)")
         assert answers(db) == answers(reference)

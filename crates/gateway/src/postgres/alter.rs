@@ -7,11 +7,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use node::Node;
-use sql::{Alter, Altered, Change, Relation, Result, Rights, SqlState};
+use sql::{Alter, Altered, Change, Error, Relation, Result, Rights, SqlState};
 
 use super::connection::Connection;
 use super::wire::Wire;
-use crate::transaction::after_part;
 
 const PROGRESS_PERIOD: Duration = Duration::from_secs(2);
 
@@ -62,8 +61,7 @@ impl Connection {
         self.transaction.start(mode);
         self.committed_early |= has_changes;
         for relation in &created {
-            let waited = self.wait_for(relation).await;
-            self.gateway.settle_build(relation, &dependents(relation, &created), waited).await?;
+            self.wait_for(relation).await?;
         }
         Ok(())
     }
@@ -82,7 +80,7 @@ impl Connection {
         let only_creates = self.transaction.only_creates();
         let created = self.commit_and_list().await?;
         if !only_creates || created.iter().any(|relation| relation.is_table()) {
-            return self.build_each(&created).await;
+            return self.wait_for_all(&created).await;
         }
         for relation in &created {
             let waited = self.wait_for(relation).await;
@@ -91,52 +89,30 @@ impl Connection {
         Ok(())
     }
 
-    /// Waits for the views of a commit that can't be taken back, so a request to cancel ends only the wait.
-    async fn build_each(&mut self, created: &[Arc<Relation>]) -> Result<()> {
-        let mut undone = Vec::new();
-        let mut failure = None;
+    /// Waits for the views of a commit that can't be taken back. They stay whatever happens, so that it is whole.
+    async fn wait_for_all(&mut self, created: &[Arc<Relation>]) -> Result<()> {
         for relation in created {
-            if undone.contains(&relation.name) {
-                continue;
-            }
-            let error = match self.wait_for(relation).await {
-                Ok(()) => continue,
+            match self.wait_for(relation).await {
+                Ok(()) => {}
                 Err(error) if [SqlState::QUERY_CANCELED, node::UNAVAILABLE].contains(&error.sqlstate) => {
                     self.wire.put_notice("WARNING", "the transaction is committed, and its views go on being built");
                     break;
                 }
-                Err(error) => error,
-            };
-            let dependents = dependents(relation, created);
-            match self.gateway.settle_build(relation, &dependents, Err(error)).await {
-                Err(error) if error.sqlstate != SqlState::OUTCOME_UNKNOWN => failure = failure.or(Some(error)),
-                outcome => {
-                    outcome?;
-                    continue;
+                Err(error) => {
+                    let message =
+                        format!("the transaction is committed, but \"{}\" can't be read: {error}", relation.name);
+                    return Err(
+                        Error::new(SqlState::OUTCOME_UNKNOWN, message).with_hint("Drop it, or make room for it.")
+                    );
                 }
             }
-            undone.extend([relation].into_iter().chain(&dependents).map(|dropped| dropped.name.clone()));
         }
-        match failure {
-            None => Ok(()),
-            Some(error) => Err(after_part(&format!("All was committed but \"{}\".", undone.join("\", \"")), error)),
-        }
+        Ok(())
     }
 
     async fn wait_for(&mut self, relation: &Arc<Relation>) -> Result<()> {
         self.interrupt.watch(build(&self.gateway.node, relation, &mut self.wire)).await
     }
-}
-
-/// Those of `created` that are made from `relation`, directly or not. Both lists have the oldest first.
-fn dependents(relation: &Relation, created: &[Arc<Relation>]) -> Vec<Arc<Relation>> {
-    let mut found = Vec::<Arc<Relation>>::new();
-    for later in created {
-        if later.depends_on.iter().any(|id| *id == relation.id || found.iter().any(|input| input.id == *id)) {
-            found.push(later.clone());
-        }
-    }
-    found
 }
 
 /// Waits until a new relation can be read, and meanwhile tells the client how far it has come.
