@@ -1,8 +1,11 @@
 """A `DROP` waits for its commit, and an error says what took effect. Expectations are PostgreSQL's, but for refusals."""
 
 import contextlib
+import itertools
 import re
+import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import adbc_driver_flightsql.dbapi as adbc
 import pyarrow
@@ -150,45 +153,109 @@ def test_a_commit_whose_lock_was_lost_does_not_drop_the_rows_that_came_since(sta
         assert rows(db, "SELECT DISTINCT a FROM t") == [(1,)]
 
 
-def begin_moving_rows(db, other):
-    """Sends a commit that stages its table, and then waits for a lock that `other` holds."""
+def count_stored_tables(node):
+    """Those that no statement can see count too, and so do the system's own."""
+    return len({part["id"] for worker in node.status()["nodes"][0]["workers"] for part in worker["arrangements"]})
+
+
+def begin_moving_rows(node, db, other):
+    """Sends a commit that stages a table, and then waits for a lock that `other` holds."""
     other.execute("CREATE TABLE log (a INTEGER); CREATE TABLE t (a INTEGER); INSERT INTO t VALUES (1)")
     db.execute(f"BEGIN; INSERT INTO log VALUES (1); {REPLACE}")
     other.execute("BEGIN ISOLATION LEVEL READ COMMITTED; DELETE FROM log")
+    before = count_stored_tables(node)
     db.pgconn.send_query(b"COMMIT")
-    eventually(lambda: len(tables(other)) == 3)
+    eventually(lambda: count_stored_tables(node) == before + 1)
+    return before
+
+
+def commit_states(db):
+    return [answer.error_field(DiagnosticField.SQLSTATE) for answer in iter(db.pgconn.get_result, None)]
 
 
 def test_a_table_that_a_crash_left_staged_is_dropped_and_a_users_own_of_such_a_name_is_not(start_cluster):
     cluster = start_cluster(nodes=1, flags=["--copies", 1])
     node = cluster[0]
     with contextlib.closing(node.connect()) as db, contextlib.closing(node.connect()) as other:
-        begin_moving_rows(db, other)
-        staged = tables(other)[-1]
+        before = begin_moving_rows(node, db, other)
         node.restart()
     with cluster.wait_ready()[0].connect() as db:
-        eventually(lambda: tables(db) == ["log", "t"])
-        assert rows(db, "SELECT * FROM t UNION ALL SELECT * FROM log") == [(1,)]
-        own = f"uncommitted_{int(staged.split('_')[1]) + 2}_t"
-        db.execute(f"CREATE TABLE {own} (a INTEGER)")
+        eventually(lambda: count_stored_tables(node) == before)
+        assert (tables(db), rows(db, "SELECT * FROM t UNION ALL SELECT * FROM log")) == (["log", "t"], [(1,)])
+        # The next staged table is labelled with its id, which is one of these numbers.
+        own = sorted(f"uncommitted_{number}" for number in range(30, 50))
+        for name in own:
+            db.execute(f"CREATE TABLE {name} (a INTEGER)")
         db.execute(REPLACE)
-        assert (tables(db), rows(db, "SELECT * FROM t")) == (["log", "t", own], [("new",)])
+        assert (tables(db), rows(db, "SELECT * FROM t")) == (["log", "t", *own], [("new",)])
+        assert not rows(db, " UNION ALL ".join(f"SELECT * FROM {name}" for name in own))
 
 
-@pytest.mark.parametrize(
-    "must_be_whole",
-    [False, pytest.param(True, marks=pytest.mark.xfail(strict=False, reason="the catalog changes after the writes"))],
-)
-def test_a_commit_that_cannot_drop_after_it_has_written_loses_no_rows(start_cluster, must_be_whole):
+def test_a_commit_that_cannot_drop_writes_nothing(start_cluster):
     node = start_cluster(nodes=1, flags=["--copies", 1])[0]
     with node.connect() as db, node.connect() as other:
-        begin_moving_rows(db, other)
-        other.execute("CREATE VIEW v AS SELECT * FROM t; ROLLBACK")
-        assert [answer.error_message != b"" for answer in iter(db.pgconn.get_result, None)] == [True]
-        # Time for a sweep, which must leave the rows alone.
-        time.sleep(2.5)
-        logged = rows(db, "SELECT * FROM log")
-        assert not logged or (not must_be_whole and rows(db, f"SELECT * FROM {tables(db)[-1]}") == [("new",)])
+        before = begin_moving_rows(node, db, other)
+        node.sql("CREATE VIEW v AS SELECT * FROM t")
+        other.execute("ROLLBACK")
+        assert commit_states(db) == [b"40001"]
+        assert (tables(db), rows(db, "SELECT * FROM log"), rows(db, "SELECT * FROM t")) == (["log", "t"], [], [(1,)])
+        eventually(lambda: count_stored_tables(node) == before)
+
+
+def test_a_commit_that_waits_for_a_lock_shows_nothing_and_then_everything(start_cluster):
+    node = start_cluster(nodes=1, flags=["--copies", 1])[0]
+    with node.connect() as db, node.connect() as other:
+        begin_moving_rows(node, db, other)
+        assert (tables(other), rows(other, "SELECT * FROM t")) == (["log", "t"], [(1,)])
+        node.sql("CREATE TABLE unrelated (a INTEGER)")
+        other.execute("ROLLBACK")
+        assert commit_states(db) == [None]
+        assert rows(other, "SELECT * FROM t, log") == [("new", 1)]
+
+
+@pytest.mark.parametrize("script", ["BEGIN; {}; COMMIT", "{}"])
+def test_a_commits_writes_and_its_changes_to_the_catalog_have_one_time(db, other, script):
+    db.execute("CREATE TABLE log (a INTEGER) WITH (retain = '1 hour')")
+    ((before,),) = rows(db, "SELECT current_tick()")
+    db.execute(script.format(f"INSERT INTO log VALUES (1); {REPLACE}; {COUNT}"))
+    with pytest.raises(errors.SnapshotTooOld) as refusal:
+        other.execute(f"SELECT * FROM t AS OF {before}")
+    created = int(re.search(r"created at time (\d+)", str(refusal.value))[1])
+    assert [rows(other, f"SELECT * FROM log AS OF {time}") for time in (created - 1, created)] == [[], [(1,)]]
+    assert rows(other, "SELECT * FROM t, v") == [("new", 1)]
+
+
+def test_a_commit_that_replaces_a_table_and_writes_another_is_whole_whichever_node_is_killed(start_cluster):
+    """Each node is killed in turn, and one of them is the coordinator. The first runs the commits."""
+    cluster = start_cluster()
+    cluster[0].sql("CREATE TABLE log (n INTEGER); CREATE TABLE t (n INTEGER)")
+    numbers, outcomes = itertools.count(1), {}
+
+    def commit_until_refused():
+        with contextlib.suppress(errors.Error), contextlib.closing(cluster[0].connect()) as db:
+            while not was_killed.is_set():
+                n = next(numbers)
+                try:
+                    db.execute(f"BEGIN; INSERT INTO log VALUES ({n}); DROP TABLE t; CREATE TABLE t (n INTEGER)")
+                    db.execute(f"INSERT INTO t VALUES ({n}); COMMIT")
+                    outcomes[n] = True
+                except errors.Error as error:
+                    outcomes[n] = None if error.sqlstate in (None, "40003") else False
+                    raise
+
+    for victim in reversed(cluster.nodes):
+        was_killed, done = threading.Event(), len(outcomes)
+        with ThreadPoolExecutor() as pool:
+            committing = pool.submit(commit_until_refused)
+            eventually(lambda: len(outcomes) >= done + 3 or committing.done())
+            victim.kill()
+            was_killed.set()
+            committing.result()
+        victim.start()
+        with cluster.wait_whole()[1].connect() as db:
+            logged = [n for (n,) in rows(db, "SELECT n FROM log")]
+            assert (tables(db), rows(db, "SELECT n FROM t")) == (["log", "t"], [(n,) for n in logged[-1:]])
+        assert all(logged.count(n) in ((0, 1) if ok is None else (ok,)) for n, ok in outcomes.items()), outcomes
 
 
 def test_a_commit_fails_whole_if_another_has_dropped_a_table_that_it_writes(db, other):

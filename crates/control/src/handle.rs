@@ -17,7 +17,10 @@ use crate::membership::{Call, Event, Membership, Report};
 use crate::message::Drain;
 use crate::shell::Shell;
 use crate::tree::FAN_OUT;
-use crate::{Directive, EditedEntries, Era, Incarnation, Lease, Measurements, Member, Space, Straggler, Trouble, Vote};
+use crate::{
+    Attachment, Directive, EditedEntries, Era, Incarnation, Lease, Measurements, Member, Space, Straggler, Trouble,
+    Vote,
+};
 
 /// Ticks wait for the node, so only one that is stuck for good falls this far behind.
 const MOST_DIRECTIVES: usize = 4096;
@@ -88,7 +91,8 @@ pub enum Error {
     /// It may yet take effect.
     #[error("the outcome is unknown: {0}")]
     Unknown(String),
-    /// It took no effect, because its lease was over or another change came first. That one has been sent as a directive.
+    /// It took no effect, because it was struck, its lease was over, or another change came first. That one has been sent
+    /// as a directive.
     #[error("the catalog was changed by someone else; try again")]
     Conflict,
     /// It took no effect, and trying again won't help.
@@ -176,6 +180,11 @@ impl Control {
         self.shell.tell(Event::Report(generation, Report::Vote(time, vote)));
     }
 
+    /// Has the tick commit without this node's change to the catalog. Say so before voting on it.
+    pub fn strike(&self, generation: Generation, time: Time) {
+        self.shell.tell(Event::Report(generation, Report::Strike(time)));
+    }
+
     /// Asks for a tick, because there is input that no `Open` has taken. It is cheap to call for every batch.
     pub fn wake(&self) {
         self.shell.tell(Event::Wake);
@@ -194,13 +203,17 @@ impl Control {
     /// so. By then the directive with the edit has been sent. Waits through failures, for under 15 s.
     /// A tick outside the `lease` counts as a conflict. Once this has failed or is dropped, only a tick that is open
     /// already can make the edit, and reads wait for that.
+    ///
+    /// Each tick that may make the edit opens with the `attachment`, and no other does. To [strike](Self::strike) the edit
+    /// from one counts as a conflict.
     pub async fn change_catalog(
         &self,
         expected_version: u64,
         entries: EditedEntries,
         lease: Option<Lease>,
+        attachment: Option<Attachment>,
     ) -> Result<Time, Error> {
-        self.shell.call(Call::ChangeCatalog { expected_version, entries, lease }).await
+        self.shell.call(Call::ChangeCatalog { expected_version, entries, lease, attachment }).await
     }
 
     /// A committed time no earlier than any that a node acknowledged or showed before this call. By then the

@@ -42,5 +42,6 @@ pub use era::{Ends, Era, Goal, Holds, Incarnation, Member, NodeId, Owner, Shard,
 pub use handle::{Config, Control, Error, Outlook, Witnessed};
 pub use measurements::{Measurements, Remedy, Slowness, Space, Straggler};
 pub use tick::{
-    Commit, Demand, Directive, Lease, Open, Order, Preparation, Pressure, Resource, Room, RoundCost, Trouble, Vote,
+    Attachment, Commit, Demand, Directive, Lease, Open, Order, Preparation, Pressure, Resource, Room, RoundCost,
+    Trouble, Vote,
 };

@@ -24,8 +24,9 @@ pub enum Directive {
     Enter(Arc<Era>),
     /// The same generation, with copies that became whole or were lost, or former holders that may forget.
     Revise(Arc<Era>),
-    /// Run this tick, sync it, and vote. The first one says that every member is ready.
-    Open(Open),
+    /// Run this tick, sync it, and vote. The first one says that every member is ready. If the tick has a change to
+    /// the catalog that this node asked for with an attachment, put that into the tick, or else strike the change.
+    Open(Open, Option<Attachment>),
     /// The oldest open tick is saved, and may be acknowledged and shown.
     Commit(Commit),
     /// The cluster goes on without this node. Stop work, refuse requests, and wait for the next `Enter`, which says
@@ -64,6 +65,10 @@ pub struct Lease {
     pub generation: Generation,
     pub end: Time,
 }
+
+/// Names input that a node holds, and that is to take effect in the same tick as a change to the catalog, or not at all.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Attachment(pub u64);
 
 /// The end of a tick.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

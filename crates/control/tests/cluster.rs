@@ -35,7 +35,7 @@ async fn follow(control: Control, me: Address, mut directives: mpsc::Receiver<Di
                 control.ready(era.generation);
                 current = Some(era);
             }
-            Directive::Open(open) => {
+            Directive::Open(open, _) => {
                 let orders: Vec<_> = open.orders.iter().map(|order| order.bytes.to_vec()).collect();
                 seen.send_modify(|seen| seen.orders.extend((!orders.is_empty()).then_some((open.time, orders))));
                 control.vote(current.as_ref().unwrap().generation, open.time, Vote::default());
@@ -135,19 +135,19 @@ async fn a_change_whose_caller_has_given_up_is_not_asked_for_again() {
     let (first, second) = (first.await.unwrap(), second.await.unwrap());
     let seeds = [first.address().clone(), second.address().clone()];
     let first = Node::start(folder.path(), first, &seeds).await;
-    let change = first.control.change_catalog(0, vec![("entry".into(), Some("late".into()))], None);
+    let change = first.control.change_catalog(0, vec![("entry".into(), Some("late".into()))], None, None);
     assert!(tokio::time::timeout(Duration::ZERO, change).await.is_err(), "there is no cluster yet");
     let second = Node::start(folder.path(), second, &seeds).await;
     second.until(|era| era.members.len() == 2).await;
-    first.control.change_catalog(0, vec![("entry".into(), Some("wanted".into()))], None).await.unwrap();
+    first.control.change_catalog(0, vec![("entry".into(), Some("wanted".into()))], None, None).await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn one_of_two_changes_to_a_catalog_wins_and_survives_a_cold_start() {
     let folder = tempfile::tempdir().unwrap();
     let (nodes, seeds) = cluster(folder.path(), 3).await;
-    let a = nodes[0].control.change_catalog(0, vec![("entry".into(), Some("a".into()))], None);
-    let b = nodes[1].control.change_catalog(0, vec![("entry".into(), Some("b".into()))], None);
+    let a = nodes[0].control.change_catalog(0, vec![("entry".into(), Some("a".into()))], None, None);
+    let b = nodes[1].control.change_catalog(0, vec![("entry".into(), Some("b".into()))], None, None);
     let (winner, time) = match tokio::join!(a, b) {
         (Ok(time), Err(Error::Conflict)) => ("a", time),
         (Err(Error::Conflict), Ok(time)) => ("b", time),

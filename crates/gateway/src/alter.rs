@@ -4,7 +4,9 @@
 //! materialized view or an index is ever undone: a table may hold others' rows as soon as it exists.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
+use arrow::array::RecordBatch;
 use node::Lock;
 use parking_lot::Mutex;
 use sql::{
@@ -41,10 +43,10 @@ impl Gateway {
             let what = created.map_or_else(|| subject(statement), |relation| relation.name.clone());
             Ok((altered, vec![(statement.tag, what)]))
         };
-        self.alter_and_log(caller, &[], change).await
+        self.alter_and_log(caller, &[], &[], change).await
     }
 
-    /// Creates the `wanted` among a transaction's new tables, under other names.
+    /// Stages the `wanted` among a transaction's new tables.
     pub(crate) async fn stage(
         &self,
         caller: &Caller,
@@ -55,30 +57,21 @@ impl Gateway {
         let staged = Mutex::new(Created::new());
         let change = |catalog: &Catalog| {
             let (catalog, tables) = deferred.stage(catalog, wanted, staging)?;
-            let lines = tables.values().map(|table| ("CREATE TABLE", table.name.clone())).collect();
             let created = tables.values().next().map(|table| table.id);
             *staged.lock() = tables;
-            Ok((Altered { catalog: Some(catalog), created, notices: Vec::new() }, lines))
+            Ok((Altered { catalog: Some(catalog), created, notices: Vec::new() }, Vec::new()))
         };
-        self.alter_and_log(caller, &[], change).await?;
+        self.alter_and_log(caller, &[], &[], change).await?;
         Ok(staged.into_inner())
     }
 
-    /// Drops those of the `staged` tables that have not been given their own names. If that fails, they are swept up later.
-    pub(crate) async fn unstage(&self, staged: &Created) {
-        for table in staged.values() {
-            if self.node.alter(|catalog| catalog.unstage(table)).await.is_err() {
-                return;
-            }
-        }
-    }
-
-    /// Makes all of a transaction's changes at one time and under its `locks`, though the client has left or cancelled.
+    /// Makes all of a transaction's changes and `writes` at one time and under its `locks`, though the client has left or cancelled.
     pub(crate) async fn alter_all(
         &self,
         caller: &Caller,
         deferred: &Deferred,
         staged: &Created,
+        writes: &[(Arc<Relation>, RecordBatch)],
         locks: &[Lock],
     ) -> Result<Created> {
         let all_created = Mutex::new(Created::new());
@@ -91,18 +84,19 @@ impl Gateway {
             let lines = deferred.statements().map(|statement| (statement.tag, subject(statement))).collect();
             Ok((Altered { catalog: Some(catalog), created, notices: Vec::new() }, lines))
         };
-        self.alter_and_log(caller, locks, change).await?;
+        self.alter_and_log(caller, writes, locks, change).await?;
         Ok(all_created.into_inner())
     }
 
     async fn alter_and_log(
         &self,
         caller: &Caller,
+        writes: &[(Arc<Relation>, RecordBatch)],
         locks: &[Lock],
         change: impl Fn(&Catalog) -> Result<(Altered, Vec<(&'static str, String)>)> + Send + Sync,
     ) -> Result<Altered> {
         let mut log = Log { caller, proposed: Mutex::default(), is_confirmed: false };
-        let outcome = self.node.alter_under(locks, |catalog| {
+        let outcome = self.node.alter_and_write(writes, locks, |catalog| {
             self.access.require(caller, Rights::Administer)?;
             let (altered, lines) = change(catalog)?;
             *log.proposed.lock() = if altered.catalog.is_some() { lines } else { Vec::new() };

@@ -37,6 +37,10 @@ pub(crate) fn deadlock() -> Error {
         .with_hint("Nothing was applied. Run the transaction again.")
 }
 
+pub(crate) fn needs_lock() -> Error {
+    Error::new(NEEDS_LOCK, "another transaction has locked a table that this one writes")
+}
+
 pub(crate) fn lock_lost() -> Error {
     Error::new(SqlState::SERIALIZATION_FAILURE, "the lock on the tables was lost, so nothing was applied")
         .with_detail("A lock lasts for 20 s, and ends when nodes join or leave.")

@@ -46,6 +46,7 @@ pub use write::{Ack, Lock, Permission, Producer, Receipt, SHARED_PRODUCER_PREFIX
 use crate::core::Progress;
 use crate::errors::{from_control, outcome_unknown};
 use crate::start::Parts;
+use crate::write::AttachedWrite;
 
 /// How long `CREATE` waits while memory is full. What has just been dropped takes a moment to be given back.
 const MAX_WAIT_FOR_ROOM: Duration = Duration::from_secs(5);
@@ -107,22 +108,31 @@ impl Node {
 
     /// Commits what `change` makes of the current catalog, calling it again if another change comes first.
     pub async fn alter(&self, change: impl Fn(&Catalog) -> Result<Altered> + Send + Sync) -> Result<Altered> {
-        self.alter_under(&[], change).await
+        self.alter_and_write(&[], &[], change).await
     }
 
-    /// As [`Self::alter`], in a tick in which all the `locks` still hold. Otherwise it fails with SQLSTATE 40001. They are
-    /// to be dropped afterwards.
-    pub async fn alter_under(
+    /// As [`Self::alter`] and [`Self::write`] in one tick: both take effect, or neither. The tables of the `batches` must
+    /// exist already. If another has locked one, it fails with [`NEEDS_LOCK`]. If one of the `locks` no longer holds, it fails
+    /// with SQLSTATE 40001. They are to be dropped afterwards.
+    pub async fn alter_and_write(
         &self,
+        batches: &[(Arc<Relation>, RecordBatch)],
         locks: &[Lock],
         change: impl Fn(&Catalog) -> Result<Altered> + Send + Sync,
     ) -> Result<Altered> {
+        let mut write = if batches.is_empty() { None } else { Some(self.0.ingest.attach(batches, locks).await?) };
+        let attachment = write.as_ref().map(|write| write.attachment);
         locks.iter().try_for_each(Lock::pin)?;
         loop {
+            if let Some(write) = &mut write {
+                write.ready().await?;
+            }
             let (latest, altered) = self.draft_change(&change).await?;
             let leases = locks.iter().map(Lock::lease).collect::<Result<Vec<_>>>()?;
             let lease = leases.into_iter().min_by_key(|lease| lease.end);
-            let Some(catalog) = &altered.catalog else { return Ok(altered) };
+            if altered.catalog.is_none() && write.is_none() {
+                return Ok(altered);
+            }
             let has_room = |progress: &Progress| progress.pressure.inserts.full() != Some(control::Resource::Memory);
             if altered.created.is_some()
                 && tokio::time::timeout(MAX_WAIT_FOR_ROOM, self.0.core.until(has_room)).await.is_err()
@@ -130,14 +140,18 @@ impl Node {
                 let full = sql::Error::new(sql::SqlState::OUT_OF_MEMORY, "a node's memory is full");
                 return Err(full.with_hint("Delete rows or drop something first, or give the nodes more --memory."));
             }
-            let entries = catalog.entries_since(&latest.catalog);
+            let entries = altered.catalog.as_ref().map_or_else(Vec::new, |it| it.entries_since(&latest.catalog));
             let changed = async {
-                let time = self.0.core.control.change_catalog(latest.catalog_version, entries, lease).await?;
+                let time =
+                    self.0.core.control.change_catalog(latest.catalog_version, entries, lease, attachment).await?;
                 let shows_it = |it: &Progress| it.committed >= time && it.catalog_version > latest.catalog_version;
                 Ok(self.0.core.until(shows_it).await)
             };
             match self.0.core.patiently(changed).await.map_err(|_| outcome_unknown(self.0.core.why_waiting()))? {
-                Ok(_) => return Ok(altered),
+                Ok(_) => {
+                    write.into_iter().for_each(AttachedWrite::count_as_acknowledged);
+                    return Ok(altered);
+                }
                 Err(control::Error::Conflict) => {}
                 Err(error) => return Err(from_control(error)),
             }

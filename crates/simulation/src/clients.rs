@@ -3,6 +3,8 @@
 //! A client is a series of sessions, each a task in some node's process that makes the calls which the gateway would. A
 //! session ends with its process or at its first refusal. Any other error than a refusal is a broken promise.
 
+mod commits;
+
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
@@ -49,6 +51,7 @@ enum Role {
     Reader,
     Subscriber,
     Administrator,
+    Committer,
 }
 
 /// Does what a process does only once, such as listing SQL's functions, so that each seed need not.
@@ -58,8 +61,12 @@ pub fn warm_up() {
 }
 
 fn altered(catalog: &Catalog, text: &str) -> Result<sql::Altered> {
+    catalog.alter(&statement(text)?)
+}
+
+fn statement(text: &str) -> Result<sql::Alter> {
     let Some(Statement::Alter(statement)) = sql::parse(text)?.pop() else { unreachable!("{text} defines something") };
-    catalog.alter(&statement)
+    Ok(statement)
 }
 
 impl Clients {
@@ -78,6 +85,9 @@ impl Clients {
             Role::Administrator,
         ]) {
             clients.clone().keep_connected(world, role, None);
+        }
+        if std::env::var_os("SIMULATION_COMMITS").is_some() {
+            (0..2).for_each(|_| clients.clone().keep_connected(world, Role::Committer, None));
         }
         clients
     }
@@ -106,6 +116,7 @@ impl Clients {
                     Role::Reader => clients.read_any(&node).await,
                     Role::Subscriber => clients.subscribe(&node).await,
                     Role::Administrator => clients.administer(&node).await,
+                    Role::Committer => clients.commit(&node).await,
                 };
                 outcome.unwrap_or_else(check_refusal);
             }));

@@ -17,6 +17,12 @@ fn every_promise_holds_and_the_cluster_mends_itself_whatever_the_faults() {
 }
 
 #[test]
+fn a_commit_that_writes_and_changes_the_catalog_is_whole_whatever_the_faults() {
+    let (output, passed) = simulate(&[("SIMULATION_SEEDS", "0..40"), ("SIMULATION_COMMITS", "1")]);
+    assert!(passed && output.contains("commits that changed the catalog: "), "{output}");
+}
+
+#[test]
 fn a_seed_replays_exactly_whatever_runs_beside_it() {
     // A seed's digest covers every byte on every link, and every answer, each with its moment. Those of seeds are added.
     let digest = |seeds: &str, jobs| -> u64 {

@@ -58,8 +58,8 @@ struct Definition {
     /// These two follow from `sql`, and are saved so that a relation can be dropped without being planned.
     kind: Kind,
     depends_on: Vec<RelationId>,
-    /// Set while a table waits for a commit to give it its own name.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
+    /// Set while a table waits for a commit to give it its rows and its own name. Until then no name leads to it.
+    #[serde(default, skip_serializing_if = "Option::is_none", rename = "staged_for")]
     staging: Option<Staging>,
     /// The tick that created it, once that has committed.
     #[serde(skip)]
@@ -114,9 +114,9 @@ impl Catalog {
         self.plan.clone()
     }
 
-    /// In the order of their creation.
+    /// In the order of their creation, without the tables that are staged.
     pub fn relations(&self) -> impl Iterator<Item = &Arc<Relation>> {
-        self.relations.values()
+        self.relations.values().filter(|relation| !self.is_staged(relation.id))
     }
 
     pub fn relation(&self, name: &str) -> Result<&Arc<Relation>> {
@@ -158,6 +158,10 @@ impl Catalog {
             }
             return Err(Error::new(SqlState::DUPLICATE_TABLE, message));
         }
+        self.create(name, statement, None)
+    }
+
+    fn create(&self, name: String, statement: &Alter, staging: Option<Staging>) -> Result<Altered> {
         let id = self.next_id;
         let mut catalog = self.clone();
         catalog.next_id.0 += 1;
@@ -172,7 +176,7 @@ impl Catalog {
             accepted,
             kind: relation.kind,
             depends_on: relation.depends_on.clone(),
-            staging: None,
+            staging,
             created: None,
             size_bytes: 0,
         };
@@ -203,7 +207,9 @@ impl Catalog {
     }
 
     fn insert(&mut self, definition: Definition) {
-        self.ids.insert(definition.name.as_str().into(), definition.id);
+        if definition.staging.is_none() {
+            self.ids.insert(definition.name.as_str().into(), definition.id);
+        }
         self.definitions.insert(definition.id, Arc::new(definition));
     }
 
@@ -218,7 +224,7 @@ impl Catalog {
     }
 
     fn remove(&mut self, id: RelationId) {
-        if let Some(definition) = self.definitions.remove(&id) {
+        if let Some(definition) = self.definitions.remove(&id).filter(|it| it.staging.is_none()) {
             self.ids.remove(definition.name.as_str());
         }
         self.relations.remove(&id);
@@ -227,7 +233,7 @@ impl Catalog {
 
     fn prune_plan(&mut self) {
         let retain_ms = |relation: &Relation| relation.retain.map_or(0, |retain| retain.as_millis() as u64);
-        let roots = self.relations().filter_map(|it| Some((it.layout.as_ref()?.arrangement, retain_ms(it))));
+        let roots = self.relations.values().filter_map(|it| Some((it.layout.as_ref()?.arrangement, retain_ms(it))));
         self.plan = Arc::new(self.plan.needed_by(roots));
     }
 

@@ -111,19 +111,6 @@ pub struct Alter {
     pub(crate) text: String,
 }
 
-impl Alter {
-    /// This `CREATE TABLE`, for a table called `name`.
-    pub(crate) fn with_table_name(&self, name: &str) -> Result<Self> {
-        let tokens = tokens::tokenize(&self.text)?;
-        let columns = tokens.iter().position(|token| token.token == Token::LParen).unwrap_or(tokens.len());
-        let text = format!("CREATE TABLE {} {}", quote_identifier(name), source_text(&self.text, &tokens[columns..]));
-        match parse(&text)?.pop() {
-            Some(Statement::Alter(renamed)) => Ok(renamed),
-            _ => Err(Error::internal(text)),
-        }
-    }
-}
-
 /// `COPY table (columns) FROM STDIN`.
 #[derive(Clone, Debug)]
 pub struct CopyFrom {

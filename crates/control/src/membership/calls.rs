@@ -11,14 +11,19 @@ use trace::{Generation, Time};
 
 use super::Action;
 use crate::message::{CallId, Drain, Request};
-use crate::{Edit, EditedEntries, Era, Error, Lease};
+use crate::{Attachment, Edit, EditedEntries, Era, Error, Lease};
 
 const MOST_CALLS: usize = 1 << 16;
 
 #[derive(Debug)]
 pub(crate) enum Call {
     ReadTime,
-    ChangeCatalog { expected_version: u64, entries: EditedEntries, lease: Option<Lease> },
+    ChangeCatalog {
+        expected_version: u64,
+        entries: EditedEntries,
+        lease: Option<Lease>,
+        attachment: Option<Attachment>,
+    },
     Drain(Drain),
 }
 
@@ -37,6 +42,7 @@ struct Change {
     deadline: Duration,
     catalog: Edit,
     lease: Option<Lease>,
+    attachment: Option<Attachment>,
     /// Whether the current generation's coordinator may have it.
     sent: bool,
     /// The tick that carries it. No tick commits without this node's vote, so no other tick can.
@@ -50,9 +56,9 @@ impl Calls {
         }
         match call {
             Call::ReadTime => drop(self.reads.insert(id, deadline)),
-            Call::ChangeCatalog { expected_version, entries, lease } => {
+            Call::ChangeCatalog { expected_version, entries, lease, attachment } => {
                 let catalog = Edit { version: expected_version.saturating_add(1), entries };
-                self.changes.insert(id, Change { deadline, catalog, lease, sent: false, opened: None });
+                self.changes.insert(id, Change { deadline, catalog, lease, attachment, sent: false, opened: None });
                 self.catalog_is(self.catalog_version, out);
                 era.into_iter().for_each(|era| self.end_leases_before(era.generation, out));
             }
@@ -90,7 +96,7 @@ impl Calls {
             let was_sent = std::mem::take(&mut change.sent);
             let by_tick = change.opened.take().filter(|(generation, time)| *time <= era.ended_at(*generation));
             // A removal needs no tick while recovery lacks memory. An equal one from another node counts as this one.
-            let is_removed = was_sent && era.catalog.reflects_removal(&change.catalog);
+            let is_removed = was_sent && change.attachment.is_none() && era.catalog.reflects_removal(&change.catalog);
             let committed = by_tick.map(|(_, time)| time).or(is_removed.then_some(era.start));
             out.extend(committed.map(|time| Action::Answer(*id, Ok(time))));
             committed.is_none()
@@ -143,6 +149,16 @@ impl Calls {
         true
     }
 
+    pub fn attachment(&self, id: CallId) -> Option<Attachment> {
+        self.changes.get(&id)?.attachment
+    }
+
+    /// Answers the change that has been struck from a tick after that had opened.
+    pub fn strike(&mut self, generation: Generation, time: Time, out: &mut Vec<Action>) {
+        let struck = self.changes.extract_if(.., |_, change| change.opened == Some((generation, time)));
+        out.extend(struck.map(|(id, _)| Action::Answer(id, Err(Error::Conflict))));
+    }
+
     /// Answers the change that made `version`, if it is this node's, and those that it has overtaken.
     pub fn catalog_is(&mut self, version: u64, out: &mut Vec<Action>) {
         self.catalog_version = version;
@@ -151,11 +167,12 @@ impl Calls {
         }
     }
 
-    /// What the coordinator has not been asked for, and with `again` also what it has not acted on.
-    pub fn requests(&mut self, again: bool) -> Vec<Request> {
+    /// What the coordinator has not been asked for, and with `again` also what it has not acted on. A change with an
+    /// attachment waits until the generation `has_ticked`, since before that a removal may be made without a tick.
+    pub fn requests(&mut self, again: bool, has_ticked: bool) -> Vec<Request> {
         let mut requests = Vec::new();
         for (id, change) in &mut self.changes {
-            if change.opened.is_none() && (again || !change.sent) {
+            if change.opened.is_none() && (again || !change.sent) && (has_ticked || change.attachment.is_none()) {
                 change.sent = true;
                 requests.push(Request::Catalog { call: *id, catalog: change.catalog.clone() });
             }

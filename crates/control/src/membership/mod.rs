@@ -49,6 +49,7 @@ pub(crate) enum Event {
 pub(crate) enum Report {
     Ready,
     Vote(Time, Vote),
+    Strike(Time),
     /// Give one only if [`Membership::check_order`] allows it.
     Order(Bytes),
     Copy {
@@ -145,8 +146,8 @@ impl Membership {
             }
             Event::Call(id, call) => self.calls.add(now.uptime + CALL_LIMIT, id, call, self.era.as_deref(), &mut out),
             Event::Report(generation, report) => {
-                if let Some(part) = self.part_in(generation) {
-                    part.report(report, &mut out);
+                if let Some(part) = self.part.as_mut().filter(|part| part.era().generation == generation) {
+                    part.report(report, &mut self.calls, &mut out);
                 }
             }
         }

@@ -102,7 +102,7 @@ impl Part {
         })
     }
 
-    pub fn report(&mut self, report: Report, out: &mut Vec<Action>) {
+    pub fn report(&mut self, report: Report, calls: &mut Calls, out: &mut Vec<Action>) {
         match report {
             Report::Ready => {
                 self.voted = self.voted.or(Some(self.era().start));
@@ -115,6 +115,10 @@ impl Part {
                 self.vote = Vote { updates: self.vote.updates.saturating_add(vote.updates), ..vote };
             }
             Report::Vote(..) => {}
+            Report::Strike(time) => {
+                self.struck = self.struck.max(Some(time));
+                calls.strike(self.era().generation, time, out);
+            }
             Report::Order(bytes) => {
                 let first = self.orders_shown + self.orders.len() as u64;
                 self.orders.push_back(bytes.clone());
@@ -193,12 +197,15 @@ impl Part {
         self.orders_shown += shown as u64;
         let (ticks, since) = self.passed_over.unwrap_or((0, now));
         self.passed_over = (shown == 0 && !self.orders.is_empty()).then_some((ticks + 1, since));
-        if let Some(change) = tick.change.as_ref().filter(|change| change.from == self.me)
-            && !calls.accept_tick(change.call, self.era().generation, tick.open.time, out)
-        {
-            self.struck = Some(tick.open.time);
+        let mut attachment = None;
+        if let Some(change) = tick.change.as_ref().filter(|change| change.from == self.me) {
+            if calls.accept_tick(change.call, self.era().generation, tick.open.time, out) {
+                attachment = calls.attachment(change.call);
+            } else {
+                self.struck = Some(tick.open.time);
+            }
         }
-        out.push(Action::Direct(Directive::Open(tick.open.clone())));
+        out.push(Action::Direct(Directive::Open(tick.open.clone(), attachment)));
         self.feed.ticks.push_back(tick);
     }
 
@@ -235,7 +242,8 @@ impl Part {
         if !is_unheard {
             self.send_up(now, has_input, heartbeat, out);
         }
-        out.extend(calls.requests(heartbeat).into_iter().map(|request| self.request(request)));
+        let has_ticked = self.known().opened > self.era().start;
+        out.extend(calls.requests(heartbeat, has_ticked).into_iter().map(|request| self.request(request)));
         if heartbeat {
             self.repeat_requests(out);
             self.watch_neighbours(now, out);

@@ -4,7 +4,7 @@ use super::tests::{settled, shape};
 use super::{Checked, HostId, Shape, World, host_at, ms};
 use crate::membership::Call;
 use crate::message::Drain;
-use crate::{Era, Measurements, Shard, Space};
+use crate::{Attachment, Era, Measurements, Shard, Space};
 
 const MIB: u64 = 1 << 20;
 
@@ -25,7 +25,7 @@ impl World {
     fn change_entry(&mut self, host: HostId, name: &str, bytes: Option<&'static str>) {
         let expected_version = self.work(host).catalog_version;
         let entries = vec![(name.into(), bytes.map(Into::into))];
-        self.call(host, Call::ChangeCatalog { expected_version, entries, lease: None }).unwrap();
+        self.call(host, Call::ChangeCatalog { expected_version, entries, lease: None, attachment: None }).unwrap();
     }
 
     pub(super) fn with_sizes(&self, host: HostId, measurements: Measurements) -> Measurements {
@@ -133,6 +133,17 @@ fn a_removal_takes_effect_while_shards_do_not_fit_and_no_other_change_does() {
     assert!(!world.history.has_calls());
     world.data_bytes = 0;
     world.time_until(|world| world.outlook(0).ready);
+}
+
+#[test]
+fn a_removal_with_an_attachment_is_never_made_without_a_tick() {
+    let mut world = stopped_for_lack_of_memory();
+    let expected_version = world.work(1).catalog_version;
+    let entries = vec![("table".into(), None)];
+    let attachment = Some(Attachment(1));
+    world.call(1, Call::ChangeCatalog { expected_version, entries, lease: None, attachment }).unwrap();
+    assert_eq!(world.count_during(ms(2_000)), (0, 0));
+    assert_eq!(world.log.ledger.catalog.version, expected_version);
 }
 
 #[test]

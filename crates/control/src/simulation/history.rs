@@ -165,7 +165,7 @@ impl World {
                 require(era.since >= since, || "since went back".into())?;
                 self.show(era.start)
             }
-            (Directive::Open(open), Some(generation)) => {
+            (Directive::Open(open, _), Some(generation)) => {
                 let in_turn = open.previous == work.opened && open.time > open.previous && work.uncommitted.len() < 2;
                 require(in_turn, || format!("tick {} opened out of turn", open.time))?;
                 self.check_open(generation, open)

@@ -89,7 +89,7 @@ impl World {
             }
             Directive::Enter(era) => self.enter(host, era),
             Directive::Revise(era) => self.revise(host, era),
-            Directive::Open(open) => {
+            Directive::Open(open, _) => {
                 let generation = work.opened_in;
                 work.opened = open.time;
                 work.uncommitted.push_back(open.time);
@@ -297,7 +297,7 @@ impl World {
             35..37 => {
                 let expected_version = self.work(host).catalog_version;
                 let entries = vec![("entry".into(), Some(self.history.new_name()))];
-                self.call(host, Call::ChangeCatalog { expected_version, entries, lease: None })
+                self.call(host, Call::ChangeCatalog { expected_version, entries, lease: None, attachment: None })
             }
             _ => Ok(()),
         }

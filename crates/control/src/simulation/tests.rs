@@ -554,7 +554,7 @@ fn a_read_waits_for_a_change_to_the_catalog_that_is_behind_a_slow_tick() {
     world.run_for(ms(600)).unwrap();
     let expected_version = world.work(0).catalog_version;
     let entries = vec![("entry".into(), Some(world.history.new_name()))];
-    world.call(0, Call::ChangeCatalog { expected_version, entries, lease: None }).unwrap();
+    world.call(0, Call::ChangeCatalog { expected_version, entries, lease: None, attachment: None }).unwrap();
     world.run_for(ms(50)).unwrap();
     world.call(1, Call::ReadTime).unwrap();
     world.time_until(|world| !world.history.has_reads());
@@ -591,7 +591,9 @@ fn a_change_to_the_catalog_takes_effect_only_within_its_lease() {
         (Lease { generation, end: Time(u64::MAX) }, 1),
     ] {
         let entries = vec![("entry".into(), Some(world.history.new_name()))];
-        world.call(host, Call::ChangeCatalog { expected_version, entries, lease: Some(lease) }).unwrap();
+        world
+            .call(host, Call::ChangeCatalog { expected_version, entries, lease: Some(lease), attachment: None })
+            .unwrap();
         world.run_for(ms(2_000)).unwrap();
         assert!(!world.history.has_calls());
         assert!((0..5).all(|host| world.work(host).catalog_version == expected_version + edits));
@@ -624,7 +626,7 @@ fn a_large_catalog_is_sent_only_to_the_nodes_that_lack_it() {
     let expected_version = world.work(0).catalog_version;
     let entries =
         vec![("entry".into(), Some(world.history.new_name())), ("large".into(), Some(vec![7; 1 << 20].into()))];
-    world.call(0, Call::ChangeCatalog { expected_version, entries, lease: None }).unwrap();
+    world.call(0, Call::ChangeCatalog { expected_version, entries, lease: None, attachment: None }).unwrap();
     world.run_for(ms(2_000)).unwrap();
     assert!(world.log.ledger.catalog.is_large());
 

@@ -1,8 +1,7 @@
 //! A transaction's commit: its checks, its writes, and the changes to the catalog that waited for it.
 //!
-//! All the writes are saved at one time, those of new tables under other names. Only then does the catalog change, also
-//! at one time, so no failure leaves a row in neither the table that it came from nor the one that it went to. An error
-//! that may have changed some table has SQLSTATE 40003, and any other means that nothing was done.
+//! All of it takes effect in one tick, or none of it does. After SQLSTATE 40003 it is not known which, and any other error
+//! means that nothing was done.
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
@@ -54,48 +53,19 @@ impl Transaction {
     }
 
     async fn save_and_alter(&self, state: &mut State, mut writes: Writes) -> Result<Created> {
-        if !writes.is_empty() {
-            // What can be seen to fail must do so before anything is written.
-            state.deferred.preview(&self.node.catalog().await?)?;
-            self.gateway.access.require(&self.caller, sql::Rights::Administer)?;
-        }
-        let has_old_tables = writes.iter().any(|(table, _)| !table.id.is_provisional());
-        let staging = self.gateway.stagings.begin(&self.node, has_old_tables);
+        // Once this is dropped, the tables that are still staged are swept up.
+        let staging = self.gateway.stagings.begin(&self.node);
         let staged = self.stage(state, &mut writes, *staging).await?;
-        let saved = self.save(state, writes).await;
-        // Once a part is committed, only rows that would be dropped unseen are a reason to leave the rest undone.
-        let needs_locks = !has_old_tables || state.locked.iter().any(|table| state.deferred.drops(*table));
-        let locks = if needs_locks { &state.locks[..] } else { &[] };
-        let error = match saved {
-            Ok(()) => match self.gateway.alter_all(&self.caller, &state.deferred, &staged, locks).await {
-                Ok(created) => return Ok(created),
-                // The staged tables stay, since they may hold rows that have left the others.
-                Err(error) if has_old_tables => {
-                    let done = format!("The writes were committed.{}", whereabouts(&staged));
-                    return Err(after_part(&done, error).with_detail(done));
-                }
-                Err(error) => error,
-            },
-            Err(error) if error.sqlstate == SqlState::UNDEFINED_TABLE && self.has_lost_any(&staged) => {
-                interrupted(&error)
+        match self.gateway.alter_all(&self.caller, &state.deferred, &staged, &writes, &state.locks).await {
+            Err(error) if error.sqlstate == node::NEEDS_LOCK => {
+                self.lock_written(state, &writes).await?;
+                self.gateway.alter_all(&self.caller, &state.deferred, &staged, &writes, &state.locks).await
             }
-            Err(error) if error.sqlstate != SqlState::OUTCOME_UNKNOWN => error,
-            Err(error) if has_old_tables => {
-                return Err(error.with_detail(format!("Nothing was dropped or created.{}", whereabouts(&staged))));
-            }
-            Err(error) => interrupted(&error),
-        };
-        self.gateway.unstage(&staged).await;
-        Err(error)
+            outcome => outcome,
+        }
     }
 
-    /// Staged tables are dropped while their node is left out of the cluster.
-    fn has_lost_any(&self, staged: &Created) -> bool {
-        let catalog = self.node.known_catalog();
-        staged.values().any(|table| catalog.by_id(table.id).is_none())
-    }
-
-    /// Creates the new tables that have `writes` under other names, and has the writes go there.
+    /// Stages the new tables that have `writes`, and has the writes go there.
     async fn stage(&self, state: &State, writes: &mut Writes, staging: Staging) -> Result<Created> {
         let wanted = BTreeSet::from_iter(writes.iter().map(|(table, _)| table.id).filter(|id| id.is_provisional()));
         if wanted.is_empty() {
@@ -139,14 +109,20 @@ impl Transaction {
         }
         match self.write_while_wanted(&writes, &state.locks).await {
             Err(error) if error.sqlstate == node::NEEDS_LOCK => {
-                let mut tables = tables_under(&self.node.known_catalog(), writes.iter().map(|(table, _)| table));
-                tables.retain(|table, _| !state.locked.contains(table));
-                let lock = self.lock_while_wanted(&Vec::from_iter(tables.into_values()), &state.locks).await?;
-                state.locks.push(lock);
+                self.lock_written(state, &writes).await?;
                 self.write_while_wanted(&writes, &state.locks).await
             }
             outcome => outcome,
         }
+    }
+
+    /// Waits in turn for those tables of `writes` that are not locked yet.
+    async fn lock_written(&self, state: &mut State, writes: &Writes) -> Result<()> {
+        let mut tables = tables_under(&self.node.known_catalog(), writes.iter().map(|(table, _)| table));
+        tables.retain(|table, _| !state.locked.contains(table));
+        let lock = self.lock_while_wanted(&Vec::from_iter(tables.into_values()), &state.locks).await?;
+        state.locks.push(lock);
+        Ok(())
     }
 
     async fn lock_while_wanted(&self, tables: &[Arc<Relation>], held: &[Lock]) -> Result<Lock> {
@@ -191,19 +167,11 @@ impl Transaction {
     }
 }
 
-/// The error of a commit that has failed, or is in `doubt`, only about its staged tables.
+/// The error of a commit that is in `doubt` only about its staged tables.
 fn interrupted(doubt: &Error) -> Error {
     Error::new(node::UNAVAILABLE, "the cluster is unavailable, and the transaction was not committed")
         .with_detail(format!("In preparing its new tables, {}.", doubt.message))
         .with_hint("Try again, on any node.")
-}
-
-fn whereabouts(staged: &Created) -> String {
-    if staged.is_empty() { String::new() } else { format!(" Look for the new tables' rows in {}.", names(staged)) }
-}
-
-fn names(tables: &Created) -> String {
-    Vec::from_iter(tables.values().map(|table| sql::quote_identifier(&table.name))).join(", ")
 }
 
 /// `error`, for a client that must not take it to mean that nothing has happened. `done` says what has.

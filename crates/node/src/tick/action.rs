@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use control::{Checkpoints, Demand, Directive, Open, RoundCost, Trouble};
+use control::{Attachment, Checkpoints, Demand, Directive, Open, RoundCost, Trouble};
 use dataflow::{ArrangementId, Input, Plan, SpineId};
 use sql::{Catalog, RelationId};
 use trace::{Batch, Generation, Time};
@@ -64,10 +64,13 @@ pub enum Action {
     /// Take a tick's input from admission.
     Seal {
         tick: Open,
+        attachment: Option<Attachment>,
         quota: Quota,
         catalog: Arc<Catalog>,
         writable: bool,
     },
+    /// Have a tick commit without this node's change to the catalog.
+    Strike(Generation, Time),
     /// Give each worker its share of a tick's input.
     Compute {
         time: Time,

@@ -8,7 +8,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use control::{Checkpoints, Commit, Directive, Era, Open, Preparation, Room, RoundCost, Trouble};
+use control::{Attachment, Checkpoints, Commit, Directive, Era, Open, Preparation, Room, RoundCost, Trouble};
 use dataflow::{ArrangementId, Plan, SpineId};
 use exchange::Address;
 use sql::Catalog;
@@ -63,7 +63,7 @@ struct OpenTick {
 enum Suspended {
     Prepare,
     Enter(Arc<Era>),
-    Open { previous: Time, time: Time },
+    Open { previous: Time, time: Time, has_attachment: bool },
     Commit(Commit),
 }
 
@@ -121,7 +121,12 @@ impl Driver {
                 pressure.inserts = pressure.inserts.min(Room::NONE_YET);
                 pressure.deletes = pressure.deletes.min(Room::NONE_YET);
             }
-            (Some(Suspended::Open { previous, time }), Event::Sealed(sealed)) => self.open(now, previous, time, sealed),
+            (Some(Suspended::Open { previous, time, has_attachment }), Event::Sealed(sealed)) => {
+                if has_attachment && !sealed.has_attachment {
+                    self.actions.extend(self.generation.map(|generation| Action::Strike(generation, time)));
+                }
+                self.open(now, previous, time, sealed);
+            }
             (Some(suspended), Event::Planned(catalog)) => self.adopt(now, catalog, suspended),
             _ => unreachable!("a question is answered at once, and nothing else is"),
         }
@@ -146,7 +151,7 @@ impl Driver {
                 self.progress.tenure.iter_mut().for_each(|tenure| tenure.era = era.clone());
                 self.publish();
             }
-            Directive::Open(tick) => self.ask_for_input(tick),
+            Directive::Open(tick, attachment) => self.ask_for_input(tick, attachment),
             Directive::Commit(commit) => self.commit(now, commit),
             Directive::Excluded { reason, drained } => {
                 tracing::warn!(reason, "the cluster goes on without this node");
@@ -222,14 +227,15 @@ impl Driver {
         self.publish();
     }
 
-    fn ask_for_input(&mut self, tick: Open) {
+    fn ask_for_input(&mut self, tick: Open, attachment: Option<Attachment>) {
         let Some(run) = &self.run else { return };
         let copies = run.tenure.era.copies;
         let quota =
             Quota { updates: self.intake.limit(), pressure: self.progress.pressure, workers: self.workers, copies };
         let writable = run.tenure.era.writable;
-        self.suspended = Some(Suspended::Open { previous: tick.previous, time: tick.time });
-        self.actions.push(Action::Seal { tick, quota, catalog: self.catalog.clone(), writable });
+        self.suspended =
+            Some(Suspended::Open { previous: tick.previous, time: tick.time, has_attachment: attachment.is_some() });
+        self.actions.push(Action::Seal { tick, attachment, quota, catalog: self.catalog.clone(), writable });
     }
 
     fn open(&mut self, now: Instant, previous: Time, time: Time, sealed: Sealed) {

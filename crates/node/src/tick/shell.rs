@@ -113,9 +113,11 @@ impl Shell {
                     core.control.wake();
                 }
             }
-            Action::Seal { tick, quota, catalog, writable } => {
-                return Ok(Some(Event::Sealed(ingest.admission.lock().open(&tick, quota, &catalog, writable))));
+            Action::Seal { tick, attachment, quota, catalog, writable } => {
+                let sealed = ingest.admission.lock().open(&tick, attachment, quota, &catalog, writable);
+                return Ok(Some(Event::Sealed(sealed)));
             }
+            Action::Strike(generation, time) => core.control.strike(generation, time),
             Action::Compute { time, shares } => {
                 for (worker, inputs) in shares.into_iter().enumerate() {
                     workers.tell(worker, move |desk| desk.worker.open(time, inputs));

@@ -5,12 +5,15 @@
 //!
 //! A producer's batches take effect in order, and once: only the node with the latest claim seals them, they leave
 //! the queue in order, and when one fails its claim ends, which fails all that follow it.
+//!
+//! A write that is *attached* to a change to the catalog does not queue. It is sealed into the tick that has the change,
+//! or else the change is struck from that tick. So what becomes of the change is what becomes of the write.
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
-use control::{Lease, NodeId, OVERDUE_TICK, Open, Pressure, Room};
+use control::{Attachment, Lease, NodeId, OVERDUE_TICK, Open, Pressure, Room};
 use dataflow::{ArrangementId, Input};
 use sql::{Catalog, Error, Relation, RelationId, Result};
 use tokio::sync::oneshot;
@@ -22,7 +25,7 @@ use super::locks::{Locks, Ticket};
 use super::orders::{Asked, Claim, Number, Order, Purpose};
 use super::saved::{self, Saved};
 use crate::errors::{
-    NEEDS_LOCK, SUPERSEDED, deadlock, dropped, full, lock_lost, outcome_unknown, too_large_for_disk, unavailable,
+    SUPERSEDED, deadlock, dropped, full, lock_lost, needs_lock, outcome_unknown, too_large_for_disk, unavailable,
 };
 
 /// A tick takes at most this share of the room that is left. Three ticks are sealed before the first is seen to have
@@ -134,6 +137,8 @@ pub struct Sealed {
     pub backlog: bool,
     /// How long the oldest of the sealed writes had waited.
     pub waited: Duration,
+    /// Whether the tick's attachment is among the inputs.
+    pub has_attachment: bool,
 }
 
 struct OpenTick {
@@ -150,6 +155,7 @@ pub struct Admission {
     tenure: Option<(Generation, NodeId)>,
     waiting: VecDeque<Write>,
     open: VecDeque<OpenTick>,
+    attached: HashMap<Attachment, Write>,
     claims: HashMap<Arc<str>, Weak<Claim>>,
     locks: Locks,
     asked: HashMap<u64, (Asked, oneshot::Sender<Result<()>>)>,
@@ -164,6 +170,7 @@ impl Admission {
             tenure: None,
             waiting: VecDeque::new(),
             open: VecDeque::new(),
+            attached: HashMap::new(),
             claims: HashMap::new(),
             locks: Locks::default(),
             asked: HashMap::new(),
@@ -176,6 +183,17 @@ impl Admission {
         self.waiting.push_back(write);
     }
 
+    /// Keeps `write` until it is detached. It is answered only if it is refused.
+    pub fn attach(&mut self, write: Write) -> Attachment {
+        self.next_number += 1;
+        self.attached.insert(Attachment(self.next_number), write);
+        Attachment(self.next_number)
+    }
+
+    pub fn detach(&mut self, attachment: Attachment) -> Option<Write> {
+        self.attached.remove(&attachment)
+    }
+
     pub fn has_waiting(&self) -> bool {
         !self.waiting.is_empty()
     }
@@ -183,7 +201,7 @@ impl Admission {
     /// The size of the writes that are not yet answered.
     pub fn queued_bytes(&self) -> u64 {
         let writes = self.open.iter().flat_map(|tick| &tick.writes).chain(&self.waiting);
-        writes.map(|write| write.size_bytes as u64).sum()
+        writes.chain(self.attached.values()).map(|write| write.size_bytes as u64).sum()
     }
 
     pub fn is_locked(&self, table: RelationId) -> bool {
@@ -226,13 +244,35 @@ impl Admission {
 
     /// Follows a tick's orders, and seals writes into it until they reach the `quota`. `writable` says whether
     /// enough machines are up to save them.
-    pub fn open(&mut self, tick: &Open, quota: Quota, catalog: &Catalog, writable: bool) -> Sealed {
+    pub fn open(
+        &mut self,
+        tick: &Open,
+        attachment: Option<Attachment>,
+        quota: Quota,
+        catalog: &Catalog,
+        writable: bool,
+    ) -> Sealed {
         let Some((_, me)) = self.tenure else { return Sealed::default() };
         self.locks.expire(tick.time);
         let mut granted = self.follow(&tick.orders, me);
 
         let (mut sealed, mut writes, mut held_back) = (Sealed::default(), Vec::new(), Vec::new());
         let earlier_bytes: u64 = self.open.iter().flat_map(|tick| &tick.writes).map(|it| it.size_bytes as u64).sum();
+        if let Some((attachment, write)) = attachment.and_then(|it| self.attached.remove_entry(&it)) {
+            let max_bytes = quota.bytes_for(&write, earlier_bytes);
+            match max_bytes.and_then(|bytes| Ok((self.may_seal(&write, catalog, writable)?, bytes))) {
+                Ok((true, bytes)) => {
+                    if bytes > 0 {
+                        self.seal(&write, &mut sealed);
+                        sealed.has_attachment = true;
+                    }
+                    // It is needed again if this tick had no room, or is discarded.
+                    self.attached.insert(attachment, write);
+                }
+                Ok((false, _)) => write.fail(needs_lock()),
+                Err(why) => write.fail(why),
+            }
+        }
         while sealed.updates < quota.updates
             && let Some(mut write) = self.waiting.pop_front()
         {
@@ -246,9 +286,7 @@ impl Admission {
                     self.seal(&write, &mut sealed);
                     writes.push(write);
                 }
-                Ok((false, _)) if write.needs_lock() => {
-                    write.fail(Error::new(NEEDS_LOCK, "another transaction has locked a table that this one writes"));
-                }
+                Ok((false, _)) if write.needs_lock() => write.fail(needs_lock()),
                 Ok((false, _)) => {
                     write.reservation.iter_mut().for_each(Reservation::block);
                     held_back.push(write);
@@ -257,7 +295,7 @@ impl Admission {
             }
         }
         sealed.waited = writes.iter().map(|write| write.arrived).min().map_or(Duration::ZERO, |at| at.elapsed());
-        sealed.backlog = !self.waiting.is_empty() && !writes.is_empty();
+        sealed.backlog = !self.waiting.is_empty() && (!writes.is_empty() || sealed.has_attachment);
         held_back.into_iter().rev().for_each(|write| self.waiting.push_front(write));
         sealed.inputs.extend(record(tick.time, &writes));
 

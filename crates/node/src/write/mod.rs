@@ -26,6 +26,7 @@ pub(crate) use admission::{Quota, Sealed};
 use budget::Budget;
 use orders::{Asked, Number, Order};
 pub use producer::{Ack, Producer, Receipt, SHARED_PRODUCER_PREFIX};
+pub(crate) use statement::AttachedWrite;
 pub use statement::Lock;
 
 use crate::core::Core;
@@ -85,6 +86,19 @@ impl Ingest {
         author: Author,
         permission: Permission,
     ) -> Result<oneshot::Receiver<Result<Time>>> {
+        let (write, outcome) = self.prepare(batches, author, permission).await?;
+        self.admission.lock().submit(write);
+        self.core.control.wake();
+        Ok(outcome)
+    }
+
+    /// Makes a write ready for a tick, once there is room for it.
+    async fn prepare(
+        &self,
+        batches: &[(Arc<Relation>, RecordBatch)],
+        author: Author,
+        permission: Permission,
+    ) -> Result<(Write, oneshot::Receiver<Result<Time>>)> {
         let (began, arrived) = (Wait::begin().began, Instant::now());
         let part = |(table, rows): &(Arc<Relation>, _)| Part {
             table: table.clone(),
@@ -129,9 +143,7 @@ impl Ingest {
             reply,
             reservation,
         };
-        self.admission.lock().submit(write);
-        self.core.control.wake();
-        Ok(outcome)
+        Ok((write, outcome))
     }
 
     /// Has every member see an order, and waits until what it asks for is granted and committed. Returns `None` if

@@ -1,12 +1,12 @@
 //! Writes that come from SQL statements, and the locks that make reading and then writing serializable.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use arrow::array::RecordBatch;
-use control::Lease;
+use control::{Attachment, Lease, Room};
 use sql::{Catalog, Relation, RelationId, Result};
+use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 use trace::Time;
 
@@ -15,6 +15,7 @@ use super::Permission;
 use super::admission::Author;
 use super::locks::LEASE_MS;
 use super::orders::{Asked, Number, Order};
+use crate::core::Progress;
 use crate::errors::{lock_lost, outcome_unknown};
 
 /// Keeps other writers out of some tables, until it is dropped or its lease ends.
@@ -23,14 +24,14 @@ pub struct Lock {
     number: Number,
     /// Ends the lease by this node's steady clock, since the ticks' times stand nearly still after clocks are set back.
     expiry: JoinSet<()>,
-    /// Cleared by whichever comes first: `expiry`, or a change to the catalog, which goes by the ticks' times alone.
-    may_expire: Arc<AtomicBool>,
+    /// Set by whichever comes first: `expiry`, or a change to the catalog, which goes by the ticks' times alone.
+    is_pinned: Arc<OnceLock<bool>>,
 }
 
 impl Lock {
-    /// Keeps the lock from ending before its [`Self::lease`] does, unless it is dropped. Call this only once.
+    /// Keeps the lock from ending before its [`Self::lease`] does, unless it is dropped.
     pub(crate) fn pin(&self) -> Result<()> {
-        if self.may_expire.swap(false, Relaxed) { Ok(()) } else { Err(lock_lost()) }
+        if *self.is_pinned.get_or_init(|| true) { Ok(()) } else { Err(lock_lost()) }
     }
 
     pub(crate) fn lease(&self) -> Result<Lease> {
@@ -41,6 +42,39 @@ impl Lock {
 impl Drop for Lock {
     fn drop(&mut self) {
         self.ingest.unlock(self.number);
+    }
+}
+
+/// A write that goes into the tick of a change to the catalog. Once this is dropped, no further tick takes it.
+pub(crate) struct AttachedWrite<'a> {
+    ingest: &'a Ingest,
+    pub attachment: Attachment,
+    inserts: bool,
+    refusal: oneshot::Receiver<Result<Time>>,
+}
+
+impl AttachedWrite<'_> {
+    /// Waits until a tick may take the write. Fails if one has refused it.
+    pub async fn ready(&mut self) -> Result<()> {
+        if let Ok(Err(refusal)) = self.refusal.try_recv() {
+            return Err(refusal);
+        }
+        let room = |it: &Progress| if self.inserts { it.pressure.inserts } else { it.pressure.deletes };
+        let core = &self.ingest.core;
+        core.patiently(core.until(|progress| room(progress) != Room::NONE_YET)).await.map(drop)
+    }
+
+    pub fn count_as_acknowledged(self) {
+        let mut admission = self.ingest.admission.lock();
+        let write = admission.detach(self.attachment);
+        admission.acknowledged_updates += write.as_ref().map_or(0, |write| write.updates as u64);
+        drop(admission);
+    }
+}
+
+impl Drop for AttachedWrite<'_> {
+    fn drop(&mut self) {
+        self.ingest.admission.lock().detach(self.attachment);
     }
 }
 
@@ -61,6 +95,19 @@ impl Ingest {
         outcome.await.unwrap_or_else(|_| Err(outcome_unknown("the node is stopping")))
     }
 
+    /// Rights are not checked here: whoever may make the change may write, and the change is to one version of the catalog.
+    pub(crate) async fn attach(
+        &self,
+        batches: &[(Arc<Relation>, RecordBatch)],
+        locks: &[Lock],
+    ) -> Result<AttachedWrite<'_>> {
+        let author = Author::Statement { locks: locks.iter().map(|lock| lock.number).collect() };
+        let (write, refusal) = self.prepare(batches, author, Arc::new(|_| Ok(()))).await?;
+        let inserts = write.inserts;
+        let attachment = self.admission.lock().attach(write);
+        Ok(AttachedWrite { ingest: self, attachment, inserts, refusal })
+    }
+
     pub(crate) async fn lock(self: &Arc<Self>, relations: &[Arc<Relation>], held: &[Lock]) -> Result<Lock> {
         let tables = tables_under(&self.core.progress.borrow().catalog, relations);
         let locked = async {
@@ -68,8 +115,8 @@ impl Ingest {
                 // Made before the wait, so that a caller who gives up also withdraws the request.
                 let mut lock = None;
                 let order = |number: Number| {
-                    let may_expire = Arc::new(AtomicBool::new(true));
-                    lock = Some(Lock { ingest: self.clone(), number, expiry: JoinSet::new(), may_expire });
+                    lock =
+                        Some(Lock { ingest: self.clone(), number, expiry: JoinSet::new(), is_pinned: Arc::default() });
                     let held = held.iter().map(|lock| lock.number).filter(|held| held.generation == number.generation);
                     Order::Lock {
                         number: number.number,
@@ -79,10 +126,10 @@ impl Ingest {
                 };
                 if let Some(((), mut lock)) = self.ask(Asked::Lock, order).await?.zip(lock) {
                     let (ingest, number) = (self.clone(), lock.number);
-                    let may_expire = lock.may_expire.clone();
+                    let is_pinned = lock.is_pinned.clone();
                     lock.expiry.spawn(async move {
                         tokio::time::sleep(Duration::from_millis(LEASE_MS)).await;
-                        if may_expire.swap(false, Relaxed) {
+                        if is_pinned.set(false).is_ok() {
                             ingest.unlock(number);
                         }
                     });

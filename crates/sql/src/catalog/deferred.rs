@@ -3,8 +3,8 @@
 //! They are kept as statements, and run again on whatever catalog the transaction meets. That never drops a table but
 //! those that the statements first dropped. Until the commit, what they create has a provisional id, which no node knows.
 //!
-//! A new table that has rows is *staged* first: created under another name, so that the rows can be saved before
-//! anything is dropped. It gets its own name with the rest of the changes.
+//! A tick can write only to tables that the workers have. So a new table that has rows is *staged* first: created empty,
+//! where no statement can see it. It gets its rows and its name in the tick that makes the rest of the changes.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -24,8 +24,6 @@ pub struct Staging {
     pub process: u64,
     /// Among that process's commits.
     pub number: u64,
-    /// Whether it also writes to tables that stay, which the staged rows may have left.
-    pub has_old_tables: bool,
 }
 
 #[derive(Default)]
@@ -90,21 +88,16 @@ impl Deferred {
         }
     }
 
-    /// `base` with those of the new tables that are among `wanted`, under other names.
+    /// `base` with those of the new tables that are among `wanted`, staged.
     pub fn stage(&self, base: &Catalog, wanted: &BTreeSet<RelationId>, staging: Staging) -> Result<(Catalog, Created)> {
         let mut catalog = base.clone();
         let mut staged = Created::new();
         for step in &self.steps {
             let Some(id) = step.created.filter(|id| wanted.contains(id)) else { continue };
-            let mut name =
-                format!("uncommitted_{}_{}", catalog.next_id.0, catalog.name_to_create(&step.statement.ast)?.0);
-            while catalog.definition(&name).is_ok() {
-                name.push('_');
-            }
-            let altered = catalog.alter(&step.statement.with_table_name(&name)?)?;
-            catalog = altered.catalog.ok_or_else(|| Error::internal(&name))?;
-            catalog.insert(Definition { staging: Some(staging), ..catalog.definition(&name)?.clone() });
-            staged.insert(id, catalog.table(&name)?.clone());
+            let real_id = catalog.next_id;
+            let altered = catalog.create(format!("uncommitted_{}", real_id.0), &step.statement, Some(staging))?;
+            catalog = altered.catalog.ok_or_else(|| Error::internal("a table was not staged"))?;
+            staged.insert(id, catalog.relations[&real_id].clone());
         }
         Ok((catalog, staged))
     }
@@ -140,18 +133,21 @@ impl Deferred {
 }
 
 impl Catalog {
-    /// The tables that have yet to get their own names.
-    pub fn staged(&self) -> impl Iterator<Item = (&Arc<Relation>, Staging)> {
-        let staged = self.definitions.values().filter_map(|definition| Some((definition.id, definition.staging?)));
-        staged.map(|(id, staging)| (&self.relations[&id], staging))
+    pub(super) fn is_staged(&self, id: RelationId) -> bool {
+        self.definitions.get(&id).is_some_and(|definition| definition.staging.is_some())
     }
 
-    /// Drops `table` if it is still staged.
-    pub fn unstage(&self, table: &Relation) -> Result<Altered> {
-        match self.definitions.get(&table.id).and_then(|definition| definition.staging) {
-            Some(_) => self.undo(table),
-            None => Ok(Altered { catalog: None, created: None, notices: Vec::new() }),
-        }
+    /// Drops the staged tables of each commit that `is_over`.
+    pub fn unstage(&self, is_over: impl Fn(Staging) -> bool) -> Altered {
+        let left = self.definitions.values().filter(|definition| definition.staging.is_some_and(&is_over));
+        let left = Vec::from_iter(left.map(|definition| definition.id));
+        let catalog = (!left.is_empty()).then(|| {
+            let mut catalog = self.clone();
+            left.into_iter().for_each(|id| catalog.remove(id));
+            catalog.prune_plan();
+            catalog
+        });
+        Altered { catalog, created: None, notices: Vec::new() }
     }
 
     /// Makes `staged` the table that `statement` creates.
@@ -160,19 +156,12 @@ impl Catalog {
         if self.definition(&name).is_ok() {
             return Err(Error::new(SqlState::DUPLICATE_TABLE, format!("relation \"{name}\" already exists")));
         }
-        // A statement that has the staged name in it could not be planned again.
-        let is_named = self.definitions.values().any(|other| other.depends_on.contains(&staged.id));
-        let Some(definition) = self.definitions.get(&staged.id).filter(|_| !is_named) else {
-            let message = format!("\"{}\" has been dropped, or something depends on it", staged.name);
-            return Err(Error::new(SqlState::DEPENDENT_OBJECTS, message));
+        let Some(definition) = self.definitions.get(&staged.id) else {
+            let message = format!("table \"{name}\" was given up while this node was left out of the cluster");
+            return Err(Error::new(SqlState::UNDEFINED_TABLE, message));
         };
         let mut catalog = self.clone();
-        catalog.rename(Definition {
-            name,
-            sql: statement.text.clone(),
-            staging: None,
-            ..Definition::clone(definition)
-        })?;
+        catalog.rename(Definition { name, staging: None, ..Definition::clone(definition) })?;
         Ok(Altered { catalog: Some(catalog), created: Some(staged.id), notices: Vec::new() })
     }
 
