@@ -56,10 +56,10 @@ impl Clients {
         let mut deferred = Deferred::default();
         let mut staged = Created::new();
         if let Some(row) = registered.keys().next() {
-            deferred.push(&catalog, &statement("DROP TABLE guest")?)?;
+            deferred.push(&catalog, sql::Change::Relation(statement("DROP TABLE guest")?))?;
             writes.push(write(&register, row[0], -1)?);
         } else {
-            deferred.push(&catalog, &statement("CREATE TABLE guest (id BIGINT NOT NULL)")?)?;
+            deferred.push(&catalog, sql::Change::Relation(statement("CREATE TABLE guest (id BIGINT NOT NULL)")?))?;
             staged = stage(node, &mut deferred, &catalog, Staging { process: 0, number: id as u64 }).await?;
             for table in staged.values().chain([&register]) {
                 writes.push(write(table, id, 1)?);
