@@ -7,11 +7,11 @@ and an `INSERT` that failed, which is how pandas replaces a table.
 
 **Fix:** A transaction keeps a `DROP` or a replacement, and each `CREATE` after it, as statements (`sql::Deferred`). It
 plans against the catalog as they will leave it, in which new relations have provisional ids, and its reads of a new
-table see only its own writes. The commit [saves the writes](bug-new-a-commit-dropped-a-table-before-its-rows-were-saved.md), and then
-makes all the changes in one step. It fails with 40001 if it would drop a table that another has made since.
+table see only its own writes. The commit makes all the changes
+[in the tick of its writes](bug-new-a-crash-left-a-staged-table.md). It fails with 40001 if it would drop a table that another has made since.
 
 **Test:** `tests/test_drops.py`, `test_a_dropped_table_is_back_after_a_rollback` and the four after it.
 
 **Cost:** A materialized view that is created after a `DROP` can't be read before `COMMIT`. Such a commit takes up to
-three ticks, between which readers can look, and a failure between them is reported as 40003. A `DROP` frees its memory
+two ticks. A `DROP` frees its memory
 only at the commit.

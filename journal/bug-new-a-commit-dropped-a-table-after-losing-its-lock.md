@@ -11,4 +11,4 @@ client's `INSERT` was acknowledged. The `COMMIT` succeeded, and dropped a row th
 **Test:** `tests/test_drops.py`, `test_a_commit_whose_lock_was_lost_does_not_drop_the_rows_that_came_since`, and
 `crates/control/src/simulation/tests.rs`, `a_change_to_the_catalog_takes_effect_only_within_its_lease`.
 
-**Cost:** Such a commit fails with 40001, or with 40003 if it has just saved writes to tables that stay.
+**Cost:** Such a commit fails with 40001.

@@ -15,5 +15,5 @@ After a `DROP`, only a read of a new materialized view commits early.
 **Test:** `tests/test_drops.py`, `test_a_commit_whose_rows_do_not_fit_drops_nothing_and_creates_nothing`, the test before
 it, and `test_a_dropped_table_is_back_after_a_rollback`.
 
-**Cost:** The old table and the new must fit at once. An ingest that creates its table takes a tick more. A crash during
-the commit can [leave a table](bug-new-a-crash-left-a-staged-table.md) called `uncommitted_…`.
+**Cost:** The old table and the new must fit at once. An ingest that creates its table takes a tick more. The writes have
+since been [put into the tick of that step](bug-new-a-crash-left-a-staged-table.md).

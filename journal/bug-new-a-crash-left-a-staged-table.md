@@ -1,18 +1,20 @@
-# A crash left a staged table
+# A commit stopped between its writes and its changes to the catalog
 
-**Showed as:** A node died while a commit or an ingest created and filled table `t`. A table `uncommitted_N_t` stayed for
-good, with whatever rows it had been given. A user's own table of that name would have made the commit fail.
+**Showed as:** A `COMMIT` that wrote to tables that stay, and also dropped or created something, met a crash or a conflict
+after its writes. They stayed, nothing was dropped, and the rows of a new table `t` were in `uncommitted_N_t`. With no
+failure at all, readers saw the writes a tick before the rest, and saw that table.
 
-**Cause:** Only the commit itself knew that the table was its own.
+**Cause:** The writes went into one tick, and the change to the catalog into a later one.
 
-**Fix:** The table's entry in the catalog names the process and the commit. Once that commit has ended, or the process is
-no longer a member, the table is dropped (`gateway::staged`). A name that is taken is made longer.
+**Fix:** The writes are attached to the change (`Node::alter_and_write`). When a tick opens with the change, the node that
+asked seals them into it, or else strikes the change before it votes. Such a change is never made without a tick, as a
+lone `DROP` can be. A new table is still staged a tick earlier, but empty, and no name leads to it. So one that a
+failure has left can always be dropped (`gateway::staged`).
 
-**Test:** `tests/test_drops.py`, `test_a_table_that_a_crash_left_staged_is_dropped_and_a_users_own_of_such_a_name_is_not`
+**Test:** `tests/test_drops.py`, `test_a_commit_that_cannot_drop_writes_nothing` and the three after it. The simulation, with
+`SIMULATION_COMMITS`. `crates/control/src/simulation/capacity.rs`, `a_removal_with_an_attachment_is_never_made_without_a_tick`.
 
-**Cost:** The entry has one more field while the table is staged. A commit whose node is evicted meanwhile can fail with
-57P03 or 40001, with nothing done, where it would have gone on after the node's return.
-
-**Left open:** A commit that also writes to tables that stay can stop after its writes. Its staged table is then kept,
-since the rows may be nowhere else. To close this, the writes would have to go into the very tick that changes the
-catalog. The test is `test_a_commit_that_cannot_drop_after_it_has_written_loses_no_rows[True]`.
+**Cost:** No tick overlaps the end of one that changes the catalog, and reads wait for it, so they now wait for such a
+commit's writes too. If another's lock holds the writes back, the commit takes a lock of its own, and fails with 40001 if
+it loses that. So it does if its node is evicted after staging. A staged table's entry has a new field in place of the old
+one, so the protocol is 5. An `uncommitted_N_t` that an earlier release has left is an ordinary table.
