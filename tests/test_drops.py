@@ -163,7 +163,7 @@ def begin_moving_rows(node, db, other):
     other.execute("CREATE TABLE log (a INTEGER); CREATE TABLE t (a INTEGER); INSERT INTO t VALUES (1)")
     db.execute(f"BEGIN; INSERT INTO log VALUES (1); {REPLACE}")
     other.execute("BEGIN ISOLATION LEVEL READ COMMITTED; DELETE FROM log")
-    before = count_stored_tables(node)
+    before = eventually(lambda: count_stored_tables(node))
     db.pgconn.send_query(b"COMMIT")
     eventually(lambda: count_stored_tables(node) == before + 1)
     return before
