@@ -90,6 +90,7 @@ def test_a_driver_that_sends_begin_unasked_can_use_all_that_it_creates(cluster, 
         db.execute("DELETE FROM u WHERE k IN (SELECT n FROM v WHERE a = 1)")
         assert (rows(db, "SELECT * FROM v"), rows(db, "SELECT * FROM w")) == ([(1, 1), (2, 1)], [(2,)])
         assert rows(db, "SELECT matviewname FROM pg_matviews") == [("v",), ("w",)]
+        assert ("Arrangements:",) in rows(db, "EXPLAIN w")
         assert everything(other) == before
     other.execute("INSERT INTO u VALUES (4, 2)")
     assert (rows(other, "SELECT * FROM v"), rows(other, "SELECT * FROM w")) == ([(1, 1), (2, 2)], [(3,)])

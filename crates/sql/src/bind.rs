@@ -82,6 +82,8 @@ pub struct Binder<'a> {
     /// What `now()` is, if the statement is about to run.
     pub time: Option<Time>,
     pub asked_for_time: bool,
+    /// Whether a materialized view that waits for its transaction's commit, and so has no rows yet, stands for its query.
+    pub computes_unbuilt_views: bool,
     /// How many counts of rows or ends of series depend on `random()`. If any does, each run binds the statement anew.
     pub drawn_constants: usize,
     /// Whether `ON CONFLICT` may change a key. Each row to insert is then followed by the row that it replaces, or NULLs.
@@ -108,6 +110,7 @@ impl<'a> Binder<'a> {
             parameters: None,
             time: None,
             asked_for_time: false,
+            computes_unbuilt_views: session.is_some(),
             drawn_constants: 0,
             moves_keys: false,
             named: BTreeSet::new(),

@@ -200,8 +200,9 @@ impl Binder<'_> {
                 Err(Error::new(SqlState::WRONG_OBJECT_TYPE, format!("\"{}\" is an index", relation.name)))
             }
             Kind::View => self.expand(relation),
-            // Nothing is built before its transaction commits. Until then a one-off statement computes the rows itself.
-            Kind::MaterializedView if relation.id.is_provisional() && self.session.is_some() => self.expand(relation),
+            Kind::MaterializedView if relation.id.is_provisional() && self.computes_unbuilt_views => {
+                self.expand(relation)
+            }
             _ => {
                 let rows = self.get(Origin::Relation(relation.clone()), &relation.schema);
                 let chars = rows.outputs.iter().zip(&relation.rules).filter(|(_, rule)| rule.is_char);

@@ -9,7 +9,7 @@ use datafusion::execution::SessionStateBuilder;
 use super::{Catalog, Kind, Relation};
 use crate::bind::{Binder, Bound};
 use crate::budget::Planning;
-use crate::scalar::listed;
+use crate::scalar::{build, listed};
 use crate::tree::{self, Tree};
 use crate::{Error, Result, Scan, Statement, types};
 
@@ -25,6 +25,7 @@ impl Catalog {
     fn explain_statement(&self, subject: &Statement, remarks: &Remarks) -> Result<Vec<String>> {
         let session = SessionStateBuilder::new_with_default_features().build();
         let mut binder = Binder::new(self, Some(&session));
+        binder.computes_unbuilt_views = false;
         match subject {
             Statement::Query(query) => self.explain_query(&binder.plan(&query.query)?, remarks),
             Statement::Subscribe(subscribe) => self.explain_query(&binder.plan(&subscribe.query)?, remarks),
@@ -45,10 +46,13 @@ impl Catalog {
 
     fn explain_query(&self, bound: &Bound, remarks: &Remarks) -> Result<Vec<String>> {
         let (mut lines, mut read) = (bound.tree.lines(), Vec::<&Arc<Relation>>::new());
+        // The time decides which keys are looked up, but not whether any are.
+        let any_time = build::instant(trace::Time(0));
         for operator in bound.tree.operators() {
             if let Tree::Filter { input, predicates } = operator
                 && let Tree::Get { origin: tree::Origin::Relation(relation), columns } = &**input
-                && let scan = Scan::of(self, relation, columns, predicates, Vec::new())?
+                && let predicates = Vec::from_iter(predicates.iter().map(|predicate| predicate.at_time(&any_time)))
+                && let scan = Scan::of(self, relation, columns, &predicates, Vec::new())?
                 && let Some(keys) = scan.keys()
             {
                 lines.push(format!("Lookup of {} key(s) in {}", keys[0].len(), scan.through().name));

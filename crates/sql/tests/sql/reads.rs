@@ -20,6 +20,7 @@ fn a_filter_on_a_whole_key_or_an_index_is_a_lookup() {
         ("a IN (1, 2, 2) AND (b = 'x' OR b = 'z')", "Lookup of 4 key(s) in t", "10; 20"),
         ("30::bigint = v AND a = 1", "Lookup of 1 key(s) in by_v", "30"),
         ("a = 1", "", "10; 30"),
+        ("v = 30 AND DATE '1900-01-01' + a < now() - INTERVAL '1 day'", "Lookup of 1 key(s) in by_v", "30"),
     ] {
         let plan = engine.run(&format!("EXPLAIN SELECT v FROM t WHERE {filter}")).unwrap().concat();
         assert_eq!(plan.iter().find(|line| line.starts_with("Lookup")).map_or("", String::as_str), lookup);
