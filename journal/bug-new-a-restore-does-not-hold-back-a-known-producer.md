@@ -1,13 +1,16 @@
-# A restore does not hold back a producer that the cluster knows already
+# A restore did not hold back a producer that the cluster knew already
 
-**Shows as:** Tables are dropped, and their dump is restored into the same cluster. The restore stops half way, with an error. A
-producer that the cluster still knows goes on from its number, though the rows of its earlier batches are not back. A new dump
-passes that number on. The old dump still has the rows, but can't be restored into a table that has others by then.
+**Showed as:** Tables were dropped or emptied, and their dump was restored into the same cluster. The restore stopped half way. A
+producer that the cluster still knew went on from its number, though the rows of its earlier batches were not back. A new dump
+passed that number on.
 
-**Cause:** A restore [marks](bug-new-a-restore-that-was-given-up-let-producers-skip.md) only the numbers that it gives. A known
-producer keeps its own record, since it may be at work, and needs that record to recognise a batch that is sent again.
+**Cause:** A restore [marked](bug-new-a-restore-that-was-given-up-let-producers-skip.md) only the numbers that it gave, since the mark
+took the place of a producer's record.
 
-**Left open:** A fix needs a mark that is kept beside a producer's record, and not in its place. Until then, `DROP PRODUCER` before
-the restore, or start producers only once it has succeeded.
+**Fix:** The mark is a row beside the record, so a batch that is sent again is still recognised. A restore marks all the dump's producers
+before it creates a table or fills an empty one. It checks tables that have rows before that, so one that is run again by mistake stops nobody.
 
-**Test:** `tests/test_restoring.py`, `test_a_producer_that_the_cluster_knows_already_waits_for_a_restore_too`, which is expected to fail.
+**Test:** `tests/test_restoring.py`, `test_a_producer_that_the_cluster_knows_already_waits_for_a_restore_too` and the two after it.
+
+**Cost:** A known producer's stream ends when the restore begins, and it waits until the restore is done, even if it writes to a table
+that the dump lacks. If the restore is given up, only `DROP PRODUCER` frees it.

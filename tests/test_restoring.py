@@ -1,16 +1,18 @@
 """Whatever can be stored comes back from a dump, and a load never reports success for rows that are not there."""
 
 import collections
+import contextlib
 import decimal
 import json
 import random
 import struct
+import subprocess
 
 import psycopg
 import pyarrow as pa
 import pyarrow.parquet
 import pytest
-from harness import Producer, deltrie, expect_status, read
+from harness import BINARY, Producer, deltrie, expect_status, read
 
 FORMATS = ["csv", "jsonl", "parquet"]
 PIECES = ["a", "B", " ", '"', '""', "'", "''", "\\", ",", "\n", "\r", "\t", ".", "\\.", "/", "é", "😀", "\ufeff", "null"]
@@ -371,20 +373,93 @@ def test_a_producer_cannot_skip_the_batches_that_a_restore_has_not_brought(clust
     run(node, "dump", tmp_path / "late")
 
 
-@pytest.mark.xfail(strict=False, reason="a restore holds back only the producers that it gives a number")
-def test_a_producer_that_the_cluster_knows_already_waits_for_a_restore_too(cluster, tmp_path):
-    node, name = cluster[0], "known already"
-    table = {"name": "t", "is_table": True, "sql": "CREATE TABLE t (n BIGINT)", "files": ["t.csv"]}
-    node.sql(table["sql"])
+def write_dump(dir, producers, **files):
+    """A dump with a table of one column for each of `files`, which gives its lines."""
+    tables = []
+    for name, lines in files.items():
+        (dir / f"{name}.csv").write_text("".join(f"{line}\n" for line in ["n", *lines]))
+        sql = f"CREATE TABLE {name} (n BIGINT)"
+        tables.append({"name": name, "is_table": True, "sql": sql, "files": [f"{name}.csv"]})
+    (dir / "dump.json").write_text(json.dumps({"format": 1, "time": 1, "relations": tables, "producers": producers}))
+
+
+@pytest.mark.parametrize("clear", ["DROP TABLE t", "TRUNCATE t"])
+@pytest.mark.parametrize("origin", ["batches", "restore"])
+def test_a_producer_that_the_cluster_knows_already_waits_for_a_restore_too(cluster, tmp_path, origin, clear):
+    node, name = cluster[0], f"known from {origin}, {clear}"
+    write_dump(tmp_path, {name: 1}, t=[1])
+    if origin == "restore":
+        run(node, "load", tmp_path)
+    else:
+        node.sql("CREATE TABLE t (n BIGINT)")
+        with Producer(node, "t", name) as producer:
+            producer.write(1, {"n": [1]})
+    node.sql(clear)
+    write_dump(tmp_path, {name: 1}, t=["unreadable"])
+    assert "cannot restore t" in refusal(node, "load", tmp_path)
+    with Producer(node, "t", name) as producer, expect_status("FAILED_PRECONDITION", "has not finished"):
+        producer.write(2, {"n": [2]})
+    with Producer(node, "t", name) as producer, expect_status("FAILED_PRECONDITION", "has not finished"):
+        producer.last_saved()
+    assert "has not finished" in refusal(node, "dump", tmp_path / "early")
+
+    write_dump(tmp_path, {name: 1}, t=[1])
+    run(node, "load", tmp_path)
     with Producer(node, "t", name) as producer:
-        producer.write(1, {"n": [1]})
-    node.sql("DROP TABLE t")
-    manifest = {"format": 1, "time": 1, "relations": [table], "producers": {name: 1}}
-    (tmp_path / "dump.json").write_text(json.dumps(manifest))
-    (tmp_path / "t.csv").write_text("n\nunreadable\n")
-    try:
-        assert "cannot restore t" in refusal(node, "load", tmp_path)
-        with Producer(node, "t", name) as producer, expect_status("FAILED_PRECONDITION", "has not finished"):
-            producer.write(2, {"n": [2]})
-    finally:
+        assert producer.last_saved()["seq"] == 1
+        producer.write(2, {"n": [2]})
+    assert node.sql("SELECT n FROM t ORDER BY n") == [(1,), (2,)]
+
+
+@pytest.mark.parametrize("is_given_up", [False, True])
+def test_a_producer_that_waits_for_a_restore_keeps_its_own_record(cluster, tmp_path, is_given_up):
+    node, name = cluster[0], f"at work {is_given_up}"
+    node.sql("CREATE TABLE other (n BIGINT)")
+    write_dump(tmp_path, {name: 1}, t=["unreadable"])
+    with Producer(node, "other", name) as producer:
+        acks = [producer.write(seq, {"n": [seq]}) for seq in (1, 2)]
+        refusal(node, "load", tmp_path)
+        with expect_status("ABORTED"):
+            producer.ack()
+    with Producer(node, "other", name) as producer:
+        assert producer.write(2, {"n": [2]}) == acks[1] | {"duplicate": True}
+
+    if is_given_up:
         node.sql(f'DROP PRODUCER "{name}"')
+    else:
+        write_dump(tmp_path, {name: 1}, t=[1])
+        run(node, "load", tmp_path)
+    with Producer(node, "other", name) as producer:
+        assert producer.last_saved()["seq"] == (0 if is_given_up else 2)
+        assert [producer.write(seq, {"n": [seq]})["duplicate"] for seq in (1, 2, 3)] == [not is_given_up] * 2 + [False]
+    run(node, "dump", tmp_path / "late")
+
+
+def test_a_restore_that_is_run_again_by_mistake_stops_no_producer(cluster, tmp_path):
+    node, name = cluster[0], "gone on"
+    write_dump(tmp_path, {name: 1}, empty=[], t=[1])
+    run(node, "load", tmp_path)
+    with Producer(node, "t", name) as producer:
+        producer.write(2, {"n": [2]})
+        assert "does not hold what the dump holds" in refusal(node, "load", tmp_path)
+        producer.write(3, {"n": [3]})
+
+
+def test_a_restore_that_stopped_while_it_let_producers_go_on_lets_the_rest_go_next_time(start_cluster, tmp_path):
+    node = start_cluster(nodes=1, flags=["--copies", 1])[0]
+    # They are let go in order, some hundreds at a time, so the last is many ticks behind the first.
+    names = [f"one of many {index:04}" for index in range(2000)]
+    write_dump(tmp_path, dict.fromkeys(names, 1), t=[1])
+
+    def may_go_on(name):
+        with Producer(node, "t", name) as producer, contextlib.suppress(pa.ArrowException):
+            return producer.last_saved()["seq"] == 1
+
+    with subprocess.Popen([BINARY, "load", tmp_path, "--at", node.address]) as restore:
+        while restore.poll() is None and not may_go_on(names[0]):
+            pass
+        restore.kill()
+    with Producer(node, "t", names[0]) as producer:
+        producer.write(2, {"n": [2]})
+    assert "does not hold what the dump holds" in refusal(node, "load", tmp_path)
+    assert may_go_on(names[-1])

@@ -157,7 +157,7 @@ impl Client {
     }
 
     /// Gives some of a dump's producers their numbers, unless they have others. Says which each has now, and whether
-    /// that is from a restore. A number of 0 only asks. They can't go on until this is called with `has_rows`.
+    /// that is from a restore. A number of 0 only asks. None can go on until this is called with `has_rows`.
     pub async fn restore_producers(
         &mut self,
         numbers: &BTreeMap<&str, u64>,

@@ -231,25 +231,19 @@ impl Node {
     /// The number and time of a producer's last saved batch. Fails while a restore has yet to bring that batch's rows.
     pub async fn last_saved(&self, name: &str) -> Result<Option<(u64, Time)>> {
         match self.0.serving.saved_batches(name).await?.last() {
-            Some(last) if last.hash == write::saved::RESTORING_HASH => Err(errors::restore_unfinished(name)),
+            Some(last) if last.is_mark() => Err(errors::restore_unfinished(name)),
             last => Ok(last.map(|saved| (saved.seq, saved.time))),
         }
     }
 
     /// Whether a producer waits for a restore to finish.
     pub async fn is_being_restored(&self, name: &str) -> Result<bool> {
-        Ok(self.0.serving.saved_batches(name).await?.last().is_some_and(|it| it.hash == write::saved::RESTORING_HASH))
+        Ok(self.0.serving.saved_batches(name).await?.last().is_some_and(write::saved::Saved::is_mark))
     }
 
     /// A producer's last number, and whether that came in with a restore and not with a batch.
     pub async fn last_number(&self, name: &str) -> Result<Option<(u64, bool)>> {
-        Ok(self
-            .0
-            .serving
-            .saved_batches(name)
-            .await?
-            .last()
-            .map(|saved| (saved.seq, write::saved::is_from_a_restore(saved.hash))))
+        Ok(write::saved::last_number(&self.0.serving.saved_batches(name).await?))
     }
 
     /// The number of each producer's last batch at a time that is still held.

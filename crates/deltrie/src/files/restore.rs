@@ -19,6 +19,7 @@ use crate::output::{remark, say};
 
 /// Reading a table back starts over if a node fails. After this many tries, running the command again does the same.
 const MAX_READS: usize = 5;
+const PRODUCERS_FAILED: &str = "cannot restore the producers";
 
 struct Restore<'a> {
     cluster: &'a Cluster,
@@ -57,39 +58,58 @@ pub async fn run(cluster: &Cluster, dir: &Path, label: &str) -> Result<()> {
     let restore = Restore { cluster, dir, identity: xxh3_128(format!("{time} {checksums:?} {label:?}").as_bytes()) };
     let mut client = cluster.client(0);
     let present = definitions(&mut client).await?;
+    let existing = |relation: &Definition| present.iter().find(|other| other.name == relation.name);
     for relation in &relations {
-        let Some(existing) = present.iter().find(|other| other.name == relation.name) else { continue };
         let name = &relation.name;
         ensure!(
-            existing.sql == relation.sql,
+            existing(relation).is_none_or(|existing| existing.sql == relation.sql),
             "the cluster has another \"{name}\" than the dump has, so nothing was restored; drop it first"
         );
-        if existing.is_table {
-            restore.load_name(existing).await?;
+    }
+    if producers.is_none() {
+        remark!("This dump has no producers' numbers, so producers must not send again what it holds");
+    }
+    let numbers = producers.unwrap_or_default();
+    let tables = Vec::from_iter(relations.iter().filter(|relation| relation.is_table));
+    let releasing = restore.releasing(&tables, &present);
+    if client.last_saved(&releasing).await? > 0 {
+        release_producers(&mut client, &numbers, &releasing).await.context(PRODUCERS_FAILED)?;
+    }
+    let (mut begun, mut empty) = (Vec::new(), Vec::new());
+    for &table in &tables {
+        match existing(table) {
+            Some(existing) if !is_empty(cluster, &table.name).await? => {
+                restore.load_name(existing).await?;
+                begun.push(table);
+            }
+            _ => empty.push(table),
         }
     }
     // Before any row, so that a producer which starts too early is refused, and doubles none.
-    match &producers {
-        Some(numbers) => reserve_producers(&mut client, numbers).await.context("cannot restore the producers")?,
-        None => remark!("This dump has no producers' numbers, so producers must not send again what it holds"),
-    }
+    reserve_producers(&mut client, &numbers).await.context(PRODUCERS_FAILED)?;
     let create = async |client: &mut Client, relation: &Definition| {
-        if present.iter().any(|other| other.name == relation.name) {
+        if existing(relation).is_some() {
             return Ok(());
         }
         say!("Creating {}", relation.name);
         let creating = async { client.session().await?.execute_unless_silent(&relation.sql).await };
         creating.await.map(drop).with_context(|| format!("cannot create {}", relation.name))
     };
-    for relation in relations.iter().filter(|relation| relation.is_table) {
-        create(&mut client, relation).await?;
-        let created = definitions(&mut client).await?.into_iter().find(|it| it.name == relation.name);
-        let created = created.with_context(|| format!("{} has just been dropped", relation.name))?;
-        let loads = relation.loaded.iter().map(|identity| (first_producer(&created.load_name(identity)), 1));
-        set_numbers(&mut client, &loads.collect(), true).await.context("cannot restore which files were loaded")?;
-        restore.fill(&created, &relation.files).await.with_context(|| format!("cannot restore {}", relation.name))?;
+    // Tables with rows come first. If one has changed, this run must fail before it stops producers that are at work.
+    for relation in &begun {
+        restore.table(&mut client, relation).await?;
     }
-    set_numbers(&mut client, &producers.unwrap_or_default(), true).await.context("cannot restore the producers")?;
+    if !empty.is_empty() {
+        check_numbers(&numbers, &set_numbers(&mut client, &numbers, false).await.context(PRODUCERS_FAILED)?)?;
+    }
+    for relation in &empty {
+        create(&mut client, relation).await?;
+        restore.table(&mut client, relation).await?;
+    }
+    if !numbers.is_empty() {
+        let releasing = restore.releasing(&tables, &definitions(&mut client).await?);
+        release_producers(&mut client, &numbers, &releasing).await.context(PRODUCERS_FAILED)?;
+    }
     for relation in relations.iter().filter(|relation| !relation.is_table) {
         create(&mut client, relation).await?;
     }
@@ -98,6 +118,22 @@ pub async fn run(cluster: &Cluster, dir: &Path, label: &str) -> Result<()> {
 }
 
 impl Restore<'_> {
+    /// A producer that exists only while the others are let go on, after these very tables have been read back. Those that
+    /// go on first change the tables, so a run that is cut short then must be finished without reading them again.
+    fn releasing(&self, tables: &[&Definition], present: &[Definition]) -> String {
+        let is_restored = |it: &&Definition| tables.iter().any(|table| table.name == it.name);
+        let oids = Vec::from_iter(present.iter().filter(is_restored).map(|table| &table.oid));
+        first_producer(&format!("release {:032x}", xxh3_128(format!("{} {oids:?}", self.identity).as_bytes())))
+    }
+
+    async fn table(&self, client: &mut Client, relation: &Definition) -> Result<()> {
+        let created = definitions(client).await?.into_iter().find(|it| it.name == relation.name);
+        let created = created.with_context(|| format!("{} has just been dropped", relation.name))?;
+        let loads = relation.loaded.iter().map(|identity| (first_producer(&created.load_name(identity)), 1));
+        set_numbers(client, &loads.collect(), true).await.context("cannot restore which files were loaded")?;
+        self.fill(&created, &relation.files).await.with_context(|| format!("cannot restore {}", relation.name))
+    }
+
     /// The name under which to send the rows of `table`: a new one if it is empty, and else that of the last attempt.
     async fn load_name(&self, table: &Definition) -> Result<String> {
         let name = |attempt: u64| format!("restore {} {:032x} {attempt}", table.oid, self.identity);
@@ -151,12 +187,16 @@ impl Restore<'_> {
     }
 }
 
+/// Gives their numbers to the producers that have none, and holds those back.
+///
 /// Asks first, since a producer that a refused restore had given a number would skip batches whose rows are not here.
 async fn reserve_producers(client: &mut Client, numbers: &BTreeMap<String, u64>) -> Result<()> {
     let only_asking = numbers.keys().map(|name| (name.clone(), 0)).collect();
-    check_numbers(numbers, &set_numbers(client, &only_asking, false).await?)?;
-    let present = set_numbers(client, numbers, false).await?;
+    let present = set_numbers(client, &only_asking, false).await?;
     check_numbers(numbers, &present)?;
+    let mut unknown = numbers.clone();
+    unknown.retain(|name, _| present.get(name).is_none_or(|(last, _)| *last == 0));
+    check_numbers(&unknown, &set_numbers(client, &unknown, false).await?)?;
     for (name, dumped) in numbers {
         if let Some((last, _)) = present.get(name).filter(|(last, _)| last > dumped) {
             let name = spelled(name);
@@ -164,6 +204,14 @@ async fn reserve_producers(client: &mut Client, numbers: &BTreeMap<String, u64>)
         }
     }
     Ok(())
+}
+
+/// See [`Restore::releasing`].
+async fn release_producers(client: &mut Client, numbers: &BTreeMap<String, u64>, releasing: &str) -> Result<()> {
+    set_numbers(client, &[(releasing.to_owned(), 1)].into(), true).await?;
+    set_numbers(client, numbers, true).await?;
+    let drop_it = format!("DROP PRODUCER IF EXISTS {}", sql::quote_identifier(releasing));
+    client.execute_anywhere(&drop_it).await.map(drop)
 }
 
 /// A producer may be ahead of the dump only by batches that this cluster has applied itself.

@@ -35,9 +35,8 @@ pub async fn dump(gateway: &Gateway, body: &[u8]) -> Result<impl Iterator<Item =
     }))
 }
 
-/// Gives each producer's last number afterwards, and whether that is from a restore. One that has a number already is
-/// left as it is, and so is one that is given 0. One that is given its number without `has_rows` is refused until it is
-/// given the same with them.
+/// Holds producers back, or with `has_rows` lets them go on. One that has no number gets the one that is given, and one
+/// that is given 0 is left as it is. Gives each one's last number afterwards, and whether that is from a restore.
 pub async fn restore(gateway: &Gateway, caller: &Caller, body: &[u8], has_rows: bool) -> Result<Value> {
     let numbers: BTreeMap<String, u64> = from_json("the action's body", body)?;
     if numbers.len() > MAX_PRODUCERS_A_CALL || numbers.values().any(|seq| *seq > i64::MAX as u64) {
@@ -47,12 +46,15 @@ pub async fn restore(gateway: &Gateway, caller: &Caller, body: &[u8], has_rows: 
         gateway.access.require(caller, Rights::Administer)?;
     }
     let restore = async |(name, seq): (String, u64)| {
+        let node = &gateway.node;
         // A claim would end the stream of a producer that is at work.
-        let last = match gateway.node.last_number(&name).await? {
-            Some(last) if !(has_rows && last == (seq, true) && gateway.node.is_being_restored(&name).await?) => last,
-            None if seq == 0 => (0, false),
-            _ => gateway.node.producer(&name, caller.permission()).await?.restore(seq, has_rows).await?,
-        };
+        let goes_on =
+            async || Result::<_>::Ok(node.last_number(&name).await?.is_some() && !node.is_being_restored(&name).await?);
+        if seq > 0 && !(has_rows && goes_on().await?) {
+            let producer = node.producer(&name, caller.permission()).await?;
+            if has_rows { producer.release(seq).await } else { producer.hold_back(seq).await }?;
+        }
+        let last = node.last_number(&name).await?.unwrap_or_default();
         Result::<_>::Ok((name, last))
     };
     Ok(json!(BTreeMap::from_iter(try_join_all(numbers.into_iter().map(restore)).await?)))

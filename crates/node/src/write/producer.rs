@@ -16,7 +16,7 @@ use trace::Time;
 use super::Ingest;
 use super::admission::Author;
 use super::orders::{Asked, Claim, Number, Order, Purpose};
-use super::saved::{REMEMBERED, RESTORING_HASH, Saved, UNKNOWN_HASH, is_from_a_restore};
+use super::saved::{REMEMBERED, RESTORING_HASH, Saved, UNKNOWN_HASH};
 use super::{Permission, content};
 use crate::core::in_place;
 use crate::errors::{OUT_OF_SEQUENCE, outcome_unknown, restore_unfinished, unavailable};
@@ -50,6 +50,8 @@ pub struct Producer {
     /// The batches just before `next`.
     recent: VecDeque<Sent>,
     next: u64,
+    /// While a restore holds this producer back.
+    mark: Option<Saved>,
 }
 
 impl Producer {
@@ -64,7 +66,8 @@ impl Producer {
         if last.time.clone().await? > idle_since {
             return Ok(());
         }
-        producer.forget_oldest(producer.recent.len() - 1).await
+        let forgets = producer.oldest_batches(producer.recent.len() - 1).await?;
+        producer.change_record(None, forgets).await
     }
 
     async fn claim_for(purpose: Purpose, ingest: Arc<Ingest>, name: &str, permission: Permission) -> Result<Self> {
@@ -82,19 +85,17 @@ impl Producer {
             };
             Ok::<_, Error>((claim, ingest.serving.saved_batches(name).await?))
         };
-        let (claim, saved) = ingest.core.patiently(claimed).await??;
+        let (claim, mut saved) = ingest.core.patiently(claimed).await??;
         let next = saved.last().map_or(1, |last| last.seq + 1);
+        let mark = saved.pop_if(|last| last.is_mark());
         let sent = |saved: Saved| Sent { hash: saved.hash, time: std::future::ready(Ok(saved.time)).boxed().shared() };
-        Ok(Self { ingest, claim, permission, recent: saved.into_iter().map(sent).collect(), next })
+        Ok(Self { ingest, claim, permission, recent: saved.into_iter().map(sent).collect(), next, mark })
     }
 
     /// Queues signed batch number `seq`, waiting while the cluster is busy. Await the receipts in order.
     pub async fn send(&mut self, seq: u64, table: &Arc<Relation>, signed: RecordBatch) -> Result<Receipt> {
         let hash = in_place(super::size_bytes(&signed), || content::hash(table.id, &signed));
-        if self.is_being_restored() {
-            return Err(restore_unfinished(&self.claim.producer));
-        }
-        if seq != self.next {
+        if !self.expects(seq) {
             return self.recognise(seq, Some(hash)).await;
         }
         self.claim.check()?;
@@ -119,39 +120,41 @@ impl Producer {
         Ok(time.map_ok(move |time| Ack { seq, time, duplicate: false }).boxed())
     }
 
-    /// Has a producer that has saved nothing go on after number `seq`, but only once this is called with `has_rows`. What
-    /// that batch held is not known, so it is refused if it is sent again. Answers as [`crate::Node::last_number`] would
-    /// afterwards.
-    pub async fn restore(self, seq: u64, has_rows: bool) -> Result<(u64, bool)> {
-        let forgets = match self.recent.back() {
-            None => Vec::new(),
-            Some(last) if has_rows && self.is_being_restored() && seq == self.next - 1 => {
-                vec![Saved { seq, time: last.time.clone().await?, hash: last.hash }]
-            }
-            Some(last) => return Ok((self.next - 1, is_from_a_restore(last.hash))),
-        };
-        let hash = if has_rows { UNKNOWN_HASH } else { RESTORING_HASH };
-        self.change_record(Some((seq, hash)), forgets).await.map(|()| (seq, true))
+    /// Holds this producer back until a restore has brought its rows. If it has saved nothing, it gets the number `seq`.
+    pub async fn hold_back(self, seq: u64) -> Result<()> {
+        if self.mark.is_some() {
+            return Ok(());
+        }
+        let last = if self.recent.is_empty() { seq } else { self.next - 1 };
+        self.change_record(Some((last, RESTORING_HASH)), Vec::new()).await
     }
 
-    fn is_being_restored(&self) -> bool {
-        self.recent.back().is_some_and(|last| last.hash == RESTORING_HASH)
+    /// Lets this producer go on, now that a restore has brought its rows up to number `seq`. If it has saved nothing, it
+    /// gets that number. What that batch held is not known, so it is refused if it is sent again.
+    pub async fn release(self, seq: u64) -> Result<()> {
+        if self.mark.is_some_and(|mark| self.recent.is_empty() && mark.seq != seq) {
+            return Err(restore_unfinished(&self.claim.producer));
+        }
+        let number = self.recent.is_empty().then_some((seq, UNKNOWN_HASH));
+        self.change_record(number, Vec::from_iter(self.mark)).await
     }
 
     /// Erases the record of this producer, whose next stream then starts at number 1.
     pub async fn erase(self) -> Result<()> {
-        self.forget_oldest(self.recent.len()).await
-    }
-
-    /// Retracts so many of the record's batches. The stream must not be used afterwards.
-    async fn forget_oldest(&self, batches: usize) -> Result<()> {
-        let mut forgets = Vec::new();
-        for (seq, sent) in (self.oldest()..).zip(&self.recent).take(batches) {
-            forgets.push(Saved { seq, time: sent.time.clone().await?, hash: sent.hash });
-        }
+        let mut forgets = self.oldest_batches(self.recent.len()).await?;
+        forgets.extend(self.mark);
         self.change_record(None, forgets).await
     }
 
+    async fn oldest_batches(&self, count: usize) -> Result<Vec<Saved>> {
+        let mut batches = Vec::new();
+        for (seq, sent) in (self.oldest()..).zip(&self.recent).take(count) {
+            batches.push(Saved { seq, time: sent.time.clone().await?, hash: sent.hash });
+        }
+        Ok(batches)
+    }
+
+    /// The stream must not be used afterwards.
     async fn change_record(&self, batch: Option<(u64, u64)>, forgets: Vec<Saved>) -> Result<()> {
         let author = Author::Producer { claim: self.claim.clone(), batch, forgets };
         match self.ingest.submit(&[], author, self.permission.clone()).await?.await {
@@ -163,7 +166,7 @@ impl Producer {
 
     /// Fails as [`Self::send`] would if `seq` is not the next, for a batch that can't have been saved.
     pub async fn check_number(&self, seq: u64) -> Result<()> {
-        if seq == self.next { Ok(()) } else { self.recognise(seq, None).await.map(drop) }
+        if self.expects(seq) { Ok(()) } else { self.recognise(seq, None).await.map(drop) }
     }
 
     /// Completes, with the reason, when something else ends the stream: a newer stream, or a failure.
@@ -175,17 +178,22 @@ impl Producer {
         })
     }
 
+    fn expects(&self, seq: u64) -> bool {
+        seq == self.next && self.mark.is_none()
+    }
+
     fn oldest(&self) -> u64 {
         self.next - self.recent.len() as u64
     }
 
-    /// Answers a batch whose number is not the next. It is a duplicate only once the first has been committed.
+    /// Answers a batch that is not the one expected. It is a duplicate only once the first has been committed.
     async fn recognise(&self, seq: u64, hash: Option<u64>) -> Result<Receipt> {
         let first = seq.checked_sub(self.oldest()).and_then(|index| self.recent.get(usize::try_from(index).ok()?));
         let problem = match first {
             Some(first) if Some(first.hash) == hash => {
                 return Ok(first.time.clone().map_ok(move |time| Ack { seq, time, duplicate: true }).boxed());
             }
+            _ if self.mark.is_some() => return Err(restore_unfinished(&self.claim.producer)),
             Some(first) if first.hash == UNKNOWN_HASH => format!("number {seq} came in with a restore"),
             Some(first) => {
                 let time = first.time.clone().await?;

@@ -17,18 +17,27 @@ pub const TABLE: ArrangementId = ArrangementId(1);
 pub const REMEMBERED: usize = 1024;
 /// Of a batch that was restored from a dump.
 pub const UNKNOWN_HASH: u64 = 0;
-/// The same, until the dump's rows are all in. Its producer must not go on, or it would skip those that are missing.
+/// Of a row that is no batch, but a mark with the producer's last number. A restore has yet to bring the rows up to that
+/// number, so the producer must not go on, or it would skip them.
 pub const RESTORING_HASH: u64 = 1;
-
-pub fn is_from_a_restore(hash: u64) -> bool {
-    [UNKNOWN_HASH, RESTORING_HASH].contains(&hash)
-}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Saved {
     pub seq: u64,
     pub time: Time,
     pub hash: u64,
+}
+
+impl Saved {
+    pub fn is_mark(&self) -> bool {
+        self.hash == RESTORING_HASH
+    }
+}
+
+/// The last number in a producer's record, and whether that came in with a restore and not with a batch.
+pub fn last_number(record: &[Saved]) -> Option<(u64, bool)> {
+    let last_batch = record.iter().rfind(|saved| !saved.is_mark());
+    Some((record.last()?.seq, last_batch.is_none_or(|batch| batch.hash == UNKNOWN_HASH)))
 }
 
 fn schema() -> Schema {
@@ -67,7 +76,7 @@ pub fn place(producer: &str) -> u64 {
     schema().places(&key(producer), 1).expect("the key fits the schema")[0]
 }
 
-/// A producer's saved batches as of `time`, in order.
+/// A producer's saved batches as of `time`, in order, and then its mark if it has one.
 pub fn read(table: &Reader, producer: &str, time: Time) -> trace::Result<Vec<Saved>> {
     let mut saved = Vec::new();
     for updates in table.probe(&key(producer), 1, Read::contents(time))? {
@@ -76,7 +85,7 @@ pub fn read(table: &Reader, producer: &str, time: Time) -> trace::Result<Vec<Sav
         let rows = 0..updates.len();
         saved.extend(rows.map(|row| Saved { seq: number(1, row), time: Time(number(2, row)), hash: number(3, row) }));
     }
-    saved.sort_by_key(|saved| saved.seq);
+    saved.sort_by_key(|saved| (saved.seq, saved.is_mark()));
     Ok(saved)
 }
 
@@ -99,7 +108,7 @@ pub fn summarize(table: &Reader, time: Time) -> trace::Result<BTreeMap<String, S
             [1, 2, 3].map(|column| updates.columns[column].as_primitive::<UInt64Type>().values());
         for (producer, ((&seq, &saved_at), &hash)) in producers.zip(seqs.iter().zip(times).zip(hashes)) {
             let record = records.entry(producer.to_owned()).or_default();
-            record.batches += 1;
+            record.batches += usize::from(hash != RESTORING_HASH);
             record.is_being_restored |= hash == RESTORING_HASH;
             record.last_seq = record.last_seq.max(seq);
             record.last_time = record.last_time.max(Time(saved_at));
