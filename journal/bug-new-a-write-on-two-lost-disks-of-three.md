@@ -17,7 +17,16 @@ could be saved only by refusing writes whenever one of three machines is down.
 **Cost:** Losing two disks of three at once needs an operator, even if no write was lost. So does damage to the consensus
 log of a lone node, if it is found at a start. A voter's answers have one more field.
 
-**Still open:** If A's and B's disks are rolled back to when C stopped, all three are byte for byte as after a loss of
-power, so no rule that lets a cluster start again can notice. That is
-`test_a_write_that_was_only_on_two_disks_that_went_back_is_not_given_up_in_silence`, which is expected to fail. Nodes
-that keep `--expect` after their first start go on as before.
+**Still open, and no fix is possible.** Take two histories, in each of which all three disks are as they were at the moment t.
+
+1. All three lose power at t. The cluster must start again, since that is no more than a crash.
+2. C stops at t. A and B acknowledge a write, since service must go on without one machine. Their disks are then rolled back to t.
+
+The nodes start with the same bytes, flags and clocks in both, so they do the same, and the write is on no disk. To close it, writes would have
+to stop whenever one of three machines is down, or every cold start would have to wait for an operator.
+
+Nor can a client show them the difference. A producer that goes on is told of the gap in its numbers. But a reader can only name the lost
+write's time, and in the first history that is a time between two ticks, which must be read as the earlier one.
+
+The test is `test_a_write_that_was_only_on_two_disks_that_went_back_is_not_given_up_in_silence`, which is expected to fail. Nodes that keep
+`--expect` have [the same limit for two empty disks](bug-new-empty-seeds-with-expect-found-a-new-cluster.md).
