@@ -34,6 +34,10 @@ pub enum Wait {
          without --expect; to found another, take this address out of its --seeds"
     )]
     OtherCluster(Address),
+    #[error(
+        "a node of another build to stop calling, since it may hold a cluster's data; run the same build on every node"
+    )]
+    OtherBuild,
 }
 
 /// The nodes to found a cluster with. `seeds` is sorted, and `applicants` includes `me`.

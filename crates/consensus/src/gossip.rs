@@ -143,11 +143,19 @@ impl Heard {
     }
 
     /// The nodes to found a cluster with, or nothing if this node's folder is not empty.
-    pub(crate) fn founders(&mut self, me: &Node, expect: Option<usize>) -> Option<Result<Vec<Node>, founding::Wait>> {
+    pub(crate) fn founders(
+        &mut self,
+        me: &Node,
+        expect: Option<usize>,
+        since_other_build_called: Option<Duration>,
+    ) -> Option<Result<Vec<Node>, founding::Wait>> {
         let first_seed = self.seeds.first().filter(|_| !self.used && self.cluster.is_none())?.clone();
         let Some(expect) = expect else { return Some(Err(founding::Wait::NotAFounder)) };
         if let Some((stranger, _)) = self.stranger.as_ref().filter(|(_, at)| at.elapsed() < MEMORY) {
             return Some(Err(founding::Wait::OtherCluster(stranger.clone())));
+        }
+        if since_other_build_called.is_some_and(|silence| silence < MEMORY) {
+            return Some(Err(founding::Wait::OtherBuild));
         }
         self.applicants.retain(|_, (_, at)| at.elapsed() < MEMORY);
         let others = self.applicants.iter().map(|(address, (applicant, _))| (address.clone(), applicant.clone()));

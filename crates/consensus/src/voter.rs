@@ -89,7 +89,8 @@ impl Shared {
 }
 
 async fn stand_by(shared: &Shared) {
-    let founders = shared.heard.lock().founders(&shared.config.me, shared.config.expect);
+    let since_other_build_called = shared.network.since_other_build_called();
+    let founders = shared.heard.lock().founders(&shared.config.me, shared.config.expect, since_other_build_called);
     match founders {
         Some(Ok(nodes)) => {
             tracing::info!(nodes = nodes.len(), "founding a cluster");

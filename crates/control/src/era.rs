@@ -154,6 +154,10 @@ pub struct Era {
     /// False if the cluster has never had enough machines to save anything. Ticks go on, but writes must be refused.
     /// A cluster that loses too many machines starts no generation instead.
     pub writable: bool,
+    /// The last time committed by builds that may evaluate SQL differently from these members', or 0. Stored eras have no
+    /// room for it, so the ledger and the message that brings an era each keep it beside that.
+    #[serde(skip)]
+    pub evaluator_changed: Time,
 }
 
 impl Era {

@@ -134,8 +134,9 @@ impl Control {
             incarnation: Incarnation(rand::random()),
         };
         let (directives, received) = mpsc::channel(MOST_DIRECTIVES);
+        let evaluator = network.evaluator();
         let shell = Shell::new(log, network, Membership::new(member, config.capacity_bytes, witnessed), directives);
-        let settings = Settings { address: config.address, expect: expect.unwrap_or(1), fan_out: FAN_OUT };
+        let settings = Settings { address: config.address, expect: expect.unwrap_or(1), fan_out: FAN_OUT, evaluator };
         let task = tokio::spawn(shell.clone().run(settings, scratch));
         Ok((Self { shell, task: Arc::new(AbortOnDropHandle::new(task)) }, received))
     }

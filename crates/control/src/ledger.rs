@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use exchange::Address;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use trace::{Generation, Time};
 
 use crate::retention::Retention;
@@ -29,6 +29,21 @@ pub(crate) struct Ledger {
     pub drained: Arc<Vec<Incarnation>>,
     /// How many commands have taken effect.
     pub applied: u64,
+    #[serde(deserialize_with = "default_if_missing")]
+    evaluator: Evaluator,
+}
+
+/// How the nodes of the current generation evaluate SQL. Only nodes that agree on that can talk to each other.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+struct Evaluator {
+    id: u64,
+    /// See [`Era::evaluator_changed`].
+    changed: Time,
+}
+
+/// For a field that was added at the very end of what is stored. Builds from before it neither write it nor look for it.
+fn default_if_missing<'a, D: Deserializer<'a>, T: Deserialize<'a> + Default>(rest: D) -> Result<T, D::Error> {
+    Ok(T::deserialize(rest).unwrap_or_default())
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -73,6 +88,8 @@ pub(crate) struct Draft {
     pub shards: Vec<Shard>,
     pub copies: u32,
     pub writable: bool,
+    #[serde(deserialize_with = "default_if_missing")]
+    pub evaluator: u64,
 }
 
 /// What a node says about its own copy of a shard.
@@ -94,6 +111,9 @@ impl Ledger {
         ends.push(self.generation(), self.committed);
         if self.era.is_some() {
             self.retention.interrupt();
+        }
+        if draft.evaluator != self.evaluator.id {
+            self.evaluator = Evaluator { id: draft.evaluator, changed: self.committed };
         }
         let drained = Arc::make_mut(&mut self.drained);
         drained.extend(draft.drained);
@@ -118,6 +138,7 @@ impl Ledger {
             shards: draft.shards,
             copies: draft.copies,
             writable: draft.writable,
+            evaluator_changed: self.evaluator.changed,
         }));
     }
 }
@@ -173,7 +194,49 @@ impl consensus::Machine for Ledger {
 
 #[cfg(test)]
 mod tests {
+    use consensus::Machine;
+
     use super::*;
+
+    fn begin(generation: u64, evaluator: u64) -> Command {
+        Command::Begin(Box::new(Draft {
+            generation: Generation(generation),
+            cause: String::new(),
+            coordinator: Address::new("node", 1),
+            fan_out: 2,
+            members: Vec::new(),
+            absent: Vec::new(),
+            shed: Vec::new(),
+            draining: BTreeSet::new(),
+            drained: Vec::new(),
+            set_aside: BTreeSet::new(),
+            shards: Vec::new(),
+            copies: 3,
+            writable: true,
+            evaluator,
+        }))
+    }
+
+    #[test]
+    fn each_era_knows_when_the_evaluator_last_changed_also_after_a_snapshot() {
+        let mut ledger = Ledger::default();
+        for (generation, evaluator, changed) in [(1, 7, 0), (2, 7, 0), (3, 8, 20), (4, 8, 20), (5, 7, 40)] {
+            ledger.apply(begin(generation, evaluator)).unwrap();
+            assert_eq!(ledger.era.as_ref().unwrap().evaluator_changed, Time(changed));
+            ledger.committed = Time(10 * generation);
+            ledger = postcard::from_bytes(&postcard::to_stdvec(&ledger).unwrap()).unwrap();
+        }
+    }
+
+    #[test]
+    fn what_was_stored_without_an_evaluator_is_read() {
+        let mut ledger = Ledger::default();
+        let command = postcard::to_stdvec(&begin(1, 7)).unwrap();
+        ledger.apply(postcard::from_bytes(&command[..command.len() - 1]).unwrap()).unwrap();
+        let snapshot = postcard::to_stdvec(&ledger).unwrap();
+        let ledger: Ledger = postcard::from_bytes(&snapshot[..snapshot.len() - 2]).unwrap();
+        assert_eq!((ledger.applied, ledger.evaluator.id), (1, 0));
+    }
 
     #[test]
     fn the_encoding_is_that_of_the_samples() {

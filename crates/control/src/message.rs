@@ -73,6 +73,8 @@ pub(crate) struct Down {
     pub era: Option<Arc<Era>>,
     /// Whether `era` has only its catalog's version. A child without that version waits for the era to be repeated.
     pub omits_catalog: bool,
+    /// That of `era`, whose encoding leaves it out.
+    pub evaluator_changed: Time,
     pub marks: Option<Marks>,
     /// The latest commit, which implies the earlier ones. Its catalog came with the tick, and is left out.
     pub commit: Option<Commit>,

@@ -58,6 +58,7 @@ impl Feed {
             generation: self.era.generation,
             era: known.is_none().then(|| self.era.clone()),
             omits_catalog: false,
+            evaluator_changed: self.era.evaluator_changed,
             marks: (has.revision < self.era.revision).then(|| Marks::of(&self.era)),
             // A tick never travels without the commit that made room for it.
             commit: self.commit.clone().filter(|commit| commit.time > has.committed || !ticks.is_empty()),

@@ -1,9 +1,9 @@
 //! Opens connections, and decides whom to talk to.
 //!
-//! No message passes until both ends have shown the same protocol version, clusters that don't
-//! differ, and, with TLS, a certificate that the other trusts. A node that has not yet learned its
-//! cluster may talk to anyone, since that is how it learns it. The node that answers must be the one
-//! that was dialled: otherwise it could vote, or keep a copy, under two names.
+//! No message passes until both ends have shown the same protocol version and evaluator, clusters
+//! that don't differ, and, with TLS, a certificate that the other trusts. A node that has not yet
+//! learned its cluster may talk to anyone, since that is how it learns it. The node that answers must
+//! be the one that was dialled: otherwise it could vote, or keep a copy, under two names.
 
 use std::io;
 use std::net::SocketAddr;
@@ -24,7 +24,7 @@ use crate::outbox::Writer;
 use crate::wire::{Message, Reader};
 use crate::{Address, Error};
 
-const PROTOCOL_VERSION: u32 = 4;
+const PROTOCOL_VERSION: u32 = 5;
 const MAX_HELLO_BYTES: usize = 4 << 10;
 const LISTEN_BACKLOG: u32 = 4096;
 const PIPE_BYTES: usize = 256 << 10;
@@ -74,6 +74,19 @@ pub(crate) struct Hello {
     pub address: Address,
     pub cluster: Option<ClusterId>,
     pub purpose: Purpose,
+    pub evaluator: u64,
+}
+
+/// Why the peer, which is a node and is trusted, can't be in one cluster with this one.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum OtherBuild {
+    #[error("it speaks protocol {0} and this node speaks {PROTOCOL_VERSION}; run the same release on both")]
+    Protocol(u32),
+    #[error(
+        "its build may evaluate SQL differently from this node's; run the same build on both. To upgrade to such a \
+         build, restart all nodes together"
+    )]
+    Evaluator,
 }
 
 pub(crate) struct Connection {
@@ -228,11 +241,12 @@ async fn greet((mut reader, mut writer): (Reader, Writer), hello: &Hello) -> io:
         _ => error,
     })?;
     if version != PROTOCOL_VERSION {
-        return Err(rejected(format!(
-            "it speaks protocol {version} and this node speaks {PROTOCOL_VERSION}; run the same release on both"
-        )));
+        return Err(io::Error::new(io::ErrorKind::InvalidData, OtherBuild::Protocol(version)));
     }
     let (peer, _) = reader.next_within::<Hello>(MAX_HELLO_BYTES).await?;
+    if peer.evaluator != hello.evaluator {
+        return Err(io::Error::new(io::ErrorKind::InvalidData, OtherBuild::Evaluator));
+    }
     Ok(Connection { peer, reader, writer })
 }
 

@@ -22,7 +22,7 @@ pub enum Error {
     OtherCluster { peer: Address },
     #[error("{peer} leads to the node {answered}; check what that name resolves to, and each node's --host")]
     OtherNode { peer: Address, answered: Address },
-    /// The peer speaks another version of the protocol, or the two don't trust each other.
+    /// The peer speaks another version of the protocol or has another evaluator, or the two don't trust each other.
     #[error("can't work with {peer}: {reason}")]
     Rejected { peer: Address, reason: String },
     #[error("{peer} does not serve \"{name}\"; it may still be starting")]

@@ -15,7 +15,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{oneshot, watch};
 use tokio::task::JoinHandle;
 
-use crate::connection::{self, ClusterId, Connection, Hello, Purpose, Tls, clusters_differ};
+use crate::connection::{self, ClusterId, Connection, Hello, OtherBuild, Purpose, Tls, clusters_differ};
 use crate::lobby::Lobby;
 use crate::outbox::Counters;
 use crate::request::{self, Call, Handler, Items, Lane, Link, Notice, Payload, StreamItem, Streaming, decode, encode};
@@ -42,12 +42,14 @@ pub struct NetworkConfig {
     /// Listen on every interface, instead of only on the address's host.
     pub listen_everywhere: bool,
     pub tls: Option<Tls>,
+    /// Names how this node evaluates SQL. It talks only to nodes that give the same.
+    pub evaluator: u64,
 }
 
 impl NetworkConfig {
     /// Listens only on `address`, without TLS.
     pub fn new(address: Address) -> Self {
-        Self { address, listen_everywhere: false, tls: None }
+        Self { address, listen_everywhere: false, tls: None, evaluator: 0 }
     }
 
     /// Listens on a free port of the loopback interface.
@@ -79,6 +81,7 @@ pub struct Network(Arc<Shared>);
 struct Shared {
     address: Address,
     tls: Option<Tls>,
+    evaluator: u64,
     runtime: Handle,
     /// Every open connection holds a receiver, and ends when its peer is no longer welcome.
     policy: watch::Sender<Policy>,
@@ -86,6 +89,7 @@ struct Shared {
     links: Mutex<HashMap<(Address, Lane), Arc<Link>>>,
     lobby: Lobby,
     foreign_callers: Mutex<BTreeSet<Address>>,
+    other_build_called: Mutex<Option<Instant>>,
     counters: Arc<Counters>,
     listener: Mutex<Option<JoinHandle<()>>>,
 }
@@ -116,12 +120,14 @@ impl Network {
         let network = Self(Arc::new(Shared {
             address,
             tls: config.tls,
+            evaluator: config.evaluator,
             runtime: Handle::current(),
             policy: watch::Sender::default(),
             handlers: RwLock::default(),
             links: Mutex::default(),
             lobby: Lobby::default(),
             foreign_callers: Mutex::default(),
+            other_build_called: Mutex::default(),
             counters: Arc::default(),
             listener: Mutex::default(),
         }));
@@ -140,6 +146,15 @@ impl Network {
     /// From now on, refuses nodes of any other cluster.
     pub fn set_cluster(&self, cluster: ClusterId) {
         self.0.policy.send_modify(|policy| policy.cluster = Some(cluster));
+    }
+
+    pub fn evaluator(&self) -> u64 {
+        self.0.evaluator
+    }
+
+    /// How long ago a node was last turned away for its protocol or its evaluator.
+    pub fn since_other_build_called(&self) -> Option<Duration> {
+        self.0.other_build_called.lock().map(|at| at.elapsed())
     }
 
     /// Some of the nodes whose last call was turned away because they belong to another cluster.
@@ -324,7 +339,7 @@ impl Network {
     }
 
     fn hello(&self, purpose: Purpose) -> Hello {
-        Hello { address: self.address().clone(), cluster: self.cluster(), purpose }
+        Hello { address: self.address().clone(), cluster: self.cluster(), purpose, evaluator: self.evaluator() }
     }
 
     fn link(&self, peer: &Address, lane: Lane) -> Arc<Link> {
@@ -413,12 +428,17 @@ impl Network {
                 self.0.foreign_callers.lock().remove(&connection.peer.address);
                 self.receive(connection).await;
             }
-            Err(error) => tracing::debug!(%error, "turned a connection away"),
+            Err(error) => {
+                if error.get_ref().is_some_and(|cause| cause.is::<OtherBuild>()) {
+                    *self.0.other_build_called.lock() = Some(Instant::now());
+                }
+                tracing::debug!(%error, "turned a connection away");
+            }
         }
     }
 
     async fn receive(self, connection: Connection) {
-        let Hello { address, cluster, purpose } = connection.peer.clone();
+        let Hello { address, cluster, purpose, .. } = connection.peer.clone();
         match purpose {
             Purpose::Mesh(generation) | Purpose::Post(generation) => self.0.lobby.arrive(generation, connection),
             Purpose::Requests => {

@@ -27,7 +27,7 @@ pub(crate) fn outcome_unknown(why: impl Display) -> Error {
 }
 
 pub(crate) fn restore_unfinished(producer: &str) -> Error {
-    Error::new(OUT_OF_SEQUENCE, format!("the number of \"{producer}\" came with a restore that has not finished"))
+    Error::new(OUT_OF_SEQUENCE, format!("producer \"{producer}\" waits for a restore that has not finished"))
         .with_hint("Let the restore finish, or run it again. To give it up, drop its tables and DROP PRODUCER.")
 }
 
@@ -46,6 +46,14 @@ pub(crate) fn lock_lost() -> Error {
 pub(crate) fn too_old(time: Time, since: Time) -> Error {
     Error::new(OUT_OF_RANGE, format!("time {time} is no longer readable; the oldest that is, is {since}"))
         .with_hint("Read a later time, or create the table or view WITH (retain = '...') to keep more history.")
+}
+
+pub(crate) fn other_evaluator(time: Time) -> Error {
+    Error::new(
+        OUT_OF_RANGE,
+        format!("time {time} is from before an upgrade to a build that may evaluate SQL differently"),
+    )
+    .with_hint("Changes might not add up with the rows of that time. Subscribe again, with a snapshot.")
 }
 
 pub(crate) fn dropped(name: &str) -> Error {

@@ -49,7 +49,8 @@ pub async fn start(config: Config) -> Result<Arc<Parts>> {
     .map_err(fatal)?;
     blame::start(&config.dir).map_err(fatal)?;
     let Config { address, listen_everywhere, tls, .. } = config.clone();
-    let network = Network::bind(NetworkConfig { address, listen_everywhere, tls }).await.map_err(fatal)?;
+    let evaluator = if host::simulator().is_some() { 0 } else { blocking(sql::evaluator_id).await };
+    let network = Network::bind(NetworkConfig { address, listen_everywhere, tls, evaluator }).await.map_err(fatal)?;
     let memory = Arc::new(Memory::new(config.memory_bytes.unwrap_or_else(system::available_bytes)));
     let joining = control_config(&config, &memory, &folder, &store).map_err(fatal)?;
     let (control, directives) = Control::start(joining, network.clone()).await.map_err(fatal)?;

@@ -15,6 +15,7 @@ pub mod budget;
 mod catalog;
 mod check;
 mod error;
+mod evaluator;
 mod identity;
 mod kernel;
 mod maintain;
@@ -32,6 +33,7 @@ pub use catalog::{Altered, Catalog, Created, Deferred, Kind, Layout, Relation, R
 pub use check::spelled_out_bytes;
 pub use check::{MAX_ROW_BYTES, can_be_stored, require_whole_microseconds};
 pub use error::{Error, Result, SqlState};
+pub use evaluator::evaluator_id;
 pub use identity::Identity;
 pub use kernel::{Syntax, convert, text_bytes};
 pub use scan::{Scan, SignedStream, Source};

@@ -237,6 +237,12 @@ impl Scan {
         Self::compile(request, relation.clone(), relation.clone())
     }
 
+    /// Whether it only gives columns of a table as they are stored, so that every build gives the same.
+    pub fn evaluates_nothing(&self) -> bool {
+        let are_columns = self.request.outputs.iter().all(|(_, output)| output.as_column().is_some());
+        self.relation.is_table() && self.filter.is_none() && are_columns
+    }
+
     /// Whether it reads an index, in place of the relation itself.
     pub fn uses_index(&self) -> bool {
         self.through.id != self.relation.id

@@ -116,6 +116,7 @@ impl Coordinator {
             set_aside: Default::default(),
             shards: Vec::new(),
             copies,
+            evaluator: self.settings.evaluator,
         }
     }
 

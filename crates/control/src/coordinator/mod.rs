@@ -47,6 +47,7 @@ pub(crate) struct Settings {
     pub address: Address,
     pub expect: usize,
     pub fan_out: u32,
+    pub evaluator: u64,
 }
 
 #[derive(Debug)]

@@ -298,6 +298,9 @@ impl Membership {
     }
 
     fn down(&mut self, now: Now, awake: Duration, mut down: Down, out: &mut Vec<Action>) {
+        if let Some(era) = down.era.as_mut().filter(|era| era.evaluator_changed != down.evaluator_changed) {
+            Arc::make_mut(era).evaluator_changed = down.evaluator_changed;
+        }
         match down.era.take() {
             Some(era) if !down.omits_catalog => self.enter(awake, era, out),
             Some(mut era) if era.catalog.version == self.catalog.version => {

@@ -37,6 +37,7 @@ fn era(members: Vec<Member>, copies: u32, place: impl FnOnce(&Site) -> Vec<Shard
         shards,
         copies,
         writable: true,
+        evaluator: 0,
     };
     let mut ledger = Ledger::default();
     ledger.apply(Command::Begin(Box::new(draft))).unwrap();

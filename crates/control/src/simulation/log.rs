@@ -190,7 +190,7 @@ impl World {
         let (shape, address) = (self.shape, self.hosts[host].address.clone());
         let voters = if self.has(Bug::OneClock) { vec![host] } else { self.log.voters.clone() };
         let voters = voters.into_iter().map(|voter| self.hosts[voter].address.clone()).collect();
-        let settings = Settings { address, expect: shape.nodes, fan_out: shape.fan_out };
+        let settings = Settings { address, expect: shape.nodes, fan_out: shape.fan_out, evaluator: 0 };
         if let Some(process) = &mut self.hosts[host].process {
             process.coordinator = Some((self.log.term, Coordinator::new(settings, self.log.ledger.clone(), ms(800))));
         }

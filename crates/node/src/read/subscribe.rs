@@ -4,7 +4,7 @@
 //! just a time. That is why it can resume on any node, and why it outlives a generation.
 //!
 //! It ends when a relation that it names is dropped, before it gives that time or any later one. Indexes come and go
-//! unnoticed.
+//! unnoticed. It can't resume from a time at which the cluster evaluated SQL differently.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -26,6 +26,7 @@ use super::owner::STEP_BYTES;
 use super::protocol::Span;
 use super::stalls::{must_give_way, pieces, unless_stalled};
 use crate::core::Progress;
+use crate::errors::other_evaluator;
 use crate::patience;
 
 /// A subscriber is owed a time each second. An index that takes longer is being built, or has fallen behind.
@@ -92,12 +93,16 @@ impl Drop for Subscription {
 impl Serving {
     pub(crate) async fn subscribe(self: &Arc<Self>, request: Subscribe) -> Result<BoxStream<'static, Result<Change>>> {
         let Subscribe { scan, named, start, contact } = request;
-        let Progress { committed: latest, catalog, .. } = self.core.latest().await?;
+        let Progress { committed: latest, catalog, tenure, .. } = self.core.latest().await?;
         let asked = match start {
             Start::Snapshot | Start::Now => latest,
             Start::After(time) => super::complete(time, latest)?,
         };
         catalog.check_existed(&named, asked)?;
+        let evaluator_changed = tenure.map_or(latest, |tenure| tenure.era.evaluator_changed);
+        if matches!(start, Start::After(_)) && asked <= evaluator_changed && !scan.evaluates_nothing() {
+            return Err(other_evaluator(asked));
+        }
         let direct = Route::new(self, if scan.uses_index() { Arc::new(scan.without_index()?) } else { scan.clone() })?;
         // The index may have been dropped since the scan was planned.
         let indexed = if scan.uses_index() { Route::new(self, scan).ok() } else { None };
