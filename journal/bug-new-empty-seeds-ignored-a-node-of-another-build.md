@@ -1,6 +1,6 @@
 # Empty seeds founded a cluster while a node of another build was calling
 
-**Showed as:** Found by reading. Seeds that came back empty, with `--expect` and a release of another protocol, would found a new cluster
+**Showed as:** Seeds that came back empty, with `--expect` and a release of another protocol, founded a new cluster
 while a node that had the old data was calling them.
 
 **Cause:** Its calls ended in the handshake, before the greeting that tells of a cluster.

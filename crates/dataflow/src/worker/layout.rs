@@ -4,9 +4,9 @@
 //! with its [`Layout`]. Shards fit together if one laid the view out as the other did, for as far as both go, and over
 //! inputs that are still laid out so. Whatever does not fit, or can't be brought up to date, is computed again.
 //!
-//! Another program may evaluate some function differently, and its retractions would never cancel the old rows. Flows run
-//! on every worker, so while programs differ, in an upgrade, no shard is the work of one alone. Views go on meanwhile, and
-//! are computed again once all workers run the same.
+//! Programs whose SQL may differ never share a cluster. Views don't rely on that for longer than an upgrade lasts: flows run
+//! on every worker, so while programs differ, no shard is the work of one alone. Views go on meanwhile, and are computed
+//! again once all workers run the same.
 
 use std::collections::BTreeMap;
 use std::fmt;
