@@ -13,4 +13,4 @@ before it creates a table or fills an empty one. It checks tables that have rows
 **Test:** `tests/test_restoring.py`, `test_a_producer_that_the_cluster_knows_already_waits_for_a_restore_too` and the two after it.
 
 **Cost:** A known producer's stream ends when the restore begins, and it waits until the restore is done, even if it writes to a table
-that the dump lacks. If the restore is given up, only `DROP PRODUCER` frees it.
+that the dump lacks. If the restore is given up, `DROP PRODUCER` frees it, or a restore of the dump without the missing tables.

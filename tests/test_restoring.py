@@ -10,6 +10,7 @@ import subprocess
 
 import psycopg
 import pyarrow as pa
+import pyarrow.flight
 import pyarrow.parquet
 import pytest
 from harness import BINARY, Producer, deltrie, expect_status, read
@@ -443,6 +444,72 @@ def test_a_restore_that_is_run_again_by_mistake_stops_no_producer(cluster, tmp_p
         producer.write(2, {"n": [2]})
         assert "does not hold what the dump holds" in refusal(node, "load", tmp_path)
         producer.write(3, {"n": [3]})
+
+
+def test_a_restore_that_is_run_again_ends_no_stream_even_if_a_table_is_empty(cluster, tmp_path):
+    node, name = cluster[0], "idle"
+    node.sql("CREATE TABLE other (n BIGINT)")
+    write_dump(tmp_path, {name: 1}, empty=[], t=[1])
+    run(node, "load", tmp_path)
+    with Producer(node, "other", name) as producer:
+        producer.write(2, {"n": [2]})
+        run(node, "load", tmp_path)
+        producer.write(3, {"n": [3]})
+
+
+@pytest.mark.parametrize(("format", "table"), [("csv", "t"), *((format, "empty") for format in FORMATS)])
+def test_a_producer_held_back_after_a_finished_restore_is_let_go_by_the_next(start_cluster, tmp_path, format, table):
+    node, name = start_cluster(nodes=1, flags=["--copies", 1])[0], "late"
+    node.sql("CREATE TABLE empty (n BIGINT); CREATE TABLE t (n BIGINT)")
+    with Producer(node, "t", name) as producer:
+        producer.write(1, {"n": [1]})
+    run(node, "dump", tmp_path / "dump", "--format", format)
+    node.sql("DROP TABLE empty, t")
+    run(node, "load", tmp_path / "dump")
+    with Producer(node, table, name) as producer:
+        producer.write(2, {"n": [2]})
+    # From a second restore that ran beside the first, or from a node that the first gave up on.
+    with node.flight() as client:
+        list(client.do_action(pyarrow.flight.Action("reserve producers", json.dumps({name: 1}).encode())))
+    assert "drop it first" in refusal(node, "load", tmp_path / "dump")
+    with Producer(node, table, name) as producer:
+        assert [producer.write(seq, {"n": [seq]})["duplicate"] for seq in (2, 3)] == [True, False]
+
+
+def test_a_restore_that_finished_once_holds_producers_back_when_it_fills_the_same_table_again(cluster, tmp_path):
+    node, name = cluster[0], "twice"
+    rows = range(100_000)
+    write_dump(tmp_path, {name: 1}, t=rows)
+    run(node, "load", tmp_path)
+    node.sql("TRUNCATE t")
+    write_dump(tmp_path, {name: 1}, t=[*rows, "unreadable"])
+    for _ in range(2):
+        assert "rows are in" in refusal(node, "load", tmp_path)
+        with Producer(node, "t", name) as producer, expect_status("FAILED_PRECONDITION", "has not finished"):
+            producer.last_saved()
+
+    # The way to give a table up, and let the producers keep their numbers.
+    write_dump(tmp_path, {name: 1})
+    run(node, "load", tmp_path)
+    with Producer(node, "t", name) as producer:
+        assert producer.last_saved()["seq"] == 1
+
+    node.sql("DROP TABLE t")
+    write_dump(tmp_path, {name: 1}, t=["unreadable"])
+    refusal(node, "load", tmp_path)
+    with Producer(node, "t", name) as producer, expect_status("FAILED_PRECONDITION", "has not finished"):
+        producer.last_saved()
+
+
+def test_a_restore_that_is_refused_gives_no_number_to_a_producer_that_was_dropped_since(cluster, tmp_path):
+    node, name = cluster[0], "retired"
+    write_dump(tmp_path, {name: 1}, t=[1])
+    run(node, "load", tmp_path)
+    node.sql("INSERT INTO t VALUES (2)")
+    node.sql(f"DROP PRODUCER {name}")
+    assert "does not hold what the dump holds" in refusal(node, "load", tmp_path)
+    with Producer(node, "t", name) as producer:
+        assert producer.last_saved()["seq"] == 0
 
 
 def test_a_restore_that_stopped_while_it_let_producers_go_on_lets_the_rest_go_next_time(start_cluster, tmp_path):

@@ -3,10 +3,10 @@
 //! What the cluster remembers of earlier runs only keeps rows from being doubled. It is never taken as proof that they
 //! are still there.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use client::{Client, Cluster, Failure};
 use sql::{Alter, Catalog, Statement};
 use xxhash_rust::xxh3::xxh3_128;
@@ -26,6 +26,22 @@ struct Restore<'a> {
     dir: &'a Path,
     /// Tells this dump's producers from any other's.
     identity: u128,
+}
+
+/// How a table's rows are sent.
+struct Load {
+    /// A new one if the table is empty, and else that of the last attempt.
+    name: String,
+    rows: Rows,
+}
+
+/// What a table holds already.
+#[derive(PartialEq)]
+enum Rows {
+    None,
+    /// Some rows, since an attempt to restore this dump.
+    Begun,
+    Foreign,
 }
 
 /// Views and indexes come last, since building one is quicker than keeping it up to date through the load.
@@ -71,22 +87,44 @@ pub async fn run(cluster: &Cluster, dir: &Path, label: &str) -> Result<()> {
     }
     let numbers = producers.unwrap_or_default();
     let tables = Vec::from_iter(relations.iter().filter(|relation| relation.is_table));
-    let releasing = restore.releasing(&tables, &present);
-    if client.last_saved(&releasing).await? > 0 {
-        release_producers(&mut client, &numbers, &releasing).await.context(PRODUCERS_FAILED)?;
-    }
-    let (mut begun, mut empty) = (Vec::new(), Vec::new());
+    let only_asking = numbers.keys().map(|name| (name.clone(), 0)).collect();
+    let found = set_numbers(&mut client, &only_asking, false).await.context(PRODUCERS_FAILED)?;
+    let is_known = |(name, _): &(String, u64)| found.get(name).is_some_and(|(last, _)| *last > 0);
+    let (known, unknown) = numbers.clone().into_iter().partition(is_known);
+
+    let (mut begun, mut empty, mut loads) = (Vec::new(), Vec::new(), BTreeSet::new());
+    let mut foreign_rows = None;
     for &table in &tables {
-        match existing(table) {
-            Some(existing) if !is_empty(cluster, &table.name).await? => {
-                restore.load_name(existing).await?;
-                begun.push(table);
-            }
-            _ => empty.push(table),
+        let Some(existing) = existing(table) else {
+            empty.push(table);
+            continue;
+        };
+        let load = restore.load_of(existing).await?;
+        if load.rows == Rows::Foreign {
+            foreign_rows.get_or_insert(&table.name);
+        }
+        if load.rows == Rows::None { &mut empty } else { &mut begun }.push(table);
+        loads.insert(load.name);
+    }
+    let was_read_back = loads.len() == tables.len() && client.last_saved(&restore.receipt(&loads)).await? > 0;
+    if was_read_back {
+        set_numbers(&mut client, &known, true).await.context(PRODUCERS_FAILED)?;
+    }
+    if let Some(table) = foreign_rows {
+        return Err(has_foreign_rows(table));
+    }
+    // Before any is given a number, since one that a refused restore had given it would skip batches that are not here.
+    check_numbers(&numbers, &found).context(PRODUCERS_FAILED)?;
+    for (name, dumped) in &numbers {
+        if let Some((last, _)) = found.get(name).filter(|(last, _)| last > dumped) {
+            let name = spelled(name);
+            remark!("Producer {name} stays at number {last}, though the dump has its batches only up to {dumped}");
         }
     }
     // Before any row, so that a producer which starts too early is refused, and doubles none.
-    reserve_producers(&mut client, &numbers).await.context(PRODUCERS_FAILED)?;
+    if !was_read_back {
+        hold_back(&mut client, &unknown).await?;
+    }
     let create = async |client: &mut Client, relation: &Definition| {
         if existing(relation).is_some() {
             return Ok(());
@@ -96,20 +134,19 @@ pub async fn run(cluster: &Cluster, dir: &Path, label: &str) -> Result<()> {
         creating.await.map(drop).with_context(|| format!("cannot create {}", relation.name))
     };
     // Tables with rows come first. If one has changed, this run must fail before it stops producers that are at work.
+    let mut read_back = BTreeSet::new();
     for relation in &begun {
-        restore.table(&mut client, relation).await?;
+        read_back.insert(restore.table(&mut client, relation).await?);
     }
-    if !empty.is_empty() {
-        check_numbers(&numbers, &set_numbers(&mut client, &numbers, false).await.context(PRODUCERS_FAILED)?)?;
+    if !was_read_back && !empty.is_empty() {
+        hold_back(&mut client, &known).await?;
     }
     for relation in &empty {
         create(&mut client, relation).await?;
-        restore.table(&mut client, relation).await?;
+        read_back.insert(restore.table(&mut client, relation).await?);
     }
-    if !numbers.is_empty() {
-        let releasing = restore.releasing(&tables, &definitions(&mut client).await?);
-        release_producers(&mut client, &numbers, &releasing).await.context(PRODUCERS_FAILED)?;
-    }
+    set_numbers(&mut client, &[(restore.receipt(&read_back), 1)].into(), true).await.context(PRODUCERS_FAILED)?;
+    set_numbers(&mut client, &numbers, true).await.context(PRODUCERS_FAILED)?;
     for relation in relations.iter().filter(|relation| !relation.is_table) {
         create(&mut client, relation).await?;
     }
@@ -118,15 +155,14 @@ pub async fn run(cluster: &Cluster, dir: &Path, label: &str) -> Result<()> {
 }
 
 impl Restore<'_> {
-    /// A producer that exists only while the others are let go on, after these very tables have been read back. Those that
-    /// go on first change the tables, so a run that is cut short then must be finished without reading them again.
-    fn releasing(&self, tables: &[&Definition], present: &[Definition]) -> String {
-        let is_restored = |it: &&Definition| tables.iter().any(|table| table.name == it.name);
-        let oids = Vec::from_iter(present.iter().filter(is_restored).map(|table| &table.oid));
-        first_producer(&format!("release {:032x}", xxh3_128(format!("{} {oids:?}", self.identity).as_bytes())))
+    /// A producer that exists once these very loads have been read back. From then on others may change the tables, so a
+    /// later run must let the dump's producers go on, and hold none back, whatever it then finds in them.
+    fn receipt(&self, loads: &BTreeSet<String>) -> String {
+        first_producer(&format!("restored {:032x}", xxh3_128(format!("{} {loads:?}", self.identity).as_bytes())))
     }
 
-    async fn table(&self, client: &mut Client, relation: &Definition) -> Result<()> {
+    /// Gives the name of the load that it has read back.
+    async fn table(&self, client: &mut Client, relation: &Definition) -> Result<String> {
         let created = definitions(client).await?.into_iter().find(|it| it.name == relation.name);
         let created = created.with_context(|| format!("{} has just been dropped", relation.name))?;
         let loads = relation.loaded.iter().map(|identity| (first_producer(&created.load_name(identity)), 1));
@@ -134,8 +170,7 @@ impl Restore<'_> {
         self.fill(&created, &relation.files).await.with_context(|| format!("cannot restore {}", relation.name))
     }
 
-    /// The name under which to send the rows of `table`: a new one if it is empty, and else that of the last attempt.
-    async fn load_name(&self, table: &Definition) -> Result<String> {
+    async fn load_of(&self, table: &Definition) -> Result<Load> {
         let name = |attempt: u64| format!("restore {} {:032x} {attempt}", table.oid, self.identity);
         loop {
             let mut attempts = 0;
@@ -143,26 +178,25 @@ impl Restore<'_> {
                 attempts += 1;
             }
             if is_empty(self.cluster, &table.name).await? {
-                return Ok(name(attempts));
+                return Ok(Load { name: name(attempts), rows: Rows::None });
             }
             // The first batch of a run that was killed may have arrived only now.
             if !has_begun(self.cluster, &name(attempts)).await? {
-                return attempts.checked_sub(1).map(name).with_context(|| {
-                    let name = &table.name;
-                    format!("\"{name}\" already has rows that are not from this dump; drop it first")
-                });
+                let rows = if attempts == 0 { Rows::Foreign } else { Rows::Begun };
+                return Ok(Load { name: name(attempts.saturating_sub(1)), rows });
             }
         }
     }
 
-    async fn fill(&self, definition: &Definition, files: &[String]) -> Result<()> {
+    async fn fill(&self, definition: &Definition, files: &[String]) -> Result<String> {
         let table = definition.table()?;
         let mut parts: Parts = Box::new(std::iter::empty());
         for path in files.iter().map(|file| self.dir.join(file)) {
             let more = read::parts(&path, Format::of(&path)?, &table);
             parts = Box::new(parts.chain(more.with_context(|| format!("cannot read {}", path.display()))?));
         }
-        let name = self.load_name(definition).await?;
+        let Load { name, rows } = self.load_of(definition).await?;
+        ensure!(rows != Rows::Foreign, has_foreign_rows(&table.name));
         let tally = send(self.cluster, &name, &table, parts, Some(Digest::default())).await?;
         ensure!(
             tally.digest == Some(self.read_back(&table.name).await?),
@@ -170,7 +204,7 @@ impl Restore<'_> {
              drop it first"
         );
         report_loaded(&tally, self.dir, &table.name);
-        Ok(())
+        Ok(name)
     }
 
     async fn read_back(&self, table: &str) -> Result<Digest> {
@@ -187,31 +221,14 @@ impl Restore<'_> {
     }
 }
 
-/// Gives their numbers to the producers that have none, and holds those back.
-///
-/// Asks first, since a producer that a refused restore had given a number would skip batches whose rows are not here.
-async fn reserve_producers(client: &mut Client, numbers: &BTreeMap<String, u64>) -> Result<()> {
-    let only_asking = numbers.keys().map(|name| (name.clone(), 0)).collect();
-    let present = set_numbers(client, &only_asking, false).await?;
-    check_numbers(numbers, &present)?;
-    let mut unknown = numbers.clone();
-    unknown.retain(|name, _| present.get(name).is_none_or(|(last, _)| *last == 0));
-    check_numbers(&unknown, &set_numbers(client, &unknown, false).await?)?;
-    for (name, dumped) in numbers {
-        if let Some((last, _)) = present.get(name).filter(|(last, _)| last > dumped) {
-            let name = spelled(name);
-            remark!("Producer {name} stays at number {last}, though the dump has its batches only up to {dumped}");
-        }
-    }
-    Ok(())
+fn has_foreign_rows(table: &str) -> anyhow::Error {
+    anyhow!("\"{table}\" already has rows that are not from this dump; drop it first")
 }
 
-/// See [`Restore::releasing`].
-async fn release_producers(client: &mut Client, numbers: &BTreeMap<String, u64>, releasing: &str) -> Result<()> {
-    set_numbers(client, &[(releasing.to_owned(), 1)].into(), true).await?;
-    set_numbers(client, numbers, true).await?;
-    let drop_it = format!("DROP PRODUCER IF EXISTS {}", sql::quote_identifier(releasing));
-    client.execute_anywhere(&drop_it).await.map(drop)
+/// Those that have no number get the dump's.
+async fn hold_back(client: &mut Client, numbers: &BTreeMap<String, u64>) -> Result<()> {
+    let found = set_numbers(client, numbers, false).await;
+    found.and_then(|found| check_numbers(numbers, &found)).context(PRODUCERS_FAILED)
 }
 
 /// A producer may be ahead of the dump only by batches that this cluster has applied itself.
