@@ -91,9 +91,13 @@ def test_views_keep_no_row_of_the_build_before_an_upgrade(visited, request, upgr
     visited.wait_settled()
     eventually(lambda: node.status()["checkpoint"] >= written, what="a checkpoint")
 
+    assert not any("another build" in each.log() for each in visited.nodes)
     upgrade(visited, request.getfixturevalue(new_build))
     assert node.sql(NAMED_W) == [(name, id) for id in WEDNESDAYS]
     assert any("another build" in each.log() for each in visited.nodes)
+    if upgrade is one_at_a_time:
+        # The rows can't show that the view was computed again once the last old node had gone.
+        assert any("another build of the program had a part" in each.log() for each in visited.nodes)
     node.sql("DELETE FROM visits")
     assert node.sql("SELECT * FROM days") == []
 

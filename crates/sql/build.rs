@@ -25,9 +25,16 @@ fn add_sources(path: &Path, digest: &mut Xxh3) {
         let entries = path.read_dir().expect("the sources can be listed");
         let paths = BTreeSet::from_iter(entries.map(|entry| entry.expect("the sources can be listed").path()));
         paths.iter().for_each(|path| add_sources(path, digest));
-    } else if path.extension().is_some_and(|extension| extension == "rs") {
-        digest.update(&fs::read(path).expect("the sources can be read"));
+    } else if is_source(path) {
+        // A checkout may end its lines either way, and the compiler reads both alike.
+        digest.update(fs::read_to_string(path).expect("the sources can be read").replace("\r\n", "\n").as_bytes());
     }
+}
+
+/// Not such files as the `._lib.rs` of an archive, or the `.#lib.rs` of an editor.
+fn is_source(path: &Path) -> bool {
+    let module = path.file_name().and_then(|name| name.to_str()?.strip_suffix(".rs"));
+    module.is_some_and(|name| name.chars().all(|character| character.is_alphanumeric() || character == '_'))
 }
 
 /// Of every library that this crate depends on, directly or not.

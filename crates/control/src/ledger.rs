@@ -228,14 +228,21 @@ mod tests {
         }
     }
 
+    /// These bytes are in users' folders, so they are never renewed.
     #[test]
     fn what_was_stored_without_an_evaluator_is_read() {
-        let mut ledger = Ledger::default();
-        let command = postcard::to_stdvec(&begin(1, 7)).unwrap();
-        ledger.apply(postcard::from_bytes(&command[..command.len() - 1]).unwrap()).unwrap();
-        let snapshot = postcard::to_stdvec(&ledger).unwrap();
-        let ledger: Ledger = postcard::from_bytes(&snapshot[..snapshot.len() - 2]).unwrap();
-        assert_eq!((ledger.applied, ledger.evaluator.id), (1, 0));
+        for sample in include_str!("../samples/ledger-of-protocol-4.txt").lines() {
+            let (kind, hex) = sample.split_once(' ').unwrap();
+            let byte = |start| u8::from_str_radix(&hex[start..start + 2], 16).unwrap();
+            let stored = Vec::from_iter((0..hex.len()).step_by(2).map(byte));
+            let again = match kind {
+                "command" => postcard::to_stdvec(&postcard::from_bytes::<Command>(&stored).unwrap()),
+                _ => postcard::to_stdvec(&postcard::from_bytes::<Ledger>(&stored).unwrap()),
+            };
+            let again = again.unwrap();
+            let added = again.strip_prefix(&stored[..]).unwrap_or_else(|| panic!("{sample} is misread"));
+            assert!(added.iter().all(|byte| *byte == 0), "{sample}");
+        }
     }
 
     #[test]
