@@ -80,7 +80,10 @@ pub(crate) struct Hello {
 /// Why the peer, which is a node and is trusted, can't be in one cluster with this one.
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum OtherBuild {
-    #[error("it speaks protocol {0} and this node speaks {PROTOCOL_VERSION}; run the same release on both")]
+    #[error(
+        "it speaks protocol {0} and this node speaks {PROTOCOL_VERSION}; run the same release on both. To upgrade to \
+         another protocol, restart all nodes together"
+    )]
     Protocol(u32),
     #[error(
         "its build may evaluate SQL differently from this node's; run the same build on both. To upgrade to such a \
