@@ -543,6 +543,7 @@ fn a_node_that_lacks_a_copy_is_not_ready_until_the_era_says_so() {
             read: Read::default(),
             stragglers: None,
             omits_catalog: false,
+            evaluator_changed: Time(0),
         }))
     };
     assert!(!says_ready(down(Some(era.clone().into()), None)));
@@ -574,6 +575,7 @@ fn a_node_reports_a_fork_and_enters_nothing_if_its_last_generation_ended_before_
         read: Read::default(),
         stragglers: None,
         omits_catalog: false,
+        evaluator_changed: Time(0),
     };
     let actions = node.on(world.clocks(0), Event::Message(ToMember::Down(down)));
     assert!(actions.iter().any(|action| matches!(action, Action::Fork(_))));
@@ -595,6 +597,7 @@ fn a_member_whose_order_is_passed_over_by_tick_after_tick_falls_silent_so_that_i
         read: Read::default(),
         stragglers: None,
         omits_catalog: false,
+        evaluator_changed: Time(0),
     };
     node.on(now, Event::Message(ToMember::Down(down.clone())));
     node.on(now, Event::Report(generation, Report::Order("lock".into())));
@@ -678,7 +681,7 @@ fn a_read_waits_for_a_change_to_the_catalog_that_is_behind_a_slow_tick() {
     world.run_for(ms(600)).unwrap();
     let expected_version = world.work(0).catalog_version;
     let entries = vec![("entry".into(), Some(world.history.new_name()))];
-    world.call(0, Call::ChangeCatalog { expected_version, entries, lease: None }).unwrap();
+    world.call(0, Call::ChangeCatalog { expected_version, entries, lease: None, attachment: None }).unwrap();
     world.run_for(ms(50)).unwrap();
     world.call(1, Call::ReadTime).unwrap();
     world.time_until(|world| !world.history.has_reads());
@@ -715,7 +718,9 @@ fn a_change_to_the_catalog_takes_effect_only_within_its_lease() {
         (Lease { generation, end: Time(u64::MAX) }, 1),
     ] {
         let entries = vec![("entry".into(), Some(world.history.new_name()))];
-        world.call(host, Call::ChangeCatalog { expected_version, entries, lease: Some(lease) }).unwrap();
+        world
+            .call(host, Call::ChangeCatalog { expected_version, entries, lease: Some(lease), attachment: None })
+            .unwrap();
         world.run_for(ms(2_000)).unwrap();
         assert!(!world.history.has_calls());
         assert!((0..5).all(|host| world.work(host).catalog_version == expected_version + edits));
@@ -748,7 +753,7 @@ fn a_large_catalog_is_sent_only_to_the_nodes_that_lack_it() {
     let expected_version = world.work(0).catalog_version;
     let entries =
         vec![("entry".into(), Some(world.history.new_name())), ("large".into(), Some(vec![7; 1 << 20].into()))];
-    world.call(0, Call::ChangeCatalog { expected_version, entries, lease: None }).unwrap();
+    world.call(0, Call::ChangeCatalog { expected_version, entries, lease: None, attachment: None }).unwrap();
     world.run_for(ms(2_000)).unwrap();
     assert!(world.log.ledger.catalog.is_large());
 
