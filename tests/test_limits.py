@@ -8,9 +8,11 @@ from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import psycopg
+import pyarrow as pa
 import pyarrow.flight as flight
 import pytest
 from harness import Producer, Subscriber, eventually, expect_status, read
+from harness.faults import with_quota
 from harness.network import in_namespace, shell
 from harness.scales import MIB, resident_bytes
 
@@ -295,3 +297,26 @@ def test_reads_and_drop_go_on_when_another_program_fills_every_disk_at_once(star
         assert node.sql("SELECT count(*) FROM t") == [(30 * BATCH_ROWS,)]
     cluster[1].sql("DROP TABLE t; CREATE TABLE t (a INTEGER)")
     eventually(lambda: cluster[2].sql("INSERT INTO t VALUES (1)") is None)
+
+
+@pytest.mark.parametrize("filled_by", ["inserts", "another program"])
+@in_namespace
+def test_reads_go_on_under_a_full_quota_and_inserts_once_it_is_raised(start_cluster, request, tmp_path, filled_by):
+    shell("ip", "link", "set", "lo", "up")
+    (disk := tmp_path / "cluster" / "node-0").mkdir(parents=True)
+    shell("mount", "-t", "tmpfs", "-o", "size=80m", "disk", disk)
+    cluster = start_cluster(nodes=1, flags=["--copies", 1])
+    with_quota(node := cluster[0])
+    cluster.restart_all()
+    node.sql(f"{TABLE}; CREATE TABLE other (x INT); INSERT INTO other VALUES (1)")
+    with contextlib.suppress(OSError, flight.FlightError, pa.ArrowException):
+        if filled_by == "inserts":
+            write(node, range(1000))
+        else:
+            (disk / "filler").write_bytes(bytes(80 * MIB))
+    eventually(lambda: "disk is full" in (node.status()["waiting"] or ""))
+    assert node.sql("SELECT x FROM other") == [(1,)]
+    with pytest.raises(psycopg.OperationalError, match="full"):
+        node.sql("INSERT INTO other VALUES (2)")
+    shell("mount", "-o", "remount,size=300m", "--options-mode=ignore", disk)
+    eventually(lambda: node.sql("INSERT INTO other VALUES (2)") is None)

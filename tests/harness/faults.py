@@ -112,14 +112,24 @@ def saved(node, folder=""):
     return roll_back
 
 
-def with_slow_disk_switch(node, seconds=1):
-    """From the node's next start, its syncs take that long whenever the returned file exists."""
+def preload(node, source, *settings):
     require("cc")
     require("LD_PRELOAD", sys.platform == "linux")
-    library, switch = node.dir.with_suffix(".so"), node.dir.with_suffix(".slow")
-    subprocess.run(["cc", "-shared", "-fPIC", "-o", library, Path(__file__).with_name("slow_disk.c")], check=True)
-    node.prefix = (*node.prefix, "env", f"LD_PRELOAD={library}", f"SLOW_DISK={switch}", f"SLOW_DISK_S={seconds}")
+    library = node.dir.with_suffix(".so")
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", library, Path(__file__).with_name(source)], check=True)
+    node.prefix = (*node.prefix, "env", f"LD_PRELOAD={library}", *settings)
+
+
+def with_slow_disk_switch(node, seconds=1):
+    """From the node's next start, its syncs take that long whenever the returned file exists."""
+    switch = node.dir.with_suffix(".slow")
+    preload(node, "slow_disk.c", f"SLOW_DISK={switch}", f"SLOW_DISK_S={seconds}")
     return switch
+
+
+def with_quota(node):
+    """From the node's next start, the size of its file system acts as a user's quota, which free space does not show."""
+    preload(node, "quota.c")
 
 
 @contextlib.contextmanager

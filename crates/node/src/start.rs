@@ -42,7 +42,7 @@ pub async fn start(config: Config) -> Result<Arc<Parts>> {
     let dir = config.dir.clone();
     let (folder, store) = blocking(move || {
         let folder = Folder::open(dir)?;
-        let store = Store::open(folder.tables()?)?;
+        let store = Store::open_in(&folder)?;
         Ok::<_, store::Error>((folder, store))
     })
     .await

@@ -198,6 +198,22 @@ pub(crate) fn truncate(path: &Path, bytes: u64) -> Result<()> {
     sync(&file, path)
 }
 
+/// Takes room for `bytes` of a file, from `offset` on.
+#[cfg(target_os = "linux")]
+pub(crate) fn allocate(file: &File, offset: u64, bytes: u64) -> io::Result<()> {
+    injected_failure()?;
+    // SAFETY: this call takes only integers, and the descriptor is open.
+    match unsafe { libc::posix_fallocate(file.as_raw_fd(), offset as i64, bytes as i64) } {
+        0 => Ok(()),
+        code => Err(io::Error::from_raw_os_error(code)),
+    }
+}
+
+#[cfg(not(target_os = "linux"))]
+pub(crate) fn allocate(file: &File, offset: u64, bytes: u64) -> io::Result<()> {
+    injected_failure().and_then(|()| file.write_all_at(&vec![0; bytes as usize], offset))
+}
+
 /// The bytes that are free, and the size of the whole file system.
 #[allow(clippy::useless_conversion, reason = "the fields' widths differ between systems")]
 pub(crate) fn space_bytes(path: &Path) -> Result<(u64, u64)> {

@@ -61,6 +61,10 @@ impl Folder {
         Ok(Self { path, cluster: Mutex::new(identity.cluster), has_ballast: Mutex::default(), _lock: lock })
     }
 
+    pub(crate) fn path(&self) -> &Path {
+        &self.path
+    }
+
     /// The cluster to which the folder belongs, if it has joined one.
     pub fn cluster(&self) -> Option<u128> {
         *self.cluster.lock()

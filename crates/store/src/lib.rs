@@ -15,6 +15,7 @@ mod error;
 mod folder;
 mod index;
 mod log;
+mod quota;
 mod read;
 mod record;
 mod snapshot;

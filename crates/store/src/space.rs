@@ -19,7 +19,7 @@ const BALLAST_FILE: &str = "ballast";
 pub struct Usage {
     pub log_bytes: u64,
     pub snapshot_bytes: u64,
-    /// Of the file system.
+    /// Of the file system, or of a quota that is known to be less.
     pub free_bytes: u64,
     pub capacity_bytes: u64,
 }

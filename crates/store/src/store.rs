@@ -18,8 +18,10 @@ use crate::chain::Snapshot;
 use crate::cover::{Gap, Holding};
 use crate::disk::{self, Hint};
 use crate::error::{Damage, Error, Harm, Result, during};
+use crate::folder::Folder;
 use crate::index::{Index, Kind, Listing, Origin};
 use crate::log::{self, Segment, TickRecord};
+use crate::quota::Quota;
 use crate::read::{Entries, Position, Scan};
 use crate::record::RecordFile;
 use crate::snapshot::{self, Description, SnapshotHead, SnapshotId};
@@ -49,6 +51,7 @@ struct Shared {
     logged_bytes: AtomicU64,
     /// The number of the file that the scrub is in, and how far.
     scrubbed: Mutex<(u64, Position)>,
+    quota: Quota,
 }
 
 #[derive(Default)]
@@ -68,6 +71,15 @@ impl Store {
     /// [`Store::take_damage`]. A read that fails is one, since a file that seems to hold nothing is deleted.
     pub fn open(directory: impl Into<PathBuf>) -> Result<Self> {
         let directory = directory.into();
+        Self::open_under(Quota::new(directory.clone()), directory)
+    }
+
+    /// Opens the store of a node's folder, whose other files share any quota with it.
+    pub fn open_in(folder: &Folder) -> Result<Self> {
+        Self::open_under(Quota::new(folder.path().to_owned()), folder.tables()?)
+    }
+
+    fn open_under(quota: Quota, directory: PathBuf) -> Result<Self> {
         disk::create_directory(&directory)?;
         // The last run may have named a snapshot and died before that was durable. It is about to be relied on.
         disk::sync_directory(&directory)?;
@@ -120,6 +132,7 @@ impl Store {
             promoting: Mutex::default(),
             logged_bytes: AtomicU64::new(0),
             scrubbed: Mutex::default(),
+            quota,
         }));
         store.add_surveyed(listings).map(|()| store)
     }
@@ -203,6 +216,7 @@ impl Store {
         }
         tail.time = time;
         let appended = self.segment_with_room(tail.segment.take(), origin).and_then(|open| open.append(origin, record));
+        let appended = appended.inspect_err(|error| self.note_failure(error));
         let chunk_bytes = record.parts.iter().flat_map(|part| &part.batch).map(|chunk| chunk.len() as u64).sum();
         self.0.logged_bytes.fetch_add(MIN_TICK_BYTES.max(chunk_bytes), Relaxed);
         let mut index = self.0.index.lock();
@@ -407,6 +421,24 @@ impl Store {
     }
 
     pub fn usage(&self) -> Result<Usage> {
+        self.usage_of_file_system().map(|usage| self.0.quota.narrow(usage))
+    }
+
+    /// Measures the disk's quota again, if that is due. `is_stalled` if no tick has come for a while.
+    pub fn review_quota(&self, is_stalled: bool) -> Result<()> {
+        if let Some(bytes) = self.0.quota.bytes_to_probe(self.usage_of_file_system()?, is_stalled) {
+            // A tick must not find the room taken.
+            let _tail = self.0.quota.is_known().then(|| self.0.tail.lock());
+            self.0.quota.probe(bytes);
+        }
+        Ok(())
+    }
+
+    pub(crate) fn note_failure(&self, error: &Error) {
+        self.0.quota.note_failure(error);
+    }
+
+    fn usage_of_file_system(&self) -> Result<Usage> {
         let (free_bytes, capacity_bytes) = disk::space_bytes(&self.0.directory)?;
         let index = self.0.index.lock();
         let [log_bytes, snapshot_bytes] = [Kind::Segment, Kind::Snapshot].map(|kind| index.bytes(kind));

@@ -129,7 +129,7 @@ impl SnapshotWriter {
         if std::mem::replace(&mut self.has_failed, true) {
             return Err(Error::Abandoned(self.draft.clone()));
         }
-        let outcome = write(self)?;
+        let outcome = write(self).inspect_err(|error| self.store.note_failure(error))?;
         self.has_failed = false;
         Ok(outcome)
     }

@@ -16,6 +16,7 @@ use crate::memory::{Mark, Memory};
 use crate::workers::Workers;
 
 const DISK_WATCH_PERIOD: Duration = Duration::from_millis(250);
+const QUOTA_WATCH_PERIOD: Duration = Duration::from_secs(1);
 const READ_RETRY: Duration = Duration::from_secs(1);
 /// A tick that nothing hinders is logged within this long of the last, at any load.
 const TICK_DUE: Duration = Duration::from_millis(200);
@@ -72,6 +73,7 @@ impl Replication {
             store,
         });
         tokio::spawn(replication.clone().watch_disk());
+        tokio::spawn(replication.clone().watch_quota());
         tokio::spawn(replication.clone().retry_failed_reads());
         super::serve(&replication);
         replication
@@ -149,6 +151,16 @@ impl Replication {
             _ = blocking(move || replication.weigh_disk()).await;
             self.report_space();
             tokio::time::sleep(DISK_WATCH_PERIOD).await;
+        }
+    }
+
+    /// Runs for as long as the node.
+    async fn watch_quota(self: Arc<Self>) {
+        loop {
+            tokio::time::sleep(QUOTA_WATCH_PERIOD).await;
+            let is_stalled = self.last_logged.borrow().elapsed() > QUOTA_WATCH_PERIOD;
+            let store = self.store.clone();
+            _ = blocking(move || store.review_quota(is_stalled)).await;
         }
     }
 

@@ -87,16 +87,29 @@ fn a_failed_sync_leaves_a_hole_that_no_retry_or_restart_fills() {
     }
 }
 
-/// A known issue. Under a user's quota, writes fail while the file system still reports free space. So nothing is
-/// refused in time, and the ballast is never given up.
+/// Under a user's quota, writes fail while the file system still reports free space.
 #[test]
-#[should_panic = "a quota is not seen"]
 fn a_disk_that_has_refused_a_write_for_lack_of_room_counts_as_full() {
     let directory = tempdir().unwrap();
     let store = open(&directory);
     append(&store, 1..=2);
     assert!(with_failure(Some(0), || store.append(&tick(3))).0.unwrap_err().is_disk_full());
     assert_eq!(store.usage().unwrap().spare_bytes(), 0, "a quota is not seen");
+    let log_bytes = store.usage().unwrap().log_bytes;
+    store.forget(FIRST, &PlaceSet::all());
+    assert!((log_bytes..1 << 20).contains(&store.usage().unwrap().free_bytes));
+}
+
+#[test]
+fn a_quota_that_no_tick_has_met_is_found_while_ticks_stand_still() {
+    let directory = tempdir().unwrap();
+    let store = open(&directory);
+    let is_full = |is_stalled, failing| {
+        with_failure(failing, || store.review_quota(is_stalled).unwrap());
+        store.usage().unwrap().free_bytes == 0
+    };
+    assert!(!is_full(false, Some(0)) && !is_full(true, None) && is_full(true, Some(0)));
+    assert!(files(directory.path()).is_empty());
 }
 
 #[test]

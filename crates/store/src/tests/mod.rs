@@ -22,7 +22,7 @@ thread_local! {
 pub(crate) fn injected_failure() -> io::Result<()> {
     let (made, failing) = CALLS.get();
     CALLS.set((made + 1, failing));
-    if failing == Some(made) { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
+    if failing == Some(made) { Err(io::ErrorKind::QuotaExceeded.into()) } else { Ok(()) }
 }
 
 pub(crate) fn injected_read_failure() -> io::Result<()> {
