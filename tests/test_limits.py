@@ -320,3 +320,35 @@ def test_reads_go_on_under_a_full_quota_and_inserts_once_it_is_raised(start_clus
         node.sql("INSERT INTO other VALUES (2)")
     shell("mount", "-o", "remount,size=300m", "--options-mode=ignore", disk)
     eventually(lambda: node.sql("INSERT INTO other VALUES (2)") is None)
+
+
+@in_namespace
+def test_rows_can_be_deleted_after_another_program_has_filled_the_disk(start_cluster, request, tmp_path):
+    shell("ip", "link", "set", "lo", "up")
+    (disk := tmp_path / "cluster" / "node-0").mkdir(parents=True)
+    shell("mount", "-t", "tmpfs", "-o", "size=160m", "disk", disk)
+    (node,) = start_cluster(nodes=1, flags=["--copies", 1]).nodes
+    node.sql(f"{TABLE}; INSERT INTO t VALUES (1, 1)")
+    with contextlib.suppress(OSError):
+        (disk / "of another program").write_bytes(bytes(160 * MIB))
+    eventually(lambda: "disk" in (node.status()["waiting"] or ""))
+    node.sql("DELETE FROM t")
+
+
+@in_namespace
+def test_snapshots_leave_deletes_their_part_of_a_disk_that_another_program_filled(start_cluster, request, tmp_path):
+    shell("ip", "link", "set", "lo", "up")
+    (disk := tmp_path / "cluster" / "node-0").mkdir(parents=True)
+    shell("mount", "-t", "tmpfs", "-o", "size=200m", "disk", disk)
+    (node,) = start_cluster(nodes=1, flags=["--copies", 1, "--memory", "2GiB"]).nodes
+    node.sql(TABLE)
+    write(node, range(8))
+    with contextlib.suppress(OSError):
+        (disk / "of another program").write_bytes(bytes(200 * MIB))
+    eventually(lambda: "disk" in (node.status()["waiting"] or ""))
+    with Producer(node, "t") as producer, expect_status("RESOURCE_EXHAUSTED", "disk has no room"):
+        producer.write(1, pa.concat_batches([pa.record_batch(batch(number % 8, -1)) for number in range(16)]))
+    eventually(lambda: node.sql(f"DELETE FROM t WHERE a = {batch(0)['a'][0]}") is None)
+    assert node.sql("SELECT count(*) FROM t") == [(8 * BATCH_ROWS - 1,)]
+    node.sql("DROP TABLE t")
+    eventually(lambda: sum(path.stat().st_size for path in (disk / "tables").iterdir()) < 4 * MIB)

@@ -11,9 +11,6 @@ import time
 
 import psycopg
 import pytest
-from harness import eventually
-from harness.network import in_namespace, shell
-from harness.scales import MIB
 from test_limits import LIMIT_MIB, TABLE, fill
 
 # Inside a namespace the failure must count, or the process outside would see a pass.
@@ -41,16 +38,3 @@ def test_reads_go_on_after_one_failure_of_a_full_cluster(start_cluster):
     fill(cluster[0], "memory")
     cluster[2].kill()
     assert succeeds(cluster.running(), "SELECT * FROM other", 35), cluster[0].status()["waiting"]
-
-
-@in_namespace
-def test_rows_can_be_deleted_after_another_program_has_filled_the_disk(start_cluster, request, tmp_path):
-    shell("ip", "link", "set", "lo", "up")
-    (disk := tmp_path / "cluster" / "node-0").mkdir(parents=True)
-    shell("mount", "-t", "tmpfs", "-o", "size=160m", "disk", disk)
-    (node,) = start_cluster(nodes=1, flags=["--copies", 1]).nodes
-    node.sql(f"{TABLE}; INSERT INTO t VALUES (1, 1)")
-    with contextlib.suppress(OSError):
-        (disk / "of another program").write_bytes(bytes(160 * MIB))
-    eventually(lambda: "disk" in (node.status()["waiting"] or ""))
-    node.sql("DELETE FROM t")

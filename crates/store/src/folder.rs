@@ -100,9 +100,10 @@ impl Folder {
         self.subfolder(TABLES)
     }
 
-    /// Sets a little room aside while the disk has plenty, and gives it up when the disk has none.
-    pub fn tend_ballast(&self, usage: Usage) {
-        space::tend_ballast(&self.path, usage, &mut self.has_ballast.lock());
+    /// Sets a little room aside while the disk has plenty, and gives it up when the disk has none. Says whether any is
+    /// set aside.
+    pub fn tend_ballast(&self, usage: Usage) -> bool {
+        space::tend_ballast(&self.path, usage, &mut self.has_ballast.lock())
     }
 
     /// A directory within the folder, durably created if need be. Only its owner can enter it.

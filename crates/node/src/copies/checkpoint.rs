@@ -14,9 +14,9 @@ use futures::future::join_all;
 use store::{Description, Page, Snapshot, SnapshotId, SnapshotWriter, VIEW_SPINE_BIT};
 use trace::{Chunk, Compaction, PlaceRange, Time};
 
-use super::Replication;
 use super::schedule::{self, OwnedShard};
 use super::supply::pages;
+use super::{NetSize, Replication};
 use crate::core::{Tenure, blocking};
 use crate::memory::Mark;
 use crate::read::ticks;
@@ -166,7 +166,7 @@ async fn save(core: &Arc<Replication>, shard: &Shard, checkpoints: Checkpoints, 
         let id = SnapshotId(random());
         let description = Description { id, range, parent, through: target, since, views };
         let writer = store.begin_snapshot(description)?;
-        Ok(Saving { id, is_base, replicas, writer, batches, has_open_batch: false })
+        Ok(Saving { id, is_base, net_size: NetSize::beside(&chain), replicas, writer, batches, has_open_batch: false })
     };
     let mut saving = blocking(begin).await?;
     // In steps, so that it stops with the generation.
@@ -187,6 +187,7 @@ async fn save(core: &Arc<Replication>, shard: &Shard, checkpoints: Checkpoints, 
 struct Saving {
     id: SnapshotId,
     is_base: bool,
+    net_size: NetSize,
     /// How many others will fetch it.
     replicas: usize,
     writer: SnapshotWriter,
@@ -214,6 +215,7 @@ impl Saving {
     fn write(&mut self, core: &Replication, spine: u64, all: &[Chunk]) -> Result<()> {
         let bytes = all.iter().map(|chunk| chunk.size_bytes() as u64).sum();
         super::require_room(core, self.is_base, spine & VIEW_SPINE_BIT != 0, bytes)?;
+        self.net_size.add(core, self.is_base, bytes)?;
         let mut summaries = all.iter().map(Chunk::summary);
         for (chunks, _) in pages(all.iter().map(Chunk::as_bytes).collect(), PAGE_BYTES) {
             let summaries = summaries.by_ref().take(chunks.len()).collect();

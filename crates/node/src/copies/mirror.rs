@@ -15,8 +15,8 @@ use serde::{Deserialize, Serialize};
 use store::{Snapshot, SnapshotId};
 use trace::{Generation, PlaceRange, Time};
 
-use super::Replication;
 use super::supply::TIMEOUT;
+use super::{NetSize, Replication};
 use crate::core::blocking;
 
 const SNAPSHOTS: Streaming<Request, WithBytes<Result<Item, String>>> = Streaming::new("node.snapshot");
@@ -63,6 +63,7 @@ pub fn serve(core: &Arc<Replication>) {
 pub async fn fetch(core: &Replication, era: &Era, source: NodeId, shard: &Shard, wanted: Wanted) -> Result<()> {
     let mut has = core.store.chain(shard.range);
     let base = base_of(&has);
+    let mut net_size = NetSize::beside(&has);
     if let Wanted::Pending(target) = wanted {
         has.extend(core.store.pending(shard.range, target));
     }
@@ -82,6 +83,7 @@ pub async fn fetch(core: &Replication, era: &Era, source: NodeId, shard: &Shard,
             (Item::Begin(id), None) => Some(blocking(move || store.begin_copy(id)).await?),
             (Item::Section { is_base, has_views }, Some(mut writer)) => {
                 super::require_room(core, is_base, has_views, section.len() as u64)?;
+                net_size.add(core, is_base, section.len() as u64)?;
                 let fits = !is_new_copy || core.store.usage()?.fits_new_copy(section.len() as u64, is_base);
                 ensure!(fits, "the disk has no room for a new copy; delete rows, drop a table, or add nodes");
                 Some(blocking(move || writer.copy(section).map(|()| writer)).await?)

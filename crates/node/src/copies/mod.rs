@@ -78,6 +78,29 @@ fn require_room(core: &Replication, is_base: bool, has_views: bool, bytes: u64) 
     Ok(())
 }
 
+/// Keeps one snapshot out of the room that the ballast has left for deletes, unless it replaces more than it takes.
+struct NetSize {
+    /// How much more can be written before the snapshot is larger than what it replaces.
+    credit_bytes: u64,
+}
+
+impl NetSize {
+    /// A base that is this much larger than its chain is still written, as that of an empty shard must be.
+    const LEEWAY_BYTES: u64 = 64 << 10;
+
+    fn beside(chain: &[store::Snapshot]) -> Self {
+        Self { credit_bytes: chain.iter().map(store::Snapshot::size_bytes).sum::<u64>() + Self::LEEWAY_BYTES }
+    }
+
+    fn add(&mut self, core: &Replication, is_base: bool, bytes: u64) -> anyhow::Result<()> {
+        let is_gain = is_base && bytes <= self.credit_bytes;
+        self.credit_bytes = self.credit_bytes.saturating_sub(bytes);
+        let fits = is_gain || core.has_ballast() || !core.store.usage()?.crowds_out_deletes(bytes);
+        anyhow::ensure!(fits, "the disk is full");
+        Ok(())
+    }
+}
+
 /// The checkpoint that a chain of snapshots reaches.
 fn end_of(chain: &[store::Snapshot]) -> Time {
     chain.last().map_or(Time::MIN, |last| last.description().through)

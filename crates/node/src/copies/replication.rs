@@ -1,7 +1,7 @@
 //! The state of replication: the disk, and how far checkpoints have come.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use control::{CheckpointVote, Checkpoints, Control, Space};
@@ -42,6 +42,7 @@ pub struct Replication {
     /// Weighed after each tick's record, and a few times a second besides.
     pub(super) disk: Mutex<Usage>,
     pub(super) folder: Folder,
+    has_ballast: AtomicBool,
     last_sync_micros: AtomicU64,
     /// When the last tick was logged.
     last_logged: watch::Sender<Instant>,
@@ -63,6 +64,7 @@ impl Replication {
             progress: core.progress.subscribe(),
             keeping: Mutex::default(),
             disk: Mutex::default(),
+            has_ballast: AtomicBool::new(true),
             last_sync_micros: AtomicU64::new(0),
             last_logged: watch::Sender::new(Instant::now()),
             started: Instant::now(),
@@ -127,6 +129,11 @@ impl Replication {
         *self.disk.lock()
     }
 
+    /// False from when the disk is full to the last byte until it has room to spare again.
+    pub fn has_ballast(&self) -> bool {
+        self.has_ballast.load(Relaxed)
+    }
+
     /// Waits, without a bound, until `holds` is true.
     pub(super) async fn until(&self, holds: impl FnMut(&Progress) -> bool) -> Progress {
         if let Ok(progress) = self.progress.clone().wait_for(holds).await {
@@ -139,7 +146,7 @@ impl Replication {
     /// If the disk is full, this frees the ballast, so that a write that has failed finds room the next time.
     fn weigh_disk(&self) -> store::Result<()> {
         let usage = self.store.usage()?;
-        self.folder.tend_ballast(usage);
+        self.has_ballast.store(self.folder.tend_ballast(usage), Relaxed);
         *self.disk.lock() = usage;
         Ok(())
     }

@@ -27,6 +27,8 @@ const ENOUGH_FOR_INSERTS_PERCENT: u64 = 6;
 /// A node past the mark is taken to be full of writes once they have added this share of the limit, on the last five
 /// hundredths of the way there or since. It is well above what the history of a light load comes and goes by.
 const MAX_GROWTH_PERCENT: u64 = 2;
+/// Deletes that have used up what the ballast left them go on once they have this much again.
+const ENOUGH_LAST_ROOM_BYTES: u64 = 256 << 10;
 
 /// Lets one kind of write into one resource.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -143,7 +145,12 @@ impl Gauge {
         );
         // A retraction takes room twice before it frees any: in the log, and in a snapshot. The log goes only once every
         // shard has its snapshot, so if they didn't all fit, there would be no room left for the bases that free some.
-        let for_deletes = on_disk(disk.spare_bytes() / 2, disk.reserve_bytes() / 8);
+        let (spare_disk_bytes, for_deletes) = if parts.replication.has_ballast() {
+            (disk.spare_bytes(), on_disk(disk.spare_bytes() / 2, disk.reserve_for_snapshots_bytes() / 2))
+        } else {
+            // Another program has taken that room already, and the ballast was given up for deletes too.
+            (disk.last_room_bytes(), level(Resource::Disk, disk.last_room_bytes() / 2, ENOUGH_LAST_ROOM_BYTES))
+        };
         let deletes = turn(&mut self.deletes, in_memory(Mark::Deletes, 3), for_deletes);
 
         let refused = inserts.full();
@@ -152,7 +159,7 @@ impl Gauge {
             (Some(resource), None) => tracing::info!(%resource, "this node has room for inserts again"),
             _ => {}
         }
-        Pressure { inserts, deletes, spare_disk_bytes: disk.spare_bytes() }
+        Pressure { inserts, deletes, spare_disk_bytes }
     }
 }
 

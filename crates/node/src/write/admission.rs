@@ -61,7 +61,7 @@ pub struct Write {
     /// Whether any count is positive.
     pub inserts: bool,
     pub size_bytes: usize,
-    /// Whether it is so small that the disks' reserves allow for it.
+    /// Whether it is so small that the disks' reserves allow for it, while they last.
     pub is_small: bool,
     pub author: Author,
     pub permission: Permission,
@@ -103,7 +103,12 @@ impl Quota {
     /// has put into open ticks.
     fn bytes_for(&self, write: &Write, open_bytes: u64) -> Result<u64> {
         let size_bytes = write.size_bytes as u64;
-        let fits = |bytes| write.is_small || self.fits_disks(bytes, write.inserts);
+        let fits = |bytes| match (write.is_small, write.inserts) {
+            (true, true) => true,
+            // It may be going into a disk's last megabytes.
+            (true, false) => bytes <= self.pressure.spare_disk_bytes,
+            (false, inserts) => self.fits_disks(bytes, inserts),
+        };
         match if write.inserts { self.pressure.inserts } else { self.pressure.deletes } {
             Room::Full(resource) => Err(full(resource, write.inserts)),
             Room::NONE_YET => Ok(0),
