@@ -1,10 +1,7 @@
 """Known issues in which a promise is kept only in part. Each test is expected to fail, and the README describes it."""
 
-import contextlib
-import ctypes
 import os
 import time
-from pathlib import Path
 
 import numpy as np
 import psycopg
@@ -29,27 +26,6 @@ def write_within(seconds, node):
         seconds,
         "an acknowledgement",
     )
-
-
-@contextlib.contextmanager
-def stopped_worker(node):
-    """Stops the thread of the node's first worker, and no other, as a long step would."""
-    seize, interrupt, detach, any_thread = 0x4206, 0x4207, 17, 0x40000000
-    tasks = Path(f"/proc/{node.process.pid}/task").iterdir()
-    thread = next(
-        int(task.name) for task in tasks if (task / "comm").read_text() == "worker 0\n"
-    )
-    ptrace = ctypes.CDLL(None).ptrace
-    assert (
-        ptrace(seize, thread, None, None) == ptrace(interrupt, thread, None, None) == 0
-    ), "ptrace is not allowed"
-    os.waitpid(thread, any_thread)
-    try:
-        yield
-    finally:
-        # If the node has ended, it can't be waited for until this thread has been.
-        if ptrace(detach, thread, None, None) != 0:
-            os.waitpid(thread, any_thread)
 
 
 def test_rollback_undoes_a_create(start_cluster):
@@ -133,19 +109,6 @@ def test_a_cluster_with_a_large_catalog_starts_again_over_slow_links(
     for node in cluster.nodes:
         node.start()
     write_within(50, cluster[0])
-
-
-def test_a_node_whose_worker_is_busy_does_not_show_itself_as_down(start_cluster):
-    (node,) = start_cluster(nodes=1, workers=1, flags=["--copies", 1]).nodes
-    with stopped_worker(node):
-        status = node.status()
-    assert status["nodes"][0]["up"] or not status["ready"]
-
-
-def test_metrics_are_served_while_a_worker_is_stuck(start_cluster):
-    (node,) = start_cluster(nodes=1, workers=1, flags=["--copies", 1]).nodes
-    with stopped_worker(node):
-        assert "deltrie_ready" in node.http("/metrics")
 
 
 def test_a_disk_stays_within_3x_while_a_small_table_is_rewritten_as_fast_as_it_can_be(

@@ -24,7 +24,7 @@ use crate::outbox::Writer;
 use crate::wire::{Message, Reader};
 use crate::{Address, Error};
 
-const PROTOCOL_VERSION: u32 = 4;
+const PROTOCOL_VERSION: u32 = 5;
 const MAX_HELLO_BYTES: usize = 4 << 10;
 const LISTEN_BACKLOG: u32 = 4096;
 const PIPE_BYTES: usize = 256 << 10;

@@ -1,6 +1,6 @@
 //! What a node says about itself and its cluster. `/status` is [`Status`] as JSON.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -25,6 +25,8 @@ use crate::workers::Desk;
 const STATUS_TIMEOUT: Duration = Duration::from_millis(1250);
 /// A long history of error rows must not make a node seem down. The next request finds the search done.
 const MAX_ERROR_SEARCH: Duration = Duration::from_millis(250);
+/// Nor must a worker that is stuck, or in a long step.
+const MAX_WORKER_WAIT: Duration = Duration::from_millis(750);
 static STATUS: Survey<(Incarnation, NodeStatus)> =
     Survey { direct: Call::bulk("node.status"), relayed: Call::bulk("node.statuses"), timeout: STATUS_TIMEOUT };
 
@@ -112,6 +114,8 @@ pub struct NodeStatus {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct WorkerStatus {
+    /// Whether it was too busy to answer. Its figures are then the last that it gave, if it has given any.
+    pub late: bool,
     pub stored_bytes: u64,
     pub stored_updates: u64,
     /// The most CPU time that one step has taken.
@@ -165,6 +169,10 @@ pub(crate) struct Meters {
     pub last_tick_micros: AtomicU64,
     /// The era whose shards were last counted, and its counts.
     counted: Mutex<(Weak<Era>, (usize, usize))>,
+    /// Each worker's last answer.
+    answers: Mutex<BTreeMap<usize, WorkerStatus>>,
+    /// The workers that have yet to come to a question that was given up. They are asked no more meanwhile.
+    late: Arc<Mutex<BTreeSet<usize>>>,
 }
 
 impl Meters {
@@ -193,16 +201,7 @@ impl Parts {
     }
 
     pub(crate) async fn own_status(&self) -> NodeStatus {
-        let catalog = self.core.progress.borrow().catalog.clone();
-        let ask = |worker| {
-            let catalog = catalog.clone();
-            let answer = self.workers.ask(worker, move |desk| (worker_status(desk, &catalog), views_with_errors(desk)));
-            async {
-                let (status, views) = answer.await;
-                with_errors_of_rows(status, views).await
-            }
-        };
-        let workers = join_all((0..self.workers.count()).map(ask)).await;
+        let workers = join_all((0..self.workers.count()).map(|worker| self.status_of_worker(worker))).await;
         let measurements = self.core.control.outlook().measurements;
         let (admission, disk) = (self.ingest.admission.lock(), self.replication.disk_usage());
         NodeStatus {
@@ -225,6 +224,23 @@ impl Parts {
             traffic: self.network.traffic(),
             workers,
         }
+    }
+
+    async fn status_of_worker(&self, worker: usize) -> WorkerStatus {
+        let Meters { answers, late, .. } = &self.meters;
+        if !late.lock().contains(&worker) {
+            let catalog = self.core.progress.borrow().catalog.clone();
+            let answer = self.workers.ask(worker, move |desk| (worker_status(desk, &catalog), views_with_errors(desk)));
+            if let Ok((status, views)) = tokio::time::timeout(MAX_WORKER_WAIT, answer).await {
+                let status = with_errors_of_rows(status, views).await;
+                answers.lock().insert(worker, status.clone());
+                return status;
+            }
+            late.lock().insert(worker);
+            let late = late.clone();
+            self.workers.tell(worker, move |_| _ = late.lock().remove(&worker));
+        }
+        WorkerStatus { late: true, ..answers.lock().get(&worker).cloned().unwrap_or_default() }
     }
 
     pub(crate) fn outline(&self) -> Status {
@@ -383,6 +399,7 @@ fn worker_status(desk: &Desk, catalog: &Catalog) -> WorkerStatus {
     let arrangements = Vec::from_iter(desk.worker.stats().into_iter().map(describe));
     let (cpu_share, busy_share) = desk.effort.shares();
     WorkerStatus {
+        late: false,
         cpu_share,
         busy_share,
         recomputations: desk.recomputations,

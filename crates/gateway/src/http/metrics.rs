@@ -40,7 +40,8 @@ const NODE: [Metric<NodeStatus>; 11] = [
     ("subscribers", Gauge, "Open subscriptions", |node| node.subscribers as f64),
 ];
 
-const WORKER: [Metric<WorkerStatus>; 7] = [
+const WORKER: [Metric<WorkerStatus>; 8] = [
+    ("worker_late", Gauge, "1 if it did not answer, and its figures are old", |worker| u8::from(worker.late).into()),
     ("worker_stored_bytes", Gauge, "Bytes in all arrangements", |worker| worker.stored_bytes as f64),
     ("worker_stored_updates", Gauge, "Updates in all arrangements", |worker| worker.stored_updates as f64),
     ("worker_live_bytes", Gauge, "Bytes once all is merged, estimated", |worker| worker.live_bytes as f64),

@@ -1,0 +1,54 @@
+"""A node goes on saying how it is while one of its workers does not answer."""
+
+import contextlib
+import ctypes
+import os
+from pathlib import Path
+
+from harness import eventually
+
+
+@contextlib.contextmanager
+def stopped_worker(node):
+    """Stops the thread of the node's first worker, and no other, as a long step would."""
+    seize, interrupt, detach, any_thread = 0x4206, 0x4207, 17, 0x40000000
+    tasks = Path(f"/proc/{node.process.pid}/task").iterdir()
+    thread = next(
+        int(task.name) for task in tasks if (task / "comm").read_text() == "worker 0\n"
+    )
+    ptrace = ctypes.CDLL(None).ptrace
+    assert (
+        ptrace(seize, thread, None, None) == ptrace(interrupt, thread, None, None) == 0
+    ), "ptrace is not allowed"
+    os.waitpid(thread, any_thread)
+    try:
+        yield
+    finally:
+        # If the node has ended, it can't be waited for until this thread has been.
+        if ptrace(detach, thread, None, None) != 0:
+            os.waitpid(thread, any_thread)
+
+
+def test_a_node_whose_worker_is_busy_does_not_show_itself_as_down(start_cluster):
+    (node,) = start_cluster(nodes=1, workers=1, flags=["--copies", 1]).nodes
+    with stopped_worker(node):
+        status = node.status()
+    assert status["nodes"][0]["up"] or not status["ready"]
+
+
+def test_metrics_are_served_while_a_worker_is_stuck(start_cluster):
+    (node,) = start_cluster(nodes=1, workers=1, flags=["--copies", 1]).nodes
+    with stopped_worker(node):
+        assert "deltrie_ready" in node.http("/metrics")
+
+
+def test_a_stuck_worker_is_shown_as_late_with_its_last_figures_until_it_answers(start_cluster):
+    (node,) = start_cluster(nodes=1, workers=1, flags=["--copies", 1]).nodes
+
+    def worker(late):
+        return [it for it in node.status()["nodes"][0]["workers"] if it["late"] == late]
+
+    eventually(lambda: worker(late=False))
+    with stopped_worker(node):
+        assert eventually(lambda: worker(late=True))[0]["arrangements"]
+    eventually(lambda: worker(late=False))
