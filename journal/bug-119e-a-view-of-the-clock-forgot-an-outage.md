@@ -5,11 +5,11 @@
 
 **Cause:** Such a view is read as of the last tick before, which was older than what it retained.
 
-**Fix:** Workers remember the long pauses between ticks, and retain such a view from the tick before. One that starts
-after an outage has ended does not know of it, and may still refuse those times.
+**Fix:** Workers remember the long pauses between ticks, and retain such a view from the tick before. One that starts later knows only
+the last tick of each earlier generation, and takes all the time between two of those for a pause.
 
 **Test:** `crates/dataflow/tests/limits.rs`,
-`a_view_of_the_clock_retains_the_last_tick_before_an_outage_until_the_outage_has_passed`.
-`a_worker_that_starts_after_an_outage_retains_the_last_tick_before_it` is expected to fail.
+`a_view_of_the_clock_retains_the_last_tick_before_an_outage_until_the_outage_has_passed` and the next two; `tests/test_resuming.py`,
+`test_a_view_of_the_clock_retains_a_time_in_an_outage_through_a_later_restart`.
 
-**Cost:** Such a view and its inputs keep 2 s more history than `retain`.
+**Cost:** Such a view and its inputs keep 2 s more history than `retain`. For one `retain` after a node starts, it keeps up to twice as much.

@@ -149,3 +149,22 @@ def test_a_subscriber_on_either_port_can_resume_after_a_silent_cut_and_a_healthy
             with Subscriber(cluster[1], f"SELECT * FROM {table}", after=after) as resumed:
                 assert resumed.through(written) == {(1,): 1}
         connection.close()
+
+
+def test_a_view_of_the_clock_retains_a_time_in_an_outage_through_a_later_restart(start_cluster):
+    cluster = start_cluster(nodes=1, workers=1, flags=["--copies", 1])
+    (node,), retain_s = cluster.nodes, 20
+    node.sql(f"""CREATE TABLE jobs (due TIMESTAMPTZ); INSERT INTO jobs VALUES ('2000-01-01');
+        CREATE MATERIALIZED VIEW late WITH (retain = '{retain_s} seconds') AS SELECT 1 FROM jobs WHERE due < now()""")
+    node.kill()
+    time.sleep(10)
+    in_outage = int(time.time() * 1000)
+    node.start()
+    cluster.wait_ready().restart_all()
+    while True:
+        try:
+            assert node.sql(f"SELECT * FROM late AS OF {in_outage}") == [(1,)]
+        except psycopg.DatabaseError:
+            assert latest(node) > in_outage + retain_s * 1000
+            break
+        time.sleep(0.2)

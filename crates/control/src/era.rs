@@ -107,6 +107,11 @@ impl Ends {
         }
     }
 
+    /// In order.
+    pub fn times(&self) -> impl Iterator<Item = Time> {
+        self.0.iter().map(|(_, time)| *time)
+    }
+
     /// A generation that committed nothing has no entry: it ended where the one before it did.
     fn of(&self, generation: Generation) -> Time {
         let entries = self.0.partition_point(|(earlier, _)| *earlier <= generation);

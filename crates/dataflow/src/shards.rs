@@ -407,7 +407,13 @@ impl Shelf {
     /// Notes that there is a committed tick at `time`.
     pub fn note_tick(&mut self, time: Time) {
         let retained = self.shards.values().filter(|shards| shards.retains_ticks);
-        self.pauses.note_tick(time, retained.map(|shards| shards.retain_ms).max().unwrap_or(0));
+        self.pauses.note_tick(time);
+        self.pauses.trim(time, retained.map(|shards| shards.retain_ms).max().unwrap_or(0));
+    }
+
+    /// The same for ticks that may be long past, in order.
+    pub fn recall_ticks(&mut self, times: &[Time]) {
+        times.iter().for_each(|&time| self.pauses.note_tick(time));
     }
 
     /// The earliest time that each arrangement must keep readable once `time` is committed.

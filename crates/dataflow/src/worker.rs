@@ -236,6 +236,12 @@ impl Worker {
         self.recovery = Recovery::begin(start, &self.loaded, &mut self.shelf);
     }
 
+    /// Tells it, before `enter`, of some committed ticks that it may have missed, in order. Views of the clock then need
+    /// no history from before the last of them that `retain_ms` has passed.
+    pub fn recall_ticks(&mut self, times: &[Time]) {
+        self.shelf.recall_ticks(times);
+    }
+
     /// Discards every row. For a worker that missed a generation, before it enters the next.
     pub fn clear(&mut self) {
         let shelf = std::mem::take(&mut self.shelf).emptied();

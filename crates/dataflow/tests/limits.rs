@@ -501,9 +501,7 @@ fn a_view_of_the_clock_retains_the_last_tick_before_an_outage_until_the_outage_h
     }
 }
 
-/// Known to fail. Workers neither save the pauses between ticks nor tell each other of them.
 #[test]
-#[should_panic(expected = "the tick before the outage is gone")]
 fn a_worker_that_starts_after_an_outage_retains_the_last_tick_before_it() {
     let mut plan = tables(DataType::Int64);
     let due = plan.during(plan.get(LEFT).unwrap(), Some(1), None).unwrap();
@@ -521,6 +519,26 @@ fn a_worker_that_starts_after_an_outage_retains_the_last_tick_before_it() {
     let since = |worker: usize| bench.workers[worker].reader(late).unwrap().since;
     assert!(since(0) <= Time(10_000));
     assert!(since(1) <= Time(10_000), "the tick before the outage is gone");
+}
+
+#[test]
+fn restarts_that_come_more_often_than_a_view_of_the_clock_retains_do_not_keep_its_history_for_ever() {
+    let mut plan = tables(DataType::Int64);
+    let due = plan.during(plan.get(LEFT).unwrap(), Some(1), None).unwrap();
+    let late = plan.derive(due, 1, None).unwrap();
+    plan.retain(late, 30_000);
+    let mut bench = Bench::of(1, plan.clone(), Tuning::default(), false);
+    let mut worker = Worker::new(Tuning::default());
+    worker.recall_ticks(&[20_000, 40_000, 60_000, 80_000].map(Time));
+    let exchange = LocalExchange::connect(&[1], 1 << 16).remove(0);
+    worker.enter(Routes::even(1), WorkerId(0), Box::new(exchange), Time(80_000), Arc::new(plan));
+    worker.rebuild(Time(80_000));
+    bench.workers[0] = worker;
+    while bench.step() {}
+    for (second, since) in [(81, 40_000), (95, 60_000), (111, 79_000)] {
+        bench.tick(second * 1_000, Vec::new(), &[]);
+        assert_eq!(bench.workers[0].reader(late).unwrap().since, Time(since));
+    }
 }
 
 /// One write makes a view trail behind a join, while a reducer under the view runs in the tick's last stage. Unless it is

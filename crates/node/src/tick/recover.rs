@@ -76,10 +76,12 @@ pub fn begin(
     let must_clear = parts.workers.have_lost_chunks.swap(false, Relaxed) || missed_ticks;
     for (worker, exchange) in exchanges.into_iter().enumerate() {
         let (routes, plan, start) = (routes.clone(), plan.clone(), era.start);
+        let ends = Vec::from_iter(era.ends.times());
         parts.workers.tell(worker, move |desk| {
             if must_clear {
                 desk.worker.clear();
             }
+            desk.worker.recall_ticks(&ends);
             desk.worker.enter(routes, WorkerId(first_worker + worker as u32), Box::new(exchange), start, plan.clone());
             (desk.generation, desk.loaded, desk.committed, desk.plan) = (generation, false, start, plan);
         });
