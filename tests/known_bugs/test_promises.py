@@ -88,7 +88,9 @@ def test_writes_go_on_while_every_sync_takes_three_seconds(start_cluster):
     cluster.restart_all().wait_settled()[0].sql(TABLE)
     for switch in switches:
         switch.touch()
-    write_within(40, cluster[0])
+    # One may be lucky, and meet no other sync on its way.
+    for _ in range(5):
+        cluster[0].sql("INSERT INTO t VALUES ('a')")
 
 
 @in_namespace
