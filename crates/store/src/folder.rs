@@ -7,12 +7,13 @@ use std::fs::{self, File, TryLockError};
 use std::io::ErrorKind;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
+use std::time::Instant;
 
 use parking_lot::Mutex;
 
 use crate::disk;
 use crate::error::{Error, Result, during};
-use crate::space::{self, Usage};
+use crate::space::{Ballast, Usage};
 
 /// Of the identity, and of a store's files and the chunks in them. The Raft log has a number of its own.
 const FORMAT: u32 = 2;
@@ -23,7 +24,7 @@ const TABLES: &str = "tables";
 pub struct Folder {
     path: PathBuf,
     cluster: Mutex<Option<u128>>,
-    has_ballast: Mutex<Option<bool>>,
+    ballast: Mutex<Ballast>,
     _lock: File,
 }
 
@@ -58,7 +59,7 @@ impl Folder {
         if found.iter().any(|found| *found != Some(identity)) {
             identity.write(&path)?;
         }
-        Ok(Self { path, cluster: Mutex::new(identity.cluster), has_ballast: Mutex::default(), _lock: lock })
+        Ok(Self { path, cluster: Mutex::new(identity.cluster), ballast: Mutex::default(), _lock: lock })
     }
 
     pub(crate) fn path(&self) -> &Path {
@@ -103,7 +104,7 @@ impl Folder {
     /// Sets a little room aside while the disk has plenty, and gives it up when the disk has none. Says whether any is
     /// set aside.
     pub fn tend_ballast(&self, usage: Usage) -> bool {
-        space::tend_ballast(&self.path, usage, &mut self.has_ballast.lock())
+        self.ballast.lock().tend(&self.path, usage, Instant::now())
     }
 
     /// A directory within the folder, durably created if need be. Only its owner can enter it.

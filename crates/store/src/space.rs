@@ -6,6 +6,7 @@
 
 use std::fs;
 use std::path::Path;
+use std::time::{Duration, Instant};
 
 const USUAL_RESERVE_BYTES: u64 = 256 << 20;
 /// Enough for some minutes of empty ticks, which keep reads and `DROP` working.
@@ -17,6 +18,10 @@ const ONLY_FOR_DELETES_BYTES: u64 = 4 << 20;
 const SMALL_BASE_BYTES: u64 = 64 << 10;
 /// Enough for the empty ticks of one checkpoint.
 const MIN_FREE_BYTES: u64 = 128 << 10;
+/// With more than this free, the ballast would add little, and deletes must not take what snapshots are about to use.
+const NEARLY_FULL_BYTES: u64 = 32 << 20;
+/// A little less than deletes wait before they are refused.
+const MAX_STUCK_TIME: Duration = Duration::from_secs(9);
 const BALLAST_FILE: &str = "ballast";
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -45,7 +50,7 @@ impl Usage {
         self.reserve_bytes().min(self.log_bytes + self.snapshot_bytes + 4 * EMPTY_TICKS_BYTES) / 4
     }
 
-    /// What deletes may take if the disk has been full to the last byte, and the reserve is gone.
+    /// What deletes may take once the reserve is gone, and the ballast has been given up.
     pub fn last_room_bytes(&self) -> u64 {
         self.free_bytes.saturating_sub(EMPTY_TICKS_BYTES)
     }
@@ -89,18 +94,33 @@ impl Usage {
     }
 }
 
-/// Gives up the ballast in `folder` if the disk is about to run out, and takes it back once there is room. Says whether
-/// it is there.
-pub(crate) fn tend_ballast(folder: &Path, usage: Usage, has_ballast: &mut Option<bool>) -> bool {
-    let path = folder.join(BALLAST_FILE);
-    if usage.free_bytes < EMPTY_TICKS_BYTES / 4 && *has_ballast != Some(false) {
-        _ = fs::remove_file(&path);
-        *has_ballast = Some(false);
-    } else if usage.spare_bytes() > usage.reserve_bytes() + usage.ballast_bytes() && *has_ballast != Some(true) {
-        let written = fs::write(&path, vec![0; usage.ballast_bytes() as usize]);
-        *has_ballast = Some(written.inspect_err(|_| _ = fs::remove_file(&path)).is_ok());
+#[derive(Default)]
+pub(crate) struct Ballast {
+    /// `None` until it has been written or removed in this run.
+    is_there: Option<bool>,
+    /// Since when the disk has been nearly full, with no room for deletes.
+    stuck_since: Option<Instant>,
+}
+
+impl Ballast {
+    /// Gives up the file in `folder` if the disk is about to run out, or snapshots have made no room for deletes. Takes
+    /// it back once there is room. Says whether it is there.
+    pub fn tend(&mut self, folder: &Path, usage: Usage, now: Instant) -> bool {
+        let path = folder.join(BALLAST_FILE);
+        let is_stuck =
+            usage.free_bytes < NEARLY_FULL_BYTES && usage.spare_bytes() <= usage.reserve_for_snapshots_bytes();
+        self.stuck_since = is_stuck.then(|| self.stuck_since.unwrap_or(now));
+        let is_needed =
+            usage.free_bytes < EMPTY_TICKS_BYTES / 4 || self.stuck_since.is_some_and(|at| now >= at + MAX_STUCK_TIME);
+        if is_needed && self.is_there != Some(false) {
+            _ = fs::remove_file(&path);
+            self.is_there = Some(false);
+        } else if usage.spare_bytes() > usage.reserve_bytes() + usage.ballast_bytes() && self.is_there != Some(true) {
+            let written = fs::write(&path, vec![0; usage.ballast_bytes() as usize]);
+            self.is_there = Some(written.inspect_err(|_| _ = fs::remove_file(&path)).is_ok());
+        }
+        self.is_there.unwrap_or_else(|| path.exists())
     }
-    has_ballast.unwrap_or_else(|| path.exists())
 }
 
 #[cfg(test)]
@@ -112,6 +132,21 @@ mod tests {
         let usage = Usage { log_bytes: 1 << 20, capacity_bytes: 1 << 40, ..Usage::default() };
         assert!(usage.reserve_for_snapshots_bytes() < 5 << 20);
         assert_eq!(Usage { snapshot_bytes: 800 << 20, ..usage }.reserve_for_snapshots_bytes(), 64 << 20);
+    }
+
+    #[test]
+    fn the_ballast_goes_at_once_on_a_full_disk_and_after_a_wait_on_one_with_no_room_for_deletes() {
+        let (folder, start) = (tempfile::tempdir().unwrap(), Instant::now());
+        let mut ballast = Ballast::default();
+        let is_there = |(second, free_mib): (u64, u64)| {
+            let usage =
+                Usage { log_bytes: 0, snapshot_bytes: 1 << 30, free_bytes: free_mib << 20, capacity_bytes: 1 << 40 };
+            let is_there = ballast.tend(folder.path(), usage, start + Duration::from_secs(second));
+            assert_eq!(folder.path().join(BALLAST_FILE).exists(), is_there);
+            is_there
+        };
+        let moments = [(0, 900), (1, 3), (8, 100), (9, 3), (17, 3), (18, 3), (19, 100), (20, 900), (21, 0)];
+        assert_eq!(moments.map(is_there), [true, true, true, true, true, false, false, true, false]);
     }
 
     #[test]

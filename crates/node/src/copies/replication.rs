@@ -129,7 +129,7 @@ impl Replication {
         *self.disk.lock()
     }
 
-    /// False from when the disk is full to the last byte until it has room to spare again.
+    /// False from when the disk has no other room for deletes until it has room to spare again.
     pub fn has_ballast(&self) -> bool {
         self.has_ballast.load(Relaxed)
     }
