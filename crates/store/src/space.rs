@@ -56,10 +56,9 @@ impl Usage {
     }
 
     /// Whether `bytes` of a snapshot would go into the part of that room that only deletes may take. Such snapshots seldom
-    /// all fit, and until they do they free nothing. What deletes must leave is open to them again.
+    /// all fit, and until they do they free nothing.
     pub fn crowds_out_deletes(&self, bytes: u64) -> bool {
-        let left_bytes = self.last_room_bytes();
-        left_bytes > EMPTY_TICKS_BYTES / 4 && left_bytes < bytes + ONLY_FOR_DELETES_BYTES
+        self.last_room_bytes() < bytes + ONLY_FOR_DELETES_BYTES
     }
 
     fn ballast_bytes(&self) -> u64 {

@@ -78,24 +78,25 @@ fn require_room(core: &Replication, is_base: bool, has_views: bool, bytes: u64) 
     Ok(())
 }
 
-/// Keeps one snapshot out of the room that the ballast has left for deletes, unless it replaces more than it takes.
+/// Keeps one snapshot out of the room that the ballast has left for deletes, unless it is tiny or replaces more than it takes.
 struct NetSize {
-    /// How much more can be written before the snapshot is larger than what it replaces.
-    credit_bytes: u64,
+    /// What it replaces, if it is a base.
+    chain_bytes: u64,
+    written_bytes: u64,
 }
 
 impl NetSize {
-    /// A base that is this much larger than its chain is still written, as that of an empty shard must be.
+    /// The log goes only once every shard has a snapshot, so those of shards that have hardly changed must be written.
     const LEEWAY_BYTES: u64 = 64 << 10;
 
     fn beside(chain: &[store::Snapshot]) -> Self {
-        Self { credit_bytes: chain.iter().map(store::Snapshot::size_bytes).sum::<u64>() + Self::LEEWAY_BYTES }
+        Self { chain_bytes: chain.iter().map(store::Snapshot::size_bytes).sum(), written_bytes: 0 }
     }
 
     fn add(&mut self, core: &Replication, is_base: bool, bytes: u64) -> anyhow::Result<()> {
-        let is_gain = is_base && bytes <= self.credit_bytes;
-        self.credit_bytes = self.credit_bytes.saturating_sub(bytes);
-        let fits = is_gain || core.has_ballast() || !core.store.usage()?.crowds_out_deletes(bytes);
+        self.written_bytes += bytes;
+        let is_cheap = self.written_bytes <= Self::LEEWAY_BYTES + if is_base { self.chain_bytes } else { 0 };
+        let fits = is_cheap || core.has_ballast() || !core.store.usage()?.crowds_out_deletes(bytes);
         anyhow::ensure!(fits, "the disk is full");
         Ok(())
     }
