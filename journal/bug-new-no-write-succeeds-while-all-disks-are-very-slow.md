@@ -6,6 +6,11 @@ At 2 s that happened in one run of two. At 1 s each write took up to 7 s. Writes
 **Cause:** A tick needs several syncs in a row, and took up to 15 s. Ticks still commit, but a write that waits for one and is saved in the
 next passes its deadline. No node is slower than the rest, so none is left out.
 
-**Fix:** None yet. Deadlines could grow with the time that syncs take, but then a request would wait for more than 15 s.
+**Fix:** None yet. Deadlines could grow with the time that syncs take, but then a request would wait for more than 15 s. Fewer syncs
+were tried, with one writer for about a minute: the test sync of `control::meter` rested eight times as long as it took, and no checkpoint
+began while the log's sync took over a second. With both, at 2 s, one run acknowledged every write in 8 to 12 s, and another only its first
+two. At 3 s two runs acknowledged none. Neither was enough by itself, and neither was kept. A write may wait for two open ticks and then for its
+own, and each syncs the tables' log and then the consensus log.
 
-**Test:** `tests/known_bugs/test_promises.py`, `test_writes_go_on_while_every_sync_takes_three_seconds`, which is expected to fail.
+**Test:** `tests/known_bugs/test_promises.py`, `test_writes_go_on_while_every_sync_takes_three_seconds`, which is expected to fail. It
+asks for five writes in a row, since a single one is sometimes lucky.
