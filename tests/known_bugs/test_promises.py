@@ -4,7 +4,6 @@ import os
 import time
 
 import numpy as np
-import psycopg
 import pyarrow as pa
 import pytest
 from harness import Producer, eventually
@@ -26,19 +25,6 @@ def write_within(seconds, node):
         seconds,
         "an acknowledgement",
     )
-
-
-def test_rollback_undoes_a_create(start_cluster):
-    (node,) = start_cluster(nodes=1, workers=1, flags=["--copies", 1]).nodes
-    node.sql(f"BEGIN; {TABLE}; ROLLBACK")
-    assert node.sql("SELECT tablename FROM pg_tables") == []
-
-
-def test_a_savepoint_named_outside_a_transaction_has_postgresqls_error(start_cluster):
-    (node,) = start_cluster(nodes=1, workers=1, flags=["--copies", 1]).nodes
-    for statement in ["RELEASE s", "ROLLBACK TO s"]:
-        with pytest.raises(psycopg.errors.NoActiveSqlTransaction):
-            node.sql(statement)
 
 
 def test_empty_seeds_that_still_have_expect_do_not_serve_in_place_of_the_old_cluster(

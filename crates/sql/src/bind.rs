@@ -82,6 +82,8 @@ pub struct Binder<'a> {
     /// What `now()` is, if the statement is about to run.
     pub time: Option<Time>,
     pub asked_for_time: bool,
+    /// Whether a materialized view that waits for its transaction's commit, and so has no rows yet, stands for its query.
+    pub computes_unbuilt_views: bool,
     /// How many counts of rows or ends of series depend on `random()`. If any does, each run binds the statement anew.
     pub drawn_constants: usize,
     /// Whether `ON CONFLICT` may change a key. Each row to insert is then followed by the row that it replaces, or NULLs.
@@ -94,9 +96,8 @@ pub struct Binder<'a> {
     with: Vec<with::Named>,
     depth: usize,
     extents: BTreeMap<usize, Extent>,
-    /// The results of casts to `CHAR(n)`, as they are printed.
-    char_casts: BTreeSet<String>,
-    varchar_casts: BTreeSet<String>,
+    /// Whether any text has been marked with its type.
+    has_marks: bool,
 }
 
 impl<'a> Binder<'a> {
@@ -108,6 +109,7 @@ impl<'a> Binder<'a> {
             parameters: None,
             time: None,
             asked_for_time: false,
+            computes_unbuilt_views: session.is_some(),
             drawn_constants: 0,
             moves_keys: false,
             named: BTreeSet::new(),
@@ -116,8 +118,7 @@ impl<'a> Binder<'a> {
             with: Vec::new(),
             depth: 0,
             extents: BTreeMap::new(),
-            char_casts: BTreeSet::new(),
-            varchar_casts: BTreeSet::new(),
+            has_marks: false,
         }
     }
 
@@ -127,10 +128,13 @@ impl<'a> Binder<'a> {
     }
 
     /// A whole statement, ready to be run or maintained.
-    pub fn optimized(&mut self, bound: Bound) -> Bound {
+    pub fn optimized(&mut self, mut bound: Bound) -> Bound {
+        if self.has_marks {
+            bound.tree.rewrite(&Scalar::without_marks);
+        }
         let mut outputs = bound.columns();
         outputs.extend(bound.order.iter().map(|(key, _)| key.clone()));
-        Bound { tree: bound.tree.optimized(&outputs, &mut self.ids), ..bound }
+        Bound { tree: bound.tree.optimized(&outputs, self.session.is_none(), &mut self.ids), ..bound }
     }
 
     /// Runs `bind` one level further down the statement.
@@ -176,7 +180,7 @@ impl<'a> Binder<'a> {
     fn new_column(&mut self, scalar: Scalar, name: &str, computed: &mut Vec<(Column, Scalar)>) -> Column {
         let column = self.ids.column(name, scalar.data_type());
         self.extents.insert(column.id, self.extent(&scalar));
-        self.follow_chars(&column, [&scalar]);
+        self.follow_text_type(&column, &scalar);
         computed.push((column.clone(), scalar));
         column
     }

@@ -17,7 +17,7 @@ use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::Parser;
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 pub use producer::DropProducer;
-pub use spelling::{quote_identifier, quote_literal, with_name};
+pub use spelling::{printable, quote_identifier, quote_literal, with_name};
 use trace::Time;
 pub use user::{Password, UserAction, UserChange};
 
@@ -109,19 +109,6 @@ pub struct Alter {
     pub ast: Box<ast::Statement>,
     /// The statement as it was written, which is what the catalog keeps.
     pub(crate) text: String,
-}
-
-impl Alter {
-    /// This `CREATE TABLE`, for a table called `name`.
-    pub(crate) fn with_table_name(&self, name: &str) -> Result<Self> {
-        let tokens = tokens::tokenize(&self.text)?;
-        let columns = tokens.iter().position(|token| token.token == Token::LParen).unwrap_or(tokens.len());
-        let text = format!("CREATE TABLE {} {}", quote_identifier(name), source_text(&self.text, &tokens[columns..]));
-        match parse(&text)?.pop() {
-            Some(Statement::Alter(renamed)) => Ok(renamed),
-            _ => Err(Error::internal(text)),
-        }
-    }
 }
 
 /// `COPY table (columns) FROM STDIN`.
