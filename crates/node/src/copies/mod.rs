@@ -78,6 +78,30 @@ fn require_room(core: &Replication, is_base: bool, has_views: bool, bytes: u64) 
     Ok(())
 }
 
+/// Keeps one snapshot out of the room that the ballast has left for deletes, unless it is tiny or replaces more than it takes.
+struct NetSize {
+    /// What it replaces, if it is a base.
+    chain_bytes: u64,
+    written_bytes: u64,
+}
+
+impl NetSize {
+    /// The log goes only once every shard has a snapshot, so those of shards that have hardly changed must be written.
+    const LEEWAY_BYTES: u64 = 64 << 10;
+
+    fn beside(chain: &[store::Snapshot]) -> Self {
+        Self { chain_bytes: chain.iter().map(store::Snapshot::size_bytes).sum(), written_bytes: 0 }
+    }
+
+    fn add(&mut self, core: &Replication, is_base: bool, bytes: u64) -> anyhow::Result<()> {
+        self.written_bytes += bytes;
+        let is_cheap = self.written_bytes <= Self::LEEWAY_BYTES + if is_base { self.chain_bytes } else { 0 };
+        let fits = is_cheap || core.has_ballast() || !core.store.usage()?.crowds_out_deletes(bytes);
+        anyhow::ensure!(fits, "the disk is full");
+        Ok(())
+    }
+}
+
 /// The checkpoint that a chain of snapshots reaches.
 fn end_of(chain: &[store::Snapshot]) -> Time {
     chain.last().map_or(Time::MIN, |last| last.description().through)
