@@ -1,6 +1,7 @@
 """Heirs take views over from snapshots, compute only what came after them, and believe none that is stale or damaged."""
 
 import shutil
+import time
 
 import duckdb
 import pytest
@@ -114,6 +115,40 @@ def test_damage_that_is_met_only_after_a_takeover_is_never_believed(shop, share)
     shop.cluster.wait_settled()
     shop.change()
     shop.check()
+
+
+def damage_large_chunks(path):
+    """Leaves the heads of the file's records whole, so that the damage is met only when rows are read."""
+    data = path.read_bytes()
+    marker, records = data[:8], []
+    for record in data.split(marker)[1:]:
+        head_end = 8 + int.from_bytes(record[:4], "little")
+        is_large = len(record) - head_end > 4096
+        records.append(record[:head_end] + b"\xff" * (len(record) - head_end) if is_large else record)
+    path.write_bytes(marker + marker.join(records))
+
+
+def test_the_status_is_given_while_the_rows_of_a_hot_key_are_damaged(start_cluster):
+    cluster = start_cluster(workers=1)
+    node = cluster[1]
+    node.sql("CREATE TABLE orders (customer BIGINT NOT NULL, note TEXT) WITH (key = 'customer')")
+    node.sql(f"INSERT INTO orders SELECT 7, md5(g::text) FROM generate_series(1, {ROWS // 10}) s (g)")
+    eventually(lambda: node.status()["hot_keys"], what="a hot key")
+    node.sql(f"INSERT INTO orders SELECT 7, md5(g::text) FROM generate_series({ROWS // 10 + 1}, {ROWS}) s (g)")
+    eventually(lambda: all(map(has_saved_the_orders, cluster.nodes)), what="a checkpoint")
+    for each in cluster.nodes:
+        each.kill()
+    for path in files(node, "tables/*.snapshot"):
+        damage_large_chunks(path)
+    for each in cluster.nodes:
+        each.start()
+    eventually(node.status)
+    deadline = time.monotonic() + 60
+    # Not `eventually`, which would pass over a failure.
+    while node.status() and "is damaged" not in node.log():
+        assert time.monotonic() < deadline
+    eventually(lambda: cluster[0].sql("SELECT count(*) FROM orders") == [(ROWS,)], what="service")
+    assert "panicked" not in node.log()
 
 
 def test_an_owner_that_has_lost_its_snapshots_takes_the_views_from_the_other_replicas(shop):

@@ -7,6 +7,7 @@ use dataflow::{ArrangementId, Reader};
 use serde::{Deserialize, Serialize};
 
 use crate::core::blocking;
+use crate::read::unless_unreadable;
 use crate::start::Parts;
 use crate::workers::Desk;
 
@@ -56,7 +57,8 @@ impl Parts {
         let spread = self.workers.ask(worker, |desk| spread(desk)).await;
         let describe = move |(id, count, reader): (ArrangementId, usize, Reader)| {
             let relation = crate::status::relation_names(&catalog).get(&id).map(|name| name.to_string());
-            (id, HotKeysStatus { arrangement: id.to_string(), relation, count, largest: largest(&reader) })
+            let largest = unless_unreadable(|| Ok(largest(&reader))).unwrap_or_default();
+            (id, HotKeysStatus { arrangement: id.to_string(), relation, count, largest })
         };
         blocking(move || spread.into_iter().map(describe).collect()).await
     }

@@ -9,8 +9,8 @@ use dataflow::Plan;
 use futures::future::join_all;
 use sql::{Catalog, Result};
 use tokio::sync::mpsc;
-use tokio::task::JoinSet;
-use trace::Generation;
+use tokio::task::{JoinError, JoinSet};
+use trace::{Generation, Unreadable};
 
 use super::action::{Action, Event};
 use super::driver::{Driver, WATCH_PERIOD};
@@ -226,11 +226,36 @@ impl Shell {
         self.parts.ingest.give_up_stalled_writes();
         if let Some(running) = &mut self.running
             && let Some(Err(error)) = running.tasks.try_join_next()
+            && let Some(reason) = failure_to_report(error)
         {
-            let reason = format!("one of its tasks has failed: {error}");
             return Event::Report(running.generation, Report::Trouble(Trouble::Unfit { reason }));
         }
         let workers = &self.parts.workers;
         Event::Watch { oldest_step: workers.oldest_step(), have_lost_chunks: workers.have_lost_chunks.load(Relaxed) }
+    }
+}
+
+/// A task that needed a lost chunk, as for a checkpoint, ends there. The driver reports that loss, whoever met it.
+fn failure_to_report(error: JoinError) -> Option<String> {
+    let reason = format!("one of its tasks has failed: {error}");
+    let has_met_damage = error.try_into_panic().is_ok_and(|cause| cause.is::<Unreadable>());
+    (!has_met_damage).then_some(reason)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::any::Any;
+
+    use super::*;
+
+    async fn report_of(cause: Box<dyn Any + Send>) -> Option<String> {
+        let task = tokio::spawn(crate::core::blocking(|| std::panic::resume_unwind(cause)));
+        failure_to_report(task.await.unwrap_err())
+    }
+
+    #[tokio::test]
+    async fn a_task_that_met_a_damaged_chunk_is_not_said_to_have_panicked() {
+        assert_eq!(report_of(Box::new(Unreadable)).await, None);
+        assert!(report_of(Box::new("a bug")).await.is_some_and(|reason| reason.contains("panicked")));
     }
 }
