@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import pyarrow as pa
 import pytest
-from harness import Subscriber, eventually
+from harness import Subscriber, eventually, expect_status
 from pyarrow import flight
 
 
@@ -57,6 +57,38 @@ def test_a_lookup_does_not_wait_for_an_index_that_is_not_built(start_cluster):
         assert sorted(connection.execute("SELECT id FROM parcels WHERE depot = 5")) == [
             (n,) for n in range(50, 60)
         ]
+
+
+def test_a_subscriber_s_waits_for_its_first_time_share_one_limit(start_cluster):
+    node, *others = start_cluster(workers=1).nodes
+    node.sql("CREATE TABLE n (n INT); INSERT INTO n SELECT * FROM generate_series(1, 100000)")
+
+    def create():
+        with contextlib.suppress(psycopg.Error):
+            node.sql("CREATE MATERIALIZED VIEW slow AS SELECT count(*) FROM n a JOIN n b ON a.n % 1000 + b.n = 0")
+
+    def first_time():
+        with Subscriber(node, "SELECT * FROM slow", snapshot=False) as subscriber:
+            for other in others:
+                other.pause()
+            subscriber.next()
+
+    # The view is never built, so no time can slip through between the two outages.
+    threading.Thread(target=create, daemon=True).start()
+    eventually(lambda: any(part["trailing"] for part in parts_of(node, "slow")))
+    for other in others:
+        other.pause()
+    eventually(lambda: not node.status()["ready"])
+    with ThreadPoolExecutor() as pool:
+        began = time.monotonic()
+        waiting = pool.submit(first_time)
+        time.sleep(10)
+        for other in others:
+            other.resume()
+        with expect_status("UNAVAILABLE"):
+            waiting.result()
+    # It is refused after 13 s. With a limit for each outage, it would take 13 s more than the first.
+    assert time.monotonic() - began < 10 + 13
 
 
 def test_a_subscriber_can_follow_a_view_of_sums_that_is_too_large_to_add_up_at_once(

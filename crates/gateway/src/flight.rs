@@ -141,7 +141,7 @@ impl Service {
             )));
         }
         let Producer { producer } = from_json("the action's body", &action.body)?;
-        Ok(match self.gateway.node.last_saved(&caller.producer(&producer)?).await? {
+        Ok(match node::request(self.gateway.node.last_saved(&caller.producer(&producer)?)).await? {
             Some((seq, time)) => json!({ "seq": seq, "time": time.0 }),
             None => json!({ "seq": 0 }),
         })

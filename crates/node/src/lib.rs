@@ -37,7 +37,7 @@ pub use exchange::{Address, Tls};
 pub use history::{Event, Sample, Severity};
 pub use hot_keys::{HotKeyStatus, HotKeysStatus};
 pub use memory::{Mark, Memory};
-pub use patience::{next_request, request};
+pub use patience::{next_request, request, streamed_request};
 pub use read::{Change, Contact, Reading, Start, Subscribe};
 pub use status::{ArrangementStatus, NodeStatus, Status, WorkerStatus};
 pub use trace::Time;

@@ -8,6 +8,7 @@ use std::cell::Cell;
 use std::pin::pin;
 use std::time::{Duration, Instant};
 
+use futures::{Stream, StreamExt, stream};
 use sql::Result;
 
 use crate::core::{Core, Tenure};
@@ -31,6 +32,19 @@ tokio::task_local! {
 /// Runs `work` as one request, whose steps share one bound on waiting.
 pub fn request<F: Future>(work: F) -> impl Future<Output = F::Output> {
     WAITED.scope(Cell::default(), work)
+}
+
+/// The same for a request that is answered by a stream.
+pub fn streamed_request<S: Stream>(answers: S) -> impl Stream<Item = S::Item> {
+    let mut answers = Box::pin(answers);
+    let mut so_far = Duration::ZERO;
+    stream::poll_fn(move |context| {
+        WAITED.sync_scope(Cell::new(so_far), || {
+            let answer = answers.poll_next_unpin(context);
+            so_far = waited();
+            answer
+        })
+    })
 }
 
 /// Within [`request`], says that what follows is another one.
@@ -79,16 +93,27 @@ pub(crate) struct Pulse {
     pub generation_ended: Instant,
     /// All the stalls before the last commit, added up.
     stalled: Duration,
+    /// The commit that ended the last of them.
+    stall_ended: Instant,
     /// Whether ticks take no writes for now, because some node has no room.
     writes_stand_still: bool,
 }
 
 impl Pulse {
     pub fn new(now: Instant) -> Self {
-        Self { committed: now, generation_ended: now, stalled: Duration::ZERO, writes_stand_still: false }
+        Self {
+            committed: now,
+            generation_ended: now,
+            stalled: Duration::ZERO,
+            stall_ended: now,
+            writes_stand_still: false,
+        }
     }
 
     pub fn commit(&mut self, now: Instant, writes_stand_still: bool) {
+        if self.stall(now).is_some() {
+            self.stall_ended = now;
+        }
         (self.stalled, self.committed, self.writes_stand_still) = (self.all_stalls(now), now, writes_stand_still);
     }
 
@@ -100,6 +125,11 @@ impl Pulse {
 
     fn all_stalls(&self, now: Instant) -> Duration {
         self.stalled + self.stall(now).unwrap_or_default()
+    }
+
+    /// Whether a generation has ended, or ticks have stood still, at any time from `began` on.
+    fn has_faltered(&self, began: Instant, now: Instant) -> bool {
+        self.generation_ended.max(self.stall_ended) > began || self.stall(now).is_some()
     }
 
     pub fn is_overdue(&self, began: Instant, now: Instant) -> bool {
@@ -130,6 +160,10 @@ impl Work {
     /// Once the request is long, it ends if half of it was lost, or if it is set back for a second time.
     fn is_overdue(&self, pulse: &Pulse, now: Instant) -> bool {
         let (taken, lost) = (self.earlier + (now - self.began), self.lost(pulse, now));
+        // In a cluster that has worked throughout, the earlier waits were for a lock or for room.
+        if !pulse.has_faltered(now.checked_sub(taken).unwrap_or(self.began), now) {
+            return false;
+        }
         let is_set_back_again = pulse.stall(now).is_some_and(|stall| lost >= stall + STALL_IN_A_FAILURE);
         taken >= PATIENCE && (lost >= PATIENCE.min(taken / 2) || is_set_back_again)
     }
@@ -246,6 +280,45 @@ mod tests {
         assert_eq!(work_gives_up_at(&[(40, 90)]), Some(53));
         assert_eq!(work_gives_up_at(&[(1, 5), (8, 12)]), Some(13));
         assert_eq!(work_gives_up_at(&[(1, 3), (13, 18)]), Some(14));
+    }
+
+    /// The same for work that follows 14 s of waiting, if ticks stand still from the first of two seconds to the second.
+    fn work_after_a_wait_gives_up_at(last_commit: u64, next: u64) -> Option<u64> {
+        let origin = Instant::now();
+        let mut pulse = Pulse::new(origin);
+        let mut work = None;
+        (1..100).find(|&second| {
+            let now = origin + Duration::from_secs(second);
+            if second <= last_commit || second >= next {
+                pulse.commit(now, false);
+            }
+            if second == 24 {
+                work = Some(Work::begin(Duration::from_secs(14), &pulse, now));
+            }
+            work.as_ref().is_some_and(|work| work.is_overdue(&pulse, now))
+        })
+    }
+
+    #[test]
+    fn work_after_a_long_wait_for_a_lock_is_given_up_only_if_ticks_stood_still_during_the_request() {
+        assert_eq!(work_after_a_wait_gives_up_at(0, 0), None);
+        assert_eq!(work_after_a_wait_gives_up_at(1, 9), None);
+        assert_eq!(work_after_a_wait_gives_up_at(5, 23), Some(24));
+        assert_eq!(work_after_a_wait_gives_up_at(30, 90), Some(33));
+    }
+
+    #[tokio::test]
+    async fn a_streamed_request_s_waits_add_up_across_its_items() {
+        let earlier = Duration::from_secs(5);
+        let answers = async_stream::stream! {
+            drop(Wait { began: Instant::now() - earlier });
+            yield waited();
+            yield waited();
+            next_request();
+            yield waited();
+        };
+        let has_waited = streamed_request(answers).map(|waited| waited >= earlier);
+        assert_eq!(has_waited.collect::<Vec<_>>().await, [true, true, false]);
     }
 
     #[tokio::test]

@@ -95,7 +95,7 @@ impl Call {
                 _ = tokio::time::sleep(limit).then(|()| uninterrupted.lock()) => Err(timed_out(limit)),
             }
         };
-        self.gateway.spawn_sql(limited).await
+        self.gateway.spawn_sql(node::request(limited)).await
     }
 
     /// The time limit waits for `work`, so that the client learns its outcome.

@@ -43,7 +43,7 @@ pub fn answer(
         Ticket { subscribe: Some(text), after, snapshot, sql: None, as_of: None } => {
             let fresh = if snapshot == Some(false) { Start::Now } else { Start::Snapshot };
             let start = after.map_or(fresh, |time| Start::After(Time(time)));
-            Ok(subscription(gateway, caller, contact, text, start).boxed())
+            Ok(node::streamed_request(subscription(gateway, caller, contact, text, start)).boxed())
         }
         _ => {
             Err(invalid(r#"a ticket has "sql" and perhaps "as_of", or "subscribe" and perhaps "after" or "snapshot""#))

@@ -153,9 +153,10 @@ impl Subscription {
                     for await change in self.one_time(span, rows) {
                         yield change?;
                     }
+                    // Not sooner: the wait for the first time counts with the waits to subscribe.
+                    patience::next_request();
                 }
                 hold.advance(position);
-                patience::next_request();
                 let (through, changed) = hold.during(self.next_stretch(position)).await?;
                 // This node's catalog is at least as new as any time that it shows.
                 let catalog = self.serving.core.progress.borrow().catalog.clone();
