@@ -15,6 +15,7 @@ pub mod budget;
 mod catalog;
 mod check;
 mod error;
+mod evaluator;
 mod identity;
 mod kernel;
 mod maintain;
@@ -28,17 +29,21 @@ mod types;
 pub mod under_way;
 
 pub use bind::{Environment, OwnRules};
-pub use catalog::{Altered, Catalog, Created, Deferred, Kind, Layout, Relation, RelationId, Rights, Staging, User};
+pub use catalog::{
+    Altered, Catalog, Change, Created, Deferred, Kind, Layout, Relation, RelationId, Rights, Staging, User,
+};
 pub use check::spelled_out_bytes;
 pub use check::{MAX_ROW_BYTES, can_be_stored, require_whole_microseconds};
 pub use error::{Error, Result, SqlState};
+pub use evaluator::evaluator_id;
 pub use identity::Identity;
 pub use kernel::{Syntax, convert, text_bytes};
 pub use scan::{Scan, SignedStream, Source};
 pub use session::{Changes, Prepared, RowStream, Session, answer};
 pub use statement::{Alter, CopyFrom, CopyOptions, CopyTo, Moment, Query, Statement, Subscribe, Verb, Write, parse};
 pub use statement::{DropProducer, Password, UserAction, UserChange, identifier, parse_expression};
-pub use statement::{quote_identifier, quote_literal, with_name};
+pub use statement::{printable, quote_identifier, quote_literal, with_name};
+pub use types::canonical;
 
 /// The syntax tree that statements are made of.
 pub use datafusion::sql::sqlparser::ast;
