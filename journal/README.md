@@ -337,9 +337,10 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A commit dropped a table after it had lost its lock](bug-new-a-commit-dropped-a-table-after-losing-its-lock.md)
 - [A commit dropped a table before the rows of its successor were saved](bug-new-a-commit-dropped-a-table-before-its-rows-were-saved.md)
 - [A correlated subquery misses outer rows while a count is negative](bug-new-a-correlated-subquery-misses-negative-rows.md)
-- [A crash left a staged table](bug-new-a-crash-left-a-staged-table.md)
+- [A commit stopped between its writes and its changes to the catalog](bug-new-a-crash-left-a-staged-table.md)
 - [A cursor survived ROLLBACK TO](bug-new-a-cursor-survived-rollback-to.md)
-- [A cut between two machines of many nodes is handled a few nodes at a time](bug-new-a-cut-between-two-machines-is-handled-node-by-node.md)
+- [A cut between two machines of many nodes was handled a few nodes at a time](bug-new-a-cut-between-two-machines-is-handled-node-by-node.md)
+- [A damaged chunk broke the status, and was reported as a panic](bug-new-a-damaged-chunk-broke-the-status.md)
 - [A deleted log segment went on taking ticks](bug-new-a-deleted-log-segment-went-on-taking-ticks.md)
 - [A disk passes three times its live size under fast churn](bug-new-a-disk-passes-three-times-its-live-size.md)
 - [A disk quota is not seen](bug-new-a-disk-quota-is-not-seen.md)
@@ -350,33 +351,35 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A follower never caught up on a slow link](bug-new-a-follower-never-caught-up-on-a-slow-link.md)
 - [A huge literal made exact numbers lose digits](bug-new-a-huge-literal-made-exact-numbers-lose-digits.md)
 - [A huge row in many indexes passes the memory limit](bug-new-a-huge-row-in-many-indexes-passes-the-memory-limit.md)
-- [A hung disk at the end of a cut that was kept stops the cluster](bug-new-a-hung-disk-at-the-end-of-a-cut-that-was-kept.md)
+- [A hung disk at the end of a cut that was kept stopped the cluster](bug-new-a-hung-disk-at-the-end-of-a-cut-that-was-kept.md)
 - [A large catalog caused a loop of evictions](bug-new-a-large-catalog-caused-a-loop-of-evictions.md)
-- [A large catalog stops a cold start on slow links](bug-new-a-large-catalog-stops-a-cold-start-on-slow-links.md)
+- [A large catalog stopped a cold start on slow links](bug-new-a-large-catalog-stops-a-cold-start-on-slow-links.md)
 - [A large row could never cross a slow link](bug-new-a-large-row-never-crossed-a-slow-link.md)
 - [A leader spun on a change of voters that Raft had refused](bug-new-a-leader-spun-on-a-refused-change.md)
 - [A node said that it led for a moment after its term had ended](bug-new-a-leader-still-led-after-its-term.md)
 - [A leader that was given fewer copies did not wait for the third voter](bug-new-a-leader-with-fewer-copies-skipped-the-third-voter.md)
-- [A `LIMIT` that is computed twice cancels other rows](bug-new-a-limit-that-is-computed-twice-cancels-other-rows.md)
+- [A `LIMIT` that was computed twice cancelled other rows](bug-new-a-limit-that-is-computed-twice-cancels-other-rows.md)
 - [A load could not be run again if its table had DEFAULT now()](bug-new-a-load-could-not-be-run-again.md)
 - [A long INSERT with UNION ALL doubled rows](bug-new-a-long-insert-with-a-union-doubled-rows.md)
 - [A node that was both shed and cut off never returned](bug-new-a-node-that-was-both-shed-and-cut-off-never-returned.md)
 - [A node that had long been away never found its cluster](bug-new-a-node-that-was-long-away-never-found-its-cluster.md)
 - [A refused restore moved producers forward](bug-new-a-refused-restore-moved-producers.md)
 - [One node's restart stalled all writes while it planned the catalog](bug-new-a-restart-stalled-writes-while-it-planned.md)
-- [A restore does not hold back a producer that the cluster knows already](bug-new-a-restore-does-not-hold-back-a-known-producer.md)
+- [A restore did not hold back a producer that the cluster knew already](bug-new-a-restore-does-not-hold-back-a-known-producer.md)
 - [A restore that was given up let producers skip batches](bug-new-a-restore-that-was-given-up-let-producers-skip.md)
 - [A rollback did not undo settings](bug-new-a-rollback-did-not-undo-settings.md)
 - [A scalar subquery turned infinity into the largest float](bug-new-a-scalar-subquery-turned-infinity-into-a-number.md)
-- [A second outage uses up a subscriber's time to resume](bug-new-a-second-outage-uses-up-the-time-to-resume.md)
+- [A second outage uses up a subscriber's time to resume, as promised](bug-new-a-second-outage-uses-up-the-time-to-resume.md)
 - [A shared join paired rows before it filtered them](bug-new-a-shared-join-paired-rows-before-filtering.md)
 - [A subquery of two rows gave the greatest](bug-new-a-subquery-of-two-rows-gave-the-greatest.md)
+- [A subscriber waited out two outages](bug-new-a-subscriber-waited-out-two-outages.md)
 - [A fault test waited for a move that was already over](bug-new-a-test-waited-for-a-move-that-was-over.md)
-- [In some expressions, a `VARCHAR` beside a `CHAR(n)` keeps or loses its last blanks wrongly](bug-new-a-varchar-beside-a-char-keeps-or-loses-blanks.md)
+- [In some expressions, a `VARCHAR` beside a `CHAR(n)` kept or lost its last blanks wrongly](bug-new-a-varchar-beside-a-char-keeps-or-loses-blanks.md)
 - [A view that was larger than the disk stopped inserts](bug-new-a-view-larger-than-the-disk-stopped-inserts.md)
 - [A view that makes huge texts passes the memory limit](bug-new-a-view-of-huge-texts-passes-the-memory-limit.md)
 - [A view that was set aside during its build vanished](bug-new-a-view-that-was-set-aside-in-its-build-vanished.md)
 - [A voter that had saved no charter named the wrong wait](bug-new-a-voter-without-a-charter-named-the-wrong-wait.md)
+- [A wait for a lock counted as an outage](bug-new-a-wait-for-a-lock-counted-as-an-outage.md)
 - [A write that was only on two lost disks of three was given up in silence](bug-new-a-write-on-two-lost-disks-of-three.md)
 - [A write that joins drew one random number for all rows](bug-new-a-write-that-joins-drew-one-random-number.md)
 - [Acknowledgements waited for seconds beside hostile users](bug-new-acknowledgements-waited-beside-hostile-users.md)
@@ -384,18 +387,22 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [An array of a subquery about the catalog was always empty](bug-new-an-array-of-a-subquery-was-empty.md)
 - [A worker that had met damage saved an empty snapshot over the good ones](bug-new-an-empty-snapshot-replaced-good-ones.md)
 - [An idle worker passed three times its live records](bug-new-an-idle-worker-passed-three-times-its-live-records.md)
+- [An interrupted restore held producers back for good](bug-new-an-interrupted-restore-held-producers-for-good.md)
 - [An interval lost its precision](bug-new-an-interval-lost-its-precision.md)
 - [A load could not be run again after a week](bug-new-an-old-load-could-not-be-run-again.md)
+- [An outage of DNS stopped writes](bug-new-an-outage-of-dns-stopped-writes.md)
 - [Binary COPY ignored what followed its trailer](bug-new-binary-copy-ignored-what-followed-its-trailer.md)
-- [Builds that only evaluate differently are not told apart](bug-new-builds-that-evaluate-differently-are-not-told-apart.md)
-- [Catalog queries miss defaults, and print some arrays wrongly](bug-new-catalog-queries-miss-defaults-and-misprint-arrays.md)
+- [Builds that only evaluated differently were not told apart](bug-new-builds-that-evaluate-differently-are-not-told-apart.md)
+- [Catalog queries missed defaults, and followed DataFusion's rules](bug-new-catalog-queries-miss-defaults-and-misprint-arrays.md)
 - [Closing a cursor that did not exist succeeded](bug-new-closing-an-unknown-cursor-succeeded.md)
 - [COPY dropped lines that end in a carriage return](bug-new-copy-dropped-lines-that-end-in-a-carriage-return.md)
 - [Decoy salts showed which users exist](bug-new-decoy-salts-showed-which-users-exist.md)
 - [Deletes are refused after another program has filled the disk](bug-new-deletes-are-refused-after-another-program-fills-the-disk.md)
 - [Deletes jammed a full disk](bug-new-deletes-jammed-a-full-disk.md)
 - [DROP did not free a full disk](bug-new-drop-did-not-free-a-full-disk.md)
+- [Empty seeds founded a cluster while a node of another build was calling](bug-new-empty-seeds-ignored-a-node-of-another-build.md)
 - [Empty seeds that still have `--expect` found a new cluster](bug-new-empty-seeds-with-expect-found-a-new-cluster.md)
+- [EXPLAIN failed on a condition with now()](bug-new-explain-failed-on-a-condition-with-now.md)
 - [Reads that failed at a start had sound log files deleted](bug-new-failed-reads-at-a-start-deleted-the-log.md)
 - [Fourteen nested comparisons were refused as too complex](bug-new-fourteen-nested-comparisons-were-too-complex.md)
 - [Hostile statements passed the memory limit](bug-new-hostile-statements-passed-the-memory-limit.md)
@@ -420,6 +427,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [Tests took ports without looking](bug-new-tests-took-ports-without-looking.md)
 - [Text with a NUL was stored](bug-new-text-with-a-nul-was-stored.md)
 - [The consensus log passed the memory limit](bug-new-the-consensus-log-passed-the-memory-limit.md)
+- [After many cuts, the search for members missed nodes that could serve](bug-new-the-search-after-many-cuts-missed-nodes-that-could-serve.md)
 - [The tables did not name their cluster](bug-new-the-tables-did-not-name-their-cluster.md)
 - [Two transaction commands differ from PostgreSQL's](bug-new-two-transaction-commands-differ-from-postgresql.md)
 - [Rows of RETURNING that nobody read filled memory](bug-new-unread-returning-rows-filled-memory.md)
