@@ -73,6 +73,8 @@ pub(crate) struct Down {
     pub era: Option<Arc<Era>>,
     /// Whether `era` has only its catalog's version. A child without that version waits for the era to be repeated.
     pub omits_catalog: bool,
+    /// That of `era`, whose encoding leaves it out.
+    pub evaluator_changed: Time,
     pub marks: Option<Marks>,
     /// The latest commit, which implies the earlier ones. Its catalog came with the tick, and is left out.
     pub commit: Option<Commit>,
@@ -225,7 +227,7 @@ pub(crate) struct Notice {
     pub shed: bool,
     pub reason: String,
     pub missing: Vec<PlaceRange>,
-    /// Nodes that the receiver must reach before it is let in again, or that it should try in the coordinator's place.
+    /// Nodes that the receiver must reach before it is let in again, or that the coordinator wants it to try.
     pub must_reach: Vec<Address>,
     /// See [`crate::Outlook::lacks_memory`].
     pub lacks_memory: bool,

@@ -20,14 +20,14 @@ use dataflow::Plan;
 use serde::{Deserialize, Serialize};
 use trace::Time;
 
-pub use deferred::{Created, Deferred, Staging};
+pub use deferred::{Change, Created, Deferred, Staging};
 pub(crate) use relation::Rule;
 pub use relation::{Kind, Layout, Relation, RelationId};
 
 use crate::budget::Planning;
 use crate::maintain::Offer;
 use crate::statement::relation_name;
-use crate::{Alter, Error, Result, SqlState, ast};
+use crate::{Alter, Error, Result, SqlState, UserAction, UserChange, ast};
 
 /// Every worker compiles a new view between two ticks, in up to a microsecond for each unit of its
 /// [weight](dataflow::Flow::weight). This is enough for thousands of arrangements, for an outer join of the widest tables,
@@ -58,8 +58,8 @@ struct Definition {
     /// These two follow from `sql`, and are saved so that a relation can be dropped without being planned.
     kind: Kind,
     depends_on: Vec<RelationId>,
-    /// Set while a table waits for a commit to give it its own name.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
+    /// Set while a table waits for a commit to give it its rows and its own name. Until then no name leads to it.
+    #[serde(default, skip_serializing_if = "Option::is_none", rename = "staged_for")]
     staging: Option<Staging>,
     /// The tick that created it, once that has committed.
     #[serde(skip)]
@@ -114,9 +114,9 @@ impl Catalog {
         self.plan.clone()
     }
 
-    /// In the order of their creation.
+    /// In the order of their creation, without the tables that are staged.
     pub fn relations(&self) -> impl Iterator<Item = &Arc<Relation>> {
-        self.relations.values()
+        self.relations.values().filter(|relation| !self.is_staged(relation.id))
     }
 
     pub fn relation(&self, name: &str) -> Result<&Arc<Relation>> {
@@ -158,6 +158,10 @@ impl Catalog {
             }
             return Err(Error::new(SqlState::DUPLICATE_TABLE, message));
         }
+        self.create(name, statement, None)
+    }
+
+    fn create(&self, name: String, statement: &Alter, staging: Option<Staging>) -> Result<Altered> {
         let id = self.next_id;
         let mut catalog = self.clone();
         catalog.next_id.0 += 1;
@@ -165,18 +169,18 @@ impl Catalog {
         // The text is what every node will plan from, so it is what is planned here.
         let (relation, accepted) =
             Planning::Definition.run(|| catalog.plan_relation(id, &name, &statement.text, &self.offers()))?;
-        let definition = Definition {
+        let mut definition = Definition {
             id,
             name,
             sql: relation.sql.clone(),
             accepted,
             kind: relation.kind,
             depends_on: relation.depends_on.clone(),
-            staging: None,
+            staging,
             created: None,
             size_bytes: 0,
         };
-        self.check_room_for(&definition)?;
+        definition.size_bytes = self.room_for(&definition)?;
         catalog.relations.insert(id, Arc::new(relation));
         catalog.insert(definition);
         catalog.prune_plan();
@@ -203,7 +207,9 @@ impl Catalog {
     }
 
     fn insert(&mut self, definition: Definition) {
-        self.ids.insert(definition.name.as_str().into(), definition.id);
+        if definition.staging.is_none() {
+            self.ids.insert(definition.name.as_str().into(), definition.id);
+        }
         self.definitions.insert(definition.id, Arc::new(definition));
     }
 
@@ -218,7 +224,7 @@ impl Catalog {
     }
 
     fn remove(&mut self, id: RelationId) {
-        if let Some(definition) = self.definitions.remove(&id) {
+        if let Some(definition) = self.definitions.remove(&id).filter(|it| it.staging.is_none()) {
             self.ids.remove(definition.name.as_str());
         }
         self.relations.remove(&id);
@@ -227,7 +233,7 @@ impl Catalog {
 
     fn prune_plan(&mut self) {
         let retain_ms = |relation: &Relation| relation.retain.map_or(0, |retain| retain.as_millis() as u64);
-        let roots = self.relations().filter_map(|it| Some((it.layout.as_ref()?.arrangement, retain_ms(it))));
+        let roots = self.relations.values().filter_map(|it| Some((it.layout.as_ref()?.arrangement, retain_ms(it))));
         self.plan = Arc::new(self.plan.needed_by(roots));
     }
 
@@ -280,7 +286,33 @@ impl Catalog {
         catalog
     }
 
-    pub fn without_user(&self, name: &str) -> Self {
+    /// `verifier` stands for the password, if `change` sets one.
+    fn alter_user(&self, change: &UserChange, verifier: &str) -> Result<Altered> {
+        let UserChange { name, action, .. } = change;
+        let error = |code, what| Error::new(SqlState::new(code), format!("user \"{name}\" {what}"));
+        let verifier = verifier.to_owned();
+        let catalog = match (action, self.user(name).cloned()) {
+            (UserAction::Create(_), None) => {
+                self.with_user(User { name: name.clone(), verifier, rights: Rights::Read })
+            }
+            (UserAction::Create(_), Some(_)) => return Err(error(b"42710", "already exists")),
+            (UserAction::SetPassword(_), Some(user)) => self.with_user(User { verifier, ..user }),
+            (UserAction::Grant(rights), Some(user)) => {
+                self.with_user(User { rights: user.rights.max(*rights), ..user })
+            }
+            (UserAction::Limit(rights), Some(user)) => {
+                self.with_user(User { rights: user.rights.min(*rights), ..user })
+            }
+            (UserAction::Drop { .. }, Some(_)) => self.without_user(name),
+            (UserAction::Drop { if_exists: true }, None) => {
+                return Ok(Altered { catalog: None, created: None, notices: Vec::new() });
+            }
+            (_, None) => return Err(error(b"42704", "does not exist")),
+        };
+        Ok(Altered { catalog: Some(catalog), created: None, notices: Vec::new() })
+    }
+
+    fn without_user(&self, name: &str) -> Self {
         let mut catalog = self.clone();
         catalog.users.remove(name);
         catalog

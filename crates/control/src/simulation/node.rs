@@ -30,6 +30,8 @@ pub(super) struct Work {
     pub catalog_version: u64,
     pub has_loaded: bool,
     is_filling: bool,
+    /// When a link was first found to carry nothing in this generation.
+    broken_since: Option<Duration>,
     /// Whether a link or the disk has failed in this generation.
     pub spoiled: bool,
 }
@@ -89,7 +91,7 @@ impl World {
             }
             Directive::Enter(era) => self.enter(host, era),
             Directive::Revise(era) => self.revise(host, era),
-            Directive::Open(open) => {
+            Directive::Open(open, _) => {
                 let generation = work.opened_in;
                 work.opened = open.time;
                 work.uncommitted.push_back(open.time);
@@ -169,6 +171,8 @@ impl World {
         let peers = || era.members.iter().map(|member| host_at(&member.address));
         let is_reset = |peer: HostId| self.hosts[peer].process.is_none() && self.hosts[peer].refuses;
         let broken = peers().find(|peer| is_reset(*peer) || self.cuts.contains(&(host, *peer)));
+        let (now, takes) = (self.now, self.link_report_takes);
+        let broken = broken.filter(|_| now >= *self.work(host).broken_since.get_or_insert(now) + takes);
         if let Some(peer) = broken.filter(|_| self.rng.random_bool(0.3))
             && !std::mem::replace(&mut self.work(host).spoiled, true)
         {
@@ -297,7 +301,7 @@ impl World {
             35..37 => {
                 let expected_version = self.work(host).catalog_version;
                 let entries = vec![("entry".into(), Some(self.history.new_name()))];
-                self.call(host, Call::ChangeCatalog { expected_version, entries, lease: None })
+                self.call(host, Call::ChangeCatalog { expected_version, entries, lease: None, attachment: None })
             }
             _ => Ok(()),
         }
