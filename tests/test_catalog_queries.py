@@ -279,3 +279,66 @@ def test_the_columns_of_an_index_are_shown_as_a_vector(db):
 def test_the_size_of_a_relation_is_an_unknown_number(db):
     db.execute("CREATE TABLE t (n INT)")
     assert db.execute("SELECT pg_relation_size(oid) / 1024 FROM pg_class WHERE relname = 't'").fetchall() == [(None,)]
+
+
+def beside_two_lists(db, query):
+    lists = """unused AS (SELECT ARRAY[oid] FROM pg_namespace),
+        a (i, j) AS (VALUES (1, 1), (1, NULL), (2, 2), (NULL, 3), (3, 1), (3, 1)),
+        b (i, j) AS (VALUES (1, 2), (2, NULL), (2, 1), (4, 4), (NULL, 1))"""
+    return db.execute(f"WITH {lists} {query}").fetchall()
+
+
+def test_beside_an_array_subqueries_and_joins_mean_what_they_do_in_postgresql(db):
+    expected = {
+        "SELECT (SELECT count(*) FROM b WHERE j = 1), (SELECT count(*) FROM b WHERE j = 7)": [(2, 0)],
+        "SELECT i FROM b WHERE NOT EXISTS (SELECT DISTINCT 1 FROM a WHERE a.i = b.i) ORDER BY 1": [(4,), (None,)],
+        "SELECT i FROM a WHERE j NOT IN (1, NULL, 5, 6) OR j NOT IN (1, 2, 3, 4)": [],
+        "SELECT count(*) FROM a LEFT JOIN b ON b.i = a.i AND a.i = 2": [(7,)],
+        "SELECT count(*) FROM b x JOIN b y ON y.i = x.i LEFT JOIN b z ON z.i = y.i AND y.i = 2": [(10,)],
+    }
+    assert {query: beside_two_lists(db, query) for query in expected} == expected
+
+
+def test_beside_an_array_a_subquery_that_would_become_the_wrong_join_is_refused(db):
+    for test in [
+        "j NOT IN (SELECT j FROM a WHERE a.i > b.j)",
+        "NOT (j IN (SELECT j FROM a WHERE a.i > b.j))",
+        "EXISTS (SELECT 1 FROM a WHERE a.i = b.i OFFSET 1)",
+        "EXISTS (SELECT max(j) FROM a WHERE a.i = b.i)",
+        "(SELECT count(*) FROM a WHERE a.i = b.i GROUP BY a.i) IS NULL",
+        "(SELECT count(*) FROM a WHERE a.i = b.i HAVING count(*) > 0) IS NULL",
+    ]:
+        with pytest.raises(psycopg.errors.FeatureNotSupported):
+            beside_two_lists(db, f"SELECT i FROM b WHERE {test}")
+
+
+def test_the_catalog_shows_the_types_that_a_table_was_given(db):
+    db.execute("CREATE TABLE t (v VARCHAR(10), w VARCHAR, c CHAR(3), i INT, f FLOAT, d DECIMAL(5, 2))")
+    sizes = "data_type, character_maximum_length, numeric_precision, numeric_scale"
+    query = f"SELECT {sizes} FROM information_schema.columns WHERE table_name = 't' ORDER BY ordinal_position"
+    assert db.execute(query).fetchall() == [
+        ("character varying", 10, None, None),
+        ("character varying", None, None, None),
+        ("character", 3, None, None),
+        ("integer", None, 32, 0),
+        ("double precision", None, 53, None),
+        ("numeric", None, 5, 2),
+    ]
+    query = "SELECT format_type(atttypid, atttypmod) FROM pg_attribute WHERE attrelid = 't'::regclass AND attnum < 4"
+    assert sorted(db.execute(query)) == [("character varying",), ("character varying(10)",), ("character(3)",)]
+
+
+def test_the_catalog_describes_this_cluster_and_no_other(db):
+    db.execute("CREATE TABLE t (n INT PRIMARY KEY)")
+    expected = {
+        "SELECT relname, n_live_tup FROM pg_stat_user_tables": [("t", None)],
+        "SELECT rolname, rolpassword FROM pg_authid": [("deltrie", None)],
+        "SELECT count(*) FROM pg_statistic": [(0,)],
+        "SELECT pg_get_userbyid(10), pg_get_userbyid(7)": [("deltrie", "unknown (OID=7)")],
+        "SELECT pg_size_pretty(10239::bigint), pg_size_pretty(123456789::bigint)": [("10239 bytes", "118 MB")],
+        "SELECT typinput = 'pg_catalog.array_in'::regproc FROM pg_type WHERE oid IN (23, 1007) ORDER BY oid": [
+            (False,),
+            (True,),
+        ],
+    }
+    assert {query: db.execute(query).fetchall() for query in expected} == expected

@@ -13,6 +13,7 @@ mod limits;
 mod names;
 mod plan;
 mod rewrite;
+mod rules;
 mod system;
 mod tables;
 
@@ -39,15 +40,11 @@ static LIBRARY: LazyLock<Result<SessionState>> = LazyLock::new(|| {
     let config =
         config.with_batch_size(limits::BATCH_ROWS).set_bool("datafusion.execution.enable_recursive_ctes", false);
     let config = config.set_str("datafusion.execution.time_zone", "UTC");
+    let config = config.set_bool("datafusion.optimizer.enable_dynamic_filter_pushdown", false);
     let mut context = SessionContext::new_with_config(config);
     context.register_function_rewrite(Arc::new(sql::OwnRules))?;
     datafusion_pg_catalog::setup_pg_catalog(&context, DATABASE, EmptyContextProvider).map_err(|error| *error)?;
-    // The first rule takes time that is exponential in the number of joins, and saves little on so few rows.
-    // The second answers from statistics, which can be wrong.
-    let unwanted = ["ProjectionPushdown", "aggregate_statistics"];
-    let state = context.state();
-    let rules = state.physical_optimizers().iter().filter(|rule| !unwanted.contains(&rule.name())).cloned().collect();
-    Ok(SessionStateBuilder::new_from_existing(state).with_physical_optimizer_rules(rules).build())
+    Ok(rules::restrict(context.state()))
 });
 
 /// What a query is about.

@@ -16,7 +16,6 @@ use sql::{Error, Rights, SqlState};
 
 use super::Context;
 use super::tables::{BUILT_IN, Class, SYSTEM_OIDS, classes, users};
-use crate::ADMINISTRATOR;
 use crate::postgres::SERVER_VERSION;
 
 /// Those that need nothing of the cluster.
@@ -40,7 +39,11 @@ const FUNCTIONS: &[(&[&str], DataType, Body)] = &[
     (&["current_catalog", "current_database"], Utf8, |_, _| Some(super::DATABASE.into())),
     (&["current_schema"], Utf8, |_, _| Some("public".into())),
     (&["current_setting"], Utf8, setting),
-    (&["pg_get_userbyid"], Utf8, |_, _| Some(ADMINISTRATOR.into())),
+    (&["pg_get_userbyid"], Utf8, |context, arguments| {
+        let wanted = text(arguments, 0)?;
+        let user = users(&context.catalog).find(|(oid, ..)| wanted.parse() == Ok(*oid));
+        Some(user.map_or_else(|| format!("unknown (OID={wanted})"), |(_, name, _)| name.to_owned()))
+    }),
     (&["pg_encoding_to_char"], Utf8, |_, _| Some("UTF8".into())),
     (&["pg_table_is_visible"], Boolean, |context, arguments| {
         let wanted = text(arguments, 0)?;
@@ -57,7 +60,8 @@ const FUNCTIONS: &[(&[&str], DataType, Body)] = &[
     (&["has_table_privilege", "has_any_column_privilege"], Boolean, has_privilege),
     (&["has_schema_privilege", "has_database_privilege"], Boolean, has_privilege),
     (&["pg_relation_size", "pg_total_relation_size", "pg_table_size", "pg_database_size"], Int64, |_, _| None),
-    (&["pg_get_serial_sequence", "pg_tablespace_location", "pg_get_partkeydef", "pg_size_pretty"], Utf8, |_, _| None),
+    (&["pg_get_serial_sequence", "pg_tablespace_location", "pg_get_partkeydef"], Utf8, |_, _| None),
+    (&["pg_size_pretty"], Utf8, |_, arguments| pretty_size(text(arguments, 0)?)),
     (&["pg_get_function_result", "pg_get_function_arguments"], Utf8, |_, _| None),
     (&["pg_advisory_unlock_all"], Utf8, |_, _| None),
     (&["format_type"], Utf8, format_type),
@@ -188,6 +192,17 @@ fn setting(context: &Context, arguments: &[Option<String>]) -> Option<String> {
     context.settings.iter().find(|(name, _)| name.eq_ignore_ascii_case(wanted)).map(|(_, value)| value.clone())
 }
 
+/// In the first unit of which there are fewer than 10,240.
+fn pretty_size(bytes: &str) -> Option<String> {
+    let count: f64 = bytes.parse().ok()?;
+    if count.abs() < 10_240.0 {
+        return Some(format!("{bytes} bytes"));
+    }
+    let units = (1..).zip(["kB", "MB", "GB", "TB", "PB"]);
+    let mut sizes = units.map(|(power, unit)| ((count / 1024_f64.powi(power)).round(), unit));
+    sizes.find(|(size, unit)| size.abs() < 10_240.0 || *unit == "PB").map(|(size, unit)| format!("{size} {unit}"))
+}
+
 /// A user has the same rights on everything. The arguments are perhaps a user, then an object, then privileges.
 fn has_privilege(context: &Context, arguments: &[Option<String>]) -> Option<String> {
     let (user, wanted) = match arguments {
@@ -205,8 +220,9 @@ fn has_privilege(context: &Context, arguments: &[Option<String>]) -> Option<Stri
 }
 
 /// The types whose name in SQL is not their name in `pg_type`.
-const SQL_NAMES: [(Type, &str); 10] = [
+const SQL_NAMES: [(Type, &str); 11] = [
     (Type::BOOL, "boolean"),
+    (Type::CHAR, "\"char\""),
     (Type::INT2, "smallint"),
     (Type::INT4, "integer"),
     (Type::INT8, "bigint"),
@@ -230,6 +246,7 @@ fn type_named(name: &str) -> Option<Type> {
     let name = match name.trim_start_matches("pg_catalog.") {
         "int" => "int4",
         "decimal" => "numeric",
+        "char" | "character" => "bpchar",
         other => other,
     };
     (0..10_000).filter_map(Type::from_oid).find(|postgres| postgres.name() == name || sql_name(postgres) == name)
@@ -246,6 +263,7 @@ fn format_type(_: &Context, arguments: &[Option<String>]) -> Option<String> {
         Some(packed) if *postgres == Type::NUMERIC => format!("{name}({},{}){brackets}", packed >> 16, packed & 0xffff),
         Some(length) if *postgres == Type::VARCHAR => format!("{name}({length}){brackets}"),
         Some(length) if *postgres == Type::BPCHAR => format!("character({length}){brackets}"),
+        None if *postgres == Type::BPCHAR && text(arguments, 1).is_none() => format!("character{brackets}"),
         _ => format!("{name}{brackets}"),
     })
 }
@@ -322,10 +340,11 @@ fn key_names(class: &Class) -> Vec<String> {
 /// The whole definition, or one column's if the second argument numbers one.
 fn index(class: &Class, arguments: &[Option<String>]) -> Option<String> {
     let (unique, on) = (if class.is_primary_key() { "UNIQUE " } else { "" }, spelled(&class.on?.name));
+    let schema = if text(arguments, 2) == Some("true") { "" } else { "public." };
     match text(arguments, 1).and_then(|number| number.parse::<usize>().ok()?.checked_sub(1)) {
-        Some(column) => key_names(class).get(column).cloned(),
+        Some(column) => Some(key_names(class).get(column).cloned().unwrap_or_default()),
         None => Some(format!(
-            "CREATE {unique}INDEX {} ON public.{on} USING btree ({})",
+            "CREATE {unique}INDEX {} ON {schema}{on} USING btree ({})",
             spelled(&class.name),
             key_names(class).join(", ")
         )),

@@ -22,7 +22,7 @@ use sql::budget::{self, too_complex};
 use sql::{Error, Result, SqlState, Syntax, ast};
 
 use super::rewrite::function_name;
-use super::{arrays, parts};
+use super::{arrays, parts, rules};
 
 /// Operators repeat rows to fill a batch, so batches are small.
 pub const BATCH_ROWS: usize = 256;
@@ -209,6 +209,7 @@ impl Size {
 /// Refuses the operators whose rows would differ from PostgreSQL's.
 fn refuse_differing(plan: &LogicalPlan) -> Result<()> {
     plan.apply_with_subqueries(|operator| {
+        rules::check_subqueries(operator)?;
         if operator.expressions().iter().any(|expression| sees_null_of_in(expression, true)) {
             return Err(unsupported("this use of IN with a subquery").with_hint("Use EXISTS.").into());
         }

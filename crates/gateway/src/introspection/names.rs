@@ -487,7 +487,7 @@ impl Reference {
         let template = match (self.kind, form) {
             (Kind::Class, Form::Name) => "regclass_name($1)",
             (Kind::Class, Form::Number) => "regclass_oid($1)",
-            (Kind::Type, Form::Name) => "format_type(regtype_oid($1), -1)",
+            (Kind::Type, Form::Name) => "format_type(regtype_oid($1), NULL)",
             (Kind::Type, Form::Number) => "regtype_oid($1)",
             (Kind::Namespace, Form::Name) => "regnamespace_name($1)",
             (Kind::Namespace, Form::Number) => "regnamespace_oid($1)",

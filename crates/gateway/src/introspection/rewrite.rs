@@ -19,7 +19,7 @@ use sql::{Error, Result, identifier};
 use super::{functions, limits, parts};
 use crate::postgres::value::postgres_type;
 
-pub const ALWAYS_EMPTY: [&str; 24] = [
+pub const ALWAYS_EMPTY: [&str; 26] = [
     "pg_auth_members",
     "pg_collation",
     "pg_default_acl",
@@ -32,6 +32,7 @@ pub const ALWAYS_EMPTY: [&str; 24] = [
     "pg_foreign_server",
     "pg_foreign_table",
     "pg_inherits",
+    "pg_init_privs",
     "pg_partition_ancestors",
     "pg_partitioned_table",
     "pg_policy",
@@ -41,6 +42,7 @@ pub const ALWAYS_EMPTY: [&str; 24] = [
     "pg_rewrite",
     "pg_sequence",
     "pg_shdescription",
+    "pg_statistic",
     "pg_statistic_ext",
     "pg_subscription",
     "pg_trigger",
@@ -416,6 +418,13 @@ fn simplified(expression: &Expr) -> Option<Result<Expr>> {
             let operator = name.last().filter(|name| name.chars().all(|each| "+-*/<>=~!@#%^&|".contains(each)))?;
             fill(format!("($1) {operator} ($2)"), &[left, right])
         }
+        // This column holds a function's name, and JDBC knows the types of arrays by it.
+        Expr::BinaryOp { left, op: BinaryOperator::Eq, right }
+            if column_name(left) == "typinput"
+                && ["'array_in'::regproc", "'pg_catalog.array_in'::regproc"].contains(&&*right.to_string()) =>
+        {
+            fill("$1 = 'array_in'", &[left])
+        }
         Expr::AnyOp { right, .. } | Expr::AllOp { right, .. } if matches!(**right, Expr::Subquery(_)) => return None,
         Expr::AnyOp { left, compare_op: BinaryOperator::Eq, right, .. } => in_array(left, right)?,
         Expr::AllOp { left, compare_op: BinaryOperator::NotEq, right } => fill("(NOT ($1 = ANY ($2)))", &[left, right]),
@@ -482,6 +491,7 @@ fn aggregated(query: &Query, aggregate: impl Fn(&Expr) -> Option<Result<Expr>>) 
     {
         return None;
     }
+    select.distinct = None;
     Some(aggregate(value)?.map(|aggregate| *value = aggregate).map(|()| Expr::Subquery(query)))
 }
 
@@ -499,7 +509,7 @@ fn cast(value: &Expr, data_type: &str) -> Option<Result<Expr>> {
         "regnamespace" if is_name(value) => "regnamespace_oid($1)",
         "regnamespace" => "regnamespace_name($1)",
         "regclass" => "regclass_name($1)",
-        "regtype" => "format_type(regtype_oid($1), -1)",
+        "regtype" => "format_type(regtype_oid($1), NULL)",
         "oid" => "CAST($1 AS INT)",
         "name" | "varchar" => "CAST($1 AS TEXT)",
         "\"char\"" | "char" | "character" => "rtrim(left(CAST($1 AS TEXT), 1))",

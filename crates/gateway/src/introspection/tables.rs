@@ -9,7 +9,8 @@ use arrow::datatypes::FieldRef;
 use datafusion::catalog::{MemorySchemaProvider, SchemaProvider};
 use datafusion::datasource::MemTable;
 use datafusion_pg_catalog::pg_catalog::PG_CATALOG_TABLES;
-use sql::{Catalog, Kind, Relation, Result, Rights};
+use pgwire::api::Type;
+use sql::{Catalog, Kind, Relation, Result, Rights, TextType};
 
 use super::{Context, rewrite, system};
 use crate::ADMINISTRATOR;
@@ -174,7 +175,8 @@ fn columns(classes: &[Class]) -> Vec<Column> {
     let all = classes.iter().map(|class| (class.oid, class.fields())).chain(of_system);
     let rows = all.flat_map(|(oid, fields)| (1..).zip(fields).map(move |(number, field)| (oid, number, field)));
     let rows: Vec<(i32, i16, &FieldRef)> = rows.collect();
-    let postgres = |field: &FieldRef| postgres_type(field.data_type());
+    let owners = BTreeMap::from_iter(classes.iter().map(|class| (class.oid, class.on.unwrap_or(class.relation))));
+    let declared = |row: &(i32, i16, &FieldRef)| declared_type(owners.get(&row.0).copied(), row.2);
     let tables = classes.iter().filter(|class| class.on.is_none());
     let defaults =
         tables.flat_map(|table| table.relation.defaults().map(|(at, sql)| ((table.oid, at as i16 + 1), sql)));
@@ -187,11 +189,21 @@ fn columns(classes: &[Class]) -> Vec<Column> {
         column::<Int16Array, _, _>("number", &rows, |row| row.1),
         column::<StringArray, _, _>("name", &rows, |row| row.2.name().clone()),
         column::<BooleanArray, _, _>("nullable", &rows, |row| row.2.is_nullable()),
-        column::<Int32Array, _, _>("type_oid", &rows, |row| postgres(row.2).oid() as i32),
-        column::<StringArray, _, _>("type_name", &rows, |row| postgres(row.2).name().to_owned()),
-        column::<Int16Array, _, _>("type_size", &rows, |row| size_bytes(&postgres(row.2))),
-        column::<Int32Array, _, _>("type_modifier", &rows, |row| modifier(row.2.data_type())),
+        column::<Int32Array, _, _>("type_oid", &rows, |row| declared(row).0.oid() as i32),
+        column::<StringArray, _, _>("type_name", &rows, |row| declared(row).0.name().to_owned()),
+        column::<Int16Array, _, _>("type_size", &rows, |row| size_bytes(&declared(row).0)),
+        column::<Int32Array, _, _>("type_modifier", &rows, |row| declared(row).1),
     ]
+}
+
+/// The type of a column of `owner`, and its modifier.
+fn declared_type(owner: Option<&Relation>, field: &FieldRef) -> (Type, i32) {
+    let of_length = |length: Option<u64>| length.and_then(|it| i32::try_from(it).ok()?.checked_add(4)).unwrap_or(-1);
+    match owner.and_then(|owner| owner.declared_text(field.name())) {
+        Some((TextType::Varchar, length)) => (Type::VARCHAR, of_length(length)),
+        Some((TextType::Char, length)) => (Type::BPCHAR, of_length(length)),
+        _ => (postgres_type(field.data_type()), modifier(field.data_type())),
+    }
 }
 
 fn indexes(classes: &[Class]) -> Vec<Column> {

@@ -17,6 +17,8 @@ SELECT oid, name AS rolname, administers AS rolsuper, true AS rolinherit, admini
     NULL::TIMESTAMP AS rolvaliduntil, false AS rolbypassrls, rights
 FROM own.users;
 
+CREATE VIEW pg_authid AS SELECT *, NULL::TEXT AS rolpassword FROM pg_roles;
+
 CREATE VIEW pg_user AS
 SELECT name AS usename, oid AS usesysid, false AS usecreatedb, administers AS usesuper, rights FROM own.users;
 
@@ -29,7 +31,7 @@ SELECT oid, name AS relname, schema_oid::INT AS relnamespace, 0::INT AS reltype,
     -1::REAL AS reltuples, 0::INT AS reltoastrelid, has_index AS relhasindex, false AS relisshared,
     'p' AS relpersistence, kind AS relkind, column_count AS relnatts, 0::SMALLINT AS relchecks, false AS relhasrules,
     false AS relhastriggers, false AS relhassubclass, false AS relrowsecurity, false AS relforcerowsecurity,
-    true AS relispopulated, 'd' AS relreplident, false AS relispartition, NULL::TEXT[] AS relacl,
+    true AS relispopulated, CASE WHEN kind IN ('r', 'm') THEN 'd' ELSE 'n' END AS relreplident, false AS relispartition, NULL::TEXT[] AS relacl,
     string_to_array(options, ';') AS reloptions, NULL::TEXT AS relpartbound
 FROM (
     SELECT oid, name, 2200 AS schema_oid, kind, column_count, has_index, options FROM own.relations
@@ -72,6 +74,17 @@ SELECT 'public' AS schemaname, name AS tablename, 'deltrie' AS tableowner, NULL:
     has_index AS hasindexes, false AS hasrules, false AS hastriggers, false AS rowsecurity
 FROM own.relations WHERE kind = 'r';
 
+-- No statistics are kept, so all are unknown.
+CREATE VIEW pg_stat_user_tables AS
+SELECT oid AS relid, 'public' AS schemaname, name AS relname, NULL::BIGINT AS seq_scan, NULL::BIGINT AS seq_tup_read,
+    NULL::BIGINT AS idx_scan, NULL::BIGINT AS idx_tup_fetch, NULL::BIGINT AS n_tup_ins, NULL::BIGINT AS n_tup_upd,
+    NULL::BIGINT AS n_tup_del, NULL::BIGINT AS n_tup_hot_upd, NULL::BIGINT AS n_live_tup, NULL::BIGINT AS n_dead_tup,
+    NULL::BIGINT AS n_mod_since_analyze, NULL::BIGINT AS n_ins_since_vacuum, NULL::TIMESTAMPTZ AS last_vacuum,
+    NULL::TIMESTAMPTZ AS last_autovacuum, NULL::TIMESTAMPTZ AS last_analyze, NULL::TIMESTAMPTZ AS last_autoanalyze,
+    NULL::BIGINT AS vacuum_count, NULL::BIGINT AS autovacuum_count, NULL::BIGINT AS analyze_count,
+    NULL::BIGINT AS autoanalyze_count
+FROM own.relations WHERE kind IN ('r', 'm');
+
 CREATE VIEW pg_views AS
 SELECT 'public' AS schemaname, name AS viewname, 'deltrie' AS viewowner, pg_get_viewdef(oid) AS definition
 FROM own.relations WHERE kind = 'v';
@@ -107,10 +120,12 @@ FROM own.relations WHERE kind IN ('v', 'm');
 CREATE VIEW information_schema.columns AS
 SELECT 'deltrie' AS table_catalog, 'public' AS table_schema, r.name AS table_name, c.name AS column_name,
     c.number::INT AS ordinal_position, c.default_value AS column_default,
-    CASE WHEN c.nullable THEN 'YES' ELSE 'NO' END AS is_nullable, format_type(c.type_oid, -1) AS data_type,
-    NULL::INT AS character_maximum_length,
-    (CASE WHEN c.type_modifier > 0 THEN (c.type_modifier - 4) / 65536 END)::INT AS numeric_precision,
-    (CASE WHEN c.type_modifier > 0 THEN (c.type_modifier - 4) % 65536 END)::INT AS numeric_scale,
+    CASE WHEN c.nullable THEN 'YES' ELSE 'NO' END AS is_nullable, format_type(c.type_oid, NULL) AS data_type,
+    (CASE WHEN c.type_name <> 'numeric' AND c.type_modifier > 0 THEN c.type_modifier - 4 END)::INT AS character_maximum_length,
+    (CASE c.type_name WHEN 'int2' THEN 16 WHEN 'int4' THEN 32 WHEN 'int8' THEN 64 WHEN 'float8' THEN 53
+        WHEN 'numeric' THEN (c.type_modifier - 4) / 65536 END)::INT AS numeric_precision,
+    (CASE c.type_name WHEN 'int2' THEN 0 WHEN 'int4' THEN 0 WHEN 'int8' THEN 0
+        WHEN 'numeric' THEN (c.type_modifier - 4) % 65536 END)::INT AS numeric_scale,
     'pg_catalog' AS udt_schema, c.type_name AS udt_name
 FROM own.columns c JOIN own.relations r ON r.oid = c.relation WHERE r.kind <> 'i';
 

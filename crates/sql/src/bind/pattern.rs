@@ -49,7 +49,11 @@ impl Binder<'_> {
         if escape.chars().count() > 1 {
             return Err(Error::new(SqlState::new(b"22025"), "the escape string must be empty or one character"));
         }
-        if escape != "\\" || operator == Operator::RegexMatch {
+        // A parameter has no value yet. The pattern is translated when it has.
+        let is_open = pattern.columns().is_empty()
+            && pattern.any(&mut |part| matches!(part.as_call(), Some((Op::Parameter(_), _))));
+        let is_null = pattern.unmarked().as_literal().is_some_and(|value| value.is_null());
+        if !is_open && !is_null && (escape != "\\" || operator == Operator::RegexMatch) {
             let refusal = || Error::unsupported("ESCAPE or SIMILAR TO with a pattern that is not a literal");
             let written = pattern.as_text().ok_or_else(refusal)?;
             let translate = if operator == Operator::RegexMatch { similar_as_regex } else { with_backslashes };

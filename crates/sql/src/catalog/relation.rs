@@ -124,6 +124,12 @@ impl Relation {
         self.rules.iter().enumerate().filter_map(|(position, rule)| Some((position, rule.default_sql.as_deref()?)))
     }
 
+    /// The type of text that a table's column was declared with, and its most characters.
+    pub fn declared_text(&self, column: &str) -> Option<(TextType, Option<u64>)> {
+        let rule = self.rules.get(self.schema.index_of(column).ok()?).filter(|_| self.is_table())?;
+        Some((rule.text_type, rule.max_characters))
+    }
+
     pub(crate) fn stored(&self) -> Result<&Layout> {
         let plain = || {
             Error::new(SqlState::WRONG_OBJECT_TYPE, format!("\"{}\" is a plain view, and stores no rows", self.name))

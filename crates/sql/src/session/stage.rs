@@ -34,18 +34,22 @@ pub struct Stage {
 
 /// A `plan` that DataFusion has made by itself, with a stage below each operator that would act on its beliefs.
 pub fn with_stages(plan: LogicalPlan, state: &Arc<SessionState>) -> Result<LogicalPlan> {
-    let staged = |plan: LogicalPlan| {
+    // DataFusion compares scans by name, and evaluates only one of two subqueries that it takes for equal.
+    let mut stages = 0;
+    let mut staged = |plan: LogicalPlan| {
+        stages += 1;
         let columns = plan.schema().clone();
         let stage = Arc::new(Stage { plan, state: state.clone(), repeats: false });
         let source = provider_as_source(Arc::new(StreamingTable::try_new(columns.inner().clone(), vec![stage])?));
         // Its columns keep the names of their tables.
         let blank = provider_as_source(Arc::new(EmptyTable::new(Arc::new(Schema::empty()))));
-        let scan = TableScan { source, projected_schema: columns, ..TableScanBuilder::new("rows", blank).build()? };
+        let named = TableScanBuilder::new(format!("stage{stages}"), blank).build()?;
+        let scan = TableScan { source, projected_schema: columns, ..named };
         Ok(Transformed::yes(LogicalPlan::TableScan(scan)))
     };
     let plan = plan.transform_up_with_subqueries(|operator| match operator {
         LogicalPlan::Aggregate(_) | LogicalPlan::Sort(_) | LogicalPlan::Window(_) | LogicalPlan::Limit(_) => {
-            operator.map_children(staged)
+            operator.map_children(&mut staged)
         }
         _ => Ok(Transformed::no(operator)),
     });

@@ -187,3 +187,17 @@ fn a_key_that_an_aggregate_is_ordered_by_twice_hides_no_other() {
         assert_eq!(engine.rows(&format!("SELECT string_agg(x, '' ORDER BY {order}) FROM t")), expected, "{order}");
     }
 }
+
+#[test]
+fn a_pattern_with_its_own_escape_may_be_a_parameter() {
+    let mut engine = Engine::new("CREATE TABLE t (x TEXT); INSERT INTO t VALUES ('a_b'), ('a.b'), ('a\\b')");
+    for (test, pattern, expected) in [
+        ("LIKE $1 || '%' ESCAPE '/'", Some("a/_"), vec![["a_b"]]),
+        ("LIKE $1 ESCAPE ''", Some("a\\b"), vec![["a\\b"]]),
+        ("SIMILAR TO $1", Some("(a|c).%"), vec![["a.b"]]),
+        ("LIKE $1 ESCAPE '/'", None, vec![]),
+    ] {
+        let rows = engine.run_with(&format!("SELECT x FROM t WHERE x {test}"), &[pattern.into()]);
+        assert_eq!(rows.unwrap(), expected, "{test}");
+    }
+}

@@ -20,6 +20,7 @@ pub fn decode_parameter(postgres: &Type, format: Format, bytes: Option<Bytes>) -
     };
     Ok(match value {
         ScalarValue::Utf8(Some(text)) if *postgres == Type::NUMERIC => exact_decimal(&text).unwrap_or(text.into()),
+        ScalarValue::Utf8(Some(text)) if *postgres == Type::BPCHAR => text.trim_end_matches(' ').into(),
         value => value,
     })
 }
