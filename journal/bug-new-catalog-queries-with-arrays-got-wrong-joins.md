@@ -13,5 +13,5 @@ Correlated subqueries that it would make into the wrong join are refused. Each s
 **Test:** `tests/test_catalog_queries.py`, `test_beside_an_array_subqueries_and_joins_mean_what_they_do_in_postgresql` and
 `test_beside_an_array_a_subquery_that_would_become_the_wrong_join_is_refused`.
 
-**Cost:** Beside an array, a correlated subquery with `NOT IN`, `GROUP BY`, `HAVING`, `OFFSET`, a set operation or an outer join is refused,
+**Cost:** Beside an array, a correlated subquery with `NOT IN`, `GROUP BY`, `HAVING`, `OFFSET` or a set operation is refused,
 though some were answered rightly.

@@ -293,8 +293,8 @@ def test_beside_an_array_subqueries_and_joins_mean_what_they_do_in_postgresql(db
         "SELECT (SELECT count(*) FROM b WHERE j = 1), (SELECT count(*) FROM b WHERE j = 7)": [(2, 0)],
         "SELECT i FROM b WHERE NOT EXISTS (SELECT DISTINCT 1 FROM a WHERE a.i = b.i) ORDER BY 1": [(4,), (None,)],
         "SELECT i FROM a WHERE j NOT IN (1, NULL, 5, 6) OR j NOT IN (1, 2, 3, 4)": [],
-        "SELECT count(*) FROM a LEFT JOIN b ON b.i = a.i AND a.i = 2": [(7,)],
-        "SELECT count(*) FROM b x JOIN b y ON y.i = x.i LEFT JOIN b z ON z.i = y.i AND y.i = 2": [(10,)],
+        "SELECT count(*) FROM b x JOIN b y ON y.i = x.i AND x.j > 0 LEFT JOIN b z ON z.i = y.i AND 2 = y.i": [(6,)],
+        "SELECT split_part(version(), ' ', 1)": [("PostgreSQL",)],
     }
     assert {query: beside_two_lists(db, query) for query in expected} == expected
 
@@ -304,6 +304,7 @@ def test_beside_an_array_a_subquery_that_would_become_the_wrong_join_is_refused(
         "j NOT IN (SELECT j FROM a WHERE a.i > b.j)",
         "NOT (j IN (SELECT j FROM a WHERE a.i > b.j))",
         "EXISTS (SELECT 1 FROM a WHERE a.i = b.i OFFSET 1)",
+        "EXISTS (SELECT * FROM a WHERE a.j = b.j AND b.i = b.i)",
         "EXISTS (SELECT max(j) FROM a WHERE a.i = b.i)",
         "(SELECT count(*) FROM a WHERE a.i = b.i GROUP BY a.i) IS NULL",
         "(SELECT count(*) FROM a WHERE a.i = b.i HAVING count(*) > 0) IS NULL",

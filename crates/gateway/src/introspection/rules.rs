@@ -11,7 +11,7 @@ use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::execution::{SessionState, SessionStateBuilder};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::simplify::SimplifyContext;
-use datafusion::logical_expr::{Case, Expr, FetchType, JoinType, LogicalPlan, SkipType};
+use datafusion::logical_expr::{Case, Expr, FetchType, JoinType, LogicalPlan, Operator, SkipType};
 use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
 
@@ -133,13 +133,19 @@ fn is_correlated(rows: &LogicalPlan) -> bool {
     !rows.all_out_ref_exprs().is_empty()
 }
 
+/// DataFusion drops an `a = a` of the outer row, though it is not true of NULL.
+fn has_idle_equality(condition: &Expr) -> bool {
+    let is_idle = |part: &Expr| Ok(matches!(part, Expr::BinaryExpr(test) if test.op == Operator::Eq && test.left == test.right));
+    condition.exists(is_idle).unwrap_or(true)
+}
+
 /// Whether the answer stays the same if the conditions that use the outer row are tested last.
 fn can_be_joined(rows: &LogicalPlan, asked: Asked) -> bool {
     let inputs_can = |asked| rows.inputs().into_iter().all(|input| can_be_joined(input, asked));
     match rows {
         _ if !is_correlated(rows) => true,
         LogicalPlan::Projection(_) | LogicalPlan::SubqueryAlias(_) | LogicalPlan::Sort(_) => inputs_can(asked),
-        LogicalPlan::Filter(_) => inputs_can(Asked::Rows),
+        LogicalPlan::Filter(filter) => !has_idle_equality(&filter.predicate) && inputs_can(Asked::Rows),
         LogicalPlan::Join(join) => join.join_type == JoinType::Inner && inputs_can(Asked::Rows),
         LogicalPlan::Aggregate(groups) => {
             asked == Asked::Value && groups.group_expr.is_empty() && inputs_can(Asked::Rows)

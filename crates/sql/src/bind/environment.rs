@@ -26,7 +26,7 @@ const MAX_REWRITTEN_PARTS: usize = 10_000;
 /// The aggregates that mean in DataFusion what they do here.
 const SAME_AGGREGATES: [&str; 7] = ["count", "min", "max", "bool_and", "bool_or", "string_agg", "array_agg"];
 /// Such functions. The last two take the rows of `_pg_expandarray` apart.
-const SAME_FUNCTIONS: [&str; 5] = ["coalesce", "now", "current_date", "named_struct", "get_field"];
+const SAME_FUNCTIONS: [&str; 6] = ["coalesce", "now", "current_date", "named_struct", "get_field", "version"];
 
 #[derive(Default)]
 pub struct Environment {
