@@ -17,5 +17,5 @@ is refused after `BEGIN`.
 subscribers find a new table only after the commit. Until then each read of a new view costs what its query does. The view is
 built at the commit, so if the transaction does more than create views and indexes, a view whose build is cancelled or fails stays
 until it is dropped. Of two
-transactions that create one name, the second fails with 40001, even under `IF NOT EXISTS`. All the writes of a message count
+transactions that create one name, the second fails with 40001, even under `IF NOT EXISTS` if it writes rows. All the writes of a message count
 towards one limit of 1 GiB, though a `CREATE` stands between them.

@@ -1,6 +1,7 @@
 """Every change to the catalog waits for its commit. Expectations are PostgreSQL's, but for refusals."""
 
 import contextlib
+from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
@@ -8,7 +9,7 @@ import sqlalchemy
 from harness import Producer, eventually
 from psycopg import errors
 from test_random_sql import postgres  # noqa: F401
-from test_security import connect, secure  # noqa: F401
+from test_security import connect, make_credentials, secure  # noqa: F401
 
 CHANGES = [
     "CREATE TABLE u (a INTEGER)",
@@ -124,6 +125,92 @@ def test_of_two_that_create_one_name_the_first_to_commit_keeps_it_and_its_rows(d
     assert rows(db, "SELECT * FROM u, t") == [(7, 1)]
 
 
+@pytest.mark.parametrize("last", ["COMMIT", "SELECT * FROM v; COMMIT"])
+def test_two_can_apply_one_schema_at_once(cluster, db, other, last):
+    schema = """CREATE TABLE IF NOT EXISTS u (a INTEGER); CREATE INDEX IF NOT EXISTS by_a ON u (a);
+                CREATE MATERIALIZED VIEW IF NOT EXISTS v AS SELECT a FROM u"""
+    logged = cluster[0].log().count("changed the catalog")
+    for connection in [db, other]:
+        connection.execute(f"BEGIN; {schema}")
+    other.execute("INSERT INTO u VALUES (7); COMMIT")
+    db.execute(last)
+    assert rows(db, "SELECT * FROM v") == [(7,)]
+    assert cluster[0].log().count("changed the catalog") == logged
+
+
+@pytest.mark.parametrize("writes_first", [False, True])
+def test_rows_for_a_new_table_never_go_to_another_of_its_name(db, other, writes_first):
+    db.execute("BEGIN; CREATE TABLE IF NOT EXISTS u (a INTEGER); SELECT * FROM u")
+    if writes_first:
+        db.execute("INSERT INTO u VALUES (1)")
+    other.execute("CREATE TABLE u (a INTEGER); INSERT INTO u VALUES (7)")
+    with pytest.raises(errors.SerializationFailure):
+        db.execute("SELECT * FROM pg_class; INSERT INTO u VALUES (2); SELECT * FROM u")
+    db.execute("COMMIT")
+    assert rows(db, "SELECT * FROM u") == [(7,)]
+
+
+def test_a_new_relation_moves_the_transactions_time_and_a_new_user_does_not(db, other):
+    db.execute("BEGIN; SELECT * FROM t")
+    other.execute("INSERT INTO t VALUES (2)")
+    db.execute("CREATE USER passer PASSWORD 'secret'")
+    assert rows(db, "SELECT * FROM t") == [(1,)]
+    db.execute("CREATE TABLE u (a INTEGER); INSERT INTO u SELECT a FROM t")
+    assert rows(db, "SELECT * FROM u") == [(1,), (2,)]
+
+
+def test_a_commit_succeeds_though_another_drops_its_view_during_the_build(start_cluster):
+    node = start_cluster(nodes=1, workers=1, flags=["--copies", 1])[0]
+    node.sql("CREATE TABLE t (a BIGINT); INSERT INTO t SELECT generate_series(1, 100000)")
+    slow = "SELECT count(*) FROM t x, t y WHERE md5(x.a::text || y.a::text) = ''"
+    with ThreadPoolExecutor() as pool:
+        commit = pool.submit(node.sql, f"CREATE TABLE u (a INTEGER); CREATE MATERIALIZED VIEW v AS {slow}")
+        eventually(lambda: node.sql("SELECT * FROM pg_matviews"))
+        node.sql("DROP MATERIALIZED VIEW v")
+        commit.result()
+
+
+def test_changes_that_wait_for_a_commit_count_as_memory_for_queries(start_cluster):
+    node = start_cluster(nodes=1, workers=1, flags=["--copies", 1, "--memory", "384MiB"])[0]
+    change = f"CREATE OR REPLACE VIEW v AS SELECT 1 /* {'x' * (4 << 20)} */ AS a"
+    with contextlib.closing(node.connect()) as db:
+        db.execute("BEGIN; SAVEPOINT s")
+        with pytest.raises(errors.OutOfMemory):
+            for _ in range(48):
+                db.execute(change)
+        db.execute("ROLLBACK TO s")
+        db.execute(f"{change}; COMMIT")
+
+
+def test_a_password_is_not_kept_until_the_commit(start_cluster, tmp_path):
+    credentials = make_credentials(tmp_path / "credentials")
+    node = start_cluster(nodes=1, workers=1, flags=["--copies", 1, "--memory", "384MiB"], credentials=credentials)[0]
+    node.sql("CREATE USER reader PASSWORD 'reader secret'")
+    with contextlib.closing(connect(node, "reader")) as db:
+        db.execute("BEGIN")
+        before = node.peak_memory_bytes()
+        for _ in range(400):
+            db.execute(f"ALTER USER reader PASSWORD '{'x' * (1 << 20)}'")
+    assert node.peak_memory_bytes() - before < 200 << 20
+
+
+@pytest.mark.parametrize("change", ["CREATE TABLE late (a INTEGER)", "GRANT ADMINISTER TO deputy", "DROP TABLE t"])
+def test_a_right_that_is_lost_before_the_commit_is_missed(secure, change):  # noqa: F811
+    secure[0].sql("DROP USER IF EXISTS deputy; CREATE USER deputy PASSWORD 'deputy secret'; GRANT ADMINISTER TO deputy")
+    with contextlib.closing(connect(secure[1], "deputy")) as db:
+        db.execute(f"BEGIN; {change}")
+        secure[0].sql("REVOKE ADMINISTER FROM deputy")
+        with pytest.raises(errors.InsufficientPrivilege):
+            db.execute("COMMIT")
+
+
+def test_the_log_names_who_changed_which_user_and_no_password(secure):  # noqa: F811
+    secure[0].sql("BEGIN; CREATE USER undone PASSWORD 'hush'; ROLLBACK; CREATE USER noted PASSWORD 'hush'; COMMIT")
+    log = secure[0].log()
+    assert 'by="deltrie" command="CREATE ROLE" what="noted' in log
+    assert "undone" not in log and "hush" not in log
+
+
 def test_what_needs_a_new_relation_to_exist_asks_for_a_commit(db, other):
     for statement in ["SUBSCRIBE v", "SELECT * FROM signed_rows('v')"]:
         with pytest.raises(errors.FeatureNotSupported, match="COMMIT first"), db.transaction():
@@ -183,6 +270,8 @@ def test_a_user_who_may_only_read_changes_its_password_at_the_commit_and_stays_s
     "script",
     [
         "RELEASE s\nROLLBACK TO s\nSELECT 1; RELEASE s\nSELECT 1; ROLLBACK TO s\nBEGIN; RELEASE s\nROLLBACK TO s",
+        "SELECT * FROM t WHERE a = 0; BEGIN ISOLATION LEVEL SERIALIZABLE\nSELECT 1",
+        "DROP INDEX missing\nDROP TABLE missing",
         "SET default_transaction_isolation = serializable; BEGIN\nSHOW transaction_isolation",
         "SET SESSION CHARACTERISTICS AS TRANSACTION READ ONLY; BEGIN; SHOW transaction_read_only\nCOMMIT\nDELETE FROM t",
         "SET default_transaction_read_only = on; DELETE FROM t\nSET default_transaction_read_only = off; DELETE FROM t",

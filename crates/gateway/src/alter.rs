@@ -10,8 +10,8 @@ use arrow::array::RecordBatch;
 use node::Lock;
 use parking_lot::Mutex;
 use sql::{
-    Altered, Catalog, Change, Created, Deferred, Error, Kind, Relation, RelationId, Result, Rights, SqlState, Staging,
-    ast,
+    Altered, Applied, Catalog, Change, Created, Deferred, Error, Kind, Relation, RelationId, Result, Rights, SqlState,
+    Staging, ast,
 };
 
 use crate::Gateway;
@@ -77,13 +77,14 @@ impl Gateway {
     ) -> Result<Created> {
         let all_created = Mutex::new(Created::new());
         let change = |catalog: &Catalog| {
-            let (catalog, relations) = sql::budget::to_its_end(|| deferred.apply(catalog, staged))?;
+            let Applied { catalog, created: relations, made } =
+                sql::budget::to_its_end(|| deferred.apply(catalog, staged))?;
             // To create waits for memory, but a `DROP` is the way out of a lack of it, and staged tables have theirs.
             let needs_room = !deferred.drops_anything() && staged.is_empty();
             let created = relations.values().next().map(|relation| relation.id).filter(|_| needs_room);
             *all_created.lock() = relations;
-            let lines = deferred.changes().map(line).collect();
-            Ok((Altered { catalog: Some(catalog), created, notices: Vec::new() }, lines))
+            let catalog = (!made.is_empty()).then_some(catalog);
+            Ok((Altered { catalog, created, notices: Vec::new() }, made.into_iter().map(line).collect()))
         };
         let needed = deferred.rights(&caller.name).max(if writes.is_empty() { Rights::Read } else { Rights::Write });
         self.alter_and_log(caller, needed, writes, locks, change).await?;

@@ -32,6 +32,8 @@ use validate::{Checks, ReadSet};
 const WRITE_LIMIT_BYTES: usize = 1 << 30;
 /// What a column costs to keep, beside its values.
 const COLUMN_OVERHEAD_BYTES: usize = 256;
+/// So much of a transaction's changes to the catalog is not charged, so that a `DROP` works however full the node is.
+const FREE_DEFERRED_BYTES: usize = 256 << 10;
 const MOST_SAVEPOINTS: usize = 1000;
 const WRITE_IN_PARTS: &str = "Nothing was applied. Write it in smaller parts, or through Flight.";
 
@@ -164,9 +166,23 @@ impl Transaction {
     }
 
     /// Keeps `change` for the commit. Gives its notices.
-    pub fn defer(&mut self, latest: &Arc<Catalog>, change: Change) -> Result<Vec<String>> {
-        self.forget_time();
-        self.state.deferred.push(latest, change)
+    pub fn defer(&mut self, latest: &Arc<Catalog>, change: &Change) -> Result<Vec<String>> {
+        // What is copied into a new table should not lack the rows since some earlier read.
+        if let Change::Relation(_) = change {
+            self.forget_time();
+        }
+        let charged_bytes = self.deferred_bytes();
+        let notices = self.state.deferred.push(latest, change)?;
+        let more_bytes = self.deferred_bytes() - charged_bytes;
+        if more_bytes > 0 {
+            self.memory.try_grow(more_bytes).map_err(|_| out_of_memory().with_hint("Commit in smaller parts."))?;
+        }
+        Ok(notices)
+    }
+
+    /// What is charged for the changes to the catalog.
+    fn deferred_bytes(&self) -> usize {
+        self.state.deferred.size_bytes().saturating_sub(FREE_DEFERRED_BYTES)
     }
 
     /// That of the password which the commit will give the transaction's own user.
@@ -296,7 +312,8 @@ impl Transaction {
         self.state.writes.truncate(self.state.savepoints[index].writes_before);
         self.state.deferred.truncate(self.state.savepoints[index].deferred_before);
         self.state.failed = false;
-        self.memory.resize(self.state.writes.iter().map(|(_, batch)| kept_bytes(batch)).sum());
+        let written_bytes: usize = self.state.writes.iter().map(|(_, batch)| kept_bytes(batch)).sum();
+        self.memory.resize(written_bytes + self.deferred_bytes());
         Ok(self.state.savepoints[index].number)
     }
 
@@ -468,6 +485,7 @@ impl Transaction {
             return Err(Error::new(SqlState::LIMIT_EXCEEDED, message).with_hint(WRITE_IN_PARTS));
         }
         self.memory.try_grow(bytes).map_err(|_| out_of_memory())?;
+        self.state.deferred.note_write();
         self.state.writes.extend((signed.num_rows() > 0).then(|| (table.clone(), signed)));
         Ok(())
     }

@@ -20,7 +20,7 @@ use dataflow::Plan;
 use serde::{Deserialize, Serialize};
 use trace::Time;
 
-pub use deferred::{Change, Created, Deferred, Staging};
+pub use deferred::{Applied, Change, Created, Deferred, Staging};
 pub(crate) use relation::Rule;
 pub use relation::{Kind, Layout, Relation, RelationId};
 
@@ -247,6 +247,7 @@ impl Catalog {
                         .with_hint(format!("Use DROP {}.", relation.kind.noun().to_uppercase())));
                 }
                 Err(missing) if if_exists => notices.push(format!("{missing}, skipping")),
+                Err(missing) if noun == "index" => return Err(Error { sqlstate: SqlState::new(b"42704"), ..missing }),
                 Err(missing) => return Err(missing),
             }
         }

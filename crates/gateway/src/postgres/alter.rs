@@ -27,7 +27,7 @@ impl Connection {
         }
         let latest = self.interrupt.guard(&mut self.wire, self.gateway.node.catalog()).await?;
         self.require(change.rights(&self.caller.name))?;
-        let notices = self.transaction.defer(&latest, change)?;
+        let notices = self.transaction.defer(&latest, &change)?;
         notices.iter().for_each(|notice| self.wire.put_notice("NOTICE", notice));
         Ok(())
     }
@@ -94,6 +94,8 @@ impl Connection {
         for relation in created {
             match self.wait_for(relation).await {
                 Ok(()) => {}
+                // Another has dropped it since.
+                Err(error) if error.sqlstate == SqlState::UNDEFINED_TABLE => {}
                 Err(error) if [SqlState::QUERY_CANCELED, node::UNAVAILABLE].contains(&error.sqlstate) => {
                     self.wire.put_notice("WARNING", "the transaction is committed, and its views go on being built");
                     break;

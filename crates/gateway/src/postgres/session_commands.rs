@@ -47,8 +47,8 @@ impl Connection {
         self.begin_statement(false)?;
         let tag = match command {
             Ast::StartTransaction { modes, statements, .. } if statements.is_empty() => {
-                self.transaction.begin();
                 self.transaction.set_mode(with_modes(self.transaction.mode(), modes))?;
+                self.transaction.begin();
                 "BEGIN"
             }
             Ast::Savepoint { name } => {

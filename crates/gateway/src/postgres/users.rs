@@ -13,11 +13,15 @@ impl Connection {
             return Err(Error::unsupported(format!("changing the user \"{ADMINISTRATOR}\""))
                 .with_hint("Its password is part of the cluster's credentials."));
         }
-        let verifier = match &statement.action {
-            UserAction::Create(password) | UserAction::SetPassword(password) => Verifier::new(&password.0).to_string(),
+        // Only the verifier is kept until the commit.
+        let mut statement = statement.clone();
+        let verifier = match &mut statement.action {
+            UserAction::Create(password) | UserAction::SetPassword(password) => {
+                Verifier::new(&std::mem::take(&mut password.0)).to_string()
+            }
             _ => String::new(),
         };
-        self.change_catalog(Change::User(statement.clone(), verifier), is_last).await
+        self.change_catalog(Change::User(statement, verifier), is_last).await
     }
 
     /// Keeps this connection signed in, once the password that it has given its own user has taken effect.

@@ -56,16 +56,16 @@ impl Clients {
         let mut deferred = Deferred::default();
         let mut staged = Created::new();
         if let Some(row) = registered.keys().next() {
-            deferred.push(&catalog, sql::Change::Relation(statement("DROP TABLE guest")?))?;
+            deferred.push(&catalog, &sql::Change::Relation(statement("DROP TABLE guest")?))?;
             writes.push(write(&register, row[0], -1)?);
         } else {
-            deferred.push(&catalog, sql::Change::Relation(statement("CREATE TABLE guest (id BIGINT NOT NULL)")?))?;
+            deferred.push(&catalog, &sql::Change::Relation(statement("CREATE TABLE guest (id BIGINT NOT NULL)")?))?;
             staged = stage(node, &mut deferred, &catalog, Staging { process: 0, number: id as u64 }).await?;
             for table in staged.values().chain([&register]) {
                 writes.push(write(table, id, 1)?);
             }
         }
-        let change = |catalog: &Catalog| Ok(changed_to(deferred.apply(catalog, &staged)?.0));
+        let change = |catalog: &Catalog| Ok(changed_to(deferred.apply(catalog, &staged)?.catalog));
         let outcome = node.alter_and_write(&writes, &locks, change).await;
         if outcome.as_ref().is_err_and(|error| error.sqlstate != OUTCOME_UNKNOWN) {
             self.record(|state| state.history.end_insert(id, Insert::Refused));

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::{Altered, Catalog, Definition, Kind, Relation, RelationId, Rights};
-use crate::{Alter, Error, Result, SqlState, UserAction, UserChange};
+use crate::{Alter, Error, Result, SqlState, UserAction, UserChange, budget};
 
 /// Enough to drop all that a catalog can hold, and create it again.
 const MAX_STEPS: usize = 30_000;
@@ -34,12 +34,24 @@ pub struct Deferred {
     steps: Vec<Step>,
     /// The catalog that was last previewed, and its preview.
     previewed: Option<(Arc<Catalog>, Arc<Catalog>)>,
+    /// Until the transaction writes rows, nothing rests on its `IF NOT EXISTS` having found a name free.
+    has_written: bool,
 }
 
 struct Step {
     change: Change,
     created: Option<RelationId>,
     dropped: Vec<RelationId>,
+    size_bytes: usize,
+}
+
+/// What the changes come to, on one catalog.
+pub struct Applied<'a> {
+    pub catalog: Catalog,
+    /// What they have created that is still there. That includes the staged tables.
+    pub created: Created,
+    /// All but those that `IF EXISTS` or `IF NOT EXISTS` left nothing to do.
+    pub made: Vec<&'a Change>,
 }
 
 /// What one statement asks of the catalog.
@@ -88,6 +100,18 @@ impl Deferred {
         self.previewed = None;
     }
 
+    /// The memory that the changes keep.
+    pub fn size_bytes(&self) -> usize {
+        self.steps.iter().map(|step| step.size_bytes).sum()
+    }
+
+    /// From now on, a name that another has taken is a conflict even under `IF NOT EXISTS`.
+    pub fn note_write(&mut self) {
+        if !std::mem::replace(&mut self.has_written, true) {
+            self.previewed = None;
+        }
+    }
+
     pub fn changes(&self) -> impl Iterator<Item = &Change> {
         self.steps.iter().map(|step| &step.change)
     }
@@ -110,7 +134,7 @@ impl Deferred {
     }
 
     /// Adds `change`, unless it fails or does nothing. Gives its notices.
-    pub fn push(&mut self, committed: &Arc<Catalog>, change: Change) -> Result<Vec<String>> {
+    pub fn push(&mut self, committed: &Arc<Catalog>, change: &Change) -> Result<Vec<String>> {
         if self.len() == MAX_STEPS {
             let message = format!("a transaction may make at most {MAX_STEPS} changes to the catalog");
             return Err(Error::new(SqlState::LIMIT_EXCEEDED, message));
@@ -118,7 +142,9 @@ impl Deferred {
         let before = if self.is_empty() { Arc::new(provisional(committed)) } else { self.preview(committed)? };
         let Altered { catalog, created, notices } = change.apply(&before)?;
         let Some(after) = catalog else { return Ok(notices) };
-        self.steps.push(Step { change, created, dropped: dropped(&before, &after) });
+        let (change, heap_bytes) = budget::measured(|| change.clone());
+        let size_bytes = size_of::<Step>() + heap_bytes;
+        self.steps.push(Step { change, created, dropped: dropped(&before, &after), size_bytes });
         self.previewed = Some((committed.clone(), Arc::new(after)));
         Ok(notices)
     }
@@ -129,7 +155,7 @@ impl Deferred {
             _ if self.is_empty() => Ok(committed.clone()),
             Some((base, preview)) if Arc::ptr_eq(base, committed) => Ok(preview.clone()),
             _ => {
-                let preview = Arc::new(self.apply(&provisional(committed), &Created::new())?.0);
+                let preview = Arc::new(self.apply(&provisional(committed), &Created::new())?.catalog);
                 self.previewed = Some((committed.clone(), preview.clone()));
                 Ok(preview)
             }
@@ -151,10 +177,10 @@ impl Deferred {
         Ok((catalog, staged))
     }
 
-    /// The catalog after all the changes, and what they have created that is still there. That includes the `staged`.
-    pub fn apply(&self, base: &Catalog, staged: &Created) -> Result<(Catalog, Created)> {
+    pub fn apply(&self, base: &Catalog, staged: &Created) -> Result<Applied<'_>> {
         let mut catalog = base.clone();
         let mut ids = BTreeMap::new();
+        let mut made = Vec::new();
         for step in &self.steps {
             let altered = match (step.created.and_then(|id| staged.get(&id)), &step.change) {
                 (Some(table), Change::Relation(statement)) => catalog.publish(table, statement),
@@ -164,8 +190,12 @@ impl Deferred {
                 SqlState::QUERY_CANCELED | SqlState::OUT_OF_MEMORY => error,
                 _ => conflict(error.message),
             })?;
-            if altered.created.is_some() != step.created.is_some() {
-                return Err(conflict(altered.notices.concat()));
+            if altered.created.is_none() && step.created.is_some() {
+                if self.has_written {
+                    return Err(conflict(altered.notices.concat()));
+                }
+                // Later steps keep their provisional ids.
+                catalog.next_id.0 += u64::from(catalog.next_id.is_provisional());
             }
             let Some(after) = altered.catalog else { continue };
             let unseen = dropped(&catalog, &after).into_iter().filter(|id| !step.dropped.contains(id));
@@ -174,10 +204,11 @@ impl Deferred {
                 return Err(conflict(format!("\"{}\" is not the table that this transaction dropped", table.name)));
             }
             ids.extend(step.created.zip(altered.created));
+            made.push(&step.change);
             catalog = after;
         }
         let created = ids.into_iter().filter_map(|(old, new)| Some((old, catalog.by_id(new)?.clone()))).collect();
-        Ok((catalog, created))
+        Ok(Applied { catalog, created, made })
     }
 }
 

@@ -80,7 +80,7 @@ impl Call {
         // others had written to it.
         let (mut transaction, mut rows) = (Transaction::new(&self.gateway, self.caller.clone()), 0);
         if let Some(Statement::Alter(create)) = &creation {
-            transaction.defer(&catalog, Change::Relation(create.clone()))?;
+            transaction.defer(&catalog, &Change::Relation(create.clone()))?;
         }
         let table = transaction.preview(&catalog)?.table(name)?.clone();
         let now = transaction.time_for(&table).await?;
