@@ -3,42 +3,115 @@
 //! The first break costs only a new generation, which makes every link afresh. If the same two processes lose each
 //! other again soon, the cluster can't run with both, and one must be left out. If the end that is blamed can't be
 //! spared, the members are chosen anew, as a set with no such link in it.
+//!
+//! A link seldom breaks alone, and ticks would find the others only one generation at a time. So after a break, and
+//! until a tick commits, the nodes of those two machines, or all of a small cluster, ping each other. Two that both get
+//! no answer count as cut.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use exchange::Address;
 use trace::Generation;
 
+use super::roster::{Health, Roster};
 use crate::{Era, Incarnation, Member, NodeId};
 
 /// A link that breaks twice within this time is not going to mend by itself.
 const MEMORY: Duration = Duration::from_secs(60);
+/// In a cluster of up to this many nodes, a break has every one ping every other.
+const MAX_FULL_SURVEY: usize = 32;
 
 #[derive(Default)]
 pub(super) struct Links {
     /// Who has complained in this generation, and about whom.
     pub broken: BTreeSet<(NodeId, NodeId)>,
-    first_breaks: BTreeMap<[Incarnation; 2], (Generation, Duration)>,
-    /// Those of `first_breaks` that have broken again.
+    /// The generation in which each link first broke, and when it last did.
+    breaks: BTreeMap<[Incarnation; 2], (Generation, Duration)>,
+    /// Those of `breaks` that have broken again, or have failed a survey.
     cut: BTreeSet<[Incarnation; 2]>,
+    /// For each machine, the others to which a link has broken, and when.
+    suspects: BTreeMap<Arc<str>, BTreeMap<Arc<str>, Duration>>,
+    /// Since when their nodes have been told to ping each other, in this generation and with none of them dead.
+    survey_since: Option<Duration>,
+    /// Whether their answers have been weighed in this generation.
+    is_surveyed: bool,
 }
 
 impl Links {
+    pub fn begin(&mut self, now: Duration) {
+        self.broken.clear();
+        (self.survey_since, self.is_surveyed) = (None, false);
+        self.suspects.values_mut().for_each(|others| others.retain(|_, at| now < *at + MEMORY));
+        self.suspects.retain(|_, others| !others.is_empty());
+    }
+
+    pub fn wants_survey(&self) -> bool {
+        !self.suspects.is_empty() && !self.is_surveyed
+    }
+
+    /// The members that `member` should ping.
+    pub fn to_survey(&self, era: &Era, member: &Member) -> Vec<NodeId> {
+        if era.members.len() <= MAX_FULL_SURVEY {
+            return era.nodes().filter(|node| era.member(*node) != member).collect();
+        }
+        let Some(machines) = self.suspects.get(&member.machine) else { return Vec::new() };
+        era.nodes().filter(|node| machines.contains_key(&era.member(*node).machine)).collect()
+    }
+
+    /// The members that have some other to ping.
+    pub fn surveyed(&self, era: &Era) -> Vec<NodeId> {
+        let is_full = era.members.len() <= MAX_FULL_SURVEY;
+        era.nodes().filter(|node| is_full || self.suspects.contains_key(&era.member(*node).machine)).collect()
+    }
+
+    /// Once all have had time and have said whom they reach, takes two that miss each other for a broken link.
+    pub fn survey(&mut self, now: Duration, era: &Era, roster: &Roster) {
+        let surveyed = self.surveyed(era);
+        // A node that was paused has had no time to answer anyone.
+        let is_dead = |node: &NodeId| roster.health(now, &era.member(*node).address) == Health::Dead;
+        self.survey_since.take_if(|_| surveyed.iter().any(is_dead));
+        let due = *self.survey_since.get_or_insert(now) + roster.time_to_reach(now);
+        let reached =
+            |node: NodeId| Some((node, BTreeSet::from_iter(&roster.answer_since(due, era.member(node))?.reached)));
+        let Some(reached) = surveyed.into_iter().map(reached).collect::<Option<BTreeMap<_, _>>>() else { return };
+        let misses = |from, to| reached.get(&from).is_some_and(|peers| !peers.contains(&era.member(to).address));
+        for &a in reached.keys() {
+            for b in self.to_survey(era, era.member(a)).into_iter().filter(|&b| misses(a, b) && misses(b, a)) {
+                let ends = ends(era.member(a), era.member(b));
+                self.broken.insert((a, b));
+                self.breaks.entry(ends).or_insert((era.generation, now)).1 = now;
+                self.cut.insert(ends);
+            }
+        }
+        self.is_surveyed = true;
+    }
+
     /// Few nodes without which no link that keeps breaking is left, each with the peers that it can't reach.
     pub fn culprits(
         &mut self,
         now: Duration,
         era: &Era,
-        is_alive: impl Fn(&Address) -> bool,
+        is_alive: impl Fn(&Member) -> bool,
     ) -> Vec<(Address, Vec<Address>)> {
-        self.first_breaks.retain(|_, (_, at)| now < *at + MEMORY);
-        self.cut.retain(|ends| self.first_breaks.contains_key(ends));
+        self.breaks.retain(|_, (_, at)| now < *at + MEMORY);
+        self.cut.retain(|ends| self.breaks.contains_key(ends));
         let address = |node: NodeId| era.member(node).address.clone();
         let mut peers = BTreeMap::<NodeId, BTreeSet<NodeId>>::new();
-        for &(a, b) in self.broken.iter().filter(|(a, b)| a != b && is_alive(&address(*a)) && is_alive(&address(*b))) {
-            let ends = ends(era.member(a), era.member(b));
-            if self.first_breaks.entry(ends).or_insert((era.generation, now)).0 != era.generation {
+        for &(a, b) in &self.broken {
+            let [one, other] = [era.member(a), era.member(b)];
+            if a == b || !is_alive(one) || !is_alive(other) {
+                continue;
+            }
+            if one.machine != other.machine {
+                self.suspects.entry(one.machine.clone()).or_default().insert(other.machine.clone(), now);
+                self.suspects.entry(other.machine.clone()).or_default().insert(one.machine.clone(), now);
+            }
+            let ends = ends(one, other);
+            let (first_generation, last_at) = self.breaks.entry(ends).or_insert((era.generation, now));
+            *last_at = now;
+            if *first_generation != era.generation || self.cut.contains(&ends) {
                 self.cut.insert(ends);
                 peers.entry(a).or_default().insert(b);
                 peers.entry(b).or_default().insert(a);
@@ -62,21 +135,10 @@ impl Links {
         self.cut.contains(&ends(a, b))
     }
 
-    /// The ends of some link among `members` that keeps breaking, and has done so in this generation.
-    pub fn cut_among<'a>(&self, era: &'a Era, members: &[Member]) -> Option<[&'a Member; 2]> {
+    /// Whether some link among `members` keeps breaking, and has done so in this generation.
+    pub fn is_any_cut_among(&self, era: &Era, members: &[Member]) -> bool {
         let mut broken = self.broken.iter().map(|(a, b)| [era.member(*a), era.member(*b)]);
-        broken.find(|[a, b]| self.is_cut(a, b) && members.contains(a) && members.contains(b))
-    }
-
-    /// The `candidates`, in their order, without each that is cut off from one that was taken before it.
-    pub fn connected<'a>(&self, candidates: impl Iterator<Item = &'a Member>) -> Vec<&'a Member> {
-        let mut taken: Vec<&Member> = Vec::new();
-        for candidate in candidates {
-            if taken.iter().all(|member| member.address != candidate.address && !self.is_cut(member, candidate)) {
-                taken.push(candidate);
-            }
-        }
-        taken
+        broken.any(|[a, b]| self.is_cut(a, b) && members.contains(a) && members.contains(b))
     }
 }
 
