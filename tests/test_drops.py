@@ -202,6 +202,21 @@ def test_a_commit_that_cannot_drop_writes_nothing(start_cluster):
         eventually(lambda: count_stored_tables(node) == before)
 
 
+@pytest.mark.parametrize("state", [b"57014", b"42P01"], ids=["cancelled", "its table is dropped"])
+def test_a_commit_that_cannot_write_drops_nothing(start_cluster, state):
+    node = start_cluster(nodes=1, flags=["--copies", 1])[0]
+    with node.connect() as db, node.connect() as other:
+        before = begin_moving_rows(node, db, other)
+        if state == b"57014":
+            db.cancel()
+        else:
+            node.sql("DROP TABLE log; CREATE TABLE log (a INTEGER)")
+            other.execute("ROLLBACK")
+        assert commit_states(db) == [state]
+        assert (tables(db), rows(db, "SELECT * FROM log"), rows(db, "SELECT * FROM t")) == (["log", "t"], [], [(1,)])
+        eventually(lambda: count_stored_tables(node) == before)
+
+
 def test_a_commit_that_waits_for_a_lock_shows_nothing_and_then_everything(start_cluster):
     node = start_cluster(nodes=1, flags=["--copies", 1])[0]
     with node.connect() as db, node.connect() as other:

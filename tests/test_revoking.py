@@ -49,6 +49,18 @@ def test_an_open_transaction_is_not_committed(nodes, user, change):
             db.execute("COMMIT")
 
 
+@pytest.mark.parametrize("change", CHANGES)
+def test_an_open_transaction_that_also_drops_is_not_committed(nodes, user, change):
+    nodes[0].sql(f"GRANT ADMINISTER TO {user}")
+    nodes[0].sql("CREATE VIEW kept AS SELECT 1")
+    with contextlib.closing(connect(nodes[1], user)) as db:
+        db.execute("BEGIN; INSERT INTO t VALUES (1); DROP VIEW kept")
+        nodes[0].sql(change.format(user))
+        with pytest.raises(errors.InsufficientPrivilege):
+            db.execute("COMMIT")
+    nodes[0].sql("DROP VIEW kept")
+
+
 def test_a_batch_that_waits_for_a_lock_is_not_applied(nodes, user):
     with contextlib.closing(nodes[0].connect()) as db, Producer(nodes[1], "t", options=as_user(user)) as producer:
         db.execute("BEGIN; DELETE FROM t")
