@@ -12,6 +12,6 @@ table see only its own writes. The commit makes all the changes
 
 **Test:** `tests/test_drops.py`, `test_a_dropped_table_is_back_after_a_rollback` and the four after it.
 
-**Cost:** A materialized view that is created after a `DROP` can't be read before `COMMIT`. Such a commit takes up to
-two ticks. A `DROP` frees its memory
+**Cost:** A materialized view that is created after a `DROP` could not be read before `COMMIT`,
+[until every `CREATE` waited](bug-new-rollback-does-not-undo-a-create.md). Such a commit takes up to two ticks. A `DROP` frees its memory
 only at the commit.

@@ -107,6 +107,11 @@ impl Ends {
         }
     }
 
+    /// In order.
+    pub fn times(&self) -> impl Iterator<Item = Time> {
+        self.0.iter().map(|(_, time)| *time)
+    }
+
     /// A generation that committed nothing has no entry: it ended where the one before it did.
     fn of(&self, generation: Generation) -> Time {
         let entries = self.0.partition_point(|(earlier, _)| *earlier <= generation);
@@ -154,6 +159,10 @@ pub struct Era {
     /// False if the cluster has never had enough machines to save anything. Ticks go on, but writes must be refused.
     /// A cluster that loses too many machines starts no generation instead.
     pub writable: bool,
+    /// The last time committed by builds that may evaluate SQL differently from these members', or 0. Stored eras have no
+    /// room for it, so the ledger and the message that brings an era each keep it beside that.
+    #[serde(skip)]
+    pub evaluator_changed: Time,
 }
 
 impl Era {

@@ -1,9 +1,9 @@
 //! Opens connections, and decides whom to talk to.
 //!
-//! No message passes until both ends have shown the same protocol version, clusters that don't
-//! differ, and, with TLS, a certificate that the other trusts. A node that has not yet learned its
-//! cluster may talk to anyone, since that is how it learns it. The node that answers must be the one
-//! that was dialled: otherwise it could vote, or keep a copy, under two names.
+//! No message passes until both ends have shown the same protocol version and evaluator, clusters
+//! that don't differ, and, with TLS, a certificate that the other trusts. A node that has not yet
+//! learned its cluster may talk to anyone, since that is how it learns it. The node that answers must
+//! be the one that was dialled: otherwise it could vote, or keep a copy, under two names.
 
 use std::io;
 use std::net::SocketAddr;
@@ -20,6 +20,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 use trace::Generation;
 
 use crate::address::PEER_PORT_OFFSET;
+use crate::names::Names;
 use crate::outbox::Writer;
 use crate::wire::{Message, Reader};
 use crate::{Address, Error};
@@ -74,6 +75,22 @@ pub(crate) struct Hello {
     pub address: Address,
     pub cluster: Option<ClusterId>,
     pub purpose: Purpose,
+    pub evaluator: u64,
+}
+
+/// Why the peer, which is a node and is trusted, can't be in one cluster with this one.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum OtherBuild {
+    #[error(
+        "it speaks protocol {0} and this node speaks {PROTOCOL_VERSION}; run the same release on both. To upgrade to \
+         another protocol, restart all nodes together"
+    )]
+    Protocol(u32),
+    #[error(
+        "its build may evaluate SQL differently from this node's; run the same build on both. To upgrade to such a \
+         build, restart all nodes together"
+    )]
+    Evaluator,
 }
 
 pub(crate) struct Connection {
@@ -141,13 +158,20 @@ async fn resolve(host: &str, port: u16) -> io::Result<Vec<SocketAddr>> {
     if found.is_empty() { Err(io::Error::other("the host's name has no address")) } else { Ok(found) }
 }
 
-pub(crate) async fn dial(peer: &Address, hello: &Hello, tls: Option<&Tls>) -> Result<Connection, Error> {
-    let connect = async { TcpStream::connect(&resolve(peer.host(), peer.peer_port()).await?[..]).await };
+pub(crate) async fn dial(peer: &Address, hello: &Hello, tls: Option<&Tls>, names: &Names) -> Result<Connection, Error> {
+    let found = match peer.host().parse() {
+        _ if host::simulator().is_some() => Vec::new(),
+        Ok(ip) => vec![SocketAddr::new(ip, peer.peer_port())],
+        Err(_) => {
+            let name = peer.clone();
+            names.find(peer, async move { resolve(name.host(), name.peer_port()).await }).await?
+        }
+    };
     let open = async {
         if let Some(simulator) = host::simulator() {
             return greet(split(timeout(CONNECT_TIMEOUT, simulator.connect(peer.host())).await??), hello).await;
         }
-        let stream = timeout(CONNECT_TIMEOUT, connect).await??;
+        let stream = timeout(CONNECT_TIMEOUT, TcpStream::connect(&found[..])).await??;
         tune(&stream)?;
         let halves = match tls {
             None => split_tcp(stream),
@@ -228,11 +252,12 @@ async fn greet((mut reader, mut writer): (Reader, Writer), hello: &Hello) -> io:
         _ => error,
     })?;
     if version != PROTOCOL_VERSION {
-        return Err(rejected(format!(
-            "it speaks protocol {version} and this node speaks {PROTOCOL_VERSION}; run the same release on both"
-        )));
+        return Err(io::Error::new(io::ErrorKind::InvalidData, OtherBuild::Protocol(version)));
     }
     let (peer, _) = reader.next_within::<Hello>(MAX_HELLO_BYTES).await?;
+    if peer.evaluator != hello.evaluator {
+        return Err(io::Error::new(io::ErrorKind::InvalidData, OtherBuild::Evaluator));
+    }
     Ok(Connection { peer, reader, writer })
 }
 

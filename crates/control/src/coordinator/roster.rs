@@ -97,6 +97,12 @@ impl Roster {
         self.min_silence_of_dead + self.lateness.get(now)
     }
 
+    /// Within this time a node that is told to ping a living one can connect to it and have its answer, even if
+    /// either pauses for nearly long enough to be taken for dead.
+    pub fn time_to_reach(&self, now: Duration) -> Duration {
+        self.patience + self.min_silence_of_dead + self.silence_of_dead(now)
+    }
+
     /// If this process is starved, so probably are others.
     pub fn ran_late(&mut self, now: Duration, delay: Duration) {
         self.lateness.observe(now, delay);
@@ -192,6 +198,12 @@ impl Roster {
         self.contacts.get(address)?.answer.as_ref().map(|(_, status)| status)
     }
 
+    /// The last answer at a member's address, if it is from that very process, to a probe sent at `since` or later.
+    pub fn answer_since(&self, since: Duration, member: &Member) -> Option<&Status> {
+        let contact = self.contacts.get(&member.address).filter(|contact| contact.answer_asked >= since)?;
+        contact.answer.as_ref().map(|(_, status)| status).filter(|status| status.member == *member)
+    }
+
     /// The last answers of the members that are not dead, and of the other nodes that have just answered.
     pub fn present(&self, now: Duration) -> impl Iterator<Item = &Status> {
         let silence_of_dead = self.silence_of_dead(now);
@@ -246,6 +258,13 @@ impl Roster {
         };
         let cut_off = matches!(offence, Offence::CutOffFrom(peers) if peers.iter().any(unreached));
         now < *until || (cut_off && contact.member.is_none())
+    }
+
+    /// Whether a node would hold ticks up, whoever the other members were.
+    pub fn is_unwell(&self, now: Duration, status: &Status) -> bool {
+        let ban = self.contacts.get(&status.member.address).and_then(|contact| contact.ban.as_ref());
+        let is_at_fault = matches!(ban, Some((until, Offence::Unfit(_) | Offence::Stalled)) if now < *until);
+        is_at_fault || status.measurements.has_failing_disk()
     }
 
     /// Why a node is not a member, as a clause, and whom it must reach to become one.

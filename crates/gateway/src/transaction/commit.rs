@@ -43,7 +43,8 @@ impl Transaction {
         let mut writes = std::mem::take(&mut state.writes);
         writes.retain(|(table, _)| !state.deferred.drops(table.id));
         let writes = coalesced(writes)?;
-        if isolation.repeats_reads() {
+        // To create conflicts with no write.
+        if isolation.repeats_reads() && (!writes.is_empty() || state.deferred.drops_anything()) {
             self.validate(&mut state, isolation, &writes, &memory).await?;
         }
         if state.deferred.is_empty() {

@@ -95,7 +95,7 @@ impl Ingest {
         outcome.await.unwrap_or_else(|_| Err(outcome_unknown("the node is stopping")))
     }
 
-    /// Rights are not checked here: whoever may make the change may write, and the change is to one version of the catalog.
+    /// Rights are not checked here: the caller does that as it drafts the change, which is to one version of the catalog.
     pub(crate) async fn attach(
         &self,
         batches: &[(Arc<Relation>, RecordBatch)],
