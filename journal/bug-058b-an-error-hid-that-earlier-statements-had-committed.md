@@ -3,11 +3,13 @@
 **Showed as:** `INSERT ...; CREATE TABLE t ...` in one message failed with 42P07, and the row stayed. To send it again
 wrote twice.
 
-**Cause:** Writes are committed before a `CREATE` or a read of their view, and a later error did not say so.
+**Cause:** Writes were committed before a `CREATE` or a read of their view, a `SUBSCRIBE` or a `DROP PRODUCER`.
 
-**Fix:** The `CREATE` is checked before anything is committed. Any error after such an early commit has SQLSTATE 40003,
-with the first error in its message. A `CREATE` [no longer commits anything](bug-new-rollback-does-not-undo-a-create.md).
+**Fix:** At first such an error only said what had happened, with SQLSTATE 40003. Now nothing is committed early. A `CREATE`
+[waits for the commit](bug-new-rollback-does-not-undo-a-create.md), and a view of a table that the message has written is read as its
+query (`Transaction::plan_at`). `SUBSCRIBE` after changes is refused, and so is a `DROP PRODUCER` that is not alone.
 
-**Test:** `tests/test_drops.py`, `test_an_error_among_statements_sent_together_says_whether_a_write_took_effect`.
+**Test:** `tests/test_creates.py`, `test_statements_that_are_sent_together_are_never_committed_in_parts` and the one after it.
 
-**Cost:** Such a `CREATE` is planned twice, and such an error loses its own SQLSTATE.
+**Cost:** Such a read takes the time and the memory of the view's query, and fails with nothing applied if it can't have them.
+`signed_rows` of such a view is refused.

@@ -211,6 +211,14 @@ def test_the_log_names_who_changed_which_user_and_no_password(secure):  # noqa: 
     assert "undone" not in log and "hush" not in log
 
 
+def test_a_table_that_a_transaction_has_replaced_has_no_past_in_it(db, other):
+    db.execute("CREATE TABLE u (a INTEGER) WITH (retain = '1 hour'); INSERT INTO u VALUES (1)")
+    ((time,),) = rows(db, "SELECT current_tick()")
+    for change, error in [("", errors.UndefinedTable), ("CREATE TABLE u (b TEXT)", errors.FeatureNotSupported)]:
+        with pytest.raises(error), db.transaction():
+            db.execute(f"DROP TABLE u; {change}; SELECT * FROM u AS OF {time}")
+
+
 def test_what_needs_a_new_relation_to_exist_asks_for_a_commit(db, other):
     for statement in ["SUBSCRIBE v", "SELECT * FROM signed_rows('v')"]:
         with pytest.raises(errors.FeatureNotSupported, match="COMMIT first"), db.transaction():
@@ -218,12 +226,34 @@ def test_what_needs_a_new_relation_to_exist_asks_for_a_commit(db, other):
             db.execute(statement)
 
 
-def test_a_rollback_that_comes_after_an_early_commit_says_so(db, other):
-    db.execute("CREATE MATERIALIZED VIEW v AS SELECT a FROM t")
-    db.execute("CREATE TABLE u (a INTEGER); INSERT INTO t VALUES (2); SELECT * FROM v; BEGIN")
-    with pytest.raises(errors.StatementCompletionUnknown):
-        db.execute("ROLLBACK")
-    db.execute("BEGIN; ROLLBACK")
+@pytest.mark.parametrize("is_pipeline", [False, True])
+@pytest.mark.parametrize(
+    ("rest", "error"),
+    [
+        ("SELECT * FROM v; SELECT 1 / 0", errors.DivisionByZero),
+        ("INSERT INTO u SELECT a FROM v; SELECT 1 / 0", errors.DivisionByZero),
+        ("SELECT * FROM v; BEGIN; ROLLBACK; SELECT 1 / 0", errors.DivisionByZero),
+        ("SELECT * FROM signed_rows('v'); SELECT 1 / 0", errors.FeatureNotSupported),
+        ("SUBSCRIBE v", errors.FeatureNotSupported),
+        ("DROP PRODUCER IF EXISTS nobody", errors.ActiveSqlTransaction),
+    ],
+)
+def test_statements_that_are_sent_together_are_never_committed_in_parts(db, other, is_pipeline, rest, error):
+    db.execute("CREATE MATERIALIZED VIEW v AS SELECT a FROM t; SET statement_timeout = '30s'")
+    before = everything(other)
+    script = f"CREATE TABLE u (a INTEGER); INSERT INTO t VALUES (2); {rest}"
+    with pytest.raises(error), db.pipeline() if is_pipeline else contextlib.nullcontext():
+        for message in script.split(";") if is_pipeline else [script]:
+            db.execute(message)
+    assert everything(other) == before
+
+
+def test_statements_that_are_sent_together_see_their_writes_in_older_views(db, other):
+    db.execute("""CREATE MATERIALIZED VIEW v (b) AS SELECT a * 10 FROM t; CREATE INDEX ON v (b);
+                  CREATE VIEW plain AS SELECT b FROM v; CREATE MATERIALIZED VIEW w AS SELECT sum(b) FROM plain""")
+    db.execute("""INSERT INTO t VALUES (2); INSERT INTO t SELECT sum FROM w;
+                  DELETE FROM t WHERE a * 10 IN (SELECT b FROM v WHERE b = 20)""")
+    assert rows(other, "SELECT * FROM t, w") == [(1, 310), (30, 310)]
 
 
 @pytest.mark.parametrize(
@@ -249,8 +279,9 @@ def test_a_transaction_block_cannot_drop_a_producer(cluster, db, other):
         producer.write(1, {"a": [2]})
     with pytest.raises(errors.ActiveSqlTransaction), db.transaction():
         db.execute("DROP PRODUCER kept")
-    with pytest.raises(errors.StatementCompletionUnknown, match="division by zero"):
+    with pytest.raises(errors.ActiveSqlTransaction):
         db.execute("DROP PRODUCER kept; SELECT 1 / 0")
+    db.execute("DROP PRODUCER kept")
 
 
 def test_a_user_who_may_only_read_changes_its_password_at_the_commit_and_stays_signed_in(secure):  # noqa: F811

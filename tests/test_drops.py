@@ -282,15 +282,13 @@ def test_a_commit_fails_whole_if_another_has_dropped_a_table_that_it_writes(db, 
     assert rows(db, "SELECT * FROM debits") == []
 
 
-def test_an_error_among_statements_sent_together_says_whether_a_write_took_effect(db, other):
+def test_an_error_among_statements_sent_together_undoes_their_writes(db, other):
     db.execute("CREATE MATERIALIZED VIEW v AS SELECT count(*) AS n FROM t")
     with pytest.raises(errors.DuplicateTable):
         db.execute("INSERT INTO t VALUES (2); CREATE TABLE t (a INTEGER)")
-    with pytest.raises(errors.StatementCompletionUnknown, match="division by zero"):
-        db.execute("INSERT INTO t VALUES (3); SELECT n / (n - n) FROM v")
     with pytest.raises(errors.DivisionByZero):
-        db.execute("SELECT 1 / 0")
-    assert rows(db, "SELECT * FROM t") == [(1,), (3,)]
+        db.execute("INSERT INTO t VALUES (3); SELECT n / (n - n) FROM v")
+    assert rows(db, "SELECT * FROM t") == [(1,)]
 
 
 def test_a_create_table_that_times_out_was_never_seen(cluster, db):

@@ -1,7 +1,8 @@
 //! A transaction, on any port: the time that it reads, and the writes that it has yet to commit.
 //!
 //! Writes stay here until the commit, and then take effect at one time. Reads share one time, and see those writes in
-//! tables; a view of a written table can't be read, since only the cluster could bring it up to date.
+//! tables. Only the cluster could bring a view of a written table up to date, so to read one is refused after `BEGIN`, and
+//! otherwise runs its query.
 //!
 //! `UPDATE` and `DELETE` lock their tables until the commit and move the time to after the lock, which makes them
 //! serializable. Under `REPEATABLE READ` and `SERIALIZABLE` the time can't move once it is taken. They then go on
@@ -24,7 +25,6 @@ use sql::{Catalog, Change, Deferred, Error, Prepared, Relation, RelationId, Resu
 
 use crate::Gateway;
 use crate::access::Caller;
-pub use commit::after_part;
 use overlay::Overlay;
 use validate::{Checks, ReadSet};
 
@@ -251,18 +251,21 @@ impl Transaction {
         self.memory.free();
     }
 
+    /// Frees the locks and the time of an implicit transaction that has no changes, before a long wait.
+    pub fn let_go(&mut self) {
+        let mode = self.mode();
+        self.roll_back();
+        self.start(mode);
+    }
+
     fn require_block(&self, command: &str) -> Result<()> {
         let refusal = || Error::new(NO_TRANSACTION, format!("{command} can only be used in transaction blocks"));
         if self.state.explicit { Ok(()) } else { Err(refusal()) }
     }
 
+    /// For a `command` that takes effect at once.
     pub fn refuse_in_block(&self, command: &str) -> Result<()> {
-        let refusal = || Error::new(ACTIVE, format!("{command} cannot run inside a transaction block"));
-        if self.state.explicit {
-            Err(refusal().with_hint("It can't be undone. Send it in autocommit."))
-        } else {
-            Ok(())
-        }
+        if self.state.explicit || self.has_changes() { Err(must_be_alone(command)) } else { Ok(()) }
     }
 
     pub fn savepoint(&mut self, name: String) -> Result<()> {
@@ -394,13 +397,25 @@ impl Transaction {
         Ok(if table.has_default_of_now() { Some(self.reading().await?.time()) } else { None })
     }
 
-    /// A view that `plan` reads, and that the uncommitted writes would change, or that is not created yet.
-    pub fn stale_view<'a>(&self, catalog: &Catalog, plan: &'a Prepared) -> Option<&'a Relation> {
+    /// What `plan_for` makes of the catalog of `reading`, as this transaction sees it.
+    pub fn plan_at(
+        &mut self,
+        reading: &Reading,
+        plan_for: impl Fn(&Arc<Catalog>) -> Result<Arc<Prepared>>,
+    ) -> Result<Arc<Prepared>> {
+        let catalog = self.preview(reading.catalog())?;
+        let plan = plan_for(&catalog)?;
+        if self.state.explicit || self.stale_view(&catalog, &plan).is_none() {
+            return Ok(plan);
+        }
+        plan_for(&Arc::new(catalog.after_writes_to(self.state.writes.iter().map(|(table, _)| table.id))))
+    }
+
+    /// A view that `plan` reads, and that the uncommitted writes would change.
+    fn stale_view<'a>(&self, catalog: &Catalog, plan: &'a Prepared) -> Option<&'a Relation> {
         let written = |table: &RelationId| self.state.writes.iter().any(|(relation, _)| relation.id == *table);
         let mut views = plan.reads().iter().filter(|relation| !relation.is_table());
-        views
-            .find(|view| view.id.is_provisional() || tables_under(catalog, [*view]).keys().any(written))
-            .map(Arc::as_ref)
+        views.find(|view| tables_under(catalog, [*view]).keys().any(written)).map(Arc::as_ref)
     }
 
     /// What `plan` is to run over: `reading`, with the uncommitted writes laid over it.
@@ -421,7 +436,7 @@ impl Transaction {
     pub async fn change(
         &mut self,
         mut plan: Arc<Prepared>,
-        plan_again: impl FnOnce(&Arc<Catalog>) -> Result<Arc<Prepared>>,
+        plan_again: impl Fn(&Arc<Catalog>) -> Result<Arc<Prepared>>,
         parameters: &[ScalarValue],
     ) -> Result<(u64, Vec<RecordBatch>)> {
         let table = plan.target().ok_or_else(|| Error::internal("a write has no table"))?.clone();
@@ -431,7 +446,7 @@ impl Transaction {
         }
         if plan.needs_lock() || plan.needs_source() {
             let reading = self.reading().await?;
-            let latest = plan_again(&self.preview(reading.catalog())?)?;
+            let latest = self.plan_at(&reading, plan_again)?;
             if latest.target().map(|latest| latest.id) != Some(table.id) {
                 return Err(Error::new(SqlState::SERIALIZATION_FAILURE, "the table was replaced during the statement"));
             }
@@ -496,6 +511,11 @@ pub fn refuse_provisional<'a>(mut relations: impl Iterator<Item = &'a Arc<Relati
     let Some(relation) = relations.find(|relation| relation.id.is_provisional()) else { return Ok(()) };
     let what = format!("reading \"{}\" in this way, in the transaction that creates it,", relation.name);
     Err(Error::unsupported(what).with_hint("COMMIT first."))
+}
+
+pub fn must_be_alone(command: &str) -> Error {
+    Error::new(ACTIVE, format!("{command} cannot run inside a transaction block"))
+        .with_hint("It can't be undone. Send it alone, in autocommit.")
 }
 
 pub fn out_of_memory() -> Error {

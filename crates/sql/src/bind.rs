@@ -82,7 +82,7 @@ pub struct Binder<'a> {
     /// What `now()` is, if the statement is about to run.
     pub time: Option<Time>,
     pub asked_for_time: bool,
-    /// Whether a materialized view that waits for its transaction's commit, and so has no rows yet, stands for its query.
+    /// Whether a materialized view whose rows wait for its transaction's commit stands for its query.
     pub computes_unbuilt_views: bool,
     /// How many counts of rows or ends of series depend on `random()`. If any does, each run binds the statement anew.
     pub drawn_constants: usize,

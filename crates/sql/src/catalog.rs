@@ -46,6 +46,8 @@ pub struct Catalog {
     users: BTreeMap<Arc<str>, Arc<User>>,
     /// Exactly what `relations` need.
     plan: Arc<Plan>,
+    /// In one transaction's preview: the tables that it has written, and the relations that are made from them.
+    outdated: BTreeSet<RelationId>,
 }
 
 /// All that is saved of a relation.
@@ -79,6 +81,7 @@ impl Default for Catalog {
             set_aside: BTreeMap::new(),
             users: BTreeMap::new(),
             plan: Arc::default(),
+            outdated: BTreeSet::new(),
         }
     }
 }

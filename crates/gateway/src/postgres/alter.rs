@@ -43,29 +43,6 @@ impl Connection {
         self.gateway.settle_build(&relation, &[], waited).await
     }
 
-    /// Gives the relations that the transaction has created, which may not be built yet.
-    async fn commit_and_list(&mut self) -> Result<Vec<Arc<Relation>>> {
-        let new_verifier = self.transaction.new_verifier();
-        let created = self.transaction.commit_and_list().await?;
-        self.stay_signed_in(new_verifier.as_deref());
-        Ok(created)
-    }
-
-    /// Commits what an implicit transaction has done so far, for a statement that can't go on without that.
-    pub async fn commit_early(&mut self) -> Result<()> {
-        if self.transaction.is_explicit() {
-            return Ok(());
-        }
-        let (has_changes, mode) = (self.transaction.has_changes(), self.transaction.mode());
-        let created = self.commit_and_list().await?;
-        self.transaction.start(mode);
-        self.committed_early |= has_changes;
-        for relation in &created {
-            self.wait_for(relation).await?;
-        }
-        Ok(())
-    }
-
     pub async fn commit_if_implicit(&mut self) -> Result<()> {
         if self.transaction.is_explicit() {
             return Ok(());
@@ -78,7 +55,9 @@ impl Connection {
     pub async fn commit(&mut self) -> Result<()> {
         self.interrupt.start_clock(self.settings.limit("statement_timeout"));
         let only_creates = self.transaction.only_creates();
-        let created = self.commit_and_list().await?;
+        let new_verifier = self.transaction.new_verifier();
+        let created = self.transaction.commit_and_list().await?;
+        self.stay_signed_in(new_verifier.as_deref());
         if !only_creates || created.iter().any(|relation| relation.is_table()) {
             return self.wait_for_all(&created).await;
         }

@@ -25,7 +25,7 @@ use super::value::{decode_parameter, decoding_bytes};
 use super::wire::{Bind, CONNECTION_FAILURE, Formats, Request, Subject, Wire, utf8, violation};
 use crate::Gateway;
 use crate::access::Caller;
-use crate::transaction::{Transaction, after_part};
+use crate::transaction::{Transaction, must_be_alone};
 
 const MOST_STATEMENTS: usize = 10_000;
 const MOST_PORTALS: usize = 256;
@@ -48,8 +48,6 @@ pub struct Connection {
     pub settings: Settings,
     pub interrupt: Interrupt,
     pub transaction: Transaction,
-    /// Whether some of the statements that were sent together have had to be committed before the rest.
-    pub committed_early: bool,
     pub statements: HashMap<String, Arc<Parsed>>,
     /// Cursors are portals too.
     pub portals: HashMap<String, Portal>,
@@ -76,7 +74,7 @@ impl Connection {
     pub fn new(gateway: Arc<Gateway>, caller: Caller, wire: Wire, settings: Settings, interrupt: Interrupt) -> Self {
         let transaction = Transaction::new(&gateway, caller.clone()).while_wanted(interrupt.is_wanted());
         let (statements, portals) = (HashMap::new(), HashMap::new());
-        Self { gateway, caller, wire, settings, interrupt, transaction, committed_early: false, statements, portals }
+        Self { gateway, caller, wire, settings, interrupt, transaction, statements, portals }
     }
 
     /// Returns when the client says goodbye, or with what ended the connection.
@@ -108,8 +106,6 @@ impl Connection {
                 if error.sqlstate == CONNECTION_FAILURE {
                     return Err(error);
                 }
-                let done = "Earlier statements were committed, for a read that needed them or a DROP PRODUCER.";
-                let error = if self.committed_early { after_part(done, error) } else { error };
                 self.wire.put_error("ERROR", &error);
                 self.transaction.fail();
                 if !self.transaction.is_explicit() {
@@ -129,7 +125,6 @@ impl Connection {
 
     fn put_ready(&mut self) {
         if !self.transaction.is_explicit() {
-            self.committed_early = false;
             self.settings.commit();
             self.portals.clear();
         }
@@ -173,7 +168,11 @@ impl Connection {
         }
         let _memory = self.gateway.memory_for(text)?;
         self.wire.end_turn();
-        let mut statements = self.parse_in_time(text)?.into_iter().peekable();
+        let statements = self.parse_in_time(text)?;
+        if statements.len() > 1 && statements.iter().any(|it| matches!(it, sql::Statement::DropProducer(_))) {
+            return Err(must_be_alone("DROP PRODUCER"));
+        }
+        let mut statements = statements.into_iter().peekable();
         if statements.peek().is_none() {
             self.wire.put(EmptyQueryResponse::new());
         }

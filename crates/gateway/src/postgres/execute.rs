@@ -169,15 +169,10 @@ impl Connection {
 
     /// The time to read, and a plan for the catalog of that time.
     async fn read(&mut self, parsed: &Parsed, subject: &Statement) -> Result<(Arc<Prepared>, Arc<dyn Source>)> {
-        let mut reading = self.interrupt.guard(&mut self.wire, self.transaction.reading()).await?;
+        let reading = self.interrupt.guard(&mut self.wire, self.transaction.reading()).await?;
         self.require(Rights::Read)?;
-        let mut plan = parsed.plan(&self.gateway.session, &self.transaction.preview(reading.catalog())?, subject)?;
-        if !self.transaction.is_explicit() && self.transaction.stale_view(reading.catalog(), &plan).is_some() {
-            // No transaction was asked for, so the writes so far need not wait for those to come.
-            self.commit_early().await?;
-            reading = self.interrupt.guard(&mut self.wire, self.transaction.reading()).await?;
-            plan = parsed.plan(&self.gateway.session, reading.catalog(), subject)?;
-        }
+        let plan =
+            self.transaction.plan_at(&reading, |catalog| parsed.plan(&self.gateway.session, catalog, subject))?;
         let source = self.transaction.source(reading, &plan)?;
         Ok((plan, source))
     }
@@ -205,7 +200,10 @@ impl Connection {
                 let reading = self.gateway.node.read(Some(moment.time(parameters)?));
                 let reading: Arc<Reading> = self.interrupt.guard(&mut self.wire, reading).await?;
                 self.require(Rights::Read)?;
-                (parsed.plan(&self.gateway.session, reading.catalog(), subject)?, Some(reading as _))
+                let plan =
+                    parsed.plan(&self.gateway.session, &self.transaction.preview(reading.catalog())?, subject)?;
+                refuse_provisional(plan.named().iter())?;
+                (plan, Some(reading as _))
             }
             _ => match self.plan(parsed, subject).await? {
                 // A plain view may scan nothing, and yet have been replaced through another node.
@@ -233,7 +231,14 @@ impl Connection {
         values: &[ScalarValue],
         start: Start,
     ) -> Result<Rows> {
-        self.commit_early().await?;
+        if !self.transaction.is_explicit() {
+            // It ends only in an error, so the changes would never be committed.
+            if self.transaction.has_changes() {
+                return Err(Error::unsupported("SUBSCRIBE, after changes that were sent with it,")
+                    .with_hint("Nothing was applied. COMMIT first, or send it alone."));
+            }
+            self.transaction.let_go();
+        }
         let plan = self.plan_confirmed(parsed, subject).await?;
         refuse_provisional(plan.named().iter())?;
         let scan = Arc::new(plan.subscription(values)?);
@@ -303,15 +308,11 @@ impl Connection {
         subject: &Statement,
         parameters: &[ScalarValue],
     ) -> Result<(u64, Option<Rows>)> {
-        let mut plan = self.plan_confirmed(parsed, subject).await?;
+        let plan = self.plan_confirmed(parsed, subject).await?;
         self.require(Rights::Write)?;
         // The write may be committed before its answer is sent, and from then on nothing may fail.
         if parsed.schema.is_some() {
             parsed.check_unchanged(&plan.schema())?;
-        }
-        if self.transaction.stale_view(&self.gateway.node.known_catalog(), &plan).is_some() {
-            self.commit_early().await?;
-            plan = self.plan_confirmed(parsed, subject).await?;
         }
         let (gateway, caller, schema) = (&self.gateway, &self.caller, plan.schema());
         let plan_again = |catalog: &_| {

@@ -1,4 +1,4 @@
-//! `DROP PRODUCER`. It can't be undone, so a transaction block refuses it.
+//! `DROP PRODUCER`. It can't be undone, so it is refused as a part of any larger transaction.
 //!
 //! Nothing else ever forgets a producer's last number: if age did, a batch that is sent again would take effect twice.
 
@@ -17,6 +17,7 @@ impl Connection {
         let needed = if user == &*caller.name { Rights::Write } else { Rights::Administer };
         self.begin_change(needed)?;
         self.transaction.refuse_in_block("DROP PRODUCER")?;
+        self.transaction.let_go();
         let producer = Caller::producer_of(user, name)?;
         let node = self.gateway.node.clone();
         let last_number = self.interrupt.guard(&mut self.wire, node.last_number(&producer)).await?;
@@ -29,9 +30,7 @@ impl Connection {
             self.wire.put_notice("NOTICE", &format!("{message}, skipping"));
             return Ok(());
         }
-        self.commit_early().await?;
         node.producer(&producer, caller.permission()).await?.erase().await?;
-        self.committed_early = true;
         tracing::info!(by = &*caller.name, producer = name, user, "dropped a producer");
         Ok(())
     }

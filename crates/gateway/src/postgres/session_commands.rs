@@ -99,16 +99,12 @@ impl Connection {
                 self.settings.undo_local();
                 self.commit().await?;
                 self.settings.commit();
-                self.committed_early = false;
                 return Ok(Some("COMMIT"));
             }
             Ast::Commit { chain: false, .. } | Ast::Rollback { chain: false, .. } => {
                 self.portals.clear();
                 self.settings.roll_back();
                 self.transaction.roll_back();
-                if self.committed_early {
-                    return Err(Error::unsupported("undoing all the statements that were sent with this ROLLBACK"));
-                }
             }
             _ => return Ok(None),
         }

@@ -174,12 +174,3 @@ fn interrupted(doubt: &Error) -> Error {
         .with_detail(format!("In preparing its new tables, {}.", doubt.message))
         .with_hint("Try again, on any node.")
 }
-
-/// `error`, for a client that must not take it to mean that nothing has happened. `done` says what has.
-pub fn after_part(done: &str, error: Error) -> Error {
-    if error.sqlstate == SqlState::OUTCOME_UNKNOWN {
-        return error;
-    }
-    let message = format!("only a part of the transaction took effect: {}", error.message);
-    Error::new(SqlState::OUTCOME_UNKNOWN, message).with_detail(done).with_hint("Do not just run it again.")
-}

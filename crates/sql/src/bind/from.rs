@@ -202,7 +202,7 @@ impl Binder<'_> {
                 Err(Error::new(SqlState::WRONG_OBJECT_TYPE, format!("\"{}\" is an index", relation.name)))
             }
             Kind::View => self.expand(relation),
-            Kind::MaterializedView if relation.id.is_provisional() && self.computes_unbuilt_views => {
+            Kind::MaterializedView if self.catalog.awaits_commit(relation.id) && self.computes_unbuilt_views => {
                 self.expand(relation)
             }
             _ => {

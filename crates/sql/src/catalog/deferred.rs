@@ -213,6 +213,23 @@ impl Deferred {
 }
 
 impl Catalog {
+    /// This catalog, for statements that must see uncommitted writes to `tables` in the views of them too.
+    pub fn after_writes_to(&self, tables: impl IntoIterator<Item = RelationId>) -> Self {
+        let mut outdated = BTreeSet::from_iter(tables);
+        // A relation depends only on older ones, so one pass finds them all.
+        for relation in self.relations.values() {
+            if relation.depends_on.iter().any(|id| outdated.contains(id)) {
+                outdated.insert(relation.id);
+            }
+        }
+        Self { outdated, ..self.clone() }
+    }
+
+    /// Whether the rows that the cluster has for `view` are not yet those that the transaction must see.
+    pub(crate) fn awaits_commit(&self, view: RelationId) -> bool {
+        view.is_provisional() || self.outdated.contains(&view)
+    }
+
     pub(super) fn is_staged(&self, id: RelationId) -> bool {
         self.definitions.get(&id).is_some_and(|definition| definition.staging.is_some())
     }
