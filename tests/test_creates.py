@@ -170,6 +170,20 @@ def test_a_commit_succeeds_though_another_drops_its_view_during_the_build(start_
         commit.result()
 
 
+def test_a_cancelled_build_does_not_lose_a_view_that_its_commit_has_replaced(start_cluster):
+    node = start_cluster(nodes=1, workers=1, flags=["--copies", 1])[0]
+    node.sql("CREATE TABLE t (a BIGINT); INSERT INTO t SELECT generate_series(1, 100000)")
+    slow = "SELECT count(*) FROM t x, t y WHERE md5(x.a::text || y.a::text) = ''"
+    with contextlib.closing(node.connect()) as db, ThreadPoolExecutor() as pool:
+        db.execute(f"BEGIN; CREATE OR REPLACE VIEW w AS SELECT 'mine' AS whose; CREATE MATERIALIZED VIEW v AS {slow}")
+        node.sql("CREATE VIEW w AS SELECT 'theirs' AS whose")
+        commit = pool.submit(db.execute, "COMMIT")
+        eventually(lambda: node.sql("SELECT * FROM pg_matviews"))
+        db.cancel()
+        whose = "theirs" if commit.exception() else "mine"
+    assert node.sql("SELECT * FROM w") == [(whose,)]
+
+
 def test_changes_that_wait_for_a_commit_count_as_memory_for_queries(start_cluster):
     node = start_cluster(nodes=1, workers=1, flags=["--copies", 1, "--memory", "384MiB"])[0]
     change = f"CREATE OR REPLACE VIEW v AS SELECT 1 /* {'x' * (4 << 20)} */ AS a"

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::{Altered, Catalog, Definition, Kind, Relation, RelationId, Rights};
-use crate::{Alter, Error, Result, SqlState, UserAction, UserChange, budget};
+use crate::{Alter, Error, Result, SqlState, UserAction, UserChange, ast, budget};
 
 /// Enough to drop all that a catalog can hold, and create it again.
 const MAX_STEPS: usize = 30_000;
@@ -80,6 +80,11 @@ impl Change {
         }
     }
 
+    fn may_replace(&self) -> bool {
+        let Self::Relation(statement) = self else { return false };
+        matches!(&*statement.ast, ast::Statement::CreateView(view) if view.or_replace)
+    }
+
     /// What `user` needs to make it.
     pub fn rights(&self, user: &str) -> Rights {
         if self.new_verifier(user).is_some() { Rights::Read } else { Rights::Administer }
@@ -129,8 +134,9 @@ impl Deferred {
         self.steps.iter().any(|step| !step.dropped.is_empty())
     }
 
+    /// Whatever others do before the commit. So `OR REPLACE` does not count, even if its name is free now.
     pub fn only_creates(&self) -> bool {
-        self.steps.iter().all(|step| step.created.is_some() && step.dropped.is_empty())
+        self.steps.iter().all(|step| step.created.is_some() && !step.change.may_replace())
     }
 
     /// Adds `change`, unless it fails or does nothing. Gives its notices.
