@@ -329,6 +329,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 
 **Found later, or with no number**
 
+- [A cancelled build lost a view that its commit had replaced](bug-new-a-cancelled-build-lost-a-view-that-its-commit-had-replaced.md)
 - [A `CASE` before `IN` did not spare its subquery](bug-new-a-case-before-in-did-not-spare-its-subquery.md)
 - [A chain of snapshots was fetched again and again](bug-new-a-chain-of-snapshots-was-fetched-again-and-again.md)
 - [A cluster waited for ever for data that its disks had between them](bug-new-a-cluster-waited-for-data-that-its-disks-had.md)
@@ -363,6 +364,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A long INSERT with UNION ALL doubled rows](bug-new-a-long-insert-with-a-union-doubled-rows.md)
 - [A node that was both shed and cut off never returned](bug-new-a-node-that-was-both-shed-and-cut-off-never-returned.md)
 - [A node that had long been away never found its cluster](bug-new-a-node-that-was-long-away-never-found-its-cluster.md)
+- [A refused BEGIN and a missing index differed from PostgreSQL](bug-new-a-refused-begin-and-a-missing-index-differed-from-postgresql.md)
 - [A refused restore moved producers forward](bug-new-a-refused-restore-moved-producers.md)
 - [One node's restart stalled all writes while it planned the catalog](bug-new-a-restart-stalled-writes-while-it-planned.md)
 - [A restore did not hold back a producer that the cluster knew already](bug-new-a-restore-does-not-hold-back-a-known-producer.md)
@@ -391,9 +393,11 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [An interval lost its precision](bug-new-an-interval-lost-its-precision.md)
 - [A load could not be run again after a week](bug-new-an-old-load-could-not-be-run-again.md)
 - [An outage of DNS stopped writes](bug-new-an-outage-of-dns-stopped-writes.md)
+- [AS OF read a table that its transaction had dropped](bug-new-as-of-read-a-table-that-its-transaction-had-dropped.md)
 - [Binary COPY ignored what followed its trailer](bug-new-binary-copy-ignored-what-followed-its-trailer.md)
 - [Builds that only evaluated differently were not told apart](bug-new-builds-that-evaluate-differently-are-not-told-apart.md)
 - [Catalog queries missed defaults, and followed DataFusion's rules](bug-new-catalog-queries-miss-defaults-and-misprint-arrays.md)
+- [Changes that waited for a commit took memory that was not counted](bug-new-changes-that-waited-for-a-commit-took-uncounted-memory.md)
 - [Closing a cursor that did not exist succeeded](bug-new-closing-an-unknown-cursor-succeeded.md)
 - [COPY dropped lines that end in a carriage return](bug-new-copy-dropped-lines-that-end-in-a-carriage-return.md)
 - [Decoy salts showed which users exist](bug-new-decoy-salts-showed-which-users-exist.md)
