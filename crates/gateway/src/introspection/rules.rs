@@ -135,7 +135,8 @@ fn is_correlated(rows: &LogicalPlan) -> bool {
 
 /// DataFusion drops an `a = a` of the outer row, though it is not true of NULL.
 fn has_idle_equality(condition: &Expr) -> bool {
-    let is_idle = |part: &Expr| Ok(matches!(part, Expr::BinaryExpr(test) if test.op == Operator::Eq && test.left == test.right));
+    let is_idle =
+        |part: &Expr| Ok(matches!(part, Expr::BinaryExpr(test) if test.op == Operator::Eq && test.left == test.right));
     condition.exists(is_idle).unwrap_or(true)
 }
 
