@@ -17,7 +17,11 @@ SELECT oid, name AS rolname, administers AS rolsuper, true AS rolinherit, admini
     NULL::TIMESTAMP AS rolvaliduntil, false AS rolbypassrls, rights
 FROM own.users;
 
-CREATE VIEW pg_authid AS SELECT *, NULL::TEXT AS rolpassword FROM pg_roles;
+CREATE VIEW pg_authid AS
+SELECT oid, name AS rolname, administers AS rolsuper, true AS rolinherit, administers AS rolcreaterole,
+    false AS rolcreatedb, true AS rolcanlogin, false AS rolreplication, false AS rolbypassrls, -1::INT AS rolconnlimit,
+    NULL::TEXT AS rolpassword, NULL::TIMESTAMP AS rolvaliduntil
+FROM own.users;
 
 CREATE VIEW pg_user AS
 SELECT name AS usename, oid AS usesysid, false AS usecreatedb, administers AS usesuper, rights FROM own.users;
