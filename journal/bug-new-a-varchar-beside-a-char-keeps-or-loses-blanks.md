@@ -9,7 +9,7 @@ constant, and trimmed only in comparisons.
 
 **Fix:** The binder knows each text's type, and trims wherever PostgreSQL converts one to `CHAR` (`sql::bind::character`). A
 constant that ends in a blank is now compared with a `CHAR(n)` too, so nothing that a stored view or default may say is refused.
-A parameter has the type of text that the client declares.
+A parameter has the type of text that the client declares, and a `CHAR` loses its blanks as it arrives, for catalog queries too.
 
 **Test:** `crates/sql/tests/sql/answers/blanks.txt`, which PostgreSQL 15 answered. In `values.rs`,
 `a_char_does_not_meet_a_parameter_that_ends_in_a_blank` and `a_row_that_is_written_has_the_types_of_text_of_its_table`.

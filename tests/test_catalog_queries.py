@@ -343,3 +343,10 @@ def test_the_catalog_describes_this_cluster_and_no_other(db):
         ],
     }
     assert {query: db.execute(query).fetchall() for query in expected} == expected
+
+
+def test_the_last_blanks_of_a_parameter_that_is_a_char_do_not_count(db):
+    db.execute("CREATE TABLE t (n INT)")
+    bpchar = 1042
+    found = db.pgconn.exec_params(b"SELECT relname FROM pg_class WHERE relname = $1", [b"t "], [bpchar])
+    assert found.get_value(0, 0) == b"t"
