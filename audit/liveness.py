@@ -8,6 +8,7 @@ import re
 
 from . import workload
 from .client import DISCONNECTED
+from .record import is_success
 
 WAIT_S = 15
 # For the request's and the refusal's ways through a busy machine, and the recorder's own threads.
@@ -193,8 +194,7 @@ def no_node_dies_by_itself(history):
 
 def every_client_was_served(history):
     """A record in which some client never got anything proves nothing about that client."""
-    served = {event["client"] for event in history.of("ack", "answer", "changes", "guest")}
-    served |= {event["client"] for event in history.of("transaction") if event["outcome"] == "committed"}
+    served = {event["client"] for event in history.events if is_success(event)}
     for client, error in {error["client"]: error for error in history.of("error")}.items():
         if client not in served:
             yield error, "this client only ever got errors"

@@ -31,11 +31,16 @@ import threading
 import time
 
 
+def is_success(event):
+    return event["kind"] in ("ack", "answer", "changes", "guest") or event.get("outcome") == "committed"
+
+
 class Record:
     def __init__(self, path):
         self._file, self._lock, self._origin = open(path, "w"), threading.Lock(), time.monotonic()
         # The latest time that any client has seen, and for each kind of event the latest start of its request.
         self.time, self.started = 0, {}
+        self.served = set()
 
     def now(self):
         return round(time.monotonic() - self._origin, 6)
@@ -46,6 +51,8 @@ class Record:
             # The only values that JSON lacks are whole DECIMALs.
             self._file.write(json.dumps(event, separators=(",", ":"), default=int) + "\n")
             self._file.flush()
+            if is_success(event):
+                self.served.add(client)
             self.time = max(self.time, fields.get("time") or 0)
             # The wait for an acknowledgement may start long after it has arrived, and a duplicate's needs no commit.
             if not fields.get("duplicate"):

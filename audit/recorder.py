@@ -151,7 +151,7 @@ class Recorder:
                 s and s["ready"] and s["short"] == s["moving"] == 0 and {*self.nodes} <= {*s["up"]} for s in statuses
             )
 
-        if self.expect_service() and self._expect("a whole cluster", whole) and self._stop(self.writers):
+        if self.expect_service() and self._expect("a whole cluster", whole) and self._stop_writers():
             start = self.record.now()
             time.sleep(CALM_S)
             subscribers = [each.name for each in self.readers if isinstance(each, Subscriber) and not each.dawdle_s]
@@ -161,7 +161,7 @@ class Recorder:
         """With all faults over, settles every batch in doubt. Says whether it could."""
         if not self.writers[0].stopping.is_set() and not self.expect_service():
             return False
-        return self._stop(self.writers) and self._stop(self.readers)
+        return self._stop_writers() and self._stop(self.readers)
 
     def finish(self, compaction=False, weighed=False):
         """Stops the load, and reads everything from every node. If nodes are `weighed`, compaction is also of bytes."""
@@ -169,6 +169,12 @@ class Recorder:
         if served and compaction:
             self._await_compaction(weighed)
         self.record.add("end", "recorder", compacted=served and compaction)
+
+    def _stop_writers(self):
+        """A producer tries until it is served. The others' few tries may all have met faults, so they get more."""
+        others = {writer.name for writer in self.writers if not isinstance(writer, Producer)}
+        served = self._expect("every writer's first success", lambda: others <= self.record.served)
+        return self._stop(self.writers) and served
 
     def _stop(self, clients):
         for client in clients:
