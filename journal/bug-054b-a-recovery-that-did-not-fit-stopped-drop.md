@@ -16,3 +16,14 @@ may both succeed.
 
 **Still open:** Reads and writes wait until there is room. That is `test_reads_go_on_after_one_failure_of_a_full_cluster` in
 `tests/known_bugs/test_outages.py`, which is expected to fail.
+
+All rows are in memory, and each of two survivors needs half as much again. Three full nodes of 1 GiB held 646 MiB of shards each, and
+about 100 MiB besides. Two would need 969 MiB and that 100, so no order of loading fits.
+
+**Tried:** An heir left the snapshots' chunks on disk, and neither reserved their memory nor loaded them ahead. The read of an empty table then
+succeeded in three runs of four, so the test would mostly pass. But chunks are loaded on first use, by merges too, and never
+unloaded. Ten seconds later, with no client at work, nodes of 1,024 MiB weighed up to 1,094, and nodes of 384 MiB up to 385. That table could
+no longer be read. In a container, this would turn a wait into the death of the survivors.
+
+**Not tried:** Chunks that can be unloaded, or ticks that leave some tables out, are new designs. Refusing inserts early enough to leave room
+for a failure would stop three nodes at little over half of their memory, and refuse the writes of clusters that are past that and work today.

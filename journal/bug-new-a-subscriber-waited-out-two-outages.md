@@ -10,4 +10,5 @@ One tick committed after 6 s, and the next outage followed at once.
 
 **Test:** `tests/test_readers.py`, `test_a_subscriber_s_waits_for_its_first_time_share_one_limit`.
 
-**Cost:** Such a client gets `UNAVAILABLE` and must ask again, where it might have been served late.
+**Cost:** Such a client gets `UNAVAILABLE` and must ask again, where it might have been served late. Ordinary waits count too, so a Flight SQL
+statement that has already waited 13 s in all is refused by the next short outage, as on the Postgres port.

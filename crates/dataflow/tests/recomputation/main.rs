@@ -128,8 +128,8 @@ fn under_full_input_views_are_built_in_such_a_storm_and_are_right_after_it() {
     seeds(4).for_each(|seed| assert!(run_storm(seed, FULL_INPUT) >= Outcome::Built, "seed {seed}"));
 }
 
-/// Known to fail. After each failure a view waits until its inputs have caught up, so if that takes them until the next
-/// failure, it never goes on.
+/// Known to fail. Catching up on a few ticks takes about as many passes as a build, so the next failure comes first. And
+/// a view waits until its inputs have caught up.
 #[test]
 #[should_panic(expected = "built, but stale for as long as the storm lasts")]
 fn under_full_input_views_become_current_in_such_a_storm() {
@@ -141,6 +141,13 @@ fn under_full_input_views_become_current_in_such_a_storm() {
 #[should_panic(expected = "built, but stale for as long as the storm lasts")]
 fn under_light_input_views_become_current_in_the_storm_of_seed_7217() {
     assert_ne!(run_storm(7217, LIGHT_INPUT), Outcome::Built, "built, but stale for as long as the storm lasts");
+}
+
+/// Known to fail, for the same reason.
+#[test]
+#[should_panic(expected = "unbuilt for as long as the storm lasts")]
+fn under_full_input_views_are_built_in_the_storm_of_seed_9() {
+    assert_ne!(run_storm(9, FULL_INPUT), Outcome::Unbuilt, "unbuilt for as long as the storm lasts");
 }
 
 #[test]
