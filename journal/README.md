@@ -430,6 +430,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [`/status` and `/metrics` wait for a busy worker](bug-new-status-and-metrics-wait-for-a-busy-worker.md)
 - [Tests took ports without looking](bug-new-tests-took-ports-without-looking.md)
 - [Text with a NUL was stored](bug-new-text-with-a-nul-was-stored.md)
+- [The audit ended before a slow client was served](bug-new-the-audit-ended-before-a-slow-client-was-served.md)
 - [The consensus log passed the memory limit](bug-new-the-consensus-log-passed-the-memory-limit.md)
 - [After many cuts, the search for members missed nodes that could serve](bug-new-the-search-after-many-cuts-missed-nodes-that-could-serve.md)
 - [The tables did not name their cluster](bug-new-the-tables-did-not-name-their-cluster.md)
@@ -437,4 +438,4 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [Rows of RETURNING that nobody read filled memory](bug-new-unread-returning-rows-filled-memory.md)
 - [`deltrie up` forgot its credentials](bug-new-up-forgot-its-credentials.md)
 - [Views are not always fresh at full size](bug-new-views-are-not-always-fresh-at-full-size.md)
-- [Views of views stay stale while failures come faster than their inputs catch up](bug-new-views-stay-stale-in-a-storm.md)
+- [Views stay stale while failures come faster than they and their inputs catch up](bug-new-views-stay-stale-in-a-storm.md)
