@@ -499,6 +499,58 @@ def test_a_restore_that_finished_once_holds_producers_back_when_it_fills_the_sam
     refusal(node, "load", tmp_path)
     with Producer(node, "t", name) as producer, expect_status("FAILED_PRECONDITION", "has not finished"):
         producer.last_saved()
+    # Or no later test could dump the shared cluster.
+    node.sql(f"DROP PRODUCER {name}")
+
+
+@pytest.mark.parametrize("is_another_dump", [False, True])
+def test_a_finished_restore_lets_no_producer_go_that_a_later_one_holds_back(cluster, tmp_path, is_another_dump):
+    node, name = cluster[0], f"held again {is_another_dump}"
+    write_dump(tmp_path, {name: 1}, t=[1])
+    run(node, "load", tmp_path)
+    node.sql("TRUNCATE t")
+    node.sql(f'DROP PRODUCER "{name}"')
+    write_dump(tmp_path, {name: 1}, t=["unreadable"])
+    assert "cannot restore t" in refusal(node, "load", tmp_path, "--label", "other" * is_another_dump)
+    node.sql("INSERT INTO t VALUES (7)")
+
+    write_dump(tmp_path, {name: 1}, t=[1])
+    assert "drop it first" in refusal(node, "load", tmp_path)
+    with Producer(node, "t", name) as producer, expect_status("FAILED_PRECONDITION", "has not finished"):
+        producer.write(2, {"n": [2]})
+    node.sql("TRUNCATE t")
+    run(node, "load", tmp_path)
+    with Producer(node, "t", name) as producer:
+        producer.write(2, {"n": [2]})
+    assert node.sql("SELECT n FROM t ORDER BY n") == [(1,), (2,)]
+
+
+def test_a_file_is_not_taken_for_loaded_once_its_table_has_been_restored_to_before_it(start_cluster, tmp_path):
+    node, path = start_cluster(nodes=1, flags=["--copies", 1])[0], tmp_path / "tuesday.csv"
+    node.sql("CREATE TABLE t (n BIGINT); INSERT INTO t VALUES (1)")
+    run(node, "dump", tmp_path / "monday")
+    path.write_text("n\n2\n")
+    run(node, "load", path, "--table", "t")
+    node.sql("TRUNCATE t")
+    run(node, "load", tmp_path / "monday")
+    assert "emptied for a restore" in refusal(node, "load", path, "--table", "t")
+    for _ in range(2):
+        run(node, "load", path, "--table", "t", "--label", "again")
+        assert node.sql("SELECT n FROM t ORDER BY n") == [(1,), (2,)]
+
+
+def test_a_file_is_not_taken_for_loaded_if_it_came_between_two_tries_of_a_restore(cluster, tmp_path):
+    node, dump, path = cluster[0], tmp_path / "dump", tmp_path / "between.csv"
+    dump.mkdir()
+    write_dump(dump, {}, t=["unreadable"])
+    for _ in range(2):
+        refusal(node, "load", dump)
+    path.write_text("n\n2\n")
+    run(node, "load", path, "--table", "t")
+    node.sql("TRUNCATE t")
+    write_dump(dump, {}, t=[1])
+    run(node, "load", dump)
+    assert "emptied for a restore" in refusal(node, "load", path, "--table", "t")
 
 
 def test_a_restore_that_is_refused_gives_no_number_to_a_producer_that_was_dropped_since(cluster, tmp_path):

@@ -146,8 +146,14 @@ impl Client {
 
     /// The number of a producer's last saved batch, or 0.
     pub async fn last_saved(&mut self, producer: &str) -> Result<u64> {
-        let answers = self.act_anywhere("producer", json!({"producer": producer})).await?;
-        answers.first().and_then(|answer| answer["seq"].as_u64()).context("cannot read a producer's number")
+        Ok(self.last_batch(producer).await?.map_or(0, |(seq, _)| seq))
+    }
+
+    /// The number and the time of a producer's last saved batch.
+    pub async fn last_batch(&mut self, producer: &str) -> Result<Option<(u64, u64)>> {
+        let answer = self.act_anywhere("producer", json!({"producer": producer})).await?.pop().unwrap_or_default();
+        let seq = answer["seq"].as_u64().context("cannot read a producer's number")?;
+        Ok(answer["time"].as_u64().map(|time| (seq, time)))
     }
 
     /// For a dump: the last number of every user's producers, at a time that is still held.

@@ -10,7 +10,8 @@ use arrow::datatypes::{DataType, Int64Type};
 use client::Cluster;
 use xxhash_rust::xxh3::Xxh3;
 
-use super::send::{Tally, has_begun, send};
+use super::refills::Refills;
+use super::send::{Tally, first_producer, send};
 use super::{Definition, Format, definitions, is_empty, read, report_loaded, restore};
 use crate::remote::Remote;
 
@@ -66,9 +67,20 @@ async fn load(cluster: &Cluster, definition: &Definition, path: &Path, format: F
     let Some(first) = parts.next().transpose()? else { return Ok(Tally::default()) };
     let first_row = first.rows.slice(0, first.rows.num_rows().min(1));
     let name = definition.load_name(&format!("{:032x}", identity(path, label, &first_row)?));
-    // Finishing such a load would report success for rows that are gone. But the file itself may have removed them.
-    if !retracts(&first.rows) && has_begun(cluster, &name).await? && is_empty(cluster, &table.name).await? {
-        bail!("it was loaded before, but \"{}\" is empty now. To load all of it again, give it a --label", table.name);
+    let mut client = cluster.client(0);
+    // Finishing a load whose rows are gone would report success for them.
+    if let Some((_, loaded_at)) = client.last_batch(&first_producer(&name)).await? {
+        let advice = "To load all of it again, give it a --label";
+        // The file itself may have removed them.
+        if !retracts(&first.rows) && is_empty(cluster, &table.name).await? {
+            bail!("it was loaded before, but \"{}\" is empty now. {advice}", table.name);
+        }
+        if Refills::of(&mut client, definition).await?.any_after(loaded_at) {
+            bail!(
+                "it was loaded before \"{}\" was emptied for a restore, which may not have brought it back. {advice}",
+                table.name
+            );
+        }
     }
     send(cluster, &name, &table, Box::new(std::iter::once(Ok(first)).chain(parts)), None).await
 }

@@ -8,6 +8,7 @@ pub mod dump;
 mod exact;
 pub mod load;
 mod read;
+mod refills;
 mod restore;
 mod send;
 mod write;

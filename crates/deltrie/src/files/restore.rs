@@ -13,6 +13,7 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use super::digest::{Digest, checksum};
 use super::read::{self, Parts};
+use super::refills::Refills;
 use super::send::{first_producer, has_begun, send};
 use super::{Definition, Format, Manifest, definitions, is_empty, report_loaded, signed_rows};
 use crate::output::{remark, say};
@@ -94,6 +95,8 @@ pub async fn run(cluster: &Cluster, dir: &Path, label: &str) -> Result<()> {
 
     let (mut begun, mut empty, mut loads) = (Vec::new(), Vec::new(), BTreeSet::new());
     let mut foreign_rows = None;
+    let mut refills = Vec::new();
+    let mut was_replaced = false;
     for &table in &tables {
         let Some(existing) = existing(table) else {
             empty.push(table);
@@ -103,10 +106,17 @@ pub async fn run(cluster: &Cluster, dir: &Path, label: &str) -> Result<()> {
         if load.rows == Rows::Foreign {
             foreign_rows.get_or_insert(&table.name);
         }
-        if load.rows == Rows::None { &mut empty } else { &mut begun }.push(table);
+        was_replaced |= Refills::of(&mut client, existing).await?.have_replaced(&load.name);
+        if load.rows == Rows::None {
+            refills.push((existing, load.name.clone()));
+            empty.push(table);
+        } else {
+            begun.push(table);
+        }
         loads.insert(load.name);
     }
-    let was_read_back = loads.len() == tables.len() && client.last_saved(&restore.receipt(&loads)).await? > 0;
+    let was_read_back =
+        !was_replaced && loads.len() == tables.len() && client.last_saved(&restore.receipt(&loads)).await? > 0;
     if was_read_back {
         set_numbers(&mut client, &known, true).await.context(PRODUCERS_FAILED)?;
     }
@@ -120,6 +130,10 @@ pub async fn run(cluster: &Cluster, dir: &Path, label: &str) -> Result<()> {
             let name = spelled(name);
             remark!("Producer {name} stays at number {last}, though the dump has its batches only up to {dumped}");
         }
+    }
+    // Before any producer is held back, so that no earlier restore's receipt lets it go.
+    for (table, load) in &refills {
+        Refills::begin(&mut client, table, load).await.context("cannot record that the restore has begun")?;
     }
     // Before any row, so that a producer which starts too early is refused, and doubles none.
     if !was_read_back {
@@ -156,7 +170,8 @@ pub async fn run(cluster: &Cluster, dir: &Path, label: &str) -> Result<()> {
 
 impl Restore<'_> {
     /// A producer that exists once these very loads have been read back. From then on others may change the tables, so a
-    /// later run must let the dump's producers go on, and hold none back, whatever it then finds in them.
+    /// later run must let the dump's producers go on, and hold none back, whatever it then finds in them. That ends
+    /// when another load sets out to refill one of the tables.
     fn receipt(&self, loads: &BTreeSet<String>) -> String {
         first_producer(&format!("restored {:032x}", xxh3_128(format!("{} {loads:?}", self.identity).as_bytes())))
     }
