@@ -17,6 +17,7 @@ use tokio::task::JoinHandle;
 
 use crate::connection::{self, ClusterId, Connection, Hello, OtherBuild, Purpose, Tls, clusters_differ};
 use crate::lobby::Lobby;
+use crate::names::Names;
 use crate::outbox::Counters;
 use crate::request::{self, Call, Handler, Items, Lane, Link, Notice, Payload, StreamItem, Streaming, decode, encode};
 use crate::{Address, Error};
@@ -87,6 +88,7 @@ struct Shared {
     policy: watch::Sender<Policy>,
     handlers: RwLock<HashMap<&'static str, Handler>>,
     links: Mutex<HashMap<(Address, Lane), Arc<Link>>>,
+    names: Names,
     lobby: Lobby,
     foreign_callers: Mutex<BTreeSet<Address>>,
     other_build_called: Mutex<Option<Instant>>,
@@ -125,6 +127,7 @@ impl Network {
             policy: watch::Sender::default(),
             handlers: RwLock::default(),
             links: Mutex::default(),
+            names: Names::default(),
             lobby: Lobby::default(),
             foreign_callers: Mutex::default(),
             other_build_called: Mutex::default(),
@@ -198,7 +201,7 @@ impl Network {
     }
 
     /// Sends a request now, once, and returns its reply. The timeout includes making the link, and starts again while
-    /// a long reply is arriving.
+    /// a long request or reply is arriving.
     pub fn call<Request: Payload, Reply: Payload>(
         &self,
         to: &Address,
@@ -303,7 +306,7 @@ impl Network {
             return Err(Error::Unreachable { peer: peer.clone(), refused: false, reason: reason.to_owned() });
         }
         if peer != self.address() {
-            return connection::dial(peer, &self.hello(purpose), self.0.tls.as_ref()).await;
+            return connection::dial(peer, &self.hello(purpose), self.0.tls.as_ref(), &self.0.names).await;
         }
         let [near, far] = connection::pipe(&self.hello(purpose));
         self.0.runtime.spawn(self.clone().receive(far));

@@ -5,6 +5,7 @@
 
 mod capacity;
 mod clocks;
+mod connected;
 mod draft;
 mod links;
 mod pace;
@@ -16,6 +17,7 @@ mod stall;
 mod stragglers;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use consensus::{Node, Standing};
@@ -99,11 +101,12 @@ pub(crate) struct Coordinator {
     drains: BTreeSet<Address>,
     heartbeat: Every,
     read_clocks: Every,
+    survey: Every,
     review_is_timed: bool,
     /// The uptime at the last beat.
     last_beat: Option<Duration>,
-    /// Since when some voter has been reaching one of [`Self::sought`].
-    cut_off_since: Option<Duration>,
+    /// When some voter first and last reached one of [`Self::sought`]. Generations that commit nothing leave short gaps.
+    cut_off: Option<(Duration, Duration)>,
 }
 
 enum Phase {
@@ -130,9 +133,10 @@ impl Coordinator {
             drains: BTreeSet::new(),
             heartbeat: Every::default(),
             read_clocks: Every::default(),
+            survey: Every::default(),
             review_is_timed: false,
             last_beat: None,
-            cut_off_since: None,
+            cut_off: None,
         }
     }
 
@@ -213,6 +217,15 @@ impl Coordinator {
             }
             self.concerns.stall.watch(awake, run.awaited(), &era, &mut self.roster, out);
         }
+        if let Some(era) = self.era_to_survey().cloned() {
+            self.concerns.links.survey(awake, &era, &self.roster);
+            if self.survey.due(awake, self.roster.patience() / 3) {
+                for member in self.concerns.links.surveyed(&era).into_iter().map(|node| era.member(node)) {
+                    out.push(self.notice_for(awake, member));
+                    self.roster.probe(awake, &member.address, out);
+                }
+            }
+        }
         self.roster.beat(awake, out);
         // With its own log stuck, this node could not even evict itself.
         let is_slow = |voter| self.roster.answer(voter).is_none_or(|status| status.measurements.has_failing_disk());
@@ -225,10 +238,18 @@ impl Coordinator {
         let sought = self.sought(awake);
         let others = self.roster.present(awake).filter(|status| voters.contains(&status.member.address));
         let is_cut_off = !sought.is_empty() && others.flat_map(|it| &it.reached).any(|node| sought.contains(node));
-        self.cut_off_since = is_cut_off.then(|| self.cut_off_since.unwrap_or(awake));
-        if self.cut_off_since.is_some_and(|since| awake >= since + MAX_CUT_OFF) {
-            out.push(Action::Resign);
+        self.cut_off.take_if(|(_, last)| awake >= *last + MAX_CUT_OFF);
+        if is_cut_off {
+            let first = self.cut_off.map_or(awake, |(first, _)| first);
+            self.cut_off = Some((first, awake));
+            out.extend((awake >= first + MAX_CUT_OFF).then_some(Action::Resign));
         }
+    }
+
+    /// The current era, while its members should ping each other.
+    fn era_to_survey(&self) -> Option<&Arc<Era>> {
+        let Phase::Running(run) = &self.phase else { return None };
+        (!run.has_committed() && self.concerns.links.wants_survey()).then(|| run.era())
     }
 
     /// While the cluster waits for nodes or their data: some of those that this node can't reach.
@@ -325,6 +346,8 @@ impl Coordinator {
             if let Phase::Running(run) = &mut self.phase {
                 if let Some(latency) = run.decided(awake, &self.ledger) {
                     self.stragglers.committed(now.uptime, latency);
+                    self.concerns.committed(&era);
+                    self.cut_off = None;
                 }
                 if self.ledger.checkpoints.saved > last.checkpoints.saved {
                     run.wants_checkpoint = false;
@@ -334,7 +357,7 @@ impl Coordinator {
             return;
         }
         self.roster.begin(awake, &era);
-        self.concerns.begin();
+        self.concerns.begin(awake);
         self.stragglers.begin(awake, &era);
         self.phase = Phase::Running(Box::new(Run::new(era.clone(), awake)));
         let is_gone = |member: &&Member| era.node_at(&member.address).is_none();
@@ -380,6 +403,10 @@ impl Coordinator {
             notice.lacks_memory = self.concerns.stall.lacks_memory();
         } else {
             notice.reason = "a new generation is being formed".into();
+        }
+        if let Some(era) = self.era_to_survey().filter(|_| !excluded) {
+            let peers = self.concerns.links.to_survey(era, member);
+            notice.must_reach.extend(peers.into_iter().map(|peer| era.member(peer).address.clone()));
         }
         if self.clocks.voters().contains(&member.address) {
             notice.must_reach.extend(self.sought(awake));
