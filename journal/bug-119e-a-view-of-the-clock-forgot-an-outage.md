@@ -6,7 +6,8 @@
 **Cause:** Such a view is read as of the last tick before, which was older than what it retained.
 
 **Fix:** Workers remember the long pauses between ticks, and retain such a view from the tick before. One that starts later knows only
-the last tick of each earlier generation, and takes all the time between two of those for a pause.
+the last tick of each earlier generation, and takes all the time between two of those for a pause. A node that loads its tables
+without snapshots keeps their history by the same rule (`node::copies::load`); at first it did not, and refused those times.
 
 **Test:** `crates/dataflow/tests/limits.rs`,
 `a_view_of_the_clock_retains_the_last_tick_before_an_outage_until_the_outage_has_passed` and the next two; `tests/test_resuming.py`,

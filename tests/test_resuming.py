@@ -151,16 +151,20 @@ def test_a_subscriber_on_either_port_can_resume_after_a_silent_cut_and_a_healthy
         connection.close()
 
 
-def test_a_view_of_the_clock_retains_a_time_in_an_outage_through_a_later_restart(start_cluster):
+# In the second case the outage's start is no longer retained at the restart, and there is no checkpoint yet.
+@pytest.mark.parametrize(("retain_s", "restart_s"), [(20, 0), (28, 21)])
+def test_a_view_of_the_clock_retains_a_time_in_an_outage_through_a_later_restart(start_cluster, retain_s, restart_s):
     cluster = start_cluster(nodes=1, workers=1, flags=["--copies", 1])
-    (node,), retain_s = cluster.nodes, 20
+    (node,) = cluster.nodes
     node.sql(f"""CREATE TABLE jobs (due TIMESTAMPTZ); INSERT INTO jobs VALUES ('2000-01-01');
         CREATE MATERIALIZED VIEW late WITH (retain = '{retain_s} seconds') AS SELECT 1 FROM jobs WHERE due < now()""")
     node.kill()
     time.sleep(10)
     in_outage = int(time.time() * 1000)
     node.start()
-    cluster.wait_ready().restart_all()
+    cluster.wait_ready()
+    eventually(lambda: latest(node) >= in_outage + restart_s * 1000)
+    cluster.restart_all()
     while True:
         try:
             assert node.sql(f"SELECT * FROM late AS OF {in_outage}") == [(1,)]

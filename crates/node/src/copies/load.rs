@@ -157,7 +157,14 @@ async fn make_room(core: &Replication, too_large: &(impl Fn(bool) + Sync)) {
 
 /// Nothing reads earlier than this, so a log's updates up to it may cancel as soon as they are loaded.
 fn oldest_needed(era: &Era, plan: &Plan) -> Time {
-    let retained = plan.arrangements().map(|(_, arrangement)| Time(era.start.0.saturating_sub(arrangement.retain_ms)));
+    let retained = plan.arrangements().map(|(id, arrangement)| {
+        let time = Time(era.start.0.saturating_sub(arrangement.retain_ms));
+        if arrangement.retain_ms == 0 || !plan.follows_the_clock(id) {
+            return time;
+        }
+        // Such a view is read as of the tick before, and an outage may have followed the end of any generation.
+        era.ends.times().take_while(|end| *end <= time).last().unwrap_or(Time::MIN)
+    });
     retained.chain(era.holds.values().copied()).fold(era.since, Time::min)
 }
 
