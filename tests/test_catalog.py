@@ -1,6 +1,7 @@
 """A change of the catalog costs its own size, and no view can keep the cluster from coming up to drop it."""
 
 import ctypes
+import json
 import platform
 import signal
 import threading
@@ -8,7 +9,7 @@ from pathlib import Path
 
 import psycopg
 import pytest
-from harness import eventually, require
+from harness import deltrie, eventually, require
 
 COLUMNS = ", ".join(f"column_number_{number} BIGINT" for number in range(30))
 TGKILL = {"x86_64": 234, "aarch64": 131}.get(platform.machine())
@@ -56,7 +57,7 @@ def abort_worker(node):
     assert node.process.wait() == -signal.SIGABRT
 
 
-def test_a_view_that_nodes_keep_dying_in_is_set_aside_and_can_be_dropped(start_cluster):
+def test_a_view_that_nodes_keep_dying_in_is_set_aside_and_can_be_dropped(start_cluster, tmp_path):
     require("Linux", TGKILL and Path("/proc").exists())
     cluster = start_cluster(workers=1)
     cluster[0].sql("CREATE TABLE t (n BIGINT); INSERT INTO t SELECT * FROM generate_series(1, 200000)")
@@ -84,9 +85,19 @@ def test_a_view_that_nodes_keep_dying_in_is_set_aside_and_can_be_dropped(start_c
     assert list(cluster.restart_all()[1].status()["set_aside"]) == ["endless"]
     with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="set aside"):
         cluster[2].sql("SELECT * FROM endless")
+
+    dump = tmp_path / "dump"
+    assert deltrie("dump", dump, "--at", cluster[2].address).returncode == 0
+    assert "JOIN t b" in json.loads((dump / "dump.json").read_text())["relations"][-1]["sql"]
+
     cluster[2].sql("INSERT INTO t VALUES (0); DROP MATERIALIZED VIEW endless")
     assert cluster[1].sql("SELECT * FROM innocent") == [(200_001,)]
     assert not cluster[1].status()["set_aside"]
+
+    cluster[2].sql("DROP TABLE t CASCADE")
+    restored = deltrie("load", dump, "--at", cluster[2].address)
+    assert restored.returncode == 0 and "endless was set aside" in restored.stderr, restored.stderr
+    assert cluster[2].sql("SELECT name FROM pg_definitions ORDER BY oid") == [("t",), ("innocent",)]
 
 
 def test_a_node_that_returns_plans_the_catalog_before_it_enters_a_generation(start_cluster):

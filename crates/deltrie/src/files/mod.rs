@@ -83,6 +83,9 @@ struct Definition {
     oid: String,
     name: String,
     is_table: bool,
+    /// Such a view can't be planned, or has crashed nodes. A dump keeps its statement, and a restore does not run it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_set_aside: bool,
     sql: String,
     /// In a dump, the files that hold a table's rows.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -110,7 +113,8 @@ async fn definitions(client: &mut Client) -> Result<Vec<Definition>> {
     let query = "SELECT oid, name, kind, definition FROM pg_catalog.pg_definitions ORDER BY oid";
     let definition = |row: Vec<String>| {
         let [oid, name, kind, sql] = row.try_into().ok()?;
-        Some(Definition { oid, name, is_table: kind == "r", sql, files: Vec::new(), loaded: Vec::new() })
+        let (is_table, is_set_aside) = (kind == "r", kind == "set aside");
+        Some(Definition { oid, name, is_table, is_set_aside, sql, files: Vec::new(), loaded: Vec::new() })
     };
     let rows = client.execute_anywhere(query).await.context("cannot list the tables")?;
     rows.into_iter().map(definition).collect::<Option<_>>().context("the cluster's catalog has other columns")

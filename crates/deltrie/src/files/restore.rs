@@ -48,6 +48,9 @@ enum Rows {
 /// Views and indexes come last, since building one is quicker than keeping it up to date through the load.
 pub async fn run(cluster: &Cluster, dir: &Path, label: &str) -> Result<()> {
     let Manifest { mut relations, time, checksums, producers, .. } = manifest(dir)?;
+    for Definition { name, .. } in relations.extract_if(.., |relation| relation.is_set_aside) {
+        remark!("{name} was set aside, so it is not created. Its statement is in {}", Manifest::FILE);
+    }
     // Whoever made the dump may have fewer rights than whoever restores it.
     for relation in &mut relations {
         // Older dumps may have an index whose statement leaves its name to chance.
@@ -79,7 +82,7 @@ pub async fn run(cluster: &Cluster, dir: &Path, label: &str) -> Result<()> {
     for relation in &relations {
         let name = &relation.name;
         ensure!(
-            existing(relation).is_none_or(|existing| existing.sql == relation.sql),
+            existing(relation).is_none_or(|existing| existing.sql == relation.sql && !existing.is_set_aside),
             "the cluster has another \"{name}\" than the dump has, so nothing was restored; drop it first"
         );
     }

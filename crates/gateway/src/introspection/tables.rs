@@ -122,6 +122,7 @@ pub fn of(context: &Context) -> Result<Arc<dyn SchemaProvider>> {
     ];
     let tables = [
         ("relations", relations(&classes)),
+        ("set_aside", set_aside(&context.catalog)),
         ("system_relations", system_relations()),
         ("columns", columns(&classes)),
         ("indexes", indexes(&classes)),
@@ -157,6 +158,15 @@ fn relations(classes: &[Class]) -> Vec<Column> {
         column::<StringArray, _, _>("sql", classes, |class| {
             (!class.is_primary_key()).then(|| sql::with_name(&class.relation.sql, &class.relation.name))
         }),
+    ]
+}
+
+fn set_aside(catalog: &Catalog) -> Vec<Column> {
+    let rows = Vec::from_iter(catalog.set_aside_statements());
+    vec![
+        column::<Int32Array, _, _>("oid", &rows, |(id, ..)| FIRST_OID + 2 * id.0 as i32),
+        column::<StringArray, _, _>("name", &rows, |(_, name, _)| *name),
+        column::<StringArray, _, _>("sql", &rows, |(_, name, sql)| sql::with_name(sql, name)),
     ]
 }
 

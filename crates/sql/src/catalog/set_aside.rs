@@ -17,6 +17,11 @@ impl Catalog {
         self.set_aside.iter().map(|(id, why)| (self.definitions[id].name.as_str(), &**why))
     }
 
+    /// The id, the name and the statement of each relation that is set aside.
+    pub fn set_aside_statements(&self) -> impl Iterator<Item = (RelationId, &str, &str)> {
+        self.set_aside.keys().map(|id| &self.definitions[id]).map(|it| (it.id, it.name.as_str(), it.sql.as_str()))
+    }
+
     pub(super) fn set_aside_error(&self, id: RelationId) -> Error {
         let Definition { name, kind, .. } = &*self.definitions[&id];
         let message = format!("{} \"{name}\" is set aside, because {}", kind.noun(), self.set_aside[&id]);
