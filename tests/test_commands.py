@@ -170,6 +170,14 @@ def test_a_node_serves_though_its_log_cannot_be_written(tmp_path, port):
             process.kill()
 
 
+def test_a_node_that_a_signal_stops_says_so(start_cluster):
+    (node,) = start_cluster(nodes=1, flags=["--copies", 1]).nodes
+    node.process.terminate()
+    assert node.process.wait() == 0
+    node.kill()
+    assert "stopping, because a signal" in node.log()
+
+
 def test_beyond_loopback_a_node_needs_credentials_or_insecure(tmp_path, port):
     done = deltrie(*lone_node(tmp_path / "node", port, "--host", "0.0.0.0"))
     assert done.returncode == 1 and "--insecure" in done.stderr and not (tmp_path / "node").exists()

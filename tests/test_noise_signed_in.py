@@ -220,7 +220,10 @@ def peer_message(head, *parts, claimed_bytes=None):
 
 def to_peer(client, chance):
     with client.makefile("rb") as stream:
-        version, _ = (stream.read(struct.unpack("<II", stream.read(8))[0]) for _ in range(2))
+        version, hello = (stream.read(struct.unpack("<II", stream.read(8))[0]) for _ in range(2))
+    # The last number of the node's own greeting, before its count of parts.
+    digits = re.search(rb"([\x80-\xff]*[\0-\x7f])\0\Z", hello)[1]
+    evaluator = sum(digit % 128 << 7 * place for place, digit in enumerate(digits))
     stranger, now = (b"127.0.0.1", 1), int(time.time() * 1000)
 
     def odd():
@@ -253,7 +256,8 @@ def to_peer(client, chance):
         (call, b"consensus.raft", soup()),
     ]
     purpose = chance.choice([0] * 10 + [(1, odd()), (2, odd())])
-    messages = [struct.pack("<II", len(version), crc32c(version)) + version, peer_message((stranger, 0, purpose))]
+    hello = peer_message((stranger, 0, purpose, evaluator))
+    messages = [struct.pack("<II", len(version), crc32c(version)) + version, hello]
     for number, (kind, name, body) in enumerate(chance.choices(requests, k=8)):
         head = (kind, name) if kind == notice else (kind, number, name)
         claimed_bytes = chance.choice([None] * 100 + [1 << 29, 1 << 31, 2**64 - 1])

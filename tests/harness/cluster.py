@@ -231,8 +231,8 @@ class Cluster:
         return [node for node in self.nodes if node.process]
 
     def check_alive(self):
-        dead = [node.address for node in self.nodes if node.has_died()]
-        assert not dead, f"nodes died by themselves: {dead}\n{self.logs()}"
+        dead = {node.address: node.process.returncode for node in self.nodes if node.has_died()}
+        assert not dead, f"nodes died by themselves, with these codes: {dead}\n{self.logs()}"
 
     def wait_ready(self, nodes=None, seconds=60):
         """Waits until `nodes`, or all that run, say that they are ready."""

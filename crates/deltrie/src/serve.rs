@@ -97,7 +97,10 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     tokio::select! {
         outcome = ports.serve(node.clone()) => outcome.context("a port has failed"),
         error = node.failed() => Err(in_full(error)),
-        () = stop => Ok(()),
+        () = stop => {
+            tracing::info!("stopping, because a signal asked for it");
+            Ok(())
+        }
     }
 }
 
