@@ -346,8 +346,11 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A disk passes three times its live size under fast churn](bug-new-a-disk-passes-three-times-its-live-size.md)
 - [A disk quota is not seen](bug-new-a-disk-quota-is-not-seen.md)
 - [A change to the catalog that was in doubt took effect after a read had shown that it did not](bug-new-a-drop-in-doubt-took-effect-after-a-read.md)
+- [A dump left out the views that were set aside](bug-new-a-dump-left-out-views-that-were-set-aside.md)
 - [A failed ingest left its table](bug-new-a-failed-ingest-left-its-table.md)
+- [A file was taken for loaded after its table was restored to before it](bug-new-a-file-was-taken-for-loaded-after-a-restore.md)
 - [Filtering inside a join broke a view whose key could be NULL](bug-new-a-filter-inside-a-join-broke-a-view.md)
+- [A finished restore freed the producers that a later one held back](bug-new-a-finished-restore-freed-anothers-producers.md)
 - [A float was printed differently from PostgreSQL](bug-new-a-float-was-printed-differently.md)
 - [A follower never caught up on a slow link](bug-new-a-follower-never-caught-up-on-a-slow-link.md)
 - [A huge literal made exact numbers lose digits](bug-new-a-huge-literal-made-exact-numbers-lose-digits.md)
@@ -432,6 +435,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [Text with a NUL was stored](bug-new-text-with-a-nul-was-stored.md)
 - [The audit ended before a slow client was served](bug-new-the-audit-ended-before-a-slow-client-was-served.md)
 - [The consensus log passed the memory limit](bug-new-the-consensus-log-passed-the-memory-limit.md)
+- [The noise test no longer got past the peers' handshake](bug-new-the-noise-test-no-longer-reached-the-peers-port.md)
 - [After many cuts, the search for members missed nodes that could serve](bug-new-the-search-after-many-cuts-missed-nodes-that-could-serve.md)
 - [The tables did not name their cluster](bug-new-the-tables-did-not-name-their-cluster.md)
 - [Two transaction commands differ from PostgreSQL's](bug-new-two-transaction-commands-differ-from-postgresql.md)
