@@ -367,8 +367,10 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A long INSERT with UNION ALL doubled rows](bug-new-a-long-insert-with-a-union-doubled-rows.md)
 - [A node that was both shed and cut off never returned](bug-new-a-node-that-was-both-shed-and-cut-off-never-returned.md)
 - [A node that had long been away never found its cluster](bug-new-a-node-that-was-long-away-never-found-its-cluster.md)
+- [A parameter could not be a pattern with `ESCAPE`](bug-new-a-parameter-could-not-be-a-pattern-with-escape.md)
 - [A refused BEGIN and a missing index differed from PostgreSQL](bug-new-a-refused-begin-and-a-missing-index-differed-from-postgresql.md)
 - [A refused restore moved producers forward](bug-new-a-refused-restore-moved-producers.md)
+- [A repeated key hid the next one in an aggregate's order](bug-new-a-repeated-key-hid-the-next-in-an-aggregates-order.md)
 - [One node's restart stalled all writes while it planned the catalog](bug-new-a-restart-stalled-writes-while-it-planned.md)
 - [A restore did not hold back a producer that the cluster knew already](bug-new-a-restore-does-not-hold-back-a-known-producer.md)
 - [A restore that was given up let producers skip batches](bug-new-a-restore-that-was-given-up-let-producers-skip.md)
@@ -400,6 +402,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [Binary COPY ignored what followed its trailer](bug-new-binary-copy-ignored-what-followed-its-trailer.md)
 - [Builds that only evaluated differently were not told apart](bug-new-builds-that-evaluate-differently-are-not-told-apart.md)
 - [Catalog queries missed defaults, and followed DataFusion's rules](bug-new-catalog-queries-miss-defaults-and-misprint-arrays.md)
+- [Beside an array, catalog queries got wrong subqueries and joins](bug-new-catalog-queries-with-arrays-got-wrong-joins.md)
 - [Changes that waited for a commit took memory that was not counted](bug-new-changes-that-waited-for-a-commit-took-uncounted-memory.md)
 - [Closing a cursor that did not exist succeeded](bug-new-closing-an-unknown-cursor-succeeded.md)
 - [COPY dropped lines that end in a carriage return](bug-new-copy-dropped-lines-that-end-in-a-carriage-return.md)
@@ -412,6 +415,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [EXPLAIN failed on a condition with now()](bug-new-explain-failed-on-a-condition-with-now.md)
 - [Reads that failed at a start had sound log files deleted](bug-new-failed-reads-at-a-start-deleted-the-log.md)
 - [Fourteen nested comparisons were refused as too complex](bug-new-fourteen-nested-comparisons-were-too-complex.md)
+- [Functions over one window saw tied rows in different orders](bug-new-functions-over-one-window-saw-ties-in-different-orders.md)
 - [Hostile statements passed the memory limit](bug-new-hostile-statements-passed-the-memory-limit.md)
 - [Huge texts passed the memory limit](bug-new-huge-texts-passed-the-memory-limit.md)
 - [lag with a long default passed the memory limit](bug-new-lag-with-a-long-default-passed-the-memory-limit.md)
@@ -434,6 +438,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [Tests took ports without looking](bug-new-tests-took-ports-without-looking.md)
 - [Text with a NUL was stored](bug-new-text-with-a-nul-was-stored.md)
 - [The audit ended before a slow client was served](bug-new-the-audit-ended-before-a-slow-client-was-served.md)
+- [The catalog misdescribed texts, users and tables](bug-new-the-catalog-misdescribed-texts-and-users.md)
 - [The consensus log passed the memory limit](bug-new-the-consensus-log-passed-the-memory-limit.md)
 - [The noise test no longer got past the peers' handshake](bug-new-the-noise-test-no-longer-reached-the-peers-port.md)
 - [After many cuts, the search for members missed nodes that could serve](bug-new-the-search-after-many-cuts-missed-nodes-that-could-serve.md)
