@@ -3,10 +3,33 @@
 //! A node with a cut link is either left out, or kept without its peers. Both are tried, and a branch ends as soon as
 //! it can't beat the best so far. That is exact until the steps run out, which takes many cuts with little in common.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// Positions among the candidates.
 pub(super) type Nodes = BTreeSet<usize>;
+
+/// The shards that a search may lose, counted by their holders. A node with no cut is in every set, so its shards are safe.
+#[derive(Default)]
+pub(super) struct AtStake(BTreeMap<Nodes, usize>);
+
+impl AtStake {
+    pub fn new(cuts: &[Nodes], holders_of_shards: impl Iterator<Item = Nodes>) -> Self {
+        let mut counts = BTreeMap::new();
+        for holders in holders_of_shards.filter(|holders| holders.iter().all(|node| !cuts[*node].is_empty())) {
+            *counts.entry(holders).or_default() += 1;
+        }
+        Self(counts)
+    }
+
+    /// How many shards have no holder among `nodes`.
+    pub fn lost(&self, nodes: &Nodes) -> usize {
+        self.0.iter().filter(|(holders, _)| holders.is_disjoint(nodes)).map(|(_, count)| count).sum()
+    }
+
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+}
 
 /// `cuts` has, for each node, those that it can't reach. `score` is `None` for a set that can't serve, and never rises
 /// when a node is left out. Only sets that are `allowed`, and that no node can be added to, are considered.
@@ -18,7 +41,9 @@ pub(super) fn best<Score: Ord>(
 ) -> Option<Nodes> {
     let mut best: Option<(Score, Nodes)> = None;
     let mut branches = vec![Nodes::from_iter(0..cuts.len())];
-    for _ in 0..max_steps {
+    // Enough to follow one branch to its end.
+    let min_steps = 1 + cuts.iter().filter(|peers| !peers.is_empty()).count();
+    for _ in 0..max_steps.max(min_steps) {
         let Some(mut nodes) = branches.pop() else { break };
         let Some(bound) = score(&nodes).filter(|bound| best.as_ref().is_none_or(|(best, _)| bound > best)) else {
             continue;

@@ -135,6 +135,10 @@ impl Links {
         self.cut.contains(&ends(a, b))
     }
 
+    pub fn ends_of_cuts(&self) -> BTreeSet<Incarnation> {
+        self.cut.iter().flatten().copied().collect()
+    }
+
     /// Whether some link among `members` keeps breaking, and has done so in this generation.
     pub fn is_any_cut_among(&self, era: &Era, members: &[Member]) -> bool {
         let mut broken = self.broken.iter().map(|(a, b)| [era.member(*a), era.member(*b)]);

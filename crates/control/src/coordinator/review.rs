@@ -4,14 +4,15 @@
 //! cluster is committing. No generation starts unless some member may hold each shard, and no living node is left
 //! out while the cluster needs it.
 
-use std::collections::BTreeSet;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use exchange::Address;
 use trace::PlaceRange;
 
-use super::connected::{self, Nodes};
+use super::connected::{self, AtStake, Nodes};
 use super::links::Links;
 use super::roster::{GOOD_STANDING, Health, Offence};
 use super::stall::Stall;
@@ -29,8 +30,9 @@ const WHOLE_COPY_WAIT: Duration = Duration::from_secs(5);
 const ARRIVAL_WAIT: Duration = Duration::from_millis(300);
 /// The least time between two generations that only try again. It doubles while the trouble lasts.
 const RETRY_GAP: Duration = Duration::from_secs(1);
-/// How many shards a search for connected members may look at, in all its steps. The coordinator does nothing else meanwhile.
-const MAX_SEARCHED_SHARDS: usize = 200_000;
+/// How many nodes and shards a search for connected members may look at, in all its steps. The coordinator does nothing
+/// else meanwhile.
+const MAX_SEARCHED: usize = 500_000;
 
 /// What is wrong with the current generation.
 #[derive(Default)]
@@ -195,13 +197,10 @@ impl Coordinator {
     /// Whether a process that the generation waits for is not among `members`. One that is only leaving, having
     /// drained, still does its part.
     fn has_lost_member(&self, now: Duration, era: &Era, members: &[Member]) -> bool {
-        let stays = |member: &Member| {
-            members.binary_search_by_key(&order(member), order).is_ok_and(|at| members[at] == *member)
-        };
         let is_sound = |member: &Member| {
             self.roster.present(now).any(|it| it.member == *member && !self.roster.is_banned(now, it))
         };
-        era.members.iter().any(|it| !(stays(it) || (has_drained(era, &it.address) && is_sound(it))))
+        era.members.iter().any(|it| !(includes(members, it) || (has_drained(era, &it.address) && is_sound(it))))
     }
 
     /// Whether there is a change to make that no failure forces.
@@ -233,18 +232,21 @@ impl Coordinator {
             unwelcome.extend(self.take_too_small(now, era, &mut welcome));
         }
         let intact = welcome.iter().filter(|it| self.roster.is_member(&it.member)).count() == era.members.len();
-        if intact && !self.concerns.stall.lacks_data() {
-            unwelcome.clear();
+        if unwelcome.is_empty() || (intact && !self.concerns.stall.lacks_data()) {
+            return welcome;
         }
+        let present = welcome.iter().map(|it| &it.member.address).collect();
+        let stranded = Vec::from_iter(era.shards.iter().filter(|shard| !has_whole_copy(era, shard, &present)));
+        let former = BTreeSet::from_iter(era.shards.iter().flat_map(|shard| &shard.former));
         let worth = |nodes: &[&Status]| {
             let present = nodes.iter().map(|it| &it.member.address).collect();
-            let whole = era.shards.iter().filter(|shard| has_whole_copy(era, shard, &present)).count();
+            let whole = stranded.iter().filter(|shard| has_whole_copy(era, shard, &present)).count();
             (whole, can_save(nodes.iter().map(|it| &it.member), era.copies))
         };
         let is_needed = |node: &Status, others: &[&Status]| {
             let without = worth(others);
-            let short = without.0 < era.shards.len() || self.concerns.stall.lacks_data();
-            let may_hold_missing = short && era.shards.iter().any(|shard| shard.former.contains(&node.member.address));
+            let short = without.0 < stranded.len() || self.concerns.stall.lacks_data();
+            let may_hold_missing = short && former.contains(&node.member.address);
             may_hold_missing || worth(&[others, &[node]].concat()) != without
         };
         // A node that was only cut off works well without its peer, but one that is unwell holds everybody up.
@@ -281,40 +283,78 @@ impl Coordinator {
         }
     }
 
-    /// If the `wanted` members include both ends of a link that keeps breaking, no tick could commit. This calls back
-    /// former holders of shards, and returns the best set with no such link that may hold every shard. What a former
-    /// holder has shows only in a generation, so a set that has lacked data makes way for the next best.
+    /// If the `wanted` members include both ends of a link that keeps breaking, or a disk that hangs, no tick could commit.
+    /// This calls back former holders of shards, and returns the best set with no such link that may hold every shard. What
+    /// a former holder has shows only in a generation, so a set that has lacked data makes way for the next best.
     fn choose_connected(&self, now: Duration, era: &Era, wanted: &[Member]) -> Option<Vec<Member>> {
-        let Concerns { links, stall, last_committed, lacking, .. } = &self.concerns;
-        if !stall.lacks_data() && !links.is_any_cut_among(era, wanted) {
+        let Concerns { links, stall, .. } = &self.concerns;
+        let is_unwell = |node: &Status| self.roster.is_unwell(now, node);
+        // A member that is only slow is for the stragglers' rules, which know whether the others have room.
+        let may_hang = |node: &Status| is_unwell(node) && (stall.is_hopeless() || !self.roster.is_member(&node.member));
+        let is_cut = stall.lacks_data() || links.is_any_cut_among(era, wanted);
+        if !is_cut && !self.roster.present(now).any(|node| may_hang(node) && includes(wanted, &node.member)) {
             return None;
         }
         let former = BTreeSet::from_iter(era.shards.iter().flat_map(|shard| &shard.former));
-        let is_candidate = |node: &&Status| wanted.contains(&node.member) || former.contains(&node.member.address);
+        let is_candidate = |node: &&Status| includes(wanted, &node.member) || former.contains(&node.member.address);
         let candidates = Vec::from_iter(self.roster.present(now).filter(is_candidate));
+        // Nodes that are unwell are the last resort, but their memory is as good as any.
+        if !stall.lacks_memory() && candidates.iter().any(|node| is_unwell(node)) {
+            let may_serve =
+                |node: &&Status| !is_unwell(node) && (is_candidate(node) || self.roster.is_member(&node.member));
+            let well = Vec::from_iter(self.roster.present(now).filter(may_serve));
+            let best = self.search(now, era, &well, &self.cuts_among(&well));
+            if let Some(members) = best.filter(|members| self.may_have_everything(era, members)) {
+                return Some(members);
+            }
+        }
+        let cuts = self.cuts_among(&candidates);
+        (is_cut && !cuts.iter().all(Nodes::is_empty)).then(|| self.search(now, era, &candidates, &cuts)).flatten()
+    }
+
+    /// Whether `members` have every shard as it was at the last commit. If that was in an earlier term, only a try can tell.
+    fn may_have_everything(&self, era: &Era, members: &[Member]) -> bool {
+        let Some(last) = &self.concerns.last_committed else { return true };
+        let present = members.iter().map(|member| &member.address).collect();
+        era.shards.iter().all(|shard| has_whole_copy(era, shard, &present))
+            || last.shards.iter().all(|shard| sources(last, shard).any(|node| present.contains(node)))
+    }
+
+    /// For each of `nodes`, those that it can't reach.
+    fn cuts_among(&self, nodes: &[&Status]) -> Vec<Nodes> {
         // Between members a ping proves nothing, since it is the ticks' own link that has failed.
         let reaches =
             |a: &Status, b: &Status| !self.roster.is_member(&a.member) && a.reached.contains(&b.member.address);
-        let is_cut = |a: &Status, b: &Status| links.is_cut(&a.member, &b.member) && !reaches(a, b) && !reaches(b, a);
-        let cuts_of =
-            |node: &&Status| Nodes::from_iter((0..candidates.len()).filter(|at| is_cut(node, candidates[*at])));
-        let cuts = Vec::from_iter(candidates.iter().map(cuts_of));
-        if cuts.iter().all(Nodes::is_empty) {
-            return None;
-        }
+        let is_cut = |a: &Status, b: &Status| {
+            self.concerns.links.is_cut(&a.member, &b.member) && !reaches(a, b) && !reaches(b, a)
+        };
+        let ends = self.concerns.links.ends_of_cuts();
+        let ends = Vec::from_iter((0..nodes.len()).filter(|at| ends.contains(&nodes[*at].member.incarnation)));
+        nodes.iter().map(|node| ends.iter().copied().filter(|at| is_cut(node, nodes[*at])).collect()).collect()
+    }
+
+    /// The best untried set of `candidates` with none of the `cuts`, that may hold every shard.
+    fn search(&self, now: Duration, era: &Era, candidates: &[&Status], cuts: &[Nodes]) -> Option<Vec<Member>> {
+        let Concerns { last_committed, lacking, .. } = &self.concerns;
+        let positions = BTreeMap::from_iter(candidates.iter().map(|node| &node.member.address).zip(0..));
+        let among =
+            |nodes: &mut dyn Iterator<Item = &Address>| nodes.filter_map(|it| positions.get(it).copied()).collect();
+        let at_commit =
+            last_committed.iter().flat_map(|last| last.shards.iter().map(|it| among(&mut sources(last, it))));
+        let at_commit = AtStake::new(cuts, at_commit);
+        let whole = AtStake::new(cuts, era.shards.iter().map(|shard| among(&mut whole_copies(era, shard))));
+        let held = AtStake::new(cuts, era.shards.iter().map(|shard| among(&mut holders(era, shard))));
+        let is_well = Vec::from_iter(candidates.iter().map(|node| !self.roster.is_unwell(now, node)));
 
         let members = |nodes: &Nodes| Vec::from_iter(nodes.iter().map(|at| &candidates[*at].member));
         let score = |nodes: &Nodes| {
-            let present = members(nodes).into_iter().map(|member| &member.address).collect();
-            let whole = |era: &Era| era.shards.iter().filter(|shard| has_whole_copy(era, shard, &present)).count();
-            let may_hold_all = era.shards.iter().all(|shard| holders(era, shard).any(|node| present.contains(node)));
-            let well = nodes.iter().filter(|at| !self.roster.is_unwell(now, candidates[**at])).count();
-            let score = (last_committed.as_deref().map(whole), whole(era), well);
-            (may_hold_all && can_save(members(nodes), era.copies)).then_some(score)
+            let well = nodes.iter().filter(|at| is_well[**at]).count();
+            let score = (Reverse(at_commit.lost(nodes)), Reverse(whole.lost(nodes)), well);
+            (held.lost(nodes) == 0 && can_save(members(nodes), era.copies)).then_some(score)
         };
         let is_untried = |nodes: &Nodes| !lacking.contains(&members(nodes).iter().map(|it| it.incarnation).collect());
-        let max_steps = candidates.len().max(MAX_SEARCHED_SHARDS / era.shards.len());
-        Some(sorted(members(&connected::best(&cuts, max_steps, score, is_untried)?).into_iter()))
+        let step_size = 1 + candidates.len() + at_commit.len() + whole.len() + held.len();
+        Some(sorted(members(&connected::best(cuts, MAX_SEARCHED / step_size, score, is_untried)?).into_iter()))
     }
 
     /// After a power cut nodes come back one by one, and evicting the slower ones would move their data for nothing.
@@ -336,6 +376,11 @@ fn order(member: &Member) -> (&str, &Address) {
     (&member.machine, &member.address)
 }
 
+/// `members` must be sorted.
+fn includes(members: &[Member], node: &Member) -> bool {
+    members.binary_search_by_key(&order(node), order).is_ok_and(|at| members[at] == *node)
+}
+
 fn sorted<'a>(nodes: impl Iterator<Item = &'a Member>) -> Vec<Member> {
     let mut members: Vec<_> = nodes.cloned().collect();
     members.sort_by(|a, b| order(a).cmp(&order(b)));
@@ -354,8 +399,18 @@ fn holders<'a>(era: &'a Era, shard: &'a Shard) -> impl Iterator<Item = &'a Addre
     shard.copies.iter().map(|copy| &era.member(copy.node).address).chain(&shard.former)
 }
 
+fn whole_copies<'a>(era: &'a Era, shard: &'a Shard) -> impl Iterator<Item = &'a Address> {
+    shard.copies.iter().filter(|copy| copy.whole).map(|copy| &era.member(copy.node).address)
+}
+
+/// The nodes that had all of a shard when `era` committed. Before any copy is filled, that is its owner.
+fn sources<'a>(era: &'a Era, shard: &'a Shard) -> impl Iterator<Item = &'a Address> {
+    let is_unfilled = shard.copies.iter().all(|copy| !copy.whole);
+    whole_copies(era, shard).chain(is_unfilled.then(|| &era.member(shard.owner.node).address))
+}
+
 fn has_whole_copy(era: &Era, shard: &Shard, present: &BTreeSet<&Address>) -> bool {
-    shard.copies.iter().any(|copy| copy.whole && present.contains(&era.member(copy.node).address))
+    whole_copies(era, shard).any(|address| present.contains(address))
 }
 
 /// A shard whose whole copies are all away is waited for. After a while it is enough that some node holds part of

@@ -280,8 +280,8 @@ fn a_link_that_breaks_once_costs_no_node() {
 }
 
 /// Cuts links at random, but none of the coordinator's. Says whether some nodes that all reach each other are left, with
-/// a whole copy of every shard.
-fn cut_at_random(world: &mut World) -> bool {
+/// a whole copy of every shard on a disk that is not `hung`.
+fn cut_at_random(world: &mut World, hung: Option<HostId>) -> bool {
     let nodes = world.hosts.len();
     let others = Vec::from_iter((0..nodes).filter(|host| Some(*host) != world.log.leader));
     let pairs = others.iter().flat_map(|&a| others.iter().filter(move |b| a < **b).map(move |&b| [a, b]));
@@ -289,7 +289,7 @@ fn cut_at_random(world: &mut World) -> bool {
     world.cut(|from, to| cuts.contains(&[from.min(to), from.max(to)]), FOR_EVER);
     let era = world.era();
     (0..1u32 << nodes).any(|set| {
-        let has = |host: HostId| set >> host & 1 == 1;
+        let has = |host: HostId| set >> host & 1 == 1 && Some(host) != hung;
         let has_copy = |shard: &crate::Shard| shard.copies.iter().any(|it| has(host_at(&era.member(it.node).address)));
         !cuts.iter().any(|[a, b]| has(*a) && has(*b)) && era.shards.iter().all(has_copy)
     })
@@ -303,12 +303,42 @@ fn whatever_links_are_cut_the_nodes_that_can_go_on_together_are_found() {
         world.await_repair(ms(30_000)).unwrap();
         world.filling_needs_ticks = true;
         world.link_report_takes = ms(if seed % 3 == 0 { 7_000 } else { 0 });
-        if cut_at_random(&mut world) {
+        if cut_at_random(&mut world, None) {
             world.run_for(ms(1_000)).unwrap();
             let goes_on = (0..40).any(|_| world.count_during(ms(1_000)).1 > 0);
             assert!(goes_on, "{}\nseed {seed}", world.story.join("\n"));
         }
     }
+}
+
+#[test]
+fn the_search_after_many_cuts_does_without_a_disk_that_hangs() {
+    for seed in 0..200 {
+        let nodes = 5 + seed as usize % 4;
+        let mut world = World::new(seed, Shape { fan_out: 16, ..shape(nodes) }, None);
+        world.await_repair(ms(30_000)).unwrap();
+        world.filling_needs_ticks = true;
+        world.link_report_takes = ms(if seed % 3 == 0 { 7_000 } else { 0 });
+        if cut_at_random(&mut world, Some(nodes - 1)) {
+            world.inflict(Fault::SlowDisk(nodes - 1, FOR_EVER)).unwrap();
+            world.run_for(ms(1_000)).unwrap();
+            // It must go on for good, and not for one tick.
+            let goes_on = (0..2).all(|_| {
+                let commits = (0..40).any(|_| world.count_during(ms(1_000)).1 > 0);
+                world.run_for(ms(10_000)).unwrap();
+                commits
+            });
+            assert!(goes_on, "{}\nseed {seed}", world.story.join("\n"));
+        }
+    }
+}
+
+#[test]
+fn a_member_whose_disk_hangs_makes_way_for_a_former_holder_that_has_missed_no_tick() {
+    let (mut world, kept) = with_one_end_of_a_cut_left_out(0, 2);
+    world.inflict(Fault::SlowDisk(kept, FOR_EVER)).unwrap();
+    world.run_for(ms(150_000)).unwrap();
+    assert!(world.count_during(ms(5_000)).1 > 0, "{}", world.story.join("\n"));
 }
 
 #[test]
