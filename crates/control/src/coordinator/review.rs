@@ -291,8 +291,11 @@ impl Coordinator {
         let is_unwell = |node: &Status| self.roster.is_unwell(now, node);
         // A member that is only slow is for the stragglers' rules, which know whether the others have room.
         let may_hang = |node: &Status| is_unwell(node) && (stall.is_hopeless() || !self.roster.is_member(&node.member));
-        let is_cut = stall.lacks_data() || links.is_any_cut_among(era, wanted);
-        if !is_cut && !self.roster.present(now).any(|node| may_hang(node) && includes(wanted, &node.member)) {
+        let is_called_back = |node: &Status| !self.roster.is_member(&node.member) && self.roster.is_banned(now, node);
+        let any_wanted =
+            |is: &dyn Fn(&Status) -> bool| self.roster.present(now).any(|it| is(it) && includes(wanted, &it.member));
+        let may_be_cut = stall.lacks_data() || links.is_any_cut_among(era, wanted) || any_wanted(&is_called_back);
+        if !may_be_cut && !any_wanted(&may_hang) {
             return None;
         }
         let former = BTreeSet::from_iter(era.shards.iter().flat_map(|shard| &shard.former));
@@ -309,7 +312,7 @@ impl Coordinator {
             }
         }
         let cuts = self.cuts_among(&candidates);
-        (is_cut && !cuts.iter().all(Nodes::is_empty)).then(|| self.search(now, era, &candidates, &cuts)).flatten()
+        (may_be_cut && !cuts.iter().all(Nodes::is_empty)).then(|| self.search(now, era, &candidates, &cuts)).flatten()
     }
 
     /// Whether `members` have every shard as it was at the last commit. If that was in an earlier term, only a try can tell.

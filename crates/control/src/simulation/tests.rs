@@ -334,6 +334,19 @@ fn the_search_after_many_cuts_does_without_a_disk_that_hangs() {
 }
 
 #[test]
+fn a_node_that_is_cut_off_is_not_called_back_again_and_again_beside_a_slow_disk() {
+    let mut world = World::new(21, Shape { copies: 2, fan_out: 16, ..shape(5) }, None);
+    world.await_repair(ms(30_000)).unwrap();
+    (world.filling_needs_ticks, world.link_report_takes) = (true, ms(7_000));
+    world.cut(|from, to| [[0, 2], [2, 4]].contains(&[from.min(to), from.max(to)]), FOR_EVER);
+    world.run_for(ms(3_000)).unwrap();
+    world.inflict(Fault::SlowDisk(4, ms(3_000))).unwrap();
+    world.run_for(ms(60_000)).unwrap();
+    let (generations, ticks) = world.count_during(ms(100_000));
+    assert!(generations <= 4 && ticks > 0, "{}", world.story.join("\n"));
+}
+
+#[test]
 fn a_member_whose_disk_hangs_makes_way_for_a_former_holder_that_has_missed_no_tick() {
     let (mut world, kept) = with_one_end_of_a_cut_left_out(0, 2);
     world.inflict(Fault::SlowDisk(kept, FOR_EVER)).unwrap();
