@@ -12,4 +12,4 @@ runs all went on, within 23 s. With a change of coordinator in the middle all 1,
 
 **Test:** `crates/control/src/simulation/tests.rs`, `whatever_links_are_cut_the_nodes_that_can_go_on_together_are_found`.
 
-**Cost:** The problem is NP-hard, so the search stops at the best set that it has found after looking at 200,000 shards.
+**Cost:** The problem is NP-hard, so the search stops at the best set that it has found after looking at about 500,000 nodes and shards.

@@ -59,3 +59,19 @@ pub(super) fn best<Score: Ord>(
     }
     best.map(|(_, nodes)| nodes)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_step_looks_only_at_the_shards_whose_holders_are_all_cut() {
+        let mut cuts = vec![Nodes::new(); 1000];
+        (cuts[0], cuts[1], cuts[500]) = ([500].into(), [500].into(), [0, 1].into());
+        let shards = AtStake::new(&cuts, (0..16_000).map(|shard| [shard / 16, (shard / 16 + 1) % 1000].into()));
+        assert_eq!(shards.len(), 1);
+        assert_eq!((shards.lost(&(1..1000).collect()), shards.lost(&(2..1000).collect())), (0, 16));
+        let best = best(&cuts, 0, |nodes| (shards.lost(nodes) == 0).then_some(nodes.len()), |_| true);
+        assert_eq!(best, Some((0..1000).filter(|node| *node != 500).collect()));
+    }
+}
