@@ -7,7 +7,8 @@ and no write was acknowledged. A node's death in such an outage did the same.
 which makes all its links afresh.
 
 **Fix:** If a lookup fails or takes over 200 ms, the name's last answer is used (`exchange::names`). A read does not report a link
-whose name has never had one. A node still needs DNS to dial a peer for the first time.
+whose name has never had one. A node still needs DNS to dial a peer for the first time. At most 64 lookups of known names are
+under way, since each that hangs keeps a thread that the disk's work also needs.
 
 **Test:** `crates/exchange/src/names.rs`; `tests/test_faults_network.py`,
 `test_reads_writes_and_recovery_go_on_while_no_name_can_be_looked_up`.
