@@ -297,6 +297,9 @@ impl Shell {
         if to == self.network.address() {
             events.push_back(message.into());
         } else if transfers::is_large(&message) {
+            if let Some(heartbeat) = transfers::heartbeat_beside(&message) {
+                self.network.notify(to, MESSAGE, &heartbeat);
+            }
             self.transfers.send(&self.network, to, message);
         } else {
             self.network.notify(to, MESSAGE, &message);

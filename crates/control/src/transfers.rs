@@ -51,7 +51,14 @@ pub(crate) fn has_large_catalog(message: &Message) -> bool {
     catalog.is_large()
 }
 
-fn has_large_edit(message: &Message) -> bool {
+/// What is sent at once in place of a large edit. A child that heard nothing meanwhile would take its link for broken.
+pub(crate) fn heartbeat_beside(message: &Message) -> Option<Message> {
+    let Message::Member(ToMember::Down(down)) = message else { return None };
+    let heartbeat = || Down { era: None, ticks: Vec::new(), ..down.clone() };
+    has_large_edit(message).then(|| Message::Member(ToMember::Down(heartbeat())))
+}
+
+pub(crate) fn has_large_edit(message: &Message) -> bool {
     match message {
         Message::Member(ToMember::Down(Down { ticks, .. })) => {
             ticks.iter().filter_map(|tick| tick.change.as_ref()).any(|change| change.catalog.is_large())

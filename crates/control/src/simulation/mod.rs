@@ -124,6 +124,8 @@ struct World {
     planning_takes: Duration,
     /// For a node to give up on a link that carries nothing.
     link_report_takes: Duration,
+    /// For a large edit of the catalog to reach the last host.
+    large_edit_takes: Duration,
     /// Whether copies are filled only in a generation that has committed a tick.
     filling_needs_ticks: bool,
     rng: SmallRng,
@@ -177,6 +179,7 @@ impl World {
             bug,
             planning_takes: ms(50),
             link_report_takes: Duration::ZERO,
+            large_edit_takes: Duration::ZERO,
             filling_needs_ticks: false,
             rng: SmallRng::seed_from_u64(seed),
             now: Duration::ZERO,
@@ -307,6 +310,9 @@ impl World {
         if from == to {
             return self.after(Duration::ZERO, Event::Message(to, message));
         }
+        if let Some(heartbeat) = crate::transfers::heartbeat_beside(&message) {
+            self.send(from, to, heartbeat);
+        }
         if self.cuts.contains(&(from, to)) || self.rng.random_bool(self.noise) {
             return;
         }
@@ -316,7 +322,10 @@ impl World {
         }
         self.hosts[to].messages_heard += 1;
         self.sent_large_catalog.extend(crate::transfers::has_large_catalog(&message).then_some(to));
-        let delay = self.up_to(ms(1)) + self.hosts[from].machine_state.send_delay;
+        let mut delay = self.up_to(ms(1)) + self.hosts[from].machine_state.send_delay;
+        if to == self.hosts.len() - 1 && crate::transfers::has_large_edit(&message) {
+            delay += self.large_edit_takes;
+        }
         self.after(delay, Event::Message(to, message));
     }
 

@@ -812,3 +812,16 @@ fn a_large_catalog_is_sent_only_to_the_nodes_that_lack_it() {
     world.await_repair(ms(30_000)).unwrap();
     assert!((0..8).all(|host| world.outlook(host).era.unwrap().catalog == world.log.ledger.catalog));
 }
+
+#[test]
+fn a_large_edit_that_is_slow_to_pass_down_the_tree_breaks_no_link() {
+    let mut world = settled(shape(8));
+    world.clients_in = u32::MAX;
+    world.run_for(ms(1_000)).unwrap();
+    world.large_edit_takes = ms(4_000);
+    let version = world.log.ledger.catalog.version;
+    let entries = vec![("large".into(), Some(vec![7; 100_000].into()))];
+    world.call(0, Call::ChangeCatalog { expected_version: version, entries, lease: None, attachment: None }).unwrap();
+    assert_eq!(world.count_during(ms(10_000)).0, 0, "{}", world.story.join("\n"));
+    assert_eq!(world.log.ledger.catalog.version, version + 1);
+}
