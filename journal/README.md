@@ -329,6 +329,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 
 **Found later, or with no number**
 
+- [A cancelled build lost a view that its commit had replaced](bug-new-a-cancelled-build-lost-a-view-that-its-commit-had-replaced.md)
 - [A `CASE` before `IN` did not spare its subquery](bug-new-a-case-before-in-did-not-spare-its-subquery.md)
 - [A chain of snapshots was fetched again and again](bug-new-a-chain-of-snapshots-was-fetched-again-and-again.md)
 - [A cluster waited for ever for data that its disks had between them](bug-new-a-cluster-waited-for-data-that-its-disks-had.md)
@@ -345,8 +346,11 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A disk passes three times its live size under fast churn](bug-new-a-disk-passes-three-times-its-live-size.md)
 - [A disk quota is not seen](bug-new-a-disk-quota-is-not-seen.md)
 - [A change to the catalog that was in doubt took effect after a read had shown that it did not](bug-new-a-drop-in-doubt-took-effect-after-a-read.md)
+- [A dump left out the views that were set aside](bug-new-a-dump-left-out-views-that-were-set-aside.md)
 - [A failed ingest left its table](bug-new-a-failed-ingest-left-its-table.md)
+- [A file was taken for loaded after its table was restored to before it](bug-new-a-file-was-taken-for-loaded-after-a-restore.md)
 - [Filtering inside a join broke a view whose key could be NULL](bug-new-a-filter-inside-a-join-broke-a-view.md)
+- [A finished restore freed the producers that a later one held back](bug-new-a-finished-restore-freed-anothers-producers.md)
 - [A float was printed differently from PostgreSQL](bug-new-a-float-was-printed-differently.md)
 - [A follower never caught up on a slow link](bug-new-a-follower-never-caught-up-on-a-slow-link.md)
 - [A huge literal made exact numbers lose digits](bug-new-a-huge-literal-made-exact-numbers-lose-digits.md)
@@ -363,6 +367,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A long INSERT with UNION ALL doubled rows](bug-new-a-long-insert-with-a-union-doubled-rows.md)
 - [A node that was both shed and cut off never returned](bug-new-a-node-that-was-both-shed-and-cut-off-never-returned.md)
 - [A node that had long been away never found its cluster](bug-new-a-node-that-was-long-away-never-found-its-cluster.md)
+- [A refused BEGIN and a missing index differed from PostgreSQL](bug-new-a-refused-begin-and-a-missing-index-differed-from-postgresql.md)
 - [A refused restore moved producers forward](bug-new-a-refused-restore-moved-producers.md)
 - [One node's restart stalled all writes while it planned the catalog](bug-new-a-restart-stalled-writes-while-it-planned.md)
 - [A restore did not hold back a producer that the cluster knew already](bug-new-a-restore-does-not-hold-back-a-known-producer.md)
@@ -391,9 +396,11 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [An interval lost its precision](bug-new-an-interval-lost-its-precision.md)
 - [A load could not be run again after a week](bug-new-an-old-load-could-not-be-run-again.md)
 - [An outage of DNS stopped writes](bug-new-an-outage-of-dns-stopped-writes.md)
+- [AS OF read a table that its transaction had dropped](bug-new-as-of-read-a-table-that-its-transaction-had-dropped.md)
 - [Binary COPY ignored what followed its trailer](bug-new-binary-copy-ignored-what-followed-its-trailer.md)
 - [Builds that only evaluated differently were not told apart](bug-new-builds-that-evaluate-differently-are-not-told-apart.md)
 - [Catalog queries missed defaults, and followed DataFusion's rules](bug-new-catalog-queries-miss-defaults-and-misprint-arrays.md)
+- [Changes that waited for a commit took memory that was not counted](bug-new-changes-that-waited-for-a-commit-took-uncounted-memory.md)
 - [Closing a cursor that did not exist succeeded](bug-new-closing-an-unknown-cursor-succeeded.md)
 - [COPY dropped lines that end in a carriage return](bug-new-copy-dropped-lines-that-end-in-a-carriage-return.md)
 - [Decoy salts showed which users exist](bug-new-decoy-salts-showed-which-users-exist.md)
@@ -426,11 +433,13 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [`/status` and `/metrics` wait for a busy worker](bug-new-status-and-metrics-wait-for-a-busy-worker.md)
 - [Tests took ports without looking](bug-new-tests-took-ports-without-looking.md)
 - [Text with a NUL was stored](bug-new-text-with-a-nul-was-stored.md)
+- [The audit ended before a slow client was served](bug-new-the-audit-ended-before-a-slow-client-was-served.md)
 - [The consensus log passed the memory limit](bug-new-the-consensus-log-passed-the-memory-limit.md)
+- [The noise test no longer got past the peers' handshake](bug-new-the-noise-test-no-longer-reached-the-peers-port.md)
 - [After many cuts, the search for members missed nodes that could serve](bug-new-the-search-after-many-cuts-missed-nodes-that-could-serve.md)
 - [The tables did not name their cluster](bug-new-the-tables-did-not-name-their-cluster.md)
 - [Two transaction commands differ from PostgreSQL's](bug-new-two-transaction-commands-differ-from-postgresql.md)
 - [Rows of RETURNING that nobody read filled memory](bug-new-unread-returning-rows-filled-memory.md)
 - [`deltrie up` forgot its credentials](bug-new-up-forgot-its-credentials.md)
 - [Views are not always fresh at full size](bug-new-views-are-not-always-fresh-at-full-size.md)
-- [Views of views stay stale while failures come faster than their inputs catch up](bug-new-views-stay-stale-in-a-storm.md)
+- [Views stay stale while failures come faster than they and their inputs catch up](bug-new-views-stay-stale-in-a-storm.md)

@@ -201,6 +201,21 @@ def test_a_commit_that_cannot_drop_writes_nothing(start_cluster):
         eventually(lambda: count_stored_tables(node) == before)
 
 
+@pytest.mark.parametrize("state", [b"57014", b"42P01"], ids=["cancelled", "its table is dropped"])
+def test_a_commit_that_cannot_write_drops_nothing(start_cluster, state):
+    node = start_cluster(nodes=1, flags=["--copies", 1])[0]
+    with node.connect() as db, node.connect() as other:
+        before = begin_moving_rows(node, db, other)
+        if state == b"57014":
+            db.cancel()
+        else:
+            node.sql("DROP TABLE log; CREATE TABLE log (a INTEGER)")
+            other.execute("ROLLBACK")
+        assert commit_states(db) == [state]
+        assert (tables(db), rows(db, "SELECT * FROM log"), rows(db, "SELECT * FROM t")) == (["log", "t"], [], [(1,)])
+        eventually(lambda: count_stored_tables(node) == before)
+
+
 def test_a_commit_that_waits_for_a_lock_shows_nothing_and_then_everything(start_cluster):
     node = start_cluster(nodes=1, flags=["--copies", 1])[0]
     with node.connect() as db, node.connect() as other:
@@ -267,15 +282,13 @@ def test_a_commit_fails_whole_if_another_has_dropped_a_table_that_it_writes(db, 
     assert rows(db, "SELECT * FROM debits") == []
 
 
-def test_an_error_among_statements_sent_together_says_whether_a_write_took_effect(db, other):
+def test_an_error_among_statements_sent_together_undoes_their_writes(db, other):
     db.execute("CREATE MATERIALIZED VIEW v AS SELECT count(*) AS n FROM t")
     with pytest.raises(errors.DuplicateTable):
         db.execute("INSERT INTO t VALUES (2); CREATE TABLE t (a INTEGER)")
-    with pytest.raises(errors.StatementCompletionUnknown, match="division by zero"):
-        db.execute("INSERT INTO t VALUES (3); SELECT n / (n - n) FROM v")
     with pytest.raises(errors.DivisionByZero):
-        db.execute("SELECT 1 / 0")
-    assert rows(db, "SELECT * FROM t") == [(1,), (3,)]
+        db.execute("INSERT INTO t VALUES (3); SELECT n / (n - n) FROM v")
+    assert rows(db, "SELECT * FROM t") == [(1,)]
 
 
 def test_a_create_table_that_times_out_was_never_seen(cluster, db):

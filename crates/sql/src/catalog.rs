@@ -20,7 +20,7 @@ use dataflow::Plan;
 use serde::{Deserialize, Serialize};
 use trace::Time;
 
-pub use deferred::{Change, Created, Deferred, Staging};
+pub use deferred::{Applied, Change, Created, Deferred, Staging};
 pub(crate) use relation::Rule;
 pub use relation::{Kind, Layout, Relation, RelationId};
 
@@ -46,6 +46,8 @@ pub struct Catalog {
     users: BTreeMap<Arc<str>, Arc<User>>,
     /// Exactly what `relations` need.
     plan: Arc<Plan>,
+    /// In one transaction's preview: the tables that it has written, and the relations that are made from them.
+    outdated: BTreeSet<RelationId>,
 }
 
 /// All that is saved of a relation.
@@ -79,6 +81,7 @@ impl Default for Catalog {
             set_aside: BTreeMap::new(),
             users: BTreeMap::new(),
             plan: Arc::default(),
+            outdated: BTreeSet::new(),
         }
     }
 }
@@ -247,6 +250,7 @@ impl Catalog {
                         .with_hint(format!("Use DROP {}.", relation.kind.noun().to_uppercase())));
                 }
                 Err(missing) if if_exists => notices.push(format!("{missing}, skipping")),
+                Err(missing) if noun == "index" => return Err(Error { sqlstate: SqlState::new(b"42704"), ..missing }),
                 Err(missing) => return Err(missing),
             }
         }
