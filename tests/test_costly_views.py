@@ -1,5 +1,7 @@
 """A view that is slow, or that makes more than a node holds, costs only itself."""
 
+import contextlib
+
 import psycopg
 import pytest
 from harness import eventually
@@ -69,3 +71,13 @@ def test_a_rank_over_a_group_too_large_for_a_node_fails_within_memory(node):
     for first in range(0, 8_000_000, 500_000):
         node.sql(f"INSERT INTO t SELECT * FROM generate_series({first}, {first + 499_999})")
     eventually(lambda: fails_for_memory(node))
+
+
+@pytest.mark.parametrize("workers", [1, 8])
+def test_a_view_that_makes_huge_texts_stays_within_the_memory_limit(start_cluster, workers):
+    (node,) = start_cluster(nodes=1, workers=workers, flags=["--copies", 1, "--memory", f"{LIMIT_MIB}MiB"]).nodes
+    node.sql("CREATE TABLE t (a INT, s TEXT)")
+    node.sql("INSERT INTO t SELECT g, repeat('ab ', 300000) || g FROM generate_series(1, 32) g")
+    with contextlib.suppress(psycopg.errors.OutOfMemory):
+        node.sql(f"CREATE MATERIALIZED VIEW v AS SELECT {'concat(s, ' * 100}s{')' * 100} FROM t")
+    assert node.peak_memory_bytes() // MIB <= LIMIT_MIB

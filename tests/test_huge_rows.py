@@ -1,9 +1,11 @@
 """A huge row with a long history is read, merged and reduced within a node's memory."""
 
 import contextlib
+import os
 
 import psycopg
 import pytest
+from harness import Producer, eventually
 from harness.scales import MIB
 from psycopg.rows import dict_row
 
@@ -82,3 +84,27 @@ def test_a_subscriber_gets_a_huge_rows_history_within_memory(node):
             if is_last and change["_complete"]:
                 break
     assert count == 0
+
+
+def has_caught_up(node):
+    workers = [worker for member in node.status()["nodes"] for worker in member["workers"]]
+    return all(it["failure"] or not it["trailing"] for worker in workers for it in worker["arrangements"])
+
+
+@pytest.mark.parametrize(
+    ("rows", "row_bytes", "indexes", "workers"),
+    [(1, 3_800_000, 200, 1), (1, 24 * MIB, 24, 1), (1, 24 * MIB, 24, 8), (4000, 950, 200, 1)],
+)
+def test_a_write_to_many_indexes_stays_within_the_memory_limit(start_cluster, rows, row_bytes, indexes, workers):
+    (node,) = start_cluster(nodes=1, workers=workers, flags=["--copies", 1, "--memory", f"{LIMIT_MIB}MiB"]).nodes
+    keys = [f"k{n}" for n in range(indexes)]
+    node.sql(f"CREATE TABLE t (s TEXT, {', '.join(f'{key} INT' for key in keys)})")
+    node.sql(";".join(f"CREATE INDEX ON t ({key})" for key in keys))
+    texts = [os.urandom(row_bytes // 2).hex() for _ in range(rows)]
+    with Producer(node, "t") as producer:
+        producer.write(1, {"s": texts} | {key: [n] * rows for n, key in enumerate(keys)})
+    eventually(lambda: node.peak_memory_bytes() > LIMIT_MIB * MIB or has_caught_up(node))
+    for n, key in enumerate(keys):
+        assert node.sql(f"SELECT count(*) FROM t WHERE {key} = {n}") == [(rows,)]
+    node.sql("DELETE FROM t")
+    assert node.peak_memory_bytes() // MIB <= LIMIT_MIB

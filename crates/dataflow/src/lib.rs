@@ -20,6 +20,7 @@ mod gaps;
 mod hot;
 mod linear;
 pub mod local;
+mod memory;
 mod observer;
 mod plan;
 mod presort;
@@ -41,6 +42,7 @@ pub use fault::OUT_OF_MEMORY;
 pub use flow::{Expression, Flow, Side};
 pub use hot::HotKeys;
 pub use linear::{Clock, count_work, is_overdue, panic_is_contained};
+pub use memory::{StepMemory, refused_steps};
 pub use observer::observe_work;
 pub use plan::{
     Arrangement, ArrangementId, Extreme, MOST_CONCATENATED_BYTES, Order, Origin, Plan, PlanError, Ranking, Reducer, Top,

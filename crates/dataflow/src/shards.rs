@@ -14,6 +14,7 @@ use trace::{Batch, Fuel, PlaceSet, Schema, Snapshot, Spine, SpineStats, Thrift, 
 use crate::fault::{Fault, Result};
 use crate::gaps::Gaps;
 use crate::hot::{HotKeys, RECENT_MS, Rows};
+use crate::memory::StepMemory;
 use crate::plan::{ArrangementId, Plan};
 use crate::probed::{ProbeCache, Probed};
 use crate::program::Program;
@@ -291,6 +292,8 @@ pub(crate) struct Shelf {
     /// The program that all workers ran when they last compared their views, if they ran the same.
     pub common_program: Option<u64>,
     pauses: Pauses,
+    /// `None` if its node sets no limit.
+    pub step_memory: Option<Arc<dyn StepMemory>>,
 }
 
 impl Shelf {
@@ -330,7 +333,7 @@ impl Shelf {
     /// One with no arrangements, that need not compile these again.
     pub fn emptied(mut self) -> Shelf {
         self.compiled.extend(self.shards.into_iter().map(|(id, shards)| (id, shards.program)));
-        Shelf { compiled: self.compiled, pauses: self.pauses, ..Shelf::default() }
+        Shelf { compiled: self.compiled, pauses: self.pauses, step_memory: self.step_memory, ..Shelf::default() }
     }
 
     fn empty(&mut self, program: Arc<Program>) -> Shards {

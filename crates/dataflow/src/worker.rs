@@ -27,6 +27,7 @@ use crate::exchange::{Exchange, RoundId};
 use crate::fault::{Fault, Result};
 use crate::fingerprint;
 use crate::linear::Clock;
+use crate::memory::StepMemory;
 use crate::plan::{ArrangementId, Plan};
 use crate::reader::Reader;
 use crate::round::{Entry, Links, Milestone, Note, Progress, Round};
@@ -320,6 +321,11 @@ impl Worker {
     /// Says how much more memory its node could take. No hot key is moved that would need more.
     pub fn set_spare_bytes(&mut self, spare_bytes: usize) {
         self.spare_bytes = Some(spare_bytes);
+    }
+
+    /// Has each step of a view ask `memory` before it allocates. A view whose step is refused fails.
+    pub fn limit_steps(&mut self, memory: Arc<dyn StepMemory>) {
+        self.shelf.step_memory = Some(memory);
     }
 
     /// Fails the view that is to blame for a shortage, if one is, and says whether it did. Its memory is freed by

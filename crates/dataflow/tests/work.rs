@@ -5,14 +5,15 @@
 use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use arrow::array::{ArrayRef, AsArray, Int64Array, StringArray};
 use arrow::datatypes::{DataType, Int64Type};
 use dataflow::local::LocalExchange;
 use dataflow::{
-    ArrangementId, Event, Expression, Flow, Input, Order, Plan, Ranking, Reducer, Routes, Shortage, Step, Top, Tuning,
-    Worker, WorkerId,
+    ArrangementId, Event, Expression, Flow, Input, Order, Plan, Ranking, Reducer, Routes, Shortage, Step, StepMemory,
+    Top, Tuning, Worker, WorkerId,
 };
 use datafusion::common::exec_err;
 use datafusion::functions::string::repeat;
@@ -20,6 +21,9 @@ use datafusion::logical_expr::{ColumnarValue, ScalarUDF, Volatility, create_udf}
 use datafusion::physical_expr::ScalarFunctionExpr;
 use datafusion::physical_expr::expressions::lit;
 use trace::{Column, Read, Schema, Time, Updates};
+
+#[global_allocator]
+static ALLOCATOR: heap::Allocator = heap::Allocator;
 
 const LEFT: ArrangementId = ArrangementId(1);
 const RIGHT: ArrangementId = ArrangementId(2);
@@ -383,6 +387,57 @@ fn a_view_is_blamed_for_many_small_arrangements_together() {
     assert_eq!(cluster.read(other).unwrap().len(), 10_000);
     let stats = cluster.workers[0].stats();
     assert!(stats.iter().all(|stats| !levels.contains(&stats.id) || stats.spines.stored_updates == 0));
+}
+
+/// Refuses one request, after granting so many.
+struct RefusesOnce {
+    grants_left: AtomicUsize,
+    granted_bytes: AtomicUsize,
+}
+
+impl StepMemory for RefusesOnce {
+    fn grant(&self, _: usize, more_bytes: usize) -> bool {
+        let is_granted = self.grants_left.fetch_sub(1, Relaxed) != 0;
+        self.granted_bytes.fetch_add(if is_granted { more_bytes } else { 0 }, Relaxed);
+        is_granted
+    }
+
+    fn release(&self, bytes: usize) {
+        self.granted_bytes.fetch_sub(bytes, Relaxed);
+    }
+}
+
+#[test]
+fn a_view_that_is_refused_memory_at_any_point_fails_alone_and_is_right_once_it_is_built_again() {
+    const LENGTHS: [i64; 3] = [1_100_000, 1_200_000, 1_300_000];
+    let mut plan = tables(DataType::Int64, DataType::Int64);
+    let left = plan.get(LEFT).unwrap();
+    let text = call(repeat(), vec![lit("x"), left.column(1).unwrap()], &left);
+    let texts = left.clone().map(vec![left.column(0).unwrap(), text]).unwrap();
+    let distinct = plan.derive(texts, 2, Some(Reducer::Distinct)).unwrap();
+    let other = plan.derive(left.project([1]).unwrap(), 1, None).unwrap();
+    for grants in 0.. {
+        let mut cluster = Cluster::new(2, plan.clone(), usize::MAX / 2);
+        let memory = Arc::new(RefusesOnce { grants_left: grants.into(), granted_bytes: 0.into() });
+        cluster.workers.iter_mut().for_each(|worker| worker.limit_steps(memory.clone()));
+        cluster.tick(Vec::new());
+        cluster.tick(rows(LEFT, integers(LENGTHS), 1));
+        assert_eq!(cluster.read(other).unwrap().len(), LENGTHS.len());
+        assert_eq!(memory.granted_bytes.load(Relaxed), 0);
+        if memory.grants_left.load(Relaxed) <= grants {
+            assert!(grants > 10 && cluster.read(distinct).unwrap().len() == LENGTHS.len());
+            break;
+        }
+        cluster.tick(Vec::new());
+        assert!(cluster.read(distinct).unwrap_err().starts_with(dataflow::OUT_OF_MEMORY), "after {grants}");
+        cluster.tick(rows(LEFT, integers([LENGTHS[0]]), -1));
+        cluster.time.0 += 600_000;
+        cluster.catch_up();
+        let texts = cluster.read(distinct).unwrap().columns.remove(1);
+        let mut lengths = Vec::from_iter(texts.as_string::<i32>().iter().flatten().map(|text| text.len() as i64));
+        lengths.sort();
+        assert_eq!(lengths, LENGTHS[1..], "after {grants}");
+    }
 }
 
 /// Gives its argument, and goes through that many megabytes of text at a millisecond each.

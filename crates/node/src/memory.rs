@@ -5,7 +5,7 @@
 //! to get out, deleting and weight, stops last.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -23,6 +23,8 @@ const IDLE: Duration = Duration::from_secs(8);
 const LEAST_LIMIT_FOR_HUGE_PAGES: u64 = 1 << 30;
 /// About what a node takes before it has any rows.
 const EMPTY_NODE_BYTES: u64 = 64 << 20;
+/// A step of a view is small while it holds no more than the limit divided by this.
+const SMALL_STEP_SHARE: u64 = 128;
 /// Long enough for what is stored to pass `since` and cancel, and shorter than an asker waits for an owner.
 pub(crate) const LONGEST_WAIT: Duration = Duration::from_secs(6);
 pub(crate) const WAIT_STEP: Duration = Duration::from_millis(20);
@@ -42,10 +44,12 @@ pub enum Mark {
     Statements = 86,
     /// Writes that only delete stop, and so does loading shards.
     Deletes = 88,
-    /// Any view that has much under way fails.
+    /// Any view that has much under way fails, as does one whose step would take the node past this.
     Views = 90,
     /// Streamed reads wait.
     Reads = 92,
+    /// Even a small step of a view gets no more.
+    SmallSteps = 94,
 }
 
 pub struct Memory {
@@ -53,6 +57,8 @@ pub struct Memory {
     weight: Mutex<Weight>,
     /// What is not resident yet, and will be without anybody's asking.
     reserved_bytes: Arc<AtomicU64>,
+    /// What the steps of views that are under way have been granted.
+    step_bytes: AtomicUsize,
 }
 
 /// Memory that counts as used for as long as this lives.
@@ -80,6 +86,7 @@ impl Memory {
             limit_bytes,
             weight: Mutex::new(Weight { used_bytes: resident_bytes(), taken: now, given_back: now }),
             reserved_bytes: Arc::default(),
+            step_bytes: AtomicUsize::new(0),
         }
     }
 
@@ -179,5 +186,29 @@ impl Memory {
             tokio::time::sleep(WAIT_STEP).await;
         }
         Ok(())
+    }
+}
+
+/// What steps have been granted counts besides the resident size, though some of it is in that. The rest is not resident
+/// yet, and a step that makes huge rows must leave room to send, merge and save them.
+impl dataflow::StepMemory for Memory {
+    fn grant(&self, granted_bytes: usize, more_bytes: usize) -> bool {
+        if more_bytes as u64 > self.limit_bytes {
+            return false;
+        }
+        let all_bytes = self.step_bytes.fetch_add(more_bytes, Relaxed) + more_bytes;
+        let own_bytes = granted_bytes + more_bytes;
+        let is_granted = match own_bytes as u64 <= self.limit_bytes / SMALL_STEP_SHARE {
+            true => self.has_room(own_bytes, Mark::SmallSteps),
+            false => self.has_room(all_bytes, Mark::Views),
+        };
+        if !is_granted {
+            self.release(more_bytes);
+        }
+        is_granted
+    }
+
+    fn release(&self, bytes: usize) {
+        self.step_bytes.fetch_sub(bytes, Relaxed);
     }
 }

@@ -97,6 +97,7 @@ impl Workers {
             let stored_bytes = Arc::<AtomicUsize>::default();
             let weight = stored_bytes.clone();
             let mut weighed = Instant::now();
+            let step_memory = memory.clone();
             let before_step = move |desk: &mut Desk| {
                 if weighed.elapsed() >= WEIGHING_PERIOD {
                     weight.store(desk.worker.stats().iter().map(|it| it.spines.stored_bytes).sum(), Relaxed);
@@ -111,7 +112,7 @@ impl Workers {
                 dataflow::observe_work(observer);
                 // Every worker knows the same, so the first speaks for the node.
                 let on_loaded = if index == 0 { Desk::log_recomputations } else { |_: &Desk| {} };
-                run(queue, &woken, &under_way, before_step, on_loaded, report).await;
+                run(queue, step_memory, &woken, &under_way, before_step, on_loaded, report).await;
             };
             let builder = thread::Builder::new().name(format!("worker {index}")).stack_size(sql::budget::STACK_BYTES);
             host::spawn_thread(builder, work)?;
@@ -263,6 +264,7 @@ impl Drop for AbortOnPanic {
 
 async fn run(
     queue: mpsc::Receiver<Job>,
+    memory: Arc<Memory>,
     wake: &Notify,
     under_way: &Mutex<Option<StepUnderWay>>,
     mut before_step: impl FnMut(&mut Desk),
@@ -275,7 +277,8 @@ async fn run(
     for updates in [&mut tuning.allowance_updates, &mut tuning.hot_updates, &mut tuning.pass_updates] {
         *updates = host::scaled(*updates as u64) as usize;
     }
-    let worker = Worker::new(tuning);
+    let mut worker = Worker::new(tuning);
+    worker.limit_steps(memory);
     let mut desk = Desk { worker, ..Desk::default() };
     loop {
         let (before, began) = (thread_cpu_time(), Instant::now());

@@ -5,7 +5,7 @@
 
 use std::cell::Cell;
 use std::ops::Range;
-use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, RecordBatch, RecordBatchOptions, new_empty_array};
@@ -125,6 +125,7 @@ impl Evaluator {
         IS_EVALUATING.set(false);
         match outcome {
             Ok(Ok(values)) => values.ok_or(Failure::TooCostly),
+            Err(cause) if cause.is::<heap::Refused>() => resume_unwind(cause),
             _ if is_past_deadline() || is_overworked() => Err(Failure::TooCostly),
             Ok(Err(error)) => Err(Failure::Error(error.strip_backtrace())),
             Err(_) => Err(Failure::Error(format!("{} failed unexpectedly", self.expression))),

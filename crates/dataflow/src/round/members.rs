@@ -13,6 +13,7 @@ use crate::exchange::RoundId;
 use crate::fault::Result;
 use crate::gaps::{Gaps, Reach};
 use crate::hot::HotKeys;
+use crate::memory;
 use crate::plan::ArrangementId;
 use crate::program::Program;
 use crate::shards::{Incarnation, Shards, Shelf, Standing};
@@ -165,6 +166,22 @@ impl Members {
                 .fold(shards.since(), Time::max),
         };
         Some(Span { lower, floor: floor.min(upper), upper })
+    }
+
+    /// Does a `step` for a member, and contains its fault. A view's is also ended if it needs too much memory, so what it
+    /// was working on must then be dropped.
+    pub fn attempt<T>(
+        &self,
+        id: ArrangementId,
+        step: impl FnOnce() -> Result<T>,
+        shelf: &mut Shelf,
+    ) -> Result<Option<T>> {
+        let is_view = self.shards(id, shelf).is_some_and(|shards| !shards.program.is_table());
+        let outcome = match &shelf.step_memory {
+            Some(memory) if is_view => memory::within(memory, id, step),
+            _ => step(),
+        };
+        self.contain(id, outcome, shelf)
     }
 
     /// Confines a view's fault to that view. A table's is passed on.

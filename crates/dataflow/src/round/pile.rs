@@ -40,6 +40,10 @@ impl Pile {
         self.tiers[tier].push(batch);
     }
 
+    pub fn has_work(&self) -> bool {
+        self.merging.is_some() || self.tiers.iter().any(|tier| tier.len() >= FAN_IN || has_huge_pair(tier))
+    }
+
     /// Does a step of merging if a tier is full, and says whether it did.
     pub fn work(&mut self) -> bool {
         let merging = self.merging.take().or_else(|| {
@@ -74,9 +78,16 @@ impl Pile {
 
 /// Removes the batches of `tier` that should be merged now, if there are any.
 fn take_due(tier: &mut Vec<Batch>) -> Option<Vec<Batch>> {
-    let has_huge_rows = |batch: &Batch| batch.size_bytes() > HUGE_ROW_BYTES * batch.len().max(1);
-    if tier.iter().filter(|batch| has_huge_rows(batch)).count() >= 2 {
+    if has_huge_pair(tier) {
         return Some(tier.extract_if(.., |batch| has_huge_rows(batch)).take(2).collect());
     }
     (tier.len() >= FAN_IN).then(|| std::mem::take(tier))
+}
+
+fn has_huge_pair(tier: &[Batch]) -> bool {
+    tier.iter().filter(|batch| has_huge_rows(batch)).count() >= 2
+}
+
+fn has_huge_rows(batch: &Batch) -> bool {
+    batch.size_bytes() > HUGE_ROW_BYTES * batch.len().max(1)
 }

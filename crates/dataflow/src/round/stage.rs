@@ -79,7 +79,7 @@ impl Sending {
         shelf: &mut Shelf,
         links: &mut Links,
     ) -> Result<Progress<Landing>> {
-        let mut moved = self.piles.values_mut().any(Pile::work);
+        let mut moved = self.merge(members, shelf)?;
         if !moved && may_compute && self.shuffle.has_room() {
             moved = self.produce(members, allowance, shelf, links)?;
         }
@@ -99,6 +99,13 @@ impl Sending {
         } else {
             Progress::Blocked
         })
+    }
+
+    /// Does a step of merging what has arrived, and says whether there was any.
+    fn merge(&mut self, members: &Members, shelf: &mut Shelf) -> Result<bool> {
+        let Some((&(id, _), pile)) = self.piles.iter_mut().find(|(_, pile)| pile.has_work()) else { return Ok(false) };
+        members.attempt(id, || Ok(pile.work()), shelf)?;
+        Ok(true)
     }
 
     fn produce(
@@ -121,7 +128,7 @@ impl Sending {
             |view: &Shards| view.program.is_table() || allowance.updates(members.is_behind(id)).is_some_and(fits);
         let going = members.shards(id, shelf).is_some_and(is_allowed);
         let cost_before = job.read_updates;
-        match going.then(|| members.contain(id, job.step(), shelf)).transpose()?.flatten() {
+        match going.then(|| members.attempt(id, || job.step(), shelf)).transpose()?.flatten() {
             Some(sorted) => {
                 shelf[id].work_updates += (job.read_updates - cost_before) as u64;
                 if let Some((part, batch)) = sorted {
@@ -162,7 +169,8 @@ impl Landing {
         allowance.turn_to(members.is_behind(id));
         let is_staging = members.passes.as_ref().is_some_and(Passes::is_staging);
         let staged = shelf[id].program.staged.filter(|_| is_staging && part == Part::ROWS);
-        match (pile.close(), shelf[id].program.method.clone()) {
+        let Some(closed) = members.attempt(id, || Ok(pile.close()), shelf)? else { return Ok(true) };
+        match (closed, shelf[id].program.method.clone()) {
             (Some(batch), _) if staged.is_some() => self.land((id, staged.unwrap_or(part)), batch, shelf),
             (Some(batch), Some(method)) if part == Part::ROWS => {
                 self.reduction = Some((id, Reduction::new(&method, batch, span, &self.note.aliases, &mut shelf[id])));
@@ -183,7 +191,7 @@ impl Landing {
     ) -> Result<()> {
         allowance.turn_to(members.is_behind(id));
         let cost_before = reduction.read_updates();
-        let outcome = members.contain(id, reduction.step(), shelf)?;
+        let outcome = members.attempt(id, || reduction.step(), shelf)?;
         shelf[id].work_updates += (reduction.read_updates() - cost_before) as u64;
         let may_overrun = shelf[id].program.method.as_ref().is_some_and(Method::is_unbounded);
         match outcome {

@@ -24,6 +24,9 @@ const LEAST_RELIEF_BYTES: usize = 1 << 20;
 const MAX_ROWS_A_TABLE_ROW: usize = 2;
 /// That is, unless its rows are larger than this on average.
 const MAX_ORDINARY_ROW_BYTES: usize = 4 << 10;
+/// In a full node, what has arrived for all views but the largest may take a worker's share divided by this. That is
+/// more than the copies of any tick that was sized for the room in the node, unless they are very many.
+const COPIES_SHARE: usize = 4;
 
 /// How short of memory a node is.
 #[derive(Clone, Copy, Debug)]
@@ -41,14 +44,15 @@ pub(super) fn shed<'a>(
     rounds: impl Iterator<Item = &'a Round>,
     shelf: &mut Shelf,
 ) -> bool {
-    let (mut unfinished, mut rebuilding) = (BTreeMap::<ArrangementId, usize>::new(), false);
+    let (mut arrived, mut rebuilding) = (BTreeMap::<ArrangementId, usize>::new(), false);
     for round in rounds {
         rebuilding |= round.is_rebuild;
-        round.unfinished_bytes().into_iter().for_each(|(id, bytes)| *unfinished.entry(id).or_default() += bytes);
+        round.unfinished_bytes().into_iter().for_each(|(id, bytes)| *arrived.entry(id).or_default() += bytes);
     }
-    let in_rounds = |id| unfinished.get(&id).copied().unwrap_or(0);
+    let in_rounds = |id| arrived.get(&id).copied().unwrap_or(0);
     let sizes = Vec::from_iter(shelf.iter().map(|(id, shards)| (id, shards.stats().live_bytes + in_rounds(id))));
-    shelf.iter().for_each(|(id, shards)| *unfinished.entry(id).or_default() += shards.unfinished_bytes());
+    let unfinished =
+        BTreeMap::from_iter(shelf.iter().map(|(id, shards)| (id, shards.unfinished_bytes() + in_rounds(id))));
     let unfinished = |id| unfinished[&id];
     let all_bytes: usize = sizes.iter().map(|(_, bytes)| bytes).sum();
     let (tables, views): (Vec<_>, Vec<_>) = sizes.into_iter().partition(|(id, _)| shelf[*id].program.is_table());
@@ -76,6 +80,15 @@ pub(super) fn shed<'a>(
     };
     if let Some((id, bytes)) = views.iter().copied().filter(is_to_blame).max_by_key(|(_, bytes)| *bytes) {
         shelf[id].fault = fault(id.to_string(), bytes);
+        return true;
+    }
+
+    // One write can fill a node if hundreds of views copy it. The largest copy is dropped, until the others are few enough.
+    let copies =
+        Vec::from_iter(views.iter().map(|&(id, _)| (in_rounds(id), id)).filter(|(_, id)| shelf[*id].fault.is_none()));
+    let copied_bytes: usize = copies.iter().map(|(bytes, _)| bytes).sum();
+    if let Some(&(_, id)) = copies.iter().max().filter(|(bytes, _)| copied_bytes - bytes > share_bytes / COPIES_SHARE) {
+        shelf[id].fault = fault(format!("{id}, with the other views of the same changes,"), copied_bytes);
         return true;
     }
 

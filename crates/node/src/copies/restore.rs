@@ -164,7 +164,8 @@ struct UnreadChunk {
 
 impl ChunkSource for UnreadChunk {
     fn read(&self) -> Option<Bytes> {
-        self.chunk.read()
+        // A block that was refused to the step that needs the chunk would pass for damage.
+        heap::unlimited(|| self.chunk.read())
     }
 
     fn prefetch(&self) {

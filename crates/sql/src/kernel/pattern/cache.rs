@@ -3,7 +3,7 @@
 //! A view's slices shrink when they are slow. A pattern that was compiled again for each would take them down to one
 //! row. What a row is charged does not depend on what is kept here.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::rc::Rc;
 
@@ -21,10 +21,16 @@ const STEPS_PER_COMPILED_BYTE: usize = 30;
 thread_local! {
     /// The most recently used is first.
     static KEPT: RefCell<VecDeque<(Syntax, String, Rc<Regex>)>> = const { RefCell::new(VecDeque::new()) };
+    /// As of the last use of those.
+    static REFUSED_STEPS: Cell<u64> = const { Cell::new(0) };
 }
 
 pub(super) fn compile(syntax: Syntax, pattern: &str) -> Result<Rc<Regex>> {
     KEPT.with_borrow_mut(|kept| {
+        // A search that was ended for lack of memory may have left its pattern's states half made.
+        if REFUSED_STEPS.replace(dataflow::refused_steps()) != dataflow::refused_steps() {
+            kept.clear();
+        }
         let position = kept.iter().position(|(known, text, _)| *known == syntax && text == pattern);
         let entry = match position.and_then(|position| kept.remove(position)) {
             Some(entry) => entry,
