@@ -101,10 +101,14 @@ def test_a_write_to_many_indexes_stays_within_the_memory_limit(start_cluster, ro
     node.sql(f"CREATE TABLE t (s TEXT, {', '.join(f'{key} INT' for key in keys)})")
     node.sql(";".join(f"CREATE INDEX ON t ({key})" for key in keys))
     texts = [os.urandom(row_bytes // 2).hex() for _ in range(rows)]
+    columns = {"s": texts} | {key: [n] * rows for n, key in enumerate(keys)}
     with Producer(node, "t") as producer:
-        producer.write(1, {"s": texts} | {key: [n] * rows for n, key in enumerate(keys)})
+        producer.write(1, columns | {"_diff": [1] * rows})
+        eventually(lambda: node.peak_memory_bytes() > LIMIT_MIB * MIB or has_caught_up(node))
+        assert node.peak_memory_bytes() // MIB <= LIMIT_MIB
+        for n, key in enumerate(keys):
+            assert node.sql(f"SELECT count(*) FROM t WHERE {key} = {n}") == [(rows,)]
+        producer.write(2, columns | {"_diff": [-1] * rows})
     eventually(lambda: node.peak_memory_bytes() > LIMIT_MIB * MIB or has_caught_up(node))
-    for n, key in enumerate(keys):
-        assert node.sql(f"SELECT count(*) FROM t WHERE {key} = {n}") == [(rows,)]
-    node.sql("DELETE FROM t")
+    print("peak, MiB:", node.peak_memory_bytes() // MIB)
     assert node.peak_memory_bytes() // MIB <= LIMIT_MIB

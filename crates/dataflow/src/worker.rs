@@ -190,6 +190,12 @@ struct Rounds {
     tick_cpu: Duration,
 }
 
+impl Rounds {
+    fn under_way(&self) -> impl Iterator<Item = &Round> {
+        self.foreground.iter().chain(self.background.rounds())
+    }
+}
+
 enum Queued {
     Rebuild { since: Time, holds: BTreeMap<ArrangementId, Time> },
     Plan(Arc<Plan>),
@@ -331,8 +337,14 @@ impl Worker {
     /// Fails the view that is to blame for a shortage, if one is, and says whether it did. Its memory is freed by
     /// the next tick. `view_of` gives one number to all the arrangements that were made for one view.
     pub fn shed(&mut self, shortage: Shortage, view_of: impl Fn(ArrangementId) -> Option<u64>) -> bool {
-        let rounds = self.rounds.iter().flat_map(|rounds| rounds.foreground.iter().chain(rounds.background.rounds()));
-        shedding::shed(shortage, view_of, rounds, &mut self.shelf)
+        shedding::shed(shortage, view_of, self.rounds.iter().flat_map(Rounds::under_way), &mut self.shelf)
+    }
+
+    /// The same, for a node that is full of views of which none is large. One write can do that, if hundreds copy it.
+    /// `is_too_much` is given what this worker keeps, less its garbage and the views that have failed.
+    pub fn shed_largest(&mut self, is_too_much: impl FnOnce(usize) -> bool) -> bool {
+        let kept = shedding::kept_bytes(self.rounds.iter().flat_map(Rounds::under_way), &self.shelf);
+        is_too_much(kept.values().sum()) && shedding::shed_largest(&kept, &mut self.shelf)
     }
 
     /// The latest time at which an arrangement can be read, or `None` while it is unknown or not built.

@@ -99,6 +99,12 @@ impl Memory {
         self.bytes_at(Mark::Inserts).saturating_sub(EMPTY_NODE_BYTES.min(self.limit_bytes / 4))
     }
 
+    /// How much the workers may keep before views give way. It is halfway from where inserts stop to where deletes do,
+    /// so it takes copies of writes that were accepted already to get there.
+    pub(crate) fn max_kept_bytes(&self) -> u64 {
+        self.capacity_bytes() + (self.bytes_at(Mark::Deletes) - self.bytes_at(Mark::Inserts)) / 2
+    }
+
     pub(crate) fn bytes_at(&self, mark: Mark) -> u64 {
         self.limit_bytes / 100 * mark as u64
     }

@@ -84,7 +84,9 @@ impl Workers {
         report: impl Fn(Generation, Event) + Clone + Send + Sync + 'static,
     ) -> std::io::Result<Self> {
         let causes = Arc::<Causes>::default();
+        let kept_bytes = Arc::<[AtomicUsize]>::from_iter((0..count).map(|_| AtomicUsize::new(0)));
         let start = |index: usize| {
+            let kept_bytes = kept_bytes.clone();
             let (jobs, queue) = mpsc::channel();
             let (memory, report) = (memory.clone(), report.clone());
             let step = Arc::<Mutex<_>>::default();
@@ -103,7 +105,7 @@ impl Workers {
                     weight.store(desk.worker.stats().iter().map(|it| it.spines.stored_bytes).sum(), Relaxed);
                     weighed = Instant::now();
                 }
-                desk.mind(&memory, &causes, count);
+                desk.mind(&memory, &causes, &kept_bytes, index);
                 published_bytes.store(growth.follow(&desk.worker, &memory), Relaxed);
             };
             let wake = Arc::<Notify>::default();
@@ -193,16 +195,24 @@ impl Workers {
 }
 
 impl Desk {
-    /// A view can grow by gigabytes within one round, so each of a node's `workers` looks at memory before every step.
-    fn mind(&mut self, memory: &Memory, causes: &Causes, workers: usize) {
+    /// A view can grow by gigabytes within one round, so each worker looks at memory before every step. While the
+    /// node is full, each also says in `kept_bytes` how much it keeps.
+    fn mind(&mut self, memory: &Memory, causes: &Causes, kept_bytes: &[AtomicUsize], index: usize) {
         self.worker.set_spare_bytes(memory.bytes_at(Mark::Inserts).saturating_sub(memory.used_bytes()) as usize);
         if !memory.is_past(Mark::Inserts) {
+            kept_bytes[index].store(0, Relaxed);
             self.worker.set_thrift(if memory.is_past(Mark::Tidy) { Thrift::Memory } else { Thrift::Time });
         } else {
             self.worker.set_thrift(Thrift::LastBytes);
-            let share_bytes = memory.limit_bytes() as usize / workers;
+            let share_bytes = memory.limit_bytes() as usize / kept_bytes.len();
             let shortage = Shortage { share_bytes, is_acute: memory.is_past(Mark::Views) };
-            if self.worker.shed(shortage, |id| causes.of(id).map(|relation| relation.0)) {
+            let is_too_much = |own_bytes| {
+                kept_bytes[index].store(own_bytes, Relaxed);
+                kept_bytes.iter().map(|bytes| bytes.load(Relaxed) as u64).sum::<u64>() > memory.max_kept_bytes()
+            };
+            if self.worker.shed(shortage, |id| causes.of(id).map(|relation| relation.0))
+                || self.worker.shed_largest(is_too_much)
+            {
                 tracing::warn!("a view has outgrown this node's memory, and fails; /status says which");
             }
         }

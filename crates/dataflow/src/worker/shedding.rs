@@ -24,9 +24,8 @@ const LEAST_RELIEF_BYTES: usize = 1 << 20;
 const MAX_ROWS_A_TABLE_ROW: usize = 2;
 /// That is, unless its rows are larger than this on average.
 const MAX_ORDINARY_ROW_BYTES: usize = 4 << 10;
-/// In a full node, what has arrived for all views but the largest may take a worker's share divided by this. That is
-/// more than the copies of any tick that was sized for the room in the node, unless they are very many.
-const COPIES_SHARE: usize = 4;
+/// What is smaller than this beside the tables is not blamed for its size.
+const MAX_BYTES_A_TABLE_BYTE: usize = 3;
 
 /// How short of memory a node is.
 #[derive(Clone, Copy, Debug)]
@@ -44,22 +43,21 @@ pub(super) fn shed<'a>(
     rounds: impl Iterator<Item = &'a Round>,
     shelf: &mut Shelf,
 ) -> bool {
-    let (mut arrived, mut rebuilding) = (BTreeMap::<ArrangementId, usize>::new(), false);
+    let (mut unfinished, mut rebuilding) = (BTreeMap::<ArrangementId, usize>::new(), false);
     for round in rounds {
         rebuilding |= round.is_rebuild;
-        round.unfinished_bytes().into_iter().for_each(|(id, bytes)| *arrived.entry(id).or_default() += bytes);
+        round.unfinished_bytes().into_iter().for_each(|(id, bytes)| *unfinished.entry(id).or_default() += bytes);
     }
-    let in_rounds = |id| arrived.get(&id).copied().unwrap_or(0);
+    let in_rounds = |id| unfinished.get(&id).copied().unwrap_or(0);
     let sizes = Vec::from_iter(shelf.iter().map(|(id, shards)| (id, shards.stats().live_bytes + in_rounds(id))));
-    let unfinished =
-        BTreeMap::from_iter(shelf.iter().map(|(id, shards)| (id, shards.unfinished_bytes() + in_rounds(id))));
+    shelf.iter().for_each(|(id, shards)| *unfinished.entry(id).or_default() += shards.unfinished_bytes());
     let unfinished = |id| unfinished[&id];
     let all_bytes: usize = sizes.iter().map(|(_, bytes)| bytes).sum();
     let (tables, views): (Vec<_>, Vec<_>) = sizes.into_iter().partition(|(id, _)| shelf[*id].program.is_table());
     let table_bytes: usize = tables.iter().map(|(_, bytes)| bytes).sum();
 
     let Shortage { share_bytes, is_acute } = shortage;
-    let exploded_bytes = (all_bytes / 2).max(3 * table_bytes).max(share_bytes / 8);
+    let exploded_bytes = (all_bytes / 2).max(MAX_BYTES_A_TABLE_BYTE * table_bytes).max(share_bytes / 8);
     let acute_bytes = share_bytes / 64;
     let is_new = |id: ArrangementId| (shelf[id].frontier.is_none() || shelf[id].gaps.is_building()) && !rebuilding;
     let fault = |what: String, bytes: usize| {
@@ -80,15 +78,6 @@ pub(super) fn shed<'a>(
     };
     if let Some((id, bytes)) = views.iter().copied().filter(is_to_blame).max_by_key(|(_, bytes)| *bytes) {
         shelf[id].fault = fault(id.to_string(), bytes);
-        return true;
-    }
-
-    // One write can fill a node if hundreds of views copy it. The largest copy is dropped, until the others are few enough.
-    let copies =
-        Vec::from_iter(views.iter().map(|&(id, _)| (in_rounds(id), id)).filter(|(_, id)| shelf[*id].fault.is_none()));
-    let copied_bytes: usize = copies.iter().map(|(bytes, _)| bytes).sum();
-    if let Some(&(_, id)) = copies.iter().max().filter(|(bytes, _)| copied_bytes - bytes > share_bytes / COPIES_SHARE) {
-        shelf[id].fault = fault(format!("{id}, with the other views of the same changes,"), copied_bytes);
         return true;
     }
 
@@ -116,6 +105,30 @@ pub(super) fn shed<'a>(
             shelf[id].fault = fault(format!("{id}, with the rest of its view,"), whole.bytes);
         }
     }
+    true
+}
+
+/// What each arrangement that has no fault will take once its rounds have ended and its garbage is gone.
+pub(super) fn kept_bytes<'a>(rounds: impl Iterator<Item = &'a Round>, shelf: &Shelf) -> BTreeMap<ArrangementId, usize> {
+    let sound = shelf.iter().filter(|(_, shards)| shards.fault.is_none());
+    let mut kept = BTreeMap::from_iter(sound.map(|(id, shards)| (id, shards.stats().live_bytes)));
+    for (id, bytes) in rounds.flat_map(Round::unfinished_bytes) {
+        kept.entry(id).and_modify(|kept_bytes| *kept_bytes += bytes);
+    }
+    kept
+}
+
+/// Gives the largest view a fault if the views together are far larger than the tables, and says whether it did.
+pub(super) fn shed_largest(kept: &BTreeMap<ArrangementId, usize>, shelf: &mut Shelf) -> bool {
+    let views = || kept.iter().filter(|(id, _)| !shelf[**id].program.is_table());
+    let view_bytes: usize = views().map(|(_, bytes)| bytes).sum();
+    let table_bytes = kept.values().sum::<usize>() - view_bytes;
+    let largest = views().max_by_key(|(_, bytes)| **bytes);
+    let Some((&id, _)) = largest.filter(|_| view_bytes > MAX_BYTES_A_TABLE_BYTE * table_bytes) else { return false };
+    let taken = view_bytes.div_ceil(1 << 20);
+    let why =
+        format!("{OUT_OF_MEMORY}{id} was the largest of the indexes and views that took {taken} MiB on one worker");
+    shelf[id].fault = Some(Fault(why));
     true
 }
 
