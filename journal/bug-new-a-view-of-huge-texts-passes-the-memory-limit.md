@@ -1,12 +1,18 @@
-# A view that makes huge texts passes the memory limit
+# A view that made huge texts passed the memory limit
 
-**Showed as:** A view that made texts of 90 MB on eight workers took a node of 512 MiB to 1,050. One of two runs of
-`tests/hostile --views` reached 582 MiB, apparently in the same way.
+**Showed as:** A view that made texts of 90 MB on eight workers took a node of 512 MiB to 1,050. Runs of `tests/hostile --views`
+reached 640 MiB.
 
-**Cause:** What one step of a view may make is fixed, so that a row fails on every node or on none. It is not reserved before the
-step, and every worker can take that much at once.
+**Cause:** What one step of a view may make is fixed, so that a row fails on every node or on none. It was not reserved, and every
+worker could take that much at once. Each thread also kept up to 16 MiB of buffers that a huge row had stretched.
 
-**Fix:** None yet. Workers could reserve it, and take turns when there is too little.
+**Fix:** The allocator asks the node before it gives a view's step more (`dataflow::memory`). A refusal ends the step and empties
+the view, and never becomes a row's error. Steps of tables, merges and checkpoints can't be ended, so they take turns at huge blocks
+(`node::memory::turns`). A thread keeps at most 4 MiB of buffers for text.
 
-**Test:** `tests/known_bugs/test_memory.py`, `test_a_view_that_makes_huge_texts_stays_within_the_memory_limit`, which is
-expected to fail.
+**Test:** `tests/test_costly_views.py`, `test_a_view_that_makes_huge_texts_stays_within_the_memory_limit`;
+`crates/dataflow/tests/work.rs`, `a_view_that_is_refused_memory_at_any_point_fails_alone_and_is_right_once_it_is_built_again`;
+`crates/node/src/memory/turns.rs`, `steps_hold_huge_blocks_together_only_while_there_is_room`.
+
+**Cost:** What steps hold counts twice, so a view of huge values can be emptied though it would just have fitted. So can any view that
+needs over 256 KiB for a step while its node is past 94%. A tick waits for the turns, which are taken only when memory is short.

@@ -5,7 +5,7 @@
 **Cause:** What an operator took between two checks was bounded by formulas, which missed cases.
 
 **Fix:** The allocator refuses a statement's allocation at its limit, and a scan is charged for all that its owners may send
-ahead. Three runs of half an hour then stayed within the limit. Three with hostile views [did not](bug-new-a-view-of-huge-texts-passes-the-memory-limit.md), so this mends statements only.
+ahead. Three runs of half an hour then stayed within the limit. Three with hostile views [did not](bug-new-a-view-of-huge-texts-passes-the-memory-limit.md), and needed a fix of their own.
 See [240](240-how-is-a-statement-stopped-at-its-memory.md).
 
 **Test:** `tests/test_statement_memory.py`, `test_a_greedy_statement_fails_alone_and_gives_back_all_that_it_had`;

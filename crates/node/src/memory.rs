@@ -4,6 +4,8 @@
 //! libraries' buffers and what the allocator keeps. Each kind of growth stops at its own [`Mark`]. What a user needs
 //! to get out, deleting and weight, stops last.
 
+pub(crate) mod turns;
+
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -23,7 +25,7 @@ const IDLE: Duration = Duration::from_secs(8);
 const LEAST_LIMIT_FOR_HUGE_PAGES: u64 = 1 << 30;
 /// About what a node takes before it has any rows.
 const EMPTY_NODE_BYTES: u64 = 64 << 20;
-/// A step of a view is small while it holds no more than the limit divided by this.
+/// A step is small while it holds no more than the limit divided by this.
 const SMALL_STEP_SHARE: u64 = 128;
 /// Long enough for what is stored to pass `since` and cancel, and shorter than an asker waits for an owner.
 pub(crate) const LONGEST_WAIT: Duration = Duration::from_secs(6);
@@ -57,8 +59,9 @@ pub struct Memory {
     weight: Mutex<Weight>,
     /// What is not resident yet, and will be without anybody's asking.
     reserved_bytes: Arc<AtomicU64>,
-    /// What the steps of views that are under way have been granted.
+    /// What the steps that are under way have been granted.
     step_bytes: AtomicUsize,
+    turn: turns::Turn,
 }
 
 /// Memory that counts as used for as long as this lives.
@@ -87,6 +90,7 @@ impl Memory {
             weight: Mutex::new(Weight { used_bytes: resident_bytes(), taken: now, given_back: now }),
             reserved_bytes: Arc::default(),
             step_bytes: AtomicUsize::new(0),
+            turn: turns::Turn::default(),
         }
     }
 
@@ -97,12 +101,6 @@ impl Memory {
     /// How much the workers can store before inserts stop.
     pub(crate) fn capacity_bytes(&self) -> u64 {
         self.bytes_at(Mark::Inserts).saturating_sub(EMPTY_NODE_BYTES.min(self.limit_bytes / 4))
-    }
-
-    /// How much the workers may keep before views give way. It is halfway from where inserts stop to where deletes do,
-    /// so it takes copies of writes that were accepted already to get there.
-    pub(crate) fn max_kept_bytes(&self) -> u64 {
-        self.capacity_bytes() + (self.bytes_at(Mark::Deletes) - self.bytes_at(Mark::Inserts)) / 2
     }
 
     pub(crate) fn bytes_at(&self, mark: Mark) -> u64 {

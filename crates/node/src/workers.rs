@@ -17,7 +17,7 @@ use trace::{Generation, Thrift, Time, Unreadable};
 
 use crate::blame::Causes;
 use crate::growth::Growth;
-use crate::memory::{Mark, Memory};
+use crate::memory::{Mark, Memory, turns};
 use crate::system::{Effort, thread_cpu_time};
 
 /// What a worker's thread owns.
@@ -35,6 +35,8 @@ pub struct Desk {
     /// How many times a generation has begun by computing some of an index or view from its inputs' rows.
     pub recomputations: u64,
     readers: Vec<WaitingReader>,
+    /// The least that the worker has kept since inserts had to stop, if they have.
+    least_kept_bytes: Option<usize>,
 }
 
 struct WaitingReader {
@@ -46,6 +48,9 @@ struct WaitingReader {
 
 /// How often a worker says how much it stores. That visits every arrangement.
 const WEIGHING_PERIOD: Duration = Duration::from_millis(500);
+/// Once inserts have stopped, views still grow by their copies of what was accepted before. They may add this share of the
+/// limit, which leaves most of the room for deletes.
+const MAX_EXCESS_PERCENT: u64 = 4;
 
 type Job = Box<dyn FnOnce(&mut Desk) + Send>;
 
@@ -84,9 +89,9 @@ impl Workers {
         report: impl Fn(Generation, Event) + Clone + Send + Sync + 'static,
     ) -> std::io::Result<Self> {
         let causes = Arc::<Causes>::default();
-        let kept_bytes = Arc::<[AtomicUsize]>::from_iter((0..count).map(|_| AtomicUsize::new(0)));
+        let excess_bytes = Arc::<[AtomicUsize]>::from_iter((0..count).map(|_| AtomicUsize::new(0)));
         let start = |index: usize| {
-            let kept_bytes = kept_bytes.clone();
+            let excess_bytes = excess_bytes.clone();
             let (jobs, queue) = mpsc::channel();
             let (memory, report) = (memory.clone(), report.clone());
             let step = Arc::<Mutex<_>>::default();
@@ -105,7 +110,7 @@ impl Workers {
                     weight.store(desk.worker.stats().iter().map(|it| it.spines.stored_bytes).sum(), Relaxed);
                     weighed = Instant::now();
                 }
-                desk.mind(&memory, &causes, &kept_bytes, index);
+                desk.mind(&memory, &causes, &excess_bytes, index);
                 published_bytes.store(growth.follow(&desk.worker, &memory), Relaxed);
             };
             let wake = Arc::<Notify>::default();
@@ -196,19 +201,23 @@ impl Workers {
 
 impl Desk {
     /// A view can grow by gigabytes within one round, so each worker looks at memory before every step. While the
-    /// node is full, each also says in `kept_bytes` how much it keeps.
-    fn mind(&mut self, memory: &Memory, causes: &Causes, kept_bytes: &[AtomicUsize], index: usize) {
+    /// node is full, each also says in `excess_bytes` how much more it has come to keep.
+    fn mind(&mut self, memory: &Memory, causes: &Causes, excess_bytes: &[AtomicUsize], index: usize) {
         self.worker.set_spare_bytes(memory.bytes_at(Mark::Inserts).saturating_sub(memory.used_bytes()) as usize);
         if !memory.is_past(Mark::Inserts) {
-            kept_bytes[index].store(0, Relaxed);
+            self.least_kept_bytes = None;
+            excess_bytes[index].store(0, Relaxed);
             self.worker.set_thrift(if memory.is_past(Mark::Tidy) { Thrift::Memory } else { Thrift::Time });
         } else {
             self.worker.set_thrift(Thrift::LastBytes);
-            let share_bytes = memory.limit_bytes() as usize / kept_bytes.len();
+            let share_bytes = memory.limit_bytes() as usize / excess_bytes.len();
             let shortage = Shortage { share_bytes, is_acute: memory.is_past(Mark::Views) };
-            let is_too_much = |own_bytes| {
-                kept_bytes[index].store(own_bytes, Relaxed);
-                kept_bytes.iter().map(|bytes| bytes.load(Relaxed) as u64).sum::<u64>() > memory.max_kept_bytes()
+            let is_too_much = |kept_bytes: usize| {
+                let least_bytes = self.least_kept_bytes.map_or(kept_bytes, |least_bytes| least_bytes.min(kept_bytes));
+                self.least_kept_bytes = self.loaded.then_some(least_bytes);
+                excess_bytes[index].store(kept_bytes - least_bytes, Relaxed);
+                let all_bytes: u64 = excess_bytes.iter().map(|bytes| bytes.load(Relaxed) as u64).sum();
+                kept_bytes > least_bytes && all_bytes > memory.limit_bytes() / 100 * MAX_EXCESS_PERCENT
             };
             if self.worker.shed(shortage, |id| causes.of(id).map(|relation| relation.0))
                 || self.worker.shed_largest(is_too_much)
@@ -288,7 +297,7 @@ async fn run(
         *updates = host::scaled(*updates as u64) as usize;
     }
     let mut worker = Worker::new(tuning);
-    worker.limit_steps(memory);
+    worker.limit_steps(memory.clone());
     let mut desk = Desk { worker, ..Desk::default() };
     loop {
         let (before, began) = (thread_cpu_time(), Instant::now());
@@ -302,7 +311,7 @@ async fn run(
         }
         desk.answer_readers();
         before_step(&mut desk);
-        let step = desk.unless_unreadable(|desk| desk.worker.step()).unwrap_or(Step::Idle);
+        let step = desk.unless_unreadable(|desk| turns::in_turn(&memory, || desk.worker.step())).unwrap_or(Step::Idle);
         sql::under_way::set(None);
         while let Some(event) = desk.worker.poll() {
             if matches!(event, Event::Loaded) {

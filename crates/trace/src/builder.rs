@@ -26,6 +26,10 @@ impl Builder {
         self.rows.capacity_bytes()
     }
 
+    pub fn text_capacity_bytes(&self) -> usize {
+        self.rows.tails.capacity_bytes()
+    }
+
     /// Takes the rows of `window` at `order`, and adds any chunks that they fill to `chunks`.
     pub fn push(&mut self, schema: &Schema, window: &Window, mut order: &[u32], chunks: &mut Vec<Chunk>) {
         while !order.is_empty() {

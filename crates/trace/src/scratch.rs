@@ -8,6 +8,8 @@ use crate::window::Window;
 use std::cell::Cell;
 
 const KEPT_BYTES: usize = 16 << 20;
+/// Of that, for text. More is left over from huge rows, and would stay with every thread that had met one.
+const KEPT_TEXT_BYTES: usize = 4 << 20;
 
 #[derive(Default)]
 pub(crate) struct Scratch {
@@ -24,7 +26,9 @@ impl Scratch {
         scratch.window.reset(schema);
         scratch.builder.reset(schema);
         let result = work(&mut scratch);
-        if scratch.window.capacity_bytes() + scratch.builder.capacity_bytes() <= KEPT_BYTES {
+        let all_bytes = scratch.window.capacity_bytes() + scratch.builder.capacity_bytes();
+        let text_bytes = scratch.window.rows.tails.capacity_bytes() + scratch.builder.text_capacity_bytes();
+        if all_bytes <= KEPT_BYTES && text_bytes <= KEPT_TEXT_BYTES {
             KEPT.set(Some(scratch));
         }
         result

@@ -18,7 +18,7 @@ use super::Replication;
 use super::schedule::{self, OwnedShard};
 use super::supply::pages;
 use crate::core::{Tenure, blocking};
-use crate::memory::Mark;
+use crate::memory::{Mark, turns};
 use crate::read::ticks;
 
 /// Views that are being taken over would be saved as of the last checkpoint, so snapshots wait for them, but not for a
@@ -173,7 +173,7 @@ async fn save(core: &Arc<Replication>, shard: &Shard, checkpoints: Checkpoints, 
     while !saving.batches.is_empty() {
         core.give_way_to_ticks().await;
         let core = core.clone();
-        saving = blocking(move || saving.step(&core).map(|()| saving)).await?;
+        saving = blocking(move || turns::in_turn(&core.memory, || saving.step(&core)).map(|()| saving)).await?;
     }
     blocking(move || saving.writer.finish()).await?;
     if as_base {
