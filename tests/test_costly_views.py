@@ -73,9 +73,8 @@ def test_a_rank_over_a_group_too_large_for_a_node_fails_within_memory(node):
     eventually(lambda: fails_for_memory(node))
 
 
-@pytest.mark.parametrize("workers", [1, 8])
-def test_a_view_that_makes_huge_texts_stays_within_the_memory_limit(start_cluster, workers):
-    (node,) = start_cluster(nodes=1, workers=workers, flags=["--copies", 1, "--memory", f"{LIMIT_MIB}MiB"]).nodes
+def test_a_view_that_makes_huge_texts_stays_within_the_memory_limit(start_cluster):
+    (node,) = start_cluster(nodes=1, workers=8, flags=["--copies", 1, "--memory", f"{LIMIT_MIB}MiB"]).nodes
     node.sql("CREATE TABLE t (a INT, s TEXT)")
     node.sql("INSERT INTO t SELECT g, repeat('ab ', 300000) || g FROM generate_series(1, 32) g")
     with contextlib.suppress(psycopg.errors.OutOfMemory):

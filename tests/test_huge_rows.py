@@ -112,3 +112,13 @@ def test_a_write_to_many_indexes_stays_within_the_memory_limit(start_cluster, ro
     eventually(lambda: node.peak_memory_bytes() > LIMIT_MIB * MIB or has_caught_up(node))
     print("peak, MiB:", node.peak_memory_bytes() // MIB)
     assert node.peak_memory_bytes() // MIB <= LIMIT_MIB
+
+
+def test_huge_rows_on_many_workers_stay_within_the_memory_limit_and_leave_no_buffers_behind(start_cluster):
+    (node,) = start_cluster(nodes=1, workers=16, flags=["--copies", 1, "--memory", f"{LIMIT_MIB}MiB"]).nodes
+    node.sql("CREATE TABLE t (a INT, s TEXT)")
+    with Producer(node, "t") as producer:
+        for seq in range(1, 25):
+            producer.write(seq, {"a": [seq], "s": ["x" * 7_000_000]})
+    assert node.sql("SELECT count(*) FROM t") == [(24,)]
+    assert node.peak_memory_bytes() // MIB <= LIMIT_MIB
