@@ -262,11 +262,13 @@ impl Round {
 
     /// What has arrived for each arrangement, and is not yet in its spines.
     pub fn unfinished_bytes(&self) -> Vec<(ArrangementId, usize)> {
-        let (Phase::Sending(Sending { piles, .. }) | Phase::Landing(Landing { piles, .. })) = &self.phase else {
-            return Vec::new();
+        let (piles, reducing) = match &self.phase {
+            Phase::Sending(sending) => (Some(&sending.piles), None),
+            Phase::Landing(landing) => (Some(&landing.piles), landing.reducing_bytes()),
+            Phase::Between => (None, None),
         };
-        let reducing = if let Phase::Landing(landing) = &self.phase { landing.reducing_bytes() } else { None };
-        piles.iter().map(|((id, _), pile)| (*id, pile.size_bytes())).chain(reducing).collect()
+        let piles = piles.into_iter().flatten().chain(&self.early_piles);
+        piles.map(|((id, _), pile)| (*id, pile.size_bytes())).chain(reducing).collect()
     }
 
     fn hear(&mut self, note: &Note, workers: u32, shelf: &mut Shelf) {

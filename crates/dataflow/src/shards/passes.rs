@@ -25,9 +25,14 @@ impl Shards {
         self.program.staged.map_or(0, |staged| self.spines[staged.index()].stats().stored_updates)
     }
 
-    /// What it holds of a pass under way, and of scans that are part of the way through.
+    /// What it holds of a pass under way.
+    pub fn pending_bytes(&self) -> usize {
+        self.pending.iter().map(|(_, batch)| batch.size_bytes()).sum()
+    }
+
+    /// That, and what it holds of scans that are part of the way through.
     pub fn unfinished_bytes(&self) -> usize {
-        let mut bytes = self.pending.iter().map(|(_, batch)| batch.size_bytes()).sum();
+        let mut bytes = self.pending_bytes();
         for (places, after) in self.gaps.scans() {
             for spine in self.spines.iter().map(Spine::snapshot) {
                 bytes += places.ranges().iter().map(|&range| spine.bytes_within(range, after)).sum::<usize>();

@@ -111,7 +111,8 @@ pub(super) fn shed<'a>(
 /// What each arrangement that has no fault will take once its rounds have ended and its garbage is gone.
 pub(super) fn kept_bytes<'a>(rounds: impl Iterator<Item = &'a Round>, shelf: &Shelf) -> BTreeMap<ArrangementId, usize> {
     let sound = shelf.iter().filter(|(_, shards)| shards.fault.is_none());
-    let mut kept = BTreeMap::from_iter(sound.map(|(id, shards)| (id, shards.stats().live_bytes)));
+    let mut kept =
+        BTreeMap::from_iter(sound.map(|(id, shards)| (id, shards.stats().live_bytes + shards.pending_bytes())));
     for (id, bytes) in rounds.flat_map(Round::unfinished_bytes) {
         kept.entry(id).and_modify(|kept_bytes| *kept_bytes += bytes);
     }
