@@ -11,8 +11,10 @@ the view, and never becomes a row's error. Steps of tables, merges and checkpoin
 (`node::memory::turns`). A thread keeps at most 4 MiB of buffers for text.
 
 **Test:** `tests/test_costly_views.py`, `test_a_view_that_makes_huge_texts_stays_within_the_memory_limit`;
+`tests/test_huge_rows.py`, `test_huge_rows_on_many_workers_stay_within_the_memory_limit_and_leave_no_buffers_behind`;
 `crates/dataflow/tests/work.rs`, `a_view_that_is_refused_memory_at_any_point_fails_alone_and_is_right_once_it_is_built_again`;
 `crates/node/src/memory/turns.rs`, `steps_hold_huge_blocks_together_only_while_there_is_room`.
 
 **Cost:** What steps hold counts twice, so a view of huge values can be emptied though it would just have fitted. So can any view that
-needs over 256 KiB for a step while its node is past 94%. A tick waits for the turns, which are taken only when memory is short.
+needs over a 128th of the limit for a step while its node is past 90%, or over 256 KiB past 94%, whatever has filled it.
+A tick waits for the turns, which are taken only when memory is short.
