@@ -119,7 +119,9 @@ impl Binder<'_> {
             on.push(self.compare(pair[0].clone(), Operator::Eq, pair[1].clone())?);
             let pair = self.unify("USING", pair)?;
             let value = match kind {
-                JoinKind::Full => build::coalesce(pair[0].clone(), pair[1].clone()),
+                JoinKind::Full => {
+                    self.marked(build::coalesce(pair[0].clone(), pair[1].clone()), self.text_type(&pair[0]))
+                }
                 _ => pair[usize::from(swapped)].clone(),
             };
             let column = self.column_for(value, name, &available, &mut computed);
@@ -200,18 +202,18 @@ impl Binder<'_> {
                 Err(Error::new(SqlState::WRONG_OBJECT_TYPE, format!("\"{}\" is an index", relation.name)))
             }
             Kind::View => self.expand(relation),
+            Kind::MaterializedView if relation.id.is_provisional() && self.computes_unbuilt_views => {
+                self.expand(relation)
+            }
             _ => {
                 let rows = self.get(Origin::Relation(relation.clone()), &relation.schema);
-                let chars = rows.outputs.iter().zip(&relation.rules).filter(|(_, rule)| rule.is_char);
-                self.ids.chars.extend(chars.map(|((_, column), _)| column.id));
-                let varchars = rows.outputs.iter().zip(&relation.rules).filter(|(_, rule)| rule.is_varchar);
-                self.ids.varchars.extend(varchars.map(|((_, column), _)| column.id));
+                self.declare_text_types(&rows.columns(), relation);
                 Ok(rows)
             }
         }
     }
 
-    /// A plain view's query, which sees nothing of the statement that names it.
+    /// A view's query, which sees nothing of the statement that names it.
     fn expand(&mut self, view: &Relation) -> Result<Bound> {
         let query = view.query()?.ok_or_else(|| Error::internal(&view.sql))?;
         let around = (std::mem::take(&mut self.scopes), std::mem::take(&mut self.with), self.named.clone());

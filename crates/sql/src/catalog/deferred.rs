@@ -3,16 +3,19 @@
 //! They are kept as statements, and run again on whatever catalog the transaction meets. That never drops a table but
 //! those that the statements first dropped. Until the commit, what they create has a provisional id, which no node knows.
 //!
-//! A new table that has rows is *staged* first: created under another name, so that the rows can be saved before
-//! anything is dropped. It gets its own name with the rest of the changes.
+//! A tick can write only to tables that the workers have. So a new table that has rows is *staged* first: created empty,
+//! where no statement can see it. It gets its rows and its name in the tick that makes the rest of the changes.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Altered, Catalog, Definition, Kind, Relation, RelationId};
-use crate::{Alter, Error, Result, SqlState, ast};
+use super::{Altered, Catalog, Definition, Kind, Relation, RelationId, Rights};
+use crate::{Alter, Error, Result, SqlState, UserAction, UserChange};
+
+/// Enough to drop all that a catalog can hold, and create it again.
+const MAX_STEPS: usize = 30_000;
 
 /// Relations that have been created, by their provisional ids.
 pub type Created = BTreeMap<RelationId, Arc<Relation>>;
@@ -24,8 +27,6 @@ pub struct Staging {
     pub process: u64,
     /// Among that process's commits.
     pub number: u64,
-    /// Whether it also writes to tables that stay, which the staged rows may have left.
-    pub has_old_tables: bool,
 }
 
 #[derive(Default)]
@@ -36,9 +37,41 @@ pub struct Deferred {
 }
 
 struct Step {
-    statement: Alter,
+    change: Change,
     created: Option<RelationId>,
     dropped: Vec<RelationId>,
+}
+
+/// What one statement asks of the catalog.
+#[derive(Clone)]
+pub enum Change {
+    Relation(Alter),
+    /// With the verifier of its password, if it sets one.
+    User(UserChange, String),
+}
+
+impl Change {
+    pub fn apply(&self, catalog: &Catalog) -> Result<Altered> {
+        match self {
+            Self::Relation(statement) => catalog.alter(statement),
+            Self::User(change, verifier) => catalog.alter_user(change, verifier),
+        }
+    }
+
+    /// The verifier of the new password, if that is what this gives `user`.
+    pub fn new_verifier(&self, user: &str) -> Option<&str> {
+        match self {
+            Self::User(UserChange { name, action: UserAction::SetPassword(_), .. }, verifier) if name == user => {
+                Some(verifier)
+            }
+            _ => None,
+        }
+    }
+
+    /// What `user` needs to make it.
+    pub fn rights(&self, user: &str) -> Rights {
+        if self.new_verifier(user).is_some() { Rights::Read } else { Rights::Administer }
+    }
 }
 
 impl Deferred {
@@ -55,8 +88,13 @@ impl Deferred {
         self.previewed = None;
     }
 
-    pub fn statements(&self) -> impl Iterator<Item = &Alter> {
-        self.steps.iter().map(|step| &step.statement)
+    pub fn changes(&self) -> impl Iterator<Item = &Change> {
+        self.steps.iter().map(|step| &step.change)
+    }
+
+    /// What `user` needs to make all the changes.
+    pub fn rights(&self, user: &str) -> Rights {
+        self.changes().map(|change| change.rights(user)).max().unwrap_or(Rights::Read)
     }
 
     pub fn drops(&self, id: RelationId) -> bool {
@@ -67,14 +105,22 @@ impl Deferred {
         self.steps.iter().any(|step| !step.dropped.is_empty())
     }
 
-    /// Adds `statement`, unless it fails or does nothing. Gives its notices, and whether it creates something.
-    pub fn push(&mut self, committed: &Arc<Catalog>, statement: &Alter) -> Result<(Vec<String>, bool)> {
+    pub fn only_creates(&self) -> bool {
+        self.steps.iter().all(|step| step.created.is_some() && step.dropped.is_empty())
+    }
+
+    /// Adds `change`, unless it fails or does nothing. Gives its notices.
+    pub fn push(&mut self, committed: &Arc<Catalog>, change: Change) -> Result<Vec<String>> {
+        if self.len() == MAX_STEPS {
+            let message = format!("a transaction may make at most {MAX_STEPS} changes to the catalog");
+            return Err(Error::new(SqlState::LIMIT_EXCEEDED, message));
+        }
         let before = if self.is_empty() { Arc::new(provisional(committed)) } else { self.preview(committed)? };
-        let Altered { catalog, created, notices } = before.alter(statement)?;
-        let Some(after) = catalog else { return Ok((notices, false)) };
-        self.steps.push(Step { statement: statement.clone(), created, dropped: dropped(&before, &after) });
+        let Altered { catalog, created, notices } = change.apply(&before)?;
+        let Some(after) = catalog else { return Ok(notices) };
+        self.steps.push(Step { change, created, dropped: dropped(&before, &after) });
         self.previewed = Some((committed.clone(), Arc::new(after)));
-        Ok((notices, created.is_some()))
+        Ok(notices)
     }
 
     /// `committed` as the transaction sees it.
@@ -90,21 +136,17 @@ impl Deferred {
         }
     }
 
-    /// `base` with those of the new tables that are among `wanted`, under other names.
+    /// `base` with those of the new tables that are among `wanted`, staged.
     pub fn stage(&self, base: &Catalog, wanted: &BTreeSet<RelationId>, staging: Staging) -> Result<(Catalog, Created)> {
         let mut catalog = base.clone();
         let mut staged = Created::new();
         for step in &self.steps {
             let Some(id) = step.created.filter(|id| wanted.contains(id)) else { continue };
-            let mut name =
-                format!("uncommitted_{}_{}", catalog.next_id.0, catalog.name_to_create(&step.statement.ast)?.0);
-            while catalog.definition(&name).is_ok() {
-                name.push('_');
-            }
-            let altered = catalog.alter(&step.statement.with_table_name(&name)?)?;
-            catalog = altered.catalog.ok_or_else(|| Error::internal(&name))?;
-            catalog.insert(Definition { staging: Some(staging), ..catalog.definition(&name)?.clone() });
-            staged.insert(id, catalog.table(&name)?.clone());
+            let Change::Relation(statement) = &step.change else { continue };
+            let real_id = catalog.next_id;
+            let altered = catalog.create(format!("uncommitted_{}", real_id.0), statement, Some(staging))?;
+            catalog = altered.catalog.ok_or_else(|| Error::internal("a table was not staged"))?;
+            staged.insert(id, catalog.relations[&real_id].clone());
         }
         Ok((catalog, staged))
     }
@@ -114,9 +156,9 @@ impl Deferred {
         let mut catalog = base.clone();
         let mut ids = BTreeMap::new();
         for step in &self.steps {
-            let altered = match step.created.and_then(|id| staged.get(&id)) {
-                Some(table) => catalog.publish(table, &step.statement),
-                None => catalog.alter(&step.statement),
+            let altered = match (step.created.and_then(|id| staged.get(&id)), &step.change) {
+                (Some(table), Change::Relation(statement)) => catalog.publish(table, statement),
+                (_, change) => change.apply(&catalog),
             };
             let altered = altered.map_err(|error| match error.sqlstate {
                 SqlState::QUERY_CANCELED | SqlState::OUT_OF_MEMORY => error,
@@ -140,18 +182,21 @@ impl Deferred {
 }
 
 impl Catalog {
-    /// The tables that have yet to get their own names.
-    pub fn staged(&self) -> impl Iterator<Item = (&Arc<Relation>, Staging)> {
-        let staged = self.definitions.values().filter_map(|definition| Some((definition.id, definition.staging?)));
-        staged.map(|(id, staging)| (&self.relations[&id], staging))
+    pub(super) fn is_staged(&self, id: RelationId) -> bool {
+        self.definitions.get(&id).is_some_and(|definition| definition.staging.is_some())
     }
 
-    /// Drops `table` if it is still staged.
-    pub fn unstage(&self, table: &Relation) -> Result<Altered> {
-        match self.definitions.get(&table.id).and_then(|definition| definition.staging) {
-            Some(_) => self.undo(table),
-            None => Ok(Altered { catalog: None, created: None, notices: Vec::new() }),
-        }
+    /// Drops the staged tables of each commit that `is_over`.
+    pub fn unstage(&self, is_over: impl Fn(Staging) -> bool) -> Altered {
+        let left = self.definitions.values().filter(|definition| definition.staging.is_some_and(&is_over));
+        let left = Vec::from_iter(left.map(|definition| definition.id));
+        let catalog = (!left.is_empty()).then(|| {
+            let mut catalog = self.clone();
+            left.into_iter().for_each(|id| catalog.remove(id));
+            catalog.prune_plan();
+            catalog
+        });
+        Altered { catalog, created: None, notices: Vec::new() }
     }
 
     /// Makes `staged` the table that `statement` creates.
@@ -160,31 +205,13 @@ impl Catalog {
         if self.definition(&name).is_ok() {
             return Err(Error::new(SqlState::DUPLICATE_TABLE, format!("relation \"{name}\" already exists")));
         }
-        // A statement that has the staged name in it could not be planned again.
-        let is_named = self.definitions.values().any(|other| other.depends_on.contains(&staged.id));
-        let Some(definition) = self.definitions.get(&staged.id).filter(|_| !is_named) else {
-            let message = format!("\"{}\" has been dropped, or something depends on it", staged.name);
-            return Err(Error::new(SqlState::DEPENDENT_OBJECTS, message));
+        let Some(definition) = self.definitions.get(&staged.id) else {
+            let message = format!("table \"{name}\" was given up while this node was left out of the cluster");
+            return Err(Error::new(SqlState::UNDEFINED_TABLE, message));
         };
         let mut catalog = self.clone();
-        catalog.rename(Definition {
-            name,
-            sql: statement.text.clone(),
-            staging: None,
-            ..Definition::clone(definition)
-        })?;
+        catalog.rename(Definition { name, staging: None, ..Definition::clone(definition) })?;
         Ok(Altered { catalog: Some(catalog), created: Some(staged.id), notices: Vec::new() })
-    }
-
-    /// Whether `statement` is a `DROP`, or replaces something.
-    pub fn is_destructive(&self, statement: &Alter) -> bool {
-        match &*statement.ast {
-            ast::Statement::Drop { .. } => true,
-            replace @ ast::Statement::CreateView(ast::CreateView { or_replace: true, .. }) => {
-                self.name_to_create(replace).is_ok_and(|(name, _)| self.definition(&name).is_ok())
-            }
-            _ => false,
-        }
     }
 }
 
