@@ -1,11 +1,14 @@
 """Packets between nodes are dropped under the audit's load, while clients still reach every node."""
 
+import contextlib
 import os
 import time
 
+import psycopg
 import pytest
 
-from harness.network import Network, in_namespace
+from harness import eventually
+from harness.network import Network, in_namespace, shell
 
 # Longer than any request may wait, so that one which hangs on the side that is cut off is caught.
 CUT_S = 20
@@ -96,3 +99,82 @@ def test_a_node_that_missed_megabytes_of_changes_catches_up_over_a_slow_link(sta
     network.slow_down(2, "8mbit")
     cluster[2].start()
     assert cluster.wait_whole()[2].sql("SELECT s FROM v29") == [("a",)]
+
+
+def write_within(seconds, node):
+    eventually(lambda: node.sql("INSERT INTO t VALUES ('a')") is None, seconds, "an acknowledgement")
+
+
+@in_namespace
+def test_a_cluster_with_a_large_catalog_starts_again_over_slow_links(start_cluster, request, tmp_path):
+    """The catalog's 3 MB take 12 s to reach a node."""
+    network = Network()
+    cluster = start_cluster(workers=1, network=network, flags=["--insecure"])
+    cluster[0].sql("CREATE TABLE t (s TEXT)")
+    for number in range(30):
+        cluster[0].sql(f"CREATE VIEW v{number} AS SELECT s FROM t WHERE s <> '{os.urandom(50_000).hex()}'")
+    for index, node in enumerate(cluster.nodes):
+        node.kill()
+        network.slow_down(index, "2mbit")
+    for node in cluster.nodes:
+        node.start()
+    write_within(50, cluster[0])
+
+
+@in_namespace
+def test_a_large_definition_crosses_slow_links_and_nobody_is_evicted(start_cluster, request, tmp_path):
+    """Its 600 kB take longer to reach a node than that may be silent."""
+    network = Network()
+    cluster = start_cluster(workers=1, network=network, flags=["--insecure"])
+    cluster[0].sql("CREATE TABLE t (s TEXT)")
+    (coordinator,) = (node for node in cluster.nodes if node.address == cluster[0].status()["coordinator"])
+    for index in range(3):
+        network.slow_down(index, "2mbit")
+    # At the coordinator it has its tick at once, so it takes effect even if it outlasts the statement's wait.
+    with contextlib.suppress(psycopg.OperationalError):
+        coordinator.sql(f"CREATE VIEW v AS SELECT s FROM t WHERE s <> '{os.urandom(300_000).hex()}'")
+    eventually(lambda: cluster[0].sql("SELECT * FROM v") == [])
+    assert "is evicted" not in "".join(node.log() for node in cluster.nodes)
+
+
+@in_namespace
+def test_a_cut_between_two_machines_of_many_nodes_stops_writes_for_at_most_15_s(start_cluster, request, tmp_path):
+    network = Network()
+    flags = ["--insecure", "--memory", "320MiB"]
+    cluster = start_cluster(nodes=20, machines=5, workers=1, network=network, flags=flags)
+    cluster[0].sql("CREATE TABLE t (s TEXT)")
+    address = cluster.wait_settled()[0].status()["coordinator"]
+    (coordinator,) = (node for node in cluster.nodes if node.address == address)
+    machines = [cluster.nodes[first::5] for first in range(5)]
+    network.cut(*[nodes for nodes in machines if coordinator not in nodes][:2])
+    began = time.monotonic()
+    write_within(60, coordinator)
+    waited_s = time.monotonic() - began
+    assert waited_s <= 15
+
+
+class NamedNetwork(Network):
+    """Its nodes know each other by the names in the file `hosts`."""
+
+    def __init__(self, hosts):
+        super().__init__()
+        hosts.write_text("".join(f"{self.ip(index)} {self.host(index)}\n" for index in range(3)))
+        shell("mount", "--bind", hosts, "/etc/hosts")
+
+    def host(self, index):
+        return f"node{index}.invalid"
+
+
+@in_namespace
+def test_reads_writes_and_recovery_go_on_while_no_name_can_be_looked_up(start_cluster, request, tmp_path):
+    network = NamedNetwork(tmp_path / "hosts")
+    cluster = start_cluster(workers=1, network=network, flags=["--insecure"])
+    cluster[0].sql("CREATE TABLE t (s TEXT)")
+    for index, node in enumerate(cluster.nodes):
+        assert node.sql("SELECT * FROM t") == []
+        node.host = network.ip(index)
+    (tmp_path / "hosts").write_text("")
+    # The next generation makes all its links afresh.
+    cluster[2].kill()
+    write_within(60, cluster[0])
+    assert cluster[1].sql("SELECT DISTINCT s FROM t") == [("a",)]

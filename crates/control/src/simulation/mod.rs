@@ -122,6 +122,8 @@ struct World {
     bug: Option<Bug>,
     /// For a process to plan its first catalog.
     planning_takes: Duration,
+    /// For a node to give up on a link that carries nothing.
+    link_report_takes: Duration,
     /// Whether copies are filled only in a generation that has committed a tick.
     filling_needs_ticks: bool,
     rng: SmallRng,
@@ -174,6 +176,7 @@ impl World {
             shape,
             bug,
             planning_takes: ms(50),
+            link_report_takes: Duration::ZERO,
             filling_needs_ticks: false,
             rng: SmallRng::seed_from_u64(seed),
             now: Duration::ZERO,
@@ -312,7 +315,7 @@ impl World {
             self.after(late, Event::Message(to, message.clone()));
         }
         self.hosts[to].messages_heard += 1;
-        self.sent_large_catalog.extend(crate::transfers::is_large(&message).then_some(to));
+        self.sent_large_catalog.extend(crate::transfers::has_large_catalog(&message).then_some(to));
         let delay = self.up_to(ms(1)) + self.hosts[from].machine_state.send_delay;
         self.after(delay, Event::Message(to, message));
     }

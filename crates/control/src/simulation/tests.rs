@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use rand::Rng;
 use trace::{Generation, Time};
 
 use super::faults::{Fault, run};
@@ -246,6 +247,71 @@ fn of_two_sides_that_only_the_coordinator_can_hear_one_goes_on() {
 }
 
 #[test]
+fn a_cut_between_two_machines_of_many_nodes_costs_one_of_them_and_two_generations() {
+    for (seed, nodes) in [20, 20, 20, 40, 40].into_iter().enumerate() {
+        let mut world = World::new(seed as u64, Shape { nodes_a_machine: 4, fan_out: 64, ..shape(nodes) }, None);
+        world.await_repair(ms(30_000)).unwrap();
+        // As in the engine, where it takes several attempts to dial.
+        world.link_report_takes = ms(7_000);
+        let generation = world.era().generation;
+        world.cut(|from, to| [from.min(to) / 4, from.max(to) / 4] == [3, 4], FOR_EVER);
+        world.run_for(ms(14_000)).unwrap();
+        assert!(world.count_during(ms(1_000)).1 > 0, "seed {seed}");
+        assert_eq!((world.era().generation.0 - generation.0, world.era().members.len()), (2, nodes - 4), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_link_that_breaks_once_costs_no_node() {
+    for seed in 0..10 {
+        let mut world = World::new(seed, Shape { nodes_a_machine: 2, fan_out: 16, ..shape(10) }, None);
+        world.await_repair(ms(30_000)).unwrap();
+        let generation = world.era().generation;
+        world.cut(|from, to| [from.min(to) / 2, from.max(to) / 2] == [3, 4], FOR_EVER);
+        world.time_until(|world| world.era().generation > generation);
+        world.heal();
+        // One node enters the generation so slowly that the pings have their full time.
+        world.hosts[6].sync_takes = ms(5_000);
+        world.run_for(ms(10)).unwrap();
+        world.heal();
+        world.await_repair(ms(30_000)).unwrap();
+        assert!(world.history.evictions.is_empty(), "seed {seed}: {:?}", world.history.evictions);
+    }
+}
+
+/// Cuts links at random, but none of the coordinator's. Says whether some nodes that all reach each other are left, with
+/// a whole copy of every shard.
+fn cut_at_random(world: &mut World) -> bool {
+    let nodes = world.hosts.len();
+    let others = Vec::from_iter((0..nodes).filter(|host| Some(*host) != world.log.leader));
+    let pairs = others.iter().flat_map(|&a| others.iter().filter(move |b| a < **b).map(move |&b| [a, b]));
+    let cuts = Vec::from_iter(pairs.filter(|_| world.rng.random_bool(0.35)));
+    world.cut(|from, to| cuts.contains(&[from.min(to), from.max(to)]), FOR_EVER);
+    let era = world.era();
+    (0..1u32 << nodes).any(|set| {
+        let has = |host: HostId| set >> host & 1 == 1;
+        let has_copy = |shard: &crate::Shard| shard.copies.iter().any(|it| has(host_at(&era.member(it.node).address)));
+        !cuts.iter().any(|[a, b]| has(*a) && has(*b)) && era.shards.iter().all(has_copy)
+    })
+}
+
+#[test]
+fn whatever_links_are_cut_the_nodes_that_can_go_on_together_are_found() {
+    for seed in 0..200 {
+        let shape = Shape { copies: 2 + seed as u32 / 4 % 2, fan_out: 16, ..shape(5 + seed as usize % 4) };
+        let mut world = World::new(seed, shape, None);
+        world.await_repair(ms(30_000)).unwrap();
+        world.filling_needs_ticks = true;
+        world.link_report_takes = ms(if seed % 3 == 0 { 7_000 } else { 0 });
+        if cut_at_random(&mut world) {
+            world.run_for(ms(1_000)).unwrap();
+            let goes_on = (0..40).any(|_| world.count_during(ms(1_000)).1 > 0);
+            assert!(goes_on, "{}\nseed {seed}", world.story.join("\n"));
+        }
+    }
+}
+
+#[test]
 fn a_new_node_is_left_out_if_the_node_that_it_cannot_reach_is_needed() {
     for pick in 0..2 {
         let mut world = settled(Shape { copies: 2, spares: 1, fan_out: 16, ..shape(3) });
@@ -274,6 +340,64 @@ fn a_node_that_is_left_out_for_both_a_link_and_its_disk_returns_once_both_are_me
         world.run_for(ms(30_000)).unwrap();
         world.heal();
         world.await_repair(ms(90_000)).unwrap_or_else(|broken| panic!("seed {seed}: {broken}"));
+    }
+}
+
+/// Three nodes, of which one has just been left out for a cut. Gives the end that was kept.
+fn with_one_end_of_a_cut_left_out(seed: u64, copies: u32) -> (World, HostId) {
+    let mut world = World::new(seed, Shape { copies, fan_out: 16, ..shape(3) }, None);
+    world.await_repair(ms(30_000)).unwrap();
+    world.filling_needs_ticks = true;
+    let ends = Vec::from_iter((0..3).filter(|host| Some(*host) != world.log.leader));
+    world.cut(|from, to| ends.contains(&from) && ends.contains(&to), FOR_EVER);
+    world.time_until(|world| world.era().members.len() == 2);
+    let kept = ends.into_iter().find(|end| world.is_member(*end)).unwrap();
+    (world, kept)
+}
+
+#[test]
+fn a_node_that_was_left_out_for_a_cut_is_called_back_if_the_disk_at_the_other_end_hangs() {
+    for seed in 0..10 {
+        let (mut world, kept) = with_one_end_of_a_cut_left_out(seed, 3);
+        world.inflict(Fault::SlowDisk(kept, FOR_EVER)).unwrap();
+        assert_serves_around_its_cuts(world, ms(20_000), &format!("seed {seed}"));
+    }
+}
+
+#[test]
+fn the_ends_of_a_cut_are_not_swapped_for_ever_if_a_slow_disk_has_the_only_whole_copy() {
+    for seed in 0..10 {
+        let (mut world, kept) = with_one_end_of_a_cut_left_out(seed, 2);
+        world.inflict(Fault::SlowDisk(kept, FOR_EVER)).unwrap();
+        let (generations, _) = world.count_during(ms(120_000));
+        assert!(generations <= 4, "seed {seed}: {generations} generations");
+        world.heal();
+        world.await_repair(ms(240_000)).unwrap();
+    }
+}
+
+#[test]
+fn every_node_returns_after_any_mix_of_cuts_and_slow_disks() {
+    for seed in 0..100 {
+        let nodes = 3 + seed as usize % 4;
+        let mut world = World::new(seed, Shape { copies: 2 + seed as u32 / 4 % 2, fan_out: 16, ..shape(nodes) }, None);
+        world.await_repair(ms(30_000)).unwrap();
+        for _ in 0..4 {
+            let [a, b] = [(); 2].map(|()| world.rng.random_range(0..nodes));
+            let lasts = world.up_to(ms(60_000));
+            world.cut(|from, to| [from, to] == [a, b] || [from, to] == [b, a], lasts);
+            let [gap, sync] = [ms(10_000), ms(3_000)].map(|most| world.up_to(most));
+            world.run_for(gap).unwrap();
+            world.inflict(Fault::SlowDisk(a, sync)).unwrap();
+            world.run_for(gap).unwrap();
+            if world.rng.random_bool(0.3) {
+                world.crash(|host| host == b, true, gap);
+            }
+        }
+        world.heal();
+        world
+            .await_repair(ms(120_000))
+            .unwrap_or_else(|broken| panic!("{}\nseed {seed}: {broken}", world.story.join("\n")));
     }
 }
 
@@ -644,16 +768,4 @@ fn a_large_catalog_is_sent_only_to_the_nodes_that_lack_it() {
     world.run_for(ms(10)).unwrap();
     world.await_repair(ms(30_000)).unwrap();
     assert!((0..8).all(|host| world.outlook(host).era.unwrap().catalog == world.log.ledger.catalog));
-}
-
-#[test]
-#[should_panic(expected = "a hung disk at one end")]
-fn a_node_that_was_left_out_for_a_cut_is_called_back_if_the_disk_at_the_other_end_hangs() {
-    let mut world = settled(Shape { fan_out: 16, ..shape(3) });
-    let others = Vec::from_iter((0..3).filter(|host| Some(*host) != world.log.leader));
-    world.cut(|from, to| others.contains(&from) && others.contains(&to) && from != to, FOR_EVER);
-    world.time_until(|world| !world.is_member(others[1]));
-    world.inflict(Fault::SlowDisk(others[0], FOR_EVER)).unwrap();
-    world.run_for(ms(120_000)).unwrap();
-    assert!(world.count_during(ms(5_000)).1 > 0, "no ticks with a hung disk at one end of a cut");
 }

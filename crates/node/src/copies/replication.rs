@@ -1,7 +1,7 @@
 //! The state of replication: the disk, and how far checkpoints have come.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use control::{CheckpointVote, Checkpoints, Control, Space};
@@ -16,6 +16,7 @@ use crate::memory::{Mark, Memory};
 use crate::workers::Workers;
 
 const DISK_WATCH_PERIOD: Duration = Duration::from_millis(250);
+const QUOTA_WATCH_PERIOD: Duration = Duration::from_secs(1);
 const READ_RETRY: Duration = Duration::from_secs(1);
 /// A tick that nothing hinders is logged within this long of the last, at any load.
 const TICK_DUE: Duration = Duration::from_millis(200);
@@ -41,6 +42,7 @@ pub struct Replication {
     /// Weighed after each tick's record, and a few times a second besides.
     pub(super) disk: Mutex<Usage>,
     pub(super) folder: Folder,
+    has_ballast: AtomicBool,
     last_sync_micros: AtomicU64,
     /// When the last tick was logged.
     last_logged: watch::Sender<Instant>,
@@ -62,6 +64,7 @@ impl Replication {
             progress: core.progress.subscribe(),
             keeping: Mutex::default(),
             disk: Mutex::default(),
+            has_ballast: AtomicBool::new(true),
             last_sync_micros: AtomicU64::new(0),
             last_logged: watch::Sender::new(Instant::now()),
             started: Instant::now(),
@@ -72,6 +75,7 @@ impl Replication {
             store,
         });
         tokio::spawn(replication.clone().watch_disk());
+        tokio::spawn(replication.clone().watch_quota());
         tokio::spawn(replication.clone().retry_failed_reads());
         super::serve(&replication);
         replication
@@ -125,6 +129,11 @@ impl Replication {
         *self.disk.lock()
     }
 
+    /// False from when the disk has no other room for deletes until it has room to spare again.
+    pub fn has_ballast(&self) -> bool {
+        self.has_ballast.load(Relaxed)
+    }
+
     /// Waits, without a bound, until `holds` is true.
     pub(super) async fn until(&self, holds: impl FnMut(&Progress) -> bool) -> Progress {
         if let Ok(progress) = self.progress.clone().wait_for(holds).await {
@@ -137,7 +146,7 @@ impl Replication {
     /// If the disk is full, this frees the ballast, so that a write that has failed finds room the next time.
     fn weigh_disk(&self) -> store::Result<()> {
         let usage = self.store.usage()?;
-        self.folder.tend_ballast(usage);
+        self.has_ballast.store(self.folder.tend_ballast(usage), Relaxed);
         *self.disk.lock() = usage;
         Ok(())
     }
@@ -149,6 +158,16 @@ impl Replication {
             _ = blocking(move || replication.weigh_disk()).await;
             self.report_space();
             tokio::time::sleep(DISK_WATCH_PERIOD).await;
+        }
+    }
+
+    /// Runs for as long as the node.
+    async fn watch_quota(self: Arc<Self>) {
+        loop {
+            tokio::time::sleep(QUOTA_WATCH_PERIOD).await;
+            let is_stalled = self.last_logged.borrow().elapsed() > QUOTA_WATCH_PERIOD;
+            let store = self.store.clone();
+            _ = blocking(move || store.review_quota(is_stalled)).await;
         }
     }
 
