@@ -9,7 +9,9 @@ use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use dataflow::{ArrangementId, Event, Plan, Reader, Recomputation, Shortage, Step, Tuning, Worker};
+use dataflow::{
+    ArrangementId, Event, Overflow, OverflowLimit, Plan, Reader, Recomputation, Shortage, Step, Tuning, Worker,
+};
 use parking_lot::Mutex;
 use sql::RelationId;
 use tokio::sync::{Notify, oneshot};
@@ -35,8 +37,7 @@ pub struct Desk {
     /// How many times a generation has begun by computing some of an index or view from its inputs' rows.
     pub recomputations: u64,
     readers: Vec<WaitingReader>,
-    /// The least that the worker has kept since inserts had to stop, if they have.
-    least_kept_bytes: Option<usize>,
+    overflow: Overflow,
 }
 
 struct WaitingReader {
@@ -48,9 +49,9 @@ struct WaitingReader {
 
 /// How often a worker says how much it stores. That visits every arrangement.
 const WEIGHING_PERIOD: Duration = Duration::from_millis(500);
-/// Once inserts have stopped, views still grow by their copies of what was accepted before. They may add this share of the
-/// limit, which leaves most of the room for deletes.
-const MAX_EXCESS_PERCENT: u64 = 4;
+/// Once inserts have stopped, views still grow by their copies of what was accepted before. If that overfills the node, they
+/// keep only this share of the limit, which leaves most of the room for deletes.
+const MAX_OVERFLOW_PERCENT: usize = 4;
 
 type Job = Box<dyn FnOnce(&mut Desk) + Send>;
 
@@ -89,9 +90,9 @@ impl Workers {
         report: impl Fn(Generation, Event) + Clone + Send + Sync + 'static,
     ) -> std::io::Result<Self> {
         let causes = Arc::<Causes>::default();
-        let excess_bytes = Arc::<[AtomicUsize]>::from_iter((0..count).map(|_| AtomicUsize::new(0)));
+        let overflow_bytes = Arc::<[AtomicUsize]>::from_iter((0..count).map(|_| AtomicUsize::new(0)));
         let start = |index: usize| {
-            let excess_bytes = excess_bytes.clone();
+            let overflow_bytes = overflow_bytes.clone();
             let (jobs, queue) = mpsc::channel();
             let (memory, report) = (memory.clone(), report.clone());
             let step = Arc::<Mutex<_>>::default();
@@ -110,7 +111,7 @@ impl Workers {
                     weight.store(desk.worker.stats().iter().map(|it| it.spines.stored_bytes).sum(), Relaxed);
                     weighed = Instant::now();
                 }
-                desk.mind(&memory, &causes, &excess_bytes, index);
+                desk.mind(&memory, &causes, &overflow_bytes, index);
                 published_bytes.store(growth.follow(&desk.worker, &memory), Relaxed);
             };
             let wake = Arc::<Notify>::default();
@@ -201,30 +202,33 @@ impl Workers {
 
 impl Desk {
     /// A view can grow by gigabytes within one round, so each worker looks at memory before every step. While the
-    /// node is full, each also says in `excess_bytes` how much more it has come to keep.
-    fn mind(&mut self, memory: &Memory, causes: &Causes, excess_bytes: &[AtomicUsize], index: usize) {
+    /// node is full, each also says in `overflow_bytes` what its views have gained.
+    fn mind(&mut self, memory: &Memory, causes: &Causes, overflow_bytes: &[AtomicUsize], index: usize) {
         self.worker.set_spare_bytes(memory.bytes_at(Mark::Inserts).saturating_sub(memory.used_bytes()) as usize);
-        if !memory.is_past(Mark::Inserts) {
-            self.least_kept_bytes = None;
-            excess_bytes[index].store(0, Relaxed);
+        let is_full = memory.is_past(Mark::Inserts);
+        if !is_full || !self.loaded {
+            self.overflow = Overflow::default();
+        }
+        if !is_full {
             self.worker.set_thrift(if memory.is_past(Mark::Tidy) { Thrift::Memory } else { Thrift::Time });
         } else {
             self.worker.set_thrift(Thrift::LastBytes);
-            let share_bytes = memory.limit_bytes() as usize / excess_bytes.len();
-            let shortage = Shortage { share_bytes, is_acute: memory.is_past(Mark::Views) };
-            let is_too_much = |kept_bytes: usize| {
-                let least_bytes = self.least_kept_bytes.map_or(kept_bytes, |least_bytes| least_bytes.min(kept_bytes));
-                self.least_kept_bytes = self.loaded.then_some(least_bytes);
-                excess_bytes[index].store(kept_bytes - least_bytes, Relaxed);
-                let all_bytes: u64 = excess_bytes.iter().map(|bytes| bytes.load(Relaxed) as u64).sum();
-                kept_bytes > least_bytes && all_bytes > memory.limit_bytes() / 100 * MAX_EXCESS_PERCENT
-            };
+            let (limit_bytes, workers) = (memory.limit_bytes() as usize, overflow_bytes.len());
+            let is_acute = memory.is_past(Mark::Views);
+            let shortage = Shortage { share_bytes: limit_bytes / workers, is_acute };
+            // A worker may have what the others leave, and never less than its share.
+            let others = overflow_bytes.iter().enumerate().filter(|(other, _)| *other != index);
+            let others_bytes = others.map(|(_, bytes)| bytes.load(Relaxed)).sum();
+            let all_bytes = limit_bytes / 100 * MAX_OVERFLOW_PERCENT;
+            let bytes = all_bytes.saturating_sub(others_bytes).max(all_bytes / workers);
+            let limit = OverflowLimit { bytes, is_tight: memory.is_past(Mark::Overflow), is_acute };
             if self.worker.shed(shortage, |id| causes.of(id).map(|relation| relation.0))
-                || self.worker.shed_largest(is_too_much)
+                || self.worker.shed_overflow(&mut self.overflow, limit)
             {
                 tracing::warn!("a view has outgrown this node's memory, and fails; /status says which");
             }
         }
+        overflow_bytes[index].store(self.overflow.gained_bytes(), Relaxed);
     }
 
     fn log_recomputations(&self) {

@@ -108,29 +108,74 @@ pub(super) fn shed<'a>(
     true
 }
 
-/// What each arrangement that has no fault will take once its rounds have ended and its garbage is gone.
-pub(super) fn kept_bytes<'a>(rounds: impl Iterator<Item = &'a Round>, shelf: &Shelf) -> BTreeMap<ArrangementId, usize> {
-    let sound = shelf.iter().filter(|(_, shards)| shards.fault.is_none());
-    let mut kept =
-        BTreeMap::from_iter(sound.map(|(id, shards)| (id, shards.stats().live_bytes + shards.pending_bytes())));
-    for (id, bytes) in rounds.flat_map(Round::unfinished_bytes) {
-        kept.entry(id).and_modify(|kept_bytes| *kept_bytes += bytes);
-    }
-    kept
+/// What one worker's views have gained since its node became too full for inserts. That is mostly their copies of writes
+/// that were accepted before, each by its own size.
+#[derive(Default)]
+pub struct Overflow {
+    /// What each view kept when it was first weighed.
+    first_bytes: BTreeMap<ArrangementId, usize>,
+    gained_bytes: usize,
+    /// Once one view has had to go, the rest are held to the limit too. That leaves room to delete the write.
+    has_shed: bool,
 }
 
-/// Gives the largest view a fault if the views together are far larger than the tables, and says whether it did.
-pub(super) fn shed_largest(kept: &BTreeMap<ArrangementId, usize>, shelf: &mut Shelf) -> bool {
-    let views = || kept.iter().filter(|(id, _)| !shelf[**id].program.is_table());
-    let view_bytes: usize = views().map(|(_, bytes)| bytes).sum();
-    let table_bytes = kept.values().sum::<usize>() - view_bytes;
-    let largest = views().max_by_key(|(_, bytes)| **bytes);
-    let Some((&id, _)) = largest.filter(|_| view_bytes > MAX_BYTES_A_TABLE_BYTE * table_bytes) else { return false };
-    let taken = view_bytes.div_ceil(1 << 20);
-    let why =
-        format!("{OUT_OF_MEMORY}{id} was the largest of the indexes and views that took {taken} MiB on one worker");
-    shelf[id].fault = Some(Fault(why));
-    true
+/// When an [`Overflow`] is too much.
+#[derive(Clone, Copy, Debug)]
+pub struct OverflowLimit {
+    pub bytes: usize,
+    /// Whether the node is about to have no room for deletes. The limit then holds if views far outweigh the tables.
+    pub is_tight: bool,
+    /// Whether it is about to pass its memory limit. This one then holds in any case.
+    pub is_acute: bool,
+}
+
+impl Overflow {
+    pub fn gained_bytes(&self) -> usize {
+        self.gained_bytes
+    }
+
+    /// Gives faults to the views that have gained most, until the rest are within `limit`. Says whether it gave any.
+    pub(super) fn shed<'a>(
+        &mut self,
+        limit: OverflowLimit,
+        rounds: impl Iterator<Item = &'a Round>,
+        shelf: &mut Shelf,
+    ) -> bool {
+        // What each will take once its rounds have ended and its garbage is gone.
+        let sound = shelf.iter().filter(|(_, shards)| shards.fault.is_none());
+        let mut kept = BTreeMap::from_iter(sound.map(|(id, it)| (id, it.stats().live_bytes + it.pending_bytes())));
+        let mut rebuilding = false;
+        for round in rounds {
+            rebuilding |= round.is_rebuild;
+            for (id, bytes) in round.unfinished_bytes() {
+                kept.entry(id).and_modify(|kept_bytes| *kept_bytes += bytes);
+            }
+        }
+        let tables = kept.extract_if(.., |id, _| shelf[*id].program.is_table());
+        let table_bytes: usize = tables.map(|(_, bytes)| bytes).sum();
+        self.first_bytes.retain(|id, _| kept.contains_key(id));
+        let gain = |(&id, &bytes)| (usize::saturating_sub(bytes, *self.first_bytes.entry(id).or_insert(bytes)), id);
+        let mut gains = Vec::from_iter(kept.iter().map(gain));
+        let earlier_bytes = std::mem::replace(&mut self.gained_bytes, gains.iter().map(|(bytes, _)| bytes).sum());
+
+        let outweigh_tables = kept.values().sum::<usize>() > MAX_BYTES_A_TABLE_BYTE * table_bytes;
+        let is_limited = self.has_shed || limit.is_acute || limit.is_tight && outweigh_tables && !rebuilding;
+        // Views that have stopped gaining are not what is filling the node now.
+        if !is_limited || self.gained_bytes <= limit.bytes.max(earlier_bytes) {
+            return false;
+        }
+        let taken = self.gained_bytes.div_ceil(1 << 20);
+        gains.sort_unstable();
+        while self.gained_bytes > limit.bytes
+            && let Some((bytes, id)) = gains.pop()
+        {
+            let why = format!("{id} was among the indexes and views that took {taken} MiB more on a full node");
+            shelf[id].fault = Some(Fault(format!("{OUT_OF_MEMORY}{why}")));
+            self.gained_bytes -= bytes;
+        }
+        self.has_shed = true;
+        true
+    }
 }
 
 /// All the arrangements that were made for one view.
