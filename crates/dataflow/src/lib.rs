@@ -53,6 +53,6 @@ pub use reduce::Exact;
 pub use routes::{Routes, WorkerId};
 pub use saved::SpineId;
 pub use worker::{
-    ArrangementStats, Event, Fallback, Image, Input, Overflow, OverflowLimit, Recomputation, SavedViews, ShardSize,
-    Shortage, SnapshotPlan, Step, StoredBatch, StoredSnapshot, Tuning, Worker,
+    ArrangementStats, Event, Fallback, Image, Input, Overflow, Recomputation, SavedViews, ShardSize, Shortage,
+    SnapshotPlan, Step, StoredBatch, StoredSnapshot, Tuning, Worker,
 };

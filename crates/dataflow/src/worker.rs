@@ -46,7 +46,7 @@ use reopening::Reopening;
 pub use restore::{StoredBatch, StoredSnapshot};
 use reviews::Review;
 use shedding::Shed;
-pub use shedding::{Overflow, OverflowLimit, Shortage};
+pub use shedding::{Overflow, Shortage};
 pub use stats::ArrangementStats;
 pub(crate) use trailing::SavedTimes;
 use trailing::TrailingHolds;
@@ -347,8 +347,8 @@ impl Worker {
     }
 
     /// The same, for a node that is full of views of which none is large. One write can do that, if hundreds copy it.
-    pub fn shed_overflow(&mut self, overflow: &mut Overflow, limit: OverflowLimit) -> bool {
-        overflow.shed(limit, self.rounds.iter().flat_map(Rounds::under_way), &mut self.shelf)
+    pub fn shed_overflow(&mut self, overflow: &mut Overflow, max_bytes: usize, is_acute: bool) -> bool {
+        overflow.shed(max_bytes, is_acute, self.rounds.iter().flat_map(Rounds::under_way), &mut self.shelf)
     }
 
     /// The latest time at which an arrangement can be read, or `None` while it is unknown or not built.

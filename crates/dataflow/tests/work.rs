@@ -12,8 +12,8 @@ use arrow::array::{ArrayRef, AsArray, Int64Array, StringArray};
 use arrow::datatypes::{DataType, Int64Type};
 use dataflow::local::LocalExchange;
 use dataflow::{
-    ArrangementId, Event, Expression, Flow, Input, Order, Plan, Ranking, Reducer, Routes, Shortage, Step, StepMemory,
-    Top, Tuning, Worker, WorkerId,
+    ArrangementId, Event, Expression, Flow, Input, Order, Overflow, Plan, Ranking, Reducer, Routes, Shortage, Step,
+    StepMemory, Top, Tuning, Worker, WorkerId,
 };
 use datafusion::common::exec_err;
 use datafusion::functions::string::repeat;
@@ -387,6 +387,32 @@ fn a_view_is_blamed_for_many_small_arrangements_together() {
     assert_eq!(cluster.read(other).unwrap().len(), 10_000);
     let stats = cluster.workers[0].stats();
     assert!(stats.iter().all(|stats| !levels.contains(&stats.id) || stats.spines.stored_updates == 0));
+}
+
+#[test]
+fn only_the_views_that_overfill_a_node_are_blamed_and_only_while_they_do() {
+    const ROW_BYTES: usize = 100_000;
+    let mut plan = tables(DataType::Utf8, DataType::Int64);
+    let large = plan.derive(plan.get(RIGHT).unwrap(), 2, None).unwrap();
+    let left = plan.get(LEFT).unwrap();
+    let copy = |tag| left.clone().map(vec![lit(tag), left.column(1).unwrap()]).unwrap();
+    let copies = Vec::from_iter((0..20_i64).map(|tag| plan.derive(copy(tag), 1, None).unwrap()));
+    let mut cluster = Cluster::new(1, plan, usize::MAX / 2);
+    cluster.tick(rows(RIGHT, integers((0..200_000).map(|n| n * n)), 1));
+    let mut overflow = Overflow::default();
+    let mut failures_after = |inputs, is_acute| {
+        cluster.open(inputs);
+        while cluster.step().0 > 0 {
+            cluster.workers[0].shed_overflow(&mut overflow, 11 * ROW_BYTES / 2, is_acute);
+        }
+        cluster.tick(Vec::new());
+        assert_eq!(cluster.read(large).unwrap().len(), 200_000);
+        copies.iter().filter(|copy| cluster.read(**copy).is_err()).count()
+    };
+    let row = |letter: &str| rows(LEFT, Arc::new(StringArray::from(vec![letter.repeat(ROW_BYTES)])), 1);
+    assert_eq!(failures_after(row("a"), false), 0);
+    assert_eq!(failures_after(Vec::new(), true), 0);
+    assert_eq!(failures_after(row("b"), true), 15);
 }
 
 /// Refuses one request, after granting so many.

@@ -42,8 +42,6 @@ pub enum Mark {
     GreedyStatements = 70,
     /// Writes that insert stop, a view that has outgrown the node fails, and merges wait for readers of their inputs.
     Inserts = 75,
-    /// Views that far outweigh their tables fail, if it is what they have gained since then that fills the node.
-    Overflow = 84,
     /// Queries, transactions and large batches get no more.
     Statements = 86,
     /// Writes that only delete stop, and so does loading shards.

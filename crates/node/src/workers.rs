@@ -9,9 +9,7 @@ use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use dataflow::{
-    ArrangementId, Event, Overflow, OverflowLimit, Plan, Reader, Recomputation, Shortage, Step, Tuning, Worker,
-};
+use dataflow::{ArrangementId, Event, Overflow, Plan, Reader, Recomputation, Shortage, Step, Tuning, Worker};
 use parking_lot::Mutex;
 use sql::RelationId;
 use tokio::sync::{Notify, oneshot};
@@ -220,10 +218,9 @@ impl Desk {
             let others = overflow_bytes.iter().enumerate().filter(|(other, _)| *other != index);
             let others_bytes = others.map(|(_, bytes)| bytes.load(Relaxed)).sum();
             let all_bytes = limit_bytes / 100 * MAX_OVERFLOW_PERCENT;
-            let bytes = all_bytes.saturating_sub(others_bytes).max(all_bytes / workers);
-            let limit = OverflowLimit { bytes, is_tight: memory.is_past(Mark::Overflow), is_acute };
+            let max_bytes = all_bytes.saturating_sub(others_bytes).max(all_bytes / workers);
             if self.worker.shed(shortage, |id| causes.of(id).map(|relation| relation.0))
-                || self.worker.shed_overflow(&mut self.overflow, limit)
+                || self.worker.shed_overflow(&mut self.overflow, max_bytes, is_acute)
             {
                 tracing::warn!("a view has outgrown this node's memory, and fails; /status says which");
             }

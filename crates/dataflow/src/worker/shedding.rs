@@ -24,8 +24,6 @@ const LEAST_RELIEF_BYTES: usize = 1 << 20;
 const MAX_ROWS_A_TABLE_ROW: usize = 2;
 /// That is, unless its rows are larger than this on average.
 const MAX_ORDINARY_ROW_BYTES: usize = 4 << 10;
-/// What is smaller than this beside the tables is not blamed for its size.
-const MAX_BYTES_A_TABLE_BYTE: usize = 3;
 
 /// How short of memory a node is.
 #[derive(Clone, Copy, Debug)]
@@ -57,7 +55,7 @@ pub(super) fn shed<'a>(
     let table_bytes: usize = tables.iter().map(|(_, bytes)| bytes).sum();
 
     let Shortage { share_bytes, is_acute } = shortage;
-    let exploded_bytes = (all_bytes / 2).max(MAX_BYTES_A_TABLE_BYTE * table_bytes).max(share_bytes / 8);
+    let exploded_bytes = (all_bytes / 2).max(3 * table_bytes).max(share_bytes / 8);
     let acute_bytes = share_bytes / 64;
     let is_new = |id: ArrangementId| (shelf[id].frontier.is_none() || shelf[id].gaps.is_building()) && !rebuilding;
     let fault = |what: String, bytes: usize| {
@@ -108,25 +106,15 @@ pub(super) fn shed<'a>(
     true
 }
 
-/// What one worker's views have gained since its node became too full for inserts. That is mostly their copies of writes
-/// that were accepted before, each by its own size.
+/// What one worker's views have gained from the work under way, on a node that is too full for inserts. That is mostly their
+/// copies of writes that were accepted before, each by its own size.
 #[derive(Default)]
 pub struct Overflow {
     /// What each view kept when it was first weighed.
     first_bytes: BTreeMap<ArrangementId, usize>,
     gained_bytes: usize,
-    /// Once one view has had to go, the rest are held to the limit too. That leaves room to delete the write.
-    has_shed: bool,
-}
-
-/// When an [`Overflow`] is too much.
-#[derive(Clone, Copy, Debug)]
-pub struct OverflowLimit {
-    pub bytes: usize,
-    /// Whether the node is about to have no room for deletes. The limit then holds if views far outweigh the tables.
-    pub is_tight: bool,
-    /// Whether it is about to pass its memory limit. This one then holds in any case.
-    pub is_acute: bool,
+    /// Whether the gains have turned out not to fit.
+    is_limited: bool,
 }
 
 impl Overflow {
@@ -134,47 +122,50 @@ impl Overflow {
         self.gained_bytes
     }
 
-    /// Gives faults to the views that have gained most, until the rest are within `limit`. Says whether it gave any.
+    /// Once the shortage `is_acute`, or has cost a view, gives faults to those that have gained most, until the rest have
+    /// gained at most `max_bytes`. Otherwise they would leave no room to delete the write. Says whether it gave any.
     pub(super) fn shed<'a>(
         &mut self,
-        limit: OverflowLimit,
+        max_bytes: usize,
+        is_acute: bool,
         rounds: impl Iterator<Item = &'a Round>,
         shelf: &mut Shelf,
     ) -> bool {
         // What each will take once its rounds have ended and its garbage is gone.
-        let sound = shelf.iter().filter(|(_, shards)| shards.fault.is_none());
+        let sound = shelf.iter().filter(|(_, it)| !it.program.is_table() && it.fault.is_none());
         let mut kept = BTreeMap::from_iter(sound.map(|(id, it)| (id, it.stats().live_bytes + it.pending_bytes())));
-        let mut rebuilding = false;
+        let mut is_at_work = false;
         for round in rounds {
-            rebuilding |= round.is_rebuild;
+            is_at_work = true;
             for (id, bytes) in round.unfinished_bytes() {
                 kept.entry(id).and_modify(|kept_bytes| *kept_bytes += bytes);
             }
         }
-        let tables = kept.extract_if(.., |id, _| shelf[*id].program.is_table());
-        let table_bytes: usize = tables.map(|(_, bytes)| bytes).sum();
         self.first_bytes.retain(|id, _| kept.contains_key(id));
-        let gain = |(&id, &bytes)| (usize::saturating_sub(bytes, *self.first_bytes.entry(id).or_insert(bytes)), id);
-        let mut gains = Vec::from_iter(kept.iter().map(gain));
-        let earlier_bytes = std::mem::replace(&mut self.gained_bytes, gains.iter().map(|(bytes, _)| bytes).sum());
+        let gain = |(id, bytes)| (usize::saturating_sub(bytes, *self.first_bytes.entry(id).or_insert(bytes)), id);
+        let mut gains = Vec::from_iter(kept.into_iter().map(gain));
+        self.gained_bytes = gains.iter().map(|(bytes, _)| bytes).sum();
 
-        let outweigh_tables = kept.values().sum::<usize>() > MAX_BYTES_A_TABLE_BYTE * table_bytes;
-        let is_limited = self.has_shed || limit.is_acute || limit.is_tight && outweigh_tables && !rebuilding;
-        // Views that have stopped gaining are not what is filling the node now.
-        if !is_limited || self.gained_bytes <= limit.bytes.max(earlier_bytes) {
-            return false;
+        let is_lost = |shards: &Shards| shards.fault.as_ref().is_some_and(|Fault(why)| why.starts_with(OUT_OF_MEMORY));
+        self.is_limited |= is_acute || shelf.iter().any(|(_, shards)| is_lost(shards));
+        let is_too_much = self.is_limited && self.gained_bytes > max_bytes;
+        if is_too_much {
+            let taken = self.gained_bytes.div_ceil(1 << 20);
+            gains.sort_unstable();
+            while self.gained_bytes > max_bytes
+                && let Some((bytes, id)) = gains.pop()
+            {
+                let why = format!("{id} was among the indexes and views that took {taken} MiB more on a full node");
+                shelf[id].fault = Some(Fault(format!("{OUT_OF_MEMORY}{why}")));
+                self.gained_bytes -= bytes;
+            }
         }
-        let taken = self.gained_bytes.div_ceil(1 << 20);
-        gains.sort_unstable();
-        while self.gained_bytes > limit.bytes
-            && let Some((bytes, id)) = gains.pop()
-        {
-            let why = format!("{id} was among the indexes and views that took {taken} MiB more on a full node");
-            shelf[id].fault = Some(Fault(format!("{OUT_OF_MEMORY}{why}")));
-            self.gained_bytes -= bytes;
+        // Gains that have fitted are not to blame for a later shortage.
+        let is_settled = |shards: &Shards| matches!(shards.standing, Standing::Live | Standing::Failed { .. });
+        if !is_at_work && shelf.iter().all(|(_, shards)| is_settled(shards)) {
+            *self = Overflow::default();
         }
-        self.has_shed = true;
-        true
+        is_too_much
     }
 }
 
