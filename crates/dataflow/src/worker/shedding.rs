@@ -162,7 +162,7 @@ impl Overflow {
         }
         // Gains that have fitted are not to blame for a later shortage.
         let is_settled = |shards: &Shards| matches!(shards.standing, Standing::Live | Standing::Failed { .. });
-        if !is_at_work && shelf.iter().all(|(_, shards)| is_settled(shards)) {
+        if !is_acute && !is_at_work && shelf.iter().all(|(_, shards)| is_settled(shards)) {
             *self = Overflow::default();
         }
         is_too_much
