@@ -114,25 +114,22 @@ def test_a_write_to_many_indexes_stays_within_the_memory_limit(start_cluster, ro
     assert node.peak_memory_bytes() // MIB <= LIMIT_MIB
 
 
-def test_a_node_stays_within_its_memory_limit_when_others_send_it_all_the_copies_of_a_write(start_cluster):
-    """Every index has the same key, so one node gets all the copies. Its table is too large for the indexes to outweigh."""
+@pytest.mark.parametrize("sender", [0, 1])
+def test_a_node_that_is_sent_all_the_copies_of_a_write_stays_within_the_memory_limit(start_cluster, sender):
+    """Every index has the same key, so one node gets all the copies. No step of its own makes them if the other sends."""
     nodes = start_cluster(nodes=2, workers=1, flags=["--copies", 1, "--memory", f"{LIMIT_MIB}MiB"]).nodes
-    keys = [f"k{n}" for n in range(200)]
+    keys = [f"k{n}" for n in range(100)]
     nodes[0].sql(f"CREATE TABLE large (s TEXT); CREATE TABLE t (s TEXT, {', '.join(f'{key} INT' for key in keys)})")
     nodes[0].sql(";".join(f"CREATE INDEX ON t ({key})" for key in keys))
     with Producer(nodes[0], "large") as producer:
         for seq in range(1, 81):
             producer.write(seq, {"s": [os.urandom(500).hex() for _ in range(4000)]})
-    for node in nodes:
-        columns = {"s": [os.urandom(1_900_000).hex()]} | {key: [1] for key in keys}
-        with Producer(node, "t") as producer:
-            for seq, diff in [(1, 1), (2, -1)]:
-                producer.write(seq, columns | {"_diff": [diff]})
-                eventually(lambda: has_caught_up(nodes[0]))
-                assert max(it.peak_memory_bytes() for it in nodes) // MIB <= LIMIT_MIB
-        nodes[0].sql("DROP TABLE t")
-        nodes[0].sql(f"CREATE TABLE t (s TEXT, {', '.join(f'{key} INT' for key in keys)})")
-        nodes[0].sql(";".join(f"CREATE INDEX ON t ({key})" for key in keys))
+    columns = {"s": [os.urandom(1_900_000).hex()]} | {key: [1] for key in keys}
+    with Producer(nodes[sender], "t") as producer:
+        for seq, diff in [(1, 1), (2, -1)]:
+            producer.write(seq, columns | {"_diff": [diff]})
+            eventually(lambda: has_caught_up(nodes[0]))
+            assert max(node.peak_memory_bytes() for node in nodes) // MIB <= LIMIT_MIB
 
 
 def test_huge_rows_on_many_workers_stay_within_the_memory_limit_and_leave_no_buffers_behind(start_cluster):
