@@ -354,10 +354,11 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A float was printed differently from PostgreSQL](bug-new-a-float-was-printed-differently.md)
 - [A follower never caught up on a slow link](bug-new-a-follower-never-caught-up-on-a-slow-link.md)
 - [A huge literal made exact numbers lose digits](bug-new-a-huge-literal-made-exact-numbers-lose-digits.md)
-- [A huge row in many indexes passes the memory limit](bug-new-a-huge-row-in-many-indexes-passes-the-memory-limit.md)
+- [A huge row in many indexes passed the memory limit](bug-new-a-huge-row-in-many-indexes-passes-the-memory-limit.md)
 - [A hung disk at the end of a cut that was kept stopped the cluster](bug-new-a-hung-disk-at-the-end-of-a-cut-that-was-kept.md)
 - [A large catalog caused a loop of evictions](bug-new-a-large-catalog-caused-a-loop-of-evictions.md)
 - [A large catalog stopped a cold start on slow links](bug-new-a-large-catalog-stops-a-cold-start-on-slow-links.md)
+- [A large edit of the catalog broke the links of the tree](bug-new-a-large-edit-broke-the-links-of-the-tree.md)
 - [A large row could never cross a slow link](bug-new-a-large-row-never-crossed-a-slow-link.md)
 - [A leader spun on a change of voters that Raft had refused](bug-new-a-leader-spun-on-a-refused-change.md)
 - [A node said that it led for a moment after its term had ended](bug-new-a-leader-still-led-after-its-term.md)
@@ -383,7 +384,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A fault test waited for a move that was already over](bug-new-a-test-waited-for-a-move-that-was-over.md)
 - [In some expressions, a `VARCHAR` beside a `CHAR(n)` kept or lost its last blanks wrongly](bug-new-a-varchar-beside-a-char-keeps-or-loses-blanks.md)
 - [A view that was larger than the disk stopped inserts](bug-new-a-view-larger-than-the-disk-stopped-inserts.md)
-- [A view that makes huge texts passes the memory limit](bug-new-a-view-of-huge-texts-passes-the-memory-limit.md)
+- [A view that made huge texts passed the memory limit](bug-new-a-view-of-huge-texts-passes-the-memory-limit.md)
 - [A view that was set aside during its build vanished](bug-new-a-view-that-was-set-aside-in-its-build-vanished.md)
 - [A voter that had saved no charter named the wrong wait](bug-new-a-voter-without-a-charter-named-the-wrong-wait.md)
 - [A wait for a lock counted as an outage](bug-new-a-wait-for-a-lock-counted-as-an-outage.md)
@@ -442,6 +443,8 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [The consensus log passed the memory limit](bug-new-the-consensus-log-passed-the-memory-limit.md)
 - [The noise test no longer got past the peers' handshake](bug-new-the-noise-test-no-longer-reached-the-peers-port.md)
 - [After many cuts, the search for members missed nodes that could serve](bug-new-the-search-after-many-cuts-missed-nodes-that-could-serve.md)
+- [The search for members chose a disk that hangs](bug-new-the-search-for-members-chose-a-disk-that-hangs.md)
+- [The search for members stopped the coordinator of a large cluster](bug-new-the-search-for-members-stopped-a-large-coordinator.md)
 - [The tables did not name their cluster](bug-new-the-tables-did-not-name-their-cluster.md)
 - [Two transaction commands differ from PostgreSQL's](bug-new-two-transaction-commands-differ-from-postgresql.md)
 - [Rows of RETURNING that nobody read filled memory](bug-new-unread-returning-rows-filled-memory.md)
