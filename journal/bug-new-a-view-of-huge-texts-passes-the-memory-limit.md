@@ -15,6 +15,11 @@ the view, and never becomes a row's error. Steps of tables, merges and checkpoin
 `crates/dataflow/tests/work.rs`, `a_view_that_is_refused_memory_at_any_point_fails_alone_and_is_right_once_it_is_built_again`;
 `crates/node/src/memory/turns.rs`, `steps_hold_huge_blocks_together_only_while_there_is_room`.
 
+Half an hour of `tests/hostile --views`, seed 401, then made 15,394 attacks on a development build. No node died, and the highest peak was
+455 MiB. **The run still failed:** one acknowledgement took 2.1 s, while the machine had a load of 231 on 32 cores. It has not been
+repeated on an idle one. A trial build also ended 2,733 steps of 14 views and two indexes at random allocations, beside a load. Of 4,085 reads
+that were answered, none differed from its query.
+
 **Cost:** What steps hold counts twice, so a view of huge values can be emptied though it would just have fitted. So can any view that
 needs over a 128th of the limit for a step while its node is past 90%, or over 256 KiB past 94%, whatever has filled it.
-A tick waits for the turns, which are taken only when memory is short.
+A tick waits for the turns, which are taken only when memory is short. A step that has waited for 2 s goes on without its turn.
