@@ -5,13 +5,18 @@
 **Cause:** A delete takes room before it frees any. The reserve for that is only free space, which another program can take. The
 4 MiB file that a node then gave up was enough only for reads and `DROP`.
 
-**Fix:** The file has 12 MiB, and once it is given up, deletes may use all but 4 MiB of the disk. One that doesn't fit is refused, however
-small. Snapshots that free nothing leave them 4 MiB: at first they took it all.
-What deletes must otherwise leave free is bounded by the size of the node's own files. The whole reserve is not held in a
-file, since a disk would then pass three times its live size. So a node with large shards takes some megabytes of deletes, and then
-needs a `DROP`.
-The file also goes after 9 s without room for deletes, if under 32 MiB are free, since a program may stop just short of the last byte.
+**Fix:** In part. The file has up to 12 MiB, of which all but 4 are for deletes. It goes when the disk is full, and the deletes' part alone
+after 9 s without room for them. They get that part and no more, so that they can't take what snapshots need to free the disk. One that
+doesn't fit is refused, however small. Snapshots that free nothing leave them 4 MiB. What deletes must otherwise leave free is bounded by the
+size of the node's own files.
+
+**Still open:** Once that part is used up, deletes are refused unless the snapshots that free room fit, so a large table needs a `DROP`.
+A disk of 64 MiB or less has no such part. A [quota](bug-new-a-disk-quota-is-not-seen.md) that inserts run into leaves no reserve either. While
+no snapshot fits the log stays, and empty ticks add 0.7 to 1.2 KB a second to a single node's folder. At that rate the last 4 MiB go in about an
+hour, and the node is then out until someone makes room. The whole reserve is not held in a file, since a disk would then pass three times
+its live size.
 
 **Test:** `crates/store/src/space.rs`; `tests/test_limits.py`, `test_rows_can_be_deleted_after_another_program_has_filled_the_disk` and the next.
+`tests/known_bugs/test_disks.py`, `test_a_large_table_can_be_emptied_on_a_disk_that_filled_without_warning`, is expected to fail.
 
-**Cost:** 8 MiB more on each disk. A program that fills a disk slowly may take the file's room before it meets any error.
+**Cost:** 8 MiB more on each disk. A program that fills a disk slowly may take the deletes' part before it meets any error.

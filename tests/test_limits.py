@@ -12,7 +12,7 @@ import pyarrow as pa
 import pyarrow.flight as flight
 import pytest
 from harness import Producer, Subscriber, eventually, expect_status, read
-from harness.faults import with_quota
+from harness.faults import fill_disk, with_quota
 from harness.network import in_namespace, shell
 from harness.scales import MIB, resident_bytes
 
@@ -313,7 +313,7 @@ def test_reads_go_on_under_a_full_quota_and_inserts_once_it_is_raised(start_clus
         if filled_by == "inserts":
             write(node, range(1000))
         else:
-            (disk / "filler").write_bytes(bytes(80 * MIB))
+            fill_disk(node)
     eventually(lambda: "disk is full" in (node.status()["waiting"] or ""))
     assert node.sql("SELECT x FROM other") == [(1,)]
     with pytest.raises(psycopg.OperationalError, match="full"):
@@ -329,8 +329,7 @@ def test_rows_can_be_deleted_after_another_program_has_filled_the_disk(start_clu
     shell("mount", "-t", "tmpfs", "-o", "size=160m", "disk", disk)
     (node,) = start_cluster(nodes=1, flags=["--copies", 1]).nodes
     node.sql(f"{TABLE}; INSERT INTO t VALUES (1, 1)")
-    with contextlib.suppress(OSError):
-        (disk / "of another program").write_bytes(bytes(160 * MIB))
+    fill_disk(node)
     eventually(lambda: "disk" in (node.status()["waiting"] or ""))
     node.sql("DELETE FROM t")
 
@@ -343,8 +342,7 @@ def test_snapshots_leave_deletes_their_part_of_a_disk_that_another_program_fille
     (node,) = start_cluster(nodes=1, flags=["--copies", 1, "--memory", "2GiB"]).nodes
     node.sql(TABLE)
     write(node, range(8))
-    with contextlib.suppress(OSError):
-        (disk / "of another program").write_bytes(bytes(200 * MIB))
+    fill_disk(node)
     eventually(lambda: "disk" in (node.status()["waiting"] or ""))
     with Producer(node, "t") as producer, expect_status("RESOURCE_EXHAUSTED", "disk has no room"):
         producer.write(1, pa.concat_batches([pa.record_batch(batch(number % 8, -1)) for number in range(16)]))

@@ -3,6 +3,7 @@
 import contextlib
 import ctypes
 import os
+import time
 from pathlib import Path
 
 from harness import eventually
@@ -11,7 +12,7 @@ from harness import eventually
 @contextlib.contextmanager
 def stopped_worker(node):
     """Stops the thread of the node's first worker, and no other, as a long step would."""
-    seize, interrupt, detach, any_thread = 0x4206, 0x4207, 17, 0x40000000
+    seize, interrupt, resume, detach, any_thread = 0x4206, 0x4207, 7, 17, 0x40000000
     tasks = Path(f"/proc/{node.process.pid}/task").iterdir()
     thread = next(
         int(task.name) for task in tasks if (task / "comm").read_text() == "worker 0\n"
@@ -21,6 +22,12 @@ def stopped_worker(node):
         ptrace(seize, thread, None, None) == ptrace(interrupt, thread, None, None) == 0
     ), "ptrace is not allowed"
     os.waitpid(thread, any_thread)
+    # Unless it was in a system call, it may hold a lock that the other threads need.
+    while Path(f"/proc/{thread}/syscall").read_text().startswith("-1"):
+        assert ptrace(resume, thread, None, None) == 0
+        time.sleep(0.01)
+        assert ptrace(interrupt, thread, None, None) == 0
+        os.waitpid(thread, any_thread)
     try:
         yield
     finally:
@@ -32,8 +39,7 @@ def stopped_worker(node):
 def test_a_node_whose_worker_is_busy_does_not_show_itself_as_down(start_cluster):
     (node,) = start_cluster(nodes=1, workers=1, flags=["--copies", 1]).nodes
     with stopped_worker(node):
-        status = node.status()
-    assert status["nodes"][0]["up"] or not status["ready"]
+        eventually(lambda: (status := node.status())["ready"] and status["nodes"][0]["up"])
 
 
 def test_metrics_are_served_while_a_worker_is_stuck(start_cluster):

@@ -132,6 +132,16 @@ def with_quota(node):
     preload(node, "quota.c")
 
 
+def fill_disk(node):
+    """As another program would. The node stands still meanwhile, or the room that it gives up could be taken too."""
+    node.pause()
+    os.waitid(os.P_PID, node.process.pid, os.WSTOPPED)
+    with contextlib.suppress(OSError), open(node.dir / "filler", "wb", buffering=0) as filler:
+        while True:
+            filler.write(bytes(1 << 20))
+    node.resume()
+
+
 @contextlib.contextmanager
 def pausing(node):
     """The node stands still for four fifths of the time, but never for long enough to be taken for dead."""

@@ -11,6 +11,8 @@ import sys
 import threading
 import time
 
+import pytest
+
 from .cluster import ROOT, require
 
 INSIDE = "DELTRIE_TEST_IN_NAMESPACE"
@@ -22,7 +24,10 @@ def shell(*command, input=None):
 
 
 def in_namespace(test):
-    """Runs the test, which must take `request` and `tmp_path`, in a process with its own network and mounts."""
+    """Runs the test, which must take `request` and `tmp_path`, in a process with its own network and mounts.
+
+    An expected failure in there is one out here too.
+    """
 
     @functools.wraps(test)
     def run_inside(**fixtures):
@@ -32,9 +37,12 @@ def in_namespace(test):
             require(program)
         probe = subprocess.run([*UNSHARE, "nft", "add table inet probe"], capture_output=True, check=False)
         require("support for namespaces and nftables", probe.returncode == 0)
-        pytest = [sys.executable, "-m", "pytest", f"--basetemp={fixtures['tmp_path']}/inside", "--tb=short"]
-        command = [*UNSHARE, *pytest, fixtures["request"].node.nodeid]
+        report = fixtures["tmp_path"] / "inside.xml"
+        options = [f"--basetemp={fixtures['tmp_path']}/inside", f"--junitxml={report}", "--tb=short"]
+        command = [*UNSHARE, sys.executable, "-m", "pytest", *options, fixtures["request"].node.nodeid]
         assert subprocess.run(command, cwd=ROOT, env=os.environ | {INSIDE: "1"}, check=False).returncode == 0
+        if 'type="pytest.xfail"' in report.read_text():
+            pytest.xfail("a known issue")
 
     return run_inside
 

@@ -95,7 +95,8 @@ class Scales:
             stored = {
                 table: sum(part["stored_updates"] for part in parts if part["relation"] == table) for table in rows
             }
-            return all(workers) and stored == rows and not any(part["negative_updates"] for part in parts) and workers
+            have_answered = all(worker and not worker.get("late") for worker in workers)
+            return have_answered and stored == rows and not any(part["negative_updates"] for part in parts) and workers
 
         workers = eventually(lambda: time.sleep(0.5) or consolidated(), what="consolidation")
         copies = min(worker["stored_bytes"] for worker in workers) * self.cluster[0].status()["copies"]

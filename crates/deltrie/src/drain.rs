@@ -8,7 +8,7 @@ use node::Address;
 use serde_json::json;
 
 use crate::output::say;
-use crate::remote::{self, Refused, Remote, Status};
+use crate::remote::{self, Refused, Remote, Status, WorkerStatus};
 use crate::size::Size;
 
 const POLL: Duration = Duration::from_millis(250);
@@ -58,7 +58,7 @@ fn check_room(status: &Status, leaving: &str) -> anyhow::Result<()> {
     if status.node(leaving).is_some_and(|node| !node.up) {
         return Ok(());
     }
-    let live_bytes: u64 = status.up().flat_map(|node| &node.workers).map(|worker| worker.live_bytes).sum();
+    let live_bytes = live_bytes(&Vec::from_iter(status.up().flat_map(|node| &node.workers)));
     let staying = Vec::from_iter(status.up().filter(|node| !node.draining && node.address != leaving));
     let staying_workers = staying.iter().map(|node| node.workers.len() as u64).sum::<u64>().max(1);
     for node in staying {
@@ -73,6 +73,12 @@ fn check_room(status: &Status, leaving: &str) -> anyhow::Result<()> {
     Ok(())
 }
 
+/// A late worker's figure may be very old, or missing, so it counts as much as the largest.
+fn live_bytes(workers: &[&WorkerStatus]) -> u64 {
+    let max_bytes = workers.iter().map(|worker| worker.live_bytes).max().unwrap_or(0);
+    workers.iter().map(|worker| if worker.late { max_bytes } else { worker.live_bytes }).sum()
+}
+
 /// The first of the nodes in `known` that is ready, with its status. Any of them may fail, or be drained too.
 async fn ask_any(known: &Status, login: Option<&Login>) -> Option<(String, Status)> {
     for node in &known.nodes {
@@ -83,4 +89,15 @@ async fn ask_any(known: &Status, login: Option<&Login>) -> Option<(String, Statu
         }
     }
     None
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_late_worker_with_no_figures_does_not_make_a_drain_seem_to_fit() {
+        let worker = |late, live_bytes| WorkerStatus { late, live_bytes, stored_bytes: 0, stored_updates: 0 };
+        assert_eq!(live_bytes(&[&worker(false, 90), &worker(false, 100), &worker(true, 0)]), 290);
+    }
 }

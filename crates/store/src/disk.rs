@@ -198,6 +198,11 @@ pub(crate) fn truncate(path: &Path, bytes: u64) -> Result<()> {
     sync(&file, path)
 }
 
+/// Replaces a file whose contents don't matter.
+pub(crate) fn write_zeros(path: &Path, bytes: u64) -> Result<()> {
+    injected_failure().and_then(|()| fs::write(path, vec![0; bytes as usize])).map_err(during("write", path))
+}
+
 /// Takes room for `bytes` of a file, from `offset` on.
 #[cfg(target_os = "linux")]
 pub(crate) fn allocate(file: &File, offset: u64, bytes: u64) -> io::Result<()> {

@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use crate::disk;
 use crate::error::{Error, Result, during};
 use crate::space::{Ballast, Usage};
+use crate::store::Store;
 
 /// Of the identity, and of a store's files and the chunks in them. The Raft log has a number of its own.
 const FORMAT: u32 = 2;
@@ -101,10 +102,10 @@ impl Folder {
         self.subfolder(TABLES)
     }
 
-    /// Sets a little room aside while the disk has plenty, and gives it up when the disk has none. Says whether any is
-    /// set aside.
-    pub fn tend_ballast(&self, usage: Usage) -> bool {
-        self.ballast.lock().tend(&self.path, usage, Instant::now())
+    /// Sets a little room aside while the disk has plenty, and gives it up when the disk has none. It then says how many
+    /// bytes of that are left for deletes.
+    pub fn tend_ballast(&self, store: &Store, usage: Usage) -> Option<u64> {
+        self.ballast.lock().tend(&self.path, usage, Instant::now(), |error| store.note_failure(error))
     }
 
     /// A directory within the folder, durably created if need be. Only its owner can enter it.

@@ -43,10 +43,6 @@ impl Quota {
         Self { folder, limit: Mutex::default() }
     }
 
-    pub fn is_known(&self) -> bool {
-        self.limit.lock().is_some()
-    }
-
     pub fn note_failure(&self, error: &Error) {
         if matches!(error, Error::Io { source, .. } if source.kind() == ErrorKind::QuotaExceeded) {
             self.set_room(Some(0));
@@ -60,24 +56,28 @@ impl Quota {
         Usage { free_bytes, capacity_bytes: usage.capacity_bytes.min(bytes), ..usage }
     }
 
-    /// How much room to probe for, if it is time to. `usage` is the file system's.
-    pub fn bytes_to_probe(&self, usage: Usage, is_stalled: bool) -> Option<u64> {
-        let limit = *self.limit.lock();
-        let wanted_bytes = match limit {
-            Some(Limit { learned, .. }) => {
-                let period =
-                    if is_stalled || self.narrow(usage).is_short() { SHORT_PROBE_PERIOD } else { PROBE_PERIOD };
-                (learned.elapsed() >= period).then_some(usage.log_bytes + AMPLE_RESERVES * usage.reserve_bytes())?
-            }
-            // If it was the consensus log that met the quota, no tick comes to meet it here.
-            None => (is_stalled && !usage.is_short()).then_some(PROBE_STEP_BYTES)?,
-        };
+    /// How much room to measure, if it is time to. `usage` is the file system's.
+    pub fn bytes_to_measure(&self, usage: Usage) -> Option<u64> {
+        let Limit { learned, .. } = (*self.limit.lock())?;
+        let is_due = learned.elapsed() >= if self.narrow(usage).is_short() { SHORT_PROBE_PERIOD } else { PROBE_PERIOD };
         // It must not fill the file system itself.
-        Some(wanted_bytes.min(usage.free_bytes / 2))
+        is_due.then(|| (usage.log_bytes + AMPLE_RESERVES * usage.reserve_bytes()).min(usage.free_bytes / 2))
     }
 
-    /// Takes up to `wanted_bytes`, and gives them back. Unless a quota stands in the way, there is taken to be none.
-    pub fn probe(&self, wanted_bytes: u64) {
+    /// Unless a quota stands in the way of `wanted_bytes`, there is taken to be none.
+    pub fn measure(&self, wanted_bytes: u64) {
+        self.set_room(self.probe(wanted_bytes));
+    }
+
+    /// Finds a quota that is full, though the disk is taken to have room.
+    pub fn check(&self, usage: Usage) {
+        if !self.narrow(usage).is_short() && self.probe(PROBE_STEP_BYTES).is_some() {
+            self.set_room(Some(0));
+        }
+    }
+
+    /// Takes up to `wanted_bytes`, and gives them back. If a quota stops it, says how much it had taken.
+    fn probe(&self, wanted_bytes: u64) -> Option<u64> {
         let began = Instant::now();
         let mut taken_bytes = 0;
         let outcome = nameless_file(&self.folder.join(PROBE_FILE)).and_then(|file| {
@@ -87,7 +87,7 @@ impl Quota {
             }
             Ok(())
         });
-        self.set_room(outcome.is_err_and(|error| error.kind() == ErrorKind::QuotaExceeded).then_some(taken_bytes));
+        outcome.is_err_and(|error| error.kind() == ErrorKind::QuotaExceeded).then_some(taken_bytes)
     }
 
     fn set_room(&self, room_bytes: Option<u64>) {

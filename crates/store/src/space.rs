@@ -8,6 +8,9 @@ use std::fs;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
+use crate::disk;
+use crate::error::Error;
+
 const USUAL_RESERVE_BYTES: u64 = 256 << 20;
 /// Enough for some minutes of empty ticks, which keep reads and `DROP` working.
 const EMPTY_TICKS_BYTES: u64 = 4 << 20;
@@ -18,8 +21,6 @@ const ONLY_FOR_DELETES_BYTES: u64 = 4 << 20;
 const SMALL_BASE_BYTES: u64 = 64 << 10;
 /// Enough for the empty ticks of one checkpoint.
 const MIN_FREE_BYTES: u64 = 128 << 10;
-/// With more than this free, the ballast would add little, and deletes must not take what snapshots are about to use.
-const NEARLY_FULL_BYTES: u64 = 32 << 20;
 /// A little less than deletes wait before they are refused.
 const MAX_STUCK_TIME: Duration = Duration::from_secs(9);
 const BALLAST_FILE: &str = "ballast";
@@ -50,8 +51,8 @@ impl Usage {
         self.reserve_bytes().min(self.log_bytes + self.snapshot_bytes + 4 * EMPTY_TICKS_BYTES) / 4
     }
 
-    /// What deletes may take once the reserve is gone, and the ballast has been given up.
-    pub fn last_room_bytes(&self) -> u64 {
+    /// The most that deletes may take once the reserve is gone, and the ballast has been given up.
+    fn last_room_bytes(&self) -> u64 {
         self.free_bytes.saturating_sub(EMPTY_TICKS_BYTES)
     }
 
@@ -95,30 +96,52 @@ impl Usage {
 
 #[derive(Default)]
 pub(crate) struct Ballast {
-    /// `None` until it has been written or removed in this run.
-    is_there: Option<bool>,
-    /// Since when the disk has been nearly full, with no room for deletes.
+    /// `None` until it has been changed in this run.
+    kept: Option<Kept>,
+    /// Since when the disk has had no room for deletes.
     stuck_since: Option<Instant>,
+    /// The least that the log and the snapshots have taken since the part for deletes was given up.
+    min_file_bytes: Option<u64>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Kept {
+    All,
+    ForEmptyTicks,
+    Nothing,
 }
 
 impl Ballast {
-    /// Gives up the file in `folder` if the disk is about to run out, or snapshots have made no room for deletes. Takes
-    /// it back once there is room. Says whether it is there.
-    pub fn tend(&mut self, folder: &Path, usage: Usage, now: Instant) -> bool {
+    /// Gives up the file in `folder` if the disk is about to run out, and its part for deletes if snapshots have made them
+    /// no room. Takes it back once there is room.
+    ///
+    /// While that part is given up, says how much of it is left. Deletes get no more than that: whatever else is free may
+    /// be needed for the snapshots that free room.
+    pub fn tend(&mut self, folder: &Path, usage: Usage, now: Instant, on_failure: impl Fn(&Error)) -> Option<u64> {
         let path = folder.join(BALLAST_FILE);
-        let is_stuck =
-            usage.free_bytes < NEARLY_FULL_BYTES && usage.spare_bytes() <= usage.reserve_for_snapshots_bytes();
+        let is_stuck = usage.spare_bytes() <= usage.reserve_for_snapshots_bytes();
         self.stuck_since = is_stuck.then(|| self.stuck_since.unwrap_or(now));
-        let is_needed =
-            usage.free_bytes < EMPTY_TICKS_BYTES / 4 || self.stuck_since.is_some_and(|at| now >= at + MAX_STUCK_TIME);
-        if is_needed && self.is_there != Some(false) {
+        let has_waited = self.stuck_since.is_some_and(|at| now >= at + MAX_STUCK_TIME);
+        if usage.free_bytes < EMPTY_TICKS_BYTES / 4 && self.kept != Some(Kept::Nothing) {
             _ = fs::remove_file(&path);
-            self.is_there = Some(false);
-        } else if usage.spare_bytes() > usage.reserve_bytes() + usage.ballast_bytes() && self.is_there != Some(true) {
-            let written = fs::write(&path, vec![0; usage.ballast_bytes() as usize]);
-            self.is_there = Some(written.inspect_err(|_| _ = fs::remove_file(&path)).is_ok());
+            self.kept = Some(Kept::Nothing);
+        } else if has_waited && matches!(self.kept, None | Some(Kept::All)) {
+            if fs::metadata(&path).is_ok_and(|file| file.len() > EMPTY_TICKS_BYTES) {
+                _ = disk::truncate(&path, EMPTY_TICKS_BYTES);
+            }
+            self.kept = Some(Kept::ForEmptyTicks);
+        } else if usage.spare_bytes() > usage.reserve_bytes() + usage.ballast_bytes() && self.kept != Some(Kept::All) {
+            // A quota must be noted, or every call would fill it again.
+            let written = disk::write_zeros(&path, usage.ballast_bytes()).inspect_err(on_failure);
+            let written = written.inspect_err(|_| _ = fs::remove_file(&path));
+            self.kept = Some(if written.is_ok() { Kept::All } else { Kept::Nothing });
         }
-        self.is_there.unwrap_or_else(|| path.exists())
+
+        let is_whole = self.kept.map_or_else(|| path.exists(), |kept| kept == Kept::All);
+        let file_bytes = usage.log_bytes + usage.snapshot_bytes;
+        self.min_file_bytes = (!is_whole).then(|| self.min_file_bytes.unwrap_or(file_bytes).min(file_bytes));
+        let grown_bytes = file_bytes - self.min_file_bytes?;
+        Some((usage.ballast_bytes() - EMPTY_TICKS_BYTES).saturating_sub(grown_bytes).min(usage.last_room_bytes()))
     }
 }
 
@@ -133,19 +156,33 @@ mod tests {
         assert_eq!(Usage { snapshot_bytes: 800 << 20, ..usage }.reserve_for_snapshots_bytes(), 64 << 20);
     }
 
-    #[test]
-    fn the_ballast_goes_at_once_on_a_full_disk_and_after_a_wait_on_one_with_no_room_for_deletes() {
+    /// At each second, with so many MiB free and in the log: the MiB in the ballast, and those that it leaves to deletes.
+    fn tend<const N: usize>(moments: [(u64, u64, u64); N]) -> [(u64, Option<u64>); N] {
         let (folder, start) = (tempfile::tempdir().unwrap(), Instant::now());
         let mut ballast = Ballast::default();
-        let is_there = |(second, free_mib): (u64, u64)| {
-            let usage =
-                Usage { log_bytes: 0, snapshot_bytes: 1 << 30, free_bytes: free_mib << 20, capacity_bytes: 1 << 40 };
-            let is_there = ballast.tend(folder.path(), usage, start + Duration::from_secs(second));
-            assert_eq!(folder.path().join(BALLAST_FILE).exists(), is_there);
-            is_there
-        };
+        moments.map(|(second, free_mib, log_mib)| {
+            let (free_bytes, log_bytes) = (free_mib << 20, log_mib << 20);
+            let usage = Usage { log_bytes, snapshot_bytes: 1 << 30, free_bytes, capacity_bytes: 1 << 40 };
+            let left = ballast.tend(folder.path(), usage, start + Duration::from_secs(second), |_| {});
+            let kept_bytes = fs::metadata(folder.path().join(BALLAST_FILE)).map_or(0, |file| file.len());
+            (kept_bytes >> 20, left.map(|bytes| bytes >> 20))
+        })
+    }
+
+    #[test]
+    fn the_ballast_goes_at_once_on_a_full_disk_and_in_part_after_a_wait_on_one_with_no_room_for_deletes() {
         let moments = [(0, 900), (1, 3), (8, 100), (9, 3), (17, 3), (18, 3), (19, 100), (20, 900), (21, 0)];
-        assert_eq!(moments.map(is_there), [true, true, true, true, true, false, false, true, false]);
+        let kept_mib = tend(moments.map(|(second, free_mib)| (second, free_mib, 0))).map(|(kept_mib, _)| kept_mib);
+        assert_eq!(kept_mib, [12, 12, 12, 12, 12, 4, 4, 12, 0]);
+    }
+
+    #[test]
+    fn deletes_get_what_the_ballast_gave_up_and_none_of_what_snapshots_need() {
+        for free_mib in [30, 60] {
+            let moments =
+                [(0, 900, 0), (1, free_mib, 20), (10, free_mib, 20), (11, free_mib + 3, 25), (12, free_mib, 28)];
+            assert_eq!(tend(moments), [(12, None), (12, None), (4, Some(8)), (4, Some(3)), (4, Some(0))]);
+        }
     }
 
     #[test]

@@ -426,10 +426,14 @@ impl Store {
 
     /// Measures the disk's quota again, if that is due. `is_stalled` if no tick has come for a while.
     pub fn review_quota(&self, is_stalled: bool) -> Result<()> {
-        if let Some(bytes) = self.0.quota.bytes_to_probe(self.usage_of_file_system()?, is_stalled) {
+        let usage = self.usage_of_file_system()?;
+        if let Some(bytes) = self.0.quota.bytes_to_measure(usage) {
             // A tick must not find the room taken.
-            let _tail = self.0.quota.is_known().then(|| self.0.tail.lock());
-            self.0.quota.probe(bytes);
+            let _tail = self.0.tail.lock();
+            self.0.quota.measure(bytes);
+        } else if is_stalled {
+            // If it was the consensus log that met the quota, no tick comes to meet it here.
+            self.0.quota.check(usage);
         }
         Ok(())
     }

@@ -88,6 +88,8 @@ pub struct NodeStatus {
 
 #[derive(Deserialize)]
 pub struct WorkerStatus {
+    #[serde(default)]
+    pub late: bool,
     pub stored_bytes: u64,
     pub stored_updates: u64,
     pub live_bytes: u64,

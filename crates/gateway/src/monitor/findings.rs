@@ -35,7 +35,9 @@ pub fn of(cluster: &Status, survey: &Survey, samples: &[Sample]) -> Vec<Finding>
     let mut findings = Vec::from_iter(availability(cluster).into_iter().chain(foreign_nodes(cluster)));
     findings.extend(stragglers(cluster, survey));
     findings.extend(lateness(survey, samples).filter(|_| cluster.ready));
-    findings.extend([members(cluster, survey), memory(survey), merging(survey)].into_iter().flatten());
+    findings.extend(
+        [members(cluster, survey), late_workers(survey), memory(survey), merging(survey)].into_iter().flatten(),
+    );
     findings.extend(arrangements(survey, is_idle(samples)));
     findings.sort_by_key(|finding| std::cmp::Reverse(finding.severity));
     if findings.iter().all(|finding| finding.severity < Severity::Warning) {
@@ -188,6 +190,16 @@ fn members(cluster: &Status, survey: &Survey) -> Option<Finding> {
     }
 }
 
+fn late_workers(survey: &Survey) -> Option<Finding> {
+    let late = survey.workers.iter().filter(|worker| worker.late);
+    let names = Vec::from_iter(late.map(|Worker { worker, node, .. }| format!("worker {worker} of {node}")));
+    let names = Vec::from_iter(names.iter().map(String::as_str));
+    (!names.is_empty()).then(|| {
+        let detail = format!("The figures of {} are old. If that lasts, start the node again.", listed(&names));
+        finding(Severity::Warning, format!("No answer from {}", counted(names.len(), "worker")), detail)
+    })
+}
+
 fn memory(survey: &Survey) -> Option<Finding> {
     let share = |node: &NodeStatus| Some(node.resident_bytes as f64 / node.memory_limit_bytes? as f64);
     let shares = survey.nodes.iter().filter_map(|node| Some((share(node)?, &node.address)));
@@ -275,6 +287,12 @@ mod tests {
         let samples = [Sample { freshness_ms, updates_per_s: 1e6, ticks: 2, ..Sample::default() }; 20];
         let first = of(&Status { ready: true, ..Status::default() }, &survey, &samples).remove(0);
         format!("{}. {}", first.what, first.detail)
+    }
+
+    #[test]
+    fn the_old_figures_of_a_late_worker_do_not_say_that_all_is_well() {
+        let survey = Survey { workers: vec![Worker { late: true, ..Worker::default() }], ..Survey::default() };
+        assert_eq!(of(&Status { ready: true, ..Status::default() }, &survey, &[])[0].what, "No answer from 1 worker");
     }
 
     #[test]

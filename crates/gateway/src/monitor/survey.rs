@@ -32,6 +32,9 @@ pub struct Worker {
     pub cpu_share: f64,
     pub busy_share: f64,
     pub longest_step_ms: f64,
+    /// Whether it did not answer, so that the figures are old.
+    #[serde(skip)]
+    pub late: bool,
 }
 
 /// Its figures are for all workers together.
@@ -95,6 +98,7 @@ impl Survey {
                     cpu_share: rounded(worker.cpu_share),
                     busy_share: rounded(worker.busy_share),
                     longest_step_ms: rounded(worker.longest_step_ms),
+                    late: worker.late,
                 });
             }
         }

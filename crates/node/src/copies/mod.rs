@@ -96,7 +96,7 @@ impl NetSize {
     fn add(&mut self, core: &Replication, is_base: bool, bytes: u64) -> anyhow::Result<()> {
         self.written_bytes += bytes;
         let is_cheap = self.written_bytes <= Self::LEEWAY_BYTES + if is_base { self.chain_bytes } else { 0 };
-        let fits = is_cheap || core.has_ballast() || !core.store.usage()?.crowds_out_deletes(bytes);
+        let fits = is_cheap || core.last_room_bytes().is_none() || !core.store.usage()?.crowds_out_deletes(bytes);
         anyhow::ensure!(fits, "the disk is full");
         Ok(())
     }

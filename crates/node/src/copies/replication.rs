@@ -1,7 +1,7 @@
 //! The state of replication: the disk, and how far checkpoints have come.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use control::{CheckpointVote, Checkpoints, Control, Space};
@@ -42,7 +42,7 @@ pub struct Replication {
     /// Weighed after each tick's record, and a few times a second besides.
     pub(super) disk: Mutex<Usage>,
     pub(super) folder: Folder,
-    has_ballast: AtomicBool,
+    last_room_bytes: Mutex<Option<u64>>,
     last_sync_micros: AtomicU64,
     /// When the last tick was logged.
     last_logged: watch::Sender<Instant>,
@@ -64,7 +64,7 @@ impl Replication {
             progress: core.progress.subscribe(),
             keeping: Mutex::default(),
             disk: Mutex::default(),
-            has_ballast: AtomicBool::new(true),
+            last_room_bytes: Mutex::default(),
             last_sync_micros: AtomicU64::new(0),
             last_logged: watch::Sender::new(Instant::now()),
             started: Instant::now(),
@@ -129,9 +129,9 @@ impl Replication {
         *self.disk.lock()
     }
 
-    /// False from when the disk has no other room for deletes until it has room to spare again.
-    pub fn has_ballast(&self) -> bool {
-        self.has_ballast.load(Relaxed)
+    /// What the ballast has left for deletes, from when they have no other room until the disk has room to spare again.
+    pub fn last_room_bytes(&self) -> Option<u64> {
+        *self.last_room_bytes.lock()
     }
 
     /// Waits, without a bound, until `holds` is true.
@@ -146,7 +146,8 @@ impl Replication {
     /// If the disk is full, this frees the ballast, so that a write that has failed finds room the next time.
     fn weigh_disk(&self) -> store::Result<()> {
         let usage = self.store.usage()?;
-        self.has_ballast.store(self.folder.tend_ballast(usage), Relaxed);
+        let last_room_bytes = self.folder.tend_ballast(&self.store, usage);
+        *self.last_room_bytes.lock() = last_room_bytes;
         *self.disk.lock() = usage;
         Ok(())
     }

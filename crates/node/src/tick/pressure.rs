@@ -145,11 +145,13 @@ impl Gauge {
         );
         // A retraction takes room twice before it frees any: in the log, and in a snapshot. The log goes only once every
         // shard has its snapshot, so if they didn't all fit, there would be no room left for the bases that free some.
-        let (spare_disk_bytes, for_deletes) = if parts.replication.has_ballast() {
-            (disk.spare_bytes(), on_disk(disk.spare_bytes() / 2, disk.reserve_for_snapshots_bytes() / 2))
-        } else {
-            // Another program has taken that room already, and the ballast was given up for deletes too.
-            (disk.last_room_bytes(), level(Resource::Disk, disk.last_room_bytes() / 2, ENOUGH_LAST_ROOM_BYTES))
+        let usual = on_disk(disk.spare_bytes() / 2, disk.reserve_for_snapshots_bytes() / 2);
+        let (spare_disk_bytes, for_deletes) = match parts.replication.last_room_bytes() {
+            Some(bytes) if bytes / 2 >= usual.room_bytes => {
+                (bytes, level(Resource::Disk, bytes / 2, ENOUGH_LAST_ROOM_BYTES))
+            }
+            Some(_) => (disk.spare_bytes(), Level { enough_bytes: ENOUGH_LAST_ROOM_BYTES, ..usual }),
+            None => (disk.spare_bytes(), usual),
         };
         let deletes = turn(&mut self.deletes, in_memory(Mark::Deletes, 3), for_deletes);
 

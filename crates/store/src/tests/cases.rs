@@ -101,6 +101,17 @@ fn a_disk_that_has_refused_a_write_for_lack_of_room_counts_as_full() {
 }
 
 #[test]
+fn a_ballast_that_a_quota_has_no_room_for_is_not_tried_again_at_once() {
+    let directory = tempdir().unwrap();
+    let folder = crate::Folder::open(directory.path()).unwrap();
+    let store = Store::open_in(&folder).unwrap();
+    let ample = crate::Usage { free_bytes: 1 << 40, capacity_bytes: 1 << 40, ..crate::Usage::default() };
+    with_failure(Some(0), || folder.tend_ballast(&store, ample));
+    folder.tend_ballast(&store, store.usage().unwrap());
+    assert!(!directory.path().join("ballast").exists());
+}
+
+#[test]
 fn a_quota_that_no_tick_has_met_is_found_while_ticks_stand_still() {
     let directory = tempdir().unwrap();
     let store = open(&directory);
