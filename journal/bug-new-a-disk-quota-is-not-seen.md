@@ -10,7 +10,9 @@ that again by taking room until it is refused, every 5 s while it is short and o
 tries for 1 MiB each second, since the consensus log may have met the quota first. After a restart it is often the file for a full disk that
 meets it, which counts too.
 
-**Test:** `crates/store/src/tests/cases.rs`, `a_disk_that_has_refused_a_write_for_lack_of_room_counts_as_full` and the next;
+**Still open:** By then there is no reserve, so [few deletes fit](bug-new-deletes-are-refused-after-another-program-fills-the-disk.md).
+
+**Test:** `crates/store/src/tests/cases.rs`, `a_disk_that_has_refused_a_write_for_lack_of_room_counts_as_full` and the next two;
 `tests/test_limits.py`, `test_reads_go_on_under_a_full_quota_and_inserts_once_it_is_raised`. Their quotas are imitated.
 
 **Cost:** The write that first meets a quota can fail its tick, which is a pause. Under a known quota each weighing lists the folder,

@@ -280,16 +280,13 @@ def test_a_dropped_tables_memory_goes_back_to_the_system(start_cluster):
 @in_namespace
 def test_reads_and_drop_go_on_when_another_program_fills_every_disk_at_once(start_cluster, request, tmp_path):
     shell("ip", "link", "set", "lo", "up")
-    for disk in (disks := [tmp_path / "cluster" / f"node-{index}" for index in range(3)]):
-        disk.mkdir(parents=True)
+    for index in range(3):
+        (disk := tmp_path / "cluster" / f"node-{index}").mkdir(parents=True)
         shell("mount", "-t", "tmpfs", "-o", "size=200m", "disk", disk)
     cluster = start_cluster()
     cluster[0].sql(TABLE)
     write(cluster[0], range(30))
-    for disk in disks:
-        with contextlib.suppress(OSError), open(disk / "filler", "wb", buffering=0) as filler:
-            while True:
-                filler.write(bytes(MIB))
+    fill_disk(*cluster.nodes)
 
     with expect_status("RESOURCE_EXHAUSTED", "disk"):
         write(cluster[0], [30])

@@ -132,14 +132,17 @@ def with_quota(node):
     preload(node, "quota.c")
 
 
-def fill_disk(node):
-    """As another program would. The node stands still meanwhile, or the room that it gives up could be taken too."""
-    node.pause()
-    os.waitid(os.P_PID, node.process.pid, os.WSTOPPED)
-    with contextlib.suppress(OSError), open(node.dir / "filler", "wb", buffering=0) as filler:
-        while True:
-            filler.write(bytes(1 << 20))
-    node.resume()
+def fill_disk(*nodes):
+    """As another program would. The nodes stand still meanwhile, or the room that they give up could be taken too."""
+    for node in nodes:
+        node.pause()
+    for node in nodes:
+        os.waitid(os.P_PID, node.process.pid, os.WSTOPPED)
+        with contextlib.suppress(OSError), open(node.dir / "filler", "wb", buffering=0) as filler:
+            while True:
+                filler.write(bytes(1 << 20))
+    for node in nodes:
+        node.resume()
 
 
 @contextlib.contextmanager
