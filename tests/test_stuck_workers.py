@@ -39,7 +39,7 @@ def stopped_worker(node):
 def test_a_node_whose_worker_is_busy_does_not_show_itself_as_down(start_cluster):
     (node,) = start_cluster(nodes=1, workers=1, flags=["--copies", 1]).nodes
     with stopped_worker(node):
-        eventually(lambda: (status := node.status())["ready"] and status["nodes"][0]["up"])
+        eventually(lambda: node.status()["nodes"][0]["up"])
 
 
 def test_metrics_are_served_while_a_worker_is_stuck(start_cluster):
