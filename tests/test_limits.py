@@ -296,6 +296,22 @@ def test_reads_and_drop_go_on_when_another_program_fills_every_disk_at_once(star
     eventually(lambda: cluster[2].sql("INSERT INTO t VALUES (1)") is None)
 
 
+@in_namespace
+def test_a_node_can_be_drained_after_another_program_has_filled_its_disk(start_cluster, request, tmp_path):
+    shell("ip", "link", "set", "lo", "up")
+    (disk := tmp_path / "cluster" / "node-2").mkdir(parents=True)
+    shell("mount", "-t", "tmpfs", "-o", "size=400m", "disk", disk)
+    cluster = start_cluster(workers=1, flags=["--copies", 2])
+    cluster[0].sql(TABLE)
+    write(cluster[0], range(100))
+    fill_disk(cluster[2])
+    assert cluster.drain(cluster[2], cluster[0]).wait(120) == 0
+    assert cluster[0].status()["shards_short_of_copies"] == 0
+    cluster[2].kill()
+    eventually(lambda: cluster[0].sql("INSERT INTO t VALUES (1, 1)") is None)
+    assert cluster[1].sql("SELECT count(*) FROM t WHERE a <> 1") == [(100 * BATCH_ROWS,)]
+
+
 @pytest.mark.parametrize("filled_by", ["inserts", "another program"])
 @in_namespace
 def test_reads_go_on_under_a_full_quota_and_inserts_once_it_is_raised(start_cluster, request, tmp_path, filled_by):

@@ -1,5 +1,6 @@
 //! `deltrie drain`: moves everything off a node, and returns only once that node can be stopped without loss.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::ensure;
@@ -35,11 +36,15 @@ pub async fn run(Arguments { node, force, remote }: Arguments) -> anyhow::Result
     }
     remote::call(&remote.at, login, "/drain", Some(&request)).await?;
     say!("Draining {leaving}. Ctrl-C stops the waiting, and not the drain.");
+    let mut has_told_of_repair = false;
     loop {
         tokio::time::sleep(POLL).await;
         let Some((at, status)) = ask_any(&known, login).await else { continue };
         match status.node(&leaving) {
-            None if !status.voters.contains(&leaving) => break,
+            None if !status.voters.contains(&leaving) && !is_repairing(&status) => break,
+            None if is_repairing(&status) && !std::mem::replace(&mut has_told_of_repair, true) => {
+                say!("Waiting for shards that are short of copies. Start or drain any other node that is down.");
+            }
             // A failure can call a drain off. Asking again either resumes it or says why not.
             Some(node) if !node.draining => match remote::call(&at, login, "/drain", Some(&request)).await {
                 Err(refusal) if refusal.is::<Refused>() => return Err(refusal),
@@ -51,6 +56,12 @@ pub async fn run(Arguments { node, force, remote }: Arguments) -> anyhow::Result
     }
     say!("{leaving} has left the cluster, and can be stopped. If it is started again, it joins again.");
     Ok(())
+}
+
+/// A node that was down or left out goes before its copies are replaced, and its disk may have the only other one.
+fn is_repairing(status: &Status) -> bool {
+    let machines = BTreeSet::from_iter(status.nodes.iter().filter(|node| !node.draining).map(|node| &node.machine));
+    status.shards_short_of_copies > 0 && machines.len() >= status.copies
 }
 
 /// The coordinator refuses a drain that would not fit at all. This also leaves room for the history that writes bring.
@@ -94,6 +105,19 @@ async fn ask_any(known: &Status, login: Option<&Login>) -> Option<(String, Statu
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_drain_waits_for_the_copies_that_there_are_machines_for() {
+        let waits = |short: usize, copies: usize| {
+            let node = |name| json!({ "address": name, "machine": name, "up": true, "draining": false, "workers": [] });
+            let status = json!({
+                "ready": true, "time": 1, "generation": 2, "shards": 8, "shards_moving": 0, "voters": [],
+                "shards_short_of_copies": short, "copies": copies, "nodes": [node("a"), node("b")],
+            });
+            is_repairing(&serde_json::from_value(status).unwrap())
+        };
+        assert_eq!([waits(3, 2), waits(0, 2), waits(8, 3)], [true, false, false]);
+    }
 
     #[test]
     fn a_late_worker_with_no_figures_does_not_make_a_drain_seem_to_fit() {

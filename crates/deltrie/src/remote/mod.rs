@@ -57,6 +57,7 @@ pub struct Status {
     pub shards: usize,
     pub shards_short_of_copies: usize,
     pub shards_moving: usize,
+    pub copies: usize,
     pub voters: Vec<String>,
     pub waiting: Option<String>,
     #[serde(default)]

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use control::{CheckpointVote, Checkpoints, Shard};
+use control::{CheckpointVote, Checkpoints, Shard, Trouble};
 use futures::{StreamExt, stream};
 use trace::{Generation, PlaceSet, Time};
 
@@ -25,6 +25,8 @@ const SCRUB_BYTES_A_PERIOD: u64 = 2 << 20;
 const SCRUB_SPACING: Duration = Duration::from_secs(10);
 /// A disk that had no room for views is spared them for this long. Each new try may cost a checkpoint's writing.
 const CROWDED_PERIOD: Duration = Duration::from_secs(300);
+/// A draining node gives up once it has failed to save its shards for this long.
+const MAX_UNSAVED_DRAIN: Duration = Duration::from_secs(10);
 
 /// How far this node is with checkpoints.
 pub struct Keeping {
@@ -119,6 +121,7 @@ fn in_order_of_writing(tenure: &Tenure, mut shards: Vec<Shard>) -> Vec<Shard> {
 }
 
 async fn take_checkpoints(core: &Arc<Replication>, generation: Generation) {
+    let mut failing_since = None;
     loop {
         let done = core.keeping.lock().vote.done;
         let is_new = |it: &Progress| Some(it.checkpoints.target) > done && it.checkpoints.target <= it.committed;
@@ -134,6 +137,13 @@ async fn take_checkpoints(core: &Arc<Replication>, generation: Generation) {
         let copy = |shard| fetch(core, &tenure, shard, Wanted::Pending(checkpoints.target));
         let copies = stream::iter(Vec::from_iter(mirrored.iter().map(copy)));
         tokio::join!(write, copies.buffer_unordered(SHARDS_AT_ONCE_A_WORKER * core.workers.count()).count());
+        let is_unsaved = |shard: &Shard| core.store.pending(shard.range, checkpoints.target).is_none();
+        let has_failed = tenure.era.shards.iter().any(|shard| shard.owner.node == tenure.me && is_unsaved(shard));
+        failing_since = has_failed.then(|| failing_since.unwrap_or(began));
+        if failing_since.is_some_and(|since| began >= since + MAX_UNSAVED_DRAIN) && can_leave_at_once(&tenure) {
+            let reason = "it is draining, and its disk can't take the snapshots that its shards move by".into();
+            core.control.report(generation, Trouble::Unfit { reason });
+        }
         tracing::debug!(time = %checkpoints.target, took = ?began.elapsed(), "done with a checkpoint");
         core.keeping.lock().vote.done = Some(checkpoints.target);
         core.control.wake();
@@ -142,6 +152,14 @@ async fn take_checkpoints(core: &Arc<Replication>, generation: Generation) {
         core.keeping.lock().unsent = UnsentSections::default();
         promote(core, progress.checkpoints.saved).await;
     }
+}
+
+/// Whether this node is draining, and nodes that stay could take all its shards over. New replicas are filled only from
+/// an owner's snapshots, so a drain would wait for ever for an owner that can't write them.
+fn can_leave_at_once(Tenure { era, me, .. }: &Tenure) -> bool {
+    let is_draining = |node| era.draining.contains(&era.member(node).address);
+    let is_elsewhere = |shard: &Shard| shard.copies.iter().any(|copy| copy.whole && !is_draining(copy.node));
+    is_draining(*me) && era.kept_by(*me).all(is_elsewhere)
 }
 
 async fn fetch(core: &Replication, tenure: &Tenure, shard: &Shard, wanted: Wanted) {
