@@ -7,7 +7,7 @@
 
 **Fix:** In part. The file has up to 12 MiB, of which all but 4 are for deletes. It goes when the disk is full, and the deletes' part alone
 after 9 s without room for them. They get that part and no more, so that they can't take what snapshots need to free the disk. One that
-doesn't fit is refused, however small. Snapshots that free nothing leave them 4 MiB. What deletes must otherwise leave free is bounded by the
+doesn't fit is refused, a small one after 10 s. Snapshots that free nothing leave them 4 MiB. What deletes must otherwise leave free is bounded by the
 size of the node's own files.
 
 **Still open:** Once that part is used up, deletes are refused unless the snapshots that free room fit, so a large table needs a `DROP`.

@@ -35,6 +35,8 @@ const LEAST_TICK_BYTES_A_WORKER: u64 = 64 << 10;
 /// How long a write to several tables waits for all of them to be free at once. Most locks are gone far sooner, and
 /// then the write has held nobody up with a lock of its own.
 const MAX_WAIT_FOR_SEVERAL_TABLES: Duration = Duration::from_secs(1);
+/// A small delete that a disk has no room for waits this long for snapshots to free some, as it would with no room at all.
+const MAX_WAIT_FOR_DISK: Duration = Duration::from_secs(10);
 
 pub enum Author {
     Statement {
@@ -115,7 +117,9 @@ impl Quota {
         match if write.inserts { self.pressure.inserts } else { self.pressure.deletes } {
             Room::Full(resource) => Err(full(resource, write.inserts)),
             Room::NONE_YET => Ok(0),
-            _ if !fits(size_bytes) => Err(too_large_for_disk(size_bytes)),
+            _ if !fits(size_bytes) && (!write.is_small || write.arrived.elapsed() >= MAX_WAIT_FOR_DISK) => {
+                Err(too_large_for_disk(size_bytes))
+            }
             _ if !fits(size_bytes + open_bytes) => Ok(0),
             Room::BytesAWorker(room) => {
                 Ok((room / TICKS_TO_FILL).max(LEAST_TICK_BYTES_A_WORKER).saturating_mul(self.workers as u64))
@@ -447,4 +451,34 @@ fn record(time: Time, writes: &[Write]) -> Option<Input> {
         }
     }
     (!changes.is_empty()).then(|| saved::input(&changes))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_small_delete_waits_for_a_disk_to_have_room_before_it_is_refused() {
+        let bytes_for = |waited: Duration, spare_disk_bytes| {
+            let arrived = Instant::now() - waited;
+            let write = Write {
+                parts: Vec::new(),
+                updates: 1,
+                inserts: false,
+                size_bytes: 3 << 20,
+                is_small: true,
+                author: Author::Statement { locks: Vec::new() },
+                permission: Arc::new(|_| Ok(())),
+                began: arrived,
+                arrived,
+                reply: oneshot::channel().0,
+                reservation: None,
+            };
+            let pressure = Pressure { deletes: Room::BytesAWorker(1 << 20), spare_disk_bytes, ..Pressure::default() };
+            Quota { updates: 1, pressure, workers: 1, copies: 1 }.bytes_for(&write, 0).ok()
+        };
+        assert_eq!(bytes_for(Duration::ZERO, 2 << 20), Some(0));
+        assert_eq!(bytes_for(MAX_WAIT_FOR_DISK, 2 << 20), None);
+        assert!(bytes_for(MAX_WAIT_FOR_DISK, 4 << 20) > Some(0));
+    }
 }
