@@ -1,9 +1,11 @@
 """A huge row with a long history is read, merged and reduced within a node's memory."""
 
 import contextlib
+import os
 
 import psycopg
 import pytest
+from harness import Producer, eventually
 from harness.scales import MIB
 from psycopg.rows import dict_row
 
@@ -82,3 +84,59 @@ def test_a_subscriber_gets_a_huge_rows_history_within_memory(node):
             if is_last and change["_complete"]:
                 break
     assert count == 0
+
+
+def has_caught_up(node):
+    workers = [worker for member in node.status()["nodes"] for worker in member["workers"]]
+    return all(it["failure"] or not it["trailing"] for worker in workers for it in worker["arrangements"])
+
+
+@pytest.mark.parametrize(
+    ("rows", "row_bytes", "indexes", "workers"),
+    [(1, 3_800_000, 200, 1), (1, 24 * MIB, 24, 1), (1, 24 * MIB, 24, 8), (4000, 950, 200, 1)],
+)
+def test_a_write_to_many_indexes_stays_within_the_memory_limit(start_cluster, rows, row_bytes, indexes, workers):
+    (node,) = start_cluster(nodes=1, workers=workers, flags=["--copies", 1, "--memory", f"{LIMIT_MIB}MiB"]).nodes
+    keys = [f"k{n}" for n in range(indexes)]
+    node.sql(f"CREATE TABLE t (s TEXT, {', '.join(f'{key} INT' for key in keys)})")
+    node.sql(";".join(f"CREATE INDEX ON t ({key})" for key in keys))
+    texts = [os.urandom(row_bytes // 2).hex() for _ in range(rows)]
+    columns = {"s": texts} | {key: [n] * rows for n, key in enumerate(keys)}
+    with Producer(node, "t") as producer:
+        producer.write(1, columns | {"_diff": [1] * rows})
+        eventually(lambda: node.peak_memory_bytes() > LIMIT_MIB * MIB or has_caught_up(node))
+        assert node.peak_memory_bytes() // MIB <= LIMIT_MIB
+        for n, key in enumerate(keys):
+            assert node.sql(f"SELECT count(*) FROM t WHERE {key} = {n}") == [(rows,)]
+        producer.write(2, columns | {"_diff": [-1] * rows})
+    eventually(lambda: node.peak_memory_bytes() > LIMIT_MIB * MIB or has_caught_up(node))
+    print("peak, MiB:", node.peak_memory_bytes() // MIB)
+    assert node.peak_memory_bytes() // MIB <= LIMIT_MIB
+
+
+@pytest.mark.parametrize("sender", [0, 1])
+def test_a_node_that_is_sent_all_the_copies_of_a_write_stays_within_the_memory_limit(start_cluster, sender):
+    """Every index has the same key, so one node gets all the copies. No step of its own makes them if the other sends."""
+    nodes = start_cluster(nodes=2, workers=1, flags=["--copies", 1, "--memory", f"{LIMIT_MIB}MiB"]).nodes
+    keys = [f"k{n}" for n in range(100)]
+    nodes[0].sql(f"CREATE TABLE large (s TEXT); CREATE TABLE t (s TEXT, {', '.join(f'{key} INT' for key in keys)})")
+    nodes[0].sql(";".join(f"CREATE INDEX ON t ({key})" for key in keys))
+    with Producer(nodes[0], "large") as producer:
+        for seq in range(1, 81):
+            producer.write(seq, {"s": [os.urandom(500).hex() for _ in range(4000)]})
+    columns = {"s": [os.urandom(1_900_000).hex()]} | {key: [1] for key in keys}
+    with Producer(nodes[sender], "t") as producer:
+        for seq, diff in [(1, 1), (2, -1)]:
+            producer.write(seq, columns | {"_diff": [diff]})
+            eventually(lambda: has_caught_up(nodes[0]))
+            assert max(node.peak_memory_bytes() for node in nodes) // MIB <= LIMIT_MIB
+
+
+def test_huge_rows_on_many_workers_stay_within_the_memory_limit_and_leave_no_buffers_behind(start_cluster):
+    (node,) = start_cluster(nodes=1, workers=16, flags=["--copies", 1, "--memory", f"{LIMIT_MIB}MiB"]).nodes
+    node.sql("CREATE TABLE t (a INT, s TEXT)")
+    with Producer(node, "t") as producer:
+        for seq in range(1, 25):
+            producer.write(seq, {"a": [seq], "s": ["x" * 7_000_000]})
+    assert node.sql("SELECT count(*) FROM t") == [(24,)]
+    assert node.peak_memory_bytes() // MIB <= LIMIT_MIB

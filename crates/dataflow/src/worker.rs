@@ -27,6 +27,7 @@ use crate::exchange::{Exchange, RoundId};
 use crate::fault::{Fault, Result};
 use crate::fingerprint;
 use crate::linear::Clock;
+use crate::memory::StepMemory;
 use crate::plan::{ArrangementId, Plan};
 use crate::reader::Reader;
 use crate::round::{Entry, Links, Milestone, Note, Progress, Round};
@@ -45,7 +46,7 @@ use reopening::Reopening;
 pub use restore::{StoredBatch, StoredSnapshot};
 use reviews::Review;
 use shedding::Shed;
-pub use shedding::Shortage;
+pub use shedding::{Overflow, Shortage};
 pub use stats::ArrangementStats;
 pub(crate) use trailing::SavedTimes;
 use trailing::TrailingHolds;
@@ -189,6 +190,12 @@ struct Rounds {
     tick_cpu: Duration,
 }
 
+impl Rounds {
+    fn under_way(&self) -> impl Iterator<Item = &Round> {
+        self.foreground.iter().chain(self.background.rounds())
+    }
+}
+
 enum Queued {
     Rebuild { since: Time, holds: BTreeMap<ArrangementId, Time> },
     Plan(Arc<Plan>),
@@ -328,11 +335,20 @@ impl Worker {
         self.spare_bytes = Some(spare_bytes);
     }
 
+    /// Has each step of a view ask `memory` before it allocates. A view whose step is refused fails.
+    pub fn limit_steps(&mut self, memory: Arc<dyn StepMemory>) {
+        self.shelf.step_memory = Some(memory);
+    }
+
     /// Fails the view that is to blame for a shortage, if one is, and says whether it did. Its memory is freed by
     /// the next tick. `view_of` gives one number to all the arrangements that were made for one view.
     pub fn shed(&mut self, shortage: Shortage, view_of: impl Fn(ArrangementId) -> Option<u64>) -> bool {
-        let rounds = self.rounds.iter().flat_map(|rounds| rounds.foreground.iter().chain(rounds.background.rounds()));
-        shedding::shed(shortage, view_of, rounds, &mut self.shelf)
+        shedding::shed(shortage, view_of, self.rounds.iter().flat_map(Rounds::under_way), &mut self.shelf)
+    }
+
+    /// The same, for a node that is full of views of which none is large. One write can do that, if hundreds copy it.
+    pub fn shed_overflow(&mut self, overflow: &mut Overflow, max_bytes: usize, is_acute: bool) -> bool {
+        overflow.shed(max_bytes, is_acute, self.rounds.iter().flat_map(Rounds::under_way), &mut self.shelf)
     }
 
     /// The latest time at which an arrangement can be read, or `None` while it is unknown or not built.

@@ -9,7 +9,7 @@ use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use dataflow::{ArrangementId, Event, Plan, Reader, Recomputation, Shortage, Step, Tuning, Worker};
+use dataflow::{ArrangementId, Event, Overflow, Plan, Reader, Recomputation, Shortage, Step, Tuning, Worker};
 use parking_lot::Mutex;
 use sql::RelationId;
 use tokio::sync::{Notify, oneshot};
@@ -17,7 +17,7 @@ use trace::{Generation, Thrift, Time, Unreadable};
 
 use crate::blame::Causes;
 use crate::growth::Growth;
-use crate::memory::{Mark, Memory};
+use crate::memory::{Mark, Memory, turns};
 use crate::system::{Effort, thread_cpu_time};
 
 /// What a worker's thread owns.
@@ -35,6 +35,7 @@ pub struct Desk {
     /// How many times a generation has begun by computing some of an index or view from its inputs' rows.
     pub recomputations: u64,
     readers: Vec<WaitingReader>,
+    overflow: Overflow,
 }
 
 struct WaitingReader {
@@ -46,6 +47,9 @@ struct WaitingReader {
 
 /// How often a worker says how much it stores. That visits every arrangement.
 const WEIGHING_PERIOD: Duration = Duration::from_millis(500);
+/// Once inserts have stopped, views still grow by their copies of what was accepted before. If that overfills the node, they
+/// keep only this share of the limit, which leaves most of the room for deletes.
+const MAX_OVERFLOW_PERCENT: usize = 4;
 
 type Job = Box<dyn FnOnce(&mut Desk) + Send>;
 
@@ -84,7 +88,9 @@ impl Workers {
         report: impl Fn(Generation, Event) + Clone + Send + Sync + 'static,
     ) -> std::io::Result<Self> {
         let causes = Arc::<Causes>::default();
+        let overflow_bytes = Arc::<[AtomicUsize]>::from_iter((0..count).map(|_| AtomicUsize::new(0)));
         let start = |index: usize| {
+            let overflow_bytes = overflow_bytes.clone();
             let (jobs, queue) = mpsc::channel();
             let (memory, report) = (memory.clone(), report.clone());
             let step = Arc::<Mutex<_>>::default();
@@ -97,12 +103,13 @@ impl Workers {
             let stored_bytes = Arc::<AtomicUsize>::default();
             let weight = stored_bytes.clone();
             let mut weighed = Instant::now();
+            let step_memory = memory.clone();
             let before_step = move |desk: &mut Desk| {
                 if weighed.elapsed() >= WEIGHING_PERIOD {
                     weight.store(desk.worker.stats().iter().map(|it| it.spines.stored_bytes).sum(), Relaxed);
                     weighed = Instant::now();
                 }
-                desk.mind(&memory, &causes, count);
+                desk.mind(&memory, &causes, &overflow_bytes, index);
                 published_bytes.store(growth.follow(&desk.worker, &memory), Relaxed);
             };
             let wake = Arc::<Notify>::default();
@@ -111,7 +118,7 @@ impl Workers {
                 dataflow::observe_work(observer);
                 // Every worker knows the same, so the first speaks for the node.
                 let on_loaded = if index == 0 { Desk::log_recomputations } else { |_: &Desk| {} };
-                run(queue, &woken, &under_way, before_step, on_loaded, report).await;
+                run(queue, step_memory, &woken, &under_way, before_step, on_loaded, report).await;
             };
             let builder = thread::Builder::new().name(format!("worker {index}")).stack_size(sql::budget::STACK_BYTES);
             host::spawn_thread(builder, work)?;
@@ -192,19 +199,33 @@ impl Workers {
 }
 
 impl Desk {
-    /// A view can grow by gigabytes within one round, so each of a node's `workers` looks at memory before every step.
-    fn mind(&mut self, memory: &Memory, causes: &Causes, workers: usize) {
+    /// A view can grow by gigabytes within one round, so each worker looks at memory before every step. While the
+    /// node is full, each also says in `overflow_bytes` what its views have gained.
+    fn mind(&mut self, memory: &Memory, causes: &Causes, overflow_bytes: &[AtomicUsize], index: usize) {
         self.worker.set_spare_bytes(memory.bytes_at(Mark::Inserts).saturating_sub(memory.used_bytes()) as usize);
-        if !memory.is_past(Mark::Inserts) {
+        let is_full = memory.is_past(Mark::Inserts);
+        if !is_full || !self.loaded {
+            self.overflow = Overflow::default();
+        }
+        if !is_full {
             self.worker.set_thrift(if memory.is_past(Mark::Tidy) { Thrift::Memory } else { Thrift::Time });
         } else {
             self.worker.set_thrift(Thrift::LastBytes);
-            let share_bytes = memory.limit_bytes() as usize / workers;
-            let shortage = Shortage { share_bytes, is_acute: memory.is_past(Mark::Views) };
-            if self.worker.shed(shortage, |id| causes.of(id).map(|relation| relation.0)) {
+            let (limit_bytes, workers) = (memory.limit_bytes() as usize, overflow_bytes.len());
+            let is_acute = memory.is_past(Mark::Views);
+            let shortage = Shortage { share_bytes: limit_bytes / workers, is_acute };
+            // A worker may have what the others leave, and never less than its share.
+            let others = overflow_bytes.iter().enumerate().filter(|(other, _)| *other != index);
+            let others_bytes = others.map(|(_, bytes)| bytes.load(Relaxed)).sum();
+            let all_bytes = limit_bytes / 100 * MAX_OVERFLOW_PERCENT;
+            let max_bytes = all_bytes.saturating_sub(others_bytes).max(all_bytes / workers);
+            if self.worker.shed(shortage, |id| causes.of(id).map(|relation| relation.0))
+                || self.worker.shed_overflow(&mut self.overflow, max_bytes, is_acute)
+            {
                 tracing::warn!("a view has outgrown this node's memory, and fails; /status says which");
             }
         }
+        overflow_bytes[index].store(self.overflow.gained_bytes(), Relaxed);
     }
 
     fn log_recomputations(&self) {
@@ -263,6 +284,7 @@ impl Drop for AbortOnPanic {
 
 async fn run(
     queue: mpsc::Receiver<Job>,
+    memory: Arc<Memory>,
     wake: &Notify,
     under_way: &Mutex<Option<StepUnderWay>>,
     mut before_step: impl FnMut(&mut Desk),
@@ -275,7 +297,8 @@ async fn run(
     for updates in [&mut tuning.allowance_updates, &mut tuning.hot_updates, &mut tuning.pass_updates] {
         *updates = host::scaled(*updates as u64) as usize;
     }
-    let worker = Worker::new(tuning);
+    let mut worker = Worker::new(tuning);
+    worker.limit_steps(memory.clone());
     let mut desk = Desk { worker, ..Desk::default() };
     loop {
         let (before, began) = (thread_cpu_time(), Instant::now());
@@ -289,7 +312,7 @@ async fn run(
         }
         desk.answer_readers();
         before_step(&mut desk);
-        let step = desk.unless_unreadable(|desk| desk.worker.step()).unwrap_or(Step::Idle);
+        let step = desk.unless_unreadable(|desk| turns::in_turn(&memory, || desk.worker.step())).unwrap_or(Step::Idle);
         sql::under_way::set(None);
         while let Some(event) = desk.worker.poll() {
             if matches!(event, Event::Loaded) {
