@@ -12,7 +12,7 @@ import pyarrow as pa
 import pyarrow.flight as flight
 import pytest
 from harness import Producer, Subscriber, eventually, expect_status, read
-from harness.faults import with_quota
+from harness.faults import fill_disk, with_quota
 from harness.network import in_namespace, shell
 from harness.scales import MIB, resident_bytes
 
@@ -280,16 +280,13 @@ def test_a_dropped_tables_memory_goes_back_to_the_system(start_cluster):
 @in_namespace
 def test_reads_and_drop_go_on_when_another_program_fills_every_disk_at_once(start_cluster, request, tmp_path):
     shell("ip", "link", "set", "lo", "up")
-    for disk in (disks := [tmp_path / "cluster" / f"node-{index}" for index in range(3)]):
-        disk.mkdir(parents=True)
+    for index in range(3):
+        (disk := tmp_path / "cluster" / f"node-{index}").mkdir(parents=True)
         shell("mount", "-t", "tmpfs", "-o", "size=200m", "disk", disk)
     cluster = start_cluster()
     cluster[0].sql(TABLE)
     write(cluster[0], range(30))
-    for disk in disks:
-        with contextlib.suppress(OSError), open(disk / "filler", "wb", buffering=0) as filler:
-            while True:
-                filler.write(bytes(MIB))
+    fill_disk(*cluster.nodes)
 
     with expect_status("RESOURCE_EXHAUSTED", "disk"):
         write(cluster[0], [30])
@@ -297,6 +294,22 @@ def test_reads_and_drop_go_on_when_another_program_fills_every_disk_at_once(star
         assert node.sql("SELECT count(*) FROM t") == [(30 * BATCH_ROWS,)]
     cluster[1].sql("DROP TABLE t; CREATE TABLE t (a INTEGER)")
     eventually(lambda: cluster[2].sql("INSERT INTO t VALUES (1)") is None)
+
+
+@in_namespace
+def test_a_node_can_be_drained_after_another_program_has_filled_its_disk(start_cluster, request, tmp_path):
+    shell("ip", "link", "set", "lo", "up")
+    (disk := tmp_path / "cluster" / "node-2").mkdir(parents=True)
+    shell("mount", "-t", "tmpfs", "-o", "size=400m", "disk", disk)
+    cluster = start_cluster(workers=1, flags=["--copies", 2])
+    cluster[0].sql(TABLE)
+    write(cluster[0], range(100))
+    fill_disk(cluster[2])
+    assert cluster.drain(cluster[2], cluster[0]).wait(120) == 0
+    assert cluster[0].status()["shards_short_of_copies"] == 0
+    cluster[2].kill()
+    eventually(lambda: cluster[0].sql("INSERT INTO t VALUES (1, 1)") is None)
+    assert cluster[1].sql("SELECT count(*) FROM t WHERE a <> 1") == [(100 * BATCH_ROWS,)]
 
 
 @pytest.mark.parametrize("filled_by", ["inserts", "another program"])
@@ -313,7 +326,7 @@ def test_reads_go_on_under_a_full_quota_and_inserts_once_it_is_raised(start_clus
         if filled_by == "inserts":
             write(node, range(1000))
         else:
-            (disk / "filler").write_bytes(bytes(80 * MIB))
+            fill_disk(node)
     eventually(lambda: "disk is full" in (node.status()["waiting"] or ""))
     assert node.sql("SELECT x FROM other") == [(1,)]
     with pytest.raises(psycopg.OperationalError, match="full"):
@@ -329,8 +342,7 @@ def test_rows_can_be_deleted_after_another_program_has_filled_the_disk(start_clu
     shell("mount", "-t", "tmpfs", "-o", "size=160m", "disk", disk)
     (node,) = start_cluster(nodes=1, flags=["--copies", 1]).nodes
     node.sql(f"{TABLE}; INSERT INTO t VALUES (1, 1)")
-    with contextlib.suppress(OSError):
-        (disk / "of another program").write_bytes(bytes(160 * MIB))
+    fill_disk(node)
     eventually(lambda: "disk" in (node.status()["waiting"] or ""))
     node.sql("DELETE FROM t")
 
@@ -343,8 +355,7 @@ def test_snapshots_leave_deletes_their_part_of_a_disk_that_another_program_fille
     (node,) = start_cluster(nodes=1, flags=["--copies", 1, "--memory", "2GiB"]).nodes
     node.sql(TABLE)
     write(node, range(8))
-    with contextlib.suppress(OSError):
-        (disk / "of another program").write_bytes(bytes(200 * MIB))
+    fill_disk(node)
     eventually(lambda: "disk" in (node.status()["waiting"] or ""))
     with Producer(node, "t") as producer, expect_status("RESOURCE_EXHAUSTED", "disk has no room"):
         producer.write(1, pa.concat_batches([pa.record_batch(batch(number % 8, -1)) for number in range(16)]))

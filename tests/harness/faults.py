@@ -132,6 +132,19 @@ def with_quota(node):
     preload(node, "quota.c")
 
 
+def fill_disk(*nodes):
+    """As another program would. The nodes stand still meanwhile, or the room that they give up could be taken too."""
+    for node in nodes:
+        node.pause()
+    for node in nodes:
+        os.waitid(os.P_PID, node.process.pid, os.WSTOPPED)
+        with contextlib.suppress(OSError), open(node.dir / "filler", "wb", buffering=0) as filler:
+            while True:
+                filler.write(bytes(1 << 20))
+    for node in nodes:
+        node.resume()
+
+
 @contextlib.contextmanager
 def pausing(node):
     """The node stands still for four fifths of the time, but never for long enough to be taken for dead."""

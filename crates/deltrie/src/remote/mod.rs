@@ -57,6 +57,7 @@ pub struct Status {
     pub shards: usize,
     pub shards_short_of_copies: usize,
     pub shards_moving: usize,
+    pub copies: usize,
     pub voters: Vec<String>,
     pub waiting: Option<String>,
     #[serde(default)]
@@ -88,6 +89,8 @@ pub struct NodeStatus {
 
 #[derive(Deserialize)]
 pub struct WorkerStatus {
+    #[serde(default)]
+    pub late: bool,
     pub stored_bytes: u64,
     pub stored_updates: u64,
     pub live_bytes: u64,
