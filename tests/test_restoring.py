@@ -224,7 +224,32 @@ def test_a_file_is_not_taken_for_loaded_once_its_table_is_emptied_or_its_early_r
     assert "went on differently" in load(refusal)
     assert node.sql("SELECT count(*), min(n) FROM t") == [(2100, 0)]
     node.sql("TRUNCATE t")
-    assert "is empty now" in load(refusal)
+    assert "has been emptied since" in load(refusal)
+
+
+def test_a_file_is_not_taken_for_loaded_because_the_one_before_it_has_filled_the_emptied_table(cluster, tmp_path):
+    node, changed, same = cluster[0], tmp_path / "changed.csv", tmp_path / "same.csv"
+    node.sql("CREATE TABLE t (n BIGINT)")
+    changed.write_text("n\n1\n")
+    same.write_text("n\n2\n")
+    run(node, "load", changed, same, same, "--table", "t")
+    node.sql("TRUNCATE t")
+    changed.write_text("n\n3\n")
+    assert "has been emptied since" in refusal(node, "load", changed, same, "--table", "t")
+    run(node, "load", same, "--table", "t", "--label", "again")
+    assert node.sql("SELECT n FROM t ORDER BY n") == [(2,), (3,)]
+
+
+@pytest.mark.parametrize(("rows", "since"), [("1,1", "; INSERT INTO t VALUES (7)"), ("1,1\n2,-1", "")])
+def test_a_load_says_that_the_rows_which_it_passes_over_may_be_gone(cluster, tmp_path, rows, since):
+    node, path = cluster[0], tmp_path / "t.csv"
+    node.sql("CREATE TABLE t (n BIGINT)")
+    path.write_text(f"n,_diff\n{rows}\n")
+    arguments = "load", path, "--table", "t", "--at", node.address
+    assert "deleted since" not in deltrie(*arguments).stderr
+    node.sql(f"TRUNCATE t{since}")
+    again = deltrie(*arguments)
+    assert again.returncode == 0 and "not added again, even if they were deleted since" in again.stderr, again.stderr
 
 
 def test_a_dump_that_spells_out_its_rows_and_has_no_checksums_still_restores(cluster, tmp_path):

@@ -13,6 +13,7 @@ use xxhash_rust::xxh3::Xxh3;
 use super::refills::Refills;
 use super::send::{Tally, first_producer, send};
 use super::{Definition, Format, definitions, is_empty, read, report_loaded, restore};
+use crate::output::remark;
 use crate::remote::Remote;
 
 #[derive(clap::Args)]
@@ -53,15 +54,36 @@ pub async fn run(Arguments { paths, table, format, label, remote }: Arguments) -
     let table = known.iter().find(|it| it.name == name);
     let table = table.with_context(|| format!("there is no table \"{name}\"; create it first"))?;
     ensure!(table.is_table, "\"{name}\" is a view or an index; load the table that it is made from");
+    // A table that is slow to read can still be loaded, and rows that are passed over are reported in any case.
+    let emptied = if paths.len() > 1 { time_if_empty(&cluster, &name).await.unwrap_or(None) } else { None };
     for path in paths {
         let format = format.map_or_else(|| Format::of(&path), Ok)?;
-        let tally = load(&cluster, table, &path, format, &label).await;
-        report_loaded(&tally.with_context(|| format!("cannot load {}", path.display()))?, &path, &name);
+        let tally = load(&cluster, table, &path, format, &label, emptied).await;
+        let tally = tally.with_context(|| format!("cannot load {}", path.display()))?;
+        report_loaded(&tally, &path, &name);
+        if tally.before > 0 {
+            remark!("Those are not added again, even if they were deleted since. A new --label loads the whole file.");
+        }
     }
     Ok(())
 }
 
-async fn load(cluster: &Cluster, definition: &Definition, path: &Path, format: Format, label: &str) -> Result<Tally> {
+/// If the table is empty, a time such that nothing is left of what was loaded up to it.
+async fn time_if_empty(cluster: &Cluster, table: &str) -> Result<Option<u64>> {
+    let time = cluster.client(0).execute_anywhere("SELECT current_tick()").await?;
+    let time = time.concat().concat().parse().context("the cluster gave no time")?;
+    Ok(is_empty(cluster, table).await?.then_some(time))
+}
+
+/// `emptied` is a time at which the table was empty, before this run's other files filled it.
+async fn load(
+    cluster: &Cluster,
+    definition: &Definition,
+    path: &Path,
+    format: Format,
+    label: &str,
+    emptied: Option<u64>,
+) -> Result<Tally> {
     let table = definition.table()?;
     let mut parts = read::parts(path, format, &table)?;
     let Some(first) = parts.next().transpose()? else { return Ok(Tally::default()) };
@@ -70,10 +92,10 @@ async fn load(cluster: &Cluster, definition: &Definition, path: &Path, format: F
     let mut client = cluster.client(0);
     // Finishing a load whose rows are gone would report success for them.
     if let Some((_, loaded_at)) = client.last_batch(&first_producer(&name)).await? {
-        let advice = "To load all of it again, give it a --label";
+        let advice = "To load all of it again, give it a --label, and leave out the files that are in";
         // The file itself may have removed them.
-        if !retracts(&first.rows) && is_empty(cluster, &table.name).await? {
-            bail!("it was loaded before, but \"{}\" is empty now. {advice}", table.name);
+        if !retracts(&first.rows) && (emptied >= Some(loaded_at) || is_empty(cluster, &table.name).await?) {
+            bail!("it was loaded before, but \"{}\" has been emptied since. {advice}", table.name);
         }
         if Refills::of(&mut client, definition).await?.any_after(loaded_at) {
             bail!(
