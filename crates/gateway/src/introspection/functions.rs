@@ -4,7 +4,7 @@ use std::fmt;
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
-use arrow::datatypes::DataType::{self, Boolean, Int32, Utf8};
+use arrow::datatypes::DataType::{self, Boolean, Int32, Int64, Utf8};
 use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::{
     ColumnarValue, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, TypeSignature, Volatility,
@@ -16,7 +16,6 @@ use sql::{Error, Rights, SqlState};
 
 use super::Context;
 use super::tables::{BUILT_IN, Class, SYSTEM_OIDS, classes, users};
-use crate::ADMINISTRATOR;
 use crate::postgres::SERVER_VERSION;
 
 /// Those that need nothing of the cluster.
@@ -40,7 +39,11 @@ const FUNCTIONS: &[(&[&str], DataType, Body)] = &[
     (&["current_catalog", "current_database"], Utf8, |_, _| Some(super::DATABASE.into())),
     (&["current_schema"], Utf8, |_, _| Some("public".into())),
     (&["current_setting"], Utf8, setting),
-    (&["pg_get_userbyid"], Utf8, |_, _| Some(ADMINISTRATOR.into())),
+    (&["pg_get_userbyid"], Utf8, |context, arguments| {
+        let wanted = text(arguments, 0)?;
+        let user = users(&context.catalog).find(|(oid, ..)| wanted.parse() == Ok(*oid));
+        Some(user.map_or_else(|| format!("unknown (OID={wanted})"), |(_, name, _)| name.to_owned()))
+    }),
     (&["pg_encoding_to_char"], Utf8, |_, _| Some("UTF8".into())),
     (&["pg_table_is_visible"], Boolean, |context, arguments| {
         let wanted = text(arguments, 0)?;
@@ -56,15 +59,15 @@ const FUNCTIONS: &[(&[&str], DataType, Body)] = &[
     (&["quote_ident"], Utf8, |_, arguments| text(arguments, 0).map(spelled)),
     (&["has_table_privilege", "has_any_column_privilege"], Boolean, has_privilege),
     (&["has_schema_privilege", "has_database_privilege"], Boolean, has_privilege),
-    (&["pg_relation_size", "pg_total_relation_size"], Utf8, |_, _| None),
-    (&["pg_get_serial_sequence", "pg_tablespace_location"], Utf8, |_, _| None),
-    (&["pg_table_size", "pg_database_size", "pg_size_pretty"], Utf8, |_, _| None),
+    (&["pg_relation_size", "pg_total_relation_size", "pg_table_size", "pg_database_size"], Int64, |_, _| None),
+    (&["pg_get_serial_sequence", "pg_tablespace_location", "pg_get_partkeydef"], Utf8, |_, _| None),
+    (&["pg_size_pretty"], Utf8, |_, arguments| pretty_size(text(arguments, 0)?)),
     (&["pg_get_function_result", "pg_get_function_arguments"], Utf8, |_, _| None),
     (&["pg_advisory_unlock_all"], Utf8, |_, _| None),
     (&["format_type"], Utf8, format_type),
     (&["to_regtype"], Int32, |_, arguments| Some(type_named(text(arguments, 0)?)?.oid().to_string())),
     (&["to_regclass"], Int32, |context, arguments| Some(relation(context, text(arguments, 0)?)?.0.to_string())),
-    // These three are not PostgreSQL's. They take a name or a number, and stand for its casts.
+    // These five are not PostgreSQL's. They take a name or a number, and stand for its casts.
     (&["regtype_oid"], Int32, |_, arguments| {
         let wanted = text(arguments, 0)?;
         Some(wanted.parse().ok().or_else(|| Some(type_named(wanted)?.oid()))?.to_string())
@@ -77,6 +80,16 @@ const FUNCTIONS: &[(&[&str], DataType, Body)] = &[
         let wanted = text(arguments, 0)?;
         relation(context, wanted).map(|(_, name)| name).or_else(|| Some(wanted.parse::<i32>().ok()?.to_string()))
     }),
+    (&["regnamespace_oid"], Int32, |_, arguments| {
+        let wanted = text(arguments, 0)?;
+        Some(wanted.parse().ok().or_else(|| Some(schema(wanted)?.0))?.to_string())
+    }),
+    (&["regnamespace_name"], Utf8, |_, arguments| {
+        let wanted = text(arguments, 0)?;
+        schema(wanted).map(|(_, name)| name.to_owned()).or_else(|| Some(wanted.parse::<i32>().ok()?.to_string()))
+    }),
+    // Nor is this. It takes an array of numbers, which arrives as `[1, 2]`, and shows it as an `int2vector`.
+    (&["vector_text"], Utf8, |_, arguments| Some(text(arguments, 0)?.replace(['[', ',', ']'], ""))),
     // Nor is this. It takes the count of a subquery's rows.
     (&["at_most_one_row"], Boolean, |_, arguments| matches!(text(arguments, 0)?, "0" | "1").then(|| "true".into())),
     (&["pg_get_viewdef"], Utf8, |context, arguments| with_class(context, arguments, view_definition)),
@@ -140,6 +153,7 @@ fn failure(function: &str, argument: &str) -> Option<Error> {
     let missing = |sqlstate, noun| Error::new(sqlstate, format!("{noun} \"{argument:.100}\" does not exist"));
     Some(match function {
         "regclass_oid" | "regclass_name" => missing(SqlState::UNDEFINED_TABLE, "relation"),
+        "regnamespace_oid" | "regnamespace_name" => missing(SqlState::new(b"3F000"), "schema"),
         "regtype_oid" => missing(SqlState::new(b"42704"), "type"),
         "at_most_one_row" => {
             Error::new(SqlState::new(b"21000"), "more than one row returned by a subquery used as an expression")
@@ -178,6 +192,17 @@ fn setting(context: &Context, arguments: &[Option<String>]) -> Option<String> {
     context.settings.iter().find(|(name, _)| name.eq_ignore_ascii_case(wanted)).map(|(_, value)| value.clone())
 }
 
+/// In the first unit of which there are fewer than 10,240.
+fn pretty_size(bytes: &str) -> Option<String> {
+    let count: f64 = bytes.parse().ok()?;
+    if count.abs() < 10_240.0 {
+        return Some(format!("{bytes} bytes"));
+    }
+    let units = (1..).zip(["kB", "MB", "GB", "TB", "PB"]);
+    let mut sizes = units.map(|(power, unit)| ((count / 1024_f64.powi(power)).round(), unit));
+    sizes.find(|(size, unit)| size.abs() < 10_240.0 || *unit == "PB").map(|(size, unit)| format!("{size} {unit}"))
+}
+
 /// A user has the same rights on everything. The arguments are perhaps a user, then an object, then privileges.
 fn has_privilege(context: &Context, arguments: &[Option<String>]) -> Option<String> {
     let (user, wanted) = match arguments {
@@ -195,8 +220,9 @@ fn has_privilege(context: &Context, arguments: &[Option<String>]) -> Option<Stri
 }
 
 /// The types whose name in SQL is not their name in `pg_type`.
-const SQL_NAMES: [(Type, &str); 10] = [
+const SQL_NAMES: [(Type, &str); 11] = [
     (Type::BOOL, "boolean"),
+    (Type::CHAR, "\"char\""),
     (Type::INT2, "smallint"),
     (Type::INT4, "integer"),
     (Type::INT8, "bigint"),
@@ -220,6 +246,7 @@ fn type_named(name: &str) -> Option<Type> {
     let name = match name.trim_start_matches("pg_catalog.") {
         "int" => "int4",
         "decimal" => "numeric",
+        "char" | "character" => "bpchar",
         other => other,
     };
     (0..10_000).filter_map(Type::from_oid).find(|postgres| postgres.name() == name || sql_name(postgres) == name)
@@ -236,6 +263,7 @@ fn format_type(_: &Context, arguments: &[Option<String>]) -> Option<String> {
         Some(packed) if *postgres == Type::NUMERIC => format!("{name}({},{}){brackets}", packed >> 16, packed & 0xffff),
         Some(length) if *postgres == Type::VARCHAR => format!("{name}({length}){brackets}"),
         Some(length) if *postgres == Type::BPCHAR => format!("character({length}){brackets}"),
+        None if *postgres == Type::BPCHAR && text(arguments, 1).is_none() => format!("character{brackets}"),
         _ => format!("{name}{brackets}"),
     })
 }
@@ -265,6 +293,14 @@ fn relation(context: &Context, wanted: &str) -> Option<(i32, String)> {
         _ => wanted.parse() == Ok(oid),
     })?;
     Some((oid, if is_on_path(schema) { spelled(name) } else { format!("{schema}.{name}") }))
+}
+
+/// The row of `pg_namespace` that has this number or name.
+fn schema(wanted: &str) -> Option<(i32, &'static str)> {
+    let unquoted = wanted.strip_prefix('"').and_then(|rest| rest.strip_suffix('"'));
+    let is_named = |name: &str| unquoted.map_or_else(|| wanted.eq_ignore_ascii_case(name), |exact| exact == name);
+    let all = [(11, "pg_catalog"), (2200, "public"), (13000, "information_schema"), (15000, "system")];
+    all.into_iter().find(|(oid, name)| wanted.parse() == Ok(*oid) || is_named(name))
 }
 
 /// Those that PostgreSQL quotes when they are names.
@@ -304,10 +340,11 @@ fn key_names(class: &Class) -> Vec<String> {
 /// The whole definition, or one column's if the second argument numbers one.
 fn index(class: &Class, arguments: &[Option<String>]) -> Option<String> {
     let (unique, on) = (if class.is_primary_key() { "UNIQUE " } else { "" }, spelled(&class.on?.name));
+    let schema = if text(arguments, 2) == Some("true") { "" } else { "public." };
     match text(arguments, 1).and_then(|number| number.parse::<usize>().ok()?.checked_sub(1)) {
-        Some(column) => key_names(class).get(column).cloned(),
+        Some(column) => Some(key_names(class).get(column).cloned().unwrap_or_default()),
         None => Some(format!(
-            "CREATE {unique}INDEX {} ON public.{on} USING btree ({})",
+            "CREATE {unique}INDEX {} ON {schema}{on} USING btree ({})",
             spelled(&class.name),
             key_names(class).join(", ")
         )),
