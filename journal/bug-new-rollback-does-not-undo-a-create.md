@@ -19,5 +19,4 @@ built at the commit, so if the transaction does more than create views and index
 until it is dropped. Of two
 transactions that create one name, the second fails with 40001, even under `IF NOT EXISTS` if it writes rows. All the writes of a message count
 towards one limit of 1 GiB, though a `CREATE` stands between them.
-All the views of one commit are planned between two ticks, and other writers wait meanwhile. In a debug build on three nodes, 300
-views of a join held a write up for 3.6 s. With 1,500 it was 12 s, and the commit, which was whole, ended in 40003.
+All the views of one commit are set up at once, so [their number is limited](bug-new-a-commit-of-many-views-held-up-all-writers.md).

@@ -2,10 +2,11 @@
 
 import contextlib
 import itertools
+import json
 import re
 import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import adbc_driver_flightsql.dbapi as adbc
 import pyarrow
@@ -343,3 +344,35 @@ def test_a_drop_is_logged_though_its_client_leaves_before_the_commit(start_clust
 def field(number, content):
     """A short field of a protocol buffer."""
     return bytes([number << 3 | 2, len(content)]) + content
+
+
+@pytest.mark.parametrize("read", ["SELECT * FROM t", "SELECT * FROM v", "INSERT INTO log SELECT a FROM t"])
+def test_a_transaction_that_has_lost_its_table_to_a_replacement_is_told_to_run_again(db, other, read):
+    db.execute("CREATE TABLE log (a INTEGER); CREATE VIEW v AS SELECT a FROM t")
+    replacement = "CREATE TABLE t (a INTEGER); CREATE VIEW v AS SELECT a FROM t"
+    for successor, error in [(replacement, errors.SerializationFailure), ("", errors.UndefinedTable)]:
+        db.execute("BEGIN; SELECT * FROM log")
+        other.execute(f"DROP TABLE t CASCADE; {successor}")
+        db.execute("SELECT * FROM pg_class")
+        with pytest.raises(error):
+            db.execute(read)
+        db.execute("ROLLBACK")
+
+
+def test_a_query_that_loses_its_view_to_a_replacement_reads_the_new_one(start_cluster):
+    node = start_cluster(nodes=1, workers=1, flags=["--copies", 1])[0]
+    node.sql("CREATE TABLE t (a BIGINT); INSERT INTO t SELECT generate_series(1, 100000)")
+    slow = "SELECT count(*) FROM t x, t y WHERE md5(x.a::text || y.a::text) = ''"
+
+    def through_flight(query):
+        table = node.flight().do_get(flight.Ticket(json.dumps({"sql": query}))).read_all()
+        return [tuple(row.values()) for row in table.to_pylist()]
+
+    with ThreadPoolExecutor() as pool:
+        pool.submit(node.sql, f"CREATE MATERIALIZED VIEW v AS {slow}")
+        eventually(lambda: node.sql("SELECT * FROM pg_matviews"))
+        # They wait for the build. One that began only after the replacement would pass too.
+        reads = [pool.submit(read, "SELECT * FROM v") for read in [node.sql, through_flight]]
+        wait(reads, timeout=1)
+        node.sql("DROP MATERIALIZED VIEW v; CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM t")
+        assert [read.result() for read in reads] == [[(100000,)]] * 2

@@ -217,6 +217,11 @@ impl Plan {
         self.weight_left = Some(weight);
     }
 
+    /// What is left of [`Self::limit_weight`].
+    pub fn weight_left(&self) -> Option<usize> {
+        self.weight_left
+    }
+
     fn charge(&mut self, weight: usize) -> Result<(), PlanError> {
         if let Some(left) = &mut self.weight_left {
             *left = left.checked_sub(weight).ok_or(PlanError::TooHeavy)?;

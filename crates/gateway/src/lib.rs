@@ -14,6 +14,7 @@ mod listener;
 mod memory;
 mod monitor;
 mod postgres;
+mod replaced;
 mod staged;
 mod transaction;
 

@@ -380,7 +380,7 @@ impl Transaction {
         Ok(())
     }
 
-    fn shares_time(&self) -> bool {
+    pub fn shares_time(&self) -> bool {
         let isolation = self.mode().isolation;
         self.state.in_pieces || isolation.repeats_reads() || self.state.explicit && isolation == Isolation::Usual
     }
@@ -408,7 +408,9 @@ impl Transaction {
         if self.state.explicit || self.stale_view(&catalog, &plan).is_none() {
             return Ok(plan);
         }
-        plan_for(&Arc::new(catalog.after_writes_to(self.state.writes.iter().map(|(table, _)| table.id))))
+        let catalog = Arc::new(catalog.after_writes_to(self.state.writes.iter().map(|(table, _)| table.id)));
+        let hint = "After writes that were sent with it, a view is read by running its query. COMMIT first.";
+        plan_for(&catalog).map_err(|error| error.with_hint(hint))
     }
 
     /// A view that `plan` reads, and that the uncommitted writes would change.
@@ -452,7 +454,10 @@ impl Transaction {
             }
             (source, plan) = (Some(self.source(reading, &latest)?), latest);
         }
-        let changes = plan.write(source, parameters, self.room_bytes()).await?;
+        let changes = match plan.write(source, parameters, self.room_bytes()).await {
+            Ok(changes) => changes,
+            Err(error) => return Err(crate::replaced::explain(&self.node, &plan, error).await),
+        };
         if self.mode().isolation == Isolation::RepeatableRead && !self.state.touched_a_row {
             self.state.touched_a_row = changes.leaves_a_row_unchanged()?;
         }

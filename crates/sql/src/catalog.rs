@@ -24,7 +24,7 @@ pub use deferred::{Applied, Change, Created, Deferred, Staging};
 pub(crate) use relation::Rule;
 pub use relation::{Kind, Layout, Relation, RelationId};
 
-use crate::budget::Planning;
+use crate::budget::{self, Planning};
 use crate::maintain::Offer;
 use crate::statement::relation_name;
 use crate::{Alter, Error, Result, SqlState, UserAction, UserChange, ast};
@@ -33,6 +33,8 @@ use crate::{Alter, Error, Result, SqlState, UserAction, UserChange, ast};
 /// [weight](dataflow::Flow::weight). This is enough for thousands of arrangements, for an outer join of the widest tables,
 /// or for two comparisons with `now()` less some months, which weigh 1.2 million.
 const MAX_VIEW_WEIGHT: usize = 1_500_000;
+/// To start an arrangement on every worker holds up a tick about as long as so many steps of planning do.
+const ARRANGEMENT_EFFORT: usize = 2_000;
 
 #[derive(Clone, Debug)]
 pub struct Catalog {
@@ -69,6 +71,9 @@ struct Definition {
     /// The size of its entry.
     #[serde(skip)]
     size_bytes: usize,
+    /// What it takes to plan, compile and start, in steps of planning. It is known only until the commit.
+    #[serde(skip)]
+    effort: usize,
 }
 
 impl Default for Catalog {
@@ -149,6 +154,9 @@ impl Catalog {
         }
         let (name, if_not_exists) = self.name_to_create(&statement.ast)?;
         if self.definition(&name).is_ok() {
+            if let ast::Statement::CreateIndex(index) = &*statement.ast {
+                self.indexed(index)?;
+            }
             let message = format!("relation \"{name}\" already exists");
             if if_not_exists {
                 return Ok(Altered { catalog: None, created: None, notices: vec![format!("{message}, skipping")] });
@@ -170,8 +178,10 @@ impl Catalog {
         catalog.next_id.0 += 1;
         Arc::make_mut(&mut catalog.plan).limit_weight(MAX_VIEW_WEIGHT);
         // The text is what every node will plan from, so it is what is planned here.
-        let (relation, accepted) =
-            Planning::Definition.run(|| catalog.plan_relation(id, &name, &statement.text, &self.offers()))?;
+        let ((relation, accepted), steps) = Planning::Definition
+            .run(|| Ok((catalog.plan_relation(id, &name, &statement.text, &self.offers())?, budget::steps_taken())))?;
+        let weight = MAX_VIEW_WEIGHT - catalog.plan.weight_left().unwrap_or(MAX_VIEW_WEIGHT);
+        let arrangements = catalog.plan.arrangements().count() - self.plan.arrangements().count();
         let mut definition = Definition {
             id,
             name,
@@ -182,6 +192,7 @@ impl Catalog {
             staging,
             created: None,
             size_bytes: 0,
+            effort: steps + weight + arrangements * ARRANGEMENT_EFFORT,
         };
         definition.size_bytes = self.room_for(&definition)?;
         catalog.relations.insert(id, Arc::new(relation));

@@ -7,16 +7,17 @@ use std::sync::Arc;
 use arrow_flight::FlightData;
 use datafusion::common::ScalarValue;
 use futures::stream::BoxStream;
-use futures::{Stream, StreamExt};
+use futures::{Stream, StreamExt, TryFutureExt};
 use node::{Contact, Start, Time};
 use serde::Deserialize;
-use sql::{Catalog, Error, Prepared, Result, Rights, Session, Source, Statement};
+use sql::{Catalog, Error, Prepared, Result, Rights, Session, Source, SqlState, Statement};
 use tokio::sync::mpsc;
 
 use super::flight_sql::types;
 use super::ipc::Encoder;
 use super::{from_json, invalid};
 use crate::access::Caller;
+use crate::replaced::{self, READ_ATTEMPTS};
 use crate::{Gateway, timed_out};
 
 /// A misspelt time must not pass for none.
@@ -86,10 +87,18 @@ async fn send_rows(
         (Some(ticket), Some(query)) if ticket != query => return Err(invalid("as_of and AS OF name different times")),
         (ticket, query) => ticket.or(query),
     };
-    let reading = gateway.node.read(as_of).await?;
-    let prepared = gateway.session.prepare(reading.catalog(), &Statement::Query(query), &types(parameters))?;
-    let metadata = [("time".to_owned(), reading.time().0.to_string())].into();
-    let mut rows = prepared.query(Some(reading), parameters).await?;
+    let (query, mut attempt) = (Statement::Query(query), 1);
+    let (prepared, time, mut rows) = loop {
+        let reading = gateway.node.read(as_of).await?;
+        let prepared = Arc::new(gateway.session.prepare(reading.catalog(), &query, &types(parameters))?);
+        let time = reading.time();
+        let rows = replaced::answer(&gateway.node, &prepared, prepared.query(Some(reading), parameters));
+        match rows.and_then(replaced::begun).await {
+            Err(error) if error.sqlstate == SqlState::SERIALIZATION_FAILURE && attempt < READ_ATTEMPTS => attempt += 1,
+            rows => break (prepared, time, rows?),
+        }
+    };
+    let metadata = [("time".to_owned(), time.0.to_string())].into();
 
     let (mut encoder, schema) = Encoder::new(&prepared.schema().as_ref().clone().with_metadata(metadata));
     sender.send(schema).await.ok();

@@ -20,6 +20,7 @@ use super::rows::{Layout, Rows, subscription_schema};
 use super::statement::Parsed;
 use super::wire::{Request, violation};
 use crate::introspection::{self, Context};
+use crate::replaced;
 use crate::transaction::{kept_bytes, out_of_memory, refuse_provisional};
 
 /// How often a lone `UPDATE` or `DELETE` is tried, if failures keep taking its lock away.
@@ -177,8 +178,23 @@ impl Connection {
         Ok((plan, source))
     }
 
-    pub async fn rows(&mut self, parsed: &Parsed, subject: &Statement, parameters: &[ScalarValue]) -> Result<Rows> {
+    /// The answer, to be sent at once.
+    async fn rows(&mut self, parsed: &Parsed, subject: &Statement, parameters: &[ScalarValue]) -> Result<Rows> {
         self.begin_statement(matches!(subject, Statement::Subscribe(_)))?;
+        if matches!(subject, Statement::Query(_)) && !self.transaction.shares_time() {
+            for _ in 1..replaced::READ_ATTEMPTS {
+                let rows = self.open(parsed, subject, parameters).await;
+                match self.interrupt.guard(&mut self.wire, async { rows?.begun().await }).await {
+                    Err(error) if error.sqlstate == SqlState::SERIALIZATION_FAILURE => {}
+                    outcome => return outcome,
+                }
+            }
+        }
+        self.open(parsed, subject, parameters).await
+    }
+
+    /// The answer, none of whose rows is computed until it is asked for.
+    pub async fn open(&mut self, parsed: &Parsed, subject: &Statement, parameters: &[ScalarValue]) -> Result<Rows> {
         if let Some((context, query)) = self.introspection(subject).await? {
             let plan = context.plan(query, &parsed.declared, parameters).await?;
             let time = if plan.needs_tick() {
@@ -213,7 +229,8 @@ impl Connection {
                 plan => (plan, None),
             },
         };
-        let rows = self.interrupt.guard(&mut self.wire, plan.query_in_any_scale(source, parameters)).await?;
+        let rows = replaced::answer(&self.gateway.node, &plan, plan.query_in_any_scale(source, parameters));
+        let rows = self.interrupt.guard(&mut self.wire, rows).await?;
         Ok(Rows::new(plan.schema(), self.while_allowed(rows)))
     }
 

@@ -73,6 +73,11 @@ impl Rows {
         Self { kind: Kind::Subscription, ..Self::new(schema, batches.try_flatten().chain(cut_short).boxed()) }
     }
 
+    /// The same rows, once the first has come.
+    pub async fn begun(self) -> Result<Self> {
+        Ok(Self { batches: crate::replaced::begun(self.batches.into_inner()).await?.fuse(), ..self })
+    }
+
     /// The same rows, as what a write returns.
     pub fn of(self, verb: Verb) -> Self {
         Self { kind: Kind::Returning(verb), ..self }

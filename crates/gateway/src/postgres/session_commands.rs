@@ -219,7 +219,8 @@ impl Connection {
         if self.portals.contains_key(&name) {
             return Err(Error::new(SqlState::new(b"42P03"), format!("cursor \"{name}\" already exists")));
         }
-        let rows = self.rows(parsed, &query, parameters).await?;
+        self.begin_statement(false)?;
+        let rows = self.open(parsed, &query, parameters).await?;
         let mut parsed = Parsed::new(Some(query), &[]);
         parsed.schema = Some(rows.schema().clone());
         let (parsed, progress) = (Arc::new(parsed), Progress::Suspended(rows));

@@ -10,7 +10,7 @@ use super::scope::{Name, Scope, find, name_all, no_column};
 use super::{Binder, Bound, check_size, column_name, last_name, refuse, refuse_foreign};
 use crate::scalar::{Column, Scalar, build};
 use crate::statement::relation_name;
-use crate::tree::{Dependent, JoinKind, Order, Origin, Tree};
+use crate::tree::{Dependent, JoinKind, Order, Origin, Tree, definitions};
 use crate::{Error, Kind, Relation, Result, SqlState, ast};
 
 /// Planning a join takes time that is cubic in its inputs.
@@ -203,7 +203,7 @@ impl Binder<'_> {
             }
             Kind::View => self.expand(relation),
             Kind::MaterializedView if self.catalog.awaits_commit(relation.id) && self.computes_unbuilt_views => {
-                self.expand(relation)
+                self.compute(relation)
             }
             _ => {
                 let rows = self.get(Origin::Relation(relation.clone()), &relation.schema);
@@ -222,6 +222,21 @@ impl Binder<'_> {
         let mut bound = bound?;
         bound.outputs.iter_mut().zip(view.schema.fields()).for_each(|((name, _), field)| name.clone_from(field.name()));
         Ok(bound)
+    }
+
+    /// The rows that a materialized view would hold, where its query leaves a choice too. They have no order.
+    fn compute(&mut self, view: &Relation) -> Result<Bound> {
+        let session = self.session.take();
+        let bound = self.expand(view);
+        self.session = session;
+        let Bound { mut tree, outputs, order: _ } = bound?;
+        let values = Vec::from_iter(outputs.iter().map(|(_, column)| column.clone()));
+        tree.choose_as_a_view(&values, &mut self.ids);
+        // A view of this one breaks ties in the order of these columns.
+        let columns = Vec::from_iter(values.iter().map(|value| self.ids.copy(value)));
+        self.declare_text_types(&columns, view);
+        let tree = tree.map(definitions(&columns, &values));
+        Ok(Bound { tree, outputs: outputs.into_iter().map(|(name, _)| name).zip(columns).collect(), order: Vec::new() })
     }
 
     pub(super) fn get(&mut self, origin: Origin, schema: &Schema) -> Bound {

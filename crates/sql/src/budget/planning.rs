@@ -85,6 +85,11 @@ pub fn step() {
     }
 }
 
+/// How many steps the enclosing [`Planning::run`] has taken.
+pub(crate) fn steps_taken() -> usize {
+    STEPS.get() as usize
+}
+
 /// The `outcome` of a check. Within planning a failure is treated as in [`step`], so that no pass sees it.
 pub(super) fn unless_replaying(outcome: Result<()>) -> Result<()> {
     match PROGRESS.get() {

@@ -180,11 +180,19 @@ impl Catalog {
         Ok(accepted.into_iter().map(|index| offers[index].clone()).collect())
     }
 
-    fn define_index(&mut self, index: &mut Relation, statement: &ast::CreateIndex) -> Result<()> {
+    /// The relation that `statement` indexes, and the positions of its key.
+    pub(super) fn indexed(&self, statement: &ast::CreateIndex) -> Result<(Arc<Relation>, Vec<usize>)> {
         let on = self.relation(&relation_name(&statement.table_name)?)?.clone();
         refuse(&[(matches!(on.kind, Kind::Index { .. }), "an index on an index")])?;
         statement.include.iter().try_for_each(|name| on.position(&identifier(name)).map(drop))?;
-        let (source, key) = (on.stored()?, positions(&on, &column_names(&statement.columns)?)?);
+        on.stored()?;
+        let key = positions(&on, &column_names(&statement.columns)?)?;
+        Ok((on, key))
+    }
+
+    fn define_index(&mut self, index: &mut Relation, statement: &ast::CreateIndex) -> Result<()> {
+        let (on, key) = self.indexed(statement)?;
+        let source = on.stored()?;
         (index.kind, index.schema) = (Kind::Index { on: on.id }, on.schema.clone());
         (index.depends_on, index.retain) = (vec![on.id], on.retain);
         let offer = Offer::whole(source.arrangement, key.iter().map(|&column| source.columns[column]).collect());

@@ -16,6 +16,8 @@ use crate::{Alter, Error, Result, SqlState, UserAction, UserChange, ast, budget}
 
 /// Enough to drop all that a catalog can hold, and create it again.
 const MAX_STEPS: usize = 30_000;
+/// Every writer waits while the nodes plan and start all that a commit creates. This is about a second of that.
+const MAX_EFFORT: usize = 4_000_000;
 
 /// Relations that have been created, by their provisional ids.
 pub type Created = BTreeMap<RelationId, Arc<Relation>>;
@@ -148,6 +150,7 @@ impl Deferred {
         let before = if self.is_empty() { Arc::new(provisional(committed)) } else { self.preview(committed)? };
         let Altered { catalog, created, notices } = change.apply(&before)?;
         let Some(after) = catalog else { return Ok(notices) };
+        check_effort(&after)?;
         let (change, heap_bytes) = budget::measured(|| change.clone());
         let size_bytes = size_of::<Step>() + heap_bytes;
         self.steps.push(Step { change, created, dropped: dropped(&before, &after), size_bytes });
@@ -267,6 +270,17 @@ impl Catalog {
         catalog.rename(Definition { name, staging: None, ..Definition::clone(definition) })?;
         Ok(Altered { catalog: Some(catalog), created: Some(staged.id), notices: Vec::new() })
     }
+}
+
+/// One relation alone has only the limits of any `CREATE`.
+fn check_effort(preview: &Catalog) -> Result<()> {
+    let new = preview.definitions.range(RelationId::FIRST_PROVISIONAL..).map(|(_, definition)| definition.effort);
+    if new.clone().count() <= 1 || new.sum::<usize>() <= MAX_EFFORT {
+        return Ok(());
+    }
+    Err(Error::new(SqlState::LIMIT_EXCEEDED, "the transaction creates too much for one commit")
+        .with_detail("All writes would have to wait while its tables, views and indexes are set up.")
+        .with_hint("Create them in several transactions, with a COMMIT after every hundred or so."))
 }
 
 fn provisional(committed: &Catalog) -> Catalog {

@@ -30,6 +30,13 @@ impl Tree {
         (copy, renaming)
     }
 
+    /// Has a one-off query break ties as a materialized view with these `outputs` does, whichever of them are then read.
+    pub fn choose_as_a_view(&mut self, outputs: &[Column], ids: &mut Ids) {
+        let mut copies = Copies::new(ids, true);
+        copies.note_uses(self, &outputs.iter().cloned().collect());
+        copies.choose_as_a_view(self);
+    }
+
     fn rename(&mut self, renaming: &BTreeMap<Column, Column>) {
         for column in self.columns_named_mut() {
             if let Some(renamed) = renaming.get(column) {
@@ -84,7 +91,7 @@ impl Tree {
 /// `outputs` are the columns that the statement gives or is sorted by.
 pub(super) fn make_agree(tree: &mut Tree, outputs: &[Column], is_view: bool, ids: &mut Ids) {
     tree.draw_once(ids);
-    let mut copies = Copies { ids, is_view, used: Originals::new(), choosers: BTreeMap::new(), draws: BTreeMap::new() };
+    let mut copies = Copies::new(ids, is_view);
     copies.note_uses(tree, &outputs.iter().cloned().collect());
     copies.choosers.retain(|_, chooser| chooser.copies > 1);
     copies.draws = copies.find_draws(tree);
@@ -110,7 +117,33 @@ struct Chooser {
     read: Originals,
 }
 
-impl Copies<'_> {
+impl<'a> Copies<'a> {
+    fn new(ids: &'a mut Ids, is_view: bool) -> Self {
+        Self { ids, is_view, used: Originals::new(), choosers: BTreeMap::new(), draws: BTreeMap::new() }
+    }
+
+    /// A view ranks by all the columns that it keeps, and joins texts in their own order.
+    fn choose_as_a_view(&self, tree: &mut Tree) {
+        if let Some(chooser) = self.copied_chooser(tree) {
+            let mut keys = self.inputs_among(tree, &chooser.read);
+            if chooser.copies == 1 {
+                keys.sort();
+            }
+            break_ties(tree, &keys);
+        }
+        if let Tree::Reduce { aggregates, .. } = tree {
+            for (_, aggregate) in aggregates.iter_mut().filter(|(_, aggregate)| !aggregate.distinct) {
+                if let Aggregator::Other(_, directions) = &mut aggregate.function {
+                    let own = &aggregate.args[..aggregate.args.len() - directions.len()];
+                    let keys = Vec::from_iter(own.iter().filter(|arg| arg.as_literal().is_none()).cloned());
+                    directions.extend(keys.iter().map(|_| Direction::ASCENDING));
+                    aggregate.args.extend(keys);
+                }
+            }
+        }
+        tree.inputs_mut().into_iter().for_each(|input| self.choose_as_a_view(input));
+    }
+
     /// Follows the `needed` columns of `tree` down to its leaves, as whoever runs it will.
     fn note_uses(&mut self, tree: &Tree, needed: &Columns) {
         let is_needed = |column: &Column| needed.contains(column);

@@ -79,6 +79,10 @@ pub fn check(name: &str, steps: &[String]) {
                 let expected =
                     if case.is_sorted() { answer(engine.run(case.query()), false) } else { case.answers[step].clone() };
                 compare("a view", answer(read, false), &expected);
+                if step + 1 == steps.len() {
+                    let computed = engine.run_computing_views(&format!("SELECT * FROM v{number}"));
+                    compare("a view that is computed", answer(computed, false), &expected);
+                }
                 compare(
                     "negative rows",
                     engine

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use dataflow::ArrangementId;
-use sql::{Catalog, RelationId, Rights, User};
+use sql::{Catalog, Change, Deferred, RelationId, Rights, SqlState, Statement, User};
 
 use crate::engine::Engine;
 
@@ -221,4 +221,35 @@ fn statements_built_to_exhaust_the_planner_are_refused() {
     let long = format!("SELECT {} AS n FROM parcels{}", nested("", " + 1", 10), " UNION SELECT 11".repeat(80));
     assert_eq!(engine.rows(&format!("{long}; CREATE MATERIALIZED VIEW v AS {long}; SELECT * FROM v")), "11");
     assert_eq!(engine.rows(&format!("SELECT {} FROM parcels", nested("", " + 1", 95))), "96");
+}
+
+#[test]
+fn an_index_whose_name_is_taken_must_still_make_sense() {
+    let mut engine = Engine::new(&format!("{TABLES} CREATE INDEX taken ON routes (eta)"));
+    for (subject, error) in [("missing (eta)", "42P01"), ("routes (missing)", "42703")] {
+        for unless in ["", "IF NOT EXISTS"] {
+            assert_eq!(&engine.refusal(&format!("CREATE INDEX {unless} taken ON {subject}"))[..5], error);
+        }
+    }
+    assert_eq!(cost(&mut engine, "CREATE INDEX IF NOT EXISTS taken ON parcels (cents)"), 0);
+}
+
+#[test]
+fn a_commit_creates_no_more_than_writers_can_wait_for() {
+    let catalog = Engine::new(TABLES).catalog;
+    let mut deferred = Deferred::default();
+    let mut push = |text: &str| {
+        let Some(Statement::Alter(statement)) = sql::parse(text).unwrap().pop() else { panic!("{text}") };
+        deferred.push(&catalog, &Change::Relation(statement))
+    };
+    let view = |n: usize| {
+        format!(
+            "CREATE MATERIALIZED VIEW v{n} AS SELECT id, count(*) FROM parcels JOIN routes ON cents = eta + {n} GROUP BY id"
+        )
+    };
+    let (accepted, error) = (0..1000).find_map(|n| Some((n, push(&view(n)).err()?))).expect("there is a limit");
+    assert_eq!(error.sqlstate, SqlState::LIMIT_EXCEEDED);
+    assert!(accepted >= 300, "{accepted}");
+    push("DROP MATERIALIZED VIEW v1, v2").unwrap();
+    push(&view(accepted)).unwrap();
 }

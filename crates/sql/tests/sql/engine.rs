@@ -93,6 +93,13 @@ impl Engine {
         format!("{} {}", error.sqlstate.as_str(), error.message)
     }
 
+    /// A query's rows, with each materialized view computed, as it is after uncommitted writes to its tables.
+    pub fn run_computing_views(&mut self, query: &str) -> Result<Rows> {
+        let tables = self.catalog.relations().filter(|relation| relation.is_table());
+        let catalog = Arc::new(self.catalog.after_writes_to(tables.map(|table| table.id)));
+        self.run_prepared(&self.session.prepare(&catalog, &sql::parse(query)?[0], &[])?, &[])
+    }
+
     pub fn prepare(&self, text: &str) -> Result<Prepared> {
         self.session.prepare(&self.catalog, &sql::parse(text)?[0], &[])
     }

@@ -160,3 +160,47 @@ fn the_text_of_a_row_does_not_choose_the_code_of_an_error() {
         assert!(engine.refusal(query).starts_with("22"));
     }
 }
+
+#[test]
+fn a_view_that_is_computed_breaks_ties_as_the_view_does() {
+    let mut engine = Engine::new(
+        "CREATE TABLE t (unused INTEGER, a INTEGER, b TEXT, c INTEGER);
+         INSERT INTO t VALUES (1, 5, 'x', 1), (2, 3, 'x', NULL), (3, 9, 'y', 2), (4, 1, 'y', 7), (5, 3, 'x', 4), (6, NULL, 'x', 0);
+         CREATE MATERIALIZED VIEW sorted AS SELECT c, a, b FROM t ORDER BY a DESC LIMIT 100;
+         CREATE MATERIALIZED VIEW best AS SELECT c, a FROM t ORDER BY b LIMIT 3;
+         CREATE VIEW plain AS SELECT c, a FROM t ORDER BY b",
+    );
+    let queries = [
+        "SELECT a, c FROM t LIMIT 2",
+        "SELECT c, a FROM t ORDER BY b LIMIT 2 OFFSET 1",
+        "SELECT -a, c FROM t ORDER BY b DESC LIMIT 1",
+        "SELECT b, count(*) FROM t GROUP BY b, a ORDER BY 2 LIMIT 2",
+        "SELECT DISTINCT ON (b) a, c FROM t",
+        "SELECT a, row_number() OVER (ORDER BY b) FROM t",
+        "SELECT c, n FROM (SELECT *, row_number() OVER (PARTITION BY b) AS n FROM t) s WHERE n < 3 AND a > 1",
+        "SELECT b, string_agg(a::text, ',') FROM t GROUP BY b",
+        "SELECT 1, string_agg(a::text, ',' ORDER BY b DESC) FROM t",
+        "SELECT 1, string_agg(DISTINCT a::text, ',') FROM t",
+        "SELECT a, (SELECT string_agg(g::text, ',') FROM generate_series(12, 8, -1) g) FROM t",
+        "SELECT a, (SELECT c FROM t u WHERE u.b = t.b LIMIT 1) FROM t",
+        "SELECT x.c, y.a FROM t x LEFT JOIN t y USING (b) LIMIT 3",
+        "WITH w AS (SELECT a, c FROM t LIMIT 3) SELECT x.c, y.a FROM w x, w y LIMIT 4",
+        "WITH w AS (SELECT a FROM t) SELECT t.c, w.a FROM t JOIN w ON t.a <> w.a LIMIT 4",
+        "SELECT a, c FROM t UNION ALL SELECT c, a FROM t LIMIT 5",
+        "SELECT a, c FROM plain LIMIT 2",
+        "SELECT a, c FROM sorted LIMIT 2",
+        "SELECT 1, string_agg(a::text, ',') FROM sorted",
+        "SELECT DISTINCT ON (b) a, c FROM sorted",
+        "SELECT a, c FROM best LIMIT 1",
+    ];
+    let mut wrong = Vec::new();
+    for (number, query) in queries.iter().enumerate() {
+        engine.run(&format!("CREATE MATERIALIZED VIEW v{number} (x, y) AS {query}")).unwrap();
+        for columns in ["x, y", "x", "y"] {
+            let read = format!("SELECT {columns} FROM v{number} ORDER BY {columns}");
+            let (kept, computed) = (engine.run(&read).unwrap(), engine.run_computing_views(&read).unwrap());
+            wrong.extend((kept != computed).then(|| format!("{columns} of {query}: {kept:?}, but {computed:?}")));
+        }
+    }
+    assert!(wrong.is_empty(), "{wrong:#?}");
+}
