@@ -11,4 +11,4 @@ passes the limit fails with 54000, before the cluster sees any of it. A restore 
 
 **Test:** `crates/sql/tests/sql/catalog.rs`, `a_commit_creates_no_more_than_writers_can_wait_for`.
 
-**Cost:** A script that creates more than about 1,800 tables or 400 views of a join needs a `COMMIT` in between, or must be sent a statement at a time.
+**Cost:** A script that creates more than about 3,500 tables, 900 indexes or 400 views of a join needs a `COMMIT` in between, or must be sent a statement at a time.

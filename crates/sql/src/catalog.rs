@@ -34,7 +34,9 @@ use crate::{Alter, Error, Result, SqlState, UserAction, UserChange, ast};
 /// or for two comparisons with `now()` less some months, which weigh 1.2 million.
 const MAX_VIEW_WEIGHT: usize = 1_500_000;
 /// To start an arrangement on every worker holds up a tick about as long as so many steps of planning do.
-const ARRANGEMENT_EFFORT: usize = 2_000;
+const ARRANGEMENT_EFFORT: usize = 4_000;
+/// A table's has nothing to build.
+const TABLE_EFFORT: usize = 1_000;
 
 #[derive(Clone, Debug)]
 pub struct Catalog {
@@ -192,7 +194,7 @@ impl Catalog {
             staging,
             created: None,
             size_bytes: 0,
-            effort: steps + weight + arrangements * ARRANGEMENT_EFFORT,
+            effort: steps + weight + if relation.is_table() { TABLE_EFFORT } else { arrangements * ARRANGEMENT_EFFORT },
         };
         definition.size_bytes = self.room_for(&definition)?;
         catalog.relations.insert(id, Arc::new(relation));

@@ -43,6 +43,9 @@ impl Tree {
                 *column = renamed.clone();
             }
         }
+        if let Self::Top { top, .. } = self {
+            top.kept = top.kept.iter().map(|column| renaming.get(column).unwrap_or(column).clone()).collect();
+        }
         for scalar in self.scalars_mut() {
             *scalar = scalar.rewrite(&|part| renaming.get(part.as_column()?).map(Column::scalar));
         }
@@ -115,6 +118,8 @@ struct Chooser {
     copies: usize,
     /// The columns that some copy asks of its input.
     read: Originals,
+    /// Those that the last copy asks, under its own names.
+    last_read: Columns,
 }
 
 impl<'a> Copies<'a> {
@@ -127,6 +132,7 @@ impl<'a> Copies<'a> {
         if let Some(chooser) = self.copied_chooser(tree) {
             let mut keys = self.inputs_among(tree, &chooser.read);
             if chooser.copies == 1 {
+                keys.retain(|key| chooser.last_read.contains(key));
                 keys.sort();
             }
             break_ties(tree, &keys);
@@ -170,6 +176,7 @@ impl<'a> Copies<'a> {
         if let Some(number) = self.chooser_number(tree) {
             let chooser = self.choosers.entry(number).or_default();
             chooser.copies += 1;
+            chooser.last_read.clone_from(&below);
             chooser.read.extend(below.iter().map(|column| self.ids.original(column)));
         }
         tree.inputs().into_iter().for_each(|input| self.note_uses(input, &below));

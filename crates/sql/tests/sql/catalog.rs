@@ -249,7 +249,7 @@ fn a_commit_creates_no_more_than_writers_can_wait_for() {
     };
     let (accepted, error) = (0..1000).find_map(|n| Some((n, push(&view(n)).err()?))).expect("there is a limit");
     assert_eq!(error.sqlstate, SqlState::LIMIT_EXCEEDED);
-    assert!(accepted >= 300, "{accepted}");
+    assert!(accepted >= 250, "{accepted}");
     push("DROP MATERIALIZED VIEW v1, v2").unwrap();
     push(&view(accepted)).unwrap();
 }

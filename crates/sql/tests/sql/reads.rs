@@ -176,6 +176,7 @@ fn a_view_that_is_computed_breaks_ties_as_the_view_does() {
         "SELECT -a, c FROM t ORDER BY b DESC LIMIT 1",
         "SELECT b, count(*) FROM t GROUP BY b, a ORDER BY 2 LIMIT 2",
         "SELECT DISTINCT ON (b) a, c FROM t",
+        "SELECT a, rank() OVER (ORDER BY b) FROM t",
         "SELECT a, row_number() OVER (ORDER BY b) FROM t",
         "SELECT c, n FROM (SELECT *, row_number() OVER (PARTITION BY b) AS n FROM t) s WHERE n < 3 AND a > 1",
         "SELECT b, string_agg(a::text, ',') FROM t GROUP BY b",
@@ -196,10 +197,16 @@ fn a_view_that_is_computed_breaks_ties_as_the_view_does() {
     let mut wrong = Vec::new();
     for (number, query) in queries.iter().enumerate() {
         engine.run(&format!("CREATE MATERIALIZED VIEW v{number} (x, y) AS {query}")).unwrap();
-        for columns in ["x, y", "x", "y"] {
-            let read = format!("SELECT {columns} FROM v{number} ORDER BY {columns}");
+        for read in [
+            "SELECT x, y FROM $ ORDER BY x, y",
+            "SELECT x FROM $ ORDER BY x",
+            "SELECT y FROM $ ORDER BY y",
+            "WITH w AS (SELECT * FROM $) SELECT p.x, q.y FROM w p, w q ORDER BY 1, 2",
+            "SELECT x, (SELECT count(*) FROM $ q WHERE q.y < p.y) FROM $ p ORDER BY 1, 2",
+        ] {
+            let read = read.replace('$', &format!("v{number}"));
             let (kept, computed) = (engine.run(&read).unwrap(), engine.run_computing_views(&read).unwrap());
-            wrong.extend((kept != computed).then(|| format!("{columns} of {query}: {kept:?}, but {computed:?}")));
+            wrong.extend((kept != computed).then(|| format!("{read} of {query}: {kept:?}, but {computed:?}")));
         }
     }
     assert!(wrong.is_empty(), "{wrong:#?}");
