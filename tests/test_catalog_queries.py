@@ -218,6 +218,11 @@ def test_beside_an_array_an_expression_means_what_it_does_in_postgresql(db):
         "generate_subscripts(a, 1)": "1",
         "generate_subscripts(indkey, 1)": "0",
         "indkey[0]": "2",
+        "indoption[0]": "0",
+        "2200::regnamespace": "public",
+        "2200 = 'public'::regnamespace": "t",
+        """parse_ident('Ab."C d"')""": '{ab,"C d"}',
+        "pg_get_partkeydef(indrelid)": None,
         "array_upper(indkey, 1)": "0",
         "'b' = ANY ('{a,b}'::text[])": "t",
         "array_to_string(ARRAY[true, false], ',')": "t,f",
@@ -248,10 +253,100 @@ def test_beside_an_array_what_would_differ_is_refused(db):
         "TIMESTAMP '2020-01-01' AT TIME ZONE 'UTC'",
         "(SELECT x FROM (VALUES (ARRAY[1, NULL]), (ARRAY[1, 2])) v (x) ORDER BY x NULLS FIRST LIMIT 1)",
         "'abc'::char(2)",
-        "2200::regnamespace",
+        "1::regproc",
+        "(coalesce(indkey, indkey))[0]",
         "extract(second FROM TIMESTAMP '2020-01-01 10:00:01.5')",
         "(SELECT count(*) FROM (VALUES (1), (1) EXCEPT ALL VALUES (1)) v)",
         "(SELECT count(*) FROM (VALUES (1)) v (x) WHERE x = 2 OR x NOT IN (SELECT NULL::int))",
     ]:
         with pytest.raises(psycopg.errors.FeatureNotSupported):
             beside_an_array(db, expression)
+
+
+def test_the_columns_of_an_index_are_shown_as_a_vector(db):
+    db.execute("CREATE TABLE t (n INT, k INT, PRIMARY KEY (k, n))")
+    rows = "pg_index WHERE indrelid = 't'::regclass"
+    for query in [
+        f"SELECT indkey FROM {rows}",
+        f"SELECT * FROM {rows}",
+        f"SELECT indkey::text FROM {rows} AND indkey = '2 1'",
+        f"SELECT k FROM (SELECT indkey AS k FROM {rows} AND 1 = ANY (indkey)) s",
+        f"SELECT array_to_string(indkey, ' ') FROM {rows}",
+    ]:
+        assert "2 1" in db.execute(query).fetchone(), query
+
+
+def test_the_size_of_a_relation_is_an_unknown_number(db):
+    db.execute("CREATE TABLE t (n INT)")
+    assert db.execute("SELECT pg_relation_size(oid) / 1024 FROM pg_class WHERE relname = 't'").fetchall() == [(None,)]
+
+
+def beside_two_lists(db, query):
+    lists = """unused AS (SELECT ARRAY[oid] FROM pg_namespace),
+        a (i, j) AS (VALUES (1, 1), (1, NULL), (2, 2), (NULL, 3), (3, 1), (3, 1)),
+        b (i, j) AS (VALUES (1, 2), (2, NULL), (2, 1), (4, 4), (NULL, 1))"""
+    return db.execute(f"WITH {lists} {query}").fetchall()
+
+
+def test_beside_an_array_subqueries_and_joins_mean_what_they_do_in_postgresql(db):
+    expected = {
+        "SELECT (SELECT count(*) FROM b WHERE j = 1), (SELECT count(*) FROM b WHERE j = 7)": [(2, 0)],
+        "SELECT i FROM b WHERE NOT EXISTS (SELECT DISTINCT 1 FROM a WHERE a.i = b.i) ORDER BY 1": [(4,), (None,)],
+        "SELECT i FROM a WHERE j NOT IN (1, NULL, 5, 6) OR j NOT IN (1, 2, 3, 4)": [],
+        "SELECT count(*) FROM b x JOIN b y ON y.i = x.i AND x.j > 0 LEFT JOIN b z ON z.i = y.i AND 2 = y.i": [(6,)],
+        "SELECT split_part(version(), ' ', 1)": [("PostgreSQL",)],
+    }
+    assert {query: beside_two_lists(db, query) for query in expected} == expected
+
+
+def test_beside_an_array_a_subquery_that_would_become_the_wrong_join_is_refused(db):
+    for test in [
+        "j NOT IN (SELECT j FROM a WHERE a.i > b.j)",
+        "NOT (j IN (SELECT j FROM a WHERE a.i > b.j))",
+        "EXISTS (SELECT 1 FROM a WHERE a.i = b.i OFFSET 1)",
+        "EXISTS (SELECT * FROM a WHERE a.j = b.j AND b.i = b.i)",
+        "EXISTS (SELECT max(j) FROM a WHERE a.i = b.i)",
+        "(SELECT count(*) FROM a WHERE a.i = b.i GROUP BY a.i) IS NULL",
+        "(SELECT count(*) FROM a WHERE a.i = b.i HAVING count(*) > 0) IS NULL",
+    ]:
+        with pytest.raises(psycopg.errors.FeatureNotSupported):
+            beside_two_lists(db, f"SELECT i FROM b WHERE {test}")
+
+
+def test_the_catalog_shows_the_types_that_a_table_was_given(db):
+    db.execute("CREATE TABLE t (v VARCHAR(10), w VARCHAR, c CHAR(3), i INT, f FLOAT, d DECIMAL(5, 2))")
+    sizes = "data_type, character_maximum_length, numeric_precision, numeric_scale"
+    query = f"SELECT {sizes} FROM information_schema.columns WHERE table_name = 't' ORDER BY ordinal_position"
+    assert db.execute(query).fetchall() == [
+        ("character varying", 10, None, None),
+        ("character varying", None, None, None),
+        ("character", 3, None, None),
+        ("integer", None, 32, 0),
+        ("double precision", None, 53, None),
+        ("numeric", None, 5, 2),
+    ]
+    query = "SELECT format_type(atttypid, atttypmod) FROM pg_attribute WHERE attrelid = 't'::regclass AND attnum < 4"
+    assert sorted(db.execute(query)) == [("character varying",), ("character varying(10)",), ("character(3)",)]
+
+
+def test_the_catalog_describes_this_cluster_and_no_other(db):
+    db.execute("CREATE TABLE t (n INT PRIMARY KEY)")
+    expected = {
+        "SELECT relname, n_live_tup FROM pg_stat_user_tables": [("t", None)],
+        "SELECT rolname, rolpassword FROM pg_authid": [("deltrie", None)],
+        "SELECT count(*) FROM pg_statistic": [(0,)],
+        "SELECT pg_get_userbyid(10), pg_get_userbyid(7)": [("deltrie", "unknown (OID=7)")],
+        "SELECT pg_size_pretty(10239::bigint), pg_size_pretty(123456789::bigint)": [("10239 bytes", "118 MB")],
+        "SELECT typinput = 'pg_catalog.array_in'::regproc FROM pg_type WHERE oid IN (23, 1007) ORDER BY oid": [
+            (False,),
+            (True,),
+        ],
+    }
+    assert {query: db.execute(query).fetchall() for query in expected} == expected
+
+
+def test_the_last_blanks_of_a_parameter_that_is_a_char_do_not_count(db):
+    db.execute("CREATE TABLE t (n INT)")
+    bpchar = 1042
+    found = db.pgconn.exec_params(b"SELECT relname FROM pg_class WHERE relname = $1", [b"t "], [bpchar])
+    assert found.get_value(0, 0) == b"t"

@@ -106,6 +106,69 @@ pub(super) fn shed<'a>(
     true
 }
 
+/// What one worker's views have gained from the work under way, on a node that is too full for inserts. That is mostly their
+/// copies of writes that were accepted before, each by its own size.
+#[derive(Default)]
+pub struct Overflow {
+    /// What each view kept when it was first weighed.
+    first_bytes: BTreeMap<ArrangementId, usize>,
+    gained_bytes: usize,
+    /// Whether the gains have turned out not to fit.
+    is_limited: bool,
+}
+
+impl Overflow {
+    pub fn gained_bytes(&self) -> usize {
+        self.gained_bytes
+    }
+
+    /// Once the shortage `is_acute`, or has cost a view, gives faults to those that have gained most, until the rest have
+    /// gained at most `max_bytes`. Otherwise they would leave no room to delete the write. Says whether it gave any.
+    pub(super) fn shed<'a>(
+        &mut self,
+        max_bytes: usize,
+        is_acute: bool,
+        rounds: impl Iterator<Item = &'a Round>,
+        shelf: &mut Shelf,
+    ) -> bool {
+        // What each will take once its rounds have ended and its garbage is gone.
+        let sound = shelf.iter().filter(|(_, it)| !it.program.is_table() && it.fault.is_none());
+        let mut kept = BTreeMap::from_iter(sound.map(|(id, it)| (id, it.stats().live_bytes + it.pending_bytes())));
+        let mut is_at_work = false;
+        for round in rounds {
+            is_at_work = true;
+            for (id, bytes) in round.unfinished_bytes() {
+                kept.entry(id).and_modify(|kept_bytes| *kept_bytes += bytes);
+            }
+        }
+        self.first_bytes.retain(|id, _| kept.contains_key(id));
+        let gain = |(id, bytes)| (usize::saturating_sub(bytes, *self.first_bytes.entry(id).or_insert(bytes)), id);
+        let mut gains = Vec::from_iter(kept.into_iter().map(gain));
+        self.gained_bytes = gains.iter().map(|(bytes, _)| bytes).sum();
+
+        let is_lost = |shards: &Shards| shards.fault.as_ref().is_some_and(|Fault(why)| why.starts_with(OUT_OF_MEMORY));
+        self.is_limited |= is_acute || shelf.iter().any(|(_, shards)| is_lost(shards));
+        let is_too_much = self.is_limited && self.gained_bytes > max_bytes;
+        if is_too_much {
+            let taken = self.gained_bytes.div_ceil(1 << 20);
+            gains.sort_unstable();
+            while self.gained_bytes > max_bytes
+                && let Some((bytes, id)) = gains.pop()
+            {
+                let why = format!("{id} was among the indexes and views that took {taken} MiB more on a full node");
+                shelf[id].fault = Some(Fault(format!("{OUT_OF_MEMORY}{why}")));
+                self.gained_bytes -= bytes;
+            }
+        }
+        // Gains that have fitted are not to blame for a later shortage.
+        let is_settled = |shards: &Shards| matches!(shards.standing, Standing::Live | Standing::Failed { .. });
+        if !is_acute && !is_at_work && shelf.iter().all(|(_, shards)| is_settled(shards)) {
+            *self = Overflow::default();
+        }
+        is_too_much
+    }
+}
+
 /// All the arrangements that were made for one view.
 #[derive(Default)]
 struct WholeView {
