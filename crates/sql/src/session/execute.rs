@@ -281,10 +281,15 @@ impl<'a> Executor<'a> {
             let carried: Columns =
                 with_used(needed, &rest).into_iter().chain(keys.iter().map(|(column, _)| column.clone())).collect();
             let tree = tree.clone().map(keys);
-            let rows = self.lower(&tree, &(&carried & &tree.columns()))?;
-            with_texts_as(rows, &DataType::Utf8View).map(Arc::new)
+            self.lower(&tree, &(&carried & &tree.columns()))
         };
-        let (left, right) = (side(&join.left, left_keys)?, side(&join.right, right_keys)?);
+        let (left, mut right) = (side(&join.left, left_keys)?, side(&join.right, right_keys)?);
+        // One match is enough, but DataFusion would pair each row with every copy of it.
+        if !join.kind.keeps_right() && !rest.iter().any(Scalar::is_volatile) {
+            right = self.distinct(right)?;
+        }
+        let [left, right] = [left, right].map(|rows| with_texts_as(rows, &DataType::Utf8View).map(Arc::new));
+        let (left, right) = (left?, right?);
         let kind = match join.kind {
             JoinKind::Inner => JoinType::Inner,
             JoinKind::Left => JoinType::Right,
@@ -303,6 +308,12 @@ impl<'a> Executor<'a> {
             _ => rows,
         };
         with_texts_as(rows, &DataType::Utf8)
+    }
+
+    fn distinct(&self, rows: LogicalPlan) -> Result<LogicalPlan> {
+        let rows = self.staged(rows)?;
+        let keys = rows.schema().columns().into_iter().map(Expr::Column).collect();
+        Ok(LogicalPlan::Aggregate(logical::Aggregate::try_new(Arc::new(rows), keys, Vec::new())?))
     }
 
     /// Makes `column` of the last column of `rows`, which DataFusion has named and typed as it saw fit.

@@ -201,3 +201,20 @@ fn a_pattern_with_its_own_escape_may_be_a_parameter() {
         assert_eq!(rows.unwrap(), expected, "{test}");
     }
 }
+
+/// Each of these has 40 billion pairs, and would not end if it went through them.
+#[test]
+fn a_test_of_a_subquery_does_not_go_through_all_pairs_of_equal_rows() {
+    let mut engine = Engine::new("");
+    let rows = "WITH t AS (SELECT n, n / 999999 AS k, nullif(n, n) AS nothing FROM generate_series(1, 200000) n)";
+    for (test, expected) in [
+        ("k IN (SELECT k FROM t)", "200000"),
+        ("k NOT IN (SELECT k FROM t)", "0"),
+        ("k + 1 NOT IN (SELECT nothing FROM t)", "0"),
+        ("nothing NOT IN (SELECT k FROM t)", "0"),
+        ("n < 0 OR k IN (SELECT k FROM t)", "200000"),
+        ("EXISTS (SELECT FROM t b WHERE b.k = t.k AND b.k + t.n > 1)", "199999"),
+    ] {
+        assert_eq!(engine.rows(&format!("{rows} SELECT count(*) FROM t WHERE {test}")), expected, "{test}");
+    }
+}
