@@ -82,6 +82,15 @@ def test_a_copy_with_one_bad_row_changes_nothing(db, line, error, words):
     assert db.execute("SELECT count(*) FROM t").fetchone() == (0,)
 
 
+@pytest.mark.parametrize(
+    "options", ["DELIMITER 'n'", "DELIMITER '.'", "DELIMITER '1'", "NULL 'a,b', FORMAT csv", "FORMAT csv, QUOTE ','"]
+)
+def test_copy_refuses_a_delimiter_that_could_not_be_told_from_data(db, options):
+    with pytest.raises(psycopg.errors.InvalidParameterValue, match="delimiter"):
+        with db.cursor().copy(f"COPY (SELECT 'n.1') TO STDOUT ({options})") as copy:
+            list(copy)
+
+
 def test_a_copy_that_its_client_abandons_changes_nothing(db):
     db.execute("CREATE TABLE t (a INTEGER)")
     with pytest.raises(KeyError), db.cursor().copy("COPY t FROM STDIN") as copy:

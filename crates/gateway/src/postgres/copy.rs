@@ -57,7 +57,17 @@ impl Dialect {
             _ => return Err(Error::unsupported(format!("COPY in the format {format}"))),
         };
         let null = null.unwrap_or_else(|| usual_null.to_owned());
-        Ok(Self { syntax, delimiter: delimiter.unwrap_or(usual_delimiter), null, header, end_marker: true })
+        let delimiter = delimiter.unwrap_or(usual_delimiter);
+        let problem = match syntax {
+            // After the backslash that a value's own delimiter gets, these would mean something else.
+            Syntax::Text if matches!(delimiter, b'\\' | b'.' | b'a'..=b'z' | b'0'..=b'9') => {
+                "a backslash, a dot, a digit or a small letter in the text format"
+            }
+            Syntax::Csv { .. } if delimiter == quote => "the quote",
+            Syntax::Text | Syntax::Csv { .. } if null.as_bytes().contains(&delimiter) => "a part of the text for NULL",
+            _ => return Ok(Self { syntax, delimiter, null, header, end_marker: true }),
+        };
+        Err(Error::new(SqlState::INVALID_PARAMETER_VALUE, format!("COPY's delimiter can't be {problem}")))
     }
 
     /// As `WITH (FORMAT csv, HEADER)`, but for a file, all of which is data.

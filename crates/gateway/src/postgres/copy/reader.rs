@@ -239,7 +239,7 @@ impl Reader {
             self.field.clear();
             let length = match self.dialect.syntax {
                 Syntax::Csv { quote, escape } => unquote(text, self.dialect.delimiter, quote, escape, &mut self.field),
-                _ => unescape(text, self.dialect.delimiter, &mut self.field),
+                _ => unescape(text, self.dialect.delimiter, &mut self.field)?,
             };
             if let Some(column) = self.columns.get_mut(count) {
                 let value = (&text[..length] != self.dialect.null.as_bytes()).then(|| utf8(&self.field)).transpose();
@@ -301,12 +301,16 @@ fn unquote(text: &[u8], delimiter: u8, quote: u8, escape: u8, field: &mut Vec<u8
 }
 
 /// Decodes the first field of a line in the text format into `field`, and returns its length as written.
-fn unescape(text: &[u8], delimiter: u8, field: &mut Vec<u8>) -> usize {
+fn unescape(text: &[u8], delimiter: u8, field: &mut Vec<u8>) -> Result<usize> {
     let mut rest = text;
     loop {
         let (byte, length) = match rest {
             [] => break,
             [byte, ..] if *byte == delimiter => break,
+            [b'\\', b'.', ..] => {
+                return Err(Error::new(BAD_FORMAT, "the end marker \\. is not alone on its line")
+                    .with_hint("Write a backslash that is part of a value twice."));
+            }
             [b'\\', b'0'..=b'7', ..] => number(rest, 1, 8),
             [b'\\', b'x', digit, ..] if digit.is_ascii_hexdigit() => number(rest, 2, 16),
             [b'\\', next, ..] => (ESCAPES.iter().find(|(_, letter)| letter == next).map_or(*next, |pair| pair.0), 2),
@@ -315,7 +319,7 @@ fn unescape(text: &[u8], delimiter: u8, field: &mut Vec<u8>) -> usize {
         field.push(byte);
         rest = &rest[length..];
     }
-    text.len() - rest.len()
+    Ok(text.len() - rest.len())
 }
 
 /// The byte that an octal or hexadecimal escape stands for, and the escape's length, which is at most four.
@@ -373,6 +377,15 @@ mod tests {
             }
         }
         assert_eq!(read(Dialect::csv(), b"a,b\r1,x\n2,y\r", 99).unwrap_err().sqlstate, BAD_FORMAT);
+    }
+
+    #[test]
+    fn an_end_marker_within_a_line_is_refused() {
+        let text = Dialect { syntax: Syntax::Text, header: false, ..Dialect::csv() };
+        for data in [r"1,a\.b", r"1,a\.", r"\.,a"] {
+            assert_eq!(read(text.clone(), data.as_bytes(), 1).unwrap_err().sqlstate, BAD_FORMAT, "{data}");
+        }
+        assert_eq!(read(text, br"1,a\\.b", 1).unwrap(), [["1", r"a\.b"].map(|field| Some(field.to_owned()))]);
     }
 
     #[test]
