@@ -350,3 +350,16 @@ def test_the_last_blanks_of_a_parameter_that_is_a_char_do_not_count(db):
     bpchar = 1042
     found = db.pgconn.exec_params(b"SELECT relname FROM pg_class WHERE relname = $1", [b"t "], [bpchar])
     assert found.get_value(0, 0) == b"t"
+
+
+def test_the_catalog_tells_what_depends_on_a_relation(db):
+    db.execute("""
+        CREATE TABLE t (a INT PRIMARY KEY, b INT); CREATE INDEX by_b ON t (b);
+        CREATE VIEW v AS SELECT a FROM t; CREATE MATERIALIZED VIEW m AS SELECT a FROM v""")
+    rules = "pg_depend d JOIN pg_rewrite r ON r.oid = d.objid AND d.classid = 'pg_rewrite'::regclass"
+    views = f"SELECT ev_class::regclass::text, refobjid::regclass::text FROM {rules} WHERE deptype = 'n' ORDER BY 1"
+    assert db.execute(views).fetchall() == [("m", "v"), ("v", "t")]
+    keys = "SELECT classid::regclass::text, refobjsubid FROM pg_depend WHERE deptype = 'a' ORDER BY 1"
+    assert db.execute(keys).fetchall() == [("pg_class", 2), ("pg_constraint", 1)]
+    with pytest.raises(psycopg.errors.FeatureNotSupported, match="refobjsubid"):
+        db.execute(f"SELECT ev_class FROM {rules} WHERE d.refobjsubid = 1")

@@ -114,6 +114,7 @@ def test_sqlalchemy_reflects_tables_and_views(node):
     inspector = sqlalchemy.inspect(engine)
     assert (inspector.get_table_names(), inspector.get_view_names()) == (["parcels"], ["dear"])
     assert inspector.get_materialized_view_names() == ["totals"]
+    assert inspector.get_schema_names() == ["information_schema", "public", "system"]
     parcels = sqlalchemy.Table("parcels", sqlalchemy.MetaData(), autoload_with=engine)
     assert [str(column.type) for column in parcels.c] == ["BIGINT", "TEXT", "NUMERIC(10, 2)", "TIMESTAMP"]
     assert [column.name for column in parcels.primary_key] == ["id"]

@@ -48,6 +48,7 @@ impl Context {
         declared: &[Option<DataType>],
         parameters: &[ScalarValue],
     ) -> Result<Plan> {
+        refuse_columns_of_rules(query)?;
         let context = Arc::new(self);
         let (state, memory) = context.state()?;
         let tables = tables_in(query, &state).await;
@@ -55,7 +56,7 @@ impl Context {
         let query = &Planning::Statement.run(|| names::shown(query, schemas))?;
         let functions = functions::of(context.clone()).map(|function| (function.name().to_owned(), function));
         let environment = Environment { tables, functions: functions.collect() };
-        let statement = sql::Statement::Query(sql::Query { query: with_calls(query)?, as_of: None });
+        let statement = sql::Statement::Query(sql::Query { query: for_engine(query)?, as_of: None });
         let planned = match context.session.with_environment(environment).prepare(&Arc::default(), &statement, declared)
         {
             Ok(prepared) => Planned::Engine { prepared: Box::new(prepared), follows_ticks: context.facts.is_none() },
@@ -105,6 +106,17 @@ impl Plan {
     }
 }
 
+/// `pg_depend` tells which relations a view reads, but not which of their columns.
+fn refuse_columns_of_rules(query: &ast::Query) -> Result<()> {
+    let stop_if = |found| if found { ControlFlow::Break(()) } else { ControlFlow::Continue(()) };
+    let rules = ast::visit_relations(query, |name| stop_if(parts(name).last().is_some_and(|it| it == "pg_rewrite")));
+    let columns = ast::visit_expressions(query, |part| stop_if(rewrite::column_name(part) == "refobjsubid"));
+    if rules.is_break() && columns.is_break() {
+        return Err(limits::unsupported("refobjsubid beside pg_rewrite").with_hint("Ask for whole relations."));
+    }
+    Ok(())
+}
+
 /// A time at which there are no tables.
 struct Moment(Time);
 
@@ -118,13 +130,18 @@ impl Source for Moment {
     }
 }
 
-/// `query`, with `current_schema` as the call that it is.
-fn with_calls(query: &ast::Query) -> Result<Box<ast::Query>> {
+/// `query`, with `current_schema` as the call that it is, and without `pg_catalog` in the names of columns.
+fn for_engine(query: &ast::Query) -> Result<Box<ast::Query>> {
     let call = rewrite::parse("current_schema()")?;
     let mut query = Box::new(query.clone());
     _ = ast::visit_expressions_mut(&mut query, |expression| {
         if matches!(expression, ast::Expr::Identifier(_)) && rewrite::function_name(expression).is_some() {
             expression.clone_from(&call);
+        }
+        if let ast::Expr::CompoundIdentifier(words) = expression
+            && matches!(&words[..], [schema, _, _] if sql::identifier(schema) == "pg_catalog")
+        {
+            words.remove(0);
         }
         ControlFlow::<()>::Continue(())
     });

@@ -19,11 +19,10 @@ use sql::{Error, Result, identifier};
 use super::{functions, limits, parts};
 use crate::postgres::value::postgres_type;
 
-pub const ALWAYS_EMPTY: [&str; 26] = [
+pub const ALWAYS_EMPTY: [&str; 24] = [
     "pg_auth_members",
     "pg_collation",
     "pg_default_acl",
-    "pg_depend",
     "pg_description",
     "pg_enum",
     "pg_event_trigger",
@@ -39,7 +38,6 @@ pub const ALWAYS_EMPTY: [&str; 26] = [
     "pg_publication",
     "pg_publication_namespace",
     "pg_publication_rel",
-    "pg_rewrite",
     "pg_sequence",
     "pg_shdescription",
     "pg_statistic",

@@ -127,6 +127,7 @@ pub fn of(context: &Context) -> Result<Arc<dyn SchemaProvider>> {
         ("system_relations", system_relations()),
         ("columns", columns(&classes)),
         ("indexes", indexes(&classes)),
+        ("dependencies", dependencies(&classes, &context.catalog)),
         ("users", roles(&context.catalog)),
         ("settings", settings),
     ];
@@ -227,6 +228,30 @@ fn indexes(classes: &[Class]) -> Vec<Column> {
         column::<BooleanArray, _, _>("is_primary", &rows, |index| index.is_primary_key()),
         column::<StringArray, _, _>("key", &rows, |index| numbers(index).join(" ")),
         column::<Int16Array, _, _>("key_count", &rows, |index| key(index.relation).len() as i16),
+    ]
+}
+
+/// As in PostgreSQL, what depends on a relation is not a view but its rule, which is numbered after it.
+fn dependencies(classes: &[Class], catalog: &Catalog) -> Vec<Column> {
+    let mut rows = Vec::new();
+    for class in classes {
+        if let Some(on) = class.on {
+            let listed_in = if class.is_primary_key() { "pg_constraint" } else { "pg_class" };
+            rows.extend(key(class.relation).iter().map(|&at| (listed_in, class.oid, oid(on), at as i32 + 1, "a")));
+        } else if !class.relation.is_table() {
+            let read = class.relation.depends_on.iter().filter_map(|&id| catalog.by_id(id));
+            let read = BTreeSet::from_iter(read.map(|relation| (oid(relation), "n")));
+            let all = read.into_iter().chain([(class.oid, "i")]);
+            rows.extend(all.map(|(relation, kind)| ("pg_rewrite", class.oid + 1, relation, 0, kind)));
+        }
+    }
+    let number = |table| BUILT_IN.iter().find(|(.., name)| *name == table).map(|(oid, ..)| *oid);
+    vec![
+        column::<Int32Array, _, _>("listed_in", &rows, |row| number(row.0)),
+        column::<Int32Array, _, _>("oid", &rows, |row| row.1),
+        column::<Int32Array, _, _>("relation", &rows, |row| row.2),
+        column::<Int32Array, _, _>("column_number", &rows, |row| row.3),
+        column::<StringArray, _, _>("kind", &rows, |row| row.4),
     ]
 }
 

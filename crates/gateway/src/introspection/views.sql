@@ -73,6 +73,15 @@ SELECT oid, name AS conname, 2200::INT AS connamespace, 'p' AS contype, false AS
     NULL::TEXT AS conbin
 FROM own.indexes WHERE is_primary;
 
+CREATE VIEW pg_rewrite AS
+SELECT (oid + 1)::INT AS oid, '_RETURN' AS rulename, oid AS ev_class, '1' AS ev_type, 'O' AS ev_enabled, true AS is_instead
+FROM own.relations WHERE kind IN ('v', 'm');
+
+CREATE VIEW pg_depend AS
+SELECT listed_in AS classid, oid AS objid, 0::INT AS objsubid, 1259::INT AS refclassid, relation AS refobjid,
+    column_number AS refobjsubid, kind AS deptype
+FROM own.dependencies;
+
 CREATE VIEW pg_tables AS
 SELECT 'public' AS schemaname, name AS tablename, 'deltrie' AS tableowner, NULL::TEXT AS tablespace,
     has_index AS hasindexes, false AS hasrules, false AS hastriggers, false AS rowsecurity

@@ -10,6 +10,8 @@ pub const MAX_NESTING: usize = 420;
 const MAX_CHAIN_TOKENS: usize = 2_000;
 /// How many tokens a `UNION` counts as. Its tree is as deep as a chain's, but commas don't end it.
 const SET_OPERATION_TOKENS: usize = 20;
+/// How many an arm of a `CASE` counts as, besides the longest. As many as an operator and its operand.
+const ARM_TOKENS: usize = 2;
 
 /// What has been read within one pair of parentheses.
 #[derive(Default)]
@@ -18,7 +20,11 @@ struct Group {
     chain: usize,
     /// The depth of the deepest group among them.
     inner: usize,
-    /// The most that those two have come to.
+    /// Where in the chain the latest arm of a `CASE` began.
+    arm_start: usize,
+    /// The longest of the arms that have been taken out of the chain. Arms lie side by side, and not below each other.
+    arm: usize,
+    /// The most that the chain, with its deepest group and its longest arm, has come to.
     depth: usize,
     /// The `CASE`s that have not come to their `END`.
     cases: usize,
@@ -26,6 +32,8 @@ struct Group {
     betweens: usize,
     /// Whether `AND` or `OR` has joined any chains. Their tree is balanced, and adds only a few levels.
     is_joined: bool,
+    /// Whether `OPERATOR(...)` has come, after which `WHEN` may be a name.
+    has_operator: bool,
 }
 
 /// Whether a keyword that follows `token` can only be a keyword. After an operator it might be taken for a name.
@@ -90,6 +98,20 @@ pub fn check(tokens: &[TokenWithSpan]) -> Result<()> {
             }
             _ => {}
         }
+        match keyword {
+            Keyword::CASE => group.arm_start = group.chain,
+            Keyword::OPERATOR => group.has_operator = true,
+            Keyword::WHEN if follows_operand && !group.has_operator && group.chain > group.arm_start + ARM_TOKENS => {
+                group.arm = group.arm.max(group.chain - group.arm_start);
+                group.arm_start += ARM_TOKENS;
+                group.chain = group.arm_start;
+            }
+            Keyword::END => {
+                group.chain += std::mem::take(&mut group.arm);
+                group.arm_start = group.chain;
+            }
+            _ => {}
+        }
         follows_operand = ends_an_operand(&token.token);
         match &token.token {
             _ if is_connective => (group.chain, group.inner, group.is_joined) = (0, 0, true),
@@ -109,7 +131,7 @@ pub fn check(tokens: &[TokenWithSpan]) -> Result<()> {
             }
             _ => group.chain += 1,
         }
-        group.depth = group.depth.max(group.chain + group.inner);
+        group.depth = group.depth.max(group.chain + group.inner + group.arm);
         if depth_above + group.depth + unions > MAX_CHAIN_TOKENS {
             return Err(Error::new(SqlState::LIMIT_EXCEEDED, "the statement has too long a chain of operators")
                 .with_hint("Use IN (...) for a long list of alternatives, and VALUES for many rows."));

@@ -72,6 +72,27 @@ fn what_is_small_as_text_and_huge_as_a_plan_is_refused() {
     }
 }
 
+/// JDBC's `getUDTs` has an arm for each type.
+#[test]
+fn the_arms_of_a_case_are_no_chain() {
+    let mut engine = Engine::new("CREATE TABLE t (a INT); INSERT INTO t VALUES (699)");
+    let case = |arms| format!("CASE {} END", listed(arms, " ", |n| format!("WHEN t.a = {n} THEN {n} + 1")));
+    assert_eq!(engine.rows(&format!("SELECT {} FROM t", case(700))), "700");
+    assert_eq!(
+        engine.rows(&format!("CREATE MATERIALIZED VIEW v AS SELECT {} FROM t; SELECT * FROM v", case(700))),
+        "700"
+    );
+    let chain = " + a".repeat(600);
+    for too_deep in [
+        case(1000),
+        format!("CASE WHEN true THEN a{chain} WHEN false THEN 1 END{chain}"),
+        format!("a{chain} + CASE WHEN true THEN 1 WHEN false THEN a{chain} END"),
+        format!("CASE WHEN true THEN a{} END", format!("{chain} OPERATOR(+) when").repeat(100)),
+    ] {
+        assert_eq!(sql::parse(&format!("SELECT {too_deep} FROM t")).unwrap_err().sqlstate.as_str(), "54000");
+    }
+}
+
 #[test]
 fn a_view_whose_flows_multiply_at_each_level_is_refused() {
     let mut engine = Engine::new(TABLE);
