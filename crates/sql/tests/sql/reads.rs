@@ -252,3 +252,20 @@ fn a_view_that_is_computed_breaks_ties_as_the_view_does() {
     }
     assert!(wrong.is_empty(), "{wrong:#?}");
 }
+
+/// Each of these has 40 billion pairs, and would not end if it went through them.
+#[test]
+fn a_test_of_a_subquery_does_not_go_through_all_pairs_of_equal_rows() {
+    let mut engine = Engine::new("");
+    let rows = "WITH t AS (SELECT n, n / 999999 AS k, nullif(n, n) AS nothing FROM generate_series(1, 200000) n)";
+    for (test, expected) in [
+        ("k IN (SELECT k FROM t)", "200000"),
+        ("k NOT IN (SELECT k FROM t)", "0"),
+        ("k + 1 NOT IN (SELECT nothing FROM t)", "0"),
+        ("nothing NOT IN (SELECT k FROM t)", "0"),
+        ("n < 0 OR k IN (SELECT k FROM t)", "200000"),
+        ("EXISTS (SELECT FROM t b WHERE b.k = t.k AND b.k + t.n > 1)", "199999"),
+    ] {
+        assert_eq!(engine.rows(&format!("{rows} SELECT count(*) FROM t WHERE {test}")), expected, "{test}");
+    }
+}
