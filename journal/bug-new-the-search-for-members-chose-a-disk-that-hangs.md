@@ -12,5 +12,5 @@ a node that is banned or unwell is called back, and when a generation with such 
 
 **Test:** `crates/control/src/simulation/tests.rs`, `the_search_after_many_cuts_does_without_a_disk_that_hangs` and the two after it.
 
-**Cost:** A new coordinator can't tell who had what, so it tries each set for 5 s or more: up to 65 s in all. If a disk hangs just as its node is
-kept for the only whole copy of a shard, a former holder takes over only when that generation is given up, after 2 minutes.
+**Cost:** A new coordinator can't tell who had what, so it [tries each set in turn](bug-new-a-new-coordinator-starts-the-search-for-members-afresh.md).
+A disk that [hung while it seemed to be needed](bug-new-a-hung-disk-that-seemed-needed-stopped-writes.md) was a bug of its own.

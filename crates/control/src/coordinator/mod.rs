@@ -252,9 +252,10 @@ impl Coordinator {
         (!run.has_committed() && self.concerns.links.wants_survey()).then(|| run.era())
     }
 
-    /// While the cluster waits for nodes or their data: some of those that this node can't reach.
+    /// While the cluster waits for nodes, their data or a disk that hangs: some of those that this node can't reach.
     fn sought(&self, awake: Duration) -> Vec<Address> {
-        let waits = self.concerns.blocked.is_some() || self.concerns.stall.lacks_data();
+        let Concerns { blocked, stall, .. } = &self.concerns;
+        let waits = blocked.is_some() || stall.lacks_data() || stall.awaits_hung_disk();
         let era = self.ledger.era.iter().filter(|_| waits);
         let nodes = era.flat_map(|era| era.members.iter().chain(era.absent.iter().rev())).map(|node| &node.address);
         nodes.filter(|node| self.roster.health(awake, node) == Health::Dead).take(MAX_SOUGHT).cloned().collect()

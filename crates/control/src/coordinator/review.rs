@@ -182,7 +182,11 @@ impl Coordinator {
         }
         for left_out in wanted.iter().filter(|it| members.binary_search_by_key(&order(it), order).is_err()) {
             let peers = members.iter().filter(|member| self.concerns.links.is_cut(member, left_out));
-            self.roster.ban(now, &left_out.address, Offence::CutOffFrom(peers.map(|it| it.address.clone()).collect()));
+            let peers = Vec::from_iter(peers.map(|it| it.address.clone()));
+            // One that has no cut was left out for being unwell, which keeps it out too.
+            if !peers.is_empty() {
+                self.roster.ban(now, &left_out.address, Offence::CutOffFrom(peers));
+            }
         }
         if retry && members == era.members {
             self.concerns.retried(now);
@@ -237,7 +241,14 @@ impl Coordinator {
         }
         let present = welcome.iter().map(|it| &it.member.address).collect();
         let stranded = Vec::from_iter(era.shards.iter().filter(|shard| !has_whole_copy(era, shard, &present)));
-        let former = BTreeSet::from_iter(era.shards.iter().flat_map(|shard| &shard.former));
+        let mut former = BTreeSet::from_iter(era.shards.iter().flat_map(|shard| &shard.former));
+        // One that has been called back is listed as a copy again, but as whole only once it has said so.
+        let earlier = self.concerns.last_committed.iter().filter(|last| last.generation != era.generation);
+        for (last, shard) in earlier.flat_map(|last| last.shards.iter().map(move |shard| (last, shard))) {
+            if !sources(last, shard).any(|node| present.contains(node)) {
+                former.extend(sources(last, shard));
+            }
+        }
         let worth = |nodes: &[&Status]| {
             let present = nodes.iter().map(|it| &it.member.address).collect();
             let whole = stranded.iter().filter(|shard| has_whole_copy(era, shard, &present)).count();
@@ -307,7 +318,10 @@ impl Coordinator {
                 |node: &&Status| !is_unwell(node) && (is_candidate(node) || self.roster.is_member(&node.member));
             let well = Vec::from_iter(self.roster.present(now).filter(may_serve));
             let best = self.search(now, era, &well, &self.cuts_among(&well));
-            if let Some(members) = best.filter(|members| self.may_have_everything(era, members)) {
+            // Once waiting has failed they get a full try in any case, since they may have a shard in pieces.
+            let is_worth_a_try =
+                |it: &Vec<_>| stall.is_hopeless() || *it == era.members || self.may_have_everything(era, it);
+            if let Some(members) = best.filter(is_worth_a_try) {
                 return Some(members);
             }
         }

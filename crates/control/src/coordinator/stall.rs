@@ -2,8 +2,8 @@
 //!
 //! The tree says only that somebody is late. Once a step is overdue, every member is asked how far it is. If a minority
 //! is behind the rest for long, or again and again, it is at fault. Failing that, the work may just be large, and the
-//! generation is started afresh only after a much longer wait, which doubles each time. Nodes that finish each step,
-//! but slowly, are for [`super::stragglers`].
+//! generation is started afresh only after a much longer wait, which doubles each time. The wait is short if a few
+//! disks hang, since that is no matter of work. Nodes that finish each step, but slowly, are for [`super::stragglers`].
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -29,6 +29,8 @@ fn limits(recovering: bool) -> Limits {
 }
 
 const OVERDUE: Duration = Duration::from_millis(1500);
+/// A disk hangs if one sync takes this long. Its node has been evicted by then, unless it seems to be needed.
+const HUNG_SYNC: Duration = Duration::from_secs(10);
 /// Nodes repeat that data is missing for as long as it is.
 const MISSING_LIFE: Duration = Duration::from_secs(2);
 /// A node that keeps nobody waiting for this long is cleared of all blame.
@@ -44,6 +46,7 @@ pub(super) struct Stall {
     /// The share of its limit for which each node has kept the others waiting, in whatever steps and generations.
     blamed: BTreeMap<Address, f64>,
     hopeless: bool,
+    awaits_hung_disk: bool,
     /// How many generations in a row were given up with nobody to blame.
     given_up: u32,
     /// What each node has said that it lacks, and when.
@@ -85,6 +88,11 @@ impl Stall {
         self.hopeless
     }
 
+    /// Whether ticks wait for a disk that hangs, though starting afresh has been tried.
+    pub fn awaits_hung_disk(&self) -> bool {
+        self.awaits_hung_disk
+    }
+
     pub fn watch(
         &mut self,
         now: Duration,
@@ -107,11 +115,14 @@ impl Stall {
         self.blame(now, limits(recovering).minority, era, roster);
 
         let Some(overdue) = awaited.filter(|awaited| now >= awaited.since + OVERDUE) else {
-            return self.hopeless = false;
+            return (self.hopeless, self.awaits_hung_disk) = (false, false);
         };
         self.asked_about = Some(overdue.time);
         era.members.iter().for_each(|member| roster.probe(now, &member.address, out));
-        let limit = limits(recovering).everybody * (1 << self.given_up.min(5));
+        let doubling = 1 << self.given_up.min(5);
+        self.awaits_hung_disk = self.given_up > 0 && have_few_hung(HUNG_SYNC, era, roster);
+        let has_hung_throughout = have_few_hung(HUNG_SYNC * doubling, era, roster);
+        let limit = if has_hung_throughout { HUNG_SYNC } else { limits(recovering).everybody } * doubling;
         self.hopeless = now >= overdue.since + limit && !self.lacks_data();
     }
 
@@ -159,4 +170,11 @@ fn laggards(time: Time, era: &Era, roster: &Roster) -> Vec<Address> {
     let is_behind = |it: &Status| it.entered != Some(era.generation) || it.voted < Some(time);
     let addresses = era.members.iter().map(|member| &member.address);
     addresses.filter(|it| roster.answer(it).is_none_or(is_behind)).cloned().collect()
+}
+
+/// Whether some members, but at most half, say that a sync has taken this `long`.
+fn have_few_hung(long: Duration, era: &Era, roster: &Roster) -> bool {
+    let answers = era.members.iter().filter_map(|member| roster.answer(&member.address));
+    let hung = answers.filter(|it| Duration::from_millis(it.measurements.sync_ms.into()) >= long).count();
+    (1..=era.members.len() / 2).contains(&hung)
 }

@@ -354,6 +354,88 @@ fn a_member_whose_disk_hangs_makes_way_for_a_former_holder_that_has_missed_no_ti
     assert!(world.count_during(ms(5_000)).1 > 0, "{}", world.story.join("\n"));
 }
 
+/// Cuts links among 4 to 8 nodes, and then hangs the last one's disk. Either that or a change of coordinator comes some
+/// seconds late. Gives nothing if the cuts leave no nodes that can go on.
+fn with_cuts_and_a_hung_disk(seed: u64, changes_coordinator: bool) -> Option<World> {
+    let nodes = 4 + seed as usize % 5;
+    let mut world = World::new(seed, Shape { copies: 2 + seed as u32 / 30 % 2, fan_out: 16, ..shape(nodes) }, None);
+    world.await_repair(ms(30_000)).unwrap();
+    world.filling_needs_ticks = true;
+    world.link_report_takes = ms(if seed % 7 < 3 { 7_000 } else { 0 });
+    cut_at_random(&mut world, Some(nodes - 1)).then_some(())?;
+    let delay = world.up_to(ms(12_000));
+    if changes_coordinator {
+        world.inflict(Fault::SlowDisk(nodes - 1, FOR_EVER)).unwrap();
+        world.run_for(delay).unwrap();
+        let leader = world.log.leader.unwrap();
+        world.hosts[leader].process.as_mut().unwrap().coordinator = None;
+    } else {
+        world.run_for(delay).unwrap();
+        world.inflict(Fault::SlowDisk(nodes - 1, FOR_EVER)).unwrap();
+    }
+    world.run_for(ms(1_000)).unwrap();
+    Some(world)
+}
+
+fn commits_within(world: &mut World, seconds: u32) -> bool {
+    (0..seconds).any(|_| world.count_during(ms(1_000)).1 > 0)
+}
+
+#[test]
+fn a_disk_that_hangs_while_it_seems_to_have_the_only_whole_copy_is_soon_done_without() {
+    let (mut world, kept) = with_one_end_of_a_cut_left_out(0, 2);
+    world.inflict(Fault::SlowDisk(kept, FOR_EVER)).unwrap();
+    assert!(commits_within(&mut world, 20), "{}", world.story.join("\n"));
+}
+
+#[test]
+fn after_a_disk_hangs_the_others_are_tried_even_if_none_is_known_to_have_a_whole_copy() {
+    for seed in [213, 2152] {
+        let mut world = with_cuts_and_a_hung_disk(seed, false).unwrap();
+        assert!(commits_within(&mut world, 20), "{}\nseed {seed}", world.story.join("\n"));
+    }
+}
+
+#[test]
+fn a_coordinator_that_can_reach_a_shard_only_on_a_hung_disk_makes_way() {
+    let mut world = with_cuts_and_a_hung_disk(813, true).unwrap();
+    assert!(commits_within(&mut world, 100), "{}", world.story.join("\n"));
+}
+
+#[test]
+fn a_hung_disk_that_is_called_back_is_not_evicted_and_called_back_without_end() {
+    for seed in 0..30 {
+        let mut world = World::new(seed, Shape { copies: 3, fan_out: 16, ..shape(6) }, None);
+        world.await_repair(ms(30_000)).unwrap();
+        (world.filling_needs_ticks, world.link_report_takes) = (true, ms(7_000));
+        world.cut(|from, to| [[0, 5], [2, 3], [2, 4]].contains(&[from.min(to), from.max(to)]), FOR_EVER);
+        world.inflict(Fault::SlowDisk(5, FOR_EVER)).unwrap();
+        let (generations, ticks) = world.count_during(ms(100_000));
+        assert!(generations <= 20 && ticks > 0, "{}\nseed {seed}", world.story.join("\n"));
+    }
+}
+
+#[test]
+fn a_node_that_is_left_out_for_its_disk_is_not_said_to_be_cut_off_from_nobody() {
+    let mut world = with_cuts_and_a_hung_disk(1247, true).unwrap();
+    world.run_for(ms(60_000)).unwrap();
+    assert!(!world.story.iter().any(|line| line.ends_with("can't reach ")), "{}", world.story.join("\n"));
+}
+
+#[test]
+#[should_panic(expected = "the new coordinator searched for over half a minute")]
+fn a_change_of_coordinator_does_not_prolong_the_search_after_many_cuts() {
+    let mut slow = Vec::new();
+    for seed in 0..200 {
+        let Some(mut world) = with_cuts_and_a_hung_disk(seed, true) else { continue };
+        if !commits_within(&mut world, 30) {
+            assert!(commits_within(&mut world, 90), "{}\nseed {seed} never went on", world.story.join("\n"));
+            slow.push(seed);
+        }
+    }
+    assert!(slow.is_empty(), "the new coordinator searched for over half a minute with seeds {slow:?}");
+}
+
 #[test]
 fn a_new_node_is_left_out_if_the_node_that_it_cannot_reach_is_needed() {
     for pick in 0..2 {
