@@ -337,11 +337,13 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A command crashed as it ended](bug-new-a-command-crashed-as-it-ended.md)
 - [A commit dropped a table after it had lost its lock](bug-new-a-commit-dropped-a-table-after-losing-its-lock.md)
 - [A commit dropped a table before the rows of its successor were saved](bug-new-a-commit-dropped-a-table-before-its-rows-were-saved.md)
+- [A commit of many views held up all writers](bug-new-a-commit-of-many-views-held-up-all-writers.md)
 - [A correlated subquery misses outer rows while a count is negative](bug-new-a-correlated-subquery-misses-negative-rows.md)
 - [A commit stopped between its writes and its changes to the catalog](bug-new-a-crash-left-a-staged-table.md)
 - [A cursor survived ROLLBACK TO](bug-new-a-cursor-survived-rollback-to.md)
 - [A cut between two machines of many nodes was handled a few nodes at a time](bug-new-a-cut-between-two-machines-is-handled-node-by-node.md)
 - [A damaged chunk broke the status, and was reported as a panic](bug-new-a-damaged-chunk-broke-the-status.md)
+- [A delete was refused while snapshots filled the disk for a moment](bug-new-a-delete-was-refused-while-snapshots-filled-the-disk.md)
 - [A deleted log segment went on taking ticks](bug-new-a-deleted-log-segment-went-on-taking-ticks.md)
 - [A disk passes three times its live size under fast churn](bug-new-a-disk-passes-three-times-its-live-size.md)
 - [A disk quota is not seen](bug-new-a-disk-quota-is-not-seen.md)
@@ -357,6 +359,8 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A huge literal made exact numbers lose digits](bug-new-a-huge-literal-made-exact-numbers-lose-digits.md)
 - [A huge row in many indexes passed the memory limit](bug-new-a-huge-row-in-many-indexes-passes-the-memory-limit.md)
 - [A hung disk at the end of a cut that was kept stopped the cluster](bug-new-a-hung-disk-at-the-end-of-a-cut-that-was-kept.md)
+- [A hung disk that seemed to be needed stopped writes](bug-new-a-hung-disk-that-seemed-needed-stopped-writes.md)
+- [A hung disk was called back and evicted without end](bug-new-a-hung-disk-was-called-back-and-evicted-without-end.md)
 - [A large catalog caused a loop of evictions](bug-new-a-large-catalog-caused-a-loop-of-evictions.md)
 - [A large catalog stopped a cold start on slow links](bug-new-a-large-catalog-stops-a-cold-start-on-slow-links.md)
 - [A large edit of the catalog broke the links of the tree](bug-new-a-large-edit-broke-the-links-of-the-tree.md)
@@ -367,9 +371,12 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A `LIMIT` that was computed twice cancelled other rows](bug-new-a-limit-that-is-computed-twice-cancels-other-rows.md)
 - [A load could not be run again if its table had DEFAULT now()](bug-new-a-load-could-not-be-run-again.md)
 - [A long INSERT with UNION ALL doubled rows](bug-new-a-long-insert-with-a-union-doubled-rows.md)
+- [A new coordinator starts the search for members afresh](bug-new-a-new-coordinator-starts-the-search-for-members-afresh.md)
 - [A node that was both shed and cut off never returned](bug-new-a-node-that-was-both-shed-and-cut-off-never-returned.md)
 - [A node that had long been away never found its cluster](bug-new-a-node-that-was-long-away-never-found-its-cluster.md)
+- [A node with a full disk could not be drained](bug-new-a-node-with-a-full-disk-could-not-be-drained.md)
 - [A parameter could not be a pattern with `ESCAPE`](bug-new-a-parameter-could-not-be-a-pattern-with-escape.md)
+- [A read missed a table that was being replaced](bug-new-a-read-missed-a-table-that-was-being-replaced.md)
 - [A refused BEGIN and a missing index differed from PostgreSQL](bug-new-a-refused-begin-and-a-missing-index-differed-from-postgresql.md)
 - [A refused restore moved producers forward](bug-new-a-refused-restore-moved-producers.md)
 - [A repeated key hid the next one in an aggregate's order](bug-new-a-repeated-key-hid-the-next-in-an-aggregates-order.md)
@@ -382,10 +389,12 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A shared join paired rows before it filtered them](bug-new-a-shared-join-paired-rows-before-filtering.md)
 - [A subquery of two rows gave the greatest](bug-new-a-subquery-of-two-rows-gave-the-greatest.md)
 - [A subscriber waited out two outages](bug-new-a-subscriber-waited-out-two-outages.md)
+- [A test of a subquery went through all pairs of equal rows](bug-new-a-test-of-a-subquery-went-through-all-equal-pairs.md)
 - [A fault test waited for a move that was already over](bug-new-a-test-waited-for-a-move-that-was-over.md)
 - [In some expressions, a `VARCHAR` beside a `CHAR(n)` kept or lost its last blanks wrongly](bug-new-a-varchar-beside-a-char-keeps-or-loses-blanks.md)
 - [A view that was larger than the disk stopped inserts](bug-new-a-view-larger-than-the-disk-stopped-inserts.md)
 - [A view that made huge texts passed the memory limit](bug-new-a-view-of-huge-texts-passes-the-memory-limit.md)
+- [A view that was read after a write broke ties otherwise](bug-new-a-view-read-after-a-write-broke-ties-otherwise.md)
 - [A view that was set aside during its build vanished](bug-new-a-view-that-was-set-aside-in-its-build-vanished.md)
 - [A voter that had saved no charter named the wrong wait](bug-new-a-voter-without-a-charter-named-the-wrong-wait.md)
 - [A wait for a lock counted as an outage](bug-new-a-wait-for-a-lock-counted-as-an-outage.md)
@@ -396,6 +405,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [An array of a subquery about the catalog was always empty](bug-new-an-array-of-a-subquery-was-empty.md)
 - [A worker that had met damage saved an empty snapshot over the good ones](bug-new-an-empty-snapshot-replaced-good-ones.md)
 - [An idle worker passed three times its live records](bug-new-an-idle-worker-passed-three-times-its-live-records.md)
+- [An index on a missing table was skipped](bug-new-an-index-on-a-missing-table-was-skipped.md)
 - [An interrupted restore held producers back for good](bug-new-an-interrupted-restore-held-producers-for-good.md)
 - [An interval lost its precision](bug-new-an-interval-lost-its-precision.md)
 - [A load could not be run again after a week](bug-new-an-old-load-could-not-be-run-again.md)
@@ -407,6 +417,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [Beside an array, catalog queries got wrong subqueries and joins](bug-new-catalog-queries-with-arrays-got-wrong-joins.md)
 - [Changes that waited for a commit took memory that was not counted](bug-new-changes-that-waited-for-a-commit-took-uncounted-memory.md)
 - [Closing a cursor that did not exist succeeded](bug-new-closing-an-unknown-cursor-succeeded.md)
+- [COPY changed data that looked like its own syntax](bug-new-copy-changed-data-that-looked-like-its-own-syntax.md)
 - [COPY dropped lines that end in a carriage return](bug-new-copy-dropped-lines-that-end-in-a-carriage-return.md)
 - [Decoy salts showed which users exist](bug-new-decoy-salts-showed-which-users-exist.md)
 - [Deletes are refused after another program has filled the disk](bug-new-deletes-are-refused-after-another-program-fills-the-disk.md)
@@ -441,12 +452,14 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [Text with a NUL was stored](bug-new-text-with-a-nul-was-stored.md)
 - [The audit ended before a slow client was served](bug-new-the-audit-ended-before-a-slow-client-was-served.md)
 - [The catalog misdescribed texts, users and tables](bug-new-the-catalog-misdescribed-texts-and-users.md)
+- [The catalog said that nothing depends on a table](bug-new-the-catalog-said-that-nothing-depends-on-a-table.md)
 - [The consensus log passed the memory limit](bug-new-the-consensus-log-passed-the-memory-limit.md)
 - [The noise test no longer got past the peers' handshake](bug-new-the-noise-test-no-longer-reached-the-peers-port.md)
 - [After many cuts, the search for members missed nodes that could serve](bug-new-the-search-after-many-cuts-missed-nodes-that-could-serve.md)
 - [The search for members chose a disk that hangs](bug-new-the-search-for-members-chose-a-disk-that-hangs.md)
 - [The search for members stopped the coordinator of a large cluster](bug-new-the-search-for-members-stopped-a-large-coordinator.md)
 - [The tables did not name their cluster](bug-new-the-tables-did-not-name-their-cluster.md)
+- [JDBC could not list user types, nor SQLAlchemy schemas](bug-new-two-drivers-could-not-list-types-or-schemas.md)
 - [Two transaction commands differ from PostgreSQL's](bug-new-two-transaction-commands-differ-from-postgresql.md)
 - [Rows of RETURNING that nobody read filled memory](bug-new-unread-returning-rows-filled-memory.md)
 - [`deltrie up` forgot its credentials](bug-new-up-forgot-its-credentials.md)
