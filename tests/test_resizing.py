@@ -4,10 +4,12 @@ import contextlib
 import os
 import socket
 import struct
+import subprocess
 import threading
 
 from benchmarks import resize
 from harness import Producer, Subscriber, deltrie, eventually, expect_status, read
+from harness.faults import with_failing_snapshots_switch
 
 
 def test_answers_stay_right_from_four_nodes_to_eight_to_three_and_end_evenly_spread(start_cluster):
@@ -46,6 +48,41 @@ def test_a_drain_that_would_leave_too_little_memory_is_refused(start_cluster):
     done = deltrie("drain", cluster[1].address, "--at", cluster[0].address)
     assert done.returncode == 1 and "Add a node" in done.stderr
     assert not any(node["draining"] for node in cluster[0].status()["nodes"])
+
+
+def test_a_node_whose_renames_fail_can_be_drained(start_cluster):
+    cluster = start_cluster(workers=1, flags=["--copies", 2])
+    failing = with_failing_snapshots_switch(cluster[2])
+    cluster.restart_all()
+    cluster.wait_settled()[0].sql("CREATE TABLE t (a BIGINT); INSERT INTO t SELECT generate_series(1, 1000)")
+    failing.touch()
+    assert cluster.drain(cluster[2], cluster[0]).wait(120) == 0
+    cluster[2].kill()
+    assert cluster[0].status()["shards_short_of_copies"] == 0
+    assert cluster[1].sql("SELECT count(*) FROM t") == [(1000,)]
+
+
+def test_a_drain_waits_for_a_second_copy_though_there_is_no_machine_for_the_third(start_cluster):
+    cluster = start_cluster(workers=1, flags=["--copies", 3])
+    kept, emptied, dead = cluster.nodes
+    kept.sql("CREATE TABLE t (a BIGINT); INSERT INTO t SELECT generate_series(1, 1000)")
+    emptied.kill()
+    for path in emptied.dir.glob("tables/[0-9]*"):
+        path.unlink()
+    (failing := with_failing_snapshots_switch(emptied)).touch()
+    emptied.start()
+    cluster.wait_ready()
+    dead.kill()
+    eventually(lambda: (status := kept.status())["ready"] and sum(node["up"] for node in status["nodes"]) == 2)
+    drain = cluster.drain(dead, kept, stdout=subprocess.PIPE)
+    try:
+        assert any(b"Waiting for shards" in line for line in drain.stdout)
+        failing.unlink()
+        assert drain.wait(120) == 0
+    finally:
+        drain.kill()
+        drain.communicate()
+    assert kept.status()["shards_being_copied"] == 0
 
 
 def crc32c(data):

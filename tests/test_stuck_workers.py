@@ -39,6 +39,8 @@ def stopped_worker(node):
 def test_a_node_whose_worker_is_busy_does_not_show_itself_as_down(start_cluster):
     (node,) = start_cluster(nodes=1, workers=1, flags=["--copies", 1]).nodes
     with stopped_worker(node):
+        first = node.status()
+        assert first["nodes"][0]["up"] or not first["ready"]
         eventually(lambda: node.status()["nodes"][0]["up"])
 
 

@@ -132,6 +132,13 @@ def with_quota(node):
     preload(node, "quota.c")
 
 
+def with_failing_snapshots_switch(node):
+    """From the node's next start, the rename that ends each snapshot fails whenever the returned file exists."""
+    switch = node.dir.with_suffix(".failing")
+    preload(node, "failing_snapshots.c", f"FAILING_SNAPSHOTS={switch}")
+    return switch
+
+
 def fill_disk(*nodes):
     """As another program would. The nodes stand still meanwhile, or the room that they give up could be taken too."""
     for node in nodes:

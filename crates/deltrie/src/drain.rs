@@ -61,7 +61,7 @@ pub async fn run(Arguments { node, force, remote }: Arguments) -> anyhow::Result
 /// A node that was down or left out goes before its copies are replaced, and its disk may have the only other one.
 fn is_repairing(status: &Status) -> bool {
     let machines = BTreeSet::from_iter(status.nodes.iter().filter(|node| !node.draining).map(|node| &node.machine));
-    status.shards_short_of_copies > 0 && machines.len() >= status.copies
+    status.shards_short_of_copies > 0 && (machines.len() >= status.copies || status.shards_being_copied > 0)
 }
 
 /// The coordinator refuses a drain that would not fit at all. This also leaves room for the history that writes bring.

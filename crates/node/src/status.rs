@@ -41,6 +41,8 @@ pub struct Status {
     /// The last time at which tables and views were saved in snapshots, or 0.
     pub checkpoint: u64,
     pub shards_short_of_copies: usize,
+    /// Shards with a copy that is yet to be filled. With too few machines, others are short of copies too.
+    pub shards_being_copied: usize,
     /// Shards on their way to other nodes, after a join or during a drain.
     pub shards_moving: usize,
     pub shards: usize,
@@ -303,6 +305,8 @@ impl Parts {
         if era.nodes().any(is_replaced) {
             outline.shards_short_of_copies = era.shards.iter().filter(is_short).count();
         }
+        let is_unfilled = |shard: &&Shard| shard.copies.iter().any(|copy| !copy.whole || is_replaced(copy.node));
+        outline.shards_being_copied = era.shards.iter().filter(is_unfilled).count();
         let of_member = |(member, answer): (&Member, Option<(Incarnation, NodeStatus)>)| {
             answer.filter(|(answered, _)| *answered == member.incarnation).map(|(_, own)| own)
         };

@@ -56,6 +56,8 @@ pub struct Status {
     pub generation: u64,
     pub shards: usize,
     pub shards_short_of_copies: usize,
+    #[serde(default)]
+    pub shards_being_copied: usize,
     pub shards_moving: usize,
     pub copies: usize,
     pub voters: Vec<String>,
