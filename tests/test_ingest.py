@@ -35,6 +35,20 @@ def test_runs_of_integers_make_a_column_of_integers(db, ingest):
     assert db.execute("SELECT n FROM t ORDER BY n").fetchall() == [(7,), (7,), (10,)]
 
 
+def test_an_ingest_without_batches_is_told_to_send_an_empty_one(db, ingest):
+    batch = pa.record_batch({"n": pa.array([], pa.int64())})
+    with pytest.raises(adbc.Error, match="one empty RecordBatch"):
+        ingest("t", pa.Table.from_batches([], batch.schema))
+    assert [ingest("t", batch, mode) for mode in ("create", "append", "create_append")] == [0, 0, 0]
+    assert db.execute("SELECT n FROM t").fetchall() == []
+
+
+@pytest.mark.xfail(strict=False, raises=adbc.ProgrammingError, reason="the driver sends not even the table's name")
+def test_an_empty_table_can_be_ingested(db, ingest):
+    assert ingest("t", pa.table({"n": pa.array([], pa.int64())})) == 0
+    assert db.execute("SELECT n FROM t").fetchall() == []
+
+
 def test_an_ingest_that_is_refused_leaves_no_table(db, ingest):
     batches = [pa.record_batch({"n": pa.array([n], pa.uint64())}) for n in (1, 2**63)]
     with pytest.raises(adbc.Error, match="BIGINT"):

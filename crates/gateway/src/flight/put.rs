@@ -13,9 +13,9 @@ use sql::{Error, Result, Rights};
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::from_json;
 use super::inbox::Inbox;
 use super::ipc::{Decoder, too_large};
+use super::{from_json, invalid};
 use crate::Gateway;
 use crate::access::Caller;
 
@@ -69,8 +69,11 @@ async fn read(
     producer: &mut Option<node::Producer>,
     receipts: &mpsc::Sender<Receipt>,
 ) -> Result<()> {
-    let descriptor = first.flight_descriptor.as_ref();
-    let command: Command = from_json("the descriptor's command", descriptor.map_or(&[], |descriptor| &descriptor.cmd))?;
+    let descriptor = first.flight_descriptor.as_ref().ok_or_else(|| {
+        invalid("the stream has no descriptor to name its table, so nothing was done")
+            .with_hint("ADBC sends none for data without batches. To ingest no rows, give it one empty RecordBatch.")
+    })?;
+    let command: Command = from_json("the descriptor's command", &descriptor.cmd)?;
     let table = gateway.node.catalog().await?.table(&command.table)?.clone();
     let producer =
         producer.insert(gateway.node.producer(&caller.producer(&command.producer)?, caller.permission()).await?);

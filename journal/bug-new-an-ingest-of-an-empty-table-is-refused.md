@@ -1,0 +1,15 @@
+# An ingest of an empty table is refused
+
+**Showed as:** `adbc_ingest` of an Arrow table without rows failed with "the descriptor's command is not the JSON expected".
+
+**Cause:** ADBC's Flight SQL driver (1.13) sends its command with the first batch, and such a table has none. So the node gets a stream
+without a message. The same call fails against pyarrow's own Flight server.
+
+**Fix:** In part. The error says what happened, and that an empty `RecordBatch` works in the table's place.
+
+**Still open:** The node learns neither the name, the columns nor the mode. If it answered with success, a caller who had asked for a new
+table would be told that one was made, so it refuses. Only the driver can mend that.
+
+**Test:** `tests/test_ingest.py`, `test_an_ingest_without_batches_is_told_to_send_an_empty_one`. The one after it is expected to fail.
+
+**Cost:** None.
