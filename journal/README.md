@@ -406,6 +406,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A worker that had met damage saved an empty snapshot over the good ones](bug-new-an-empty-snapshot-replaced-good-ones.md)
 - [An idle worker passed three times its live records](bug-new-an-idle-worker-passed-three-times-its-live-records.md)
 - [An index on a missing table was skipped](bug-new-an-index-on-a-missing-table-was-skipped.md)
+- [An ingest of an empty table is refused](bug-new-an-ingest-of-an-empty-table-is-refused.md)
 - [An interrupted restore held producers back for good](bug-new-an-interrupted-restore-held-producers-for-good.md)
 - [An interval lost its precision](bug-new-an-interval-lost-its-precision.md)
 - [A load could not be run again after a week](bug-new-an-old-load-could-not-be-run-again.md)
