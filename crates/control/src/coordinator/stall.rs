@@ -49,6 +49,8 @@ pub(super) struct Stall {
     awaits_hung_disk: bool,
     /// How many generations in a row were given up with nobody to blame.
     given_up: u32,
+    /// When a disk was last seen to hang. It may be only slow, so a tick that finishes soon after does not end that row.
+    hung_at: Option<Duration>,
     /// What each node has said that it lacks, and when.
     missing: BTreeMap<NodeId, (Duration, Vec<PlaceRange>)>,
     /// Likewise, what each has no memory for.
@@ -58,7 +60,7 @@ pub(super) struct Stall {
 impl Stall {
     pub fn begin(&mut self) {
         let (given_up, blamed) = (self.given_up + u32::from(self.hopeless), std::mem::take(&mut self.blamed));
-        *self = Self { given_up, blamed, ..Self::default() };
+        *self = Self { given_up, blamed, hung_at: self.hung_at, ..Self::default() };
     }
 
     pub fn missing(&mut self, now: Duration, from: NodeId, ranges: Vec<PlaceRange>) {
@@ -104,7 +106,7 @@ impl Stall {
         let recovering = awaited.is_some_and(|awaited| awaited.time == era.start);
         self.missing.retain(|_, (at, _)| recovering && now < *at + MISSING_LIFE);
         self.too_large.retain(|_, (at, _)| recovering && now < *at + MISSING_LIFE);
-        if awaited.is_none() {
+        if awaited.is_none() && self.hung_at.is_none_or(|at| now >= at + FORGIVENESS) {
             self.given_up = 0;
         }
         if !self.roll_call.due(now, roster.patience() / 2) {
@@ -120,7 +122,9 @@ impl Stall {
         self.asked_about = Some(overdue.time);
         era.members.iter().for_each(|member| roster.probe(now, &member.address, out));
         let doubling = 1 << self.given_up.min(5);
-        self.awaits_hung_disk = self.given_up > 0 && have_few_hung(HUNG_SYNC, era, roster);
+        let has_hung = have_few_hung(HUNG_SYNC, era, roster);
+        self.hung_at = has_hung.then_some(now).or(self.hung_at);
+        self.awaits_hung_disk = self.given_up > 0 && has_hung;
         let has_hung_throughout = have_few_hung(HUNG_SYNC * doubling, era, roster);
         let limit = if has_hung_throughout { HUNG_SYNC } else { limits(recovering).everybody } * doubling;
         self.hopeless = now >= overdue.since + limit && !self.lacks_data();

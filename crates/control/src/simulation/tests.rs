@@ -416,6 +416,17 @@ fn a_hung_disk_that_is_called_back_is_not_evicted_and_called_back_without_end() 
 }
 
 #[test]
+fn a_very_slow_disk_that_is_needed_does_not_cost_a_generation_for_each_tick() {
+    for sync_ms in [11_000, 25_000] {
+        let mut world = settled(Shape { copies: 2, ..shape(2) });
+        let follower = 1 - world.log.leader.unwrap();
+        world.inflict(Fault::SlowDisk(follower, ms(sync_ms))).unwrap();
+        let (generations, ticks) = world.count_during(ms(300_000));
+        assert!(generations <= 2 && ticks >= 5, "{generations} generations and {ticks} ticks at {sync_ms} ms a sync");
+    }
+}
+
+#[test]
 fn a_node_that_is_left_out_for_its_disk_is_not_said_to_be_cut_off_from_nobody() {
     let mut world = with_cuts_and_a_hung_disk(1247, true).unwrap();
     world.run_for(ms(60_000)).unwrap();
