@@ -373,6 +373,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A load could not be run again if its table had DEFAULT now()](bug-new-a-load-could-not-be-run-again.md)
 - [A long INSERT with UNION ALL doubled rows](bug-new-a-long-insert-with-a-union-doubled-rows.md)
 - [A new coordinator starts the search for members afresh](bug-new-a-new-coordinator-starts-the-search-for-members-afresh.md)
+- [A node once ended with nothing in its log](bug-new-a-node-once-ended-with-nothing-in-its-log.md)
 - [A node that was both shed and cut off never returned](bug-new-a-node-that-was-both-shed-and-cut-off-never-returned.md)
 - [A node that had long been away never found its cluster](bug-new-a-node-that-was-long-away-never-found-its-cluster.md)
 - [A node with a full disk could not be drained](bug-new-a-node-with-a-full-disk-could-not-be-drained.md)
@@ -393,6 +394,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A test of a subquery went through all pairs of equal rows](bug-new-a-test-of-a-subquery-went-through-all-equal-pairs.md)
 - [A fault test waited for a move that was already over](bug-new-a-test-waited-for-a-move-that-was-over.md)
 - [In some expressions, a `VARCHAR` beside a `CHAR(n)` kept or lost its last blanks wrongly](bug-new-a-varchar-beside-a-char-keeps-or-loses-blanks.md)
+- [A very slow disk cost a generation for each tick](bug-new-a-very-slow-disk-cost-a-generation-for-each-tick.md)
 - [A view that was larger than the disk stopped inserts](bug-new-a-view-larger-than-the-disk-stopped-inserts.md)
 - [A view that made huge texts passed the memory limit](bug-new-a-view-of-huge-texts-passes-the-memory-limit.md)
 - [A view that was read after a write broke ties otherwise](bug-new-a-view-read-after-a-write-broke-ties-otherwise.md)

@@ -1,0 +1,13 @@
+# A node once ended with nothing in its log
+
+**Showed as:** In `test_added_nodes_can_replace_the_first_ones`, at a320b7b, the coordinator's process ended just after a node had joined.
+The others went on without it. The machine had a load of about 200 on 32 cores, and other programs were starting and stopping nodes on it.
+
+**Cause:** Not found. There was no panic in the node's log, and no fault or lack of memory in the kernel's. That leaves a signal from
+outside, or the closing of the pipe by which a test supervises its nodes. We found nothing in the tests that does either.
+The test then passed 40 times of 40 on the same build, at a load of about 60.
+
+**Fix:** None. A node now logs that a signal has stopped it, and the tests report the exit code of one that ends, so a second case would say more.
+
+**Test:** None shows it. Every test of a cluster fails if a node ends by itself. `tests/test_commands.py`,
+`test_a_node_that_a_signal_stops_says_so`, covers the log.
