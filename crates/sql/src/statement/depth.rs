@@ -41,7 +41,7 @@ fn ends_an_operand(token: &Token) -> bool {
     use Keyword::{
         ALL, AND, ANY, BETWEEN, CASE, COLLATE, DIV, ELSE, ESCAPE, FROM, ILIKE, INTERVAL, LIKE, MATCH, NOT, OR,
     };
-    use Keyword::{OVERLAPS, REGEXP, RLIKE, THEN, TO, WHEN, XOR, ZONE};
+    use Keyword::{OVER, OVERLAPS, PRIOR, REGEXP, RLIKE, THEN, TO, WHEN, XOR, ZONE};
     match token {
         Token::Word(word) => !matches!(
             word.keyword,
@@ -60,7 +60,9 @@ fn ends_an_operand(token: &Token) -> bool {
                 | MATCH
                 | NOT
                 | OR
+                | OVER
                 | OVERLAPS
+                | PRIOR
                 | REGEXP
                 | RLIKE
                 | THEN
@@ -92,6 +94,8 @@ pub fn check(tokens: &[TokenWithSpan]) -> Result<()> {
             Keyword::CASE | Keyword::OPERATOR => group.cases += 1,
             Keyword::END if follows_operand => group.cases = group.cases.saturating_sub(1),
             Keyword::BETWEEN => group.betweens += 1,
+            // Each may wrap all that came before it, across commas and aliases such as `and`.
+            Keyword::MINUS | Keyword::PIVOT | Keyword::UNPIVOT => unions += 1,
             Keyword::AND if group.betweens > 0 => {
                 group.betweens -= usize::from(follows_operand);
                 is_connective = false;

@@ -72,6 +72,22 @@ fn what_is_small_as_text_and_huge_as_a_plan_is_refused() {
     }
 }
 
+#[test]
+fn a_chain_is_refused_whatever_seems_to_end_it() {
+    let sum = " + a".repeat(200);
+    for (start, link, end) in [
+        ("SELECT a", format!("{sum} + f() OVER and"), ""),
+        ("SELECT CASE WHEN true THEN a", format!("{sum} + f() OVER when"), " END"),
+        ("SELECT 1 FROM t CONNECT BY a", format!("{sum} + PRIOR or"), ""),
+        ("SELECT 1 FROM t", " UNPIVOT (a FOR b IN (c)) and".repeat(10), ""),
+        ("SELECT 1 FROM t", " PIVOT (sum(a) FOR b IN (1)) AS or".repeat(10), ""),
+        ("SELECT 1, 2", " MINUS SELECT 1, 2".repeat(10), ""),
+    ] {
+        let refusal = sql::parse(&format!("{start}{}{end}", link.repeat(300))).err();
+        assert!(refusal.is_some_and(|error| error.to_string().contains("too long a chain")), "{link}");
+    }
+}
+
 /// JDBC's `getUDTs` has an arm for each type.
 #[test]
 fn the_arms_of_a_case_are_no_chain() {
