@@ -116,7 +116,6 @@ pub fn check(tokens: &[TokenWithSpan]) -> Result<()> {
             }
             _ => {}
         }
-        follows_operand = ends_an_operand(&token.token);
         match &token.token {
             _ if is_connective => (group.chain, group.inner, group.is_joined) = (0, 0, true),
             Token::LParen | Token::LBracket | Token::LBrace => {
@@ -131,10 +130,14 @@ pub fn check(tokens: &[TokenWithSpan]) -> Result<()> {
             }
             Token::Comma => (group.chain, group.inner) = (0, 0),
             Token::Word(word) if matches!(word.keyword, Keyword::UNION | Keyword::EXCEPT | Keyword::INTERSECT) => {
-                (group.chain, group.inner, unions) = (0, 0, unions + SET_OPERATION_TOKENS);
+                unions += SET_OPERATION_TOKENS;
+                if follows_operand {
+                    (group.chain, group.inner) = (0, 0);
+                }
             }
             _ => group.chain += 1,
         }
+        follows_operand = ends_an_operand(&token.token);
         group.depth = group.depth.max(group.chain + group.inner + group.arm);
         if depth_above + group.depth + unions > MAX_CHAIN_TOKENS {
             return Err(Error::new(SqlState::LIMIT_EXCEEDED, "the statement has too long a chain of operators")
