@@ -372,6 +372,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A `LIMIT` that was computed twice cancelled other rows](bug-new-a-limit-that-is-computed-twice-cancels-other-rows.md)
 - [A load could not be run again if its table had DEFAULT now()](bug-new-a-load-could-not-be-run-again.md)
 - [A long INSERT with UNION ALL doubled rows](bug-new-a-long-insert-with-a-union-doubled-rows.md)
+- [A name such as `and` or `union` hid a chain that overflowed the stack](bug-new-a-name-like-and-hid-a-deep-chain.md)
 - [A new coordinator starts the search for members afresh](bug-new-a-new-coordinator-starts-the-search-for-members-afresh.md)
 - [A node once ended with nothing in its log](bug-new-a-node-once-ended-with-nothing-in-its-log.md)
 - [A node that was both shed and cut off never returned](bug-new-a-node-that-was-both-shed-and-cut-off-never-returned.md)
