@@ -9,10 +9,6 @@ table. Nor did it know that `MINUS`, which is not supported, chains as `UNION` d
 **Fix:** `UNION` and the like end a chain only after an operand, and no word does after `OVER` or `PRIOR`. Each `PIVOT`, `UNPIVOT` and
 `MINUS` counts for the whole statement (`sql::statement::depth`).
 
-**Still open:** The parenthesis of `OPERATOR(+)` passes for the end of an operand, so a `union` after it still ends a chain. 385 kB of
-`a NOTNULL NOTNULL ... OPERATOR(+) union NOTNULL ... AND true` killed a node. No fix has been tried. Each of the parser's other keywords was
-put in 15 places before `and` and `union`, and none hid a chain.
-
-**Test:** `crates/sql/tests/sql/limits.rs`, `a_chain_is_refused_whatever_seems_to_end_it`. `tests/known_bugs/test_statements.py` is expected to fail.
+**Test:** `crates/sql/tests/sql/limits.rs`, `a_chain_is_refused_whatever_seems_to_end_it`.
 
 **Cost:** A statement that names a column `minus` or `pivot` about 2,000 times is refused, unless it quotes the name.
