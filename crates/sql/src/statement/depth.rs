@@ -32,7 +32,7 @@ struct Group {
     betweens: usize,
     /// Whether `AND` or `OR` has joined any chains. Their tree is balanced, and adds only a few levels.
     is_joined: bool,
-    /// Whether `OPERATOR(...)` has come, after which `WHEN` may be a name.
+    /// Whether `OPERATOR(...)` has come, after which `WHEN` or `UNION` may be a name.
     has_operator: bool,
 }
 
@@ -131,7 +131,7 @@ pub fn check(tokens: &[TokenWithSpan]) -> Result<()> {
             Token::Comma => (group.chain, group.inner) = (0, 0),
             Token::Word(word) if matches!(word.keyword, Keyword::UNION | Keyword::EXCEPT | Keyword::INTERSECT) => {
                 unions += SET_OPERATION_TOKENS;
-                if follows_operand {
+                if follows_operand && !group.has_operator {
                     (group.chain, group.inner) = (0, 0);
                 }
             }

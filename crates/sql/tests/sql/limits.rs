@@ -87,6 +87,7 @@ fn a_chain_is_refused_whatever_seems_to_end_it() {
         assert!(refusal.is_some_and(|error| error.to_string().contains("too long a chain")), "{link}");
     }
     assert!(sql::parse(&format!("SELECT a{}", format!("{sum} + t.union").repeat(40))).is_err());
+    assert!(sql::parse(&format!("SELECT a{}", format!("{sum} OPERATOR(+) union").repeat(40))).is_err());
     assert!(sql::parse(&listed(40, " UNION ", |_| format!("SELECT a{sum}"))).is_ok());
 }
 
