@@ -16,8 +16,8 @@ the view, and never becomes a row's error. Steps of tables, merges and checkpoin
 `crates/node/src/memory/turns.rs`, `steps_hold_huge_blocks_together_only_while_there_is_room`.
 
 Half an hour of `tests/hostile --views`, seed 401, then made 15,394 attacks on a development build. No node died, and the highest peak was
-455 MiB. **The run still failed:** one acknowledgement took 2.1 s, while the machine had a load of 231 on 32 cores. It has not been
-repeated on an idle one. A trial build also ended 2,733 steps of 14 views and two indexes at random allocations, beside a load. Of 4,085 reads
+455 MiB. **The run still failed:** one acknowledgement took 2.1 s, while the machine had a load of 231 on 32 cores. Seed 702,
+at de2a3a8 and a load of about 60, passed: 21,172 attacks, a highest peak of 482 MiB, and no acknowledgement over 1.51 s. A trial build also ended 2,733 steps of 14 views and two indexes at random allocations, beside a load. Of 4,085 reads
 that were answered, none differed from its query.
 
 **Cost:** What steps hold counts twice, so a view of huge values can be emptied though it would just have fitted. So can any view that
