@@ -8,4 +8,4 @@ a time before the cut, and a newer stream elsewhere then saved batches. `Produce
 
 **Fix:** None yet, and none was tried. Before it refuses a number, a stream could have the cluster confirm its claim.
 
-**Test:** None yet. `SIMULATION_SEEDS=887083` shows it, at 83ca40e too.
+**Test:** `crates/simulation/tests/seeds.rs`, `a_superseded_stream_is_not_told_of_a_gap`, which is expected to fail.
