@@ -357,6 +357,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A finished restore freed the producers that a later one held back](bug-new-a-finished-restore-freed-anothers-producers.md)
 - [A float was printed differently from PostgreSQL](bug-new-a-float-was-printed-differently.md)
 - [A follower never caught up on a slow link](bug-new-a-follower-never-caught-up-on-a-slow-link.md)
+- [A full node refused an ordinary step of a view](bug-new-a-full-node-refused-an-ordinary-step-of-a-view.md)
 - [A huge literal made exact numbers lose digits](bug-new-a-huge-literal-made-exact-numbers-lose-digits.md)
 - [A huge row in many indexes passed the memory limit](bug-new-a-huge-row-in-many-indexes-passes-the-memory-limit.md)
 - [A hung disk at the end of a cut that was kept stopped the cluster](bug-new-a-hung-disk-at-the-end-of-a-cut-that-was-kept.md)
@@ -464,6 +465,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [After many cuts, the search for members missed nodes that could serve](bug-new-the-search-after-many-cuts-missed-nodes-that-could-serve.md)
 - [The search for members chose a disk that hangs](bug-new-the-search-for-members-chose-a-disk-that-hangs.md)
 - [The search for members stopped the coordinator of a large cluster](bug-new-the-search-for-members-stopped-a-large-coordinator.md)
+- [The simulation's last read can meet an eviction](bug-new-the-simulations-last-read-can-meet-an-eviction.md)
 - [The tables did not name their cluster](bug-new-the-tables-did-not-name-their-cluster.md)
 - [JDBC could not list user types, nor SQLAlchemy schemas](bug-new-two-drivers-could-not-list-types-or-schemas.md)
 - [Two transaction commands differ from PostgreSQL's](bug-new-two-transaction-commands-differ-from-postgresql.md)
