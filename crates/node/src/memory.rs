@@ -27,8 +27,6 @@ const LEAST_LIMIT_FOR_HUGE_PAGES: u64 = 1 << 30;
 const EMPTY_NODE_BYTES: u64 = 64 << 20;
 /// A step is small while it holds no more than the limit divided by this.
 const SMALL_STEP_SHARE: u64 = 128;
-/// Likewise, a step of a size that any view may need while it is built.
-const ORDINARY_STEP_SHARE: u64 = 16;
 /// Long enough for what is stored to pass `since` and cancel, and shorter than an asker waits for an owner.
 pub(crate) const LONGEST_WAIT: Duration = Duration::from_secs(6);
 pub(crate) const WAIT_STEP: Duration = Duration::from_millis(20);
@@ -48,14 +46,12 @@ pub enum Mark {
     Statements = 86,
     /// Writes that only delete stop, and so does loading shards.
     Deletes = 88,
-    /// Any view that has much under way fails, as does one whose large step would take the node past this.
+    /// Any view that has much under way fails, as does one whose step would take the node past this.
     Views = 90,
     /// Streamed reads wait.
     Reads = 92,
-    /// Small steps of views have to fit beside the other steps.
+    /// Even a small step of a view gets no more.
     SmallSteps = 94,
-    /// No step of a view gets more. Loading shards alone may take a node to [`Mark::Deletes`], and its views must then be built.
-    Steps = 98,
 }
 
 pub struct Memory {
@@ -206,9 +202,10 @@ impl dataflow::StepMemory for Memory {
         }
         let all_bytes = self.step_bytes.fetch_add(more_bytes, Relaxed) + more_bytes;
         let own_bytes = granted_bytes + more_bytes;
-        let is_within = |share| own_bytes as u64 <= self.limit_bytes / share;
-        let is_granted = is_within(SMALL_STEP_SHARE) && self.has_room(own_bytes, Mark::SmallSteps)
-            || self.has_room(all_bytes, if is_within(ORDINARY_STEP_SHARE) { Mark::Steps } else { Mark::Views });
+        let is_granted = match own_bytes as u64 <= self.limit_bytes / SMALL_STEP_SHARE {
+            true => self.has_room(own_bytes, Mark::SmallSteps),
+            false => self.has_room(all_bytes, Mark::Views),
+        };
         if !is_granted {
             self.release(more_bytes);
         }
@@ -217,22 +214,5 @@ impl dataflow::StepMemory for Memory {
 
     fn release(&self, bytes: usize) {
         self.step_bytes.fetch_sub(bytes, Relaxed);
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use dataflow::StepMemory;
-
-    use super::*;
-
-    #[test]
-    fn a_node_that_is_full_of_shards_grants_ordinary_steps_while_they_fit_together() {
-        // So large that the test's own memory does not count.
-        let memory = Memory::new(1 << 40);
-        let _shards = memory.reserve(memory.bytes_at(Mark::Deletes));
-        let percent = (1 << 40) / 100;
-        assert!(!memory.grant(0, 7 * percent));
-        assert_eq!([(); 4].map(|()| memory.grant(0, 3 * percent)), [true, true, true, false]);
     }
 }
