@@ -217,6 +217,8 @@ def refusals_of_an_emptied_view(events):
     """Those of a view that was refused memory for a step, and then each of its subscribers' first failure to resume."""
     refused = set()
     for event in events:
+        if event["kind"] == "changes":
+            refused.discard(event["client"])
         if event["kind"] != "error" or event["action"] not in ("read", "read of the past", "subscribe"):
             continue
         if "for one step, which its node could not spare" in event["message"]:
