@@ -88,13 +88,21 @@ pub fn subject(query: &ast::Query, catalog: &Catalog) -> Subject {
     if system_table.is_break() {
         return Subject::Catalog;
     }
-    let system_function = visit_expressions(query, |expression| match rewrite::function_name(expression) {
-        Some(name) if functions::ABOUT_CONNECTION.contains(&&*name) => ControlFlow::Break(Subject::Connection),
+    if names_a_relation {
+        return Subject::Data;
+    }
+    let mut otherwise = Subject::Data;
+    let catalog_function = visit_expressions(query, |expression| match rewrite::function_name(expression) {
+        Some(name) if functions::ABOUT_CONNECTION.contains(&&*name) => {
+            otherwise = Subject::Connection;
+            ControlFlow::Continue(())
+        }
         Some(name) if name.starts_with("pg_") || name.starts_with("to_reg") => ControlFlow::Break(Subject::Catalog),
+        Some(name) if name.starts_with("has_") && name.ends_with("_privilege") => ControlFlow::Break(Subject::Catalog),
         _ if names::is_cast_to_reference(expression) => ControlFlow::Break(Subject::Catalog),
         _ => ControlFlow::Continue(()),
     });
-    system_function.break_value().filter(|_| !names_a_relation).unwrap_or(Subject::Data)
+    catalog_function.break_value().unwrap_or(otherwise)
 }
 
 impl Context {

@@ -42,6 +42,8 @@ pub struct State {
     pub subscribed: Option<(Time, Rows)>,
     subscribed_to: &'static str,
     pub has_schema: bool,
+    /// Why the node that was to read everything said that it was unavailable.
+    pub last_read_refusal: Option<String>,
 }
 
 #[derive(Clone, Copy)]
@@ -77,6 +79,7 @@ impl Clients {
             subscribed: None,
             subscribed_to: pick(&RELATIONS[..RELATIONS.len() - 1]),
             has_schema: false,
+            last_read_refusal: None,
         })));
         for role in (0..PRODUCERS).map(Role::Producer).chain([
             Role::Inserter,
@@ -221,13 +224,18 @@ impl Clients {
         Ok(())
     }
 
-    /// Reads every lasting relation through `node`. It is for a cluster without faults, so nothing may be refused.
+    /// Reads every lasting relation through `node`. It is for a cluster without faults, so the caller must account
+    /// for a [refusal](State::last_read_refusal).
     pub fn read_everything(&self, world: &mut World, node: NodeId) -> JoinHandle<()> {
         let clients = self.clone();
         world.spawn(node, async move |node| {
             for relation in RELATIONS.into_iter().filter(|name| node.known_catalog().relation(name).is_ok()) {
                 match clients.read(&node, relation, None).await {
                     Err(error) if error.sqlstate == SqlState::UNDEFINED_TABLE && relation == "placed" => {}
+                    Err(error) if error.sqlstate == node::UNAVAILABLE => {
+                        return clients.state().last_read_refusal =
+                            Some(format!("{relation} can't be read at the end: {error}"));
+                    }
                     outcome => outcome.unwrap_or_else(|error| panic!("{relation} can't be read at the end: {error}")),
                 }
             }

@@ -27,6 +27,8 @@ const MAX_REPAIR_TIME: Duration = Duration::from_secs(180);
 const READY_TIME: Duration = Duration::from_secs(2);
 /// Damage that nobody has seen counts until the scrub has found it, which takes a pass and the wait before one.
 const SCRUB_TIME: Duration = Duration::from_secs(12);
+/// A node is judged by how it did in the last two seconds, which it reports twice a second.
+const JUDGEMENT_TIME: Duration = Duration::from_secs(3);
 /// History is kept for many seconds, which cost as much to simulate as the rest of a seed.
 const CHANCE_OF_AWAITING_COMPACTION: f64 = 0.05;
 /// In a long storm, faults meet recoveries that earlier ones have begun. It costs several short ones.
@@ -50,6 +52,7 @@ struct Scenario {
     may_have_unseen_damage: bool,
     /// Set when the storm that is raging is over, which cancels what it has planned.
     is_storm_over: Rc<Cell<bool>>,
+    storm_ended: Duration,
 }
 
 /// Runs one seed to its end. It panics at the first broken promise.
@@ -82,6 +85,7 @@ pub fn run(seed: u64, bug: Option<Bug>) {
         backups: BTreeMap::new(),
         may_have_unseen_damage: false,
         is_storm_over: Rc::default(),
+        storm_ended: Duration::ZERO,
     };
     (0..nodes).for_each(|node| scenario.add(node));
     if chance(0.1) {
@@ -158,6 +162,7 @@ impl Scenario {
 
         tracing::info!("the storm is over");
         self.is_storm_over.set(true);
+        self.storm_ended = now();
         network::with(|network| {
             network.cuts.clear();
             network.loss = 0.0;
@@ -343,6 +348,46 @@ impl Scenario {
         tracing::info!("the cluster is whole");
     }
 
+    /// Reads everything through `node`, which must not refuse. The one excuse is that it is left out while the last storm
+    /// can still be the cause. Then it must come back, and answer without any excuse.
+    fn read_everything(&mut self, node: NodeId) {
+        let aftermath = if self.may_have_unseen_damage { SCRUB_TIME } else { JUDGEMENT_TIME };
+        let aftermath_ends = self.storm_ended + aftermath;
+        let mut was_left_out = false;
+        let mut look = |scenario: &Self| {
+            was_left_out |= now() < aftermath_ends && scenario.is_left_out(node);
+            was_left_out
+        };
+        let Some(refusal) = self.try_to_read_everything(node, |scenario| _ = look(scenario)) else { return };
+        // The node may hear of it before the others do.
+        while !look(self) {
+            assert!(now() < aftermath_ends, "{refusal}");
+            self.world.run_for(LOOK_PERIOD);
+        }
+        count("last reads that met an eviction", 1);
+        self.await_whole_for(aftermath);
+        if let Some(refusal) = self.try_to_read_everything(node, |_| {}) {
+            panic!("{refusal}");
+        }
+    }
+
+    /// Also waits for the subscriber to catch up. Gives the refusal, if there is one.
+    fn try_to_read_everything(&mut self, node: NodeId, mut look: impl FnMut(&Self)) -> Option<String> {
+        let end = self.clients.state().history.latest;
+        let reads = self.clients.read_everything(&mut self.world, node);
+        self.run_while(|scenario| {
+            look(scenario);
+            let is_behind = scenario.clients.state().subscribed.as_ref().is_none_or(|(time, _)| *time < end);
+            (is_behind || !reads.is_finished()).then(|| "a reader or the subscriber is not answered".to_owned())
+        });
+        self.clients.state().last_read_refusal.take()
+    }
+
+    fn is_left_out(&self, node: NodeId) -> bool {
+        let mut members = self.staying_members().into_iter().filter_map(|member| self.world.node(member));
+        members.any(|member| member.evicted().contains(&address_of(node).to_string()))
+    }
+
     /// Has every batch acknowledged and everything read, and checks all that the clients have seen.
     fn finish(&mut self) {
         self.clients.state().max_pause = None;
@@ -350,13 +395,8 @@ impl Scenario {
             let waiting = (0..PRODUCERS).find(|producer| !scenario.clients.state().is_done(*producer));
             waiting.map(|producer| format!("producer {producer} is not answered"))
         });
-        let end = self.clients.state().history.latest;
         let node = pick(&self.staying_members());
-        let reads = self.clients.read_everything(&mut self.world, node);
-        self.run_while(|scenario| {
-            let is_behind = scenario.clients.state().subscribed.as_ref().is_none_or(|(time, _)| *time < end);
-            (is_behind || !reads.is_finished()).then(|| "a reader or the subscriber is not answered".to_owned())
-        });
+        self.read_everything(node);
         self.clients.state().history.check();
         if chance(CHANCE_OF_AWAITING_COMPACTION) {
             let compacted = self.clients.await_compaction(&mut self.world, node);

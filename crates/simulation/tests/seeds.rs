@@ -34,21 +34,15 @@ fn a_seed_replays_exactly_whatever_runs_beside_it() {
     assert_eq!(digest("0..8", "4"), alone.into_iter().fold(0, u64::wrapping_add));
 }
 
-/// Known issues, which are expected to fail. Any change to the engine may move a seed off its bug, so one that passes fails nothing.
-mod known_issues {
-    fn fails_only_with(seed: &str, symptom: &str) {
-        let (output, passed) = super::simulate(&[("SIMULATION_SEEDS", seed)]);
-        assert!(passed || output.lines().any(|line| line.contains("FAILED") && line.contains(symptom)), "{output}");
-    }
-
-    #[test]
-    fn a_superseded_stream_is_not_told_of_a_gap() {
-        fails_only_with("887083", "number 2 leaves a gap");
-    }
-
-    #[test]
-    fn the_last_read_goes_to_a_node_that_stays() {
-        fails_only_with("886415", "It is left out until it has been well");
+/// Any change to the engine may move these seeds off what they once met, so they only have to pass.
+#[test]
+fn seeds_that_once_failed_pass() {
+    let superseded_stream = [("SIMULATION_SEEDS", "887083")];
+    let shed_at_the_last_read = [("SIMULATION_SEEDS", "886415")];
+    let damage_found_at_the_last_read = [("SIMULATION_SEEDS", "892141"), ("SIMULATION_COMMITS", "1")];
+    for variables in [&superseded_stream[..], &shed_at_the_last_read, &damage_found_at_the_last_read] {
+        let (output, passed) = simulate(variables);
+        assert!(passed, "{output}");
     }
 }
 

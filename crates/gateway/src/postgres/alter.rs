@@ -17,7 +17,7 @@ const PROGRESS_PERIOD: Duration = Duration::from_secs(2);
 impl Connection {
     /// `is_last` says that an implicit transaction ends with this statement.
     pub async fn alter(&mut self, statement: &Alter, is_last: bool) -> Result<()> {
-        self.begin_change(Rights::Administer)?;
+        self.begin_change(Rights::Administer).await?;
         self.change_catalog(Change::Relation(statement.clone()), is_last).await
     }
 

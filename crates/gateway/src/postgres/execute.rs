@@ -162,6 +162,10 @@ impl Connection {
         };
         self.require(Rights::Read)?;
         let catalog = self.transaction.preview(&catalog)?;
+        // A table whose name starts with `pg_` may have just been created through another node.
+        if let introspection::Subject::Data = introspection::subject(query, &catalog) {
+            return Ok(None);
+        }
         let settings = self.settings.all().map(|(name, value)| (name, value.to_owned())).collect();
         let context =
             Context { catalog, facts, user: self.caller.name.clone(), settings, session: self.gateway.session.clone() };
@@ -266,15 +270,19 @@ impl Connection {
         Ok(Rows::subscription(&plan.schema(), self.while_allowed(changes)))
     }
 
-    pub fn begin_change(&mut self, rights: Rights) -> Result<()> {
+    pub async fn begin_change(&mut self, rights: Rights) -> Result<()> {
         self.begin_statement(rights == Rights::Administer)?;
-        self.require(rights)?;
+        if self.require(rights).is_err() {
+            // They may have just been granted through another node.
+            self.interrupt.guard(&mut self.wire, self.gateway.node.catalog()).await?;
+            self.require(rights)?;
+        }
         self.transaction.check_writable()
     }
 
     /// Runs the `INSERT`s that a long one was cut into, as one statement.
     pub async fn insert_in_pieces(&mut self, pieces: impl Iterator<Item = String>) -> Result<u64> {
-        self.begin_change(Rights::Write)?;
+        self.begin_change(Rights::Write).await?;
         self.transaction.set_in_pieces(true);
         let rows = self.insert_each(pieces).await;
         self.transaction.set_in_pieces(false);
@@ -300,7 +308,7 @@ impl Connection {
         parameters: &[ScalarValue],
         is_last: bool,
     ) -> Result<(u64, Option<Rows>)> {
-        self.begin_change(Rights::Write)?;
+        self.begin_change(Rights::Write).await?;
         if !(is_last && self.transaction.is_blank()) {
             return self.write(parsed, subject, parameters).await;
         }
@@ -364,7 +372,7 @@ impl Connection {
     }
 
     async fn copy_from(&mut self, copy: &CopyFrom) -> Result<String> {
-        self.begin_change(Rights::Write)?;
+        self.begin_change(Rights::Write).await?;
         let dialect = Dialect::new(&copy.options)?;
         let latest = self.interrupt.guard(&mut self.wire, self.gateway.node.catalog()).await?;
         let table = self.transaction.preview(&latest)?.table(&copy.table)?.clone();

@@ -15,7 +15,7 @@ impl Connection {
         let caller = self.caller.clone();
         let user = user.as_deref().unwrap_or(&caller.name);
         let needed = if user == &*caller.name { Rights::Write } else { Rights::Administer };
-        self.begin_change(needed)?;
+        self.begin_change(needed).await?;
         self.transaction.refuse_in_block("DROP PRODUCER")?;
         self.transaction.let_go();
         let producer = Caller::producer_of(user, name)?;

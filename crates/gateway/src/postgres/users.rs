@@ -8,7 +8,7 @@ use crate::access::{ADMINISTRATOR, Verifier};
 impl Connection {
     /// `is_last` says that an implicit transaction ends with this statement.
     pub async fn change_user(&mut self, statement: &UserChange, is_last: bool) -> Result<()> {
-        self.begin_change(Change::User(statement.clone(), String::new()).rights(&self.caller.name))?;
+        self.begin_change(Change::User(statement.clone(), String::new()).rights(&self.caller.name)).await?;
         if statement.name == ADMINISTRATOR {
             return Err(Error::unsupported(format!("changing the user \"{ADMINISTRATOR}\""))
                 .with_hint("Its password is part of the cluster's credentials."));

@@ -217,6 +217,11 @@ impl Admission {
         self.locks.closes(table, &[])
     }
 
+    /// Whether this node has seen every tick since `claim`, and no other claim of its producer in them.
+    pub fn is_newest(&self, claim: &Arc<Claim>) -> bool {
+        self.claims.get(&claim.producer).is_some_and(|newest| newest.as_ptr() == Arc::as_ptr(claim))
+    }
+
     pub fn producers(&self) -> usize {
         self.claims.values().filter(|claim| claim.strong_count() > 0).count()
     }

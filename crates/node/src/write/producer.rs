@@ -3,6 +3,9 @@
 //! A stream begins with a claim that every member sees in one tick, and that stops older streams from sealing
 //! anything in that tick or later. Once the tick commits, the record of saved batches is therefore final but for what
 //! this stream adds, and the stream keeps its own view of it from there.
+//!
+//! A node that is cut off sees no newer claim. So no answer that rests on that view is given until the cluster has
+//! confirmed the claim, after the batch arrived.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -10,7 +13,7 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use futures::future::{BoxFuture, Shared};
 use futures::{FutureExt, TryFutureExt};
-use sql::{Error, Relation, Result, SqlState};
+use sql::{Catalog, Error, Relation, Result, SqlState};
 use trace::Time;
 
 use super::Ingest;
@@ -19,7 +22,7 @@ use super::orders::{Asked, Claim, Number, Order, Purpose};
 use super::saved::{REMEMBERED, RESTORING_HASH, Saved, UNKNOWN_HASH};
 use super::{Permission, content};
 use crate::core::in_place;
-use crate::errors::{OUT_OF_SEQUENCE, outcome_unknown, restore_unfinished, unavailable};
+use crate::errors::{OUT_OF_SEQUENCE, SUPERSEDED, dropped, outcome_unknown, restore_unfinished, unavailable};
 
 /// A producer whose name starts so is the same for all users.
 pub const SHARED_PRODUCER_PREFIX: &str = "deltrie load: ";
@@ -96,7 +99,10 @@ impl Producer {
     pub async fn send(&mut self, seq: u64, table: &Arc<Relation>, signed: RecordBatch) -> Result<Receipt> {
         let hash = in_place(super::size_bytes(&signed), || content::hash(table.id, &signed));
         if !self.expects(seq) {
-            return self.recognise(seq, Some(hash)).await;
+            return match self.sent(seq).filter(|first| first.hash == hash) {
+                Some(first) => Ok(self.duplicate(seq, first, table.clone())),
+                None => Err(self.refusal(seq).await?),
+            };
         }
         self.claim.check()?;
         let forgets = match self.recent.front().filter(|_| self.recent.len() >= REMEMBERED) {
@@ -164,9 +170,9 @@ impl Producer {
         }
     }
 
-    /// Fails as [`Self::send`] would if `seq` is not the next, for a batch that can't have been saved.
+    /// Fails as [`Self::send`] would unless the cluster expects `seq` next, for a batch that can't have been saved.
     pub async fn check_number(&self, seq: u64) -> Result<()> {
-        if self.expects(seq) { Ok(()) } else { self.recognise(seq, None).await.map(drop) }
+        if self.expects(seq) { self.confirm().await.map(drop) } else { Err(self.refusal(seq).await?) }
     }
 
     /// Completes, with the reason, when something else ends the stream: a newer stream, or a failure.
@@ -186,14 +192,41 @@ impl Producer {
         self.next - self.recent.len() as u64
     }
 
-    /// Answers a batch that is not the one expected. It is a duplicate only once the first has been committed.
-    async fn recognise(&self, seq: u64, hash: Option<u64>) -> Result<Receipt> {
-        let first = seq.checked_sub(self.oldest()).and_then(|index| self.recent.get(usize::try_from(index).ok()?));
-        let problem = match first {
-            Some(first) if Some(first.hash) == hash => {
-                return Ok(first.time.clone().map_ok(move |time| Ack { seq, time, duplicate: true }).boxed());
+    fn sent(&self, seq: u64) -> Option<&Sent> {
+        self.recent.get(usize::try_from(seq.checked_sub(self.oldest())?).ok()?)
+    }
+
+    /// Succeeds, with the cluster's catalog, if no other stream had saved or erased anything before this call.
+    fn confirm(&self) -> BoxFuture<'static, Result<Arc<Catalog>>> {
+        let (ingest, claim) = (self.ingest.clone(), self.claim.clone());
+        Box::pin(async move {
+            let catalog = ingest.core.latest().await?.catalog;
+            if ingest.admission.lock().is_newest(&claim) {
+                return Ok(catalog);
             }
-            _ if self.mark.is_some() => return Err(restore_unfinished(&self.claim.producer)),
+            // The failure of one of its batches may have ended it first, and says nothing about another batch.
+            let superseded = claim.check().err().filter(|why| why.sqlstate == SUPERSEDED);
+            Err(superseded.unwrap_or_else(|| unavailable("the stream has lost its producer")))
+        })
+    }
+
+    /// Answers a batch that was sent before. It is a duplicate only once the `first` has been committed.
+    fn duplicate(&self, seq: u64, first: &Sent, table: Arc<Relation>) -> Receipt {
+        let (time, confirmed) = (first.time.clone(), self.confirm().shared());
+        // The question is put now, so that a run of duplicates does not wait for one answer after another.
+        _ = confirmed.clone().now_or_never();
+        Box::pin(async move {
+            let time = time.await?;
+            confirmed.await?.by_id(table.id).ok_or_else(|| dropped(&table.name))?;
+            Ok(Ack { seq, time, duplicate: true })
+        })
+    }
+
+    /// What is wrong with a batch that is neither the one expected nor a duplicate. Fails if that is not known.
+    async fn refusal(&self, seq: u64) -> Result<Error> {
+        self.confirm().await?;
+        let problem = match self.sent(seq) {
+            _ if self.mark.is_some() => return Ok(restore_unfinished(&self.claim.producer)),
             Some(first) if first.hash == UNKNOWN_HASH => format!("number {seq} came in with a restore"),
             Some(first) => {
                 let time = first.time.clone().await?;
@@ -205,6 +238,6 @@ impl Producer {
         };
         self.claim.check()?;
         let message = format!("expected number {} from \"{}\": {problem}", self.next, self.claim.producer);
-        Err(Error::new(OUT_OF_SEQUENCE, message).with_hint("Nothing in this batch was applied."))
+        Ok(Error::new(OUT_OF_SEQUENCE, message).with_hint("Nothing in this batch was applied."))
     }
 }
