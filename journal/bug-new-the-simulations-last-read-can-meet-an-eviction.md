@@ -10,6 +10,6 @@ ticks up on a lossy network for seconds, and was shed 0.7 s after the loss ended
 within the scrub's 12 s if disks were harmed. The cluster must then become whole and stay so, and the same node must answer every read, with no excuse.
 A seed that passed before runs exactly as it did.
 
-**Test:** `crates/simulation/tests/seeds.rs`, `seeds_that_once_failed_pass`.
+**Test:** `crates/simulation/tests/seeds.rs`, `seeds_that_once_failed_pass`. With the engine of be0037a both seeds take this path and pass. Later changes have moved 892141 off it.
 
 **Cost:** None.
