@@ -1,4 +1,4 @@
-"""A node goes on saying how it is while one of its workers does not answer."""
+"""A node goes on saying how it is while one of its workers does not answer, and the others go on without it."""
 
 import contextlib
 import ctypes
@@ -7,6 +7,7 @@ import time
 from pathlib import Path
 
 from harness import eventually
+from test_evictions import evicted
 
 
 @contextlib.contextmanager
@@ -60,3 +61,13 @@ def test_a_stuck_worker_is_shown_as_late_with_its_last_figures_until_it_answers(
     with stopped_worker(node):
         assert eventually(lambda: worker(late=True))[0]["arrangements"]
     eventually(lambda: worker(late=False))
+
+
+def test_a_node_whose_idle_worker_never_wakes_is_evicted_until_it_does(start_cluster):
+    cluster = start_cluster(workers=1).wait_settled()
+    cluster[1].sql("CREATE TABLE t (a BIGINT); INSERT INTO t VALUES (1)")
+    with stopped_worker(cluster[0]):
+        eventually(lambda: evicted(cluster[1]) == [cluster[0].address], what="the eviction")
+        cluster[1].sql("INSERT INTO t VALUES (2)")
+    cluster.wait_whole()
+    assert cluster[0].sql("SELECT a FROM t ORDER BY a") == [(1,), (2,)]

@@ -65,12 +65,26 @@ pub struct Workers {
 
 struct Handle {
     jobs: mpsc::Sender<Job>,
-    /// Has the worker look for work again.
-    wake: Arc<Notify>,
+    wake: Arc<Wake>,
     step: Arc<Mutex<Option<StepUnderWay>>>,
     /// The worker's [`Growth`].
     grown_bytes: Arc<AtomicUsize>,
     stored_bytes: Arc<AtomicUsize>,
+}
+
+/// Has a worker look for work again.
+#[derive(Default)]
+struct Wake {
+    notify: Notify,
+    /// Whether it has been called since it last began a step.
+    is_pending: AtomicBool,
+}
+
+impl Wake {
+    fn call(&self) {
+        self.is_pending.store(true, Relaxed);
+        self.notify.notify_one();
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -112,7 +126,7 @@ impl Workers {
                 desk.mind(&memory, &causes, &overflow_bytes, index);
                 published_bytes.store(growth.follow(&desk.worker, &memory), Relaxed);
             };
-            let wake = Arc::<Notify>::default();
+            let wake = Arc::<Wake>::default();
             let woken = wake.clone();
             let work = async move {
                 dataflow::observe_work(observer);
@@ -139,11 +153,19 @@ impl Workers {
     /// Has the worker with a given number look for work again.
     pub fn waker(&self) -> impl Fn(usize) + Send + Sync + 'static + use<> {
         let wakes = Vec::from_iter(self.handles.iter().map(|handle| handle.wake.clone()));
-        move |worker| wakes[worker].notify_one()
+        move |worker| wakes[worker].call()
     }
 
+    /// A step that an idle worker has been woken for counts as under way, so that one which never wakes is seen to be stuck.
     pub fn oldest_step(&self) -> Option<StepUnderWay> {
-        self.handles.iter().filter_map(|handle| *handle.step.lock()).min()
+        let step_of = |handle: &Handle| {
+            let mut step = handle.step.lock();
+            if step.is_none() && handle.wake.is_pending.load(Relaxed) {
+                *step = Some(StepUnderWay { began: Instant::now(), relation: None });
+            }
+            *step
+        };
+        self.handles.iter().filter_map(step_of).min()
     }
 
     /// The size of all their arrangements, a moment ago.
@@ -160,7 +182,7 @@ impl Workers {
     pub fn tell(&self, worker: usize, job: impl FnOnce(&mut Desk) + Send + 'static) {
         let Handle { jobs, wake, .. } = &self.handles[worker];
         jobs.send(Box::new(job)).expect("a worker's thread lives as long as the process");
-        wake.notify_one();
+        wake.call();
     }
 
     pub fn tell_all(&self, job: impl FnOnce(&mut Desk) + Clone + Send + 'static) {
@@ -285,7 +307,7 @@ impl Drop for AbortOnPanic {
 async fn run(
     queue: mpsc::Receiver<Job>,
     memory: Arc<Memory>,
-    wake: &Notify,
+    wake: &Wake,
     under_way: &Mutex<Option<StepUnderWay>>,
     mut before_step: impl FnMut(&mut Desk),
     on_loaded: impl Fn(&Desk),
@@ -302,6 +324,7 @@ async fn run(
     let mut desk = Desk { worker, ..Desk::default() };
     loop {
         let (before, began) = (thread_cpu_time(), Instant::now());
+        wake.is_pending.store(false, Relaxed);
         *under_way.lock() = Some(StepUnderWay { began, relation: None });
         loop {
             match queue.try_recv() {
@@ -329,7 +352,7 @@ async fn run(
         if step == Step::Idle {
             *under_way.lock() = None;
             heap::tidy_this_thread();
-            wake.notified().await;
+            wake.notify.notified().await;
         }
         host::take_time().await;
     }
