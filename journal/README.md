@@ -338,6 +338,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A commit dropped a table after it had lost its lock](bug-new-a-commit-dropped-a-table-after-losing-its-lock.md)
 - [A commit dropped a table before the rows of its successor were saved](bug-new-a-commit-dropped-a-table-before-its-rows-were-saved.md)
 - [A commit of many views held up all writers](bug-new-a-commit-of-many-views-held-up-all-writers.md)
+- [A connection was answered by an old catalog](bug-new-a-connection-was-answered-by-an-old-catalog.md)
 - [A correlated subquery misses outer rows while a count is negative](bug-new-a-correlated-subquery-misses-negative-rows.md)
 - [A commit stopped between its writes and its changes to the catalog](bug-new-a-crash-left-a-staged-table.md)
 - [A cursor survived ROLLBACK TO](bug-new-a-cursor-survived-rollback-to.md)
@@ -404,6 +405,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A view that was set aside during its build vanished](bug-new-a-view-that-was-set-aside-in-its-build-vanished.md)
 - [A voter that had saved no charter named the wrong wait](bug-new-a-voter-without-a-charter-named-the-wrong-wait.md)
 - [A wait for a lock counted as an outage](bug-new-a-wait-for-a-lock-counted-as-an-outage.md)
+- [A worker that never woke stopped all writes](bug-new-a-worker-that-never-woke-stopped-all-writes.md)
 - [A write that was only on two lost disks of three was given up in silence](bug-new-a-write-on-two-lost-disks-of-three.md)
 - [A write that joins drew one random number for all rows](bug-new-a-write-that-joins-drew-one-random-number.md)
 - [Acknowledgements waited for seconds beside hostile users](bug-new-acknowledgements-waited-beside-hostile-users.md)
