@@ -464,6 +464,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [The catalog said that nothing depends on a table](bug-new-the-catalog-said-that-nothing-depends-on-a-table.md)
 - [The consensus log passed the memory limit](bug-new-the-consensus-log-passed-the-memory-limit.md)
 - [The noise test no longer got past the peers' handshake](bug-new-the-noise-test-no-longer-reached-the-peers-port.md)
+- [The README's first command failed](bug-new-the-readmes-first-command-failed.md)
 - [After many cuts, the search for members missed nodes that could serve](bug-new-the-search-after-many-cuts-missed-nodes-that-could-serve.md)
 - [The search for members chose a disk that hangs](bug-new-the-search-for-members-chose-a-disk-that-hangs.md)
 - [The search for members stopped the coordinator of a large cluster](bug-new-the-search-for-members-stopped-a-large-coordinator.md)

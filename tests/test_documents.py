@@ -7,6 +7,7 @@ import shutil
 import signal
 import subprocess
 import sys
+import tomllib
 from pathlib import Path
 
 import pytest
@@ -76,6 +77,13 @@ def test_the_tutorial_prints_what_it_says(tmp_path, ports):
 def test_the_readmes_sql_runs(cluster):
     (sql,) = [text for label, text in blocks("README.md") if label == "sql"]
     assert "ada|2|2000" in cluster[0].psql("-At", input=re.sub("^COPY .SUBSCRIBE.*", "", sql, flags=re.M))
+
+
+def test_cargo_knows_which_program_the_readmes_demo_means():
+    """`cargo run` refuses to choose among a workspace's programs, unless exactly one is a default."""
+    assert ("sh", "cargo run --release -- demo\n") in blocks("README.md")
+    packages = [tomllib.loads(path.read_text())["package"] for path in ROOT.glob("crates/*/Cargo.toml")]
+    assert [package["default-run"] for package in packages if "default-run" in package] == ["deltrie"]
 
 
 def pages():
