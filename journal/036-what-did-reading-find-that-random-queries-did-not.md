@@ -52,7 +52,7 @@ be cut, again and again. We did not build it.
 That a fault found by a test is in the code that the test is about. A clean random run says that joins, groups and subscriptions are right. It
 says nothing of whatever has no one right answer, such as `random()`, or is not a query, such as a cursor. The worst faults here were all of that kind.
 
-## Still open
+## Left open at the time
 
-A query that reads no table and calls `version()` or `current_user` is answered by DataFusion's rules, so integers wrap in it.
-[Clients](../docs/clients.md#queries-about-the-catalog) says so.
+A query that read no table and called `version()` or `current_user` was answered by DataFusion's rules, so integers wrapped in it.
+That has [since been fixed](bug-040k-integers-wrapped-beside-the-catalog.md).
