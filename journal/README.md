@@ -362,6 +362,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A huge literal made exact numbers lose digits](bug-new-a-huge-literal-made-exact-numbers-lose-digits.md)
 - [A huge row in many indexes passed the memory limit](bug-new-a-huge-row-in-many-indexes-passes-the-memory-limit.md)
 - [A hung disk at the end of a cut that was kept stopped the cluster](bug-new-a-hung-disk-at-the-end-of-a-cut-that-was-kept.md)
+- [A hung disk stopped writes for nine seconds, and not six](bug-new-a-hung-disk-stopped-writes-for-nine-seconds.md)
 - [A hung disk that seemed to be needed stopped writes](bug-new-a-hung-disk-that-seemed-needed-stopped-writes.md)
 - [A hung disk was called back and evicted without end](bug-new-a-hung-disk-was-called-back-and-evicted-without-end.md)
 - [A large catalog caused a loop of evictions](bug-new-a-large-catalog-caused-a-loop-of-evictions.md)

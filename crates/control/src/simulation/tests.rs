@@ -558,6 +558,19 @@ fn a_coordinator_whose_disk_hangs_is_evicted_as_soon_as_any_other_node() {
 }
 
 #[test]
+fn a_node_is_evicted_as_soon_as_it_reports_that_a_sync_has_taken_six_seconds() {
+    for nodes in [3, 5] {
+        let mut world = settled(shape(nodes));
+        world.run_for(ms(30_000)).unwrap();
+        let member = (world.log.leader.unwrap() + 1) % nodes;
+        // A simulated node reports at once how long its syncs take, where a real one has to wait that long.
+        world.inflict(Fault::SlowDisk(member, ms(6_000))).unwrap();
+        let took = world.time_until(|world| !world.is_member(member));
+        assert!(took < ms(2_000), "{took:?} among {nodes} nodes");
+    }
+}
+
+#[test]
 fn a_node_whose_disk_is_very_slow_stays_out_until_it_is_mended() {
     for sync_ms in [3000, 5000, 20_000] {
         let mut world = settled(shape(5));

@@ -177,10 +177,12 @@ impl Stragglers {
             };
             let record = self.nodes.entry(era.member(node).address.clone()).or_default();
             record.blame_s += rate * elapsed.as_secs_f64();
-            // A disk that hung before this generation did not do so under the load of its recovery. It may have made
-            // the last coordinator resign, whose record of blame is gone.
+            // Blame starts only once a sync is long, and fades, so one that hangs counts by its own length. In a recovery
+            // that holds only if it began earlier, and so not under that load. It may have made the last coordinator
+            // resign, whose record of blame is gone.
             let sync = Duration::from_millis(own.sync_ms.into());
-            if sync.as_secs_f64() >= BLAME_TO_EVICT_S && sync > now - self.generation_began {
+            let is_excused = progress == Progress::Recovering && sync <= now - self.generation_began;
+            if sync.as_secs_f64() >= BLAME_TO_EVICT_S && !is_excused {
                 record.blame_s = record.blame_s.max(BLAME_TO_EVICT_S);
             }
             record.slowness = Some(slowness);
