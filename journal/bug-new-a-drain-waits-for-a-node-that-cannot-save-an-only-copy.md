@@ -1,12 +1,16 @@
-# A drain waits for a node that can't save the only copy of a shard
+# A drain waited for a node that couldn't save the only copy of a shard
 
 **Showed as:** With `--copies 1`, and every rename failing on the leaving node, its drain had not ended after 20 s. It ended once renames worked again,
-with no row lost.
+with no row lost. With more copies, that node's shards were not repaired either.
 
-**Cause:** New replicas are filled only from the owner's snapshots, and this owner can't finish any.
+**Cause:** New replicas were filled only from the owner's snapshots, and this owner couldn't finish any.
 
-**Fix:** In part. If nodes that stay have a whole copy of each of its shards, the node [leaves after 10 s](bug-new-a-node-with-a-full-disk-could-not-be-drained.md).
+**Fix:** If an owner has given up on a shard's snapshot, a replica that is not whole asks it for the tables as of that checkpoint. The owner
+sends them from memory, and the replica writes them as a base of its own (`node::copies::unstored`). That counts as any snapshot does, once it is
+synced and its checkpoint is saved. Such a node is now drained like any other, and no longer [leaves early](bug-new-a-node-with-a-full-disk-could-not-be-drained.md).
 
-**Still open:** With the only copy, it must not leave. The owner would have to send a snapshot that it has not stored, which has not been tried.
+**Test:** `tests/test_resizing.py`, `test_a_node_that_cannot_write_snapshots_can_be_drained_of_the_only_copies` and the next. The simulation has the fault
+with `SIMULATION_UNSAVED=1`.
 
-**Test:** `tests/known_bugs/test_disks.py`, `test_a_node_that_cannot_write_snapshots_can_be_drained_of_the_only_copies`, is expected to fail.
+**Cost:** Protocol 6. The owner makes a pass over the shard for each such replica, and the checkpoint lasts until they are filled. Those bases have no
+views, so a node that takes one over computes them. A full disk now holds up inserts until its drain is over, and not only for 10 s.

@@ -4,8 +4,7 @@
 
 **Cause:** New replicas are filled from the owner's snapshots, and the owner had no room to write any.
 
-**Fix:** A draining node that has failed to save its shards for 10 s says that it is unfit, if nodes that stay have a whole copy of each.
-They take over as after a failure. With no other copy, the drain [still waits](bug-new-a-drain-waits-for-a-node-that-cannot-save-an-only-copy.md).
+**Fix:** New replicas are then [filled from the owner's memory](bug-new-a-drain-waits-for-a-node-that-cannot-save-an-only-copy.md).
 
 `drain` used to return as soon as a node that was down or left out had been forgotten, though its disk might have the only other copy of a shard. It now
 waits until no shard is short of copies, or, with too few machines for that, until every copy that can be made is whole. `/status` has
@@ -14,4 +13,4 @@ waits until no shard is short of copies, or, with too few machines for that, unt
 **Test:** `tests/test_limits.py`, `test_a_node_can_be_drained_after_another_program_has_filled_its_disk`; `crates/deltrie/src/drain.rs`;
 `tests/test_resizing.py`, `test_a_node_whose_renames_fail_can_be_drained` and the next.
 
-**Cost:** Such a drain leaves shards a copy short until they are repaired. The drain of a dead node lasts as long as the repair.
+**Cost:** The drain of a dead node lasts as long as the repair.

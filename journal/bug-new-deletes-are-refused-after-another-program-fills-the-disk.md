@@ -13,7 +13,7 @@ size of the node's own files.
 **Still open:** Once that part is used up, deletes are refused unless the snapshots that free room fit, so a large table needs a `DROP`.
 A disk of 64 MiB or less has no such part. A [quota](bug-new-a-disk-quota-is-not-seen.md) that inserts run into leaves no reserve either. While
 no snapshot fits the log stays, and empty ticks add 0.7 to 1.2 KB a second to a single node's folder. At that rate the last 4 MiB go in about an
-hour, and the node is then out until someone makes room. Until then its shards get no new copies either, unless it is
+hour, and the node is then out until someone makes room. Until then it can be
 [drained](bug-new-a-node-with-a-full-disk-could-not-be-drained.md). The whole reserve is not held in a file, since a disk would then pass three times
 its live size.
 

@@ -62,6 +62,39 @@ def test_a_node_whose_renames_fail_can_be_drained(start_cluster):
     assert cluster[1].sql("SELECT count(*) FROM t") == [(1000,)]
 
 
+def test_a_node_that_cannot_write_snapshots_can_be_drained_of_the_only_copies(start_cluster):
+    cluster = start_cluster(nodes=2, workers=1, flags=["--copies", 1])
+    failing = with_failing_snapshots_switch(cluster[1])
+    cluster.restart_all()
+    cluster.wait_settled()[0].sql("CREATE TABLE t (a BIGINT); INSERT INTO t SELECT generate_series(1, 1000)")
+    failing.touch()
+    assert cluster.drain(cluster[1], cluster[0]).wait(120) == 0
+    cluster[1].kill()
+    assert cluster[0].sql("SELECT count(*) FROM t") == [(1000,)]
+
+
+def test_an_emptied_disk_gets_the_shards_of_an_owner_that_cannot_write_snapshots(start_cluster):
+    def empty(*nodes):
+        for node in nodes:
+            node.kill()
+        for path in [path for node in nodes for path in node.dir.glob("tables/[0-9]*")]:
+            path.unlink()
+        for node in nodes:
+            node.start()
+        cluster.wait_ready()
+
+    cluster = start_cluster(workers=1, flags=["--copies", 3])
+    failing = with_failing_snapshots_switch(cluster[2])
+    cluster.restart_all().wait_settled()
+    failing.touch()
+    cluster[0].sql("CREATE TABLE t (a BIGINT); INSERT INTO t SELECT generate_series(1, 1000)")
+    empty(cluster[1])
+    cluster.wait_settled()
+    failing.unlink()
+    empty(cluster[0], cluster[2])
+    assert cluster[1].sql("SELECT count(*), sum(a) FROM t") == [(1000, 500500)]
+
+
 def test_a_drain_waits_for_a_second_copy_though_there_is_no_machine_for_the_third(start_cluster):
     cluster = start_cluster(workers=1, flags=["--copies", 3])
     kept, emptied, dead = cluster.nodes

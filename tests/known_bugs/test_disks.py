@@ -1,21 +1,16 @@
-"""The known issues with disks that fill without warning, or fail. Nothing is lost in them."""
+"""The known issues with disks that fill without warning. Nothing is lost in them."""
 
 import contextlib
-import subprocess
 
 import pyarrow as pa
 import pytest
 from harness import eventually
-from harness.faults import fill_disk, with_failing_snapshots_switch, with_quota
+from harness.faults import fill_disk, with_quota
 from harness.network import in_namespace, shell
 from test_limits import TABLE, write
 
 
 class NoRoomForDeletes(Exception):
-    pass
-
-
-class DrainWaits(Exception):
     pass
 
 
@@ -45,22 +40,3 @@ def test_a_large_table_can_be_emptied_on_a_disk_that_filled_without_warning(star
         if "RESOURCE_EXHAUSTED" in str(error) and "disk" in str(error):
             raise NoRoomForDeletes from error
         raise
-
-
-@pytest.mark.xfail(strict=False, raises=DrainWaits, reason="a known issue")
-def test_a_node_that_cannot_write_snapshots_can_be_drained_of_the_only_copies(start_cluster):
-    cluster = start_cluster(nodes=2, workers=1, flags=["--copies", 1])
-    failing = with_failing_snapshots_switch(cluster[1])
-    cluster.restart_all()
-    cluster.wait_settled()[0].sql("CREATE TABLE t (a BIGINT); INSERT INTO t SELECT generate_series(1, 1000)")
-    failing.touch()
-    drain = cluster.drain(cluster[1], cluster[0])
-    with contextlib.suppress(subprocess.TimeoutExpired):
-        drain.wait(20)
-    has_waited = drain.poll() is None
-    failing.unlink()
-    assert drain.wait(120) == 0
-    cluster[1].kill()
-    assert cluster[0].sql("SELECT count(*) FROM t") == [(1000,)]
-    if has_waited:
-        raise DrainWaits

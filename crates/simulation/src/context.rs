@@ -31,6 +31,8 @@ pub struct Surroundings {
     pub build_id: u64,
     pub clock_error_ms: i64,
     pub health: Health,
+    /// Whether its disk fails the renaming that ends each snapshot.
+    pub fails_snapshots: bool,
     /// Whether a sync of its process has failed, after which that may give up.
     pub has_met_disk_error: bool,
 }
@@ -156,6 +158,15 @@ pub fn sync(descriptor: BorrowedFd) -> bool {
         it.disk.sync(&file, &metadata);
         true
     })
+}
+
+/// Whether the running node may give a file the name `to`.
+pub fn may_rename(to: &[u8]) -> bool {
+    let fails = to.ends_with(b".pending") && own(|it| it.fails_snapshots);
+    if fails {
+        count("failed snapshots", 1);
+    }
+    !fails
 }
 
 /// That of the running node.

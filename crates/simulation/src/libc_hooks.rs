@@ -4,12 +4,13 @@
 //! of hash maps and every sync are simulated in all code, ours or a library's, and new code can't get around them.
 
 use std::cell::RefCell;
+use std::ffi::CStr;
 use std::os::fd::BorrowedFd;
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering::Relaxed};
 use std::task::{Poll, Waker};
 use std::time::Duration;
 
-use libc::{c_int, c_uint, c_void};
+use libc::{c_char, c_int, c_uint, c_void};
 use tokio::runtime::Runtime;
 
 use crate::context;
@@ -144,6 +145,21 @@ extern "C" fn fsync(descriptor: BorrowedFd) -> c_int {
 #[unsafe(no_mangle)]
 extern "C" fn fdatasync(descriptor: BorrowedFd) -> c_int {
     fsync(descriptor)
+}
+
+/// # Safety
+///
+/// Both paths must end in a zero.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn rename(from: *const c_char, to: *const c_char) -> c_int {
+    // SAFETY: the paths are the caller's, and the other pointer is to this thread's own `errno`.
+    unsafe {
+        if context::may_rename(CStr::from_ptr(to).to_bytes()) {
+            return libc::renameat(libc::AT_FDCWD, from, libc::AT_FDCWD, to);
+        }
+        *libc::__errno_location() = libc::EIO;
+    }
+    -1
 }
 
 #[unsafe(no_mangle)]

@@ -31,6 +31,8 @@ const SCRUB_TIME: Duration = Duration::from_secs(12);
 const CHANCE_OF_AWAITING_COMPACTION: f64 = 0.05;
 /// In a long storm, faults meet recoveries that earlier ones have begun. It costs several short ones.
 const CHANCE_OF_LONG_STORM: f64 = 0.1;
+/// A node's snapshots may go on failing for this long after a storm, while the others' copies are filled.
+const MAX_UNSAVED_CALM: Duration = Duration::from_secs(8);
 const LOOK_PERIOD: Duration = ms(100);
 
 struct Scenario {
@@ -48,6 +50,7 @@ struct Scenario {
     /// Earlier states of the disks, to roll them back to.
     backups: BTreeMap<NodeId, Image>,
     may_have_unseen_damage: bool,
+    has_failing_snapshots: bool,
     /// Set when the storm that is raging is over, which cancels what it has planned.
     is_storm_over: Rc<Cell<bool>>,
 }
@@ -81,6 +84,7 @@ pub fn run(seed: u64, bug: Option<Bug>) {
         bad_clock: draw(0..nodes),
         backups: BTreeMap::new(),
         may_have_unseen_damage: false,
+        has_failing_snapshots: std::env::var_os("SIMULATION_UNSAVED").is_some(),
         is_storm_over: Rc::default(),
     };
     (0..nodes).for_each(|node| scenario.add(node));
@@ -89,7 +93,8 @@ pub fn run(seed: u64, bug: Option<Bug>) {
     }
     for _ in 0..pick(&[1, 1, 1, 1, 1, 2]) {
         scenario.await_repair();
-        if nodes > 3 && nodes_a_machine == 1 && scenario.drained.is_none() && chance(0.15) {
+        let chance_of_drain = if scenario.has_failing_snapshots { 0.8 } else { 0.15 };
+        if nodes > 3 && nodes_a_machine == 1 && scenario.drained.is_none() && chance(chance_of_drain) {
             scenario.drain();
         }
         // The budget of a cluster that is shrinking is that of its smaller self.
@@ -113,6 +118,7 @@ impl Scenario {
         let leaving = self.victim();
         tracing::info!("drain n{leaving}");
         count("nodes drained", 1);
+        context::of(leaving, |it| it.fails_snapshots = self.has_failing_snapshots);
         let request = self.world.spawn(self.any_member(), async move |node| {
             while node.drain(address_of(leaving), false).await.is_err() {
                 tokio::time::sleep(LOOK_PERIOD).await;
@@ -143,6 +149,8 @@ impl Scenario {
 
     fn storm(&mut self, harms_disks: bool) {
         self.is_storm_over = Rc::default();
+        let unsaved = (self.has_failing_snapshots && self.drained.is_none()).then(|| self.victim());
+        unsaved.into_iter().for_each(|node| context::of(node, |it| it.fails_snapshots = true));
         if harms_disks {
             self.harm_disks();
         } else {
@@ -167,6 +175,10 @@ impl Scenario {
             self.world.set_trap(node, None, |_| {});
             self.world.pause(node, Duration::ZERO);
             self.world.start(node);
+        }
+        if let Some(node) = unsaved {
+            self.world.run_for(up_to(MAX_UNSAVED_CALM));
+            context::of(node, |it| it.fails_snapshots = false);
         }
     }
 

@@ -23,6 +23,12 @@ fn a_commit_that_writes_and_changes_the_catalog_is_whole_whatever_the_faults() {
 }
 
 #[test]
+fn shards_are_copied_and_nothing_is_lost_while_their_owner_cannot_write_snapshots() {
+    let (output, passed) = simulate(&[("SIMULATION_SEEDS", "0..40"), ("SIMULATION_UNSAVED", "1")]);
+    assert!(passed && output.contains("failed snapshots: ") && output.contains("nodes drained: "), "{output}");
+}
+
+#[test]
 fn a_seed_replays_exactly_whatever_runs_beside_it() {
     // A seed's digest covers every byte on every link, and every answer, each with its moment. Those of seeds are added.
     let digest = |seeds: &str, jobs| -> u64 {

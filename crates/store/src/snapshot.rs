@@ -60,7 +60,7 @@ impl Description {
 }
 
 /// The next chunks of a sorted batch, which goes on until a page says `last`.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Page {
     pub spine: u64,
     pub chunks: Vec<Bytes>,

@@ -2,6 +2,7 @@
 //!
 //! The worker only lends an image of its spines. They are merged and written on other threads, a shard at a time.
 
+use std::collections::BTreeMap;
 use std::hash::{BuildHasher, RandomState};
 use std::io::Read;
 use std::sync::{Arc, LazyLock};
@@ -162,15 +163,14 @@ async fn save(core: &Arc<Replication>, shard: &Shard, checkpoints: Checkpoints, 
         let SnapshotPlan { since, views, batches } =
             image.plan_snapshot(range, parent_views.as_ref().map(|views| (saved, views)));
         let parent = parent.map(|parent| (parent.description().id, saved));
-        let views = postcard::to_stdvec(&(build_id(), views))?.into();
-        let id = SnapshotId(random());
-        let description = Description { id, range, parent, through: target, since, views };
+        let description = describe(range, parent, target, since, &views)?;
+        let id = description.id;
         let writer = store.begin_snapshot(description)?;
-        Ok(Saving { id, is_base, net_size: NetSize::beside(&chain), replicas, writer, batches, has_open_batch: false })
+        Ok(Saving { id, is_base, net_size: NetSize::beside(&chain), replicas, writer, pager: Pager::new(batches) })
     };
     let mut saving = blocking(begin).await?;
     // In steps, so that it stops with the generation.
-    while !saving.batches.is_empty() {
+    while !saving.pager.is_done() {
         core.give_way_to_ticks().await;
         let core = core.clone();
         saving = blocking(move || turns::in_turn(&core.memory, || saving.step(&core)).map(|()| saving)).await?;
@@ -183,6 +183,61 @@ async fn save(core: &Arc<Replication>, shard: &Shard, checkpoints: Checkpoints, 
     Ok(())
 }
 
+/// Of a new snapshot, whose views this program has computed.
+pub(super) fn describe(
+    range: PlaceRange,
+    parent: Option<(SnapshotId, Time)>,
+    through: Time,
+    since: BTreeMap<u64, Time>,
+    views: &SavedViews,
+) -> Result<Description> {
+    let views = postcard::to_stdvec(&(build_id(), views))?.into();
+    Ok(Description { id: SnapshotId(random()), range, parent, through, since, views })
+}
+
+pub(super) fn size_bytes(page: &Page) -> u64 {
+    page.chunks.iter().map(|chunk| chunk.len() as u64).sum()
+}
+
+/// Computes a snapshot's pages.
+pub(super) struct Pager {
+    /// The last is the one that is being computed.
+    batches: Vec<(u64, Compaction)>,
+    has_open_batch: bool,
+}
+
+impl Pager {
+    pub fn new(batches: Vec<(u64, Compaction)>) -> Self {
+        Self { batches, has_open_batch: false }
+    }
+
+    pub fn is_done(&self) -> bool {
+        self.batches.is_empty()
+    }
+
+    /// The next few megabytes. Their chunks, if there are any, are all of the last page's spine.
+    pub fn step(&mut self) -> Vec<Page> {
+        let mut made = Vec::new();
+        while let Some((spine, batch)) = self.batches.last_mut() {
+            let spine = *spine;
+            if let Some(all) = batch.next() {
+                let mut summaries = all.iter().map(Chunk::summary);
+                for (chunks, _) in pages(all.iter().map(Chunk::as_bytes).collect(), PAGE_BYTES) {
+                    let summaries = summaries.by_ref().take(chunks.len()).collect();
+                    made.push(Page { spine, chunks, summaries, last: false });
+                    self.has_open_batch = true;
+                }
+                break;
+            }
+            self.batches.pop();
+            if std::mem::take(&mut self.has_open_batch) {
+                made.push(Page { spine, chunks: Vec::new(), summaries: Vec::new(), last: true });
+            }
+        }
+        made
+    }
+}
+
 /// A snapshot that is being computed and written.
 struct Saving {
     id: SnapshotId,
@@ -191,38 +246,19 @@ struct Saving {
     /// How many others will fetch it.
     replicas: usize,
     writer: SnapshotWriter,
-    /// The last is the one that is being written.
-    batches: Vec<(u64, Compaction)>,
-    has_open_batch: bool,
+    pager: Pager,
 }
 
 impl Saving {
     /// Writes the next few megabytes.
     fn step(&mut self, core: &Replication) -> Result<()> {
-        while let Some((spine, batch)) = self.batches.last_mut() {
-            let spine = *spine;
-            match batch.next() {
-                Some(chunks) => return self.write(core, spine, &chunks),
-                None => self.batches.pop(),
-            };
-            if std::mem::take(&mut self.has_open_batch) {
-                self.write_page(core, Page { spine, chunks: Vec::new(), summaries: Vec::new(), last: true })?;
-            }
+        let pages = self.pager.step();
+        if let Some(last) = pages.last().filter(|page| !page.chunks.is_empty()) {
+            let bytes = pages.iter().map(size_bytes).sum();
+            super::require_room(core, self.is_base, last.spine & VIEW_SPINE_BIT != 0, bytes)?;
+            self.net_size.add(core, self.is_base, bytes)?;
         }
-        Ok(())
-    }
-
-    fn write(&mut self, core: &Replication, spine: u64, all: &[Chunk]) -> Result<()> {
-        let bytes = all.iter().map(|chunk| chunk.size_bytes() as u64).sum();
-        super::require_room(core, self.is_base, spine & VIEW_SPINE_BIT != 0, bytes)?;
-        self.net_size.add(core, self.is_base, bytes)?;
-        let mut summaries = all.iter().map(Chunk::summary);
-        for (chunks, _) in pages(all.iter().map(Chunk::as_bytes).collect(), PAGE_BYTES) {
-            let summaries = summaries.by_ref().take(chunks.len()).collect();
-            self.write_page(core, Page { spine, chunks, summaries, last: false })?;
-            self.has_open_batch = true;
-        }
-        Ok(())
+        pages.into_iter().try_for_each(|page| self.write_page(core, page))
     }
 
     fn write_page(&mut self, core: &Replication, page: Page) -> Result<()> {

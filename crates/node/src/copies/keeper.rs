@@ -1,20 +1,21 @@
 //! Keeps this node's replicas whole and small, in the background.
 //!
 //! This node logs every tick of its replicas, so any later snapshot joins up with its log. A replica that lacks something
-//! therefore copies its owner's chain, and asks for a checkpoint if that is not enough. The store frees what a snapshot
-//! replaces only once that is synced, so a replica that is whole never stops being so.
+//! therefore copies its owner's chain, and asks for a checkpoint if that is not enough. If the owner can't write its snapshot
+//! for that, the replica is filled from its memory. The store frees what a snapshot replaces only once that is synced, so a
+//! replica that is whole never stops being so.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use control::{CheckpointVote, Checkpoints, Shard, Trouble};
+use control::{CheckpointVote, Checkpoints, Shard};
 use futures::{StreamExt, stream};
 use trace::{Generation, PlaceSet, Time};
 
 use super::Replication;
 use super::mirror::{self, Wanted};
 use super::unsent::UnsentSections;
-use super::{SHARDS_AT_ONCE_A_WORKER, checkpoint, end_of, promote, report_copies, schedule};
+use super::{SHARDS_AT_ONCE_A_WORKER, checkpoint, end_of, promote, report_copies, schedule, unstored, wholeness};
 use crate::core::{Progress, Tenure, blocking};
 
 const PERIOD: Duration = Duration::from_millis(500);
@@ -25,8 +26,6 @@ const SCRUB_BYTES_A_PERIOD: u64 = 2 << 20;
 const SCRUB_SPACING: Duration = Duration::from_secs(10);
 /// A disk that had no room for views is spared them for this long. Each new try may cost a checkpoint's writing.
 const CROWDED_PERIOD: Duration = Duration::from_secs(300);
-/// A draining node gives up once it has failed to save its shards for this long.
-const MAX_UNSAVED_DRAIN: Duration = Duration::from_secs(10);
 
 /// How far this node is with checkpoints.
 pub struct Keeping {
@@ -121,7 +120,6 @@ fn in_order_of_writing(tenure: &Tenure, mut shards: Vec<Shard>) -> Vec<Shard> {
 }
 
 async fn take_checkpoints(core: &Arc<Replication>, generation: Generation) {
-    let mut failing_since = None;
     loop {
         let done = core.keeping.lock().vote.done;
         let is_new = |it: &Progress| Some(it.checkpoints.target) > done && it.checkpoints.target <= it.committed;
@@ -134,16 +132,9 @@ async fn take_checkpoints(core: &Arc<Replication>, generation: Generation) {
             core.keeping.lock().written = checkpoints.target;
         };
         let mirrored = in_order_of_writing(&tenure, mirrored(&tenure));
-        let copy = |shard| fetch(core, &tenure, shard, Wanted::Pending(checkpoints.target));
+        let copy = |shard| copy_for_checkpoint(core, &tenure, shard, checkpoints.target);
         let copies = stream::iter(Vec::from_iter(mirrored.iter().map(copy)));
         tokio::join!(write, copies.buffer_unordered(SHARDS_AT_ONCE_A_WORKER * core.workers.count()).count());
-        let is_unsaved = |shard: &Shard| core.store.pending(shard.range, checkpoints.target).is_none();
-        let has_failed = tenure.era.shards.iter().any(|shard| shard.owner.node == tenure.me && is_unsaved(shard));
-        failing_since = has_failed.then(|| failing_since.unwrap_or(began));
-        if failing_since.is_some_and(|since| began >= since + MAX_UNSAVED_DRAIN) && can_leave_at_once(&tenure) {
-            let reason = "it is draining, and its disk can't take the snapshots that its shards move by".into();
-            core.control.report(generation, Trouble::Unfit { reason });
-        }
         tracing::debug!(time = %checkpoints.target, took = ?began.elapsed(), "done with a checkpoint");
         core.keeping.lock().vote.done = Some(checkpoints.target);
         core.control.wake();
@@ -154,12 +145,18 @@ async fn take_checkpoints(core: &Arc<Replication>, generation: Generation) {
     }
 }
 
-/// Whether this node is draining, and nodes that stay could take all its shards over. New replicas are filled only from
-/// an owner's snapshots, so a drain would wait for ever for an owner that can't write them.
-fn can_leave_at_once(Tenure { era, me, .. }: &Tenure) -> bool {
-    let is_draining = |node| era.draining.contains(&era.member(node).address);
-    let is_elsewhere = |shard: &Shard| shard.copies.iter().any(|copy| copy.whole && !is_draining(copy.node));
-    is_draining(*me) && era.kept_by(*me).all(is_elsewhere)
+async fn copy_for_checkpoint(core: &Replication, tenure: &Tenure, shard: &Shard, target: Time) {
+    fetch(core, tenure, shard, Wanted::Pending(target)).await;
+    let is_lacking = || {
+        let committed = core.progress.borrow().committed;
+        wholeness(core, &tenure.era, committed).is_ok_and(|is_whole| !is_whole(shard.range))
+    };
+    if core.store.pending(shard.range, target).is_none()
+        && is_lacking()
+        && let Err(error) = unstored::fetch(core, &tenure.era, shard, target).await
+    {
+        tracing::warn!(range = %shard.range, error = format!("{error:#}"), "a shard was not copied from memory");
+    }
 }
 
 async fn fetch(core: &Replication, tenure: &Tenure, shard: &Shard, wanted: Wanted) {

@@ -16,7 +16,7 @@ use store::{Snapshot, SnapshotId};
 use trace::{Generation, PlaceRange, Time};
 
 use super::supply::TIMEOUT;
-use super::{NetSize, Replication};
+use super::{NetSize, Replication, end_of};
 use crate::core::blocking;
 
 const SNAPSHOTS: Streaming<Request, WithBytes<Result<Item, String>>> = Streaming::new("node.snapshot");
@@ -63,17 +63,13 @@ pub fn serve(core: &Arc<Replication>) {
 pub async fn fetch(core: &Replication, era: &Era, source: NodeId, shard: &Shard, wanted: Wanted) -> Result<()> {
     let mut has = core.store.chain(shard.range);
     let base = base_of(&has);
-    let mut net_size = NetSize::beside(&has);
+    let mut room = CopyRoom::new(core, era, shard);
     if let Wanted::Pending(target) = wanted {
         has.extend(core.store.pending(shard.range, target));
     }
     let has = has.iter().map(|snapshot| snapshot.description().id).collect();
     let request = Request { generation: era.generation, range: shard.range, wanted, has, base };
     let mut items = core.network.stream(&era.member(source).address, SNAPSHOTS, &request, TIMEOUT)?;
-    let is_moving_or_moved = shard.goal.is_some() || !shard.former.is_empty();
-    let own_copy =
-        era.node_at(core.network.address()).filter(|me| *me != shard.owner.node).and_then(|me| shard.copy_on(me));
-    let is_new_copy = is_moving_or_moved && own_copy.is_some_and(|copy| !copy.whole);
     let mut writer = None;
     while let Some(item) = items.next().await {
         let store = core.store.clone();
@@ -82,10 +78,7 @@ pub async fn fetch(core: &Replication, era: &Era, source: NodeId, shard: &Shard,
             (Item::Waiting, None) => None,
             (Item::Begin(id), None) => Some(blocking(move || store.begin_copy(id)).await?),
             (Item::Section { is_base, has_views }, Some(mut writer)) => {
-                super::require_room(core, is_base, has_views, section.len() as u64)?;
-                net_size.add(core, is_base, section.len() as u64)?;
-                let fits = !is_new_copy || core.store.usage()?.fits_new_copy(section.len() as u64, is_base);
-                ensure!(fits, "the disk has no room for a new copy; delete rows, drop a table, or add nodes");
+                room.take(core, is_base, has_views, section.len() as u64)?;
                 Some(blocking(move || writer.copy(section).map(|()| writer)).await?)
             }
             (Item::End, Some(writer)) => blocking(move || writer.finish_copy().map(|()| None)).await?,
@@ -93,6 +86,30 @@ pub async fn fetch(core: &Replication, era: &Era, source: NodeId, shard: &Shard,
         };
     }
     writer.is_none().then_some(()).context("it was cut short")
+}
+
+/// Keeps what is copied of one shard out of the room that the disk needs for other things.
+pub(super) struct CopyRoom {
+    net_size: NetSize,
+    is_new_copy: bool,
+}
+
+impl CopyRoom {
+    pub fn new(core: &Replication, era: &Era, shard: &Shard) -> Self {
+        let is_moving_or_moved = shard.goal.is_some() || !shard.former.is_empty();
+        let me = era.node_at(core.network.address()).filter(|me| *me != shard.owner.node);
+        let is_new_copy = is_moving_or_moved && me.and_then(|me| shard.copy_on(me)).is_some_and(|copy| !copy.whole);
+        Self { net_size: NetSize::beside(&core.store.chain(shard.range)), is_new_copy }
+    }
+
+    /// Fails unless the disk can take `bytes` more of a snapshot.
+    pub fn take(&mut self, core: &Replication, is_base: bool, has_views: bool, bytes: u64) -> Result<()> {
+        super::require_room(core, is_base, has_views, bytes)?;
+        self.net_size.add(core, is_base, bytes)?;
+        let fits = !self.is_new_copy || core.store.usage()?.fits_new_copy(bytes, is_base);
+        ensure!(fits, "the disk has no room for a new copy; delete rows, drop a table, or add nodes");
+        Ok(())
+    }
 }
 
 fn base_of(chain: &[Snapshot]) -> Time {
@@ -109,7 +126,7 @@ fn supply(core: Arc<Replication>, request: Request) -> impl Stream<Item = WithBy
                     // The replica's store would keep its own base in place of these, and it would ask again and again.
                     core.keeping.lock().needing_bases.insert(range);
                 }
-                chain
+                if base > end_of(&chain) { Vec::new() } else { chain }
             }
             Wanted::Pending(target) => {
                 let mut last_word = Instant::now();

@@ -8,6 +8,7 @@
 //! | `checkpoint`, `schedule` | an owner writes the next snapshot of each of its shards, when `schedule` says |
 //! | `mirror` | every other replica copies the snapshots that it lacks from the owner's disk |
 //! | `unsent` | spares the disk those reads, where memory allows |
+//! | `unstored` | a replica that is not whole is filled from the owner's memory, if the owner can't write a snapshot |
 //! | `restore` | a new owner opens its own replica, without reading the snapshots |
 //! | `load` | one that has no snapshots to open reads the tables from whatever disks have them |
 //! | `keeper` | runs the first two, and the scrub |
@@ -21,6 +22,7 @@ mod restore;
 mod schedule;
 mod supply;
 mod unsent;
+mod unstored;
 
 use std::sync::Arc;
 
@@ -44,6 +46,7 @@ const AMPLE_BYTES: u64 = 4 << 30;
 fn serve(core: &Arc<Replication>) {
     supply::serve(core);
     mirror::serve(core);
+    unstored::serve(core);
 }
 
 /// Voids the ticks that never committed, and tells the coordinator where the disk has less than it believes.
@@ -107,17 +110,23 @@ fn end_of(chain: &[store::Snapshot]) -> Time {
     chain.last().map_or(Time::MIN, |last| last.description().through)
 }
 
+/// Tells of any range whether this node's disk has all of it through `time`.
+fn wholeness(core: &Replication, era: &Era, time: Time) -> store::Result<impl Fn(PlaceRange) -> bool + use<>> {
+    // A snapshot may have come from an owner that heard of a commit sooner than this node did.
+    let time = time.max(core.store.witnessed().1);
+    let holdings: [Vec<Holding>; 1] = [core.store.holdings(era.generation)?];
+    Ok(move |range| cover(range, time, &holdings).is_ok())
+}
+
 /// Compares each of this node's copies with what the era says of it. Returns those that are not whole through `time`.
 fn report_copies(core: &Replication, Tenure { era, me, .. }: &Tenure, time: Time) -> store::Result<Vec<PlaceRange>> {
     for damage in core.store.take_damage() {
         tracing::warn!(%damage, "the disk holds less than was written to it");
     }
-    // A snapshot may have come from an owner that heard of a commit sooner than this node did.
-    let time = time.max(core.store.witnessed().1);
-    let holdings: [Vec<Holding>; 1] = [core.store.holdings(era.generation)?];
+    let is_whole = wholeness(core, era, time)?;
     let mut lacking = Vec::new();
     for (range, copy) in era.shards.iter().filter_map(|shard| Some((shard.range, shard.copy_on(*me)?))) {
-        let whole = cover(range, time, &holdings).is_ok();
+        let whole = is_whole(range);
         match (copy.whole, whole) {
             (true, false) => core.control.copy_lost(era.generation, range),
             (false, true) => core.control.copy_whole(era.generation, range),
