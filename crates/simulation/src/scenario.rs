@@ -126,6 +126,10 @@ impl Scenario {
         });
         self.run_while(|_| (!request.is_finished()).then(|| "a drain is refused".to_owned()));
         self.drained = Some(leaving);
+        // In a storm it may be restarted and come back, and can then be given shards only once its disk works.
+        if self.has_failing_snapshots && chance(0.5) {
+            self.await_whole_for(READY_TIME);
+        }
     }
 
     fn staying_members(&self) -> Vec<NodeId> {
@@ -149,7 +153,7 @@ impl Scenario {
 
     fn storm(&mut self, harms_disks: bool) {
         self.is_storm_over = Rc::default();
-        let unsaved = (self.has_failing_snapshots && self.drained.is_none()).then(|| self.victim());
+        let unsaved = self.has_failing_snapshots.then(|| self.drained.unwrap_or_else(|| self.victim()));
         unsaved.into_iter().for_each(|node| context::of(node, |it| it.fails_snapshots = true));
         if harms_disks {
             self.harm_disks();
