@@ -17,6 +17,11 @@ hour, and the node is then out until someone makes room. Until then it can be
 [drained](bug-new-a-node-with-a-full-disk-could-not-be-drained.md). The whole reserve is not held in a file, since a disk would then pass three times
 its live size.
 
+**No fix can cover every case.** A delete is acknowledged only once it is on the disk, and a program that goes on writing takes every byte that a node
+frees. Writing over room that the node keeps does not help on a file system that copies on write. A refusal is then the only right answer. If the program has
+stopped, a file that grew with the data would let more deletes through; that has not been tried. The way out that needs no room is to add a node and
+[drain the full one](bug-new-a-drain-waits-for-a-node-that-cannot-save-an-only-copy.md), which works even for an only copy, for as long as its ticks fit.
+
 **Test:** `crates/store/src/space.rs`; `tests/test_limits.py`, `test_rows_can_be_deleted_after_another_program_has_filled_the_disk` and the next.
 `tests/known_bugs/test_disks.py`, `test_a_large_table_can_be_emptied_on_a_disk_that_filled_without_warning`, is expected to fail.
 

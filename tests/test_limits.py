@@ -312,6 +312,27 @@ def test_a_node_can_be_drained_after_another_program_has_filled_its_disk(start_c
     assert cluster[1].sql("SELECT count(*) FROM t WHERE a <> 1") == [(100 * BATCH_ROWS,)]
 
 
+@in_namespace
+def test_a_lone_node_on_a_full_disk_can_hand_its_rows_to_a_new_one(start_cluster, request, tmp_path):
+    shell("ip", "link", "set", "lo", "up")
+    (disk := tmp_path / "cluster" / "node-0").mkdir(parents=True)
+    shell("mount", "-t", "tmpfs", "-o", "size=200m", "disk", disk)
+    cluster = start_cluster(nodes=1, workers=1, flags=["--copies", 1, "--memory", "2GiB"])
+    (old,) = cluster.nodes
+    old.sql(f"{TABLE}; CREATE MATERIALIZED VIEW n AS SELECT count(*) AS n FROM t")
+    write(old, range(30))
+    fill_disk(old)
+    eventually(lambda: "disk" in (old.status()["waiting"] or ""))
+    new = cluster.add_node()
+    cluster.wait_ready()
+    assert cluster.drain(old, new).wait(120) == 0
+    old.kill()
+    cluster.wait_ready()
+    assert new.sql("SELECT count(*) FROM t") == new.sql("SELECT n FROM n") == [(30 * BATCH_ROWS,)]
+    write(new, range(30), -1)
+    assert new.sql("SELECT n FROM n") == [(0,)]
+
+
 @pytest.mark.parametrize("filled_by", ["inserts", "another program"])
 @in_namespace
 def test_reads_go_on_under_a_full_quota_and_inserts_once_it_is_raised(start_cluster, request, tmp_path, filled_by):
