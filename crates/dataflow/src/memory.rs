@@ -25,6 +25,10 @@ pub trait StepMemory: Send + Sync {
     fn grant(&self, granted_bytes: usize, more_bytes: usize) -> bool;
     /// Takes back what was granted to a step.
     fn release(&self, bytes: usize);
+    /// What a step may hold without asking.
+    fn free_bytes(&self) -> usize {
+        FREE_BYTES
+    }
 }
 
 thread_local! {
@@ -47,7 +51,7 @@ impl Meter {
     fn claim(&mut self, bytes: usize) -> Option<usize> {
         let held_bytes = heap::thread_bytes().wrapping_sub(self.began_bytes).max(0) as usize;
         let needed_bytes = held_bytes.saturating_add(bytes).min(isize::MAX as usize / 2);
-        if self.refused_bytes.is_none() && needed_bytes > FREE_BYTES.max(self.granted_bytes) {
+        if self.refused_bytes.is_none() && needed_bytes > self.memory.free_bytes().max(self.granted_bytes) {
             let more_bytes = needed_bytes + SPARE_BYTES - self.granted_bytes;
             if self.memory.grant(self.granted_bytes, more_bytes) {
                 self.granted_bytes += more_bytes;
@@ -56,7 +60,7 @@ impl Meter {
             }
         }
         match self.refused_bytes {
-            None => Some(FREE_BYTES.max(self.granted_bytes) - held_bytes),
+            None => Some(self.memory.free_bytes().max(self.granted_bytes) - held_bytes),
             Some(_) => (bytes < MIN_REFUSED_BYTES).then_some(bytes),
         }
     }

@@ -85,7 +85,7 @@ pub(crate) struct Shards {
     pub readable_since: Time,
     /// A fault on this worker that the others have yet to hear of.
     pub fault: Option<Fault>,
-    /// Why it failed, until it has been built again, and how many times in a row.
+    /// Why it failed, until it is back in the tick, and how many times in a row.
     pub failure: Option<(String, u32)>,
     pub computed_updates: u64,
     pub work_updates: u64,
@@ -166,9 +166,10 @@ impl Shards {
         self.spines[part.index()].inherit(batch);
     }
 
-    /// Why it has failed, unless only something that it reads has.
+    /// Why it has failed, unless only something that it reads has, or it has been built again.
     pub fn own_failure(&self) -> Option<&str> {
-        self.fault.as_ref().map(|fault| &fault.0).or(self.failure.as_ref().map(|(why, _)| why)).map(String::as_str)
+        let emptied = self.failure.as_ref().filter(|_| self.complete_through().is_none());
+        self.fault.as_ref().map(|fault| &fault.0).or(emptied.map(|(why, _)| why)).map(String::as_str)
     }
 
     /// The latest time at which it has all its places.

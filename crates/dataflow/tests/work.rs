@@ -466,6 +466,32 @@ fn a_view_that_is_refused_memory_at_any_point_fails_alone_and_is_right_once_it_i
     }
 }
 
+#[test]
+fn a_view_that_has_been_built_again_can_be_read_though_it_trails_in_every_tick() {
+    let mut plan = tables(DataType::Int64, DataType::Int64);
+    let slow = slow_view(&mut plan, 0);
+    let mut cluster = Cluster::new(2, plan, Tuning::default().allowance_updates);
+    let write = |cluster: &mut Cluster| {
+        cluster.tick(rows(LEFT, integers(-400..0), 1));
+        while cluster.step().0 > 0 {}
+    };
+    write(&mut cluster);
+    let shortage = Shortage { share_bytes: 0, is_acute: true };
+    cluster.tick(rows(LEFT, integers(-400..0), 1));
+    while !cluster.workers.iter_mut().any(|worker| worker.shed(shortage, |_| None)) {
+        assert!(cluster.step().0 > 0);
+    }
+    write(&mut cluster);
+    assert!(cluster.read(slow).unwrap_err().starts_with(dataflow::OUT_OF_MEMORY));
+
+    cluster.time.0 += 600_000;
+    for count in 4..8 {
+        write(&mut cluster);
+        assert!(cluster.workers[0].stats().iter().any(|stats| stats.trailing));
+        assert_eq!(cluster.read(slow).unwrap().diffs, [count; 400]);
+    }
+}
+
 /// Gives its argument, and goes through that many megabytes of text at a millisecond each.
 fn toil() -> Arc<ScalarUDF> {
     let function = |arguments: &[ColumnarValue]| {

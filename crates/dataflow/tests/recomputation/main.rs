@@ -10,6 +10,9 @@ use dataflow::Tuning;
 use simulation::{Outcome, Seen, Simulation, Storm, Weather};
 use views::{KEY_KEEPING_VIEWS, VIEWS, View};
 
+#[global_allocator]
+static ALLOCATOR: heap::Allocator = heap::Allocator;
+
 /// A view that reads three pieces in one tick trails.
 fn tight() -> Tuning {
     Tuning { allowance_updates: 2_500, ..Tuning::default() }
@@ -99,6 +102,27 @@ fn new_and_trailing_views_stay_right_when_workers_return_and_rebuilds_are_cut_sh
     let tuning = feverish(Tuning { allowance_updates: 4_500, ..Tuning::default() });
     let seen = run(Weather { failures: true, absences: true, new_views: true, tuning });
     assert!(seen.returns > 0 && seen.cut_rebuilds > 0 && seen.commits_in_rebuilds > 0 && seen.trailing > 0);
+}
+
+#[test]
+fn views_that_are_emptied_at_any_step_are_right_whenever_they_can_be_read() {
+    let mut seen = Seen::default();
+    for seed in seeds(32) {
+        println!("seed {seed}");
+        let is_set = |bit: u32| seed >> bit & 1 == 1;
+        let tuning = Tuning {
+            held_history_percent: 5000,
+            pass_updates: [1_000_000, 20_000, 1_000][seed as usize % 3],
+            allowance_updates: if is_set(0) { 4_500 } else { 500_000 },
+            ..Tuning::default()
+        };
+        let tuning = if is_set(1) { feverish(tuning) } else { tuning };
+        let weather = Weather { failures: is_set(2), absences: is_set(2) && is_set(3), new_views: is_set(4), tuning };
+        let views = if seed % 5 == 0 { KEY_KEEPING_VIEWS } else { VIEWS };
+        Simulation::run_with_shortages(seed, weather, views, &mut seen);
+    }
+    println!("{seen:?}");
+    assert!(seen.answers > 0 && seen.emptied > 0, "{seen:?}");
 }
 
 /// Each pass of a build reads about one row on each worker.

@@ -2,6 +2,7 @@
 
 mod absences;
 mod checkpoints;
+mod shortages;
 mod storms;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -57,6 +58,8 @@ pub struct Seen {
     pub commits_in_rebuilds: usize,
     /// How often a worker called the others back to a tick.
     pub reopened: usize,
+    /// Reads that found a view emptied.
+    pub emptied: usize,
 }
 
 struct Tick {
@@ -86,6 +89,8 @@ pub struct Simulation<'a> {
     uncommitted: VecDeque<Tick>,
     disks: checkpoints::Disks,
     clock: u64,
+    /// `None` if memory never runs short.
+    memory: Option<Arc<shortages::Fickle>>,
 }
 
 impl<'a> Simulation<'a> {
@@ -107,6 +112,7 @@ impl<'a> Simulation<'a> {
             uncommitted: VecDeque::new(),
             disks: Default::default(),
             clock: 0,
+            memory: None,
         };
         run.replan();
         run
@@ -172,6 +178,7 @@ impl<'a> Simulation<'a> {
     }
 
     fn step(&mut self, worker: usize) -> Step {
+        self.run_short(worker);
         let step = self.workers[worker].step();
         while let Some(event) = self.workers[worker].poll() {
             let at = |time: Time| self.uncommitted.iter().position(|tick| tick.world.now as u64 == time.0).unwrap();
@@ -335,7 +342,12 @@ impl<'a> Simulation<'a> {
             return false;
         };
         let name = self.definitions[view].name;
-        assert!(readers.iter().all(|reader| reader.since <= self.since().max(created)), "{name} lost history");
+        let has_history = readers.iter().all(|reader| reader.since <= self.since().max(created));
+        assert!(has_history || self.memory.is_some(), "{name} lost history");
+        if self.memory.is_some() && readers.iter().any(|reader| reader.failure().is_some()) {
+            self.seen.emptied += 1;
+            return false;
+        }
         if readers.iter().any(|reader| time < reader.since || reader.frontier < time) {
             return false;
         }

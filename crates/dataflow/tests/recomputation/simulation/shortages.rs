@@ -1,0 +1,78 @@
+//! Workers that run short of memory at any step, and so empty views.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use dataflow::{Shortage, StepMemory};
+use rand::prelude::*;
+
+use super::{Seen, Simulation, Weather};
+use crate::views::View;
+
+const TICKS: usize = 50;
+/// Longer than any view waits to be built again.
+const RETRY_MS: u64 = 400_000;
+
+/// Is asked by every step of a view.
+#[derive(Default)]
+pub struct Fickle {
+    refusal_odds: f64,
+    is_short: AtomicBool,
+    is_over: AtomicBool,
+}
+
+impl StepMemory for Fickle {
+    fn grant(&self, granted_bytes: usize, _: usize) -> bool {
+        granted_bytes > 0 || !self.is_short.load(Relaxed)
+    }
+
+    fn release(&self, _: usize) {}
+
+    fn free_bytes(&self) -> usize {
+        0
+    }
+}
+
+impl Simulation<'_> {
+    pub fn run_with_shortages(seed: u64, weather: Weather, definitions: &'static [View], seen: &mut Seen) {
+        let mut run = Simulation::new(seed, weather, definitions, seen);
+        let refusal_odds = *[0.0003, 0.002, 0.01].choose(&mut run.random).unwrap();
+        let memory = Arc::new(Fickle { refusal_odds, ..Fickle::default() });
+        run.memory = Some(memory.clone());
+        run.new_generation();
+        while run.committed.len() <= TICKS {
+            let commits = run.committed.len();
+            run.act();
+            if run.committed.len() > commits {
+                run.check_all();
+                run.clock += if run.random.random_bool(0.15) { RETRY_MS } else { 0 };
+            }
+        }
+        memory.is_over.store(true, Relaxed);
+        // Each view that is built again may let the next one try.
+        for _ in 0..3 {
+            run.settle();
+            run.clock += RETRY_MS;
+            run.open();
+        }
+        run.check_caught_up();
+    }
+
+    fn check_all(&mut self) {
+        let times = Vec::from_iter(self.committed.iter().rev().take(2).map(|world| trace::Time(world.now as u64)));
+        for view in self.views.clone().into_keys() {
+            times.iter().for_each(|&time| _ = self.check(view, time));
+        }
+    }
+
+    /// Decides whether a worker's next step is refused, or it must give up a view before that.
+    pub(super) fn run_short(&mut self, worker: usize) {
+        let Some(memory) = &self.memory else { return };
+        let odds = if memory.is_over.load(Relaxed) { 0.0 } else { memory.refusal_odds };
+        memory.is_short.store(self.random.random_bool(odds), Relaxed);
+        self.workers[worker].limit_steps(memory.clone());
+        if self.random.random_bool(odds / 8.0) {
+            self.workers[worker].shed(Shortage { share_bytes: 0, is_acute: true }, |_| None);
+        }
+    }
+}
