@@ -36,7 +36,13 @@ impl Binder<'_> {
             Expr::Value(value) => self.value(&value.value),
             Expr::TypedString(typed) => {
                 let text = self.value(&typed.value.value)?;
-                self.cast(text, &Declared::of(&typed.data_type)?)
+                match typed.data_type {
+                    // Elsewhere that is `CHAR(1)`.
+                    ast::DataType::Char(None) | ast::DataType::Character(None) => {
+                        self.cast(text, &Declared::Char(u64::MAX))
+                    }
+                    _ => self.cast(text, &Declared::of(&typed.data_type)?),
+                }
             }
             Expr::Interval(interval) => self.interval(interval),
             Expr::Cast {

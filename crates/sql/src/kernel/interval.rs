@@ -220,7 +220,8 @@ fn with_units(text: &str, qualifier: Qualifier) -> Option<Sum> {
             sum.add_clock(&mut text, sign, amount.whole.abs(), qualifier)?;
             Unit::HOUR
         } else if is_whole && text.eat('-') {
-            let months = text.number().filter(|&months| months < 12)?;
+            // With a third part it would be a date.
+            let months = text.number().filter(|&months| months < 12 && !text.0.starts_with('-'))?;
             let whole = amount.whole.checked_mul(12)?.checked_add(sign * months)?;
             sum.add(Amount { whole, ..amount }, Unit::MONTH)?;
             Unit::MONTH
