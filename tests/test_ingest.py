@@ -9,6 +9,7 @@ import pyarrow as pa
 import pyarrow.compute
 import pytest
 from harness import eventually
+from harness.known import KnownIssue, known_issue
 
 
 @pytest.fixture
@@ -43,9 +44,14 @@ def test_an_ingest_without_batches_is_told_to_send_an_empty_one(db, ingest):
     assert db.execute("SELECT n FROM t").fetchall() == []
 
 
-@pytest.mark.xfail(strict=False, raises=adbc.ProgrammingError, reason="the driver sends not even the table's name")
+@known_issue
 def test_an_empty_table_can_be_ingested(db, ingest):
-    assert ingest("t", pa.table({"n": pa.array([], pa.int64())})) == 0
+    try:
+        assert ingest("t", pa.table({"n": pa.array([], pa.int64())})) == 0
+    except adbc.ProgrammingError as error:
+        if "the stream has no descriptor" in str(error):
+            raise KnownIssue("the driver sends not even the table's name") from error
+        raise
     assert db.execute("SELECT n FROM t").fetchall() == []
 
 

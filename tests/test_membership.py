@@ -1,14 +1,15 @@
 """Which cluster a node founds or joins, and when it counts as a member of it."""
 
 import itertools
+import os
 import shutil
 import socket
 import ssl
 import subprocess
 import sys
 
-import pytest
 from harness import deltrie, eventually, require
+from harness.known import KnownIssue, known_issue
 from harness.network import Network, in_namespace
 
 
@@ -107,7 +108,7 @@ def test_a_write_that_was_only_on_two_lost_disks_of_three_is_not_given_up_in_sil
     cluster.wait_ready()
 
 
-@pytest.mark.xfail(strict=False, reason="the disks are just as if all three had lost power")
+@known_issue
 def test_a_write_that_was_only_on_two_disks_that_went_back_is_not_given_up_in_silence(start_cluster, tmp_path):
     cluster = start_cluster(workers=1)
     cluster[0].sql("CREATE TABLE t (a INTEGER)")
@@ -115,6 +116,7 @@ def test_a_write_that_was_only_on_two_disks_that_went_back_is_not_given_up_in_si
         node.pause()
     cluster[2].kill()
     for node in cluster.nodes[:2]:
+        os.waitid(os.P_PID, node.process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
         shutil.copytree(node.dir, tmp_path / f"old-{node.port}")
     for node in cluster.nodes[:2]:
         node.resume()
@@ -129,7 +131,9 @@ def test_a_write_that_was_only_on_two_disks_that_went_back_is_not_given_up_in_si
         cluster.wait_ready()
     except AssertionError:
         return  # To wait, or to stop, would be right.
-    assert cluster[0].sql("SELECT count(*) > 0 FROM t") == [(True,)]
+    if eventually(lambda: cluster[0].sql("SELECT count(*) FROM t")) == [(0,)]:
+        raise KnownIssue("the disks are just as if all three had lost power")
+    assert cluster[0].sql("SELECT DISTINCT a FROM t") == [(1,)]
 
 
 def test_more_copies_than_there_can_be_voters_are_refused(tmp_path):

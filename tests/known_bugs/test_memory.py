@@ -4,14 +4,11 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
-import psycopg
 import pyarrow as pa
-import pytest
 from harness import Producer
+from harness.known import KnownIssue, known_issue, known_outage
 
-# On a busy machine the same bugs get requests refused.
-SYMPTOMS = (AssertionError, psycopg.OperationalError, pa.ArrowException)
-pytestmark = pytest.mark.xfail(strict=False, raises=SYMPTOMS, reason="a known issue")
+pytestmark = known_issue
 
 
 def write_unless_refused(node, columns):
@@ -30,11 +27,13 @@ def test_millions_of_upserts_in_one_batch_hold_up_no_other_write_for_two_seconds
     node.sql("CREATE MATERIALIZED VIEW v AS SELECT a % 1000 AS lane, count(*) FROM t GROUP BY 1")
     keys = np.random.default_rng(0).permutation(15_000_000).astype("i4")
     longest_s = 0
-    with ThreadPoolExecutor() as pool:
+    # On a busy machine the wait is so long that requests are refused.
+    with known_outage(), ThreadPoolExecutor() as pool:
         large_writes = pool.submit(lambda: [write_unless_refused(node, {"a": keys}) for _ in range(2)])
         while not large_writes.done():
             began = time.monotonic()
             node.sql("INSERT INTO other VALUES (1)")
             longest_s = max(longest_s, time.monotonic() - began)
-    large_writes.result()
-    assert longest_s <= 2
+        large_writes.result()
+    if longest_s > 2:
+        raise KnownIssue(f"a write waited for {longest_s:.1f} s")

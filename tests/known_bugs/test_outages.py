@@ -4,32 +4,33 @@ Each test in this folder is expected to fail, and the README describes it. Many 
 all the others. Some depend on timing, so one that passes fails nothing.
 """
 
-import contextlib
-import os
 import threading
 import time
 
 import psycopg
-import pytest
+from harness.known import KnownIssue, known_issue
 from test_limits import LIMIT_MIB, TABLE, fill
 
-# Inside a namespace the failure must count, or the process outside would see a pass.
-pytestmark = pytest.mark.xfail("DELTRIE_TEST_IN_NAMESPACE" not in os.environ, reason="a known issue")
+pytestmark = known_issue
 
 
 def succeeds(nodes, statement, seconds):
-    """Whether `statement` succeeds on one of `nodes` in that time."""
-    done, deadline = threading.Event(), time.monotonic() + seconds
+    """Whether `statement` succeeds on one of `nodes` in that time. It may fail only for an outage, or for want of memory."""
+    done, deadline, errors = threading.Event(), time.monotonic() + seconds, []
 
     def keep_trying(node):
         while time.monotonic() < deadline and not done.wait(0.1):
-            with contextlib.suppress(psycopg.Error):
+            try:
                 node.sql(statement)
                 done.set()
+            except psycopg.Error as error:
+                errors.append(error)
 
     for node in nodes:
         threading.Thread(target=keep_trying, args=[node], daemon=True).start()
-    return done.wait(seconds)
+    has_succeeded = done.wait(seconds)
+    assert not [error for error in errors if error.sqlstate not in ("57P03", "53200")]
+    return has_succeeded
 
 
 def test_reads_go_on_after_one_failure_of_a_full_cluster(start_cluster):
@@ -37,4 +38,6 @@ def test_reads_go_on_after_one_failure_of_a_full_cluster(start_cluster):
     cluster[0].sql(f"{TABLE}; CREATE TABLE other (x INT)")
     fill(cluster[0], "memory")
     cluster[2].kill()
-    assert succeeds(cluster.running(), "SELECT * FROM other", 35), cluster[0].status()["waiting"]
+    if not succeeds(cluster.running(), "SELECT * FROM other", 35):
+        assert any("recovery doesn't fit" in node.log() for node in cluster.running()), cluster[0].status()["waiting"]
+        raise KnownIssue("the survivors wait for memory")

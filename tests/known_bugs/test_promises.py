@@ -4,12 +4,12 @@ import os
 
 import numpy as np
 import pyarrow as pa
-import pytest
-from harness import Producer
+from harness import Producer, eventually
 from harness.faults import with_slow_disk_switch
+from harness.known import KnownIssue, known_issue, known_outage
 from harness.scales import Scales
 
-pytestmark = pytest.mark.xfail(strict=False, reason="a known issue")
+pytestmark = known_issue
 
 TABLE = "CREATE TABLE t (s TEXT)"
 
@@ -29,7 +29,9 @@ def test_empty_seeds_that_still_have_expect_do_not_serve_in_place_of_the_old_clu
         cluster.wait_ready(seconds=30)
     except AssertionError:
         return  # To wait for the node that has the data would be right.
-    assert seeds[0].sql("SELECT tablename FROM pg_tables") == [("t",)]
+    if eventually(lambda: seeds[0].sql("SELECT count(*) FROM pg_tables")) == [(0,)]:
+        raise KnownIssue("the seeds serve an empty cluster")
+    assert seeds[0].sql("SELECT * FROM t") == [("a",)]
 
 
 def test_writes_go_on_while_every_sync_takes_three_seconds(start_cluster):
@@ -40,7 +42,8 @@ def test_writes_go_on_while_every_sync_takes_three_seconds(start_cluster):
         switch.touch()
     # One may be lucky, and meet no other sync on its way.
     for _ in range(5):
-        cluster[0].sql("INSERT INTO t VALUES ('a')")
+        with known_outage():
+            cluster[0].sql("INSERT INTO t VALUES ('a')")
 
 
 def test_a_disk_stays_within_3x_while_a_small_table_is_rewritten_as_fast_as_it_can_be(
@@ -61,4 +64,6 @@ def test_a_disk_stays_within_3x_while_a_small_table_is_rewritten_as_fast_as_it_c
             producer.write(number + 1, pa.concat_batches([lot(number, 1), *old]))
     lives = scales.live({"notes": lots * lot_rows})
     disk_over_live = max(live.ratios(weight)[2] for live, weight in zip(lives, heaviest))
-    assert disk_over_live <= 3
+    assert cluster[0].sql("SELECT count(*), min(id) FROM notes") == [(lots * lot_rows, 4 * lots * lot_rows)]
+    if disk_over_live > 3:
+        raise KnownIssue(f"a disk held {disk_over_live:.1f} times its live size")
