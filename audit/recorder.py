@@ -171,9 +171,12 @@ class Recorder:
         self.record.add("end", "recorder", compacted=served and compaction)
 
     def _stop_writers(self):
-        """A producer tries until it is served. The others' few tries may all have met faults, so they get more."""
-        others = {writer.name for writer in self.writers if not isinstance(writer, Producer)}
-        served = self._expect("every writer's first success", lambda: others <= self.record.served)
+        """A producer tries until it is served. The others' few tries may all have met faults, so they get more.
+
+        So do the readers, before the writers stop: to be served only by an idle cluster is not enough.
+        """
+        others = {client.name for client in self.writers + self.readers if not isinstance(client, Producer)}
+        served = self._expect("every client's first success", lambda: others <= self.record.served)
         return self._stop(self.writers) and served
 
     def _stop(self, clients):
