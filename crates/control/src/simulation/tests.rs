@@ -399,7 +399,8 @@ fn after_a_disk_hangs_the_others_are_tried_even_if_none_is_known_to_have_a_whole
 #[test]
 fn a_coordinator_that_can_reach_a_shard_only_on_a_hung_disk_makes_way() {
     let mut world = with_cuts_and_a_hung_disk(813, true).unwrap();
-    assert!(commits_within(&mut world, 100), "{}", world.story.join("\n"));
+    let coordinator = world.log.leader;
+    assert!(commits_within(&mut world, 100) && world.log.leader != coordinator, "{}", world.story.join("\n"));
 }
 
 #[test]
