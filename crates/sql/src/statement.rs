@@ -21,7 +21,7 @@ pub use spelling::{printable, quote_identifier, quote_literal, with_name};
 use trace::Time;
 pub use user::{Password, UserAction, UserChange};
 
-use crate::budget::Planning;
+use crate::budget::{self, Planning};
 use crate::{Error, Result, SqlState, ast};
 
 #[derive(Clone, Debug)]
@@ -182,11 +182,12 @@ fn parse_all(text: &str) -> Result<Vec<Statement>> {
     tokens::tokenize(text)?
         .split(|token| token.token == Token::SemiColon)
         .filter(|tokens| !tokens.is_empty())
-        .map(|tokens| depth::check(tokens).and_then(|()| parse_one(text, tokens)))
+        .map(|tokens| depth::check_tokens(tokens).and_then(|()| parse_one(text, tokens)))
         .collect()
 }
 
 fn parse_one(text: &str, tokens: &[TokenWithSpan]) -> Result<Statement> {
+    budget::step();
     match tokens {
         _ if user::is_user_change(tokens) => user::parse(tokens).map(Statement::User),
         [first, second, rest @ ..] if is_word(first, "drop") && is_word(second, "producer") => {
@@ -208,7 +209,6 @@ fn parse_one(text: &str, tokens: &[TokenWithSpan]) -> Result<Statement> {
             Ok(Statement::Query(Query { query: select_all(text, name)?, as_of: None }))
         }
         [query @ .., r#as, of, time] if is_word(r#as, "as") && is_word(of, "of") => {
-            // The time comes first: a comma in its place would hide a long chain of these from the check of depth.
             let as_of = Some(Moment::from_token(&time.token)?);
             match parse_one(text, query)? {
                 Statement::Query(Query { query, as_of: None }) => Ok(Statement::Query(Query { query, as_of })),
@@ -224,6 +224,7 @@ fn parse_standard(tokens: Vec<TokenWithSpan>) -> Result<ast::Statement> {
     let mut parser = Parser::new(&dialect).with_recursion_limit(depth::MAX_NESTING).with_tokens_with_locations(tokens);
     let statement = parser.parse_statement()?;
     parser.expect_token(&Token::EOF)?;
+    depth::check_tree(&statement);
     Ok(statement)
 }
 
@@ -232,8 +233,10 @@ pub fn parse_expression(text: &str) -> Result<ast::Expr> {
     let dialect = dialect::Bounded::for_tokens(text.len());
     Planning::Statement.run(|| {
         let tokens = tokens::tokenize(text)?;
-        depth::check(&tokens)?;
-        Ok(Parser::new(&dialect).with_tokens_with_locations(tokens).parse_expr()?)
+        depth::check_tokens(&tokens)?;
+        let expression = Parser::new(&dialect).with_tokens_with_locations(tokens).parse_expr()?;
+        depth::check_tree(&expression);
+        Ok(expression)
     })
 }
 
@@ -275,7 +278,11 @@ fn parse_explain(text: &str, tokens: &[TokenWithSpan]) -> Result<Statement> {
     }
     let noise = ["verbose", "materialized", "view", "index"];
     let tokens = &tokens[tokens.iter().take_while(|token| noise.iter().any(|word| is_word(token, word))).count()..];
-    let subject = if tokens.len() == 1 { parse_subscribe(text, tokens) } else { parse_one(text, tokens) };
+    let subject = match tokens {
+        [_] => parse_subscribe(text, tokens),
+        [first, ..] if is_word(first, "explain") => Err(Error::unsupported("EXPLAIN EXPLAIN")),
+        _ => parse_one(text, tokens),
+    };
     Ok(Statement::Explain(Box::new(subject?)))
 }
 

@@ -11,6 +11,7 @@ use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::Token;
 
+use super::depth;
 use crate::ast::{BinaryOperator, DataType, Expr, TrimWhereField, UnaryOperator};
 use crate::budget;
 
@@ -223,6 +224,7 @@ impl Dialect for Bounded {
     /// `a IS DISTINCT FROM (b AND c)`.
     fn parse_infix(&self, parser: &mut Parser, left: &Expr, precedence: u8) -> Option<Result<Expr, ParserError>> {
         use Keyword::{DISTINCT, FROM, IN, IS, NOT};
+        depth::check_tree(left);
         if is_at_isnull(parser) {
             parser.advance_token();
             return Some(Ok(Expr::IsNull(Box::new(left.clone()))));

@@ -72,23 +72,44 @@ fn what_is_small_as_text_and_huge_as_a_plan_is_refused() {
     }
 }
 
+fn has_too_long_a_chain(text: &str) -> bool {
+    sql::parse(text).is_err_and(|error| error.to_string().contains("too long a chain"))
+}
+
 #[test]
 fn a_chain_is_refused_whatever_seems_to_end_it() {
     let sum = " + a".repeat(200);
+    let tests = " ISNULL".repeat(200);
     for (start, link, end) in [
         ("SELECT a", format!("{sum} + f() OVER and"), ""),
         ("SELECT CASE WHEN true THEN a", format!("{sum} + f() OVER when"), " END"),
         ("SELECT 1 FROM t CONNECT BY a", format!("{sum} + PRIOR or"), ""),
+        ("SELECT a", format!("{sum} + t.union"), ""),
+        ("SELECT a", format!("{tests} OPERATOR(+) union"), ""),
+        ("SELECT a", format!("{tests} OPERATOR()) and"), " AND true"),
+        ("SELECT a", format!("{tests} OPERATOR(]) or"), " AND true"),
         ("SELECT 1 FROM t", " UNPIVOT (a FOR b IN (c)) and".repeat(10), ""),
         ("SELECT 1 FROM t", " PIVOT (sum(a) FOR b IN (1)) AS or".repeat(10), ""),
         ("SELECT 1, 2", " MINUS SELECT 1, 2".repeat(10), ""),
+        ("SELECT a::INT", "[][1]".repeat(100), ""),
     ] {
-        let refusal = sql::parse(&format!("{start}{}{end}", link.repeat(300))).err();
-        assert!(refusal.is_some_and(|error| error.to_string().contains("too long a chain")), "{link}");
+        assert!(has_too_long_a_chain(&format!("{start}{}{end}", link.repeat(300))), "{link}");
     }
-    assert!(sql::parse(&format!("SELECT a{}", format!("{sum} + t.union").repeat(40))).is_err());
-    assert!(sql::parse(&format!("SELECT a{}", format!("{sum} OPERATOR(+) union").repeat(40))).is_err());
+    assert!(sql::parse(&format!("SELECT 1{}", " AS OF 1".repeat(100_000))).is_err());
+    assert!(sql::parse(&format!("{}SELECT 1", "EXPLAIN VERBOSE ".repeat(100_000))).is_err());
     assert!(sql::parse(&listed(40, " UNION ", |_| format!("SELECT a{sum}"))).is_ok());
+}
+
+#[test]
+fn chains_that_are_short_enough_by_themselves_count_together() {
+    let sum = " + a".repeat(100);
+    for around in
+        ["({})", "f(1, {}, 2)", "(SELECT 1 FROM t JOIN u ON {})", "CASE WHEN b THEN {} WHEN c THEN 1 END", "(b OR {})"]
+    {
+        let nested = |levels| (0..levels).fold("a".to_owned(), |below, _| around.replace("{}", &below) + &sum);
+        assert!(sql::parse(&format!("SELECT {}", nested(5))).is_ok(), "{around}");
+        assert!(has_too_long_a_chain(&format!("SELECT {}", nested(50))), "{around}");
+    }
 }
 
 /// JDBC's `getUDTs` has an arm for each type.
@@ -97,16 +118,16 @@ fn the_arms_of_a_case_are_no_chain() {
     let mut engine = Engine::new("CREATE TABLE t (a INT); INSERT INTO t VALUES (699)");
     let case = |arms| format!("CASE {} END", listed(arms, " ", |n| format!("WHEN t.a = {n} THEN {n} + 1")));
     assert_eq!(engine.rows(&format!("SELECT {} FROM t", case(700))), "700");
+    assert_eq!(engine.rows(&format!("SELECT {} FROM t", case(5000))), "700");
     assert_eq!(
         engine.rows(&format!("CREATE MATERIALIZED VIEW v AS SELECT {} FROM t; SELECT * FROM v", case(700))),
         "700"
     );
     let chain = " + a".repeat(600);
     for too_deep in [
-        case(1000),
         format!("CASE WHEN true THEN a{chain} WHEN false THEN 1 END{chain}"),
-        format!("a{chain} + CASE WHEN true THEN 1 WHEN false THEN a{chain} END"),
-        format!("CASE WHEN true THEN a{} END", format!("{chain} OPERATOR(+) when").repeat(100)),
+        format!("a + CASE WHEN true THEN 1 WHEN false THEN a{chain} END{chain}"),
+        format!("CASE WHEN true THEN a{} END", format!("{} OPERATOR(+) when", " ISNULL".repeat(600)).repeat(100)),
     ] {
         assert_eq!(sql::parse(&format!("SELECT {too_deep} FROM t")).unwrap_err().sqlstate.as_str(), "54000");
     }
