@@ -329,6 +329,21 @@ def test_the_catalog_shows_the_types_that_a_table_was_given(db):
     assert sorted(db.execute(query)) == [("character varying",), ("character varying(10)",), ("character(3)",)]
 
 
+def test_only_a_tables_columns_are_not_null(db):
+    db.execute("""
+        CREATE TABLE t (k INT PRIMARY KEY, a INT NOT NULL, b INT);
+        CREATE INDEX i ON t (a);
+        CREATE VIEW v AS SELECT k, a, 1 AS one FROM t;
+        CREATE MATERIALIZED VIEW m AS SELECT a, count(*) FROM t GROUP BY a;
+        CREATE INDEX j ON m (a)""")
+    query = """SELECT relname, attname FROM pg_attribute JOIN pg_class c ON c.oid = attrelid
+        WHERE attnotnull AND attnum > 0 AND relnamespace = 2200"""
+    assert sorted(db.execute(query)) == [("t", "a"), ("t", "k")]
+    query = """SELECT table_name, column_name FROM information_schema.columns
+        WHERE is_nullable = 'NO' AND table_schema = 'public'"""
+    assert sorted(db.execute(query)) == [("t", "a"), ("t", "k")]
+
+
 def test_the_catalog_describes_this_cluster_and_no_other(db):
     db.execute("CREATE TABLE t (n INT PRIMARY KEY)")
     expected = {

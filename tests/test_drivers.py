@@ -43,7 +43,7 @@ def node(cluster):
         (r"\dn", ["public|deltrie", "system|deltrie"]),
         (r"\dt system.h*", ["system|history|table|deltrie", "system|hot_keys|table|deltrie"]),
         (r"\d system.events", ["time|bigint|||", "severity|text|||", "what|text|||"]),
-        (r"\d totals", ["depot|text||not null|", "n|bigint||not null|"]),
+        (r"\d totals", ["depot|text|||", "n|bigint|||"]),
         (
             r"\d parcels",
             [

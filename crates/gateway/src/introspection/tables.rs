@@ -188,6 +188,8 @@ fn columns(classes: &[Class]) -> Vec<Column> {
     let rows: Vec<(i32, i16, &FieldRef)> = rows.collect();
     let owners = BTreeMap::from_iter(classes.iter().map(|class| (class.oid, class.on.unwrap_or(class.relation))));
     let declared = |row: &(i32, i16, &FieldRef)| declared_type(owners.get(&row.0).copied(), row.2);
+    // As in PostgreSQL, NOT NULL is a table's constraint, and not what is known of a view's or an index's values.
+    let derived = BTreeSet::from_iter(classes.iter().filter(|class| class.kind() != "r").map(|class| class.oid));
     let tables = classes.iter().filter(|class| class.on.is_none());
     let defaults =
         tables.flat_map(|table| table.relation.defaults().map(|(at, sql)| ((table.oid, at as i16 + 1), sql)));
@@ -199,7 +201,7 @@ fn columns(classes: &[Class]) -> Vec<Column> {
         column::<Int32Array, _, _>("relation", &rows, |row| row.0),
         column::<Int16Array, _, _>("number", &rows, |row| row.1),
         column::<StringArray, _, _>("name", &rows, |row| row.2.name().clone()),
-        column::<BooleanArray, _, _>("nullable", &rows, |row| row.2.is_nullable()),
+        column::<BooleanArray, _, _>("nullable", &rows, |row| row.2.is_nullable() || derived.contains(&row.0)),
         column::<Int32Array, _, _>("type_oid", &rows, |row| declared(row).0.oid() as i32),
         column::<StringArray, _, _>("type_name", &rows, |row| declared(row).0.name().to_owned()),
         column::<Int16Array, _, _>("type_size", &rows, |row| size_bytes(&declared(row).0)),
