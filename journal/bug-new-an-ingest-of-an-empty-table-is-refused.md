@@ -3,7 +3,8 @@
 **Showed as:** `adbc_ingest` of an Arrow table without rows failed with "the descriptor's command is not the JSON expected".
 
 **Cause:** ADBC's Flight SQL driver (1.13) sends its command with the first batch, and such a table has none. So the node gets a stream
-without a message. The same call fails against pyarrow's own Flight server.
+without a message. The same call fails against pyarrow's own Flight server. In a capture of the connection, the `DoPut` is a frame of
+standard headers and an empty frame that ends it. Neither the table's name nor its column's is anywhere in what the driver sends.
 
 **Fix:** In part. The error says what happened, and that an empty `RecordBatch` works in the table's place.
 
