@@ -6,7 +6,7 @@ failed on its `LIKE ... ESCAPE '/'`.
 **Cause:** The first has a `CASE` with an arm for each type, and all arms counted as one chain. The second puts `pg_catalog` in the names
 of columns, which sent it to the planner for tools, where a pattern has no escape of its own.
 
-**Fix:** Only the longest arm counts in full (`sql::statement::depth`). The engine is given such columns without their schema.
+**Fix:** Depth is measured on the tree, where arms lie side by side (`sql::statement::depth`). The engine is given such columns without their schema.
 
 **Test:** `crates/sql/tests/sql/limits.rs`, `the_arms_of_a_case_are_no_chain`, and `tests/test_drivers.py`,
 `test_sqlalchemy_reflects_tables_and_views`.
