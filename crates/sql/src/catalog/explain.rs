@@ -8,7 +8,7 @@ use datafusion::execution::SessionStateBuilder;
 
 use super::{Catalog, Kind, Relation};
 use crate::bind::{Binder, Bound};
-use crate::budget::Planning;
+use crate::budget::{self, Planning};
 use crate::scalar::{build, listed};
 use crate::tree::{self, Tree};
 use crate::{Error, Result, Scan, Statement, types};
@@ -105,6 +105,7 @@ impl Catalog {
             |columns: &[trace::Column]| listed(columns.iter().map(|column| types::name(&column.data_type)), ", ");
         let (key, value) = (types(arrangement.schema.key()), types(arrangement.schema.value()));
         let uses = |relation: &&Arc<Relation>| {
+            budget::step();
             let layout = relation.layout.as_ref().filter(|_| relation.id != explained.id);
             layout.is_some_and(|layout| self.plan.upstream(layout.arrangement).contains(&id))
         };

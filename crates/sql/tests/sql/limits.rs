@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use sql::budget::Budget;
-use sql::{Error, SqlState};
+use sql::{Error, SqlState, Statement};
 
 use crate::engine::Engine;
 
@@ -194,4 +194,23 @@ fn work_that_is_no_longer_wanted_stops_wherever_it_is() {
         });
         assert_eq!(budget.run(|| engine.refusal(endless)), "57014 stopped");
     }
+}
+
+#[test]
+fn explain_of_a_long_chain_of_views_stops_when_it_is_no_longer_wanted() {
+    let mut catalog = Engine::new("CREATE TABLE v0 (a INT)").catalog;
+    let parsed = |text: &str| sql::parse(text).unwrap().remove(0);
+    for n in 0..300 {
+        let text = format!("CREATE MATERIALIZED VIEW v{} AS SELECT a FROM v{n}", n + 1);
+        let Statement::Alter(create) = parsed(&text) else { panic!("{text}") };
+        catalog = catalog.alter(&create).unwrap().catalog.unwrap().into();
+    }
+    let subject = parsed("SUBSCRIBE v300");
+    let asked = AtomicUsize::new(0);
+    let budget = Budget::new(move || match asked.fetch_add(1, Ordering::Relaxed) {
+        ..3 => Ok(()),
+        _ => Err(Error::new(SqlState::QUERY_CANCELED, "stopped")),
+    });
+    let outcome = budget.run(|| catalog.explain(&subject, &Default::default()));
+    assert_eq!(outcome.err().map(|error| error.sqlstate), Some(SqlState::QUERY_CANCELED));
 }
