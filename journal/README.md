@@ -332,6 +332,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A cancelled build lost a view that its commit had replaced](bug-new-a-cancelled-build-lost-a-view-that-its-commit-had-replaced.md)
 - [A `CASE` before `IN` did not spare its subquery](bug-new-a-case-before-in-did-not-spare-its-subquery.md)
 - [A chain of snapshots was fetched again and again](bug-new-a-chain-of-snapshots-was-fetched-again-and-again.md)
+- [A `CHAR` literal was cut to one character](bug-new-a-char-literal-was-cut-to-one-character.md)
 - [A cluster waited for ever for data that its disks had between them](bug-new-a-cluster-waited-for-data-that-its-disks-had.md)
 - [A cold start left shards on nodes where they did not fit](bug-new-a-cold-start-left-shards-where-they-did-not-fit.md)
 - [A command crashed as it ended](bug-new-a-command-crashed-as-it-ended.md)
@@ -344,6 +345,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A cursor survived ROLLBACK TO](bug-new-a-cursor-survived-rollback-to.md)
 - [A cut between two machines of many nodes was handled a few nodes at a time](bug-new-a-cut-between-two-machines-is-handled-node-by-node.md)
 - [A damaged chunk broke the status, and was reported as a panic](bug-new-a-damaged-chunk-broke-the-status.md)
+- [A date was read as an interval](bug-new-a-date-was-read-as-an-interval.md)
 - [A delete was refused while snapshots filled the disk for a moment](bug-new-a-delete-was-refused-while-snapshots-filled-the-disk.md)
 - [A deleted log segment went on taking ticks](bug-new-a-deleted-log-segment-went-on-taking-ticks.md)
 - [A disk passes three times its live size under fast churn](bug-new-a-disk-passes-three-times-its-live-size.md)
@@ -382,6 +384,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A node with a full disk could not be drained](bug-new-a-node-with-a-full-disk-could-not-be-drained.md)
 - [A parameter could not be a pattern with `ESCAPE`](bug-new-a-parameter-could-not-be-a-pattern-with-escape.md)
 - [A read missed a table that was being replaced](bug-new-a-read-missed-a-table-that-was-being-replaced.md)
+- [A view that had been built again went on failing while it trailed](bug-new-a-rebuilt-view-that-trailed-went-on-failing.md)
 - [A refused BEGIN and a missing index differed from PostgreSQL](bug-new-a-refused-begin-and-a-missing-index-differed-from-postgresql.md)
 - [A refused restore moved producers forward](bug-new-a-refused-restore-moved-producers.md)
 - [A repeated key hid the next one in an aggregate's order](bug-new-a-repeated-key-hid-the-next-in-an-aggregates-order.md)
@@ -403,6 +406,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A view that made huge texts passed the memory limit](bug-new-a-view-of-huge-texts-passes-the-memory-limit.md)
 - [A view that was read after a write broke ties otherwise](bug-new-a-view-read-after-a-write-broke-ties-otherwise.md)
 - [A view that was set aside during its build vanished](bug-new-a-view-that-was-set-aside-in-its-build-vanished.md)
+- [A view's columns were shown as not null](bug-new-a-views-columns-were-shown-as-not-null.md)
 - [A voter that had saved no charter named the wrong wait](bug-new-a-voter-without-a-charter-named-the-wrong-wait.md)
 - [A wait for a lock counted as an outage](bug-new-a-wait-for-a-lock-counted-as-an-outage.md)
 - [A worker that never woke stopped all writes](bug-new-a-worker-that-never-woke-stopped-all-writes.md)
@@ -435,6 +439,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [Empty seeds founded a cluster while a node of another build was calling](bug-new-empty-seeds-ignored-a-node-of-another-build.md)
 - [Empty seeds that still have `--expect` found a new cluster](bug-new-empty-seeds-with-expect-found-a-new-cluster.md)
 - [EXPLAIN failed on a condition with now()](bug-new-explain-failed-on-a-condition-with-now.md)
+- [EXPLAIN of a chain of views could not be stopped](bug-new-explain-of-a-chain-of-views-could-not-be-stopped.md)
 - [Reads that failed at a start had sound log files deleted](bug-new-failed-reads-at-a-start-deleted-the-log.md)
 - [Fourteen nested comparisons were refused as too complex](bug-new-fourteen-nested-comparisons-were-too-complex.md)
 - [Functions over one window saw tied rows in different orders](bug-new-functions-over-one-window-saw-ties-in-different-orders.md)
