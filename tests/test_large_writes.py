@@ -61,7 +61,7 @@ def test_a_long_name_is_not_paid_for_with_each_upsert(node):
 def test_a_batch_of_too_many_upserts_is_refused_whole_and_can_be_sent_in_parts(start_cluster, width, max_rows):
     """Their tick would hold up all other writes."""
     (node,) = start_cluster(nodes=1, workers=1, flags=["--copies", 1, "--memory", "4GiB"]).nodes
-    node.sql(f"CREATE TABLE t (k INT PRIMARY KEY{''.join(f', c{n} BOOLEAN' for n in range(1, width))})")
+    node.sql(f"CREATE TABLE t (k INT PRIMARY KEY{''.join(f', c{n} BOOLEAN DEFAULT true' for n in range(1, width))})")
     keys = np.arange(max_rows + 1, dtype="i4")
     with expect_status("INVALID_ARGUMENT", f"the limit is {max_rows} rows"):
         write(node, {"k": keys}, name="p")
