@@ -74,7 +74,11 @@ impl Passes {
                 (open, min_width)
             }
         };
-        let affordable_width = last_width * budget_updates as u128 / u128::from(last_cost.max(1));
+        let affordable_width = match last_cost {
+            // A few changes in large merged batches leave most narrow passes empty, however small the budget.
+            0 if self.current.from.complete_through().is_some() => u128::MAX,
+            _ => last_width * budget_updates as u128 / u128::from(last_cost.max(1)),
+        };
         self.earlier_width += last_width;
         let min_width = min_width.max(self.earlier_width / MIN_GROWTH_DIVISOR);
         self.share = Some(open.prefix(affordable_width.min(MAX_GROWTH * last_width).max(min_width)));

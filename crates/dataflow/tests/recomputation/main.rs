@@ -107,8 +107,8 @@ fn stormy(tuning: Tuning) -> Weather {
     Weather { failures: true, absences: false, new_views: false, tuning }
 }
 
-const LIGHT_INPUT: Storm = Storm { saves_checkpoints: true, has_full_input: false };
-const FULL_INPUT: Storm = Storm { saves_checkpoints: true, has_full_input: true };
+const LIGHT_INPUT: Storm = Storm { saves_checkpoints: true, has_full_input: false, failures_a_worker: 2 };
+const FULL_INPUT: Storm = Storm { has_full_input: true, ..LIGHT_INPUT };
 
 fn run_storm(seed: u64, storm: Storm) -> Outcome {
     let tuning = if seed.is_multiple_of(2) { Tuning::default() } else { feverish(Tuning::default()) };
@@ -124,30 +124,27 @@ fn views_are_built_though_each_worker_fails_many_times_meanwhile() {
 }
 
 #[test]
-fn under_full_input_views_are_built_in_such_a_storm_and_are_right_after_it() {
-    seeds(4).for_each(|seed| assert!(run_storm(seed, FULL_INPUT) >= Outcome::Built, "seed {seed}"));
-}
-
-/// Known to fail. Catching up on a few ticks takes about as many passes as a build, so the next failure comes first. And
-/// a view waits until its inputs have caught up.
-#[test]
-#[should_panic(expected = "built, but stale for as long as the storm lasts")]
 fn under_full_input_views_become_current_in_such_a_storm() {
-    assert_ne!(run_storm(0, FULL_INPUT), Outcome::Built, "built, but stale for as long as the storm lasts");
+    seeds(4).for_each(|seed| assert_eq!(run_storm(seed, FULL_INPUT), Outcome::Current, "seed {seed}"));
 }
 
-/// Known to fail, for the same reason.
+#[test]
+fn under_light_input_views_become_current_in_the_storm_of_seed_7217() {
+    assert_eq!(run_storm(7217, LIGHT_INPUT), Outcome::Current);
+}
+
+#[test]
+fn under_full_input_views_become_current_in_the_storm_of_seed_9() {
+    assert_eq!(run_storm(9, FULL_INPUT), Outcome::Current);
+}
+
+/// Known to fail. Each row takes a pass, and the passes that fit between two failures don't keep up with the input.
+/// The views are checked once the storm is over.
 #[test]
 #[should_panic(expected = "built, but stale for as long as the storm lasts")]
-fn under_light_input_views_become_current_in_the_storm_of_seed_7217() {
-    assert_ne!(run_storm(7217, LIGHT_INPUT), Outcome::Built, "built, but stale for as long as the storm lasts");
-}
-
-/// Known to fail, for the same reason.
-#[test]
-#[should_panic(expected = "unbuilt for as long as the storm lasts")]
-fn under_full_input_views_are_built_in_the_storm_of_seed_9() {
-    assert_ne!(run_storm(9, FULL_INPUT), Outcome::Unbuilt, "unbuilt for as long as the storm lasts");
+fn under_full_input_views_become_current_in_a_storm_three_times_as_fast() {
+    let storm = Storm { failures_a_worker: 6, ..FULL_INPUT };
+    assert_ne!(run_storm(0, storm), Outcome::Built, "built, but stale for as long as the storm lasts");
 }
 
 #[test]

@@ -9,17 +9,18 @@ use super::{SHARDS, Seen, Simulation, Weather};
 const WORKERS: u32 = 3;
 /// The tables then have some hundreds of rows.
 const FILLING_TICKS: usize = 60;
-/// A build that nothing disturbs would last through this many failures, so every worker fails twice meanwhile.
-const FAILURES_A_BUILD: usize = 2 * WORKERS as usize;
 /// With light input, most failures leave the views nothing to catch up on.
 const TICKS_AN_INPUT: usize = 7;
-const MAX_FAILURES: usize = 8 * FAILURES_A_BUILD;
+/// A storm lasts as long as this many builds that nothing disturbs.
+const BUILDS_A_STORM: usize = 8;
 
 #[derive(Clone, Copy)]
 pub struct Storm {
     pub saves_checkpoints: bool,
     /// Whether all producers write in every tick. Otherwise one writes now and then.
     pub has_full_input: bool,
+    /// How often each worker fails in the time of a build that nothing disturbs.
+    pub failures_a_worker: usize,
 }
 
 /// How far the views came while the failures lasted.
@@ -46,11 +47,12 @@ impl Simulation<'_> {
         let calm_steps = std::iter::from_fn(|| run.step_all().then_some(())).count();
         run.fail_all();
         let mut outcome = Outcome::Unbuilt;
-        for victim in (0..WORKERS as usize).cycle().take(MAX_FAILURES) {
+        let failures_a_build = storm.failures_a_worker * WORKERS as usize;
+        for victim in (0..WORKERS as usize).cycle().take(BUILDS_A_STORM * failures_a_build) {
             // Half of the work between two failures comes after the checkpoint.
             for is_first_half in [true, false] {
                 run.tick(storm);
-                (0..calm_steps / FAILURES_A_BUILD / 2).for_each(|_| _ = run.step_all());
+                (0..calm_steps / failures_a_build / 2).for_each(|_| _ = run.step_all());
                 if storm.saves_checkpoints && is_first_half {
                     run.disks.target = run.time();
                     run.tick(storm);
