@@ -3,7 +3,7 @@
 import numpy as np
 import pyarrow as pa
 import pytest
-from harness import Producer, eventually, expect_status
+from harness import Producer, eventually
 from harness.scales import MIB
 
 LIMIT_MIB = 512
@@ -57,27 +57,12 @@ def test_a_long_name_is_not_paid_for_with_each_upsert(node):
     assert node.sql("SELECT count(*), min(n) FROM t") == [(1_000_000, 500_000)]
 
 
-@pytest.mark.parametrize(("width", "max_rows"), [(1, 4_000_000), (16, 1_000_000), (700, 32_768)])
-def test_a_batch_of_too_many_upserts_is_refused_whole_and_can_be_sent_in_parts(start_cluster, width, max_rows):
-    """Their tick would hold up all other writes."""
-    (node,) = start_cluster(nodes=1, workers=1, flags=["--copies", 1, "--memory", "4GiB"]).nodes
-    node.sql(f"CREATE TABLE t (k INT PRIMARY KEY{''.join(f', c{n} BOOLEAN DEFAULT true' for n in range(1, width))})")
-    keys = np.arange(max_rows + 1, dtype="i4")
-    with expect_status("INVALID_ARGUMENT", f"the limit is {max_rows} rows"):
-        write(node, {"k": keys}, name="p")
-    assert node.sql("SELECT count(*) FROM t") == [(0,)]
-    with Producer(node, "t", "p") as producer:
-        producer.write(1, {"k": keys[:max_rows]})
-        producer.write(2, {"k": keys[max_rows:]})
-    assert node.sql("SELECT count(*) FROM t") == [(len(keys),)]
-
-
-def test_statements_may_upsert_more_rows_than_a_batch_may(start_cluster):
-    (node,) = start_cluster(nodes=1, workers=1, flags=["--copies", 1, "--memory", "4GiB"]).nodes
-    node.sql(f"CREATE TABLE t (k INT PRIMARY KEY{''.join(f', c{n} BOOLEAN' for n in range(1, 16))})")
-    node.sql("INSERT INTO t (k) SELECT g FROM generate_series(1, 1000001) g")
-    node.sql("UPDATE t SET c1 = true")
-    assert node.sql("SELECT count(c1) FROM t") == [(1_000_001,)]
+def test_a_batch_of_64_mib_of_upserts_is_taken_whole(start_cluster):
+    (node,) = start_cluster(nodes=1, workers=2, flags=["--copies", 1, "--memory", "4GiB"]).nodes
+    node.sql("CREATE TABLE t (k BIGINT PRIMARY KEY, n BIGINT)")
+    numbers = np.arange(64 * MIB // 16, dtype="i8")
+    write(node, {"k": numbers, "n": numbers})
+    assert node.sql("SELECT count(*) FROM t") == [(len(numbers),)]
 
 
 def test_small_writes_go_on_while_a_batch_waits_for_memory_that_it_will_not_get(node):

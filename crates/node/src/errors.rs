@@ -79,12 +79,6 @@ pub(crate) fn too_large_for_disk(size_bytes: u64) -> Error {
     Error::new(SqlState::DISK_FULL, message).with_hint("Try again with fewer rows at a time, or add nodes.")
 }
 
-pub(crate) fn too_many_upserts(table: &str, max_rows: usize, seq: u64) -> Error {
-    let message = format!("the batch is too large: \"{table}\" has a primary key, so the limit is {max_rows} rows");
-    Error::new(SqlState::LIMIT_EXCEEDED, message)
-        .with_hint(format!("Nothing in it was applied. Split it, and send the first part as number {seq}."))
-}
-
 pub(crate) fn from_control(error: control::Error) -> Error {
     match error {
         control::Error::Unavailable(why) => unavailable(why),

@@ -18,7 +18,6 @@ use sql::{DIFF, Relation};
 
 use super::{BYTE_ORDER_MARK, Format};
 
-/// A node may refuse more for a wide table with a primary key.
 const BATCH_ROWS: usize = 32 << 10;
 /// Fewer rows are read at once if they are long, which bounds memory.
 const MAX_JSON_BATCH_BYTES: usize = 16 << 20;

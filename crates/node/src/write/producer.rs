@@ -10,7 +10,7 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use futures::future::{BoxFuture, Shared};
 use futures::{FutureExt, TryFutureExt};
-use sql::{Error, Kind, Relation, Result, SqlState};
+use sql::{Error, Relation, Result, SqlState};
 use trace::Time;
 
 use super::Ingest;
@@ -19,17 +19,11 @@ use super::orders::{Asked, Claim, Number, Order, Purpose};
 use super::saved::{REMEMBERED, RESTORING_HASH, Saved, UNKNOWN_HASH};
 use super::{Permission, content};
 use crate::core::in_place;
-use crate::errors::{OUT_OF_SEQUENCE, outcome_unknown, restore_unfinished, too_many_upserts, unavailable};
+use crate::errors::{OUT_OF_SEQUENCE, outcome_unknown, restore_unfinished, unavailable};
 
 /// A producer whose name starts so is the same for all users.
 pub const SHARED_PRODUCER_PREFIX: &str = "deltrie load: ";
 const LONGEST_NAME_BYTES: usize = 1024;
-/// Upserts are sorted and resolved within their tick, which all other writes wait for. This many values take about a second.
-const MAX_UPSERTED_VALUES: usize = 20_000_000;
-/// Finding and replacing a key's row costs about as much as so many more values.
-const VALUES_AN_UPSERT: usize = 4;
-/// However wide its table, a batch may have as many rows as those of `deltrie load`.
-const ALWAYS_ALLOWED_ROWS: usize = 32 << 10;
 
 /// The answer to a batch that has been queued.
 pub type Receipt = BoxFuture<'static, Result<Ack>>;
@@ -105,13 +99,6 @@ impl Producer {
             return self.recognise(seq, Some(hash)).await;
         }
         self.claim.check()?;
-        // Only now, since an earlier release may have saved such a batch, which is then a duplicate.
-        if table.kind == Kind::UpsertTable {
-            let max_rows = max_upserts(table.schema.fields().len());
-            if signed.num_rows() > max_rows {
-                return Err(too_many_upserts(&table.name, max_rows, seq));
-            }
-        }
         let forgets = match self.recent.front().filter(|_| self.recent.len() >= REMEMBERED) {
             Some(oldest) => Some(Saved { seq: self.oldest(), time: oldest.time.clone().await?, hash: oldest.hash }),
             None => None,
@@ -220,9 +207,4 @@ impl Producer {
         let message = format!("expected number {} from \"{}\": {problem}", self.next, self.claim.producer);
         Err(Error::new(OUT_OF_SEQUENCE, message).with_hint("Nothing in this batch was applied."))
     }
-}
-
-/// The most rows in one batch for a table with a primary key and so many `columns`.
-fn max_upserts(columns: usize) -> usize {
-    (MAX_UPSERTED_VALUES / (columns + VALUES_AN_UPSERT)).max(ALWAYS_ALLOWED_ROWS)
 }
