@@ -8,11 +8,12 @@ With input in one tick of seven, seed 7217 needed 63 failures where the test all
 one row, which in this test is a pass's whole budget, so the next was no larger. In four seeds 88% of those passes were empty.
 
 **Fix:** In a catch-up, an empty pass is followed by one sixteen times as large. Any other is followed by what its cost allows, as before,
-so passes keep their bound. Seeds 0 to 15 with full input, and 7217, then became current within 10 failures.
+so passes keep their bound. Seeds 0 to 15 with full input, and 7217, then became current within 10 failures. Of 127 more seeds, all became
+current with either input.
 This changes nothing for a real node, whose budget of a million rows already let empty passes grow so. With that budget for catch-ups
 all 16 seeds became current without the fix, and so did three seeds with failures six times as frequent.
 
-**Still open:** If each row costs a whole pass, which is half a second, and failures are three times as frequent, five seeds of six stay
+**Still open:** If each row costs a whole pass, which is half a second, and failures are three times as frequent, 42 seeds of 45 stay
 stale. A view waits until its inputs have reached the latest time, so a new one on top of those may not get built. Answers are right, and
 the views catch up when the failures stop.
 
