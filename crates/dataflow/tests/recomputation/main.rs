@@ -10,6 +10,9 @@ use dataflow::Tuning;
 use simulation::{Outcome, Seen, Simulation, Storm, Weather};
 use views::{KEY_KEEPING_VIEWS, VIEWS, View};
 
+#[global_allocator]
+static ALLOCATOR: heap::Allocator = heap::Allocator;
+
 /// A view that reads three pieces in one tick trails.
 fn tight() -> Tuning {
     Tuning { allowance_updates: 2_500, ..Tuning::default() }
@@ -101,14 +104,35 @@ fn new_and_trailing_views_stay_right_when_workers_return_and_rebuilds_are_cut_sh
     assert!(seen.returns > 0 && seen.cut_rebuilds > 0 && seen.commits_in_rebuilds > 0 && seen.trailing > 0);
 }
 
+#[test]
+fn views_that_are_emptied_at_any_step_are_right_whenever_they_can_be_read() {
+    let mut seen = Seen::default();
+    for seed in seeds(32) {
+        println!("seed {seed}");
+        let is_set = |bit: u32| seed >> bit & 1 == 1;
+        let tuning = Tuning {
+            held_history_percent: 5000,
+            pass_updates: [1_000_000, 20_000, 1_000][seed as usize % 3],
+            allowance_updates: if is_set(0) { 4_500 } else { 500_000 },
+            ..Tuning::default()
+        };
+        let tuning = if is_set(1) { feverish(tuning) } else { tuning };
+        let weather = Weather { failures: is_set(2), absences: is_set(2) && is_set(3), new_views: is_set(4), tuning };
+        let views = if seed % 5 == 0 { KEY_KEEPING_VIEWS } else { VIEWS };
+        Simulation::run_with_shortages(seed, weather, views, &mut seen);
+    }
+    println!("{seen:?}");
+    assert!(seen.answers > 0 && seen.emptied > 0, "{seen:?}");
+}
+
 /// Each pass of a build reads about one row on each worker.
 fn stormy(tuning: Tuning) -> Weather {
     let tuning = Tuning { pass_updates: 1, held_history_percent: 5000, ..tuning };
     Weather { failures: true, absences: false, new_views: false, tuning }
 }
 
-const LIGHT_INPUT: Storm = Storm { saves_checkpoints: true, has_full_input: false };
-const FULL_INPUT: Storm = Storm { saves_checkpoints: true, has_full_input: true };
+const LIGHT_INPUT: Storm = Storm { saves_checkpoints: true, has_full_input: false, failures_a_worker: 2 };
+const FULL_INPUT: Storm = Storm { has_full_input: true, ..LIGHT_INPUT };
 
 fn run_storm(seed: u64, storm: Storm) -> Outcome {
     let tuning = if seed.is_multiple_of(2) { Tuning::default() } else { feverish(Tuning::default()) };
@@ -124,30 +148,27 @@ fn views_are_built_though_each_worker_fails_many_times_meanwhile() {
 }
 
 #[test]
-fn under_full_input_views_are_built_in_such_a_storm_and_are_right_after_it() {
-    seeds(4).for_each(|seed| assert!(run_storm(seed, FULL_INPUT) >= Outcome::Built, "seed {seed}"));
-}
-
-/// Known to fail. Catching up on a few ticks takes about as many passes as a build, so the next failure comes first. And
-/// a view waits until its inputs have caught up.
-#[test]
-#[should_panic(expected = "built, but stale for as long as the storm lasts")]
 fn under_full_input_views_become_current_in_such_a_storm() {
-    assert_ne!(run_storm(0, FULL_INPUT), Outcome::Built, "built, but stale for as long as the storm lasts");
+    seeds(4).for_each(|seed| assert_eq!(run_storm(seed, FULL_INPUT), Outcome::Current, "seed {seed}"));
 }
 
-/// Known to fail, for the same reason.
+#[test]
+fn under_light_input_views_become_current_in_the_storm_of_seed_7217() {
+    assert_eq!(run_storm(7217, LIGHT_INPUT), Outcome::Current);
+}
+
+#[test]
+fn under_full_input_views_become_current_in_the_storm_of_seed_9() {
+    assert_eq!(run_storm(9, FULL_INPUT), Outcome::Current);
+}
+
+/// Known to fail. Each row takes a pass, and the passes that fit between two failures don't keep up with the input.
+/// The views are checked once the storm is over.
 #[test]
 #[should_panic(expected = "built, but stale for as long as the storm lasts")]
-fn under_light_input_views_become_current_in_the_storm_of_seed_7217() {
-    assert_ne!(run_storm(7217, LIGHT_INPUT), Outcome::Built, "built, but stale for as long as the storm lasts");
-}
-
-/// Known to fail, for the same reason.
-#[test]
-#[should_panic(expected = "unbuilt for as long as the storm lasts")]
-fn under_full_input_views_are_built_in_the_storm_of_seed_9() {
-    assert_ne!(run_storm(9, FULL_INPUT), Outcome::Unbuilt, "unbuilt for as long as the storm lasts");
+fn under_full_input_views_become_current_in_a_storm_three_times_as_fast() {
+    let storm = Storm { failures_a_worker: 6, ..FULL_INPUT };
+    assert_ne!(run_storm(0, storm), Outcome::Built, "built, but stale for as long as the storm lasts");
 }
 
 #[test]
