@@ -4,7 +4,7 @@
 
 use std::{
     collections::VecDeque,
-    sync::Arc,
+    sync::{Arc, OnceLock},
     time::{Duration, Instant},
 };
 
@@ -56,6 +56,8 @@ pub(crate) struct Office {
     pub proposals: mpsc::Sender<Proposal>,
     pub confirmed: watch::Receiver<Option<Position>>,
     pub resign: Arc<Notify>,
+    /// The voter that is to lead next, if it is fit.
+    pub heir: Arc<OnceLock<Address>>,
 }
 
 /// Returns when the term is over.
@@ -69,6 +71,7 @@ pub(crate) async fn lead(shared: &Shared, voter: &Arc<Voter>, vote: Vote) {
         vote: vote.clone(),
         proposals,
         resign: resign.clone(),
+        heir: Arc::default(),
         confirmed: watch::Sender::new(None),
         term: None,
         paces: Paces { me: shared.me().clone(), elected: Instant::now(), growth: VecDeque::new() },
@@ -133,6 +136,7 @@ struct Chair<'a> {
     vote: Vote,
     proposals: mpsc::Sender<Proposal>,
     resign: Arc<Notify>,
+    heir: Arc<OnceLock<Address>>,
     confirmed: watch::Sender<Option<Position>>,
     /// Set with the first confirmation.
     term: Option<Term>,
@@ -290,6 +294,7 @@ impl Chair<'_> {
                 proposals: self.proposals.clone(),
                 confirmed: self.confirmed.subscribe(),
                 resign: self.resign.clone(),
+                heir: self.heir.clone(),
             });
         }
         self.shared.news.notify_one();
@@ -345,7 +350,7 @@ impl Chair<'_> {
             nodes.1.iter().any(|(node, standing)| node.address == **voter && *standing == Standing::Evicted)
         };
         // The lead goes round in order, so that two voters that each give it up don't keep it between them.
-        fit.min_by_key(|voter| (is_evicted(voter), *voter < self.shared.me())).cloned()
+        fit.min_by_key(|voter| (self.heir.get() != Some(voter), is_evicted(voter), *voter < self.shared.me())).cloned()
     }
 }
 

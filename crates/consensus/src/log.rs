@@ -311,6 +311,14 @@ impl<M: Machine> Log<M> {
         }
     }
 
+    /// As [`Self::resign`], but `heir` comes first if it is fit, even if it has been evicted.
+    pub fn resign_to(&self, term: Term, heir: Address) {
+        if let Ok(office) = self.office(term) {
+            _ = office.heir.set(heir);
+            office.resign.notify_one();
+        }
+    }
+
     /// Tells a leader which nodes it may seat, until its term ends. A seated node that is not listed counts as up.
     pub fn set_nodes(&self, nodes: Vec<(Node, Standing)>) {
         let mut listed = self.shared.nodes.lock();

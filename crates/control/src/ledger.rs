@@ -31,6 +31,10 @@ pub(crate) struct Ledger {
     pub applied: u64,
     #[serde(deserialize_with = "default_if_missing")]
     evaluator: Evaluator,
+    /// The era of the last commit, since later ones forget which of their holders were whole then. It only says whom to try
+    /// first, and is not stored: a voter lacks it from when it loads a snapshot until the next commit.
+    #[serde(skip)]
+    pub last_committed: Option<Arc<Era>>,
 }
 
 /// How the nodes of the current generation evaluate SQL. Only nodes that agree on that can talk to each other.
@@ -106,6 +110,11 @@ impl Ledger {
         self.era.as_ref().map_or(Generation(0), |era| era.generation)
     }
 
+    /// [`Self::last_committed`], while the current generation has committed nothing.
+    pub fn before_stall(&self) -> Option<&Era> {
+        self.last_committed.as_deref().filter(|last| last.generation != self.generation())
+    }
+
     fn begin(&mut self, draft: Draft) {
         let mut ends = self.era.as_ref().map(|era| era.ends.clone()).unwrap_or_default();
         ends.push(self.generation(), self.committed);
@@ -175,6 +184,7 @@ impl consensus::Machine for Ledger {
                 if generation == current && previous == self.committed && previous < time =>
             {
                 self.committed = time;
+                self.last_committed = self.era.clone();
                 self.retention.commit(previous, time, gap);
                 self.holds = holds;
                 self.checkpoints = checkpoints;

@@ -362,6 +362,7 @@ impl Shell {
             }),
             coordinator::Action::Seat(nodes) => self.log.set_nodes(nodes),
             coordinator::Action::Resign => self.log.resign(lead.term),
+            coordinator::Action::ResignTo(heir) => self.log.resign_to(lead.term, heir),
         }
     }
 

@@ -133,6 +133,18 @@ fn a_leader_that_leaves_hands_over_and_gives_up_its_seat_but_not_its_log() {
 }
 
 #[test]
+fn a_leader_hands_over_to_the_heir_that_it_names() {
+    let mut cluster = Cluster::running("abc");
+    for pick in [0, 1, 1, 0] {
+        cluster.settle();
+        let ([old, others @ ..], term) = (cluster.roles::<3>(), cluster.leader().1);
+        cluster.log(old).resign_to(term, cluster.nodes[others[pick]].address.clone());
+        cluster.until("new term", || (cluster.leader().1 > term).then_some(()));
+        assert_eq!(cluster.leader().0, others[pick]);
+    }
+}
+
+#[test]
 fn resigning_starts_a_later_term() {
     for machines in ["a", "ab", "abc"] {
         let mut cluster = Cluster::running(machines);

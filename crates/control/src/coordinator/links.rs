@@ -6,7 +6,7 @@
 //!
 //! A link seldom breaks alone, and ticks would find the others only one generation at a time. So after a break, and
 //! until a tick commits, the nodes of those two machines, or all of a small cluster, ping each other. Two that both get
-//! no answer count as cut.
+//! no answer count as cut. A coordinator that takes over while nothing commits knows of no break, so a small cluster pings then too.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -27,6 +27,8 @@ const MAX_FULL_SURVEY: usize = 32;
 pub(super) struct Links {
     /// Who has complained in this generation, and about whom.
     pub broken: BTreeSet<(NodeId, NodeId)>,
+    /// Whether an earlier coordinator may have known of breaks: its last generation committed nothing, nor has any since.
+    pub are_unknown: bool,
     /// The generation in which each link first broke, and when it last did.
     breaks: BTreeMap<[Incarnation; 2], (Generation, Duration)>,
     /// Those of `breaks` that have broken again, or have failed a survey.
@@ -48,7 +50,7 @@ impl Links {
     }
 
     pub fn wants_survey(&self) -> bool {
-        !self.suspects.is_empty() && !self.is_surveyed
+        (self.are_unknown || !self.suspects.is_empty()) && !self.is_surveyed
     }
 
     /// The members that `member` should ping.

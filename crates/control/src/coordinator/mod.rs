@@ -22,6 +22,9 @@ use std::time::Duration;
 
 use consensus::{Node, Standing};
 use exchange::Address;
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+use rand::seq::IteratorRandom;
 use trace::Generation;
 
 use crate::clock::{Awake, BEAT, Every, HEARTBEAT, Now, SILENCE};
@@ -84,6 +87,8 @@ pub(crate) enum Action {
     Seat(Vec<(Node, Standing)>),
     /// Hand the lead to another voter.
     Resign,
+    /// Hand it to this one, if it keeps up with the log.
+    ResignTo(Address),
 }
 
 pub(crate) struct Coordinator {
@@ -120,6 +125,8 @@ enum Phase {
 impl Coordinator {
     /// `ledger` must hold everything that earlier leaders logged. The last was silent for `predecessor_silence`.
     pub fn new(settings: Settings, ledger: Ledger, predecessor_silence: Duration) -> Self {
+        let mut concerns = Concerns::default();
+        concerns.links.are_unknown = ledger.era.as_ref().is_some_and(|era| era.start == ledger.committed);
         Self {
             settings,
             roster: Roster::new(ledger.era.as_deref(), predecessor_silence),
@@ -127,7 +134,7 @@ impl Coordinator {
             awake: Awake::default(),
             clocks: Clocks::default(),
             phase: Phase::Gathering,
-            concerns: Concerns::default(),
+            concerns,
             stragglers: Stragglers::default(),
             moves: Moves::default(),
             drains: BTreeSet::new(),
@@ -151,7 +158,7 @@ impl Coordinator {
                 self.roster.ran_late(awake, now.uptime.saturating_sub(last_beat + BEAT));
                 self.watch_stragglers(now, awake);
                 self.review(awake, &mut out);
-                self.watch(awake, &mut out);
+                self.watch(now, awake, &mut out);
             }
             Event::Timer if std::mem::take(&mut self.review_is_timed) => self.review(awake, &mut out),
             Event::Timer => {}
@@ -205,7 +212,7 @@ impl Coordinator {
         }
     }
 
-    fn watch(&mut self, awake: Duration, out: &mut Vec<Action>) {
+    fn watch(&mut self, now: Now, awake: Duration, out: &mut Vec<Action>) {
         if self.read_clocks.due(awake, CLOCK_PERIOD) {
             self.clocks.voters().iter().for_each(|voter| self.roster.probe(awake, voter, out));
         }
@@ -228,7 +235,8 @@ impl Coordinator {
         }
         self.roster.beat(awake, out);
         // With its own log stuck, this node could not even evict itself.
-        let is_slow = |voter| self.roster.answer(voter).is_none_or(|status| status.measurements.has_failing_disk());
+        let is_slow =
+            |voter: &Address| self.roster.answer(voter).is_none_or(|status| status.measurements.has_failing_disk());
         let (me, voters) = (&self.settings.address, self.clocks.voters());
         let fit = voters.iter().filter(|it| !is_slow(it) && self.roster.health(awake, it) != Health::Dead).count();
         if self.roster.answer(me).is_some_and(|status| status.measurements.has_failing_disk()) && 2 * fit > voters.len()
@@ -242,7 +250,12 @@ impl Coordinator {
         if is_cut_off {
             let first = self.cut_off.map_or(awake, |(first, _)| first);
             self.cut_off = Some((first, awake));
-            out.extend((awake >= first + MAX_CUT_OFF).then_some(Action::Resign));
+            if awake >= first + MAX_CUT_OFF {
+                // Any fixed order could keep the lead among voters that each miss a different node.
+                let is_fit = |it: &&Address| *it != me && !is_slow(it) && self.roster.health(awake, it) != Health::Dead;
+                let heir = voters.iter().filter(is_fit).choose(&mut SmallRng::seed_from_u64(now.wall.0));
+                out.push(heir.cloned().map_or(Action::Resign, Action::ResignTo));
+            }
         }
     }
 
@@ -253,11 +266,14 @@ impl Coordinator {
     }
 
     /// While the cluster waits for nodes, their data or a disk that hangs: some of those that this node can't reach.
+    /// Those that had data which the members may lack are sought at once, since a try without them takes many seconds.
     fn sought(&self, awake: Duration) -> Vec<Address> {
         let Concerns { blocked, stall, .. } = &self.concerns;
         let waits = blocked.is_some() || stall.lacks_data() || stall.awaits_hung_disk();
-        let era = self.ledger.era.iter().filter(|_| waits);
+        let missed = self.missed_sources(awake);
+        let era = self.ledger.era.iter().filter(|_| waits || !missed.is_empty());
         let nodes = era.flat_map(|era| era.members.iter().chain(era.absent.iter().rev())).map(|node| &node.address);
+        let nodes = nodes.filter(|node| waits || missed.contains(node));
         nodes.filter(|node| self.roster.health(awake, node) == Health::Dead).take(MAX_SOUGHT).cloned().collect()
     }
 
@@ -347,7 +363,7 @@ impl Coordinator {
             if let Phase::Running(run) = &mut self.phase {
                 if let Some(latency) = run.decided(awake, &self.ledger) {
                     self.stragglers.committed(now.uptime, latency);
-                    self.concerns.committed(&era);
+                    self.concerns.committed();
                     self.cut_off = None;
                 }
                 if self.ledger.checkpoints.saved > last.checkpoints.saved {

@@ -6,7 +6,6 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 use std::time::Duration;
 
 use exchange::Address;
@@ -43,8 +42,6 @@ pub(super) struct Concerns {
     pub blocked: Option<Blocked>,
     /// Since when a new generation has been wanted.
     wanted_since: Option<Duration>,
-    /// The era of the last commit, if that was in this term. Later ones forget which of their holders were whole then.
-    last_committed: Option<Arc<Era>>,
     /// The members of each generation that has waited for data in vain, since the last commit or the last round of tries.
     lacking: BTreeSet<BTreeSet<Incarnation>>,
     next_retry: Duration,
@@ -65,8 +62,8 @@ impl Concerns {
         (self.blocked, self.wanted_since) = (None, None);
     }
 
-    pub fn committed(&mut self, era: &Arc<Era>) {
-        self.last_committed = Some(era.clone());
+    pub fn committed(&mut self) {
+        self.links.are_unknown = false;
         self.lacking.clear();
     }
 
@@ -174,7 +171,9 @@ impl Coordinator {
         if gathering {
             self.check_cold_start(now, era, &members)?;
         }
-        check_data(era, &members, wanted_for)?;
+        // Those that had everything at the last commit still do, whatever the generations since then list.
+        let need_not_wait = self.ledger.before_stall().is_some() && self.may_have_everything(era, &members);
+        check_data(era, &members, if need_not_wait { WHOLE_COPY_WAIT } else { wanted_for })?;
         check_machines(era, &members)?;
 
         for dead in self.with_health(now, era, Health::Dead).collect::<Vec<_>>() {
@@ -243,12 +242,7 @@ impl Coordinator {
         let stranded = Vec::from_iter(era.shards.iter().filter(|shard| !has_whole_copy(era, shard, &present)));
         let mut former = BTreeSet::from_iter(era.shards.iter().flat_map(|shard| &shard.former));
         // One that has been called back is listed as a copy again, but as whole only once it has said so.
-        let earlier = self.concerns.last_committed.iter().filter(|last| last.generation != era.generation);
-        for (last, shard) in earlier.flat_map(|last| last.shards.iter().map(move |shard| (last, shard))) {
-            if !sources(last, shard).any(|node| present.contains(node)) {
-                former.extend(sources(last, shard));
-            }
-        }
+        former.extend(self.ledger.before_stall().into_iter().flat_map(|last| stranded_sources(last, &present)));
         let worth = |nodes: &[&Status]| {
             let present = nodes.iter().map(|it| &it.member.address).collect();
             let whole = stranded.iter().filter(|shard| has_whole_copy(era, shard, &present)).count();
@@ -329,12 +323,25 @@ impl Coordinator {
         (may_be_cut && !cuts.iter().all(Nodes::is_empty)).then(|| self.search(now, era, &candidates, &cuts)).flatten()
     }
 
-    /// Whether `members` have every shard as it was at the last commit. If that was in an earlier term, only a try can tell.
+    /// Whether `members` have every shard as it was at the last commit. If that is not known, only a try can tell.
     fn may_have_everything(&self, era: &Era, members: &[Member]) -> bool {
-        let Some(last) = &self.concerns.last_committed else { return true };
+        let Some(last) = &self.ledger.last_committed else { return true };
         let present = members.iter().map(|member| &member.address).collect();
         era.shards.iter().all(|shard| has_whole_copy(era, shard, &present))
             || last.shards.iter().all(|shard| sources(last, shard).any(|node| present.contains(node)))
+    }
+
+    /// Until a generation commits: the nodes that at the last commit had the shards which none of its well members had.
+    pub(super) fn missed_sources(&self, now: Duration) -> BTreeSet<&Address> {
+        let Some((era, last)) = self.ledger.era.as_deref().zip(self.ledger.before_stall()) else {
+            return BTreeSet::new();
+        };
+        let is_well = |it: &&Status| self.roster.is_member(&it.member) && !self.roster.is_unwell(now, it);
+        let well = self.roster.present(now).filter(is_well).map(|it| &it.member.address).collect();
+        if era.shards.iter().all(|shard| has_whole_copy(era, shard, &well)) {
+            return BTreeSet::new();
+        }
+        stranded_sources(last, &well).collect()
     }
 
     /// For each of `nodes`, those that it can't reach.
@@ -352,7 +359,7 @@ impl Coordinator {
 
     /// The best untried set of `candidates` with none of the `cuts`, that may hold every shard.
     fn search(&self, now: Duration, era: &Era, candidates: &[&Status], cuts: &[Nodes]) -> Option<Vec<Member>> {
-        let Concerns { last_committed, lacking, .. } = &self.concerns;
+        let (last_committed, lacking) = (&self.ledger.last_committed, &self.concerns.lacking);
         let positions = BTreeMap::from_iter(candidates.iter().map(|node| &node.member.address).zip(0..));
         let among =
             |nodes: &mut dyn Iterator<Item = &Address>| nodes.filter_map(|it| positions.get(it).copied()).collect();
@@ -424,6 +431,12 @@ fn whole_copies<'a>(era: &'a Era, shard: &'a Shard) -> impl Iterator<Item = &'a 
 fn sources<'a>(era: &'a Era, shard: &'a Shard) -> impl Iterator<Item = &'a Address> {
     let is_unfilled = shard.copies.iter().all(|copy| !copy.whole);
     whole_copies(era, shard).chain(is_unfilled.then(|| &era.member(shard.owner.node).address))
+}
+
+/// The [`sources`] of the shards that have none among those `present`.
+fn stranded_sources<'a>(era: &'a Era, present: &BTreeSet<&Address>) -> impl Iterator<Item = &'a Address> {
+    let stranded = era.shards.iter().filter(move |shard| !sources(era, shard).any(|node| present.contains(node)));
+    stranded.flat_map(|shard| sources(era, shard))
 }
 
 fn has_whole_copy(era: &Era, shard: &Shard, present: &BTreeSet<&Address>) -> bool {

@@ -23,6 +23,8 @@ pub(super) struct Log {
     pub leader: Option<HostId>,
     pub ledger: Ledger,
     term: u64,
+    /// The voter to which the leader has handed over. It stands first.
+    heir: Option<HostId>,
     entries: Vec<Command>,
     /// The current leader's proposals that have not reached a majority.
     proposed: VecDeque<Command>,
@@ -69,6 +71,13 @@ impl World {
             );
         }
         self.after(ms(1), Event::Log(Step::Confirm(term, generation)));
+    }
+
+    pub(super) fn resign_to(&mut self, host: HostId, term: u64, heir: HostId) {
+        if term == self.log.term && self.linked(host, heir) {
+            self.log.heir = Some(heir);
+        }
+        self.after(ms(1), Event::Log(Step::Resign(host, term)));
     }
 
     pub(super) fn step_log(&mut self, step: Step) -> Checked {
@@ -163,6 +172,7 @@ impl World {
         let Some(&host) = self.log.voters.choose(&mut self.rng).filter(|_| self.log.leaderless >= 8) else {
             return Ok(());
         };
+        let host = self.log.heir.take().unwrap_or(host);
         let Some(majority) = self.majority_around(host) else { return Ok(()) };
         let longest = majority.iter().map(|voter| self.hosts[*voter].disk.log_length).max().unwrap_or(0);
         if longest < self.log.entries.len() {

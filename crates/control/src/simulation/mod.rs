@@ -367,6 +367,7 @@ impl World {
                 }
                 coordinator::Action::Seat(_) => {}
                 coordinator::Action::Resign => self.after(ms(1), Event::Log(log::Step::Resign(host, term))),
+                coordinator::Action::ResignTo(heir) => self.resign_to(host, term, host_at(&heir)),
             }
         }
         Ok(())

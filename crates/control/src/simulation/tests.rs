@@ -282,8 +282,12 @@ fn a_link_that_breaks_once_costs_no_node() {
 /// Cuts links at random, but none of the coordinator's. Says whether some nodes that all reach each other are left, with
 /// a whole copy of every shard on a disk that is not `hung`.
 fn cut_at_random(world: &mut World, hung: Option<HostId>) -> bool {
+    cut_at_random_but(world, world.log.leader, hung)
+}
+
+fn cut_at_random_but(world: &mut World, spared: Option<HostId>, hung: Option<HostId>) -> bool {
     let nodes = world.hosts.len();
-    let others = Vec::from_iter((0..nodes).filter(|host| Some(*host) != world.log.leader));
+    let others = Vec::from_iter((0..nodes).filter(|host| Some(*host) != spared));
     let pairs = others.iter().flat_map(|&a| others.iter().filter(move |b| a < **b).map(move |&b| [a, b]));
     let cuts = Vec::from_iter(pairs.filter(|_| world.rng.random_bool(0.35)));
     world.cut(|from, to| cuts.contains(&[from.min(to), from.max(to)]), FOR_EVER);
@@ -357,12 +361,20 @@ fn a_member_whose_disk_hangs_makes_way_for_a_former_holder_that_has_missed_no_ti
 /// Cuts links among 4 to 8 nodes, and then hangs the last one's disk. Either that or a change of coordinator comes some
 /// seconds late. Gives nothing if the cuts leave no nodes that can go on.
 fn with_cuts_and_a_hung_disk(seed: u64, changes_coordinator: bool) -> Option<World> {
+    with_these_cuts_and_a_hung_disk(seed, changes_coordinator, cut_at_random)
+}
+
+fn with_these_cuts_and_a_hung_disk(
+    seed: u64,
+    changes_coordinator: bool,
+    cut: fn(&mut World, Option<HostId>) -> bool,
+) -> Option<World> {
     let nodes = 4 + seed as usize % 5;
     let mut world = World::new(seed, Shape { copies: 2 + seed as u32 / 30 % 2, fan_out: 16, ..shape(nodes) }, None);
     world.await_repair(ms(30_000)).unwrap();
     world.filling_needs_ticks = true;
     world.link_report_takes = ms(if seed % 7 < 3 { 7_000 } else { 0 });
-    cut_at_random(&mut world, Some(nodes - 1)).then_some(())?;
+    cut(&mut world, Some(nodes - 1)).then_some(())?;
     let delay = world.up_to(ms(12_000));
     if changes_coordinator {
         world.inflict(Fault::SlowDisk(nodes - 1, FOR_EVER)).unwrap();
@@ -434,10 +446,9 @@ fn a_node_that_is_left_out_for_its_disk_is_not_said_to_be_cut_off_from_nobody() 
 }
 
 #[test]
-#[should_panic(expected = "the new coordinator searched for over half a minute")]
 fn a_change_of_coordinator_does_not_prolong_the_search_after_many_cuts() {
     let mut slow = Vec::new();
-    for seed in 0..200 {
+    for seed in (0..200).chain([288, 358, 702, 813, 1248, 1353, 1493, 1498]) {
         let Some(mut world) = with_cuts_and_a_hung_disk(seed, true) else { continue };
         if !commits_within(&mut world, 30) {
             assert!(commits_within(&mut world, 90), "{}\nseed {seed} never went on", world.story.join("\n"));
@@ -445,6 +456,15 @@ fn a_change_of_coordinator_does_not_prolong_the_search_after_many_cuts() {
         }
     }
     assert!(slow.is_empty(), "the new coordinator searched for over half a minute with seeds {slow:?}");
+}
+
+#[test]
+fn the_lead_does_not_stay_among_voters_that_each_miss_a_needed_node() {
+    for seed in [458, 513, 538, 653, 938, 1423, 1734, 1893, 1916, 2018, 2193, 2333, 3823] {
+        let cut = |world: &mut World, hung| cut_at_random_but(world, None, hung);
+        let mut world = with_these_cuts_and_a_hung_disk(seed, true, cut).unwrap();
+        assert!(commits_within(&mut world, 120), "{}\nseed {seed}", world.story.join("\n"));
+    }
 }
 
 #[test]
