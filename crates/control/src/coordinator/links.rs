@@ -6,7 +6,8 @@
 //!
 //! A link seldom breaks alone, and ticks would find the others only one generation at a time. So after a break, and
 //! until a tick commits, the nodes of those two machines, or all of a small cluster, ping each other. Two that both get
-//! no answer count as cut. A coordinator that takes over while nothing commits knows of no break, so a small cluster pings then too.
+//! no answer count as cut. A coordinator that takes over while nothing commits knows of no break, so a small cluster
+//! pings then too.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

@@ -22,9 +22,8 @@ use std::time::Duration;
 
 use consensus::{Node, Standing};
 use exchange::Address;
-use rand::SeedableRng;
 use rand::rngs::SmallRng;
-use rand::seq::IteratorRandom;
+use rand::{Rng, SeedableRng};
 use trace::Generation;
 
 use crate::clock::{Awake, BEAT, Every, HEARTBEAT, Now, SILENCE};
@@ -112,6 +111,8 @@ pub(crate) struct Coordinator {
     last_beat: Option<Duration>,
     /// When some voter first and last reached one of [`Self::sought`]. Generations that commit nothing leave short gaps.
     cut_off: Option<(Duration, Duration)>,
+    /// The coordinator of the last generation before this term.
+    predecessor: Option<Address>,
 }
 
 enum Phase {
@@ -130,6 +131,7 @@ impl Coordinator {
         Self {
             settings,
             roster: Roster::new(ledger.era.as_deref(), predecessor_silence),
+            predecessor: ledger.era.as_ref().map(|era| era.coordinator.clone()),
             ledger,
             awake: Awake::default(),
             clocks: Clocks::default(),
@@ -251,9 +253,12 @@ impl Coordinator {
             let first = self.cut_off.map_or(awake, |(first, _)| first);
             self.cut_off = Some((first, awake));
             if awake >= first + MAX_CUT_OFF {
-                // Any fixed order could keep the lead among voters that each miss a different node.
+                // Any fixed order could keep the lead among voters that each miss a different node. It seldom goes back.
                 let is_fit = |it: &&Address| *it != me && !is_slow(it) && self.roster.health(awake, it) != Health::Dead;
-                let heir = voters.iter().filter(is_fit).choose(&mut SmallRng::seed_from_u64(now.wall.0));
+                let mut rng = SmallRng::seed_from_u64(now.wall.0);
+                let lot =
+                    |it: &&Address| rng.random::<u32>() / if self.predecessor.as_ref() == Some(it) { 8 } else { 1 };
+                let heir = voters.iter().filter(is_fit).max_by_key(lot);
                 out.push(heir.cloned().map_or(Action::Resign, Action::ResignTo));
             }
         }

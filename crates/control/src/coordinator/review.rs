@@ -211,7 +211,12 @@ impl Coordinator {
         let committing = matches!(&self.phase, Phase::Running(run) if run.has_committed());
         if members != era.members {
             let settled = now >= self.roster.last_arrival + ARRIVAL_WAIT;
-            return settled && (committing || self.concerns.stall.lacks_data());
+            // A disk that hangs never says that it lacks data.
+            let brings_data = || {
+                let missed = self.missed_sources(now);
+                members.iter().any(|it| missed.contains(&it.address) && !self.roster.is_member(it))
+            };
+            return settled && (committing || self.concerns.stall.lacks_data() || brings_data());
         }
         committing && (!self.drains.is_empty() || self.moves.is_due(now, era))
     }
