@@ -4,6 +4,7 @@
 //! when idle. A node reaches itself in the same way as any peer, but through memory.
 
 use std::collections::{BTreeSet, HashMap, HashSet, VecDeque};
+use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
@@ -364,6 +365,9 @@ impl Network {
                 Err(error) => error,
             }
         };
+        // A link that stayed in the map without its task would take every request, and never answer.
+        let carry = AssertUnwindSafe(carry).catch_unwind();
+        let carry = carry.map(|ended| ended.unwrap_or_else(|_| Error::broken(peer, "its task panicked")));
         let retire = async {
             let mut idle_periods = 0;
             loop {

@@ -197,3 +197,22 @@ async fn a_link_that_is_open_but_answers_nothing_is_replaced_and_one_with_a_slow
     echo(&here, &there).await.unwrap();
     drop(release);
 }
+
+#[tokio::test]
+async fn a_link_whose_task_panics_is_replaced() {
+    struct Panics;
+    impl std::task::Wake for Panics {
+        fn wake(self: Arc<Self>) {
+            panic!("on the link's task, as it delivers an answer");
+        }
+    }
+    let (here, there) = pair().await;
+    echo(&here, &there).await.unwrap();
+    let mut first = Box::pin(echo(&here, &there));
+    let waker = std::task::Waker::from(Arc::new(Panics));
+    assert!(first.as_mut().poll(&mut std::task::Context::from_waker(&waker)).is_pending());
+    // This one's answer comes after the first's.
+    let second = echo(&here, &there).await;
+    assert!(matches!(second, Err(Error::Broken { .. })), "{second:?}");
+    echo(&here, &there).await.unwrap();
+}

@@ -257,8 +257,17 @@ pub(crate) async fn metered_rows(start: impl Future<Output = Result<RowStream>>)
 
 /// `batches`, which come from other nodes through what all requests share. Nothing is refused to that, or charged for it.
 /// Each batch must own its buffers, which are charged to whoever takes it.
-pub fn received(mut batches: SignedStream) -> SignedStream {
+pub fn received(batches: SignedStream) -> SignedStream {
+    /// Dropping a scan writes its cancellation to a link.
+    struct Shared(Option<SignedStream>);
+    impl Drop for Shared {
+        fn drop(&mut self) {
+            heap::unlimited(|| drop(self.0.take()));
+        }
+    }
+    let mut shared = Shared(Some(batches));
     let batches = stream::poll_fn(move |context| {
+        let Some(batches) = &mut shared.0 else { return Poll::Ready(None) };
         let next = {
             let _switch = Switch::to(None);
             ready!(heap::unlimited(|| batches.poll_next_unpin(context)))
