@@ -14,7 +14,7 @@ use trace::PlaceRange;
 use super::connected::{self, AtStake, Nodes};
 use super::links::Links;
 use super::roster::{GOOD_STANDING, Health, Offence};
-use super::stall::Stall;
+use super::stall::{HUNG_SYNC, Stall};
 use super::{Action, Coordinator, Phase};
 use crate::era::can_save;
 use crate::ledger::{Command, Draft};
@@ -299,8 +299,13 @@ impl Coordinator {
     fn choose_connected(&self, now: Duration, era: &Era, wanted: &[Member]) -> Option<Vec<Member>> {
         let Concerns { links, stall, .. } = &self.concerns;
         let is_unwell = |node: &Status| self.roster.is_unwell(now, node);
+        // The lead may pass on before any one coordinator has waited in vain for a disk that hangs.
+        let has_failed = |node: &Status| {
+            stall.is_hopeless()
+                || (links.are_unknown && Duration::from_millis(node.measurements.sync_ms.into()) >= HUNG_SYNC)
+        };
         // A member that is only slow is for the stragglers' rules, which know whether the others have room.
-        let may_hang = |node: &Status| is_unwell(node) && (stall.is_hopeless() || !self.roster.is_member(&node.member));
+        let may_hang = |node: &Status| is_unwell(node) && (has_failed(node) || !self.roster.is_member(&node.member));
         let is_called_back = |node: &Status| !self.roster.is_member(&node.member) && self.roster.is_banned(now, node);
         let any_wanted =
             |is: &dyn Fn(&Status) -> bool| self.roster.present(now).any(|it| is(it) && includes(wanted, &it.member));

@@ -30,7 +30,7 @@ fn limits(recovering: bool) -> Limits {
 
 const OVERDUE: Duration = Duration::from_millis(1500);
 /// A disk hangs if one sync takes this long. Its node has been evicted by then, unless it seems to be needed.
-const HUNG_SYNC: Duration = Duration::from_secs(10);
+pub(super) const HUNG_SYNC: Duration = Duration::from_secs(10);
 /// Nodes repeat that data is missing for as long as it is.
 const MISSING_LIFE: Duration = Duration::from_secs(2);
 /// A node that keeps nobody waiting for this long is cleared of all blame.

@@ -460,7 +460,7 @@ fn a_change_of_coordinator_does_not_prolong_the_search_after_many_cuts() {
 
 #[test]
 fn the_lead_does_not_stay_among_voters_that_each_miss_a_needed_node() {
-    for seed in [458, 513, 538, 653, 938, 1423, 1734, 1893, 1916, 2018, 2193, 2333, 3823, 6356, 6643] {
+    for seed in [458, 513, 538, 653, 938, 1423, 1734, 1893, 1916, 2018, 2193, 2333, 3823, 6356, 6643, 20938, 21598] {
         let cut = |world: &mut World, hung| cut_at_random_but(world, None, hung);
         let mut world = with_these_cuts_and_a_hung_disk(seed, true, cut).unwrap();
         assert!(commits_within(&mut world, 120), "{}\nseed {seed}", world.story.join("\n"));
