@@ -17,6 +17,11 @@ The auditor could not bring it back in 107 partitions on one machine and 38 on s
 3.5 s in those. We read the outbox, TLS's halves and the server's loop for a lost wake-up or a lock, and found none. A receive
 window stuck below one large segment, behind a queue of cancelled handovers, would also fit. That is a guess.
 
+A second reading ruled out two more. A lost wake-up of the writer can't last, since every request tries the socket itself. No frame is left half
+read or half written, since reads are cancelled only with their connection, and what is unwritten belongs to the link and not to a request.
+It did find [one way to this very symptom](bug-new-a-link-outlived-its-task.md), a panic of the link's task, which is now mended. But a panic
+would have been logged, so it does not explain this case.
+
 ## Options
 
 | Option | Why not |

@@ -1,14 +1,23 @@
-# A new coordinator starts the search for members afresh
+# A new coordinator started the search for members afresh
 
 **Showed as:** In the coordinator's simulation, links among 4 to 8 nodes were cut at random, one disk hung, and the coordinator
-was replaced within 12 s. Some nodes could always have gone on. In 19 of 1,228 runs no tick committed for 30 s or more, and in the worst for 60 s or more.
-With the coordinator's own links cut instead, which can make it resign, the worst of 826 runs took at least 70 s, and with no bad disk 40 s. All went on in the end.
+was replaced within 12 s. Some nodes could always have gone on. In 25 of 1,943 runs no tick committed for 30 s, and in the worst for 63 s.
+With the coordinator's own links cut too it was 51 of 1,000, and 6 of those had not gone on after 200 s.
 
-**Cause:** Which links are cut, which sets have lacked data, and who had whole copies at the last commit are known only to the coordinator
-that saw it. The next finds each cut again, which takes up to 7 s, and tries each set for 5 s. It may itself be cut off from the nodes that could
-serve, and resign in turn.
+**Cause:** Which links were cut, and who had whole copies at the last commit, were known only to the coordinator that saw it. The next found
+each cut again, and tried sets that could not have the data. If it was itself cut off from the data, it resigned only after such tries.
+The lead then passed on in a fixed order, which could keep it between two voters that each missed a node.
 
-**Fix:** None yet, and none was tried. The era could record all three, but that changes the format of the cluster's log. Shorter tries would
-give up on sets whose holders are only slow to answer.
+**Fix:** Every voter remembers the era of the last commit as it applies the log. It is not stored, and only says whom to try first. A set that had
+everything then is tried without a wait. A node that had what the well members lack is let in at once, and if only other voters reach it,
+the coordinator resigns after 5 s. It then draws its heir at random, and seldom its predecessor. One that takes over while nothing commits
+has the members of a small cluster ping each other, and tries at once to do without a disk that hangs.
 
-**Test:** `crates/control/src/simulation/tests.rs`, `a_change_of_coordinator_does_not_prolong_the_search_after_many_cuts`, which is expected to fail.
+On other seeds, none of 9,963 runs took over 30 s. With the coordinator's own links cut too, 23 of 20,060 did, the worst 83 s, and all went on.
+That is the lead's way to a voter that reaches the data, at about 6 s for each that does not. The simulation has three voters.
+
+**Test:** `crates/control/src/simulation/tests.rs`, `a_change_of_coordinator_does_not_prolong_the_search_after_many_cuts` and
+`the_lead_does_not_stay_among_voters_that_each_miss_a_needed_node`. `crates/consensus/tests/cluster/failover.rs`,
+`a_leader_hands_over_to_the_heir_that_it_names`.
+
+**Cost:** Each voter keeps one more era in memory while no tick commits. No format or message has changed.

@@ -11,7 +11,8 @@ next passes its deadline. No node is slower than the rest, so none is left out.
 were tried, with one writer for about a minute: the test sync of `control::meter` rested eight times as long as it took, and no checkpoint
 began while the log's sync took over a second. With both, at 2 s, one run acknowledged every write in 8 to 12 s, and another only its first
 two. At 3 s two runs acknowledged none. Neither was enough by itself, and neither was kept. A write may wait for two open ticks and then for its
-own, and each syncs the tables' log and then the consensus log.
+own, and each syncs the tables' log and then the consensus log. So the rules for eviction are not the cause: what is left is to answer later than
+the promised 15 s, or to commit with one sync, which would be another design.
 
 **Test:** `tests/known_bugs/test_promises.py`, `test_writes_go_on_while_every_sync_takes_three_seconds`, which is expected to fail. It
 asks for five writes in a row, since a single one is sometimes lucky.
