@@ -12,5 +12,5 @@ a node that is banned or unwell is called back, and when a generation with such 
 
 **Test:** `crates/control/src/simulation/tests.rs`, `the_search_after_many_cuts_does_without_a_disk_that_hangs` and the two after it.
 
-**Cost:** A new coordinator can't tell who had what, so it [tries each set in turn](bug-new-a-new-coordinator-starts-the-search-for-members-afresh.md).
+**Cost:** A new coordinator could not tell who had what, so it tried each set in turn. That is [mended since](bug-new-a-new-coordinator-starts-the-search-for-members-afresh.md).
 A disk that [hung while it seemed to be needed](bug-new-a-hung-disk-that-seemed-needed-stopped-writes.md) was a bug of its own.
