@@ -9,7 +9,6 @@ import pyarrow.compute as pc
 import pyarrow.parquet
 import pytest
 
-from audit.liveness import TOO_OLD
 from harness import BINARY, Producer, deltrie, expect_status, read, rows_of
 
 # Longer than any request may wait, so that one which hangs is caught.
@@ -213,25 +212,8 @@ def test_a_cold_start_gives_shards_that_do_not_fit_to_the_node_that_was_away(sta
     assert all(node.peak_memory_bytes() <= 320 << 20 for node in cluster.nodes)
 
 
-def refusals_of_an_emptied_view(events):
-    """Those of a view that was refused memory for a step, and then each of its subscribers' first failure to resume."""
-    refused = set()
-    for event in events:
-        if event["kind"] == "changes":
-            refused.discard(event["client"])
-        if event["kind"] != "error" or event["action"] not in ("read", "read of the past", "subscribe"):
-            continue
-        if "for one step, which its node could not spare" in event["message"]:
-            refused.add(event["client"])
-            yield event
-        elif event["status"] in TOO_OLD and event["action"] == "subscribe" and event["client"] in refused:
-            refused.remove(event["client"])
-            yield event
-
-
 def test_a_cluster_whose_memory_is_full_outlives_failures_and_can_be_emptied(audited):
     with audited(workers=1, flags=["--memory", "384MiB"]) as run:
-        run.known_issue = refusals_of_an_emptied_view
         fill_memory(run.cluster[0])
         for victims in ([run.follower()], run.cluster.nodes):
             run.do("kill", *victims)

@@ -10,8 +10,6 @@ import threading
 import time
 from pathlib import Path
 
-import pytest
-
 import audit
 
 from .cluster import eventually, require
@@ -29,8 +27,6 @@ class Audit(contextlib.ExitStack):
         self.cluster, self.random, self.path = cluster, random.Random(seed), cluster.dir / "record.jsonl"
         self.recorder = audit.Recorder(self.path, [node.address for node in cluster.nodes], seed, cluster.credentials)
         self.compaction = False
-        # Finds the events that show a known issue. The test is then an expected failure, if all the others pass.
-        self.known_issue = lambda events: []
 
     def __enter__(self):
         self.enter_context(self.recorder)
@@ -45,11 +41,8 @@ class Audit(contextlib.ExitStack):
             self.close_clients()
         events = audit.load(self.path)
         print(self.path, audit.summarize(events))
-        known = {id(event) for event in self.known_issue(events)}
-        violations = "\n".join(map(str, audit.check([event for event in events if id(event) not in known])))
+        violations = "\n".join(map(str, audit.check(events)))
         assert not violations, violations
-        if known and not failure:
-            pytest.xfail("a known issue")
 
     def close_clients(self):
         super().__exit__(None, None, None)

@@ -351,6 +351,11 @@ impl Worker {
         overflow.shed(max_bytes, is_acute, self.rounds.iter().flat_map(Rounds::under_way), &mut self.shelf)
     }
 
+    /// Whether some view has failed here, and keeps its memory until the next tick.
+    pub fn is_shedding(&self) -> bool {
+        self.shelf.iter().any(|(_, shards)| shards.fault.is_some())
+    }
+
     /// The latest time at which an arrangement can be read, or `None` while it is unknown or not built.
     /// One that has failed can be read at any time, to learn why.
     pub fn frontier(&self, id: ArrangementId) -> Option<Time> {
@@ -471,6 +476,7 @@ impl Worker {
         match (round.members.round, milestone) {
             (RoundId::Tick(time), Milestone::Opened { mut note, tables }) => {
                 rounds.evenness.hear(&note, &tables);
+                self.shed.see(time, &tables);
                 self.events.push_back(Event::Tables { time, batches: tables });
                 let reopened = rounds.reopening.take().filter(|_| note.may_predate_reopening);
                 note.in_background.extend(reopened.iter().flat_map(Reopening::left));

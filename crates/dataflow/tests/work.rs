@@ -466,6 +466,32 @@ fn a_view_that_is_refused_memory_at_any_point_fails_alone_and_is_right_once_it_i
     }
 }
 
+#[test]
+fn an_emptied_view_returns_soon_after_its_huge_row_is_deleted_however_much_else_there_is() {
+    let mut plan = tables(DataType::Utf8, DataType::Int64);
+    let copy = plan.derive(plan.get(LEFT).unwrap(), 2, None).unwrap();
+    let mut cluster = Cluster::new(1, plan, usize::MAX / 2);
+    let texts = (0..1_000).map(|number| format!("{number:04}").repeat(10_000));
+    cluster.tick(rows(LEFT, Arc::new(StringArray::from_iter_values(texts)), 1));
+    let memory = Arc::new(RefusesOnce { grants_left: 0.into(), granted_bytes: 0.into() });
+    cluster.workers[0].limit_steps(memory.clone());
+    let huge = |diff| rows(LEFT, Arc::new(StringArray::from(vec!["x".repeat(2 << 20)])), diff);
+    let is_back_after = |cluster: &mut Cluster, seconds| {
+        for _ in 0..10 * seconds {
+            cluster.tick(Vec::new());
+            while cluster.step().0 > 0 {}
+        }
+        cluster.read(copy).is_ok()
+    };
+    cluster.tick(huge(1));
+    assert!(!is_back_after(&mut cluster, 20));
+    // The first attempt finds the memory still taken.
+    memory.grants_left.store(0, Relaxed);
+    cluster.tick(huge(-1));
+    assert!(is_back_after(&mut cluster, 5) && memory.grants_left.load(Relaxed) != 0);
+    assert_eq!(cluster.read(copy).unwrap().len(), 1_000);
+}
+
 /// Gives its argument, and goes through that many megabytes of text at a millisecond each.
 fn toil() -> Arc<ScalarUDF> {
     let function = |arguments: &[ColumnarValue]| {

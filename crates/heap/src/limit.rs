@@ -63,6 +63,14 @@ pub fn unlimited<T>(work: impl FnOnce() -> T) -> T {
     asking(None, work)
 }
 
+/// The same, for work whose memory is accounted for elsewhere. It leaves [`thread_bytes`] as it was.
+pub fn uncounted<T>(work: impl FnOnce() -> T) -> T {
+    let before_bytes = thread_bytes();
+    let outcome = unlimited(work);
+    CEILING_BYTES.set(before_bytes.wrapping_add(HEADROOM_BYTES.get()));
+    outcome
+}
+
 fn asking<T>(ask: Option<Ask>, work: impl FnOnce() -> T) -> T {
     struct Restore(Option<Ask>);
     impl Drop for Restore {
@@ -182,6 +190,17 @@ mod tests {
             let mut bytes = vec![7_u8; 1000];
             assert!(black_box(&mut bytes).try_reserve(1 << 30).is_err());
             assert_eq!(bytes, [7; 1000]);
+        };
+        assert_eq!(within(1 << 20, work), Ok(()));
+    }
+
+    #[test]
+    fn what_uncounted_work_keeps_leaves_the_rest_its_whole_allowance() {
+        let work = || {
+            let kept = uncounted(|| black_box(vec![1_u8; 1 << 20]));
+            black_box(vec![1_u8; 1 << 19]);
+            assert!(black_box(&mut Vec::<u8>::new()).try_reserve(2 << 20).is_err());
+            drop(kept);
         };
         assert_eq!(within(1 << 20, work), Ok(()));
     }

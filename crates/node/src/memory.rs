@@ -27,6 +27,10 @@ const LEAST_LIMIT_FOR_HUGE_PAGES: u64 = 1 << 30;
 const EMPTY_NODE_BYTES: u64 = 64 << 20;
 /// A step is small while it holds no more than the limit divided by this.
 const SMALL_STEP_SHARE: u64 = 128;
+/// Any view may need this much for a step, whatever the limit, since a slice of ordinary rows is sorted at once.
+const ORDINARY_STEP_BYTES: usize = 16 << 20;
+/// Such steps get the last of the memory only while all steps together hold no more than the limit divided by this.
+const ORDINARY_STEPS_SHARE: u64 = 16;
 /// Long enough for what is stored to pass `since` and cancel, and shorter than an asker waits for an owner.
 pub(crate) const LONGEST_WAIT: Duration = Duration::from_secs(6);
 pub(crate) const WAIT_STEP: Duration = Duration::from_millis(20);
@@ -46,12 +50,14 @@ pub enum Mark {
     Statements = 86,
     /// Writes that only delete stop, and so does loading shards.
     Deletes = 88,
-    /// Any view that has much under way fails, as does one whose step would take the node past this.
+    /// Any view that has much under way fails, as does one whose large step would take the node past this.
     Views = 90,
     /// Streamed reads wait.
     Reads = 92,
-    /// Even a small step of a view gets no more.
+    /// Even a small step of a view gets no more, if it is views that fill the node.
     SmallSteps = 94,
+    /// No step of a view gets more.
+    Steps = 98,
 }
 
 pub struct Memory {
@@ -61,6 +67,8 @@ pub struct Memory {
     reserved_bytes: Arc<AtomicU64>,
     /// What the steps that are under way have been granted.
     step_bytes: AtomicUsize,
+    /// The workers on which a view has failed, and has yet to free its memory.
+    shedding_workers: AtomicUsize,
     turn: turns::Turn,
 }
 
@@ -90,6 +98,7 @@ impl Memory {
             weight: Mutex::new(Weight { used_bytes: resident_bytes(), taken: now, given_back: now }),
             reserved_bytes: Arc::default(),
             step_bytes: AtomicUsize::new(0),
+            shedding_workers: AtomicUsize::new(0),
             turn: turns::Turn::default(),
         }
     }
@@ -127,6 +136,30 @@ impl Memory {
     pub(crate) fn reserve(&self, bytes: u64) -> Reservation {
         self.reserved_bytes.fetch_add(bytes, Relaxed);
         Reservation { all_bytes: self.reserved_bytes.clone(), bytes }
+    }
+
+    /// A worker says that it has begun to shed views, or has finished.
+    pub(crate) fn set_shedding(&self, is_shedding: bool) {
+        match is_shedding {
+            true => self.shedding_workers.fetch_add(1, Relaxed),
+            false => self.shedding_workers.fetch_sub(1, Relaxed),
+        };
+    }
+
+    /// Whether a step with `own_bytes` of the steps' `all_bytes` may go past the marks, for the last `more_bytes` of them.
+    ///
+    /// Shards that it takes over, and then queries and small writes, can fill a node past those marks. To empty a view of
+    /// ordinary steps would free next to nothing there. What such steps leave behind is bounded by shedding, which ends this.
+    fn spares_ordinary_step(&self, more_bytes: usize, own_bytes: usize, all_bytes: usize) -> bool {
+        let is_ordinary =
+            own_bytes <= ORDINARY_STEP_BYTES && all_bytes as u64 <= self.limit_bytes / ORDINARY_STEPS_SHARE;
+        // The step is soon over, so room that is only reserved will do. What it had before is resident by now.
+        let fits = || resident_bytes() + (all_bytes - own_bytes + more_bytes) as u64 <= self.bytes_at(Mark::Steps);
+        let fits_at_last = || {
+            heap::give_back(usize::MAX);
+            fits()
+        };
+        is_ordinary && self.shedding_workers.load(Relaxed) == 0 && (fits() || fits_at_last())
     }
 
     /// Runs for as long as the node.
@@ -202,10 +235,11 @@ impl dataflow::StepMemory for Memory {
         }
         let all_bytes = self.step_bytes.fetch_add(more_bytes, Relaxed) + more_bytes;
         let own_bytes = granted_bytes + more_bytes;
-        let is_granted = match own_bytes as u64 <= self.limit_bytes / SMALL_STEP_SHARE {
+        let has_room = match own_bytes as u64 <= self.limit_bytes / SMALL_STEP_SHARE {
             true => self.has_room(own_bytes, Mark::SmallSteps),
             false => self.has_room(all_bytes, Mark::Views),
         };
+        let is_granted = has_room || self.spares_ordinary_step(more_bytes, own_bytes, all_bytes);
         if !is_granted {
             self.release(more_bytes);
         }
@@ -214,5 +248,31 @@ impl dataflow::StepMemory for Memory {
 
     fn release(&self, bytes: usize) {
         self.step_bytes.fetch_sub(bytes, Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use dataflow::StepMemory;
+
+    use super::*;
+
+    #[test]
+    fn a_node_that_is_full_of_shards_grants_ordinary_steps_unless_it_is_shedding_views() {
+        // So large that the tests' own memory does not count.
+        let memory = Memory::new(1 << 40);
+        let _shards = memory.reserve(memory.bytes_at(Mark::SmallSteps));
+        assert!(memory.grant(0, 8 << 20));
+        assert!(!memory.grant(8 << 20, 16 << 20));
+        memory.set_shedding(true);
+        assert!(!memory.grant(8 << 20, 1 << 20));
+        memory.set_shedding(false);
+        assert!(memory.grant(8 << 20, 1 << 20));
+    }
+
+    #[test]
+    #[cfg(target_os = "linux")]
+    fn no_step_takes_a_node_past_its_limit() {
+        assert!(!Memory::new(1 << 20).grant(0, 1 << 10));
     }
 }

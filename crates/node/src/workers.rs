@@ -36,6 +36,8 @@ pub struct Desk {
     pub recomputations: u64,
     readers: Vec<WaitingReader>,
     overflow: Overflow,
+    /// What [`Memory::set_shedding`] was last told.
+    is_shedding: bool,
 }
 
 struct WaitingReader {
@@ -224,6 +226,10 @@ impl Desk {
             {
                 tracing::warn!("a view has outgrown this node's memory, and fails; /status says which");
             }
+        }
+        let is_shedding = is_full && self.worker.is_shedding();
+        if std::mem::replace(&mut self.is_shedding, is_shedding) != is_shedding {
+            memory.set_shedding(is_shedding);
         }
         overflow_bytes[index].store(self.overflow.gained_bytes(), Relaxed);
     }

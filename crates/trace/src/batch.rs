@@ -104,6 +104,11 @@ impl Batch {
         self.run.tally.bytes
     }
 
+    /// Whether a row that fills chunks by itself has a negative count.
+    pub fn retracts_huge_row(&self) -> bool {
+        self.chunks().iter().any(|chunk| chunk.ends_with_huge_row() && chunk.change(chunk.len() - 1).1 < 0)
+    }
+
     /// The earliest update's time, or [`Time::MAX`] if there is none.
     pub fn min_time(&self) -> Time {
         self.run.min_time

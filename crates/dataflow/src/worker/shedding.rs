@@ -8,17 +8,21 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use trace::Time;
+use trace::{Batch, Time};
 
 use crate::fault::{Fault, OUT_OF_MEMORY};
 use crate::plan::{ArrangementId, Plan};
 use crate::round::{Note, Round};
+use crate::saved::SpineId;
 use crate::shards::{Shards, Shelf, Standing};
 
 /// With no sign that it would now fit, a view is tried again after this long.
 const RETRY_MS: u64 = 300_000;
 /// Less than this, freed on one worker, is no such sign.
 const LEAST_RELIEF_BYTES: usize = 1 << 20;
+/// A huge row's retraction is one, however much else there is. It goes on being one for this long, since the row and its
+/// retraction both take room until they are merged.
+const MERGING_MS: u64 = 10_000;
 
 /// A view merely grows with the tables while it has at most so many rows for each of theirs. Workers' shares differ.
 const MAX_ROWS_A_TABLE_ROW: usize = 2;
@@ -182,23 +186,39 @@ struct WholeView {
 
 /// The views that have failed for lack of memory and are not yet built again.
 #[derive(Default)]
-pub(super) struct Shed(BTreeMap<ArrangementId, Attempt>);
+pub(super) struct Shed {
+    attempts: BTreeMap<ArrangementId, Attempt>,
+    /// When each table last lost a huge row here.
+    huge_retractions: BTreeMap<ArrangementId, Time>,
+}
 
 /// What this worker held when a view did not fit.
 struct Attempt {
     not_before: Time,
+    /// When it was last tried because it might fit.
+    tried: Time,
     live_bytes: usize,
     table_rows: Vec<(ArrangementId, usize)>,
 }
 
 impl Shed {
-    /// Names the views that might fit now: one of their tables has shrunk here, or else all that the worker holds.
+    /// Takes note of what the tick at `time` does to the tables.
+    pub fn see(&mut self, time: Time, tables: &[(SpineId, Batch)]) {
+        let relieved = tables.iter().filter(|(_, batch)| batch.retracts_huge_row());
+        self.huge_retractions.extend(relieved.map(|(spine, _)| (spine.table(), time)));
+    }
+
+    /// Names the views that might fit now: one of their tables has shrunk or lost a huge row here, or else all that the
+    /// worker holds has shrunk.
     pub fn write(&mut self, note: &mut Note, time: Time, shelf: &Shelf) {
-        self.0.retain(|id, _| shelf.get(*id).is_some_and(|view| view.failure.is_some()));
+        self.huge_retractions.retain(|table, _| shelf.get(*table).is_some());
+        self.attempts.retain(|id, _| shelf.get(*id).is_some_and(|view| view.failure.is_some()));
         let has_shrunk = |was: usize, is: usize| is < was - was / 8;
-        for (id, then) in self.0.iter().filter(|(id, then)| then.not_before <= time && has_failed(**id, shelf)) {
+        for (id, then) in self.attempts.iter().filter(|(id, then)| then.not_before <= time && has_failed(**id, shelf)) {
             let fewer_rows = then.table_rows.iter().any(|(table, was)| has_shrunk(*was, rows(*table, shelf)));
-            if fewer_rows || has_shrunk(then.live_bytes, live_bytes(shelf) + LEAST_RELIEF_BYTES) {
+            let mut retractions = then.table_rows.iter().filter_map(|(table, _)| self.huge_retractions.get(table));
+            let is_relieved = retractions.any(|at| at.0.saturating_add(MERGING_MS) > then.tried.0);
+            if fewer_rows || is_relieved || has_shrunk(then.live_bytes, live_bytes(shelf) + LEAST_RELIEF_BYTES) {
                 note.might_fit.insert(*id);
             }
         }
@@ -213,9 +233,10 @@ impl Shed {
                 shelf[id].set_since(previous);
             }
         }
-        for (&id, attempt) in &mut self.0 {
+        for (&id, attempt) in &mut self.attempts {
             if has_failed(id, shelf) && note.might_fit.contains(&id) {
                 shelf[id].standing = Standing::Failed { retry: previous };
+                attempt.tried = previous;
                 attempt.table_rows.iter_mut().for_each(|(table, was)| *was = rows(*table, shelf));
             }
         }
@@ -223,14 +244,16 @@ impl Shed {
             let Some(Standing::Failed { retry }) = shelf.get_mut(id).map(|view| &mut view.standing) else { continue };
             let not_before = std::mem::replace(retry, Time(previous.0.saturating_add(RETRY_MS)));
             // What counts is the rows that the attempt began with, some of which may have been retracted since.
-            let table_rows = match self.0.remove(&id) {
+            let last = self.attempts.remove(&id);
+            let tried = last.as_ref().map_or(Time::MIN, |last| last.tried);
+            let table_rows = match last {
                 Some(last) => last.table_rows.iter().map(|&(id, was)| (id, was.max(rows(id, shelf)))).collect(),
                 None => {
                     let is_table = |id: &ArrangementId| shelf.get(*id).is_some_and(|it| it.program.is_table());
                     plan.upstream(id).into_iter().filter(is_table).map(|id| (id, insertions(id, shelf))).collect()
                 }
             };
-            self.0.insert(id, Attempt { not_before, live_bytes: live_bytes(shelf), table_rows });
+            self.attempts.insert(id, Attempt { not_before, tried, live_bytes: live_bytes(shelf), table_rows });
         }
     }
 }

@@ -164,8 +164,8 @@ struct UnreadChunk {
 
 impl ChunkSource for UnreadChunk {
     fn read(&self) -> Option<Bytes> {
-        // A block that was refused to the step that needs the chunk would pass for damage.
-        heap::unlimited(|| self.chunk.read())
+        // It has been reserved, so the step that needs it is not charged. A block that was refused would pass for damage.
+        heap::uncounted(|| self.chunk.read())
     }
 
     fn prefetch(&self) {
