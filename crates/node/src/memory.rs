@@ -177,6 +177,11 @@ impl Memory {
         used_bytes >= mark_bytes && (mark != Mark::Tidy || used_bytes >= mark_bytes + heap::warm_bytes() as u64)
     }
 
+    /// The same, leaving out what is only reserved.
+    pub(crate) fn is_resident_past(&self, mark: Mark) -> bool {
+        self.used_bytes().saturating_sub(self.reserved_bytes.load(Relaxed)) >= self.bytes_at(mark)
+    }
+
     /// Whether `bytes` more would fit below `mark`.
     pub fn has_room(&self, bytes: usize, mark: Mark) -> bool {
         let fits = || self.used_bytes().saturating_add(bytes as u64) <= self.bytes_at(mark);

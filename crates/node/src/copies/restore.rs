@@ -24,12 +24,14 @@ use super::load::{Tables, read_log};
 use super::mirror::{self, Wanted};
 use super::{SHARDS_AT_ONCE_A_WORKER, end_of, promote};
 use crate::core::{Tenure, blocking};
-use crate::memory::{Mark, Reservation};
+use crate::memory::{Mark, Memory, Reservation};
 
 /// The disk is asked for this many chunks, some megabytes, ahead of the one that is being loaded.
 const CHUNKS_AHEAD: usize = 64;
 /// Loading all the chunks takes a core for seconds. The views need that core first, and read only a few of the chunks.
 const WARM_UP_DELAY: Duration = Duration::from_secs(3);
+/// Loading looks for room again after this long.
+const WARM_UP_PAUSE: Duration = Duration::from_secs(1);
 /// Other nodes give their logs only once they too have entered the generation, which takes them a moment.
 const LOG_ATTEMPTS: usize = 3;
 const LOG_RETRY: Duration = Duration::from_millis(30);
@@ -67,7 +69,7 @@ async fn restore_worker(core: &Arc<Replication>, tenure: &Tenure, plan: &Arc<Pla
     match restored.await {
         Ok(loaders) => {
             // The chunks outlive the generation, and so does this.
-            tokio::spawn(warm_up(loaders));
+            tokio::spawn(warm_up(core.memory.clone(), loaders));
             missing.difference(&places)
         }
         Err(error) => {
@@ -179,14 +181,45 @@ impl ChunkSource for UnreadChunk {
     }
 }
 
-async fn warm_up(loaders: Vec<ChunkLoader>) {
+async fn warm_up(memory: Arc<Memory>, mut loaders: Vec<ChunkLoader>) {
     tokio::time::sleep(WARM_UP_DELAY).await;
-    let load_all = move || {
-        loaders.iter().take(CHUNKS_AHEAD).for_each(ChunkLoader::prefetch);
-        for (position, loader) in loaders.iter().enumerate() {
-            loaders.get(position + CHUNKS_AHEAD).into_iter().for_each(ChunkLoader::prefetch);
-            loader.load();
+    loop {
+        let memory = memory.clone();
+        loaders = blocking(move || load_while_there_is_room(&memory, loaders)).await;
+        if loaders.is_empty() {
+            return;
         }
-    };
-    blocking(load_all).await;
+        tokio::time::sleep(WARM_UP_PAUSE).await;
+    }
+}
+
+/// Gives back those that have to wait. Their room was reserved, but a node that has since begun to serve may have used it.
+fn load_while_there_is_room(memory: &Memory, mut loaders: Vec<ChunkLoader>) -> Vec<ChunkLoader> {
+    loaders.iter().take(CHUNKS_AHEAD).for_each(ChunkLoader::prefetch);
+    for (position, loader) in loaders.iter().enumerate() {
+        if memory.is_resident_past(Mark::Reads) {
+            return loaders.split_off(position);
+        }
+        loaders.get(position + CHUNKS_AHEAD).into_iter().for_each(ChunkLoader::prefetch);
+        loader.load();
+    }
+    Vec::new()
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use arrow::array::Int64Array;
+    use arrow::datatypes::DataType;
+    use trace::{Batch, Column, Schema, Updates};
+
+    use super::*;
+
+    #[test]
+    fn chunks_are_not_loaded_ahead_of_need_into_a_node_that_is_at_its_limit() {
+        let schema = Schema::new(vec![Column::new(DataType::Int64, false)], Vec::new()).unwrap();
+        let row = Updates::new(vec![Arc::new(Int64Array::from(vec![1]))], Time::MIN, vec![1]);
+        let batch = Batch::sort(&schema, &[row]).unwrap();
+        let left = |limit_bytes| load_while_there_is_room(&Memory::new(limit_bytes), vec![batch.chunks()[0].loader()]);
+        assert_eq!((left(1 << 20).len(), left(1 << 40).len()), (1, 0));
+    }
 }
