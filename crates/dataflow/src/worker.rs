@@ -352,7 +352,7 @@ impl Worker {
     }
 
     /// Whether some view has failed here, and keeps its memory until the next tick.
-    pub fn is_shedding(&self) -> bool {
+    pub fn has_faults(&self) -> bool {
         self.shelf.iter().any(|(_, shards)| shards.fault.is_some())
     }
 

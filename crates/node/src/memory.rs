@@ -29,7 +29,7 @@ const EMPTY_NODE_BYTES: u64 = 64 << 20;
 const SMALL_STEP_SHARE: u64 = 128;
 /// Any view may need this much for a step, whatever the limit, since a slice of ordinary rows is sorted at once.
 const ORDINARY_STEP_BYTES: usize = 16 << 20;
-/// Such steps get the last of the memory only while all steps together hold no more than the limit divided by this.
+/// Unless it is small, it gets the last of the memory only while all steps together hold no more than the limit divided by this.
 const ORDINARY_STEPS_SHARE: u64 = 16;
 /// Long enough for what is stored to pass `since` and cancel, and shorter than an asker waits for an owner.
 pub(crate) const LONGEST_WAIT: Duration = Duration::from_secs(6);
@@ -67,7 +67,7 @@ pub struct Memory {
     reserved_bytes: Arc<AtomicU64>,
     /// What the steps that are under way have been granted.
     step_bytes: AtomicUsize,
-    /// The workers on which a view has failed, and has yet to free its memory.
+    /// The workers that have shed a view, which has yet to free its memory.
     shedding_workers: AtomicUsize,
     turn: turns::Turn,
 }
@@ -151,8 +151,9 @@ impl Memory {
     /// Shards that it takes over, and then queries and small writes, can fill a node past those marks. To empty a view of
     /// ordinary steps would free next to nothing there. What such steps leave behind is bounded by shedding, which ends this.
     fn spares_ordinary_step(&self, more_bytes: usize, own_bytes: usize, all_bytes: usize) -> bool {
-        let is_ordinary =
-            own_bytes <= ORDINARY_STEP_BYTES && all_bytes as u64 <= self.limit_bytes / ORDINARY_STEPS_SHARE;
+        let is_small = own_bytes as u64 <= self.limit_bytes / SMALL_STEP_SHARE;
+        let is_ordinary = own_bytes <= ORDINARY_STEP_BYTES
+            && (is_small || all_bytes as u64 <= self.limit_bytes / ORDINARY_STEPS_SHARE);
         // The step is soon over, so room that is only reserved will do. What it had before is resident by now.
         let fits = || resident_bytes() + (all_bytes - own_bytes + more_bytes) as u64 <= self.bytes_at(Mark::Steps);
         let fits_at_last = || {

@@ -206,6 +206,7 @@ impl Desk {
     fn mind(&mut self, memory: &Memory, causes: &Causes, overflow_bytes: &[AtomicUsize], index: usize) {
         self.worker.set_spare_bytes(memory.bytes_at(Mark::Inserts).saturating_sub(memory.used_bytes()) as usize);
         let is_full = memory.is_past(Mark::Inserts);
+        let mut is_shedding = is_full && self.is_shedding && self.worker.has_faults();
         if !is_full || !self.loaded {
             self.overflow = Overflow::default();
         }
@@ -225,9 +226,9 @@ impl Desk {
                 || self.worker.shed_overflow(&mut self.overflow, max_bytes, is_acute)
             {
                 tracing::warn!("a view has outgrown this node's memory, and fails; /status says which");
+                is_shedding = true;
             }
         }
-        let is_shedding = is_full && self.worker.is_shedding();
         if std::mem::replace(&mut self.is_shedding, is_shedding) != is_shedding {
             memory.set_shedding(is_shedding);
         }
