@@ -25,5 +25,10 @@ succeeded in three runs of four, so the test would mostly pass. But chunks are l
 unloaded. Ten seconds later, with no client at work, nodes of 1,024 MiB weighed up to 1,094, and nodes of 384 MiB up to 385. That table could
 no longer be read. In a container, this would turn a wait into the death of the survivors.
 
-**Not tried:** Chunks that can be unloaded, or ticks that leave some tables out, are new designs. Refusing inserts early enough to leave room
-for a failure would stop three nodes at little over half of their memory, and refuse the writes of clusters that are past that and work today.
+**Also tried:** While three or more nodes were all up, each refused inserts once its share of another's shards would have taken it past 86%.
+In one run at each size, reads then went on after a failure, with peaks of 345 of 384 MiB and 916 of 1,024. But the cluster took 13% and 22% fewer rows.
+So an upgrade would stop the inserts of every cluster that is over about four fifths full, with no failure at all, and that is worse than the bug.
+Nor is it a guarantee: new views, unequal nodes and a second failure get past it. Operators can leave that room themselves.
+
+**Not tried:** Chunks that can be unloaded, or ticks that leave some tables out, are new designs. Without one of those, the rows either fit in the
+survivors or were refused earlier, so there is no other fix.

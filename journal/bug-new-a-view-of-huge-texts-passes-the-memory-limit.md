@@ -21,5 +21,5 @@ at de2a3a8 and a load of about 60, passed: 21,172 attacks, a highest peak of 482
 that were answered, none differed from its query.
 
 **Cost:** What steps hold counts twice, so a view of huge values can be emptied though it would just have fitted. So can any view that
-needs over a 128th of the limit for a step while its node is past 90%, or over 256 KiB past 94%, [whatever has filled it](bug-new-a-full-node-refused-an-ordinary-step-of-a-view.md).
+needs over a 128th of the limit for a step while its node is past 90%, or over 256 KiB past 94%, though [ordinary steps are now mostly spared](bug-new-a-full-node-refused-an-ordinary-step-of-a-view.md).
 A tick waits for the turns, which are taken only when memory is short. A step that has waited for 2 s goes on without its turn.
