@@ -32,4 +32,4 @@ def test_a_node_that_starts_with_every_shard_stays_within_its_memory_limit(audit
     peak_mib = max(node.peak_memory_bytes() for node in run.cluster.nodes) >> 20
     assert peak_mib <= LIMIT_MIB * 1.15
     if peak_mib > LIMIT_MIB:
-        pytest.xfail("a known issue")
+        pytest.xfail(f"a known issue: a node reached {peak_mib} MiB")
