@@ -2,11 +2,13 @@
 
 import time
 
-import pytest
 from harness import Producer
+from harness.known import KnownIssue, known_issue
 from test_faults_processes import CREATE_BALLAST, noise
 
 LIMIT_MIB = 384
+
+pytestmark = known_issue
 
 
 def test_a_node_that_starts_with_every_shard_stays_within_its_memory_limit(audited):
@@ -32,4 +34,4 @@ def test_a_node_that_starts_with_every_shard_stays_within_its_memory_limit(audit
     peak_mib = max(node.peak_memory_bytes() for node in run.cluster.nodes) >> 20
     assert peak_mib <= LIMIT_MIB * 1.15
     if peak_mib > LIMIT_MIB:
-        pytest.xfail(f"a known issue: a node reached {peak_mib} MiB")
+        raise KnownIssue(f"a node reached {peak_mib} MiB")
