@@ -1,10 +1,15 @@
 """A node that is cut off answers nothing by what it knew before, since the others may have changed that."""
 
 import contextlib
+import http.server
+import json
+import threading
+import urllib.error
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pyarrow as pa
+import pytest
 from harness import Producer, deltrie, eventually, expect_status
 from harness.network import Network, in_namespace
 from test_security import connect
@@ -143,3 +148,55 @@ def test_an_open_stream_has_no_duplicates_in_a_table_that_was_dropped(cluster, d
         db.execute("DROP TABLE t")
         with expect_status("NOT_FOUND"):
             producer.write(1, {"a": [1]})
+
+
+@in_namespace
+def test_a_drain_is_not_refused_by_an_old_list_of_nodes(start_cluster, request, tmp_path):
+    cluster = start_cluster(workers=1, network=Network(), flags=["--insecure"]).wait_settled()
+    cut_off_first(cluster)
+    new = cluster.add_node()
+    cluster.network.cut([cluster[0]], [new])
+    cluster.wait_ready([new])
+    with pytest.raises(urllib.error.HTTPError) as refusal:
+        cluster[0].http("/drain", post={"node": new.address})
+    with refusal.value as response:
+        assert response.status == 503, response.read()
+
+
+@pytest.mark.parametrize("first_is_behind", [False, True])
+def test_a_drain_does_not_end_on_the_word_of_a_node_from_before_the_join(first_is_behind):
+    """A real node is behind and yet ready only for a moment, so this one is played."""
+
+    class Played(http.server.BaseHTTPRequestHandler):
+        def do_GET(self):
+            self.answer(statuses.pop(0))
+
+        def do_POST(self):
+            self.rfile.read(int(self.headers["Content-Length"]))
+            self.answer({"draining": leaving, "generation": 3})
+
+        def answer(self, body):
+            self.send_response(200)
+            self.end_headers()
+            self.wfile.write(json.dumps(body).encode())
+
+    def status(generation, *addresses, draining=None):
+        nodes = [{"address": it, "machine": it, "up": True, "draining": it == draining, "workers": []} for it in addresses]
+        shards = {"shards": 8, "shards_moving": 0, "shards_short_of_copies": 0, "copies": 1}
+        return {"ready": True, "time": 1, "generation": generation, "voters": [], "nodes": nodes} | shards
+
+    with http.server.HTTPServer(("127.0.0.1", 0), Played) as server:
+        asked, leaving = f"127.0.0.1:{server.server_port - 2}", "127.0.0.1:1"
+        before_the_join = status(1, asked)
+        statuses = [
+            before_the_join if first_is_behind else status(2, asked, leaving),
+            before_the_join,
+            status(3, asked, leaving, draining=leaving),
+            status(4, asked),
+        ]
+        threading.Thread(target=server.serve_forever).start()
+        try:
+            done = deltrie("drain", leaving, "--at", asked)
+        finally:
+            server.shutdown()
+    assert "can be stopped" in done.stdout and statuses == [], done

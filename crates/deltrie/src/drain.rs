@@ -34,12 +34,14 @@ pub async fn run(Arguments { node, force, remote }: Arguments) -> anyhow::Result
     if !force {
         check_room(&known, &leaving)?;
     }
-    remote::call(&remote.at, login, "/drain", Some(&request)).await?;
+    let decided = remote::call(&remote.at, login, "/drain", Some(&request)).await?;
+    // A node that is behind may be from before the leaving one joined, and so not list it either.
+    let oldest_generation = known.generation.max(decided["generation"].as_u64().unwrap_or(0));
     say!("Draining {leaving}. Ctrl-C stops the waiting, and not the drain.");
     let mut has_told_of_repair = false;
     loop {
         tokio::time::sleep(POLL).await;
-        let Some((at, status)) = ask_any(&known, login).await else { continue };
+        let Some((at, status)) = ask_any(&known, oldest_generation, login).await else { continue };
         match status.node(&leaving) {
             None if !status.voters.contains(&leaving) && !is_repairing(&status) => break,
             None if is_repairing(&status) && !std::mem::replace(&mut has_told_of_repair, true) => {
@@ -90,11 +92,12 @@ fn live_bytes(workers: &[&WorkerStatus]) -> u64 {
     workers.iter().map(|worker| if worker.late { max_bytes } else { worker.live_bytes }).sum()
 }
 
-/// The first of the nodes in `known` that is ready, with its status. Any of them may fail, or be drained too.
-async fn ask_any(known: &Status, login: Option<&Login>) -> Option<(String, Status)> {
+/// The first of the nodes in `known` that is ready and has reached `generation`, with its status. Any of them may fail, or be drained too.
+async fn ask_any(known: &Status, generation: u64, login: Option<&Login>) -> Option<(String, Status)> {
     for node in &known.nodes {
         if let Ok(Ok(status)) = tokio::time::timeout(ANSWER, Status::fetch(&node.address, login)).await
             && status.ready
+            && status.generation >= generation
         {
             return Some((node.address.clone(), status));
         }

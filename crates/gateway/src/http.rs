@@ -158,7 +158,8 @@ async fn drain(
             .await
             .inspect(|()| tracing::info!(by = &*caller.name, node, "draining a node"))
     };
-    decided.await.map_or_else(refusal, |()| Json(json!({ "draining": node })).into_response())
+    let answer = |()| Json(json!({ "draining": node, "generation": gateway.node.outline().generation }));
+    decided.await.map(answer).map_or_else(refusal, IntoResponse::into_response)
 }
 
 async fn status(State(gateway): State<Arc<Gateway>>) -> Json<node::Status> {

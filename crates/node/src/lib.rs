@@ -273,7 +273,15 @@ impl Node {
 
     /// Starts moving the shards off a node, so that it can leave. The others must have room, unless it `is_forced`.
     pub async fn drain(&self, address: Address, is_forced: bool) -> Result<()> {
-        self.0.core.control.drain(address, is_forced).await.map_err(from_control)
+        let core = &self.0.core;
+        match core.control.drain(address.clone(), is_forced).await {
+            // This node may have gone by an old list of members.
+            Err(control::Error::Refused(_)) => {
+                core.latest().await?;
+                core.control.drain(address, is_forced).await.map_err(from_control)
+            }
+            outcome => outcome.map_err(from_control),
+        }
     }
 
     /// Whether this node is a member of a cluster that is committing ticks.
