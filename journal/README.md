@@ -351,6 +351,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A disk passes three times its live size under fast churn](bug-new-a-disk-passes-three-times-its-live-size.md)
 - [A disk quota is not seen](bug-new-a-disk-quota-is-not-seen.md)
 - [A drain waited for a node that couldn't save the only copy of a shard](bug-new-a-drain-waits-for-a-node-that-cannot-save-an-only-copy.md)
+- [A drain went by an old list of nodes](bug-new-a-drain-went-by-an-old-list-of-nodes.md)
 - [A change to the catalog that was in doubt took effect after a read had shown that it did not](bug-new-a-drop-in-doubt-took-effect-after-a-read.md)
 - [A dump left out the views that were set aside](bug-new-a-dump-left-out-views-that-were-set-aside.md)
 - [A failed ingest left its table](bug-new-a-failed-ingest-left-its-table.md)
