@@ -332,6 +332,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A cancelled build lost a view that its commit had replaced](bug-new-a-cancelled-build-lost-a-view-that-its-commit-had-replaced.md)
 - [A `CASE` before `IN` did not spare its subquery](bug-new-a-case-before-in-did-not-spare-its-subquery.md)
 - [A chain of snapshots was fetched again and again](bug-new-a-chain-of-snapshots-was-fetched-again-and-again.md)
+- [A `CHAR` literal was cut to one character](bug-new-a-char-literal-was-cut-to-one-character.md)
 - [A cluster waited for ever for data that its disks had between them](bug-new-a-cluster-waited-for-data-that-its-disks-had.md)
 - [A cold start left shards on nodes where they did not fit](bug-new-a-cold-start-left-shards-where-they-did-not-fit.md)
 - [A command crashed as it ended](bug-new-a-command-crashed-as-it-ended.md)
@@ -344,11 +345,13 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A cursor survived ROLLBACK TO](bug-new-a-cursor-survived-rollback-to.md)
 - [A cut between two machines of many nodes was handled a few nodes at a time](bug-new-a-cut-between-two-machines-is-handled-node-by-node.md)
 - [A damaged chunk broke the status, and was reported as a panic](bug-new-a-damaged-chunk-broke-the-status.md)
+- [A date was read as an interval](bug-new-a-date-was-read-as-an-interval.md)
 - [A delete was refused while snapshots filled the disk for a moment](bug-new-a-delete-was-refused-while-snapshots-filled-the-disk.md)
 - [A deleted log segment went on taking ticks](bug-new-a-deleted-log-segment-went-on-taking-ticks.md)
 - [A disk passes three times its live size under fast churn](bug-new-a-disk-passes-three-times-its-live-size.md)
 - [A disk quota is not seen](bug-new-a-disk-quota-is-not-seen.md)
-- [A drain waits for a node that can't save the only copy of a shard](bug-new-a-drain-waits-for-a-node-that-cannot-save-an-only-copy.md)
+- [A drain waited for a node that couldn't save the only copy of a shard](bug-new-a-drain-waits-for-a-node-that-cannot-save-an-only-copy.md)
+- [A drain went by an old list of nodes](bug-new-a-drain-went-by-an-old-list-of-nodes.md)
 - [A change to the catalog that was in doubt took effect after a read had shown that it did not](bug-new-a-drop-in-doubt-took-effect-after-a-read.md)
 - [A dump left out the views that were set aside](bug-new-a-dump-left-out-views-that-were-set-aside.md)
 - [A failed ingest left its table](bug-new-a-failed-ingest-left-its-table.md)
@@ -358,7 +361,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A finished restore freed the producers that a later one held back](bug-new-a-finished-restore-freed-anothers-producers.md)
 - [A float was printed differently from PostgreSQL](bug-new-a-float-was-printed-differently.md)
 - [A follower never caught up on a slow link](bug-new-a-follower-never-caught-up-on-a-slow-link.md)
-- [A full node can refuse an ordinary step of a view](bug-new-a-full-node-refused-an-ordinary-step-of-a-view.md)
+- [A full node refused an ordinary step of a view](bug-new-a-full-node-refused-an-ordinary-step-of-a-view.md)
 - [A huge literal made exact numbers lose digits](bug-new-a-huge-literal-made-exact-numbers-lose-digits.md)
 - [A huge row in many indexes passed the memory limit](bug-new-a-huge-row-in-many-indexes-passes-the-memory-limit.md)
 - [A hung disk at the end of a cut that was kept stopped the cluster](bug-new-a-hung-disk-at-the-end-of-a-cut-that-was-kept.md)
@@ -373,16 +376,19 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A node said that it led for a moment after its term had ended](bug-new-a-leader-still-led-after-its-term.md)
 - [A leader that was given fewer copies did not wait for the third voter](bug-new-a-leader-with-fewer-copies-skipped-the-third-voter.md)
 - [A `LIMIT` that was computed twice cancelled other rows](bug-new-a-limit-that-is-computed-twice-cancels-other-rows.md)
+- [A link outlived its task](bug-new-a-link-outlived-its-task.md)
 - [A load could not be run again if its table had DEFAULT now()](bug-new-a-load-could-not-be-run-again.md)
 - [A long INSERT with UNION ALL doubled rows](bug-new-a-long-insert-with-a-union-doubled-rows.md)
 - [A name such as `and` or `union` hid a chain that overflowed the stack](bug-new-a-name-like-and-hid-a-deep-chain.md)
-- [A new coordinator starts the search for members afresh](bug-new-a-new-coordinator-starts-the-search-for-members-afresh.md)
+- [A new coordinator started the search for members afresh](bug-new-a-new-coordinator-starts-the-search-for-members-afresh.md)
 - [A node once ended with nothing in its log](bug-new-a-node-once-ended-with-nothing-in-its-log.md)
 - [A node that was both shed and cut off never returned](bug-new-a-node-that-was-both-shed-and-cut-off-never-returned.md)
 - [A node that had long been away never found its cluster](bug-new-a-node-that-was-long-away-never-found-its-cluster.md)
 - [A node with a full disk could not be drained](bug-new-a-node-with-a-full-disk-could-not-be-drained.md)
+- [A node that starts with every shard can pass its memory limit](bug-new-a-node-with-every-shard-can-pass-its-memory-limit.md)
 - [A parameter could not be a pattern with `ESCAPE`](bug-new-a-parameter-could-not-be-a-pattern-with-escape.md)
 - [A read missed a table that was being replaced](bug-new-a-read-missed-a-table-that-was-being-replaced.md)
+- [A view that had been built again went on failing while it trailed](bug-new-a-rebuilt-view-that-trailed-went-on-failing.md)
 - [A refused BEGIN and a missing index differed from PostgreSQL](bug-new-a-refused-begin-and-a-missing-index-differed-from-postgresql.md)
 - [A refused restore moved producers forward](bug-new-a-refused-restore-moved-producers.md)
 - [A repeated key hid the next one in an aggregate's order](bug-new-a-repeated-key-hid-the-next-in-an-aggregates-order.md)
@@ -403,7 +409,9 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A view that was larger than the disk stopped inserts](bug-new-a-view-larger-than-the-disk-stopped-inserts.md)
 - [A view that made huge texts passed the memory limit](bug-new-a-view-of-huge-texts-passes-the-memory-limit.md)
 - [A view that was read after a write broke ties otherwise](bug-new-a-view-read-after-a-write-broke-ties-otherwise.md)
+- [A view stayed empty after its huge row was deleted](bug-new-a-view-stayed-empty-after-its-huge-row-was-deleted.md)
 - [A view that was set aside during its build vanished](bug-new-a-view-that-was-set-aside-in-its-build-vanished.md)
+- [A view's columns were shown as not null](bug-new-a-views-columns-were-shown-as-not-null.md)
 - [A voter that had saved no charter named the wrong wait](bug-new-a-voter-without-a-charter-named-the-wrong-wait.md)
 - [A wait for a lock counted as an outage](bug-new-a-wait-for-a-lock-counted-as-an-outage.md)
 - [A worker that never woke stopped all writes](bug-new-a-worker-that-never-woke-stopped-all-writes.md)
@@ -436,6 +444,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [Empty seeds founded a cluster while a node of another build was calling](bug-new-empty-seeds-ignored-a-node-of-another-build.md)
 - [Empty seeds that still have `--expect` found a new cluster](bug-new-empty-seeds-with-expect-found-a-new-cluster.md)
 - [EXPLAIN failed on a condition with now()](bug-new-explain-failed-on-a-condition-with-now.md)
+- [EXPLAIN of a chain of views could not be stopped](bug-new-explain-of-a-chain-of-views-could-not-be-stopped.md)
 - [Reads that failed at a start had sound log files deleted](bug-new-failed-reads-at-a-start-deleted-the-log.md)
 - [Fourteen nested comparisons were refused as too complex](bug-new-fourteen-nested-comparisons-were-too-complex.md)
 - [Functions over one window saw tied rows in different orders](bug-new-functions-over-one-window-saw-ties-in-different-orders.md)

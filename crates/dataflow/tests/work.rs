@@ -466,6 +466,58 @@ fn a_view_that_is_refused_memory_at_any_point_fails_alone_and_is_right_once_it_i
     }
 }
 
+#[test]
+fn an_emptied_view_returns_soon_after_its_huge_row_is_deleted_however_much_else_there_is() {
+    let mut plan = tables(DataType::Utf8, DataType::Int64);
+    let copy = plan.derive(plan.get(LEFT).unwrap(), 2, None).unwrap();
+    let mut cluster = Cluster::new(1, plan, usize::MAX / 2);
+    let texts = (0..1_000).map(|number| format!("{number:04}").repeat(10_000));
+    cluster.tick(rows(LEFT, Arc::new(StringArray::from_iter_values(texts)), 1));
+    let memory = Arc::new(RefusesOnce { grants_left: 0.into(), granted_bytes: 0.into() });
+    cluster.workers[0].limit_steps(memory.clone());
+    let huge = |diff| rows(LEFT, Arc::new(StringArray::from(vec!["x".repeat(2 << 20)])), diff);
+    let is_back_after = |cluster: &mut Cluster, seconds| {
+        for _ in 0..10 * seconds {
+            cluster.tick(Vec::new());
+            while cluster.step().0 > 0 {}
+        }
+        cluster.read(copy).is_ok()
+    };
+    cluster.tick(huge(1));
+    assert!(!is_back_after(&mut cluster, 20));
+    // The first attempt finds the memory still taken.
+    memory.grants_left.store(0, Relaxed);
+    cluster.tick(huge(-1));
+    assert!(is_back_after(&mut cluster, 5) && memory.grants_left.load(Relaxed) != 0);
+    assert_eq!(cluster.read(copy).unwrap().len(), 1_000);
+}
+
+#[test]
+fn a_view_that_has_been_built_again_can_be_read_though_it_trails_in_every_tick() {
+    let mut plan = tables(DataType::Int64, DataType::Int64);
+    let slow = slow_view(&mut plan, 0);
+    let mut cluster = Cluster::new(2, plan, Tuning::default().allowance_updates);
+    let write = |cluster: &mut Cluster| {
+        cluster.tick(rows(LEFT, integers(-400..0), 1));
+        while cluster.step().0 > 0 {}
+    };
+    write(&mut cluster);
+    let shortage = Shortage { share_bytes: 0, is_acute: true };
+    cluster.tick(rows(LEFT, integers(-400..0), 1));
+    while !cluster.workers.iter_mut().any(|worker| worker.shed(shortage, |_| None)) {
+        assert!(cluster.step().0 > 0);
+    }
+    write(&mut cluster);
+    assert!(cluster.read(slow).unwrap_err().starts_with(dataflow::OUT_OF_MEMORY));
+
+    cluster.time.0 += 600_000;
+    for count in 4..8 {
+        write(&mut cluster);
+        assert!(cluster.workers[0].stats().iter().any(|stats| stats.trailing));
+        assert_eq!(cluster.read(slow).unwrap().diffs, [count; 400]);
+    }
+}
+
 /// Gives its argument, and goes through that many megabytes of text at a millisecond each.
 fn toil() -> Arc<ScalarUDF> {
     let function = |arguments: &[ColumnarValue]| {
