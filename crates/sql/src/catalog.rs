@@ -33,6 +33,9 @@ use crate::{Alter, Error, Result, SqlState, UserAction, UserChange, ast};
 /// [weight](dataflow::Flow::weight). This is enough for thousands of arrangements, for an outer join of the widest tables,
 /// or for two comparisons with `now()` less some months, which weigh 1.2 million.
 const MAX_VIEW_WEIGHT: usize = 1_500_000;
+/// A tick goes through the levels of arrangements one by one, and looks at every view in each. Only what is new is held
+/// to this, so that a deeper catalog still loads.
+const MAX_LEVELS: u16 = 1_000;
 /// To start an arrangement on every worker holds up a tick about as long as so many steps of planning do.
 const ARRANGEMENT_EFFORT: usize = 4_000;
 /// A table's has nothing to build.
@@ -182,6 +185,15 @@ impl Catalog {
         // The text is what every node will plan from, so it is what is planned here.
         let ((relation, accepted), steps) = Planning::Definition
             .run(|| Ok((catalog.plan_relation(id, &name, &statement.text, &self.offers())?, budget::steps_taken())))?;
+        let stored = relation.layout.as_ref().and_then(|layout| catalog.plan.arrangement(layout.arrangement));
+        if stored.is_some_and(|stored| stored.stage > MAX_LEVELS) {
+            return Err(Error::new(
+                SqlState::LIMIT_EXCEEDED,
+                format!("\"{name}\" would end too long a chain of views"),
+            )
+            .with_detail(format!("At most {MAX_LEVELS} arrangements may each be made from the one before."))
+            .with_hint("Make it from the tables, or from views that are nearer to them."));
+        }
         let weight = MAX_VIEW_WEIGHT - catalog.plan.weight_left().unwrap_or(MAX_VIEW_WEIGHT);
         let arrangements = catalog.plan.arrangements().count() - self.plan.arrangements().count();
         let mut definition = Definition {

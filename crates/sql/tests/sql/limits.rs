@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use sql::budget::Budget;
-use sql::{Error, SqlState, Statement};
+use sql::{Catalog, Error, SqlState, Statement};
+use trace::Time;
 
 use crate::engine::Engine;
 
@@ -213,4 +214,31 @@ fn explain_of_a_long_chain_of_views_stops_when_it_is_no_longer_wanted() {
     });
     let outcome = budget.run(|| catalog.explain(&subject, &Default::default()));
     assert_eq!(outcome.err().map(|error| error.sqlstate), Some(SqlState::QUERY_CANCELED));
+}
+
+#[test]
+fn a_chain_of_over_a_thousand_levels_is_refused_but_one_that_was_saved_still_loads() {
+    let mut catalog = Engine::new("CREATE TABLE v0 (a INT)").catalog;
+    let alter = |catalog: &Catalog, text: &str| {
+        let Statement::Alter(statement) = sql::parse(text).unwrap().remove(0) else { panic!("{text}") };
+        catalog.alter(&statement).map(|altered| altered.catalog.unwrap())
+    };
+    for n in 0..100 {
+        let groups = |below, _| format!("(SELECT count(*) AS a FROM {below} GROUP BY a) s");
+        let ten_levels = (0..9).fold(format!("v{n}"), groups);
+        let text = format!("CREATE MATERIALIZED VIEW v{} AS SELECT a FROM {ten_levels}", n + 1);
+        catalog = alter(&catalog, &text).unwrap().into();
+    }
+    let one_more = "CREATE MATERIALIZED VIEW w AS SELECT a + 1 AS a FROM v100";
+    assert_eq!(alter(&catalog, one_more).err().map(|error| error.sqlstate), Some(SqlState::LIMIT_EXCEEDED));
+
+    // An entry such as earlier versions could save.
+    let saved = alter(&catalog, &one_more.replace("v100", "v99")).unwrap().entries_since(&catalog);
+    let saved = saved.into_iter().map(|(name, bytes)| (name, String::from_utf8(bytes.unwrap().into()).unwrap()));
+    let saved = Vec::from_iter(saved.map(|(name, text)| (name, text.replace("v99", "v100"))));
+    let entries = saved.iter().map(|(name, text)| (name.as_str(), Some((Time(1), text.as_bytes()))));
+    let loaded = catalog.with_entries(entries, |_| false).unwrap();
+    let arrangement = loaded.relation("w").unwrap().layout.as_ref().unwrap().arrangement;
+    assert_eq!(loaded.plan().arrangement(arrangement).unwrap().stage, 1001);
+    alter(&loaded, "CREATE MATERIALIZED VIEW beside AS SELECT a + 1 AS a FROM v1").unwrap();
 }
