@@ -334,7 +334,6 @@ def test_a_drop_is_logged_though_its_client_leaves_before_the_commit(start_clust
         cluster[0].sql(f"CREATE TABLE {name} (a INTEGER)")
         query = field(1, b"type.googleapis.com/arrow.flight.protocol.sql.CommandStatementQuery")
         command = flight.FlightDescriptor.for_command(query + field(2, field(1, f"DROP TABLE {name}".encode())))
-        # The answer has no descriptor, which this client takes for an error too.
         with contextlib.suppress(flight.FlightError, pyarrow.ArrowInvalid):
             client.get_flight_info(command, flight.FlightCallOptions(timeout=0.001 * 1.3**number))
     dropped = set(names) - {name for (name,) in cluster[0].sql("SELECT tablename FROM pg_tables")}

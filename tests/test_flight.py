@@ -9,6 +9,7 @@ import pyarrow as pa
 import pyarrow.flight as flight
 import pytest
 from harness import Producer, Subscriber, expect_status, read, rows_of
+from test_noise import field
 
 
 @pytest.fixture
@@ -228,3 +229,18 @@ def test_dropping_a_table_ends_its_subscriptions_and_its_producers(cluster, db, 
             producer.write(2, {"a": [2]})
         with expect_status("NOT_FOUND"):
             subscriber.through(2**62)
+
+
+def test_arrows_own_client_can_read_the_answers_of_flight_sql(cluster, counters):
+    """Unlike ADBC's driver, it needs each answer to repeat the descriptor."""
+
+    def ask(client, statement):
+        kind = field(1, b"type.googleapis.com/arrow.flight.protocol.sql.CommandStatementQuery")
+        descriptor = flight.FlightDescriptor.for_command(kind + field(2, field(1, statement.encode())))
+        info = client.get_flight_info(descriptor)
+        assert info.descriptor == descriptor
+        return [rows_of(client.do_get(endpoint.ticket).read_all()) for endpoint in info.endpoints]
+
+    with cluster[0].flight() as client:
+        assert ask(client, "INSERT INTO t VALUES (7)") == []
+        assert ask(client, "SELECT a FROM t") == [[(7,)]]

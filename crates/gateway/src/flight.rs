@@ -234,7 +234,8 @@ impl FlightService for Service {
         let Some(command) = flight_sql::command(&request.get_ref().cmd) else {
             return unimplemented_call("GetFlightInfo, but for Flight SQL,");
         };
-        self.call(request.extensions())?.info(command).await.map(Response::new).map_err(status)
+        let info = self.call(request.extensions())?.info(command).await.map_err(status)?;
+        Ok(Response::new(info.with_descriptor(request.into_inner())))
     }
 
     async fn poll_flight_info(&self, _: Request<FlightDescriptor>) -> Answer<PollInfo> {
