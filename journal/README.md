@@ -350,7 +350,8 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A deleted log segment went on taking ticks](bug-new-a-deleted-log-segment-went-on-taking-ticks.md)
 - [A disk passes three times its live size under fast churn](bug-new-a-disk-passes-three-times-its-live-size.md)
 - [A disk quota is not seen](bug-new-a-disk-quota-is-not-seen.md)
-- [A drain waits for a node that can't save the only copy of a shard](bug-new-a-drain-waits-for-a-node-that-cannot-save-an-only-copy.md)
+- [A drain waited for a node that couldn't save the only copy of a shard](bug-new-a-drain-waits-for-a-node-that-cannot-save-an-only-copy.md)
+- [A drain went by an old list of nodes](bug-new-a-drain-went-by-an-old-list-of-nodes.md)
 - [A change to the catalog that was in doubt took effect after a read had shown that it did not](bug-new-a-drop-in-doubt-took-effect-after-a-read.md)
 - [A dump left out the views that were set aside](bug-new-a-dump-left-out-views-that-were-set-aside.md)
 - [A failed ingest left its table](bug-new-a-failed-ingest-left-its-table.md)
@@ -360,7 +361,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A finished restore freed the producers that a later one held back](bug-new-a-finished-restore-freed-anothers-producers.md)
 - [A float was printed differently from PostgreSQL](bug-new-a-float-was-printed-differently.md)
 - [A follower never caught up on a slow link](bug-new-a-follower-never-caught-up-on-a-slow-link.md)
-- [A full node can refuse an ordinary step of a view](bug-new-a-full-node-refused-an-ordinary-step-of-a-view.md)
+- [A full node refused an ordinary step of a view](bug-new-a-full-node-refused-an-ordinary-step-of-a-view.md)
 - [A huge literal made exact numbers lose digits](bug-new-a-huge-literal-made-exact-numbers-lose-digits.md)
 - [A huge row in many indexes passed the memory limit](bug-new-a-huge-row-in-many-indexes-passes-the-memory-limit.md)
 - [A hung disk at the end of a cut that was kept stopped the cluster](bug-new-a-hung-disk-at-the-end-of-a-cut-that-was-kept.md)
@@ -374,14 +375,16 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A node said that it led for a moment after its term had ended](bug-new-a-leader-still-led-after-its-term.md)
 - [A leader that was given fewer copies did not wait for the third voter](bug-new-a-leader-with-fewer-copies-skipped-the-third-voter.md)
 - [A `LIMIT` that was computed twice cancelled other rows](bug-new-a-limit-that-is-computed-twice-cancels-other-rows.md)
+- [A link outlived its task](bug-new-a-link-outlived-its-task.md)
 - [A load could not be run again if its table had DEFAULT now()](bug-new-a-load-could-not-be-run-again.md)
 - [A long INSERT with UNION ALL doubled rows](bug-new-a-long-insert-with-a-union-doubled-rows.md)
 - [A name such as `and` or `union` hid a chain that overflowed the stack](bug-new-a-name-like-and-hid-a-deep-chain.md)
-- [A new coordinator starts the search for members afresh](bug-new-a-new-coordinator-starts-the-search-for-members-afresh.md)
+- [A new coordinator started the search for members afresh](bug-new-a-new-coordinator-starts-the-search-for-members-afresh.md)
 - [A node once ended with nothing in its log](bug-new-a-node-once-ended-with-nothing-in-its-log.md)
 - [A node that was both shed and cut off never returned](bug-new-a-node-that-was-both-shed-and-cut-off-never-returned.md)
 - [A node that had long been away never found its cluster](bug-new-a-node-that-was-long-away-never-found-its-cluster.md)
 - [A node with a full disk could not be drained](bug-new-a-node-with-a-full-disk-could-not-be-drained.md)
+- [A node that starts with every shard can pass its memory limit](bug-new-a-node-with-every-shard-can-pass-its-memory-limit.md)
 - [A parameter could not be a pattern with `ESCAPE`](bug-new-a-parameter-could-not-be-a-pattern-with-escape.md)
 - [A read missed a table that was being replaced](bug-new-a-read-missed-a-table-that-was-being-replaced.md)
 - [A view that had been built again went on failing while it trailed](bug-new-a-rebuilt-view-that-trailed-went-on-failing.md)
@@ -405,6 +408,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A view that was larger than the disk stopped inserts](bug-new-a-view-larger-than-the-disk-stopped-inserts.md)
 - [A view that made huge texts passed the memory limit](bug-new-a-view-of-huge-texts-passes-the-memory-limit.md)
 - [A view that was read after a write broke ties otherwise](bug-new-a-view-read-after-a-write-broke-ties-otherwise.md)
+- [A view stayed empty after its huge row was deleted](bug-new-a-view-stayed-empty-after-its-huge-row-was-deleted.md)
 - [A view that was set aside during its build vanished](bug-new-a-view-that-was-set-aside-in-its-build-vanished.md)
 - [A view's columns were shown as not null](bug-new-a-views-columns-were-shown-as-not-null.md)
 - [A voter that had saved no charter named the wrong wait](bug-new-a-voter-without-a-charter-named-the-wrong-wait.md)

@@ -13,9 +13,14 @@ size of the node's own files.
 **Still open:** Once that part is used up, deletes are refused unless the snapshots that free room fit, so a large table needs a `DROP`.
 A disk of 64 MiB or less has no such part. A [quota](bug-new-a-disk-quota-is-not-seen.md) that inserts run into leaves no reserve either. While
 no snapshot fits the log stays, and empty ticks add 0.7 to 1.2 KB a second to a single node's folder. At that rate the last 4 MiB go in about an
-hour, and the node is then out until someone makes room. Until then its shards get no new copies either, unless it is
+hour, and the node is then out until someone makes room. Until then it can be
 [drained](bug-new-a-node-with-a-full-disk-could-not-be-drained.md). The whole reserve is not held in a file, since a disk would then pass three times
 its live size.
+
+**No fix can cover every case.** A delete is acknowledged only once it is on the disk, and a program that goes on writing takes every byte that a node
+frees. Writing over room that the node keeps does not help on a file system that copies on write. A refusal is then the only right answer. If the program has
+stopped, a file that grew with the data would let more deletes through; that has not been tried. The way out that needs no room is to add a node and
+[drain the full one](bug-new-a-drain-waits-for-a-node-that-cannot-save-an-only-copy.md), which works even for an only copy, for as long as its ticks fit.
 
 **Test:** `crates/store/src/space.rs`; `tests/test_limits.py`, `test_rows_can_be_deleted_after_another_program_has_filled_the_disk` and the next.
 `tests/known_bugs/test_disks.py`, `test_a_large_table_can_be_emptied_on_a_disk_that_filled_without_warning`, is expected to fail.
