@@ -53,6 +53,22 @@ def test_a_node_that_returns_with_an_old_disk_misleads_nobody(audited, folder):
             run.repaired()
 
 
+def test_a_log_file_of_another_cluster_is_set_aside_and_the_one_that_it_replaced_is_mended(start_cluster):
+    own, other = clusters = [start_cluster(name, workers=1).wait_settled() for name in ("own", "other")]
+    for cluster in clusters:
+        cluster[0].sql("CREATE TABLE t (id BIGINT, who TEXT)")
+    for cluster in clusters:
+        cluster[0].sql(f"INSERT INTO t SELECT generate_series(1, 1000), '{cluster.dir.name}'")
+    for node in (*other.nodes, *own.nodes):
+        node.kill()
+    replaced, foreign = (max(files(it[0], "tables/*.log"), key=lambda path: path.stat().st_size) for it in clusters)
+    replaced.unlink()
+    shutil.copy(foreign, replaced.parent)
+    own.restart_all().wait_whole()
+    assert own[0].sql("SELECT who, count(*) FROM t GROUP BY who") == [("own", 1000)]
+    assert (replaced.parent / f"{foreign.name}.foreign").read_bytes() == foreign.read_bytes()
+
+
 def lose_power_and_a_machine(run):
     lost = run.leader()
     others = run.others(lost)

@@ -141,8 +141,7 @@ impl Identity {
     }
 
     fn parse(text: &str) -> Option<Self> {
-        let (line, _) = text.rsplit_once(" checksum ").filter(|(line, _)| sealed(line) == text)?;
-        let mut words = line.strip_prefix("deltrie format ")?.split(' ');
+        let mut words = unsealed(text)?.strip_prefix("deltrie format ")?.split(' ');
         let format = words.next()?.parse().ok()?;
         Some(Self { format, cluster: words.nth(1).and_then(|cluster| u128::from_str_radix(cluster, 16).ok()) })
     }
@@ -162,7 +161,11 @@ impl Identity {
     }
 }
 
-fn sealed(line: &str) -> String {
+pub(crate) fn unsealed(text: &str) -> Option<&str> {
+    text.rsplit_once(" checksum ").map(|(line, _)| line).filter(|line| sealed(line) == text)
+}
+
+pub(crate) fn sealed(line: &str) -> String {
     format!("{line} checksum {:08x}\n", crc_fast::crc32_iscsi(line.as_bytes()))
 }
 

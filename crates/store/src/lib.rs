@@ -18,6 +18,7 @@ mod log;
 mod quota;
 mod read;
 mod record;
+mod series;
 mod snapshot;
 mod space;
 mod span;

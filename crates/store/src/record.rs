@@ -91,6 +91,11 @@ impl RecordFile {
         self.path.read().clone()
     }
 
+    /// Its name without the extension, which it keeps for life.
+    pub fn stem(&self) -> String {
+        self.path.read().file_stem().unwrap_or_default().to_string_lossy().into_owned()
+    }
+
     /// The new name is durable only once the directory is synced.
     pub fn set_extension(&self, extension: &str) -> Result<()> {
         let mut path = self.path.write();

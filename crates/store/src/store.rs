@@ -7,7 +7,7 @@
 //! store answers nobody who is in a later generation than the one it has entered.
 
 use std::fs::{self, File};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -24,6 +24,7 @@ use crate::log::{self, Segment, TickRecord};
 use crate::quota::Quota;
 use crate::read::{Entries, Position, Scan};
 use crate::record::RecordFile;
+use crate::series;
 use crate::snapshot::{self, Description, SnapshotHead, SnapshotId};
 use crate::space::Usage;
 use crate::span::Span;
@@ -61,6 +62,17 @@ struct Tail {
     time: Time,
 }
 
+/// Oldest first.
+fn list_files(directory: &Path) -> Result<Vec<RecordFile>> {
+    disk::create_directory(directory)?;
+    // The last run may have named a snapshot and died before that was durable. It is about to be relied on.
+    disk::sync_directory(directory)?;
+    let paths = fs::read_dir(directory).and_then(|all| all.map(|entry| Ok(entry?.path())).collect());
+    let mut paths: Vec<PathBuf> = paths.map_err(during("list", directory))?;
+    paths.sort();
+    Ok(paths.into_iter().filter_map(RecordFile::existing).collect())
+}
+
 fn require_whole_reading(file: &RecordFile) -> Result<()> {
     file.take_read_failure().map_or(Ok(()), |failure| Err(during("read", &file.path())(failure)))
 }
@@ -71,24 +83,21 @@ impl Store {
     /// [`Store::take_damage`]. A read that fails is one, since a file that seems to hold nothing is deleted.
     pub fn open(directory: impl Into<PathBuf>) -> Result<Self> {
         let directory = directory.into();
-        Self::open_under(Quota::new(directory.clone()), directory)
+        let files = list_files(&directory)?;
+        Self::open_under(Quota::new(directory.clone()), directory, files)
     }
 
-    /// Opens the store of a node's folder, whose other files share any quota with it.
+    /// Opens the store of a node's folder, whose other files share any quota with it. Files that were copied in are set aside.
     pub fn open_in(folder: &Folder) -> Result<Self> {
-        Self::open_under(Quota::new(folder.path().to_owned()), folder.tables()?)
+        let directory = folder.tables()?;
+        let files = series::keep_own(&directory, list_files(&directory)?)?;
+        Self::open_under(Quota::new(folder.path().to_owned()), directory, files)
     }
 
-    fn open_under(quota: Quota, directory: PathBuf) -> Result<Self> {
-        disk::create_directory(&directory)?;
-        // The last run may have named a snapshot and died before that was durable. It is about to be relied on.
-        disk::sync_directory(&directory)?;
-        let paths = fs::read_dir(&directory).and_then(|all| all.map(|entry| Ok(entry?.path())).collect());
-        let mut paths: Vec<PathBuf> = paths.map_err(during("list", &directory))?;
-        paths.sort();
+    fn open_under(quota: Quota, directory: PathBuf, files: Vec<RecordFile>) -> Result<Self> {
         let (mut index, mut reports) = (Index::default(), Vec::new());
         let mut listings = Vec::new();
-        for file in paths.into_iter().filter_map(RecordFile::existing).map(Arc::new) {
+        for file in files.into_iter().map(Arc::new) {
             index.next_number = index.next_number.max(file.number.saturating_add(1));
             let path = file.path();
             let survey = match path.extension().and_then(|extension| extension.to_str()) {

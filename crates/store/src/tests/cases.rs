@@ -476,3 +476,114 @@ fn a_base_that_is_read_again_takes_its_times_back_from_an_older_one() {
     store.retry_failed_reads();
     assert_eq!((chain(&store, ALL), read_all(&store).unwrap()), (vec![4], expected));
 }
+
+/// Opens the store as a node does.
+fn open_folder(directory: &TempDir) -> Store {
+    let store = Store::open_in(&crate::Folder::open(directory.path()).unwrap()).unwrap();
+    store.enter(FIRST, Time::MIN, |_| Time::MIN).unwrap();
+    store
+}
+
+/// The same as a build that knows no series does.
+fn open_without_series(directory: &TempDir) -> Store {
+    let store = Store::open(directory.path().join("tables")).unwrap();
+    store.enter(FIRST, Time::MIN, |_| Time::MIN).unwrap();
+    store
+}
+
+fn table_file(directory: &TempDir, extension: &str) -> std::path::PathBuf {
+    let is_it = |path: &std::path::PathBuf| path.extension().is_some_and(|it| it == extension);
+    files(&directory.path().join("tables")).into_iter().find(is_it).unwrap()
+}
+
+fn copy_in(from: &TempDir, extension: &str, to: &TempDir) {
+    let path = table_file(from, extension);
+    fs::copy(&path, to.path().join("tables").join(path.file_name().unwrap())).unwrap();
+}
+
+#[test]
+fn a_file_that_is_copied_in_from_another_folder_is_set_aside() {
+    let builds = [open_folder, open_without_series];
+    for (open_own, open_other) in builds.into_iter().flat_map(|own| builds.map(|other| (own, other))) {
+        for (extension, replaces) in ["log", "snapshot", "pending"].into_iter().flat_map(|it| [(it, false), (it, true)])
+        {
+            let [own, other] = [(); 2].map(|()| tempdir().unwrap());
+            append(&open_own(&own), 1..=3);
+            assert_eq!(holdings(&open_folder(&own)), [(ALL, 0, 3)]);
+            let store = open_other(&other);
+            append(&store, 1..=6);
+            save_base(&store, ALL, 4);
+            begin_snapshot(&store, ALL, 4, 5).finish().unwrap();
+            if replaces {
+                fs::remove_file(table_file(&own, "log")).unwrap();
+            }
+            copy_in(&other, extension, &own);
+            for open in builds {
+                let store = open(&own);
+                assert_eq!(holdings(&store), Vec::from_iter((!replaces).then_some((ALL, 0, 3))), "{extension}");
+                assert!(store.pending(ALL, Time(5)).is_none());
+            }
+            let [kept, original] = [table_file(&own, "foreign"), table_file(&other, extension)];
+            assert_eq!(fs::read(kept).unwrap(), fs::read(original).unwrap());
+        }
+    }
+}
+
+#[test]
+fn no_file_of_its_own_is_set_aside_whichever_build_wrote_it_and_whatever_befalls_the_list() {
+    let steps: [fn(&TempDir) -> Store; 5] = [
+        open_folder,
+        open_without_series,
+        |directory| {
+            drop(open_folder(directory));
+            open_without_series(directory)
+        },
+        |directory| {
+            drop(open_folder(directory));
+            edit(&table_file(directory, "series"), |bytes| bytes[25] ^= 1);
+            open_folder(directory)
+        },
+        |directory| {
+            drop(open_folder(directory));
+            fs::remove_file(table_file(directory, "series")).unwrap();
+            open_without_series(directory)
+        },
+    ];
+    for choice in 0..steps.len().pow(3) {
+        let directory = tempdir().unwrap();
+        for time in 1..=3 {
+            let open = steps[choice / steps.len().pow(time as u32 - 1) % steps.len()];
+            append(&open(&directory), time..=time);
+        }
+        let store = open_folder(&directory);
+        assert_eq!((holdings(&store), harms(&store)), (vec![(ALL, 0, 3)], vec![]), "{choice}");
+    }
+}
+
+#[test]
+fn a_folder_with_the_lists_of_two_nodes_is_refused() {
+    let [own, other] = [(); 2].map(|()| tempdir().unwrap());
+    [&own, &other].into_iter().for_each(|directory| append(&open_folder(directory), 1..=3));
+    copy_in(&other, "series", &own);
+    let before = files(&own.path().join("tables"));
+    assert!(matches!(Store::open_in(&crate::Folder::open(own.path()).unwrap()), Err(Error::TwoNodes(..))));
+    assert_eq!(files(&own.path().join("tables")), before);
+}
+
+#[test]
+fn what_is_written_after_a_list_could_not_be_is_kept() {
+    for failing in 0.. {
+        let directory = tempdir().unwrap();
+        append(&open_without_series(&directory), 1..=1);
+        let folder = crate::Folder::open(directory.path()).unwrap();
+        let (opened, calls) = with_failure(Some(failing), || Store::open_in(&folder));
+        let store = opened.or_else(|_| Store::open_in(&folder)).unwrap();
+        store.enter(FIRST, Time::MIN, |_| Time::MIN).unwrap();
+        append(&store, 2..=2);
+        drop((store, folder));
+        assert_eq!(holdings(&open_folder(&directory)), [(ALL, 0, 2)]);
+        if calls <= failing {
+            break;
+        }
+    }
+}

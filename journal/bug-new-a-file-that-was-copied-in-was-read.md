@@ -1,0 +1,22 @@
+# A file that was copied in was read as the node's own
+
+**Showed as:** wrong answers after a cold start of three nodes, at be0037a. With one log file of another cluster beside or instead of a
+node's own, a table of 1,500 rows had 1,044 of them and 472 of the other cluster's. With a log file of another node of the same cluster,
+under a number that was free, it had 1,995. A foreign file under the name of the node's own already counted as damaged, and files from
+the node's own past did no harm.
+
+**Cause:** a store read every file in its directory whose records matched its name. Nothing said who had written it.
+
+**Fix:** each folder numbers its files within a series that it draws at random. A list, `tables/*.series`, gives that series and names the
+files that were there before it. At a start any other file gets `.foreign` added to its name, and is neither read nor deleted. What the node
+then lacks comes from the other copies. A folder with two lists is refused. The cluster's name in each file would not have been enough,
+since another node's log doubles rows.
+
+A node without a sound list takes what it finds for its own, or damage to one small file would cost a whole copy. So a file is not
+recognised if it was copied in before the upgrade, or while the list was lost too. Nor is one that was renamed into the series, or that comes from a clone of the same folder.
+
+**Test:** `crates/store/src/tests/cases.rs`, `a_file_that_is_copied_in_from_another_folder_is_set_aside` and the three after it;
+`tests/test_faults_disks.py`, `test_a_log_file_of_another_cluster_is_set_aside_and_the_one_that_it_replaced_is_mended`.
+
+**Cost:** one small file and two syncs at a folder's first start, and longer file names. The format is still 2: no record changes, and
+earlier builds pass over the list and number their files on from it, so an upgrade can be undone and done again.
