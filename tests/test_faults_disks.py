@@ -57,7 +57,8 @@ def test_a_log_file_of_another_cluster_is_set_aside_and_the_one_that_it_replaced
     own, other = clusters = [start_cluster(name, workers=1).wait_settled() for name in ("own", "other")]
     for cluster in clusters:
         cluster[0].sql("CREATE TABLE t (id BIGINT, who TEXT)")
-    for cluster in clusters:
+    # The foreign rows come first, or they would be cut off as ticks that never committed.
+    for cluster in (other, own):
         cluster[0].sql(f"INSERT INTO t SELECT generate_series(1, 1000), '{cluster.dir.name}'")
     for node in (*other.nodes, *own.nodes):
         node.kill()
