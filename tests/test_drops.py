@@ -202,7 +202,7 @@ def test_a_commit_that_cannot_drop_writes_nothing(start_cluster):
         eventually(lambda: count_stored_tables(node) == before)
 
 
-@pytest.mark.parametrize("state", [b"57014", b"42P01"], ids=["cancelled", "its table is dropped"])
+@pytest.mark.parametrize("state", [b"57014", b"40001"], ids=["cancelled", "its table is replaced"])
 def test_a_commit_that_cannot_write_drops_nothing(start_cluster, state):
     node = start_cluster(nodes=1, flags=["--copies", 1])[0]
     with node.connect() as db, node.connect() as other:
@@ -273,12 +273,15 @@ def test_a_commit_that_replaces_a_table_and_writes_another_is_whole_whichever_no
         assert all(logged.count(n) in ((0, 1) if ok is None else (ok,)) for n, ok in outcomes.items()), outcomes
 
 
-def test_a_commit_fails_whole_if_another_has_dropped_a_table_that_it_writes(db, other):
+@pytest.mark.parametrize(
+    "change, error", [("DROP TABLE t", errors.UndefinedTable), (REPLACE, errors.SerializationFailure)]
+)
+def test_a_commit_fails_whole_if_another_has_dropped_a_table_that_it_writes(db, other, change, error):
     db.execute("CREATE TABLE debits (a INTEGER)")
     db.execute("BEGIN; INSERT INTO debits VALUES (5); INSERT INTO t VALUES (5)")
-    other.execute(REPLACE)
     db.execute("CREATE TABLE scratch (a INTEGER)")
-    with pytest.raises(errors.UndefinedTable):
+    other.execute(change)
+    with pytest.raises(error):
         db.execute("COMMIT")
     assert rows(db, "SELECT * FROM debits") == []
 
@@ -357,6 +360,48 @@ def test_a_transaction_that_has_lost_its_table_to_a_replacement_is_told_to_run_a
         with pytest.raises(error):
             db.execute(read)
         db.execute("ROLLBACK")
+
+
+VIEWS = "CREATE VIEW v AS SELECT a FROM t; CREATE MATERIALIZED VIEW m AS SELECT a FROM t"
+REBUILD = f"DROP TABLE t CASCADE; CREATE TABLE t (a INTEGER); INSERT INTO t VALUES (7); {VIEWS}"
+
+
+@pytest.mark.parametrize("level", ["", "READ COMMITTED", "REPEATABLE READ", "SERIALIZABLE"])
+def test_a_transaction_never_goes_on_with_the_successor_of_a_table_that_it_has_used(db, other, level):
+    """PostgreSQL would make the replacement wait. Under `READ COMMITTED`, to read the successor after a read is right."""
+    db.execute(f"CREATE TABLE log (a INTEGER); {VIEWS}")
+    firsts = ["INSERT INTO t VALUES (2)", "DELETE FROM t WHERE a = 0"]
+    firsts += [] if level == "READ COMMITTED" else ["INSERT INTO log SELECT a FROM v"]
+    seconds = ["SELECT * FROM t", "SELECT * FROM v", "SELECT * FROM m", "INSERT INTO t VALUES (3)"]
+    seconds += ["UPDATE t SET a = 4", "DELETE FROM log; SELECT * FROM t", "DROP TABLE t CASCADE"]
+    outcomes = {}
+    for first in firsts:
+        db.execute(f"BEGIN {level and 'ISOLATION LEVEL'} {level}; {first}; SAVEPOINT s")
+        other.execute(REBUILD)
+        db.execute("SELECT * FROM pg_class")
+        for second in seconds:
+            outcomes[first, second] = db.pgconn.exec_(second.encode()).error_field(DiagnosticField.SQLSTATE)
+            db.execute("ROLLBACK TO s")
+        db.execute("ROLLBACK")
+    # The old view is refused after a write to its table, as always.
+    assert {case: state for case, state in outcomes.items() if state not in (b"40001", b"0A000")} == {}
+
+
+def test_a_repeated_read_never_sees_the_successor_of_a_view(db, other):
+    db.execute("CREATE VIEW v AS SELECT a FROM t")
+    db.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT * FROM v; CREATE TABLE scratch (a INTEGER)")
+    other.execute("CREATE OR REPLACE VIEW v AS SELECT a + 1 AS a FROM t")
+    with pytest.raises(errors.SerializationFailure):
+        db.execute("SELECT * FROM v")
+
+
+def test_a_successor_can_be_used_after_an_undone_write_or_a_read_of_the_latest_time(db, other):
+    db.execute("BEGIN ISOLATION LEVEL READ COMMITTED; SELECT * FROM t; SAVEPOINT s; INSERT INTO t VALUES (2)")
+    other.execute(REPLACE)
+    db.execute("ROLLBACK TO s")
+    assert rows(db, "SELECT * FROM t") == [("new",)]
+    db.execute("INSERT INTO t VALUES ('more'); COMMIT")
+    assert rows(other, "SELECT * FROM t") == [("more",), ("new",)]
 
 
 def test_a_query_that_loses_its_view_to_a_replacement_reads_the_new_one(start_cluster):

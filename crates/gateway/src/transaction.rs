@@ -25,6 +25,7 @@ use sql::{Catalog, Change, Deferred, Error, Prepared, Relation, RelationId, Resu
 
 use crate::Gateway;
 use crate::access::Caller;
+use crate::replaced::{self, Used};
 use overlay::Overlay;
 use validate::{Checks, ReadSet};
 
@@ -100,6 +101,8 @@ struct State {
     reads: Arc<ReadSet>,
     /// Whether an `UPDATE` has left a row as it was, which is done to make transactions conflict.
     touched_a_row: bool,
+    /// The tables that it has written, and what it has read unless each statement reads the latest time.
+    used: Used,
     writes: Vec<(Arc<Relation>, RecordBatch)>,
     deferred: Deferred,
     locks: Vec<Lock>,
@@ -169,6 +172,7 @@ impl Transaction {
     pub fn defer(&mut self, latest: &Arc<Catalog>, change: &Change) -> Result<Vec<String>> {
         // What is copied into a new table should not lack the rows since some earlier read.
         if let Change::Relation(_) = change {
+            self.state.used.check_all(latest)?;
             self.forget_time();
         }
         let charged_bytes = self.deferred_bytes();
@@ -314,6 +318,7 @@ impl Transaction {
         self.state.savepoints.truncate(index + 1);
         self.state.writes.truncate(self.state.savepoints[index].writes_before);
         self.state.deferred.truncate(self.state.savepoints[index].deferred_before);
+        self.state.used.roll_back_to(self.state.savepoints[index].number);
         self.state.failed = false;
         let written_bytes: usize = self.state.writes.iter().map(|(_, batch)| kept_bytes(batch)).sum();
         self.memory.resize(written_bytes + self.deferred_bytes());
@@ -428,9 +433,16 @@ impl Transaction {
             return Err(Error::unsupported(what).with_hint("COMMIT first, or read the tables."));
         }
         let tables = tables_under(reading.catalog(), plan.reads());
+        for relation in plan.named().iter().chain(plan.reads()).chain(tables.values()) {
+            if self.shares_time() { self.note_use(relation) } else { self.state.used.check(relation) }?;
+        }
         let writes = self.state.writes.iter().filter(|(table, _)| tables.contains_key(&table.id));
         let reads = self.mode().isolation.repeats_reads().then(|| self.state.reads.clone());
         Ok(Arc::new(Overlay::new(reading, coalesced(writes.cloned().collect())?, reads)))
+    }
+
+    fn note_use(&mut self, relation: &Relation) -> Result<()> {
+        self.state.used.add(relation, self.state.savepoints_made)
     }
 
     /// Works out an `INSERT`, `UPDATE` or `DELETE`, and keeps its changes. Gives how many rows, and what it returns.
@@ -442,9 +454,13 @@ impl Transaction {
         parameters: &[ScalarValue],
     ) -> Result<(u64, Vec<RecordBatch>)> {
         let table = plan.target().ok_or_else(|| Error::internal("a write has no table"))?.clone();
+        self.note_use(&table)?;
         let mut source = None;
-        if plan.needs_lock() && !self.has_fixed_time() {
-            self.lock(&self.node.known_catalog(), &plan).await?;
+        if plan.needs_lock()
+            && !self.has_fixed_time()
+            && let Err(error) = self.lock(&self.node.known_catalog(), &plan).await
+        {
+            return Err(replaced::explain(&self.node, &plan, error).await);
         }
         if plan.needs_lock() || plan.needs_source() {
             let reading = self.reading().await?;
@@ -456,7 +472,7 @@ impl Transaction {
         }
         let changes = match plan.write(source, parameters, self.room_bytes()).await {
             Ok(changes) => changes,
-            Err(error) => return Err(crate::replaced::explain(&self.node, &plan, error).await),
+            Err(error) => return Err(replaced::explain(&self.node, &plan, error).await),
         };
         if self.mode().isolation == Isolation::RepeatableRead && !self.state.touched_a_row {
             self.state.touched_a_row = changes.leaves_a_row_unchanged()?;
@@ -499,6 +515,7 @@ impl Transaction {
     }
 
     pub fn write(&mut self, table: &Arc<Relation>, signed: RecordBatch) -> Result<()> {
+        self.note_use(table)?;
         let bytes = kept_bytes(&signed);
         if bytes > self.room_bytes() {
             let message = "a transaction may write at most 1 GiB";

@@ -15,6 +15,7 @@ use sql::{Created, Error, Relation, Result, SqlState, Staging};
 
 use super::validate::Checks;
 use super::{Isolation, State, Transaction, coalesced, tables_under};
+use crate::replaced;
 
 /// How often a commit that waits for a lock asks whether it is still wanted.
 const WANTED_PERIOD: Duration = Duration::from_millis(50);
@@ -29,6 +30,14 @@ impl Transaction {
 
     /// As [`Self::commit`]. Gives the relations that had waited to be created, which may not be built yet.
     pub async fn commit_and_list(&mut self) -> Result<Vec<Arc<Relation>>> {
+        let used = std::mem::take(&mut self.state.used);
+        match self.try_commit().await {
+            Err(error) => Err(replaced::explain_by(&self.node, error, |latest| used.check_all(latest)).await),
+            created => created,
+        }
+    }
+
+    async fn try_commit(&mut self) -> Result<Vec<Arc<Relation>>> {
         let isolation = self.mode().isolation;
         let has_changes = self.has_changes();
         let mut state = std::mem::take(&mut self.state);
