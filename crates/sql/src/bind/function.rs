@@ -234,7 +234,16 @@ impl Binder<'_> {
         let rising = self.compare(low.clone(), Operator::Lt, high.clone())? == build::boolean(true);
         let positive = self.compare(count.clone(), Operator::Gt, build::literal(0))? == build::boolean(true);
         refuse(&[(!rising || !positive, "width_bucket() without rising literal bounds and a positive literal count")])?;
+        if !self.decide(count.clone(), &DataType::Int32)?.data_type().is_integer() {
+            return Err(no_function("width_bucket", &[value, low, high, count].map(Scalar::clone)));
+        }
         let mut reals = self.unify("width_bucket", vec![value.clone(), low.clone(), high.clone()])?;
+        if reals[1..]
+            .iter()
+            .any(|bound| matches!(bound, Scalar::Literal(ScalarValue::Float64(Some(x))) if !x.is_finite()))
+        {
+            return Err(Error::new(SqlState::new(b"2201G"), "lower and upper bounds must be finite"));
+        }
         if reals[0].data_type().is_integer() {
             reals = reals.into_iter().map(|whole| build::cast(whole, &DataType::Float64)).collect();
         }
