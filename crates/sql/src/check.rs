@@ -156,6 +156,7 @@ impl Relation {
 
     fn absent(&self, position: usize, rows: usize, conversion: Conversion) -> Result<ArrayRef> {
         let Some(rule) = self.rules.get(position) else { return Ok(Arc::new(Int64Array::from_value(1, rows))) };
+        rule.default_error.clone().map_or(Ok(()), Err)?;
         let field = self.schema.field(position);
         let repeated = |default: &Scalar| Ok(Evaluator::constant(default)?.to_array_of_size(rows)?);
         match (&rule.default, conversion) {

@@ -329,6 +329,7 @@ impl Binder<'_> {
 
     /// The position after the last column is that of `_diff`.
     fn default(&mut self, table: &Relation, position: usize) -> Result<Scalar> {
+        table.rules.get(position).and_then(|rule| rule.default_error.clone()).map_or(Ok(()), Err)?;
         let value = match table.rules.get(position).map(|rule| &rule.default) {
             Some(Some(default)) if default.uses_now() => default.at_time(&self.now()),
             Some(Some(default)) => default.clone(),

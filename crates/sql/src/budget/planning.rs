@@ -90,6 +90,11 @@ pub(crate) fn steps_taken() -> usize {
     STEPS.get() as usize
 }
 
+/// Whether the enclosing [`Planning::run`] is a [`Planning::Replay`].
+pub(crate) fn is_replaying() -> bool {
+    PROGRESS.get().is_some_and(|progress| progress.planning == Planning::Replay)
+}
+
 /// The `outcome` of a check. Within planning a failure is treated as in [`step`], so that no pass sees it.
 pub(super) fn unless_replaying(outcome: Result<()>) -> Result<()> {
     match PROGRESS.get() {

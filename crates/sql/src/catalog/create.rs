@@ -15,7 +15,7 @@ use crate::maintain::{Maintainer, Offer};
 use crate::scalar::Scalar;
 use crate::statement::{identifier, printable, relation_name};
 use crate::types::{self, Declared, INTERVAL};
-use crate::{DIFF, Error, Result, SqlState, Statement, ast, parse};
+use crate::{DIFF, Error, Result, SqlState, Statement, ast, budget, parse};
 
 /// Subscriptions add columns with these names.
 const RESERVED_NAMES: [&str; 3] = [DIFF, "_time", "_complete"];
@@ -117,21 +117,36 @@ impl Catalog {
         let max_characters =
             if let Declared::Varchar(Some(length)) | Declared::Char(length) = declared { Some(length) } else { None };
         let text_type = declared.text_type();
-        let (mut nullable, mut default, mut default_sql) = (true, None, None);
+        let (mut nullable, mut default, mut default_sql, mut default_error) = (true, None, None, None);
         for option in &column.options {
             match &option.option {
                 ast::ColumnOption::Null | ast::ColumnOption::PrimaryKey(_) => {}
                 ast::ColumnOption::NotNull => nullable = false,
                 ast::ColumnOption::Collation(collation) if collation.to_string() == "\"C\"" => {}
-                ast::ColumnOption::Default(value) => {
-                    default = Some(Binder::new(self, None).column_default(value, &name, &declared.data_type())?);
-                    refuse(&[(default.iter().any(|value| value.is_volatile()), "a DEFAULT that is random")])?;
-                    default_sql = default.as_ref().and_then(|bound| shown_default(value, bound));
-                }
+                ast::ColumnOption::Default(value) => match self.bind_default(value, &name, &declared) {
+                    Ok(bound) => {
+                        (default_sql, default, default_error) = (shown_default(value, &bound), Some(bound), None)
+                    }
+                    // A table can't be set aside, so this would stop the node.
+                    Err(error) if budget::is_replaying() => {
+                        let message =
+                            format!("the DEFAULT of column \"{name}\" is no longer accepted: {}", error.message);
+                        default_error = Some(Error::new(error.sqlstate, message).with_hint("Give the column a value."));
+                        (default_sql, default) = (Some(printable(value).to_string()), None);
+                    }
+                    Err(error) => return Err(error),
+                },
                 other => return Err(Error::unsupported(format!("the constraint {other}"))),
             }
         }
-        Ok((Field::new(name, declared.data_type(), nullable), Rule { default, default_sql, max_characters, text_type }))
+        let rule = Rule { default, default_sql, default_error, max_characters, text_type };
+        Ok((Field::new(name, declared.data_type(), nullable), rule))
+    }
+
+    fn bind_default(&self, value: &ast::Expr, column: &str, declared: &Declared) -> Result<Scalar> {
+        let bound = Binder::new(self, None).column_default(value, column, &declared.data_type())?;
+        refuse(&[(bound.is_volatile(), "a DEFAULT that is random")])?;
+        Ok(bound)
     }
 
     /// Gives the offers that the view uses.
@@ -147,6 +162,7 @@ impl Catalog {
         let rule = |(_, column): &(String, crate::scalar::Column)| Rule {
             default: None,
             default_sql: None,
+            default_error: None,
             max_characters: None,
             text_type: binder.common_text_type([&column.scalar()]),
         };

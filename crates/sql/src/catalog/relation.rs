@@ -69,6 +69,8 @@ pub(crate) struct Rule {
     pub default: Option<Scalar>,
     /// The same in SQL, unless it is just NULL.
     pub default_sql: Option<String>,
+    /// Why this release refuses a default that an earlier one accepted. Writes that need it fail with this.
+    pub default_error: Option<Error>,
     pub max_characters: Option<u64>,
     pub text_type: TextType,
 }

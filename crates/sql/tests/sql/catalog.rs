@@ -1,7 +1,9 @@
 //! Creating, sharing, dropping and refusing.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
+use arrow::array::{Int32Array, RecordBatch};
 use dataflow::ArrangementId;
 use sql::{Catalog, Change, Deferred, RelationId, Rights, SqlState, Statement, User};
 
@@ -132,6 +134,22 @@ fn a_view_that_is_set_aside_takes_its_dependents_with_it_and_can_be_dropped() {
         engine.run("DROP MATERIALIZED VIEW a CASCADE").unwrap();
         assert_eq!(engine.catalog.set_aside().count(), 0);
     }
+}
+
+#[test]
+fn a_stored_default_that_is_no_longer_accepted_fails_only_the_writes_that_need_it() {
+    let mut engine = Engine::new("CREATE TABLE t (k INTEGER, wait INTERVAL DEFAULT '2024-01 01')");
+    let mut entries = engine.catalog.entries_since(&Catalog::default());
+    for bytes in entries.iter_mut().flat_map(|(_, bytes)| bytes) {
+        *bytes = str::from_utf8(bytes).unwrap().replace("2024-01 01", "2024-01-01").into();
+    }
+    engine.catalog = follow(&Catalog::default(), &entries, &[]).unwrap().into();
+    engine.run("INSERT INTO t VALUES (1, '1 day')").unwrap();
+    assert!(engine.refusal("INSERT INTO t (k) VALUES (2)").starts_with("22007 the DEFAULT of column \"wait\""));
+    let keys = RecordBatch::try_from_iter([("k", Arc::new(Int32Array::from(vec![3])) as _)]).unwrap();
+    assert!(engine.catalog.table("t").unwrap().assign(&keys, None).is_err());
+    assert_eq!(engine.rows("SELECT k FROM t"), "1");
+    assert!(engine.refusal("CREATE TABLE u (wait INTERVAL DEFAULT '2024-01-01')").starts_with("22007"));
 }
 
 #[test]
