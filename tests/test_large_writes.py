@@ -57,6 +57,14 @@ def test_a_long_name_is_not_paid_for_with_each_upsert(node):
     assert node.sql("SELECT count(*), min(n) FROM t") == [(1_000_000, 500_000)]
 
 
+def test_a_batch_of_64_mib_of_upserts_is_taken_whole(start_cluster):
+    (node,) = start_cluster(nodes=1, workers=2, flags=["--copies", 1, "--memory", "4GiB"]).nodes
+    node.sql("CREATE TABLE t (k BIGINT PRIMARY KEY, n BIGINT)")
+    numbers = np.arange(64 * MIB // 16, dtype="i8")
+    write(node, {"k": numbers, "n": numbers})
+    assert node.sql("SELECT count(*) FROM t") == [(len(numbers),)]
+
+
 def test_small_writes_go_on_while_a_batch_waits_for_memory_that_it_will_not_get(node):
     node.sql("CREATE TABLE t (k INT PRIMARY KEY, s TEXT)")
     with Producer(node, "t") as large, Producer(node, "t") as small:
