@@ -346,6 +346,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A cut between two machines of many nodes was handled a few nodes at a time](bug-new-a-cut-between-two-machines-is-handled-node-by-node.md)
 - [A damaged chunk broke the status, and was reported as a panic](bug-new-a-damaged-chunk-broke-the-status.md)
 - [A date was read as an interval](bug-new-a-date-was-read-as-an-interval.md)
+- [A default that was no longer accepted stopped the node](bug-new-a-default-that-was-no-longer-accepted-stopped-the-node.md)
 - [A delete was refused while snapshots filled the disk for a moment](bug-new-a-delete-was-refused-while-snapshots-filled-the-disk.md)
 - [A deleted log segment went on taking ticks](bug-new-a-deleted-log-segment-went-on-taking-ticks.md)
 - [A disk passes three times its live size under fast churn](bug-new-a-disk-passes-three-times-its-live-size.md)
@@ -405,6 +406,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A stream that had been superseded named an old number](bug-new-a-superseded-stream-names-an-old-number.md)
 - [A test of a subquery went through all pairs of equal rows](bug-new-a-test-of-a-subquery-went-through-all-equal-pairs.md)
 - [A fault test waited for a move that was already over](bug-new-a-test-waited-for-a-move-that-was-over.md)
+- [A transaction went on with a table that another had replaced](bug-new-a-transaction-went-on-with-a-replaced-table.md)
 - [In some expressions, a `VARCHAR` beside a `CHAR(n)` kept or lost its last blanks wrongly](bug-new-a-varchar-beside-a-char-keeps-or-loses-blanks.md)
 - [A very slow disk cost a generation for each tick](bug-new-a-very-slow-disk-cost-a-generation-for-each-tick.md)
 - [A view that was larger than the disk stopped inserts](bug-new-a-view-larger-than-the-disk-stopped-inserts.md)
@@ -488,3 +490,4 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [`deltrie up` forgot its credentials](bug-new-up-forgot-its-credentials.md)
 - [Views are not always fresh at full size](bug-new-views-are-not-always-fresh-at-full-size.md)
 - [Views stay stale while failures come faster than they and their inputs catch up](bug-new-views-stay-stale-in-a-storm.md)
+- [`width_bucket` took bounds that make no buckets](bug-new-width-bucket-took-bounds-that-make-no-buckets.md)
