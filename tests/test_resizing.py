@@ -73,6 +73,37 @@ def test_a_node_that_cannot_write_snapshots_can_be_drained_of_the_only_copies(st
     assert cluster[0].sql("SELECT count(*) FROM t") == [(1000,)]
 
 
+def test_a_copy_from_memory_has_keys_history_and_producers_numbers_and_its_views_are_rebuilt(start_cluster):
+    cluster = start_cluster(nodes=2, workers=1, flags=["--copies", 1])
+    kept, leaving = cluster.nodes
+    failing = with_failing_snapshots_switch(leaving)
+    cluster.restart_all().wait_settled()
+    failing.touch()
+    kept.sql("CREATE TABLE prices (id BIGINT PRIMARY KEY, price BIGINT) WITH (retain = '1 hour')")
+    kept.sql("CREATE TABLE scans (depot BIGINT, id BIGINT) WITH (key = 'depot')")
+    kept.sql("CREATE MATERIALIZED VIEW total AS SELECT count(*), sum(price) FROM prices JOIN scans USING (id)")
+    kept.sql("INSERT INTO scans SELECT 7, generate_series(0, 59999)")
+    eventually(lambda: kept.sql("SELECT relation FROM system.hot_keys WHERE relation = 'scans'"))
+    names, times = [f"p{number}" for number in range(10)], []
+    for price, name in enumerate(names):
+        with Producer(kept, "prices", name) as producer:
+            times.append(producer.write(1, {"id": range(100), "price": [price] * 100})["time"])
+
+    assert cluster.drain(leaving, kept).wait(120) == 0
+    assert "copied from its memory" in kept.log()
+    leaving.kill()
+    kept.restart()
+    cluster.wait_ready()
+    for price, (name, time) in enumerate(zip(names, times)):
+        with Producer(kept, "prices", name) as producer:
+            assert producer.last_saved()["seq"] == 1
+        assert kept.sql(f"SELECT count(*), sum(price) FROM prices AS OF {time}") == [(100, 100 * price)]
+    assert kept.sql("SELECT count(*) FROM scans WHERE depot = 7") == [(60_000,)]
+    assert kept.sql("SELECT * FROM total") == [(100, 900)]
+    kept.sql("INSERT INTO prices SELECT generate_series(0, 99), 1")
+    assert kept.sql("SELECT * FROM total") == [(100, 100)]
+
+
 def test_an_emptied_disk_gets_the_shards_of_an_owner_that_cannot_write_snapshots(start_cluster):
     def empty(*nodes):
         for node in nodes:

@@ -117,6 +117,9 @@ impl Mounted {
     fn sync(&mut self, file: &File, metadata: &Metadata) -> std::io::Result<()> {
         let link = PathBuf::from(format!("/proc/self/fd/{}", file.as_raw_fd()));
         if !metadata.is_dir() {
+            if !self.files.contains_key(&metadata.ino()) {
+                self.close_deleted();
+            }
             self.track(metadata.ino(), &link)?.1 = metadata.len();
             return Ok(());
         }
@@ -134,6 +137,13 @@ impl Mounted {
             }
         }
         Ok(())
+    }
+
+    /// Lets go of the files that no loss of power can bring back, or a long run would use up its descriptors.
+    fn close_deleted(&mut self) {
+        let named = BTreeSet::from_iter(self.durable.values());
+        let is_gone = |file: &File| file.metadata().is_ok_and(|it| it.nlink() == 0);
+        self.files.retain(|inode, (file, _)| named.contains(inode) || !is_gone(file));
     }
 
     fn track(&mut self, inode: Inode, path: &Path) -> std::io::Result<&mut (File, u64)> {

@@ -31,7 +31,7 @@ pub fn run() -> ExitCode {
     let jobs = setting("SIMULATION_JOBS", |text| text.parse().ok()).unwrap_or(cores);
     let bug = setting("SIMULATION_BUG", |name| BUGS.into_iter().find(|bug| format!("{bug:?}") == name));
     assert!(bug.is_none() || cfg!(debug_assertions), "a release build has no bugs to plant");
-    // The disks keep every file open.
+    // The disks keep their files open.
     _ = rlimit::increase_nofile_limit(u64::MAX);
     clients::warm_up();
 
