@@ -438,6 +438,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [Beside an array, catalog queries got wrong subqueries and joins](bug-new-catalog-queries-with-arrays-got-wrong-joins.md)
 - [Changes that waited for a commit took memory that was not counted](bug-new-changes-that-waited-for-a-commit-took-uncounted-memory.md)
 - [Closing a cursor that did not exist succeeded](bug-new-closing-an-unknown-cursor-succeeded.md)
+- [Copies wait for a disk that takes no snapshots](bug-new-copies-wait-for-a-disk-that-takes-no-snapshots.md)
 - [COPY changed data that looked like its own syntax](bug-new-copy-changed-data-that-looked-like-its-own-syntax.md)
 - [COPY dropped lines that end in a carriage return](bug-new-copy-dropped-lines-that-end-in-a-carriage-return.md)
 - [Decoy salts showed which users exist](bug-new-decoy-salts-showed-which-users-exist.md)
