@@ -156,6 +156,10 @@ impl Scenario {
     fn storm(&mut self, harms_disks: bool) {
         self.is_storm_over = Rc::default();
         let unsaved = (self.has_failing_snapshots && self.drained.is_none()).then(|| self.victim());
+        // Harm waits until earlier damage is mended, and a disk that takes no snapshots can't be.
+        if unsaved.is_some() && harms_disks && self.may_have_unseen_damage {
+            self.await_whole_for(SCRUB_TIME);
+        }
         unsaved.into_iter().for_each(|node| context::of(node, |it| it.fails_snapshots = true));
         if harms_disks {
             self.harm_disks();
