@@ -248,6 +248,7 @@ impl Control {
     /// Says how full this node is, so that it is given no shards that would not fit. Say so a few times a second.
     pub fn set_space(&self, memory: Space, disk: Space, stored_bytes: u64) {
         *self.shell.meter.space.lock() = (memory, disk, stored_bytes);
+        self.shell.set_disk(disk);
     }
 
     /// Starts moving the shards off the node at `address`, which is then left out until its process restarts. An

@@ -25,7 +25,7 @@ use crate::membership::{self, Membership, Report};
 use crate::message::{CallId, Message, ToCoordinator, ToMember};
 use crate::meter::Meter;
 use crate::transfers::{self, TRANSFER, Transfers};
-use crate::{Directive, Error, Outlook};
+use crate::{Directive, Error, Outlook, Space};
 
 const MESSAGE: Notice<Message> = Notice::new("control");
 /// A call, unlike a notice, learns that a connection was refused. The answer comes as a message.
@@ -208,6 +208,10 @@ impl Shell {
             self.handle(&mut state, Event::Coordinator(coordinator::Event::Voters(voters)));
             self.handle(&mut state, Event::Coordinator(coordinator::Event::Beat));
         }
+    }
+
+    pub fn set_disk(&self, disk: Space) {
+        self.state.lock().membership.set_disk(disk);
     }
 
     /// The thread ends when the node stops.

@@ -11,6 +11,7 @@ use exchange::Address;
 use trace::PlaceSet;
 
 use super::{Coordinator, Phase};
+use crate::ledger::Draft;
 use crate::message::Status;
 use crate::placement::{self, Site};
 use crate::{Era, Measurements, Member, NodeId, Shard};
@@ -18,6 +19,8 @@ use crate::{Era, Measurements, Member, NodeId, Shard};
 const MIB: u64 = 1 << 20;
 /// Once members have loaded their shards, it takes this long for the coordinator to hear how large those are.
 const MEASURING_TIME: Duration = Duration::from_secs(2);
+/// A little more than an heir of one failure owns. That is common, and loading from others' disks would make its start slow.
+const MAX_SHARES_AT_START: f64 = 1.6;
 const ALL_PLACES: f64 = (1_u128 << 64) as f64;
 
 impl Coordinator {
@@ -83,6 +86,25 @@ impl Coordinator {
              with more --memory or fewer --workers",
             node.capacity_bytes / MIB
         ))
+    }
+
+    /// The places of those nodes in `draft` that have just started, own far more than their share, and may be short of memory.
+    ///
+    /// Such a node has yet to take what serving needs, so shards that only just load would take it past its limit. All that
+    /// is known of their size is that of its files.
+    pub(super) fn overload_at_start(&self, old: &Era, draft: &Draft) -> PlaceSet {
+        let staying = draft.members.iter().filter(|it| !draft.draining.contains(&it.address));
+        let workers: f64 = staying.map(|it| f64::from(it.workers)).sum();
+        let mut owned = vec![0; draft.members.len()];
+        draft.shards.iter().for_each(|shard| owned[shard.owner.node.index()] += shard.range.width());
+        let is_overloaded = |(member, places): (&Member, u128)| {
+            let may_be_short = |it: &Status| it.measurements.disk.used_bytes > it.capacity_bytes / 2;
+            places as f64 / ALL_PLACES > MAX_SHARES_AT_START * f64::from(member.workers) / workers
+                && self.roster.answer(&member.address).is_some_and(may_be_short)
+                && !old.members.contains(member)
+        };
+        let overloaded = Vec::from_iter(draft.members.iter().zip(owned).map(is_overloaded));
+        draft.shards.iter().filter(|shard| overloaded[shard.owner.node.index()]).map(|shard| shard.range).collect()
     }
 
     /// A node whose workers have as much memory as some member's can only help, however full the cluster is.

@@ -1,6 +1,6 @@
 //! Writes out the next generation, once its members are chosen.
 //!
-//! Shards stay exactly where they are unless the members have changed, or it is time for them to move.
+//! Shards stay exactly where they are unless the members have changed, an owner lacks memory, or it is time for them to move.
 
 use std::time::Duration;
 
@@ -82,6 +82,10 @@ impl Coordinator {
         } else {
             old.shards.clone()
         };
+        let overload = self.overload_at_start(old, &draft);
+        if !overload.is_empty() {
+            draft.shards = placement::repair(old, &site(&draft), &overload.union(&self.concerns.stall.unloadable()));
+        }
         draft.cause = self.cause(old, &draft);
         draft
     }

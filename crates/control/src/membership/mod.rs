@@ -18,7 +18,9 @@ use trace::{Generation, PlaceRange, Time};
 
 use crate::clock::{Awake, Every, HEARTBEAT, Now, patience};
 use crate::message::{CallId, CatalogAt, Down, Message, Notice, Status, ToCoordinator, ToMember};
-use crate::{Catalog, Directive, Era, Error, Measurements, Member, Outlook, Preparation, Trouble, Vote, Witnessed};
+use crate::{
+    Catalog, Directive, Era, Error, Measurements, Member, Outlook, Preparation, Space, Trouble, Vote, Witnessed,
+};
 pub(crate) use calls::Call;
 use calls::Calls;
 use part::Part;
@@ -186,6 +188,11 @@ impl Membership {
             stragglers: self.part.as_ref().map(|part| part.stragglers().to_vec()).unwrap_or_default(),
             measurements: self.measurements,
         }
+    }
+
+    /// A cold start may be decided before the first measurements are in, and needs this one.
+    pub fn set_disk(&mut self, disk: Space) {
+        self.measurements.disk = disk;
     }
 
     fn measure_distance(&mut self, now: Now) -> Option<Action> {

@@ -153,3 +153,32 @@ fn a_new_node_takes_shards_that_do_not_fit_even_if_it_is_smaller_than_the_others
     world.start(3);
     world.time_until(|world| world.outlook(0).ready);
 }
+
+/// Three nodes of which the first has inherited every shard start together. Returns the most that one is given.
+fn most_mib_owned_at_a_cold_start(memory_mib: u64) -> u64 {
+    let mut world = filled(3, memory_mib, 10_000);
+    world.crash(|host| host == 2, true, ms(1_000_000));
+    world.run_for(ms(30_000)).unwrap();
+    world.start(2);
+    world.time_until(|world| world.is_member(2));
+    world.run_for(ms(300)).unwrap();
+    world.crash(|host| host == 1, true, ms(1_000_000));
+    world.time_until(|world| !world.is_member(1));
+    assert!(world.owned_bytes(&world.era(), 0) > 590 * MIB);
+
+    let before = world.era().generation;
+    world.max_loaded_bytes = memory_mib * MIB;
+    world.crash(|host| host < 3, true, ms(1_000_000));
+    world.run_for(ms(1_000)).unwrap();
+    (0..3).for_each(|host| world.start(host));
+    world.time_until(|world| world.era().generation > before);
+    let most_bytes = (0..3).map(|host| world.owned_bytes(&world.era(), host)).max().unwrap();
+    world.time_until(|world| world.outlook(0).ready);
+    most_bytes.div_ceil(MIB)
+}
+
+#[test]
+fn a_cold_start_spreads_the_shards_of_a_node_that_has_them_all_unless_it_has_ample_memory() {
+    assert!(most_mib_owned_at_a_cold_start(550) <= 300);
+    assert_eq!(most_mib_owned_at_a_cold_start(10_000), 600);
+}

@@ -227,6 +227,7 @@ impl World {
 
     fn start(&mut self, id: HostId) {
         let incarnation = Incarnation(self.rng.random());
+        let disk = self.with_sizes(id, Default::default()).disk;
         let host = &mut self.hosts[id];
         if host.process.is_none() {
             let machine = format!("machine{:04}", host.machine).into();
@@ -237,7 +238,8 @@ impl World {
                 copies: Some(self.shape.copies),
                 incarnation,
             };
-            let membership = Membership::new(member, host.capacity_bytes, host.disk.witnessed);
+            let mut membership = Membership::new(member, host.capacity_bytes, host.disk.witnessed);
+            membership.set_disk(disk);
             let work = node::Work::default();
             host.process = Some(Process { incarnation, started: self.now, membership, coordinator: None, work });
             let delay = self.up_to(BEAT);
