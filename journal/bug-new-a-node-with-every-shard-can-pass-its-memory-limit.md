@@ -6,10 +6,19 @@ fitted. After the cold start, under the audit's load, it reached 399 MiB in one 
 **Cause:** Loading stops at 88% of the limit, and a node that has only just started has yet to take what serving needs, here about 90 MiB.
 Unread chunks are reserved, but that takes their room, and they are loaded all the same. It lasts until the shards have moved, some seconds later.
 
-**Fix:** In part. Chunks are no longer loaded ahead of need past 92%. Merges and reads still load them, and a node has since reached 401 MiB.
+**Fix:** In part. The generation that takes in a restarted node gives its shards out again if it would own over 1.6 times its share, and its
+files are over half of what its workers can store. The others fetch what they lack, as when shards don't fit. Peaks in the case above fell from
+327–386 MiB in eight runs to 227–250 in four. Chunks are also no longer loaded ahead of need past 92%, though merges and reads still load them.
+
+**Still open:** The heirs of a single failure own up to 1.5 times their share, and keep it. If that only just fits, they pass the limit as before: up to 403 of
+384 MiB, in 13 runs of 14, after a restart with less memory than the cluster had been filled with. Only the size of the files is known at a start, and that can be
+several times too much. So a lower bound would make many starts wait for shards to be fetched, though they have room.
 
 **Tried:** A node that had just started offered its remaining shards to a node that owned less, as soon as it passed 75%. Peaks were at most 348 MiB in four runs.
 But in three cold starts of nodes of 540 MiB, one refused a `count(*)` for want of memory, and another weighed 459 MiB where 358 is usual. We did not find why, and undid it.
 
-**Test:** `crates/node/src/copies/restore.rs`, `chunks_are_not_loaded_ahead_of_need_into_a_node_that_is_at_its_limit`. The rest is
-`tests/known_bugs/test_cold_start.py`, which is expected to fail, and does so only now and then.
+**Test:** `crates/control/src/simulation/capacity.rs`, `a_cold_start_spreads_the_shards_of_a_node_that_has_them_all_unless_it_has_ample_memory`;
+`crates/node/src/copies/restore.rs`, `chunks_are_not_loaded_ahead_of_need_into_a_node_that_is_at_its_limit`. The rest is
+`tests/known_bugs/test_cold_start.py`, which is expected to fail.
+
+**Cost:** A start that spreads shards waits until their new owners have fetched them.

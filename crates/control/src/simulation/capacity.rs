@@ -164,7 +164,7 @@ fn most_mib_owned_at_a_cold_start(memory_mib: u64) -> u64 {
     world.run_for(ms(300)).unwrap();
     world.crash(|host| host == 1, true, ms(1_000_000));
     world.time_until(|world| !world.is_member(1));
-    assert!(world.owned_bytes(&world.era(), 0) > 590 * MIB);
+    assert!(world.owned_bytes(world.era(), 0) > 590 * MIB);
 
     let before = world.era().generation;
     world.max_loaded_bytes = memory_mib * MIB;
@@ -172,7 +172,7 @@ fn most_mib_owned_at_a_cold_start(memory_mib: u64) -> u64 {
     world.run_for(ms(1_000)).unwrap();
     (0..3).for_each(|host| world.start(host));
     world.time_until(|world| world.era().generation > before);
-    let most_bytes = (0..3).map(|host| world.owned_bytes(&world.era(), host)).max().unwrap();
+    let most_bytes = (0..3).map(|host| world.owned_bytes(world.era(), host)).max().unwrap();
     world.time_until(|world| world.outlook(0).ready);
     most_bytes.div_ceil(MIB)
 }
