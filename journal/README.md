@@ -346,6 +346,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A cut between two machines of many nodes was handled a few nodes at a time](bug-new-a-cut-between-two-machines-is-handled-node-by-node.md)
 - [A damaged chunk broke the status, and was reported as a panic](bug-new-a-damaged-chunk-broke-the-status.md)
 - [A date was read as an interval](bug-new-a-date-was-read-as-an-interval.md)
+- [A default that was no longer accepted stopped the node](bug-new-a-default-that-was-no-longer-accepted-stopped-the-node.md)
 - [A delete was refused while snapshots filled the disk for a moment](bug-new-a-delete-was-refused-while-snapshots-filled-the-disk.md)
 - [A deleted log segment went on taking ticks](bug-new-a-deleted-log-segment-went-on-taking-ticks.md)
 - [A disk passes three times its live size under fast churn](bug-new-a-disk-passes-three-times-its-live-size.md)
@@ -365,6 +366,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A huge literal made exact numbers lose digits](bug-new-a-huge-literal-made-exact-numbers-lose-digits.md)
 - [A huge row in many indexes passed the memory limit](bug-new-a-huge-row-in-many-indexes-passes-the-memory-limit.md)
 - [A hung disk at the end of a cut that was kept stopped the cluster](bug-new-a-hung-disk-at-the-end-of-a-cut-that-was-kept.md)
+- [A hung disk stopped writes for nine seconds, and not six](bug-new-a-hung-disk-stopped-writes-for-nine-seconds.md)
 - [A hung disk that seemed to be needed stopped writes](bug-new-a-hung-disk-that-seemed-needed-stopped-writes.md)
 - [A hung disk was called back and evicted without end](bug-new-a-hung-disk-was-called-back-and-evicted-without-end.md)
 - [A large catalog caused a loop of evictions](bug-new-a-large-catalog-caused-a-loop-of-evictions.md)
@@ -377,6 +379,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A `LIMIT` that was computed twice cancelled other rows](bug-new-a-limit-that-is-computed-twice-cancels-other-rows.md)
 - [A link outlived its task](bug-new-a-link-outlived-its-task.md)
 - [A load could not be run again if its table had DEFAULT now()](bug-new-a-load-could-not-be-run-again.md)
+- [A long chain of views held up every write](bug-new-a-long-chain-of-views-held-up-every-write.md)
 - [A long INSERT with UNION ALL doubled rows](bug-new-a-long-insert-with-a-union-doubled-rows.md)
 - [A name such as `and` or `union` hid a chain that overflowed the stack](bug-new-a-name-like-and-hid-a-deep-chain.md)
 - [A new coordinator started the search for members afresh](bug-new-a-new-coordinator-starts-the-search-for-members-afresh.md)
@@ -403,6 +406,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A stream that had been superseded named an old number](bug-new-a-superseded-stream-names-an-old-number.md)
 - [A test of a subquery went through all pairs of equal rows](bug-new-a-test-of-a-subquery-went-through-all-equal-pairs.md)
 - [A fault test waited for a move that was already over](bug-new-a-test-waited-for-a-move-that-was-over.md)
+- [A transaction went on with a table that another had replaced](bug-new-a-transaction-went-on-with-a-replaced-table.md)
 - [In some expressions, a `VARCHAR` beside a `CHAR(n)` kept or lost its last blanks wrongly](bug-new-a-varchar-beside-a-char-keeps-or-loses-blanks.md)
 - [A very slow disk cost a generation for each tick](bug-new-a-very-slow-disk-cost-a-generation-for-each-tick.md)
 - [A view that was larger than the disk stopped inserts](bug-new-a-view-larger-than-the-disk-stopped-inserts.md)
@@ -445,6 +449,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [EXPLAIN failed on a condition with now()](bug-new-explain-failed-on-a-condition-with-now.md)
 - [EXPLAIN of a chain of views could not be stopped](bug-new-explain-of-a-chain-of-views-could-not-be-stopped.md)
 - [Reads that failed at a start had sound log files deleted](bug-new-failed-reads-at-a-start-deleted-the-log.md)
+- [Arrow's own client could not read the answers of Flight SQL](bug-new-flight-sql-answers-had-no-descriptor.md)
 - [Fourteen nested comparisons were refused as too complex](bug-new-fourteen-nested-comparisons-were-too-complex.md)
 - [Functions over one window saw tied rows in different orders](bug-new-functions-over-one-window-saw-ties-in-different-orders.md)
 - [Hostile statements passed the memory limit](bug-new-hostile-statements-passed-the-memory-limit.md)
@@ -473,6 +478,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [The catalog said that nothing depends on a table](bug-new-the-catalog-said-that-nothing-depends-on-a-table.md)
 - [The consensus log passed the memory limit](bug-new-the-consensus-log-passed-the-memory-limit.md)
 - [The noise test no longer got past the peers' handshake](bug-new-the-noise-test-no-longer-reached-the-peers-port.md)
+- [The README's first command failed](bug-new-the-readmes-first-command-failed.md)
 - [After many cuts, the search for members missed nodes that could serve](bug-new-the-search-after-many-cuts-missed-nodes-that-could-serve.md)
 - [The search for members chose a disk that hangs](bug-new-the-search-for-members-chose-a-disk-that-hangs.md)
 - [The search for members stopped the coordinator of a large cluster](bug-new-the-search-for-members-stopped-a-large-coordinator.md)
@@ -484,3 +490,4 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [`deltrie up` forgot its credentials](bug-new-up-forgot-its-credentials.md)
 - [Views are not always fresh at full size](bug-new-views-are-not-always-fresh-at-full-size.md)
 - [Views stay stale while failures come faster than they and their inputs catch up](bug-new-views-stay-stale-in-a-storm.md)
+- [`width_bucket` took bounds that make no buckets](bug-new-width-bucket-took-bounds-that-make-no-buckets.md)
