@@ -231,13 +231,14 @@ impl Binder<'_> {
 
     fn width_bucket(&mut self, value: &Scalar, low: &Scalar, high: &Scalar, count: &Scalar) -> Result<Scalar> {
         use Arithmetic::{Add, Divide, Multiply, Subtract};
-        let rising = self.compare(low.clone(), Operator::Lt, high.clone())? == build::boolean(true);
+        let mut reals = self.unify("width_bucket", vec![value.clone(), low.clone(), high.clone()])?;
+        let count = &self.decide(count.clone(), &DataType::Int32)?;
+        let rising = self.compare(reals[1].clone(), Operator::Lt, reals[2].clone())? == build::boolean(true);
         let positive = self.compare(count.clone(), Operator::Gt, build::literal(0))? == build::boolean(true);
         refuse(&[(!rising || !positive, "width_bucket() without rising literal bounds and a positive literal count")])?;
-        if !self.decide(count.clone(), &DataType::Int32)?.data_type().is_integer() {
+        if !count.data_type().is_integer() {
             return Err(no_function("width_bucket", &[value, low, high, count].map(Scalar::clone)));
         }
-        let mut reals = self.unify("width_bucket", vec![value.clone(), low.clone(), high.clone()])?;
         if reals[1..]
             .iter()
             .any(|bound| matches!(bound, Scalar::Literal(ScalarValue::Float64(Some(x))) if !x.is_finite()))
