@@ -11,3 +11,4 @@ fix that refuses an expression could keep a cluster from starting.
 **Test:** `crates/sql/tests/sql/catalog.rs`, `a_stored_default_that_is_no_longer_accepted_fails_only_the_writes_that_need_it`.
 
 **Cost:** None. `deltrie load` still refuses such a table, and a dump of it is restored only once its statement in `dump.json` is corrected.
+The error of the restore names that file.

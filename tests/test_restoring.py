@@ -299,6 +299,21 @@ def test_a_dump_can_neither_run_other_statements_nor_read_other_files(cluster, t
     assert cluster[0].sql("SELECT name FROM pg_definitions") == [("kept",)]
 
 
+def test_a_restore_says_where_a_refused_statement_is_and_goes_on_once_that_is_corrected(cluster, tmp_path):
+    tables = [
+        {"name": name, "is_table": True, "sql": f"CREATE TABLE {name} (a INT, wait {kind})", "files": [f"{name}.csv"]}
+        for name, kind in [("t", "INTERVAL"), ("u", "INTERVAL DEFAULT '2024-01-01'")]
+    ]
+    for name in "tu":
+        (tmp_path / f"{name}.csv").write_text("a,wait\n1,1 day\n")
+    manifest = json.dumps({"format": 1, "time": 1, "relations": tables})
+    (tmp_path / "dump.json").write_text(manifest)
+    assert "cannot create u by its statement in dump.json" in refusal(cluster[0], "load", tmp_path)
+    (tmp_path / "dump.json").write_text(manifest.replace("2024-01-01", "2 days"))
+    run(cluster[0], "load", tmp_path)
+    assert cluster[0].sql("SELECT t.a, u.a FROM t, u") == [(1, 1)]
+
+
 def test_a_restore_brings_back_each_producers_last_number(start_cluster, tmp_path):
     old, new = start_cluster("old", workers=2)[0], start_cluster("new", nodes=2, workers=1)[0]
     old.sql("CREATE TABLE t (n BIGINT)")

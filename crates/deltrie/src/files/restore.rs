@@ -148,7 +148,8 @@ pub async fn run(cluster: &Cluster, dir: &Path, label: &str) -> Result<()> {
         }
         say!("Creating {}", relation.name);
         let creating = async { client.session().await?.execute_unless_silent(&relation.sql).await };
-        creating.await.map(drop).with_context(|| format!("cannot create {}", relation.name))
+        let failed = || format!("cannot create {} by its statement in {}", relation.name, Manifest::FILE);
+        creating.await.map(drop).with_context(failed)
     };
     // Tables with rows come first. If one has changed, this run must fail before it stops producers that are at work.
     let mut read_back = BTreeSet::new();
