@@ -491,4 +491,5 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [`deltrie up` forgot its credentials](bug-new-up-forgot-its-credentials.md)
 - [Views are not always fresh at full size](bug-new-views-are-not-always-fresh-at-full-size.md)
 - [Views stay stale while failures come faster than they and their inputs catch up](bug-new-views-stay-stale-in-a-storm.md)
+- [`width_bucket` compared quoted bounds as text](bug-new-width-bucket-compared-quoted-bounds-as-text.md)
 - [`width_bucket` took bounds that make no buckets](bug-new-width-bucket-took-bounds-that-make-no-buckets.md)
