@@ -383,6 +383,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A name such as `and` or `union` hid a chain that overflowed the stack](bug-new-a-name-like-and-hid-a-deep-chain.md)
 - [A new coordinator started the search for members afresh](bug-new-a-new-coordinator-starts-the-search-for-members-afresh.md)
 - [A node once ended with nothing in its log](bug-new-a-node-once-ended-with-nothing-in-its-log.md)
+- [A node that lags is evicted after nine seconds, and not six](bug-new-a-node-that-lags-is-evicted-after-nine-seconds.md)
 - [A node that was both shed and cut off never returned](bug-new-a-node-that-was-both-shed-and-cut-off-never-returned.md)
 - [A node that had long been away never found its cluster](bug-new-a-node-that-was-long-away-never-found-its-cluster.md)
 - [A node with a full disk could not be drained](bug-new-a-node-with-a-full-disk-could-not-be-drained.md)
@@ -400,6 +401,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A scalar subquery turned infinity into the largest float](bug-new-a-scalar-subquery-turned-infinity-into-a-number.md)
 - [A second outage uses up a subscriber's time to resume, as promised](bug-new-a-second-outage-uses-up-the-time-to-resume.md)
 - [A shared join paired rows before it filtered them](bug-new-a-shared-join-paired-rows-before-filtering.md)
+- [A stall that all disks shared evicted one node](bug-new-a-stall-that-all-disks-shared-evicted-one-node.md)
 - [A subquery of two rows gave the greatest](bug-new-a-subquery-of-two-rows-gave-the-greatest.md)
 - [A subscriber waited out two outages](bug-new-a-subscriber-waited-out-two-outages.md)
 - [A stream that had been superseded named an old number](bug-new-a-superseded-stream-names-an-old-number.md)

@@ -166,6 +166,37 @@ fn machines_that_are_all_equally_slow_are_left_alone() {
 }
 
 #[test]
+fn the_last_disk_to_come_out_of_a_stall_that_all_shared_is_left_alone() {
+    for nodes in [3, 5] {
+        for last in 0..nodes {
+            let mut world = settled(shape(nodes));
+            world.run_for(ms(30_000)).unwrap();
+            for step in 1..=16 {
+                world.hosts.iter_mut().for_each(|host| host.sync_takes = ms(500 * step));
+                world.run_for(ms(500)).unwrap();
+            }
+            (0..nodes).filter(|host| *host != last).for_each(|host| world.hosts[host].sync_takes = ms(3));
+            world.run_for(ms(1_000)).unwrap();
+            world.heal();
+            world.run_for(ms(20_000)).unwrap();
+            assert!(world.history.evictions.is_empty(), "{:?} among {nodes} nodes", world.history.evictions);
+        }
+    }
+}
+
+/// Known to fail. Its six seconds start only once the tick is overdue, and the members have been asked about it.
+#[test]
+#[should_panic(expected = "it was evicted late")]
+fn a_node_that_leaves_a_tick_unfinished_is_evicted_after_about_six_seconds() {
+    let mut world = loaded(shape(3));
+    let member = (world.log.leader.unwrap() + 1) % 3;
+    world.machine(member).work = ms(100_000);
+    let took = world.time_until(|world| !world.is_member(member));
+    assert!(took < ms(10_000), "it stayed for {took:?}");
+    assert!(took < ms(7_000), "it was evicted late, after {took:?}");
+}
+
+#[test]
 fn pauses_that_go_round_all_the_machines_shed_none() {
     for pause_ms in [100, 600] {
         let mut world = loaded(shape(8));

@@ -114,13 +114,17 @@ fn extra_cores_taken_percent(node: &Measurements, median: &Measurements) -> u32 
 fn diagnose_at_any_load(node: &Measurements, median: &Measurements) -> Option<Slowness> {
     if stands_out(node.paused_percent, median.paused_percent, MIN_PAUSED_PERCENT) {
         Some(Slowness::Pausing { percent: node.paused_percent })
-    } else if stands_out(node.sync_ms, median.sync_ms, MIN_SYNC_MS) {
+    } else if has_slow_disk(node, median) {
         Some(Slowness::SlowDisk { sync_ms: node.sync_ms })
     } else if stands_out(node.round_trip_ms, median.round_trip_ms, MIN_ROUND_TRIP_MS) {
         Some(Slowness::Distant { round_trip_ms: node.round_trip_ms })
     } else {
         None
     }
+}
+
+pub(super) fn has_slow_disk(node: &Measurements, median: &Measurements) -> bool {
+    stands_out(node.sync_ms, median.sync_ms, MIN_SYNC_MS)
 }
 
 fn stands_out(figure: u32, median: u32, min: u32) -> bool {

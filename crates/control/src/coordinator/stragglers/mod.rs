@@ -78,6 +78,8 @@ struct Record {
     blame_s: f64,
     /// What it was last blamed for.
     slowness: Option<Slowness>,
+    /// When its disk was last failing, but no more than the others'.
+    failed_with_others_at: Option<Duration>,
     /// Its last probation, and when it was last out.
     last_shed: Option<(u32, Duration)>,
     /// While it is shed: when it was last unwell or silent, and when its disk was last failing.
@@ -168,6 +170,10 @@ impl Stragglers {
         let mut slow = BTreeSet::new();
         for (node, own) in era.nodes().zip(&measured).filter(|_| is_known) {
             let Some(own) = own else { continue };
+            let record = self.nodes.entry(era.member(node).address.clone()).or_default();
+            if own.has_failing_disk() && !diagnosis::has_slow_disk(own, &median) {
+                record.failed_with_others_at = Some(now);
+            }
             let Some(slowness) = diagnosis::diagnose(own, &median) else { continue };
             let rate = match progress {
                 Progress::Ticking if own.has_failing_disk() => 1.0,
@@ -175,14 +181,15 @@ impl Stragglers {
                 Progress::Recovering if own.has_failing_disk() => BLAME_RATE_IN_RECOVERY,
                 _ => continue,
             };
-            let record = self.nodes.entry(era.member(node).address.clone()).or_default();
             record.blame_s += rate * elapsed.as_secs_f64();
             // Blame starts only once a sync is long, and fades, so one that hangs counts by its own length. In a recovery
             // that holds only if it began earlier, and so not under that load. It may have made the last coordinator
             // resign, whose record of blame is gone.
             let sync = Duration::from_millis(own.sync_ms.into());
             let is_excused = progress == Progress::Recovering && sync <= now - self.generation_began;
-            if sync.as_secs_f64() >= BLAME_TO_EVICT_S && !is_excused {
+            // After a stall that all disks shared, one is always the last to say that it is over.
+            let alone = record.failed_with_others_at.map_or(sync, |at| sync.min(now - at));
+            if alone.as_secs_f64() >= BLAME_TO_EVICT_S && !is_excused {
                 record.blame_s = record.blame_s.max(BLAME_TO_EVICT_S);
             }
             record.slowness = Some(slowness);
