@@ -228,11 +228,19 @@ impl Shell {
 
     async fn follow_log(self: &Arc<Self>, settings: Settings) {
         let mut status = self.log.status();
-        while let Ok(Some(term)) = status.wait_for(|it| it.leading.is_some()).await.map(|it| it.leading) {
+        loop {
+            let mut predecessor = None;
+            let leads = |status: &consensus::Status| {
+                if let Some(leader) = status.leader.as_ref().filter(|it| it.address != settings.address) {
+                    predecessor = Some(leader.address.clone());
+                }
+                status.leading.is_some()
+            };
+            let Ok(Some(term)) = status.wait_for(leads).await.map(|it| it.leading) else { return };
             tokio::select! {
                 _ = async { status.wait_for(|it| it.leading != Some(term)).await.map(drop) } => {}
                 () = async {
-                    self.lead(term, settings.clone()).await;
+                    self.lead(term, settings.clone(), predecessor).await;
                     self.state.lock().lead = None;
                     tokio::time::sleep(BEAT).await;
                 } => {}
@@ -242,12 +250,12 @@ impl Shell {
     }
 
     /// Returns when the log has failed to confirm something.
-    async fn lead(self: &Arc<Self>, term: Term, settings: Settings) {
+    async fn lead(self: &Arc<Self>, term: Term, settings: Settings, predecessor: Option<Address>) {
         let Ok(mut ledger) = self.log.read(term, Ledger::clone).await else { return };
         tracing::info!(generation = %ledger.generation(), time = %ledger.committed, "this node is now the coordinator");
         let (proposals, mut proposed) = mpsc::channel(MOST_PROPOSALS);
         let predecessor_silence = self.log.status().borrow().predecessor_silence;
-        let coordinator = Coordinator::new(settings, ledger.clone(), predecessor_silence);
+        let coordinator = Coordinator::new(settings, ledger.clone(), predecessor, predecessor_silence);
         self.state.lock().lead = Some(Lead { term, coordinator, proposals });
         self.tell_coordinator(term, coordinator::Event::Voters(self.voters()));
         self.tell_coordinator(term, coordinator::Event::Beat);

@@ -111,7 +111,7 @@ pub(crate) struct Coordinator {
     last_beat: Option<Duration>,
     /// When some voter first and last reached one of [`Self::sought`]. Generations that commit nothing leave short gaps.
     cut_off: Option<(Duration, Duration)>,
-    /// The coordinator of the last generation before this term.
+    /// The node that led before this term, whether or not it began a generation.
     predecessor: Option<Address>,
 }
 
@@ -125,13 +125,18 @@ enum Phase {
 
 impl Coordinator {
     /// `ledger` must hold everything that earlier leaders logged. The last was silent for `predecessor_silence`.
-    pub fn new(settings: Settings, ledger: Ledger, predecessor_silence: Duration) -> Self {
+    pub fn new(
+        settings: Settings,
+        ledger: Ledger,
+        predecessor: Option<Address>,
+        predecessor_silence: Duration,
+    ) -> Self {
         let mut concerns = Concerns::default();
         concerns.links.are_unknown = ledger.era.as_ref().is_some_and(|era| era.start == ledger.committed);
         Self {
             settings,
             roster: Roster::new(ledger.era.as_deref(), predecessor_silence),
-            predecessor: ledger.era.as_ref().map(|era| era.coordinator.clone()),
+            predecessor,
             ledger,
             awake: Awake::default(),
             clocks: Clocks::default(),
@@ -270,11 +275,12 @@ impl Coordinator {
         (!run.has_committed() && self.concerns.links.wants_survey()).then(|| run.era())
     }
 
-    /// While the cluster waits for nodes, their data or a disk that hangs: some of those that this node can't reach.
+    /// While the cluster waits for nodes, their data, a disk that hangs or a cut link: some that this node can't reach.
     /// Those that had data which the members may lack are sought at once, since a try without them takes many seconds.
     fn sought(&self, awake: Duration) -> Vec<Address> {
-        let Concerns { blocked, stall, .. } = &self.concerns;
-        let waits = blocked.is_some() || stall.lacks_data() || stall.awaits_hung_disk();
+        let Concerns { blocked, stall, links, .. } = &self.concerns;
+        let is_split = self.ledger.era.as_ref().is_some_and(|era| links.is_any_cut_among(era, &era.members));
+        let waits = blocked.is_some() || stall.lacks_data() || stall.awaits_hung_disk() || is_split;
         let missed = self.missed_sources(awake);
         let era = self.ledger.era.iter().filter(|_| waits || !missed.is_empty());
         let nodes = era.flat_map(|era| era.members.iter().chain(era.absent.iter().rev())).map(|node| &node.address);

@@ -24,7 +24,7 @@ pub(super) struct Log {
     pub ledger: Ledger,
     term: u64,
     /// The voter to which the leader has handed over. It stands first.
-    heir: Option<HostId>,
+    pub heir: Option<HostId>,
     entries: Vec<Command>,
     /// The current leader's proposals that have not reached a majority.
     proposed: VecDeque<Command>,
@@ -188,21 +188,25 @@ impl World {
             self.append(host, command)?;
         }
         self.log.lost = in_doubt.pop_front().filter(|_| self.has(Bug::UnfencedCommit));
-        if let Some(deposed) = self.log.leader.replace(host) {
+        let deposed = self.log.leader.replace(host);
+        if let Some(deposed) = deposed {
             let unaware = self.up_to(ms(6000));
             self.after(unaware, Event::Log(Step::Resign(deposed, self.log.term)));
         }
         (self.log.term, self.log.leaderless) = (self.log.term + 1, 0);
-        self.lead(host)
+        self.note(format_args!("{host} leads"));
+        self.lead(host, deposed)
     }
 
-    fn lead(&mut self, host: HostId) -> Checked {
+    fn lead(&mut self, host: HostId, predecessor: Option<HostId>) -> Checked {
         let (shape, address) = (self.shape, self.hosts[host].address.clone());
         let voters = if self.has(Bug::OneClock) { vec![host] } else { self.log.voters.clone() };
         let voters = voters.into_iter().map(|voter| self.hosts[voter].address.clone()).collect();
         let settings = Settings { address, expect: shape.nodes, fan_out: shape.fan_out, evaluator: 0 };
+        let predecessor = predecessor.map(|host| self.hosts[host].address.clone());
         if let Some(process) = &mut self.hosts[host].process {
-            process.coordinator = Some((self.log.term, Coordinator::new(settings, self.log.ledger.clone(), ms(800))));
+            let coordinator = Coordinator::new(settings, self.log.ledger.clone(), predecessor, ms(800));
+            process.coordinator = Some((self.log.term, coordinator));
         }
         self.tell_coordinator(host, None, coordinator::Event::Voters(voters))
     }

@@ -449,7 +449,7 @@ fn a_node_that_is_left_out_for_its_disk_is_not_said_to_be_cut_off_from_nobody() 
 #[test]
 fn a_change_of_coordinator_does_not_prolong_the_search_after_many_cuts() {
     let mut slow = Vec::new();
-    for seed in (0..200).chain([288, 358, 702, 813, 1248, 1353, 1493, 1498]) {
+    for seed in (0..200).chain([288, 358, 702, 813, 1248, 1353, 1493, 1498, 4893]) {
         let Some(mut world) = with_cuts_and_a_hung_disk(seed, true) else { continue };
         if !commits_within(&mut world, 30) {
             assert!(commits_within(&mut world, 90), "{}\nseed {seed} never went on", world.story.join("\n"));
@@ -465,6 +465,36 @@ fn the_lead_does_not_stay_among_voters_that_each_miss_a_needed_node() {
         let cut = |world: &mut World, hung| cut_at_random_but(world, None, hung);
         let mut world = with_these_cuts_and_a_hung_disk(seed, true, cut).unwrap();
         assert!(commits_within(&mut world, 120), "{}\nseed {seed}", world.story.join("\n"));
+    }
+}
+
+#[test]
+#[should_panic(expected = "the lead wandered for over half a minute")]
+fn the_lead_soon_comes_to_a_voter_that_can_go_on() {
+    let cut = |world: &mut World, hung| cut_at_random_but(world, None, hung);
+    let mut world = with_these_cuts_and_a_hung_disk(5336, true, cut).unwrap();
+    let is_soon = commits_within(&mut world, 30);
+    assert!(is_soon || commits_within(&mut world, 90), "{}\nit never went on", world.story.join("\n"));
+    assert!(is_soon, "the lead wandered for over half a minute");
+}
+
+#[test]
+fn a_coordinator_that_reaches_only_the_two_ends_of_a_cut_makes_way() {
+    for seed in 0..10 {
+        let mut world = World::new(seed, Shape { fan_out: 16, ..shape(5) }, None);
+        world.log.voters = Vec::from_iter(0..5);
+        world.await_repair(ms(30_000)).unwrap();
+        world.filling_needs_ticks = true;
+        // Its own disk is too slow for it to be a member. Nodes 0, 2 and 3 could go on by themselves.
+        world.inflict(Fault::SlowDisk(4, ms(1_000))).unwrap();
+        world.cut(|from, to| [[0, 1], [1, 3], [0, 4], [2, 4]].contains(&[from.min(to), from.max(to)]), FOR_EVER);
+        world.run_for(ms(10_000)).unwrap();
+        world.log.heir = Some(4);
+        let leader = world.log.leader.unwrap();
+        world.hosts[leader].process.as_mut().unwrap().coordinator = None;
+        world.time_until(|world| world.log.leader == Some(4));
+        world.run_for(ms(1_000)).unwrap();
+        assert!(commits_within(&mut world, 30), "{}\nseed {seed}", world.story.join("\n"));
     }
 }
 
