@@ -10,11 +10,10 @@ The lead then passed on in a fixed order, which could keep it between two voters
 
 **Fix:** Every voter remembers the era of the last commit as it applies the log. It is not stored, and only says whom to try first. A set that had
 everything then is tried without a wait. A node that had what the well members lack is let in at once, and if only other voters reach it,
-the coordinator resigns after 5 s. It then draws its heir at random, and seldom its predecessor. One that takes over while nothing commits
+the coordinator resigns after 5 s. It then draws its heir at random, and its predecessor only if no other is fit. One that takes over while nothing commits
 has the members of a small cluster ping each other, and tries at once to do without a disk that hangs.
 
-On other seeds, none of 9,963 runs took over 30 s. With the coordinator's own links cut too, 23 of 20,060 did, the worst 83 s, and all went on.
-That is the lead's way to a voter that reaches the data, at about 6 s for each that does not. The simulation has three voters.
+A few runs [still take over 30 s](bug-new-the-lead-wanders-after-many-cuts.md).
 
 **Test:** `crates/control/src/simulation/tests.rs`, `a_change_of_coordinator_does_not_prolong_the_search_after_many_cuts` and
 `the_lead_does_not_stay_among_voters_that_each_miss_a_needed_node`. `crates/consensus/tests/cluster/failover.rs`,

@@ -258,11 +258,11 @@ impl Coordinator {
             let first = self.cut_off.map_or(awake, |(first, _)| first);
             self.cut_off = Some((first, awake));
             if awake >= first + MAX_CUT_OFF {
-                // Any fixed order could keep the lead among voters that each miss a different node. It seldom goes back.
+                // Any fixed order could keep the lead among voters that each miss a different node. It goes back only if
+                // it can go nowhere else.
                 let is_fit = |it: &&Address| *it != me && !is_slow(it) && self.roster.health(awake, it) != Health::Dead;
                 let mut rng = SmallRng::seed_from_u64(now.wall.0);
-                let lot =
-                    |it: &&Address| rng.random::<u32>() / if self.predecessor.as_ref() == Some(it) { 8 } else { 1 };
+                let lot = |it: &&Address| (self.predecessor.as_ref() != Some(it), rng.random::<u32>());
                 let heir = voters.iter().filter(is_fit).max_by_key(lot);
                 out.push(heir.cloned().map_or(Action::Resign, Action::ResignTo));
             }

@@ -472,7 +472,7 @@ fn the_lead_does_not_stay_among_voters_that_each_miss_a_needed_node() {
 #[should_panic(expected = "the lead wandered for over half a minute")]
 fn the_lead_soon_comes_to_a_voter_that_can_go_on() {
     let cut = |world: &mut World, hung| cut_at_random_but(world, None, hung);
-    let mut world = with_these_cuts_and_a_hung_disk(5336, true, cut).unwrap();
+    let mut world = with_these_cuts_and_a_hung_disk(8973, true, cut).unwrap();
     let is_soon = commits_within(&mut world, 30);
     assert!(is_soon || commits_within(&mut world, 90), "{}\nit never went on", world.story.join("\n"));
     assert!(is_soon, "the lead wandered for over half a minute");
