@@ -346,11 +346,13 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A cut between two machines of many nodes was handled a few nodes at a time](bug-new-a-cut-between-two-machines-is-handled-node-by-node.md)
 - [A damaged chunk broke the status, and was reported as a panic](bug-new-a-damaged-chunk-broke-the-status.md)
 - [A date was read as an interval](bug-new-a-date-was-read-as-an-interval.md)
+- [A default that was no longer accepted stopped the node](bug-new-a-default-that-was-no-longer-accepted-stopped-the-node.md)
 - [A delete was refused while snapshots filled the disk for a moment](bug-new-a-delete-was-refused-while-snapshots-filled-the-disk.md)
 - [A deleted log segment went on taking ticks](bug-new-a-deleted-log-segment-went-on-taking-ticks.md)
 - [A disk passes three times its live size under fast churn](bug-new-a-disk-passes-three-times-its-live-size.md)
 - [A disk quota is not seen](bug-new-a-disk-quota-is-not-seen.md)
-- [A drain waits for a node that can't save the only copy of a shard](bug-new-a-drain-waits-for-a-node-that-cannot-save-an-only-copy.md)
+- [A drain waited for a node that couldn't save the only copy of a shard](bug-new-a-drain-waits-for-a-node-that-cannot-save-an-only-copy.md)
+- [A drain went by an old list of nodes](bug-new-a-drain-went-by-an-old-list-of-nodes.md)
 - [A change to the catalog that was in doubt took effect after a read had shown that it did not](bug-new-a-drop-in-doubt-took-effect-after-a-read.md)
 - [A dump left out the views that were set aside](bug-new-a-dump-left-out-views-that-were-set-aside.md)
 - [A failed ingest left its table](bug-new-a-failed-ingest-left-its-table.md)
@@ -360,10 +362,11 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A finished restore freed the producers that a later one held back](bug-new-a-finished-restore-freed-anothers-producers.md)
 - [A float was printed differently from PostgreSQL](bug-new-a-float-was-printed-differently.md)
 - [A follower never caught up on a slow link](bug-new-a-follower-never-caught-up-on-a-slow-link.md)
-- [A full node can refuse an ordinary step of a view](bug-new-a-full-node-refused-an-ordinary-step-of-a-view.md)
+- [A full node refused an ordinary step of a view](bug-new-a-full-node-refused-an-ordinary-step-of-a-view.md)
 - [A huge literal made exact numbers lose digits](bug-new-a-huge-literal-made-exact-numbers-lose-digits.md)
 - [A huge row in many indexes passed the memory limit](bug-new-a-huge-row-in-many-indexes-passes-the-memory-limit.md)
 - [A hung disk at the end of a cut that was kept stopped the cluster](bug-new-a-hung-disk-at-the-end-of-a-cut-that-was-kept.md)
+- [A hung disk stopped writes for nine seconds, and not six](bug-new-a-hung-disk-stopped-writes-for-nine-seconds.md)
 - [A hung disk that seemed to be needed stopped writes](bug-new-a-hung-disk-that-seemed-needed-stopped-writes.md)
 - [A hung disk was called back and evicted without end](bug-new-a-hung-disk-was-called-back-and-evicted-without-end.md)
 - [A large catalog caused a loop of evictions](bug-new-a-large-catalog-caused-a-loop-of-evictions.md)
@@ -374,14 +377,17 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A node said that it led for a moment after its term had ended](bug-new-a-leader-still-led-after-its-term.md)
 - [A leader that was given fewer copies did not wait for the third voter](bug-new-a-leader-with-fewer-copies-skipped-the-third-voter.md)
 - [A `LIMIT` that was computed twice cancelled other rows](bug-new-a-limit-that-is-computed-twice-cancels-other-rows.md)
+- [A link outlived its task](bug-new-a-link-outlived-its-task.md)
 - [A load could not be run again if its table had DEFAULT now()](bug-new-a-load-could-not-be-run-again.md)
+- [A long chain of views held up every write](bug-new-a-long-chain-of-views-held-up-every-write.md)
 - [A long INSERT with UNION ALL doubled rows](bug-new-a-long-insert-with-a-union-doubled-rows.md)
 - [A name such as `and` or `union` hid a chain that overflowed the stack](bug-new-a-name-like-and-hid-a-deep-chain.md)
-- [A new coordinator starts the search for members afresh](bug-new-a-new-coordinator-starts-the-search-for-members-afresh.md)
+- [A new coordinator started the search for members afresh](bug-new-a-new-coordinator-starts-the-search-for-members-afresh.md)
 - [A node once ended with nothing in its log](bug-new-a-node-once-ended-with-nothing-in-its-log.md)
 - [A node that was both shed and cut off never returned](bug-new-a-node-that-was-both-shed-and-cut-off-never-returned.md)
 - [A node that had long been away never found its cluster](bug-new-a-node-that-was-long-away-never-found-its-cluster.md)
 - [A node with a full disk could not be drained](bug-new-a-node-with-a-full-disk-could-not-be-drained.md)
+- [A node that starts with every shard can pass its memory limit](bug-new-a-node-with-every-shard-can-pass-its-memory-limit.md)
 - [A parameter could not be a pattern with `ESCAPE`](bug-new-a-parameter-could-not-be-a-pattern-with-escape.md)
 - [A read missed a table that was being replaced](bug-new-a-read-missed-a-table-that-was-being-replaced.md)
 - [A view that had been built again went on failing while it trailed](bug-new-a-rebuilt-view-that-trailed-went-on-failing.md)
@@ -400,11 +406,13 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A stream that had been superseded named an old number](bug-new-a-superseded-stream-names-an-old-number.md)
 - [A test of a subquery went through all pairs of equal rows](bug-new-a-test-of-a-subquery-went-through-all-equal-pairs.md)
 - [A fault test waited for a move that was already over](bug-new-a-test-waited-for-a-move-that-was-over.md)
+- [A transaction went on with a table that another had replaced](bug-new-a-transaction-went-on-with-a-replaced-table.md)
 - [In some expressions, a `VARCHAR` beside a `CHAR(n)` kept or lost its last blanks wrongly](bug-new-a-varchar-beside-a-char-keeps-or-loses-blanks.md)
 - [A very slow disk cost a generation for each tick](bug-new-a-very-slow-disk-cost-a-generation-for-each-tick.md)
 - [A view that was larger than the disk stopped inserts](bug-new-a-view-larger-than-the-disk-stopped-inserts.md)
 - [A view that made huge texts passed the memory limit](bug-new-a-view-of-huge-texts-passes-the-memory-limit.md)
 - [A view that was read after a write broke ties otherwise](bug-new-a-view-read-after-a-write-broke-ties-otherwise.md)
+- [A view stayed empty after its huge row was deleted](bug-new-a-view-stayed-empty-after-its-huge-row-was-deleted.md)
 - [A view that was set aside during its build vanished](bug-new-a-view-that-was-set-aside-in-its-build-vanished.md)
 - [A view's columns were shown as not null](bug-new-a-views-columns-were-shown-as-not-null.md)
 - [A voter that had saved no charter named the wrong wait](bug-new-a-voter-without-a-charter-named-the-wrong-wait.md)
@@ -430,6 +438,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [Beside an array, catalog queries got wrong subqueries and joins](bug-new-catalog-queries-with-arrays-got-wrong-joins.md)
 - [Changes that waited for a commit took memory that was not counted](bug-new-changes-that-waited-for-a-commit-took-uncounted-memory.md)
 - [Closing a cursor that did not exist succeeded](bug-new-closing-an-unknown-cursor-succeeded.md)
+- [Copies wait for a disk that takes no snapshots](bug-new-copies-wait-for-a-disk-that-takes-no-snapshots.md)
 - [COPY changed data that looked like its own syntax](bug-new-copy-changed-data-that-looked-like-its-own-syntax.md)
 - [COPY dropped lines that end in a carriage return](bug-new-copy-dropped-lines-that-end-in-a-carriage-return.md)
 - [Decoy salts showed which users exist](bug-new-decoy-salts-showed-which-users-exist.md)
@@ -441,6 +450,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [EXPLAIN failed on a condition with now()](bug-new-explain-failed-on-a-condition-with-now.md)
 - [EXPLAIN of a chain of views could not be stopped](bug-new-explain-of-a-chain-of-views-could-not-be-stopped.md)
 - [Reads that failed at a start had sound log files deleted](bug-new-failed-reads-at-a-start-deleted-the-log.md)
+- [Arrow's own client could not read the answers of Flight SQL](bug-new-flight-sql-answers-had-no-descriptor.md)
 - [Fourteen nested comparisons were refused as too complex](bug-new-fourteen-nested-comparisons-were-too-complex.md)
 - [Functions over one window saw tied rows in different orders](bug-new-functions-over-one-window-saw-ties-in-different-orders.md)
 - [Hostile statements passed the memory limit](bug-new-hostile-statements-passed-the-memory-limit.md)
@@ -469,6 +479,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [The catalog said that nothing depends on a table](bug-new-the-catalog-said-that-nothing-depends-on-a-table.md)
 - [The consensus log passed the memory limit](bug-new-the-consensus-log-passed-the-memory-limit.md)
 - [The noise test no longer got past the peers' handshake](bug-new-the-noise-test-no-longer-reached-the-peers-port.md)
+- [The README's first command failed](bug-new-the-readmes-first-command-failed.md)
 - [After many cuts, the search for members missed nodes that could serve](bug-new-the-search-after-many-cuts-missed-nodes-that-could-serve.md)
 - [The search for members chose a disk that hangs](bug-new-the-search-for-members-chose-a-disk-that-hangs.md)
 - [The search for members stopped the coordinator of a large cluster](bug-new-the-search-for-members-stopped-a-large-coordinator.md)
@@ -480,3 +491,4 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [`deltrie up` forgot its credentials](bug-new-up-forgot-its-credentials.md)
 - [Views are not always fresh at full size](bug-new-views-are-not-always-fresh-at-full-size.md)
 - [Views stay stale while failures come faster than they and their inputs catch up](bug-new-views-stay-stale-in-a-storm.md)
+- [`width_bucket` took bounds that make no buckets](bug-new-width-bucket-took-bounds-that-make-no-buckets.md)

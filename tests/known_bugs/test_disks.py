@@ -1,7 +1,7 @@
 """The known issues with disks that fill without warning, or fail. Nothing is lost in them."""
 
 import contextlib
-import subprocess
+import time
 
 import pyarrow as pa
 import pytest
@@ -15,7 +15,7 @@ class NoRoomForDeletes(Exception):
     pass
 
 
-class DrainWaits(Exception):
+class RepairWaits(Exception):
     pass
 
 
@@ -47,20 +47,26 @@ def test_a_large_table_can_be_emptied_on_a_disk_that_filled_without_warning(star
         raise
 
 
-@pytest.mark.xfail(strict=False, raises=DrainWaits, reason="a known issue")
-def test_a_node_that_cannot_write_snapshots_can_be_drained_of_the_only_copies(start_cluster):
-    cluster = start_cluster(nodes=2, workers=1, flags=["--copies", 1])
-    failing = with_failing_snapshots_switch(cluster[1])
+@pytest.mark.xfail(strict=False, raises=RepairWaits, reason="a known issue")
+def test_a_lost_copy_is_made_again_on_a_disk_that_can_take_it(start_cluster):
+    cluster = start_cluster(nodes=4, workers=1, flags=["--copies", 2])
+    kept, _, faulty, lost = cluster.nodes
+    failing = with_failing_snapshots_switch(faulty)
     cluster.restart_all()
     cluster.wait_settled()[0].sql("CREATE TABLE t (a BIGINT); INSERT INTO t SELECT generate_series(1, 1000)")
     failing.touch()
-    drain = cluster.drain(cluster[1], cluster[0])
-    with contextlib.suppress(subprocess.TimeoutExpired):
-        drain.wait(20)
-    has_waited = drain.poll() is None
-    failing.unlink()
-    assert drain.wait(120) == 0
-    cluster[1].kill()
-    assert cluster[0].sql("SELECT count(*) FROM t") == [(1000,)]
+    lost.kill()
+    # No tick commits until the lost node is evicted.
+    eventually(lambda: kept.sql("CREATE TABLE IF NOT EXISTS u (a BIGINT); INSERT INTO u VALUES (1)") is None)
+
+    def is_repaired():
+        return kept.status()["shards_short_of_copies"] == 0
+
+    deadline = time.monotonic() + 20
+    eventually(lambda: is_repaired() or time.monotonic() > deadline)
+    has_waited = not is_repaired()
+    assert cluster.drain(faulty, kept).wait(120) == 0
+    eventually(is_repaired)
+    assert eventually(lambda: kept.sql("SELECT count(*) FROM t")) == [(1000,)]
     if has_waited:
-        raise DrainWaits
+        raise RepairWaits

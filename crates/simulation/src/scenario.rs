@@ -33,6 +33,10 @@ const JUDGEMENT_TIME: Duration = Duration::from_secs(3);
 const CHANCE_OF_AWAITING_COMPACTION: f64 = 0.05;
 /// In a long storm, faults meet recoveries that earlier ones have begun. It costs several short ones.
 const CHANCE_OF_LONG_STORM: f64 = 0.1;
+/// A node's snapshots may go on failing for this long after a storm, while the others' copies are filled.
+const MAX_UNSAVED_CALM: Duration = Duration::from_secs(8);
+/// How long an operator waits before draining a node again that has come back with a disk that takes no snapshots.
+const OPERATOR_DELAY: Duration = Duration::from_secs(20);
 const LOOK_PERIOD: Duration = ms(100);
 
 struct Scenario {
@@ -50,6 +54,7 @@ struct Scenario {
     /// Earlier states of the disks, to roll them back to.
     backups: BTreeMap<NodeId, Image>,
     may_have_unseen_damage: bool,
+    has_failing_snapshots: bool,
     /// Set when the storm that is raging is over, which cancels what it has planned.
     is_storm_over: Rc<Cell<bool>>,
     storm_ended: Duration,
@@ -84,6 +89,7 @@ pub fn run(seed: u64, bug: Option<Bug>) {
         bad_clock: draw(0..nodes),
         backups: BTreeMap::new(),
         may_have_unseen_damage: false,
+        has_failing_snapshots: std::env::var_os("SIMULATION_UNSAVED").is_some(),
         is_storm_over: Rc::default(),
         storm_ended: Duration::ZERO,
     };
@@ -93,7 +99,8 @@ pub fn run(seed: u64, bug: Option<Bug>) {
     }
     for _ in 0..pick(&[1, 1, 1, 1, 1, 2]) {
         scenario.await_repair();
-        if nodes > 3 && nodes_a_machine == 1 && scenario.drained.is_none() && chance(0.15) {
+        let chance_of_drain = if scenario.has_failing_snapshots { 0.8 } else { 0.15 };
+        if nodes > 3 && nodes_a_machine == 1 && scenario.drained.is_none() && chance(chance_of_drain) {
             scenario.drain();
         }
         // The budget of a cluster that is shrinking is that of its smaller self.
@@ -117,6 +124,7 @@ impl Scenario {
         let leaving = self.victim();
         tracing::info!("drain n{leaving}");
         count("nodes drained", 1);
+        context::of(leaving, |it| it.fails_snapshots = self.has_failing_snapshots);
         let request = self.world.spawn(self.any_member(), async move |node| {
             while node.drain(address_of(leaving), false).await.is_err() {
                 tokio::time::sleep(LOOK_PERIOD).await;
@@ -147,6 +155,12 @@ impl Scenario {
 
     fn storm(&mut self, harms_disks: bool) {
         self.is_storm_over = Rc::default();
+        let unsaved = (self.has_failing_snapshots && self.drained.is_none()).then(|| self.victim());
+        // Harm waits until earlier damage is mended, and a disk that takes no snapshots can't be.
+        if unsaved.is_some() && harms_disks && self.may_have_unseen_damage {
+            self.await_whole_for(SCRUB_TIME);
+        }
+        unsaved.into_iter().for_each(|node| context::of(node, |it| it.fails_snapshots = true));
         if harms_disks {
             self.harm_disks();
         } else {
@@ -173,6 +187,28 @@ impl Scenario {
             self.world.pause(node, Duration::ZERO);
             self.world.start(node);
         }
+        if let Some(node) = unsaved {
+            self.world.run_for(up_to(MAX_UNSAVED_CALM));
+            context::of(node, |it| it.fails_snapshots = false);
+        }
+        if let Some(leaving) = self.drained.filter(|_| self.has_failing_snapshots) {
+            self.keep_draining(leaving);
+        }
+    }
+
+    /// A drained node that is restarted joins again. Moves onto a disk that takes no snapshots then wait until it is
+    /// drained once more, which is a known issue. Its disk is never mended, so that way out has to work.
+    fn keep_draining(&mut self, leaving: NodeId) {
+        let staying = self.staying_members();
+        self.world.after(OPERATOR_DELAY, move |world| {
+            let Some(asked) = staying.into_iter().find(|node| world.node(*node).is_some()) else { return };
+            world.spawn(asked, async move |node| {
+                loop {
+                    _ = node.drain(address_of(leaving), false).await;
+                    tokio::time::sleep(OPERATOR_DELAY).await;
+                }
+            });
+        });
     }
 
     /// An event that has `event` happen `delay` after itself, unless the storm is over by then.
