@@ -340,6 +340,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A commit dropped a table before the rows of its successor were saved](bug-new-a-commit-dropped-a-table-before-its-rows-were-saved.md)
 - [A commit of many views held up all writers](bug-new-a-commit-of-many-views-held-up-all-writers.md)
 - [A connection was answered by an old catalog](bug-new-a-connection-was-answered-by-an-old-catalog.md)
+- [A coordinator kept the lead between the two ends of a cut](bug-new-a-coordinator-kept-the-lead-between-the-ends-of-a-cut.md)
 - [A correlated subquery misses outer rows while a count is negative](bug-new-a-correlated-subquery-misses-negative-rows.md)
 - [A commit stopped between its writes and its changes to the catalog](bug-new-a-crash-left-a-staged-table.md)
 - [A cursor survived ROLLBACK TO](bug-new-a-cursor-survived-rollback-to.md)
@@ -481,6 +482,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [The catalog misdescribed texts, users and tables](bug-new-the-catalog-misdescribed-texts-and-users.md)
 - [The catalog said that nothing depends on a table](bug-new-the-catalog-said-that-nothing-depends-on-a-table.md)
 - [The consensus log passed the memory limit](bug-new-the-consensus-log-passed-the-memory-limit.md)
+- [The lead wanders after many cuts](bug-new-the-lead-wanders-after-many-cuts.md)
 - [The noise test no longer got past the peers' handshake](bug-new-the-noise-test-no-longer-reached-the-peers-port.md)
 - [The README's first command failed](bug-new-the-readmes-first-command-failed.md)
 - [After many cuts, the search for members missed nodes that could serve](bug-new-the-search-after-many-cuts-missed-nodes-that-could-serve.md)
