@@ -10,5 +10,6 @@ median. Nodes report twice a second, each at its own moment, so the last to say 
 as the stall ends has not seen that, and may still evict the last node, which then returns by itself.
 
 **Test:** `crates/control/src/simulation/stragglers.rs`, `the_last_disk_to_come_out_of_a_stall_that_all_shared_is_left_alone`.
+`a_disk_that_goes_on_hanging_after_a_stall_that_all_shared_is_evicted` guards the other side.
 
 **Cost:** A disk that goes on hanging after a shared stall is given up to 6 s from the end of that stall.

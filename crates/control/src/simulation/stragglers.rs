@@ -184,6 +184,27 @@ fn the_last_disk_to_come_out_of_a_stall_that_all_shared_is_left_alone() {
     }
 }
 
+#[test]
+fn a_disk_that_goes_on_hanging_after_a_stall_that_all_shared_is_evicted() {
+    for (nodes, others_relapse) in [(3, false), (3, true), (5, false), (5, true)] {
+        for hung in 0..nodes {
+            let mut world = settled(shape(nodes));
+            world.run_for(ms(30_000)).unwrap();
+            for step in 1..=16 {
+                world.hosts.iter_mut().for_each(|host| host.sync_takes = ms(500 * step));
+                world.run_for(ms(500)).unwrap();
+            }
+            for step in 1..=24 {
+                let others_take = if others_relapse && step % 8 > 4 { ms(500 * (step % 8 - 4)) } else { ms(3) };
+                world.hosts.iter_mut().for_each(|host| host.sync_takes = others_take);
+                world.hosts[hung].sync_takes = ms(8_000 + 500 * step);
+                world.run_for(ms(500)).unwrap();
+            }
+            assert!(!world.is_member(hung), "node {hung} of {nodes} stayed\n{}", world.story.join("\n"));
+        }
+    }
+}
+
 /// Known to fail. Its six seconds start only once the tick is overdue, and the members have been asked about it.
 #[test]
 #[should_panic(expected = "it was evicted late")]

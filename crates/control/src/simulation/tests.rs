@@ -499,6 +499,23 @@ fn a_coordinator_that_reaches_only_the_two_ends_of_a_cut_makes_way() {
 }
 
 #[test]
+fn one_cut_link_does_not_move_the_lead() {
+    for nodes in 3..=5 {
+        for (a, b) in (0..nodes).flat_map(|b| (0..b).map(move |a| (a, b))) {
+            let mut world = World::new(0, Shape { fan_out: 16, ..shape(nodes) }, None);
+            world.log.voters = Vec::from_iter(0..nodes);
+            world.await_repair(ms(30_000)).unwrap();
+            let leader = world.log.leader;
+            world.cut(|from, to| [from.min(to), from.max(to)] == [a, b], FOR_EVER);
+            for _ in 0..30 {
+                assert!(commits_within(&mut world, 3), "{}\n{a} and {b} of {nodes}", world.story.join("\n"));
+                assert_eq!(world.log.leader, leader, "{a} and {b} of {nodes}");
+            }
+        }
+    }
+}
+
+#[test]
 fn a_new_node_is_left_out_if_the_node_that_it_cannot_reach_is_needed() {
     for pick in 0..2 {
         let mut world = settled(Shape { copies: 2, spares: 1, fan_out: 16, ..shape(3) });
