@@ -14,8 +14,13 @@ since another node's log doubles rows.
 
 A node without a sound list takes what it finds for its own, or damage to one small file would cost a whole copy. So a file is not
 recognised if it was copied in before the upgrade, or while the list was lost too. Nor is one that was renamed into the series, or that comes from a clone of the same folder.
+Such a file no longer doubles rows: ticks that two segments of one generation hold count as damaged in both, and the other copies supply them.
+If it is of another cluster, it [can still be read](bug-new-a-file-of-another-cluster-can-pass-for-a-nodes-own.md).
 
-**Test:** `crates/store/src/tests/cases.rs`, `a_file_that_is_copied_in_from_another_folder_is_set_aside` and the three after it;
+A backup from before the upgrade has no list. Copied into a folder on which a node had only been started, all of it was at first set aside.
+Such a folder is now refused and left as it is, and the message says what to do.
+
+**Test:** `crates/store/src/tests/cases.rs`, `a_file_that_is_copied_in_from_another_folder_is_set_aside` and those after it;
 `tests/test_faults_disks.py`, `test_a_log_file_of_another_cluster_is_set_aside_and_the_one_that_it_replaced_is_mended`.
 
 **Cost:** one small file and two syncs at a folder's first start, and longer file names. The format is still 2: no record changes, and

@@ -23,8 +23,12 @@ pub enum Error {
     OtherCluster(PathBuf),
     #[error("{0} holds files of two clusters; restore the whole folder from one, or empty it")]
     TwoClusters(PathBuf),
-    #[error("{0} and {1} are of two nodes' folders; remove the one that was copied in, or empty the folder")]
+    #[error("{0} and {1} are of two folders; restore the whole folder from one, or empty it")]
     TwoNodes(PathBuf, PathBuf),
+    #[error(
+        "{0} names none of the files beside it; remove it if they were restored from a backup of this node, and otherwise empty the folder"
+    )]
+    Unlisted(PathBuf),
     #[error("this disk has not yet entered generation {0}, so it can't tell what was committed; ask again shortly")]
     Behind(Generation),
     #[error("generation {generation}, starting at time {start}, is behind what this disk knows to be committed")]

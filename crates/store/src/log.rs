@@ -4,6 +4,7 @@
 //! once damage is known. So only its last record can be torn, and ticks that never committed can only be
 //! at its end. Each record names the tick before it, so a reader notices any that is missing.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::sync::Arc;
 
@@ -15,7 +16,7 @@ use crate::disk::{self, Hint};
 use crate::error::{Damage, Harm, Result};
 use crate::index::{Kind, Listing, Origin};
 use crate::record::{Extent, Record, RecordFile};
-use crate::span::Span;
+use crate::span::{Span, Spans};
 
 pub(crate) const EXTENSION: &str = "log";
 /// Synced bytes leave the page cache in steps of this size.
@@ -132,6 +133,30 @@ pub(crate) fn survey(file: Arc<RecordFile>, reports: &mut Vec<Damage>) -> Result
         }
     }
     Ok(listing)
+}
+
+/// A store logs each tick of a generation once. If two segments hold one, either may have been copied in, so it is read from neither.
+pub(crate) fn distrust_overlaps(listings: &mut [Listing]) -> Vec<Damage> {
+    let mut segments = Vec::from_iter(listings.iter_mut().filter(|listing| listing.kind == Kind::Segment));
+    let (mut logged, mut twice) = (BTreeMap::<Generation, Spans>::new(), Vec::new());
+    for segment in &segments {
+        let generation = segment.origin.generation;
+        let logged = logged.entry(generation).or_default();
+        for span in segment.readable.iter() {
+            twice.extend(logged.within(span).iter().map(|both| (generation, both.clone())));
+            logged.add(span.clone());
+        }
+    }
+    let mut reports = Vec::new();
+    for (generation, span) in twice {
+        for segment in &mut segments {
+            if segment.origin.generation == generation && !segment.readable.within(&span).is_empty() {
+                segment.readable.remove(&span);
+                reports.push(segment.damage(Harm::Corrupt, span.clone()));
+            }
+        }
+    }
+    reports
 }
 
 /// Cuts off the ticks later than `end`, and returns the segment's new length.

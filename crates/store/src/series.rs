@@ -28,16 +28,20 @@ const SERIES: Range<u64> = 1 << 24..1 << 27;
 /// Those of `files` that are the store's own. The list is among them, so that numbers go on from it.
 pub(crate) fn keep_own(directory: &Path, mut files: Vec<RecordFile>) -> Result<Vec<RecordFile>> {
     let lists = Vec::from_iter(files.iter().filter_map(|file| Some((file, read_list(file)?))));
-    let (series, earlier) = match &lists[..] {
+    let (path, series, earlier) = match &lists[..] {
         [] => {
             files.push(begin(directory, &files));
             return Ok(files);
         }
-        [(list, earlier)] => (series_of(list), BTreeSet::from_iter(earlier.split(' ').map(str::to_owned))),
+        [(list, earlier)] => (list.path(), series_of(list), BTreeSet::from_iter(earlier.split(' ').map(str::to_owned))),
         [(one, _), (other, _), ..] => return Err(Error::TwoNodes(one.path(), other.path())),
     };
     let (own, foreign): (Vec<_>, Vec<_>) =
         files.into_iter().partition(|file| series_of(file) == series || earlier.contains(&file.stem()));
+    // A backup from before there were lists, copied into a folder that has only been started, looks like this.
+    if own.len() == 1 && foreign.iter().any(|file| series_of(file) < SERIES.start) {
+        return Err(Error::Unlisted(path));
+    }
     foreign.iter().for_each(|file| set_aside(&file.path()));
     Ok(own)
 }

@@ -133,6 +133,7 @@ impl Store {
             let path = file.path();
             disk::sync(&File::open(&path).map_err(during("open", &path))?, &path)?;
         }
+        reports.extend(log::distrust_overlaps(&mut listings));
         reports.into_iter().for_each(|damage| index.report(damage));
         let store = Self(Arc::new(Shared {
             directory,

@@ -509,7 +509,8 @@ fn a_file_that_is_copied_in_from_another_folder_is_set_aside() {
         {
             let [own, other] = [(); 2].map(|()| tempdir().unwrap());
             append(&open_own(&own), 1..=3);
-            assert_eq!(holdings(&open_folder(&own)), [(ALL, 0, 3)]);
+            append(&open_own(&own), 4..=4);
+            assert_eq!(holdings(&open_folder(&own)), [(ALL, 0, 4)]);
             let store = open_other(&other);
             append(&store, 1..=6);
             save_base(&store, ALL, 4);
@@ -520,7 +521,7 @@ fn a_file_that_is_copied_in_from_another_folder_is_set_aside() {
             copy_in(&other, extension, &own);
             for open in builds {
                 let store = open(&own);
-                assert_eq!(holdings(&store), Vec::from_iter((!replaces).then_some((ALL, 0, 3))), "{extension}");
+                assert_eq!(holdings(&store), [(ALL, if replaces { 3 } else { 0 }, 4)], "{extension}");
                 assert!(store.pending(ALL, Time(5)).is_none());
             }
             let [kept, original] = [table_file(&own, "foreign"), table_file(&other, extension)];
@@ -568,6 +569,45 @@ fn a_folder_with_the_lists_of_two_nodes_is_refused() {
     let before = files(&own.path().join("tables"));
     assert!(matches!(Store::open_in(&crate::Folder::open(own.path()).unwrap()), Err(Error::TwoNodes(..))));
     assert_eq!(files(&own.path().join("tables")), before);
+}
+
+#[test]
+fn a_backup_without_a_list_is_not_set_aside_by_a_folder_that_holds_nothing_else() {
+    let [backup, new] = [(); 2].map(|()| tempdir().unwrap());
+    append(&open_without_series(&backup), 1..=3);
+    drop(open_folder(&new));
+    copy_in(&backup, "log", &new);
+    let before = files(&new.path().join("tables"));
+    assert!(matches!(Store::open_in(&crate::Folder::open(new.path()).unwrap()), Err(Error::Unlisted(_))));
+    assert_eq!(files(&new.path().join("tables")), before);
+    fs::remove_file(table_file(&new, "series")).unwrap();
+    assert_eq!(holdings(&open_folder(&new)), [(ALL, 0, 3)]);
+}
+
+#[test]
+fn ticks_that_two_segments_hold_count_as_damage() {
+    let [own, other] = [(); 2].map(|()| tempdir().unwrap());
+    append(&open_without_series(&own), 1..=5);
+    append(&open_without_series(&other), 1..=2);
+    let store = open_without_series(&other);
+    fs::remove_file(table_file(&other, "log")).unwrap();
+    append(&store, 3..=4);
+    copy_in(&other, "log", &own);
+    let store = open_folder(&own);
+    assert_eq!((holdings(&store), harms(&store)), (vec![(ALL, 0, 2), (ALL, 4, 5)], vec![Harm::Corrupt; 2]));
+    drop(store);
+    fs::remove_file(own.path().join("tables").join(table_file(&other, "log").file_name().unwrap())).unwrap();
+    assert_eq!(holdings(&open_folder(&own)), [(ALL, 0, 5)]);
+}
+
+#[test]
+#[should_panic(expected = "it was taken for the folder's own")]
+fn a_file_of_another_cluster_that_came_before_the_list_is_not_read() {
+    let [own, other] = [(); 2].map(|()| tempdir().unwrap());
+    [&own, &other].into_iter().for_each(|directory| append(&open_without_series(directory), 1..=3));
+    fs::remove_file(table_file(&own, "log")).unwrap();
+    copy_in(&other, "log", &own);
+    assert!(holdings(&open_folder(&own)).is_empty(), "it was taken for the folder's own");
 }
 
 #[test]
