@@ -83,9 +83,7 @@ impl Coordinator {
             old.shards.clone()
         };
         let overload = self.overload_at_start(old, &draft);
-        if !overload.is_empty() {
-            draft.shards = placement::repair(old, &site(&draft), &overload.union(&self.concerns.stall.unloadable()));
-        }
+        draft.shards.iter_mut().filter(|shard| overload.overlaps(shard.range)).for_each(placement::hand_over_early);
         draft.cause = self.cause(old, &draft);
         draft
     }

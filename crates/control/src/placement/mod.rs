@@ -51,7 +51,7 @@ pub(crate) fn found(site: &Site) -> Vec<Shard> {
 }
 
 /// The shards of `old` after a change of members. Each must have a copy or a former holder among them.
-/// Those in `unloadable` are too much for their owners, and are given out again.
+/// Those in `unloadable` did not fit their owners, and are given out again.
 pub(crate) fn repair(old: &Era, site: &Site, unloadable: &PlaceSet) -> Vec<Shard> {
     let ring = Ring::new(site);
     let ids: BTreeMap<_, _> = site.members.iter().zip(0..).map(|(member, id)| (&member.address, NodeId(id))).collect();
@@ -120,6 +120,13 @@ pub(crate) fn switch(era: &Era) -> Vec<Shard> {
         }
     }
     shards
+}
+
+/// Gives a moving shard to the owner that it was going to get anyway, who fetches what it lacks. No copy is dropped.
+pub(crate) fn hand_over_early(shard: &mut Shard) {
+    let Some(goal) = shard.goal.take() else { return };
+    shard.owner = goal.owner;
+    shard.goal = (shard.copies.len() > goal.copies.len()).then_some(goal);
 }
 
 fn is_filled(shard: &Shard) -> bool {

@@ -22,6 +22,11 @@ impl World {
         era.shards.iter().filter(is_owned).map(|shard| self.shard_bytes(shard)).sum()
     }
 
+    pub(super) fn can_load(&self, era: &Era, host: HostId) -> bool {
+        let lacks_room = |(place, roomy): (u64, HostId)| host != roomy && owner_of(era, place) == host;
+        self.owned_bytes(era, host) <= self.max_loaded_bytes && !self.hot_key.is_some_and(lacks_room)
+    }
+
     fn change_entry(&mut self, host: HostId, name: &str, bytes: Option<&'static str>) {
         let expected_version = self.work(host).catalog_version;
         let entries = vec![(name.into(), bytes.map(Into::into))];
@@ -38,6 +43,11 @@ impl World {
         let disk = Space { used_bytes, spare_bytes: self.hosts[host].disk_bytes.saturating_sub(used_bytes) };
         Measurements { stored_bytes, disk, ..measurements }
     }
+}
+
+fn owner_of(era: &Era, place: u64) -> HostId {
+    let shard = &era.shards[era.shards.partition_point(|it| it.range.last < place)];
+    host_at(&era.member(shard.owner.node).address)
 }
 
 /// A cluster with two copies of 600 MiB, and one node to spare. Each has so much room.
@@ -154,9 +164,8 @@ fn a_new_node_takes_shards_that_do_not_fit_even_if_it_is_smaller_than_the_others
     world.time_until(|world| world.outlook(0).ready);
 }
 
-/// Three nodes of which the first has inherited every shard start together. Returns the most that one is given.
-fn most_mib_owned_at_a_cold_start(memory_mib: u64) -> u64 {
-    let mut world = filled(3, memory_mib, 10_000);
+/// Has the first of three nodes inherit every shard, and then starts them together. Returns once they have a generation.
+fn start_with_one_heir(world: &mut World, memory_mib: u64) {
     world.crash(|host| host == 2, true, ms(1_000_000));
     world.run_for(ms(30_000)).unwrap();
     world.start(2);
@@ -172,6 +181,11 @@ fn most_mib_owned_at_a_cold_start(memory_mib: u64) -> u64 {
     world.run_for(ms(1_000)).unwrap();
     (0..3).for_each(|host| world.start(host));
     world.time_until(|world| world.era().generation > before);
+}
+
+fn most_mib_owned_at_a_cold_start(memory_mib: u64) -> u64 {
+    let mut world = filled(3, memory_mib, 10_000);
+    start_with_one_heir(&mut world, memory_mib);
     let most_bytes = (0..3).map(|host| world.owned_bytes(world.era(), host)).max().unwrap();
     world.time_until(|world| world.outlook(0).ready);
     most_bytes.div_ceil(MIB)
@@ -181,4 +195,19 @@ fn most_mib_owned_at_a_cold_start(memory_mib: u64) -> u64 {
 fn a_cold_start_spreads_the_shards_of_a_node_that_has_them_all_unless_it_has_ample_memory() {
     assert!(most_mib_owned_at_a_cold_start(550) <= 300);
     assert_eq!(most_mib_owned_at_a_cold_start(10_000), 600);
+}
+
+#[test]
+fn a_cold_start_leaves_a_hot_key_with_the_only_node_that_has_room_for_it() {
+    // With ample memory the shards move only after the start.
+    for (memory_mib, shard) in [10_000, 550].into_iter().flat_map(|mib| (0..8).map(move |shard| (mib, shard))) {
+        let mut world = filled(3, memory_mib, 10_000);
+        let place = world.era().shards[shard].range.first;
+        assert_eq!(owner_of(world.era(), place), 0);
+        world.hot_key = Some((place, 0));
+        start_with_one_heir(&mut world, memory_mib);
+        world.run_for(ms(60_000)).unwrap();
+        assert!(world.outlook(0).ready, "{memory_mib} MiB, shard {shard}: {:?}", world.outlook(0).waiting);
+        assert_eq!(world.era().shards_moving(), 0);
+    }
 }

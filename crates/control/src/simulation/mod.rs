@@ -142,6 +142,8 @@ struct World {
     sent_large_catalog: BTreeSet<HostId>,
     /// The size of one copy of all shards.
     data_bytes: u64,
+    /// A place with a hot key, which only this host has the memory to own.
+    hot_key: Option<(u64, HostId)>,
     /// An owner of more than this stops its recovery.
     max_loaded_bytes: u64,
     log: Log,
@@ -191,6 +193,7 @@ impl World {
             clients_in: 100,
             sent_large_catalog: BTreeSet::new(),
             data_bytes: 0,
+            hot_key: None,
             max_loaded_bytes: u64::MAX,
             log: Log::new((0..shape.nodes).step_by(shape.nodes_a_machine).take(3)),
             history: History::default(),

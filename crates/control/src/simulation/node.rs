@@ -182,7 +182,7 @@ impl World {
     }
 
     fn recover(&mut self, host: HostId, era: &Era, me: NodeId) -> Checked {
-        if !self.work(host).has_loaded && self.owned_bytes(era, host) > self.max_loaded_bytes {
+        if !self.work(host).has_loaded && !self.can_load(era, host) {
             let ranges = era.shards.iter().filter(|shard| shard.owner.node == me).map(|shard| shard.range).collect();
             self.report(host, era, Report::Trouble(Trouble::TooLarge { ranges }))?;
         } else if !self.work(host).has_loaded {
