@@ -53,7 +53,8 @@ struct Scenario {
     bad_clock: NodeId,
     /// Earlier states of the disks, to roll them back to.
     backups: BTreeMap<NodeId, Image>,
-    may_have_unseen_damage: bool,
+    /// The nodes whose disks were harmed last. They may have damage that nobody has seen.
+    harmed: BTreeSet<NodeId>,
     has_failing_snapshots: bool,
     /// Set when the storm that is raging is over, which cancels what it has planned.
     is_storm_over: Rc<Cell<bool>>,
@@ -88,7 +89,7 @@ pub fn run(seed: u64, bug: Option<Bug>) {
         usual_health: Health { slowness: pick(&[(0.0, ms(0)), (0.02, ms(50)), (0.2, ms(4))]), ..Health::default() },
         bad_clock: draw(0..nodes),
         backups: BTreeMap::new(),
-        may_have_unseen_damage: false,
+        harmed: BTreeSet::new(),
         has_failing_snapshots: std::env::var_os("SIMULATION_UNSAVED").is_some(),
         is_storm_over: Rc::default(),
         storm_ended: Duration::ZERO,
@@ -132,6 +133,10 @@ impl Scenario {
         });
         self.run_while(|_| (!request.is_finished()).then(|| "a drain is refused".to_owned()));
         self.drained = Some(leaving);
+        // After a storm it is asked to leave again, so only this shows that asking once is enough.
+        if self.has_failing_snapshots && chance(0.5) {
+            self.await_whole_for(READY_TIME);
+        }
     }
 
     fn staying_members(&self) -> Vec<NodeId> {
@@ -157,7 +162,7 @@ impl Scenario {
         self.is_storm_over = Rc::default();
         let unsaved = (self.has_failing_snapshots && self.drained.is_none()).then(|| self.victim());
         // Harm waits until earlier damage is mended, and a disk that takes no snapshots can't be.
-        if unsaved.is_some() && harms_disks && self.may_have_unseen_damage {
+        if harms_disks && unsaved.is_some_and(|node| self.harmed.contains(&node)) {
             self.await_whole_for(SCRUB_TIME);
         }
         unsaved.into_iter().for_each(|node| context::of(node, |it| it.fails_snapshots = true));
@@ -314,11 +319,11 @@ impl Scenario {
                 self.backups.insert(node, context::of(node, |it| it.disk.image()));
             }
         }
-        let calm = if self.may_have_unseen_damage { SCRUB_TIME } else { READY_TIME };
+        let calm = if self.harmed.is_empty() { READY_TIME } else { SCRUB_TIME };
         self.await_whole_for(calm + up_to(ms(1000)));
         let machines = Vec::from_iter((1..self.world.shape.copies).map(|_| self.victim()));
         let harmed = BTreeSet::from_iter(machines.iter().flat_map(|node| self.members_on_machine_of(*node)));
-        self.may_have_unseen_damage = true;
+        self.harmed = harmed.clone();
         if chance(0.25) {
             tracing::info!("damage the files of {harmed:?} while they run");
             // The Raft log is scrubbed only while its node has a seat, so damage to it might count for ever.
@@ -387,7 +392,7 @@ impl Scenario {
     /// Reads everything through `node`, which must not refuse. The one excuse is that it is left out while the last storm
     /// can still be the cause. Then it must come back, and answer without any excuse.
     fn read_everything(&mut self, node: NodeId) {
-        let aftermath = if self.may_have_unseen_damage { SCRUB_TIME } else { JUDGEMENT_TIME };
+        let aftermath = if self.harmed.is_empty() { JUDGEMENT_TIME } else { SCRUB_TIME };
         let aftermath_ends = self.storm_ended + aftermath;
         let mut was_left_out = false;
         let mut look = |scenario: &Self| {
