@@ -6,12 +6,12 @@ fitted. After the cold start, under the audit's load, it reached 399 MiB in one 
 **Cause:** Loading stops at 88% of the limit, and a node that has only just started has yet to take what serving needs, here about 90 MiB.
 Unread chunks are reserved, but that takes their room, and they are loaded all the same. It lasts until the shards have moved, some seconds later.
 
-**Fix:** In part. The generation that takes in a restarted node gives its shards out again if it would own over 1.6 times its share, and its
+**Fix:** In part. The generation that takes in a restarted node [makes its planned moves at once](bug-new-a-cold-start-gave-a-hot-key-to-a-node-without-room.md) if it would own over 1.6 times its share, and its
 files are over half of what its workers can store. The others fetch what they lack, as when shards don't fit. Peaks in the case above fell from
 327–386 MiB in eight runs to 227–250 in four. Chunks are also no longer loaded ahead of need past 92%, though merges and reads still load them.
 
-**Still open:** The heirs of a single failure own up to 1.5 times their share, and keep it. If that only just fits, they pass the limit as before: up to 403 of
-384 MiB, in 13 runs of 14, after a restart with less memory than the cluster had been filled with. Only the size of the files is known at a start, and that can be
+**Still open:** The heirs of a single failure own up to 1.5 times their share, and keep it. If that only just fits, they pass the limit as before: up to 415 of
+384 MiB, in 21 runs of 26, after a restart with less memory than the cluster had been filled with. Only the size of the files is known at a start, and that can be
 several times too much. So a lower bound would make many starts wait for shards to be fetched, though they have room.
 
 **Tried:** A node that had just started offered its remaining shards to a node that owned less, as soon as it passed 75%. Peaks were at most 348 MiB in four runs.
