@@ -340,6 +340,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A commit dropped a table before the rows of its successor were saved](bug-new-a-commit-dropped-a-table-before-its-rows-were-saved.md)
 - [A commit of many views held up all writers](bug-new-a-commit-of-many-views-held-up-all-writers.md)
 - [A connection was answered by an old catalog](bug-new-a-connection-was-answered-by-an-old-catalog.md)
+- [A coordinator kept the lead between the two ends of a cut](bug-new-a-coordinator-kept-the-lead-between-the-ends-of-a-cut.md)
 - [A correlated subquery misses outer rows while a count is negative](bug-new-a-correlated-subquery-misses-negative-rows.md)
 - [A commit stopped between its writes and its changes to the catalog](bug-new-a-crash-left-a-staged-table.md)
 - [A cursor survived ROLLBACK TO](bug-new-a-cursor-survived-rollback-to.md)
@@ -356,6 +357,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A change to the catalog that was in doubt took effect after a read had shown that it did not](bug-new-a-drop-in-doubt-took-effect-after-a-read.md)
 - [A dump left out the views that were set aside](bug-new-a-dump-left-out-views-that-were-set-aside.md)
 - [A failed ingest left its table](bug-new-a-failed-ingest-left-its-table.md)
+- [A file that was copied in was read as the node's own](bug-new-a-file-that-was-copied-in-was-read.md)
 - [A file was passed over after its table was emptied](bug-new-a-file-was-passed-over-after-a-truncate.md)
 - [A file was taken for loaded after its table was restored to before it](bug-new-a-file-was-taken-for-loaded-after-a-restore.md)
 - [Filtering inside a join broke a view whose key could be NULL](bug-new-a-filter-inside-a-join-broke-a-view.md)
@@ -384,6 +386,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A name such as `and` or `union` hid a chain that overflowed the stack](bug-new-a-name-like-and-hid-a-deep-chain.md)
 - [A new coordinator started the search for members afresh](bug-new-a-new-coordinator-starts-the-search-for-members-afresh.md)
 - [A node once ended with nothing in its log](bug-new-a-node-once-ended-with-nothing-in-its-log.md)
+- [A node that lags is evicted after nine seconds, and not six](bug-new-a-node-that-lags-is-evicted-after-nine-seconds.md)
 - [A node that was both shed and cut off never returned](bug-new-a-node-that-was-both-shed-and-cut-off-never-returned.md)
 - [A node that had long been away never found its cluster](bug-new-a-node-that-was-long-away-never-found-its-cluster.md)
 - [A node with a full disk could not be drained](bug-new-a-node-with-a-full-disk-could-not-be-drained.md)
@@ -401,6 +404,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A scalar subquery turned infinity into the largest float](bug-new-a-scalar-subquery-turned-infinity-into-a-number.md)
 - [A second outage uses up a subscriber's time to resume, as promised](bug-new-a-second-outage-uses-up-the-time-to-resume.md)
 - [A shared join paired rows before it filtered them](bug-new-a-shared-join-paired-rows-before-filtering.md)
+- [A stall that all disks shared evicted one node](bug-new-a-stall-that-all-disks-shared-evicted-one-node.md)
 - [A subquery of two rows gave the greatest](bug-new-a-subquery-of-two-rows-gave-the-greatest.md)
 - [A subscriber waited out two outages](bug-new-a-subscriber-waited-out-two-outages.md)
 - [A stream that had been superseded named an old number](bug-new-a-superseded-stream-names-an-old-number.md)
@@ -478,6 +482,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [The catalog misdescribed texts, users and tables](bug-new-the-catalog-misdescribed-texts-and-users.md)
 - [The catalog said that nothing depends on a table](bug-new-the-catalog-said-that-nothing-depends-on-a-table.md)
 - [The consensus log passed the memory limit](bug-new-the-consensus-log-passed-the-memory-limit.md)
+- [The lead wanders after many cuts](bug-new-the-lead-wanders-after-many-cuts.md)
 - [The noise test no longer got past the peers' handshake](bug-new-the-noise-test-no-longer-reached-the-peers-port.md)
 - [The README's first command failed](bug-new-the-readmes-first-command-failed.md)
 - [After many cuts, the search for members missed nodes that could serve](bug-new-the-search-after-many-cuts-missed-nodes-that-could-serve.md)
@@ -491,4 +496,5 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [`deltrie up` forgot its credentials](bug-new-up-forgot-its-credentials.md)
 - [Views are not always fresh at full size](bug-new-views-are-not-always-fresh-at-full-size.md)
 - [Views stay stale while failures come faster than they and their inputs catch up](bug-new-views-stay-stale-in-a-storm.md)
+- [`width_bucket` compared quoted bounds as text](bug-new-width-bucket-compared-quoted-bounds-as-text.md)
 - [`width_bucket` took bounds that make no buckets](bug-new-width-bucket-took-bounds-that-make-no-buckets.md)
