@@ -334,6 +334,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A chain of snapshots was fetched again and again](bug-new-a-chain-of-snapshots-was-fetched-again-and-again.md)
 - [A `CHAR` literal was cut to one character](bug-new-a-char-literal-was-cut-to-one-character.md)
 - [A cluster waited for ever for data that its disks had between them](bug-new-a-cluster-waited-for-data-that-its-disks-had.md)
+- [A cold start gave a hot key to a node without room](bug-new-a-cold-start-gave-a-hot-key-to-a-node-without-room.md)
 - [A cold start left shards on nodes where they did not fit](bug-new-a-cold-start-left-shards-where-they-did-not-fit.md)
 - [A command crashed as it ended](bug-new-a-command-crashed-as-it-ended.md)
 - [A commit dropped a table after it had lost its lock](bug-new-a-commit-dropped-a-table-after-losing-its-lock.md)
