@@ -5,7 +5,8 @@
 **Shows as:** a store that claims the ticks of a log file from another cluster. A cold start can then serve that cluster's rows in place of its own.
 Somebody must have copied the file into `tables/`, and one of these must hold:
 
-- The folder had no sound list then. It had last been run by be0037a or earlier, or its list was lost too.
+- The folder had no sound list then, and its files were not of two series. It had last been run by be0037a or earlier. Or its list was lost
+  too, and the file is from such a build or replaced all of the node's own.
 - The two folders number their files alike, since one began as a copy of the other, or the file was renamed to match.
 
 **Cause:** a file's records don't say who wrote them. Only its number does, and only if the folder has a list.

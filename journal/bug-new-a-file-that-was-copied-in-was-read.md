@@ -9,11 +9,11 @@ the node's own past did no harm.
 
 **Fix:** each folder numbers its files within a series that it draws at random. A list, `tables/*.series`, gives that series and names the
 files that were there before it. At a start any other file gets `.foreign` added to its name, and is neither read nor deleted. What the node
-then lacks comes from the other copies. A folder with two lists is refused. The cluster's name in each file would not have been enough,
+then lacks comes from the other copies. A folder with two lists is refused, and so is one with none and files of two series. The cluster's name in each file would not have been enough,
 since another node's log doubles rows.
 
-A node without a sound list takes what it finds for its own, or damage to one small file would cost a whole copy. So a file is not
-recognised if it was copied in before the upgrade, or while the list was lost too. Nor is one that was renamed into the series, or that comes from a clone of the same folder.
+Otherwise a node without a sound list takes what it finds for its own, or damage to one small file would cost a whole copy. So a file is not
+recognised if it was copied in before the upgrade, or if the list was lost too and only one series is left. Nor is one that was renamed into the series, or that comes from a clone of the same folder.
 Such a file no longer doubles rows: ticks that two segments of one generation hold count as damaged in both, and the other copies supply them.
 If it is of another cluster, it [can still be read](bug-new-a-file-of-another-cluster-can-pass-for-a-nodes-own.md).
 

@@ -4,8 +4,9 @@
 //! Each store numbers its files within a *series* of its own, drawn at random. A small file, the *list*, bears the
 //! series' first number, and names the files that were there before it. Any other file is set aside unread.
 //!
-//! A store whose list is missing or damaged takes all the files that it finds for its own, so damage to the list costs no
-//! data. A build that knows no series numbers its files on from the highest, and so it too stays within the series.
+//! A store whose list is missing or damaged takes all the files that it finds for its own, unless they are of two series, so
+//! damage to the list costs no data. A build that knows no series numbers its files on from the highest, and so it too
+//! stays within the series.
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -30,6 +31,12 @@ pub(crate) fn keep_own(directory: &Path, mut files: Vec<RecordFile>) -> Result<V
     let lists = Vec::from_iter(files.iter().filter_map(|file| Some((file, read_list(file)?))));
     let (path, series, earlier) = match &lists[..] {
         [] => {
+            let mut numbered = files.iter().filter(|file| series_of(file) >= SERIES.start);
+            if let Some(one) = numbered.next()
+                && let Some(other) = numbered.find(|file| series_of(file) != series_of(one))
+            {
+                return Err(Error::TwoNodes(one.path(), other.path()));
+            }
             files.push(begin(directory, &files));
             return Ok(files);
         }

@@ -611,6 +611,17 @@ fn a_file_of_another_cluster_that_came_before_the_list_is_not_read() {
 }
 
 #[test]
+fn a_folder_that_has_lost_its_list_and_has_files_of_two_series_is_refused() {
+    let [own, other] = [(); 2].map(|()| tempdir().unwrap());
+    [&own, &other].into_iter().for_each(|directory| append(&open_folder(directory), 1..=3));
+    fs::remove_file(table_file(&own, "series")).unwrap();
+    copy_in(&other, "log", &own);
+    let before = files(&own.path().join("tables"));
+    assert!(matches!(Store::open_in(&crate::Folder::open(own.path()).unwrap()), Err(Error::TwoNodes(..))));
+    assert_eq!(files(&own.path().join("tables")), before);
+}
+
+#[test]
 fn what_is_written_after_a_list_could_not_be_is_kept() {
     for failing in 0.. {
         let directory = tempdir().unwrap();
