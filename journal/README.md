@@ -358,6 +358,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A change to the catalog that was in doubt took effect after a read had shown that it did not](bug-new-a-drop-in-doubt-took-effect-after-a-read.md)
 - [A dump left out the views that were set aside](bug-new-a-dump-left-out-views-that-were-set-aside.md)
 - [A failed ingest left its table](bug-new-a-failed-ingest-left-its-table.md)
+- [A file of another cluster can pass for a node's own](bug-new-a-file-of-another-cluster-can-pass-for-a-nodes-own.md)
 - [A file that was copied in was read as the node's own](bug-new-a-file-that-was-copied-in-was-read.md)
 - [A file was passed over after its table was emptied](bug-new-a-file-was-passed-over-after-a-truncate.md)
 - [A file was taken for loaded after its table was restored to before it](bug-new-a-file-was-taken-for-loaded-after-a-restore.md)
