@@ -13,3 +13,6 @@ has, are taken. Text is still read as `COPY` reads it.
 `tests/test_ingest.py`, `test_nanoseconds_are_taken_only_if_they_are_whole_microseconds`.
 
 **Cost:** Such data must be rounded first. `INT96` columns are read twice.
+
+**Later:** The items of an array that is a parameter were still cut, so `= ANY($1)` matched rows of another time. They are refused too
+(`test_nanoseconds_in_an_array_parameter_delete_no_row_of_another_time`).

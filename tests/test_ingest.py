@@ -23,6 +23,30 @@ def ingest(cluster):
         yield ingest
 
 
+@pytest.mark.parametrize("tiny", [Decimal("1e-18"), Decimal("1e-30"), Decimal("0.5")], ids=str)
+def test_an_answer_keeps_all_the_places_of_a_decimal_parameter(cluster, tiny):
+    with adbc.connect(f"grpc://{cluster[0].host}:{cluster[0].port + 1}", autocommit=True) as connection:
+        with connection.cursor() as cursor:
+            cursor.execute("SELECT $1, 3 * $1, coalesce($1, 1.25) WHERE now() > '2000-01-01'", [tiny])
+            assert cursor.fetchall() == [(tiny, 3 * tiny, tiny)]
+
+
+def test_nanoseconds_in_an_array_parameter_delete_no_row_of_another_time(cluster, db):
+    db.execute("CREATE TABLE t (at TIMESTAMP); INSERT INTO t VALUES ('1970-01-01 00:00:00.000001')")
+    with adbc.connect(f"grpc://{cluster[0].host}:{cluster[0].port + 1}", autocommit=True) as connection:
+
+        def delete(nanoseconds):
+            times = pa.array([[nanoseconds]], pa.list_(pa.timestamp("ns")))
+            with connection.cursor() as cursor:
+                cursor.execute("DELETE FROM t WHERE at = ANY($1)", pa.record_batch([times], names=["times"]))
+
+        with pytest.raises(adbc.Error, match="fraction of a microsecond"):
+            delete(1001)
+        assert db.execute("SELECT count(*) FROM t").fetchone() == (1,)
+        delete(1000)
+        assert db.execute("SELECT count(*) FROM t").fetchone() == (0,)
+
+
 @pytest.mark.parametrize("kind", [pa.decimal64(18, 18), pa.decimal256(38, 18), pa.decimal256(76, 38)], ids=str)
 def test_a_new_column_keeps_every_place_of_its_decimals(db, ingest, kind):
     amounts = [Decimal("0.000000000000000001"), Decimal("0.123456789012345678")]

@@ -355,6 +355,20 @@ def test_an_answer_keeps_all_the_places_of_a_decimal_parameter(db):
     assert db.execute("SELECT 3 * %s", [Decimal("0.000000000000000001")]).fetchone() == (Decimal("3e-18"),)
 
 
+def test_a_subscription_keeps_all_the_places_of_a_decimal_parameter(db):
+    db.execute("CREATE TABLE t (n NUMERIC(10, 2)); INSERT INTO t VALUES (1.25)")
+    tiny = Decimal("1e-18")
+    with contextlib.closing(db.cursor().stream("SUBSCRIBE (SELECT n + %s FROM t)", [tiny])) as changes:
+        assert next(changes)[-1] == Decimal("1.25") + tiny
+
+
+def test_returning_keeps_all_the_places_of_a_decimal_parameter(db):
+    db.execute("CREATE TABLE t (n NUMERIC(10, 2))")
+    tiny = Decimal("1e-18")
+    for write in ["INSERT INTO t VALUES (1.25)", "UPDATE t SET n = n", "DELETE FROM t"]:
+        assert db.execute(f"{write} RETURNING n, n + %s", [tiny]).fetchall() == [(1.25, Decimal("1.25") + tiny)]
+
+
 @pytest.mark.parametrize(
     "array, items",
     [("{a,\n\tb\r\n}", ["a", "b"]), (r"{\NULL, null}", ["NULL"]), (r'{ "a " , b\  }', ["a ", "b "]), ('{a,"b}', None)],

@@ -74,7 +74,8 @@ pub struct Prepared {
 /// Which scales the decimals of an answer have.
 #[derive(Clone, Copy, PartialEq)]
 enum Scales {
-    Promised,
+    /// Those of [`Prepared::schema_for`].
+    Announced,
     Computed,
 }
 
@@ -240,6 +241,24 @@ impl Prepared {
         Arc::new(Schema::new(&self.bound.schema().fields()[self.written_columns()..]))
     }
 
+    /// As [`Self::schema`], but a decimal has more places if these values of the parameters give it more.
+    pub fn schema_for(&self, parameters: &[ScalarValue]) -> Result<SchemaRef> {
+        let promised = self.schema();
+        if parameters.is_empty() || !promised.fields().iter().any(|field| field.data_type().is_decimal()) {
+            return Ok(promised);
+        }
+        let bound = Planning::Statement.run(|| self.with_values(None, parameters))?;
+        let computed = self.schema_of_answer(&bound)?;
+        let pairs = promised.fields().iter().zip(&computed.fields()[self.written_columns()..]);
+        let fields = pairs.map(|(promised, computed)| match (promised.data_type(), computed.data_type()) {
+            (DataType::Decimal128(_, fewer), wider @ DataType::Decimal128(_, more)) if fewer < more => {
+                Arc::new(promised.as_ref().clone().with_data_type(wider.clone()))
+            }
+            _ => promised.clone(),
+        });
+        Ok(Arc::new(Schema::new(Vec::from_iter(fields))))
+    }
+
     /// The memory that it keeps.
     pub fn size_bytes(&self) -> usize {
         self.size_bytes
@@ -300,12 +319,12 @@ impl Prepared {
         Ok(bind(&mut binder, &self.statement)?.0)
     }
 
-    /// The answer, in the types of [`Self::schema`].
+    /// The answer, in the types of [`Self::schema_for`].
     pub async fn query(&self, source: Option<Arc<dyn Source>>, parameters: &[ScalarValue]) -> Result<RowStream> {
-        budget::metered_rows(self.rows(source, parameters, Scales::Promised).map_ok(with_room_to_send)).await
+        budget::metered_rows(self.rows(source, parameters, Scales::Announced).map_ok(with_room_to_send)).await
     }
 
-    /// As [`Self::query`], for a client to which all decimals are one type. None is rounded to the promised scale.
+    /// As [`Self::query`], for a client to which all decimals are one type. None is padded to the promised scale.
     pub async fn query_in_any_scale(
         &self,
         source: Option<Arc<dyn Source>>,
@@ -315,15 +334,15 @@ impl Prepared {
     }
 
     /// A decimal parameter's digits are known only with its value, so a result's may not be those that were promised.
-    fn schema_of_answer(&self, bound: &Bound, scales: Scales) -> Result<SchemaRef> {
-        let mut fields = Vec::new();
+    fn schema_of_answer(&self, bound: &Bound) -> Result<SchemaRef> {
+        let (mut fields, written) = (Vec::new(), self.written_columns());
         for (promised, computed) in self.bound.schema().fields().iter().zip(bound.schema().fields()) {
             fields.push(match (promised.data_type(), computed.data_type()) {
                 (DataType::Decimal128(..), DataType::Float64) => {
                     let message = format!("a NUMERIC parameter needs more than {} digits", types::MAX_DIGITS);
                     return Err(Error::new(SqlState::NUMERIC_OUT_OF_RANGE, message).with_hint("Add a cast."));
                 }
-                (DataType::Decimal128(..), DataType::Decimal128(..)) if scales == Scales::Computed => computed.clone(),
+                (DataType::Decimal128(..), DataType::Decimal128(..)) if fields.len() >= written => computed.clone(),
                 _ => promised.clone(),
             });
         }
@@ -341,9 +360,10 @@ impl Prepared {
         }
         let used = source.clone();
         let _in_use = used.as_ref().map(|source| source.in_use());
+        let announced = (scales == Scales::Announced).then(|| self.schema_for(parameters)).transpose()?;
         let bind = || {
             let bound = self.with_values(source.as_ref().map(|source| source.time()), parameters)?;
-            let schema = self.schema_of_answer(&bound, scales)?;
+            let schema = announced.unwrap_or(self.schema_of_answer(&bound)?);
             Ok((negative::probes(&self.catalog, &bound)?, bound, schema))
         };
         let (probes, bound, schema) = Planning::Statement.run(bind)?;
@@ -385,7 +405,7 @@ impl Prepared {
         let (Statement::Write(write), Some(table)) = (&self.statement, &self.target) else {
             return Err(Error::internal("the statement is not a write"));
         };
-        let mut batches = self.rows(source.clone(), parameters, Scales::Promised).await?;
+        let mut batches = self.rows(source.clone(), parameters, Scales::Computed).await?;
         let (mut removed, mut added, mut rows, mut bytes) = (Vec::new(), Vec::new(), 0, 0);
         let mut returned = Vec::new();
         let mut charge = |batch: &RecordBatch| {
@@ -403,7 +423,7 @@ impl Prepared {
             };
             let (written, answer) = batch.columns().split_at(self.written_columns());
             if !answer.is_empty() {
-                returned.push(RecordBatch::try_new(self.schema(), answer.to_vec())?);
+                returned.push(batch.project(&Vec::from_iter(written.len()..batch.num_columns()))?);
             }
             let (old, new) = written.split_at(table.schema.fields().len());
             match write.verb {
@@ -473,9 +493,10 @@ impl Prepared {
                 }
                 Tree::Filter { input, predicates } if filters.is_empty() => (tree, filters) = (input, predicates),
                 Tree::Get { origin: Origin::Relation(relation), columns } => {
-                    let promised = outputs.into_iter().zip(self.bound.columns());
+                    let schema = self.schema_for(parameters)?;
+                    let promised = outputs.into_iter().zip(schema.fields());
                     let outputs =
-                        promised.map(|((name, output), column)| (name, build::cast(output, &column.data_type)));
+                        promised.map(|((name, output), field)| (name, build::cast(output, field.data_type())));
                     return Scan::of(&self.catalog, relation, columns, filters, outputs.collect());
                 }
                 Tree::Join(_) => return Err(refusal("a join or a subquery")),

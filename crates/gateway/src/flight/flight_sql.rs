@@ -122,7 +122,7 @@ impl Call {
             let plan =
                 call.gateway.session.prepare(&call.gateway.node.catalog().await?, &statement, &types(&values))?;
             let ticket = CommandPreparedStatementQuery { prepared_statement_handle: handle.encode_to_vec().into() };
-            flight_info(&plan.schema(), ticket.as_any())
+            flight_info(&plan.schema_for(&values)?, ticket.as_any())
         })
         .await
     }
@@ -245,7 +245,8 @@ fn parameters_too_large() -> Error {
 fn row_of(batch: &RecordBatch, row: usize) -> Result<Vec<ScalarValue>> {
     let mut values = Vec::new();
     for column in batch.columns() {
-        sql::require_whole_microseconds(&column.slice(row, 1))?;
+        let items = column.as_list_opt::<i32>().filter(|_| column.is_valid(row)).map(|lists| lists.value(row));
+        sql::require_whole_microseconds(&items.unwrap_or_else(|| column.slice(row, 1)))?;
         values.push(ScalarValue::try_from_array(column, row)?);
     }
     Ok(values)

@@ -262,12 +262,12 @@ impl Connection {
         }
         let plan = self.plan_confirmed(parsed, subject).await?;
         refuse_provisional(plan.named().iter())?;
-        let scan = Arc::new(plan.subscription(values)?);
+        let (scan, columns) = (Arc::new(plan.subscription(values)?), plan.schema_for(values)?);
         // In this protocol a client says nothing while it receives, so there is never any contact.
         let request = node::Subscribe { scan, named: plan.named().to_vec(), start, contact: node::Contact::default() };
         let changes = self.gateway.node.subscribe(request);
         let changes = self.interrupt.guard(&mut self.wire, changes).await?;
-        Ok(Rows::subscription(&plan.schema(), self.while_allowed(changes)))
+        Ok(Rows::subscription(&columns, self.while_allowed(changes)))
     }
 
     pub async fn begin_change(&mut self, rights: Rights) -> Result<()> {
