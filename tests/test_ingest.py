@@ -25,10 +25,10 @@ def ingest(cluster):
 
 @pytest.mark.parametrize("tiny", [Decimal("1e-18"), Decimal("1e-30"), Decimal("0.5")], ids=str)
 def test_an_answer_keeps_all_the_places_of_a_decimal_parameter(cluster, tiny):
-    with adbc.connect(f"grpc://{cluster[0].host}:{cluster[0].port + 1}", autocommit=True) as connection:
-        with connection.cursor() as cursor:
-            cursor.execute("SELECT $1, 3 * $1, coalesce($1, 1.25) WHERE now() > '2000-01-01'", [tiny])
-            assert cursor.fetchall() == [(tiny, 3 * tiny, tiny)]
+    address = f"grpc://{cluster[0].host}:{cluster[0].port + 1}"
+    with adbc.connect(address, autocommit=True) as connection, connection.cursor() as cursor:
+        cursor.execute("SELECT $1, 3 * $1, coalesce($1, 1.25) WHERE now() > '2000-01-01'", [tiny])
+        assert cursor.fetchall() == [(tiny, 3 * tiny, tiny)]
 
 
 def test_nanoseconds_in_an_array_parameter_delete_no_row_of_another_time(cluster, db):
