@@ -16,3 +16,6 @@ has, are taken. Text is still read as `COPY` reads it.
 
 **Later:** The items of an array that is a parameter were still cut, so `= ANY($1)` matched rows of another time. They are refused too
 (`test_nanoseconds_in_an_array_parameter_delete_no_row_of_another_time`).
+
+A parameter that is a duration or an interval kept its nanoseconds until it was added to a timestamp, which cut them. So `at = start + $1`
+matched rows of another time. It is refused as well (`test_nanoseconds_in_an_interval_parameter_delete_no_row_of_another_time`).

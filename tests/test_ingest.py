@@ -47,6 +47,24 @@ def test_nanoseconds_in_an_array_parameter_delete_no_row_of_another_time(cluster
         assert db.execute("SELECT count(*) FROM t").fetchone() == (0,)
 
 
+@pytest.mark.parametrize("kind", [pa.duration("ns"), pa.month_day_nano_interval()], ids=str)
+def test_nanoseconds_in_an_interval_parameter_delete_no_row_of_another_time(cluster, db, kind):
+    db.execute("CREATE TABLE t (at TIMESTAMP); INSERT INTO t VALUES ('1970-01-01 00:00:00.000001')")
+    with adbc.connect(f"grpc://{cluster[0].host}:{cluster[0].port + 1}", autocommit=True) as connection:
+
+        def delete(nanoseconds):
+            spans = pa.array([nanoseconds if pa.types.is_duration(kind) else (0, 0, nanoseconds)], kind)
+            with connection.cursor() as cursor:
+                statement = "DELETE FROM t WHERE at = TIMESTAMP '1970-01-01' + $1"
+                cursor.execute(statement, pa.record_batch([spans], names=["span"]))
+
+        with pytest.raises(adbc.Error, match="fraction of a microsecond"):
+            delete(1001)
+        assert db.execute("SELECT count(*) FROM t").fetchone() == (1,)
+        delete(1000)
+        assert db.execute("SELECT count(*) FROM t").fetchone() == (0,)
+
+
 @pytest.mark.parametrize("kind", [pa.decimal64(18, 18), pa.decimal256(38, 18), pa.decimal256(76, 38)], ids=str)
 def test_a_new_column_keeps_every_place_of_its_decimals(db, ingest, kind):
     amounts = [Decimal("0.000000000000000001"), Decimal("0.123456789012345678")]

@@ -13,7 +13,8 @@ use arrow::compute::cast_with_options;
 use arrow::compute::kernels::cmp::distinct;
 use arrow::compute::kernels::zip::zip;
 use arrow::datatypes::{
-    DataType, Decimal128Type, Field, Int64Type, Schema, SchemaRef, TimeUnit, TimestampNanosecondType,
+    DataType, Decimal128Type, DurationNanosecondType, Field, Int64Type, IntervalMonthDayNanoType, IntervalUnit, Schema,
+    SchemaRef, TimeUnit, TimestampNanosecondType,
 };
 use arrow::util::display::array_value_to_string;
 use datafusion::common::ScalarValue;
@@ -214,18 +215,31 @@ pub(crate) fn diff_field() -> Field {
     Field::new(DIFF, DataType::Int64, false)
 }
 
-/// Refuses timestamps that are finer than any here. To cut them would make equal keys of different ones.
+/// Refuses timestamps and intervals that are finer than any here. To cut them would make equal keys of different ones.
 pub fn require_whole_microseconds(array: &ArrayRef) -> Result<()> {
     let values = match array.data_type() {
         DataType::Dictionary(_, values) => values,
         DataType::RunEndEncoded(_, values) => values.data_type(),
         plain => plain,
     };
-    if let DataType::Timestamp(TimeUnit::Nanosecond, _) = values {
-        let nanos = cast_with_options(array, values, &STRICT)?;
-        if nanos.as_primitive::<TimestampNanosecondType>().iter().flatten().any(|nanos| nanos % 1000 != 0) {
-            return Err(Error::new(SqlState::DATETIME_OVERFLOW, "a timestamp has a fraction of a microsecond"));
+    let plain = || cast_with_options(array, values, &STRICT);
+    let is_finer = |nanos: i64| nanos % 1000 != 0;
+    let (what, has_fraction) = match values {
+        DataType::Timestamp(TimeUnit::Nanosecond, _) => {
+            ("a timestamp", plain()?.as_primitive::<TimestampNanosecondType>().iter().flatten().any(is_finer))
         }
+        DataType::Duration(TimeUnit::Nanosecond) => {
+            ("an interval", plain()?.as_primitive::<DurationNanosecondType>().iter().flatten().any(is_finer))
+        }
+        DataType::Interval(IntervalUnit::MonthDayNano) => {
+            let plain = plain()?;
+            let mut intervals = plain.as_primitive::<IntervalMonthDayNanoType>().iter().flatten();
+            ("an interval", intervals.any(|interval| is_finer(interval.nanoseconds)))
+        }
+        _ => return Ok(()),
+    };
+    if has_fraction {
+        return Err(Error::new(SqlState::DATETIME_OVERFLOW, format!("{what} has a fraction of a microsecond")));
     }
     Ok(())
 }
