@@ -128,6 +128,8 @@ struct World {
     large_edit_takes: Duration,
     /// Whether copies are filled only in a generation that has committed a tick.
     filling_needs_ticks: bool,
+    /// Whether a node that enters a generation says which of its filling copies its disk already has whole.
+    finds_whole_copies: bool,
     rng: SmallRng,
     now: Duration,
     events: BTreeMap<(Duration, u64), Event>,
@@ -183,6 +185,7 @@ impl World {
             link_report_takes: Duration::ZERO,
             large_edit_takes: Duration::ZERO,
             filling_needs_ticks: false,
+            finds_whole_copies: false,
             rng: SmallRng::seed_from_u64(seed),
             now: Duration::ZERO,
             events: BTreeMap::new(),

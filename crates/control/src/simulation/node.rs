@@ -192,6 +192,11 @@ impl World {
                     self.report(host, era, Report::Copy { range: shard.range, whole: false })?;
                 }
             }
+            for shard in era.shards.iter().filter(|shard| shard.copy_on(me).is_some_and(|copy| !copy.whole)) {
+                if self.finds_whole_copies && self.hosts[host].disk.is_whole(shard.range, era.start) {
+                    self.report(host, era, Report::Copy { range: shard.range, whole: true })?;
+                }
+            }
             let mut ranges = Vec::new();
             for shard in era.shards.iter().filter(|shard| shard.owner.node == me) {
                 if !self.work(host).loaded.covers(shard.range) && !self.load(host, era, shard)? {

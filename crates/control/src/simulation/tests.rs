@@ -479,6 +479,29 @@ fn the_lead_soon_comes_to_a_voter_that_can_go_on() {
 }
 
 #[test]
+#[should_panic(expected = "the lead circled until the links were mended")]
+fn four_nodes_go_on_after_two_cuts_that_share_no_node() {
+    let mut all_went_on = true;
+    for seed in 0..10 {
+        let mut world = World::new(seed, Shape { fan_out: 16, copies: 2, ..shape(4) }, None);
+        world.log.voters = Vec::from_iter(0..4);
+        world.await_repair(ms(30_000)).unwrap();
+        (world.filling_needs_ticks, world.finds_whole_copies, world.link_report_takes) = (true, true, ms(7_000));
+        let leader = world.log.leader.unwrap();
+        let others = Vec::from_iter((0..4).filter(|it| *it != leader));
+        let cuts = [[leader, others[0]], [others[1], others[2]]];
+        world.cut(|from, to| cuts.contains(&[from, to]) || cuts.contains(&[to, from]), ms(120_000));
+        world.run_for(ms(1_000)).unwrap();
+        let went_on = commits_within(&mut world, 119);
+        assert!(went_on || commits_within(&mut world, 15), "{}\nseed {seed} never went on", world.story.join("\n"));
+        world.run_for(ms(120_000)).unwrap();
+        world.await_repair(ms(30_000)).unwrap();
+        all_went_on &= went_on;
+    }
+    assert!(all_went_on, "the lead circled until the links were mended");
+}
+
+#[test]
 fn a_coordinator_that_reaches_only_the_two_ends_of_a_cut_makes_way() {
     for seed in 0..10 {
         let mut world = World::new(seed, Shape { fan_out: 16, ..shape(5) }, None);
