@@ -20,4 +20,4 @@ Handing the known cuts to the heir would change the messages or the log, and was
 **Cost:** On real processes with two copies we cut two links that share no node, one of them the coordinator's. No set that was tried
 then held every shard, and service is not promised without one. be0037a still went on after 56 to 58 s, in five runs of five, apparently because a node kept
 what it had copied in a generation that failed. Now five nodes took 37 s, 82 s and over 60 s. Four nodes had not gone on when we stopped, after 60
-to 100 s in three runs: the lead went round all four, at 5 to 10 s each. With five nodes and three copies, both builds took 13 s.
+to 100 s in three runs: [the lead went round all four](bug-new-the-lead-circles-after-two-cuts-among-four-nodes.md). With five nodes and three copies, both builds took 13 s.
