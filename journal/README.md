@@ -484,6 +484,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [The catalog misdescribed texts, users and tables](bug-new-the-catalog-misdescribed-texts-and-users.md)
 - [The catalog said that nothing depends on a table](bug-new-the-catalog-said-that-nothing-depends-on-a-table.md)
 - [The consensus log passed the memory limit](bug-new-the-consensus-log-passed-the-memory-limit.md)
+- [The lead circles after two cuts among four nodes](bug-new-the-lead-circles-after-two-cuts-among-four-nodes.md)
 - [The lead wanders after many cuts](bug-new-the-lead-wanders-after-many-cuts.md)
 - [The noise test no longer got past the peers' handshake](bug-new-the-noise-test-no-longer-reached-the-peers-port.md)
 - [The README's first command failed](bug-new-the-readmes-first-command-failed.md)
