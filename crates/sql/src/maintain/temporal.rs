@@ -37,8 +37,9 @@ impl Maintainer<'_> {
 
     /// Adds a column to `rows` for each comparison with the time in `users`, which are changed to use it.
     pub(super) fn without_now(&mut self, mut rows: Rows, users: &mut [Scalar], needed: &Columns) -> Result<Rows> {
-        users.iter_mut().filter(|user| user.uses_now()).for_each(|user| *user = without_calendar(user));
         for _ in 0..MAX_COMPARISONS {
+            // A comparison can be made plain only once those within its operand have become columns.
+            users.iter_mut().filter(|user| user.uses_now()).for_each(|user| *user = without_calendar(user));
             let Some(test) = users.iter().find_map(innermost_comparison) else { return Ok(rows) };
             let (mark, mut columns) = (self.scratch(&DataType::Boolean), {
                 let others =
