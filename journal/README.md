@@ -419,6 +419,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A view that made huge texts passed the memory limit](bug-new-a-view-of-huge-texts-passes-the-memory-limit.md)
 - [A view that was read after a write broke ties otherwise](bug-new-a-view-read-after-a-write-broke-ties-otherwise.md)
 - [A view refused a nested comparison with now()](bug-new-a-view-refused-a-nested-comparison-with-now.md)
+- [A view refuses months of now() as a date](bug-new-a-view-refuses-months-of-now-as-a-date.md)
 - [A view stayed empty after its huge row was deleted](bug-new-a-view-stayed-empty-after-its-huge-row-was-deleted.md)
 - [A view that was set aside during its build vanished](bug-new-a-view-that-was-set-aside-in-its-build-vanished.md)
 - [A view's columns were shown as not null](bug-new-a-views-columns-were-shown-as-not-null.md)

@@ -10,4 +10,4 @@ comparison still had `now()` on both sides, and so was passed over.
 
 **Test:** `tests/random_sql/found/a-case-of-now-may-be-compared-with-now-less-some-months.slt`.
 
-**Cost:** None that we measured.
+**Cost:** Such a view may now take seconds to be refused as too complex: 6.6 s at worst, in a development build on a loaded machine.
