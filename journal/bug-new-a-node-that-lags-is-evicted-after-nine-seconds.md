@@ -6,10 +6,25 @@ after that began, in 18 runs of 3 to 8 nodes. A node that leaves a tick unfinish
 **Cause:** The 6 s count from when the coordinator knows who is behind. It asks only once a tick has been open for 1.5 s, and reads
 the answers at its next roll call.
 
-**Fix:** None. The first seconds could be counted too, but the coordinator can't tell a node that will never finish from one that has
-more work, such as the owner of a hot key. One that needs 7 or 8 s for a tick would then be evicted, and its heir would be given the
-same work. Counting them for each late tick would also make a few shorter delays add up to an eviction. That is worse than a
-pause of 3 s more, so it was not tried.
+**Fix:** None.
+
+**Tried, and undone:** For a node that was behind the rest at every roll call about one tick, the 6 s counted from the tick's opening. It was then evicted
+after 6.2 to 6.9 s in 16 runs, and short delays added up no faster than before. But the ends of a cut link are behind too, and TCP takes 6 s or more to
+give that link up. The 3 s more are what lets its report come first. Without them, in the simulation with a report after 7 s, both ends were evicted for lagging,
+came back, and met the cut again:
+
+| One cut, 8 runs of 5 and 20 nodes | Seconds without a commit, of 60 | Generations | Machines evicted |
+| --- | --- | --- | --- |
+| As it is | 10 or 11 | 2 | one end |
+| With the change | 15 to 21 | 5 or 6 | both ends |
+
+`a_cut_between_two_machines_of_many_nodes_costs_one_of_them_and_two_generations` failed for that. Asking sooner would do the same. Nor is it enough to
+count so only for a lone laggard. In eight cuts among five real nodes, all were behind in seven, but in the eighth only one end was. The report then came first,
+with under a second to spare. So a node that lags can't be told from one that is cut off before the link's time is up, unless members ping each other during
+every late tick, which has not been built. Cuts are real, and we have seen this kind of lag only in the simulation.
+
+The change also evicted a healthy node that alone needed 7 or 8 s for one tick. That seems to matter less. In 20 inserts of 15 million rows with one key, on three and
+five real nodes, ticks took up to 10 s. But the others waited for the key's owner, and a minority was never behind at two roll calls in a row.
 
 **Test:** `crates/control/src/simulation/stragglers.rs`, `a_node_that_leaves_a_tick_unfinished_is_evicted_after_about_six_seconds`,
 which is expected to fail. It fails in earnest beyond 10 s.

@@ -18,9 +18,21 @@ hour, and the node is then out until someone makes room. Until then it can be
 its live size.
 
 **No fix can cover every case.** A delete is acknowledged only once it is on the disk, and a program that goes on writing takes every byte that a node
-frees. Writing over room that the node keeps does not help on a file system that copies on write. A refusal is then the only right answer. If the program has
-stopped, a file that grew with the data would let more deletes through; that has not been tried. The way out that needs no room is to add a node and
+frees. Writing over room that the node keeps does not help on a file system that copies on write. A refusal is then the only right answer.
+The way out that needs no room is to add a node and
 [drain the full one](bug-new-a-drain-waits-for-a-node-that-cannot-save-an-only-copy.md), which works even for an only copy, for as long as its ticks fit.
+
+**Tried, and undone:** If the program has stopped, a larger file lets more deletes through. So the file grew and shrank with the node's log and snapshots. Each figure
+is one run, on one node with a disk of 600 MiB:
+
+| The file has 12 MiB and | Deleted, of a table of 3 million rows | Of 10 million | Disk over live size, under churn |
+| --- | --- | --- | --- |
+| no more | 13% | 2% | 2.73 |
+| a quarter of the other files | all | 10% | 3.46 |
+| half of them | all | all | not run |
+
+The last column is `test_long_text_is_within_3x_too` with 276 MiB live, which then fails. A quarter already breaks that bound on a disk that nothing else uses, and is
+too little: the test below still failed, for both its causes. A file that gave way to the log and to new snapshots would keep the bound, but would be missing when the node is busy.
 
 **Test:** `crates/store/src/space.rs`; `tests/test_limits.py`, `test_rows_can_be_deleted_after_another_program_has_filled_the_disk` and the next.
 `tests/known_bugs/test_disks.py`, `test_a_large_table_can_be_emptied_on_a_disk_that_filled_without_warning`, is expected to fail.

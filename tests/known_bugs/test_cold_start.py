@@ -1,6 +1,6 @@
 """A known issue of nodes that start with another's shards."""
 
-from harness import Producer
+from harness import Producer, eventually
 from harness.known import KnownIssue, known_issue
 from test_faults_processes import CREATE_BALLAST, noise
 
@@ -27,5 +27,10 @@ def test_heirs_that_start_with_shards_which_only_just_fit_stay_within_their_memo
         run.cluster.wait_ready().wait_whole()
     peak_mib = max(node.peak_memory_bytes() for node in run.cluster.nodes) >> 20
     assert peak_mib <= LIMIT_MIB * 1.15
+    # A count could be refused at the limit.
+    for node in run.cluster.nodes:
+        node.flags[-1] = "2GiB"
+    run.cluster.restart_all()
+    assert eventually(lambda: run.cluster[0].sql("SELECT count(*) FROM ballast")) == [(165 * 100_000,)]
     if peak_mib > LIMIT_MIB:
         raise KnownIssue(f"a node reached {peak_mib} MiB")

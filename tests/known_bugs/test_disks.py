@@ -5,10 +5,10 @@ import time
 
 import pyarrow as pa
 import pytest
-from harness import eventually
+from harness import Producer, eventually
 from harness.faults import fill_disk, with_failing_snapshots_switch, with_quota
 from harness.network import in_namespace, shell
-from test_limits import TABLE, write
+from test_limits import BATCH_ROWS, TABLE, batch, write
 
 
 class NoRoomForDeletes(Exception):
@@ -39,12 +39,19 @@ def test_a_large_table_can_be_emptied_on_a_disk_that_filled_without_warning(star
     else:
         fill_disk(node)
     eventually(lambda: "disk" in (node.status()["waiting"] or ""))
+    ((rows,),) = eventually(lambda: node.sql("SELECT count(*) FROM t"))
+    assert rows >= 30 * BATCH_ROWS
+    deleted = 0
     try:
-        write(node, range(30), -1)
+        with Producer(node, "t") as producer:
+            for number in range(30):
+                producer.write(number + 1, batch(number, -1))
+                deleted += 1
     except pa.ArrowException as error:
-        if "RESOURCE_EXHAUSTED" in str(error) and "disk" in str(error):
-            raise NoRoomForDeletes from error
-        raise
+        assert "RESOURCE_EXHAUSTED" in str(error) and "disk" in str(error)
+    assert eventually(lambda: node.sql("SELECT count(*) FROM t")) == [(rows - deleted * BATCH_ROWS,)]
+    if deleted < 30:
+        raise NoRoomForDeletes(f"only {deleted} of 30 batches were deleted")
 
 
 @pytest.mark.xfail(strict=False, raises=RepairWaits, reason="a known issue")

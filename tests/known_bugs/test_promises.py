@@ -41,9 +41,17 @@ def test_writes_go_on_while_every_sync_takes_three_seconds(start_cluster):
     for switch in switches:
         switch.touch()
     # One may be lucky, and meet no other sync on its way.
-    for _ in range(5):
-        with known_outage():
-            cluster[0].sql("INSERT INTO t VALUES ('a')")
+    acknowledged = 0
+    try:
+        for _ in range(5):
+            with known_outage():
+                cluster[0].sql("INSERT INTO t VALUES ('a')")
+            acknowledged += 1
+    finally:
+        for switch in switches:
+            switch.unlink()
+        ((rows,),) = eventually(lambda: cluster[0].sql("SELECT count(*) FROM t"))
+        assert acknowledged <= rows <= min(acknowledged + 1, 5)
 
 
 def test_a_disk_stays_within_3x_while_a_small_table_is_rewritten_as_fast_as_it_can_be(
