@@ -8,8 +8,9 @@ import threading
 import time
 
 import psycopg
+from harness import eventually
 from harness.known import KnownIssue, known_issue
-from test_limits import LIMIT_MIB, TABLE, fill
+from test_limits import BATCH_ROWS, LIMIT_MIB, TABLE, fill
 
 pytestmark = known_issue
 
@@ -36,8 +37,12 @@ def succeeds(nodes, statement, seconds):
 def test_reads_go_on_after_one_failure_of_a_full_cluster(start_cluster):
     cluster = start_cluster(workers=1, flags=["--memory", f"{LIMIT_MIB}MiB"])
     cluster[0].sql(f"{TABLE}; CREATE TABLE other (x INT)")
-    fill(cluster[0], "memory")
+    batches = fill(cluster[0], "memory")
     cluster[2].kill()
     if not succeeds(cluster.running(), "SELECT * FROM other", 35):
         assert any("recovery doesn't fit" in node.log() for node in cluster.running()), cluster[0].status()["waiting"]
+        for node in cluster.nodes:
+            node.flags[node.flags.index("--memory") + 1] = "2GiB"
+        cluster.restart_all()
+        assert eventually(lambda: cluster[0].sql("SELECT count(*) FROM t")) == [(batches * BATCH_ROWS,)]
         raise KnownIssue("the survivors wait for memory")
