@@ -1,13 +1,12 @@
-# A view refuses months of now() as a date
+# A view refused months of now() as a date
 
-**Shows as:** `d < date_trunc('month', now())::date` and `d < (now() - INTERVAL '1 month')::date` are refused in a materialized view with
-0A000, though the guide allows the time to be moved, cut and cast. Without the cast both are accepted.
+**Showed as:** `d < date_trunc('month', now())::date` and `d < (now() - INTERVAL '1 month')::date` were refused in a materialized view with
+0A000, though the guide allows the time to be moved, cut and cast.
 
-**Cause:** `without_calendar` says such comparisons in plainer ones only if the clock is a timestamp.
+**Cause:** `without_calendar` said such comparisons in plainer ones only if the clock was a timestamp all the way down.
 
-**Fix:** None has been tried. The comparison of dates could become one of timestamps first.
+**Fix:** It also undoes a cast to or from `DATE`, and the adding of days to a date (`reaches_date` in `maintain/clock.rs`).
 
-The plainer comparisons are many. Outside a plain `WHERE`, five with months are refused as too complex (54000), or three with `=`, or one that
-is moved by months twice.
+**Test:** `crates/sql/tests/sql/time.rs`, `a_date_leaves_a_window_of_months_at_exactly_midnight` and the one after it.
 
-**Test:** `tests/known_bugs/test_sql.py`, which is expected to fail.
+**Cost:** None.

@@ -344,6 +344,26 @@ def test_only_a_tables_columns_are_not_null(db):
     assert sorted(db.execute(query)) == [("t", "a"), ("t", "k")]
 
 
+def test_information_schema_has_no_materialized_views_and_a_check_for_each_not_null(db):
+    db.execute("""
+        CREATE TABLE t (k INT PRIMARY KEY, b INT, a INT NOT NULL);
+        CREATE INDEX i ON t (a);
+        CREATE VIEW v AS SELECT k FROM t;
+        CREATE MATERIALIZED VIEW m AS SELECT a, count(*) FROM t GROUP BY a""")
+    (oid,) = db.execute("SELECT oid::int FROM pg_class WHERE relname = 't'").fetchone()
+    checks = [("t", f"2200_{oid}_{column}_not_null", "CHECK") for column in (1, 3)]
+    for view, columns, expected in [
+        ("tables", "table_type", [("t", "BASE TABLE"), ("v", "VIEW")]),
+        ("views", "table_schema", [("v", "public")]),
+        ("columns", "column_name", [("t", "a"), ("t", "b"), ("t", "k"), ("v", "k")]),
+        ("table_constraints", "constraint_name, constraint_type", [*checks, ("t", "t_pkey", "PRIMARY KEY")]),
+        ("key_column_usage", "column_name", [("t", "k")]),
+    ]:
+        query = f"SELECT table_name, {columns} FROM information_schema.{view} WHERE table_schema = 'public'"
+        assert sorted(db.execute(query)) == expected
+        assert sorted(db.execute(f"{query} AND {FOR_TOOLS}")) == expected
+
+
 def test_the_catalog_describes_this_cluster_and_no_other(db):
     db.execute("CREATE TABLE t (n INT PRIMARY KEY)")
     expected = {

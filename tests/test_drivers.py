@@ -75,7 +75,7 @@ def test_psql_lists_and_describes(node, command, lines):
         (r"\df", "(0 rows)"),
         (r"\dx", "(0 rows)"),
         ("SELECT data_type FROM information_schema.columns WHERE table_name = 'parcels'", "timestamp with time zone"),
-        ("SELECT table_name FROM information_schema.tables WHERE table_schema = 'public'", "totals"),
+        ("SELECT table_name FROM information_schema.tables WHERE table_schema = 'public'", "dear"),
     ],
 )
 def test_psql_gives_details(node, command, words):

@@ -31,6 +31,14 @@ def test_an_answer_keeps_all_the_places_of_a_decimal_parameter(cluster, tiny):
         assert cursor.fetchall() == [(tiny, 3 * tiny, tiny)]
 
 
+@pytest.mark.parametrize("huge", [Decimal("1e30"), Decimal(10**30), Decimal(1 - 10**36)], ids=str)
+def test_an_answer_has_room_for_a_large_decimal_parameter(cluster, huge):
+    with adbc.connect(f"grpc://{cluster[0].host}:{cluster[0].port + 1}", autocommit=True) as connection:
+        with connection.cursor() as cursor:
+            cursor.execute("SELECT $1, 3 * $1, coalesce($1, 1.25)", [huge])
+            assert cursor.fetchall() == [(huge, 3 * int(huge), huge)]
+
+
 def test_nanoseconds_in_an_array_parameter_delete_no_row_of_another_time(cluster, db):
     db.execute("CREATE TABLE t (at TIMESTAMP); INSERT INTO t VALUES ('1970-01-01 00:00:00.000001')")
     with adbc.connect(f"grpc://{cluster[0].host}:{cluster[0].port + 1}", autocommit=True) as connection:

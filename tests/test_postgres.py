@@ -362,6 +362,12 @@ def test_a_subscription_keeps_all_the_places_of_a_decimal_parameter(db):
         assert next(changes)[-1] == Decimal("1.25") + tiny
 
 
+def test_a_subscription_has_room_for_a_large_decimal_parameter(db):
+    db.execute("CREATE TABLE t (n NUMERIC(10, 2)); INSERT INTO t VALUES (1.25)")
+    with contextlib.closing(db.cursor().stream("SUBSCRIBE (SELECT n + %s FROM t)", [Decimal("1e30")])) as changes:
+        assert next(changes)[-1] == Decimal(f"{10**30 + 1}.25")
+
+
 def test_returning_keeps_all_the_places_of_a_decimal_parameter(db):
     db.execute("CREATE TABLE t (n NUMERIC(10, 2))")
     tiny = Decimal("1e-18")

@@ -10,6 +10,7 @@ use arrow::util::pretty::pretty_format_batches;
 use client::{Client, Cluster};
 use larchmont::bench::{Monitor, Phase, Rate, Report, Run, Settings, Stage, count, grouped};
 use larchmont::workload::{Format, Mix, Workload};
+use tokio::sync::watch;
 
 use crate::local_cluster::{Layout, LocalCluster, USUAL_PORT, ports_are_free};
 use crate::output::{self, say};
@@ -75,7 +76,8 @@ async fn perform(arguments: &Arguments, nodes: &mut LocalCluster) -> Result<()> 
     let addresses: Vec<_> = nodes.nodes.iter().map(|node| node.address.clone()).collect();
     let cluster = Cluster::new(&addresses, None)?;
     let monitor = Monitor::new(settings(arguments.parcels))?;
-    let screen = Screen { footer: footer(nodes), client: cluster.client(0), monitor: monitor.clone() };
+    let (next_footer, shown_footer) = watch::channel(footer(nodes));
+    let screen = Screen { footer: shown_footer, client: cluster.client(0), monitor: monitor.clone() };
     let drive = async {
         let mut run = Run::prepare(cluster, &monitor, Vec::new()).await?;
         run.phase(Phase { mix: Mix::Steady, seconds: arguments.seconds.into(), rate: arguments.rate }, GIVE_UP_MS)
@@ -85,7 +87,7 @@ async fn perform(arguments: &Arguments, nodes: &mut LocalCluster) -> Result<()> 
     let record = tokio::select! {
         record = drive => record?,
         () = screen.keep_drawing() => return Ok(()),
-        obituary = second_exit(nodes) => bail!("{obituary}\nA cluster of {NODES} can't go on without two of them"),
+        obituary = second_exit(nodes, next_footer) => bail!("{obituary}\nA cluster of {NODES} can't go on without two of them"),
     };
     let report = Report::of(&[record])?;
     output::answer(format_args!("\n{report}"))?;
@@ -93,8 +95,9 @@ async fn perform(arguments: &Arguments, nodes: &mut LocalCluster) -> Result<()> 
     Ok(())
 }
 
-async fn second_exit(nodes: &mut LocalCluster) -> String {
+async fn second_exit(nodes: &mut LocalCluster, next_footer: watch::Sender<String>) -> String {
     nodes.next_exit().await;
+    next_footer.send_replace(footer(nodes));
     nodes.next_exit().await
 }
 
@@ -116,20 +119,24 @@ fn settings(parcels: u64) -> Settings {
     }
 }
 
+/// Names only nodes that live. The pid of one that has died may come to be another program's.
 fn footer(nodes: &LocalCluster) -> String {
-    let (first, last) = (&nodes.nodes[0], &nodes.nodes[NODES as usize - 1]);
+    let first = &nodes.nodes[0];
+    let dare = match nodes.nodes.get(NODES as usize - 1) {
+        Some(last) => format!("Break a node: kill -9 {}", last.pid),
+        None => "One node is down, and the others go on".to_owned(),
+    };
     format!(
         "Connect   psql postgresql://deltrie@{}/deltrie\n\
          Follow    COPY (SUBSCRIBE depot_inventory) TO STDOUT;\n\
-         Watch     http://127.0.0.1:{}      Break a node: kill -9 {}",
+         Watch     http://127.0.0.1:{}      {dare}",
         first.address,
         first.port + 2,
-        last.pid,
     )
 }
 
 struct Screen {
-    footer: String,
+    footer: watch::Receiver<String>,
     client: Client,
     monitor: Monitor,
 }
@@ -146,7 +153,7 @@ impl Screen {
                 Ok(Ok(fresh)) => panels = fresh,
                 _ => self.client.move_on().await,
             }
-            let frame = format!("{}\n{panels}\n{}\n", self.heading(), self.footer);
+            let frame = format!("{}\n{panels}\n{}\n", self.heading(), *self.footer.borrow());
             let frame = if terminal {
                 format!("{TO_TOP}{}{CLEAR_REST_OF_SCREEN}", frame.replace('\n', &format!("{CLEAR_REST_OF_LINE}\n")))
             } else {

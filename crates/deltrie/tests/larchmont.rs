@@ -115,3 +115,19 @@ fn the_demo_shows_three_views_and_how_to_connect() {
         assert!(output.contains(expected), "no {expected} in:\n{output}");
     }
 }
+
+#[test]
+fn the_demo_stops_offering_the_pid_of_a_node_that_has_died() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut demo = start(dir.path(), "demo --seconds 60 --parcels 1k --rate 1k");
+    let lines = BufReader::new(demo.stdout.take().unwrap()).lines().map(Result::unwrap);
+    let mut footers = lines.filter(|line| line.starts_with("Watch"));
+    let first = footers.next().unwrap();
+    let (_, pid) = first.split_once("kill -9 ").expect(&first);
+    assert!(Command::new("kill").args(["-9", pid]).status().unwrap().success());
+    let later = footers.find(|footer| *footer != first).expect("the pid was offered to the end");
+    assert!(later.ends_with("One node is down, and the others go on"), "{later}");
+    // The demo ends once no one reads.
+    drop(footers);
+    finish(demo);
+}

@@ -241,7 +241,7 @@ impl Prepared {
         Arc::new(Schema::new(&self.bound.schema().fields()[self.written_columns()..]))
     }
 
-    /// As [`Self::schema`], but a decimal has more places if these values of the parameters give it more.
+    /// As [`Self::schema`], but a decimal has other digits if these values of the parameters need them.
     pub fn schema_for(&self, parameters: &[ScalarValue]) -> Result<SchemaRef> {
         let promised = self.schema();
         if parameters.is_empty() || !promised.fields().iter().any(|field| field.data_type().is_decimal()) {
@@ -251,8 +251,8 @@ impl Prepared {
         let computed = self.schema_of_answer(&bound)?;
         let pairs = promised.fields().iter().zip(&computed.fields()[self.written_columns()..]);
         let fields = pairs.map(|(promised, computed)| match (promised.data_type(), computed.data_type()) {
-            (DataType::Decimal128(_, fewer), wider @ DataType::Decimal128(_, more)) if fewer < more => {
-                Arc::new(promised.as_ref().clone().with_data_type(wider.clone()))
+            (guess @ DataType::Decimal128(..), needed) if !types::always_converts(needed, guess) => {
+                Arc::new(promised.as_ref().clone().with_data_type(needed.clone()))
             }
             _ => promised.clone(),
         });

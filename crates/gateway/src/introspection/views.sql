@@ -120,16 +120,17 @@ CREATE VIEW information_schema.schemata AS
 SELECT 'deltrie' AS catalog_name, column1 AS schema_name, 'deltrie' AS schema_owner
 FROM (VALUES ('pg_catalog'), ('public'), ('information_schema'));
 
+-- As in PostgreSQL, these leave out materialized views, which the standard lacks.
 CREATE VIEW information_schema.tables AS
 SELECT 'deltrie' AS table_catalog, 'public' AS table_schema, name AS table_name,
-    CASE kind WHEN 'r' THEN 'BASE TABLE' WHEN 'v' THEN 'VIEW' ELSE 'MATERIALIZED VIEW' END AS table_type,
+    CASE kind WHEN 'r' THEN 'BASE TABLE' ELSE 'VIEW' END AS table_type,
     CASE kind WHEN 'r' THEN 'YES' ELSE 'NO' END AS is_insertable_into
-FROM own.relations WHERE kind <> 'i';
+FROM own.relations WHERE kind IN ('r', 'v');
 
 CREATE VIEW information_schema.views AS
 SELECT 'deltrie' AS table_catalog, 'public' AS table_schema, name AS table_name,
     pg_get_viewdef(oid) AS view_definition, 'NO' AS is_updatable
-FROM own.relations WHERE kind IN ('v', 'm');
+FROM own.relations WHERE kind = 'v';
 
 CREATE VIEW information_schema.columns AS
 SELECT 'deltrie' AS table_catalog, 'public' AS table_schema, r.name AS table_name, c.name AS column_name,
@@ -141,12 +142,14 @@ SELECT 'deltrie' AS table_catalog, 'public' AS table_schema, r.name AS table_nam
     (CASE c.type_name WHEN 'int2' THEN 0 WHEN 'int4' THEN 0 WHEN 'int8' THEN 0
         WHEN 'numeric' THEN (c.type_modifier - 4) % 65536 END)::INT AS numeric_scale,
     'pg_catalog' AS udt_schema, c.type_name AS udt_name
-FROM own.columns c JOIN own.relations r ON r.oid = c.relation WHERE r.kind <> 'i';
+FROM own.columns c JOIN own.relations r ON r.oid = c.relation WHERE r.kind IN ('r', 'v');
 
 CREATE VIEW information_schema.table_constraints AS
 SELECT 'deltrie' AS constraint_catalog, 'public' AS constraint_schema, i.name AS constraint_name,
     'deltrie' AS table_catalog, 'public' AS table_schema, r.name AS table_name, 'PRIMARY KEY' AS constraint_type
-FROM own.indexes i JOIN own.relations r ON r.oid = i.relation WHERE i.is_primary;
+FROM own.indexes i JOIN own.relations r ON r.oid = i.relation WHERE i.is_primary
+UNION ALL SELECT 'deltrie', 'public', concat('2200_', r.oid, '_', c.number, '_not_null'), 'deltrie', 'public', r.name, 'CHECK'
+FROM own.columns c JOIN own.relations r ON r.oid = c.relation WHERE r.kind = 'r' AND NOT c.nullable;
 
 CREATE VIEW information_schema.key_column_usage AS
 SELECT 'deltrie' AS constraint_catalog, 'public' AS constraint_schema, i.name AS constraint_name,

@@ -8,6 +8,7 @@ use datafusion::logical_expr::type_coercion::functions::fields_with_udf;
 use datafusion::logical_expr::{Operator, ReturnFieldArgs};
 
 use super::call::CallClauses;
+use super::literal::refuse_numerals;
 use super::{Binder, refuse};
 use crate::kernel::decimal::Decimal;
 use crate::kernel::{Arithmetic, Fill, Kernel, Limit, Math};
@@ -231,7 +232,11 @@ impl Binder<'_> {
 
     fn width_bucket(&mut self, value: &Scalar, low: &Scalar, high: &Scalar, count: &Scalar) -> Result<Scalar> {
         use Arithmetic::{Add, Divide, Multiply, Subtract};
-        let mut reals = self.unify("width_bucket", vec![value.clone(), low.clone(), high.clone()])?;
+        let mut reals = vec![value.clone(), low.clone(), high.clone()];
+        if reals.iter().all(|real| real.data_type() == DataType::Null) && refuse_numerals(&reals).is_ok() {
+            reals[0] = self.decide(value.clone(), &DataType::Float64)?;
+        }
+        let mut reals = self.unify("width_bucket", reals)?;
         let count = &self.decide(count.clone(), &DataType::Int32)?;
         let rising = self.compare(reals[1].clone(), Operator::Lt, reals[2].clone())? == build::boolean(true);
         let positive = self.compare(count.clone(), Operator::Gt, build::literal(0))? == build::boolean(true);

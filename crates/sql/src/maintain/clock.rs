@@ -20,15 +20,17 @@ pub fn without_calendar(test: &Scalar) -> Scalar {
         if part.comparisons().into_iter().any(is_unknown) {
             return Some(build::null(&DataType::Boolean));
         }
-        // An operand that compares the time itself is no clock. The comparison within it is dealt with instead.
-        let uses_calendar = |clock: &Scalar| {
-            clock.any(&mut |part| part.uses_now() && is_calendar(part))
-                && !clock.any(&mut |part| part.uses_now() && !part.comparisons().is_empty())
-        };
         let (clock, operator, bound) = part.comparisons().into_iter().find(|(clock, _, bound)| {
-            matches!(clock.data_type(), DataType::Timestamp(..)) && uses_calendar(clock) && !bound.uses_now()
+            matches!(clock.data_type(), DataType::Timestamp(..) | DataType::Date32)
+                && uses_calendar(clock)
+                && !bound.uses_now()
         })?;
-        let (reached, passed) = (reaches(clock, bound.clone())?, reaches(clock, moved(bound, 0, 0, 1)?)?);
+        let (reached, passed) = if clock.data_type() == DataType::Date32 {
+            let next = build::arithmetic(bound.clone(), Add, build::literal(1)).ok()?;
+            (reaches_date(clock, bound.clone())?, reaches_date(clock, next)?)
+        } else {
+            (reaches(clock, bound.clone())?, reaches(clock, moved(bound, 0, 0, 1)?)?)
+        };
         Some(match operator {
             Operator::GtEq => reached,
             Operator::Gt => passed,
@@ -39,6 +41,12 @@ pub fn without_calendar(test: &Scalar) -> Scalar {
             _ => return None,
         })
     })
+}
+
+/// An operand that compares the time itself is no clock. The comparison within it is dealt with instead.
+fn uses_calendar(clock: &Scalar) -> bool {
+    clock.any(&mut |part| part.uses_now() && is_calendar(part))
+        && !clock.any(&mut |part| part.uses_now() && !part.comparisons().is_empty())
 }
 
 fn is_calendar(part: &Scalar) -> bool {
@@ -61,11 +69,60 @@ fn moved(stamp: &Scalar, months: i32, days: i32, micros: i64) -> Option<Scalar> 
     build::arithmetic(stamp.clone(), Add, Scalar::Literal(by)).ok()
 }
 
+fn day_of(stamp: Scalar) -> Scalar {
+    build::truncated(stamp, Period::Micros { length: MICROS_PER_DAY, origin: 0 })
+}
+
+/// The first midnight that is not before `stamp`.
+fn rounded_up(stamp: Scalar) -> Option<Scalar> {
+    if is_midnight(&stamp) { Some(stamp) } else { moved(&day_of(moved(&stamp, 0, 0, -1)?), 0, 1, 0) }
+}
+
+/// Whether a timestamp is sure to be the start of a day.
+fn is_midnight(stamp: &Scalar) -> bool {
+    match (stamp.as_call(), shift(stamp)) {
+        (Some((Op::Kernel(Kernel::Cast), [inner])), _) => match inner.data_type() {
+            DataType::Timestamp(..) => is_midnight(inner),
+            other => other == DataType::Date32,
+        },
+        (Some((&Op::Kernel(Kernel::Truncate(period)), _)), _) => match period {
+            Period::Micros { length, origin } => length % MICROS_PER_DAY == 0 && origin % MICROS_PER_DAY == 0,
+            Period::Months { .. } => true,
+        },
+        (_, Some((inner, by))) => by.nanoseconds == 0 && is_midnight(inner),
+        _ => false,
+    }
+}
+
+/// The operand of `value`, if that is a cast.
+fn uncast(value: &Scalar) -> Option<&Scalar> {
+    if let (Op::Kernel(Kernel::Cast), [inner]) = value.as_call()? { Some(inner) } else { None }
+}
+
+/// That the date `clock` is at least `bound`.
+fn reaches_date(clock: &Scalar, bound: Scalar) -> Option<Scalar> {
+    let inner = uncast(clock)?;
+    match (inner.data_type(), inner.as_call()?) {
+        (stamp @ DataType::Timestamp(..), _) => reaches(inner, build::cast(bound, &stamp)),
+        // A date and a number of days.
+        (DataType::Int32, (&Op::Kernel(Kernel::Arithmetic(op @ (Add | Subtract))), [date, days]))
+            if !days.uses_now() =>
+        {
+            let date = uncast(date).filter(|date| date.data_type() == DataType::Date32)?;
+            reaches_date(date, build::arithmetic(bound, if op == Add { Subtract } else { Add }, days.clone()).ok()?)
+        }
+        _ => None,
+    }
+}
+
 /// That the timestamp `clock` is at least `bound`.
 fn reaches(clock: &Scalar, bound: Scalar) -> Option<Scalar> {
     match (clock.as_call()?, shift(clock)) {
         ((Op::Kernel(Kernel::Cast), [inner]), _) if matches!(inner.data_type(), DataType::Timestamp(..)) => {
             reaches(inner, build::cast(bound, &inner.data_type()))
+        }
+        ((Op::Kernel(Kernel::Cast), [inner]), _) if inner.data_type() == DataType::Date32 && uses_calendar(inner) => {
+            reaches_date(inner, build::cast(rounded_up(bound)?, &DataType::Date32))
         }
         ((&Op::Kernel(Kernel::Truncate(period)), [inner]), _) => {
             let (before, length) = (build::truncated(moved(&bound, 0, 0, -1)?, period), period.length());
@@ -80,14 +137,15 @@ fn reaches(clock: &Scalar, bound: Scalar) -> Option<Scalar> {
 }
 
 /// Adding months keeps the time of day, and up to four days land on the last of a month. So the sum can go back: on
-/// each of those days it is below `bound` again until the bound's time of day.
+/// each of those days it is below `bound` again until the bound's time of day. If either is a midnight, it never is.
 fn reaches_by_months(clock: &Scalar, months: i32, bound: Scalar) -> Option<Scalar> {
-    let day_of = |stamp| build::truncated(stamp, Period::Micros { length: MICROS_PER_DAY, origin: 0 });
+    let bound = if is_midnight(clock) { rounded_up(bound)? } else { bound };
+    let gaps = if is_midnight(&bound) { 0 } else { 3 };
     let (back, last) = (moved(&bound, months.checked_neg()?, 0, 0)?, day_of(bound));
     let lands = |stamp: &Scalar| Some(build::test(day_of(moved(stamp, months, 0, 0)?), Operator::Eq, last.clone()));
     let first = build::case([(lands(&back)?, back.clone())], moved(&day_of(back.clone()), 0, 1, 0)?);
     let mut tests = vec![reaches(clock, first)?];
-    for days in 1..=3 {
+    for days in 1..=gaps {
         let again = moved(&back, 0, days, 0)?;
         let again = build::only_if(lands(&again)?, again);
         let early = build::and([reaches(clock, day_of(again.clone()))?, build::not(reaches(clock, again)?)]);

@@ -13,7 +13,7 @@ use super::join::scalars;
 use super::rows::Rows;
 use super::{Maintainer, unmaintainable};
 use crate::Result;
-use crate::scalar::{Columns, Scalar, build};
+use crate::scalar::{Columns, Op, Scalar, build};
 use crate::tree::with_used;
 
 pub const HINT: &str = "A view may compare now(), current_date or current_tick() with an expression of its rows. The \
@@ -46,14 +46,20 @@ impl Maintainer<'_> {
                     users.iter().map(|user| user.rewrite(&|part| (*part == test).then(|| build::boolean(true))));
                 rows.among(&with_used(needed, &Vec::from_iter(others)))
             });
-            let (window, negated) = match test.comparisons()[0] {
-                (left, Operator::NotEq, right) => (build::test(left.clone(), Operator::Eq, right.clone()), true),
-                _ => (test.clone(), false),
+            let (windows, negated, known) = match as_one_window(&test) {
+                Some(windows) => (windows, false, None),
+                None => {
+                    let (window, negated) = match test.comparisons()[0] {
+                        (left, Operator::NotEq, right) => {
+                            (build::test(left.clone(), Operator::Eq, right.clone()), true)
+                        }
+                        _ => (test.clone(), false),
+                    };
+                    let tick = bounds(&window).and_then(|(start, end)| start.or(end));
+                    (vec![window], negated, tick.map(|tick| build::not(build::is_null(tick))))
+                }
             };
-            let holding = self.during(&rows, std::slice::from_ref(&window), scalars(&columns))?;
-            let holding = Rows::of(holding, &columns);
-            let known =
-                bounds(&window).and_then(|(start, end)| start.or(end)).map(|tick| build::not(build::is_null(tick)));
+            let holding = Rows::of(self.during(&rows, &windows, scalars(&columns))?, &columns);
             let marked = |value: Scalar| [scalars(&columns), vec![value]].concat();
             let flow = Flow::union(vec![
                 rows.flow(&marked(build::only_if(build::and(known), build::boolean(negated))))?,
@@ -90,8 +96,18 @@ impl Maintainer<'_> {
     }
 }
 
-/// A comparison that uses the time, and has no other such within it.
+/// The comparisons of `coalesce(a AND b, false)`, which is true just when a filter by them would keep the row.
+fn as_one_window(test: &Scalar) -> Option<Vec<Scalar>> {
+    let (Op::Coalesce, [all, otherwise]) = test.as_call()? else { return None };
+    let windows = (*otherwise == build::boolean(false)).then(|| all.conjuncts())?;
+    windows.iter().all(|window| bounds(window).is_some()).then_some(windows)
+}
+
+/// A comparison that uses the time, and has no other such within it. Several that make [`as_one_window`] count as one.
 fn innermost_comparison(scalar: &Scalar) -> Option<Scalar> {
     let (_, args) = scalar.as_call().filter(|_| scalar.uses_now())?;
+    if as_one_window(scalar).is_some() {
+        return Some(scalar.clone());
+    }
     args.iter().find_map(innermost_comparison).or_else(|| (!scalar.comparisons().is_empty()).then(|| scalar.clone()))
 }

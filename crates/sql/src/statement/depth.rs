@@ -27,11 +27,19 @@ const SET_OPERATION_WEIGHT: usize = 20;
 const INNER_TYPE_WEIGHT: usize = 4;
 /// To measure is quick, and must not use up the steps that a definition has.
 const EXPRESSIONS_PER_STEP: usize = 1_024;
+/// A tree may be huge in its names and tables, which aren't counted. But it has more expressions each time that it is
+/// measured again, so beyond these the time is looked at after each walk.
+const FEW_EXPRESSIONS: usize = 3;
 
 /// Gives up planning if the expressions of `tree` are too deep. After an error the parser would try another reading.
 pub fn check_tree(tree: &impl ast::Visit) {
-    if tree.visit(&mut Measure::default()).is_break() {
+    let mut measure = Measure::default();
+    if tree.visit(&mut measure).is_break() {
         budget::give_up(too_long());
+    }
+    if measure.visited > FEW_EXPRESSIONS {
+        budget::after_slow_step();
+        budget::step();
     }
 }
 

@@ -198,6 +198,27 @@ fn work_that_is_no_longer_wanted_stops_wherever_it_is() {
 }
 
 #[test]
+fn parsing_can_be_stopped_at_each_link_of_a_chain() {
+    // Each link walks all that is below it, which may be megabytes. Here time slices are made to end instead.
+    let outlast_a_slice = || std::thread::sleep(std::time::Duration::from_millis(11));
+    for link in [" ISNULL", " !", " + 1", "::INT"] {
+        let asked = AtomicUsize::new(0);
+        let budget = Budget::new(move || {
+            outlast_a_slice();
+            match asked.fetch_add(1, Ordering::Relaxed) {
+                ..20 => Ok(()),
+                _ => Err(Error::new(SqlState::QUERY_CANCELED, "stopped")),
+            }
+        });
+        let outcome = budget.run(|| {
+            outlast_a_slice();
+            sql::parse(&format!("SELECT (SELECT 1 FROM t, t){}", link.repeat(30)))
+        });
+        assert_eq!(outcome.err().map(|error| error.sqlstate), Some(SqlState::QUERY_CANCELED), "{link}");
+    }
+}
+
+#[test]
 fn explain_of_a_long_chain_of_views_stops_when_it_is_no_longer_wanted() {
     let mut catalog = Engine::new("CREATE TABLE v0 (a INT)").catalog;
     let parsed = |text: &str| sql::parse(text).unwrap().remove(0);

@@ -95,3 +95,75 @@ fn views_follow_a_time_that_is_moved_by_months_through_the_ends_of_months() {
         }
     }
 }
+
+#[test]
+fn a_date_leaves_a_window_of_months_at_exactly_midnight() {
+    let mut engine = Engine::new(
+        "CREATE TABLE e (d DATE); INSERT INTO e VALUES ('2030-01-27'), ('2030-01-28'), ('2030-01-31'), ('2030-02-28'), (NULL);
+         CREATE MATERIALIZED VIEW cut AS SELECT d FROM e WHERE d < date_trunc('month', now())::date;
+         CREATE MATERIALIZED VIEW moved AS SELECT d FROM e WHERE d < (now() - INTERVAL '1 month')::date",
+    );
+    let (january, all) = ("2030-01-27; 2030-01-28; 2030-01-31", "2030-01-27; 2030-01-28; 2030-01-31; 2030-02-28");
+    // The days from 1 January to 1 February, 28 February, 1 March, 31 March and 1 April.
+    for (days, cut, moved) in [
+        (31, ["", january], ["", ""]),
+        (58, [january, january], ["", "2030-01-27"]),
+        (59, [january, all], ["2030-01-27", january]),
+        (89, [all, all], [january, january]),
+        (90, [all, all], [january, all]),
+    ] {
+        for side in [0, 1] {
+            engine.advance_to(Time(START.0 + days * 24 * HOUR_MS - 1 + side as u64));
+            assert_eq!(engine.rows("SELECT * FROM cut"), cut[side], "day {days}, side {side}");
+            assert_eq!(engine.rows("SELECT * FROM moved"), moved[side], "day {days}, side {side}");
+        }
+    }
+}
+
+#[test]
+fn views_follow_dates_that_are_cut_or_moved_by_months_through_the_ends_of_months() {
+    let mut engine = Engine::new(
+        "CREATE TABLE e (at TIMESTAMP, d DATE, n INT);
+         INSERT INTO e SELECT at, at::date, extract(hour FROM at) % 4
+             FROM generate_series(TIMESTAMP '2030-01-27', '2030-03-03', '18 hours') s (at);
+         INSERT INTO e VALUES (NULL, NULL, 1), ('9999-12-31', '9999-12-31', NULL), ('0001-01-01', '0001-01-01', 0)",
+    );
+    let tests = [
+        "d < date_trunc('month', now())::date",
+        "d = (now() - INTERVAL '1 month')::date",
+        "d >= (now() + INTERVAL '1 month 12 hours')::date",
+        "d <> date_trunc('month', current_date)::date - 1",
+        "d > (current_date - INTERVAL '1 month')::date + n",
+        "at <= (now() - INTERVAL '1 month')::date",
+        "at > (date_trunc('week', now())::date - INTERVAL '1 month')::date + INTERVAL '6 hours'",
+        "at >= date_trunc('month', now()) - INTERVAL '1 month'",
+        "at > date_bin('1 day', now(), '2030-01-01 06:00') - INTERVAL '1 month'",
+        "d >= now() - INTERVAL '1 month'",
+        "at > current_date - INTERVAL '1 month' + INTERVAL '1 month'",
+        "coalesce(at < now() AND NOT d < current_date - n, false)",
+    ];
+    let shown = tests.map(|test| format!("SELECT at, {test} FROM e"));
+    let queries = [shown, tests.map(|test| format!("SELECT at FROM e WHERE {test}"))].concat();
+    for (number, query) in queries.iter().enumerate() {
+        engine.run(&format!("CREATE MATERIALIZED VIEW v{number} AS {query}")).expect(query);
+    }
+    for hours in [27, 30, 31, 58, 59, 87, 88, 89, 90].into_iter().flat_map(|day| [day * 24, day * 24 + 12]) {
+        for time in [START.0 + hours * HOUR_MS - 1, START.0 + hours * HOUR_MS] {
+            engine.advance_to(Time(time));
+            for (number, query) in queries.iter().enumerate() {
+                assert_eq!(engine.rows(&format!("SELECT * FROM v{number}")), engine.rows(query), "{query} at {time}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_view_may_count_by_several_windows_of_months() {
+    let mut engine = Engine::new("CREATE TABLE e (at TIMESTAMP); INSERT INTO e VALUES ('2029-09-15'), ('2029-12-15')");
+    for (clock, windows, counts) in [("now()", 6, "1|1|1|2|2|2"), ("current_date", 12, "1|1|1|2|2|2|2|2|2|2|2|2")] {
+        let count = |months| format!("count(*) FILTER (WHERE at > {clock} - INTERVAL '{months} months') AS c{months}");
+        let outputs = Vec::from_iter((1..=windows).map(count)).join(", ");
+        let view = format!("CREATE MATERIALIZED VIEW v{windows} AS SELECT {outputs} FROM e");
+        assert_eq!(engine.rows(&format!("{view}; SELECT * FROM v{windows}")), counts);
+    }
+}
