@@ -9,4 +9,4 @@
 
 **Test:** `crates/sql/tests/sql/time.rs`, `a_date_leaves_a_window_of_months_at_exactly_midnight` and the one after it.
 
-**Cost:** None.
+**Cost:** As without the cast, a row whose date is beyond the range of timestamps is an error in such a view.

@@ -6,7 +6,8 @@
 for `current_date`, which has no gaps.
 
 **Fix:** A gap is one schedule with two ends, and there are none if either side is sure to be a midnight. The limit on a plan's size stays, and
-the guide says what a comparison counts for. One that moves `now()` by months twice has gaps within gaps, and still passes that limit.
+the guide says what a comparison counts for. One that moves `now()` by months twice has gaps within gaps, and may still pass that limit. Six such
+counts now fit, and 28 with `current_date`, where four did.
 
 **Test:** `crates/sql/tests/sql/time.rs`, `a_view_may_count_by_several_windows_of_months` and the one before it.
 

@@ -119,7 +119,7 @@ fn the_demo_shows_three_views_and_how_to_connect() {
 #[test]
 fn the_demo_stops_offering_the_pid_of_a_node_that_has_died() {
     let dir = tempfile::tempdir().unwrap();
-    let mut demo = start(dir.path(), "demo --seconds 60 --parcels 1k --rate 1k");
+    let mut demo = start(dir.path(), &format!("demo --seconds 60 --parcels 1k --rate 1k --port {}", ports::free()));
     let lines = BufReader::new(demo.stdout.take().unwrap()).lines().map(Result::unwrap);
     let mut footers = lines.filter(|line| line.starts_with("Watch"));
     let first = footers.next().unwrap();
