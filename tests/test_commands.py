@@ -88,6 +88,50 @@ def test_up_replaces_its_settings_and_never_writes_over_them(tmp_path, port):
         assert json.load(before)["workers"] == 1
 
 
+@pytest.mark.parametrize("ending", [signal.SIGINT, signal.SIGKILL], ids=lambda ending: ending.name)
+def test_up_that_is_stopped_before_it_is_ready_remembers_its_settings(tmp_path, port, ending):
+    keys, data = tmp_path / "keys", tmp_path / "data"
+    assert deltrie("credentials", "--dir", keys, "--hosts", "127.0.0.1").returncode == 0
+    settings = ["--dir", data, "--port", port, "--nodes", 4, "--workers", 1, "--credentials", keys]
+    with subprocess.Popen([BINARY, "up", *map(str, settings)], stdout=subprocess.DEVNULL) as process:
+        try:
+            # The command is frozen once it has started its last node, so it doesn't see them become ready.
+            eventually((data / "node-3").exists)
+            process.send_signal(signal.SIGSTOP)
+            eventually(lambda: Node(port, credentials=keys).status()["ready"])
+        finally:
+            process.send_signal(ending)
+            process.send_signal(signal.SIGCONT)
+    if ending == signal.SIGKILL:
+        eventually(lambda: not any(map(is_listening, range(port, port + 16))))
+    assert not any(map(is_listening, range(port, port + 16)))
+    assert (data / "cluster.json").exists()
+    for flags in (["--nodes", 3], ["--port", port + 4]):
+        assert "holds a cluster of 4 nodes" in deltrie("up", "--dir", data, *flags).stderr
+    with up("--dir", data) as (_, welcome):
+        assert len(re.findall(r"pid \d+", welcome)) == 4
+        with pytest.raises(psycopg.OperationalError):
+            Node(port).connect()
+
+
+def test_up_that_founded_no_cluster_can_be_given_other_settings(tmp_path, port):
+    keys, data = tmp_path / "keys", tmp_path / "data"
+    first = ["up", "--dir", data, "--port", port + 4, "--nodes", 2, "--workers", 1]
+    assert deltrie("credentials", "--dir", keys, "--hosts", "127.0.0.1").returncode == 0
+    (keys / "node.key").unlink()
+    assert "node.key" in deltrie(*first, "--credentials", keys).stderr
+    assert "--machines" in deltrie(*first, "--machines", 3).stderr
+    with socket.create_server(("127.0.0.1", port + 4)):
+        assert "in use" in deltrie(*first).stderr
+    assert not data.exists()
+    # This one fails only after its nodes have started.
+    (data / "node-1").mkdir(parents=True)
+    (data / "node-1/tables").touch()
+    assert f"node 127.0.0.1:{port + 8} stopped" in deltrie(*first).stderr
+    with up("--dir", data, "--port", port, "--nodes", 1, "--copies", 1):
+        Node(port).sql("CREATE TABLE t (a INTEGER); INSERT INTO t VALUES (1)")
+
+
 def test_status_prints_what_the_http_port_serves(cluster):
     status = json.loads(deltrie("status", "--at", cluster[1].address, "--json").stdout)
     assert status.keys() == cluster[1].status().keys()

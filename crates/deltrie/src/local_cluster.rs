@@ -4,12 +4,12 @@
 
 use std::fs::{self, File};
 use std::net::{Ipv4Addr, TcpListener};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{ExitStatus, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
-use client::Login;
+use gateway::Credentials;
 use tokio::process::{Child, ChildStdin, Command};
 
 use crate::cores::Cores;
@@ -44,6 +44,22 @@ pub struct Layout {
     pub credentials: Option<PathBuf>,
 }
 
+impl Layout {
+    /// Checks all that can be checked before a node starts, makes the folder, and gives the first port.
+    pub fn prepare(&self) -> anyhow::Result<u16> {
+        ensure!((1..=self.nodes).contains(&self.machines), "--machines must be between 1 and the number of nodes");
+        remote::administrator(self.credentials.as_ref())?;
+        self.credentials.as_deref().map(Credentials::load).transpose().context("cannot load the credentials")?;
+        let ports = self.nodes * PORTS_PER_NODE;
+        let first_port = match self.port {
+            Some(port) => check_ports(port, ports).map(|()| port)?,
+            None => find_ports(ports)?,
+        };
+        fs::create_dir_all(&self.dir).with_context(|| format!("cannot create {}", self.dir.display()))?;
+        Ok(first_port)
+    }
+}
+
 pub struct LocalCluster {
     pub nodes: Vec<LocalNode>,
 }
@@ -64,25 +80,23 @@ pub struct LocalNode {
 impl LocalCluster {
     /// Starts the nodes and waits until all are ready. Fails, with its last words, if one exits.
     pub async fn start(layout: &Layout) -> anyhow::Result<Self> {
-        ensure!((1..=layout.nodes).contains(&layout.machines), "--machines must be between 1 and the number of nodes");
-        let login = remote::administrator(layout.credentials.as_ref())?;
-        let ports = layout.nodes * PORTS_PER_NODE;
-        let first_port = match layout.port {
-            Some(port) => check_ports(port, ports).map(|()| port)?,
-            None => find_ports(ports)?,
-        };
-        fs::create_dir_all(&layout.dir).with_context(|| format!("cannot create {}", layout.dir.display()))?;
-        let nodes = (0..layout.nodes).map(|index| LocalNode::spawn(layout, first_port, index));
-        let mut cluster = Self { nodes: nodes.collect::<anyhow::Result<_>>()? };
-        cluster.wait_until_ready(login.as_ref()).await?;
+        let mut cluster = Self::spawn(layout, layout.prepare()?)?;
+        cluster.wait_until_ready(layout).await?;
         Ok(cluster)
     }
 
-    async fn wait_until_ready(&mut self, login: Option<&Login>) -> anyhow::Result<()> {
+    /// Starts the nodes of a layout that has been [prepared](Layout::prepare).
+    pub fn spawn(layout: &Layout, first_port: u16) -> anyhow::Result<Self> {
+        let nodes = (0..layout.nodes).map(|index| LocalNode::spawn(layout, first_port, index));
+        Ok(Self { nodes: nodes.collect::<anyhow::Result<_>>()? })
+    }
+
+    pub async fn wait_until_ready(&mut self, layout: &Layout) -> anyhow::Result<()> {
+        let login = remote::administrator(layout.credentials.as_ref())?;
         let deadline = Instant::now() + PATIENCE;
         let mut ready = 0;
         while let Some(node) = self.nodes.get(ready) {
-            if remote::is_ready(&node.address, login).await {
+            if remote::is_ready(&node.address, login.as_ref()).await {
                 ready += 1;
                 continue;
             }
@@ -126,7 +140,7 @@ impl LocalNode {
         let address = |index| format!("{}:{}", Ipv4Addr::LOCALHOST, port(index));
         let seeds: Vec<String> = (0..layout.nodes.min(MOST_SEEDS)).map(address).collect();
         let machine = format!("stand-in-{}", index % layout.machines);
-        let dir = layout.dir.join(format!("node-{index}"));
+        let dir = node_dir(&layout.dir, index);
         let log = layout.dir.join(format!("node-{index}.log"));
         let output = File::options().create(true).append(true).open(&log);
         let output = output.with_context(|| format!("cannot write {}", log.display()))?;
@@ -164,6 +178,15 @@ impl LocalNode {
         let last_words = log.lines().last().unwrap_or_default();
         format!("node {} stopped ({exit}). {} ends with:\n{last_words}", self.address, self.log.display())
     }
+}
+
+fn node_dir(dir: &Path, index: usize) -> PathBuf {
+    dir.join(format!("node-{index}"))
+}
+
+/// Whether the `nodes` nodes in `dir` got as far as founding a cluster. If that can't be seen, they may have.
+pub fn was_founded(dir: &Path, nodes: usize) -> bool {
+    (0..nodes).any(|index| node_dir(dir, index).join("coordinator/charter").try_exists().unwrap_or(true))
 }
 
 /// Whether `nodes` nodes could listen from the port `first` on.

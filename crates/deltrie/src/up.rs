@@ -7,7 +7,7 @@ use anyhow::{Context, bail, ensure};
 use serde::{Deserialize, Serialize};
 
 use crate::files::Draft;
-use crate::local_cluster::{Layout, LocalCluster, USUAL_PORT};
+use crate::local_cluster::{Layout, LocalCluster, USUAL_PORT, was_founded};
 use crate::output::{remark, say};
 use crate::process;
 use crate::size::Size;
@@ -62,7 +62,9 @@ impl Roster {
         let port = arguments.port.or(saved.map(|saved| saved.port)).unwrap_or(USUAL_PORT);
         let same_size = saved.filter(|saved| saved.nodes == nodes);
         let machines = arguments.machines.or(same_size.map(|saved| saved.machines)).unwrap_or(nodes);
-        if let Some(saved) = saved.filter(|saved| port != saved.port || nodes < saved.nodes) {
+        if let Some(saved) = saved.filter(|saved| port != saved.port || nodes < saved.nodes)
+            && was_founded(&arguments.dir, saved.nodes.into())
+        {
             bail!(
                 "{} holds a cluster of {} nodes from port {}. Start it with those, or give another --dir",
                 arguments.dir.display(),
@@ -123,12 +125,19 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     if layout.machines == 1 && layout.copies != Some(1) {
         say!("One machine can't keep two copies, so writes will be refused. To accept one copy, add --copies 1.");
     }
-    let mut cluster = tokio::select! {
-        biased;
-        () = &mut stop => return Ok(()),
-        cluster = LocalCluster::start(&layout) => cluster?,
-    };
+    let first_port = layout.prepare()?;
+    // Once the nodes run they may found a cluster and take writes, however this command ends.
     roster.save(&layout.dir)?;
+    let mut cluster = LocalCluster::spawn(&layout, first_port)?;
+    let started = tokio::select! {
+        biased;
+        () = &mut stop => Ok(false),
+        ready = cluster.wait_until_ready(&layout) => ready.map(|()| true),
+    };
+    if !matches!(started, Ok(true)) {
+        cluster.stop().await;
+        return started.map(drop);
+    }
     print_welcome(&cluster, roster.port, layout.credentials.is_some());
     loop {
         tokio::select! {
