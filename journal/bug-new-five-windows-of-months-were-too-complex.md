@@ -9,6 +9,9 @@ for `current_date`, which has no gaps.
 the guide says what a comparison counts for. One that moves `now()` by months twice has gaps within gaps, and may still pass that limit. Six such
 counts now fit, and 28 with `current_date`, where four did.
 
-**Test:** `crates/sql/tests/sql/time.rs`, `a_view_may_count_by_several_windows_of_months` and the one before it.
+At first any `coalesce(a AND b AND ..., false)` became one schedule, which refused views of eight such comparisons that 1e53fc6 took: the choice of the
+latest start tripled in size with each. Now only two are joined. That choice is also made by halves, so a `WHERE` takes 16 where it took seven.
+
+**Test:** `crates/sql/tests/sql/time.rs`, `a_view_may_count_by_several_windows_of_months`, the one before it and the one after it.
 
 **Cost:** Such views have other plans than at 1e53fc6. An upgrade builds every view again anyway.

@@ -84,11 +84,7 @@ impl Maintainer<'_> {
             ends.extend(end);
         }
         let mut position_of = |bounds: Vec<Scalar>, tighter| {
-            let pick = |a: Scalar, b: Scalar| {
-                let (first, none) = (build::test(a.clone(), tighter, b.clone()), build::null(&DataType::Int64));
-                build::case([(first.clone(), a), (build::not(first), b)], none)
-            };
-            outputs.push(bounds.into_iter().reduce(pick)?);
+            outputs.push(tightest(&bounds, tighter)?);
             Some(outputs.len() - 1)
         };
         let (from, until) = (position_of(starts, Operator::Gt), position_of(ends, Operator::Lt));
@@ -96,14 +92,27 @@ impl Maintainer<'_> {
     }
 }
 
+/// The one of `ticks` that is `tighter` than the others, or null if any is. Each choice repeats its two operands three
+/// times, so the list is halved, and not folded.
+fn tightest(ticks: &[Scalar], tighter: Operator) -> Option<Scalar> {
+    if ticks.len() < 2 {
+        return ticks.first().cloned();
+    }
+    let (left, right) = ticks.split_at(ticks.len().div_ceil(2));
+    let (a, b) = (tightest(left, tighter)?, tightest(right, tighter)?);
+    let first = build::test(a.clone(), tighter, b.clone());
+    Some(build::case([(first.clone(), a), (build::not(first), b)], build::null(&DataType::Int64)))
+}
+
 /// The comparisons of `coalesce(a AND b, false)`, which is true just when a filter by them would keep the row.
+/// More than two would make a larger plan as one window than apart.
 fn as_one_window(test: &Scalar) -> Option<Vec<Scalar>> {
     let (Op::Coalesce, [all, otherwise]) = test.as_call()? else { return None };
     let windows = (*otherwise == build::boolean(false)).then(|| all.conjuncts())?;
-    windows.iter().all(|window| bounds(window).is_some()).then_some(windows)
+    (windows.len() <= 2 && windows.iter().all(|window| bounds(window).is_some())).then_some(windows)
 }
 
-/// A comparison that uses the time, and has no other such within it. Several that make [`as_one_window`] count as one.
+/// A comparison that uses the time, and has no other such within it. Two that make [`as_one_window`] count as one.
 fn innermost_comparison(scalar: &Scalar) -> Option<Scalar> {
     let (_, args) = scalar.as_call().filter(|_| scalar.uses_now())?;
     if as_one_window(scalar).is_some() {

@@ -167,3 +167,17 @@ fn a_view_may_count_by_several_windows_of_months() {
         assert_eq!(engine.rows(&format!("{view}; SELECT * FROM v{windows}")), counts);
     }
 }
+
+#[test]
+fn a_view_may_require_many_comparisons_with_the_time_at_once() {
+    let mut engine = Engine::new("CREATE TABLE e (n INT, d DATE); INSERT INTO e VALUES (1, '2029-12-25'), (2, NULL)");
+    let all = Vec::from_iter((1..=10).map(|days| format!("d + {} < current_date", days * 11 % 23))).join(" AND ");
+    engine.run(&format!("CREATE MATERIALIZED VIEW shown AS SELECT n, coalesce({all}, false) FROM e")).unwrap();
+    engine.run(&format!("CREATE MATERIALIZED VIEW kept AS SELECT n FROM e WHERE {all}")).unwrap();
+    // The most that is added is 22 days, which gives 16 January.
+    for (after_ms, shown, kept) in [(16 * 24 * HOUR_MS - 1, "1|f; 2|f", ""), (16 * 24 * HOUR_MS, "1|t; 2|f", "1")] {
+        engine.advance_to(Time(START.0 + after_ms));
+        assert_eq!(engine.rows("SELECT * FROM shown"), shown);
+        assert_eq!(engine.rows("SELECT * FROM kept"), kept);
+    }
+}
