@@ -13,7 +13,7 @@ use super::join::scalars;
 use super::rows::Rows;
 use super::{Maintainer, unmaintainable};
 use crate::Result;
-use crate::scalar::{Columns, Scalar, build};
+use crate::scalar::{Columns, Op, Scalar, build};
 use crate::tree::with_used;
 
 pub const HINT: &str = "A view may compare now(), current_date or current_tick() with an expression of its rows. The \
@@ -46,14 +46,20 @@ impl Maintainer<'_> {
                     users.iter().map(|user| user.rewrite(&|part| (*part == test).then(|| build::boolean(true))));
                 rows.among(&with_used(needed, &Vec::from_iter(others)))
             });
-            let (window, negated) = match test.comparisons()[0] {
-                (left, Operator::NotEq, right) => (build::test(left.clone(), Operator::Eq, right.clone()), true),
-                _ => (test.clone(), false),
+            let (windows, negated, known) = match as_one_window(&test) {
+                Some(windows) => (windows, false, None),
+                None => {
+                    let (window, negated) = match test.comparisons()[0] {
+                        (left, Operator::NotEq, right) => {
+                            (build::test(left.clone(), Operator::Eq, right.clone()), true)
+                        }
+                        _ => (test.clone(), false),
+                    };
+                    let tick = bounds(&window).and_then(|(start, end)| start.or(end));
+                    (vec![window], negated, tick.map(|tick| build::not(build::is_null(tick))))
+                }
             };
-            let holding = self.during(&rows, std::slice::from_ref(&window), scalars(&columns))?;
-            let holding = Rows::of(holding, &columns);
-            let known =
-                bounds(&window).and_then(|(start, end)| start.or(end)).map(|tick| build::not(build::is_null(tick)));
+            let holding = Rows::of(self.during(&rows, &windows, scalars(&columns))?, &columns);
             let marked = |value: Scalar| [scalars(&columns), vec![value]].concat();
             let flow = Flow::union(vec![
                 rows.flow(&marked(build::only_if(build::and(known), build::boolean(negated))))?,
@@ -78,11 +84,7 @@ impl Maintainer<'_> {
             ends.extend(end);
         }
         let mut position_of = |bounds: Vec<Scalar>, tighter| {
-            let pick = |a: Scalar, b: Scalar| {
-                let (first, none) = (build::test(a.clone(), tighter, b.clone()), build::null(&DataType::Int64));
-                build::case([(first.clone(), a), (build::not(first), b)], none)
-            };
-            outputs.push(bounds.into_iter().reduce(pick)?);
+            outputs.push(tightest(&bounds, tighter)?);
             Some(outputs.len() - 1)
         };
         let (from, until) = (position_of(starts, Operator::Gt), position_of(ends, Operator::Lt));
@@ -90,8 +92,31 @@ impl Maintainer<'_> {
     }
 }
 
-/// A comparison that uses the time, and has no other such within it.
+/// The one of `ticks` that is `tighter` than the others, or null if any is. Each choice repeats its two operands three
+/// times, so the list is halved, and not folded.
+fn tightest(ticks: &[Scalar], tighter: Operator) -> Option<Scalar> {
+    if ticks.len() < 2 {
+        return ticks.first().cloned();
+    }
+    let (left, right) = ticks.split_at(ticks.len().div_ceil(2));
+    let (a, b) = (tightest(left, tighter)?, tightest(right, tighter)?);
+    let first = build::test(a.clone(), tighter, b.clone());
+    Some(build::case([(first.clone(), a), (build::not(first), b)], build::null(&DataType::Int64)))
+}
+
+/// The comparisons of `coalesce(a AND b, false)`, which is true just when a filter by them would keep the row.
+/// More than two would make a larger plan as one window than apart.
+fn as_one_window(test: &Scalar) -> Option<Vec<Scalar>> {
+    let (Op::Coalesce, [all, otherwise]) = test.as_call()? else { return None };
+    let windows = (*otherwise == build::boolean(false)).then(|| all.conjuncts())?;
+    (windows.len() <= 2 && windows.iter().all(|window| bounds(window).is_some())).then_some(windows)
+}
+
+/// A comparison that uses the time, and has no other such within it. Two that make [`as_one_window`] count as one.
 fn innermost_comparison(scalar: &Scalar) -> Option<Scalar> {
     let (_, args) = scalar.as_call().filter(|_| scalar.uses_now())?;
+    if as_one_window(scalar).is_some() {
+        return Some(scalar.clone());
+    }
     args.iter().find_map(innermost_comparison).or_else(|| (!scalar.comparisons().is_empty()).then(|| scalar.clone()))
 }
