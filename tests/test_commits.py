@@ -3,13 +3,14 @@
 import contextlib
 import itertools
 import select
+import struct
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness import eventually
-from psycopg import errors
+from psycopg import errors, pq
 
 
 @pytest.fixture
@@ -165,6 +166,35 @@ def test_a_prepared_query_is_refused_once_its_columns_have_other_names(db, other
     db.pgconn.prepare(b"query", b"SELECT * FROM t")
     other.execute("DROP TABLE t; CREATE TABLE t (credit INTEGER, debit INTEGER)")
     assert b"cached plan must not change result type" in db.pgconn.exec_prepared(b"query", []).error_message
+
+
+@pytest.mark.parametrize(
+    "old, new, statement, value, expected",
+    [
+        ("NUMERIC(9, 2)", "INTEGER", "DELETE FROM t WHERE a = $1", "1.5", b"DELETE 0"),
+        ("FLOAT8", "BIGINT", "SELECT 1 FROM t WHERE a = $1", struct.pack(">d", 1.5), b"SELECT 0"),
+        ("TIMESTAMP", "DATE", "DELETE FROM t WHERE a >= $1", "2000-01-01 12:00", b"DELETE 0"),
+        ("BIGINT", "TIMESTAMP", "INSERT INTO t VALUES ($1)", struct.pack(">q", 2), b"42804"),
+        ("INTEGER", "BIGINT", "DELETE FROM t WHERE a = $1", struct.pack(">i", 2), b"DELETE 1"),
+    ],
+)
+def test_a_parameter_keeps_its_type_when_its_table_is_made_again(db, other, old, new, statement, value, expected):
+    db.execute(f"CREATE TABLE t (a {old})")
+    db.pgconn.prepare(b"old", statement.encode())
+    stored = "2" if "INT" in new else "'2000-01-01'"
+    other.execute(f"DROP TABLE t; CREATE TABLE t (a {new}); INSERT INTO t VALUES ({stored})")
+    is_binary = isinstance(value, bytes)
+    answer = db.pgconn.exec_prepared(b"old", [value if is_binary else value.encode()], [int(is_binary)])
+    assert (answer.error_field(pq.DiagnosticField.SQLSTATE) or answer.command_status) == expected
+
+
+def test_a_prepared_fetch_has_the_columns_of_the_cursor_that_it_reads(db):
+    with db.transaction():
+        for columns in ("1 AS debit, 2 AS credit", "2 AS credit, 1 AS debit", "2.5::float8 AS credit, 1 AS debit, 0"):
+            db.execute(f"DECLARE c CURSOR FOR SELECT {columns}")
+            fetched, selected = db.execute("FETCH ALL FROM c", prepare=True), db.execute(f"SELECT {columns}")
+            assert (fetched.description, fetched.fetchall()) == (selected.description, selected.fetchall())
+            db.execute("CLOSE c")
 
 
 def test_a_node_that_is_behind_does_not_answer_from_a_view_that_was_replaced(start_cluster):

@@ -198,6 +198,15 @@ def test_settings_that_drivers_send_are_kept(db):
     assert "Deltrie" in db.execute("SELECT version()").fetchone()[0]
 
 
+def test_a_date_style_that_would_read_dates_in_another_order_is_refused(db):
+    for style in ("'ISO, DMY'", "ISO, YMD", "'European, ISO'", "'iso,euro'"):
+        with pytest.raises(errors.FeatureNotSupported, match="ISO, MDY"):
+            db.execute(f"SET DateStyle TO {style}")
+    for style in ("'ISO, MDY'", "ISO, MDY", "'iso,us'", "'MDY, ISO'"):
+        db.execute(f"SET DateStyle TO {style}")
+        assert db.execute("SELECT '01/02/2024'::date::text").fetchone() == ("2024-01-02",)
+
+
 @pytest.mark.parametrize("end", ["COMMIT", "ROLLBACK"])
 def test_set_local_lasts_until_its_transaction_ends(db, end):
     db.execute("SET application_name = 'depot'")

@@ -311,6 +311,7 @@ impl Connection {
                 (parsed.schema.clone(), Formats::default())
             }
             Subject::Portal(name) => {
+                self.follow_cursor(&name);
                 let portal = self.portals.get(&name).ok_or_else(|| no_such_portal(&name))?;
                 (portal.parsed.schema.clone(), portal.formats.clone())
             }
@@ -320,6 +321,17 @@ impl Connection {
             None => self.wire.put(NoData::new()),
         }
         Ok(())
+    }
+
+    /// A `FETCH` has the columns of the cursor that now has the name, which may be newer than the statement.
+    fn follow_cursor(&mut self, portal: &str) {
+        let statement = self.portals.get(portal).and_then(|portal| portal.parsed.statement.as_ref());
+        let Some(fetch @ sql::Statement::Other(command)) = statement else { return };
+        let sql::ast::Statement::Fetch { name, .. } = &**command else { return };
+        let Some(cursor) = self.portals.get(&sql::identifier(name)) else { return };
+        let mut parsed = Parsed::new(Some(fetch.clone()), &[]);
+        parsed.schema = cursor.parsed.schema.clone();
+        self.portals.entry(portal.to_owned()).and_modify(|portal| portal.parsed = Arc::new(parsed));
     }
 
     async fn execute_portal(&mut self, name: String, row_limit: Option<u64>) -> Result<()> {
@@ -341,6 +353,9 @@ impl Connection {
         match outcome {
             Outcome::Done(tag) => self.complete(tag, is_last).await?,
             Outcome::Fetch { cursor, row_limit } => {
+                if let Some(schema) = self.portals.get(&cursor).and_then(|cursor| cursor.parsed.schema.as_ref()) {
+                    portal.parsed.check_unchanged(schema)?;
+                }
                 let tag = self.fetch(&cursor, &portal.formats, row_limit).await?;
                 self.complete(tag, is_last).await?;
             }

@@ -20,6 +20,8 @@ enum Rule {
     IsolationLevel,
     /// Only spellings of the initial value are accepted: any list that has one of these.
     Fixed(&'static [&'static str]),
+    /// A list of a format and an order of fields, each of which must be the initial one.
+    DateStyle,
 }
 
 struct Setting {
@@ -39,7 +41,7 @@ const SETTINGS: &[Setting] = &[
     setting("bytea_output", "hex", Rule::Fixed(&[]), false),
     setting("client_encoding", "UTF8", Rule::Fixed(&["utf8", "utf-8", "unicode", "sql_ascii"]), true),
     setting("client_min_messages", "notice", Rule::Free, false),
-    setting("DateStyle", "ISO, MDY", Rule::Fixed(&["iso"]), true),
+    setting("DateStyle", "ISO, MDY", Rule::DateStyle, true),
     setting("default_transaction_isolation", "read committed", Rule::IsolationLevel, false),
     setting("default_transaction_read_only", "off", Rule::Boolean, true),
     setting("extra_float_digits", "1", Rule::Free, false),
@@ -61,6 +63,7 @@ const SETTINGS: &[Setting] = &[
     setting("TimeZone", "UTC", Rule::Fixed(&[]), true),
 ];
 
+const DATE_STYLE_PARTS: [&str; 6] = ["iso", "mdy", "us", "noneuro", "noneuropean", "default"];
 const NAMES_OF_UTC: [&str; 7] = ["etc/utc", "gmt", "etc/gmt", "z", "0", "+00", "+00:00"];
 
 /// The settings that have been chosen. The others have their initial values.
@@ -126,6 +129,9 @@ impl Settings {
                 in_force.insert(setting.name, value.to_owned());
             }
             (Some(value), Rule::Fixed(spellings)) => setting.check_same(&value.to_lowercase(), spellings)?,
+            (Some(value), Rule::DateStyle) => {
+                value.to_lowercase().split(',').try_for_each(|part| setting.check_same(part, &DATE_STYLE_PARTS))?;
+            }
             (Some(value), rule) => {
                 let too_long = value.len() > 256;
                 let is_no_level = matches!(rule, Rule::IsolationLevel) && isolation_named(value).is_none();

@@ -25,6 +25,8 @@ pub struct Parsed {
     pub size_bytes: usize,
     /// What the client declared, which may be types that are not known here.
     declared_oids: Vec<u32>,
+    /// The parameters' types in the first plan, of which the client has been told.
+    described: Vec<DataType>,
     /// How often the text names each parameter, by its number.
     uses: BTreeMap<u16, usize>,
     plan: Mutex<Option<(Arc<Catalog>, Arc<Prepared>)>>,
@@ -41,6 +43,7 @@ impl Parsed {
             schema: None,
             declared,
             declared_oids: parameter_oids.to_vec(),
+            described: Vec::new(),
             memory: None,
             size_bytes: 0,
             uses: BTreeMap::new(),
@@ -78,6 +81,7 @@ impl Parsed {
 
     /// Fills in the types of parameters that the client left open.
     pub fn resolve_parameters(&mut self, found: &[DataType]) {
+        self.described = found.to_vec();
         self.parameter_types.resize(self.parameter_types.len().max(found.len()), Type::UNKNOWN);
         for (index, postgres) in self.parameter_types.iter_mut().enumerate() {
             if *postgres == Type::UNKNOWN {
@@ -92,7 +96,18 @@ impl Parsed {
             return Ok(plan.clone());
         }
         let texts = Vec::from_iter(self.declared_oids.iter().map(|&oid| text_type(&Type::from_oid(oid)?)));
-        let plan = Arc::new(session.prepare_with_texts(catalog, subject, &self.declared, &texts)?);
+        let mut plan = session.prepare_with_texts(catalog, subject, &self.declared, &texts)?;
+        // A table may have been made again with other types, but the client goes on sending those that it was told.
+        // Text stays open, as it can be read as any type.
+        if self.described.iter().zip(plan.parameter_types()).any(|(told, now)| told != now) {
+            let told = |(index, told): (usize, &DataType)| {
+                let declared = self.declared.get(index).cloned().flatten();
+                declared.or_else(|| (*told != DataType::Utf8).then(|| told.clone()))
+            };
+            let declared = Vec::from_iter(self.described.iter().enumerate().map(told));
+            plan = session.prepare_with_texts(catalog, subject, &declared, &texts)?;
+        }
+        let plan = Arc::new(plan);
         *self.plan.lock() = Some((catalog.clone(), plan.clone()));
         Ok(plan)
     }

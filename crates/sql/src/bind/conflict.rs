@@ -15,12 +15,14 @@ use crate::{Error, Kind, Relation, Result, SqlState, ast};
 
 impl Binder<'_> {
     /// `new` has the table's columns and then `_diff`, and so has the result. `name` is what the table is called.
+    /// If the rows are `returned`, they stay in the order that they came in.
     pub(super) fn on_conflict(
         &mut self,
         table: &std::sync::Arc<Relation>,
         name: String,
         new: Bound,
         clause: &ast::OnConflict,
+        returned: bool,
     ) -> Result<Bound> {
         let ast::OnConflict { conflict_target, action } = clause;
         let Some(key) = conflict_key(table, conflict_target.as_ref(), action)? else { return Ok(new) };
@@ -30,8 +32,15 @@ impl Binder<'_> {
         let on = key.iter().map(equal).collect();
         let listed = key.iter().filter_map(|&at| among_literals(&new.tree, &columns[at], &old_columns[at]));
         let existing = old.tree.filter(listed.collect());
+        let new = if returned {
+            let (tree, order) = self.ordered(new.tree, new.order);
+            Bound { tree, order, ..new }
+        } else {
+            new
+        };
         let ast::OnConflictAction::DoUpdate(ast::DoUpdate { assignments, selection }) = action else {
-            let first = self.first_of_each(new.tree, new_key, new.order.clone());
+            let (rows, order) = self.ordered(new.tree, new.order.clone());
+            let first = rows.first(new_key, order, &mut self.ids);
             return Ok(Bound { tree: first.join(JoinKind::Anti, existing, on), ..new });
         };
         self.declare_text_types(&columns, table);
@@ -76,17 +85,33 @@ impl Binder<'_> {
         })
     }
 
-    /// Of the rows that have one key, the first in `order`, or else the one that comes first.
-    fn first_of_each(&mut self, rows: Tree, partition: Vec<Column>, order: Order) -> Tree {
+    /// Rows that have no `order` are numbered as they come, and that is their order.
+    fn ordered(&mut self, mut rows: Tree, order: Order) -> (Tree, Order) {
         if !order.is_empty() {
-            return rows.first(partition, order, &mut self.ids);
+            return (rows, order);
         }
         let number = self.ids.column("row", DataType::Int64);
+        let by_number = vec![(number.clone(), Direction::ASCENDING)];
+        if number_literals(&mut rows, &number) {
+            return (rows, by_number);
+        }
         let (function, frame) = (WindowFunction::Other(row_number_udwf()), WindowFrame::new(None));
         let window =
             Box::new(Window { function, args: Vec::new(), partition: Vec::new(), order, ties: Vec::new(), frame });
-        let order = vec![(number.clone(), Direction::ASCENDING)];
-        Tree::Window { input: Box::new(rows), column: number, window }.first(partition, order, &mut self.ids)
+        (Tree::Window { input: Box::new(rows), column: number, window }, by_number)
+    }
+}
+
+/// Adds the column `number` if `rows` are a list of values. A window that a subquery copies would number them by value.
+fn number_literals(rows: &mut Tree, number: &Column) -> bool {
+    match rows {
+        Tree::Rows { columns, rows } => {
+            columns.push(number.clone());
+            std::sync::Arc::make_mut(rows).iter_mut().zip(0_i64..).for_each(|(row, place)| row.push(place.into()));
+            true
+        }
+        Tree::Map { input, .. } => number_literals(input, number),
+        _ => false,
     }
 }
 

@@ -180,7 +180,7 @@ impl Binder<'_> {
         let rows = self.present(Selection { tree, outputs: row, order })?;
         let rows = match on_conflict {
             None => rows,
-            Some(clause) => self.on_conflict(&table, name.clone(), rows, clause)?,
+            Some(clause) => self.on_conflict(&table, name.clone(), rows, clause, !returning.is_empty())?,
         };
         self.returning(table, name, rows, 0, returning)
     }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, ArrowPrimitiveType, AsArray, Float64Array, PrimitiveArray, make_array};
 use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::{
-    DataType, Date32Type, Decimal128Type, Float64Type, IntervalMonthDayNano, IntervalMonthDayNanoType,
+    DataType, Date32Type, Decimal128Type, Decimal256Type, Float64Type, IntervalMonthDayNano, IntervalMonthDayNanoType,
     TimestampMicrosecondType,
 };
 use arrow::util::display::FormatOptions;
@@ -25,7 +25,7 @@ pub const NANOS_PER_DAY: i64 = 86_400_000_000_000;
 pub const STRICT: CastOptions = CastOptions { safe: false, format_options: FormatOptions::new() };
 
 pub fn convert(array: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
-    use DataType::{Date32, Decimal128, Float64, Interval, Timestamp, Utf8};
+    use DataType::{Date32, Decimal128, Decimal256, Float64, Interval, Timestamp, Utf8};
     type Span = IntervalMonthDayNanoType;
     type Stamp = TimestampMicrosecondType;
     let from = array.data_type();
@@ -43,13 +43,18 @@ pub fn convert(array: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
             let rounded: Float64Array = array.as_primitive::<Float64Type>().unary(f64::round_ties_even);
             by_arrow(&rounded, to)
         }
-        (Decimal128(..), _) if to.is_integer() => by_arrow(&convert(array, &Decimal128(MAX_DIGITS, 0))?, to),
+        (Decimal128(..) | Decimal256(..), _) if to.is_integer() => {
+            by_arrow(&convert(array, &Decimal128(MAX_DIGITS, 0))?, to)
+        }
         (Float64, &Decimal128(precision, scale)) => {
             each::<Float64Type, Decimal128Type>(array, to, |x| Decimal::from_float(x)?.fit(precision, scale))
         }
         (&Decimal128(_, scale), Float64) => {
             each::<Decimal128Type, Float64Type>(array, to, |units| Some(Decimal::new(units, scale).to_float()))
         }
+        (&Decimal256(_, scale), Float64) => each::<Decimal256Type, Float64Type>(array, to, |units| {
+            Some(Decimal { units, scale: scale.into() }.to_float())
+        }),
         (&Decimal128(_, from_scale), &Decimal128(precision, scale)) if !types::always_converts(from, to) => {
             let fit = |units| Decimal::new(units, from_scale).fit(precision, scale);
             each::<Decimal128Type, Decimal128Type>(array, to, fit)

@@ -3,9 +3,10 @@
 use std::sync::Arc;
 
 use arrow::array::{
-    ArrayRef, DictionaryArray, Float64Array, Int64Array, RecordBatch, StringArray, TimestampNanosecondArray,
+    ArrayRef, Decimal256Array, DictionaryArray, Float64Array, Int64Array, RecordBatch, StringArray,
+    TimestampNanosecondArray,
 };
-use arrow::datatypes::Int8Type;
+use arrow::datatypes::{Int8Type, i256};
 
 use crate::engine::{Engine, cells};
 
@@ -48,6 +49,37 @@ fn a_bad_batch_is_refused_with_its_column_and_row() {
     assert!(refusal(Arc::new(StringArray::from(vec!["1"])), nanos(&[0])).contains("holds Utf8"));
     assert!(check(vec![("n", numbers(&[Some(1)]))]).unwrap_err().contains("lacks column \"at\""));
     assert!(check(vec![("m", numbers(&[Some(1)]))]).unwrap_err().contains("\"m\""));
+}
+
+#[test]
+fn a_decimal_of_256_bits_is_rounded_like_any_other() {
+    let units = |hundredths| i256::from_i128(hundredths) * i256::from_i128(10_i128.pow(36));
+    let wide = Decimal256Array::from_iter_values([-2993, 150, 149].map(units)).with_precision_and_scale(76, 38);
+    let wide: ArrayRef = Arc::new(wide.unwrap());
+    let batch = RecordBatch::try_from_iter([("n", wide.clone()), ("f", wide)]).unwrap();
+    let engine = Engine::new("CREATE TABLE w (n INTEGER, f DOUBLE PRECISION)");
+    let stored = engine.catalog.table("w").unwrap().assign(&batch, None).unwrap();
+    assert_eq!(cells(&stored), [["-30", "-29.93", "1"], ["2", "1.5", "1"], ["1", "1.49", "1"]]);
+}
+
+/// Programs pair what is returned with what they sent by position, as they can with PostgreSQL.
+#[test]
+fn on_conflict_returns_rows_in_the_order_that_they_were_given() {
+    let ids = Vec::from_iter((0..300).map(|place| (place * 37 % 300).to_string()));
+    let values = Vec::from_iter(ids.iter().map(|id| format!("({id}, 1)"))).join(", ");
+    for (action, returns_old) in [
+        ("DO UPDATE SET n = excluded.n", true),
+        ("DO UPDATE SET n = (SELECT max(n) FROM u o WHERE o.id > excluded.id) WHERE u.n = 0", true),
+        ("DO UPDATE SET id = excluded.id + 1000 - 1000", true),
+        ("DO NOTHING", false),
+    ] {
+        let mut engine = Engine::new(
+            "CREATE TABLE u (id INTEGER PRIMARY KEY, n INTEGER); INSERT INTO u SELECT 10 * g, 0 FROM generate_series(0, 29) g",
+        );
+        let returned = engine.run(&format!("INSERT INTO u VALUES {values} ON CONFLICT (id) {action} RETURNING id"));
+        let expected = Vec::from_iter(ids.iter().filter(|id| returns_old || !id.ends_with('0')).cloned());
+        assert_eq!(returned.unwrap().concat(), expected, "{action}");
+    }
 }
 
 #[test]
