@@ -175,6 +175,13 @@ def test_a_prepared_query_is_refused_once_its_columns_have_other_names(db, other
         ("FLOAT8", "BIGINT", "SELECT 1 FROM t WHERE a = $1", struct.pack(">d", 1.5), b"SELECT 0"),
         ("TIMESTAMP", "DATE", "DELETE FROM t WHERE a >= $1", "2000-01-01 12:00", b"DELETE 0"),
         ("BIGINT", "TIMESTAMP", "INSERT INTO t VALUES ($1)", struct.pack(">q", 2), b"42804"),
+        (
+            "FLOAT8",
+            "INTEGER",
+            "DELETE FROM t WHERE a = ANY($1)",
+            struct.pack(">6id", 1, 0, 701, 1, 1, 8, 1.5),
+            b"DELETE 0",
+        ),
         ("INTEGER", "BIGINT", "DELETE FROM t WHERE a = $1", struct.pack(">i", 2), b"DELETE 1"),
     ],
 )
@@ -193,7 +200,8 @@ def test_a_prepared_fetch_has_the_columns_of_the_cursor_that_it_reads(db):
         for columns in ("1 AS debit, 2 AS credit", "2 AS credit, 1 AS debit", "2.5::float8 AS credit, 1 AS debit, 0"):
             db.execute(f"DECLARE c CURSOR FOR SELECT {columns}")
             fetched, selected = db.execute("FETCH ALL FROM c", prepare=True), db.execute(f"SELECT {columns}")
-            assert (fetched.description, fetched.fetchall()) == (selected.description, selected.fetchall())
+            assert list(map(tuple, fetched.description)) == list(map(tuple, selected.description))
+            assert fetched.fetchall() == selected.fetchall()
             db.execute("CLOSE c")
 
 
