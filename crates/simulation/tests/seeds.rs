@@ -46,7 +46,9 @@ fn seeds_that_once_failed_pass() {
     let superseded_stream = [("SIMULATION_SEEDS", "887083")];
     let shed_at_the_last_read = [("SIMULATION_SEEDS", "886415")];
     let damage_found_at_the_last_read = [("SIMULATION_SEEDS", "892141"), ("SIMULATION_COMMITS", "1")];
-    for variables in [&superseded_stream[..], &shed_at_the_last_read, &damage_found_at_the_last_read] {
+    let rebuilt_in_a_read = [("SIMULATION_SEEDS", "1449173"), ("SIMULATION_COMMITS", "1"), ("SIMULATION_UNSAVED", "1")];
+    let all = [&superseded_stream[..], &shed_at_the_last_read, &damage_found_at_the_last_read, &rebuilt_in_a_read];
+    for variables in all {
         let (output, passed) = simulate(variables);
         assert!(passed, "{output}");
     }

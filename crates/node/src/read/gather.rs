@@ -2,13 +2,16 @@
 //!
 //! Each place is delivered exactly once. If an owner fails before it has delivered a row, its places are asked of
 //! whoever owns them next. If it fails later the whole answer fails, so a short answer never looks complete.
+//!
+//! A view that is computed again may spread other keys than before, so rows from before and after can't be put together.
+//! A read that meets this starts over, unless it has delivered a row.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use control::{Era, Trouble};
-use dataflow::{ArrangementId, HotKeys};
+use dataflow::{ArrangementId, HotKeys, Origin};
 use exchange::{Address, STREAM_CREDIT_BYTES};
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
@@ -42,6 +45,10 @@ const MAX_UNREACHABLE: Duration = Duration::from_secs(5);
 const OWNERS_AT_ONCE: usize = 16;
 /// A scan is taken to have at most so many times as much on its way as it has had. That leaves short answers uncharged.
 const IN_FLIGHT_BYTES_A_RECEIVED_BYTE: usize = 8;
+/// A view's first rows wait this long for the other owners. A query with a `LIMIT` may need no more than those.
+const FIRST_ROWS_WAIT: Duration = Duration::from_millis(100);
+/// A read asks once to learn the hot keys, and they change only when the view is computed again.
+const MAX_FRESH_STARTS: usize = 8;
 
 /// Owners run ahead of a scan, and what they have sent waits on this node. A crowd of scans would fill it with that.
 #[derive(Default)]
@@ -89,6 +96,42 @@ fn only(place: u64) -> PlaceSet {
     PlaceRange::new(place, place).into()
 }
 
+/// The same `answers`, but rows are held back until they are all in, or many, or `is_due`. If an owner has other hot keys
+/// by then, only those are given.
+fn first_rows_held(
+    mut answers: BoxStream<'static, Result<Rows>>,
+    is_due: impl Future<Output = ()> + Send + 'static,
+) -> BoxStream<'static, Result<Rows>> {
+    let answers = async_stream::try_stream! {
+        let mut is_due = std::pin::pin!(is_due);
+        let (mut held, mut held_bytes, mut has_ended) = (Vec::new(), 0, false);
+        while held_bytes < STEP_BYTES && !has_ended {
+            let answer = tokio::select! {
+                biased;
+                answer = answers.try_next() => answer,
+                () = &mut is_due, if !held.is_empty() => break,
+            };
+            match answer? {
+                Some(Rows::Scanned(rows)) => {
+                    held_bytes += rows.size_bytes();
+                    held.push(Rows::Scanned(rows));
+                }
+                Some(other) => (held, has_ended) = (vec![other], true),
+                None => has_ended = true,
+            }
+        }
+        for rows in held {
+            yield rows;
+        }
+        if !has_ended {
+            for await rows in answers {
+                yield rows?;
+            }
+        }
+    };
+    answers.boxed()
+}
+
 impl Serving {
     /// The places at which `scan` can find rows, unless one of its keys is hot.
     pub(super) fn places_of(&self, scan: &Scan) -> Result<PlaceSet> {
@@ -101,6 +144,25 @@ impl Serving {
         self.core
             .until(|progress| progress.tenure.as_ref().is_none_or(|tenure| tenure.era.generation != generation))
             .await;
+    }
+
+    /// Whether an arrangement may be computed again with other hot keys. A table's are saved.
+    fn may_be_laid_out_anew(&self, id: ArrangementId) -> bool {
+        let progress = self.core.progress.borrow();
+        progress.catalog.plan().arrangement(id).is_some_and(|it| matches!(it.origin, Origin::Derived { .. }))
+    }
+
+    /// Completes a while after it is first awaited. After a new generation it never does, as views may be computed again.
+    fn first_rows_are_due(self: &Arc<Self>) -> impl Future<Output = ()> + use<> {
+        let core = self.core.clone();
+        let generation = move || core.progress.borrow().tenure.as_ref().map(|tenure| tenure.era.generation);
+        let asked_in = generation();
+        async move {
+            tokio::time::sleep(FIRST_ROWS_WAIT).await;
+            if generation() != asked_in {
+                std::future::pending().await
+            }
+        }
     }
 
     /// The rows of `scan`, or the error of a row that makes its view fail. An index only spares work: if it can't
@@ -181,7 +243,7 @@ impl Serving {
                 serving.clone().ask_owners(errors, only(dataflow::error_place())).try_collect::<Vec<_>>().await?;
             }
             // Most scans meet no hot key, so that is tried first. All owners agree, and say so before any row.
-            let (mut hot, mut delivered) = (HotKeys::default(), false);
+            let (mut hot, mut delivered, mut fresh_starts) = (HotKeys::default(), false, 0);
             // A row that moves comes from two owners. If there are too many to add up at once, it takes several passes.
             let mut hashes = PlaceRange::ALL;
             let mut starting = None;
@@ -197,6 +259,9 @@ impl Serving {
                 let places = if hot.is_empty() { serving.places_of(&scan)? } else { PlaceSet::all() };
                 let want = Want::Scan(scan.encode()?.into(), hot.clone());
                 let mut answers = serving.clone().ask_owners(question(span, want), places);
+                if serving.may_be_laid_out_anew(arrangement) {
+                    answers = first_rows_held(answers, serving.first_rows_are_due());
+                }
                 let moves = hot.moves_in(span.oldest(), span.through);
                 let mut moved = moves.then(|| Tally::within(scan.schema(), hashes)).transpose()?;
                 while let Some(answer) = answers.try_next().await? {
@@ -214,8 +279,8 @@ impl Serving {
                             delivered = true;
                             yield rows.unpack()?;
                         }
-                        (Rows::HotKeys(actual), _) if hot.is_empty() && !delivered => {
-                            hot = actual;
+                        (Rows::HotKeys(actual), _) if !delivered && fresh_starts < MAX_FRESH_STARTS => {
+                            (hot, fresh_starts) = (actual, fresh_starts + 1);
                             continue 'ask;
                         }
                         _ => Err(unavailable(format!("{name} was built again while it was being read")))?,
@@ -226,7 +291,7 @@ impl Serving {
                     yield rows?;
                 }
                 let Some(next_hashes) = next_hashes else { break };
-                hashes = next_hashes;
+                (hashes, delivered) = (next_hashes, true);
             }
         };
         rows.boxed()
@@ -384,4 +449,44 @@ enum Answer {
         last_heard: Instant,
         heard: bool,
     },
+}
+
+#[cfg(test)]
+mod tests {
+    use arrow::array::{ArrayRef, Int64Array, RecordBatch};
+
+    use super::super::protocol::Packed;
+    use super::*;
+
+    fn rows(count: usize) -> Rows {
+        let ids: ArrayRef = Arc::new(Int64Array::from_iter_values(0..count as i64));
+        Rows::Scanned(Packed::of(&[RecordBatch::try_from_iter([("id", ids)]).unwrap()]).unwrap())
+    }
+
+    /// What is given, and after how many milliseconds, if each of `answers` takes 40.
+    async fn given(answers: Vec<Rows>) -> Vec<(&'static str, u128)> {
+        let began = tokio::time::Instant::now();
+        let slowly = |rows| async {
+            tokio::time::sleep(Duration::from_millis(40)).await;
+            Ok(rows)
+        };
+        let is_due = async { tokio::time::sleep(FIRST_ROWS_WAIT).await };
+        let name = |rows| if let Ok(Rows::Scanned(_)) = rows { "rows" } else { "hot keys" };
+        let held = first_rows_held(stream::iter(answers).then(slowly).boxed(), is_due);
+        held.map(|rows| (name(rows), began.elapsed().as_millis())).collect().await
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn no_row_is_given_of_a_short_answer_that_another_owner_lays_out_differently() {
+        let answers = vec![rows(1), rows(1), Rows::HotKeys(HotKeys::default()), rows(1)];
+        assert_eq!(given(answers).await, [("hot keys", 120)]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn rows_are_held_only_until_they_are_all_in_or_many_or_due() {
+        assert_eq!(given(vec![rows(1), rows(1)]).await, [("rows", 80); 2]);
+        assert_eq!(given(vec![rows(STEP_BYTES), rows(1)]).await, [("rows", 40), ("rows", 80)]);
+        let slow = given(Vec::from_iter((0..5).map(|_| rows(1)))).await;
+        assert_eq!(Vec::from_iter(slow.into_iter().map(|(_, ms)| ms)), [140, 140, 140, 160, 200]);
+    }
 }
