@@ -104,6 +104,12 @@ impl HotKeys {
         HotKeys { spells: spells.map(clip).collect() }
     }
 
+    /// Without the starts of the spells that had begun by `first`, which make no difference to where rows are from then on.
+    pub(crate) fn seen_from(mut self, first: Time) -> HotKeys {
+        self.spells.iter_mut().filter(|spell| spell.from <= first).for_each(|spell| spell.from = Time::MIN);
+        self
+    }
+
     /// The spells of the keys whose homes are in `homes`.
     pub fn among(mut self, homes: &PlaceSet) -> HotKeys {
         self.spells.retain(|spell| homes.contains(spell.place));

@@ -85,7 +85,7 @@ impl Reader {
     /// The keys that are spread at some time from `first` to `last`. Workers' answers can be put together
     /// only if they give the same.
     pub fn hot_keys(&self, first: Time, last: Time) -> HotKeys {
-        self.rows.hot.between(first, last)
+        self.rows.hot.between(first, last).seen_from(first)
     }
 
     pub fn schema(&self) -> &Schema {

@@ -177,6 +177,23 @@ fn a_rebuilt_view_spreads_its_inputs_hot_key_only_if_it_keeps_the_rows() {
 }
 
 #[test]
+fn a_reader_can_put_together_rows_from_before_and_after_a_rebuild_that_spreads_the_same_key() {
+    let mut plan = table(DataType::Int64);
+    let rows = plan.get(TABLE).unwrap();
+    let is_below = Arc::new(BinaryExpr::new(rows.column(1).unwrap(), Operator::Lt, lit(50_000_i64)));
+    let half = plan.derive(rows.filter(is_below).unwrap(), 1, None).unwrap();
+    let mut cluster = Cluster::new(plan);
+    cluster.tick(numbers(0..100_000, 1));
+    cluster.settle();
+    let time = cluster.time;
+    let before = cluster.workers[0].reader(half).unwrap().hot_keys(time, time);
+    cluster.lose(0..WORKERS as usize);
+    while cluster.step() {}
+    assert!(!before.is_empty());
+    assert_eq!(cluster.workers[0].reader(half).unwrap().hot_keys(time, time), before);
+}
+
+#[test]
 fn a_key_of_few_wide_rows_is_spread_once_every_node_has_room_to_move_it() {
     let mut random = StdRng::seed_from_u64(0);
     let texts = StringArray::from_iter_values((0..1_000).map(|_| Alphanumeric.sample_string(&mut random, 10_000)));
