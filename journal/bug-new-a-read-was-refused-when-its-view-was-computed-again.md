@@ -2,7 +2,7 @@
 
 **Showed as:** Seed 1449173 of the whole-node simulation, with `SIMULATION_COMMITS` and `SIMULATION_UNSAVED`. The last node of an old build
 finished draining, so every view was computed again, and a read that was under way failed with "totals was built again while it was
-being read". Real nodes of two builds, with a hot key in a view, refused one read of 3,499 in six drains. No answer was wrong.
+being read". Real nodes of two builds, with a hot key in a view, refused 8 reads of 23,117 in 24 drains and joins, and with the fix none of 22,738. No answer was wrong.
 
 **Cause:** Owners' rows can be put together only if all lay the hot keys out alike, and a view that is computed again chooses its own. The
 read gave up at the first difference, even if it had given no row, or if the only difference was when a spell had begun. It also passed the first owner's
