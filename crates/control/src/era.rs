@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use exchange::Address;
 use serde::{Deserialize, Serialize};
-use trace::{Generation, PlaceRange, Time};
+use trace::{Generation, Lineage, PlaceRange, Time};
 
 use crate::{Catalog, Checkpoints, Slowness};
 
@@ -163,6 +163,9 @@ pub struct Era {
     /// room for it, so the ledger and the message that brings an era each keep it beside that.
     #[serde(skip)]
     pub evaluator_changed: Time,
+    /// Through this generation. It is kept beside the era in the same way.
+    #[serde(skip)]
+    pub lineage: Arc<Lineage>,
 }
 
 impl Era {

@@ -138,9 +138,10 @@ impl Control {
             incarnation: Incarnation(rand::random()),
         };
         let (directives, received) = mpsc::channel(MOST_DIRECTIVES);
-        let evaluator = network.evaluator();
+        let (evaluator, stamp) = (network.evaluator(), trace::Stamp(member.incarnation.0));
         let shell = Shell::new(log, network, Membership::new(member, config.capacity_bytes, witnessed), directives);
-        let settings = Settings { address: config.address, expect: expect.unwrap_or(1), fan_out: FAN_OUT, evaluator };
+        let settings =
+            Settings { address: config.address, expect: expect.unwrap_or(1), fan_out: FAN_OUT, evaluator, stamp };
         let task = tokio::spawn(shell.clone().run(settings, scratch));
         Ok((Self { shell, task: Arc::new(AbortOnDropHandle::new(task)) }, received))
     }

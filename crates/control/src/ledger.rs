@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use exchange::Address;
 use serde::{Deserialize, Deserializer, Serialize};
-use trace::{Generation, Time};
+use trace::{Generation, Lineage, Stamp, Time};
 
 use crate::retention::Retention;
 use crate::{Catalog, Checkpoints, Edit, Era, Holds, Incarnation, Member, NodeId, Shard, Shed};
@@ -31,6 +31,9 @@ pub(crate) struct Ledger {
     pub applied: u64,
     #[serde(deserialize_with = "default_if_missing")]
     evaluator: Evaluator,
+    /// An earlier build drops this when it stores the ledger. Times then have no stamp, and never a wrong one.
+    #[serde(deserialize_with = "default_if_missing")]
+    lineage: Arc<Lineage>,
     /// The era of the last commit, since later ones forget which of their holders were whole then. It only says whom to try
     /// first, and is not stored: a voter lacks it from when it loads a snapshot until the next commit.
     #[serde(skip)]
@@ -94,6 +97,8 @@ pub(crate) struct Draft {
     pub writable: bool,
     #[serde(deserialize_with = "default_if_missing")]
     pub evaluator: u64,
+    #[serde(deserialize_with = "default_if_missing")]
+    pub stamp: Stamp,
 }
 
 /// What a node says about its own copy of a shard.
@@ -124,6 +129,7 @@ impl Ledger {
         if draft.evaluator != self.evaluator.id {
             self.evaluator = Evaluator { id: draft.evaluator, changed: self.committed };
         }
+        Arc::make_mut(&mut self.lineage).push(self.committed, draft.stamp);
         let drained = Arc::make_mut(&mut self.drained);
         drained.extend(draft.drained);
         drained.drain(..drained.len().saturating_sub(DRAINED_REMEMBERED));
@@ -148,6 +154,7 @@ impl Ledger {
             copies: draft.copies,
             writable: draft.writable,
             evaluator_changed: self.evaluator.changed,
+            lineage: self.lineage.clone(),
         }));
     }
 }
@@ -224,6 +231,7 @@ mod tests {
             copies: 3,
             writable: true,
             evaluator,
+            stamp: Stamp(evaluator),
         }))
     }
 
@@ -236,6 +244,19 @@ mod tests {
             ledger.committed = Time(10 * generation);
             ledger = postcard::from_bytes(&postcard::to_stdvec(&ledger).unwrap()).unwrap();
         }
+    }
+
+    #[test]
+    fn a_committed_time_keeps_its_stamp_also_after_a_snapshot() {
+        let mut ledger = Ledger::default();
+        for (generation, stamp, end) in [(1, 0, 10), (2, 7, 20), (3, 8, 20), (4, 7, 30), (5, 0, 40), (6, 9, 50)] {
+            ledger.apply(begin(generation, stamp)).unwrap();
+            ledger.committed = Time(end);
+            ledger = postcard::from_bytes(&postcard::to_stdvec(&ledger).unwrap()).unwrap();
+        }
+        ledger.apply(begin(7, 6)).unwrap();
+        let lineage = &ledger.era.unwrap().lineage;
+        assert_eq!([10, 11, 21, 30, 31, 41, 50, 51].map(|time| lineage.at(Time(time)).0), [0, 7, 7, 7, 0, 9, 9, 6]);
     }
 
     /// These bytes are in users' folders, so they are never renewed.

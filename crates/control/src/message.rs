@@ -75,6 +75,8 @@ pub(crate) struct Down {
     pub omits_catalog: bool,
     /// That of `era`, whose encoding leaves it out.
     pub evaluator_changed: Time,
+    /// Likewise. It is there if `era` is.
+    pub lineage: Option<Arc<trace::Lineage>>,
     pub marks: Option<Marks>,
     /// The latest commit, which implies the earlier ones. Its catalog came with the tick, and is left out.
     pub commit: Option<Commit>,

@@ -59,6 +59,7 @@ impl Feed {
             era: known.is_none().then(|| self.era.clone()),
             omits_catalog: false,
             evaluator_changed: self.era.evaluator_changed,
+            lineage: known.is_none().then(|| self.era.lineage.clone()),
             marks: (has.revision < self.era.revision).then(|| Marks::of(&self.era)),
             // A tick never travels without the commit that made room for it.
             commit: self.commit.clone().filter(|commit| commit.time > has.committed || !ticks.is_empty()),
@@ -164,6 +165,7 @@ impl Children {
                 let mut down = Down { stragglers, ..feed.after(child.sent, child.read) };
                 if !std::mem::replace(&mut child.was_sent_era, true) && first_era.is_some() {
                     down.era.clone_from(&first_era);
+                    down.lineage = Some(feed.era.lineage.clone());
                     down.omits_catalog = true;
                 }
                 send(feed.era.member(child.node).address.clone(), down);

@@ -22,7 +22,7 @@ const TICK_PAUSE: Duration = Duration::from_millis(5);
 fn main() -> std::result::Result<(), Box<dyn std::error::Error>> {
     let directory = tempfile::tempdir_in(std::env::args().nth(1).ok_or("give a folder")?)?;
     let store = Store::open(directory.path())?;
-    store.enter(GENERATION, Time::MIN, |_| Time::MIN)?;
+    store.enter(GENERATION, Time::MIN, &Default::default(), |_| Time::MIN)?;
     let (chunk, mut time) = (Bytes::from(vec![7; CHUNK_BYTES]), Time::MIN);
     tick("empty ticks", &store, &mut time, &[], |ticks| ticks < 300)?;
     let batch = vec![chunk.clone(); 5];
@@ -46,7 +46,7 @@ fn main() -> std::result::Result<(), Box<dyn std::error::Error>> {
     snapshots.join().expect("writing does not panic")?;
     tick("ticks of 1 MB afterwards", &store, &mut time, &batch, |ticks| ticks < 300)?;
     let store = timed("open", || Store::open(directory.path()))?;
-    store.enter(GENERATION.next(), time, |_| time)?;
+    store.enter(GENERATION.next(), time, &Default::default(), |_| time)?;
     let shard = PlaceRange::ALL.split(SHARDS).next().ok_or("no shard")?;
     let read = || store.read(GENERATION, shard, Time::MIN, time)?.collect::<Result<Vec<Entry>>>();
     drop(timed("load one shard into fresh memory", read)?);

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use trace::{Generation, PlaceRange, PlaceSet, Time};
+use trace::{Generation, Lineage, PlaceRange, PlaceSet, Stamp, Time};
 
 use crate::cover::{Holding, cut};
 use crate::error::{Damage, Error, Harm, Result};
@@ -38,6 +38,7 @@ pub(crate) struct Listing {
     pub file: Arc<RecordFile>,
     pub kind: Kind,
     pub origin: Origin,
+    pub stamp: Stamp,
     pub bytes: u64,
     pub ticks: u64,
     /// What the file is kept for.
@@ -56,6 +57,7 @@ impl Listing {
             file,
             kind,
             origin,
+            stamp: Stamp::NONE,
             bytes: 0,
             ticks: 0,
             spans: Spans::default(),
@@ -79,6 +81,25 @@ impl Listing {
         Damage { harm, ..span.damaged_in(&self.file) }
     }
 
+    /// Whether it can't have been written in the history that `lineage` and the generations' ends describe.
+    pub fn is_foreign(&self, lineage: &Lineage, ended_at: impl Fn(Generation) -> Time) -> bool {
+        let Origin { generation, committed } = self.origin;
+        // A file with no sound head names no generation, and is not read.
+        let Some(before) = generation.0.checked_sub(1).map(Generation) else { return false };
+        let (start, end) = (ended_at(before), ended_at(generation));
+        let time = match self.kind {
+            Kind::Segment if committed != start => return true,
+            // All its ticks are void.
+            Kind::Segment if end == start => return false,
+            Kind::Segment => end,
+            Kind::Snapshot if committed > end => return true,
+            Kind::Snapshot => committed,
+        };
+        // After a downgrade, a build without stamps may save a checkpoint that was begun before it.
+        let is_excused = self.stamp == Stamp::NONE && time <= start;
+        ![self.stamp, Stamp::NONE].contains(&lineage.at(time)) && !is_excused
+    }
+
     /// For a snapshot, the times that it was written for. They can be read only all together.
     fn times(&self) -> (Time, Time) {
         let span = self.contents.as_ref().map(|contents| contents.description.span());
@@ -94,6 +115,8 @@ pub(crate) struct Index {
     pub pending: BTreeMap<u64, Listing>,
     /// Until one is entered, the log's tail may hold ticks that never committed.
     pub entered: Option<Origin>,
+    /// As of the generation that is entered.
+    pub lineage: Lineage,
     /// The segment that is being appended to.
     pub active: Option<u64>,
     pub next_number: u64,
@@ -262,6 +285,10 @@ impl Index {
     /// Unlists the files that are no longer needed. Dropping the result deletes them, so unlock first.
     #[must_use]
     pub fn collect(&mut self) -> Vec<Listing> {
+        // Until then, what seems to replace a file may yet turn out to be foreign.
+        if self.entered.is_none() {
+            return Vec::new();
+        }
         let needless = self.files.extract_if(.., |&n, listing| listing.spans.is_empty() && Some(n) != self.active);
         let needless = needless.chain(self.pending.extract_if(.., |_, listing| listing.spans.is_empty()));
         needless.map(|(_, listing)| listing).inspect(|listing| listing.file.set_discarded(true)).collect()

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use trace::{Generation, PlaceRange, PlaceSet, Time};
+use trace::{Generation, PlaceRange, PlaceSet, Stamp, Time};
 
 use crate::disk::{self, Hint};
 use crate::error::{Damage, Harm, Result};
@@ -84,13 +84,13 @@ impl Segment {
     }
 
     /// Writes and syncs. A failure consumes the segment, so it can't be tried again.
-    pub fn append(mut self, origin: Origin, record: &TickRecord) -> Result<Self> {
+    pub fn append(mut self, origin: Origin, stamp: Stamp, record: &TickRecord) -> Result<Self> {
         let &TickRecord { previous, time, ref held, ref parts, .. } = record;
         let chunks: Vec<_> = parts.iter().flat_map(|part| &part.batch).collect();
         let parts =
             parts.iter().map(|part| PartHead { range: part.range, spine: part.spine, chunks: part.batch.len() });
         let head = TickHead { origin, previous, time, held: held.clone(), parts: parts.collect() };
-        let written = self.file.append(&self.handle, self.bytes, &head, &chunks);
+        let written = self.file.append(&self.handle, self.bytes, &head, stamp, &chunks);
         let end =
             written.and_then(|end| disk::sync(&self.handle, &self.file.path()).map(|()| end)).inspect_err(|_| {
                 // The page cache may hold what the disk does not, and a restart must not find it there.
@@ -115,7 +115,7 @@ pub(crate) fn survey(file: Arc<RecordFile>, reports: &mut Vec<Damage>) -> Result
         if start > offset {
             reports.push(listing.damage(Harm::Corrupt, Span::new(held.clone(), time_of(&last), previous)));
         }
-        listing.origin = origin;
+        (listing.origin, listing.stamp) = (origin, record.stamp);
         listing.ticks += 1;
         listing.add(Span::new(held.clone(), previous, time));
         offset = record.end;

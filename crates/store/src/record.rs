@@ -1,7 +1,7 @@
 //! The one layout of log segments and snapshots: a file is a row of records.
 //!
 //! ```text
-//! marker: u64 | head length: u32 | head checksum: u32 | head, with each chunk's length and checksum | chunks
+//! marker: u64 | head length: u32 | head checksum: u32 | head, with each chunk's length and checksum, and a stamp | chunks
 //! ```
 //!
 //! A reader can hop from head to head without touching the chunks, and verifies each chunk by itself.
@@ -10,6 +10,7 @@
 //! that landed in the wrong place can pass for one.
 //!
 //! A large record's head ends in zeros, so that the record ends with a block and can go past the page cache.
+//! Earlier builds pass over the stamp as they do over those zeros, and their own records read as having none.
 
 use std::fs::{self, File};
 use std::hash::{BuildHasher, RandomState};
@@ -24,6 +25,7 @@ use crc_fast::crc32_iscsi as checksum;
 use parking_lot::RwLock;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use trace::Stamp;
 
 use crate::disk::{self, Hint};
 use crate::error::{Result, during};
@@ -130,9 +132,16 @@ impl RecordFile {
     }
 
     /// Writes a record to `file`, which is `offset` bytes long, and returns the new length.
-    pub fn append(&self, file: &File, offset: u64, head: &impl Serialize, chunks: &[&Bytes]) -> Result<u64> {
+    pub fn append(
+        &self,
+        file: &File,
+        offset: u64,
+        head: &impl Serialize,
+        stamp: Stamp,
+        chunks: &[&Bytes],
+    ) -> Result<u64> {
         let is_large = chunks.iter().map(|chunk| chunk.len()).sum::<usize>() >= LARGE_BYTES;
-        let (head, record) = self.lay_out(offset, head, chunks, |_| is_large);
+        let (head, record) = self.lay_out(offset, head, stamp, chunks, |_| is_large);
         let pieces = Vec::from_iter([&head[..]].into_iter().chain(chunks.iter().map(|chunk| &chunk[..])));
         let written = if is_large { disk::write_direct(file, offset, &pieces) } else { disk::write_all(file, &pieces) };
         written.map_err(during("write", &self.path()))?;
@@ -145,11 +154,13 @@ impl RecordFile {
         &self,
         offset: u64,
         head: H,
+        stamp: Stamp,
         chunks: &[&Bytes],
         is_padded: impl FnOnce(u64) -> bool,
     ) -> (Bytes, Record<H>) {
         let sums: Vec<_> = chunks.iter().map(|chunk| (chunk.len() as u64, checksum(chunk))).collect();
-        let mut bytes = postcard::to_extend(&(&head, &sums), vec![0; PREFIX_BYTES]).expect("heads are plain data");
+        let mut bytes =
+            postcard::to_extend(&(&head, &sums, stamp), vec![0; PREFIX_BYTES]).expect("heads are plain data");
         let end = offset + bytes.len() as u64 + sums.iter().map(|(bytes, _)| bytes).sum::<u64>();
         if is_padded(end) {
             bytes.resize(bytes.len() + end.wrapping_neg() as usize % disk::BLOCK_BYTES, 0);
@@ -159,7 +170,7 @@ impl RecordFile {
         prefix.put_u32_le(body.len() as u32);
         prefix.put_u32_le(head_checksum(body, offset));
         let (chunks, end) = extents(offset + bytes.len() as u64, sums).expect("what is in memory has an end");
-        (bytes.into(), Record { head, chunks, end })
+        (bytes.into(), Record { head, stamp, chunks, end })
     }
 
     /// A file that has vanished reads as an empty one.
@@ -237,6 +248,7 @@ pub(crate) struct Extent {
 
 pub(crate) struct Record<H> {
     pub head: H,
+    pub stamp: Stamp,
     pub chunks: Vec<Extent>,
     /// Where the next record starts. It is beyond the file's end if this one is cut short.
     pub end: u64,
@@ -263,9 +275,10 @@ impl Source {
         }
         let head_start = offset + PREFIX_BYTES as u64;
         let head = self.read(head_start, head_bytes).filter(|head| head_checksum(head, offset) == sum)?;
-        let (head, sums): (H, Vec<(u64, u32)>) = postcard::from_bytes(&head).ok()?;
+        let ((head, sums), rest) = postcard::take_from_bytes::<(H, Vec<(u64, u32)>)>(&head).ok()?;
+        let stamp = postcard::from_bytes(rest).unwrap_or(Stamp::NONE);
         let (chunks, end) = extents(head_start + head_bytes, sums)?;
-        Some(Record { head, chunks, end })
+        Some(Record { head, stamp, chunks, end })
     }
 
     /// The first record with a sound head at or after `offset`, and where it starts.

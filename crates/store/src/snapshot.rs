@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use trace::{ChunkSummary, Generation, PlaceRange, Time};
+use trace::{ChunkSummary, Generation, PlaceRange, Stamp, Time};
 
 use crate::error::{Damage, Harm, Result};
 use crate::index::{Kind, Listing, Origin};
@@ -87,6 +87,8 @@ pub(crate) struct Section {
 pub(crate) struct Contents {
     /// In which its maker was.
     pub generation: Generation,
+    /// That of its checkpoint.
+    pub stamp: Stamp,
     pub description: Description,
     pub pages: Vec<PageIndex>,
     /// They lie end to end from the file's start, and there is at least one.
@@ -100,12 +102,12 @@ impl Contents {
     pub fn begin(first: Record<SnapshotHead>) -> Option<Self> {
         let SnapshotHead::Begin { generation, description } = first.head else { return None };
         let sections = vec![Section { range: 0..first.end, has_views: false }];
-        Some(Self { generation, description, pages: Vec::new(), sections, is_whole: false })
+        Some(Self { generation, stamp: first.stamp, description, pages: Vec::new(), sections, is_whole: false })
     }
 
     /// Takes the next record, unless it can't follow those before it.
     #[must_use]
-    pub fn push(&mut self, Record { head, chunks, end }: Record<SnapshotHead>) -> bool {
+    pub fn push(&mut self, Record { head, chunks, end, .. }: Record<SnapshotHead>) -> bool {
         let has_views = match head {
             _ if self.is_whole => return false,
             SnapshotHead::Begin { .. } => return false,
@@ -138,7 +140,7 @@ impl Contents {
         let origin = Origin { generation: self.generation, committed: self.description.through };
         let mut listing = Listing::empty(file, Kind::Snapshot, origin);
         listing.add(self.description.span());
-        listing.bytes = bytes;
+        (listing.bytes, listing.stamp) = (bytes, self.stamp);
         listing.contents = Some(Arc::new(self));
         listing
     }

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
-use trace::{Generation, PlaceRange, PlaceSet, Time};
+use trace::{Generation, Lineage, PlaceRange, PlaceSet, Stamp, Time};
 
 use crate::chain::Snapshot;
 use crate::cover::{Gap, Holding};
@@ -180,7 +180,15 @@ impl Store {
 
     /// Enters `generation`, which began at the committed time `start`. Each earlier generation's ticks
     /// later than its `ended_at` are void, and are cut off. Entering the same one again changes nothing.
-    pub fn enter(&self, generation: Generation, start: Time, ended_at: impl Fn(Generation) -> Time) -> Result<()> {
+    ///
+    /// It is refused, with no file changed, if one is of another cluster or of a clone of this one.
+    pub fn enter(
+        &self,
+        generation: Generation,
+        start: Time,
+        lineage: &Lineage,
+        ended_at: impl Fn(Generation) -> Time,
+    ) -> Result<()> {
         let mut tail = self.0.tail.lock();
         let mut index = self.0.index.lock();
         if index.is_in(generation) {
@@ -190,6 +198,12 @@ impl Store {
         if generation < latest || (generation > latest && start.min(ended_at(latest)) < committed) {
             return Err(Error::Ahead { generation, start });
         }
+        let end_of = |other| if other < generation { ended_at(other) } else { Time::MAX };
+        let mut listings = index.files.values().chain(index.pending.values());
+        if let Some(foreign) = listings.find(|listing| listing.is_foreign(lineage, end_of)) {
+            return Err(Error::Foreign(foreign.file.path()));
+        }
+        index.lineage = lineage.clone();
         let mut voided = Vec::new();
         for listing in index.files.values_mut() {
             if listing.kind == Kind::Segment && listing.origin.generation < generation {
@@ -212,6 +226,11 @@ impl Store {
         Ok(())
     }
 
+    /// Until it has entered a generation, its files may be of another cluster.
+    pub fn has_entered(&self) -> bool {
+        self.0.index.lock().entered.is_some()
+    }
+
     /// Writes and syncs a tick. If that fails the tick is a hole in the holdings, and can't be appended
     /// again. Later ticks can.
     pub fn append(&self, record: &TickRecord) -> Result<()> {
@@ -225,7 +244,10 @@ impl Store {
             return refuse("it does not follow the last one");
         }
         tail.time = time;
-        let appended = self.segment_with_room(tail.segment.take(), origin).and_then(|open| open.append(origin, record));
+        let stamp = self.0.index.lock().lineage.at(time);
+        let appended = self
+            .segment_with_room(tail.segment.take(), origin, stamp)
+            .and_then(|open| open.append(origin, stamp, record));
         let appended = appended.inspect_err(|error| self.note_failure(error));
         let chunk_bytes = record.parts.iter().flat_map(|part| &part.batch).map(|chunk| chunk.len() as u64).sum();
         self.0.logged_bytes.fetch_add(MIN_TICK_BYTES.max(chunk_bytes), Relaxed);
@@ -236,7 +258,7 @@ impl Store {
         Ok(())
     }
 
-    fn segment_with_room(&self, current: Option<Segment>, origin: Origin) -> Result<Segment> {
+    fn segment_with_room(&self, current: Option<Segment>, origin: Origin, stamp: Stamp) -> Result<Segment> {
         let mut index = self.0.index.lock();
         let max_bytes = (index.bytes(Kind::Segment) + index.bytes(Kind::Snapshot)) / SEGMENTS_A_STORE;
         let max_bytes = host::scaled(max_bytes.clamp(MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES));
@@ -251,7 +273,7 @@ impl Store {
         let segment = Segment::create(RecordFile::name(&self.0.directory, number, log::EXTENSION))?;
         let mut index = self.0.index.lock();
         index.active = Some(number);
-        index.add_segment(Listing::empty(segment.file.clone(), Kind::Segment, origin));
+        index.add_segment(Listing { stamp, ..Listing::empty(segment.file.clone(), Kind::Segment, origin) });
         Ok(segment)
     }
 
@@ -289,8 +311,9 @@ impl Store {
     /// Begins a snapshot, whose checkpoint must be a committed time.
     pub fn begin_snapshot(&self, description: Description) -> Result<SnapshotWriter> {
         let (generation, _) = self.witnessed();
+        let stamp = self.0.index.lock().lineage.at(description.through);
         let mut writer = self.begin_copy(description.id)?;
-        writer.record(SnapshotHead::Begin { generation, description }, &[])?;
+        writer.record(SnapshotHead::Begin { generation, description }, stamp, &[])?;
         Ok(writer)
     }
 

@@ -8,6 +8,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use trace::Stamp;
 
 use crate::Store;
 use crate::disk::{self, Hint};
@@ -59,7 +60,7 @@ impl SnapshotWriter {
 
     /// Adds a page, which should hold at most a megabyte or so. Gives the section that it completes, if any.
     pub fn write(&mut self, Page { spine, chunks, summaries, last }: Page) -> Result<Option<WrittenSection>> {
-        self.record(SnapshotHead::Page { spine, summaries, last }, &chunks)
+        self.record(SnapshotHead::Page { spine, summaries, last }, Stamp::NONE, &chunks)
     }
 
     /// Adds the next section of the snapshot that it is a copy of, as [`Snapshot::read_section`](crate::Snapshot) gave it.
@@ -77,7 +78,7 @@ impl SnapshotWriter {
 
     /// Ends a snapshot that was written from its pages, syncs it, and leaves it pending. See [`Store::promote`].
     pub fn finish(mut self) -> Result<()> {
-        self.record(SnapshotHead::End, &[])?;
+        self.record(SnapshotHead::End, Stamp::NONE, &[])?;
         self.publish()
     }
 
@@ -108,11 +109,18 @@ impl SnapshotWriter {
         Ok(())
     }
 
-    pub(crate) fn record(&mut self, head: SnapshotHead, chunks: &[Bytes]) -> Result<Option<WrittenSection>> {
+    /// Only the first record needs a stamp.
+    pub(crate) fn record(
+        &mut self,
+        head: SnapshotHead,
+        stamp: Stamp,
+        chunks: &[Bytes],
+    ) -> Result<Option<WrittenSection>> {
         self.step(|writer| {
             let is_last = matches!(head, SnapshotHead::End);
             let full_at = writer.written_bytes + SECTION_BYTES;
-            let (head, record) = writer.file.lay_out(writer.end(), head, &Vec::from_iter(chunks), |end| end >= full_at);
+            let (head, record) =
+                writer.file.lay_out(writer.end(), head, stamp, &Vec::from_iter(chunks), |end| end >= full_at);
             writer.push(record)?;
             writer.unwritten.push(head);
             writer.unwritten.extend_from_slice(chunks);

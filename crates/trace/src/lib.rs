@@ -61,5 +61,5 @@ pub use read::Read;
 pub use schema::{Column, Schema};
 pub use snapshot::{Compaction, Cursor, Snapshot};
 pub use spine::{Spine, SpineStats, Thrift};
-pub use time::{Generation, Time};
+pub use time::{Generation, Lineage, Stamp, Time};
 pub use updates::{Times, Updates};

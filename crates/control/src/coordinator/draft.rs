@@ -119,6 +119,7 @@ impl Coordinator {
             shards: Vec::new(),
             copies,
             evaluator: self.settings.evaluator,
+            stamp: self.settings.stamp,
         }
     }
 

@@ -52,6 +52,7 @@ pub(crate) struct Settings {
     pub expect: usize,
     pub fan_out: u32,
     pub evaluator: u64,
+    pub stamp: trace::Stamp,
 }
 
 #[derive(Debug)]

@@ -309,6 +309,11 @@ impl Membership {
         if let Some(era) = down.era.as_mut().filter(|era| era.evaluator_changed != down.evaluator_changed) {
             Arc::make_mut(era).evaluator_changed = down.evaluator_changed;
         }
+        if let Some((era, lineage)) = down.era.as_mut().zip(down.lineage.take())
+            && era.lineage != lineage
+        {
+            Arc::make_mut(era).lineage = lineage;
+        }
         match down.era.take() {
             Some(era) if !down.omits_catalog => self.enter(awake, era, out),
             Some(mut era) if era.catalog.version == self.catalog.version => {

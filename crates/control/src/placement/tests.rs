@@ -38,6 +38,7 @@ fn era(members: Vec<Member>, copies: u32, place: impl FnOnce(&Site) -> Vec<Shard
         copies,
         writable: true,
         evaluator: 0,
+        stamp: trace::Stamp::NONE,
     };
     let mut ledger = Ledger::default();
     ledger.apply(Command::Begin(Box::new(draft))).unwrap();

@@ -202,7 +202,8 @@ impl World {
         let (shape, address) = (self.shape, self.hosts[host].address.clone());
         let voters = if self.has(Bug::OneClock) { vec![host] } else { self.log.voters.clone() };
         let voters = voters.into_iter().map(|voter| self.hosts[voter].address.clone()).collect();
-        let settings = Settings { address, expect: shape.nodes, fan_out: shape.fan_out, evaluator: 0 };
+        let stamp = trace::Stamp(self.log.term);
+        let settings = Settings { address, expect: shape.nodes, fan_out: shape.fan_out, evaluator: 0, stamp };
         let predecessor = predecessor.map(|host| self.hosts[host].address.clone());
         if let Some(process) = &mut self.hosts[host].process {
             let coordinator = Coordinator::new(settings, self.log.ledger.clone(), predecessor, ms(800));

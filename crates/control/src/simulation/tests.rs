@@ -784,6 +784,7 @@ fn a_node_that_lacks_a_copy_is_not_ready_until_the_era_says_so() {
             stragglers: None,
             omits_catalog: false,
             evaluator_changed: Time(0),
+            lineage: Default::default(),
         }))
     };
     assert!(!says_ready(down(Some(era.clone().into()), None)));
@@ -816,6 +817,7 @@ fn a_node_reports_a_fork_and_enters_nothing_if_its_last_generation_ended_before_
         stragglers: None,
         omits_catalog: false,
         evaluator_changed: Time(0),
+        lineage: Default::default(),
     };
     let actions = node.on(world.clocks(0), Event::Message(ToMember::Down(down)));
     assert!(actions.iter().any(|action| matches!(action, Action::Fork(_))));
@@ -838,6 +840,7 @@ fn a_member_whose_order_is_passed_over_by_tick_after_tick_falls_silent_so_that_i
         stragglers: None,
         omits_catalog: false,
         evaluator_changed: Time(0),
+        lineage: Default::default(),
     };
     node.on(now, Event::Message(ToMember::Down(down.clone())));
     node.on(now, Event::Report(generation, Report::Order("lock".into())));

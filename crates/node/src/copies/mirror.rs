@@ -23,6 +23,8 @@ const SNAPSHOTS: Streaming<Request, WithBytes<Result<Item, String>>> = Streaming
 /// How often an owner looks whether a snapshot is written, and says that it is still at it.
 const POLL: Duration = Duration::from_millis(10);
 const KEEP_ALIVE: Duration = Duration::from_secs(1);
+/// A disk that takes longer to enter its first generation has probably been refused.
+const MAX_ENTRY_WAIT: Duration = Duration::from_secs(1);
 
 #[derive(Serialize, Deserialize)]
 struct Request {
@@ -116,9 +118,22 @@ fn base_of(chain: &[Snapshot]) -> Time {
     chain.first().map_or(Time::MIN, |base| base.description().through)
 }
 
+/// After a cold start an heir may ask before this node has checked its files against the cluster's history.
+async fn wait_for_entry(core: &Replication) -> Result<(), String> {
+    let asked = Instant::now();
+    while !core.store.has_entered() {
+        if asked.elapsed() >= MAX_ENTRY_WAIT {
+            return Err("its disk has not entered a generation".into());
+        }
+        tokio::time::sleep(POLL).await;
+    }
+    Ok(())
+}
+
 fn supply(core: Arc<Replication>, request: Request) -> impl Stream<Item = WithBytes<Result<Item, String>>> {
     let Request { generation, range, wanted, has, base } = request;
     let items = async_stream::try_stream! {
+        wait_for_entry(&core).await?;
         let mut snapshots = match wanted {
             Wanted::Chain => {
                 let chain = core.store.chain(range);

@@ -52,7 +52,8 @@ fn serve(core: &Arc<Replication>) {
 /// Voids the ticks that never committed, and tells the coordinator where the disk has less than it believes.
 pub async fn enter(core: &Replication, tenure: &Tenure) -> store::Result<()> {
     let (store, era): (_, Arc<Era>) = (core.store.clone(), tenure.era.clone());
-    blocking(move || store.enter(era.generation, era.start, |generation| era.ended_at(generation))).await?;
+    blocking(move || store.enter(era.generation, era.start, &era.lineage, |generation| era.ended_at(generation)))
+        .await?;
     promote(core, tenure.era.checkpoints.saved).await;
     report_copies(core, tenure, tenure.era.start).map(drop)
 }

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use std::path::Path;
 
 use tempfile::{TempDir, tempdir};
-use trace::{Generation, PlaceRange, PlaceSet, Time};
+use trace::{Generation, Lineage, PlaceRange, PlaceSet, Stamp, Time};
 
 use super::{description, edit, files, page, with_failing_reads, with_failure};
 use crate::{Entry, Error, Harm, Page, Part, Snapshot, SnapshotWriter, Store, TickRecord, VIEW_SPINE_BIT};
@@ -17,7 +17,7 @@ const FIRST: Generation = Generation(1);
 
 fn open(directory: &TempDir) -> Store {
     let store = Store::open(directory.path()).unwrap();
-    store.enter(FIRST, Time::MIN, |_| Time::MIN).unwrap();
+    store.enter(FIRST, Time::MIN, &Default::default(), |_| Time::MIN).unwrap();
     store
 }
 
@@ -283,16 +283,21 @@ fn a_read_outlives_the_snapshot_that_trims_its_log() {
 fn a_store_refuses_a_generation_that_knows_less_than_it_does_and_cuts_nothing() {
     let directory = five_ticks();
     let store = open(&directory);
-    store.enter(Generation(3), Time(5), |_| Time(5)).unwrap();
+    store.enter(Generation(3), Time(5), &Default::default(), |ended| Time(if ended < FIRST { 0 } else { 5 })).unwrap();
     assert!(matches!(store.append(&tick(6)), Err(Error::Refused { .. })));
     store.append(&TickRecord { generation: Generation(3), ..tick(6) }).unwrap();
     store.forget(FIRST, &PlaceSet::all());
     let store = Store::open(directory.path()).unwrap();
     assert_eq!(store.witnessed(), (Generation(3), Time(5)));
     for (generation, start) in [(2, 5), (4, 4), (5, 9)] {
-        assert!(matches!(store.enter(Generation(generation), Time(start), |_| Time(4)), Err(Error::Ahead { .. })));
+        assert!(matches!(
+            store.enter(Generation(generation), Time(start), &Default::default(), |_| Time(4)),
+            Err(Error::Ahead { .. })
+        ));
     }
-    store.enter(Generation(4), Time(6), |generation| Time(if generation == FIRST { 5 } else { 6 })).unwrap();
+    store
+        .enter(Generation(4), Time(6), &Default::default(), |generation| Time(if generation == FIRST { 5 } else { 6 }))
+        .unwrap();
     assert_eq!(holdings(&store), [(ALL, 0, 6)]);
 }
 
@@ -429,7 +434,7 @@ fn reads_that_fail_at_a_start_stop_it_and_cost_no_file() {
         let directory = chain_and_log();
         let before = files(directory.path());
         if let Ok(store) = with_failing_reads(sound, || Store::open(directory.path())) {
-            store.enter(FIRST, Time::MIN, |_| Time::MIN).unwrap();
+            store.enter(FIRST, Time::MIN, &Default::default(), |_| Time::MIN).unwrap();
             store.forget(FIRST, &PlaceSet::empty());
             assert_eq!(holdings(&store), [(ALL, 0, 5)], "{sound}");
         }
@@ -480,16 +485,82 @@ fn a_base_that_is_read_again_takes_its_times_back_from_an_older_one() {
 /// Opens the store as a node does.
 fn open_folder(directory: &TempDir) -> Store {
     let store = Store::open_in(&crate::Folder::open(directory.path()).unwrap()).unwrap();
-    store.enter(FIRST, Time::MIN, |_| Time::MIN).unwrap();
+    store.enter(FIRST, Time::MIN, &Default::default(), |_| Time::MIN).unwrap();
     store
 }
 
 /// The same as a build that knows no series does.
 fn open_without_series(directory: &TempDir) -> Store {
     let store = Store::open(directory.path().join("tables")).unwrap();
-    store.enter(FIRST, Time::MIN, |_| Time::MIN).unwrap();
+    store.enter(FIRST, Time::MIN, &Default::default(), |_| Time::MIN).unwrap();
     store
 }
+
+/// Opens the folder of a new cluster whose coordinator has drawn `stamp`.
+fn open_stamped(directory: &TempDir, stamp: u64) -> Store {
+    let store = Store::open_in(&crate::Folder::open(directory.path()).unwrap()).unwrap();
+    store.enter(FIRST, Time::MIN, &lineage(&[(0, stamp)]), |_| Time::MIN).unwrap();
+    store
+}
+
+fn lineage(generations: &[(u64, u64)]) -> Lineage {
+    let mut lineage = Lineage::default();
+    generations.iter().for_each(|&(start, stamp)| lineage.push(Time(start), Stamp(stamp)));
+    lineage
+}
+
+/// Starts a node in the last of `generations`, each of which has a start and a stamp.
+fn start_in(directory: &TempDir, generations: &[(u64, u64)]) -> crate::Result<Store> {
+    let store = Store::open_in(&crate::Folder::open(directory.path())?)?;
+    let ended_at = |generation: Generation| Time(generations[generation.0 as usize].0);
+    let last = generations.len() as u64;
+    store.enter(Generation(last), ended_at(Generation(last - 1)), &lineage(generations), ended_at).map(|()| store)
+}
+
+/// Logs the last of `generations` through `end`, and then leaves a snapshot with `extension`, unless that is the log's.
+fn run_in(directory: &TempDir, generations: &[(u64, u64)], end: u64, extension: &str) {
+    let store = start_in(directory, generations).unwrap();
+    let generation = Generation(generations.len() as u64);
+    for time in generations.last().unwrap().0 + 1..=end {
+        store.append(&TickRecord { generation, ..tick(time) }).unwrap();
+    }
+    match extension {
+        "snapshot" => save_base(&store, ALL, end - 1),
+        "pending" => begin_snapshot(&store, ALL, 0, end - 1).finish().unwrap(),
+        _ => {}
+    }
+}
+
+/// Copies the newest file with `extension`, under a number that is free in the series of `to`, if that has a list.
+fn smuggle(from: &TempDir, extension: &str, to: &TempDir) -> std::path::PathBuf {
+    let [theirs, ours] = [from, to].map(|it| files(&it.path().join("tables")));
+    let source = theirs.iter().rfind(|path| path.extension().is_some_and(|it| it == extension)).unwrap();
+    let split = |path: &Path| path.file_name()?.to_str()?.split_once('-').map(|(a, b)| (a.to_owned(), b.to_owned()));
+    let (number, rest) = split(source).unwrap();
+    let highest = ours.iter().filter_map(|path| split(path)?.0.parse::<u64>().ok()).max();
+    let name = format!("{}-{rest}", highest.map_or(number, |highest| (highest + 1).to_string()));
+    let path = to.path().join("tables").join(name);
+    fs::copy(source, &path).unwrap();
+    path
+}
+
+/// The folder is refused for `foreign`, no file of it changes, and without that file it holds all ticks through `end`.
+fn assert_refused_for(foreign: &Path, directory: &TempDir, generations: &[(u64, u64)], end: u64) {
+    let contents = || {
+        let all = files(&directory.path().join("tables")).into_iter();
+        let data = all.filter(|path| path.extension().is_some_and(|it| it != "series"));
+        Vec::from_iter(data.map(|path| (fs::read(&path).unwrap(), path)))
+    };
+    let before = contents();
+    let outcome = start_in(directory, generations);
+    assert!(matches!(outcome, Err(Error::Foreign(path)) if path == foreign), "it was taken for the folder's own");
+    assert_eq!(contents(), before);
+    fs::remove_file(foreign).unwrap();
+    let held = holdings(&start_in(directory, generations).unwrap());
+    assert_eq!(held, Vec::from_iter((end > 0).then_some((ALL, 0, end))));
+}
+
+const EXTENSIONS: [&str; 3] = ["log", "snapshot", "pending"];
 
 fn table_file(directory: &TempDir, extension: &str) -> std::path::PathBuf {
     let is_it = |path: &std::path::PathBuf| path.extension().is_some_and(|it| it == extension);
@@ -504,7 +575,8 @@ fn copy_in(from: &TempDir, extension: &str, to: &TempDir) {
 #[test]
 fn a_file_that_is_copied_in_from_another_folder_is_set_aside() {
     let builds = [open_folder, open_without_series];
-    for (open_own, open_other) in builds.into_iter().flat_map(|own| builds.map(|other| (own, other))) {
+    let others = [|directory: &TempDir| open_stamped(directory, 7), open_without_series];
+    for (open_own, open_other) in builds.into_iter().flat_map(|own| others.map(|other| (own, other))) {
         for (extension, replaces) in ["log", "snapshot", "pending"].into_iter().flat_map(|it| [(it, false), (it, true)])
         {
             let [own, other] = [(); 2].map(|()| tempdir().unwrap());
@@ -601,13 +673,121 @@ fn ticks_that_two_segments_hold_count_as_damage() {
 }
 
 #[test]
+fn a_file_of_another_cluster_that_is_renamed_into_the_series_is_refused() {
+    for (extension, stamp) in EXTENSIONS.into_iter().flat_map(|it| [(it, 0), (it, 8)]) {
+        let [own, other] = [(); 2].map(|()| tempdir().unwrap());
+        run_in(&own, &[(0, 7)], 5, "log");
+        run_in(&other, &[(0, stamp)], 5, extension);
+        assert_refused_for(&smuggle(&other, extension, &own), &own, &[(0, 7), (5, 9)], 5);
+    }
+}
+
+#[test]
+fn a_file_of_another_cluster_is_refused_though_the_list_and_all_other_files_are_lost() {
+    for (extension, stamp) in EXTENSIONS.into_iter().flat_map(|it| [(it, 0), (it, 8)]) {
+        let [own, other] = [(); 2].map(|()| tempdir().unwrap());
+        run_in(&own, &[(0, 7)], 5, "log");
+        run_in(&other, &[(0, stamp)], 5, extension);
+        ["series", "log"].into_iter().for_each(|it| fs::remove_file(table_file(&own, it)).unwrap());
+        assert_refused_for(&smuggle(&other, extension, &own), &own, &[(0, 7), (5, 9)], 0);
+    }
+}
+
+#[test]
+fn a_file_that_a_clone_wrote_after_they_parted_is_refused() {
+    // The original may have gone on under the same coordinator, and either may be from before there were stamps.
+    for (extension, [first, theirs]) in
+        EXTENSIONS.into_iter().flat_map(|it| [[7, 8], [7, 7], [0, 8], [0, 0]].map(|stamps| (it, stamps)))
+    {
+        let [own, clone] = [(); 2].map(|()| tempdir().unwrap());
+        run_in(&own, &[(0, first)], 2, "log");
+        drop(crate::Folder::open(clone.path()).unwrap());
+        ["series", "log"].into_iter().for_each(|it| copy_in(&own, it, &clone));
+        run_in(&own, &[(0, first), (2, 9)], 5, "log");
+        run_in(&clone, &[(0, first), (2, theirs)], 5, extension);
+        assert_refused_for(&smuggle(&clone, extension, &own), &own, &[(0, first), (2, 9), (5, 6)], 5);
+    }
+}
+
+#[test]
+fn a_file_without_a_stamp_is_refused_if_its_generation_had_other_times() {
+    for extension in EXTENSIONS {
+        let [own, other] = [(); 2].map(|()| tempdir().unwrap());
+        let generations = [(0, 0), (2, 0), (4, 0), (9, 9)];
+        (1..=3).for_each(|count| run_in(&own, &generations[..count], generations[count].0, "log"));
+        run_in(&other, &[(0, 0), (3, 0)], 8, extension);
+        assert_refused_for(&smuggle(&other, extension, &own), &own, &generations, 9);
+    }
+}
+
+#[test]
+fn no_file_of_its_own_is_refused_whichever_builds_ran_and_whatever_the_ledger_forgot() {
+    for choice in 0..3u64.pow(4) {
+        let directory = tempdir().unwrap();
+        let mut generations = Vec::new();
+        for step in 0..4 {
+            let kind = choice / 3u64.pow(step as u32) % 3;
+            if kind == 2 {
+                // An earlier build has stored the ledger.
+                generations.iter_mut().for_each(|(_, stamp)| *stamp = 0);
+            }
+            let (start, stamp) = (3 * step, if kind == 0 { 0 } else { step + 1 });
+            generations.push((start, stamp));
+            // This one commits nothing, and saves an earlier checkpoint. An earlier build knows no stamp to give it.
+            let known = Vec::from_iter(generations.iter().map(|&(start, it)| (start, if kind == 0 { 0 } else { it })));
+            let store = start_in(&directory, &known).unwrap();
+            store.append(&TickRecord { generation: Generation(2 * step + 1), ..tick(start + 1) }).unwrap();
+            if step > 0 {
+                save_base(&store, LEFT, start - 1);
+            }
+            drop(store);
+            generations.push((start, 9 * stamp));
+            run_in(&directory, &generations, start + 3, "log");
+        }
+        generations.push((12, 5));
+        let held = start_in(&directory, &generations).unwrap().holdings(FIRST).unwrap();
+        assert!(crate::cover(ALL, Time(12), &[held]).is_ok(), "{choice}");
+    }
+}
+
+#[test]
+fn a_foreign_base_costs_no_file_before_it_is_recognised() {
+    let [own, other] = [(); 2].map(|()| tempdir().unwrap());
+    run_in(&own, &[(0, 7)], 3, "log");
+    run_in(&other, &[(0, 8)], 5, "snapshot");
+    let foreign = smuggle(&other, "snapshot", &own);
+    Store::open(own.path().join("tables")).unwrap().discard_pending(&PlaceSet::all());
+    fs::remove_file(foreign).unwrap();
+    assert_eq!(holdings(&start_in(&own, &[(0, 7), (3, 9)]).unwrap()), [(ALL, 0, 3)]);
+}
+
+#[test]
+fn files_that_an_earlier_build_numbered_on_from_a_foreign_one_are_not_set_aside() {
+    for stamp in [0, 8] {
+        let mut directories = [(); 2].map(|()| tempdir().unwrap());
+        directories.iter().for_each(|it| drop(open_folder(it)));
+        directories.sort_by_key(|it| table_file(it, "series").file_name().map(ToOwned::to_owned));
+        let [own, other] = directories;
+        append(&open_folder(&own), 1..=2);
+        append(&open_stamped(&other, stamp), 1..=1);
+        copy_in(&other, "log", &own);
+        append(&open_without_series(&own), 3..=4);
+        let before = files(&own.path().join("tables"));
+        let outcome = Store::open_in(&crate::Folder::open(own.path()).unwrap());
+        assert_eq!(files(&own.path().join("tables")), before);
+        assert!(matches!(outcome, Err(Error::Misnumbered(_))));
+    }
+}
+
+#[test]
 #[should_panic(expected = "it was taken for the folder's own")]
 fn a_file_of_another_cluster_that_came_before_the_list_is_not_read() {
     let [own, other] = [(); 2].map(|()| tempdir().unwrap());
     [&own, &other].into_iter().for_each(|directory| append(&open_without_series(directory), 1..=3));
     fs::remove_file(table_file(&own, "log")).unwrap();
     copy_in(&other, "log", &own);
-    assert!(holdings(&open_folder(&own)).is_empty(), "it was taken for the folder's own");
+    let is_read = start_in(&own, &[(0, 0), (3, 9)]).is_ok_and(|store| !holdings(&store).is_empty());
+    assert!(!is_read, "it was taken for the folder's own");
 }
 
 #[test]
@@ -629,7 +809,7 @@ fn what_is_written_after_a_list_could_not_be_is_kept() {
         let folder = crate::Folder::open(directory.path()).unwrap();
         let (opened, calls) = with_failure(Some(failing), || Store::open_in(&folder));
         let store = opened.or_else(|_| Store::open_in(&folder)).unwrap();
-        store.enter(FIRST, Time::MIN, |_| Time::MIN).unwrap();
+        store.enter(FIRST, Time::MIN, &Default::default(), |_| Time::MIN).unwrap();
         append(&store, 2..=2);
         drop((store, folder));
         assert_eq!(holdings(&open_folder(&directory)), [(ALL, 0, 2)]);

@@ -133,7 +133,11 @@ impl World {
 
     fn enter(&self) {
         assert!(matches!(self.store.holdings(self.generation()), Err(Error::Behind(_))));
-        self.store.enter(self.generation(), self.committed, |generation| self.ends[generation.0 as usize]).unwrap();
+        self.store
+            .enter(self.generation(), self.committed, &Default::default(), |generation| {
+                self.ends[generation.0 as usize]
+            })
+            .unwrap();
     }
 
     fn restart(&mut self) {

@@ -27,7 +27,7 @@ impl Churn {
     fn new() -> Self {
         let directory = tempdir().unwrap();
         let store = Store::open(directory.path()).unwrap();
-        store.enter(FIRST, Time::MIN, |_| Time::MIN).unwrap();
+        store.enter(FIRST, Time::MIN, &Default::default(), |_| Time::MIN).unwrap();
         let time = Time::MIN;
         Self {
             directory,
