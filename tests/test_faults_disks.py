@@ -70,6 +70,41 @@ def test_a_log_file_of_another_cluster_is_set_aside_and_the_one_that_it_replaced
     assert (replaced.parent / f"{foreign.name}.foreign").read_bytes() == foreign.read_bytes()
 
 
+def test_a_log_file_of_a_clone_is_not_read(start_cluster, tmp_path):
+    cluster = start_cluster(workers=1).wait_settled()
+    cluster[0].sql("CREATE TABLE t (id BIGINT, who TEXT)")
+
+    def kill_all():
+        for node in cluster.nodes:
+            node.kill()
+
+    def write_and_kill(who, beyond=0):
+        while cluster.restart_all().wait_whole()[0].status()["generation"] <= beyond:
+            pass
+        cluster[0].sql(f"INSERT INTO t SELECT generate_series(1, 1000), '{who}'")
+        generation = cluster[0].status()["generation"]
+        kill_all()
+        return generation, max(files(cluster[0], "tables/*.log"), key=lambda path: path.stat().st_size)
+
+    kill_all()
+    roll_backs = [saved(node) for node in cluster.nodes]
+    generation, foreign = write_and_kill("clone")
+    kept = shutil.copy(foreign, tmp_path)
+    for node, roll_back in zip(cluster.nodes, roll_backs):
+        roll_back(node)
+    # A file of a later generation than the cluster's would keep its node out for that reason alone.
+    write_and_kill("own", beyond=generation - 1)[1].unlink()
+    shutil.copy(kept, foreign)
+    for node in cluster.nodes:
+        node.start()
+    cluster.wait_ready(cluster.nodes[1:])
+    assert cluster[1].sql("SELECT who, count(*) FROM t GROUP BY who") == [("own", 1000)]
+    cluster[0].kill()
+    foreign.unlink(missing_ok=True)
+    cluster[0].start()
+    assert cluster.wait_whole()[0].sql("SELECT who, count(*) FROM t GROUP BY who") == [("own", 1000)]
+
+
 def lose_power_and_a_machine(run):
     lost = run.leader()
     others = run.others(lost)

@@ -86,7 +86,8 @@ impl Listing {
         let Origin { generation, committed } = self.origin;
         // A file with no sound head names no generation, and is not read.
         let Some(before) = generation.0.checked_sub(1).map(Generation) else { return false };
-        let (start, end) = (ended_at(before), ended_at(generation));
+        let start = if before == Generation(0) { Time::MIN } else { ended_at(before) };
+        let end = ended_at(generation);
         let time = match self.kind {
             Kind::Segment if committed != start => return true,
             // All its ticks are void.

@@ -283,7 +283,7 @@ fn a_read_outlives_the_snapshot_that_trims_its_log() {
 fn a_store_refuses_a_generation_that_knows_less_than_it_does_and_cuts_nothing() {
     let directory = five_ticks();
     let store = open(&directory);
-    store.enter(Generation(3), Time(5), &Default::default(), |ended| Time(if ended < FIRST { 0 } else { 5 })).unwrap();
+    store.enter(Generation(3), Time(5), &Default::default(), |_| Time(5)).unwrap();
     assert!(matches!(store.append(&tick(6)), Err(Error::Refused { .. })));
     store.append(&TickRecord { generation: Generation(3), ..tick(6) }).unwrap();
     store.forget(FIRST, &PlaceSet::all());
