@@ -1,20 +1,25 @@
 # A file of another cluster can pass for a node's own
 
-**Open.** It is what remains of [a wider bug](bug-new-a-file-that-was-copied-in-was-read.md).
+**Open, for what 1e53fc6 and earlier builds wrote.** It is what remains of [two](bug-new-a-file-that-was-copied-in-was-read.md) wider [bugs](bug-new-a-file-of-a-clone-was-read.md).
 
-**Shows as:** a store that claims the ticks of a log file from another cluster. A cold start can then serve that cluster's rows in place of its own.
-Somebody must have copied the file into `tables/`, and one of these must hold:
+**Shows as:** a store that claims the ticks of a file from another cluster. A cold start can then serve that cluster's rows in place of its own.
+Somebody must have copied the file into `tables/`, and all of these must hold:
 
-- The folder had no sound list then, and its files were not of two series. It had last been run by be0037a or earlier. Or its list was lost
-  too, and the file is from such a build or replaced all of the node's own.
-- The two folders number their files alike, since one began as a copy of the other, or the file was renamed to match.
+- The list does not catch it: the file came before the list, the list is lost, the file was renamed, or it is from a clone.
+- The stamps do not: its times are ones that this cluster committed under such a build, or before a downgrade to one. Or it is a snapshot that such a build
+  wrote, in a generation that here began after its checkpoint.
+- Its times fit its generation here. For a log file, that generation began in the same millisecond in both clusters, as the first always does, and the first
+  after a clone is made. For a snapshot, that generation ended here no earlier than its checkpoint.
 
-**Cause:** a file's records don't say who wrote them. Only its number does, and only if the folder has a list.
+**Cause:** nothing in those builds' records says who wrote them.
 
-**Tried:** ticks that two segments of one generation hold count as damaged. That does not catch a file that replaces the node's own, one of
-another generation, or a snapshot. Nothing in the files of earlier builds tells them apart, so for those there is no fix. Without a list, a store
-could distrust all its files, but then every upgrade would lose every copy. The cluster's name in each record would need a new format, and
-would not tell a cluster from its clone.
+**Tried:** ticks that two segments of one generation hold count as damaged, and each file is checked against the times of its generation. That is all
+that the ledger knows of an old file.
+
+**No fix is possible from the node's disk and the ledger.** Take a node whose own log file is replaced by another cluster's, of the same generation and start.
+In its twin, this cluster's clients sent those very rows at those times, the file is the node's own, and any ticks that it lacks were lost to damage. The bytes are the same in
+both, and in the twin the file must be read, since it may be the only copy. Other nodes' copies could show that something is wrong, but there may be none, or none within reach, and
+of two that disagree either may be the foreign one. Comparing them at a start was not built.
 
 **To avoid it:** copy only whole folders, and only into empty ones. If single files may have been copied in, start that node on an empty folder.
 

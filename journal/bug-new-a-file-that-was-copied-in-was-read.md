@@ -15,7 +15,7 @@ since another node's log doubles rows.
 Otherwise a node without a sound list takes what it finds for its own, or damage to one small file would cost a whole copy. So a file is not
 recognised if it was copied in before the upgrade, or if the list was lost too and only one series is left. Nor is one that was renamed into the series, or that comes from a clone of the same folder.
 Such a file no longer doubles rows: ticks that two segments of one generation hold count as damaged in both, and the other copies supply them.
-If it is of another cluster, it [can still be read](bug-new-a-file-of-another-cluster-can-pass-for-a-nodes-own.md).
+If it is of another cluster, [its stamp](bug-new-a-file-of-a-clone-was-read.md) gives it away, but one from before there were stamps [can still be read](bug-new-a-file-of-another-cluster-can-pass-for-a-nodes-own.md).
 
 A backup from before the upgrade has no list. Copied into a folder on which a node had only been started, all of it was at first set aside.
 Such a folder is now refused and left as it is, and the message says what to do.

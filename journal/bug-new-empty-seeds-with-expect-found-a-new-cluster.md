@@ -15,7 +15,8 @@ and in which they have the same disks and flags, and hear the same.
   That is within the budget of three copies, and the same commands must bring the cluster back. The third disk can't show that it is behind,
   since the others went on only after the last that it heard.
 
-Without `--expect` the nodes wait in both cases, so founding is in effect a command of its own for those who take the flag away.
+Without `--expect` the nodes wait in both cases, so founding is in effect a command of its own for those who take the flag away. To make everybody
+wait would take a new flag, and the same command would then no longer found a cluster, or bring one back from two lost disks.
 
 What can be known is used. Nothing is founded while a node with data calls, [whatever its build](bug-new-empty-seeds-ignored-a-node-of-another-build.md).
 One that calls later keeps its folder, and the seeds name it. In the new cluster, an old producer is told of the gap in its numbers,
