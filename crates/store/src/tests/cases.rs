@@ -296,7 +296,7 @@ fn a_store_refuses_a_generation_that_knows_less_than_it_does_and_cuts_nothing() 
         ));
     }
     store
-        .enter(Generation(4), Time(6), &Default::default(), |generation| Time(if generation == FIRST { 5 } else { 6 }))
+        .enter(Generation(4), Time(6), &Default::default(), |generation| Time(if generation.0 < 3 { 5 } else { 6 }))
         .unwrap();
     assert_eq!(holdings(&store), [(ALL, 0, 6)]);
 }
