@@ -126,6 +126,21 @@ def test_an_emptied_disk_gets_the_shards_of_an_owner_that_cannot_write_snapshots
     assert cluster[1].sql("SELECT count(*), sum(a) FROM t") == [(1000, 500500)]
 
 
+def test_a_lost_copy_is_made_again_on_a_disk_that_can_take_it(start_cluster):
+    cluster = start_cluster(nodes=4, workers=1, flags=["--copies", 2])
+    kept, _, faulty, lost = cluster.nodes
+    failing = with_failing_snapshots_switch(faulty)
+    cluster.restart_all()
+    cluster.wait_settled()[0].sql("CREATE TABLE t (a BIGINT); INSERT INTO t SELECT generate_series(1, 1000)")
+    failing.touch()
+    lost.kill()
+    # No tick commits until the lost node is evicted.
+    eventually(lambda: kept.sql("CREATE TABLE IF NOT EXISTS u (a BIGINT); INSERT INTO u VALUES (1)") is None)
+    eventually(lambda: kept.status()["shards_short_of_copies"] == 0, 120, "the repair")
+    assert cluster.drain(faulty, kept).wait(120) == 0
+    assert eventually(lambda: kept.sql("SELECT count(*) FROM t")) == [(1000,)]
+
+
 def test_a_drain_waits_for_a_second_copy_though_there_is_no_machine_for_the_third(start_cluster):
     cluster = start_cluster(workers=1, flags=["--copies", 3])
     kept, emptied, dead = cluster.nodes

@@ -1,21 +1,16 @@
-"""The known issues with disks that fill without warning, or fail. Nothing is lost in them."""
+"""The known issue with disks that fill without warning. Nothing is lost in it."""
 
 import contextlib
-import time
 
 import pyarrow as pa
 import pytest
 from harness import eventually
-from harness.faults import fill_disk, with_failing_snapshots_switch, with_quota
+from harness.faults import fill_disk, with_quota
 from harness.network import in_namespace, shell
 from test_limits import TABLE, write
 
 
 class NoRoomForDeletes(Exception):
-    pass
-
-
-class RepairWaits(Exception):
     pass
 
 
@@ -45,28 +40,3 @@ def test_a_large_table_can_be_emptied_on_a_disk_that_filled_without_warning(star
         if "RESOURCE_EXHAUSTED" in str(error) and "disk" in str(error):
             raise NoRoomForDeletes from error
         raise
-
-
-@pytest.mark.xfail(strict=False, raises=RepairWaits, reason="a known issue")
-def test_a_lost_copy_is_made_again_on_a_disk_that_can_take_it(start_cluster):
-    cluster = start_cluster(nodes=4, workers=1, flags=["--copies", 2])
-    kept, _, faulty, lost = cluster.nodes
-    failing = with_failing_snapshots_switch(faulty)
-    cluster.restart_all()
-    cluster.wait_settled()[0].sql("CREATE TABLE t (a BIGINT); INSERT INTO t SELECT generate_series(1, 1000)")
-    failing.touch()
-    lost.kill()
-    # No tick commits until the lost node is evicted.
-    eventually(lambda: kept.sql("CREATE TABLE IF NOT EXISTS u (a BIGINT); INSERT INTO u VALUES (1)") is None)
-
-    def is_repaired():
-        return kept.status()["shards_short_of_copies"] == 0
-
-    deadline = time.monotonic() + 20
-    eventually(lambda: is_repaired() or time.monotonic() > deadline)
-    has_waited = not is_repaired()
-    assert cluster.drain(faulty, kept).wait(120) == 0
-    eventually(is_repaired)
-    assert eventually(lambda: kept.sql("SELECT count(*) FROM t")) == [(1000,)]
-    if has_waited:
-        raise RepairWaits

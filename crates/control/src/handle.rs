@@ -251,6 +251,11 @@ impl Control {
         self.shell.set_disk(disk);
     }
 
+    /// While this is set, the copies that this node has yet to fill go to other nodes, if any can take them.
+    pub fn set_refuses_copies(&self, refuses: bool) {
+        self.shell.meter.refuses_copies.store(refuses, std::sync::atomic::Ordering::Relaxed);
+    }
+
     /// Starts moving the shards off the node at `address`, which is then left out until its process restarts. An
     /// absent node has none to move. Returns once that is decided; the node has left when it is not a member.
     /// Unless it `is_forced`, it is refused if the others lack the memory or the disk.

@@ -31,6 +31,9 @@ pub(crate) struct Ledger {
     pub applied: u64,
     #[serde(deserialize_with = "default_if_missing")]
     evaluator: Evaluator,
+    /// See [`Draft::passed_over`].
+    #[serde(deserialize_with = "default_if_missing")]
+    pub passed_over: Arc<BTreeSet<Address>>,
     /// The era of the last commit, since later ones forget which of their holders were whole then. It only says whom to try
     /// first, and is not stored: a voter lacks it from when it loads a snapshot until the next commit.
     #[serde(skip)]
@@ -94,6 +97,9 @@ pub(crate) struct Draft {
     pub writable: bool,
     #[serde(deserialize_with = "default_if_missing")]
     pub evaluator: u64,
+    /// Members that are given no new copies, because their disks have failed to take some.
+    #[serde(deserialize_with = "default_if_missing")]
+    pub passed_over: BTreeSet<Address>,
 }
 
 /// What a node says about its own copy of a shard.
@@ -124,6 +130,7 @@ impl Ledger {
         if draft.evaluator != self.evaluator.id {
             self.evaluator = Evaluator { id: draft.evaluator, changed: self.committed };
         }
+        self.passed_over = Arc::new(draft.passed_over);
         let drained = Arc::make_mut(&mut self.drained);
         drained.extend(draft.drained);
         drained.drain(..drained.len().saturating_sub(DRAINED_REMEMBERED));
@@ -224,6 +231,7 @@ mod tests {
             copies: 3,
             writable: true,
             evaluator,
+            passed_over: BTreeSet::new(),
         }))
     }
 

@@ -36,6 +36,8 @@ pub struct Measurements {
     pub disk: Space,
     /// The part of its memory that holds its shards, and would move with them.
     pub stored_bytes: u64,
+    /// Whether its disk has lately kept failing to save a copy that it lacks.
+    pub refuses_copies: bool,
 }
 
 impl Measurements {

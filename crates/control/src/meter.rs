@@ -10,6 +10,7 @@ use std::fs::{self, File};
 use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -33,6 +34,7 @@ pub(crate) struct Meter {
     sync: Mutex<SyncTests>,
     /// For memory and for the disk, and the bytes that its workers store, as the node last said.
     pub space: Mutex<(Space, Space, u64)>,
+    pub refuses_copies: AtomicBool,
 }
 
 #[derive(Default)]
@@ -151,6 +153,7 @@ impl Meter {
             memory,
             disk,
             stored_bytes,
+            refuses_copies: self.refuses_copies.load(Ordering::Relaxed),
         }
     }
 }

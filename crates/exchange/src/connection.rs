@@ -25,7 +25,7 @@ use crate::outbox::Writer;
 use crate::wire::{Message, Reader};
 use crate::{Address, Error};
 
-const PROTOCOL_VERSION: u32 = 6;
+const PROTOCOL_VERSION: u32 = 7;
 const MAX_HELLO_BYTES: usize = 4 << 10;
 const LISTEN_BACKLOG: u32 = 4096;
 const PIPE_BYTES: usize = 256 << 10;

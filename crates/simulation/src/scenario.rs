@@ -35,8 +35,6 @@ const CHANCE_OF_AWAITING_COMPACTION: f64 = 0.05;
 const CHANCE_OF_LONG_STORM: f64 = 0.1;
 /// A node's snapshots may go on failing for this long after a storm, while the others' copies are filled.
 const MAX_UNSAVED_CALM: Duration = Duration::from_secs(8);
-/// How long an operator waits before draining a node again that has come back with a disk that takes no snapshots.
-const OPERATOR_DELAY: Duration = Duration::from_secs(20);
 const LOOK_PERIOD: Duration = ms(100);
 
 struct Scenario {
@@ -133,7 +131,7 @@ impl Scenario {
         });
         self.run_while(|_| (!request.is_finished()).then(|| "a drain is refused".to_owned()));
         self.drained = Some(leaving);
-        // After a storm it is asked to leave again, so only this shows that asking once is enough.
+        // Otherwise the storm begins while its shards are moving.
         if self.has_failing_snapshots && chance(0.5) {
             self.await_whole_for(READY_TIME);
         }
@@ -196,24 +194,6 @@ impl Scenario {
             self.world.run_for(up_to(MAX_UNSAVED_CALM));
             context::of(node, |it| it.fails_snapshots = false);
         }
-        if let Some(leaving) = self.drained.filter(|_| self.has_failing_snapshots) {
-            self.keep_draining(leaving);
-        }
-    }
-
-    /// A drained node that is restarted joins again. Moves onto a disk that takes no snapshots then wait until it is
-    /// drained once more, which is a known issue. Its disk is never mended, so that way out has to work.
-    fn keep_draining(&mut self, leaving: NodeId) {
-        let staying = self.staying_members();
-        self.world.after(OPERATOR_DELAY, move |world| {
-            let Some(asked) = staying.into_iter().find(|node| world.node(*node).is_some()) else { return };
-            world.spawn(asked, async move |node| {
-                loop {
-                    _ = node.drain(address_of(leaving), false).await;
-                    tokio::time::sleep(OPERATOR_DELAY).await;
-                }
-            });
-        });
     }
 
     /// An event that has `event` happen `delay` after itself, unless the storm is over by then.

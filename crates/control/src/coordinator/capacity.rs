@@ -25,10 +25,16 @@ const ALL_PLACES: f64 = (1_u128 << 64) as f64;
 
 impl Coordinator {
     /// Why `leaving` can't be drained along with the members that have been asked to leave already, if it can't.
-    pub(super) fn objection_to_drain(&self, now: Duration, era: &Era, leaving: &Address) -> Option<String> {
+    pub(super) fn objection_to_drain(
+        &self,
+        now: Duration,
+        era: &Era,
+        leaving: &Address,
+        passed_over: &BTreeSet<Address>,
+    ) -> Option<String> {
         era.node_at(leaving)?;
         let draining = BTreeSet::from_iter(era.draining.iter().chain(&self.drains).chain([leaving]).cloned());
-        let site = Site { members: &era.members, draining: &draining, copies: era.copies };
+        let site = Site { draining: &draining, ..Site::of(era, passed_over) };
         let planned = placement::repair(era, &site, &PlaceSet::default());
 
         let (owned, saved) = (shares(era, &era.shards, owner), shares(era, &era.shards, whole_copies));

@@ -1,7 +1,9 @@
 //! Writes out the next generation, once its members are chosen.
 //!
-//! Shards stay exactly where they are unless the members have changed, an owner lacks memory, or it is time for them to move.
+//! Shards stay exactly where they are unless the members have changed, an owner lacks memory, a disk takes no new copies or
+//! is to be tried again, or it is time for them to move.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use exchange::Address;
@@ -47,13 +49,13 @@ impl Moves {
 impl Coordinator {
     pub(super) fn draft_first(&self, members: Vec<Member>) -> Draft {
         let mut draft = self.draft_members(members, Vec::new());
-        draft.shards = placement::found(&site(&draft));
+        draft.shards = placement::found(&self.site(&draft));
         draft.cause = "the cluster is new".into();
         draft
     }
 
     /// After a failure no move is made, so that recovery is as short as it can be.
-    pub(super) fn draft_next(&self, old: &Era, members: Vec<Member>, failed: bool) -> Draft {
+    pub(super) fn draft_next(&self, now: Duration, old: &Era, members: Vec<Member>, failed: bool) -> Draft {
         let is_gone = |old: &&Member| !members.iter().any(|member| member.address == old.address);
         let (drained, evicted): (Vec<_>, Vec<_>) =
             old.members.iter().filter(is_gone).partition(|it| self.has_left(old, it));
@@ -75,8 +77,13 @@ impl Coordinator {
         }
 
         draft.set_aside = &old.set_aside | &self.roster.views_to_set_aside();
-        draft.shards = if !is_same_site(old, &draft) || self.can_relieve(old) {
-            placement::repair(old, &site(&draft), &self.concerns.stall.unloadable())
+        let must_repair = !is_same_site(old, &draft) || self.can_relieve(old);
+        let to_pass_over = if failed || must_repair { None } else { self.to_pass_over(now, old) };
+        let passed_over = to_pass_over.as_ref().unwrap_or(&self.ledger.passed_over);
+        let members = draft.members.iter().map(|member| &member.address);
+        draft.passed_over = members.filter(|address| passed_over.contains(address)).cloned().collect();
+        draft.shards = if must_repair || to_pass_over.is_some() {
+            placement::repair(old, &self.site(&draft), &self.concerns.stall.unloadable())
         } else if !failed && placement::can_switch(old) {
             placement::switch(old)
         } else {
@@ -86,6 +93,41 @@ impl Coordinator {
         draft.shards.iter_mut().filter(|shard| overload.overlaps(shard.range)).for_each(placement::hand_over_early);
         draft.cause = self.cause(old, &draft);
         draft
+    }
+
+    /// The members to pass over from now on, if shards should be placed anew for that.
+    ///
+    /// Each node says for how long it refuses copies. It is tried again only once the moves that went round it are over,
+    /// or if they are stuck themselves, so that a try undoes no work.
+    pub(super) fn to_pass_over(&self, now: Duration, era: &Era) -> Option<BTreeSet<Address>> {
+        let passed_over = &*self.ledger.passed_over;
+        let refuses = |address: &&Address| {
+            let measured = self.stragglers.recent_measurements(now, address);
+            measured.map_or(passed_over.contains(address), |it| it.refuses_copies)
+        };
+        let refusing = BTreeSet::from_iter(era.members.iter().map(|member| &member.address).filter(refuses).cloned());
+        let all = &refusing | passed_over;
+        if all.is_empty() || now < self.moves.not_before {
+            return None;
+        }
+        let helps = |nodes| placement::can_stand_in(era, &Site::of(era, nodes));
+        let next = if helps(&all) {
+            all
+        } else if refusing != all && (era.shards_moving() == 0 || helps(&refusing)) {
+            refusing
+        } else {
+            return None;
+        };
+        // A drain that is under way was allowed on the assumption that those nodes take their shares.
+        let leaving = era.draining.iter().find(|address| era.node_at(address).is_some());
+        let is_stricter = !next.is_subset(passed_over);
+        (!is_stricter || leaving.and_then(|it| self.objection_to_drain(now, era, it, &next)).is_none()).then_some(next)
+    }
+
+    fn site<'a>(&self, draft: &'a Draft) -> Site<'a> {
+        let Draft { members, draining, copies, passed_over, .. } = draft;
+        let is_uneven = !passed_over.is_empty() || !self.ledger.passed_over.is_empty();
+        Site { members, draining, copies: *copies, passed_over, is_uneven }
     }
 
     /// Whether shards that don't fit in their owner's memory have somewhere better to go.
@@ -119,6 +161,7 @@ impl Coordinator {
             shards: Vec::new(),
             copies,
             evaluator: self.settings.evaluator,
+            passed_over: BTreeSet::new(),
         }
     }
 
@@ -141,13 +184,13 @@ impl Coordinator {
             _ if self.concerns.stall.is_hopeless() => "the last generation has stalled".into(),
             _ if matches!(self.phase, Phase::Gathering) => "there is a new coordinator".into(),
             _ if !draft.drained.is_empty() => "a node has finished draining".into(),
-            _ => "shards are moving".into(),
+            _ => match draft.passed_over.symmetric_difference(&self.ledger.passed_over).next() {
+                Some(node) if draft.passed_over.contains(node) => format!("{node} can't save new copies"),
+                Some(node) => format!("{node} is given new copies again"),
+                None => "shards are moving".into(),
+            },
         }
     }
-}
-
-fn site(draft: &Draft) -> Site<'_> {
-    Site { members: &draft.members, draining: &draft.draining, copies: draft.copies }
 }
 
 /// Whether nothing has changed that placement depends on. A node that has only restarted keeps its shards.

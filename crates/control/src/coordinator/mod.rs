@@ -344,7 +344,8 @@ impl Coordinator {
                 if !is_new || !era.can_spare(&address, &self.drains) {
                     return;
                 }
-                if let Some(reason) = self.objection_to_drain(awake, &era, &address).filter(|_| !is_forced) {
+                let objection = self.objection_to_drain(awake, &era, &address, &self.ledger.passed_over);
+                if let Some(reason) = objection.filter(|_| !is_forced) {
                     let refusal = ToMember::DrainRefused { address, reason };
                     return out.push(Action::Send(sender.clone(), Message::Member(refusal)));
                 }

@@ -190,7 +190,7 @@ impl Coordinator {
         if retry && members == era.members {
             self.concerns.retried(now);
         }
-        Ok(Some(self.draft_next(era, members, failed)))
+        Ok(Some(self.draft_next(now, era, members, failed)))
     }
 
     fn with_health<'a>(&self, now: Duration, era: &'a Era, health: Health) -> impl Iterator<Item = &'a Member> {
@@ -218,7 +218,7 @@ impl Coordinator {
             };
             return settled && (committing || self.concerns.stall.lacks_data() || brings_data());
         }
-        committing && (!self.drains.is_empty() || self.moves.is_due(now, era))
+        committing && (!self.drains.is_empty() || self.moves.is_due(now, era) || self.to_pass_over(now, era).is_some())
     }
 
     /// Nodes that have yet to plan the catalog are left out, unless the cluster would wait for some of them anyway.

@@ -2,10 +2,12 @@
 //!
 //! No node that may hold data is ever dropped from a shard: it stays as a copy, or is remembered as a former
 //! holder. An owner changes only when its node is gone or too small, or when all the copies of the shard's goal are whole.
-//! Copies are on different machines, except that a moving shard keeps its old ones until it switches.
+//! Copies are on different machines, except that a moving shard keeps its old ones until it switches, and that an
+//! owner which can't save its own has a stand-in ([`stand_ins`]).
 
 mod balance;
 mod neighbours;
+mod stand_ins;
 #[cfg(test)]
 mod tests;
 
@@ -17,6 +19,7 @@ use trace::{PlaceRange, PlaceSet};
 use crate::{Era, Goal, Member, NodeId, Owner, Shard, ShardCopy};
 use balance::Loads;
 use neighbours::Ring;
+pub(crate) use stand_ins::can_stand_in;
 
 /// A worker owns from this many shards to twice as many.
 const SHARDS_A_WORKER: usize = 8;
@@ -33,6 +36,18 @@ pub(crate) struct Site<'a> {
     /// Leaves at least one member.
     pub draining: &'a BTreeSet<Address>,
     pub copies: u32,
+    /// Members that are to fill no copy which another can.
+    pub passed_over: &'a BTreeSet<Address>,
+    /// Whether some are passed over, or were in the last generation. Shares may be uneven then.
+    pub is_uneven: bool,
+}
+
+impl<'a> Site<'a> {
+    /// That of `era`, were these members `passed_over`.
+    pub fn of(era: &'a Era, passed_over: &'a BTreeSet<Address>) -> Self {
+        let is_uneven = !passed_over.is_empty();
+        Self { members: &era.members, draining: &era.draining, copies: era.copies, passed_over, is_uneven }
+    }
 }
 
 /// The shards of a new cluster. With nothing written yet, every copy is whole.
@@ -74,16 +89,20 @@ pub(crate) fn repair(old: &Era, site: &Site, unloadable: &PlaceSet) -> Vec<Shard
     ring.complete(&mut sets, count);
 
     let mut shards = Vec::with_capacity(sets.len());
-    for (((was, owner), set), held) in old.shards.iter().zip(owners).zip(sets).zip(&holders) {
+    for (((was, owner), mut set), held) in old.shards.iter().zip(owners).zip(sets).zip(&holders) {
         let mut former = was.former.clone();
         former.extend(was.copies.iter().map(|copy| old.member(copy.node).address.clone()));
+        // An owner that is not whole must not displace its stand-in. The goal drops that when it is no longer needed.
+        if site.is_uneven && !held.copy_on(owner.node).whole {
+            set.extend(Vec::from_iter(held.with(true).into_iter().filter(|node| !set.contains(node))));
+        }
         let copies = set.into_iter().map(|node| held.copy_on(node)).collect();
         shards.push((Shard { range: was.range, owner, copies, former, goal: None }, held));
     }
     let grown = site.members.iter().zip(0..).any(|(_, id)| !renamed.contains(&Some(NodeId(id))));
     let moving = old.shards.iter().any(|shard| shard.goal.is_some());
-    if grown || moving || !site.draining.is_empty() || loads.is_lopsided() {
-        shards = set_goals(shards, &ring, loads);
+    if grown || moving || site.is_uneven || !site.draining.is_empty() || loads.is_lopsided() {
+        shards = set_goals(shards, site, &ring, loads);
     }
     shards.into_iter().map(|(shard, _)| tidy_former(shard, site.members)).collect()
 }
@@ -94,7 +113,7 @@ pub(crate) fn can_relieve(era: &Era, unloadable: &PlaceSet) -> bool {
     if unloadable.is_empty() {
         return false;
     }
-    let mut loads = Loads::new(&Site { members: &era.members, draining: &era.draining, copies: era.copies });
+    let mut loads = Loads::new(&Site::of(era, &BTreeSet::new()));
     era.shards.iter().for_each(|shard| loads.add(shard.owner, shard.range));
     let unloadable = Vec::from_iter(era.shards.iter().filter(|shard| unloadable.overlaps(shard.range)));
     let Some(widest) = unloadable.iter().map(|shard| shard.range).max_by_key(|range| range.width()) else {
@@ -115,7 +134,7 @@ pub(crate) fn switch(era: &Era) -> Vec<Shard> {
     for shard in shards.iter_mut().filter(|shard| is_filled(shard)) {
         if let Some(goal) = shard.goal.take() {
             shard.owner = goal.owner;
-            let dropped = shard.copies.extract_if(.., |copy| !goal.copies.contains(&copy.node));
+            let dropped = shard.copies.extract_if(.., |copy| !goal.keeps(copy.node));
             shard.former.extend(dropped.map(|copy| era.member(copy.node).address.clone()));
         }
     }
@@ -126,7 +145,7 @@ pub(crate) fn switch(era: &Era) -> Vec<Shard> {
 pub(crate) fn hand_over_early(shard: &mut Shard) {
     let Some(goal) = shard.goal.take() else { return };
     shard.owner = goal.owner;
-    shard.goal = (shard.copies.len() > goal.copies.len()).then_some(goal);
+    shard.goal = shard.copies.iter().any(|copy| !goal.keeps(copy.node)).then_some(goal);
 }
 
 fn is_filled(shard: &Shard) -> bool {
@@ -193,22 +212,36 @@ fn take_over(
 }
 
 /// Splits shards that have grown too wide, and gives a goal to each that is not where it should be.
-fn set_goals<'a>(shards: Vec<(Shard, &'a Holders)>, ring: &Ring, loads: Loads) -> Vec<(Shard, &'a Holders)> {
+fn set_goals<'a>(
+    shards: Vec<(Shard, &'a Holders)>,
+    site: &Site,
+    ring: &Ring,
+    loads: Loads,
+) -> Vec<(Shard, &'a Holders)> {
     let mut split = Vec::with_capacity(shards.len());
     for (shard, held) in shards {
         let pieces = shard.range.split(loads.pieces_for(shard.range));
         split.extend(pieces.map(|range| (Shard { range, ..shard.clone() }, held)));
     }
-    let owners = loads.balance(&split.iter().map(|(shard, _)| (shard.range, shard.owner)).collect::<Vec<_>>());
+    let mut owners = loads.balance(&split.iter().map(|(shard, _)| (shard.range, shard.owner)).collect::<Vec<_>>());
+    // A whole copy that the repair has left out comes back as it was.
+    let as_held = |(shard, held): &(Shard, &Holders)| Shard { copies: held.copies.clone(), ..shard.clone() };
+    let as_held = Vec::from_iter(split.iter().map(as_held));
+    stand_ins::amend_owners(site, &as_held, &mut owners);
     let holding = |(shard, held): &(Shard, &Holders)| {
         held.best_first().chain(shard.copies.iter().map(|copy| copy.node)).collect::<Vec<_>>()
     };
-    let sets = ring.ideal(owners.iter().map(|owner| owner.node).zip(split.iter().map(holding)).collect());
+    let mut sets = ring.ideal(owners.iter().map(|owner| owner.node).zip(split.iter().map(holding)).collect());
+    let mut uses = BTreeMap::new();
+    for ((shard, holders), set) in as_held.iter().zip(split.iter().map(holding)).zip(&mut sets) {
+        stand_ins::amend_copies(site, shard, set, &holders, ring.neighbours(set[0]), &mut uses);
+    }
     for (((shard, held), owner), copies) in split.iter_mut().zip(owners).zip(sets) {
         let lacking: Vec<_> = copies.iter().copied().filter(|node| shard.copy_on(*node).is_none()).collect();
-        if owner != shard.owner || !lacking.is_empty() || copies.len() != shard.copies.len() {
+        let goal = Goal { owner, copies };
+        if owner != shard.owner || !lacking.is_empty() || shard.copies.iter().any(|copy| !goal.keeps(copy.node)) {
             shard.copies.extend(lacking.into_iter().map(|node| held.copy_on(node)));
-            shard.goal = Some(Goal { owner, copies });
+            shard.goal = Some(goal);
         }
     }
     split

@@ -2,6 +2,8 @@ use std::sync::Arc;
 
 use consensus::Machine;
 use proptest::prelude::*;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 use trace::Generation;
 
 use super::*;
@@ -22,7 +24,8 @@ fn members(numbers: impl IntoIterator<Item = u16>, a_machine: u16, workers: u32)
 
 fn era(members: Vec<Member>, copies: u32, place: impl FnOnce(&Site) -> Vec<Shard>) -> Era {
     let draining = BTreeSet::new();
-    let shards = place(&Site { members: &members, draining: &draining, copies });
+    let shards =
+        place(&Site { members: &members, draining: &draining, copies, passed_over: &draining, is_uneven: false });
     let draft = Draft {
         set_aside: Default::default(),
         generation: Generation(1),
@@ -38,6 +41,7 @@ fn era(members: Vec<Member>, copies: u32, place: impl FnOnce(&Site) -> Vec<Shard
         copies,
         writable: true,
         evaluator: 0,
+        passed_over: BTreeSet::new(),
     };
     let mut ledger = Ledger::default();
     ledger.apply(Command::Begin(Box::new(draft))).unwrap();
@@ -168,6 +172,40 @@ proptest! {
             prop_assert!(era.is_well_formed());
             prop_assert!(worst_load(&era) < 1.14, "{}", worst_load(&era));
             prop_assert!(widest_neighbourhood(&era) <= 9);
+        }
+    }
+
+    #[test]
+    fn one_repair_goes_round_the_nodes_that_are_passed_over_and_drops_no_copy_that_counts(
+        nodes in 2..14_u16,
+        a_machine in 1..3_u16,
+        copies in 1..4_u32,
+        rounds in prop::collection::vec((any::<u16>(), any::<u16>(), any::<u64>()), 1..5),
+    ) {
+        let mut era = era(members(0..nodes, a_machine, 1), copies, found);
+        let whole = |era: &Era, shard: &Shard| {
+            let whole = shard.copies.iter().filter(|copy| copy.whole).map(|copy| era.member(copy.node));
+            crate::era::machines(whole).min(copies as usize)
+        };
+        for (passed_over, leaving, seed) in rounds {
+            let mut rng = SmallRng::seed_from_u64(seed);
+            era.shards.iter_mut().flat_map(|shard| &mut shard.copies).for_each(|it| it.whole = rng.random_bool(0.7));
+            let addresses = || era.members.iter().map(|member| member.address.clone());
+            let passed_over = BTreeSet::from_iter(addresses().filter(|it| passed_over >> it.port() & 1 == 1));
+            era.draining = addresses().filter(|it| it.port() == leaving % (2 * nodes)).collect();
+            let site = Site { is_uneven: true, ..Site::of(&era, &passed_over) };
+            let next = Era { shards: repair(&era, &site, &Default::default()), ..era.clone() };
+            prop_assert!(next.is_well_formed() && !can_stand_in(&next, &site));
+            let mut switched = next.clone();
+            switched.shards.iter_mut().flat_map(|shard| &mut shard.copies).for_each(|copy| copy.whole = true);
+            switched.shards = switch(&switched);
+            prop_assert!(switched.is_well_formed());
+            let staying = crate::era::machines(era.members.iter().filter(|it| !era.draining.contains(&it.address)));
+            for (shard, switched) in next.shards.iter().zip(&switched.shards) {
+                prop_assert!(whole(&next, shard) >= whole(&era, era.shard_at(shard.range.first)));
+                prop_assert!(whole(&next, switched) >= staying.min(copies as usize));
+            }
+            era = next;
         }
     }
 }

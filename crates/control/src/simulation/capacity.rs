@@ -51,7 +51,7 @@ fn owner_of(era: &Era, place: u64) -> HostId {
 }
 
 /// A cluster with two copies of 600 MiB, and one node to spare. Each has so much room.
-fn filled(nodes: usize, memory_mib: u64, disk_mib: u64) -> World {
+pub(super) fn filled(nodes: usize, memory_mib: u64, disk_mib: u64) -> World {
     let mut world = settled(Shape { copies: 2, spares: 1, ..shape(nodes) });
     for host in &mut world.hosts {
         host.capacity_bytes = memory_mib * MIB;

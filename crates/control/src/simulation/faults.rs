@@ -56,13 +56,18 @@ pub(super) fn run(seed: u64, bug: Option<Bug>) -> (World, Checked) {
 
 impl World {
     pub(super) fn suffer(&mut self, mean_gap: Duration, bad_clock: HostId) -> Checked {
+        self.draw_faults(mean_gap, bad_clock)?;
+        self.heal();
+        self.await_repair(REPAIR_LIMIT)
+    }
+
+    pub(super) fn draw_faults(&mut self, mean_gap: Duration, bad_clock: HostId) -> Checked {
         while self.now < FAULTS_LAST {
             let gap = self.up_to(2 * mean_gap);
             self.run_for(gap)?;
             self.draw_fault(bad_clock)?;
         }
-        self.heal();
-        self.await_repair(REPAIR_LIMIT)
+        Ok(())
     }
 
     fn fault(&mut self, after: Duration, fault: Fault) {

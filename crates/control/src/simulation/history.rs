@@ -126,7 +126,7 @@ impl World {
                     "generation {} of {members:?} under {}: {}",
                     era.generation, era.coordinator, draft.cause
                 ));
-                check_placement(&era)
+                check_placement(&era, &self.log.ledger.passed_over)
             }
             Command::Commit { generation, time, catalog, .. } => {
                 let mut tick = *time;
@@ -312,13 +312,17 @@ impl World {
     }
 }
 
-fn check_placement(era: &Era) -> Checked {
+fn check_placement(era: &Era, passed_over: &BTreeSet<exchange::Address>) -> Checked {
     require(era.is_well_formed(), || "the shards don't cover every place once".into())?;
     let wanted = crate::era::machines(era.members.iter().filter(|it| !era.draining.contains(&it.address)));
     for shard in &era.shards {
         let machines = crate::era::machines(shard.copies.iter().map(|copy| era.member(copy.node)));
         require(machines >= wanted.min(era.copies as usize), || format!("{shard:?} has too few copies"))?;
-        require(shard.goal.is_some() || machines == shard.copies.len(), || format!("{shard:?} is twice on a machine"))?;
+        // The stand-in for an owner's disk may be on the same machine.
+        let is_beside_owner = passed_over.contains(&era.member(shard.owner.node).address);
+        let others = shard.copies.iter().filter(|copy| !is_beside_owner || copy.node != shard.owner.node);
+        let are_apart = crate::era::machines(others.clone().map(|copy| era.member(copy.node))) == others.count();
+        require(shard.goal.is_some() || are_apart, || format!("{shard:?} is twice on a machine"))?;
     }
     Ok(())
 }

@@ -10,6 +10,7 @@ mod faults;
 mod history;
 mod log;
 mod node;
+mod refusals;
 mod stragglers;
 mod tests;
 
@@ -89,6 +90,7 @@ struct Host {
     /// What its shards may take, in memory and on its disk.
     capacity_bytes: u64,
     disk_bytes: u64,
+    fails_snapshots: bool,
     messages_heard: u64,
 }
 
@@ -99,6 +101,7 @@ struct Process {
     /// With the term in which it was made.
     coordinator: Option<(u64, Coordinator)>,
     work: node::Work,
+    refuses_copies_until: Duration,
 }
 
 #[allow(clippy::large_enum_variant, reason = "most events are messages")]
@@ -176,6 +179,7 @@ impl World {
             machine_state: Machine::default(),
             capacity_bytes: u64::MAX,
             disk_bytes: u64::MAX,
+            fails_snapshots: false,
             messages_heard: 0,
         };
         let mut world = Self {
@@ -247,7 +251,14 @@ impl World {
             let mut membership = Membership::new(member, host.capacity_bytes, host.disk.witnessed);
             membership.set_disk(disk);
             let work = node::Work::default();
-            host.process = Some(Process { incarnation, started: self.now, membership, coordinator: None, work });
+            host.process = Some(Process {
+                incarnation,
+                started: self.now,
+                membership,
+                coordinator: None,
+                work,
+                refuses_copies_until: Duration::ZERO,
+            });
             let delay = self.up_to(BEAT);
             self.after_on(delay, id, Local::Beat);
         }

@@ -266,6 +266,11 @@ impl World {
         if self.filling_needs_ticks && through == era.start {
             return Ok(());
         }
+        if self.hosts[host].fails_snapshots && !filling.is_empty() {
+            let process = self.hosts[host].process.as_mut().expect("only a running host fills");
+            process.refuses_copies_until = self.now + super::refusals::REFUSAL;
+            return Ok(());
+        }
         for shard in filling {
             let owner = self.peer(host, host_at(&era.member(shard.owner.node).address), era.generation);
             if owner.is_some_and(|it| it.loaded.covers(shard.range) && it.committed >= through)

@@ -59,6 +59,7 @@ impl World {
         let now = self.now;
         let started = now - self.clocks(host).uptime;
         let sync_ms = self.hosts[host].sync_takes.as_millis() as u32;
+        let refuses_copies = self.hosts[host].process.as_ref().is_some_and(|it| now < it.refuses_copies_until);
         let machine = &mut self.hosts[host].machine_state;
         machine.beats.retain(|beat| *beat >= started);
         machine.beats.push_back(now);
@@ -79,6 +80,7 @@ impl World {
             cores_idle_percent: if machine.rivals > 0 { 0 } else { 100 - machine.running_percent },
             sync_ms,
             memory: machine.memory,
+            refuses_copies,
             ..Measurements::default()
         };
         self.tell(host, membership::Event::Measured(self.with_sizes(host, measurements)))

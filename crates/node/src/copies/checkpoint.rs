@@ -17,7 +17,7 @@ use trace::{Chunk, Compaction, PlaceRange, Time};
 
 use super::schedule::{self, OwnedShard};
 use super::supply::pages;
-use super::{NetSize, Replication};
+use super::{NetSize, NoRoom, Replication};
 use crate::core::{Tenure, blocking};
 use crate::memory::{Mark, turns};
 use crate::read::ticks;
@@ -97,6 +97,7 @@ pub async fn save_owned(core: &Arc<Replication>, tenure: &Tenure, checkpoints: C
                 && let Err(error) = save(core, shard, checkpoints, bases.contains(&range)).await
             {
                 tracing::warn!(%range, error = format!("{error:#}"), "a shard is left out of this checkpoint");
+                core.keeping.lock().refusal.note(Instant::now(), range, &error);
             }
         }
     };
@@ -158,7 +159,7 @@ async fn save(core: &Arc<Replication>, shard: &Shard, checkpoints: Checkpoints, 
         let bytes = if parent.is_some() { shard.size.increment_bytes } else { shard.size.base_bytes };
         let is_base = parent.is_none();
         // With views, the pages are weighed as they come, which tells whether it is the views that don't fit.
-        ensure!(!is_tables_only || store.usage()?.fits_snapshot(bytes, is_base), "the disk is full");
+        ensure!(!is_tables_only || store.usage()?.fits_snapshot(bytes, is_base), NoRoom("the disk is full"));
         let parent_views = parent.map(views_of);
         let SnapshotPlan { since, views, batches } =
             image.plan_snapshot(range, parent_views.as_ref().map(|views| (saved, views)));

@@ -14,6 +14,7 @@ use trace::{Generation, PlaceSet, Time};
 
 use super::Replication;
 use super::mirror::{self, Wanted};
+use super::refusal::Refusal;
 use super::unsent::UnsentSections;
 use super::{SHARDS_AT_ONCE_A_WORKER, checkpoint, end_of, promote, report_copies, schedule, unstored, wholeness};
 use crate::core::{Progress, Tenure, blocking};
@@ -42,6 +43,7 @@ pub struct Keeping {
     pub(super) needing_bases: PlaceSet,
     /// Of the checkpoint that is being taken.
     pub(super) unsent: UnsentSections,
+    pub(super) refusal: Refusal,
 }
 
 impl Default for Keeping {
@@ -54,6 +56,7 @@ impl Default for Keeping {
             crowded_at: None,
             needing_bases: PlaceSet::empty(),
             unsent: UnsentSections::default(),
+            refusal: Refusal::default(),
         }
     }
 }
@@ -156,12 +159,14 @@ async fn copy_for_checkpoint(core: &Replication, tenure: &Tenure, shard: &Shard,
         && let Err(error) = unstored::fetch(core, &tenure.era, shard, target).await
     {
         tracing::warn!(range = %shard.range, error = format!("{error:#}"), "a shard was not copied from memory");
+        core.keeping.lock().refusal.note(Instant::now(), shard.range, &error);
     }
 }
 
 async fn fetch(core: &Replication, tenure: &Tenure, shard: &Shard, wanted: Wanted) {
     if let Err(error) = mirror::fetch(core, &tenure.era, shard.owner.node, shard, wanted).await {
         tracing::warn!(range = %shard.range, error = format!("{error:#}"), "a snapshot was not copied");
+        core.keeping.lock().refusal.note(Instant::now(), shard.range, &error);
     }
 }
 
@@ -209,6 +214,7 @@ async fn review(core: &Replication, generation: Generation) -> store::Result<()>
     blocking(move || store.forget(generation, &kept.complement())).await;
     promote(core, checkpoints.saved).await;
     let lacking = report_copies(core, &tenure, committed)?;
+    core.control.set_refuses_copies(core.keeping.lock().refusal.review(Instant::now(), &lacking));
 
     let usage = core.store.usage()?;
     let is_crowded = core.keeping.lock().review_crowding(usage);

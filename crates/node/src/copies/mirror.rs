@@ -16,7 +16,7 @@ use store::{Snapshot, SnapshotId};
 use trace::{Generation, PlaceRange, Time};
 
 use super::supply::TIMEOUT;
-use super::{NetSize, Replication, end_of};
+use super::{NetSize, NoRoom, Replication, end_of};
 use crate::core::blocking;
 
 const SNAPSHOTS: Streaming<Request, WithBytes<Result<Item, String>>> = Streaming::new("node.snapshot");
@@ -107,7 +107,7 @@ impl CopyRoom {
         super::require_room(core, is_base, has_views, bytes)?;
         self.net_size.add(core, is_base, bytes)?;
         let fits = !self.is_new_copy || core.store.usage()?.fits_new_copy(bytes, is_base);
-        ensure!(fits, "the disk has no room for a new copy; delete rows, drop a table, or add nodes");
+        ensure!(fits, NoRoom("the disk has no room for a new copy; delete rows, drop a table, or add nodes"));
         Ok(())
     }
 }

@@ -9,6 +9,7 @@
 //! | `mirror` | every other replica copies the snapshots that it lacks from the owner's disk |
 //! | `unsent` | spares the disk those reads, where memory allows |
 //! | `unstored` | a replica that is not whole is filled from the owner's memory, if the owner can't write a snapshot |
+//! | `refusal` | a node whose disk keeps failing to save a new copy asks that another take it |
 //! | `restore` | a new owner opens its own replica, without reading the snapshots |
 //! | `load` | one that has no snapshots to open reads the tables from whatever disks have them |
 //! | `keeper` | runs the first two, and the scrub |
@@ -17,6 +18,7 @@ mod checkpoint;
 mod keeper;
 mod load;
 mod mirror;
+mod refusal;
 mod replication;
 mod restore;
 mod schedule;
@@ -42,6 +44,18 @@ use crate::core::{Tenure, blocking};
 const SHARDS_AT_ONCE_A_WORKER: usize = 2;
 /// More than a disk can take between two weighings. With this much room, it is not weighed again for each page.
 const AMPLE_BYTES: u64 = 4 << 30;
+
+/// This node's own disk can't take a snapshot.
+#[derive(Debug)]
+struct NoRoom(&'static str);
+
+impl std::fmt::Display for NoRoom {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str(self.0)
+    }
+}
+
+impl std::error::Error for NoRoom {}
 
 fn serve(core: &Arc<Replication>) {
     supply::serve(core);
@@ -77,7 +91,7 @@ fn require_room(core: &Replication, is_base: bool, has_views: bool, bytes: u64) 
         core.keeping.lock().note_crowding();
         anyhow::bail!("the disk has no room for views, so the next checkpoints save only the tables");
     }
-    anyhow::ensure!(usage.fits_snapshot(bytes, is_base), "the disk is full");
+    anyhow::ensure!(usage.fits_snapshot(bytes, is_base), NoRoom("the disk is full"));
     Ok(())
 }
 
@@ -100,7 +114,7 @@ impl NetSize {
         self.written_bytes += bytes;
         let is_cheap = self.written_bytes <= Self::LEEWAY_BYTES + if is_base { self.chain_bytes } else { 0 };
         let fits = is_cheap || core.last_room_bytes().is_none() || !core.store.usage()?.crowds_out_deletes(bytes);
-        anyhow::ensure!(fits, "the disk is full");
+        anyhow::ensure!(fits, NoRoom("the disk is full"));
         Ok(())
     }
 }
