@@ -34,6 +34,9 @@ pub(crate) struct Ledger {
     /// An earlier build drops this when it stores the ledger. Times then have no stamp, and never a wrong one.
     #[serde(deserialize_with = "default_if_missing")]
     lineage: Arc<Lineage>,
+    /// See [`Draft::passed_over`].
+    #[serde(deserialize_with = "default_if_missing")]
+    pub passed_over: Arc<BTreeSet<Address>>,
     /// The era of the last commit, since later ones forget which of their holders were whole then. It only says whom to try
     /// first, and is not stored: a voter lacks it from when it loads a snapshot until the next commit.
     #[serde(skip)]
@@ -99,6 +102,9 @@ pub(crate) struct Draft {
     pub evaluator: u64,
     #[serde(deserialize_with = "default_if_missing")]
     pub stamp: Stamp,
+    /// Members that are given no new copies, because their disks have failed to take some.
+    #[serde(deserialize_with = "default_if_missing")]
+    pub passed_over: BTreeSet<Address>,
 }
 
 /// What a node says about its own copy of a shard.
@@ -130,6 +136,7 @@ impl Ledger {
             self.evaluator = Evaluator { id: draft.evaluator, changed: self.committed };
         }
         Arc::make_mut(&mut self.lineage).push(self.committed, draft.stamp);
+        self.passed_over = Arc::new(draft.passed_over);
         let drained = Arc::make_mut(&mut self.drained);
         drained.extend(draft.drained);
         drained.drain(..drained.len().saturating_sub(DRAINED_REMEMBERED));
@@ -232,6 +239,7 @@ mod tests {
             writable: true,
             evaluator,
             stamp: Stamp(evaluator),
+            passed_over: BTreeSet::new(),
         }))
     }
 
