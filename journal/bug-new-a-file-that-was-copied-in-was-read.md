@@ -20,6 +20,10 @@ If it is of another cluster, [its stamp](bug-new-a-file-of-a-clone-was-read.md) 
 A backup from before the upgrade has no list. Copied into a folder on which a node had only been started, all of it was at first set aside.
 Such a folder is now refused and left as it is, and the message says what to do.
 
+If a folder with a foreign file of a higher series is run by be0037a or earlier, that build numbers its files on from the foreign one, and the next
+upgrade sets them aside too. The node then holds less, like one whose disk went back, and the other copies mend it. Refusing such a folder was tried and undone. It
+can't be told from one with files that were copied in from a folder of 1e53fc6, so one stray file kept a node from starting, and a cold start of three waited for it.
+
 **Test:** `crates/store/src/tests/cases.rs`, `a_file_that_is_copied_in_from_another_folder_is_set_aside` and those after it;
 `tests/test_faults_disks.py`, `test_a_log_file_of_another_cluster_is_set_aside_and_the_one_that_it_replaced_is_mended`.
 

@@ -33,10 +33,6 @@ pub enum Error {
         "{0} was written by another cluster, or by a clone of this one; move it out of the folder, and restart this node"
     )]
     Foreign(PathBuf),
-    #[error(
-        "{0} is not numbered as this folder's files are; move it out if it was copied in, but if an earlier release wrote it here, empty the folder or dump the cluster with that release"
-    )]
-    Misnumbered(PathBuf),
     #[error("this disk has not yet entered generation {0}, so it can't tell what was committed; ask again shortly")]
     Behind(Generation),
     #[error("generation {generation}, starting at time {start}, is behind what this disk knows to be committed")]

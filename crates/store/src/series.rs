@@ -6,8 +6,7 @@
 //!
 //! A store whose list is missing or damaged takes all the files that it finds for its own, unless they are of two series, so
 //! damage to the list costs no data. A build that knows no series numbers its files on from the highest, and so it too
-//! stays within the series, unless it finds a file of a higher one. So such files are set aside only if they have stamps,
-//! which that build does not write, and otherwise the folder is refused.
+//! stays within the series, unless it finds a file of a higher one. Then what it writes is set aside with that file.
 //!
 //! What passes here is still checked against the cluster's history, by [`Store::enter`](crate::Store::enter).
 
@@ -17,14 +16,10 @@ use std::hash::{BuildHasher, RandomState};
 use std::ops::Range;
 use std::path::Path;
 
-use trace::Stamp;
-
 use crate::disk;
 use crate::error::{Error, Result, during};
 use crate::folder::{sealed, unsealed};
-use crate::log::{self, TickHead};
 use crate::record::RecordFile;
-use crate::snapshot::{self, SnapshotHead};
 
 const EXTENSION: &str = "series";
 /// A name with this after its own extension is no longer one of ours.
@@ -56,28 +51,12 @@ pub(crate) fn keep_own(directory: &Path, mut files: Vec<RecordFile>) -> Result<V
     if own.len() == 1 && foreign.iter().any(|file| series_of(file) < SERIES.start) {
         return Err(Error::Unlisted(path));
     }
-    if let Some(file) = foreign.iter().find(|file| series_of(file) > series && lacks_stamp(file)) {
-        return Err(Error::Misnumbered(file.path()));
-    }
     foreign.iter().for_each(|file| set_aside(&file.path()));
     Ok(own)
 }
 
 fn series_of(file: &RecordFile) -> u64 {
     file.number / FILES_A_SERIES
-}
-
-/// Whether it is a segment or a snapshot in which no stamp can be read.
-fn lacks_stamp(file: &RecordFile) -> bool {
-    let source = file.open().ok();
-    let stamp = match file.path().extension().and_then(|extension| extension.to_str()) {
-        Some(log::EXTENSION) => source.and_then(|mut it| it.record::<TickHead>(0)).map(|first| first.stamp),
-        Some(snapshot::EXTENSION | snapshot::PENDING_EXTENSION) => {
-            source.and_then(|mut it| it.record::<SnapshotHead>(0)).map(|first| first.stamp)
-        }
-        _ => return false,
-    };
-    stamp.is_none_or(|stamp| stamp == Stamp::NONE)
 }
 
 /// The stems that `file` names, if it is a sound list. Its own comes first.

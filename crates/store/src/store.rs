@@ -310,8 +310,9 @@ impl Store {
 
     /// Begins a snapshot, whose checkpoint must be a committed time.
     pub fn begin_snapshot(&self, description: Description) -> Result<SnapshotWriter> {
-        let (generation, _) = self.witnessed();
-        let stamp = self.0.index.lock().lineage.at(description.through);
+        let index = self.0.index.lock();
+        let ((generation, _), stamp) = (index.witnessed(), index.lineage.at(description.through));
+        drop(index);
         let mut writer = self.begin_copy(description.id)?;
         writer.record(SnapshotHead::Begin { generation, description }, stamp, &[])?;
         Ok(writer)

@@ -575,7 +575,7 @@ fn copy_in(from: &TempDir, extension: &str, to: &TempDir) {
 #[test]
 fn a_file_that_is_copied_in_from_another_folder_is_set_aside() {
     let builds = [open_folder, open_without_series];
-    let others = [|directory: &TempDir| open_stamped(directory, 7), open_without_series];
+    let others = [|directory: &TempDir| open_stamped(directory, 7), open_folder, open_without_series];
     for (open_own, open_other) in builds.into_iter().flat_map(|own| others.map(|other| (own, other))) {
         for (extension, replaces) in ["log", "snapshot", "pending"].into_iter().flat_map(|it| [(it, false), (it, true)])
         {
@@ -761,21 +761,40 @@ fn a_foreign_base_costs_no_file_before_it_is_recognised() {
     assert_eq!(holdings(&start_in(&own, &[(0, 7), (3, 9)]).unwrap()), [(ALL, 0, 3)]);
 }
 
+/// Two folders of which the first has the lower series.
+fn folders_in_order() -> [TempDir; 2] {
+    let mut directories = [(); 2].map(|()| tempdir().unwrap());
+    directories.iter().for_each(|it| drop(open_folder(it)));
+    directories.sort_by_key(|it| table_file(it, "series").file_name().map(ToOwned::to_owned));
+    directories
+}
+
 #[test]
-fn files_that_an_earlier_build_numbered_on_from_a_foreign_one_are_not_set_aside() {
+fn a_file_of_a_higher_series_keeps_no_store_from_opening_though_it_has_no_stamp() {
+    for is_damaged in [false, true] {
+        let [own, other] = folders_in_order();
+        append(&open_folder(&own), 1..=2);
+        append(&open_folder(&other), 1..=5);
+        if is_damaged {
+            edit(&table_file(&other, "log"), Vec::clear);
+        }
+        copy_in(&other, "log", &own);
+        assert_eq!(holdings(&open_folder(&own)), [(ALL, 0, 2)]);
+    }
+}
+
+#[test]
+fn files_that_an_earlier_build_numbered_on_from_a_foreign_one_are_neither_claimed_nor_lost() {
     for stamp in [0, 8] {
-        let mut directories = [(); 2].map(|()| tempdir().unwrap());
-        directories.iter().for_each(|it| drop(open_folder(it)));
-        directories.sort_by_key(|it| table_file(it, "series").file_name().map(ToOwned::to_owned));
-        let [own, other] = directories;
+        let [own, other] = folders_in_order();
         append(&open_folder(&own), 1..=2);
         append(&open_stamped(&other, stamp), 1..=1);
         copy_in(&other, "log", &own);
         append(&open_without_series(&own), 3..=4);
-        let before = files(&own.path().join("tables"));
-        let outcome = Store::open_in(&crate::Folder::open(own.path()).unwrap());
-        assert_eq!(files(&own.path().join("tables")), before);
-        assert!(matches!(outcome, Err(Error::Misnumbered(_))));
+        let contents = || Vec::from_iter(files(&own.path().join("tables")).iter().map(|it| fs::read(it).unwrap()));
+        let before = contents();
+        assert_eq!(holdings(&open_folder(&own)), [(ALL, 0, 2)]);
+        assert_eq!(contents(), before);
     }
 }
 
