@@ -15,10 +15,14 @@ since another node's log doubles rows.
 Otherwise a node without a sound list takes what it finds for its own, or damage to one small file would cost a whole copy. So a file is not
 recognised if it was copied in before the upgrade, or if the list was lost too and only one series is left. Nor is one that was renamed into the series, or that comes from a clone of the same folder.
 Such a file no longer doubles rows: ticks that two segments of one generation hold count as damaged in both, and the other copies supply them.
-If it is of another cluster, it [can still be read](bug-new-a-file-of-another-cluster-can-pass-for-a-nodes-own.md).
+If it is of another cluster, [its stamp](bug-new-a-file-of-a-clone-was-read.md) gives it away, but one from before there were stamps [can still be read](bug-new-a-file-of-another-cluster-can-pass-for-a-nodes-own.md).
 
 A backup from before the upgrade has no list. Copied into a folder on which a node had only been started, all of it was at first set aside.
 Such a folder is now refused and left as it is, and the message says what to do.
+
+If a folder with a foreign file of a higher series is run by be0037a or earlier, that build numbers its files on from the foreign one, and the next
+upgrade sets them aside too. The node then holds less, like one whose disk went back, and the other copies mend it. Refusing such a folder was tried and undone. It
+can't be told from one with files that were copied in from a folder of 1e53fc6, so one stray file kept a node from starting, and a cold start of three waited for it.
 
 **Test:** `crates/store/src/tests/cases.rs`, `a_file_that_is_copied_in_from_another_folder_is_set_aside` and those after it;
 `tests/test_faults_disks.py`, `test_a_log_file_of_another_cluster_is_set_aside_and_the_one_that_it_replaced_is_mended`.

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use exchange::Address;
 use serde::{Deserialize, Serialize};
-use trace::{Generation, PlaceRange, Time};
+use trace::{Generation, Lineage, PlaceRange, Time};
 
 use crate::{Catalog, Checkpoints, Slowness};
 
@@ -60,7 +60,15 @@ pub struct ShardCopy {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Goal {
     pub owner: Owner,
+    /// The owner is among them, unless it owns the shard already and another node stands in for its disk.
     pub copies: Vec<NodeId>,
+}
+
+impl Goal {
+    /// Whether `node` is still to log the shard after the switch.
+    pub(crate) fn keeps(&self, node: NodeId) -> bool {
+        node == self.owner.node || self.copies.contains(&node)
+    }
 }
 
 /// A range of places, with the nodes that hold it.
@@ -163,6 +171,9 @@ pub struct Era {
     /// room for it, so the ledger and the message that brings an era each keep it beside that.
     #[serde(skip)]
     pub evaluator_changed: Time,
+    /// Through this generation. It is kept beside the era in the same way.
+    #[serde(skip)]
+    pub lineage: Arc<Lineage>,
 }
 
 impl Era {

@@ -138,9 +138,10 @@ impl Control {
             incarnation: Incarnation(rand::random()),
         };
         let (directives, received) = mpsc::channel(MOST_DIRECTIVES);
-        let evaluator = network.evaluator();
+        let (evaluator, stamp) = (network.evaluator(), trace::Stamp(member.incarnation.0));
         let shell = Shell::new(log, network, Membership::new(member, config.capacity_bytes, witnessed), directives);
-        let settings = Settings { address: config.address, expect: expect.unwrap_or(1), fan_out: FAN_OUT, evaluator };
+        let settings =
+            Settings { address: config.address, expect: expect.unwrap_or(1), fan_out: FAN_OUT, evaluator, stamp };
         let task = tokio::spawn(shell.clone().run(settings, scratch));
         Ok((Self { shell, task: Arc::new(AbortOnDropHandle::new(task)) }, received))
     }
@@ -249,6 +250,11 @@ impl Control {
     pub fn set_space(&self, memory: Space, disk: Space, stored_bytes: u64) {
         *self.shell.meter.space.lock() = (memory, disk, stored_bytes);
         self.shell.set_disk(disk);
+    }
+
+    /// While this is set, the copies that this node has yet to fill go to other nodes, if any can take them.
+    pub fn set_refuses_copies(&self, refuses: bool) {
+        self.shell.meter.refuses_copies.store(refuses, std::sync::atomic::Ordering::Relaxed);
     }
 
     /// Starts moving the shards off the node at `address`, which is then left out until its process restarts. An
