@@ -60,15 +60,8 @@ pub struct ShardCopy {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Goal {
     pub owner: Owner,
-    /// The owner is among them, unless it owns the shard already and another node stands in for its disk.
+    /// The owner is always among them, even if another node stands in for its disk. Earlier builds read stored goals too.
     pub copies: Vec<NodeId>,
-}
-
-impl Goal {
-    /// Whether `node` is still to log the shard after the switch.
-    pub(crate) fn keeps(&self, node: NodeId) -> bool {
-        node == self.owner.node || self.copies.contains(&node)
-    }
 }
 
 /// A range of places, with the nodes that hold it.

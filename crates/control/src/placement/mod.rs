@@ -125,16 +125,16 @@ pub(crate) fn can_relieve(era: &Era, unloadable: &PlaceSet) -> bool {
 /// Whether some shards are moving, and every copy that they need is whole.
 pub(crate) fn can_switch(era: &Era) -> bool {
     era.shards.iter().any(|shard| shard.goal.is_some())
-        && era.shards.iter().all(|shard| shard.goal.is_none() || is_filled(shard))
+        && era.shards.iter().all(|shard| shard.goal.is_none() || is_filled(era, shard))
 }
 
 /// Switches filled shards to their goals.
 pub(crate) fn switch(era: &Era) -> Vec<Shard> {
     let mut shards = era.shards.clone();
-    for shard in shards.iter_mut().filter(|shard| is_filled(shard)) {
+    for shard in shards.iter_mut().filter(|shard| is_filled(era, shard)) {
         if let Some(goal) = shard.goal.take() {
             shard.owner = goal.owner;
-            let dropped = shard.copies.extract_if(.., |copy| !goal.keeps(copy.node));
+            let dropped = shard.copies.extract_if(.., |copy| !goal.copies.contains(&copy.node));
             shard.former.extend(dropped.map(|copy| era.member(copy.node).address.clone()));
         }
     }
@@ -145,12 +145,12 @@ pub(crate) fn switch(era: &Era) -> Vec<Shard> {
 pub(crate) fn hand_over_early(shard: &mut Shard) {
     let Some(goal) = shard.goal.take() else { return };
     shard.owner = goal.owner;
-    shard.goal = shard.copies.iter().any(|copy| !goal.keeps(copy.node)).then_some(goal);
+    shard.goal = (shard.copies.len() > goal.copies.len()).then_some(goal);
 }
 
-fn is_filled(shard: &Shard) -> bool {
+fn is_filled(era: &Era, shard: &Shard) -> bool {
     let is_whole = |node: &NodeId| shard.copy_on(*node).is_some_and(|copy| copy.whole);
-    shard.goal.as_ref().is_some_and(|goal| goal.copies.iter().all(is_whole))
+    shard.goal.as_ref().is_some_and(|goal| stand_ins::awaited(era, goal).iter().all(is_whole))
 }
 
 /// Who among the new members holds some of a shard.
@@ -238,10 +238,9 @@ fn set_goals<'a>(
     }
     for (((shard, held), owner), copies) in split.iter_mut().zip(owners).zip(sets) {
         let lacking: Vec<_> = copies.iter().copied().filter(|node| shard.copy_on(*node).is_none()).collect();
-        let goal = Goal { owner, copies };
-        if owner != shard.owner || !lacking.is_empty() || shard.copies.iter().any(|copy| !goal.keeps(copy.node)) {
+        if owner != shard.owner || !lacking.is_empty() || copies.len() != shard.copies.len() {
             shard.copies.extend(lacking.into_iter().map(|node| held.copy_on(node)));
-            shard.goal = Some(goal);
+            shard.goal = Some(Goal { owner, copies });
         }
     }
     split

@@ -7,7 +7,8 @@ use std::collections::BTreeMap;
 
 use super::Site;
 use super::balance::Loads;
-use crate::{Era, NodeId, Owner, Shard};
+use crate::era::machines;
+use crate::{Era, Goal, NodeId, Owner, Shard};
 
 impl Site<'_> {
     fn stays(&self, node: NodeId) -> bool {
@@ -33,12 +34,20 @@ impl Site<'_> {
     }
 }
 
+/// The copies that must be whole before the switch to `goal`: all but that of an owner which has a stand-in.
+pub(super) fn awaited(era: &Era, goal: &Goal) -> Vec<NodeId> {
+    let machines = |nodes: &[NodeId]| machines(nodes.iter().map(|node| era.member(*node)));
+    let others = Vec::from_iter(goal.copies.iter().copied().filter(|node| *node != goal.owner.node));
+    let has_stand_in = machines(&others) >= machines(&goal.copies).min(era.copies as usize);
+    if has_stand_in { others } else { goal.copies.clone() }
+}
+
 /// Whether a shard waits for a node that `site` passes over, though another could stand in. It never holds right after a
 /// [`super::repair`] for that site.
 pub(crate) fn can_stand_in(era: &Era, site: &Site) -> bool {
     era.shards.iter().any(|shard| {
         let present = || shard.copies.iter().map(|copy| copy.node).collect();
-        let planned = shard.goal.as_ref().map_or_else(present, |goal| goal.copies.clone());
+        let planned = shard.goal.as_ref().map_or_else(present, |goal| awaited(era, goal));
         let (stuck, sound): (Vec<_>, Vec<_>) = planned.into_iter().partition(|node| site.is_stuck(shard, *node));
         !stuck.is_empty() && site.stand_ins(shard, &sound).next().is_some()
     })
@@ -67,8 +76,8 @@ pub(super) fn amend_owners(site: &Site, shards: &[Shard], owners: &mut [Owner]) 
     }
 }
 
-/// Replaces the stuck nodes in `set`, even the owner: with the first of `holders` that will do, or else with one of the owner's
-/// `neighbours`, or with any node. `uses` counts how often each has stood in.
+/// Replaces the stuck nodes in `set`: with the first of `holders` that will do, or else with one of the owner's `neighbours`,
+/// or with any node. The owner, which comes first, stays beside its stand-in. `uses` counts how often each has stood in.
 pub(super) fn amend_copies(
     site: &Site,
     shard: &Shard,
@@ -77,6 +86,7 @@ pub(super) fn amend_copies(
     neighbours: &[NodeId],
     uses: &mut BTreeMap<NodeId, usize>,
 ) {
+    let owner = set[0];
     let stuck = Vec::from_iter(set.extract_if(.., |node| site.is_stuck(shard, *node)));
     if stuck.is_empty() {
         return;
@@ -94,5 +104,8 @@ pub(super) fn amend_copies(
         if site.has_vacancy(set, node) {
             set.push(node);
         }
+    }
+    if !set.contains(&owner) {
+        set.push(owner);
     }
 }

@@ -196,6 +196,9 @@ proptest! {
             let site = Site { is_uneven: true, ..Site::of(&era, &passed_over) };
             let next = Era { shards: repair(&era, &site, &Default::default()), ..era.clone() };
             prop_assert!(next.is_well_formed() && !can_stand_in(&next, &site));
+            // An earlier build keeps only the goal's copies at the switch.
+            let mut goals = next.shards.iter().filter_map(|shard| shard.goal.as_ref());
+            prop_assert!(goals.all(|goal| goal.copies.contains(&goal.owner.node)));
             let mut switched = next.clone();
             switched.shards.iter_mut().flat_map(|shard| &mut shard.copies).for_each(|copy| copy.whole = true);
             switched.shards = switch(&switched);

@@ -5,9 +5,10 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::Duration;
 
 use bytes::Bytes;
+use exchange::Address;
 use rand::Rng;
 use store::{Extract, Holding};
-use trace::{Generation, PlaceRange, Time};
+use trace::{Generation, PlaceRange, PlaceSet, Time};
 
 use super::{Checked, EPOCH_MS, HostId, World, host_at};
 use crate::ledger::Command;
@@ -31,6 +32,8 @@ pub(super) struct History {
     /// Hosts whose disk has lost something since the cluster was last whole.
     pub bad_disks: BTreeSet<HostId>,
     absent: Vec<Member>,
+    /// For each node that is passed over, the places that it has owned meanwhile without a whole copy.
+    unsaved: BTreeMap<Address, PlaceSet>,
     names: u64,
     /// For each host and generation, the orders that no tick has shown yet.
     orders: BTreeMap<(HostId, Generation), Vec<Bytes>>,
@@ -126,7 +129,7 @@ impl World {
                     "generation {} of {members:?} under {}: {}",
                     era.generation, era.coordinator, draft.cause
                 ));
-                check_placement(&era, &self.log.ledger.passed_over)
+                self.history.check_placement(&era, &self.log.ledger.passed_over)
             }
             Command::Commit { generation, time, catalog, .. } => {
                 let mut tick = *time;
@@ -312,17 +315,24 @@ impl World {
     }
 }
 
-fn check_placement(era: &Era, passed_over: &BTreeSet<exchange::Address>) -> Checked {
-    require(era.is_well_formed(), || "the shards don't cover every place once".into())?;
-    let wanted = crate::era::machines(era.members.iter().filter(|it| !era.draining.contains(&it.address)));
-    for shard in &era.shards {
-        let machines = crate::era::machines(shard.copies.iter().map(|copy| era.member(copy.node)));
-        require(machines >= wanted.min(era.copies as usize), || format!("{shard:?} has too few copies"))?;
-        // The stand-in for an owner's disk may be on the same machine.
-        let is_beside_owner = passed_over.contains(&era.member(shard.owner.node).address);
-        let others = shard.copies.iter().filter(|copy| !is_beside_owner || copy.node != shard.owner.node);
-        let are_apart = crate::era::machines(others.clone().map(|copy| era.member(copy.node))) == others.count();
-        require(shard.goal.is_some() || are_apart, || format!("{shard:?} is twice on a machine"))?;
+impl History {
+    fn check_placement(&mut self, era: &Era, passed_over: &BTreeSet<Address>) -> Checked {
+        require(era.is_well_formed(), || "the shards don't cover every place once".into())?;
+        self.unsaved.retain(|address, _| passed_over.contains(address));
+        let wanted = crate::era::machines(era.members.iter().filter(|it| !era.draining.contains(&it.address)));
+        for shard in &era.shards {
+            let machines = crate::era::machines(shard.copies.iter().map(|copy| era.member(copy.node)));
+            require(machines >= wanted.min(era.copies as usize), || format!("{shard:?} has too few copies"))?;
+            let (owner, address) = (shard.owner.node, &era.member(shard.owner.node).address);
+            if passed_over.contains(address) && shard.copy_on(owner).is_some_and(|copy| !copy.whole) {
+                self.unsaved.entry(address.clone()).or_default().insert(shard.range);
+            }
+            // The stand-in for an owner's disk may be on the same machine, and that disk may have been mended since.
+            let has_stand_in = self.unsaved.get(address).is_some_and(|places| places.covers(shard.range));
+            let others = Vec::from_iter(shard.copies.iter().filter(|copy| !has_stand_in || copy.node != owner));
+            let are_apart = crate::era::machines(others.iter().map(|copy| era.member(copy.node))) == others.len();
+            require(shard.goal.is_some() || are_apart, || format!("{shard:?} is twice on a machine"))?;
+        }
+        Ok(())
     }
-    Ok(())
 }
