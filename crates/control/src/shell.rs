@@ -19,7 +19,7 @@ use tokio::time::MissedTickBehavior;
 use trace::{Generation, Time};
 
 use crate::clock::{BEAT, HEARTBEAT, Now};
-use crate::coordinator::{self, Coordinator, Settings};
+use crate::coordinator::{self, Coordinator, Settings, Turns};
 use crate::ledger::{Command, Ledger};
 use crate::membership::{self, Membership, Report};
 use crate::message::{CallId, Message, ToCoordinator, ToMember};
@@ -45,6 +45,7 @@ pub(crate) struct Shell {
     runtime: Handle,
     started: Instant,
     state: Mutex<State>,
+    turns: Mutex<Turns>,
 }
 
 struct State {
@@ -109,6 +110,7 @@ impl Shell {
             runtime,
             started,
             state: Mutex::new(state),
+            turns: Mutex::default(),
         });
         let weak = Arc::downgrade(&shell);
         shell.network.serve_notice(MESSAGE, move |_, message| deliver(&weak, message.into()));
@@ -233,10 +235,9 @@ impl Shell {
     async fn follow_log(self: &Arc<Self>, settings: Settings) {
         let mut status = self.log.status();
         loop {
-            let mut predecessor = None;
             let leads = |status: &consensus::Status| {
                 if let Some(leader) = status.leader.as_ref().filter(|it| it.address != settings.address) {
-                    predecessor = Some(leader.address.clone());
+                    self.turns.lock().note(&leader.address);
                 }
                 status.leading.is_some()
             };
@@ -244,7 +245,7 @@ impl Shell {
             tokio::select! {
                 _ = async { status.wait_for(|it| it.leading != Some(term)).await.map(drop) } => {}
                 () = async {
-                    self.lead(term, settings.clone(), predecessor).await;
+                    self.lead(term, settings.clone()).await;
                     self.state.lock().lead = None;
                     tokio::time::sleep(BEAT).await;
                 } => {}
@@ -254,12 +255,13 @@ impl Shell {
     }
 
     /// Returns when the log has failed to confirm something.
-    async fn lead(self: &Arc<Self>, term: Term, settings: Settings, predecessor: Option<Address>) {
+    async fn lead(self: &Arc<Self>, term: Term, settings: Settings) {
         let Ok(mut ledger) = self.log.read(term, Ledger::clone).await else { return };
         tracing::info!(generation = %ledger.generation(), time = %ledger.committed, "this node is now the coordinator");
         let (proposals, mut proposed) = mpsc::channel(MOST_PROPOSALS);
         let predecessor_silence = self.log.status().borrow().predecessor_silence;
-        let coordinator = Coordinator::new(settings, ledger.clone(), predecessor, predecessor_silence);
+        let turns = self.turns.lock().clone();
+        let coordinator = Coordinator::new(settings, ledger.clone(), turns, predecessor_silence);
         self.state.lock().lead = Some(Lead { term, coordinator, proposals });
         self.tell_coordinator(term, coordinator::Event::Voters(self.voters()));
         self.tell_coordinator(term, coordinator::Event::Beat);
@@ -374,7 +376,10 @@ impl Shell {
             }),
             coordinator::Action::Seat(nodes) => self.log.set_nodes(nodes),
             coordinator::Action::Resign => self.log.resign(lead.term),
-            coordinator::Action::ResignTo(heir) => self.log.resign_to(lead.term, heir),
+            coordinator::Action::ResignTo(heir, turns) => {
+                *self.turns.lock() = turns;
+                self.log.resign_to(lead.term, heir);
+            }
         }
     }
 

@@ -15,6 +15,7 @@ mod roster;
 mod run;
 mod stall;
 mod stragglers;
+mod turns;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -22,8 +23,6 @@ use std::time::Duration;
 
 use consensus::{Node, Standing};
 use exchange::Address;
-use rand::rngs::SmallRng;
-use rand::{Rng, SeedableRng};
 use trace::Generation;
 
 use crate::clock::{Awake, BEAT, Every, HEARTBEAT, Now, SILENCE};
@@ -36,6 +35,8 @@ use review::Concerns;
 use roster::{Health, Offence, Roster};
 use run::Run;
 use stragglers::{Progress, Stragglers};
+use turns::Heir;
+pub(crate) use turns::Turns;
 
 /// How often the voters' clocks are read.
 const CLOCK_PERIOD: Duration = Duration::from_millis(500);
@@ -86,8 +87,8 @@ pub(crate) enum Action {
     Seat(Vec<(Node, Standing)>),
     /// Hand the lead to another voter.
     Resign,
-    /// Hand it to this one, if it keeps up with the log.
-    ResignTo(Address),
+    /// Hand it to this one, if it keeps up with the log, and keep these turns for this node's next term.
+    ResignTo(Address, Turns),
 }
 
 pub(crate) struct Coordinator {
@@ -111,8 +112,8 @@ pub(crate) struct Coordinator {
     last_beat: Option<Duration>,
     /// When some voter first and last reached one of [`Self::sought`]. Generations that commit nothing leave short gaps.
     cut_off: Option<(Duration, Duration)>,
-    /// The node that led before this term, whether or not it began a generation.
-    predecessor: Option<Address>,
+    /// As they were when this term began.
+    turns: Turns,
 }
 
 enum Phase {
@@ -125,18 +126,13 @@ enum Phase {
 
 impl Coordinator {
     /// `ledger` must hold everything that earlier leaders logged. The last was silent for `predecessor_silence`.
-    pub fn new(
-        settings: Settings,
-        ledger: Ledger,
-        predecessor: Option<Address>,
-        predecessor_silence: Duration,
-    ) -> Self {
+    pub fn new(settings: Settings, ledger: Ledger, turns: Turns, predecessor_silence: Duration) -> Self {
         let mut concerns = Concerns::default();
         concerns.links.are_unknown = ledger.era.as_ref().is_some_and(|era| era.start == ledger.committed);
         Self {
             settings,
             roster: Roster::new(ledger.era.as_deref(), predecessor_silence),
-            predecessor,
+            turns,
             ledger,
             awake: Awake::default(),
             clocks: Clocks::default(),
@@ -258,15 +254,23 @@ impl Coordinator {
             let first = self.cut_off.map_or(awake, |(first, _)| first);
             self.cut_off = Some((first, awake));
             if awake >= first + MAX_CUT_OFF {
-                // Any fixed order could keep the lead among voters that each miss a different node. It goes back only if
-                // it can go nowhere else.
                 let is_fit = |it: &&Address| *it != me && !is_slow(it) && self.roster.health(awake, it) != Health::Dead;
-                let mut rng = SmallRng::seed_from_u64(now.wall.0);
-                let lot = |it: &&Address| (self.predecessor.as_ref() != Some(it), rng.random::<u32>());
-                let heir = voters.iter().filter(is_fit).max_by_key(lot);
-                out.push(heir.cloned().map_or(Action::Resign, Action::ResignTo));
+                out.push(self.make_way(awake, voters.iter().filter(is_fit), &sought));
             }
         }
+    }
+
+    fn make_way<'a>(&self, awake: Duration, voters: impl Iterator<Item = &'a Address>, sought: &[Address]) -> Action {
+        let well = self.roster.present(awake).filter(|it| !self.roster.is_unwell(awake, it));
+        let well = Vec::from_iter(well.map(|it| it.member.clone()));
+        let worth_keeping = self.ledger.era.as_ref().filter(|era| self.may_have_everything(era, &well));
+        let heir = |address| {
+            let reached = self.roster.answer(address).into_iter().flat_map(|status| &status.reached);
+            let keeps_members = worth_keeping.is_some_and(|era| era.node_at(address).is_some());
+            Heir { address, keeps_members, reaches: reached.filter(|node| sought.contains(node)).count() }
+        };
+        let next = self.turns.pass(self.ledger.committed, voters.map(heir));
+        next.map_or(Action::Resign, |(heir, turns)| Action::ResignTo(heir, turns))
     }
 
     /// The current era, while its members should ping each other.

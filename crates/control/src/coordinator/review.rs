@@ -172,7 +172,10 @@ impl Coordinator {
             self.check_cold_start(now, era, &members)?;
         }
         // Those that had everything at the last commit still do, whatever the generations since then list.
-        let need_not_wait = self.ledger.before_stall().is_some() && self.may_have_everything(era, &members);
+        // Nor does waiting bring a node that is here already, and is left out for a cut.
+        let is_cut_down = members != wanted && self.concerns.links.is_any_cut_among(era, &wanted);
+        let need_not_wait =
+            self.ledger.before_stall().is_some() && (is_cut_down || self.may_have_everything(era, &members));
         check_data(era, &members, if need_not_wait { WHOLE_COPY_WAIT } else { wanted_for })?;
         check_machines(era, &members)?;
 
@@ -334,7 +337,7 @@ impl Coordinator {
     }
 
     /// Whether `members` have every shard as it was at the last commit. If that is not known, only a try can tell.
-    fn may_have_everything(&self, era: &Era, members: &[Member]) -> bool {
+    pub(super) fn may_have_everything(&self, era: &Era, members: &[Member]) -> bool {
         let Some(last) = &self.ledger.last_committed else { return true };
         let present = members.iter().map(|member| &member.address).collect();
         era.shards.iter().all(|shard| has_whole_copy(era, shard, &present))

@@ -195,17 +195,21 @@ impl World {
         }
         (self.log.term, self.log.leaderless) = (self.log.term + 1, 0);
         self.note(format_args!("{host} leads"));
-        self.lead(host, deposed)
+        self.lead(host)
     }
 
-    fn lead(&mut self, host: HostId, predecessor: Option<HostId>) -> Checked {
+    fn lead(&mut self, host: HostId) -> Checked {
         let (shape, address) = (self.shape, self.hosts[host].address.clone());
+        for follower in 0..self.hosts.len() {
+            if self.linked(host, follower) {
+                self.hosts[follower].process.as_mut().unwrap().turns.note(&address);
+            }
+        }
         let voters = if self.has(Bug::OneClock) { vec![host] } else { self.log.voters.clone() };
         let voters = voters.into_iter().map(|voter| self.hosts[voter].address.clone()).collect();
         let settings = Settings { address, expect: shape.nodes, fan_out: shape.fan_out, evaluator: 0 };
-        let predecessor = predecessor.map(|host| self.hosts[host].address.clone());
         if let Some(process) = &mut self.hosts[host].process {
-            let coordinator = Coordinator::new(settings, self.log.ledger.clone(), predecessor, ms(800));
+            let coordinator = Coordinator::new(settings, self.log.ledger.clone(), process.turns.clone(), ms(800));
             process.coordinator = Some((self.log.term, coordinator));
         }
         self.tell_coordinator(host, None, coordinator::Event::Voters(voters))

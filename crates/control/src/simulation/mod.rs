@@ -22,7 +22,7 @@ use rand::{Rng, SeedableRng};
 use trace::{Generation, Time};
 
 use crate::clock::{BEAT, Now};
-use crate::coordinator::{self, Coordinator};
+use crate::coordinator::{self, Coordinator, Turns};
 use crate::membership::{self, Membership};
 use crate::message::{Message, ToCoordinator, ToMember};
 use crate::{Incarnation, Member};
@@ -98,6 +98,7 @@ struct Process {
     membership: Membership,
     /// With the term in which it was made.
     coordinator: Option<(u64, Coordinator)>,
+    turns: Turns,
     work: node::Work,
 }
 
@@ -247,7 +248,14 @@ impl World {
             let mut membership = Membership::new(member, host.capacity_bytes, host.disk.witnessed);
             membership.set_disk(disk);
             let work = node::Work::default();
-            host.process = Some(Process { incarnation, started: self.now, membership, coordinator: None, work });
+            host.process = Some(Process {
+                incarnation,
+                started: self.now,
+                membership,
+                coordinator: None,
+                turns: Turns::default(),
+                work,
+            });
             let delay = self.up_to(BEAT);
             self.after_on(delay, id, Local::Beat);
         }
@@ -375,7 +383,10 @@ impl World {
                 }
                 coordinator::Action::Seat(_) => {}
                 coordinator::Action::Resign => self.after(ms(1), Event::Log(log::Step::Resign(host, term))),
-                coordinator::Action::ResignTo(heir) => self.resign_to(host, term, host_at(&heir)),
+                coordinator::Action::ResignTo(heir, turns) => {
+                    self.hosts[host].process.as_mut().expect("it has a coordinator").turns = turns;
+                    self.resign_to(host, term, host_at(&heir));
+                }
             }
         }
         Ok(())

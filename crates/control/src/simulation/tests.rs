@@ -479,7 +479,6 @@ fn the_lead_soon_comes_to_a_voter_that_can_go_on() {
 }
 
 #[test]
-#[should_panic(expected = "the lead circled until the links were mended")]
 fn four_nodes_go_on_after_two_cuts_that_share_no_node() {
     let mut all_went_on = true;
     for seed in 0..10 {

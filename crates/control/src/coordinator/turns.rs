@@ -1,0 +1,78 @@
+//! Chooses who leads next, when a coordinator can't reach the nodes that the cluster needs.
+//!
+//! The lead goes to the voter that has gone longest without a turn. So it can't stay among some voters while one of
+//! them reaches another. But members may also come by every shard in memory, if they stay members under a few coordinators
+//! that each reach other holders. So where that could help, every second turn of a node ends in favour of a member.
+
+use std::cmp::Reverse;
+
+use exchange::Address;
+use trace::Time;
+
+/// What a node remembers of the lead from one term to the next. If it is lost, some turns are only taken again.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Turns {
+    /// The voters that this node has seen lead, or has offered the lead. The latest is last.
+    order: Vec<Address>,
+    /// The last commit, if this node's last turn since then ended in favour of a member.
+    favoured_member_after: Option<Time>,
+}
+
+/// A voter that is fit to lead.
+pub(super) struct Heir<'a> {
+    pub address: &'a Address,
+    /// Whether it is a member, and the members could load what they lack.
+    pub keeps_members: bool,
+    /// How many nodes it reaches that the coordinator seeks.
+    pub reaches: usize,
+}
+
+impl Turns {
+    pub fn note(&mut self, leader: &Address) {
+        self.order.retain(|it| it != leader);
+        self.order.push(leader.clone());
+    }
+
+    /// The next to lead, and what to remember once it has been asked. That is its turn, even if it can't be elected.
+    pub(super) fn pass<'a>(&self, committed: Time, heirs: impl Iterator<Item = Heir<'a>>) -> Option<(Address, Self)> {
+        let may_favour = self.favoured_member_after != Some(committed);
+        let is_favoured = |heir: &Heir| may_favour && heir.keeps_members;
+        let last_turn = |heir: &Heir| self.order.iter().position(|it| it == heir.address);
+        let heir = heirs.min_by_key(|heir| (!is_favoured(heir), last_turn(heir), Reverse(heir.reaches)))?;
+        let mut next =
+            Self { order: self.order.clone(), favoured_member_after: is_favoured(&heir).then_some(committed) };
+        next.note(heir.address);
+        Some((heir.address.clone(), next))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    #[test]
+    fn every_voter_soon_leads_whichever_links_are_left_and_whoever_is_favoured() {
+        let voters = Vec::from_iter((0..5).map(|port| Address::new("voter", port)));
+        let pairs = Vec::from_iter((0..5).flat_map(|b| (0..b).map(move |a| [a, b])));
+        for (links, members) in (0..1 << pairs.len()).flat_map(|links| (0..32).map(move |members| (links, members))) {
+            let links = Vec::from_iter((0..pairs.len()).filter(|at| links >> at & 1 == 1).map(|at| pairs[at]));
+            let peers = |a: usize| Vec::from_iter((0..5).filter(|&b| links.contains(&[a.min(b), a.max(b)])));
+            let mut waiting = BTreeSet::from([0]);
+            (0..5).for_each(|_| waiting.extend(waiting.clone().into_iter().flat_map(peers)));
+
+            let (mut turns, mut leader) = (vec![Turns::default(); 5], 0);
+            for _ in 0..25 {
+                waiting.remove(&leader);
+                peers(leader).into_iter().for_each(|peer| turns[peer].note(&voters[leader]));
+                let heir = |at: usize| Heir { address: &voters[at], keeps_members: members >> at & 1 == 1, reaches: 0 };
+                let next = turns[leader].pass(Time(1), peers(leader).into_iter().map(heir));
+                let Some((heir, next)) = next.filter(|_| !waiting.is_empty()) else { break };
+                turns[leader] = next;
+                leader = usize::from(heir.port());
+            }
+            assert!(waiting.is_empty(), "{waiting:?} never led, with links {links:?} and members {members:05b}");
+        }
+    }
+}
