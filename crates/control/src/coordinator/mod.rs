@@ -161,7 +161,7 @@ impl Coordinator {
                 self.roster.ran_late(awake, now.uptime.saturating_sub(last_beat + BEAT));
                 self.watch_stragglers(now, awake);
                 self.review(awake, &mut out);
-                self.watch(now, awake, &mut out);
+                self.watch(awake, &mut out);
             }
             Event::Timer if std::mem::take(&mut self.review_is_timed) => self.review(awake, &mut out),
             Event::Timer => {}
@@ -215,7 +215,7 @@ impl Coordinator {
         }
     }
 
-    fn watch(&mut self, now: Now, awake: Duration, out: &mut Vec<Action>) {
+    fn watch(&mut self, awake: Duration, out: &mut Vec<Action>) {
         if self.read_clocks.due(awake, CLOCK_PERIOD) {
             self.clocks.voters().iter().for_each(|voter| self.roster.probe(awake, voter, out));
         }
@@ -263,7 +263,9 @@ impl Coordinator {
     fn make_way<'a>(&self, awake: Duration, voters: impl Iterator<Item = &'a Address>, sought: &[Address]) -> Action {
         let well = self.roster.present(awake).filter(|it| !self.roster.is_unwell(awake, it));
         let well = Vec::from_iter(well.map(|it| it.member.clone()));
-        let worth_keeping = self.ledger.era.as_ref().filter(|era| self.may_have_everything(era, &well));
+        let could_load =
+            |era: &Era| era.members.iter().all(|it| well.contains(it)) && self.may_have_everything(era, &well);
+        let worth_keeping = self.ledger.era.as_deref().filter(|era| could_load(era));
         let heir = |address| {
             let reached = self.roster.answer(address).into_iter().flat_map(|status| &status.reached);
             let keeps_members = worth_keeping.is_some_and(|era| era.node_at(address).is_some());
