@@ -10,7 +10,7 @@ The lead then passed on in a fixed order, which could keep it between two voters
 
 **Fix:** Every voter remembers the era of the last commit as it applies the log. It is not stored, and only says whom to try first. A set that had
 everything then is tried without a wait. A node that had what the well members lack is let in at once, and if only other voters reach it,
-the coordinator resigns after 5 s. It then draws its heir at random, and its predecessor only if no other is fit. One that takes over while nothing commits
+the coordinator resigns after 5 s. It then drew its heir at random, and now [the voters take turns](bug-new-the-lead-circles-after-two-cuts-among-four-nodes.md). One that takes over while nothing commits
 has the members of a small cluster ping each other, and tries at once to do without a disk that hangs.
 
 A few runs [still take over 30 s](bug-new-the-lead-wanders-after-many-cuts.md).
