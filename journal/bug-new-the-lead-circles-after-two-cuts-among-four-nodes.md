@@ -31,7 +31,7 @@ So a pair keeps what it has loaded, and yet can't keep the lead from a voter tha
 when it has to leave a node out for a cut.
 
 We first tried favouring a member seven times in ten, at random. Seed 458 of `the_lead_does_not_stay_among_voters_that_each_miss_a_needed_node`
-then took 176 s: the only voter that could go on was no member, and lost 14 draws in a row. Other seeds had such tails too.
+then took 176 s: the only voter that could go on was no member, and lost 13 draws in a row. Other seeds had such tails too.
 
 | Two copies, two such cuts | 1e53fc6 | Now |
 | --- | --- | --- |
