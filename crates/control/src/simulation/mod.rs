@@ -23,7 +23,7 @@ use rand::{Rng, SeedableRng};
 use trace::{Generation, Time};
 
 use crate::clock::{BEAT, Now};
-use crate::coordinator::{self, Coordinator};
+use crate::coordinator::{self, Coordinator, Turns};
 use crate::membership::{self, Membership};
 use crate::message::{Message, ToCoordinator, ToMember};
 use crate::{Incarnation, Member};
@@ -100,6 +100,7 @@ struct Process {
     membership: Membership,
     /// With the term in which it was made.
     coordinator: Option<(u64, Coordinator)>,
+    turns: Turns,
     work: node::Work,
     refuses_copies_until: Duration,
 }
@@ -256,6 +257,7 @@ impl World {
                 started: self.now,
                 membership,
                 coordinator: None,
+                turns: Turns::default(),
                 work,
                 refuses_copies_until: Duration::ZERO,
             });
@@ -386,7 +388,10 @@ impl World {
                 }
                 coordinator::Action::Seat(_) => {}
                 coordinator::Action::Resign => self.after(ms(1), Event::Log(log::Step::Resign(host, term))),
-                coordinator::Action::ResignTo(heir) => self.resign_to(host, term, host_at(&heir)),
+                coordinator::Action::ResignTo(heir, turns) => {
+                    self.hosts[host].process.as_mut().expect("it has a coordinator").turns = turns;
+                    self.resign_to(host, term, host_at(&heir));
+                }
             }
         }
         Ok(())
