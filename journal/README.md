@@ -347,6 +347,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A cursor survived ROLLBACK TO](bug-new-a-cursor-survived-rollback-to.md)
 - [A cut between two machines of many nodes was handled a few nodes at a time](bug-new-a-cut-between-two-machines-is-handled-node-by-node.md)
 - [A damaged chunk broke the status, and was reported as a panic](bug-new-a-damaged-chunk-broke-the-status.md)
+- [A date style with the day first was accepted](bug-new-a-date-style-with-the-day-first-was-accepted.md)
 - [A date was read as an interval](bug-new-a-date-was-read-as-an-interval.md)
 - [A default that was no longer accepted stopped the node](bug-new-a-default-that-was-no-longer-accepted-stopped-the-node.md)
 - [A delete was refused while snapshots filled the disk for a moment](bug-new-a-delete-was-refused-while-snapshots-filled-the-disk.md)
@@ -358,6 +359,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A change to the catalog that was in doubt took effect after a read had shown that it did not](bug-new-a-drop-in-doubt-took-effect-after-a-read.md)
 - [A dump left out the views that were set aside](bug-new-a-dump-left-out-views-that-were-set-aside.md)
 - [A failed ingest left its table](bug-new-a-failed-ingest-left-its-table.md)
+- [A file of a clone, or a renamed one, was read as the node's own](bug-new-a-file-of-a-clone-was-read.md)
 - [A file of another cluster can pass for a node's own](bug-new-a-file-of-another-cluster-can-pass-for-a-nodes-own.md)
 - [A file that was copied in was read as the node's own](bug-new-a-file-that-was-copied-in-was-read.md)
 - [A file was passed over after its table was emptied](bug-new-a-file-was-passed-over-after-a-truncate.md)
@@ -375,6 +377,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A hung disk was called back and evicted without end](bug-new-a-hung-disk-was-called-back-and-evicted-without-end.md)
 - [A large catalog caused a loop of evictions](bug-new-a-large-catalog-caused-a-loop-of-evictions.md)
 - [A large catalog stopped a cold start on slow links](bug-new-a-large-catalog-stops-a-cold-start-on-slow-links.md)
+- [A large decimal parameter was out of range](bug-new-a-large-decimal-parameter-was-out-of-range.md)
 - [A large edit of the catalog broke the links of the tree](bug-new-a-large-edit-broke-the-links-of-the-tree.md)
 - [A large row could never cross a slow link](bug-new-a-large-row-never-crossed-a-slow-link.md)
 - [A leader spun on a change of voters that Raft had refused](bug-new-a-leader-spun-on-a-refused-change.md)
@@ -394,7 +397,10 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A node with a full disk could not be drained](bug-new-a-node-with-a-full-disk-could-not-be-drained.md)
 - [A node that starts with every shard can pass its memory limit](bug-new-a-node-with-every-shard-can-pass-its-memory-limit.md)
 - [A parameter could not be a pattern with `ESCAPE`](bug-new-a-parameter-could-not-be-a-pattern-with-escape.md)
+- [A parameter took the type of a new table](bug-new-a-parameter-took-the-type-of-a-new-table.md)
+- [A prepared `FETCH` gave values under the wrong names](bug-new-a-prepared-fetch-gave-values-under-the-wrong-names.md)
 - [A read missed a table that was being replaced](bug-new-a-read-missed-a-table-that-was-being-replaced.md)
+- [A read was refused when its view was computed again](bug-new-a-read-was-refused-when-its-view-was-computed-again.md)
 - [A view that had been built again went on failing while it trailed](bug-new-a-rebuilt-view-that-trailed-went-on-failing.md)
 - [A refused BEGIN and a missing index differed from PostgreSQL](bug-new-a-refused-begin-and-a-missing-index-differed-from-postgresql.md)
 - [A refused restore moved producers forward](bug-new-a-refused-restore-moved-producers.md)
@@ -419,7 +425,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A view that made huge texts passed the memory limit](bug-new-a-view-of-huge-texts-passes-the-memory-limit.md)
 - [A view that was read after a write broke ties otherwise](bug-new-a-view-read-after-a-write-broke-ties-otherwise.md)
 - [A view refused a nested comparison with now()](bug-new-a-view-refused-a-nested-comparison-with-now.md)
-- [A view refuses months of now() as a date](bug-new-a-view-refuses-months-of-now-as-a-date.md)
+- [A view refused months of now() as a date](bug-new-a-view-refuses-months-of-now-as-a-date.md)
 - [A view stayed empty after its huge row was deleted](bug-new-a-view-stayed-empty-after-its-huge-row-was-deleted.md)
 - [A view that was set aside during its build vanished](bug-new-a-view-that-was-set-aside-in-its-build-vanished.md)
 - [A view's columns were shown as not null](bug-new-a-views-columns-were-shown-as-not-null.md)
@@ -436,6 +442,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [An index on a missing table was skipped](bug-new-an-index-on-a-missing-table-was-skipped.md)
 - [An ingest of an empty table is refused](bug-new-an-ingest-of-an-empty-table-is-refused.md)
 - [An interrupted restore held producers back for good](bug-new-an-interrupted-restore-held-producers-for-good.md)
+- [An interrupted `deltrie up` forgot its settings](bug-new-an-interrupted-up-forgot-its-settings.md)
 - [An interval lost its precision](bug-new-an-interval-lost-its-precision.md)
 - [A load could not be run again after a week](bug-new-an-old-load-could-not-be-run-again.md)
 - [An outage of DNS stopped writes](bug-new-an-outage-of-dns-stopped-writes.md)
@@ -458,11 +465,13 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [EXPLAIN failed on a condition with now()](bug-new-explain-failed-on-a-condition-with-now.md)
 - [EXPLAIN of a chain of views could not be stopped](bug-new-explain-of-a-chain-of-views-could-not-be-stopped.md)
 - [Reads that failed at a start had sound log files deleted](bug-new-failed-reads-at-a-start-deleted-the-log.md)
+- [Five windows of months were too complex for a view](bug-new-five-windows-of-months-were-too-complex.md)
 - [Arrow's own client could not read the answers of Flight SQL](bug-new-flight-sql-answers-had-no-descriptor.md)
 - [Fourteen nested comparisons were refused as too complex](bug-new-fourteen-nested-comparisons-were-too-complex.md)
 - [Functions over one window saw tied rows in different orders](bug-new-functions-over-one-window-saw-ties-in-different-orders.md)
 - [Hostile statements passed the memory limit](bug-new-hostile-statements-passed-the-memory-limit.md)
 - [Huge texts passed the memory limit](bug-new-huge-texts-passed-the-memory-limit.md)
+- [`information_schema` listed materialized views, and no `NOT NULL` checks](bug-new-information-schema-listed-materialized-views.md)
 - [lag with a long default passed the memory limit](bug-new-lag-with-a-long-default-passed-the-memory-limit.md)
 - [Large batches waited behind another table's lock](bug-new-large-batches-waited-behind-another-tables-lock.md)
 - [Lazy patterns, and groups, took other text than in PostgreSQL](bug-new-lazy-patterns-and-groups-took-other-text.md)
@@ -471,6 +480,8 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [Nanoseconds were cut in silence](bug-new-nanoseconds-were-cut-in-silence.md)
 - [The example alerts paged nobody when all nodes were dead](bug-new-no-alert-when-all-nodes-are-dead.md)
 - [No write succeeds while all disks are very slow](bug-new-no-write-succeeds-while-all-disks-are-very-slow.md)
+- [`ON CONFLICT` returned rows in another order](bug-new-on-conflict-returned-rows-in-another-order.md)
+- [Parsing a chain overran its timeout](bug-new-parsing-a-chain-overran-its-timeout.md)
 - [Some patterns and functions differed from PostgreSQL's](bug-new-patterns-and-text-functions-differed-from-postgresql.md)
 - [power and exp gave no error outside their ranges](bug-new-power-and-exp-gave-no-error.md)
 - [READ ONLY outlived its savepoint](bug-new-read-only-outlived-its-savepoint.md)
@@ -486,6 +497,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [The catalog misdescribed texts, users and tables](bug-new-the-catalog-misdescribed-texts-and-users.md)
 - [The catalog said that nothing depends on a table](bug-new-the-catalog-said-that-nothing-depends-on-a-table.md)
 - [The consensus log passed the memory limit](bug-new-the-consensus-log-passed-the-memory-limit.md)
+- [The demo offered the pid of a node that had died](bug-new-the-demo-offered-a-stale-pid.md)
 - [The lead circles after two cuts among four nodes](bug-new-the-lead-circles-after-two-cuts-among-four-nodes.md)
 - [The lead wanders after many cuts](bug-new-the-lead-wanders-after-many-cuts.md)
 - [The noise test no longer got past the peers' handshake](bug-new-the-noise-test-no-longer-reached-the-peers-port.md)
@@ -501,5 +513,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [`deltrie up` forgot its credentials](bug-new-up-forgot-its-credentials.md)
 - [Views are not always fresh at full size](bug-new-views-are-not-always-fresh-at-full-size.md)
 - [Views stay stale while failures come faster than they and their inputs catch up](bug-new-views-stay-stale-in-a-storm.md)
+- [Wide decimals were cut to integers](bug-new-wide-decimals-were-cut-to-integers.md)
 - [`width_bucket` compared quoted bounds as text](bug-new-width-bucket-compared-quoted-bounds-as-text.md)
+- [`width_bucket` refused arguments that were all quoted](bug-new-width-bucket-refused-all-quoted-arguments.md)
 - [`width_bucket` took bounds that make no buckets](bug-new-width-bucket-took-bounds-that-make-no-buckets.md)
