@@ -231,6 +231,42 @@ def test_a_new_password_or_a_new_user_of_the_same_name_shuts_out_the_old(secure)
             own.execute("SELECT * FROM t")
 
 
+@pytest.mark.parametrize(
+    ("changes", "rights"),
+    [
+        (["GRANT ADMINISTER TO"], "READ"),
+        (["GRANT ADMINISTER TO", "GRANT ADMINISTER TO", "GRANT READ TO"], "READ"),
+        (["GRANT WRITE TO", "REVOKE WRITE FROM", "GRANT ADMINISTER TO"], "READ"),
+        (["GRANT WRITE TO", "GRANT ADMINISTER TO"], "WRITE"),
+        (["GRANT ADMINISTER TO", "GRANT WRITE TO"], "WRITE"),
+        (["GRANT ADMINISTER TO", "REVOKE ADMINISTER FROM", "GRANT WRITE TO"], "WRITE"),
+    ],
+)
+def test_a_former_administrator_may_write_only_if_that_was_granted(secure, changes, rights):
+    secure[0].sql("DROP USER IF EXISTS former; CREATE USER former PASSWORD 'former secret'")
+    for change in changes:
+        secure[0].sql(f"{change} former")
+    secure[1].sql("REVOKE ADMINISTER FROM former")
+    assert secure[2].sql("SELECT rights FROM pg_user WHERE usename = 'former'") == [(rights,)]
+
+
+@pytest.mark.parametrize("algorithm", [b"scram-sha-256", b"md5"])
+def test_a_hash_does_not_become_a_password(secure, algorithm):
+    with contextlib.closing(secure[0].connect()) as db:
+        hashed = db.pgconn.encrypt_password(b"secret", b"hashed", algorithm).decode()
+    secure[0].sql("DROP USER IF EXISTS hashed; CREATE USER hashed PASSWORD 'md5 is no hash'")
+    for change in ("CREATE USER another", "ALTER USER hashed"):
+        with pytest.raises(errors.FeatureNotSupported, match="already hashed"):
+            secure[0].sql(f"{change} PASSWORD '{hashed}'")
+
+
+def test_a_connection_that_asks_for_a_lesser_role_does_not_keep_its_rights(secure):
+    with pytest.raises(psycopg.OperationalError, match="another user's role"):
+        secure[0].connect(options="-c role=reader").close()
+    for role in ("none", "reader"):
+        secure[0].connect(user="reader", password="reader secret", options=f"-c role={role}").close()
+
+
 def test_a_node_of_another_cluster_cannot_join(secure, tmp_path):
     def on_its_own(name, credentials):
         cluster = Cluster(tmp_path / name, nodes=1, workers=1, flags=["--copies", 1], credentials=credentials)

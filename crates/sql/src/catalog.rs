@@ -111,6 +111,9 @@ pub struct User {
     /// What a password is checked against. It means nothing to this crate.
     pub verifier: String,
     pub rights: Rights,
+    /// Whether it is an administrator who was not granted `WRITE` itself, and so loses that with `ADMINISTER`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub was_reader: bool,
 }
 
 /// Each includes those before it.
@@ -322,15 +325,21 @@ impl Catalog {
         let verifier = verifier.to_owned();
         let catalog = match (action, self.user(name).cloned()) {
             (UserAction::Create(_), None) => {
-                self.with_user(User { name: name.clone(), verifier, rights: Rights::Read })
+                self.with_user(User { name: name.clone(), verifier, rights: Rights::Read, was_reader: false })
             }
             (UserAction::Create(_), Some(_)) => return Err(error(b"42710", "already exists")),
             (UserAction::SetPassword(_), Some(user)) => self.with_user(User { verifier, ..user }),
             (UserAction::Grant(rights), Some(user)) => {
-                self.with_user(User { rights: user.rights.max(*rights), ..user })
+                let was_reader = match rights {
+                    Rights::Read => user.was_reader,
+                    Rights::Write => false,
+                    Rights::Administer => user.was_reader || user.rights == Rights::Read,
+                };
+                self.with_user(User { rights: user.rights.max(*rights), was_reader, ..user })
             }
             (UserAction::Limit(rights), Some(user)) => {
-                self.with_user(User { rights: user.rights.min(*rights), ..user })
+                let rights = if user.was_reader { Rights::Read } else { user.rights.min(*rights) };
+                self.with_user(User { rights, was_reader: false, ..user })
             }
             (UserAction::Drop { .. }, Some(_)) => self.without_user(name),
             (UserAction::Drop { if_exists: true }, None) => {

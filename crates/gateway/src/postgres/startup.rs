@@ -134,12 +134,17 @@ async fn password_message(wire: &mut Wire) -> Result<Bytes> {
 
 /// Drivers send their own time zone and more unasked, so what can't be set is passed over. They are told what holds.
 /// But a setting of transactions with a value that means nothing is refused: to pass it over would weaken them.
+/// So is another user's role, which would leave the connection with more rights than it asked for.
 fn initial_settings(parameters: &Parameters) -> Result<Settings> {
     let words = parameters.get("options").map_or_else(Vec::new, |options| split_options(options));
     let options =
         words.iter().filter_map(|word| word.trim_start_matches("-c").trim_start_matches("--").split_once('='));
     let mut settings = Settings::default();
     for (name, value) in options.chain(parameters.iter().map(|(name, value)| (name.as_str(), value.as_str()))) {
+        let is_own = || value == "none" || parameters.get("user").is_some_and(|user| user == value);
+        if name.eq_ignore_ascii_case("role") && !is_own() {
+            return Err(Error::unsupported("taking another user's role").with_hint("Sign in as that user."));
+        }
         match settings.set(&name.replace('-', "_"), Some(value)) {
             Err(error) if error.sqlstate == SqlState::INVALID_PARAMETER_VALUE && name.contains("transaction") => {
                 return Err(error);

@@ -34,6 +34,15 @@ pub enum UserAction {
 #[derive(Clone, PartialEq, Eq)]
 pub struct Password(pub String);
 
+impl Password {
+    /// Whether PostgreSQL would take it for a password's hash. Here the hash itself would open the account.
+    fn is_hash(&self) -> bool {
+        let is_digest =
+            |text: &str| text.len() == 32 && text.chars().all(|digit| matches!(digit, '0'..='9' | 'a'..='f'));
+        self.0.starts_with("SCRAM-SHA-256$") || self.0.strip_prefix("md5").is_some_and(is_digest)
+    }
+}
+
 impl fmt::Debug for Password {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         formatter.write_str("Password")
@@ -82,6 +91,9 @@ pub(super) fn parse(tokens: &[TokenWithSpan]) -> Result<UserChange> {
     {
         let message = "a user's name has from 1 to 63 bytes, and no colon or control character";
         return Err(Error::new(SqlState::INVALID_PARAMETER_VALUE, message));
+    }
+    if matches!(&action, UserAction::Create(password) | UserAction::SetPassword(password) if password.is_hash()) {
+        return Err(Error::unsupported("a password that is already hashed").with_hint("Give the password itself."));
     }
     Ok(UserChange { tag, name: name.to_owned(), action })
 }
