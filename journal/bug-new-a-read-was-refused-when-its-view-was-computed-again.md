@@ -10,7 +10,7 @@ rows on at once, after which it could not start over.
 
 **Fix:** The start of a spell that began before the times that are read no longer counts. A read that meets a real difference starts over,
 unless it has given a row. A view's first rows are held back until the answer is whole, or has 512 KiB, or for 100 ms if no new generation has begun.
-A longer answer whose keys are then spread differently still ends in that error, as it does if an owner fails half-way.
+A longer answer whose keys are then spread differently [still ends in that error](bug-new-an-upgrade-can-cut-a-long-answer-short.md).
 
 **Test:** `seeds_that_once_failed_pass` in `crates/simulation/tests/seeds.rs`; the tests in `crates/node/src/read/gather.rs`;
 `a_reader_can_put_together_rows_from_before_and_after_a_rebuild_that_spreads_the_same_key` in `crates/dataflow/tests/rebuilds.rs`.
