@@ -446,6 +446,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [An interval lost its precision](bug-new-an-interval-lost-its-precision.md)
 - [A load could not be run again after a week](bug-new-an-old-load-could-not-be-run-again.md)
 - [An outage of DNS stopped writes](bug-new-an-outage-of-dns-stopped-writes.md)
+- [An upgrade can cut a long answer short](bug-new-an-upgrade-can-cut-a-long-answer-short.md)
 - [AS OF read a table that its transaction had dropped](bug-new-as-of-read-a-table-that-its-transaction-had-dropped.md)
 - [Binary COPY ignored what followed its trailer](bug-new-binary-copy-ignored-what-followed-its-trailer.md)
 - [Builds that only evaluated differently were not told apart](bug-new-builds-that-evaluate-differently-are-not-told-apart.md)
