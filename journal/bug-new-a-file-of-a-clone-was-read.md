@@ -9,7 +9,8 @@ had 368 more, which only the clone had been sent. A file of any cluster also pas
 **Fix:** each coordinator has a random *stamp*. The ledger records from which time on each stamp holds, and each log record and snapshot bears
 that of its time. So a cluster and its clone agree only up to where they parted. A store checks all its files before it enters a generation, and until
 then it neither supplies nor deletes any. If one has the wrong stamp, or times that its generation did not have, the node is left out and its log names the file.
-Nothing is moved or changed, and the others go on if they can. Move the file away and restart the node.
+Nothing is moved or changed, and the others go on if they can. Move the file away and restart the node. A file from beyond the ledger's
+last generation is, as before, taken for a sign that the consensus log has lost its end, and the cluster waits and names the node.
 
 The check needs no file beside the consensus log, so neither a lost list nor a backup of the same history can turn a node against its own files. Two other
 designs could. A second copy of the list may be stale, and tells no clones apart. A list that is renewed at each start disowns a file that is

@@ -21,6 +21,9 @@ In its twin, this cluster's clients sent those very rows at those times, the fil
 both, and in the twin the file must be read, since it may be the only copy. Other nodes' copies could show that something is wrong, but there may be none, or none within reach, and
 of two that disagree either may be the foreign one. Comparing them at a start was not built.
 
+That holds for a file that came before the upgrade. One that comes later could be shown up by a record, made at the upgrade, of the files without stamps. That was not built either:
+it would disown a node's own files when they are put back from a backup, or written after a downgrade.
+
 **To avoid it:** copy only whole folders, and only into empty ones. If single files may have been copied in, start that node on an empty folder.
 
 **Test:** `crates/store/src/tests/cases.rs`, `a_file_of_another_cluster_that_came_before_the_list_is_not_read`, which is expected to fail.

@@ -269,8 +269,10 @@ mod tests {
 
     /// These bytes are in users' folders, so they are never renewed.
     #[test]
-    fn what_was_stored_without_an_evaluator_is_read() {
-        for sample in include_str!("../samples/ledger-of-protocol-4.txt").lines() {
+    fn what_earlier_builds_stored_is_read() {
+        let stored =
+            [include_str!("../samples/ledger-of-protocol-4.txt"), include_str!("../samples/ledger-of-protocol-6.txt")];
+        for sample in stored.into_iter().flat_map(str::lines) {
             let (kind, hex) = sample.split_once(' ').unwrap();
             let byte = |start| u8::from_str_radix(&hex[start..start + 2], 16).unwrap();
             let stored = Vec::from_iter((0..hex.len()).step_by(2).map(byte));
