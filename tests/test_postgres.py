@@ -198,6 +198,15 @@ def test_settings_that_drivers_send_are_kept(db):
     assert "Deltrie" in db.execute("SELECT version()").fetchone()[0]
 
 
+def test_a_date_style_that_would_read_dates_in_another_order_is_refused(db):
+    for style in ("'ISO, DMY'", "ISO, YMD", "'European, ISO'", "'iso,euro'"):
+        with pytest.raises(errors.FeatureNotSupported, match="ISO, MDY"):
+            db.execute(f"SET DateStyle TO {style}")
+    for style in ("'ISO, MDY'", "ISO, MDY", "'iso,us'", "'MDY, ISO'"):
+        db.execute(f"SET DateStyle TO {style}")
+        assert db.execute("SELECT '01/02/2024'::date::text").fetchone() == ("2024-01-02",)
+
+
 @pytest.mark.parametrize("end", ["COMMIT", "ROLLBACK"])
 def test_set_local_lasts_until_its_transaction_ends(db, end):
     db.execute("SET application_name = 'depot'")
@@ -360,6 +369,12 @@ def test_a_subscription_keeps_all_the_places_of_a_decimal_parameter(db):
     tiny = Decimal("1e-18")
     with contextlib.closing(db.cursor().stream("SUBSCRIBE (SELECT n + %s FROM t)", [tiny])) as changes:
         assert next(changes)[-1] == Decimal("1.25") + tiny
+
+
+def test_a_subscription_has_room_for_a_large_decimal_parameter(db):
+    db.execute("CREATE TABLE t (n NUMERIC(10, 2)); INSERT INTO t VALUES (1.25)")
+    with contextlib.closing(db.cursor().stream("SUBSCRIBE (SELECT n + %s FROM t)", [Decimal("1e30")])) as changes:
+        assert next(changes)[-1] == Decimal(f"{10**30 + 1}.25")
 
 
 def test_returning_keeps_all_the_places_of_a_decimal_parameter(db):

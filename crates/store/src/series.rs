@@ -6,7 +6,9 @@
 //!
 //! A store whose list is missing or damaged takes all the files that it finds for its own, unless they are of two series, so
 //! damage to the list costs no data. A build that knows no series numbers its files on from the highest, and so it too
-//! stays within the series.
+//! stays within the series, unless it finds a file of a higher one. Then what it writes is set aside with that file.
+//!
+//! What passes here is still checked against the cluster's history, by [`Store::enter`](crate::Store::enter).
 
 use std::collections::BTreeSet;
 use std::fs;

@@ -161,6 +161,7 @@ impl Coordinator {
             shards: Vec::new(),
             copies,
             evaluator: self.settings.evaluator,
+            stamp: self.settings.stamp,
             passed_over: BTreeSet::new(),
         }
     }

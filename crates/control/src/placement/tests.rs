@@ -41,6 +41,7 @@ fn era(members: Vec<Member>, copies: u32, place: impl FnOnce(&Site) -> Vec<Shard
         copies,
         writable: true,
         evaluator: 0,
+        stamp: trace::Stamp::NONE,
         passed_over: BTreeSet::new(),
     };
     let mut ledger = Ledger::default();
