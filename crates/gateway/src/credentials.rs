@@ -4,16 +4,16 @@
 //! Clients need only `ca.pem`. Nodes need that, `node.pem`, `node.key` and `password.scram`. The authority's key and the
 //! password itself stay with whoever runs the cluster. Secrets are written for their owner's eyes only.
 
-use std::fs::File;
+use std::fs::{File, Permissions};
 use std::io::{self, Write};
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::Path;
 use std::sync::Arc;
 
 use rand::distr::{Alphanumeric, SampleString};
 use rcgen::{BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, Issuer, KeyPair, KeyUsagePurpose};
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::WebPkiClientVerifier;
 use rustls::{ClientConfig, ConfigBuilder, RootCertStore, ServerConfig, WantsVerifier};
 use tokio_rustls::TlsAcceptor;
@@ -27,6 +27,9 @@ const KEY: &str = "node.key";
 const PASSWORD: &str = "password";
 const VERIFIER: &str = "password.scram";
 
+const SECRET: u32 = 0o600;
+const PUBLIC: u32 = 0o644;
+
 /// Nodes and commands know a node by this name, so one can join from a host that the certificate does not list.
 pub const NODE_NAME: &str = "node.deltrie.invalid";
 
@@ -38,32 +41,61 @@ pub struct Credentials {
 }
 
 impl Credentials {
-    /// Fills `dir`, with a certificate good for `hosts` and for loopback. An authority and a password that are already
-    /// there are kept, so that running it again only adds hosts.
+    /// Fills `dir`, with a certificate good for `hosts` and for loopback. No key or password that is there is replaced, so
+    /// running it again changes one file, the nodes' certificate, and does so wholly or not at all.
     pub fn create(dir: &Path, hosts: &[String]) -> io::Result<()> {
         std::fs::create_dir_all(dir).map_err(at(dir))?;
-        let is_new = !dir.join(AUTHORITY).exists();
+        let folder = File::open(dir).map_err(at(dir))?;
+        // Runs take turns. Some file systems have no locks, which is no reason to refuse.
+        _ = folder.lock();
+        let has = |name: &str| dir.join(name).exists();
+        let is_new = !has(AUTHORITY);
+        if is_new && let Some(secret) = [AUTHORITY_KEY, PASSWORD, VERIFIER, KEY].into_iter().find(|name| has(name)) {
+            let advice = "Put that back, or for new credentials give an empty folder";
+            return Err(at(dir)(format!("it has {secret}, but no {AUTHORITY}. {advice}")));
+        }
         let key = if is_new { KeyPair::generate() } else { KeyPair::from_pem(&read(dir, AUTHORITY_KEY)?) };
         let key = key.map_err(at(&dir.join(AUTHORITY_KEY)))?;
         let mut authority = certificate_for("Deltrie cluster authority", Vec::new())?;
         authority.is_ca = rcgen::IsCa::Ca(BasicConstraints::Constrained(0));
         authority.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+        let mut files = Vec::new();
         if is_new {
             let password = Alphanumeric.sample_string(&mut rand::rng(), 32);
-            write(dir, PASSWORD, 0o600, &password)?;
-            write(dir, VERIFIER, 0o600, &Verifier::new(&password).to_string())?;
-            write(dir, AUTHORITY_KEY, 0o600, &key.serialize_pem())?;
-            write(dir, AUTHORITY, 0o644, &authority.self_signed(&key).map_err(at(dir))?.pem())?;
+            files.push((VERIFIER, SECRET, Verifier::new(&password).to_string()));
+            files.push((PASSWORD, SECRET, password));
+            files.push((AUTHORITY_KEY, SECRET, key.serialize_pem()));
+            files.push((AUTHORITY, PUBLIC, authority.self_signed(&key).map_err(at(dir))?.pem()));
         }
 
         let names = [NODE_NAME, "localhost", "127.0.0.1", "::1"].map(str::to_owned);
         let mut node = certificate_for("Deltrie node", [&names, hosts].concat())?;
         node.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
         node.use_authority_key_identifier_extension = true;
-        let node_key = KeyPair::generate().map_err(at(dir))?;
+        let kept_key = if has(KEY) { KeyPair::from_pem(&read(dir, KEY)?).ok() } else { None };
+        let node_key = match kept_key {
+            Some(key) => key,
+            None => {
+                let key = KeyPair::generate().map_err(at(dir))?;
+                files.push((KEY, SECRET, key.serialize_pem()));
+                key
+            }
+        };
         let certificate = node.signed_by(&node_key, &Issuer::new(authority, key)).map_err(at(dir))?;
-        write(dir, KEY, 0o600, &node_key.serialize_pem())?;
-        write(dir, CERTIFICATE, 0o644, &certificate.pem())
+        if !is_new && !is_trusted(dir, certificate.der())? {
+            let advice = "Put the right ones back, or for new credentials give an empty folder";
+            return Err(at(dir)(format!("{AUTHORITY} is not the certificate of {AUTHORITY_KEY}. {advice}")));
+        }
+        files.push((CERTIFICATE, PUBLIC, certificate.pem()));
+
+        // None gets its name until all are written, so a full disk leaves the folder as it was.
+        let draft = |name: &str| dir.join(format!("{name}.partial"));
+        if let Err(error) = files.iter().try_for_each(|(name, mode, text)| write(&draft(name), *mode, text)) {
+            files.iter().for_each(|(name, ..)| _ = std::fs::remove_file(draft(name)));
+            return Err(error);
+        }
+        files.iter().try_for_each(|(name, ..)| std::fs::rename(draft(name), dir.join(name))).map_err(at(dir))?;
+        folder.sync_all().map_err(at(dir))
     }
 
     pub fn load(dir: &Path) -> io::Result<Self> {
@@ -136,10 +168,18 @@ fn read(dir: &Path, name: &str) -> io::Result<String> {
     std::fs::read_to_string(dir.join(name)).map_err(at(&dir.join(name)))
 }
 
-fn write(dir: &Path, name: &str, mode: u32, text: &str) -> io::Result<()> {
-    let path = dir.join(name);
-    let mut file = File::options().write(true).create(true).truncate(true).mode(mode).open(&path).map_err(at(&path))?;
-    file.write_all(text.as_bytes()).and_then(|()| file.sync_all()).map_err(at(&path))
+fn is_trusted(dir: &Path, certificate: &CertificateDer) -> io::Result<bool> {
+    let members = WebPkiClientVerifier::builder_with_provider(roots(dir)?, ciphers()).build();
+    Ok(members.is_ok_and(|members| members.verify_client_cert(certificate, &[], UnixTime::now()).is_ok()))
+}
+
+/// What an interrupted run has left at `path` is removed first.
+fn write(path: &Path, mode: u32, text: &str) -> io::Result<()> {
+    _ = std::fs::remove_file(path);
+    let mut file = File::options().write(true).create_new(true).mode(mode).open(path).map_err(at(path))?;
+    // Whoever renews a certificate may not be the nodes' user, and may have a umask that would keep them from reading it.
+    _ = file.set_permissions(Permissions::from_mode(mode));
+    file.write_all(text.as_bytes()).and_then(|()| file.sync_all()).map_err(at(path))
 }
 
 fn at<E: std::fmt::Display>(path: &Path) -> impl FnOnce(E) -> io::Error {
