@@ -5,6 +5,7 @@ import datetime
 import json
 import os
 import pty
+import signal
 import subprocess
 import threading
 
@@ -296,3 +297,40 @@ def test_many_tables_are_dumped_with_few_open_files(cluster, tmp_path):
     command = [BINARY, "dump", tmp_path / "dump", "--format", "csv", "--at", cluster[0].address]
     subprocess.run(["sh", "-c", 'ulimit -n 100 && exec "$@"', "sh", *command], check=True)
     assert [file.read_text() for file in (tmp_path / "dump").glob("*.csv")] == ["n,_diff\n1,1\n"] * len(names)
+
+
+def test_a_load_does_not_go_on_into_a_new_table_of_the_same_name(cluster, tmp_path):
+    node, numbers = cluster[0], range(300)
+    node.sql("CREATE TABLE t (n INT)")
+    arguments = ["load", *(write_numbers(tmp_path / f"{n}.csv", [n]) for n in numbers), "--table", "t"]
+    with subprocess.Popen([BINARY, *arguments, "--at", node.address], stdout=subprocess.PIPE) as load:
+        load.stdout.readline()
+        load.send_signal(signal.SIGSTOP)
+        try:
+            had_finished = node.sql("SELECT count(*) FROM t") == [(len(numbers),)]
+            node.sql("DROP TABLE t; CREATE TABLE t (n INT)")
+        finally:
+            load.send_signal(signal.SIGCONT)
+        load.communicate()
+    assert node.sql("SELECT count(*) FROM t") == [(0,)]
+    assert load.returncode == 1 or had_finished
+
+
+def test_two_dumps_at_once_never_share_a_folder(cluster, tmp_path):
+    cluster[0].sql("CREATE TABLE a (n INT); CREATE TABLE b (n INT)")
+    for attempt in range(10):
+        command = [BINARY, "dump", tmp_path / str(attempt), "--at", cluster[0].address]
+        dumps = [subprocess.Popen(command) for _ in range(2)]
+        assert [dump.wait() for dump in dumps] in ([0, 1], [1, 0], [1, 1])
+
+
+def test_a_dump_of_one_table_replaces_only_a_plain_file(cluster, tmp_path):
+    cluster[0].sql("CREATE TABLE t (n INT); INSERT INTO t VALUES (1)")
+    plain, pipe, link = (tmp_path / f"{name}.csv" for name in ["plain", "pipe", "link"])
+    plain.write_text("old")
+    os.mkfifo(pipe)
+    link.symlink_to(plain)
+    for path in (pipe, link):
+        assert "not a plain file" in refusal(cluster[0], "dump", path, "--table", "t")
+    run(cluster[0], "dump", plain, "--table", "t")
+    assert pipe.is_fifo() and link.is_symlink() and plain.read_text() == "n\n1\n"

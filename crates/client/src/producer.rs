@@ -61,6 +61,7 @@ pub struct Producer<A: Acknowledgements> {
     /// Of the batches as they are sent.
     schema: SchemaRef,
     opening: FlightData,
+    command: serde_json::Value,
     /// How many more takeovers may be the work of its own old streams.
     excuses: u64,
     listener: A,
@@ -74,14 +75,14 @@ pub struct Producer<A: Acknowledgements> {
 impl<A: Acknowledgements> Producer<A> {
     /// Its first batch is number 1.
     pub fn new(client: Client, name: String, table: &str, schema: &SchemaRef, listener: A) -> Self {
-        let descriptor = FlightDescriptor::new_cmd(json!({"table": table, "producer": name}).to_string());
         let schema = Arc::new(Schema::new(Vec::from_iter(schema.fields().iter().map(without_dictionary))));
         let opening = FlightData::from(SchemaAsIpc::new(&schema, &IpcWriteOptions::default()));
         Self {
             client,
+            command: json!({"table": table, "producer": name}),
             name,
             schema,
-            opening: opening.with_descriptor(descriptor),
+            opening,
             excuses: 0,
             listener,
             answered: Answer { seq: 0, time: 0 },
@@ -94,6 +95,12 @@ impl<A: Acknowledgements> Producer<A> {
     /// Goes on from an earlier run, whose batches up to number `seq` are saved. See [`Client::last_saved`].
     pub fn after(self, seq: u64) -> Self {
         Self { answered: Answer { seq, time: 0 }, ..self }
+    }
+
+    /// Writes only to the table with this `oid`, and not to a later one of the same name.
+    pub fn only_to(mut self, oid: i32) -> Self {
+        self.command["oid"] = oid.into();
+        self
     }
 
     /// Sends what comes from `input`, taking it only as fast as the cluster does, until `input`
@@ -131,7 +138,8 @@ impl<A: Acknowledgements> Producer<A> {
         claim: &mut Claim,
     ) -> Result<(), Failure> {
         let (outgoing, messages) = mpsc::channel(1);
-        outgoing.try_send(self.opening.clone()).expect("a new channel has room");
+        let descriptor = FlightDescriptor::new_cmd(self.command.to_string());
+        outgoing.try_send(self.opening.clone().with_descriptor(descriptor)).expect("a new channel has room");
         let started = Instant::now();
         let mut flight = unless(self.client.until_evicted(started), self.client.flight()).await?;
         let request = self.client.request(ReceiverStream::new(messages));

@@ -31,6 +31,7 @@ use sql::budget::{Kept, measured, refusable};
 use sql::{Catalog, Error, Result, identifier};
 
 use crate::monitor::Facts;
+pub(crate) use tables::oid;
 
 const DATABASE: &str = "deltrie";
 

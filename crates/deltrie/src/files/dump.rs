@@ -60,6 +60,12 @@ pub async fn run(Arguments { path, table, format, remote }: Arguments) -> Result
     let bar = progress_bar("{spinner} {human_pos} rows, {per_sec:1}, {elapsed}");
     if let Some(table) = table {
         let format = format.map_or_else(|| Format::of(&path), Ok)?;
+        // The finished file takes the name, and would so do away with a pipe, a device, or a link such as /dev/stdout.
+        ensure!(
+            path.symlink_metadata().ok().is_none_or(|found| found.is_file()),
+            "{} is not a plain file, and would be replaced. Name a file; a pipe can be filled by COPY",
+            path.display()
+        );
         let sql = query_of(&mut cluster.client(0), &table).await?;
         let export =
             Export { client: cluster.client(0), sql, time: None, path: path.clone(), format, bar: bar.clone() };
@@ -90,7 +96,9 @@ async fn dump_all(cluster: &Cluster, dir: &Path, format: Format, bar: &ProgressB
     ensure!(!names_a_file, "a dump is a folder. To write one table to {}, give --table", dir.display());
     create_durably(dir, |parent| File::open(parent)?.sync_all())
         .with_context(|| format!("cannot create {}", dir.display()))?;
-    ensure!(dir.read_dir()?.next().is_none(), "{} is not empty; a dump needs a folder of its own", dir.display());
+    // It is made before looking, so that of two dumps into one folder at least one sees the other.
+    let draft = Draft::new(&dir.join(Manifest::FILE))?;
+    ensure!(dir.read_dir()?.nth(1).is_none(), "{} is not empty; a dump needs a folder of its own", dir.display());
     let mut client = cluster.client(0);
     let before = definitions(&mut client).await?;
     let holder = client.session().await?;
@@ -143,7 +151,6 @@ async fn dump_all(cluster: &Cluster, dir: &Path, format: Format, bar: &ProgressB
     for file in relations.iter().flat_map(|relation| &relation.files) {
         checksums.insert(file.clone(), checksum(&dir.join(file))?);
     }
-    let draft = Draft::new(&dir.join(Manifest::FILE))?;
     let manifest = Manifest { format: Manifest::FORMAT, time, relations, checksums, producers: Some(producers) };
     serde_json::to_writer_pretty(draft.file(), &manifest)?;
     draft.publish().map(|()| time)

@@ -104,7 +104,7 @@ async fn load(
             );
         }
     }
-    send(cluster, &name, &table, Box::new(std::iter::once(Ok(first)).chain(parts)), None).await
+    send(cluster, &name, definition, Box::new(std::iter::once(Ok(first)).chain(parts)), None).await
 }
 
 fn retracts(rows: &RecordBatch) -> bool {

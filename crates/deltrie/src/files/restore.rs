@@ -216,7 +216,7 @@ impl Restore<'_> {
         }
         let Load { name, rows } = self.load_of(definition).await?;
         ensure!(rows != Rows::Foreign, has_foreign_rows(&table.name));
-        let tally = send(self.cluster, &name, &table, parts, Some(Digest::default())).await?;
+        let tally = send(self.cluster, &name, definition, parts, Some(Digest::default())).await?;
         ensure!(
             tally.digest == Some(self.read_back(&table.name).await?),
             "it does not hold what the dump holds, as its rows have been changed since they were first loaded; \

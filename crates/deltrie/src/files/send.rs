@@ -16,7 +16,7 @@ use tokio::sync::{mpsc, oneshot};
 
 use super::digest::Digest;
 use super::read::{Part, Parts};
-use super::{counted, exact, progress_bar};
+use super::{Definition, counted, exact, progress_bar};
 use crate::output::remark;
 
 /// A progress bar has this many steps.
@@ -64,10 +64,12 @@ fn producer_name(load: &str, part: impl Display) -> String {
 pub async fn send(
     cluster: &Cluster,
     load: &str,
-    table: &Arc<Relation>,
+    definition: &Definition,
     parts: Parts,
     digest: Option<Digest>,
 ) -> Result<Tally> {
+    // A load is named after this very table. Rows that it sent to a later one would be sent again by the next run.
+    let (table, oid) = (&definition.table()?, definition.oid.parse().context("the cluster gave the table no oid")?);
     let bar = progress_bar("{prefix} {wide_bar} {percent}%  {msg}  {eta} left").with_prefix(table.name.clone());
     bar.set_length(STEPS);
     let batches = Batches {
@@ -77,7 +79,7 @@ pub async fn send(
         converted: VecDeque::new(),
         tally: Tally { digest, ..Tally::default() },
     };
-    let outcome = send_batches(cluster, load, batches, &bar).await;
+    let outcome = send_batches(cluster, load, oid, batches, &bar).await;
     bar.finish_and_clear();
     outcome
 }
@@ -94,7 +96,13 @@ async fn first_time(cluster: &Cluster, load: &str, table: &Relation) -> Result<n
     Ok(node::Time(time.await?))
 }
 
-async fn send_batches(cluster: &Cluster, load: &str, mut batches: Batches, bar: &ProgressBar) -> Result<Tally> {
+async fn send_batches(
+    cluster: &Cluster,
+    load: &str,
+    oid: i32,
+    mut batches: Batches,
+    bar: &ProgressBar,
+) -> Result<Tally> {
     for index in 0u64.. {
         let name = producer_name(load, index);
         let mut client = cluster.client(0);
@@ -104,7 +112,7 @@ async fn send_batches(cluster: &Cluster, load: &str, mut batches: Batches, bar: 
 
         let (output, input) = mpsc::channel(2);
         let feeding = tokio::task::spawn_blocking(move || batches.feed(saved, &output).map(|sent| (batches, sent)));
-        match producer.run(input).await {
+        match producer.only_to(oid).run(input).await {
             Err(error) if error.is::<OutOfSequence>() => Err(error.context(CHANGED)),
             outcome => outcome,
         }?;

@@ -9,15 +9,15 @@ use arrow_flight::{FlightData, PutResult};
 use futures::{FutureExt, Stream};
 use node::{Ack, Receipt};
 use serde::Deserialize;
-use sql::{Error, Result, Rights};
+use sql::{Error, Result, Rights, SqlState};
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::inbox::Inbox;
 use super::ipc::{Decoder, too_large};
 use super::{from_json, invalid};
-use crate::Gateway;
 use crate::access::Caller;
+use crate::{Gateway, introspection};
 
 /// How far a producer may be ahead of its acknowledgements.
 const BATCHES_AHEAD: usize = 1024;
@@ -27,6 +27,8 @@ const MAX_CONVERSION_BYTES: usize = 2 << 30;
 #[derive(Deserialize)]
 struct Command {
     table: String,
+    /// If given, a later table of that name will not do.
+    oid: Option<i32>,
     producer: String,
 }
 
@@ -75,6 +77,10 @@ async fn read(
     })?;
     let command: Command = from_json("the descriptor's command", &descriptor.cmd)?;
     let table = gateway.node.catalog().await?.table(&command.table)?.clone();
+    if command.oid.is_some_and(|oid| oid != introspection::oid(&table)) {
+        let message = format!("relation \"{}\" has been dropped, and another has its name", table.name);
+        return Err(Error::new(SqlState::UNDEFINED_TABLE, message));
+    }
     let producer =
         producer.insert(gateway.node.producer(&caller.producer(&command.producer)?, caller.permission()).await?);
     let (mut decoder, mut ended) = (Decoder::default(), producer.ended());

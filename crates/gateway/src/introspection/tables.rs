@@ -105,7 +105,7 @@ pub fn classes(catalog: &Catalog) -> Vec<Class<'_>> {
     classes
 }
 
-fn oid(relation: &Relation) -> i32 {
+pub fn oid(relation: &Relation) -> i32 {
     // The low bits of a provisional id count from zero, and must not meet those of a real one.
     let first = if relation.id.is_provisional() { 1 << 30 } else { FIRST_OID };
     first + 2 * relation.id.0 as i32
