@@ -358,6 +358,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A drain went by an old list of nodes](bug-new-a-drain-went-by-an-old-list-of-nodes.md)
 - [A change to the catalog that was in doubt took effect after a read had shown that it did not](bug-new-a-drop-in-doubt-took-effect-after-a-read.md)
 - [A dump left out the views that were set aside](bug-new-a-dump-left-out-views-that-were-set-aside.md)
+- [A dump of one table replaced a pipe](bug-new-a-dump-replaced-a-pipe.md)
 - [A failed ingest left its table](bug-new-a-failed-ingest-left-its-table.md)
 - [A file of a clone, or a renamed one, was read as the node's own](bug-new-a-file-of-a-clone-was-read.md)
 - [A file of another cluster can pass for a node's own](bug-new-a-file-of-another-cluster-can-pass-for-a-nodes-own.md)
@@ -386,6 +387,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A `LIMIT` that was computed twice cancelled other rows](bug-new-a-limit-that-is-computed-twice-cancels-other-rows.md)
 - [A link outlived its task](bug-new-a-link-outlived-its-task.md)
 - [A load could not be run again if its table had DEFAULT now()](bug-new-a-load-could-not-be-run-again.md)
+- [A load went on into a new table of the same name](bug-new-a-load-went-on-into-a-new-table.md)
 - [A long chain of views held up every write](bug-new-a-long-chain-of-views-held-up-every-write.md)
 - [A long INSERT with UNION ALL doubled rows](bug-new-a-long-insert-with-a-union-doubled-rows.md)
 - [A name such as `and` or `union` hid a chain that overflowed the stack](bug-new-a-name-like-and-hid-a-deep-chain.md)
@@ -477,6 +479,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [Large batches waited behind another table's lock](bug-new-large-batches-waited-behind-another-tables-lock.md)
 - [Lazy patterns, and groups, took other text than in PostgreSQL](bug-new-lazy-patterns-and-groups-took-other-text.md)
 - [Leaders resigned after their own stalls](bug-new-leaders-resigned-after-their-own-stalls.md)
+- [Making credentials again could destroy good ones](bug-new-making-credentials-destroyed-good-ones.md)
 - [Millions of upserts in one batch hold up all other writes](bug-new-millions-of-upserts-hold-up-other-writes.md)
 - [Nanoseconds were cut in silence](bug-new-nanoseconds-were-cut-in-silence.md)
 - [The example alerts paged nobody when all nodes were dead](bug-new-no-alert-when-all-nodes-are-dead.md)
@@ -509,6 +512,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [The simulation's last read can meet an eviction](bug-new-the-simulations-last-read-can-meet-an-eviction.md)
 - [The tables did not name their cluster](bug-new-the-tables-did-not-name-their-cluster.md)
 - [JDBC could not list user types, nor SQLAlchemy schemas](bug-new-two-drivers-could-not-list-types-or-schemas.md)
+- [Two dumps at once shared a folder](bug-new-two-dumps-shared-a-folder.md)
 - [Two transaction commands differ from PostgreSQL's](bug-new-two-transaction-commands-differ-from-postgresql.md)
 - [Rows of RETURNING that nobody read filled memory](bug-new-unread-returning-rows-filled-memory.md)
 - [`deltrie up` forgot its credentials](bug-new-up-forgot-its-credentials.md)
