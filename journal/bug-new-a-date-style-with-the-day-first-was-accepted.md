@@ -8,5 +8,5 @@
 
 **Test:** `tests/test_postgres.py`, `test_a_date_style_that_would_read_dates_in_another_order_is_refused`.
 
-**Cost:** A script that sets such a style now stops there, even if it writes all its dates year first. A driver that asks for one
-while connecting is still told which holds.
+**Cost:** A script that sets such a style now stops there, even if it writes all its dates year first. So does a connection that
+[asks for one](bug-new-a-connections-date-style-and-zone-were-ignored.md).

@@ -73,6 +73,35 @@ def test_a_new_column_keeps_every_place_of_its_decimals(db, ingest, kind):
     assert db.execute("SELECT * FROM t ORDER BY 1").fetchall() == [(amount, amount) for amount in amounts]
 
 
+@pytest.mark.parametrize("kind", [pa.float16(), pa.float32()], ids=str)
+def test_narrow_floats_make_a_column_of_doubles(db, ingest, kind):
+    ingest("t", pa.table({"x": pa.array([1.5, None, -0.25]).cast(kind)}))
+    rows = db.execute("SELECT x FROM t ORDER BY x")
+    assert (rows.description[0].type_display, rows.fetchall()) == ("float8", [(-0.25,), (1.5,), (None,)])
+
+
+@pytest.mark.parametrize("encode", [lambda days: days, pa.compute.dictionary_encode], ids=["plain", "dictionary"])
+def test_a_date64_keeps_its_day_whatever_its_time_of_day(db, ingest, encode):
+    def days(*millis):
+        return pa.table({"day": encode(pa.array(millis, pa.int64()).view(pa.date64()))})
+
+    ingest("t", days(-86_400_001, -86_400_000, -1, 1, None))
+    expected = ["1969-12-30", "1969-12-31", "1969-12-31", "1970-01-01", None]
+    assert [day for (day,) in db.execute("SELECT day::text FROM t ORDER BY t.day")] == expected
+    with pytest.raises(adbc.Error, match='column "day"'):
+        ingest("t", days(2**32 * 86_400_000), mode="append")
+
+
+def test_a_date64_parameter_deletes_no_row_of_the_next_day(cluster, db):
+    db.execute("CREATE TABLE t (day DATE); INSERT INTO t VALUES ('1969-12-30'), ('1969-12-31'), ('1970-01-01')")
+    noon = pa.array([-43_200_000], pa.int64()).view(pa.date64())
+    address = f"grpc://{cluster[0].host}:{cluster[0].port + 1}"
+    with adbc.connect(address, autocommit=True) as connection, connection.cursor() as cursor:
+        cursor.executemany("DELETE FROM t WHERE day = $1", pa.table({"$1": noon}))
+        cursor.executemany("DELETE FROM t WHERE day = ANY($1)", pa.table({"$1": pa.ListArray.from_arrays([0, 1], noon)}))
+    assert db.execute("SELECT day::text FROM t ORDER BY 1").fetchall() == [("1969-12-30",), ("1970-01-01",)]
+
+
 def test_runs_of_integers_make_a_column_of_integers(db, ingest):
     ingest("t", pa.table({"n": pyarrow.compute.run_end_encode(pa.array([7, 7, 10]))}))
     assert db.execute("SELECT n FROM t ORDER BY n").fetchall() == [(7,), (7,), (10,)]

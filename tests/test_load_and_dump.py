@@ -257,6 +257,18 @@ def test_every_character_that_json_escapes_is_loaded_as_itself(cluster, tmp_path
     assert cluster[0].sql("SELECT * FROM t ORDER BY n") == list(enumerate(texts))
 
 
+def test_malformed_json_is_refused_with_its_row(cluster, tmp_path):
+    cluster[0].sql("CREATE TABLE t (n INT, s TEXT)")
+    good = '{"n": 1,\n "s": 1e999} {"n": 2}\n\n'
+    for bad in ['{"n": 3 "s": "a"}', '{"n": 3,, "s": "a"}', '{"n": 3,}', '{"s": 1-2}', '{"n": 007}', '{"s": "a\nb"}']:
+        (tmp_path / "t.jsonl").write_text(good + bad)
+        done = deltrie("load", tmp_path / "t.jsonl", "--table", "t", "--at", cluster[0].address)
+        assert done.returncode == 1 and "row 3 is not valid JSON" in done.stderr, bad
+    (tmp_path / "t.jsonl").write_text(good)
+    run(cluster[0], "load", tmp_path / "t.jsonl", "--table", "t")
+    assert cluster[0].sql("SELECT * FROM t ORDER BY n") == [(1, "1e999"), (2, None)]
+
+
 @pytest.mark.parametrize("store_schema", [False, True])
 def test_int96_timestamps_are_loaded_whatever_their_year(cluster, tmp_path, store_schema):
     times = [datetime.datetime.min, datetime.datetime(2027, 1, 4, 9, 30, 0, 1), datetime.datetime.max]

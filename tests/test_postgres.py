@@ -207,6 +207,25 @@ def test_a_date_style_that_would_read_dates_in_another_order_is_refused(db):
         assert db.execute("SELECT '01/02/2024'::date::text").fetchone() == ("2024-01-02",)
 
 
+@pytest.mark.parametrize(
+    ("variable", "other", "same"),
+    [
+        ("PGDATESTYLE", "ISO, DMY", "ISO"),
+        ("PGTZ", "Asia/Tokyo", "Etc/UTC"),
+        ("PGOPTIONS", "-c DateStyle=German", "-c DateStyle=ISO,MDY"),
+        ("PGOPTIONS", "-c TimeZone=Asia/Tokyo", "-c TimeZone=utc"),
+        ("PGOPTIONS", "--standard-conforming-strings=off", "-c standard_conforming_strings=on -c jit=off"),
+    ],
+)
+def test_a_connection_that_asks_for_literals_to_be_read_otherwise_is_refused(cluster, variable, other, same):
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv(variable, other)
+        with pytest.raises(psycopg.OperationalError, match="other than .* is not supported"):
+            cluster[0].connect().close()
+        patch.setenv(variable, same)
+        assert cluster[0].sql("SELECT '01/02/2024'::timestamptz::text") == [("2024-01-02 00:00:00+00",)]
+
+
 @pytest.mark.parametrize("end", ["COMMIT", "ROLLBACK"])
 def test_set_local_lasts_until_its_transaction_ends(db, end):
     db.execute("SET application_name = 'depot'")

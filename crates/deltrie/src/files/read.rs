@@ -14,6 +14,7 @@ use parquet::arrow::arrow_reader::{
     ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReader, ParquetRecordBatchReaderBuilder,
 };
 use parquet::basic::{ConvertedType, Type as PhysicalType};
+use serde::de::IgnoredAny;
 use sql::{DIFF, Relation};
 
 use super::{BYTE_ORDER_MARK, Format};
@@ -90,7 +91,7 @@ fn json_lines(file: File, table: &Relation) -> Result<impl Iterator<Item = Resul
     let fields = Vec::from_iter(table.signed_schema().fields().iter().map(|field| text_field(field.name())));
     let reader = arrow::json::ReaderBuilder::new(Arc::new(Schema::new(fields))).with_batch_size(BATCH_ROWS);
     let mut decoder = reader.with_coerce_primitive(true).with_strict_mode(true).build_decoder()?;
-    let mut input = JsonLines { file: BufReader::new(file), line: Vec::new(), taken_bytes: 0 };
+    let mut input = JsonLines { file: BufReader::new(file), line: Vec::new(), taken_bytes: 0, objects: 0 };
     let batches = std::iter::from_fn(move || next_objects(&mut decoder, &mut input).transpose());
     Ok(batches.map(|batch| {
         let batch = batch.context("each line must be one JSON object, whose keys are columns of the table")?;
@@ -102,18 +103,24 @@ fn json_lines(file: File, table: &Relation) -> Result<impl Iterator<Item = Resul
 }
 
 fn next_objects(decoder: &mut arrow::json::reader::Decoder, input: &mut JsonLines) -> Result<Option<RecordBatch>> {
-    let mut read_bytes = 0;
-    while read_bytes < MAX_JSON_BATCH_BYTES || decoder.is_empty() || decoder.has_partial_record() {
+    let mut read = Vec::new();
+    while read.len() < MAX_JSON_BATCH_BYTES || decoder.is_empty() || decoder.has_partial_record() {
         let line @ [_, ..] = input.rest_of_line()? else { break };
         let taken = decoder.decode(line)?;
         let is_full = taken < line.len();
+        read.extend_from_slice(&line[..taken]);
         input.taken_bytes += taken;
-        read_bytes += taken;
         if is_full {
             break;
         }
     }
-    Ok(decoder.flush()?)
+    let batch = decoder.flush()?;
+    // Arrow's decoder passes over commas that are missing or doubled, and takes `1-2` for a number.
+    for object in serde_json::Deserializer::from_slice(&read).into_iter::<IgnoredAny>() {
+        input.objects += 1;
+        ensure!(object.is_ok(), "row {} is not valid JSON", input.objects);
+    }
+    Ok(batch)
 }
 
 /// The lines of a file, with each escaped surrogate pair replaced by its character. Arrow's decoder gets half of all
@@ -122,6 +129,8 @@ struct JsonLines {
     file: BufReader<File>,
     line: Vec<u8>,
     taken_bytes: usize,
+    /// How many have been checked.
+    objects: usize,
 }
 
 impl JsonLines {

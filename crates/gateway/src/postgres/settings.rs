@@ -64,7 +64,8 @@ const SETTINGS: &[Setting] = &[
 ];
 
 const DATE_STYLE_PARTS: [&str; 6] = ["iso", "mdy", "us", "noneuro", "noneuropean", "default"];
-const NAMES_OF_UTC: [&str; 7] = ["etc/utc", "gmt", "etc/gmt", "z", "0", "+00", "+00:00"];
+const NAMES_OF_UTC: [&str; 11] =
+    ["etc/utc", "gmt", "etc/gmt", "z", "0", "+00", "+00:00", "utc0", "gmt0", "universal", "zulu"];
 
 /// The settings that have been chosen. The others have their initial values.
 type Chosen = BTreeMap<&'static str, String>;

@@ -24,6 +24,7 @@ const CONNECTION_BYTES: usize = 128 << 10;
 /// So many are let in however full the node is, so that somebody can delete or drop.
 const ASSURED_CONNECTIONS: usize = 32;
 const MECHANISM: &str = "SCRAM-SHA-256";
+const SETTINGS_OF_LITERALS: [&str; 3] = ["datestyle", "standard_conforming_strings", "timezone"];
 const INVALID_AUTHORIZATION: SqlState = SqlState::new(b"28000");
 const TOO_MANY_CONNECTIONS: SqlState = SqlState::new(b"53300");
 
@@ -134,13 +135,20 @@ async fn password_message(wire: &mut Wire) -> Result<Bytes> {
 
 /// Drivers send their own time zone and more unasked, so what can't be set is passed over. They are told what holds.
 /// But a setting of transactions with a value that means nothing is refused: to pass it over would weaken them.
+/// So is one that the user has chosen, and that would change what a literal means.
 fn initial_settings(parameters: &Parameters) -> Result<Settings> {
     let words = parameters.get("options").map_or_else(Vec::new, |options| split_options(options));
     let options =
         words.iter().filter_map(|word| word.trim_start_matches("-c").trim_start_matches("--").split_once('='));
     let mut settings = Settings::default();
-    for (name, value) in options.chain(parameters.iter().map(|(name, value)| (name.as_str(), value.as_str()))) {
-        match settings.set(&name.replace('-', "_"), Some(value)) {
+    // JDBC always sends its machine's zone as `TimeZone`. `PGTZ` comes as `timezone`.
+    let others = parameters.iter().map(|(name, value)| (name.as_str(), value.as_str(), name != "TimeZone"));
+    for (name, value, is_chosen) in options.map(|(name, value)| (name, value, true)).chain(others) {
+        let name = name.replace('-', "_").to_lowercase();
+        match settings.set(&name, Some(value)) {
+            Err(error) if is_chosen && SETTINGS_OF_LITERALS.contains(&name.as_str()) => {
+                return Err(error.with_hint("Look in the connection's options, PGOPTIONS, PGDATESTYLE and PGTZ."));
+            }
             Err(error) if error.sqlstate == SqlState::INVALID_PARAMETER_VALUE && name.contains("transaction") => {
                 return Err(error);
             }

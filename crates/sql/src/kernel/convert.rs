@@ -9,8 +9,8 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, ArrowPrimitiveType, AsArray, Float64Array, PrimitiveArray, make_array};
 use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::{
-    DataType, Date32Type, Decimal128Type, Decimal256Type, Float64Type, IntervalMonthDayNano, IntervalMonthDayNanoType,
-    TimestampMicrosecondType,
+    DataType, Date32Type, Date64Type, Decimal128Type, Decimal256Type, Float64Type, IntervalMonthDayNano,
+    IntervalMonthDayNanoType, TimestampMicrosecondType,
 };
 use arrow::util::display::FormatOptions;
 
@@ -25,7 +25,7 @@ pub const NANOS_PER_DAY: i64 = 86_400_000_000_000;
 pub const STRICT: CastOptions = CastOptions { safe: false, format_options: FormatOptions::new() };
 
 pub fn convert(array: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
-    use DataType::{Date32, Decimal128, Decimal256, Float64, Interval, Timestamp, Utf8};
+    use DataType::{Date32, Date64, Decimal128, Decimal256, Float64, Interval, Timestamp, Utf8};
     type Span = IntervalMonthDayNanoType;
     type Stamp = TimestampMicrosecondType;
     let from = array.data_type();
@@ -35,6 +35,11 @@ pub fn convert(array: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
         (DataType::Null, _) => by_arrow(array, to),
         (Timestamp(unit, _), Timestamp(to_unit, _)) if unit == to_unit => {
             Ok(make_array(array.to_data().into_builder().data_type(to.clone()).build()?))
+        }
+        // Arrow's cast would round towards 1970, and wrap around.
+        _ if *from != Date32 && types::canonical(from) == Date32 => {
+            let day_of = |millis: i64| millis.div_euclid(MICROS_PER_DAY / 1000).try_into().ok();
+            convert(&each::<Date64Type, Date32Type>(&by_arrow(array, &Date64)?, &Date32, day_of)?, to)
         }
         _ if types::canonical(from) != *from => convert(&by_arrow(array, &types::canonical(from))?, to),
         (Utf8, _) if types::canonical(to) == *to => text::parse(array.as_string(), to),

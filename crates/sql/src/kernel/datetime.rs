@@ -128,6 +128,10 @@ fn date_fields<'a>(text: &mut Cursor<'a>) -> Option<[&'a str; 3]> {
     };
     let second = Some(text.digits()).filter(|digits| digits.len() <= 2)?;
     let third = text.eat(separator).then(|| text.digits())?;
+    // A fourth field is no time zone: in `2024-01-02-10:30` it may well be a time.
+    if text.eat(separator) {
+        return None;
+    }
     Some(if first.len() >= 3 { [first, second, third] } else { [third, first, second] })
 }
 

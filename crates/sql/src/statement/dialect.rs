@@ -263,6 +263,12 @@ impl Dialect for Bounded {
         POSTGRES.is_reserved_for_identifier(keyword)
     }
 
+    /// The parser itself takes the `ON` of `SELECT 1 ON CONFLICT` for an alias.
+    fn is_column_alias(&self, keyword: &Keyword, parser: &mut Parser) -> bool {
+        let is_on_conflict = *keyword == Keyword::ON && parser.peek_keyword(Keyword::CONFLICT);
+        !is_on_conflict && POSTGRES.is_column_alias(keyword, parser)
+    }
+
     fn get_next_precedence(&self, parser: &Parser) -> Option<Result<u8, ParserError>> {
         match parser.peek_token_ref().token {
             _ if is_at_isnull(parser) => Some(Ok(self.prec_value(Precedence::Is))),

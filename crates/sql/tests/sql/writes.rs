@@ -83,6 +83,26 @@ fn on_conflict_returns_rows_in_the_order_that_they_were_given() {
 }
 
 #[test]
+fn on_conflict_may_follow_a_select_that_has_no_from() {
+    let mut engine = Engine::new("CREATE TABLE u (id INTEGER PRIMARY KEY, n INTEGER); INSERT INTO u VALUES (1, 0)");
+    engine.run("INSERT INTO u SELECT 1, 5 UNION SELECT 2, 6 ON CONFLICT DO NOTHING").unwrap();
+    engine.run("INSERT INTO u SELECT 2, 1 ON CONFLICT (id) DO UPDATE SET n = u.n + excluded.n").unwrap();
+    assert_eq!(engine.rows("SELECT * FROM u"), "1|0; 2|7");
+}
+
+#[test]
+fn a_date_with_a_fourth_field_is_refused() {
+    let mut engine = Engine::new("CREATE TABLE e (day DATE, at TIMESTAMPTZ)");
+    for column in ["day", "at"] {
+        for text in ["2024-01-02-05", "2024-01-02-10:30", "01-02-2024-05"] {
+            assert!(engine.run(&format!("INSERT INTO e ({column}) VALUES ('{text}')")).is_err(), "{text}");
+        }
+    }
+    engine.run("INSERT INTO e VALUES ('2024-01-02 -05', '2024-01-02+05')").unwrap();
+    assert_eq!(engine.rows("SELECT * FROM e"), "2024-01-02|2024-01-01 19:00:00+00");
+}
+
+#[test]
 fn an_insert_fills_in_defaults_and_keeps_constraints() {
     let mut engine = Engine::new(&format!("{TABLE}; CREATE TABLE d (at TIMESTAMPTZ DEFAULT now())"));
     assert_eq!(engine.rows("INSERT INTO t VALUES (1.5, DEFAULT), ('3', NULL); SELECT n, s FROM t"), "2|new; 3|NULL");

@@ -147,6 +147,7 @@ fn column_type(data_type: &DataType) -> String {
             let places = i16::from(*scale).max(0);
             format!("DECIMAL({}, {places})", (whole_digits + places).min(DECIMAL128_MAX_PRECISION.into()))
         }
+        DataType::Float16 | DataType::Float32 => "DOUBLE PRECISION".to_owned(),
         other => postgres_type(other).name().to_owned(),
     }
 }

@@ -311,6 +311,10 @@ fn unescape(text: &[u8], delimiter: u8, field: &mut Vec<u8>) -> Result<usize> {
                 return Err(Error::new(BAD_FORMAT, "the end marker \\. is not alone on its line")
                     .with_hint("Write a backslash that is part of a value twice."));
             }
+            [b'\\'] => {
+                return Err(Error::new(BAD_FORMAT, "the data ends in a backslash")
+                    .with_hint("Write a backslash that is part of a value twice."));
+            }
             [b'\\', b'0'..=b'7', ..] => number(rest, 1, 8),
             [b'\\', b'x', digit, ..] if digit.is_ascii_hexdigit() => number(rest, 2, 16),
             [b'\\', next, ..] => (ESCAPES.iter().find(|(_, letter)| letter == next).map_or(*next, |pair| pair.0), 2),
@@ -386,6 +390,15 @@ mod tests {
             assert_eq!(read(text.clone(), data.as_bytes(), 1).unwrap_err().sqlstate, BAD_FORMAT, "{data}");
         }
         assert_eq!(read(text, br"1,a\\.b", 1).unwrap(), [["1", r"a\.b"].map(|field| Some(field.to_owned()))]);
+    }
+
+    #[test]
+    fn a_backslash_that_escapes_nothing_is_refused() {
+        let text = Dialect { syntax: Syntax::Text, header: false, ..Dialect::csv() };
+        for data in [r"1,a\", r"1,\", r"1,\N\", r"1,a\\\"] {
+            assert_eq!(read(text.clone(), data.as_bytes(), 1).unwrap_err().sqlstate, BAD_FORMAT, "{data}");
+        }
+        assert_eq!(read(text, br"1,a\\", 1).unwrap(), [["1", r"a\"].map(|field| Some(field.to_owned()))]);
     }
 
     #[test]

@@ -1,0 +1,12 @@
+# A `date64` before 1970 landed a day late
+
+**Showed as:** Noon of 31 December 1969, as a `date64`, was ingested as 1 January 1970, and as a parameter deleted that day's row.
+
+**Cause:** Arrow's cast to days rounds towards zero, and does not check that they fit in 32 bits.
+
+**Fix:** The days are rounded down, and too many are refused.
+
+**Test:** `tests/test_ingest.py`, `test_a_date64_keeps_its_day_whatever_its_time_of_day` and
+`test_a_date64_parameter_deletes_no_row_of_the_next_day`.
+
+**Cost:** Rows that were stored so keep their day.
