@@ -226,6 +226,23 @@ def test_a_connection_that_asks_for_literals_to_be_read_otherwise_is_refused(clu
         assert cluster[0].sql("SELECT '01/02/2024'::timestamptz::text") == [("2024-01-02 00:00:00+00",)]
 
 
+@pytest.mark.parametrize(
+    ("name", "same", "other"),
+    [
+        ("TimeZone", "UCT Etc/Zulu Greenwich :UTC posix/UTC", "Europe/London GMT0BST Etc/ UTC,Japan"),
+        ("TimeZone", "GMT+0 Etc/GMT-0 UTC+00:00 -00:00 +0000 0.0 <+00>-00", "GMT+10 +00:30 0.5 UTC+ <+00>-01"),
+        ("standard_conforming_strings", "t yes 1", "f no 0"),
+        ("DateStyle", "US ISO,", "YMD ,DMY"),
+    ],
+)
+def test_a_connection_may_spell_the_settings_that_hold_in_other_ways(cluster, name, same, other):
+    for value in same.split():
+        cluster[0].connect(options=f"-c {name}={value}").close()
+    for value in other.split():
+        with pytest.raises(psycopg.OperationalError, match="other than .* is not supported"):
+            cluster[0].connect(options=f"-c {name}={value}").close()
+
+
 @pytest.mark.parametrize("end", ["COMMIT", "ROLLBACK"])
 def test_set_local_lasts_until_its_transaction_ends(db, end):
     db.execute("SET application_name = 'depot'")

@@ -57,15 +57,14 @@ const SETTINGS: &[Setting] = &[
     setting("server_encoding", "UTF8", Rule::Fixed(&[]), true),
     setting("server_version", SERVER_VERSION, Rule::Fixed(&[]), true),
     setting("server_version_num", "150000", Rule::Fixed(&[]), false),
-    setting("standard_conforming_strings", "on", Rule::Fixed(&["true"]), true),
+    setting("standard_conforming_strings", "on", Rule::Fixed(&["true", "t", "yes", "y", "1"]), true),
     setting("statement_timeout", "0", Rule::Milliseconds, false),
     setting("synchronous_commit", "on", Rule::Free, false),
     setting("TimeZone", "UTC", Rule::Fixed(&[]), true),
 ];
 
-const DATE_STYLE_PARTS: [&str; 6] = ["iso", "mdy", "us", "noneuro", "noneuropean", "default"];
-const NAMES_OF_UTC: [&str; 11] =
-    ["etc/utc", "gmt", "etc/gmt", "z", "0", "+00", "+00:00", "utc0", "gmt0", "universal", "zulu"];
+const DATE_STYLE_PARTS: [&str; 7] = ["iso", "mdy", "us", "noneuro", "noneuropean", "default", ""];
+const NAMES_OF_UTC: [&str; 8] = ["utc", "uct", "gmt", "greenwich", "universal", "zulu", "z", "<+00>"];
 
 /// The settings that have been chosen. The others have their initial values.
 type Chosen = BTreeMap<&'static str, String>;
@@ -213,7 +212,7 @@ impl Setting {
     fn check_same(&self, value: &str, spellings: &[&str]) -> Result<()> {
         let same = value.eq_ignore_ascii_case(self.initial)
             || value.split(',').any(|item| spellings.contains(&item.trim_matches([' ', '"', '\''])))
-            || self.initial == "UTC" && NAMES_OF_UTC.contains(&value);
+            || self.initial == "UTC" && is_utc(value);
         if same { Ok(()) } else { Err(Error::unsupported(format!("a {} other than {}", self.name, self.initial))) }
     }
 }
@@ -221,6 +220,14 @@ impl Setting {
 fn find(name: &str) -> Result<&'static Setting> {
     let found = SETTINGS.iter().find(|setting| setting.name.eq_ignore_ascii_case(name));
     found.ok_or_else(|| Error::new(UNDEFINED_OBJECT, format!("unrecognized configuration parameter \"{name}\"")))
+}
+
+/// Whether `zone`, in lower case, is a name of UTC, an offset of zero, or the one and then the other.
+fn is_utc(zone: &str) -> bool {
+    let zone = [":", "posix/", "etc/"].iter().fold(zone, |zone, prefix| zone.strip_prefix(prefix).unwrap_or(zone));
+    let offset = NAMES_OF_UTC.iter().find_map(|name| zone.strip_prefix(name)).unwrap_or(zone);
+    let digits = offset.strip_prefix(['+', '-']).unwrap_or(offset);
+    NAMES_OF_UTC.contains(&zone) || digits.starts_with('0') && digits.trim_matches(['0', ':', '.']).is_empty()
 }
 
 /// As in PostgreSQL, any start of one of these words will do, unless it could have either meaning.
