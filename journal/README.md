@@ -341,6 +341,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A commit dropped a table before the rows of its successor were saved](bug-new-a-commit-dropped-a-table-before-its-rows-were-saved.md)
 - [A commit of many views held up all writers](bug-new-a-commit-of-many-views-held-up-all-writers.md)
 - [A connection was answered by an old catalog](bug-new-a-connection-was-answered-by-an-old-catalog.md)
+- [A connection's date style and time zone were ignored](bug-new-a-connections-date-style-and-zone-were-ignored.md)
 - [A coordinator kept the lead between the two ends of a cut](bug-new-a-coordinator-kept-the-lead-between-the-ends-of-a-cut.md)
 - [A correlated subquery misses outer rows while a count is negative](bug-new-a-correlated-subquery-misses-negative-rows.md)
 - [A commit stopped between its writes and its changes to the catalog](bug-new-a-crash-left-a-staged-table.md)
@@ -349,6 +350,8 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A damaged chunk broke the status, and was reported as a panic](bug-new-a-damaged-chunk-broke-the-status.md)
 - [A date style with the day first was accepted](bug-new-a-date-style-with-the-day-first-was-accepted.md)
 - [A date was read as an interval](bug-new-a-date-was-read-as-an-interval.md)
+- [A date with four fields was accepted](bug-new-a-date-with-four-fields-was-accepted.md)
+- [A `date64` before 1970 landed a day late](bug-new-a-date64-before-1970-landed-a-day-late.md)
 - [A default that was no longer accepted stopped the node](bug-new-a-default-that-was-no-longer-accepted-stopped-the-node.md)
 - [A delete was refused while snapshots filled the disk for a moment](bug-new-a-delete-was-refused-while-snapshots-filled-the-disk.md)
 - [A deleted log segment went on taking ticks](bug-new-a-deleted-log-segment-went-on-taking-ticks.md)
@@ -443,6 +446,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [An idle worker passed three times its live records](bug-new-an-idle-worker-passed-three-times-its-live-records.md)
 - [An index on a missing table was skipped](bug-new-an-index-on-a-missing-table-was-skipped.md)
 - [An ingest of an empty table is refused](bug-new-an-ingest-of-an-empty-table-is-refused.md)
+- [An ingest could not create a table from `float32`](bug-new-an-ingest-refused-narrow-floats.md)
 - [An interrupted restore held producers back for good](bug-new-an-interrupted-restore-held-producers-for-good.md)
 - [An interrupted `deltrie up` forgot its settings](bug-new-an-interrupted-up-forgot-its-settings.md)
 - [An interval lost its precision](bug-new-an-interval-lost-its-precision.md)
@@ -459,6 +463,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [Copies wait for a disk that takes no snapshots](bug-new-copies-wait-for-a-disk-that-takes-no-snapshots.md)
 - [COPY changed data that looked like its own syntax](bug-new-copy-changed-data-that-looked-like-its-own-syntax.md)
 - [COPY dropped lines that end in a carriage return](bug-new-copy-dropped-lines-that-end-in-a-carriage-return.md)
+- [`COPY` kept a backslash at the end of its data](bug-new-copy-kept-a-last-backslash.md)
 - [Decoy salts showed which users exist](bug-new-decoy-salts-showed-which-users-exist.md)
 - [Deletes are refused after another program has filled the disk](bug-new-deletes-are-refused-after-another-program-fills-the-disk.md)
 - [Deletes jammed a full disk](bug-new-deletes-jammed-a-full-disk.md)
@@ -480,10 +485,12 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [Lazy patterns, and groups, took other text than in PostgreSQL](bug-new-lazy-patterns-and-groups-took-other-text.md)
 - [Leaders resigned after their own stalls](bug-new-leaders-resigned-after-their-own-stalls.md)
 - [Making credentials again could destroy good ones](bug-new-making-credentials-destroyed-good-ones.md)
+- [Malformed JSON was loaded](bug-new-malformed-json-was-loaded.md)
 - [Millions of upserts in one batch hold up all other writes](bug-new-millions-of-upserts-hold-up-other-writes.md)
 - [Nanoseconds were cut in silence](bug-new-nanoseconds-were-cut-in-silence.md)
 - [The example alerts paged nobody when all nodes were dead](bug-new-no-alert-when-all-nodes-are-dead.md)
 - [No write succeeds while all disks are very slow](bug-new-no-write-succeeds-while-all-disks-are-very-slow.md)
+- [`ON CONFLICT` after a `SELECT` without `FROM` was a syntax error](bug-new-on-conflict-after-a-bare-select-was-a-syntax-error.md)
 - [`ON CONFLICT` returned rows in another order](bug-new-on-conflict-returned-rows-in-another-order.md)
 - [Parsing a chain overran its timeout](bug-new-parsing-a-chain-overran-its-timeout.md)
 - [Some patterns and functions differed from PostgreSQL's](bug-new-patterns-and-text-functions-differed-from-postgresql.md)
