@@ -7,7 +7,7 @@ it empty. Two runs at once could both succeed, and leave files that did not belo
 **Cause:** Files were written in place, with no lock, and whether `ca.pem` existed was all that was looked at.
 
 **Fix:** Runs take turns, and files get their names only once all are written. A renewal keeps the nodes' key, so it replaces one file, after checking
-the new certificate against `ca.pem`. A folder with secrets and no `ca.pem` is refused.
+the new certificate against `ca.pem`. Its serial number is now random, since one derived from the key would repeat. A folder with secrets and no `ca.pem` is refused.
 
 **Test:** `tests/test_credentials.py`.
 

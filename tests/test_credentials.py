@@ -28,6 +28,7 @@ def shake_hands(dir, host="localhost"):
         with pytest.raises(ssl.SSLWantReadError):
             side.do_handshake()
     client.do_handshake()
+    return client.getpeercert()
 
 
 @pytest.mark.parametrize("is_killed", [False, True])
@@ -49,6 +50,14 @@ def test_a_run_that_cannot_write_changes_nothing_and_the_next_succeeds(tmp_path,
     shake_hands(tmp_path, "db.example.com")
     after = contents(tmp_path)
     assert len(after) == 6 and all(after[name] == before[name] for name in before.keys() - {"node.pem"})
+
+
+def test_a_renewed_certificate_has_a_new_serial_number(tmp_path):
+    def renew(host):
+        make(tmp_path, "--hosts", host)
+        return shake_hands(tmp_path, host)["serialNumber"]
+
+    assert renew("a.example.com") != renew("b.example.com")
 
 
 def test_runs_at_once_leave_files_that_belong_together(tmp_path):

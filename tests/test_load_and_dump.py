@@ -5,6 +5,7 @@ import datetime
 import json
 import os
 import pty
+import resource
 import signal
 import subprocess
 import threading
@@ -322,6 +323,41 @@ def test_two_dumps_at_once_never_share_a_folder(cluster, tmp_path):
         command = [BINARY, "dump", tmp_path / str(attempt), "--at", cluster[0].address]
         dumps = [subprocess.Popen(command) for _ in range(2)]
         assert [dump.wait() for dump in dumps] in ([0, 1], [1, 0], [1, 1])
+
+
+def test_a_dump_that_is_killed_before_any_table_is_whole_can_be_run_again(cluster, tmp_path):
+    def die_at_the_first_write():
+        resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+        resource.setrlimit(resource.RLIMIT_FSIZE, (0, 0))
+
+    cluster[0].sql("CREATE TABLE t (n INT)")
+    arguments = ["dump", tmp_path, "--format", "csv"]
+    killed = deltrie(*arguments, "--at", cluster[0].address, preexec_fn=die_at_the_first_write)
+    assert killed.returncode == -signal.SIGXFSZ and os.listdir(tmp_path)
+    run(cluster[0], *arguments)
+    assert "not empty" in refusal(cluster[0], *arguments)
+    assert sorted(os.listdir(tmp_path)) == ["0-t.csv", "dump.json"]
+
+
+def test_a_dump_of_one_table_leaves_out_no_count_that_has_just_become_negative(cluster, tmp_path):
+    cluster[0].sql("CREATE TABLE t (n INT); INSERT INTO t VALUES (1)")
+    stop, path = threading.Event(), tmp_path / "t.csv"
+
+    def come_and_go():
+        with cluster[0].connect() as db:
+            while not stop.is_set():
+                db.execute("INSERT INTO t (n, _diff) VALUES (2, -1), (3, 1)")
+                db.execute("INSERT INTO t (n, _diff) VALUES (2, 1), (3, -1)")
+
+    writer = threading.Thread(target=come_and_go)
+    writer.start()
+    try:
+        for _ in range(30):
+            run(cluster[1], "dump", path, "--table", "t")
+            assert sorted(path.read_text().split()) in (["1", "n"], ["1,1", "2,-1", "3,1", "n,_diff"])
+    finally:
+        stop.set()
+        writer.join()
 
 
 def test_a_dump_of_one_table_replaces_only_a_plain_file(cluster, tmp_path):

@@ -72,6 +72,8 @@ impl Credentials {
         let mut node = certificate_for("Deltrie node", [&names, hosts].concat())?;
         node.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
         node.use_authority_key_identifier_extension = true;
+        // It would otherwise be derived from the key, and some browsers refuse a second certificate with the same number.
+        node.serial_number = Some(rand::random::<u128>().to_be_bytes().to_vec().into());
         let kept_key = if has(KEY) { KeyPair::from_pem(&read(dir, KEY)?).ok() } else { None };
         let node_key = match kept_key {
             Some(key) => key,

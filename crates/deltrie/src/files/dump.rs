@@ -66,10 +66,7 @@ pub async fn run(Arguments { path, table, format, remote }: Arguments) -> Result
             "{} is not a plain file, and would be replaced. Name a file; a pipe can be filled by COPY",
             path.display()
         );
-        let sql = query_of(&mut cluster.client(0), &table).await?;
-        let export =
-            Export { client: cluster.client(0), sql, time: None, path: path.clone(), format, bar: bar.clone() };
-        export.run().await?;
+        dump_one(&cluster, &table, &path, format, &bar).await?;
     } else {
         let time = dump_all(&cluster, &path, format.unwrap_or(Format::Parquet), &bar).await?;
         bar.suspend(|| say!("Every table is as of time {time}."));
@@ -79,16 +76,29 @@ pub async fn run(Arguments { path, table, format, remote }: Arguments) -> Result
     Ok(())
 }
 
-/// The query for one table or view. It gives counts only if plain rows can't stand for what a table holds.
-async fn query_of(client: &mut Client, name: &str) -> Result<String> {
-    let is_table = definitions(client).await?.iter().any(|it| it.name == name && it.is_table);
-    let signed = format!("SELECT * FROM {}", signed_rows(name));
+/// One table or view. It gives counts only if plain rows can't stand for what a table holds.
+async fn dump_one(cluster: &Cluster, name: &str, path: &Path, format: Format, bar: &ProgressBar) -> Result<()> {
+    let mut client = cluster.client(0);
+    let is_table = definitions(&mut client).await?.iter().any(|it| it.name == name && it.is_table);
+    // The counts are looked at as of the time that is written, since plain rows would leave out one that became negative.
+    let held = if is_table { Some(hold_time(&client).await?) } else { None };
+    let mut sql = format!("SELECT * FROM {}", sql::quote_identifier(name));
     let odd_count = format!("SELECT 1 FROM {} WHERE _diff < 0 OR _diff > {MAX_REPEATS} LIMIT 1", signed_rows(name));
-    if is_table && !client.execute(&odd_count).await?.is_empty() {
+    if let Some((holder, _)) = &held
+        && !holder.execute(&odd_count).await?.is_empty()
+    {
         remark!("Some counts are negative or above {MAX_REPEATS}, so each row is written once, with a column _diff");
-        return Ok(signed);
+        sql = format!("SELECT * FROM {}", signed_rows(name));
     }
-    Ok(format!("SELECT * FROM {}", sql::quote_identifier(name)))
+    let time = held.as_ref().map(|(_, time)| *time);
+    Export { client: cluster.client(0), sql, time, path: path.to_owned(), format, bar: bar.clone() }.run().await
+}
+
+/// An open transaction, and the time of its reads.
+async fn hold_time(client: &Client) -> Result<(Session, u64)> {
+    let holder = client.session().await?;
+    let time = holder.execute_unless_silent("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT current_tick()").await?;
+    Ok((holder, time.concat().concat().parse().context("the cluster gave no time")?))
 }
 
 async fn dump_all(cluster: &Cluster, dir: &Path, format: Format, bar: &ProgressBar) -> Result<u64> {
@@ -98,12 +108,10 @@ async fn dump_all(cluster: &Cluster, dir: &Path, format: Format, bar: &ProgressB
         .with_context(|| format!("cannot create {}", dir.display()))?;
     // It is made before looking, so that of two dumps into one folder at least one sees the other.
     let draft = Draft::new(&dir.join(Manifest::FILE))?;
-    ensure!(dir.read_dir()?.nth(1).is_none(), "{} is not empty; a dump needs a folder of its own", dir.display());
+    ensure!(draft.claim_folder()?, "{} is not empty; a dump needs a folder of its own", dir.display());
     let mut client = cluster.client(0);
     let before = definitions(&mut client).await?;
-    let holder = client.session().await?;
-    let time = holder.execute_unless_silent("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT current_tick()").await?;
-    let time: u64 = time.concat().concat().parse().context("the cluster gave no time")?;
+    let (holder, time) = hold_time(&client).await?;
 
     let dump = async |(index, mut relation): (usize, Definition)| {
         if !relation.is_table {

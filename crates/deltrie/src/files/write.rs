@@ -22,7 +22,10 @@ use super::{BYTE_ORDER_MARK, Format, exact, size_bytes};
 /// As Arrow holds it, and not as it is compressed, since a load may hold a whole group.
 const MAX_ROW_GROUP_BYTES: usize = 64 << 20;
 
-/// A file that is removed unless it is published.
+const DRAFT_PREFIX: &str = ".tmp";
+const DRAFT_SUFFIX: &str = ".partial";
+
+/// A file that is removed unless it is published. It is locked, so that one which a killed process has left can be told.
 pub struct Draft {
     file: NamedTempFile,
     path: PathBuf,
@@ -31,8 +34,30 @@ pub struct Draft {
 impl Draft {
     pub fn new(path: &Path) -> Result<Self> {
         let path = std::path::absolute(path)?;
-        let file = tempfile::Builder::new().suffix(".partial").tempfile_in(path.parent().unwrap_or(&path));
-        Ok(Self { file: file.with_context(|| format!("cannot write {}", path.display()))?, path })
+        let folder = path.parent().unwrap_or(&path);
+        let file = tempfile::Builder::new().prefix(DRAFT_PREFIX).suffix(DRAFT_SUFFIX).tempfile_in(folder);
+        let file = file.with_context(|| format!("cannot write {}", path.display()))?;
+        // Where there are no locks, no draft is taken for abandoned.
+        _ = file.as_file().lock();
+        Ok(Self { file, path })
+    }
+
+    /// Whether its folder has nothing else but abandoned drafts. If so, it removes them.
+    pub fn claim_folder(&self) -> Result<bool> {
+        let mut abandoned = Vec::new();
+        for entry in self.path.parent().unwrap_or(&self.path).read_dir()? {
+            let (name, path) = entry.map(|entry| (entry.file_name(), entry.path()))?;
+            if self.file.path().file_name() == Some(&name) {
+                continue;
+            }
+            let is_draft = name.to_str().is_some_and(|it| it.starts_with(DRAFT_PREFIX) && it.ends_with(DRAFT_SUFFIX));
+            if !(is_draft && File::options().write(true).open(&path).is_ok_and(|file| file.try_lock().is_ok())) {
+                return Ok(false);
+            }
+            abandoned.push(path);
+        }
+        abandoned.iter().for_each(|path| _ = std::fs::remove_file(path));
+        Ok(true)
     }
 
     pub fn file(&self) -> &File {
