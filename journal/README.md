@@ -361,6 +361,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A drain went by an old list of nodes](bug-new-a-drain-went-by-an-old-list-of-nodes.md)
 - [A change to the catalog that was in doubt took effect after a read had shown that it did not](bug-new-a-drop-in-doubt-took-effect-after-a-read.md)
 - [A dump left out the views that were set aside](bug-new-a-dump-left-out-views-that-were-set-aside.md)
+- [A dump of one table left out negative counts](bug-new-a-dump-of-one-table-left-out-negative-counts.md)
 - [A dump of one table replaced a pipe](bug-new-a-dump-replaced-a-pipe.md)
 - [A failed ingest left its table](bug-new-a-failed-ingest-left-its-table.md)
 - [A file of a clone, or a renamed one, was read as the node's own](bug-new-a-file-of-a-clone-was-read.md)
