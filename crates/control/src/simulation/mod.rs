@@ -123,6 +123,8 @@ struct World {
     bug: Option<Bug>,
     /// For a process to plan its first catalog.
     planning_takes: Duration,
+    /// For an owner to load shards that are not in its memory. A new generation starts that again.
+    loading_takes: Duration,
     /// For a node to give up on a link that carries nothing.
     link_report_takes: Duration,
     /// For a large edit of the catalog to reach the last host.
@@ -183,6 +185,7 @@ impl World {
             shape,
             bug,
             planning_takes: ms(50),
+            loading_takes: Duration::ZERO,
             link_report_takes: Duration::ZERO,
             large_edit_takes: Duration::ZERO,
             filling_needs_ticks: false,

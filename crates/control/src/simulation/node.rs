@@ -137,7 +137,8 @@ impl World {
             self.hosts[host].disk.void(&era);
         }
         self.hosts[host].disk.witnessed = crate::Witnessed { generation: era.generation, time: era.start };
-        let delay = self.hosts[host].sync_takes + planning + self.up_to(ms(300));
+        let loading = if self.work(host).loaded == owned { Duration::ZERO } else { self.loading_takes };
+        let delay = self.hosts[host].sync_takes + planning + loading + self.up_to(ms(300));
         self.after_on(delay, host, Local::Work(era.generation, Step::Recover));
         self.revise(host, era);
     }
