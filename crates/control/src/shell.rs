@@ -378,7 +378,10 @@ impl Shell {
             coordinator::Action::Resign => self.log.resign(lead.term),
             coordinator::Action::ResignTo(heir, turns) => {
                 *self.turns.lock() = turns;
-                self.log.resign_to(lead.term, heir);
+                match heir {
+                    Some(heir) => self.log.resign_to(lead.term, heir),
+                    None => self.log.resign(lead.term),
+                }
             }
         }
     }

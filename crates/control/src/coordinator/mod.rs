@@ -87,8 +87,8 @@ pub(crate) enum Action {
     Seat(Vec<(Node, Standing)>),
     /// Hand the lead to another voter.
     Resign,
-    /// Hand it to this one, if it keeps up with the log, and keep these turns for this node's next term.
-    ResignTo(Address, Turns),
+    /// Hand it to this one, if there is one and it keeps up with the log. Keep these turns for this node's next term.
+    ResignTo(Option<Address>, Turns),
 }
 
 pub(crate) struct Coordinator {
@@ -271,8 +271,8 @@ impl Coordinator {
             let keeps_members = worth_keeping.is_some_and(|era| era.node_at(address).is_some());
             Heir { address, keeps_members, reaches: reached.filter(|node| sought.contains(node)).count() }
         };
-        let next = self.turns.pass(self.ledger.committed, voters.map(heir));
-        next.map_or(Action::Resign, |(heir, turns)| Action::ResignTo(heir, turns))
+        let (heir, turns) = self.turns.pass(self.ledger.committed, voters.map(heir));
+        Action::ResignTo(heir, turns)
     }
 
     /// The current era, while its members should ping each other.
@@ -282,12 +282,13 @@ impl Coordinator {
     }
 
     /// While the cluster waits for nodes, their data, a disk that hangs or a cut link: some that this node can't reach.
-    /// Those that had data which the members may lack are sought at once, since a try without them takes many seconds.
+    /// In its first turns it seeks at once those with data that the members may lack, since a try without them is slow.
     fn sought(&self, awake: Duration) -> Vec<Address> {
         let Concerns { blocked, stall, links, .. } = &self.concerns;
         let is_split = self.ledger.era.as_ref().is_some_and(|era| links.is_any_cut_among(era, &era.members));
         let waits = blocked.is_some() || stall.lacks_data() || stall.awaits_hung_disk() || is_split;
-        let missed = self.missed_sources(awake);
+        let is_hasty = self.turns.is_hasty(self.ledger.committed);
+        let missed = if is_hasty { self.missed_sources(awake) } else { BTreeSet::new() };
         let era = self.ledger.era.iter().filter(|_| waits || !missed.is_empty());
         let nodes = era.flat_map(|era| era.members.iter().chain(era.absent.iter().rev())).map(|node| &node.address);
         let nodes = nodes.filter(|node| waits || missed.contains(node));

@@ -9,6 +9,9 @@ use std::cmp::Reverse;
 use exchange::Address;
 use trace::Time;
 
+/// For how many turns since the last commit a node resigns without giving its members a full try.
+const HASTY_TURNS: u32 = 2;
+
 /// What a node remembers of the lead from one term to the next. If it is lost, some turns are only taken again.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Turns {
@@ -16,6 +19,8 @@ pub(crate) struct Turns {
     order: Vec<Address>,
     /// The last commit, if this node's last turn since then ended in favour of a member.
     favoured_member_after: Option<Time>,
+    /// A commit, and how often this node has passed the lead on since.
+    passed: (Time, u32),
 }
 
 /// A voter that is fit to lead.
@@ -33,16 +38,28 @@ impl Turns {
         self.order.push(leader.clone());
     }
 
-    /// The next to lead, and what to remember once it has been asked. That is its turn, even if it can't be elected.
-    pub(super) fn pass<'a>(&self, committed: Time, heirs: impl Iterator<Item = Heir<'a>>) -> Option<(Address, Self)> {
+    /// Whether to resign on the mere chance that another voter does better. A recovery may take longer than such a turn.
+    pub(super) fn is_hasty(&self, committed: Time) -> bool {
+        self.passed_since(committed) < HASTY_TURNS
+    }
+
+    fn passed_since(&self, committed: Time) -> u32 {
+        if self.passed.0 == committed { self.passed.1 } else { 0 }
+    }
+
+    /// The next to lead, if any is fit, and what to remember. That is its turn, even if it can't be elected.
+    pub(super) fn pass<'a>(&self, committed: Time, heirs: impl Iterator<Item = Heir<'a>>) -> (Option<Address>, Self) {
         let may_favour = self.favoured_member_after != Some(committed);
         let is_favoured = |heir: &Heir| may_favour && heir.keeps_members;
         let last_turn = |heir: &Heir| self.order.iter().position(|it| it == heir.address);
-        let heir = heirs.min_by_key(|heir| (!is_favoured(heir), last_turn(heir), Reverse(heir.reaches)))?;
-        let mut next =
-            Self { order: self.order.clone(), favoured_member_after: is_favoured(&heir).then_some(committed) };
-        next.note(heir.address);
-        Some((heir.address.clone(), next))
+        let heir = heirs.min_by_key(|heir| (!is_favoured(heir), last_turn(heir), Reverse(heir.reaches)));
+        let mut next = Self {
+            order: self.order.clone(),
+            favoured_member_after: heir.as_ref().is_some_and(is_favoured).then_some(committed),
+            passed: (committed, self.passed_since(committed) + 1),
+        };
+        heir.iter().for_each(|heir| next.note(heir.address));
+        (heir.map(|heir| heir.address.clone()), next)
     }
 }
 
@@ -67,8 +84,8 @@ mod tests {
                 waiting.remove(&leader);
                 peers(leader).into_iter().for_each(|peer| turns[peer].note(&voters[leader]));
                 let heir = |at: usize| Heir { address: &voters[at], keeps_members: members >> at & 1 == 1, reaches: 0 };
-                let next = turns[leader].pass(Time(1), peers(leader).into_iter().map(heir));
-                let Some((heir, next)) = next.filter(|_| !waiting.is_empty()) else { break };
+                let (heir, next) = turns[leader].pass(Time(1), peers(leader).into_iter().map(heir));
+                let Some(heir) = heir.filter(|_| !waiting.is_empty()) else { break };
                 turns[leader] = next;
                 leader = usize::from(heir.port());
             }

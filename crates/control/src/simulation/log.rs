@@ -73,9 +73,9 @@ impl World {
         self.after(ms(1), Event::Log(Step::Confirm(term, generation)));
     }
 
-    pub(super) fn resign_to(&mut self, host: HostId, term: u64, heir: HostId) {
-        if term == self.log.term && self.linked(host, heir) {
-            self.log.heir = Some(heir);
+    pub(super) fn resign_to(&mut self, host: HostId, term: u64, heir: Option<HostId>) {
+        if term == self.log.term && heir.is_some_and(|heir| self.linked(host, heir)) {
+            self.log.heir = heir;
         }
         self.after(ms(1), Event::Log(Step::Resign(host, term)));
     }

@@ -388,7 +388,7 @@ impl World {
                 coordinator::Action::Resign => self.after(ms(1), Event::Log(log::Step::Resign(host, term))),
                 coordinator::Action::ResignTo(heir, turns) => {
                     self.hosts[host].process.as_mut().expect("it has a coordinator").turns = turns;
-                    self.resign_to(host, term, host_at(&heir));
+                    self.resign_to(host, term, heir.as_ref().map(host_at));
                 }
             }
         }

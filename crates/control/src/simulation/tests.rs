@@ -479,21 +479,17 @@ fn the_lead_soon_comes_to_a_voter_that_can_go_on() {
 }
 
 #[test]
-#[should_panic(expected = "each coordinator resigned before its members had loaded")]
 fn a_long_recovery_ends_though_a_link_is_cut_and_a_needed_disk_is_slow() {
-    let goes_on = |loading_takes| {
-        let mut world = settled(Shape { copies: 2, fan_out: 16, ..shape(3) });
-        (world.filling_needs_ticks, world.loading_takes) = (true, loading_takes);
+    for seed in 0..10 {
+        let mut world = World::new(seed, Shape { copies: 2, fan_out: 16, ..shape(3) }, None);
+        world.await_repair(ms(30_000)).unwrap();
+        (world.filling_needs_ticks, world.loading_takes) = (true, ms(20_000));
         let leader = world.log.leader.unwrap();
-        world.cut(|from, to| from != leader && to != leader, ms(300_000));
+        world.cut(|from, to| from != leader && to != leader, FOR_EVER);
         world.inflict(Fault::SlowDisk(leader, ms(1_500))).unwrap();
         world.run_for(ms(5_000)).unwrap();
-        let went_on = commits_within(&mut world, 290);
-        assert!(went_on || commits_within(&mut world, 60), "{}\nit never went on", world.story.join("\n"));
-        went_on
-    };
-    assert!(goes_on(Duration::ZERO));
-    assert!(goes_on(ms(20_000)), "each coordinator resigned before its members had loaded");
+        assert!(commits_within(&mut world, 120), "{}\nseed {seed}", world.story.join("\n"));
+    }
 }
 
 #[test]
