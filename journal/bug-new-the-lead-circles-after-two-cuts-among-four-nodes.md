@@ -41,10 +41,12 @@ then took 176 s: the only voter that could go on was no member, and lost 13 draw
 | Five real processes | 37 s, 82 s and over 60 s | 32 s |
 
 Random cuts [got shorter too](bug-new-the-lead-wanders-after-many-cuts.md). Service is still not promised here: a pair has about 4 s of each
-turn to load what it lacks, and we tried it only with little data. With delayed and lost messages, the worst of 50 seeds took 102 s.
+turn to load what it lacks, and the most that we tried was 600,000 rows of 100 bytes, which took 27 s too. With delayed and lost messages, the worst of 50 seeds took 102 s.
 
 **Test:** `crates/control/src/simulation/tests.rs`, `four_nodes_go_on_after_two_cuts_that_share_no_node`. The simulation shows the bug only with
 `finds_whole_copies`, by which a node that enters a generation reports the copies that it already has, as `node::copies::enter` does.
 `crates/control/src/coordinator/turns.rs`, `every_voter_soon_leads_whichever_links_are_left_and_whoever_is_favoured`, tries every set of links and of members among five voters.
 
 **Cost:** No format or message has changed. A lead that goes back to a member costs a turn of about 6 s where that does not help.
+Where no nodes that reach each other have every shard on their disks, going on depends on the order of the tries, and that order has changed.
+Of 2,311 simulated runs in which service was not promised, 123 now go on that had not within 85 s at 1e53fc6, but 38 that went on then have not by that time.

@@ -20,6 +20,8 @@ and with a change of coordinator too, under three voters and under up to seven. 
 | Are only reached by a voter that has a majority | 6,600 | 53 | 74 s | 20 | 45 s |
 
 With 9 to 12 nodes, or with delayed and lost messages, 23 of 3,939 runs took over 30 s, and the worst 53 s. Before it was 47, and 76 s.
+Those runs load shards at once. We drew 6,000 more, among 3 to 7 nodes: bridges, one-way cuts, cuts that flap or move, restarts, a dead or slow node,
+and up to 10 s of loading. Where service was promised, they took as long on average as at 1e53fc6. The worst, with seven nodes, a slow disk and 10 s of loading, took about 100 s.
 An earlier scan had 23 of 861 seeds stall for minutes. In none of those did any voter with a majority reach the nodes that had every shard.
 
 A voter that could go on may still resign just before it has found the right members. Giving it 1.5 s after each cut that it finds mended
