@@ -343,6 +343,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A connection was answered by an old catalog](bug-new-a-connection-was-answered-by-an-old-catalog.md)
 - [A connection's date style and time zone were ignored](bug-new-a-connections-date-style-and-zone-were-ignored.md)
 - [A coordinator kept the lead between the two ends of a cut](bug-new-a-coordinator-kept-the-lead-between-the-ends-of-a-cut.md)
+- [A coordinator resigned before a long recovery could end](bug-new-a-coordinator-resigned-before-a-long-recovery-could-end.md)
 - [A correlated subquery misses outer rows while a count is negative](bug-new-a-correlated-subquery-misses-negative-rows.md)
 - [A commit stopped between its writes and its changes to the catalog](bug-new-a-crash-left-a-staged-table.md)
 - [A cursor survived ROLLBACK TO](bug-new-a-cursor-survived-rollback-to.md)
