@@ -5,6 +5,8 @@ import datetime
 import json
 import os
 import pty
+import resource
+import signal
 import subprocess
 import threading
 
@@ -257,6 +259,18 @@ def test_every_character_that_json_escapes_is_loaded_as_itself(cluster, tmp_path
     assert cluster[0].sql("SELECT * FROM t ORDER BY n") == list(enumerate(texts))
 
 
+def test_malformed_json_is_refused_with_its_row(cluster, tmp_path):
+    cluster[0].sql("CREATE TABLE t (n INT, s TEXT)")
+    good = '{"n": 1,\n "s": 1e999} {"n": 2}\n\n'
+    for bad in ['{"n": 3 "s": "a"}', '{"n": 3,, "s": "a"}', '{"n": 3,}', '{"s": 1-2}', '{"n": 007}', '{"s": "a\nb"}']:
+        (tmp_path / "t.jsonl").write_text(good + bad)
+        done = deltrie("load", tmp_path / "t.jsonl", "--table", "t", "--at", cluster[0].address)
+        assert done.returncode == 1 and "row 3 is not valid JSON" in done.stderr, bad
+    (tmp_path / "t.jsonl").write_text(good)
+    run(cluster[0], "load", tmp_path / "t.jsonl", "--table", "t")
+    assert cluster[0].sql("SELECT * FROM t ORDER BY n") == [(1, "1e999"), (2, None)]
+
+
 @pytest.mark.parametrize("store_schema", [False, True])
 def test_int96_timestamps_are_loaded_whatever_their_year(cluster, tmp_path, store_schema):
     times = [datetime.datetime.min, datetime.datetime(2027, 1, 4, 9, 30, 0, 1), datetime.datetime.max]
@@ -296,3 +310,75 @@ def test_many_tables_are_dumped_with_few_open_files(cluster, tmp_path):
     command = [BINARY, "dump", tmp_path / "dump", "--format", "csv", "--at", cluster[0].address]
     subprocess.run(["sh", "-c", 'ulimit -n 100 && exec "$@"', "sh", *command], check=True)
     assert [file.read_text() for file in (tmp_path / "dump").glob("*.csv")] == ["n,_diff\n1,1\n"] * len(names)
+
+
+def test_a_load_does_not_go_on_into_a_new_table_of_the_same_name(cluster, tmp_path):
+    node, numbers = cluster[0], range(300)
+    node.sql("CREATE TABLE t (n INT)")
+    arguments = ["load", *(write_numbers(tmp_path / f"{n}.csv", [n]) for n in numbers), "--table", "t"]
+    with subprocess.Popen([BINARY, *arguments, "--at", node.address], stdout=subprocess.PIPE) as load:
+        load.stdout.readline()
+        load.send_signal(signal.SIGSTOP)
+        try:
+            had_finished = node.sql("SELECT count(*) FROM t") == [(len(numbers),)]
+            node.sql("DROP TABLE t; CREATE TABLE t (n INT)")
+        finally:
+            load.send_signal(signal.SIGCONT)
+        load.communicate()
+    assert node.sql("SELECT count(*) FROM t") == [(0,)]
+    assert load.returncode == 1 or had_finished
+
+
+def test_two_dumps_at_once_never_share_a_folder(cluster, tmp_path):
+    cluster[0].sql("CREATE TABLE a (n INT); CREATE TABLE b (n INT)")
+    for attempt in range(10):
+        command = [BINARY, "dump", tmp_path / str(attempt), "--at", cluster[0].address]
+        dumps = [subprocess.Popen(command) for _ in range(2)]
+        assert [dump.wait() for dump in dumps] in ([0, 1], [1, 0], [1, 1])
+
+
+def test_a_dump_that_is_killed_before_any_table_is_whole_can_be_run_again(cluster, tmp_path):
+    def die_at_the_first_write():
+        resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+        resource.setrlimit(resource.RLIMIT_FSIZE, (0, 0))
+
+    cluster[0].sql("CREATE TABLE t (n INT)")
+    arguments = ["dump", tmp_path, "--format", "csv"]
+    killed = deltrie(*arguments, "--at", cluster[0].address, preexec_fn=die_at_the_first_write)
+    assert killed.returncode == -signal.SIGXFSZ and os.listdir(tmp_path)
+    run(cluster[0], *arguments)
+    assert "not empty" in refusal(cluster[0], *arguments)
+    assert sorted(os.listdir(tmp_path)) == ["0-t.csv", "dump.json"]
+
+
+def test_a_dump_of_one_table_leaves_out_no_count_that_has_just_become_negative(cluster, tmp_path):
+    cluster[0].sql("CREATE TABLE t (n INT); INSERT INTO t VALUES (1)")
+    stop, path = threading.Event(), tmp_path / "t.csv"
+
+    def come_and_go():
+        with cluster[0].connect() as db:
+            while not stop.is_set():
+                db.execute("INSERT INTO t (n, _diff) VALUES (2, -1), (3, 1)")
+                db.execute("INSERT INTO t (n, _diff) VALUES (2, 1), (3, -1)")
+
+    writer = threading.Thread(target=come_and_go)
+    writer.start()
+    try:
+        for _ in range(30):
+            run(cluster[1], "dump", path, "--table", "t")
+            assert sorted(path.read_text().split()) in (["1", "n"], ["1,1", "2,-1", "3,1", "n,_diff"])
+    finally:
+        stop.set()
+        writer.join()
+
+
+def test_a_dump_of_one_table_replaces_only_a_plain_file(cluster, tmp_path):
+    cluster[0].sql("CREATE TABLE t (n INT); INSERT INTO t VALUES (1)")
+    plain, pipe, link = (tmp_path / f"{name}.csv" for name in ["plain", "pipe", "link"])
+    plain.write_text("old")
+    os.mkfifo(pipe)
+    link.symlink_to(plain)
+    for path in (pipe, link):
+        assert "not a plain file" in refusal(cluster[0], "dump", path, "--table", "t")
+    run(cluster[0], "dump", plain, "--table", "t")
+    assert pipe.is_fifo() and link.is_symlink() and plain.read_text() == "n\n1\n"

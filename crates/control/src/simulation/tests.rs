@@ -479,6 +479,20 @@ fn the_lead_soon_comes_to_a_voter_that_can_go_on() {
 }
 
 #[test]
+fn a_long_recovery_ends_though_a_link_is_cut_and_a_needed_disk_is_slow() {
+    for seed in 0..10 {
+        let mut world = World::new(seed, Shape { copies: 2, fan_out: 16, ..shape(3) }, None);
+        world.await_repair(ms(30_000)).unwrap();
+        (world.filling_needs_ticks, world.loading_takes) = (true, ms(20_000));
+        let leader = world.log.leader.unwrap();
+        world.cut(|from, to| from != leader && to != leader, FOR_EVER);
+        world.inflict(Fault::SlowDisk(leader, ms(1_500))).unwrap();
+        world.run_for(ms(5_000)).unwrap();
+        assert!(commits_within(&mut world, 120), "{}\nseed {seed}", world.story.join("\n"));
+    }
+}
+
+#[test]
 fn four_nodes_go_on_after_two_cuts_that_share_no_node() {
     let mut all_went_on = true;
     for seed in 0..10 {
