@@ -468,6 +468,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [`COPY` kept a backslash at the end of its data](bug-new-copy-kept-a-last-backslash.md)
 - [Decoy salts showed which users exist](bug-new-decoy-salts-showed-which-users-exist.md)
 - [Deletes are refused after another program has filled the disk](bug-new-deletes-are-refused-after-another-program-fills-the-disk.md)
+- [Deletes are refused while a repair does not fit](bug-new-deletes-are-refused-while-a-repair-does-not-fit.md)
 - [Deletes jammed a full disk](bug-new-deletes-jammed-a-full-disk.md)
 - [DROP did not free a full disk](bug-new-drop-did-not-free-a-full-disk.md)
 - [Empty seeds founded a cluster while a node of another build was calling](bug-new-empty-seeds-ignored-a-node-of-another-build.md)
