@@ -343,6 +343,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A connection was answered by an old catalog](bug-new-a-connection-was-answered-by-an-old-catalog.md)
 - [A connection's date style and time zone were ignored](bug-new-a-connections-date-style-and-zone-were-ignored.md)
 - [A coordinator kept the lead between the two ends of a cut](bug-new-a-coordinator-kept-the-lead-between-the-ends-of-a-cut.md)
+- [A coordinator resigned before a long recovery could end](bug-new-a-coordinator-resigned-before-a-long-recovery-could-end.md)
 - [A correlated subquery misses outer rows while a count is negative](bug-new-a-correlated-subquery-misses-negative-rows.md)
 - [A commit stopped between its writes and its changes to the catalog](bug-new-a-crash-left-a-staged-table.md)
 - [A cursor survived ROLLBACK TO](bug-new-a-cursor-survived-rollback-to.md)
@@ -361,6 +362,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A drain went by an old list of nodes](bug-new-a-drain-went-by-an-old-list-of-nodes.md)
 - [A change to the catalog that was in doubt took effect after a read had shown that it did not](bug-new-a-drop-in-doubt-took-effect-after-a-read.md)
 - [A dump left out the views that were set aside](bug-new-a-dump-left-out-views-that-were-set-aside.md)
+- [A dump of one table left out negative counts](bug-new-a-dump-of-one-table-left-out-negative-counts.md)
 - [A dump of one table replaced a pipe](bug-new-a-dump-replaced-a-pipe.md)
 - [A failed ingest left its table](bug-new-a-failed-ingest-left-its-table.md)
 - [A file of a clone, or a renamed one, was read as the node's own](bug-new-a-file-of-a-clone-was-read.md)
@@ -466,6 +468,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [`COPY` kept a backslash at the end of its data](bug-new-copy-kept-a-last-backslash.md)
 - [Decoy salts showed which users exist](bug-new-decoy-salts-showed-which-users-exist.md)
 - [Deletes are refused after another program has filled the disk](bug-new-deletes-are-refused-after-another-program-fills-the-disk.md)
+- [Deletes are refused while a repair does not fit](bug-new-deletes-are-refused-while-a-repair-does-not-fit.md)
 - [Deletes jammed a full disk](bug-new-deletes-jammed-a-full-disk.md)
 - [DROP did not free a full disk](bug-new-drop-did-not-free-a-full-disk.md)
 - [Empty seeds founded a cluster while a node of another build was calling](bug-new-empty-seeds-ignored-a-node-of-another-build.md)
