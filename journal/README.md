@@ -374,7 +374,9 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A finished restore freed the producers that a later one held back](bug-new-a-finished-restore-freed-anothers-producers.md)
 - [A float was printed differently from PostgreSQL](bug-new-a-float-was-printed-differently.md)
 - [A follower never caught up on a slow link](bug-new-a-follower-never-caught-up-on-a-slow-link.md)
+- [A former administrator could write, though that was never granted](bug-new-a-former-administrator-kept-write.md)
 - [A full node refused an ordinary step of a view](bug-new-a-full-node-refused-an-ordinary-step-of-a-view.md)
+- [A password's hash became the password](bug-new-a-hash-became-the-password.md)
 - [A huge literal made exact numbers lose digits](bug-new-a-huge-literal-made-exact-numbers-lose-digits.md)
 - [A huge row in many indexes passed the memory limit](bug-new-a-huge-row-in-many-indexes-passes-the-memory-limit.md)
 - [A hung disk at the end of a cut that was kept stopped the cluster](bug-new-a-hung-disk-at-the-end-of-a-cut-that-was-kept.md)
@@ -415,6 +417,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [One node's restart stalled all writes while it planned the catalog](bug-new-a-restart-stalled-writes-while-it-planned.md)
 - [A restore did not hold back a producer that the cluster knew already](bug-new-a-restore-does-not-hold-back-a-known-producer.md)
 - [A restore that was given up let producers skip batches](bug-new-a-restore-that-was-given-up-let-producers-skip.md)
+- [A connection that asked for a lesser role kept all its rights](bug-new-a-role-at-the-start-was-passed-over.md)
 - [A rollback did not undo settings](bug-new-a-rollback-did-not-undo-settings.md)
 - [A scalar subquery turned infinity into the largest float](bug-new-a-scalar-subquery-turned-infinity-into-a-number.md)
 - [A second outage uses up a subscriber's time to resume, as promised](bug-new-a-second-outage-uses-up-the-time-to-resume.md)
