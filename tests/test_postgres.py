@@ -180,6 +180,12 @@ def test_a_cursor_or_a_statement_that_does_not_exist_cannot_be_freed(db):
     db.execute("BEGIN; DECLARE known CURSOR FOR SELECT 1; FETCH ALL FROM known; CLOSE known; COMMIT")
 
 
+def test_a_bare_fetch_gives_the_next_row(db):
+    db.execute("BEGIN; DECLARE c CURSOR FOR SELECT * FROM generate_series(1, 2) ORDER BY 1")
+    assert [db.execute(f"FETCH {name}").fetchall() for name in ("c", '"c"', "C")] == [[(1,)], [(2,)], []]
+    db.execute("COMMIT")
+
+
 def test_a_cursor_gives_an_answer_in_pieces(db):
     db.execute("CREATE TABLE t (a INTEGER); INSERT INTO t SELECT * FROM generate_series(1, 250)")
     with db.transaction(), db.cursor("pieces") as cursor:

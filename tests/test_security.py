@@ -260,6 +260,51 @@ def test_a_hash_does_not_become_a_password(secure, algorithm):
             secure[0].sql(f"{change} PASSWORD '{hashed}'")
 
 
+def test_a_password_of_invisible_characters_is_refused(secure):
+    secure[0].sql("CREATE USER hyphen PASSWORD 'se\u00adcret'")
+    for change in ("CREATE USER blank", "ALTER USER hyphen"):
+        with pytest.raises(errors.InvalidParameterValue, match="invisible"):
+            secure[0].sql(f"{change} PASSWORD '\u00ad\ufe00'")
+    secure[1].connect(user="hyphen", password="se\u00adcret").close()
+
+
+def test_a_role_without_login_is_not_given_one(secure):
+    for statement in (
+        "CREATE ROLE closed PASSWORD 'closed secret'",
+        "CREATE ROLE closed PASSWORD 'closed secret' NOLOGIN",
+        "CREATE USER closed WITH NOLOGIN PASSWORD 'closed secret'",
+        "CREATE USER login NOLOGIN PASSWORD 'closed secret'",
+        "ALTER ROLE reader NOLOGIN",
+    ):
+        with pytest.raises(errors.FeatureNotSupported, match="can't sign in"):
+            secure[0].sql(statement)
+    secure[0].sql("CREATE ROLE early WITH LOGIN PASSWORD 'early secret'; CREATE ROLE late PASSWORD 'late secret' LOGIN")
+    for name in ("early", "late"):
+        connect(secure[1], name).close()
+
+
+def test_a_connection_that_asks_to_be_another_user_does_not_keep_its_rights(secure):
+    with pytest.raises(psycopg.OperationalError, match="another user's role"):
+        secure[0].connect(options="-c session_authorization=reader").close()
+    secure[0].connect(options="-c session_authorization=deltrie").close()
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        "-c transaction_read_only=on",
+        "--default-transaction-read-only=true",
+        "-c default_transaction_read_only=on -c transaction_read_only=off",
+    ],
+)
+def test_a_connection_that_asks_only_to_read_cannot_write(secure, options):
+    with secure[0].connect(options=options) as db:
+        for statement in ("INSERT INTO t VALUES (1)", "CREATE TABLE u (a INTEGER)", "GRANT READ TO reader"):
+            with pytest.raises(errors.ReadOnlySqlTransaction):
+                db.execute(statement)
+        db.execute("SELECT * FROM t")
+
+
 def test_a_connection_that_asks_for_a_lesser_role_does_not_keep_its_rights(secure):
     with pytest.raises(psycopg.OperationalError, match="another user's role"):
         secure[0].connect(options="-c role=reader").close()

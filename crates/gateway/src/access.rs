@@ -277,6 +277,11 @@ impl Verifier {
         Self { salted_password: gen_salted_password(password, &salt, SCRAM_ITERATIONS), salt }
     }
 
+    /// Whether nothing is left of `password` once it is normalised, which drops soft hyphens and the like.
+    pub fn is_blank(password: &str) -> bool {
+        gen_salted_password(password, &[], 1) == gen_salted_password("", &[], 1)
+    }
+
     pub fn parse(text: &str) -> Option<Self> {
         let [Self::SCHEME, salt, salted] = text.trim().split('$').collect::<Vec<_>>()[..] else { return None };
         Some(Self { salt: BASE64.decode(salt).ok()?, salted_password: BASE64.decode(salted).ok()? })

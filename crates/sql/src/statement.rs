@@ -205,6 +205,10 @@ fn parse_one(text: &str, tokens: &[TokenWithSpan]) -> Result<Statement> {
                 _ => Err(Error::new(SqlState::SYNTAX_ERROR, "WITH DATA can only end CREATE MATERIALIZED VIEW")),
             }
         }
+        [first, cursor] if is_word(first, "fetch") => {
+            let word = |word| TokenWithSpan::new(Token::make_keyword(word), first.span);
+            parse_one(text, &[first.clone(), word("NEXT"), word("FROM"), cursor.clone()])
+        }
         [first, name @ ..] if is_word(first, "table") => {
             Ok(Statement::Query(Query { query: select_all(text, name)?, as_of: None }))
         }

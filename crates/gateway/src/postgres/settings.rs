@@ -231,7 +231,7 @@ fn is_utc(zone: &str) -> bool {
 }
 
 /// As in PostgreSQL, any start of one of these words will do, unless it could have either meaning.
-fn on_or_off(text: &str) -> Option<&'static str> {
+pub fn on_or_off(text: &str) -> Option<&'static str> {
     let text = text.to_lowercase();
     let starts = |words: [&str; 4]| words.iter().any(|word| word.starts_with(&text));
     match (starts(["on", "true", "yes", "1"]), starts(["off", "false", "no", "0"])) {

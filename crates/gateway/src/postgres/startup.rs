@@ -13,7 +13,7 @@ use sql::{Error, Result, SqlState};
 
 use super::Port;
 use super::connection::Connection;
-use super::settings::Settings;
+use super::settings::{Settings, on_or_off};
 use super::wire::{Fields, Greeting, Request, Wire, violation};
 use crate::access::{Caller, Purpose};
 use crate::listener::{GREETING_TIME, Socket};
@@ -145,9 +145,14 @@ fn initial_settings(parameters: &Parameters) -> Result<Settings> {
     // JDBC always sends its machine's zone as `TimeZone`. `PGTZ` comes as `timezone`.
     let others = parameters.iter().map(|(name, value)| (name.as_str(), value.as_str(), name != "TimeZone"));
     for (name, value, is_chosen) in options.map(|(name, value)| (name, value, true)).chain(others) {
-        let name = name.replace('-', "_").to_lowercase();
-        if name == "role" && value != "none" && parameters.get("user").is_none_or(|user| user != value) {
+        let mut name = name.replace('-', "_").to_lowercase();
+        let names_user = name == "session_authorization" || name == "role" && value != "none";
+        if names_user && parameters.get("user").is_none_or(|user| user != value) {
             return Err(Error::unsupported("taking another user's role").with_hint("Sign in as that user."));
+        }
+        // There is no transaction yet, so it can only mean those to come.
+        if name == "transaction_read_only" && on_or_off(value) != Some("off") {
+            name.insert_str(0, "default_");
         }
         match settings.set(&name, Some(value)) {
             Err(error) if is_chosen && SETTINGS_OF_LITERALS.contains(&name.as_str()) => {

@@ -1,6 +1,6 @@
 //! The statements that change users. Like any change to the catalog, they wait for their transaction's commit.
 
-use sql::{Change, Error, Result, UserAction, UserChange};
+use sql::{Change, Error, Result, SqlState, UserAction, UserChange};
 
 use super::connection::Connection;
 use crate::access::{ADMINISTRATOR, Verifier};
@@ -17,6 +17,10 @@ impl Connection {
         let mut statement = statement.clone();
         let verifier = match &mut statement.action {
             UserAction::Create(password) | UserAction::SetPassword(password) => {
+                if Verifier::is_blank(&password.0) {
+                    let message = "a password needs a character that is not invisible";
+                    return Err(Error::new(SqlState::INVALID_PARAMETER_VALUE, message));
+                }
                 Verifier::new(&std::mem::take(&mut password.0)).to_string()
             }
             _ => String::new(),

@@ -55,6 +55,14 @@ pub(super) fn is_user_change(tokens: &[TokenWithSpan]) -> bool {
 }
 
 pub(super) fn parse(tokens: &[TokenWithSpan]) -> Result<UserChange> {
+    let has_option = |option| tokens.iter().skip(3).any(|token| is_word(token, option));
+    let starts = |first, second| matches!(tokens, [one, two, ..] if is_word(one, first) && is_word(two, second));
+    let takes_options = tokens.first().is_some_and(|first| is_word(first, "create") || is_word(first, "alter"));
+    // As in PostgreSQL, a role is NOLOGIN unless it says otherwise.
+    if takes_options && has_option("nologin") || starts("create", "role") && !has_option("login") {
+        return Err(Error::unsupported("a role that can't sign in")
+            .with_hint("Write CREATE USER, or add LOGIN. To shut a user out, drop it or change its password."));
+    }
     let word = |token: &TokenWithSpan| match &token.token {
         Token::Word(word) => Some(identifier(&word.to_ident(token.span))),
         Token::SingleQuotedString(text) | Token::EscapedStringLiteral(text) => Some(text.clone()),
