@@ -260,12 +260,15 @@ def test_a_hash_does_not_become_a_password(secure, algorithm):
             secure[0].sql(f"{change} PASSWORD '{hashed}'")
 
 
-def test_a_password_of_invisible_characters_is_refused(secure):
+def test_a_password_that_could_not_sign_in_is_refused(secure):
     secure[0].sql("CREATE USER hyphen PASSWORD 'se\u00adcret'")
     for change in ("CREATE USER blank", "ALTER USER hyphen"):
-        with pytest.raises(errors.InvalidParameterValue, match="invisible"):
-            secure[0].sql(f"{change} PASSWORD '\u00ad\ufe00'")
-    secure[1].connect(user="hyphen", password="se\u00adcret").close()
+        for password in ("\u00ad\ufe00", "secret\u1d2c", "secre\u0341t"):
+            with pytest.raises(errors.InvalidParameterValue, match="invisible"):
+                secure[0].sql(f"{change} PASSWORD '{password}'")
+    for password in ("se\u00adcret", "\ufb01n\u00e9", "secret\U0001f511"):
+        secure[0].sql(f"ALTER USER hyphen PASSWORD '{password}'")
+        secure[1].connect(user="hyphen", password=password).close()
 
 
 def test_a_role_without_login_is_not_given_one(secure):

@@ -277,9 +277,12 @@ impl Verifier {
         Self { salted_password: gen_salted_password(password, &salt, SCRAM_ITERATIONS), salt }
     }
 
-    /// Whether nothing is left of `password` once it is normalised, which drops soft hyphens and the like.
-    pub fn is_blank(password: &str) -> bool {
-        gen_salted_password(password, &[], 1) == gen_salted_password("", &[], 1)
+    /// Whether libpq would hash `password` as it was typed, though it is normalised here. That is so if normalising
+    /// leaves nothing of it, or replaces a character that SASLprep does not allow.
+    pub fn is_ambiguous(password: &str) -> bool {
+        use stringprep::tables::{change_display_properties_or_deprecated, unassigned_code_point};
+        let is_barred = |letter| unassigned_code_point(letter) || change_display_properties_or_deprecated(letter);
+        stringprep::saslprep(password).is_ok_and(|normal| normal.is_empty() || password.contains(is_barred))
     }
 
     pub fn parse(text: &str) -> Option<Self> {

@@ -17,8 +17,8 @@ impl Connection {
         let mut statement = statement.clone();
         let verifier = match &mut statement.action {
             UserAction::Create(password) | UserAction::SetPassword(password) => {
-                if Verifier::is_blank(&password.0) {
-                    let message = "a password needs a character that is not invisible";
+                if Verifier::is_ambiguous(&password.0) {
+                    let message = "this password has only invisible characters, or one that clients read differently";
                     return Err(Error::new(SqlState::INVALID_PARAMETER_VALUE, message));
                 }
                 Verifier::new(&std::mem::take(&mut password.0)).to_string()
