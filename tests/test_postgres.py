@@ -91,6 +91,22 @@ def test_copy_refuses_a_delimiter_that_could_not_be_told_from_data(db, options):
             list(copy)
 
 
+@pytest.mark.parametrize("options", ["QUOTE '\"'", "DELIMITER ',', ESCAPE '!'", "FORMAT csv, NULL '\"\"'"])
+def test_copy_refuses_a_quote_that_it_could_not_honour(db, options):
+    db.execute("CREATE TABLE t (a TEXT)")
+    with pytest.raises(errors.FeatureNotSupported, match="(?i)quote"):
+        with db.cursor().copy(f"COPY t FROM STDIN ({options})") as copy:
+            copy.write('"a"\n')
+
+
+def test_a_query_can_ask_for_the_mode_of_its_transaction(db):
+    query = "SELECT current_setting('transaction_isolation'), current_setting('transaction_read_only')"
+    db.execute("BEGIN ISOLATION LEVEL SERIALIZABLE, READ ONLY")
+    assert db.execute(query).fetchone() == ("serializable", "on")
+    db.execute("COMMIT")
+    assert db.execute(query).fetchone() == ("read committed", "off")
+
+
 def test_a_copy_that_its_client_abandons_changes_nothing(db):
     db.execute("CREATE TABLE t (a INTEGER)")
     with pytest.raises(KeyError), db.cursor().copy("COPY t FROM STDIN") as copy:
@@ -363,6 +379,26 @@ def test_a_portal_stops_at_its_row_limit_and_goes_on(cluster):
         client.send(b"E", b"\0" + struct.pack("!I", 2))
     client.send(b"S")
     assert client.answers() == "12DDsDDsDCZ"
+
+
+@pytest.mark.parametrize("isolation", ["", "ISOLATION LEVEL READ COMMITTED", "ISOLATION LEVEL SERIALIZABLE"])
+@pytest.mark.parametrize(
+    ("change", "rows_left"),
+    [("DELETE FROM t", 0), ("INSERT INTO t VALUES (4)", 4), ("DROP TABLE t; CREATE TABLE t (a INTEGER)", 0)],
+)
+def test_a_portal_does_not_see_changes_that_follow_its_bind(cluster, db, isolation, change, rows_left):
+    db.execute("CREATE TABLE t (a INTEGER); INSERT INTO t VALUES (1), (2)")
+    client = Socket(cluster[0])
+    client.send(b"Q", f"BEGIN {isolation}; INSERT INTO t VALUES (3)\0".encode())
+    assert client.answers() == "CCZ"
+    client.send(b"P", b"\0SELECT * FROM t\0\0\0")
+    client.send(b"B", b"cursor\0\0" + b"\0\0" * 3)
+    client.send(b"Q", f"{change}\0".encode())
+    assert "E" not in client.answers()
+    client.send(b"E", b"cursor\0" + struct.pack("!I", 0))
+    client.send(b"Q", b"COMMIT\0")
+    assert client.answers() == "DDDCCZ"
+    assert db.execute("SELECT count(*) FROM t").fetchone() == (rows_left,)
 
 
 def test_malformed_messages_get_errors_and_an_oversized_one_ends_the_connection(cluster):

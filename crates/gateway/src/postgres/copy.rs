@@ -49,6 +49,9 @@ impl Dialect {
                 other => return Err(Error::unsupported(format!("COPY's option {other}"))),
             }
         }
+        if format != "csv" && (quote.is_some() || escape.is_some()) {
+            return Err(Error::unsupported("COPY's QUOTE or ESCAPE, outside CSV,").with_hint("Add FORMAT csv."));
+        }
         let quote = quote.unwrap_or(b'"');
         let (syntax, usual_delimiter, usual_null) = match format.as_str() {
             "text" => (Syntax::Text, b'\t', "\\N"),
@@ -58,6 +61,9 @@ impl Dialect {
         };
         let null = null.unwrap_or_else(|| usual_null.to_owned());
         let delimiter = delimiter.unwrap_or(usual_delimiter);
+        if format == "csv" && null.as_bytes().contains(&quote) {
+            return Err(Error::unsupported("COPY's quote, in the text for NULL,"));
+        }
         let problem = match syntax {
             // After the backslash that a value's own delimiter gets, these would mean something else.
             Syntax::Text if matches!(delimiter, b'\\' | b'.' | b'a'..=b'z' | b'0'..=b'9') => {

@@ -14,7 +14,7 @@ use node::{Reading, Start};
 use pgwire::messages::copy::{CopyDone, CopyInResponse, CopyOutResponse};
 use sql::{CopyFrom, CopyTo, Error, Prepared, Relation, Result, Rights, Source, SqlState, Statement};
 
-use super::connection::Connection;
+use super::connection::{Connection, Portal, Progress};
 use super::copy::{Dialect, Reader};
 use super::rows::{Layout, Rows, subscription_schema};
 use super::statement::Parsed;
@@ -166,7 +166,8 @@ impl Connection {
         if let introspection::Subject::Data = introspection::subject(query, &catalog) {
             return Ok(None);
         }
-        let settings = self.settings.all().map(|(name, value)| (name, value.to_owned())).collect();
+        let settings = self.settings.all().chain(self.transaction_settings());
+        let settings = settings.map(|(name, value)| (name, value.to_owned())).collect();
         let context =
             Context { catalog, facts, user: self.caller.name.clone(), settings, session: self.gateway.session.clone() };
         Ok(Some((context, query)))
@@ -277,7 +278,23 @@ impl Connection {
             self.interrupt.guard(&mut self.wire, self.gateway.node.catalog()).await?;
             self.require(rights)?;
         }
-        self.transaction.check_writable()
+        self.transaction.check_writable()?;
+        self.open_bound_queries().await
+    }
+
+    /// A query that has been bound is a cursor, and so must not see the changes that come before its first `Execute`.
+    async fn open_bound_queries(&mut self) -> Result<()> {
+        let waiting = |(name, portal): (&String, &Portal)| {
+            (!name.is_empty() && matches!(portal.progress, Progress::Bound)).then(|| name.clone())
+        };
+        for name in Vec::from_iter(self.portals.iter().filter_map(waiting)) {
+            let Some(mut portal) = self.portals.remove(&name) else { continue };
+            if let Some(query @ Statement::Query(_)) = &portal.parsed.statement {
+                portal.progress = Progress::Suspended(self.open(&portal.parsed, query, &portal.parameters).await?);
+            }
+            self.portals.insert(name, portal);
+        }
+        Ok(())
     }
 
     /// Runs the `INSERT`s that a long one was cut into, as one statement.

@@ -188,19 +188,26 @@ impl Connection {
         set(&mut self.settings, name.trim_matches('"'), value)
     }
 
+    /// The settings that the transaction keeps.
+    pub fn transaction_settings<'a>(&self) -> [(&'static str, &'a str); 2] {
+        let Mode { isolation, read_only } = self.transaction.mode();
+        [
+            ("transaction_isolation", isolation_name(isolation).unwrap_or("read committed")),
+            ("transaction_read_only", if read_only { "on" } else { "off" }),
+        ]
+    }
+
     /// Columns, each with its name.
     fn show(&self, words: &[ast::Ident]) -> Result<Vec<(String, Vec<String>)>> {
         let name = words.iter().map(identifier).collect::<Vec<_>>().join("_");
-        let Mode { isolation, read_only } = self.transaction.mode();
+        let [isolation, read_only] = self.transaction_settings();
         let (name, value) = match name.as_str() {
             "all" => {
                 let (names, values) = self.settings.all().map(|(name, value)| (name.into(), value.into())).unzip();
                 return Ok(vec![("name".into(), names), ("setting".into(), values)]);
             }
-            "transaction_isolation" | "transaction_isolation_level" => {
-                ("transaction_isolation", isolation_name(isolation).unwrap_or("read committed"))
-            }
-            "transaction_read_only" => ("transaction_read_only", if read_only { "on" } else { "off" }),
+            "transaction_isolation" | "transaction_isolation_level" => isolation,
+            "transaction_read_only" => read_only,
             "timezone" | "time_zone" => ("TimeZone", self.settings.get("timezone")?),
             name => (name, self.settings.get(name)?),
         };
