@@ -1,7 +1,8 @@
 # A portal saw changes that came after its `Bind`
 
 **Showed as:** In a transaction, a query was bound to a named portal, the table was changed, and the portal was then
-executed. It gave the changed rows, where PostgreSQL gives those from before. asyncpg opens its cursors so.
+executed. It gave the changed rows, where PostgreSQL gives those from before. asyncpg opens its cursors so, and a program that
+opened one, emptied the table and copied what it fetched to another lost all the rows.
 
 **Cause:** A portal's query started at its first `Execute`.
 
