@@ -407,6 +407,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A node that starts with every shard can pass its memory limit](bug-new-a-node-with-every-shard-can-pass-its-memory-limit.md)
 - [A parameter could not be a pattern with `ESCAPE`](bug-new-a-parameter-could-not-be-a-pattern-with-escape.md)
 - [A parameter took the type of a new table](bug-new-a-parameter-took-the-type-of-a-new-table.md)
+- [A portal saw changes that came after its `Bind`](bug-new-a-portal-saw-changes-after-its-bind.md)
 - [A prepared `FETCH` gave values under the wrong names](bug-new-a-prepared-fetch-gave-values-under-the-wrong-names.md)
 - [A read missed a table that was being replaced](bug-new-a-read-missed-a-table-that-was-being-replaced.md)
 - [A read was refused when its view was computed again](bug-new-a-read-was-refused-when-its-view-was-computed-again.md)
@@ -468,7 +469,9 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [Copies wait for a disk that takes no snapshots](bug-new-copies-wait-for-a-disk-that-takes-no-snapshots.md)
 - [COPY changed data that looked like its own syntax](bug-new-copy-changed-data-that-looked-like-its-own-syntax.md)
 - [COPY dropped lines that end in a carriage return](bug-new-copy-dropped-lines-that-end-in-a-carriage-return.md)
+- [`COPY` ignored its quote outside CSV](bug-new-copy-ignored-its-quote-outside-csv.md)
 - [`COPY` kept a backslash at the end of its data](bug-new-copy-kept-a-last-backslash.md)
+- [`current_setting` missed the transaction's mode](bug-new-current-setting-missed-the-transactions-mode.md)
 - [Decoy salts showed which users exist](bug-new-decoy-salts-showed-which-users-exist.md)
 - [Deletes are refused after another program has filled the disk](bug-new-deletes-are-refused-after-another-program-fills-the-disk.md)
 - [Deletes are refused while a repair does not fit](bug-new-deletes-are-refused-while-a-repair-does-not-fit.md)
