@@ -132,6 +132,34 @@ def test_up_that_founded_no_cluster_can_be_given_other_settings(tmp_path, port):
         Node(port).sql("CREATE TABLE t (a INTEGER); INSERT INTO t VALUES (1)")
 
 
+def test_a_second_up_leaves_the_settings_of_one_that_runs(tmp_path, port):
+    with up("--dir", tmp_path, "--port", port, "--nodes", 1, "--copies", 1, "--workers", 1):
+        # Two that start at once both find no settings.
+        (tmp_path / "cluster.json").unlink()
+        assert "in use by another" in deltrie("up", "--dir", tmp_path, "--port", port + 4, "--nodes", 1).stderr
+        assert not (tmp_path / "cluster.json").exists()
+
+
+def test_up_is_not_bound_to_a_wrong_guess_at_lost_settings(tmp_path, port):
+    settings = ["--dir", tmp_path, "--nodes", 1, "--copies", 1, "--workers", 1]
+    with up(*settings, "--port", port) as (process, _):
+        process.send_signal(signal.SIGINT)
+        assert process.wait() == 0
+    (tmp_path / "cluster.json").unlink()
+    assert f"belongs to 127.0.0.1:{port}" in deltrie("up", *settings, "--port", port + 4).stderr
+    with up(*settings, "--port", port):
+        pass
+
+
+def test_up_keeps_the_port_of_a_cluster_that_was_stopped_before_it_saved_its_charter(tmp_path, port):
+    with up("--dir", tmp_path, "--port", port, "--nodes", 1, "--copies", 1, "--workers", 1) as (process, _):
+        process.send_signal(signal.SIGINT)
+        assert process.wait() == 0
+    (tmp_path / "node-0/coordinator/charter").unlink(missing_ok=True)
+    assert "holds a cluster" in deltrie("up", "--dir", tmp_path, "--port", port + 4).stderr
+    assert json.loads((tmp_path / "cluster.json").read_text())["port"] == port
+
+
 def test_status_prints_what_the_http_port_serves(cluster):
     status = json.loads(deltrie("status", "--at", cluster[1].address, "--json").stdout)
     assert status.keys() == cluster[1].status().keys()

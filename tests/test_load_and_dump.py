@@ -351,6 +351,16 @@ def test_a_dump_that_is_killed_before_any_table_is_whole_can_be_run_again(cluste
     assert sorted(os.listdir(tmp_path)) == ["0-t.csv", "dump.json"]
 
 
+def test_a_dump_removes_nothing_that_only_looks_like_a_draft(cluster, tmp_path):
+    (tmp_path / "notes").write_text("mine")
+    for make, name in [(os.link, ".tmp.partial"), (os.link, ".tmp-notes.partial"), (os.symlink, ".tmpAb12Cd.partial")]:
+        folder = tmp_path / f"with{name}.d"
+        folder.mkdir()
+        make(tmp_path / "notes", folder / name)
+        assert "not empty" in refusal(cluster[0], "dump", folder)
+        assert os.listdir(folder) == [name]
+
+
 def test_a_dump_of_one_table_leaves_out_no_count_that_has_just_become_negative(cluster, tmp_path):
     cluster[0].sql("CREATE TABLE t (n INT); INSERT INTO t VALUES (1)")
     stop, path = threading.Event(), tmp_path / "t.csv"

@@ -243,6 +243,12 @@ def test_a_connection_may_spell_the_settings_that_hold_in_other_ways(cluster, na
             cluster[0].connect(options=f"-c {name}={value}").close()
 
 
+@pytest.mark.parametrize("word", ["DEFAULT", "local"])
+def test_the_time_zone_may_be_set_to_its_default(db, word):
+    db.execute(f"SET TIME ZONE {word}")
+    assert db.execute("SHOW TimeZone").fetchall() == [("UTC",)]
+
+
 @pytest.mark.parametrize("end", ["COMMIT", "ROLLBACK"])
 def test_set_local_lasts_until_its_transaction_ends(db, end):
     db.execute("SET application_name = 'depot'")

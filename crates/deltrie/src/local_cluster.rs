@@ -186,7 +186,9 @@ fn node_dir(dir: &Path, index: usize) -> PathBuf {
 
 /// Whether the `nodes` nodes in `dir` got as far as founding a cluster. If that can't be seen, they may have.
 pub fn was_founded(dir: &Path, nodes: usize) -> bool {
-    (0..nodes).any(|index| node_dir(dir, index).join("coordinator/charter").try_exists().unwrap_or(true))
+    // A charter is saved a moment after the cluster is ready, and a node that has no vote may have no log.
+    let has = |index, name| node_dir(dir, index).join("coordinator").join(name).try_exists().unwrap_or(true);
+    (0..nodes).any(|index| has(index, "log") || has(index, "charter"))
 }
 
 /// Whether `nodes` nodes could listen from the port `first` on.

@@ -1,5 +1,6 @@
 //! `deltrie up`: a cluster on this machine that runs until Ctrl-C, and comes back with its data on the same folder.
 
+use std::fs::{File, TryLockError};
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
@@ -126,6 +127,8 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         say!("One machine can't keep two copies, so writes will be refused. To accept one copy, add --copies 1.");
     }
     let first_port = layout.prepare()?;
+    let _lock = lock_folder(&layout.dir)?;
+    let had_lost_roster = Roster::read(&layout.dir)?.is_none() && was_founded(&layout.dir, nodes);
     // Once the nodes run they may found a cluster and take writes, however this command ends.
     roster.save(&layout.dir)?;
     let mut cluster = LocalCluster::spawn(&layout, first_port)?;
@@ -136,6 +139,10 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     };
     if !matches!(started, Ok(true)) {
         cluster.stop().await;
+        if started.is_err() && had_lost_roster {
+            // The flags may have been a wrong guess, which must not bind the next one.
+            _ = std::fs::remove_file(layout.dir.join(Roster::FILE));
+        }
         return started.map(drop);
     }
     print_welcome(&cluster, roster.port, layout.credentials.is_some());
@@ -150,6 +157,14 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     cluster.stop().await;
     say!("Stopped. The data stays in {}", layout.dir.display());
     Ok(())
+}
+
+/// Keeps another `up` from putting its settings in place of those that the nodes run with, where there are locks.
+fn lock_folder(dir: &Path) -> anyhow::Result<File> {
+    let folder = File::open(dir).with_context(|| format!("cannot open {}", dir.display()))?;
+    let is_taken = matches!(folder.try_lock(), Err(TryLockError::WouldBlock));
+    ensure!(!is_taken, "{} is in use by another `deltrie up`", dir.display());
+    Ok(folder)
 }
 
 fn print_welcome(cluster: &LocalCluster, port: u16, secure: bool) {

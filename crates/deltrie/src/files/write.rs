@@ -23,6 +23,7 @@ use super::{BYTE_ORDER_MARK, Format, exact, size_bytes};
 const MAX_ROW_GROUP_BYTES: usize = 64 << 20;
 
 const DRAFT_PREFIX: &str = ".tmp";
+const DRAFT_RANDOM_BYTES: usize = 6;
 const DRAFT_SUFFIX: &str = ".partial";
 
 /// A file that is removed unless it is published. It is locked, so that one which a killed process has left can be told.
@@ -35,7 +36,11 @@ impl Draft {
     pub fn new(path: &Path) -> Result<Self> {
         let path = std::path::absolute(path)?;
         let folder = path.parent().unwrap_or(&path);
-        let file = tempfile::Builder::new().prefix(DRAFT_PREFIX).suffix(DRAFT_SUFFIX).tempfile_in(folder);
+        let file = tempfile::Builder::new()
+            .prefix(DRAFT_PREFIX)
+            .rand_bytes(DRAFT_RANDOM_BYTES)
+            .suffix(DRAFT_SUFFIX)
+            .tempfile_in(folder);
         let file = file.with_context(|| format!("cannot write {}", path.display()))?;
         // Where there are no locks, no draft is taken for abandoned.
         _ = file.as_file().lock();
@@ -50,7 +55,10 @@ impl Draft {
             if self.file.path().file_name() == Some(&name) {
                 continue;
             }
-            let is_draft = name.to_str().is_some_and(|it| it.starts_with(DRAFT_PREFIX) && it.ends_with(DRAFT_SUFFIX));
+            let random = name.to_str().and_then(|it| it.strip_prefix(DRAFT_PREFIX)?.strip_suffix(DRAFT_SUFFIX));
+            let is_draft = random.is_some_and(|it| {
+                it.len() == DRAFT_RANDOM_BYTES && it.bytes().all(|byte| byte.is_ascii_alphanumeric())
+            }) && path.symlink_metadata().is_ok_and(|found| found.is_file());
             if !(is_draft && File::options().write(true).open(&path).is_ok_and(|file| file.try_lock().is_ok())) {
                 return Ok(false);
             }

@@ -154,7 +154,8 @@ impl Connection {
                 self.change_setting(&variable.to_string(), value, *scope == Some(ast::ContextModifier::Local))
             }
             ast::Set::SetTimeZone { local, value } => {
-                self.change_setting("timezone", Some(&setting_value(value)), *local)
+                let is_default = ["default", "local"].iter().any(|word| value.to_string().eq_ignore_ascii_case(word));
+                self.change_setting("timezone", (!is_default).then_some(&*setting_value(value)), *local)
             }
             ast::Set::SetNames { charset_name, .. } => self.set_value("client_encoding", Some(&charset_name.value)),
             ast::Set::SetTransaction { modes, snapshot: None, session: false } => {
