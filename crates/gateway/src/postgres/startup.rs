@@ -136,6 +136,7 @@ async fn password_message(wire: &mut Wire) -> Result<Bytes> {
 /// Drivers send their own time zone and more unasked, so what can't be set is passed over. They are told what holds.
 /// But a setting of transactions with a value that means nothing is refused: to pass it over would weaken them.
 /// So is one that the user has chosen, and that would change what a literal means.
+/// So is another user's role, which would leave the connection with more rights than it asked for.
 fn initial_settings(parameters: &Parameters) -> Result<Settings> {
     let words = parameters.get("options").map_or_else(Vec::new, |options| split_options(options));
     let options =
@@ -145,6 +146,9 @@ fn initial_settings(parameters: &Parameters) -> Result<Settings> {
     let others = parameters.iter().map(|(name, value)| (name.as_str(), value.as_str(), name != "TimeZone"));
     for (name, value, is_chosen) in options.map(|(name, value)| (name, value, true)).chain(others) {
         let name = name.replace('-', "_").to_lowercase();
+        if name == "role" && value != "none" && parameters.get("user").is_none_or(|user| user != value) {
+            return Err(Error::unsupported("taking another user's role").with_hint("Sign in as that user."));
+        }
         match settings.set(&name, Some(value)) {
             Err(error) if is_chosen && SETTINGS_OF_LITERALS.contains(&name.as_str()) => {
                 return Err(error.with_hint("Look in the connection's options, PGOPTIONS, PGDATESTYLE and PGTZ."));
