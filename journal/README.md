@@ -329,6 +329,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 
 **Found later, or with no number**
 
+- [A bare FETCH was refused](bug-new-a-bare-fetch-was-refused.md)
 - [A cancelled build lost a view that its commit had replaced](bug-new-a-cancelled-build-lost-a-view-that-its-commit-had-replaced.md)
 - [A `CASE` before `IN` did not spare its subquery](bug-new-a-case-before-in-did-not-spare-its-subquery.md)
 - [A chain of snapshots was fetched again and again](bug-new-a-chain-of-snapshots-was-fetched-again-and-again.md)
@@ -340,6 +341,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A commit dropped a table after it had lost its lock](bug-new-a-commit-dropped-a-table-after-losing-its-lock.md)
 - [A commit dropped a table before the rows of its successor were saved](bug-new-a-commit-dropped-a-table-before-its-rows-were-saved.md)
 - [A commit of many views held up all writers](bug-new-a-commit-of-many-views-held-up-all-writers.md)
+- [A connection that asked only to read, or to be another user, could write](bug-new-a-connection-that-asked-for-less-could-write.md)
 - [A connection was answered by an old catalog](bug-new-a-connection-was-answered-by-an-old-catalog.md)
 - [A connection's date style and time zone were ignored](bug-new-a-connections-date-style-and-zone-were-ignored.md)
 - [A coordinator kept the lead between the two ends of a cut](bug-new-a-coordinator-kept-the-lead-between-the-ends-of-a-cut.md)
@@ -419,6 +421,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A restore did not hold back a producer that the cluster knew already](bug-new-a-restore-does-not-hold-back-a-known-producer.md)
 - [A restore that was given up let producers skip batches](bug-new-a-restore-that-was-given-up-let-producers-skip.md)
 - [A connection that asked for a lesser role kept all its rights](bug-new-a-role-at-the-start-was-passed-over.md)
+- [A role without LOGIN could sign in](bug-new-a-role-without-login-could-sign-in.md)
 - [A rollback did not undo settings](bug-new-a-rollback-did-not-undo-settings.md)
 - [A scalar subquery turned infinity into the largest float](bug-new-a-scalar-subquery-turned-infinity-into-a-number.md)
 - [A second outage uses up a subscriber's time to resume, as promised](bug-new-a-second-outage-uses-up-the-time-to-resume.md)
@@ -456,6 +459,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [An interrupted restore held producers back for good](bug-new-an-interrupted-restore-held-producers-for-good.md)
 - [An interrupted `deltrie up` forgot its settings](bug-new-an-interrupted-up-forgot-its-settings.md)
 - [An interval lost its precision](bug-new-an-interval-lost-its-precision.md)
+- [A password of invisible characters was an empty one](bug-new-an-invisible-password-was-an-empty-one.md)
 - [A load could not be run again after a week](bug-new-an-old-load-could-not-be-run-again.md)
 - [An outage of DNS stopped writes](bug-new-an-outage-of-dns-stopped-writes.md)
 - [An upgrade can cut a long answer short](bug-new-an-upgrade-can-cut-a-long-answer-short.md)
