@@ -272,7 +272,7 @@ impl Coordinator {
             let keeps_members = worth_keeping.is_some_and(|era| era.node_at(address).is_some());
             Heir { address, keeps_members, reaches: reached.filter(|node| sought.contains(node)).count() }
         };
-        let (heir, turns) = self.turns.pass(self.ledger.committed, voters.map(heir));
+        let (heir, turns) = self.turns.pass(self.ledger.committed, awake, voters.map(heir));
         Action::ResignTo(heir, turns)
     }
 
@@ -288,7 +288,7 @@ impl Coordinator {
         let Concerns { blocked, stall, links, .. } = &self.concerns;
         let is_split = self.ledger.era.as_ref().is_some_and(|era| links.is_any_cut_among(era, &era.members));
         let waits = blocked.is_some() || stall.lacks_data() || stall.awaits_hung_disk() || is_split;
-        let is_hasty = self.turns.is_hasty(self.ledger.committed);
+        let is_hasty = self.turns.is_hasty(self.ledger.committed, awake);
         let missed = if is_hasty { self.missed_sources(awake) } else { BTreeSet::new() };
         let era = self.ledger.era.iter().filter(|_| waits || !missed.is_empty());
         let nodes = era.flat_map(|era| era.members.iter().chain(era.absent.iter().rev())).map(|node| &node.address);

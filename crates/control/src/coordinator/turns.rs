@@ -5,12 +5,15 @@
 //! that each reach other holders. So where that could help, every second turn of a node ends in favour of a member.
 
 use std::cmp::Reverse;
+use std::time::Duration;
 
 use exchange::Address;
 use trace::Time;
 
 /// For how many turns since the last commit a node resigns without giving its members a full try.
 const HASTY_TURNS: u32 = 2;
+/// How long a full try lasts at least. A recovery that takes longer is started afresh in any case.
+const FULL_TRY: Duration = Duration::from_secs(120);
 
 /// What a node remembers of the lead from one term to the next. If it is lost, some turns are only taken again.
 #[derive(Clone, Debug, Default)]
@@ -19,8 +22,8 @@ pub(crate) struct Turns {
     order: Vec<Address>,
     /// The last commit, if this node's last turn since then ended in favour of a member.
     favoured_member_after: Option<Time>,
-    /// A commit, and how often this node has passed the lead on since.
-    passed: (Time, u32),
+    /// A commit, how often this node has passed the lead on since, and the longest of its full tries since.
+    passed: (Time, u32, Duration),
 }
 
 /// A voter that is fit to lead.
@@ -33,22 +36,37 @@ pub(super) struct Heir<'a> {
 }
 
 impl Turns {
+    /// As a long outage leaves them.
+    #[cfg(test)]
+    pub fn after_hasty_ones(committed: Time) -> Self {
+        Self { passed: (committed, HASTY_TURNS, Duration::ZERO), ..Self::default() }
+    }
+
     pub fn note(&mut self, leader: &Address) {
         self.order.retain(|it| it != leader);
         self.order.push(leader.clone());
     }
 
-    /// Whether to resign on the mere chance that another voter does better. A recovery may take longer than such a turn.
-    pub(super) fn is_hasty(&self, committed: Time) -> bool {
-        self.passed_since(committed) < HASTY_TURNS
+    /// Whether to resign on the mere chance that another voter does better, in a term that has `lasted` so long.
+    /// A recovery may take longer than such a turn, so later turns begin with a full try, and those grow.
+    pub(super) fn is_hasty(&self, committed: Time, lasted: Duration) -> bool {
+        let (count, longest) = self.passed_since(committed);
+        count < HASTY_TURNS || lasted >= FULL_TRY.max(2 * longest)
     }
 
-    fn passed_since(&self, committed: Time) -> u32 {
-        if self.passed.0 == committed { self.passed.1 } else { 0 }
+    fn passed_since(&self, committed: Time) -> (u32, Duration) {
+        let (since, count, longest) = self.passed;
+        if since == committed { (count, longest) } else { Default::default() }
     }
 
     /// The next to lead, if any is fit, and what to remember. That is its turn, even if it can't be elected.
-    pub(super) fn pass<'a>(&self, committed: Time, heirs: impl Iterator<Item = Heir<'a>>) -> (Option<Address>, Self) {
+    pub(super) fn pass<'a>(
+        &self,
+        committed: Time,
+        lasted: Duration,
+        heirs: impl Iterator<Item = Heir<'a>>,
+    ) -> (Option<Address>, Self) {
+        let (count, longest) = self.passed_since(committed);
         let may_favour = self.favoured_member_after != Some(committed);
         let is_favoured = |heir: &Heir| may_favour && heir.keeps_members;
         let last_turn = |heir: &Heir| self.order.iter().position(|it| it == heir.address);
@@ -56,7 +74,7 @@ impl Turns {
         let mut next = Self {
             order: self.order.clone(),
             favoured_member_after: heir.as_ref().is_some_and(is_favoured).then_some(committed),
-            passed: (committed, self.passed_since(committed) + 1),
+            passed: (committed, count + 1, if count < HASTY_TURNS { longest } else { longest.max(lasted) }),
         };
         heir.iter().for_each(|heir| next.note(heir.address));
         (heir.map(|heir| heir.address.clone()), next)
@@ -84,7 +102,7 @@ mod tests {
                 waiting.remove(&leader);
                 peers(leader).into_iter().for_each(|peer| turns[peer].note(&voters[leader]));
                 let heir = |at: usize| Heir { address: &voters[at], keeps_members: members >> at & 1 == 1, reaches: 0 };
-                let (heir, next) = turns[leader].pass(Time(1), peers(leader).into_iter().map(heir));
+                let (heir, next) = turns[leader].pass(Time(1), Duration::ZERO, peers(leader).into_iter().map(heir));
                 let Some(heir) = heir.filter(|_| !waiting.is_empty()) else { break };
                 turns[leader] = next;
                 leader = usize::from(heir.port());

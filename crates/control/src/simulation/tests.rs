@@ -9,6 +9,7 @@ use trace::{Generation, Time};
 
 use super::faults::{Fault, run};
 use super::{Bug, HostId, Shape, World, host_at, ms};
+use crate::coordinator::Turns;
 use crate::membership::{Action, Call, Event, Membership, Report};
 use crate::message::{CallId, Down, Marks, Message, Read, Request, ToCoordinator, ToMember};
 use crate::{Edit, Era, Lease, NodeId, Outlook, Witnessed};
@@ -490,6 +491,23 @@ fn a_long_recovery_ends_though_a_link_is_cut_and_a_needed_disk_is_slow() {
         world.run_for(ms(5_000)).unwrap();
         assert!(commits_within(&mut world, 120), "{}\nseed {seed}", world.story.join("\n"));
     }
+}
+
+#[test]
+fn a_coordinator_whose_members_load_in_vain_makes_way_though_its_hasty_turns_are_over() {
+    let mut world = World::new(109_876, Shape { fan_out: 16, ..shape(6) }, None);
+    world.log.voters = Vec::from_iter(0..6);
+    world.await_repair(ms(30_000)).unwrap();
+    (world.filling_needs_ticks, world.finds_whole_copies, world.loading_takes) = (true, true, ms(10_000));
+    // Nodes 0, 2, 3 and 5 could go on, but node 4 reaches neither 2 nor 3.
+    world.cut(|from, to| [[1, 3], [2, 4], [3, 4], [1, 5]].contains(&[from.min(to), from.max(to)]), FOR_EVER);
+    world.run_for(ms(500)).unwrap();
+    let turns = Turns::after_hasty_ones(world.log.ledger.committed);
+    for process in world.hosts.iter_mut().filter_map(|host| host.process.as_mut()) {
+        (process.turns, process.coordinator) = (turns.clone(), None);
+    }
+    world.log.heir = Some(4);
+    assert!(commits_within(&mut world, 300), "{}", world.story.join("\n"));
 }
 
 #[test]
