@@ -8,7 +8,8 @@
 coordinator could do better, and each new generation began loading again.
 
 **Fix:** A node that has passed the lead on twice since the last commit no longer resigns on that chance alone. It still does if its members
-lack data, are cut off from each other, or wait for a disk that hangs.
+lack data, are cut off from each other, or wait for a disk that hangs. At first that had no end, which was
+[a bug too](bug-new-a-coordinator-that-had-resigned-twice-kept-the-lead.md).
 
 **Test:** `crates/control/src/simulation/tests.rs`, `a_long_recovery_ends_though_a_link_is_cut_and_a_needed_disk_is_slow`.
 

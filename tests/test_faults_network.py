@@ -8,6 +8,7 @@ import psycopg
 import pytest
 
 from harness import eventually
+from harness.faults import with_slow_disk_switch
 from harness.network import Network, in_namespace, shell
 
 # Longer than any request may wait, so that one which hangs on the side that is cut off is caught.
@@ -151,6 +152,23 @@ def test_a_cut_between_two_machines_of_many_nodes_stops_writes_for_at_most_15_s(
     write_within(60, coordinator)
     waited_s = time.monotonic() - began
     assert waited_s <= 15
+
+
+@in_namespace
+def test_a_coordinator_whose_majority_needs_a_hung_disk_makes_way(start_cluster, request, tmp_path):
+    network = Network()
+    cluster = start_cluster(nodes=5, workers=1, network=network, flags=["--insecure"])
+    cluster[0].sql("CREATE TABLE t (s TEXT)")
+    switches = {node: with_slow_disk_switch(node, 600) for node in cluster.nodes}
+    for node in cluster.nodes:
+        node.kill()
+    for node in cluster.nodes:
+        node.start()
+    address = cluster.wait_settled()[0].status()["coordinator"]
+    coordinator, hung, bridge, *far = sorted(cluster.nodes, key=lambda node: node.address != address)
+    switches[hung].touch()
+    network.cut([coordinator], far)
+    write_within(90, bridge)
 
 
 class NamedNetwork(Network):

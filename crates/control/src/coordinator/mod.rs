@@ -34,6 +34,7 @@ use draft::Moves;
 use review::Concerns;
 use roster::{Health, Offence, Roster};
 use run::Run;
+use stall::HUNG_SYNC;
 use stragglers::{Progress, Stragglers};
 use turns::Heir;
 pub(crate) use turns::Turns;
@@ -288,12 +289,22 @@ impl Coordinator {
         let Concerns { blocked, stall, links, .. } = &self.concerns;
         let is_split = self.ledger.era.as_ref().is_some_and(|era| links.is_any_cut_among(era, &era.members));
         let waits = blocked.is_some() || stall.lacks_data() || stall.awaits_hung_disk() || is_split;
+        let waits = waits || self.log_awaits_hung_disk(awake);
         let is_hasty = self.turns.is_hasty(self.ledger.committed, awake);
         let missed = if is_hasty { self.missed_sources(awake) } else { BTreeSet::new() };
         let era = self.ledger.era.iter().filter(|_| waits || !missed.is_empty());
         let nodes = era.flat_map(|era| era.members.iter().chain(era.absent.iter().rev())).map(|node| &node.address);
         let nodes = nodes.filter(|node| waits || missed.contains(node));
         nodes.filter(|node| self.roster.health(awake, node) == Health::Dead).take(MAX_SOUGHT).cloned().collect()
+    }
+
+    /// A voter whose disk hangs still answers, and so keeps this node in the lead though nothing can be logged.
+    fn log_awaits_hung_disk(&self, awake: Duration) -> bool {
+        let voters = self.clocks.voters();
+        let alive = voters.iter().filter(|it| self.roster.health(awake, it) != Health::Dead);
+        let syncs = alive.filter_map(|it| self.roster.answer(it)).map(|it| it.measurements.sync_ms);
+        let (hung, sound): (Vec<_>, Vec<_>) = syncs.partition(|it| Duration::from_millis((*it).into()) >= HUNG_SYNC);
+        !hung.is_empty() && 2 * sound.len() <= voters.len()
     }
 
     fn receive(&mut self, now: Now, awake: Duration, message: ToCoordinator, out: &mut Vec<Action>) {
