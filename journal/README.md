@@ -374,7 +374,9 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A finished restore freed the producers that a later one held back](bug-new-a-finished-restore-freed-anothers-producers.md)
 - [A float was printed differently from PostgreSQL](bug-new-a-float-was-printed-differently.md)
 - [A follower never caught up on a slow link](bug-new-a-follower-never-caught-up-on-a-slow-link.md)
+- [A former administrator could write, though that was never granted](bug-new-a-former-administrator-kept-write.md)
 - [A full node refused an ordinary step of a view](bug-new-a-full-node-refused-an-ordinary-step-of-a-view.md)
+- [A password's hash became the password](bug-new-a-hash-became-the-password.md)
 - [A huge literal made exact numbers lose digits](bug-new-a-huge-literal-made-exact-numbers-lose-digits.md)
 - [A huge row in many indexes passed the memory limit](bug-new-a-huge-row-in-many-indexes-passes-the-memory-limit.md)
 - [A hung disk at the end of a cut that was kept stopped the cluster](bug-new-a-hung-disk-at-the-end-of-a-cut-that-was-kept.md)
@@ -405,6 +407,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A node that starts with every shard can pass its memory limit](bug-new-a-node-with-every-shard-can-pass-its-memory-limit.md)
 - [A parameter could not be a pattern with `ESCAPE`](bug-new-a-parameter-could-not-be-a-pattern-with-escape.md)
 - [A parameter took the type of a new table](bug-new-a-parameter-took-the-type-of-a-new-table.md)
+- [A portal saw changes that came after its `Bind`](bug-new-a-portal-saw-changes-after-its-bind.md)
 - [A prepared `FETCH` gave values under the wrong names](bug-new-a-prepared-fetch-gave-values-under-the-wrong-names.md)
 - [A read missed a table that was being replaced](bug-new-a-read-missed-a-table-that-was-being-replaced.md)
 - [A read was refused when its view was computed again](bug-new-a-read-was-refused-when-its-view-was-computed-again.md)
@@ -415,6 +418,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [One node's restart stalled all writes while it planned the catalog](bug-new-a-restart-stalled-writes-while-it-planned.md)
 - [A restore did not hold back a producer that the cluster knew already](bug-new-a-restore-does-not-hold-back-a-known-producer.md)
 - [A restore that was given up let producers skip batches](bug-new-a-restore-that-was-given-up-let-producers-skip.md)
+- [A connection that asked for a lesser role kept all its rights](bug-new-a-role-at-the-start-was-passed-over.md)
 - [A rollback did not undo settings](bug-new-a-rollback-did-not-undo-settings.md)
 - [A scalar subquery turned infinity into the largest float](bug-new-a-scalar-subquery-turned-infinity-into-a-number.md)
 - [A second outage uses up a subscriber's time to resume, as promised](bug-new-a-second-outage-uses-up-the-time-to-resume.md)
@@ -465,9 +469,12 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [Copies wait for a disk that takes no snapshots](bug-new-copies-wait-for-a-disk-that-takes-no-snapshots.md)
 - [COPY changed data that looked like its own syntax](bug-new-copy-changed-data-that-looked-like-its-own-syntax.md)
 - [COPY dropped lines that end in a carriage return](bug-new-copy-dropped-lines-that-end-in-a-carriage-return.md)
+- [`COPY` ignored its quote outside CSV](bug-new-copy-ignored-its-quote-outside-csv.md)
 - [`COPY` kept a backslash at the end of its data](bug-new-copy-kept-a-last-backslash.md)
+- [`current_setting` missed the transaction's mode](bug-new-current-setting-missed-the-transactions-mode.md)
 - [Decoy salts showed which users exist](bug-new-decoy-salts-showed-which-users-exist.md)
 - [Deletes are refused after another program has filled the disk](bug-new-deletes-are-refused-after-another-program-fills-the-disk.md)
+- [Deletes are refused while a repair does not fit](bug-new-deletes-are-refused-while-a-repair-does-not-fit.md)
 - [Deletes jammed a full disk](bug-new-deletes-jammed-a-full-disk.md)
 - [DROP did not free a full disk](bug-new-drop-did-not-free-a-full-disk.md)
 - [Empty seeds founded a cluster while a node of another build was calling](bug-new-empty-seeds-ignored-a-node-of-another-build.md)
