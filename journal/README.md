@@ -346,6 +346,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A connection's date style and time zone were ignored](bug-new-a-connections-date-style-and-zone-were-ignored.md)
 - [A coordinator kept the lead between the two ends of a cut](bug-new-a-coordinator-kept-the-lead-between-the-ends-of-a-cut.md)
 - [A coordinator resigned before a long recovery could end](bug-new-a-coordinator-resigned-before-a-long-recovery-could-end.md)
+- [A coordinator that had resigned twice kept the lead](bug-new-a-coordinator-that-had-resigned-twice-kept-the-lead.md)
 - [A correlated subquery misses outer rows while a count is negative](bug-new-a-correlated-subquery-misses-negative-rows.md)
 - [A commit stopped between its writes and its changes to the catalog](bug-new-a-crash-left-a-staged-table.md)
 - [A cursor survived ROLLBACK TO](bug-new-a-cursor-survived-rollback-to.md)
@@ -382,6 +383,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A huge literal made exact numbers lose digits](bug-new-a-huge-literal-made-exact-numbers-lose-digits.md)
 - [A huge row in many indexes passed the memory limit](bug-new-a-huge-row-in-many-indexes-passes-the-memory-limit.md)
 - [A hung disk at the end of a cut that was kept stopped the cluster](bug-new-a-hung-disk-at-the-end-of-a-cut-that-was-kept.md)
+- [A hung disk kept a cut-off coordinator in the lead](bug-new-a-hung-disk-kept-a-cut-off-coordinator-in-the-lead.md)
 - [A hung disk stopped writes for nine seconds, and not six](bug-new-a-hung-disk-stopped-writes-for-nine-seconds.md)
 - [A hung disk that seemed to be needed stopped writes](bug-new-a-hung-disk-that-seemed-needed-stopped-writes.md)
 - [A hung disk was called back and evicted without end](bug-new-a-hung-disk-was-called-back-and-evicted-without-end.md)
