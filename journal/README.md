@@ -472,7 +472,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [Beside an array, catalog queries got wrong subqueries and joins](bug-new-catalog-queries-with-arrays-got-wrong-joins.md)
 - [Changes that waited for a commit took memory that was not counted](bug-new-changes-that-waited-for-a-commit-took-uncounted-memory.md)
 - [Closing a cursor that did not exist succeeded](bug-new-closing-an-unknown-cursor-succeeded.md)
-- [Copies wait for a disk that takes no snapshots](bug-new-copies-wait-for-a-disk-that-takes-no-snapshots.md)
+- [Copies waited for a disk that took no snapshots](bug-new-copies-wait-for-a-disk-that-takes-no-snapshots.md)
 - [COPY changed data that looked like its own syntax](bug-new-copy-changed-data-that-looked-like-its-own-syntax.md)
 - [COPY dropped lines that end in a carriage return](bug-new-copy-dropped-lines-that-end-in-a-carriage-return.md)
 - [`COPY` ignored its quote outside CSV](bug-new-copy-ignored-its-quote-outside-csv.md)
@@ -514,9 +514,9 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [Readers of one past time stopped all compaction, for ever](bug-new-readers-in-turn-stopped-all-compaction.md)
 - [Records of producers piled up for ever](bug-new-records-of-producers-piled-up.md)
 - [Repair starved behind slow ticks](bug-new-repair-starved-behind-slow-ticks.md)
-- [ROLLBACK does not undo a CREATE](bug-new-rollback-does-not-undo-a-create.md)
+- [ROLLBACK did not undo a CREATE](bug-new-rollback-does-not-undo-a-create.md)
 - [`SET SESSION CHARACTERISTICS` made a local setting last](bug-new-session-characteristics-made-a-local-setting-last.md)
-- [`/status` and `/metrics` wait for a busy worker](bug-new-status-and-metrics-wait-for-a-busy-worker.md)
+- [`/status` and `/metrics` waited for a busy worker](bug-new-status-and-metrics-wait-for-a-busy-worker.md)
 - [Tests took ports without looking](bug-new-tests-took-ports-without-looking.md)
 - [Text with a NUL was stored](bug-new-text-with-a-nul-was-stored.md)
 - [The audit ended before a slow client was served](bug-new-the-audit-ended-before-a-slow-client-was-served.md)
@@ -524,7 +524,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [The catalog said that nothing depends on a table](bug-new-the-catalog-said-that-nothing-depends-on-a-table.md)
 - [The consensus log passed the memory limit](bug-new-the-consensus-log-passed-the-memory-limit.md)
 - [The demo offered the pid of a node that had died](bug-new-the-demo-offered-a-stale-pid.md)
-- [The lead circles after two cuts among four nodes](bug-new-the-lead-circles-after-two-cuts-among-four-nodes.md)
+- [The lead circled after two cuts among four nodes](bug-new-the-lead-circles-after-two-cuts-among-four-nodes.md)
 - [The lead wanders after many cuts](bug-new-the-lead-wanders-after-many-cuts.md)
 - [The noise test no longer got past the peers' handshake](bug-new-the-noise-test-no-longer-reached-the-peers-port.md)
 - [The README's first command failed](bug-new-the-readmes-first-command-failed.md)
@@ -535,7 +535,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [The tables did not name their cluster](bug-new-the-tables-did-not-name-their-cluster.md)
 - [JDBC could not list user types, nor SQLAlchemy schemas](bug-new-two-drivers-could-not-list-types-or-schemas.md)
 - [Two dumps at once shared a folder](bug-new-two-dumps-shared-a-folder.md)
-- [Two transaction commands differ from PostgreSQL's](bug-new-two-transaction-commands-differ-from-postgresql.md)
+- [Two transaction commands differed from PostgreSQL's](bug-new-two-transaction-commands-differ-from-postgresql.md)
 - [Rows of RETURNING that nobody read filled memory](bug-new-unread-returning-rows-filled-memory.md)
 - [`deltrie up` forgot its credentials](bug-new-up-forgot-its-credentials.md)
 - [Views are not always fresh at full size](bug-new-views-are-not-always-fresh-at-full-size.md)

@@ -11,6 +11,8 @@ Somebody must have copied the file into `tables/`, and all of these must hold:
 - Its times fit its generation here. For a log file, that generation began in the same millisecond in both clusters, as the first always does, and the first
   after a clone is made. For a snapshot, that generation ended here no earlier than its checkpoint.
 
+A downgrade to be0037a or earlier adds a second harm: the next upgrade can [set the node's own newer files aside](bug-new-a-file-that-was-copied-in-was-read.md), and the other copies must mend it.
+
 **Cause:** nothing in those builds' records says who wrote them.
 
 **Tried:** ticks that two segments of one generation hold count as damaged, and each file is checked against the times of its generation. That is all

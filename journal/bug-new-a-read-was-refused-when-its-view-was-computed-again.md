@@ -15,5 +15,5 @@ A longer answer whose keys are then spread differently [still ends in that error
 **Test:** `seeds_that_once_failed_pass` in `crates/simulation/tests/seeds.rs`; the tests in `crates/node/src/read/gather.rs`;
 `a_reader_can_put_together_rows_from_before_and_after_a_rebuild_that_spreads_the_same_key` in `crates/dataflow/tests/rebuilds.rs`.
 
-**Cost:** A slow scan of a view or an index gives its first rows up to 100 ms later, which a query with a `LIMIT` may notice. The change
+**Cost:** A slow scan of a view or an index gives its first rows up to 100 ms later, which a query with a `LIMIT` may notice. The rows that are held don't count as memory for queries. The change
 to `dataflow` gives the build a new evaluator.

@@ -1,4 +1,4 @@
-# Copies wait for a disk that takes no snapshots
+# Copies waited for a disk that took no snapshots
 
 **Showed as:** A node's log worked, but the rename that ends each snapshot failed. Another node was lost, and some shards stayed short of copies,
 though a sound node could have taken them. In the simulation, such a node was drained, restarted and joined again, and the moves onto it

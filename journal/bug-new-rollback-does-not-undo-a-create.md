@@ -1,4 +1,4 @@
-# ROLLBACK does not undo a CREATE
+# ROLLBACK did not undo a CREATE
 
 **Showed as:** After `BEGIN; CREATE TABLE t (…); ROLLBACK`, the table was there. So it was after `ROLLBACK TO`, a failed
 transaction, a lost connection, or an error later in the same message. Views, indexes, users, grants and `DROP PRODUCER`

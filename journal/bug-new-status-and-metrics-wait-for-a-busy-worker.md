@@ -1,4 +1,4 @@
-# `/status` and `/metrics` wait for a busy worker
+# `/status` and `/metrics` waited for a busy worker
 
 **Showed as:** With one worker's thread stopped, its node said that it was ready and listed itself as down. `/metrics` gave no
 answer in 20 s.

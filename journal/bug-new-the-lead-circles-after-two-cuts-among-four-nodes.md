@@ -1,4 +1,4 @@
-# The lead circles after two cuts among four nodes
+# The lead circled after two cuts among four nodes
 
 **Showed as:** Four nodes kept two copies. We cut two links that share no node, one of them the coordinator's. be0037a went on after
 56 to 58 s in every run. At 1e53fc6 the lead went round all four nodes, and writes had not resumed when we stopped, after 60 to 100 s. In the coordinator's simulation, 95 of 100 seeds had not gone on after 300 s. With five nodes all did, within 118 s.

@@ -1,4 +1,4 @@
-# Two transaction commands differ from PostgreSQL's
+# Two transaction commands differed from PostgreSQL's
 
 **Showed as:** Outside a transaction, `RELEASE s` and `ROLLBACK TO s` failed with SQLSTATE 3B001, where PostgreSQL gives 25P01. And a new
 default mode, as in `SET default_transaction_isolation = serializable; BEGIN`, applied to the rest of its own message. In PostgreSQL it
