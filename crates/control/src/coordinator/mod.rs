@@ -27,7 +27,7 @@ use trace::Generation;
 
 use crate::clock::{Awake, BEAT, Every, HEARTBEAT, Now, SILENCE};
 use crate::ledger::{Command, Ledger};
-use crate::message::{Drain, Message, Notice, Request, ToCoordinator, ToMember};
+use crate::message::{Drain, Message, Notice, Request, Status, ToCoordinator, ToMember};
 use crate::{Era, Member, NodeId, Remedy, Trouble, tree};
 use clocks::Clocks;
 use draft::Moves;
@@ -124,6 +124,10 @@ enum Phase {
     /// A new generation has been proposed. The last one may still commit ticks, but nobody is told.
     Beginning,
     Running(Box<Run>),
+}
+
+fn has_hung(status: &Status) -> bool {
+    Duration::from_millis(status.measurements.sync_ms.into()) >= HUNG_SYNC
 }
 
 impl Coordinator {
@@ -249,8 +253,12 @@ impl Coordinator {
             out.push(Action::Resign);
         }
         let sought = self.sought(awake);
-        let others = self.roster.present(awake).filter(|status| voters.contains(&status.member.address));
-        let is_cut_off = !sought.is_empty() && others.flat_map(|it| &it.reached).any(|node| sought.contains(node));
+        let mut others = self.roster.present(awake).filter(|status| voters.contains(&status.member.address));
+        // Nodes that only a voter with a hung disk reaches can't give the log a majority without it.
+        let needed = self.sought_if(awake, false);
+        let helps =
+            |it: &Status| it.reached.iter().any(|node| if has_hung(it) { &needed } else { &sought }.contains(node));
+        let is_cut_off = !sought.is_empty() && others.any(helps);
         self.cut_off.take_if(|(_, last)| awake >= *last + MAX_CUT_OFF);
         if is_cut_off {
             let first = self.cut_off.map_or(awake, |(first, _)| first);
@@ -286,10 +294,13 @@ impl Coordinator {
     /// While the cluster waits for nodes, their data, a disk that hangs or a cut link: some that this node can't reach.
     /// In its first turns it seeks at once those with data that the members may lack, since a try without them is slow.
     fn sought(&self, awake: Duration) -> Vec<Address> {
+        self.sought_if(awake, self.log_awaits_hung_disk(awake))
+    }
+
+    fn sought_if(&self, awake: Duration, log_waits: bool) -> Vec<Address> {
         let Concerns { blocked, stall, links, .. } = &self.concerns;
         let is_split = self.ledger.era.as_ref().is_some_and(|era| links.is_any_cut_among(era, &era.members));
-        let waits = blocked.is_some() || stall.lacks_data() || stall.awaits_hung_disk() || is_split;
-        let waits = waits || self.log_awaits_hung_disk(awake);
+        let waits = blocked.is_some() || stall.lacks_data() || stall.awaits_hung_disk() || is_split || log_waits;
         let is_hasty = self.turns.is_hasty(self.ledger.committed, awake);
         let missed = if is_hasty { self.missed_sources(awake) } else { BTreeSet::new() };
         let era = self.ledger.era.iter().filter(|_| waits || !missed.is_empty());
@@ -302,8 +313,8 @@ impl Coordinator {
     fn log_awaits_hung_disk(&self, awake: Duration) -> bool {
         let voters = self.clocks.voters();
         let alive = voters.iter().filter(|it| self.roster.health(awake, it) != Health::Dead);
-        let syncs = alive.filter_map(|it| self.roster.answer(it)).map(|it| it.measurements.sync_ms);
-        let (hung, sound): (Vec<_>, Vec<_>) = syncs.partition(|it| Duration::from_millis((*it).into()) >= HUNG_SYNC);
+        let (hung, sound): (Vec<_>, Vec<_>) =
+            alive.filter_map(|it| self.roster.answer(it)).partition(|it| has_hung(it));
         !hung.is_empty() && 2 * sound.len() <= voters.len()
     }
 

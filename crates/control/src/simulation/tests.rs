@@ -511,6 +511,55 @@ fn a_coordinator_whose_members_load_in_vain_makes_way_though_its_hasty_turns_are
 }
 
 #[test]
+fn a_coordinator_does_not_resign_for_nodes_that_only_a_voter_with_a_hung_disk_reaches() {
+    for seed in 0..4 {
+        let mut world = World::new(seed, Shape { fan_out: 16, ..shape(5) }, None);
+        world.log.voters = Vec::from_iter(0..5);
+        world.await_repair(ms(30_000)).unwrap();
+        (world.filling_needs_ticks, world.finds_whole_copies) = (true, true);
+        let bridge = (world.log.leader.unwrap() + 1) % 5;
+        let half = |host: HostId| (host + 5 - bridge) % 5 > 2;
+        world.cut(|from, to| from != bridge && to != bridge && half(from) != half(to), FOR_EVER);
+        world.inflict(Fault::SlowDisk(bridge, ms(11_000))).unwrap();
+        world.run_for(ms(10_000)).unwrap();
+        assert!(commits_within(&mut world, 120), "{}\nseed {seed}", world.story.join("\n"));
+    }
+}
+
+#[test]
+#[should_panic(expected = "the lead stayed on one side of the slow bridge")]
+fn the_lead_crosses_a_bridge_whose_disk_is_slow() {
+    let mut world = World::new(0, Shape { copies: 2, fan_out: 16, ..shape(5) }, None);
+    world.log.voters = Vec::from_iter(0..5);
+    world.await_repair(ms(30_000)).unwrap();
+    (world.filling_needs_ticks, world.finds_whole_copies) = (true, true);
+    // Nodes 0 and 1 are cut off in turn, which leaves every copy on 2, 3 and 4.
+    for gone in 0..2 {
+        world.cut(|from, to| from != to && (from == gone || to == gone), FOR_EVER);
+        world.run_for(ms(120_000)).unwrap();
+    }
+    assert!(world.era().members.len() == 3 && commits_within(&mut world, 1), "{}", world.story.join("\n"));
+    // They come back, but reach those three only through node 2, and one of them wins an election.
+    world.inflict(Fault::SlowDisk(2, ms(1_000))).unwrap();
+    world.cuts.retain(|(from, to)| *from.max(to) > 2);
+    world.log.heir = Some(0);
+    let leader = world.log.leader.unwrap();
+    world.hosts[leader].process.as_mut().unwrap().coordinator = None;
+    world.time_until(|world| world.log.leader == Some(0));
+    let mut has_crossed = false;
+    let went_on = (0..600).any(|_| {
+        has_crossed |= world.log.leader >= Some(2);
+        commits_within(&mut world, 1)
+    });
+    assert!(went_on || !has_crossed, "{}\nthe lead crossed in vain", world.story.join("\n"));
+    world.inflict(Fault::SlowDisk(2, ms(3))).unwrap();
+    assert!(commits_within(&mut world, 60), "{}\nmending the disk was not enough", world.story.join("\n"));
+    world.heal();
+    world.await_repair(ms(120_000)).unwrap();
+    assert!(went_on, "the lead stayed on one side of the slow bridge");
+}
+
+#[test]
 fn four_nodes_go_on_after_two_cuts_that_share_no_node() {
     let mut all_went_on = true;
     for seed in 0..10 {
