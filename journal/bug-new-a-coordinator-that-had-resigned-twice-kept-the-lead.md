@@ -13,3 +13,4 @@ and it then tries other members just as soon. Nor did it resign if most of its m
 With every first turn taken as used up, 5 of 5,022 runs in which service was promised had not gone on after 400 s. Now all do, within 166 s.
 
 **Cost:** Such a coordinator still takes two minutes to resign, where at 1e53fc6 it took seconds. A recovery of over two minutes, beside a cut and a slow disk, is begun again.
+With 150 s of loading, the simulation took 674 to 1,221 s to go on, where it took 285 to 454 s without this fix. Resigning as readily as at 1e53fc6, it had not gone on after 2,000 s.

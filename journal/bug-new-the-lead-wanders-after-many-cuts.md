@@ -25,8 +25,8 @@ and up to 10 s of loading. Where service was promised, they took as long on aver
 We then drew about 15,000 runs in which service was promised, adding disks that take no new copies and two disks that hang. The worst took 155 s.
 In 3,800 more, further cuts first stopped the cluster for three minutes. Two of those are much worse, and both have a slow disk. One took 970 s, since
 [each full try](bug-new-a-coordinator-that-had-resigned-twice-kept-the-lead.md) is longer than the last. In the other, the slow node was the only
-one to reach both halves of the cluster. It is never offered the lead, which circled in one half for all of 1,500 s. Neither went on
-when coordinators resigned as readily as at 1e53fc6. Offering the lead to a slow voter was not tried.
+one to reach both halves of the cluster. It is [never offered the lead](bug-new-the-lead-does-not-cross-a-slow-bridge.md), which circled in one half for all of 1,500 s. Neither went on
+when coordinators resigned as readily as at 1e53fc6.
 An earlier scan had 23 of 861 seeds stall for minutes. In none of those did any voter with a majority reach the nodes that had every shard.
 
 A voter that could go on may still resign just before it has found the right members. Giving it 1.5 s after each cut that it finds mended
