@@ -3,7 +3,8 @@
 **Showed as:** While each sync on each of three nodes took 3 s, and queued behind the others, no write was acknowledged in 40 s.
 At 2 s that happened in one run of two. At 1 s each write took up to 7 s. Writes went on at once when the disks recovered.
 With two nodes, of which one took 11 s for each sync, none was acknowledged in four minutes, at e6ebbe2 as at 945503b.
-One slow disk beside a cut link is [another bug](bug-new-a-slow-coordinator-resigns-though-no-other-can-be-elected.md).
+With three nodes at 1e53fc6, of which one took 1 s for each sync and another was dead or cut off from the coordinator, writes were acknowledged
+only every 7 s, and none from the 36th second to the 60th. A slow coordinator beside a cut link is [another bug](bug-new-a-slow-coordinator-resigns-though-no-other-can-be-elected.md).
 
 **Cause:** A tick needs several syncs in a row, and took up to 15 s. Ticks still commit, but a write that waits for one and is saved in the
 next passes its deadline. No node is slower than the rest, so none is left out.

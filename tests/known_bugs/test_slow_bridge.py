@@ -36,7 +36,7 @@ def test_writes_go_on_though_a_link_is_cut_and_the_third_nodes_disk_is_slow(star
     switches[bridge].unlink()
     network.heal(cluster.nodes)
     eventually(lambda: bridge.sql("INSERT INTO t VALUES (0)") is None, what="an acknowledgement")
-    keys = [key for (key,) in eventually(lambda: bridge.sql("SELECT k FROM t WHERE k > 0"))]
+    keys = [key for (key,) in eventually(lambda: bridge.sql("SELECT k FROM t")) if key > 0]
     assert len(keys) == len(set(keys)) and acknowledged <= set(keys)
     if not went_on:
         raise KnownIssue("no write was acknowledged")
