@@ -99,6 +99,22 @@ def test_copy_refuses_a_quote_that_it_could_not_honour(db, options):
             copy.write('"a"\n')
 
 
+@pytest.mark.parametrize("options", ["(FORMAT csv, FORMAT text)", "(HEADER, HEADER false)", "(NULL 'a') NULL 'b'"])
+def test_copy_refuses_an_option_that_is_given_twice(db, options):
+    db.execute("CREATE TABLE t (a TEXT)")
+    with pytest.raises(errors.SyntaxError, match="twice"):
+        with db.cursor().copy(f"COPY t FROM STDIN {options}") as copy:
+            copy.write('"a"\n')
+
+
+def test_a_connection_is_not_said_to_be_reset_while_its_transaction_is_open(db):
+    db.execute("BEGIN")
+    with pytest.raises(errors.ActiveSqlTransaction):
+        db.execute("DISCARD ALL")
+    db.execute("ROLLBACK")
+    db.execute("DISCARD ALL")
+
+
 def test_a_query_can_ask_for_the_mode_of_its_transaction(db):
     query = "SELECT current_setting('transaction_isolation'), current_setting('transaction_read_only')"
     db.execute("BEGIN ISOLATION LEVEL SERIALIZABLE, READ ONLY")

@@ -2,6 +2,8 @@
 
 mod reader;
 
+use std::collections::HashSet;
+
 use bytes::{BufMut, BytesMut};
 pub use reader::Reader;
 use sql::ast::{CopyLegacyCsvOption, CopyLegacyOption, CopyOption};
@@ -36,7 +38,11 @@ impl Dialect {
         let (mut format, mut header) = ("text".to_owned(), false);
         let (mut delimiter, mut null, mut quote, mut escape) = (None, None, None, None);
         let legacy = options.legacy_options.iter().map(modernize).collect::<Result<Vec<_>>>()?.concat();
+        let mut given = HashSet::new();
         for option in options.options.iter().chain(&legacy) {
+            if !given.insert(std::mem::discriminant(option)) {
+                return Err(Error::new(SqlState::SYNTAX_ERROR, format!("an option of COPY is given twice: {option}")));
+            }
             match option {
                 CopyOption::Format(name) => format = name.value.to_lowercase(),
                 CopyOption::Header(wanted) => header = *wanted,

@@ -125,6 +125,8 @@ impl Connection {
                 self.statements.remove(&name).ok_or_else(|| no_such_statement(&name))?;
             }
             Ast::Discard { object_type: ast::DiscardObject::ALL } => {
+                // A pool would take the connection for a fresh one, and its next user's writes would never be committed.
+                self.transaction.refuse_in_block("DISCARD ALL")?;
                 self.statements.clear();
                 self.portals.clear();
                 self.settings.reset_all();

@@ -272,7 +272,14 @@ impl<'a> Mention<'a> {
         else {
             return Ok(None);
         };
-        refuse(&[(*with_ordinality, "WITH ORDINALITY"), (sample.is_some(), "TABLESAMPLE")])?;
+        // The parser takes `ONLY t` for a table called "only", with an alias.
+        let is_only =
+            alias.as_ref().is_some_and(|alias| !alias.explicit) && name.to_string().eq_ignore_ascii_case("only");
+        refuse(&[
+            (*with_ordinality, "WITH ORDINALITY"),
+            (sample.is_some(), "TABLESAMPLE"),
+            (is_only, "ONLY before a table"),
+        ])?;
         refuse_foreign(&[
             !with_hints.is_empty() || !partitions.is_empty() || !index_hints.is_empty(),
             version.is_some() || json_path.is_some(),
