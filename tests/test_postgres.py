@@ -212,6 +212,12 @@ def test_a_cursor_or_a_statement_that_does_not_exist_cannot_be_freed(db):
     db.execute("BEGIN; DECLARE known CURSOR FOR SELECT 1; FETCH ALL FROM known; CLOSE known; COMMIT")
 
 
+def test_a_bare_fetch_gives_the_next_row(db):
+    db.execute("BEGIN; DECLARE c CURSOR FOR SELECT * FROM generate_series(1, 2) ORDER BY 1")
+    assert [db.execute(f"FETCH {name}").fetchall() for name in ("c", '"c"', "C")] == [[(1,)], [(2,)], []]
+    db.execute("COMMIT")
+
+
 def test_a_cursor_gives_an_answer_in_pieces(db):
     db.execute("CREATE TABLE t (a INTEGER); INSERT INTO t SELECT * FROM generate_series(1, 250)")
     with db.transaction(), db.cursor("pieces") as cursor:
@@ -273,6 +279,12 @@ def test_a_connection_may_spell_the_settings_that_hold_in_other_ways(cluster, na
     for value in other.split():
         with pytest.raises(psycopg.OperationalError, match="other than .* is not supported"):
             cluster[0].connect(options=f"-c {name}={value}").close()
+
+
+@pytest.mark.parametrize("word", ["DEFAULT", "local"])
+def test_the_time_zone_may_be_set_to_its_default(db, word):
+    db.execute(f"SET TIME ZONE {word}")
+    assert db.execute("SHOW TimeZone").fetchall() == [("UTC",)]
 
 
 @pytest.mark.parametrize("end", ["COMMIT", "ROLLBACK"])
