@@ -477,11 +477,13 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [COPY dropped lines that end in a carriage return](bug-new-copy-dropped-lines-that-end-in-a-carriage-return.md)
 - [`COPY` ignored its quote outside CSV](bug-new-copy-ignored-its-quote-outside-csv.md)
 - [`COPY` kept a backslash at the end of its data](bug-new-copy-kept-a-last-backslash.md)
+- [`COPY` took the last of two options](bug-new-copy-took-the-last-of-two-options.md)
 - [`current_setting` missed the transaction's mode](bug-new-current-setting-missed-the-transactions-mode.md)
 - [Decoy salts showed which users exist](bug-new-decoy-salts-showed-which-users-exist.md)
 - [Deletes are refused after another program has filled the disk](bug-new-deletes-are-refused-after-another-program-fills-the-disk.md)
 - [Deletes are refused while a repair does not fit](bug-new-deletes-are-refused-while-a-repair-does-not-fit.md)
 - [Deletes jammed a full disk](bug-new-deletes-jammed-a-full-disk.md)
+- [`DISCARD ALL` left a transaction open](bug-new-discard-all-left-a-transaction-open.md)
 - [DROP did not free a full disk](bug-new-drop-did-not-free-a-full-disk.md)
 - [Empty seeds founded a cluster while a node of another build was calling](bug-new-empty-seeds-ignored-a-node-of-another-build.md)
 - [Empty seeds that still have `--expect` found a new cluster](bug-new-empty-seeds-with-expect-found-a-new-cluster.md)
@@ -507,6 +509,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [No write succeeds while all disks are very slow](bug-new-no-write-succeeds-while-all-disks-are-very-slow.md)
 - [`ON CONFLICT` after a `SELECT` without `FROM` was a syntax error](bug-new-on-conflict-after-a-bare-select-was-a-syntax-error.md)
 - [`ON CONFLICT` returned rows in another order](bug-new-on-conflict-returned-rows-in-another-order.md)
+- [`ONLY` was taken for a table](bug-new-only-was-taken-for-a-table.md)
 - [Parsing a chain overran its timeout](bug-new-parsing-a-chain-overran-its-timeout.md)
 - [Some patterns and functions differed from PostgreSQL's](bug-new-patterns-and-text-functions-differed-from-postgresql.md)
 - [power and exp gave no error outside their ranges](bug-new-power-and-exp-gave-no-error.md)
