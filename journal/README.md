@@ -428,6 +428,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A scalar subquery turned infinity into the largest float](bug-new-a-scalar-subquery-turned-infinity-into-a-number.md)
 - [A second outage uses up a subscriber's time to resume, as promised](bug-new-a-second-outage-uses-up-the-time-to-resume.md)
 - [A shared join paired rows before it filtered them](bug-new-a-shared-join-paired-rows-before-filtering.md)
+- [A slow coordinator resigns though no other can be elected](bug-new-a-slow-coordinator-resigns-though-no-other-can-be-elected.md)
 - [A stall that all disks shared evicted one node](bug-new-a-stall-that-all-disks-shared-evicted-one-node.md)
 - [A subquery of two rows gave the greatest](bug-new-a-subquery-of-two-rows-gave-the-greatest.md)
 - [A subscriber waited out two outages](bug-new-a-subscriber-waited-out-two-outages.md)
@@ -528,6 +529,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [The consensus log passed the memory limit](bug-new-the-consensus-log-passed-the-memory-limit.md)
 - [The demo offered the pid of a node that had died](bug-new-the-demo-offered-a-stale-pid.md)
 - [The lead circles after two cuts among four nodes](bug-new-the-lead-circles-after-two-cuts-among-four-nodes.md)
+- [The lead does not cross a slow bridge](bug-new-the-lead-does-not-cross-a-slow-bridge.md)
 - [The lead wanders after many cuts](bug-new-the-lead-wanders-after-many-cuts.md)
 - [The noise test no longer got past the peers' handshake](bug-new-the-noise-test-no-longer-reached-the-peers-port.md)
 - [The README's first command failed](bug-new-the-readmes-first-command-failed.md)
