@@ -28,4 +28,5 @@ it would disown a node's own files when they are put back from a backup, or writ
 
 **To avoid it:** copy only whole folders, and only into empty ones. If single files may have been copied in, start that node on an empty folder.
 
-**Test:** `crates/store/src/tests/cases.rs`, `a_file_of_another_cluster_that_came_before_the_list_is_not_read`, which is expected to fail.
+**Test:** `crates/store/src/tests/cases.rs`, `a_file_of_another_cluster_that_came_before_the_list_is_not_read`, and for the second harm
+`ticks_that_an_earlier_build_wrote_beside_a_foreign_file_are_claimed`. Both are expected to fail.

@@ -9,4 +9,4 @@
 
 **Test:** `crates/sql/tests/sql/clauses.rs`, `a_clause_that_nothing_acts_on_is_refused`.
 
-**Cost:** A view that an earlier release accepted with `FROM only x` is refused by this one, and must be created again with quotes.
+**Cost:** A view that an earlier release accepted with `FROM only x` is set aside by this one, with all that depends on it, and must be created again with quotes.

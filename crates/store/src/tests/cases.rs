@@ -799,6 +799,19 @@ fn files_that_an_earlier_build_numbered_on_from_a_foreign_one_are_neither_claime
 }
 
 #[test]
+#[should_panic(expected = "the folder's own newer ticks were set aside")]
+fn ticks_that_an_earlier_build_wrote_beside_a_foreign_file_are_claimed() {
+    let [own, other] = folders_in_order();
+    append(&open_folder(&own), 1..=2);
+    append(&open_folder(&other), 1..=1);
+    copy_in(&other, "log", &own);
+    append(&open_without_series(&own), 3..=4);
+    let held = holdings(&open_folder(&own));
+    assert!(held != [(ALL, 0, 2)], "the folder's own newer ticks were set aside");
+    assert_eq!(held, [(ALL, 0, 4)]);
+}
+
+#[test]
 #[should_panic(expected = "it was taken for the folder's own")]
 fn a_file_of_another_cluster_that_came_before_the_list_is_not_read() {
     let [own, other] = [(); 2].map(|()| tempdir().unwrap());
