@@ -464,6 +464,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [An interval lost its precision](bug-new-an-interval-lost-its-precision.md)
 - [A password of invisible characters was an empty one](bug-new-an-invisible-password-was-an-empty-one.md)
 - [A load could not be run again after a week](bug-new-an-old-load-could-not-be-run-again.md)
+- [An outage counts against an idle cursor](bug-new-an-outage-counts-against-an-idle-cursor.md)
 - [An outage of DNS stopped writes](bug-new-an-outage-of-dns-stopped-writes.md)
 - [An upgrade can cut a long answer short](bug-new-an-upgrade-can-cut-a-long-answer-short.md)
 - [AS OF read a table that its transaction had dropped](bug-new-as-of-read-a-table-that-its-transaction-had-dropped.md)
