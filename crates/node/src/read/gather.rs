@@ -258,10 +258,12 @@ impl Serving {
             'ask: loop {
                 let places = if hot.is_empty() { serving.places_of(&scan)? } else { PlaceSet::all() };
                 let want = Want::Scan(scan.encode()?.into(), hot.clone());
-                let mut answers = serving.clone().ask_owners(question(span, want), places);
+                let mut answers = serving.clone().ask_until_answered(question(span, want), places);
                 if serving.may_be_laid_out_anew(arrangement) {
                     answers = first_rows_held(answers, serving.first_rows_are_due());
                 }
+                // Held rows are let go between two answers, and the wait must end then, as the reader may go away.
+                let mut answers = serving.clone().patiently_each(answers);
                 let moves = hot.moves_in(span.oldest(), span.through);
                 let mut moved = moves.then(|| Tally::within(scan.schema(), hashes)).transpose()?;
                 while let Some(answer) = answers.try_next().await? {
@@ -347,10 +349,16 @@ impl Serving {
         }
     }
 
-    /// The wait for each answer is part of the caller's request, however often the question must be put again.
     fn ask_owners(self: Arc<Self>, question: Question, places: PlaceSet) -> BoxStream<'static, Result<Rows>> {
+        self.clone().patiently_each(self.ask_until_answered(question, places))
+    }
+
+    /// The wait for each answer is part of the caller's request, however often the question must be put again.
+    fn patiently_each(
+        self: Arc<Self>,
+        mut answers: BoxStream<'static, Result<Rows>>,
+    ) -> BoxStream<'static, Result<Rows>> {
         let answers = async_stream::try_stream! {
-            let mut answers = self.clone().ask_until_answered(question, places);
             while let Some(rows) = self.core.patiently_at_work(answers.try_next()).await?? {
                 yield rows;
             }
