@@ -16,4 +16,4 @@ A longer answer whose keys are then spread differently [still ends in that error
 `a_reader_can_put_together_rows_from_before_and_after_a_rebuild_that_spreads_the_same_key` in `crates/dataflow/tests/rebuilds.rs`.
 
 **Cost:** A slow scan of a view or an index gives its first rows up to 100 ms later, which a query with a `LIMIT` may notice. The rows that are held don't count as memory for queries. The change
-to `dataflow` gives the build a new evaluator. Holding rows back also lets [an outage count against an idle cursor](bug-new-an-outage-counts-against-an-idle-cursor.md).
+to `dataflow` gives the build a new evaluator. At first, holding rows back also let [an outage count against an idle cursor](bug-new-an-outage-counts-against-an-idle-cursor.md), which is fixed.

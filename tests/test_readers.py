@@ -254,6 +254,27 @@ def test_a_scan_that_rests_while_its_transaction_works_goes_on(start_cluster):
         assert len(reader.execute("FETCH ALL FROM c").fetchall()) == 19999
 
 
+def test_an_outage_does_not_count_against_an_idle_cursor(start_cluster):
+    node = start_cluster(nodes=1, workers=1, flags=["--copies", 1])[0]
+    node.sql("CREATE TABLE t (id INT); CREATE MATERIALIZED VIEW v AS SELECT id + 1 AS id FROM t")
+    node.sql("INSERT INTO t SELECT * FROM generate_series(1, 300000)")
+    [(first,)] = node.sql("SELECT id FROM v LIMIT 1")
+    # The scan finds its first row, then compiles a pattern for each of the others and finds no more.
+    slow_read = f"SELECT id FROM v WHERE id = {first} OR id::text ~ (id || '[a-z]{{900}}')"
+    with contextlib.closing(node.connect()) as reader:
+        reader.execute(f"BEGIN; DECLARE c CURSOR FOR {slow_read}")
+        assert reader.execute("FETCH 1 FROM c").fetchall() == [(first,)]
+        node.pause()
+        # Longer than a request waits for ticks.
+        time.sleep(14)
+        node.resume()
+        eventually(lambda: node.sql("INSERT INTO t VALUES (0)") is None)
+        # Too short for this request to be refused for a wait of its own.
+        reader.execute("SET statement_timeout = '2s'")
+        with contextlib.suppress(psycopg.errors.QueryCanceled):
+            assert reader.execute("FETCH ALL FROM c").fetchall() == []
+
+
 def test_readers_of_a_retained_time_hold_no_history_of_other_tables(cluster):
     node = cluster[0]
     node.sql("CREATE TABLE plain (n INT); CREATE TABLE retained (n INT) WITH (retain = '1 hour')")

@@ -497,27 +497,4 @@ mod tests {
         let slow = given(Vec::from_iter((0..5).map(|_| rows(1)))).await;
         assert_eq!(Vec::from_iter(slow.into_iter().map(|(_, ms)| ms)), [140, 140, 140, 160, 200]);
     }
-
-    #[tokio::test]
-    #[should_panic(expected = "the reader's absence counted as a wait")]
-    async fn a_read_does_not_wait_while_its_reader_is_away() {
-        const AWAY: Duration = Duration::from_millis(200);
-        let (answer, answered) = tokio::sync::oneshot::channel();
-        let answers = async_stream::stream! {
-            yield Ok(rows(1));
-            let wait = patience::Wait::begin();
-            let rows = answered.await.unwrap();
-            drop(wait);
-            yield Ok(rows);
-        };
-        let read = async {
-            let mut held = first_rows_held(answers.boxed(), async {});
-            held.next().await.unwrap().unwrap();
-            std::thread::sleep(AWAY);
-            assert!(answer.send(rows(1)).is_ok());
-            held.next().await.unwrap().unwrap();
-            patience::waited()
-        };
-        assert!(patience::request(read).await < AWAY, "the reader's absence counted as a wait");
-    }
 }
