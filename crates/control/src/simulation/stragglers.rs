@@ -8,7 +8,7 @@ use super::tests::{settled, shape};
 use super::{Checked, Event, HostId, Shape, World, ms};
 use crate::clock::BEAT;
 use crate::measurements::{PERIOD, WINDOW};
-use crate::{Measurements, Remedy, Space, membership};
+use crate::{Measurements, Remedy, Shed, Slowness, Space, membership};
 
 const GIB: u64 = 1 << 30;
 /// A tick crosses a link about this many times in sequence.
@@ -183,6 +183,37 @@ fn the_last_disk_to_come_out_of_a_stall_that_all_shared_is_left_alone() {
             world.run_for(ms(20_000)).unwrap();
             assert!(world.history.evictions.is_empty(), "{:?} among {nodes} nodes", world.history.evictions);
         }
+    }
+}
+
+/// Known to fail. A coordinator that is elected as the stall ends has not seen that the other disks shared it.
+#[test]
+#[should_panic(expected = "the last disk's node was evicted, and returned")]
+fn a_new_coordinator_leaves_the_last_disk_to_come_out_of_a_shared_stall_alone() {
+    let mut world = settled(shape(3));
+    world.run_for(ms(30_000)).unwrap();
+    let last = world.log.leader.unwrap();
+    let heir = (last + 1) % 3;
+    for step in 1..=16 {
+        world.hosts.iter_mut().for_each(|host| host.sync_takes = ms(500 * step));
+        world.run_for(ms(500)).unwrap();
+    }
+    // Such a stall can depose the leader of the real log, but not that of the model.
+    world.hosts[last].process.as_mut().unwrap().coordinator = None;
+    world.log.heir = Some(heir);
+    (0..3).filter(|host| *host != last).for_each(|host| world.hosts[host].sync_takes = ms(3));
+    world.time_until(|world| world.log.leader == Some(heir));
+    assert!(world.history.evictions.is_empty(), "{:?} before the election", world.history.evictions);
+    world.run_for(ms(500)).unwrap();
+    world.heal();
+    world.run_for(ms(2_000)).unwrap();
+    let shed = world.era().shed.clone();
+    world.await_repair(ms(20_000)).unwrap();
+    assert!(world.is_member(last), "it did not return");
+    if !world.history.evictions.is_empty() {
+        assert_eq!(world.history.evictions, [(last, 1)].into());
+        assert!(matches!(shed[..], [Shed { slowness: Slowness::SlowDisk { sync_ms: 8_000 }, .. }]), "{shed:?}");
+        panic!("the last disk's node was evicted, and returned");
     }
 }
 
