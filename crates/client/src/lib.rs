@@ -42,7 +42,7 @@ const GREETING: Duration = Duration::from_secs(20);
 /// How long a node that answers pings may say nothing else.
 const SILENCE: Duration = Duration::from_secs(60);
 /// How long producers and subscribers go on trying other nodes without any progress.
-const PATIENCE: Duration = Duration::from_secs(300);
+const TIME_LIMIT: Duration = Duration::from_secs(300);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 const WINDOW_BYTES: u32 = 4 << 20;
 
@@ -179,7 +179,7 @@ impl Client {
         let started = Instant::now();
         loop {
             match unless(self.until_evicted(Instant::now()), self.act(action, body.to_string())).await {
-                Err(Failure::Refused(_) | Failure::Broken(_)) if started.elapsed() < PATIENCE => self.move_on().await,
+                Err(Failure::Refused(_) | Failure::Broken(_)) if started.elapsed() < TIME_LIMIT => self.move_on().await,
                 outcome => return Ok(outcome?),
             }
         }

@@ -23,11 +23,11 @@ use tokio::time::{Instant, sleep_until, timeout};
 use tokio_stream::wrappers::ReceiverStream;
 
 use super::evictions::unless;
-use super::{Client, Failure, PATIENCE, SILENCE, Superseded};
+use super::{Client, Failure, SILENCE, Superseded, TIME_LIMIT};
 
 /// A node recognises a producer's last 1,024 batches.
-const MOST_UNANSWERED_BATCHES: usize = 1_000;
-const MOST_UNANSWERED_BYTES: usize = 64 << 20;
+const MAX_UNANSWERED_BATCHES: usize = 1_000;
+const MAX_UNANSWERED_BYTES: usize = 64 << 20;
 /// A node repeats a stream's claim to the name if a failure drops its tick.
 const EXCUSES_A_STREAM: u64 = 4;
 
@@ -120,7 +120,7 @@ impl<A: Acknowledgements> Producer<A> {
                     failure
                 }
             };
-            if matches!(failure, Failure::Expired(_)) || self.progress.elapsed() >= PATIENCE {
+            if matches!(failure, Failure::Expired(_)) || self.progress.elapsed() >= TIME_LIMIT {
                 return Err(failure).context(self.gave_up());
             }
             self.listener.interrupted(&failure);
@@ -149,7 +149,7 @@ impl<A: Acknowledgements> Producer<A> {
         let opened = Instant::now();
         let (mut sent, mut more) = (0, true);
         while more || !self.unanswered.is_empty() {
-            let room = self.unanswered.len() < MOST_UNANSWERED_BATCHES && self.unanswered_bytes < MOST_UNANSWERED_BYTES;
+            let room = self.unanswered.len() < MAX_UNANSWERED_BATCHES && self.unanswered_bytes < MAX_UNANSWERED_BYTES;
             tokio::select! {
                 answer = answers.message() => {
                     let answer = answer?.ok_or_else(|| Failure::Broken("a node ended a producer's stream".to_owned()))?;

@@ -14,7 +14,7 @@ use serde_json::json;
 use tokio::time::{Instant, timeout};
 
 use super::evictions::unless;
-use super::{Client, Failure, PATIENCE, SILENCE};
+use super::{Client, Failure, SILENCE, TIME_LIMIT};
 
 /// Accumulates a subscription's changes.
 pub trait Changes {
@@ -49,7 +49,7 @@ pub async fn subscribe(client: Client, query: String, changes: impl Changes) -> 
         Subscription { client, query, changes, held: 0, needs_snapshot: true, progress: Instant::now() };
     loop {
         let Err(failure) = subscription.stream().await;
-        if matches!(failure, Failure::Fatal(_)) || subscription.progress.elapsed() > PATIENCE {
+        if matches!(failure, Failure::Fatal(_)) || subscription.progress.elapsed() > TIME_LIMIT {
             return Err(failure).context(format!("the subscriber to `{}` gave up", subscription.query));
         }
         subscription.needs_snapshot |= matches!(failure, Failure::Expired(_));

@@ -12,7 +12,7 @@ use crate::{
     folder::LoadId,
     quorum::{ANSWER_LIFE, Warmth},
     raft::{Position, Vote},
-    seats::Seats,
+    seats::VoterSet,
 };
 
 /// What a voter says of itself with every answer.
@@ -44,7 +44,7 @@ impl Answer {
     }
 }
 
-pub(crate) fn is_quorum(seats: &Seats, answer: impl Fn(&Address) -> Option<VoterState>) -> bool {
+pub(crate) fn is_quorum(seats: &VoterSet, answer: impl Fn(&Address) -> Option<VoterState>) -> bool {
     let bad_disks = seats.voters().filter_map(&answer).map(|state| state.bad_disks).max().unwrap_or(0);
     seats.is_quorum(bad_disks, |voter| answer(voter).map(VoterState::warmth))
         && seats.every_majority_has(|voter| answer(voter).is_some_and(|state| !state.has_lost_log))
@@ -53,7 +53,7 @@ pub(crate) fn is_quorum(seats: &Seats, answer: impl Fn(&Address) -> Option<Voter
 /// The last entry that a quorum has synced. Where all of a majority could be on bad disks, every voter that keeps
 /// up must have synced it too, so that in a healthy cluster any one disk has all that is confirmed.
 pub(crate) fn synced_by_quorum<'a>(
-    seats: &Seats,
+    seats: &VoterSet,
     bad_disks: usize,
     synced: impl Fn(&Address) -> Option<(&'a Position, VoterState)>,
     keeps_up: impl Fn(&Address) -> bool,
@@ -74,14 +74,14 @@ pub(crate) fn synced_by_quorum<'a>(
 pub(crate) struct Election {
     pub ballot: Vote,
     /// The last seats in the candidate's log.
-    seats: Seats,
+    seats: VoterSet,
     candidate: VoterState,
     grants: BTreeMap<Address, Answer>,
     pub is_won: bool,
 }
 
 impl Election {
-    pub(crate) fn new(ballot: Vote, seats: Seats, candidate: VoterState) -> Self {
+    pub(crate) fn new(ballot: Vote, seats: VoterSet, candidate: VoterState) -> Self {
         Self { ballot, seats, candidate, grants: BTreeMap::new(), is_won: false }
     }
 
@@ -180,7 +180,7 @@ mod tests {
 
     fn election(voters: u16, candidate: VoterState) -> Election {
         let nodes = (0..voters).map(|port| Node { address: node(port), machine: port.to_string() });
-        Election::new(Vote::new(Ballot::default(), node(0)), Seats::founding(&node(0), nodes), candidate)
+        Election::new(Vote::new(Ballot::default(), node(0)), VoterSet::founding(&node(0), nodes), candidate)
     }
 
     #[test]

@@ -18,7 +18,7 @@ use crate::{
     Config, Error,
     frames::{self, Synced, Writer},
     raft::{self, Ballot, Entry, Position, StoredMembership, Vote},
-    seats::{Seating, Seats},
+    seats::{Seating, VoterSet},
 };
 
 const FORMAT: u32 = 5;
@@ -78,7 +78,7 @@ pub(crate) enum Edit {
 
 impl Contents {
     /// The log of a new cluster.
-    pub(crate) fn founding(founder: &Address, seats: &Seats) -> Option<Self> {
+    pub(crate) fn founding(founder: &Address, seats: &VoterSet) -> Option<Self> {
         let vote = Vote::new(Ballot::default(), founder.clone());
         let payload = EntryPayload::Membership(raft::membership(seats)?);
         Some(Self {

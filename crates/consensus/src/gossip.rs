@@ -71,7 +71,7 @@ pub(crate) struct Heard {
     leader: Option<(Leader, Instant)>,
     applicants: BTreeMap<Address, (Applicant, Instant)>,
     pub presence: Presence,
-    /// Seats that include this node, and are later than any that it knows to be confirmed.
+    /// VoterSet that include this node, and are later than any that it knows to be confirmed.
     invitation: Option<(ClusterId, Seating, Instant)>,
     sign_of_cluster: Option<Instant>,
     /// A caller from a cluster that this node, with its empty folder, was not meant to join.

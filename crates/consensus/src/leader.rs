@@ -30,7 +30,7 @@ use crate::{
     quorum::Warmth,
     raft::{self, Command, Metrics, Position, Vote},
     replica::Confirmed,
-    seats::{Role, Seating, Seats, Wanted},
+    seats::{Role, Seating, VoterSet, Wanted},
     voter::Voter,
     wire::confirmed_as_leader,
 };
@@ -57,7 +57,7 @@ pub(crate) struct Office {
     pub confirmed: watch::Receiver<Option<Position>>,
     pub resign: Arc<Notify>,
     /// The voter that is to lead next, if it is fit.
-    pub heir: Arc<OnceLock<Address>>,
+    pub successor: Arc<OnceLock<Address>>,
 }
 
 /// Returns when the term is over.
@@ -71,7 +71,7 @@ pub(crate) async fn lead(shared: &Shared, voter: &Arc<Voter>, vote: Vote) {
         vote: vote.clone(),
         proposals,
         resign: resign.clone(),
-        heir: Arc::default(),
+        successor: Arc::default(),
         confirmed: watch::Sender::new(None),
         term: None,
         paces: Paces { me: shared.me().clone(), elected: Instant::now(), growth: VecDeque::new() },
@@ -136,7 +136,7 @@ struct Chair<'a> {
     vote: Vote,
     proposals: mpsc::Sender<Proposal>,
     resign: Arc<Notify>,
-    heir: Arc<OnceLock<Address>>,
+    successor: Arc<OnceLock<Address>>,
     confirmed: watch::Sender<Option<Position>>,
     /// Set with the first confirmation.
     term: Option<Term>,
@@ -200,7 +200,7 @@ impl Chair<'_> {
     }
 
     /// This is only for noticing that the term is useless, so a voter of which nothing is known passes for warm.
-    fn hears_quorum(&self, metrics: &Metrics, seats: &Seats, max_silence: Duration) -> bool {
+    fn hears_quorum(&self, metrics: &Metrics, seats: &VoterSet, max_silence: Duration) -> bool {
         let warm = VoterState { cold_since: None, bad_disks: self.shared.config.bad_disks, has_lost_log: false };
         answers::is_quorum(seats, |voter| {
             let is_heard = self.paces.silence(metrics, voter) < max_silence;
@@ -213,18 +213,18 @@ impl Chair<'_> {
     }
 
     /// For each cold follower, the entry whose confirmation would warm it.
-    fn warming_entries(&self, seats: &Seats) -> Vec<u64> {
+    fn warming_entries(&self, seats: &VoterSet) -> Vec<u64> {
         let followers = self.voter.followers.borrow();
         seats.0.keys().filter_map(|node| Some(followers.get(&self.vote, node)?.warm_up?.index)).collect()
     }
 
-    fn warm_ups_due(&self, seats: &Seats) -> usize {
+    fn warm_ups_due(&self, seats: &VoterSet) -> usize {
         let confirmed = self.confirmed.borrow().as_ref().map(|confirmed| confirmed.index);
         self.warming_entries(seats).into_iter().filter(|index| Some(*index) <= confirmed).count()
     }
 
     /// A follower is warmed only by a new entry, so in an idle cluster one is written for it.
-    fn write_for_cold_followers(&mut self, metrics: &Metrics, seats: &Seats) {
+    fn write_for_cold_followers(&mut self, metrics: &Metrics, seats: &VoterSet) {
         let is_needed = self.warming_entries(seats).into_iter().max() > metrics.last_log_index;
         if is_needed && self.blank.as_ref().is_none_or(JoinHandle::is_finished) {
             let raft = self.voter.raft.clone();
@@ -239,7 +239,7 @@ impl Chair<'_> {
     fn synced_by_quorum(
         &self,
         metrics: &Metrics,
-        seats: &Seats,
+        seats: &VoterSet,
         own: VoterState,
         followers: &Followers,
     ) -> Option<Position> {
@@ -294,7 +294,7 @@ impl Chair<'_> {
                 proposals: self.proposals.clone(),
                 confirmed: self.confirmed.subscribe(),
                 resign: self.resign.clone(),
-                heir: self.heir.clone(),
+                successor: self.successor.clone(),
             });
         }
         self.shared.news.notify_one();
@@ -309,7 +309,7 @@ impl Chair<'_> {
     }
 
     /// Succeeds if the metrics now show the change, or if Raft refused it and logged nothing.
-    async fn change(&self, from: &Seats, seats: &Seats) -> Option<()> {
+    async fn change(&self, from: &VoterSet, seats: &VoterSet) -> Option<()> {
         let raft = &self.voter.raft;
         let membership = raft::membership(seats)?;
         let change = async {
@@ -350,7 +350,8 @@ impl Chair<'_> {
             nodes.1.iter().any(|(node, standing)| node.address == **voter && *standing == Standing::Evicted)
         };
         // The lead goes round in order, so that two voters that each give it up don't keep it between them.
-        fit.min_by_key(|voter| (self.heir.get() != Some(voter), is_evicted(voter), *voter < self.shared.me())).cloned()
+        fit.min_by_key(|voter| (self.successor.get() != Some(voter), is_evicted(voter), *voter < self.shared.me()))
+            .cloned()
     }
 }
 

@@ -102,7 +102,7 @@ pub struct Status {
     /// How long the last leader had been silent when this node was last elected. It is zero after a handover.
     pub predecessor_silence: Duration,
     /// The nodes that hold a seat or are about to, as last heard.
-    pub seats: seats::Seats,
+    pub seats: seats::VoterSet,
     /// Whether this node is a voter that does not yet count towards a warm majority.
     pub is_cold_voter: bool,
     /// What keeps a cluster from being founded or a leader from being elected, in words for an operator.

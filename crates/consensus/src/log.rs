@@ -311,10 +311,10 @@ impl<M: Machine> Log<M> {
         }
     }
 
-    /// As [`Self::resign`], but `heir` comes first if it is fit, even if it has been evicted.
-    pub fn resign_to(&self, term: Term, heir: Address) {
+    /// As [`Self::resign`], but `successor` comes first if it is fit, even if it has been evicted.
+    pub fn resign_to(&self, term: Term, successor: Address) {
         if let Ok(office) = self.office(term) {
-            _ = office.heir.set(heir);
+            _ = office.successor.set(successor);
             office.resign.notify_one();
         }
     }

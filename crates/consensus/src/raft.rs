@@ -12,7 +12,7 @@ use exchange::Address;
 use openraft::{ChangeMembers, SnapshotPolicy, type_config::alias, vote::RaftTerm};
 use serde::{Deserialize, Serialize};
 
-use crate::seats::{Role, Seat, Seating, Seats};
+use crate::seats::{Role, Seating, VoterEntry, VoterSet};
 
 // All that Raft keeps of a node is its machine.
 openraft::declare_raft_types!(
@@ -100,7 +100,7 @@ pub(crate) fn diverge(a: &Position, b: &Position) -> bool {
 }
 
 /// While the voters change, this is a joint configuration of the old and the new.
-pub(crate) fn membership(seats: &Seats) -> Option<Membership> {
+pub(crate) fn membership(seats: &VoterSet) -> Option<Membership> {
     let mut configs =
         Vec::from(seats.voter_sets().map(|set| set.map(|(voter, _)| voter.clone()).collect::<BTreeSet<_>>()));
     configs.dedup();
@@ -108,7 +108,7 @@ pub(crate) fn membership(seats: &Seats) -> Option<Membership> {
 }
 
 /// A change that leaves the voters as they are.
-pub(crate) fn change_of_learners(from: &Seats, to: &Seats) -> ChangeMembers<Address, String> {
+pub(crate) fn change_of_learners(from: &VoterSet, to: &VoterSet) -> ChangeMembers<Address, String> {
     let dropped = from.0.keys().filter(|node| to.role(node).is_none());
     ChangeMembers::Batch(vec![
         ChangeMembers::SetNodes(machines(to)),
@@ -116,7 +116,7 @@ pub(crate) fn change_of_learners(from: &Seats, to: &Seats) -> ChangeMembers<Addr
     ])
 }
 
-fn machines(seats: &Seats) -> BTreeMap<Address, String> {
+fn machines(seats: &VoterSet) -> BTreeMap<Address, String> {
     seats.0.iter().map(|(node, seat)| (node.clone(), seat.machine.clone())).collect()
 }
 
@@ -129,9 +129,9 @@ pub(crate) fn seating(at: Position, membership: &Membership) -> Seating {
             [true, false] => Role::Leaving,
             [false, false] => Role::Learner,
         };
-        (node.clone(), Seat { machine: machine.clone(), role })
+        (node.clone(), VoterEntry { machine: machine.clone(), role })
     };
-    Seating { at, seats: Seats(membership.nodes().map(seat).collect()) }
+    Seating { at, seats: VoterSet(membership.nodes().map(seat).collect()) }
 }
 
 pub(crate) fn stored_seating(stored: &StoredMembership) -> Option<Seating> {

@@ -31,28 +31,28 @@ pub enum Role {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Seat {
+pub struct VoterEntry {
     pub machine: String,
     pub role: Role,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Seats(pub BTreeMap<Address, Seat>);
+pub struct VoterSet(pub BTreeMap<Address, VoterEntry>);
 
-/// Seats, and the entry that set them.
+/// VoterSet, and the entry that set them.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Seating {
     pub at: Position,
-    pub seats: Seats,
+    pub seats: VoterSet,
 }
 
 /// The seats that there should be, with each one's machine.
 pub type Wanted = BTreeMap<Address, String>;
 
-impl Seats {
+impl VoterSet {
     pub fn founding(founder: &Address, nodes: impl IntoIterator<Item = Node>) -> Self {
         let nodes: Vec<_> = nodes.into_iter().map(|node| (node, Standing::Up)).collect();
-        let seat = |(address, machine)| (address, Seat { machine, role: Role::Voter });
+        let seat = |(address, machine)| (address, VoterEntry { machine, role: Role::Voter });
         Self(Self::default().wanted(founder, &nodes).into_iter().map(seat).collect())
     }
 
@@ -61,7 +61,7 @@ impl Seats {
     }
 
     /// The old voters and the new, which are the same unless they are changing.
-    pub(crate) fn voter_sets(&self) -> [impl Iterator<Item = (&Address, &Seat)>; 2] {
+    pub(crate) fn voter_sets(&self) -> [impl Iterator<Item = (&Address, &VoterEntry)>; 2] {
         [Role::Leaving, Role::Joining]
             .map(|only_here| self.0.iter().filter(move |(_, seat)| seat.role == Role::Voter || seat.role == only_here))
     }
@@ -147,7 +147,7 @@ impl Seats {
         next.0.retain(|node, seat| seat.role != Role::Learner || wanted.contains_key(node));
         for (node, machine) in wanted {
             let role = self.role(node).unwrap_or(Role::Learner);
-            next.0.insert(node.clone(), Seat { machine: machine.clone(), role });
+            next.0.insert(node.clone(), VoterEntry { machine: machine.clone(), role });
         }
         if next != *self {
             return Some(next);

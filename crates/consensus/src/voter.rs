@@ -21,7 +21,7 @@ use crate::{
     log::Shared,
     raft::{self, Raft, Vote},
     replica::{Applied, Confirmed, Replica},
-    seats::Seats,
+    seats::VoterSet,
     succession, trim,
     wire::Peers,
 };
@@ -94,7 +94,7 @@ async fn stand_by(shared: &Shared) {
     match founders {
         Some(Ok(nodes)) => {
             tracing::info!(nodes = nodes.len(), "founding a cluster");
-            let seats = Seats::founding(shared.me(), nodes);
+            let seats = VoterSet::founding(shared.me(), nodes);
             *shared.contents.lock() = Contents::founding(shared.me(), &seats).unwrap_or_default();
             shared.news.notify_one();
         }

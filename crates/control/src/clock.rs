@@ -21,7 +21,7 @@ pub(crate) fn min_silence_of_dead(nodes: usize) -> Duration {
 }
 
 /// The time within which a question to every member should be answered. It paces what is costly to repeat.
-pub(crate) fn patience(nodes: usize) -> Duration {
+pub(crate) fn time_limit(nodes: usize) -> Duration {
     Duration::from_millis(1400 + 2 * nodes as u64)
 }
 

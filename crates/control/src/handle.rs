@@ -9,7 +9,7 @@ use exchange::{Address, ClusterId, Network};
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
-use trace::{Generation, PlaceRange, Time};
+use trace::{Generation, HashRange, Time};
 
 use crate::coordinator::Settings;
 use crate::ledger::Ledger;
@@ -18,13 +18,13 @@ use crate::message::Drain;
 use crate::shell::Shell;
 use crate::tree::FAN_OUT;
 use crate::{
-    Attachment, Directive, EditedEntries, Era, Incarnation, Lease, Measurements, Member, Space, Straggler, Trouble,
-    Vote,
+    Attachment, Directive, EditedEntries, Incarnation, Lease, Measurements, Member, Space, Straggler, Topology,
+    Trouble, Vote,
 };
 
 /// Ticks wait for the node, so only one that is stuck for good falls this far behind.
-const MOST_DIRECTIVES: usize = 4096;
-const MOST_COPIES: u32 = 16;
+const MAX_DIRECTIVES: usize = 4096;
+const MAX_COPIES: u32 = 16;
 
 /// How a node takes part.
 #[derive(Clone, Debug)]
@@ -66,17 +66,17 @@ pub struct Outlook {
     pub incarnation: Incarnation,
     /// The last time that this node knows to be committed.
     pub time: Time,
-    /// The last era that this node entered, at its latest revision.
-    pub era: Option<Arc<Era>>,
+    /// The last topology that this node entered, at its latest revision.
+    pub topology: Option<Arc<Topology>>,
     /// Why it is not ready, in words for a person.
     pub waiting: Option<String>,
     /// Shards of which no good copy can be reached.
-    pub missing: Vec<PlaceRange>,
+    pub missing: Vec<HashRange>,
     /// Whether recovery has stopped because shards don't fit. Entries of the catalog can still be removed then.
     pub lacks_memory: bool,
     /// The nodes of which a quorum must be up, as last heard.
     pub voters: Vec<Address>,
-    /// The members that hold ticks up, the worst first. Those that were shed for it are in the era.
+    /// The members that hold ticks up, the worst first. Those that were shed for it are in the topology.
     pub stragglers: Vec<Straggler>,
     /// This node's own.
     pub measurements: Measurements,
@@ -133,11 +133,11 @@ impl Control {
         let member = Member {
             address: config.address.clone(),
             machine: config.machine.into(),
-            copies: config.copies.map(|copies| copies.clamp(1, MOST_COPIES)),
+            copies: config.copies.map(|copies| copies.clamp(1, MAX_COPIES)),
             workers: config.workers.max(1),
             incarnation: Incarnation(rand::random()),
         };
-        let (directives, received) = mpsc::channel(MOST_DIRECTIVES);
+        let (directives, received) = mpsc::channel(MAX_DIRECTIVES);
         let (evaluator, stamp) = (network.evaluator(), trace::Stamp(member.incarnation.0));
         let shell = Shell::new(log, network, Membership::new(member, config.capacity_bytes, witnessed), directives);
         let settings =
@@ -172,7 +172,7 @@ impl Control {
         self.shell.tell(Event::Prepared);
     }
 
-    /// Says that this node has loaded and rebuilt its shards. Call [`Self::copy_lost`] first where it applies.
+    /// Says that this node has loaded and rebuilt its shards. Call [`Self::replica_lost`] first where it applies.
     pub fn ready(&self, generation: Generation) {
         self.shell.tell(Event::Report(generation, Report::Ready));
     }
@@ -197,8 +197,8 @@ impl Control {
     /// The order appears exactly once, unless the generation ends first, and never in another generation. So after
     /// an `Enter` or an `Excluded`, an order that this node has not seen in an `Open` was in no tick that committed.
     /// Fails if the generation is over, or thousands of orders are waiting.
-    pub fn order(&self, generation: Generation, bytes: Bytes) -> Result<(), Error> {
-        self.shell.order(generation, bytes)
+    pub fn broadcast(&self, generation: Generation, bytes: Bytes) -> Result<(), Error> {
+        self.shell.broadcast(generation, bytes)
     }
 
     /// Edits the catalog if its version is still `expected_version`, and returns the time of the tick that did
@@ -226,12 +226,12 @@ impl Control {
 
     /// Says that this node's disk has all of the shards within `range`, and logs on without a gap. Say so again
     /// after an `Enter` that still shows the copy as filling.
-    pub fn copy_whole(&self, generation: Generation, range: PlaceRange) {
+    pub fn replica_in_sync(&self, generation: Generation, range: HashRange) {
         self.shell.tell(Event::Report(generation, Report::Copy { range, whole: true }));
     }
 
     /// Says that this node's disk lacks part of the shards that overlap `range`. Check after every `Enter`.
-    pub fn copy_lost(&self, generation: Generation, range: PlaceRange) {
+    pub fn replica_lost(&self, generation: Generation, range: HashRange) {
         self.shell.tell(Event::Report(generation, Report::Copy { range, whole: false }));
     }
 
@@ -241,7 +241,7 @@ impl Control {
     }
 
     /// Says which view was under way, for each time that this node has lately crashed or been stuck. One that is
-    /// blamed twice, by any nodes, is in [`Era::set_aside`] from then on.
+    /// blamed twice, by any nodes, is in [`Topology::set_aside`] from then on.
     pub fn blame(&self, views: Vec<u64>) {
         self.shell.tell(Event::Blame(views));
     }
@@ -253,8 +253,8 @@ impl Control {
     }
 
     /// While this is set, the copies that this node has yet to fill go to other nodes, if any can take them.
-    pub fn set_refuses_copies(&self, refuses: bool) {
-        self.shell.meter.refuses_copies.store(refuses, std::sync::atomic::Ordering::Relaxed);
+    pub fn set_refuses_replicas(&self, refuses: bool) {
+        self.shell.meter.refuses_replicas.store(refuses, std::sync::atomic::Ordering::Relaxed);
     }
 
     /// Starts moving the shards off the node at `address`, which is then left out until its process restarts. An

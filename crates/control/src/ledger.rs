@@ -1,4 +1,4 @@
-//! The replicated state: the current era, and how far it has committed.
+//! The replicated state: the current topology, and how far it has committed.
 //!
 //! Applying a command here is the only way for a tick to commit or a generation to end. A tick commits only in the
 //! current generation and directly after the last committed one, and a generation starts from whatever is
@@ -13,14 +13,14 @@ use serde::{Deserialize, Deserializer, Serialize};
 use trace::{Generation, Lineage, Stamp, Time};
 
 use crate::retention::Retention;
-use crate::{Catalog, Checkpoints, Edit, Era, Holds, Incarnation, Member, NodeId, Shard, Shed};
+use crate::{Catalog, Checkpoints, Edit, Holds, Incarnation, Member, NodeId, Shard, Shed, Topology};
 
 /// How many drained processes are remembered, so as not to let them in again.
 const DRAINED_REMEMBERED: usize = 1024;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Ledger {
-    pub era: Option<Arc<Era>>,
+    pub topology: Option<Arc<Topology>>,
     pub committed: Time,
     pub retention: Retention,
     pub holds: Holds,
@@ -37,17 +37,17 @@ pub(crate) struct Ledger {
     /// See [`Draft::passed_over`].
     #[serde(deserialize_with = "default_if_missing")]
     pub passed_over: Arc<BTreeSet<Address>>,
-    /// The era of the last commit, since later ones forget which of their holders were whole then. It only says whom to try
+    /// The topology of the last commit, since later ones forget which of their holders were whole then. It only says whom to try
     /// first, and is not stored: a voter lacks it from when it loads a snapshot until the next commit.
     #[serde(skip)]
-    pub last_committed: Option<Arc<Era>>,
+    pub last_committed: Option<Arc<Topology>>,
 }
 
 /// How the nodes of the current generation evaluate SQL. Only nodes that agree on that can talk to each other.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 struct Evaluator {
     id: u64,
-    /// See [`Era::evaluator_changed`].
+    /// See [`Topology::evaluator_changed`].
     changed: Time,
 }
 
@@ -73,14 +73,14 @@ pub(crate) enum Command {
     /// With `release`, shards that have all their whole copies forget their former holders.
     Revise {
         generation: Generation,
-        copy_reports: Vec<(NodeId, CopyReport)>,
+        replica_reports: Vec<(NodeId, ReplicaReport)>,
         release: bool,
     },
     /// Removes entries of the catalog and begins a generation without them, when no tick can run to do that.
     RemoveAndBegin(Edit, Box<Draft>),
 }
 
-/// The part of an era that the coordinator chooses. The rest depends on what has committed when it is applied.
+/// The part of a topology that the coordinator chooses. The rest depends on what has committed when it is applied.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Draft {
     pub generation: Generation,
@@ -109,8 +109,8 @@ pub(crate) struct Draft {
 
 /// What a node says about its own copy of a shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct CopyReport {
-    /// A position in [`Era::shards`].
+pub(crate) struct ReplicaReport {
+    /// A position in [`Topology::shards`].
     pub shard: usize,
     pub whole: bool,
 }
@@ -118,18 +118,18 @@ pub(crate) struct CopyReport {
 impl Ledger {
     /// The current generation, or 0 before the first.
     pub fn generation(&self) -> Generation {
-        self.era.as_ref().map_or(Generation(0), |era| era.generation)
+        self.topology.as_ref().map_or(Generation(0), |topology| topology.generation)
     }
 
     /// [`Self::last_committed`], while the current generation has committed nothing.
-    pub fn before_stall(&self) -> Option<&Era> {
+    pub fn before_stall(&self) -> Option<&Topology> {
         self.last_committed.as_deref().filter(|last| last.generation != self.generation())
     }
 
     fn begin(&mut self, draft: Draft) {
-        let mut ends = self.era.as_ref().map(|era| era.ends.clone()).unwrap_or_default();
+        let mut ends = self.topology.as_ref().map(|topology| topology.ends.clone()).unwrap_or_default();
         ends.push(self.generation(), self.committed);
-        if self.era.is_some() {
+        if self.topology.is_some() {
             self.retention.interrupt();
         }
         if draft.evaluator != self.evaluator.id {
@@ -140,7 +140,7 @@ impl Ledger {
         let drained = Arc::make_mut(&mut self.drained);
         drained.extend(draft.drained);
         drained.drain(..drained.len().saturating_sub(DRAINED_REMEMBERED));
-        self.era = Some(Arc::new(Era {
+        self.topology = Some(Arc::new(Topology {
             generation: draft.generation,
             cause: draft.cause,
             revision: 0,
@@ -166,15 +166,15 @@ impl Ledger {
     }
 }
 
-fn revise(era: &mut Era, copy_reports: &[(NodeId, CopyReport)], release: bool) {
-    era.revision += 1;
-    for (node, copy_report) in copy_reports {
-        let copies = era.shards.get_mut(copy_report.shard).into_iter().flat_map(|shard| &mut shard.copies);
-        copies.filter(|copy| copy.node == *node).for_each(|copy| copy.whole = copy_report.whole);
+fn revise(topology: &mut Topology, replica_reports: &[(NodeId, ReplicaReport)], release: bool) {
+    topology.revision += 1;
+    for (node, replica_report) in replica_reports {
+        let copies = topology.shards.get_mut(replica_report.shard).into_iter().flat_map(|shard| &mut shard.copies);
+        copies.filter(|copy| copy.node == *node).for_each(|copy| copy.whole = replica_report.whole);
     }
-    for shard in 0..era.shards.len() {
-        if release && !era.shards[shard].former.is_empty() && era.may_release(&era.shards[shard]) {
-            era.shards[shard].former.clear();
+    for shard in 0..topology.shards.len() {
+        if release && !topology.shards[shard].former.is_empty() && topology.may_release(&topology.shards[shard]) {
+            topology.shards[shard].former.clear();
         }
     }
 }
@@ -198,7 +198,7 @@ impl consensus::Machine for Ledger {
                 if generation == current && previous == self.committed && previous < time =>
             {
                 self.committed = time;
-                self.last_committed = self.era.clone();
+                self.last_committed = self.topology.clone();
                 self.retention.commit(previous, time, gap);
                 self.holds = holds;
                 self.checkpoints = checkpoints;
@@ -206,8 +206,8 @@ impl consensus::Machine for Ledger {
                     self.catalog.apply(&edit, time);
                 }
             }
-            Command::Revise { generation, copy_reports, release } if generation == current => {
-                revise(Arc::make_mut(self.era.as_mut()?), &copy_reports, release);
+            Command::Revise { generation, replica_reports, release } if generation == current => {
+                revise(Arc::make_mut(self.topology.as_mut()?), &replica_reports, release);
             }
             _ => return None,
         }
@@ -244,11 +244,11 @@ mod tests {
     }
 
     #[test]
-    fn each_era_knows_when_the_evaluator_last_changed_also_after_a_snapshot() {
+    fn each_topology_knows_when_the_evaluator_last_changed_also_after_a_snapshot() {
         let mut ledger = Ledger::default();
         for (generation, evaluator, changed) in [(1, 7, 0), (2, 7, 0), (3, 8, 20), (4, 8, 20), (5, 7, 40)] {
             ledger.apply(begin(generation, evaluator)).unwrap();
-            assert_eq!(ledger.era.as_ref().unwrap().evaluator_changed, Time(changed));
+            assert_eq!(ledger.topology.as_ref().unwrap().evaluator_changed, Time(changed));
             ledger.committed = Time(10 * generation);
             ledger = postcard::from_bytes(&postcard::to_stdvec(&ledger).unwrap()).unwrap();
         }
@@ -263,7 +263,7 @@ mod tests {
             ledger = postcard::from_bytes(&postcard::to_stdvec(&ledger).unwrap()).unwrap();
         }
         ledger.apply(begin(7, 6)).unwrap();
-        let lineage = &ledger.era.unwrap().lineage;
+        let lineage = &ledger.topology.unwrap().lineage;
         assert_eq!([10, 11, 21, 30, 31, 41, 50, 51].map(|time| lineage.at(Time(time)).0), [0, 7, 7, 7, 0, 9, 9, 6]);
     }
 

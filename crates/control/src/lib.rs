@@ -6,7 +6,7 @@
 //!
 //! | Module | Holds |
 //! | --- | --- |
-//! | `era`, `tick`, `catalog`, `handle` | what a node sees |
+//! | `topology`, `tick`, `catalog`, `handle` | what a node sees |
 //! | `ledger`, `retention`, `checkpoint` | the replicated state: commits, the history that they keep, and what is saved |
 //! | `coordinator`, `membership` | the two sides of the protocol, with no I/O or clock |
 //! | `message`, `tree` | what they say, and along which links |
@@ -19,7 +19,6 @@ mod catalog;
 mod checkpoint;
 mod clock;
 mod coordinator;
-mod era;
 mod handle;
 mod ledger;
 mod measurements;
@@ -32,16 +31,17 @@ mod shell;
 #[cfg(test)]
 mod simulation;
 mod tick;
+mod topology;
 mod transfers;
 mod tree;
 
 pub use catalog::{Catalog, CatalogEntry, Edit, EditedEntries};
 pub use checkpoint::{CheckpointVote, Checkpoints};
 pub use clock::OVERDUE_TICK;
-pub use era::{Ends, Era, Goal, Holds, Incarnation, Member, NodeId, Owner, Shard, ShardCopy, Shed};
 pub use handle::{Config, Control, Error, Outlook, Witnessed};
 pub use measurements::{Measurements, Remedy, Slowness, Space, Straggler};
 pub use tick::{
-    Attachment, Commit, Demand, Directive, Lease, Open, Order, Preparation, Pressure, Resource, Room, RoundCost,
-    Trouble, Vote,
+    Attachment, BroadcastCommand, Commit, Demand, Directive, Headroom, Lease, Open, Preparation, Pressure, Resource,
+    RoundCost, Trouble, Vote,
 };
+pub use topology::{Ends, Goal, Holds, Incarnation, Member, NodeId, Owner, Replica, Shard, Shed, Topology};

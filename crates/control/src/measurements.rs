@@ -37,7 +37,7 @@ pub struct Measurements {
     /// The part of its memory that holds its shards, and would move with them.
     pub stored_bytes: u64,
     /// Whether its disk has lately kept failing to save a copy that it lacks.
-    pub refuses_copies: bool,
+    pub refuses_replicas: bool,
 }
 
 impl Measurements {
@@ -84,7 +84,7 @@ pub enum Remedy {
     Shed {
         probation_s: u32,
     },
-    KeptForCopies,
+    KeptForReplicas,
     KeptForSpace,
     KeptAmongMany,
 }
@@ -97,7 +97,7 @@ impl std::fmt::Display for Remedy {
             Self::Shed { probation_s } => {
                 return write!(formatter, "It is left out until it has been well for {probation_s} s");
             }
-            Self::KeptForCopies => "It stays, because shards would be short of copies without it",
+            Self::KeptForReplicas => "It stays, because shards would be short of copies without it",
             Self::KeptForSpace => "It stays, because the others have no memory or disk for its shards",
             Self::KeptAmongMany => "It stays, because too many nodes are slow to do without them all",
         })

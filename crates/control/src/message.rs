@@ -10,10 +10,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use exchange::Address;
 use serde::{Deserialize, Serialize};
-use trace::{Generation, PlaceRange, Time};
+use trace::{Generation, HashRange, Time};
 
-use crate::ledger::CopyReport;
-use crate::{Commit, Edit, Era, Measurements, Member, NodeId, Open, Preparation, Straggler, Trouble, Vote, Witnessed};
+use crate::ledger::ReplicaReport;
+use crate::{
+    Commit, Edit, Measurements, Member, NodeId, Open, Preparation, Straggler, Topology, Trouble, Vote, Witnessed,
+};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Message {
@@ -70,12 +72,12 @@ pub(crate) enum ToCoordinator {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Down {
     pub generation: Generation,
-    pub era: Option<Arc<Era>>,
-    /// Whether `era` has only its catalog's version. A child without that version waits for the era to be repeated.
+    pub topology: Option<Arc<Topology>>,
+    /// Whether `topology` has only its catalog's version. A child without that version waits for the topology to be repeated.
     pub omits_catalog: bool,
-    /// That of `era`, whose encoding leaves it out.
+    /// That of `topology`, whose encoding leaves it out.
     pub evaluator_changed: Time,
-    /// Likewise. It is there if `era` is.
+    /// Likewise. It is there if `topology` is.
     pub lineage: Option<Arc<trace::Lineage>>,
     pub marks: Option<Marks>,
     /// The latest commit, which implies the earlier ones. Its catalog came with the tick, and is left out.
@@ -110,7 +112,7 @@ pub(crate) struct Known {
 /// The joint word of a node and all below it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Tally {
-    /// Nothing until all are ready. Then the era's start, and later the last tick on which all have voted.
+    /// Nothing until all are ready. Then the topology's start, and later the last tick on which all have voted.
     pub voted: Option<Time>,
     /// Each node's latest vote, with `updates` counted from the start of the generation.
     pub vote: Vote,
@@ -165,17 +167,17 @@ pub(crate) struct Marks {
 }
 
 impl Marks {
-    pub fn of(era: &Era) -> Self {
-        let shards = era.shards.iter().map(|shard| {
+    pub fn of(topology: &Topology) -> Self {
+        let shards = topology.shards.iter().map(|shard| {
             let whole = shard.copies.iter().rev().fold(0, |bits, copy| bits << 1 | u64::from(copy.whole));
             whole << 1 | u64::from(!shard.former.is_empty())
         });
-        Self { revision: era.revision, shards: shards.collect() }
+        Self { revision: topology.revision, shards: shards.collect() }
     }
 
-    pub fn apply(&self, era: &mut Era) {
-        era.revision = self.revision;
-        for (shard, mut bits) in era.shards.iter_mut().zip(self.shards.iter().copied()) {
+    pub fn apply(&self, topology: &mut Topology) {
+        topology.revision = self.revision;
+        for (shard, mut bits) in topology.shards.iter_mut().zip(self.shards.iter().copied()) {
             if bits & 1 == 0 {
                 shard.former.clear();
             }
@@ -228,7 +230,7 @@ pub(crate) struct Notice {
     /// Whether that is because it held ticks up.
     pub shed: bool,
     pub reason: String,
-    pub missing: Vec<PlaceRange>,
+    pub missing: Vec<HashRange>,
     /// Nodes that the receiver must reach before it is let in again, or that the coordinator wants it to try.
     pub must_reach: Vec<Address>,
     /// See [`crate::Outlook::lacks_memory`].
@@ -239,15 +241,15 @@ pub(crate) struct Notice {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Request {
     /// A member's orders are numbered from 0 in each generation.
-    Orders {
+    Broadcasts {
         first: u64,
-        orders: Vec<Bytes>,
+        broadcasts: Vec<Bytes>,
     },
     Catalog {
         call: CallId,
         catalog: Edit,
     },
-    CopyReports(Vec<CopyReport>),
+    ReplicaReports(Vec<ReplicaReport>),
     Trouble(Trouble),
     /// Neighbours in the tree that have not been heard from.
     Silent(Vec<NodeId>),

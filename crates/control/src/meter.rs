@@ -34,7 +34,7 @@ pub(crate) struct Meter {
     sync: Mutex<SyncTests>,
     /// For memory and for the disk, and the bytes that its workers store, as the node last said.
     pub space: Mutex<(Space, Space, u64)>,
-    pub refuses_copies: AtomicBool,
+    pub refuses_replicas: AtomicBool,
 }
 
 #[derive(Default)]
@@ -153,7 +153,7 @@ impl Meter {
             memory,
             disk,
             stored_bytes,
-            refuses_copies: self.refuses_copies.load(Ordering::Relaxed),
+            refuses_replicas: self.refuses_replicas.load(Ordering::Relaxed),
         }
     }
 }

@@ -32,7 +32,7 @@ const MESSAGE: Notice<Message> = Notice::new("control");
 const PROBE: Call<Duration, ()> = Call::new("control.probe");
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 /// A coordinator has at most a tick's proposal and a generation's in flight.
-const MOST_PROPOSALS: usize = 2;
+const MAX_PROPOSALS: usize = 2;
 
 /// A command, and what the log's ledger makes of it.
 type Proposal = (Command, Pin<Box<dyn Future<Output = Result<Option<u64>, consensus::Error>> + Send>>);
@@ -143,10 +143,10 @@ impl Shell {
         self.handle(&mut self.state.lock(), Event::Member(event));
     }
 
-    pub fn order(self: &Arc<Self>, generation: Generation, bytes: bytes::Bytes) -> Result<(), Error> {
+    pub fn broadcast(self: &Arc<Self>, generation: Generation, bytes: bytes::Bytes) -> Result<(), Error> {
         let mut state = self.state.lock();
-        state.membership.check_order(generation)?;
-        self.handle(&mut state, Event::Member(membership::Event::Report(generation, Report::Order(bytes))));
+        state.membership.check_broadcast(generation)?;
+        self.handle(&mut state, Event::Member(membership::Event::Report(generation, Report::BroadcastCommand(bytes))));
         Ok(())
     }
 
@@ -258,7 +258,7 @@ impl Shell {
     async fn lead(self: &Arc<Self>, term: Term, settings: Settings) {
         let Ok(mut ledger) = self.log.read(term, Ledger::clone).await else { return };
         tracing::info!(generation = %ledger.generation(), time = %ledger.committed, "this node is now the coordinator");
-        let (proposals, mut proposed) = mpsc::channel(MOST_PROPOSALS);
+        let (proposals, mut proposed) = mpsc::channel(MAX_PROPOSALS);
         let predecessor_silence = self.log.status().borrow().predecessor_silence;
         let turns = self.turns.lock().clone();
         let coordinator = Coordinator::new(settings, ledger.clone(), turns, predecessor_silence);
@@ -376,10 +376,10 @@ impl Shell {
             }),
             coordinator::Action::Seat(nodes) => self.log.set_nodes(nodes),
             coordinator::Action::Resign => self.log.resign(lead.term),
-            coordinator::Action::ResignTo(heir, turns) => {
+            coordinator::Action::ResignTo(successor, turns) => {
                 *self.turns.lock() = turns;
-                match heir {
-                    Some(heir) => self.log.resign_to(lead.term, heir),
+                match successor {
+                    Some(successor) => self.log.resign_to(lead.term, successor),
                     None => self.log.resign(lead.term),
                 }
             }

@@ -10,20 +10,20 @@ use std::time::Duration;
 use bytes::Bytes;
 use exchange::Address;
 use serde::{Deserialize, Serialize};
-use trace::{Generation, PlaceRange, Time};
+use trace::{Generation, HashRange, Time};
 
-use crate::{Catalog, CheckpointVote, Checkpoints, Edit, Era, Holds, NodeId};
+use crate::{Catalog, CheckpointVote, Checkpoints, Edit, Holds, NodeId, Topology};
 
 /// An instruction to the node, to be carried out in order.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Directive {
     /// This node is in no generation, and is let into one only once it has planned this. Then say `prepared`.
     Prepare(Preparation),
-    /// A generation begins. Ticks that are still open committed if [`Era::ended_at`] says so; discard the others.
-    /// Say which copies differ from what the era believes, load and rebuild, and then say `ready`.
-    Enter(Arc<Era>),
+    /// A generation begins. Ticks that are still open committed if [`Topology::ended_at`] says so; discard the others.
+    /// Say which copies differ from what the topology believes, load and rebuild, and then say `ready`.
+    Enter(Arc<Topology>),
     /// The same generation, with copies that became whole or were lost, or former holders that may forget.
-    Revise(Arc<Era>),
+    Revise(Arc<Topology>),
     /// Run this tick, sync it, and vote. The first one says that every member is ready. If the tick has a change to
     /// the catalog that this node asked for with an attachment, put that into the tick, or else strike the change.
     Open(Open, Option<Attachment>),
@@ -38,7 +38,7 @@ pub enum Directive {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Preparation {
     pub catalog: Catalog,
-    /// As in [`Era::set_aside`].
+    /// As in [`Topology::set_aside`].
     pub set_aside: BTreeSet<u64>,
 }
 
@@ -46,15 +46,15 @@ pub struct Preparation {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Open {
     pub time: Time,
-    /// The tick before this one, or the era's start.
+    /// The tick before this one, or the topology's start.
     pub previous: Time,
     /// The same on every node. One node's orders keep the order in which it gave them.
-    pub orders: Vec<Order>,
+    pub broadcasts: Vec<BroadcastCommand>,
 }
 
 /// Bytes that a member asked every member to see.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Order {
+pub struct BroadcastCommand {
     pub from: NodeId,
     pub bytes: Bytes,
 }
@@ -97,41 +97,41 @@ pub struct Commit {
 /// How much room a node has left for writes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Pressure {
-    pub inserts: Room,
+    pub inserts: Headroom,
     /// For writes that only delete.
-    pub deletes: Room,
+    pub deletes: Headroom,
     /// With its reserve. A large write may overdraw the room above, but not this.
     pub spare_disk_bytes: u64,
 }
 
 impl Default for Pressure {
     fn default() -> Self {
-        Self { inserts: Room::default(), deletes: Room::default(), spare_disk_bytes: u64::MAX }
+        Self { inserts: Headroom::default(), deletes: Headroom::default(), spare_disk_bytes: u64::MAX }
     }
 }
 
 /// Less room sorts first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Room {
+pub enum Headroom {
     /// There is none, and waiting won't make any.
     Full(Resource),
     BytesAWorker(u64),
 }
 
-impl Room {
+impl Headroom {
     /// There is none, but waiting may make some.
-    pub const NONE_YET: Room = Room::BytesAWorker(0);
+    pub const NONE_YET: Headroom = Headroom::BytesAWorker(0);
     /// There is none, but not because of writes. So the smallest ticks go on.
-    pub const SMALL_WRITES: Room = Room::BytesAWorker(1);
+    pub const SMALL_WRITES: Headroom = Headroom::BytesAWorker(1);
 
     pub fn full(self) -> Option<Resource> {
-        if let Room::Full(resource) = self { Some(resource) } else { None }
+        if let Headroom::Full(resource) = self { Some(resource) } else { None }
     }
 }
 
-impl Default for Room {
-    fn default() -> Room {
-        Room::BytesAWorker(u64::MAX)
+impl Default for Headroom {
+    fn default() -> Headroom {
+        Headroom::BytesAWorker(u64::MAX)
     }
 }
 
@@ -225,8 +225,8 @@ pub enum Trouble {
     Unfit { reason: String },
     /// No node within reach has all of these shards. Keep trying, and report the list again when it changes or is empty.
     /// Meanwhile the cluster waits, and starts a new generation whenever a node arrives.
-    Missing { ranges: Vec<PlaceRange> },
+    Missing { ranges: Vec<HashRange> },
     /// This node hasn't the memory to load these shards. It is reported and waited for as `Missing` is, and the shards
     /// go to a node that arrives if that holds them too.
-    TooLarge { ranges: Vec<PlaceRange> },
+    TooLarge { ranges: Vec<HashRange> },
 }

@@ -44,7 +44,7 @@ pub(crate) fn is_large(message: &Message) -> bool {
 
 pub(crate) fn has_large_catalog(message: &Message) -> bool {
     let catalog = match message {
-        Message::Member(ToMember::Down(Down { era: Some(era), .. })) => &era.catalog,
+        Message::Member(ToMember::Down(Down { topology: Some(topology), .. })) => &topology.catalog,
         Message::Member(ToMember::Prepare(_, preparation)) => &preparation.catalog,
         _ => return false,
     };
@@ -54,7 +54,7 @@ pub(crate) fn has_large_catalog(message: &Message) -> bool {
 /// What is sent at once in place of a large edit. A child that heard nothing meanwhile would take its link for broken.
 pub(crate) fn heartbeat_beside(message: &Message) -> Option<Message> {
     let Message::Member(ToMember::Down(down)) = message else { return None };
-    let heartbeat = || Down { era: None, ticks: Vec::new(), ..down.clone() };
+    let heartbeat = || Down { topology: None, ticks: Vec::new(), ..down.clone() };
     has_large_edit(message).then(|| Message::Member(ToMember::Down(heartbeat())))
 }
 

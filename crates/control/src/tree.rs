@@ -2,7 +2,7 @@
 //!
 //! The coordinator is the root, and the members follow in the order of their ids. A parent sends each child what is
 //! new at once, and on every heartbeat whatever the child has not yet confirmed. A child therefore ends up with
-//! every tick, in order, whatever was lost on the way. A large catalog is left out of the era the first time, since most
+//! every tick, in order, whatever was lost on the way. A large catalog is left out of the topology the first time, since most
 //! children have it.
 
 use std::cell::LazyCell;
@@ -12,27 +12,27 @@ use std::time::Duration;
 
 use exchange::Address;
 
-use crate::clock::{Every, patience};
+use crate::clock::{Every, time_limit};
 use crate::message::{Down, Known, Marks, Read, Tally, Tick, Up};
-use crate::{Commit, Era, NodeId, Straggler};
+use crate::{Commit, NodeId, Straggler, Topology};
 
 /// This makes a star of up to 16 members, and three levels of up to 4,368.
 pub(crate) const FAN_OUT: u32 = 16;
 
 /// The parent of `node`, or nothing if that is the coordinator.
-pub(crate) fn parent(era: &Era, node: NodeId) -> Option<NodeId> {
-    (node.0 / era.fan_out).checked_sub(1).map(NodeId)
+pub(crate) fn parent(topology: &Topology, node: NodeId) -> Option<NodeId> {
+    (node.0 / topology.fan_out).checked_sub(1).map(NodeId)
 }
 
 /// The children of a member, or of the coordinator.
-pub(crate) fn children(era: &Era, of: Option<NodeId>) -> impl Iterator<Item = NodeId> + use<> {
-    let first = of.map_or(0, |node| node.0.saturating_add(1).saturating_mul(era.fan_out));
-    (first..first.saturating_add(era.fan_out).min(era.members.len() as u32)).map(NodeId)
+pub(crate) fn children(topology: &Topology, of: Option<NodeId>) -> impl Iterator<Item = NodeId> + use<> {
+    let first = of.map_or(0, |node| node.0.saturating_add(1).saturating_mul(topology.fan_out));
+    (first..first.saturating_add(topology.fan_out).min(topology.members.len() as u32)).map(NodeId)
 }
 
 /// What a node knows of its generation, and passes on.
 pub(crate) struct Feed {
-    pub era: Arc<Era>,
+    pub topology: Arc<Topology>,
     pub commit: Option<Commit>,
     /// The ticks that are open, oldest first.
     pub ticks: VecDeque<Tick>,
@@ -40,27 +40,27 @@ pub(crate) struct Feed {
 }
 
 impl Feed {
-    pub fn new(era: Arc<Era>) -> Self {
-        Self { era, commit: None, ticks: VecDeque::new(), stragglers: Vec::new() }
+    pub fn new(topology: Arc<Topology>) -> Self {
+        Self { topology, commit: None, ticks: VecDeque::new(), stragglers: Vec::new() }
     }
 
     pub fn known(&self) -> Known {
-        let committed = self.commit.as_ref().map_or(self.era.start, |commit| commit.time);
+        let committed = self.commit.as_ref().map_or(self.topology.start, |commit| commit.time);
         let opened = self.ticks.back().map_or(committed, |tick| tick.open.time);
-        Known { revision: self.era.revision, opened, committed }
+        Known { revision: self.topology.revision, opened, committed }
     }
 
-    /// What a child lacks that has `known`, or not even the era.
+    /// What a child lacks that has `known`, or not even the topology.
     fn after(&self, known: Option<Known>, read: Read) -> Down {
-        let has = known.unwrap_or(Known { revision: self.era.revision, ..Known::default() });
+        let has = known.unwrap_or(Known { revision: self.topology.revision, ..Known::default() });
         let ticks: Vec<_> = self.ticks.iter().filter(|tick| tick.open.time > has.opened).cloned().collect();
         Down {
-            generation: self.era.generation,
-            era: known.is_none().then(|| self.era.clone()),
+            generation: self.topology.generation,
+            topology: known.is_none().then(|| self.topology.clone()),
             omits_catalog: false,
-            evaluator_changed: self.era.evaluator_changed,
-            lineage: known.is_none().then(|| self.era.lineage.clone()),
-            marks: (has.revision < self.era.revision).then(|| Marks::of(&self.era)),
+            evaluator_changed: self.topology.evaluator_changed,
+            lineage: known.is_none().then(|| self.topology.lineage.clone()),
+            marks: (has.revision < self.topology.revision).then(|| Marks::of(&self.topology)),
             // A tick never travels without the commit that made room for it.
             commit: self.commit.clone().filter(|commit| commit.time > has.committed || !ticks.is_empty()),
             ticks,
@@ -78,8 +78,8 @@ struct Child {
     heard: Duration,
     confirmed: Option<Known>,
     sent: Option<Known>,
-    era_again: Every,
-    was_sent_era: bool,
+    topology_again: Every,
+    was_sent_topology: bool,
     tally: Tally,
     /// The child's latest ticket.
     read_asked: u64,
@@ -90,21 +90,21 @@ struct Child {
 }
 
 impl Children {
-    pub fn new(era: &Era, of: Option<NodeId>, now: Duration) -> Self {
+    pub fn new(topology: &Topology, of: Option<NodeId>, now: Duration) -> Self {
         let child = |node| Child {
             node,
             heard: now,
             confirmed: None,
             sent: None,
-            era_again: Every::default(),
-            was_sent_era: false,
+            topology_again: Every::default(),
+            was_sent_topology: false,
             tally: Tally::default(),
             read_asked: 0,
             read_forwarded: 0,
             read: Read::default(),
             read_sent: true,
         };
-        Self(children(era, of).map(child).collect())
+        Self(children(topology, of).map(child).collect())
     }
 
     /// Takes in a message of this generation, keeping what is newer if it is late.
@@ -150,25 +150,26 @@ impl Children {
     /// Sends each child what is new to it, or on a heartbeat what it has not confirmed.
     pub fn send(&mut self, now: Duration, feed: &Feed, heartbeat: bool, mut send: impl FnMut(Address, Down)) {
         let known = Some(feed.known());
-        let without_catalog = || Arc::new(Era { catalog: feed.era.catalog.version_only(), ..Era::clone(&feed.era) });
-        let first_era = LazyCell::new(|| feed.era.catalog.is_large().then(without_catalog));
+        let without_catalog =
+            || Arc::new(Topology { catalog: feed.topology.catalog.version_only(), ..Topology::clone(&feed.topology) });
+        let first_topology = LazyCell::new(|| feed.topology.catalog.is_large().then(without_catalog));
         for child in &mut self.0 {
             if heartbeat && child.confirmed.is_some() {
                 child.sent = child.confirmed;
             }
-            // An era is large, so it is repeated less often than the rest.
-            if child.confirmed.is_none() && child.era_again.due(now, patience(feed.era.members.len()) / 3) {
+            // A topology is large, so it is repeated less often than the rest.
+            if child.confirmed.is_none() && child.topology_again.due(now, time_limit(feed.topology.members.len()) / 3) {
                 child.sent = None;
             }
             if heartbeat || child.sent != known || !child.read_sent {
                 let stragglers = heartbeat.then(|| feed.stragglers.clone());
                 let mut down = Down { stragglers, ..feed.after(child.sent, child.read) };
-                if !std::mem::replace(&mut child.was_sent_era, true) && first_era.is_some() {
-                    down.era.clone_from(&first_era);
-                    down.lineage = Some(feed.era.lineage.clone());
+                if !std::mem::replace(&mut child.was_sent_topology, true) && first_topology.is_some() {
+                    down.topology.clone_from(&first_topology);
+                    down.lineage = Some(feed.topology.lineage.clone());
                     down.omits_catalog = true;
                 }
-                send(feed.era.member(child.node).address.clone(), down);
+                send(feed.topology.member(child.node).address.clone(), down);
                 (child.sent, child.read_sent) = (known, true);
             }
         }

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use control::{Config, Control, Directive, Era, Error, Vote, Witnessed};
+use control::{Config, Control, Directive, Error, Topology, Vote, Witnessed};
 use exchange::{Address, Network, NetworkConfig};
 use tokio::sync::{mpsc, watch};
 use trace::Time;
@@ -19,25 +19,28 @@ struct Node {
 #[derive(Default)]
 struct Seen {
     committed: Time,
-    orders: BTreeMap<Time, Vec<Vec<u8>>>,
+    broadcasts: BTreeMap<Time, Vec<Vec<u8>>>,
 }
 
 async fn follow(control: Control, me: Address, mut directives: mpsc::Receiver<Directive>, seen: watch::Sender<Seen>) {
-    let mut current: Option<Arc<Era>> = None;
+    let mut current: Option<Arc<Topology>> = None;
     while let Some(directive) = directives.recv().await {
         match directive {
             Directive::Prepare(_) => control.prepared(),
-            Directive::Enter(era) => {
-                let me = era.node_at(&me).unwrap();
-                for shard in era.shards.iter().filter(|shard| shard.copy_on(me).is_some_and(|copy| !copy.whole)) {
-                    control.copy_whole(era.generation, shard.range);
+            Directive::Enter(topology) => {
+                let me = topology.node_at(&me).unwrap();
+                for shard in topology.shards.iter().filter(|shard| shard.replica_on(me).is_some_and(|copy| !copy.whole))
+                {
+                    control.replica_in_sync(topology.generation, shard.range);
                 }
-                control.ready(era.generation);
-                current = Some(era);
+                control.ready(topology.generation);
+                current = Some(topology);
             }
             Directive::Open(open, _) => {
-                let orders: Vec<_> = open.orders.iter().map(|order| order.bytes.to_vec()).collect();
-                seen.send_modify(|seen| seen.orders.extend((!orders.is_empty()).then_some((open.time, orders))));
+                let broadcasts: Vec<_> = open.broadcasts.iter().map(|broadcast| broadcast.bytes.to_vec()).collect();
+                seen.send_modify(|seen| {
+                    seen.broadcasts.extend((!broadcasts.is_empty()).then_some((open.time, broadcasts)))
+                });
                 control.vote(current.as_ref().unwrap().generation, open.time, Vote::default());
             }
             Directive::Commit(commit) => seen.send_modify(|seen| seen.committed = commit.time),
@@ -77,13 +80,13 @@ impl Node {
         self.control.stop().await;
     }
 
-    /// Waits until the node is ready, in an era that is as `wanted`.
-    async fn until(&self, wanted: impl Fn(&Era) -> bool) -> Arc<Era> {
+    /// Waits until the node is ready, in a topology that is as `wanted`.
+    async fn until(&self, wanted: impl Fn(&Topology) -> bool) -> Arc<Topology> {
         let started = Instant::now();
         loop {
             let view = self.control.outlook();
-            if let Some(era) = view.era.filter(|era| view.ready && wanted(era)) {
-                return era;
+            if let Some(topology) = view.topology.filter(|topology| view.ready && wanted(topology)) {
+                return topology;
             }
             assert!(started.elapsed() < Duration::from_secs(60), "still waiting: {:?}", view.waiting);
             tokio::time::sleep(Duration::from_millis(10)).await;
@@ -102,7 +105,7 @@ async fn cluster(folder: &Path, size: usize) -> (Vec<Node>, Vec<Address>) {
         nodes.push(Node::start(folder, network, &seeds).await);
     }
     for node in &nodes {
-        node.until(|era| era.members.len() == size).await;
+        node.until(|topology| topology.members.len() == size).await;
     }
     (nodes, seeds)
 }
@@ -115,9 +118,11 @@ async fn every_node_sees_the_same_orders_and_reads_no_earlier_than_any_commit() 
     let mut waits = Vec::new();
     for number in 0..200_u8 {
         let (asked, node) = (Instant::now(), &mut nodes[usize::from(number) % 3]);
-        node.control.order(generation, vec![number].into()).unwrap();
+        node.control.broadcast(generation, vec![number].into()).unwrap();
         let has_committed = |seen: &Seen| {
-            seen.orders.last_key_value().is_some_and(|(time, orders)| *orders == [[number]] && *time <= seen.committed)
+            seen.broadcasts
+                .last_key_value()
+                .is_some_and(|(time, broadcasts)| *broadcasts == [[number]] && *time <= seen.committed)
         };
         let committed = node.seen.wait_for(has_committed).await.unwrap().committed;
         waits.push(asked.elapsed());
@@ -125,7 +130,7 @@ async fn every_node_sees_the_same_orders_and_reads_no_earlier_than_any_commit() 
     }
     waits.sort();
     println!("from asking to commit: median {:?}, p99 {:?}", waits[100], waits[197]);
-    assert!(nodes.iter().all(|node| node.seen.borrow().orders == nodes[0].seen.borrow().orders));
+    assert!(nodes.iter().all(|node| node.seen.borrow().broadcasts == nodes[0].seen.borrow().broadcasts));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -138,7 +143,7 @@ async fn a_change_whose_caller_has_given_up_is_not_asked_for_again() {
     let change = first.control.change_catalog(0, vec![("entry".into(), Some("late".into()))], None, None);
     assert!(tokio::time::timeout(Duration::ZERO, change).await.is_err(), "there is no cluster yet");
     let second = Node::start(folder.path(), second, &seeds).await;
-    second.until(|era| era.members.len() == 2).await;
+    second.until(|topology| topology.members.len() == 2).await;
     first.control.change_catalog(0, vec![("entry".into(), Some("wanted".into()))], None, None).await.unwrap();
 }
 
@@ -160,10 +165,10 @@ async fn one_of_two_changes_to_a_catalog_wins_and_survives_a_cold_start() {
     for address in &seeds {
         nodes.push(Node::restart(folder.path(), address, &seeds).await);
     }
-    let era = nodes[2].until(|_| true).await;
+    let topology = nodes[2].until(|_| true).await;
     let entry = control::CatalogEntry { time, bytes: winner.into() };
-    assert!(era.catalog.changes_since(&Default::default()).eq([("entry", Some(&entry))]));
-    assert!(era.catalog.version == 1 && era.start >= time);
+    assert!(topology.catalog.changes_since(&Default::default()).eq([("entry", Some(&entry))]));
+    assert!(topology.catalog.version == 1 && topology.start >= time);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -173,14 +178,22 @@ async fn ticks_go_on_without_the_coordinators_node_and_it_gets_its_share_back() 
     let lost = nodes[0].until(|_| true).await.coordinator.clone();
     nodes.remove(seeds.iter().position(|address| *address == lost).unwrap()).stop().await;
     let stopped = Instant::now();
-    nodes[0].until(|era| era.members.len() == 3).await;
+    nodes[0].until(|topology| topology.members.len() == 3).await;
     println!("ready without the coordinator's node after {:?}", stopped.elapsed());
-    nodes[0].until(|era| era.shards_short_of_copies() == 0).await;
+    nodes[0].until(|topology| topology.shards_short_of_copies() == 0).await;
 
     let returned = Node::restart(folder.path(), &lost, &seeds).await;
-    let owned = |era: &Era| era.shards.iter().filter(|shard| era.member(shard.owner.node).address == lost).count();
-    returned.until(|era| 4 * owned(era) == era.shards.len() && era.shards_short_of_copies() == 0).await;
+    let owned = |topology: &Topology| {
+        topology.shards.iter().filter(|shard| topology.member(shard.owner.node).address == lost).count()
+    };
+    returned
+        .until(|topology| 4 * owned(topology) == topology.shards.len() && topology.shards_short_of_copies() == 0)
+        .await;
 
     returned.control.drain(lost.clone(), false).await.unwrap();
-    nodes[0].until(|era| era.members.len() == 3 && era.absent.is_empty() && era.shards_short_of_copies() == 0).await;
+    nodes[0]
+        .until(|topology| {
+            topology.members.len() == 3 && topology.absent.is_empty() && topology.shards_short_of_copies() == 0
+        })
+        .await;
 }

@@ -1,7 +1,7 @@
 //! What a worker needs from the network.
 //!
 //! A round is a series of stages, a stage is at most one all-to-all, and an all-to-all is one or more hops.
-//! In each hop a worker sends frames to its neighbours, then finishes with a note. Every worker runs
+//! In each hop a worker sends frames to its neighbours, then finishes with a stage summary. Every worker runs
 //! the same stages of the same rounds, but not at the same moment, and some stage numbers are skipped.
 
 use bytes::Bytes;
@@ -17,7 +17,7 @@ pub enum RoundId {
     /// The first round of a generation, in which the workers agree on what must be rebuilt.
     Rebuild,
     Tick(Time),
-    /// Builds one view, rebuilds its missing places or catches it up. Numbered upwards in each generation.
+    /// Builds one view, rebuilds its missing key hashes or catches it up. Numbered upwards in each generation.
     /// Each of its passes goes through the stages anew.
     Background {
         number: u64,
@@ -53,8 +53,8 @@ impl Frame {
 #[derive(Debug, PartialEq, Eq)]
 pub enum Received {
     Frame(Frame),
-    /// The note with which a neighbour finished. Empty notes may be left out.
-    Note(Bytes),
+    /// The stage summary with which a neighbour finished. Empty stage summaries may be left out.
+    StageSummary(Bytes),
     /// Nothing yet. The exchange wakes the worker's thread when that changes.
     Pending,
     /// Every neighbour has finished, and all that they sent has been received. The worker does not
@@ -82,8 +82,8 @@ pub trait Exchange: Send {
 
     fn send(&mut self, stream: Stream, to: WorkerId, frame: Frame);
 
-    /// Ends this worker's sending, and gives `note` to every neighbour of the hop. Needs no credit.
-    fn finish(&mut self, stream: Stream, note: Bytes);
+    /// Ends this worker's sending, and gives `stage_summary` to every neighbour of the hop. Needs no credit.
+    fn finish(&mut self, stream: Stream, stage_summary: Bytes);
 
     /// Takes the next thing sent to this worker, and returns its credit to the sender.
     fn receive(&mut self, stream: Stream) -> Received;

@@ -8,15 +8,15 @@
 //! Each of a round's stages takes an update this way:
 //!
 //! ```text
-//! input, or linear (scan, join, filter, map) ─▶ round::job (combine, place hot keys, sort) ─▶ round::shuffle
-//!     ─▶ the key's owner: round::pile (merge) ─▶ reduce, if there is a reducer ─▶ shards (the spines)
+//! input, or linear (scan, join, filter, map) ─▶ round::job (combine, key hash hot keys, sort) ─▶ round::shuffle
+//!     ─▶ the key's owner: round::merge buffer (merge) ─▶ reduce, if there is a reducer ─▶ shards (the spines)
 //! ```
 
+mod backfills;
 mod exchange;
 mod fault;
 mod fingerprint;
 mod flow;
-mod gaps;
 mod hot;
 mod linear;
 pub mod local;
@@ -45,10 +45,10 @@ pub use linear::{Clock, count_work, is_overdue, panic_is_contained};
 pub use memory::{StepMemory, refused_steps};
 pub use observer::observe_work;
 pub use plan::{
-    Arrangement, ArrangementId, Extreme, MOST_CONCATENATED_BYTES, Order, Origin, Plan, PlanError, Ranking, Reducer, Top,
+    Arrangement, ArrangementId, Extreme, MAX_CONCATENATED_BYTES, Order, Origin, Plan, PlanError, Ranking, Reducer, Top,
 };
 pub use presort::Presort;
-pub use reader::{HotKey, Reader, error_place};
+pub use reader::{HotKey, Reader, error_key_hash};
 pub use reduce::Exact;
 pub use routes::{Routes, WorkerId};
 pub use saved::SpineId;

@@ -14,7 +14,7 @@ mod source;
 pub use expression::panic_is_contained;
 pub use pace::{Clock, count_work, is_overdue};
 
-pub(crate) use portion::{Portion, hash_rows, in_places};
+pub(crate) use portion::{Portion, hash_rows, in_key_hashes};
 pub(crate) use source::{Context, Source};
 
 use std::sync::Arc;

@@ -16,12 +16,12 @@ use crate::fingerprint;
 use crate::flow::{Flow, JoinWidths, Operator};
 
 /// These keep a stage's number within 16 bits, and a spine's within 8.
-const MOST_STAGES: u16 = 10_000;
-const MOST_JOINS: usize = 100;
-/// Its spines, and its place in every round, cost as much as this [weight](Flow::weight) of its flow.
+const MAX_STAGES: u16 = 10_000;
+const MAX_JOINS: usize = 100;
+/// Its spines, and its key hash in every round, cost as much as this [weight](Flow::weight) of its flow.
 const ARRANGEMENT_WEIGHT: usize = 50;
 /// The longest text that [`Reducer::Concatenate`] makes.
-pub const MOST_CONCATENATED_BYTES: i64 = 16 << 20;
+pub const MAX_CONCATENATED_BYTES: i64 = 16 << 20;
 
 /// A table's catalog id, or a hash of a derived arrangement's definition with the top bit set.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -70,7 +70,7 @@ pub struct Arrangement {
     pub stage: u16,
     /// How much history stays readable without a hold.
     pub retain_ms: u64,
-    /// Whether the rows of a hot key may be away from its place. See [`HotKeys`](crate::HotKeys).
+    /// Whether the rows of a hot key may be away from its key hash. See [`HotKeys`](crate::HotKeys).
     pub may_spread: bool,
 }
 
@@ -200,7 +200,7 @@ impl Plan {
         for input in flow.inputs() {
             stage = stage.max(self.known(input)?.stage + 1);
         }
-        if stage > MOST_STAGES || flow.joins().len() > MOST_JOINS {
+        if stage > MAX_STAGES || flow.joins().len() > MAX_JOINS {
             return Err(PlanError::new("it has too many levels of views, or a union of too many joins"));
         }
         let id = fingerprint::of(&flow, key_columns, reducer.as_ref())?;
@@ -255,7 +255,7 @@ impl Plan {
         Plan { arrangements: retained_ms.into_iter().map(retaining).collect(), schedules, weight_left: None }
     }
 
-    /// Keeps each of a new arrangement's keys at its place, however hot it gets.
+    /// Keeps each of a new arrangement's keys at its key hash, however hot it gets.
     pub fn keep_keys_whole(&mut self, id: ArrangementId) {
         self.arrangements.entry(id).and_modify(|arrangement| Arc::make_mut(arrangement).may_spread = false);
     }

@@ -3,14 +3,14 @@
 use trace::{Batch, Time, Updates};
 
 use crate::plan::{ArrangementId, Origin, Plan};
-use crate::round::Pile;
+use crate::round::MergeBuffer;
 use crate::sorter::{Sorter, slices};
 
 /// Makes an [`Input::presorted`](crate::Input::presorted).
 pub struct Presort {
     slices: Box<dyn Iterator<Item = Updates> + Send>,
     sorter: Sorter,
-    sorted: Pile,
+    sorted: MergeBuffer,
 }
 
 impl Presort {
@@ -19,7 +19,7 @@ impl Presort {
         let schema = &plan.arrangement(table).filter(|table| matches!(table.origin, Origin::Table))?.schema;
         let updates = Updates { times: Time::MIN.into(), ..updates.clone() };
         let slices = Box::new(slices(updates).map(|(_, slice)| slice));
-        Some(Presort { slices, sorter: Sorter::new(schema), sorted: Pile::new(schema) })
+        Some(Presort { slices, sorter: Sorter::new(schema), sorted: MergeBuffer::new(schema) })
     }
 
     /// Does some milliseconds of work, and gives the batch once it is whole. It fails if the rows don't fit the table.

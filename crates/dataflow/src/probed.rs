@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use arrow::array::ArrayRef;
-use trace::{Matches, PlaceRange, Read, Snapshot, Spine, Time};
+use trace::{HashRange, Matches, Read, Snapshot, Spine, Time};
 
 /// Every spine keeps a few seconds for subscribers, which a probe can afford.
 const MIN_LONG_HISTORY_MS: u64 = 10_000;
@@ -43,7 +43,7 @@ impl ProbeCache {
             && self.skipped_updates > SKIPS_PER_UPDATE * spine.stats().stored_updates
         {
             let cache = self.spine.insert(Spine::new(spine.schema()));
-            spine.snapshot().batches(PlaceRange::ALL, Time::MAX).into_iter().for_each(|batch| cache.push(batch));
+            spine.snapshot().batches(HashRange::ALL, Time::MAX).into_iter().for_each(|batch| cache.push(batch));
         }
         if let Some(cache) = &mut self.spine {
             cache.commit(time);

@@ -12,14 +12,14 @@ use crate::reader::error_schema;
 use crate::reduce::{Method, Sums, ordered_schema};
 use crate::shards::Part;
 
-/// A spine of one side of a join, copied to the pieces of the other side's hot keys.
-pub(crate) struct Guests {
+/// A spine of one side of a join, copied to the salts of the other side's hot keys.
+pub(crate) struct BroadcastRows {
     pub host: ArrangementId,
-    pub guest: ArrangementId,
-    /// Where a key is hot on both sides, the left side's pieces take the right side's rows.
+    pub broadcast_row: ArrangementId,
+    /// Where a key is hot on both sides, the left side's salts take the right side's rows.
     pub host_is_left: bool,
     pub part: Part,
-    /// The guest's value columns that no branch reads.
+    /// The broadcast row's value columns that no branch reads.
     pub unused: Vec<usize>,
 }
 
@@ -33,7 +33,7 @@ pub(crate) struct Program {
     pub keeps_key: bool,
     /// Whether its changes follow from a tick's input alone, row by row, and need an exchange of their own otherwise.
     pub follows_input: bool,
-    pub guests: Vec<Guests>,
+    pub broadcast_rows: Vec<BroadcastRows>,
     /// If it has a reducer, the spine in which passes gather the reducer's input.
     pub staged: Option<Part>,
     /// The schema of each of the arrangement's spines, by [`Part`].
@@ -53,13 +53,13 @@ impl Program {
             may_spread: arrangement.may_spread,
             keeps_key: false,
             follows_input: false,
-            guests: Vec::new(),
+            broadcast_rows: Vec::new(),
             staged: None,
             parts: vec![rows.clone(), error_schema()],
             incoming: rows.clone(),
         };
         match &arrangement.origin {
-            Origin::Table if arrangement.may_spread => program.parts.extend([in_pieces(rows)?, hot::record::schema()]),
+            Origin::Table if arrangement.may_spread => program.parts.extend([salted(rows)?, hot::record::schema()]),
             Origin::Table => {}
             Origin::Upsert => (program.method, program.incoming) = (Some(Method::Upsert), ordered_schema(rows)?),
             Origin::Derived { flow, reducer } => {
@@ -73,7 +73,7 @@ impl Program {
                 program.follows_input = !program.keeps_key && program.branches.iter().all(is_input);
                 let values = flow.stored_columns().split_off(rows.key().len());
                 match reducer {
-                    None if arrangement.may_spread => program.parts.push(in_pieces(rows)?),
+                    None if arrangement.may_spread => program.parts.push(salted(rows)?),
                     None => {}
                     Some(Reducer::Accumulate(_)) => {
                         let sums = Arc::new(Sums::new(&values, rows)?);
@@ -87,7 +87,7 @@ impl Program {
                         program.method = Some(Method::Select(reducer.clone()));
                     }
                 }
-                flow.joins().into_iter().try_for_each(|(left, right)| program.add_guests(left, right, plan))?;
+                flow.joins().into_iter().try_for_each(|(left, right)| program.add_broadcast_rows(left, right, plan))?;
                 if reducer.is_some() {
                     program.staged = Some(Part(program.parts.len() as u8));
                     program.parts.push(program.incoming.clone());
@@ -97,9 +97,9 @@ impl Program {
         Ok(program)
     }
 
-    fn add_guests(&mut self, left: ArrangementId, right: ArrangementId, plan: &Plan) -> Result<()> {
-        for (host, guest, host_is_left) in [(left, right, true), (right, left, false)] {
-            if let Some((hosting, visiting)) = plan.arrangement(host).zip(plan.arrangement(guest))
+    fn add_broadcast_rows(&mut self, left: ArrangementId, right: ArrangementId, plan: &Plan) -> Result<()> {
+        for (host, broadcast_row, host_is_left) in [(left, right, true), (right, left, false)] {
+            if let Some((hosting, visiting)) = plan.arrangement(host).zip(plan.arrangement(broadcast_row))
                 && hosting.may_spread
             {
                 // The right side's values come after the left side's.
@@ -108,8 +108,14 @@ impl Program {
                     |column| self.branches.iter().any(|branch| branch.reads_join(left, right, offset + column));
                 let values = visiting.schema.key().len()..visiting.schema.columns().len();
                 let unused = values.filter(|&column| !is_used(column)).collect();
-                self.guests.push(Guests { host, guest, host_is_left, part: Part(self.parts.len() as u8), unused });
-                self.parts.push(in_pieces(&visiting.schema)?);
+                self.broadcast_rows.push(BroadcastRows {
+                    host,
+                    broadcast_row,
+                    host_is_left,
+                    part: Part(self.parts.len() as u8),
+                    unused,
+                });
+                self.parts.push(salted(&visiting.schema)?);
             }
         }
         Ok(())
@@ -130,6 +136,6 @@ impl Program {
     }
 }
 
-pub(crate) fn in_pieces(schema: &Schema) -> Result<Schema> {
-    Ok(Schema::with_piece(schema.key().to_vec(), schema.value().to_vec())?)
+pub(crate) fn salted(schema: &Schema) -> Result<Schema> {
+    Ok(Schema::with_salt(schema.key().to_vec(), schema.value().to_vec())?)
 }

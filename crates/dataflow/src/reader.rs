@@ -2,13 +2,13 @@
 //!
 //! Rows on which an expression failed are counted beside the arrangement that they were meant for. A
 //! time at which any arrangement upstream has one must be answered with that error. All error rows
-//! are at [`error_place`], so only its owner need be asked.
+//! are at [`error_key_hash`], so only its owner need be asked.
 
 use std::sync::{Arc, OnceLock};
 
 use arrow::array::{ArrayRef, AsArray, Int32Array, StringArray};
 use arrow::datatypes::DataType;
-use trace::{Column, PlaceRange, Read, Schema, Snapshot, Time, Updates};
+use trace::{Column, HashRange, Read, Schema, Snapshot, Time, Updates};
 
 use crate::fault::Result;
 use crate::hot::{HotKeys, Rows};
@@ -23,7 +23,7 @@ pub struct Reader {
     pub(crate) rows: Rows,
     /// The earliest time that can be read.
     pub since: Time,
-    /// The latest time that can be read. It may not be committed yet, and lags while the view trails.
+    /// The latest time that can be read. It may not be committed yet, and lags while the view lags.
     pub frontier: Time,
     pub(crate) errors: Vec<Errors>,
     pub(crate) failure: Option<String>,
@@ -92,14 +92,14 @@ impl Reader {
         self.rows.home.schema()
     }
 
-    /// The `most` largest of the keys that are spread now, as far as this worker's pieces tell.
+    /// The `most` largest of the keys that are spread now, as far as this worker's salts tell.
     pub fn largest_keys(&self, most: usize) -> Vec<HotKey> {
         let weigh = |home| (self.rows.spread_updates(home, &Read::all()), home);
         let mut homes = Vec::from_iter(self.rows.hot.current().map(weigh));
         homes.sort_unstable_by(|a, b| b.cmp(a));
         let name = |(stored_updates, home)| {
             let read = Read::all().project(Vec::from_iter(0..self.schema().key().len()));
-            let mut rows = self.rows.read_keys(&PlaceRange::new(home, home).into(), read);
+            let mut rows = self.rows.read_keys(&HashRange::new(home, home).into(), read);
             let row = rows.find_map(|rows| rows.ok().filter(|rows| !rows.is_empty()))?.slice(0, 1);
             Some(HotKey { columns: row.columns, stored_updates })
         };
@@ -125,9 +125,9 @@ impl Reader {
     }
 }
 
-/// The place of every error row.
-pub fn error_place() -> u64 {
-    error_schema().places(&[], 1).expect("an empty key fits an empty key")[0]
+/// The key hash of every error row.
+pub fn error_key_hash() -> u64 {
+    error_schema().key_hashes(&[], 1).expect("an empty key fits an empty key")[0]
 }
 
 /// An error row is a message and one quarter of a hash of its cause, and a failing row has all four. So its retraction

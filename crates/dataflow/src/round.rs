@@ -2,34 +2,34 @@
 //!
 //! Stage zero takes input to the tables, and each later stage updates the arrangements that read only
 //! earlier ones. A stage in which nothing can have changed is skipped by all workers alike, so an idle
-//! tick is one exchange of empty notes.
+//! tick is one exchange of empty stage summaries.
 //!
 //! A stage in which no row changes its owner is **local**: each worker runs it without waiting for any other. It may
 //! still meet errors, or give a view up, and the next exchange says so. If there is no next one, a tick can end all the
 //! same, and is reopened for one more only if some worker has anything to say (`worker::reopening`).
 
 mod allowance;
-mod duty;
 mod early;
 mod entry;
 mod job;
 mod members;
-mod note;
+mod merge_buffer;
 mod passes;
-mod pile;
 mod shuffle;
 mod stage;
+mod stage_summary;
+mod stage_task;
 
 use allowance::Allowance;
 pub(crate) use entry::Entry;
 use members::Members;
-pub(crate) use note::Note;
-pub(crate) use pile::Pile;
+pub(crate) use merge_buffer::MergeBuffer;
 pub(crate) use shuffle::Links;
+pub(crate) use stage_summary::StageSummary;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use trace::{Batch, PlaceSet, Time};
+use trace::{Batch, HashRanges, Time};
 
 use crate::exchange::RoundId;
 use crate::fault::Result;
@@ -37,13 +37,13 @@ use crate::linear::Context;
 use crate::plan::ArrangementId;
 use crate::routes::WorkerId;
 use crate::saved::SpineId;
-use crate::shards::{Shelf, Standing};
+use crate::shards::{Arrangements, ViewState};
 use crate::worker::Tuning;
-use duty::{Duty, STAGES_PER_LEVEL};
 use job::Job;
 use members::Member;
 use shuffle::{Shuffle, Target};
 use stage::{Landing, Sending, Unsent};
+use stage_task::{STAGES_PER_LEVEL, StageTask};
 
 /// The exchange for what the last local stages have to tell. It follows every stage that a plan can have.
 const CLOSING_STAGE: u16 = u16::MAX - 1;
@@ -59,7 +59,7 @@ pub(crate) enum Progress<T> {
 /// A point in a round at which the worker has something to decide.
 pub(crate) enum Milestone {
     /// Stage zero is over. The round has yet to be given its views.
-    Opened { note: Box<Note>, tables: Vec<(SpineId, Batch)> },
+    Opened { stage_summary: Box<StageSummary>, tables: Vec<(SpineId, Batch)> },
     /// Every remaining member is up to date on this worker.
     Ended,
 }
@@ -84,7 +84,7 @@ pub(crate) struct Round {
     /// `None` unless a local stage has run since the last exchange.
     unsent: Option<Unsent>,
     /// What stage zero has brought for views.
-    early_piles: BTreeMap<Target, Pile>,
+    early_merge_buffers: BTreeMap<Target, MergeBuffer>,
 }
 
 impl Round {
@@ -99,52 +99,60 @@ impl Round {
             phase: Phase::Between,
             overran: BTreeSet::new(),
             unsent: None,
-            early_piles: BTreeMap::new(),
+            early_merge_buffers: BTreeMap::new(),
         }
     }
 
-    /// Makes the round start at stage zero, with this worker's input and note.
-    pub fn open(mut self, mut entry: Entry, mut note: Note, shelf: &Shelf, links: &Links) -> Round {
-        for (id, _) in shelf.iter().filter(|(_, shards)| shards.program.is_table()) {
-            self.members.add(id, shelf);
+    /// Makes the round start at stage zero, with this worker's input and stage summary.
+    pub fn open(
+        mut self,
+        mut entry: Entry,
+        mut stage_summary: StageSummary,
+        arrangements: &Arrangements,
+        links: &Links,
+    ) -> Round {
+        for (id, _) in arrangements.iter().filter(|(_, shards)| shards.program.is_table()) {
+            self.members.add(id, arrangements);
         }
         let tables = BTreeSet::from_iter(entry.tables().chain(self.members.changed.iter().copied()));
-        let early_jobs = self.early_jobs(&entry, &mut note, shelf, links);
-        let job = |id| Some((id, entry.take_job(&self.context(id, shelf, links)?)));
+        let early_jobs = self.early_jobs(&entry, &mut stage_summary, arrangements, links);
+        let job = |id| Some((id, entry.take_job(&self.context(id, arrangements, links)?)));
         let jobs = tables.into_iter().filter_map(job).chain(early_jobs).collect();
         // Other workers may derive views that this one can't.
-        let carried = shelf.iter().filter(|(_, shards)| shards.program.is_table() || shards.program.follows_input);
+        let carried =
+            arrangements.iter().filter(|(_, shards)| shards.program.is_table() || shards.program.follows_input);
         let programs = carried.map(|(id, shards)| (id, shards.program.clone())).collect();
-        let shuffle = Shuffle::new(self.members.round, self.stage, programs, note, links);
+        let shuffle = Shuffle::new(self.members.round, self.stage, programs, stage_summary, links);
         self.phase = Phase::Sending(Sending::new(jobs, self.tuning, shuffle));
         self
     }
 
     /// What a member's jobs read, if this worker can still advance it.
-    fn context<'a>(&'a self, id: ArrangementId, shelf: &'a Shelf, links: &Links) -> Option<Context<'a>> {
-        let (span, hot) = (self.members.span(id, shelf)?, &self.members.hot);
+    fn context<'a>(&'a self, id: ArrangementId, arrangements: &'a Arrangements, links: &Links) -> Option<Context<'a>> {
+        let (span, hot) = (self.members.span(id, arrangements)?, &self.members.hot);
         let passes = self.members.passes.as_ref();
-        let wanted = passes.map(|passes| &passes.current.places).filter(|places| **places != PlaceSet::all());
+        let wanted =
+            passes.map(|passes| &passes.current.key_hashes).filter(|key_hashes| **key_hashes != HashRanges::all());
         Some(Context {
             id,
-            own: &shelf[id],
+            own: &arrangements[id],
             span,
-            shelf,
+            arrangements,
             hot,
             is_first_worker: links.me == WorkerId(0),
             wanted,
             share: passes.and_then(|passes| passes.share.as_ref()),
             clock: self.tuning.clock,
-            only_pieces: false,
+            only_salts: false,
             admitted: None,
         })
     }
 
-    fn send(&mut self, jobs: VecDeque<(ArrangementId, Job)>, mut note: Note, links: &Links) {
+    fn send(&mut self, jobs: VecDeque<(ArrangementId, Job)>, mut stage_summary: StageSummary, links: &Links) {
         let Unsent { left, errors } = self.unsent.take().unwrap_or_default();
-        note.left.extend(left);
+        stage_summary.left.extend(left);
         let programs = self.members.all.iter().map(|(id, member)| (*id, member.program.clone())).collect();
-        let mut shuffle = Shuffle::new(self.members.round, self.stage, programs, note, links);
+        let mut shuffle = Shuffle::new(self.members.round, self.stage, programs, stage_summary, links);
         errors.into_iter().for_each(|(target, batch)| shuffle.push(target, batch, links));
         self.phase = Phase::Sending(Sending::new(jobs, self.tuning, shuffle));
     }
@@ -160,10 +168,10 @@ impl Round {
     }
 
     /// Takes an ended tick's views back to the `previous` one, until it has ended again after one more exchange.
-    pub fn reopen(&mut self, previous: Time, shelf: &mut Shelf, links: &Links) {
+    pub fn reopen(&mut self, previous: Time, arrangements: &mut Arrangements, links: &Links) {
         for (&id, member) in &self.members.all {
-            if !member.program.is_table() && self.members.shards(id, shelf).is_some() {
-                shelf[id].frontier = Some(previous);
+            if !member.program.is_table() && self.members.shards(id, arrangements).is_some() {
+                arrangements[id].frontier = Some(previous);
             }
         }
         self.send_without_jobs(CLOSING_STAGE, links);
@@ -176,15 +184,15 @@ impl Round {
 
     fn send_without_jobs(&mut self, stage: u16, links: &Links) {
         self.stage = stage;
-        self.send(VecDeque::new(), Note::default(), links);
+        self.send(VecDeque::new(), StageSummary::default(), links);
     }
 
-    /// Whether ending it changes no view's standing and starts no background round, neither of which could be undone.
-    fn could_be_reopened(&self, shelf: &Shelf) -> bool {
-        shelf.iter().all(|(id, shards)| match shards.standing {
-            Standing::Live => self.members.all.contains_key(&id),
-            Standing::Trying | Standing::Waiting => false,
-            Standing::Background { .. } | Standing::Failed { .. } => true,
+    /// Whether ending it changes no view's view state and starts no background round, neither of which could be undone.
+    fn could_be_reopened(&self, arrangements: &Arrangements) -> bool {
+        arrangements.iter().all(|(id, shards)| match shards.view_state {
+            ViewState::Live => self.members.all.contains_key(&id),
+            ViewState::Trying | ViewState::Waiting => false,
+            ViewState::Background { .. } | ViewState::Failed { .. } => true,
         })
     }
 
@@ -194,66 +202,83 @@ impl Round {
     }
 
     /// Does a step. Unless it `may_compute`, its jobs wait, and it only takes in and passes on what others send.
-    pub fn step(&mut self, may_compute: bool, shelf: &mut Shelf, links: &mut Links) -> Result<Progress<Milestone>> {
+    pub fn step(
+        &mut self,
+        may_compute: bool,
+        arrangements: &mut Arrangements,
+        links: &mut Links,
+    ) -> Result<Progress<Milestone>> {
         let began = self.allowance.is_limited().then(self.tuning.clock);
-        let progress = self.step_phase(may_compute, shelf, links)?;
+        let progress = self.step_phase(may_compute, arrangements, links)?;
         if let Some(began) = began {
             self.allowance.charge_step((self.tuning.clock)().saturating_sub(began));
         }
         Ok(progress)
     }
 
-    fn step_phase(&mut self, may_compute: bool, shelf: &mut Shelf, links: &mut Links) -> Result<Progress<Milestone>> {
+    fn step_phase(
+        &mut self,
+        may_compute: bool,
+        arrangements: &mut Arrangements,
+        links: &mut Links,
+    ) -> Result<Progress<Milestone>> {
         let allowance = &mut self.allowance;
         match &mut self.phase {
-            Phase::Sending(sending) => match sending.step(may_compute, &self.members, allowance, shelf, links)? {
-                Progress::Blocked => return Ok(Progress::Blocked),
-                Progress::Moved => {}
-                Progress::Done(mut landing) => {
-                    if let Some(Unsent { left, errors }) = sending.take_unsent(&mut landing) {
-                        let unsent = self.unsent.get_or_insert_default();
-                        unsent.left.extend(left);
-                        unsent.errors.extend(errors);
+            Phase::Sending(sending) => {
+                match sending.step(may_compute, &self.members, allowance, arrangements, links)? {
+                    Progress::Blocked => return Ok(Progress::Blocked),
+                    Progress::Moved => {}
+                    Progress::Done(mut landing) => {
+                        if let Some(Unsent { left, errors }) = sending.take_unsent(&mut landing) {
+                            let unsent = self.unsent.get_or_insert_default();
+                            unsent.left.extend(left);
+                            unsent.errors.extend(errors);
+                        }
+                        if self.stage == 0 {
+                            self.set_early_views_aside(&mut landing);
+                        }
+                        self.hear(&landing.stage_summary, links.workers, arrangements);
+                        self.phase = Phase::Landing(landing);
                     }
-                    if self.stage == 0 {
-                        self.set_early_views_aside(&mut landing);
-                    }
-                    self.hear(&landing.note, links.workers, shelf);
-                    self.phase = Phase::Landing(landing);
                 }
-            },
+            }
             Phase::Landing(landing) => {
-                if !landing.step(&self.members, allowance, shelf)? {
-                    let (note, tables) = (std::mem::take(&mut landing.note), std::mem::take(&mut landing.tables));
+                if !landing.step(&self.members, allowance, arrangements)? {
+                    let (stage_summary, tables) =
+                        (std::mem::take(&mut landing.stage_summary), std::mem::take(&mut landing.tables));
                     self.overran = std::mem::take(&mut landing.overran);
                     self.phase = Phase::Between;
                     if self.stage == 0 {
-                        return Ok(Progress::Done(Milestone::Opened { note: Box::new(note), tables }));
+                        return Ok(Progress::Done(Milestone::Opened {
+                            stage_summary: Box::new(stage_summary),
+                            tables,
+                        }));
                     }
                 }
             }
             Phase::Between => {
-                let stages = self.members.all.iter().flat_map(|(id, member)| Duty::all_of(*id, member, &self.members));
+                let stages =
+                    self.members.all.iter().flat_map(|(id, member)| StageTask::all_of(*id, member, &self.members));
                 let Some(next) = stages.map(|(stage, _)| stage).filter(|&stage| stage > self.stage).min() else {
-                    if self.may_be_reopened() && !self.could_be_reopened(shelf) {
+                    if self.may_be_reopened() && !self.could_be_reopened(arrangements) {
                         self.send_without_jobs(CLOSING_STAGE, links);
                         return Ok(Progress::Moved);
                     }
                     if self.members.passes.is_none() {
-                        self.end(shelf);
-                    } else if self.members.end_pass(shelf) {
+                        self.end(arrangements);
+                    } else if self.members.end_pass(arrangements) {
                         self.stage = 0;
                         return Ok(Progress::Moved);
                     }
                     return Ok(Progress::Done(Milestone::Ended));
                 };
                 if self.stage == 0 {
-                    self.members.begin_pass(shelf, self.tuning.pass_updates);
+                    self.members.begin_pass(arrangements, self.tuning.pass_updates);
                 }
                 self.stage = next;
-                self.start_stage(shelf, links)?;
+                self.start_stage(arrangements, links)?;
                 if let (STAGES_PER_LEVEL, Phase::Sending(sending)) = (self.stage, &mut self.phase) {
-                    sending.piles = std::mem::take(&mut self.early_piles);
+                    sending.merge_buffers = std::mem::take(&mut self.early_merge_buffers);
                 }
             }
         }
@@ -262,63 +287,66 @@ impl Round {
 
     /// What has arrived for each arrangement, and is not yet in its spines.
     pub fn unfinished_bytes(&self) -> Vec<(ArrangementId, usize)> {
-        let (piles, reducing) = match &self.phase {
-            Phase::Sending(sending) => (Some(&sending.piles), None),
-            Phase::Landing(landing) => (Some(&landing.piles), landing.reducing_bytes()),
+        let (merge_buffers, reducing) = match &self.phase {
+            Phase::Sending(sending) => (Some(&sending.merge_buffers), None),
+            Phase::Landing(landing) => (Some(&landing.merge_buffers), landing.reducing_bytes()),
             Phase::Between => (None, None),
         };
-        let piles = piles.into_iter().flatten().chain(&self.early_piles);
-        piles.map(|((id, _), pile)| (*id, pile.size_bytes())).chain(reducing).collect()
+        let merge_buffers = merge_buffers.into_iter().flatten().chain(&self.early_merge_buffers);
+        merge_buffers.map(|((id, _), merge_buffer)| (*id, merge_buffer.size_bytes())).chain(reducing).collect()
     }
 
-    fn hear(&mut self, note: &Note, workers: u32, shelf: &mut Shelf) {
-        self.members.remove(note.left.clone(), shelf);
-        self.members.changed.extend(&note.changed);
-        self.members.passes.iter_mut().for_each(|passes| passes.covered.clone_from(&note.covered));
-        note.hot.iter().for_each(|&(id, place)| self.members.spread(id, place, workers, shelf));
-        for (&id, &floor) in &note.floors {
-            if self.members.shards(id, shelf).is_some() {
-                shelf[id].set_since(floor);
+    fn hear(&mut self, stage_summary: &StageSummary, workers: u32, arrangements: &mut Arrangements) {
+        self.members.remove(stage_summary.left.clone(), arrangements);
+        self.members.changed.extend(&stage_summary.changed);
+        self.members.passes.iter_mut().for_each(|passes| passes.covered.clone_from(&stage_summary.covered));
+        stage_summary.hot.iter().for_each(|&(id, key_hash)| self.members.spread(id, key_hash, workers, arrangements));
+        for (&id, &floor) in &stage_summary.floors {
+            if self.members.shards(id, arrangements).is_some() {
+                arrangements[id].set_since(floor);
             }
         }
     }
 
-    fn start_stage(&mut self, shelf: &mut Shelf, links: &Links) -> Result<()> {
-        let (mut jobs, mut note) = (VecDeque::new(), Note::default());
-        note.left = std::mem::take(&mut self.overran);
-        note.covered = self.members.passes.as_ref().and_then(|passes| passes.share.clone()).unwrap_or_default();
+    fn start_stage(&mut self, arrangements: &mut Arrangements, links: &Links) -> Result<()> {
+        let (mut jobs, mut stage_summary) = (VecDeque::new(), StageSummary::default());
+        stage_summary.left = std::mem::take(&mut self.overran);
+        stage_summary.covered =
+            self.members.passes.as_ref().and_then(|passes| passes.share.clone()).unwrap_or_default();
         let mut is_only_for_behind = true;
         let is_given_up = |id: &ArrangementId| self.unsent.as_ref().is_some_and(|unsent| unsent.left.contains(id));
         for (&id, member) in &self.members.all {
-            if self.members.shards(id, shelf).is_none() || member.program.inputs.iter().chain([&id]).any(is_given_up) {
-                note.left.insert(id);
+            if self.members.shards(id, arrangements).is_none()
+                || member.program.inputs.iter().chain([&id]).any(is_given_up)
+            {
+                stage_summary.left.insert(id);
                 continue;
             }
-            let duties = Duty::all_of(id, member, &self.members);
-            for (_, duty) in duties.filter(|(stage, _)| *stage == self.stage) {
-                let Some(context) = self.context(id, shelf, links) else { continue };
+            let stage_tasks = StageTask::all_of(id, member, &self.members);
+            for (_, stage_task) in stage_tasks.filter(|(stage, _)| *stage == self.stage) {
+                let Some(context) = self.context(id, arrangements, links) else { continue };
                 let (span, wanted) = (context.span, context.wanted.cloned());
                 is_only_for_behind &= member.behind;
-                let fits = |allowance| span.lower.is_some() || input_updates(member, shelf) <= allowance;
-                let job = self.allowance.updates(member.behind).is_some_and(fits).then(|| duty.job(&context));
-                match self.members.contain(id, job.transpose(), shelf)?.flatten() {
+                let fits = |allowance| span.lower.is_some() || input_updates(member, arrangements) <= allowance;
+                let job = self.allowance.updates(member.behind).is_some_and(fits).then(|| stage_task.job(&context));
+                match self.members.contain(id, job.transpose(), arrangements)?.flatten() {
                     Some(mut job) => {
                         job.wanted = wanted;
-                        note.floors.extend(span.lower.is_none().then_some((id, span.floor)));
+                        stage_summary.floors.extend(span.lower.is_none().then_some((id, span.floor)));
                         jobs.push_back((id, job));
                     }
-                    None => drop(note.left.insert(id)),
+                    None => drop(stage_summary.left.insert(id)),
                 }
             }
         }
         if let Some(derived) = self.derived_locally() {
-            // No note will say which of them have changed.
+            // No stage summary will say which of them have changed.
             self.members.changed.extend(derived);
-            let shuffle = Shuffle::local(self.members.round, self.stage, note);
+            let shuffle = Shuffle::local(self.members.round, self.stage, stage_summary);
             self.phase = Phase::Sending(Sending::new(jobs, self.tuning, shuffle));
         } else {
             self.allowance.charge_stage(is_only_for_behind);
-            self.send(jobs, note, links);
+            self.send(jobs, stage_summary, links);
         }
         Ok(())
     }
@@ -327,31 +355,33 @@ impl Round {
     fn derived_locally(&self) -> Option<Vec<ArrangementId>> {
         let mut derived = Vec::new();
         for (&id, member) in &self.members.all {
-            for (_, duty) in Duty::all_of(id, member, &self.members).filter(|(stage, _)| *stage == self.stage) {
-                if !duty.is_local(id, member, &self.members) {
+            for (_, stage_task) in
+                StageTask::all_of(id, member, &self.members).filter(|(stage, _)| *stage == self.stage)
+            {
+                if !stage_task.is_local(id, member, &self.members) {
                     return None;
                 }
-                derived.extend((duty == Duty::Derive).then_some(id));
+                derived.extend((stage_task == StageTask::Derive).then_some(id));
             }
         }
         Some(derived)
     }
 
-    fn end(&self, shelf: &mut Shelf) {
+    fn end(&self, arrangements: &mut Arrangements) {
         assert!(self.overran.is_empty(), "a stage follows each one in which a reducer may overrun");
         for &id in self.members.all.keys() {
-            if let Some(span) = self.members.span(id, shelf) {
+            if let Some(span) = self.members.span(id, arrangements) {
                 if span.lower.is_none() {
-                    shelf[id].built_at = span.upper;
+                    arrangements[id].built_at = span.upper;
                 }
-                shelf[id].frontier = Some(span.upper);
+                arrangements[id].frontier = Some(span.upper);
             }
         }
     }
 }
 
 /// What merely reading all of a member's inputs would cost.
-fn input_updates(member: &Member, shelf: &Shelf) -> usize {
-    let inputs = member.program.inputs.iter().filter_map(|input| shelf.get(*input));
+fn input_updates(member: &Member, arrangements: &Arrangements) -> usize {
+    let inputs = member.program.inputs.iter().filter_map(|input| arrangements.get(*input));
     inputs.map(|input| input.stats().stored_updates).sum()
 }

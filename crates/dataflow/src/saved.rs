@@ -1,13 +1,13 @@
-//! What is saved of a table: its rows, and if it can have hot keys, their pieces and the record of their spells.
+//! What is saved of a table: its rows, and if it can have hot keys, their salted rows and the record of their splits.
 //!
-//! Each is a spine of plain updates in order of place, so logs, copies and snapshots need not tell them apart.
+//! Each is a spine of plain updates in order of key hash, so logs, copies and snapshots need not tell them apart.
 
 use serde::{Deserialize, Serialize};
 use trace::Schema;
 
 use crate::hot;
 use crate::plan::{ArrangementId, Origin, Plan};
-use crate::program::in_pieces;
+use crate::program::salted;
 use crate::shards::Part;
 
 /// A table's id has at most this many bits.
@@ -36,7 +36,7 @@ impl Plan {
     pub(crate) fn saved_spines(&self, id: ArrangementId) -> impl Iterator<Item = SpineId> {
         let parts: &[Part] = match self.arrangement(id) {
             Some(table) if matches!(table.origin, Origin::Derived { .. }) => &[],
-            Some(table) if table.may_spread => &[Part::ROWS, Part::SPREAD, Part::SPELLS],
+            Some(table) if table.may_spread => &[Part::ROWS, Part::SPREAD, Part::SPLITS],
             Some(_) => &[Part::ROWS],
             None => &[],
         };
@@ -48,8 +48,8 @@ impl Plan {
         self.saved_spines(spine.table()).find(|&saved| saved == spine)?;
         let rows = &self.arrangement(spine.table())?.schema;
         match spine.part() {
-            Part::SPREAD => in_pieces(rows).ok(),
-            Part::SPELLS => Some(hot::record::schema()),
+            Part::SPREAD => salted(rows).ok(),
+            Part::SPLITS => Some(hot::record::schema()),
             _ => Some(rows.clone()),
         }
     }

@@ -1,7 +1,7 @@
 //! One worker's shards of every arrangement: all the state that outlives a round.
 //!
 //! A spine is committed only up to its arrangement's frontier, and its `since` never passes what a
-//! reader, a trailing view or anything downstream still needs.
+//! reader, a lagging view or anything downstream still needs.
 
 mod passes;
 mod pauses;
@@ -9,10 +9,10 @@ mod pauses;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use trace::{Batch, Fuel, PlaceSet, Schema, Snapshot, Spine, SpineStats, Thrift, Time};
+use trace::{Batch, CompactionMode, Fuel, HashRanges, Schema, Snapshot, Spine, SpineStats, Time};
 
+use crate::backfills::Backfills;
 use crate::fault::{Fault, Result};
-use crate::gaps::Gaps;
 use crate::hot::{HotKeys, RECENT_MS, Rows};
 use crate::memory::StepMemory;
 use crate::plan::{ArrangementId, Plan};
@@ -40,10 +40,10 @@ impl Part {
     pub const ERRORS: Part = Part(1);
     /// What a reducer keeps besides its output.
     pub const STATE: Part = Part(2);
-    /// The rows of hot keys, in an arrangement that has no reducer. Guests come after it.
+    /// The rows of hot keys, in an arrangement that has no reducer. Broadcast rows come after it.
     pub const SPREAD: Part = Part(2);
-    /// The record of a table's spells. A table has no guests.
-    pub const SPELLS: Part = Part(3);
+    /// The record of a table's splits. A table has no broadcast rows.
+    pub const SPLITS: Part = Part(3);
 
     pub fn index(self) -> usize {
         self.0.into()
@@ -53,7 +53,7 @@ impl Part {
 /// How an arrangement relates to the tick. It changes only on what all workers have been told in the
 /// same stage of the same tick, so they agree on it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Standing {
+pub(crate) enum ViewState {
     /// Advanced by every tick.
     Live,
     /// Behind, and will try to catch up within the next tick.
@@ -74,11 +74,11 @@ pub(crate) struct Incarnation(u64);
 pub(crate) struct Shards {
     pub program: Arc<Program>,
     pub incarnation: Incarnation,
-    pub standing: Standing,
-    /// The time through which it is complete, except in its gaps. `None` until its build has ended a pass.
+    pub view_state: ViewState,
+    /// The time through which it is complete, except in its backfills. `None` until its build has ended a pass.
     pub frontier: Option<Time>,
-    /// The places, on any worker, that have not come as far as that.
-    pub gaps: Gaps,
+    /// The key hashes, on any worker, that have not come as far as that.
+    pub backfills: Backfills,
     /// The last time through which a round computed it from nothing. Files of earlier times may lay it out differently.
     pub built_at: Time,
     /// Readers are refused earlier times, though a checkpoint may keep their history.
@@ -136,7 +136,7 @@ impl Shards {
     }
 
     pub fn push(&mut self, part: Part, batch: Batch) {
-        if !self.gaps.is_empty() {
+        if !self.backfills.is_empty() {
             self.note_change(part);
             self.pending.push((part, batch));
         } else if !batch.is_empty() {
@@ -147,8 +147,8 @@ impl Shards {
 
     /// The time from which it needs its inputs' history to go on, if there is anything to go on from.
     pub fn needs_history_from(&self) -> Option<Time> {
-        let own = self.frontier.map(|frontier| self.gaps.earliest(frontier));
-        let round = if let Standing::Background { since } = self.standing { Some(since) } else { None };
+        let own = self.frontier.map(|frontier| self.backfills.earliest(frontier));
+        let round = if let ViewState::Background { since } = self.view_state { Some(since) } else { None };
         own.into_iter().chain(round).min()
     }
 
@@ -172,12 +172,12 @@ impl Shards {
         self.fault.as_ref().map(|fault| &fault.0).or(emptied.map(|(why, _)| why)).map(String::as_str)
     }
 
-    /// The latest time at which it has all its places.
+    /// The latest time at which it has all its key hashes.
     pub fn complete_through(&self) -> Option<Time> {
-        self.gaps.complete_through(self.frontier?)
+        self.backfills.complete_through(self.frontier?)
     }
 
-    /// Whether it has all its places at `time`.
+    /// Whether it has all its key hashes at `time`.
     pub fn is_complete_through(&self, time: Time) -> bool {
         self.complete_through() >= Some(time)
     }
@@ -203,17 +203,17 @@ impl Shards {
         self.spines.iter_mut().for_each(|spine| spine.set_boundary(time));
     }
 
-    /// Discards what is later than `after`, and what is outside `places`.
-    pub fn cut(&mut self, after: Time, places: &PlaceSet) {
+    /// Discards what is later than `after`, and what is outside `key_hashes`.
+    pub fn cut(&mut self, after: Time, key_hashes: &HashRanges) {
         self.note_change(Part::ERRORS);
         self.caches.iter_mut().for_each(ProbeCache::clear);
         for spine in &mut self.spines {
             spine.pop(after);
-            spine.retain(places);
+            spine.retain(key_hashes);
             spine.commit(after);
         }
         self.frontier = Some(after);
-        self.gaps = self.gaps.cut(after);
+        self.backfills = self.backfills.cut(after);
         self.pending.clear();
         Arc::make_mut(&mut self.hot).pop(after);
     }
@@ -226,7 +226,7 @@ impl Shards {
         for spine in &mut self.spines {
             match self.frontier {
                 Some(frontier) => spine.pop(frontier),
-                None => spine.retain(&PlaceSet::empty()),
+                None => spine.retain(&HashRanges::empty()),
             }
         }
     }
@@ -261,7 +261,7 @@ impl Shards {
                 spine.keep_times_after(Time(time.0.saturating_sub(RECENT_MS)));
             }
             spine.commit(time);
-            self.work_updates += cache.commit(spine, self.gaps.earliest(time)) as u64;
+            self.work_updates += cache.commit(spine, self.backfills.earliest(time)) as u64;
         }
     }
 
@@ -270,26 +270,26 @@ impl Shards {
     }
 
     /// Does one step of merging, unless there is none to do.
-    fn merge(&mut self, thrift: Thrift) -> bool {
-        if thrift == Thrift::LastBytes {
+    fn merge(&mut self, compaction_mode: CompactionMode) -> bool {
+        if compaction_mode == CompactionMode::LastBytes {
             self.caches.iter_mut().for_each(ProbeCache::clear);
         }
         let caches = self.caches.iter_mut().flat_map(|cache| &mut cache.spine);
-        self.spines.iter_mut().chain(caches).any(|spine| spine.merge(STEP_FUEL, thrift))
+        self.spines.iter_mut().chain(caches).any(|spine| spine.merge(STEP_FUEL, compaction_mode))
     }
 }
 
 /// The shards of every arrangement in the plan.
 #[derive(Default)]
-pub(crate) struct Shelf {
+pub(crate) struct Arrangements {
     shards: BTreeMap<ArrangementId, Shards>,
     /// Every arrangement, after all that it reads. It is the same on every worker.
     order: Vec<ArrangementId>,
     incarnations: u64,
     /// The programs of arrangements that the next plan is likely to add.
     compiled: BTreeMap<ArrangementId, Arc<Program>>,
-    /// The worker's places.
-    pub owned: Arc<PlaceSet>,
+    /// The worker's key hashes.
+    pub owned: Arc<HashRanges>,
     /// The program that all workers ran when they last compared their views, if they ran the same.
     pub common_program: Option<u64>,
     pauses: Pauses,
@@ -297,7 +297,7 @@ pub(crate) struct Shelf {
     pub step_memory: Option<Arc<dyn StepMemory>>,
 }
 
-impl Shelf {
+impl Arrangements {
     /// Drops what `plan` lacks, and adds what is new: tables as complete at `now`, views as unbuilt.
     pub fn follow(&mut self, plan: &Plan, now: Time) -> Result<()> {
         self.shards.retain(|id, _| plan.arrangement(*id).is_some());
@@ -308,7 +308,7 @@ impl Shelf {
                 let program = self.compiled.remove(&id).map_or_else(compile, Ok)?;
                 let mut shards = self.empty(program);
                 if shards.program.is_table() {
-                    (shards.standing, shards.frontier) = (Standing::Live, Some(now));
+                    (shards.view_state, shards.frontier) = (ViewState::Live, Some(now));
                 }
                 self.shards.insert(id, shards);
                 self.order.push(id);
@@ -322,7 +322,7 @@ impl Shelf {
         Ok(())
     }
 
-    /// Does the slow part of [`Shelf::follow`] ahead of it, and leaves it to report any fault.
+    /// Does the slow part of [`Arrangements::follow`] ahead of it, and leaves it to report any fault.
     pub fn compile(&mut self, plan: &Plan) {
         for (id, arrangement) in plan.arrangements() {
             if !self.shards.contains_key(&id) && !self.compiled.contains_key(&id) {
@@ -332,9 +332,14 @@ impl Shelf {
     }
 
     /// One with no arrangements, that need not compile these again.
-    pub fn emptied(mut self) -> Shelf {
+    pub fn emptied(mut self) -> Arrangements {
         self.compiled.extend(self.shards.into_iter().map(|(id, shards)| (id, shards.program)));
-        Shelf { compiled: self.compiled, pauses: self.pauses, step_memory: self.step_memory, ..Shelf::default() }
+        Arrangements {
+            compiled: self.compiled,
+            pauses: self.pauses,
+            step_memory: self.step_memory,
+            ..Arrangements::default()
+        }
     }
 
     fn empty(&mut self, program: Arc<Program>) -> Shards {
@@ -344,9 +349,9 @@ impl Shelf {
             caches: program.parts.iter().map(|_| ProbeCache::default()).collect(),
             program,
             incarnation: Incarnation(self.incarnations),
-            standing: Standing::Trying,
+            view_state: ViewState::Trying,
             frontier: None,
-            gaps: Gaps::default(),
+            backfills: Backfills::default(),
             built_at: Time::MIN,
             readable_since: Time::MIN,
             fault: None,
@@ -373,7 +378,7 @@ impl Shelf {
         old.set_since(since);
     }
 
-    /// The rows of one of its arrangements, given the spells that the reader is to go by.
+    /// The rows of one of its arrangements, given the splits that the reader is to go by.
     pub fn rows(&self, shards: &Shards, hot: Arc<HotKeys>) -> Rows {
         let spread = (!hot.is_empty()).then(|| shards.snapshot(Part::SPREAD));
         Rows { home: shards.snapshot(Part::ROWS), spread, hot, owned: self.owned.clone() }
@@ -466,22 +471,24 @@ impl Shelf {
     }
 
     /// Does one step of the merging that must come before a build's next pass, unless there is none.
-    pub fn pay_for_builds(&mut self, thrift: Thrift) -> bool {
+    pub fn pay_for_builds(&mut self, compaction_mode: CompactionMode) -> bool {
         self.shards.values_mut().filter(|shards| shards.owed_by_build.0 > 0).any(|shards| {
-            let more = shards.gaps.is_building() && shards.merge(thrift);
+            let more = shards.backfills.is_building() && shards.merge(compaction_mode);
             shards.owed_by_build.0 = if more { shards.owed_by_build.0.saturating_sub(STEP_FUEL.0) } else { 0 };
             more
         })
     }
 
     /// Does one step of the merging that must come before the next tick, unless there is none.
-    pub fn pay(&mut self, thrift: Thrift) -> bool {
-        let paid = if thrift == Thrift::Time { STEP_FUEL.0 } else { STEP_FUEL.0 / PRESSED_FUEL_FACTOR };
+    pub fn pay(&mut self, compaction_mode: CompactionMode) -> bool {
+        let paid =
+            if compaction_mode == CompactionMode::Time { STEP_FUEL.0 } else { STEP_FUEL.0 / PRESSED_FUEL_FACTOR };
         self.shards.values_mut().any(|shards| {
-            let is_over_credit =
-                |owed| thrift != Thrift::Time || owed > shards.stats().stored_updates / STORED_PER_OWED;
+            let is_over_credit = |owed| {
+                compaction_mode != CompactionMode::Time || owed > shards.stats().stored_updates / STORED_PER_OWED
+            };
             let due = shards.owed.0 > 0 && is_over_credit(shards.owed.0) || shards.is_behind();
-            let more = due && shards.merge(thrift);
+            let more = due && shards.merge(compaction_mode);
             if due {
                 shards.owed.0 = if more { shards.owed.0.saturating_sub(paid) } else { 0 };
             }
@@ -490,16 +497,16 @@ impl Shelf {
     }
 
     /// Does one step of any merging that is worth an idle moment, unless there is none.
-    pub fn merge(&mut self, thrift: Thrift) -> bool {
+    pub fn merge(&mut self, compaction_mode: CompactionMode) -> bool {
         self.shards.values_mut().any(|shards| {
-            let more = shards.merge(thrift);
+            let more = shards.merge(compaction_mode);
             shards.owed.0 = if more { shards.owed.0.saturating_sub(STEP_FUEL.0) } else { 0 };
             more
         })
     }
 }
 
-impl std::ops::Index<ArrangementId> for Shelf {
+impl std::ops::Index<ArrangementId> for Arrangements {
     type Output = Shards;
 
     fn index(&self, id: ArrangementId) -> &Shards {
@@ -507,7 +514,7 @@ impl std::ops::Index<ArrangementId> for Shelf {
     }
 }
 
-impl std::ops::IndexMut<ArrangementId> for Shelf {
+impl std::ops::IndexMut<ArrangementId> for Arrangements {
     fn index_mut(&mut self, id: ArrangementId) -> &mut Shards {
         self.shards.get_mut(&id).expect("the arrangement is in the plan")
     }

@@ -1,27 +1,27 @@
 //! One worker: its shards of every arrangement, and the rounds that advance them.
 //!
-//! Once all workers say that a tick is done, each view that does not trail equals its definition
+//! Once all workers say that a tick is done, each view that does not lag equals its definition
 //! over the tables, at every time from its `since` to that tick. Entering a generation restores that
-//! for the last committed time, whatever was under way. A view that has lost places trails until they are rebuilt.
+//! for the last committed time, whatever was under way. A view that has lost key hashes lags until they are rebuilt.
 
 mod background;
 mod evenness;
 mod image;
+mod lagging;
 mod layout;
 mod recovery;
 mod reopening;
 mod restore;
 mod reviews;
 mod shedding;
-mod standings;
 mod stats;
-mod trailing;
+mod view_states;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use trace::{Batch, PlaceSet, Thrift, Time, Updates};
+use trace::{Batch, CompactionMode, HashRanges, Time, Updates};
 
 use crate::exchange::{Exchange, RoundId};
 use crate::fault::{Fault, Result};
@@ -30,14 +30,16 @@ use crate::linear::Clock;
 use crate::memory::StepMemory;
 use crate::plan::{ArrangementId, Plan};
 use crate::reader::Reader;
-use crate::round::{Entry, Links, Milestone, Note, Progress, Round};
+use crate::round::{Entry, Links, Milestone, Progress, Round, StageSummary};
 use crate::routes::{Routes, WorkerId};
 use crate::saved::SpineId;
-use crate::shards::{Shards, Shelf};
+use crate::shards::{Arrangements, Shards};
 use background::Background;
 use evenness::Evenness;
 use image::CheckpointHold;
 pub use image::{Image, SavedViews, ShardSize, SnapshotPlan};
+use lagging::LaggingHolds;
+pub(crate) use lagging::SavedTimes;
 pub use layout::Fallback;
 pub(crate) use layout::Holdings;
 pub use recovery::Recomputation;
@@ -48,10 +50,8 @@ use reviews::Review;
 use shedding::Shed;
 pub use shedding::{Overflow, Shortage};
 pub use stats::ArrangementStats;
-pub(crate) use trailing::SavedTimes;
-use trailing::TrailingHolds;
 
-/// Trailing views get the time in which a tick waits. So that they catch up on a worker that never waits, they also
+/// Lagging views get the time in which a tick waits. So that they catch up on a worker that never waits, they also
 /// get a turn for each so many updates of a tick's input, and one step in `BACKGROUND_SPACING` takes such a turn.
 const UPDATES_PER_BACKGROUND_TURN: usize = 8_000;
 const BACKGROUND_SPACING: u64 = 3;
@@ -81,7 +81,7 @@ pub enum Event {
     /// The plain signed updates that the tick made to this worker's shards of tables, at most one batch
     /// a spine and none empty. Comes once a tick, before the views are computed.
     Tables { time: Time, batches: Vec<(SpineId, Batch)> },
-    /// Every view that does not trail is up to date through `time`. That took `cpu` by the worker's clock, without
+    /// Every view that does not lag is up to date through `time`. That took `cpu` by the worker's clock, without
     /// its waits for other workers or the work with which it filled them. If any worker says that it
     /// `was_reopened`, what the views showed of `time` before that may have been wrong.
     Done { time: Time, cpu: Duration, was_reopened: bool },
@@ -143,17 +143,17 @@ pub struct Worker {
     plan: Arc<Plan>,
     /// Whether the next round must compare the plan with the other workers'.
     plan_is_new: bool,
-    shelf: Shelf,
-    /// The places whose tables this worker has in full.
-    loaded: PlaceSet,
+    arrangements: Arrangements,
+    /// The key hashes whose tables this worker has in full.
+    loaded: HashRanges,
     /// What it has of its views, until the workers have compared that.
     recovery: Recovery,
     /// Whether they have. Until then its views' state may be stale.
     is_settled: bool,
-    /// The places whose tables it has been given snapshots of in this generation.
-    restored: PlaceSet,
+    /// The key hashes whose tables it has been given snapshots of in this generation.
+    restored: HashRanges,
     hold: CheckpointHold,
-    trailing: TrailingHolds,
+    lagging: LaggingHolds,
     /// What the generation began by computing from the tables.
     recomputations: Vec<Recomputation>,
     /// The last tick that it finished, or else the generation's start.
@@ -161,7 +161,7 @@ pub struct Worker {
     /// `None` before the first generation, and after a failure.
     rounds: Option<Rounds>,
     events: VecDeque<Event>,
-    thrift: Thrift,
+    compaction_mode: CompactionMode,
     /// `None` if its node sets no limit.
     spare_bytes: Option<usize>,
     shed: Shed,
@@ -181,7 +181,7 @@ struct Rounds {
     /// The views whose background rounds some worker had not finished when the current tick began.
     in_background: BTreeSet<ArrangementId>,
     /// The last tick's review, with what all workers saw.
-    review: Option<(Review, Box<Note>)>,
+    review: Option<(Review, Box<StageSummary>)>,
     evenness: Evenness,
     steps: u64,
     /// The steps that background rounds may still take ahead of the current tick.
@@ -209,16 +209,16 @@ impl Worker {
     }
 
     /// Starts a generation whose last committed time is `start`. Discards all that is later, all queued
-    /// work and events, the places that this worker no longer owns, and loads that no `rebuild` followed.
+    /// work and events, the key hashes that this worker no longer owns, and loads that no `rebuild` followed.
     pub fn enter(&mut self, routes: Routes, me: WorkerId, exchange: Box<dyn Exchange>, start: Time, plan: Arc<Plan>) {
         if self.time < start {
             self.clear();
         }
         self.events.clear();
         self.time = start;
-        self.shelf.owned = Arc::new(routes.owned(me));
-        self.restored = PlaceSet::empty();
-        self.loaded = self.loaded.intersection(&self.shelf.owned);
+        self.arrangements.owned = Arc::new(routes.owned(me));
+        self.restored = HashRanges::empty();
+        self.loaded = self.loaded.intersection(&self.arrangements.owned);
         self.is_settled = false;
         self.rounds = Some(Rounds {
             links: Links::new(&routes, me, exchange),
@@ -234,42 +234,44 @@ impl Worker {
             tick_cpu: Duration::ZERO,
         });
         self.follow(plan);
-        self.shelf.note_tick(start);
-        for id in self.shelf.order() {
-            if self.shelf[id].program.is_table() {
-                self.shelf[id].cut(start, &self.loaded);
+        self.arrangements.note_tick(start);
+        for id in self.arrangements.order() {
+            if self.arrangements[id].program.is_table() {
+                self.arrangements[id].cut(start, &self.loaded);
             }
         }
-        self.recovery = Recovery::begin(start, &self.loaded, &mut self.shelf);
+        self.recovery = Recovery::begin(start, &self.loaded, &mut self.arrangements);
     }
 
     /// Tells it, before `enter`, of some committed ticks that it may have missed, in order. Views of the clock then need
     /// no history from before the last of them that `retain_ms` has passed.
     pub fn recall_ticks(&mut self, times: &[Time]) {
-        self.shelf.recall_ticks(times);
+        self.arrangements.recall_ticks(times);
     }
 
     /// Discards every row. For a worker that missed a generation, before it enters the next.
     pub fn clear(&mut self) {
-        let shelf = std::mem::take(&mut self.shelf).emptied();
-        *self = Worker { shelf, thrift: self.thrift, ..Worker::new(self.tuning) };
+        let arrangements = std::mem::take(&mut self.arrangements).emptied();
+        *self = Worker { arrangements, compaction_mode: self.compaction_mode, ..Worker::new(self.tuning) };
     }
 
     /// Compiles ahead of time what `plan` has that is new to it, so that entering with that plan is quick.
     pub fn compile(&mut self, plan: &Plan) {
-        self.shelf.compile(plan);
+        self.arrangements.compile(plan);
     }
 
-    /// The places for which every table must be loaded before `rebuild`.
-    pub fn missing(&self) -> PlaceSet {
-        self.shelf.owned.difference(&self.loaded)
+    /// The key hashes for which every table must be loaded before `rebuild`.
+    pub fn missing(&self) -> HashRanges {
+        self.arrangements.owned.difference(&self.loaded)
     }
 
     /// Adds committed updates of a table, in any order, whose times are exact from `since` on. What lies
     /// outside `missing`, or belongs to a dropped table, is left out. Steps between loads merge them.
     pub fn load(&mut self, spine: SpineId, batch: Batch, since: Time) {
         let missing = self.missing();
-        if let Some(shards) = self.shelf.get_mut(spine.table()).filter(|_| self.plan.saved_schema(spine).is_some()) {
+        if let Some(shards) =
+            self.arrangements.get_mut(spine.table()).filter(|_| self.plan.saved_schema(spine).is_some())
+        {
             missing.ranges().iter().for_each(|&range| shards.inherit(spine.part(), batch.slice(range)));
             shards.set_since(since.min(self.time));
         }
@@ -283,7 +285,7 @@ impl Worker {
 
     /// The same, for a generation that begins with `holds`.
     pub fn rebuild_holding(&mut self, since: Time, holds: BTreeMap<ArrangementId, Time>) {
-        self.loaded = PlaceSet::clone(&self.shelf.owned);
+        self.loaded = HashRanges::clone(&self.arrangements.owned);
         self.queue(Queued::Rebuild { since, holds });
     }
 
@@ -303,21 +305,21 @@ impl Worker {
     }
 
     /// Says that `time` is committed, and that history before `since` may go, except what `retain_ms`,
-    /// `holds` and trailing views need. These hold back everything upstream too.
+    /// `holds` and lagging views need. These hold back everything upstream too.
     pub fn commit(&mut self, time: Time, since: Time, holds: &BTreeMap<ArrangementId, Time>) {
-        let held = self.hold.time(&self.shelf, self.thrift, self.tuning);
-        self.trailing.follow(held, self.hold.target, &self.shelf);
-        self.shelf.note_tick(time);
-        self.shelf.commit(time, since, holds, held, &self.trailing.times(Time::MIN));
+        let held = self.hold.time(&self.arrangements, self.compaction_mode, self.tuning);
+        self.lagging.follow(held, self.hold.target, &self.arrangements);
+        self.arrangements.note_tick(time);
+        self.arrangements.commit(time, since, holds, held, &self.lagging.times(Time::MIN));
     }
 
-    /// Does a few milliseconds of work: on the oldest tick, on trailing views, or on merges.
+    /// Does a few milliseconds of work: on the oldest tick, on lagging views, or on merges.
     pub fn step(&mut self) -> Step {
         let moved = self.step_rounds().unwrap_or_else(|fault| {
             self.fail(fault);
             true
         });
-        if moved || self.shelf.merge(self.thrift) { Step::Busy } else { Step::Idle }
+        if moved || self.arrangements.merge(self.compaction_mode) { Step::Busy } else { Step::Idle }
     }
 
     /// The next event, in order.
@@ -326,8 +328,8 @@ impl Worker {
     }
 
     /// Under memory pressure, merges come before ticks, and are done for small gains too.
-    pub fn set_thrift(&mut self, thrift: Thrift) {
-        self.thrift = thrift;
+    pub fn set_compaction_mode(&mut self, compaction_mode: CompactionMode) {
+        self.compaction_mode = compaction_mode;
     }
 
     /// Says how much more memory its node could take. No hot key is moved that would need more.
@@ -337,30 +339,31 @@ impl Worker {
 
     /// Has each step of a view ask `memory` before it allocates. A view whose step is refused fails.
     pub fn limit_steps(&mut self, memory: Arc<dyn StepMemory>) {
-        self.shelf.step_memory = Some(memory);
+        self.arrangements.step_memory = Some(memory);
     }
 
     /// Fails the view that is to blame for a shortage, if one is, and says whether it did. Its memory is freed by
     /// the next tick. `view_of` gives one number to all the arrangements that were made for one view.
     pub fn shed(&mut self, shortage: Shortage, view_of: impl Fn(ArrangementId) -> Option<u64>) -> bool {
-        shedding::shed(shortage, view_of, self.rounds.iter().flat_map(Rounds::under_way), &mut self.shelf)
+        shedding::shed(shortage, view_of, self.rounds.iter().flat_map(Rounds::under_way), &mut self.arrangements)
     }
 
     /// The same, for a node that is full of views of which none is large. One write can do that, if hundreds copy it.
     pub fn shed_overflow(&mut self, overflow: &mut Overflow, max_bytes: usize, is_acute: bool) -> bool {
-        overflow.shed(max_bytes, is_acute, self.rounds.iter().flat_map(Rounds::under_way), &mut self.shelf)
+        overflow.shed(max_bytes, is_acute, self.rounds.iter().flat_map(Rounds::under_way), &mut self.arrangements)
     }
 
     /// Whether some view has failed here, and keeps its memory until the next tick.
     pub fn has_faults(&self) -> bool {
-        self.shelf.iter().any(|(_, shards)| shards.fault.is_some())
+        self.arrangements.iter().any(|(_, shards)| shards.fault.is_some())
     }
 
     /// The latest time at which an arrangement can be read, or `None` while it is unknown or not built.
     /// One that has failed can be read at any time, to learn why.
     pub fn frontier(&self, id: ArrangementId) -> Option<Time> {
-        let shards = self.shelf.get(id)?;
-        let is_known = if shards.program.is_table() { self.loaded == *self.shelf.owned } else { self.is_settled };
+        let shards = self.arrangements.get(id)?;
+        let is_known =
+            if shards.program.is_table() { self.loaded == *self.arrangements.owned } else { self.is_settled };
         if !is_known {
             return None;
         }
@@ -370,10 +373,10 @@ impl Worker {
 
     /// An arrangement as it is now, or `None` while it is unknown or not built.
     pub fn reader(&self, id: ArrangementId) -> Option<Reader> {
-        let (frontier, shards) = (self.frontier(id)?, self.shelf.get(id)?);
-        let upstream = self.plan.upstream(id).into_iter().filter_map(|id| self.shelf.get(id));
+        let (frontier, shards) = (self.frontier(id)?, self.arrangements.get(id)?);
+        let upstream = self.plan.upstream(id).into_iter().filter_map(|id| self.arrangements.get(id));
         let errors = upstream.filter(|shards| !shards.program.is_table()).map(Shards::errors);
-        let rows = self.shelf.rows(shards, shards.hot.clone());
+        let rows = self.arrangements.rows(shards, shards.hot.clone());
         let since = shards.since().max(shards.readable_since);
         Some(Reader { rows, since, frontier, errors: errors.collect(), failure: self.failure(id) })
     }
@@ -381,8 +384,8 @@ impl Worker {
     /// The arrangements for which this worker stores error rows, present or past, and all that are made from them.
     pub fn views_with_errors(&self) -> BTreeSet<ArrangementId> {
         let mut views = BTreeSet::new();
-        for id in self.shelf.order() {
-            let shards = &self.shelf[id];
+        for id in self.arrangements.order() {
+            let shards = &self.arrangements[id];
             let inherits = shards.program.inputs.iter().any(|input| views.contains(input));
             if inherits || !shards.program.is_table() && !shards.errors().is_empty() {
                 views.insert(id);
@@ -397,8 +400,8 @@ impl Worker {
     }
 
     fn failure(&self, id: ArrangementId) -> Option<String> {
-        let has_any = self.shelf.iter().any(|(_, shards)| shards.own_failure().is_some());
-        has_any.then(|| self.shelf.failures().remove(&id).map(str::to_owned)).flatten()
+        let has_any = self.arrangements.iter().any(|(_, shards)| shards.own_failure().is_some());
+        has_any.then(|| self.arrangements.failures().remove(&id).map(str::to_owned)).flatten()
     }
 
     fn queue(&mut self, work: Queued) {
@@ -408,7 +411,7 @@ impl Worker {
     }
 
     fn follow(&mut self, plan: Arc<Plan>) {
-        if let Err(fault) = self.shelf.follow(&plan, self.time) {
+        if let Err(fault) = self.arrangements.follow(&plan, self.time) {
             self.fail(fault);
         }
         (self.plan, self.plan_is_new) = (plan, true);
@@ -436,18 +439,18 @@ impl Worker {
     /// Fills a wait for other workers with sorting the next tick's input.
     fn prepare_next(&mut self) -> Result<bool> {
         match self.rounds.as_mut().and_then(|rounds| rounds.queue.front_mut()) {
-            Some(Queued::Tick(_, entry)) => entry.prepare(&self.shelf),
+            Some(Queued::Tick(_, entry)) => entry.prepare(&self.arrangements),
             _ => Ok(false),
         }
     }
 
     fn step_background(&mut self) -> Result<bool> {
         let Some(Rounds { background, foreground, links, .. }) = &mut self.rounds else { return Ok(false) };
-        if self.shelf.pay_for_builds(self.thrift) {
+        if self.arrangements.pay_for_builds(self.compaction_mode) {
             return Ok(true);
         }
         let was_rebuilding = background.is_rebuilding();
-        let moved = background.step(self.tuning.clock, foreground.is_some(), &mut self.shelf, links)?;
+        let moved = background.step(self.tuning.clock, foreground.is_some(), &mut self.arrangements, links)?;
         if was_rebuilding && !background.is_rebuilding() {
             self.events.push_back(Event::Rebuilt);
         }
@@ -460,35 +463,36 @@ impl Worker {
         }
         let Some(rounds) = &mut self.rounds else { return Ok(false) };
         let Some(round) = &mut rounds.foreground else { return self.start_next() };
-        let milestone = match round.step(true, &mut self.shelf, &mut rounds.links)? {
+        let milestone = match round.step(true, &mut self.arrangements, &mut rounds.links)? {
             Progress::Blocked => return Ok(false),
             Progress::Moved => return Ok(true),
             Progress::Done(milestone) => milestone,
         };
-        if let Milestone::Opened { note, .. } = &milestone
-            && let Err(fault) = note.check_plan(rounds.links.me)
+        if let Milestone::Opened { stage_summary, .. } = &milestone
+            && let Err(fault) = stage_summary.check_plan(rounds.links.me)
         {
-            let arrangements = note.disputed(&self.plan);
+            let arrangements = stage_summary.disputed(&self.plan);
             self.events.extend((!arrangements.is_empty()).then_some(Event::Disputed { arrangements }));
             return Err(fault);
         }
-        let shelf = &mut self.shelf;
+        let arrangements = &mut self.arrangements;
         match (round.members.round, milestone) {
-            (RoundId::Tick(time), Milestone::Opened { mut note, tables }) => {
-                rounds.evenness.hear(&note, &tables);
+            (RoundId::Tick(time), Milestone::Opened { mut stage_summary, tables }) => {
+                rounds.evenness.hear(&stage_summary, &tables);
                 self.shed.see(time, &tables);
                 self.events.push_back(Event::Tables { time, batches: tables });
-                let reopened = rounds.reopening.take().filter(|_| note.may_predate_reopening);
-                note.in_background.extend(reopened.iter().flat_map(Reopening::left));
-                rounds.in_background.clone_from(&note.in_background);
-                rounds.background_turns = 1 + note.input_updates / UPDATES_PER_BACKGROUND_TURN;
-                standings::enter_tick(round, &note, self.tuning.allowance_updates, shelf);
-                self.shed.hear(&note, self.time, &self.plan, shelf);
-                rounds.review = Review::due(self.time, time, rounds.links.workers, self.tuning).zip(Some(note));
+                let reopened = rounds.reopening.take().filter(|_| stage_summary.may_predate_reopening);
+                stage_summary.in_background.extend(reopened.iter().flat_map(Reopening::left));
+                rounds.in_background.clone_from(&stage_summary.in_background);
+                rounds.background_turns = 1 + stage_summary.input_updates / UPDATES_PER_BACKGROUND_TURN;
+                view_states::enter_tick(round, &stage_summary, self.tuning.allowance_updates, arrangements);
+                self.shed.hear(&stage_summary, self.time, &self.plan, arrangements);
+                rounds.review =
+                    Review::due(self.time, time, rounds.links.workers, self.tuning).zip(Some(stage_summary));
             }
             (RoundId::Tick(time), Milestone::Ended) => {
-                standings::leave_tick(round, shelf);
-                rounds.background.schedule(time, &rounds.in_background, self.tuning, shelf);
+                view_states::leave_tick(round, arrangements);
+                rounds.background.schedule(time, &rounds.in_background, self.tuning, arrangements);
                 rounds.background.end_tick(time, round.allowance.longest_step);
                 let previous = std::mem::replace(&mut self.time, time);
                 let ended = rounds.foreground.take().filter(Round::may_be_reopened);
@@ -498,13 +502,14 @@ impl Worker {
                 rounds.reopening = ended.map(|round| Reopening::new(round, previous, withheld, &mut rounds.links));
                 self.events.extend(done);
             }
-            (_, Milestone::Opened { note, .. }) => {
-                self.trailing = TrailingHolds(note.saved_times.clone());
-                self.recomputations = std::mem::take(&mut self.recovery).settle(*note, self.time, shelf);
+            (_, Milestone::Opened { stage_summary, .. }) => {
+                self.lagging = LaggingHolds(stage_summary.saved_times.clone());
+                self.recomputations =
+                    std::mem::take(&mut self.recovery).settle(*stage_summary, self.time, arrangements);
             }
             (_, Milestone::Ended) => {
                 rounds.foreground = None;
-                rounds.background.rebuild(self.time, self.tuning, shelf);
+                rounds.background.rebuild(self.time, self.tuning, arrangements);
                 self.is_settled = true;
                 self.events.push_back(Event::Loaded);
                 self.events.extend((!rounds.background.is_rebuilding()).then_some(Event::Rebuilt));
@@ -516,50 +521,51 @@ impl Worker {
     /// Takes up what is queued next, once the merges that it must wait for are paid.
     fn start_next(&mut self) -> Result<bool> {
         let Some(rounds) = self.rounds.as_mut().filter(|rounds| !rounds.queue.is_empty()) else { return Ok(false) };
-        if self.shelf.pay(self.thrift) {
+        if self.arrangements.pay(self.compaction_mode) {
             return Ok(true);
         }
         if let Some(Queued::Tick(_, entry)) = rounds.queue.front_mut() {
             entry.derives_views =
-                rounds.evenness.is_even() && self.shelf.iter().any(|(_, it)| it.program.follows_input);
-            if entry.derives_views && entry.prepare(&self.shelf)? {
+                rounds.evenness.is_even() && self.arrangements.iter().any(|(_, it)| it.program.follows_input);
+            if entry.derives_views && entry.prepare(&self.arrangements)? {
                 return Ok(true);
             }
         }
-        let (shelf, mut note) = (&mut self.shelf, Note::default());
+        let (arrangements, mut stage_summary) = (&mut self.arrangements, StageSummary::default());
         if std::mem::take(&mut self.plan_is_new) {
-            note.plans.insert(fingerprint::of_plan(&self.plan), [rounds.links.me].into());
+            stage_summary.plans.insert(fingerprint::of_plan(&self.plan), [rounds.links.me].into());
         }
         match rounds.queue.pop_front() {
             Some(Queued::Tick(time, entry)) => {
                 if let Some((review, seen)) = rounds.review.take() {
                     let left_late = rounds.reopening.as_ref().map(Reopening::left).unwrap_or_default();
-                    review.act(&seen, time, &left_late, shelf);
+                    review.act(&seen, time, &left_late, arrangements);
                 }
-                note.faults = shelf.iter().filter_map(|(id, shards)| Some((id, shards.fault.clone()?.0))).collect();
-                self.shed.write(&mut note, time, shelf);
-                note.in_background = rounds.background.views();
-                note.may_predate_reopening = rounds.reopening.as_ref().is_some_and(Reopening::is_unasked);
-                note.input_updates = entry.updates;
-                note.aliases = entry.aliases.clone();
+                stage_summary.faults =
+                    arrangements.iter().filter_map(|(id, shards)| Some((id, shards.fault.clone()?.0))).collect();
+                self.shed.write(&mut stage_summary, time, arrangements);
+                stage_summary.in_background = rounds.background.views();
+                stage_summary.may_predate_reopening = rounds.reopening.as_ref().is_some_and(Reopening::is_unasked);
+                stage_summary.input_updates = entry.updates;
+                stage_summary.aliases = entry.aliases.clone();
                 if let Some(review) = Review::due(self.time, time, rounds.links.workers, self.tuning) {
-                    review.write(&mut note, self.tuning, self.spare_bytes, shelf);
+                    review.write(&mut stage_summary, self.tuning, self.spare_bytes, arrangements);
                 }
-                rounds.evenness.write(&mut note);
+                rounds.evenness.write(&mut stage_summary);
                 let mut tick = Round::new(RoundId::Tick(time), time, self.tuning);
                 if entry.derives_views {
-                    standings::allow(&mut tick, entry.updates, self.tuning.allowance_updates);
+                    view_states::allow(&mut tick, entry.updates, self.tuning.allowance_updates);
                 }
-                rounds.foreground = Some(tick.open(entry, note, shelf, &rounds.links));
+                rounds.foreground = Some(tick.open(entry, stage_summary, arrangements, &rounds.links));
             }
             Some(Queued::Rebuild { since, holds }) => {
-                note.saved_times = self.trailing.0.clone();
-                note.programs.insert(self.tuning.program);
-                note.planned_by_all = Some(self.plan.arrangements().map(|(id, _)| id).collect());
-                note.history_lost = self.hold.lost;
-                self.recovery.write(&mut note, self.time, since, holds, shelf)?;
+                stage_summary.saved_times = self.lagging.0.clone();
+                stage_summary.programs.insert(self.tuning.program);
+                stage_summary.planned_by_all = Some(self.plan.arrangements().map(|(id, _)| id).collect());
+                stage_summary.history_lost = self.hold.lost;
+                self.recovery.write(&mut stage_summary, self.time, since, holds, arrangements)?;
                 let rebuild = Round::new(RoundId::Rebuild, self.time, self.tuning);
-                rounds.foreground = Some(rebuild.open(Entry::default(), note, shelf, &rounds.links));
+                rounds.foreground = Some(rebuild.open(Entry::default(), stage_summary, arrangements, &rounds.links));
             }
             Some(Queued::Plan(plan)) => self.follow(plan),
             None => {}

@@ -225,9 +225,9 @@ impl Exchange for Watched {
         self.inner.send(stream, to, frame);
     }
 
-    fn finish(&mut self, stream: Stream, note: Bytes) {
+    fn finish(&mut self, stream: Stream, stage_summary: Bytes) {
         self.finishes.fetch_add(1, Ordering::Relaxed);
-        self.inner.finish(stream, note);
+        self.inner.finish(stream, stage_summary);
     }
 
     fn receive(&mut self, stream: Stream) -> Received {
@@ -300,7 +300,7 @@ impl Bench {
 }
 
 #[test]
-fn one_row_that_joins_to_very_many_trails_while_ticks_and_other_views_go_on() {
+fn one_row_that_joins_to_very_many_lags_while_ticks_and_other_views_go_on() {
     let mut plan = tables(DataType::Int64);
     let joined = plan.derive(plan.join(LEFT, RIGHT).unwrap(), 3, None).unwrap();
     let other = plan.derive(plan.get(RIGHT).unwrap(), 2, None).unwrap();
@@ -313,7 +313,7 @@ fn one_row_that_joins_to_very_many_trails_while_ticks_and_other_views_go_on() {
     let holds = [(joined, Time(2))];
     let rejoined = (4..1_000).find(|&time| {
         bench.tick(time, Vec::new(), &holds);
-        !bench.workers[0].stats().iter().any(|stats| stats.trailing)
+        !bench.workers[0].stats().iter().any(|stats| stats.lagging)
     });
     assert_eq!(bench.weigh(joined, 2, 2).1, 5 * 600_000);
     assert_eq!(bench.weigh(joined, rejoined.unwrap(), 2).1, 6 * 600_000);
@@ -365,25 +365,30 @@ fn a_key_with_half_of_the_rows_is_spread_evenly_whether_it_grew_or_was_there_fir
 }
 
 #[test]
-fn the_pieces_of_a_hot_key_get_only_those_texts_of_the_other_side_that_the_join_uses() {
-    const NOTES: ArrangementId = ArrangementId(3);
+fn the_salts_of_a_hot_key_get_only_those_texts_of_the_other_side_that_the_join_uses() {
+    const STAGE_SUMMARIES: ArrangementId = ArrangementId(3);
     const TEXT_BYTES: usize = 200_000;
     let column = |data_type| Column::new(data_type, false);
     let schema = Schema::new(vec![column(DataType::Int64)], vec![column(DataType::Utf8), column(DataType::Utf8)]);
     let mut plan = tables(DataType::Int64);
-    plan.add_table(NOTES, schema.unwrap()).unwrap();
-    let sides = [(plan.join(LEFT, NOTES), 3), (plan.join(NOTES, LEFT), 2)];
+    plan.add_table(STAGE_SUMMARIES, schema.unwrap()).unwrap();
+    let sides = [(plan.join(LEFT, STAGE_SUMMARIES), 3), (plan.join(STAGE_SUMMARIES, LEFT), 2)];
     let views = sides.map(|(join, short)| plan.derive(join.unwrap().project([short]).unwrap(), 1, None).unwrap());
-    let note = |long: &str, short: &str, diff| {
-        let mut input = under_one_key(NOTES, Arc::new(StringArray::from(vec![long.repeat(TEXT_BYTES)])), diff);
+    let stage_summary = |long: &str, short: &str, diff| {
+        let mut input =
+            under_one_key(STAGE_SUMMARIES, Arc::new(StringArray::from(vec![long.repeat(TEXT_BYTES)])), diff);
         input.updates.columns.push(Arc::new(StringArray::from(vec![short])));
         input
     };
     let mut bench = Bench::new(plan, Tuning { allowance_updates: 100_000_000, ..Tuning::default() }, false);
-    bench.tick(100, vec![note("a", "old", 1), note("b", "new", 1), under_one_key(LEFT, integers(0..50_000), 1)], &[]);
+    bench.tick(
+        100,
+        vec![stage_summary("a", "old", 1), stage_summary("b", "new", 1), under_one_key(LEFT, integers(0..50_000), 1)],
+        &[],
+    );
     (2..6).for_each(|time| bench.tick(time * 100, Vec::new(), &[]));
     assert!(bench.weigh(LEFT, 500, 1).0.iter().all(|&rows| rows > 0), "the key is not spread");
-    bench.tick(600, vec![note("a", "old", -1), note("c", "new", 1)], &[]);
+    bench.tick(600, vec![stage_summary("a", "old", -1), stage_summary("c", "new", 1)], &[]);
     for view in views {
         assert_eq!(bench.frontier(view), Some(Time(600)));
         let readers = bench.workers.iter().map(|worker| worker.reader(view).unwrap());
@@ -541,9 +546,9 @@ fn restarts_that_come_more_often_than_a_view_of_the_clock_retains_do_not_keep_it
     }
 }
 
-/// One write makes a view trail behind a join, while a reducer under the view runs in the tick's last stage. Unless it is
+/// One write makes a view lag behind a join, while a reducer under the view runs in the tick's last stage. Unless it is
 /// `None`, a worker fails a view after so many steps. Gives what each worker then shows of the view at that tick.
-fn trail_over_a_reducer(fault: Option<(usize, usize)>) -> (Vec<Option<i64>>, bool) {
+fn lag_over_a_reducer(fault: Option<(usize, usize)>) -> (Vec<Option<i64>>, bool) {
     let mut plan = tables(DataType::Int64);
     let distinct = plan.derive(plan.get(LEFT).unwrap().project([1, 0]).unwrap(), 1, Some(Reducer::Distinct)).unwrap();
     let pairs = plan.join(RIGHT, RIGHT).unwrap().project([0]).unwrap();
@@ -563,7 +568,7 @@ fn trail_over_a_reducer(fault: Option<(usize, usize)>) -> (Vec<Option<i64>>, boo
             break;
         }
     }
-    assert!(bench.workers[0].stats().iter().any(|it| it.id == view && it.trailing));
+    assert!(bench.workers[0].stats().iter().any(|it| it.id == view && it.lagging));
     let shown = |worker: &Worker| {
         let reader = worker.reader(view).filter(|reader| reader.frontier >= Time(2) && reader.failure().is_none())?;
         Some(reader.read(Read::contents(Time(2))).map(|rows| rows.unwrap().diffs.iter().sum::<i64>()).sum())
@@ -572,12 +577,12 @@ fn trail_over_a_reducer(fault: Option<(usize, usize)>) -> (Vec<Option<i64>>, boo
 }
 
 #[test]
-fn a_trailing_view_is_never_computed_from_an_input_that_has_failed_on_some_worker() {
-    let (whole, _) = trail_over_a_reducer(None);
+fn a_lagging_view_is_never_computed_from_an_input_that_has_failed_on_some_worker() {
+    let (whole, _) = lag_over_a_reducer(None);
     assert_eq!(whole.iter().flatten().sum::<i64>(), 200);
     let mut failures = 0;
     for fault in (0..2).flat_map(|worker| (0..80).map(move |steps| (worker, steps))) {
-        let (shown, has_failed) = trail_over_a_reducer(Some(fault));
+        let (shown, has_failed) = lag_over_a_reducer(Some(fault));
         assert!(
             shown.iter().zip(&whole).all(|(shown, whole)| shown.is_none() || shown == whole),
             "{fault:?}: {shown:?}"
@@ -684,7 +689,7 @@ fn a_damaged_frame_fails_the_generation_and_finishes_no_tick() {
 
 #[test]
 fn workers_that_plan_a_view_differently_name_it_unless_their_programs_differ() {
-    // With several hops, one that waits for a late neighbour hears notes that it then sends back.
+    // With several hops, one that waits for a late neighbour hears stage summaries that it then sends back.
     for (radices, odd_program) in [(&[3][..], 0), (&[2, 3], 0), (&[3, 3], 0), (&[2, 2, 3], 0), (&[2, 3], 1)] {
         let (mut workers, mut expected) = (Vec::new(), Vec::new());
         for (me, exchange) in (0..).zip(LocalExchange::connect(radices, 1 << 16)) {

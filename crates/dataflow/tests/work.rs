@@ -147,15 +147,15 @@ impl Cluster {
         NOW.get() - began
     }
 
-    /// Lets the views that trail finish, and brings them back into the tick.
+    /// Lets the views that lag finish, and brings them back into the tick.
     fn catch_up(&mut self) {
-        while self.workers[0].stats().iter().any(|stats| stats.trailing) {
+        while self.workers[0].stats().iter().any(|stats| stats.lagging) {
             while self.step().0 > 0 {}
             self.tick(Vec::new());
         }
     }
 
-    fn trails(&self, id: ArrangementId) -> bool {
+    fn lags(&self, id: ArrangementId) -> bool {
         self.workers.iter().all(|worker| worker.frontier(id) < Some(self.time))
     }
 
@@ -186,10 +186,10 @@ fn an_expression_that_turns_slow_takes_short_steps_and_leaves_the_tick_to_the_ot
     let other = plan.derive(plan.get(LEFT).unwrap(), 2, None).unwrap();
     let mut cluster = Cluster::new(1, plan, Tuning::default().allowance_updates);
     cluster.tick(rows(LEFT, integers(0..10_000), 1));
-    assert!(!cluster.trails(slow));
+    assert!(!cluster.lags(slow));
 
     assert!(cluster.tick(rows(LEFT, integers(-4_000..0), 1)) < Duration::from_millis(500));
-    assert!(cluster.trails(slow) && !cluster.trails(other));
+    assert!(cluster.lags(slow) && !cluster.lags(other));
     cluster.catch_up();
     assert!(cluster.longest_step < Duration::from_millis(250), "{:?}", cluster.longest_step);
     assert_eq!(column(&cluster.read(slow).unwrap(), 0).iter().sum::<i64>(), (-4_000..10_000).sum::<i64>());
@@ -248,7 +248,7 @@ fn a_rank_over_a_large_group_takes_short_steps_and_leaves_the_tick_on_every_work
     cluster.tick(rows(LEFT, integers(1..200_000), 1));
     cluster.catch_up();
     cluster.tick(rows(LEFT, integers([0]), 1));
-    assert!(cluster.trails(ranks));
+    assert!(cluster.lags(ranks));
     cluster.catch_up();
     assert!(cluster.longest_step_updates < 50_000, "{}", cluster.longest_step_updates);
     let ranked = cluster.read(ranks).unwrap();
@@ -267,7 +267,7 @@ fn a_large_group_is_concatenated_in_order_outside_the_tick() {
     cluster.tick(rows(LEFT, Arc::new(StringArray::from(words.clone())), 1));
     cluster.catch_up();
     cluster.tick(rows(LEFT, Arc::new(StringArray::from(words[..1].to_vec())), -1));
-    assert!(cluster.trails(joined));
+    assert!(cluster.lags(joined));
     cluster.catch_up();
     assert!(cluster.read(joined).unwrap().columns[1].as_string::<i32>().value(0) == words[1..].join(","));
 }
@@ -339,7 +339,7 @@ fn a_view_of_few_rows_but_many_bytes_leaves_the_tick() {
     let mut cluster = Cluster::new(1, plan, Tuning::default().allowance_updates);
     cluster.tick(rows(LEFT, integers(0..100), 1));
     cluster.tick(rows(RIGHT, Arc::new(StringArray::from(vec!["x".repeat(1 << 20)])), 1));
-    assert!(cluster.trails(pairs));
+    assert!(cluster.lags(pairs));
     cluster.catch_up();
     assert_eq!(cluster.read(pairs).unwrap().len(), 100);
 }
@@ -493,7 +493,7 @@ fn an_emptied_view_returns_soon_after_its_huge_row_is_deleted_however_much_else_
 }
 
 #[test]
-fn a_view_that_has_been_built_again_can_be_read_though_it_trails_in_every_tick() {
+fn a_view_that_has_been_built_again_can_be_read_though_it_lags_in_every_tick() {
     let mut plan = tables(DataType::Int64, DataType::Int64);
     let slow = slow_view(&mut plan, 0);
     let mut cluster = Cluster::new(2, plan, Tuning::default().allowance_updates);
@@ -513,7 +513,7 @@ fn a_view_that_has_been_built_again_can_be_read_though_it_trails_in_every_tick()
     cluster.time.0 += 600_000;
     for count in 4..8 {
         write(&mut cluster);
-        assert!(cluster.workers[0].stats().iter().any(|stats| stats.trailing));
+        assert!(cluster.workers[0].stats().iter().any(|stats| stats.lagging));
         assert_eq!(cluster.read(slow).unwrap().diffs, [count; 400]);
     }
 }
@@ -553,7 +553,7 @@ fn a_row_whose_columns_are_too_costly_together_is_an_error_until_it_is_retracted
 }
 
 #[test]
-fn a_trailing_view_takes_one_costly_row_at_a_time_and_leaves_whole_ticks_between_them() {
+fn a_lagging_view_takes_one_costly_row_at_a_time_and_leaves_whole_ticks_between_them() {
     let mut plan = tables(DataType::Int64, DataType::Int64);
     let slow = toiling_view(&mut plan, 1);
     let mut cluster = Cluster::new(2, plan, Tuning::default().allowance_updates);

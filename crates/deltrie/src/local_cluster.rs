@@ -19,9 +19,9 @@ use crate::{process, remote};
 pub const USUAL_PORT: u16 = 7400;
 const PORTS_PER_NODE: usize = 4;
 /// Only seeds are asked for the way into the cluster, so a few are enough.
-const MOST_SEEDS: usize = 5;
+const MAX_SEEDS: usize = 5;
 const POLL: Duration = Duration::from_millis(25);
-const PATIENCE: Duration = Duration::from_secs(600);
+const TIME_LIMIT: Duration = Duration::from_secs(600);
 
 /// What to start.
 #[derive(Clone, Debug)]
@@ -93,7 +93,7 @@ impl LocalCluster {
 
     pub async fn wait_until_ready(&mut self, layout: &Layout) -> anyhow::Result<()> {
         let login = remote::administrator(layout.credentials.as_ref())?;
-        let deadline = Instant::now() + PATIENCE;
+        let deadline = Instant::now() + TIME_LIMIT;
         let mut ready = 0;
         while let Some(node) = self.nodes.get(ready) {
             if remote::is_ready(&node.address, login.as_ref()).await {
@@ -138,7 +138,7 @@ impl LocalNode {
     fn spawn(layout: &Layout, first_port: u16, index: usize) -> anyhow::Result<Self> {
         let port = |index| usize::from(first_port) + index * PORTS_PER_NODE;
         let address = |index| format!("{}:{}", Ipv4Addr::LOCALHOST, port(index));
-        let seeds: Vec<String> = (0..layout.nodes.min(MOST_SEEDS)).map(address).collect();
+        let seeds: Vec<String> = (0..layout.nodes.min(MAX_SEEDS)).map(address).collect();
         let machine = format!("stand-in-{}", index % layout.machines);
         let dir = node_dir(&layout.dir, index);
         let log = layout.dir.join(format!("node-{index}.log"));

@@ -68,7 +68,7 @@ fn run(shape: &Shape, me: WorkerId, port: &mut Port, bytes: Bytes) -> Duration {
                 match port.receive(stream) {
                     Received::Done => break,
                     Received::Pending => thread::park(),
-                    Received::Frame(_) | Received::Note(_) => {}
+                    Received::Frame(_) | Received::StageSummary(_) => {}
                 }
             }
         }

@@ -66,7 +66,7 @@ pub struct Tls {
 pub(crate) enum Purpose {
     Requests,
     Mesh(Generation),
-    Post(Generation),
+    Channel(Generation),
 }
 
 /// Each end's first message, after its protocol version.

@@ -17,16 +17,16 @@
 //! ```
 //!
 //! A [`Mesh`] is the links of one generation. It gives each local worker a [`Port`], through which
-//! frames travel in the hops of a [`Shape`], and the node a [`Post`] for batches bound for copies.
+//! frames travel in the hops of a [`Shape`], and the node a [`Channel`] for batches bound for copies.
 
 mod address;
 mod connection;
 mod error;
-mod lobby;
 mod mesh;
 mod names;
 mod network;
 mod outbox;
+mod pending_connections;
 mod request;
 mod shape;
 mod survey;
@@ -35,7 +35,7 @@ mod wire;
 pub use address::Address;
 pub use connection::{ClusterId, Tls};
 pub use error::Error;
-pub use mesh::{Member, Mesh, Port, Post};
+pub use mesh::{Channel, Member, Mesh, Port};
 pub use network::{Network, NetworkConfig, Traffic};
 pub use request::{Call, Items, Notice, Payload, STREAM_CREDIT_BYTES, StreamItem, Streaming, WithBytes};
 pub use shape::Shape;

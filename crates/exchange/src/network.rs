@@ -17,9 +17,9 @@ use tokio::sync::{oneshot, watch};
 use tokio::task::JoinHandle;
 
 use crate::connection::{self, ClusterId, Connection, Hello, OtherBuild, Purpose, Tls, clusters_differ};
-use crate::lobby::Lobby;
 use crate::names::Names;
 use crate::outbox::Counters;
+use crate::pending_connections::PendingConnections;
 use crate::request::{self, Call, Handler, Items, Lane, Link, Notice, Payload, StreamItem, Streaming, decode, encode};
 use crate::{Address, Error};
 
@@ -67,7 +67,7 @@ pub struct Traffic {
     pub frames: u64,
     /// The chunks in those frames.
     pub frame_bytes: u64,
-    /// Frames, ends of stages, credits, letters, requests and answers.
+    /// Frames, ends of stages, credits, channel messages, requests and answers.
     pub messages: u64,
     pub bytes: u64,
     /// Writes to sockets, each of one or more messages.
@@ -90,7 +90,7 @@ struct Shared {
     handlers: RwLock<HashMap<&'static str, Handler>>,
     links: Mutex<HashMap<(Address, Lane), Arc<Link>>>,
     names: Names,
-    lobby: Lobby,
+    pending_connections: PendingConnections,
     foreign_callers: Mutex<BTreeSet<Address>>,
     other_build_called: Mutex<Option<Instant>>,
     counters: Arc<Counters>,
@@ -129,7 +129,7 @@ impl Network {
             handlers: RwLock::default(),
             links: Mutex::default(),
             names: Names::default(),
-            lobby: Lobby::default(),
+            pending_connections: PendingConnections::default(),
             foreign_callers: Mutex::default(),
             other_build_called: Mutex::default(),
             counters: Arc::default(),
@@ -294,8 +294,8 @@ impl Network {
         &self.0.runtime
     }
 
-    pub(crate) fn lobby(&self) -> &Lobby {
-        &self.0.lobby
+    pub(crate) fn pending_connections(&self) -> &PendingConnections {
+        &self.0.pending_connections
     }
 
     pub(crate) fn counters(&self) -> Arc<Counters> {
@@ -447,7 +447,9 @@ impl Network {
     async fn receive(self, connection: Connection) {
         let Hello { address, cluster, purpose, .. } = connection.peer.clone();
         match purpose {
-            Purpose::Mesh(generation) | Purpose::Post(generation) => self.0.lobby.arrive(generation, connection),
+            Purpose::Mesh(generation) | Purpose::Channel(generation) => {
+                self.0.pending_connections.arrive(generation, connection)
+            }
             Purpose::Requests => {
                 let handler = |name: &str| self.0.handlers.read().get(name).cloned();
                 let answer = request::answer(connection, self.counters(), handler);

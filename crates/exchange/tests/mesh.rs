@@ -12,7 +12,7 @@ use tokio::sync::Notify;
 use tokio::time::timeout;
 use trace::{Generation, Time};
 
-const PATIENCE: Duration = Duration::from_secs(50);
+const TIME_LIMIT: Duration = Duration::from_secs(50);
 
 struct Cluster {
     networks: Vec<Network>,
@@ -54,7 +54,7 @@ impl Worker {
     async fn receive(&mut self, stream: Stream) -> Received {
         loop {
             match self.port.receive(stream) {
-                Received::Pending => timeout(PATIENCE, self.woken.notified()).await.unwrap(),
+                Received::Pending => timeout(TIME_LIMIT, self.woken.notified()).await.unwrap(),
                 received => return received,
             }
         }
@@ -70,7 +70,7 @@ fn frame(from: u32, to: u32, bytes: usize) -> Frame {
     Frame { arrangement: ArrangementId(to.into()), part: from as u8, chunks: vec![vec![from as u8; bytes].into()] }
 }
 
-/// One worker's part in one all-to-all, whose notes add up to the number of workers.
+/// One worker's part in one all-to-all, whose stage summaries add up to the number of workers.
 struct AllToAll {
     stream: Stream,
     unsent: Vec<Frame>,
@@ -98,7 +98,7 @@ impl AllToAll {
             while !self.drained {
                 match port.receive(self.stream) {
                     Received::Frame(frame) => self.kept.push(frame),
-                    Received::Note(note) => self.heard += note[0],
+                    Received::StageSummary(stage_summary) => self.heard += stage_summary[0],
                     Received::Pending => return false,
                     Received::Done => self.drained = true,
                 }
@@ -129,7 +129,7 @@ async fn shuffle(mut worker: Worker, me: u32, workers: u32, frames: usize, bytes
                 drained: false,
             });
         while rounds.each_mut().map(|round| round.advance(WorkerId(me), &mut worker.port)).contains(&false) {
-            timeout(PATIENCE, worker.woken.notified()).await.unwrap();
+            timeout(TIME_LIMIT, worker.woken.notified()).await.unwrap();
         }
         for mut round in rounds {
             round.unsent.sort_by_key(|frame| frame.part);
@@ -148,7 +148,7 @@ async fn shuffle_all(cluster: &Cluster, radices: &[u32], frames: usize, bytes: u
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
-async fn every_frame_and_note_arrives_once_in_any_shape() {
+async fn every_frame_and_stage_summary_arrives_once_in_any_shape() {
     let shapes: [(&[u32], &[u32]); 5] =
         [(&[1], &[]), (&[4], &[2]), (&[1; 13], &[3]), (&[3, 1, 4, 1, 5], &[]), (&[2, 7, 1, 8, 2, 3], &[3, 2])];
     for (workers, radices) in shapes {
@@ -171,7 +171,7 @@ async fn reopening_a_tick_wakes_every_worker_however_many_hops_away() {
         workers[caller].port.reopen(time);
         for worker in &workers {
             while worker.port.last_reopened() != time {
-                timeout(PATIENCE, worker.woken.notified()).await.unwrap();
+                timeout(TIME_LIMIT, worker.woken.notified()).await.unwrap();
             }
         }
     }
@@ -194,7 +194,7 @@ async fn a_receiver_that_takes_nothing_stops_one_stream_and_no_other() {
     for _ in 0..sent {
         workers[1].receive(tick(2)).await;
     }
-    timeout(PATIENCE, workers[0].woken.notified()).await.unwrap();
+    timeout(TIME_LIMIT, workers[0].woken.notified()).await.unwrap();
     assert!(workers[0].port.has_credit(tick(2), WorkerId(1)));
 }
 
@@ -221,18 +221,18 @@ async fn frames_of_a_newer_generation_wait_and_those_of_an_older_one_are_dropped
             let (mesh, mut workers) = cluster.enter(early, generation, &[]);
             workers[0].port.send(tick(1), WorkerId(late as u32), frame(0, 0, generation as usize));
             workers[0].port.finish(tick(1), Bytes::new());
-            mesh.post().send(late, vec![generation.to_string().into()]);
+            mesh.channel().send(late, vec![generation.to_string().into()]);
             mesh
         };
         let (old, (behind, _)) = (send(1), cluster.enter(late, 1, &[]));
-        assert_eq!(behind.post().receive().await, Some((early, vec!["1".into()])));
+        assert_eq!(behind.channel().receive().await, Some((early, vec!["1".into()])));
         drop(old);
         let _new = send(2);
         behind.broken().await;
         let (mesh, mut workers) = cluster.enter(late, 2, &[]);
         assert_eq!(workers[0].receive(tick(1)).await, Received::Frame(frame(0, 0, 2)));
         assert_eq!(workers[0].receive(tick(1)).await, Received::Done);
-        assert_eq!(mesh.post().receive().await, Some((early, vec!["2".into()])));
+        assert_eq!(mesh.channel().receive().await, Some((early, vec!["2".into()])));
     }
 }
 
@@ -240,7 +240,7 @@ async fn frames_of_a_newer_generation_wait_and_those_of_an_older_one_are_dropped
 async fn a_node_that_is_still_in_an_older_generation_is_told_that_its_link_is_broken() {
     let cluster = Cluster::new(&[1, 1]).await;
     let (_ahead, (behind, _)) = (cluster.enter(1, 2, &[]), cluster.enter(0, 1, &[]));
-    assert_eq!(timeout(PATIENCE, behind.broken()).await.unwrap().0, cluster.members[1].address);
+    assert_eq!(timeout(TIME_LIMIT, behind.broken()).await.unwrap().0, cluster.members[1].address);
 }
 
 #[tokio::test]
@@ -257,37 +257,37 @@ async fn a_cut_link_is_reported_by_both_ends_and_never_looks_finished() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
-async fn letters_from_each_node_arrive_in_order_until_the_mesh_closes() {
+async fn channel_messages_from_each_node_arrive_in_order_until_the_mesh_closes() {
     let cluster = Cluster::new(&[1, 1, 1]).await;
     let (meshes, _workers) = cluster.enter_all(&[]);
-    let letter = |number: usize| vec![Bytes::new(), vec![number as u8; number * 3000].into()];
-    for post in meshes.iter().map(Mesh::post) {
+    let channel_message = |number: usize| vec![Bytes::new(), vec![number as u8; number * 3000].into()];
+    for channel in meshes.iter().map(Mesh::channel) {
         tokio::spawn(async move {
             for number in 0..200 {
-                post.room(1).await;
-                post.send(1, letter(number));
+                channel.room(1).await;
+                channel.send(1, channel_message(number));
             }
         });
     }
-    let (post, mut counts) = (meshes[1].post(), BTreeMap::new());
+    let (channel, mut counts) = (meshes[1].channel(), BTreeMap::new());
     for _ in 0..600 {
-        let (from, parts) = post.receive().await.unwrap();
+        let (from, parts) = channel.receive().await.unwrap();
         let count = counts.entry(from).or_insert(0);
-        assert_eq!(parts, letter(*count));
+        assert_eq!(parts, channel_message(*count));
         *count += 1;
     }
     drop(meshes);
-    assert_eq!(post.receive().await, None);
+    assert_eq!(channel.receive().await, None);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
-async fn a_letter_with_more_parts_or_bytes_than_one_message_holds_arrives_whole() {
+async fn a_channel_message_with_more_parts_or_bytes_than_one_message_holds_arrives_whole() {
     let cluster = Cluster::new(&[1, 1]).await;
     let (meshes, _workers) = cluster.enter_all(&[]);
     let many = Vec::from_iter((0..1_000_000_u32).map(|part| Bytes::from(part.to_le_bytes().to_vec())));
-    for letter in [many, vec![Bytes::from(vec![7; 9 << 20]); 5], Vec::new()] {
-        meshes[0].post().send(1, letter.clone());
-        assert!(timeout(PATIENCE, meshes[1].post().receive()).await.unwrap() == Some((0, letter)));
+    for channel_message in [many, vec![Bytes::from(vec![7; 9 << 20]); 5], Vec::new()] {
+        meshes[0].channel().send(1, channel_message.clone());
+        assert!(timeout(TIME_LIMIT, meshes[1].channel().receive()).await.unwrap() == Some((0, channel_message)));
     }
 }
 
@@ -296,6 +296,6 @@ async fn a_peer_that_ends_a_stream_twice_breaks_its_link_and_does_not_end_it_for
     let cluster = Cluster::new(&[1, 1, 1]).await;
     let (meshes, mut workers) = cluster.enter_all(&[]);
     (0..2).for_each(|_| workers[0].port.finish(tick(1), Bytes::new()));
-    timeout(PATIENCE, meshes[1].broken()).await.unwrap();
+    timeout(TIME_LIMIT, meshes[1].broken()).await.unwrap();
     assert_eq!(workers[1].port.receive(tick(1)), Received::Pending);
 }

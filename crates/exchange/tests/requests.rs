@@ -10,7 +10,7 @@ use futures::{StreamExt, TryStreamExt, future, stream};
 use tokio::io::AsyncWriteExt;
 use tokio::sync::mpsc;
 
-const PATIENCE: Duration = Duration::from_secs(30);
+const TIME_LIMIT: Duration = Duration::from_secs(30);
 const ECHO: Call<Bytes, Bytes> = Call::new("echo");
 const HANG: Call<(), ()> = Call::new("hang");
 const NUMBER: Notice<u32> = Notice::new("number");
@@ -28,7 +28,7 @@ async fn pair() -> (Network, Network) {
 }
 
 async fn echo(from: &Network, to: &Network) -> Result<(), Error> {
-    from.call(to.address(), ECHO, &Bytes::from("hello"), PATIENCE).await.map(|reply| assert_eq!(reply, "hello"))
+    from.call(to.address(), ECHO, &Bytes::from("hello"), TIME_LIMIT).await.map(|reply| assert_eq!(reply, "hello"))
 }
 
 fn block(number: usize) -> Bytes {
@@ -42,7 +42,7 @@ async fn each_of_many_concurrent_calls_gets_its_own_reply() {
         let calls = (0..200).map(|number| {
             let (here, to) = (here.clone(), to.address().clone());
             tokio::spawn(async move {
-                assert_eq!(here.call(&to, ECHO, &block(number), PATIENCE).await.unwrap(), block(number));
+                assert_eq!(here.call(&to, ECHO, &block(number), TIME_LIMIT).await.unwrap(), block(number));
             })
         });
         future::try_join_all(calls).await.unwrap();
@@ -69,8 +69,8 @@ async fn a_stalled_stream_stops_its_server_and_holds_up_nothing_else() {
         let counter = counter.clone();
         stream::iter(0..count).map(block).inspect(move |_| _ = counter.fetch_add(1, Ordering::Relaxed))
     });
-    let stalled = here.stream(there.address(), BLOCKS, &1000, PATIENCE).unwrap();
-    let read: Vec<_> = here.stream(there.address(), BLOCKS, &300, PATIENCE).unwrap().try_collect().await.unwrap();
+    let stalled = here.stream(there.address(), BLOCKS, &1000, TIME_LIMIT).unwrap();
+    let read: Vec<_> = here.stream(there.address(), BLOCKS, &300, TIME_LIMIT).unwrap().try_collect().await.unwrap();
     assert_eq!(read, (0..300).map(block).collect::<Vec<_>>());
     assert!(made.load(Ordering::Relaxed) < 320);
     assert_eq!(stalled.map(Result::unwrap).count().await, 1000);
@@ -85,7 +85,7 @@ async fn dropping_a_stream_drops_it_on_the_server() {
         sender.send(items).unwrap();
         stream::poll_fn(move |context| receiver.poll_recv(context))
     });
-    let items = here.stream(there.address(), BLOCKS, &0, PATIENCE).unwrap();
+    let items = here.stream(there.address(), BLOCKS, &0, TIME_LIMIT).unwrap();
     let served = opened.recv().await.unwrap();
     drop(items);
     served.closed().await;
@@ -97,7 +97,7 @@ async fn a_stream_that_is_cut_short_or_silent_ends_in_an_error() {
     there.serve_stream(BLOCKS, |_, count| stream::iter(0..count).map(block).chain(stream::pending()));
     let mut silent = here.stream(there.address(), BLOCKS, &0, Duration::from_millis(20)).unwrap();
     assert!(matches!(silent.next().await, Some(Err(Error::TimedOut { .. }))));
-    let mut items = here.stream(there.address(), BLOCKS, &1, PATIENCE).unwrap();
+    let mut items = here.stream(there.address(), BLOCKS, &1, TIME_LIMIT).unwrap();
     items.next().await.unwrap().unwrap();
     there.close().await;
     assert!(matches!(items.next().await, Some(Err(Error::Broken { .. }))));
@@ -107,7 +107,7 @@ async fn a_stream_that_is_cut_short_or_silent_ends_in_an_error() {
 #[tokio::test]
 async fn a_stopped_node_is_refused_at_once_and_reached_again_when_it_returns() {
     let (here, there) = pair().await;
-    let hanging = here.call(there.address(), HANG, &(), PATIENCE);
+    let hanging = here.call(there.address(), HANG, &(), TIME_LIMIT);
     echo(&here, &there).await.unwrap();
     there.close().await;
     assert!(matches!(hanging.await, Err(Error::Broken { .. })));
@@ -143,7 +143,7 @@ async fn a_link_that_ends_at_a_node_of_another_name_carries_nothing() {
     // The second leads back to the caller.
     for node in [&there, &here] {
         let other_name = Address::new("localhost", node.address().port());
-        let error = here.call(&other_name, ECHO, &Bytes::new(), PATIENCE).await.unwrap_err();
+        let error = here.call(&other_name, ECHO, &Bytes::new(), TIME_LIMIT).await.unwrap_err();
         assert!(error.to_string().contains(&format!("leads to the node {}", node.address())), "{error}");
     }
 }
@@ -152,8 +152,8 @@ async fn a_link_that_ends_at_a_node_of_another_name_carries_nothing() {
 async fn unserved_mistyped_and_unanswered_calls_each_say_so() {
     let (here, there) = pair().await;
     let to = there.address();
-    assert!(matches!(here.call(to, Call::<(), ()>::new("x"), &(), PATIENCE).await, Err(Error::Unserved { .. })));
-    assert!(matches!(here.call(to, Call::<u8, ()>::new("echo"), &9, PATIENCE).await, Err(Error::BadMessage { .. })));
+    assert!(matches!(here.call(to, Call::<(), ()>::new("x"), &(), TIME_LIMIT).await, Err(Error::Unserved { .. })));
+    assert!(matches!(here.call(to, Call::<u8, ()>::new("echo"), &9, TIME_LIMIT).await, Err(Error::BadMessage { .. })));
     assert!(matches!(here.call(to, HANG, &(), Duration::from_millis(20)).await, Err(Error::TimedOut { .. })));
 }
 

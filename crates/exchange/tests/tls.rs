@@ -49,18 +49,18 @@ fn large() -> Bytes {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn nodes_with_the_same_authority_carry_calls_and_letters() {
+async fn nodes_with_the_same_authority_carry_calls_and_channel_messages() {
     let ours = authority();
     let nodes = [start(Some(credentials(&ours, &ours))).await, start(Some(credentials(&ours, &ours))).await];
     assert!(nodes[0].call(nodes[1].address(), ECHO, &large(), Duration::from_secs(30)).await.unwrap() == large());
     let members =
         nodes.each_ref().map(|node| Member { address: node.address().clone(), machine: "a".into(), workers: 1 });
     let [here, there] = nodes.each_ref().map(|node| Mesh::start(node, Generation(1), &members, |_| ()).0);
-    let letter = vec![Bytes::from("small"), large()];
+    let channel_message = vec![Bytes::from("small"), large()];
     for _ in 0..3 {
-        let (post, sent) = (here.post(), letter.clone());
-        std::thread::spawn(move || post.send(1, sent));
-        assert!(there.post().receive().await == Some((0, letter.clone())));
+        let (channel, sent) = (here.channel(), channel_message.clone());
+        std::thread::spawn(move || channel.send(1, sent));
+        assert!(there.channel().receive().await == Some((0, channel_message.clone())));
     }
 }
 

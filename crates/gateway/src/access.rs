@@ -29,9 +29,9 @@ pub const ADMINISTRATOR: &str = "deltrie";
 pub const NOT_AUTHENTICATED: SqlState = SqlState::new(b"28P01");
 
 const SALT_BYTES: usize = 16;
-const MOST_WAITING_STRANGERS: usize = 16_384;
+const MAX_WAITING_STRANGERS: usize = 16_384;
 /// How long a request that only watches the node waits for the cluster's latest list of users.
-const WATCHERS_PATIENCE: Duration = Duration::from_secs(1);
+const WATCHERS_TIME_LIMIT: Duration = Duration::from_secs(1);
 const REFUSAL_LOG_SPACING: Duration = Duration::from_secs(1);
 
 pub struct Access {
@@ -79,7 +79,7 @@ impl Access {
         Self {
             node,
             administrator: credentials.map(|credentials| credentials.administrator.clone()),
-            queue: Queue::new(MOST_WAITING_STRANGERS),
+            queue: Queue::new(MAX_WAITING_STRANGERS),
             hashing: Semaphore::new(1),
             refusals: AtomicU64::new(0),
             refusal_logged: Mutex::default(),
@@ -98,7 +98,7 @@ impl Access {
         }
         let catalog = tokio::select! {
             latest = self.node.catalog() => latest?,
-            () = tokio::time::sleep(WATCHERS_PATIENCE), if purpose == Purpose::Watching => {
+            () = tokio::time::sleep(WATCHERS_TIME_LIMIT), if purpose == Purpose::Watching => {
                 if !self.node.knows_catalog() {
                     let message = "this node has not reached its cluster since it started, so it knows no users yet";
                     return Err(Error::new(node::UNAVAILABLE, message).with_hint("Try again."));

@@ -37,8 +37,8 @@ use crate::access::{Caller, NOT_AUTHENTICATED, Purpose};
 use crate::listener::{Guest, Socket};
 
 /// What a stream may send ahead of being read, which is also its most for each round trip.
-const LEAST_STREAM_WINDOW_BYTES: u64 = 64 << 10;
-const MOST_STREAM_WINDOW_BYTES: u64 = 2 << 20;
+const MIN_STREAM_WINDOW_BYTES: u64 = 64 << 10;
+const MAX_STREAM_WINDOW_BYTES: u64 = 2 << 20;
 /// Between those, this many windows would fill the node's memory.
 const STREAM_WINDOWS_IN_MEMORY: u64 = 2048;
 /// Larger than all its streams' windows, so that a slowed producer never holds up its neighbours on a connection.
@@ -66,7 +66,7 @@ struct Service {
 pub async fn serve(gateway: Arc<Gateway>, sockets: BoxStream<'static, Socket>) -> io::Result<()> {
     let memory = gateway.node.memory();
     let window_bytes = memory.limit_bytes() / STREAM_WINDOWS_IN_MEMORY;
-    let window_bytes = window_bytes.clamp(LEAST_STREAM_WINDOW_BYTES, MOST_STREAM_WINDOW_BYTES);
+    let window_bytes = window_bytes.clamp(MIN_STREAM_WINDOW_BYTES, MAX_STREAM_WINDOW_BYTES);
     let lane_bytes = INBOX_BYTES.min(memory.limit_bytes() / 16) as usize;
     let [room, readers_room] = [lane_bytes, lane_bytes.min(flight_sql::MAX_PARAMETER_BYTES)]
         .map(|lane_bytes| Room::new(lane_bytes, window_bytes as usize, memory.clone()));

@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use futures::stream::{self, BoxStream, StreamExt};
 pub use guest::Guest;
-use guest::{Patience, Watched};
+use guest::{TimeLimit, Watched};
 use node::Node;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite, DuplexStream, ReadBuf};
@@ -72,7 +72,7 @@ pub struct Socket {
     pub guest: Arc<Guest>,
     /// Is shown every byte that is read.
     observer: Option<Observer>,
-    patience: Patience,
+    time_limit: TimeLimit,
 }
 
 type Observer = Box<dyn FnMut(&[u8]) + Send + Sync>;
@@ -224,7 +224,7 @@ fn tuned(stream: TcpStream) -> TcpStream {
 
 impl Socket {
     fn new(io: Box<dyn Io>, guest: Arc<Guest>) -> Self {
-        Self { io, guest, observer: None, patience: Patience::default() }
+        Self { io, guest, observer: None, time_limit: TimeLimit::default() }
     }
 
     pub async fn encrypt(self, tls: &TlsAcceptor) -> io::Result<Self> {
@@ -247,7 +247,7 @@ impl AsyncRead for Socket {
         let before = buffer.filled().len();
         if self.observer.is_some() && self.guest.is_stranger() {
             if self.guest.poll_may_call(context)?.is_pending() {
-                return self.patience.poll_end(context);
+                return self.time_limit.poll_end(context);
             }
             let mut piece = [0; STRANGER_READ_BYTES];
             let mut piece = ReadBuf::new(&mut piece[..STRANGER_READ_BYTES.min(buffer.remaining())]);

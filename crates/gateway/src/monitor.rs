@@ -15,11 +15,11 @@ use parking_lot::Mutex;
 pub use survey::Survey;
 use tokio::sync::watch;
 
-const LEAST_SURVEY_LIFE: Duration = Duration::from_millis(900);
+const MIN_SURVEY_LIFE: Duration = Duration::from_millis(900);
 /// So however many people watch through one node, it asks at most a hundred others a second.
 const SURVEY_LIFE_A_NODE: Duration = Duration::from_millis(10);
 /// A silent node holds a survey up, just when the rest of the facts matter most. After this the last one has to do.
-const PATIENCE: Duration = Duration::from_millis(1500);
+const TIME_LIMIT: Duration = Duration::from_millis(1500);
 
 pub struct Monitor {
     node: Node,
@@ -56,13 +56,13 @@ impl Monitor {
             let (node, latest, due) = (self.node.clone(), self.survey.clone(), self.due.clone());
             tokio::spawn(async move {
                 let survey = Survey::of(node.status().await, &node.known_catalog());
-                let life = LEAST_SURVEY_LIFE.max(SURVEY_LIFE_A_NODE * survey.nodes.len() as u32);
+                let life = MIN_SURVEY_LIFE.max(SURVEY_LIFE_A_NODE * survey.nodes.len() as u32);
                 *due.lock() = Some(Instant::now() + life);
                 latest.send_replace(Arc::new(survey));
             });
         }
         if self.due.lock().is_none() {
-            tokio::time::timeout(PATIENCE, surveys.changed()).await.ok();
+            tokio::time::timeout(TIME_LIMIT, surveys.changed()).await.ok();
         }
         surveys.borrow().clone()
     }

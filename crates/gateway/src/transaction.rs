@@ -35,7 +35,7 @@ const WRITE_LIMIT_BYTES: usize = 1 << 30;
 const COLUMN_OVERHEAD_BYTES: usize = 256;
 /// So much of a transaction's changes to the catalog is not charged, so that a `DROP` works however full the node is.
 const FREE_DEFERRED_BYTES: usize = 256 << 10;
-const MOST_SAVEPOINTS: usize = 1000;
+const MAX_SAVEPOINTS: usize = 1000;
 const WRITE_IN_PARTS: &str = "Nothing was applied. Write it in smaller parts, or through Flight.";
 
 const READ_ONLY: SqlState = SqlState::new(b"25006");
@@ -274,10 +274,10 @@ impl Transaction {
 
     pub fn savepoint(&mut self, name: String) -> Result<()> {
         self.require_block("SAVEPOINT")?;
-        if self.state.savepoints.len() == MOST_SAVEPOINTS {
+        if self.state.savepoints.len() == MAX_SAVEPOINTS {
             return Err(Error::new(
                 SqlState::LIMIT_EXCEEDED,
-                format!("at most {MOST_SAVEPOINTS} savepoints may be open"),
+                format!("at most {MAX_SAVEPOINTS} savepoints may be open"),
             ));
         }
         self.state.savepoints_made += 1;

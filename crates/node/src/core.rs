@@ -6,14 +6,14 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use control::{Checkpoints, Control, Era, NodeId, Pressure, Room};
+use control::{Checkpoints, Control, Topology, NodeId, Pressure, Headroom};
 use parking_lot::Mutex;
 use sql::{Catalog, Result};
 use tokio::sync::watch;
-use trace::{PlaceSet, Time};
+use trace::{HashRanges, Time};
 
 use crate::errors::{from_control, unavailable};
-use crate::patience::Pulse;
+use crate::time_limit::Pulse;
 
 const OUTLOOK_PERIOD: Duration = Duration::from_millis(200);
 
@@ -31,7 +31,7 @@ pub struct Core {
 #[derive(Clone)]
 pub struct Progress {
     /// The generation that this node takes part in, if any.
-    pub tenure: Option<Tenure>,
+    pub local_topology: Option<LocalTopology>,
     /// Whether that generation's ticks have begun, which says that every member has rebuilt its shards.
     pub ticking: bool,
     pub committed: Time,
@@ -51,33 +51,33 @@ pub struct Progress {
 
 /// A generation, and this node's place in it.
 #[derive(Clone)]
-pub struct Tenure {
-    pub era: Arc<Era>,
+pub struct LocalTopology {
+    pub topology: Arc<Topology>,
     pub me: NodeId,
     /// This one included.
     pub nodes_on_machine: usize,
-    /// Each member's places. Polls need them too often to search the shards.
-    owned: Arc<[PlaceSet]>,
+    /// Each member's key hashes. Polls need them too often to search the shards.
+    owned: Arc<[HashRanges]>,
 }
 
-impl Tenure {
-    pub fn new(era: Arc<Era>, me: NodeId) -> Self {
-        let mut owned = vec![Vec::new(); era.members.len()];
-        era.shards.iter().for_each(|shard| owned[shard.owner.node.index()].push(shard.range));
-        let nodes_on_machine = era.members.iter().filter(|member| member.machine == era.member(me).machine).count();
-        Self { era, me, nodes_on_machine, owned: owned.into_iter().map(PlaceSet::from).collect() }
+impl LocalTopology {
+    pub fn new(topology: Arc<Topology>, me: NodeId) -> Self {
+        let mut owned = vec![Vec::new(); topology.members.len()];
+        topology.shards.iter().for_each(|shard| owned[shard.owner.node.index()].push(shard.range));
+        let nodes_on_machine = topology.members.iter().filter(|member| member.machine == topology.member(me).machine).count();
+        Self { topology, me, nodes_on_machine, owned: owned.into_iter().map(HashRanges::from).collect() }
     }
 
-    /// The places that the members at these positions own between them.
-    pub fn owned_by(&self, members: Range<usize>) -> PlaceSet {
-        self.owned[members].iter().flat_map(PlaceSet::ranges).copied().collect()
+    /// The key hashes that the members at these positions own between them.
+    pub fn owned_by(&self, members: Range<usize>) -> HashRanges {
+        self.owned[members].iter().flat_map(HashRanges::ranges).copied().collect()
     }
 }
 
 impl Default for Progress {
     fn default() -> Self {
         Self {
-            tenure: None,
+            local_topology: None,
             ticking: false,
             committed: Time::MIN,
             shown: Time::MIN,
@@ -85,7 +85,7 @@ impl Default for Progress {
             last_reopened: Time::MIN,
             catalog: Arc::default(),
             catalog_version: 0,
-            pressure: Pressure { inserts: Room::NONE_YET, deletes: Room::NONE_YET, spare_disk_bytes: 0 },
+            pressure: Pressure { inserts: Headroom::NONE_YET, deletes: Headroom::NONE_YET, spare_disk_bytes: 0 },
             checkpoints: Checkpoints::default(),
             failure: None,
         }
@@ -108,9 +108,9 @@ impl Core {
     }
 
     /// Waits until this node takes part in a generation whose ticks have begun.
-    pub async fn serving(&self) -> Result<Tenure> {
+    pub async fn serving(&self) -> Result<LocalTopology> {
         let progress = self.patiently(self.until(|progress| progress.ticking)).await?;
-        progress.tenure.ok_or_else(|| unavailable(self.why_waiting()))
+        progress.local_topology.ok_or_else(|| unavailable(self.why_waiting()))
     }
 
     /// Waits, without a bound, until recovery has stopped because shards don't fit in memory.

@@ -1,13 +1,13 @@
 //! What a node remembers of its cluster's recent past: a sample for each second, and the events that mattered.
 //!
-//! All of it comes from what every member hears anyway, in commits and eras. So any node can tell it, at no cost to the
+//! All of it comes from what every member hears anyway, in commits and topologies. So any node can tell it, at no cost to the
 //! others, and also while it can reach none of them. It is bounded, and ends with the process.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
-use control::{Demand, Era};
+use control::{Demand, Topology};
 use serde::Serialize;
 
 use crate::Status;
@@ -16,9 +16,9 @@ use crate::start::Parts;
 const SAMPLE_PERIOD: Duration = Duration::from_secs(1);
 const LOOKS_A_SAMPLE: usize = 5;
 /// Each step of a move stops the ticks for a moment. Only a longer pause is an event.
-const LEAST_PAUSE: Duration = Duration::from_secs(1);
-const MOST_SAMPLES: usize = 900;
-const MOST_EVENTS: usize = 200;
+const MIN_PAUSE: Duration = Duration::from_secs(1);
+const MAX_SAMPLES: usize = 900;
+const MAX_EVENTS: usize = 200;
 
 /// One second. The five parts of `freshness_ms` are those of its slowest tick.
 #[derive(Clone, Copy, Debug, Default, Serialize)]
@@ -108,12 +108,12 @@ impl History {
         self.events.iter().cloned().collect()
     }
 
-    pub fn enter(&mut self, era: &Era) {
+    pub fn enter(&mut self, topology: &Topology) {
         self.generation_updates = 0;
         // Only an eviction's cause names an absent node. Their number also grows for a node that was itself away.
-        let lost_a_node = era.absent.iter().any(|member| era.cause.starts_with(&format!("{} ", member.address)));
+        let lost_a_node = topology.absent.iter().any(|member| topology.cause.starts_with(&format!("{} ", member.address)));
         let severity = if lost_a_node { Severity::Critical } else { Severity::Notice };
-        self.note(severity, format!("Generation {}: {}", era.generation, era.cause));
+        self.note(severity, format!("Generation {}: {}", topology.generation, topology.cause));
     }
 
     /// Counts a tick that has committed.
@@ -141,7 +141,7 @@ impl History {
         if sample.ticks == 0 {
             (sample.freshness_ms, sample.stalled_ms) = (millis(since_commit), millis(since_commit));
         }
-        push_within(&mut self.samples, sample, MOST_SAMPLES);
+        push_within(&mut self.samples, sample, MAX_SAMPLES);
     }
 
     fn note(&mut self, severity: Severity, what: String) {
@@ -149,7 +149,7 @@ impl History {
             Severity::Good | Severity::Notice => tracing::info!(?severity, "{what}"),
             Severity::Warning | Severity::Critical => tracing::warn!(?severity, "{what}"),
         }
-        push_within(&mut self.events, Event { time: wall_ms(), severity, what }, MOST_EVENTS);
+        push_within(&mut self.events, Event { time: wall_ms(), severity, what }, MAX_EVENTS);
     }
 }
 
@@ -166,7 +166,7 @@ impl Watch {
         use Severity::{Critical, Good, Warning};
         self.has_been_ready |= status.ready;
         let (short, missing) = (status.shards_short_of_copies, status.missing.len());
-        let has_stopped = self.has_been_ready && !status.ready && now >= last_commit + LEAST_PAUSE;
+        let has_stopped = self.has_been_ready && !status.ready && now >= last_commit + MIN_PAUSE;
         let refuses = status.ready && status.waiting.is_some();
         let why = status.waiting.unwrap_or_else(|| "shards are being loaded".into());
         let straggler = status.stragglers.iter().find(|straggler| !straggler.shed);

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::core::blocking;
 use crate::read::unless_unreadable;
 use crate::start::Parts;
-use crate::workers::Desk;
+use crate::workers::WorkerState;
 
 const NAMED_KEYS: usize = 5;
 const VALUE_CHARACTERS: usize = 60;
@@ -49,12 +49,12 @@ impl Parts {
         let (catalog, worker) = {
             let progress = self.core.progress.borrow();
             let own = progress
-                .tenure
+                .local_topology
                 .as_ref()
-                .and_then(|tenure| tenure.era.shards.iter().find(|s| s.owner.node == tenure.me));
+                .and_then(|local_topology| local_topology.topology.shards.iter().find(|s| s.owner.node == local_topology.me));
             (progress.catalog.clone(), own.map_or(0, |shard| shard.owner.worker as usize))
         };
-        let spread = self.workers.ask(worker, |desk| spread(desk)).await;
+        let spread = self.workers.ask(worker, |worker_state| spread(worker_state)).await;
         let describe = move |(id, count, reader): (ArrangementId, usize, Reader)| {
             let relation = crate::status::relation_names(&catalog).get(&id).map(|name| name.to_string());
             let largest = unless_unreadable(|| Ok(largest(&reader))).unwrap_or_default();
@@ -64,9 +64,9 @@ impl Parts {
     }
 }
 
-fn spread(desk: &Desk) -> Vec<(ArrangementId, usize, Reader)> {
-    let spread = desk.worker.stats().into_iter().filter(|stats| stats.hot_keys > 0);
-    spread.filter_map(|stats| Some((stats.id, stats.hot_keys, desk.worker.reader(stats.id)?))).collect()
+fn spread(worker_state: &WorkerState) -> Vec<(ArrangementId, usize, Reader)> {
+    let spread = worker_state.worker.stats().into_iter().filter(|stats| stats.hot_keys > 0);
+    spread.filter_map(|stats| Some((stats.id, stats.hot_keys, worker_state.worker.reader(stats.id)?))).collect()
 }
 
 fn largest(reader: &Reader) -> Vec<HotKeyStatus> {

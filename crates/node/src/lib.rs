@@ -5,14 +5,14 @@
 //! cluster waits through a failure for under 15 s, and then fails with [`UNAVAILABLE`].
 
 mod blame;
-mod copies;
+mod replicas;
 mod core;
 mod errors;
 mod growth;
 mod history;
 mod hot_keys;
 mod memory;
-mod patience;
+mod time_limit;
 mod read;
 mod start;
 mod status;
@@ -37,7 +37,7 @@ pub use exchange::{Address, Tls};
 pub use history::{Event, Sample, Severity};
 pub use hot_keys::{HotKeyStatus, HotKeysStatus};
 pub use memory::{Mark, Memory};
-pub use patience::{next_request, request, streamed_request};
+pub use time_limit::{next_request, request, streamed_request};
 pub use read::{Change, Contact, Reading, Start, Subscribe};
 pub use status::{ArrangementStatus, NodeStatus, Status, WorkerStatus};
 pub use trace::Time;
@@ -297,13 +297,13 @@ impl Node {
     /// Those of the members, in the same order on each. There are none while this node is in no generation.
     pub fn member_incarnations(&self) -> Vec<u64> {
         let progress = self.0.core.progress.borrow();
-        progress.tenure.iter().flat_map(|tenure| &tenure.era.members).map(|member| member.incarnation.0).collect()
+        progress.local_topology.iter().flat_map(|local_topology| &local_topology.topology.members).map(|member| member.incarnation.0).collect()
     }
 
     /// The nodes that this node's latest generation goes on without. It answers at once, even during a recovery.
     pub fn evicted(&self) -> Vec<String> {
-        let era = self.0.core.control.outlook().era;
-        era.iter().flat_map(|era| &era.absent).map(|member| member.address.to_string()).collect()
+        let topology = self.0.core.control.outlook().topology;
+        topology.iter().flat_map(|topology| &topology.absent).map(|member| member.address.to_string()).collect()
     }
 
     /// The cluster as this node knows it, without asking any other. It lists no nodes.

@@ -22,7 +22,7 @@ const GIVE_BACK_SPACING: Duration = Duration::from_millis(10);
 /// Otherwise freed memory goes back once it has been idle for this long, which a busy worker's never is.
 const IDLE: Duration = Duration::from_secs(8);
 /// Below this limit, memory that comes two megabytes at a time is too coarse.
-const LEAST_LIMIT_FOR_HUGE_PAGES: u64 = 1 << 30;
+const MIN_LIMIT_FOR_HUGE_PAGES: u64 = 1 << 30;
 /// About what a node takes before it has any rows.
 const EMPTY_NODE_BYTES: u64 = 64 << 20;
 /// A step is small while it holds no more than the limit divided by this.
@@ -166,7 +166,7 @@ impl Memory {
     /// Runs for as long as the node.
     pub(crate) async fn give_back_idle(self: Arc<Self>) {
         loop {
-            let is_short = self.limit_bytes < LEAST_LIMIT_FOR_HUGE_PAGES || self.is_past(Mark::GiveBack);
+            let is_short = self.limit_bytes < MIN_LIMIT_FOR_HUGE_PAGES || self.is_past(Mark::GiveBack);
             blocking(move || heap::give_back_idle(is_short)).await;
             tokio::time::sleep(IDLE).await;
         }

@@ -11,11 +11,11 @@ use std::time::{Duration, Instant};
 use futures::{Stream, StreamExt, stream};
 use sql::Result;
 
-use crate::core::{Core, Tenure};
+use crate::core::{Core, LocalTopology};
 use crate::errors::unavailable;
 
 /// Clients are promised 15 s.
-const PATIENCE: Duration = Duration::from_secs(13);
+const TIME_LIMIT: Duration = Duration::from_secs(13);
 /// Ticks stand still if none has committed for this long,
 const STALL: Duration = Duration::from_secs(3);
 /// or for this long, if a generation has ended during the wait.
@@ -59,7 +59,7 @@ pub(crate) fn waited() -> Duration {
 
 /// Ends one more attempt at something that has been failing since `since`, and says why.
 pub(crate) async fn too_late(since: Instant) -> sql::Error {
-    tokio::time::sleep_until((since + PATIENCE).max(Instant::now() + LAST_TRY).into()).await;
+    tokio::time::sleep_until((since + TIME_LIMIT).max(Instant::now() + LAST_TRY).into()).await;
     out_of_reach()
 }
 
@@ -135,7 +135,7 @@ impl Pulse {
     pub fn is_overdue(&self, began: Instant, now: Instant) -> bool {
         let met_a_failure = self.generation_ended > began;
         let stall = if met_a_failure { STALL_IN_A_FAILURE } else { STALL };
-        now >= began + PATIENCE && (now >= self.committed + stall || (met_a_failure && self.writes_stand_still))
+        now >= began + TIME_LIMIT && (now >= self.committed + stall || (met_a_failure && self.writes_stand_still))
     }
 }
 
@@ -165,7 +165,7 @@ impl Work {
             return false;
         }
         let is_set_back_again = pulse.stall(now).is_some_and(|stall| lost >= stall + STALL_IN_A_FAILURE);
-        taken >= PATIENCE && (lost >= PATIENCE.min(taken / 2) || is_set_back_again)
+        taken >= TIME_LIMIT && (lost >= TIME_LIMIT.min(taken / 2) || is_set_back_again)
     }
 }
 
@@ -195,7 +195,7 @@ impl Core {
     ) -> Result<T> {
         let (mut event, mut drained) = (pin!(event), self.drained.subscribe());
         loop {
-            let next_look = (began + PATIENCE).max(Instant::now() + 4 * RETRY_PAUSE);
+            let next_look = (began + TIME_LIMIT).max(Instant::now() + 4 * RETRY_PAUSE);
             tokio::select! {
                 biased;
                 outcome = &mut event => return Ok(outcome),
@@ -209,11 +209,11 @@ impl Core {
     }
 
     /// Waits before another attempt at something that has been failing since `since`, though ticks may be going on.
-    pub async fn serving_again(&self, since: Instant) -> Result<Tenure> {
+    pub async fn serving_again(&self, since: Instant) -> Result<LocalTopology> {
         self.pause().await;
-        let deadline = since + PATIENCE;
+        let deadline = since + TIME_LIMIT;
         match tokio::time::timeout_at(deadline.into(), self.serving()).await {
-            Ok(tenure) if Instant::now() < deadline => tenure,
+            Ok(local_topology) if Instant::now() < deadline => local_topology,
             Ok(_) => Err(out_of_reach()),
             Err(_) => Err(unavailable(self.why_waiting())),
         }

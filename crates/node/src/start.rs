@@ -10,7 +10,7 @@ use sql::{Error, Result, SqlState};
 use store::{Folder, Store};
 use tokio::sync::mpsc;
 
-use crate::copies::Replication;
+use crate::replicas::Replication;
 use crate::core::{Core, blocking};
 use crate::history::History;
 use crate::memory::Memory;
@@ -38,7 +38,7 @@ pub struct Parts {
 }
 
 pub async fn start(config: Config) -> Result<Arc<Parts>> {
-    host::spawn_blocking(copies::build_id);
+    host::spawn_blocking(replicas::build_id);
     let dir = config.dir.clone();
     let (folder, store) = blocking(move || {
         let folder = Folder::open(dir)?;

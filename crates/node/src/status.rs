@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use control::{Era, Incarnation, Measurements, Member, NodeId, Outlook, Remedy, Shard, Straggler};
+use control::{Topology, Incarnation, Measurements, Member, NodeId, Outlook, Remedy, Shard, Straggler};
 use dataflow::{ArrangementId, Reader};
 use exchange::{Call, Survey, Traffic};
 use futures::future::join_all;
@@ -19,7 +19,7 @@ use crate::hot_keys::HotKeysStatus;
 use crate::read::unless_unreadable;
 use crate::start::Parts;
 use crate::system::{resident_bytes, thread_cpu_time};
-use crate::workers::Desk;
+use crate::workers::WorkerState;
 
 /// A second for the answer, and some more for making a few dozen links at the first request.
 const STATUS_TIMEOUT: Duration = Duration::from_millis(1250);
@@ -169,8 +169,8 @@ pub struct ArrangementStatus {
 pub(crate) struct Meters {
     pub ticks: AtomicU64,
     pub last_tick_micros: AtomicU64,
-    /// The era whose shards were last counted, and its counts.
-    counted: Mutex<(Weak<Era>, (usize, usize))>,
+    /// The topology whose shards were last counted, and its counts.
+    counted: Mutex<(Weak<Topology>, (usize, usize))>,
     /// Each worker's last answer.
     answers: Mutex<BTreeMap<usize, WorkerStatus>>,
     /// The workers that have yet to come to a question that was given up. They are asked no more meanwhile.
@@ -178,11 +178,11 @@ pub(crate) struct Meters {
 }
 
 impl Meters {
-    /// Counted once for each era, since they are asked for several times a second and a large cluster has many shards.
-    fn shards_short_and_moving(&self, era: &Arc<Era>) -> (usize, usize) {
+    /// Counted once for each topology, since they are asked for several times a second and a large cluster has many shards.
+    fn shards_short_and_moving(&self, topology: &Arc<Topology>) -> (usize, usize) {
         let mut counted = self.counted.lock();
-        if counted.0.as_ptr() != Arc::as_ptr(era) {
-            *counted = (Arc::downgrade(era), (era.shards_short_of_copies(), era.shards_moving()));
+        if counted.0.as_ptr() != Arc::as_ptr(topology) {
+            *counted = (Arc::downgrade(topology), (topology.shards_short_of_copies(), topology.shards_moving()));
         }
         counted.1
     }
@@ -232,7 +232,7 @@ impl Parts {
         let Meters { answers, late, .. } = &self.meters;
         if !late.lock().contains(&worker) {
             let catalog = self.core.progress.borrow().catalog.clone();
-            let answer = self.workers.ask(worker, move |desk| (worker_status(desk, &catalog), views_with_errors(desk)));
+            let answer = self.workers.ask(worker, move |worker_state| (worker_status(worker_state, &catalog), views_with_errors(worker_state)));
             if let Ok((status, views)) = tokio::time::timeout(MAX_WORKER_WAIT, answer).await {
                 let status = with_errors_of_rows(status, views).await;
                 answers.lock().insert(worker, status.clone());
@@ -264,24 +264,24 @@ impl Parts {
             set_aside: catalog.set_aside().map(|(name, why)| (name.to_owned(), why.to_owned())).collect(),
             ..Status::default()
         };
-        let Some(era) = outlook.era else { return alone };
-        let read_only = || (!era.writable).then(|| "too few machines are up to save writes".to_owned());
+        let Some(topology) = outlook.topology else { return alone };
+        let read_only = || (!topology.writable).then(|| "too few machines are up to save writes".to_owned());
         let full = self.core.progress.borrow().pressure.inserts.full();
         let full = full.map(|resource| format!("a node's {resource} is full, so only writes that delete are taken"));
-        let (shards_short_of_copies, shards_moving) = self.meters.shards_short_and_moving(&era);
-        let shed = era.shed.iter().map(|shed| Straggler {
+        let (shards_short_of_copies, shards_moving) = self.meters.shards_short_and_moving(&topology);
+        let shed = topology.shed.iter().map(|shed| Straggler {
             address: shed.member.address.clone(),
             slowness: shed.slowness,
             remedy: Remedy::Shed { probation_s: shed.probation_s },
         });
         Status {
             stragglers: outlook.stragglers.into_iter().chain(shed).map(StragglerStatus::from).collect(),
-            generation: era.generation.0,
+            generation: topology.generation.0,
             shards_short_of_copies,
             shards_moving,
-            shards: era.shards.len(),
-            copies: era.copies,
-            coordinator: Some(era.coordinator.to_string()),
+            shards: topology.shards.len(),
+            copies: topology.copies,
+            coordinator: Some(topology.coordinator.to_string()),
             waiting: alone.waiting.clone().or_else(read_only).or(full),
             ..alone
         }
@@ -290,39 +290,39 @@ impl Parts {
     pub(crate) async fn status(&self) -> Status {
         let outlook = self.core.control.outlook();
         let mut outline = self.outline_of(outlook.clone());
-        let Some(era) = outlook.era else {
+        let Some(topology) = outlook.topology else {
             return Status { nodes: vec![self.own_status().await], ..outline };
         };
-        let asked = || era.members.iter().chain(era.shed.iter().map(|shed| &shed.member));
+        let asked = || topology.members.iter().chain(topology.shed.iter().map(|shed| &shed.member));
         let addresses = Vec::from_iter(asked().map(|member| member.address.clone()));
         let answers = self.network.survey(&STATUS, &addresses).await;
         // Another process at a member's address has yet to join, and its disk may be empty.
         let is_replaced = |node: NodeId| {
-            answers[node.index()].as_ref().is_some_and(|(answered, _)| *answered != era.member(node).incarnation)
+            answers[node.index()].as_ref().is_some_and(|(answered, _)| *answered != topology.member(node).incarnation)
         };
         let is_short =
-            |shard: &&Shard| era.is_short_of_copies(shard) || shard.copies.iter().any(|copy| is_replaced(copy.node));
-        if era.nodes().any(is_replaced) {
-            outline.shards_short_of_copies = era.shards.iter().filter(is_short).count();
+            |shard: &&Shard| topology.is_short_of_copies(shard) || shard.copies.iter().any(|copy| is_replaced(copy.node));
+        if topology.nodes().any(is_replaced) {
+            outline.shards_short_of_copies = topology.shards.iter().filter(is_short).count();
         }
         let is_unfilled = |shard: &&Shard| shard.copies.iter().any(|copy| !copy.whole || is_replaced(copy.node));
-        outline.shards_being_copied = era.shards.iter().filter(is_unfilled).count();
+        outline.shards_being_copied = topology.shards.iter().filter(is_unfilled).count();
         let of_member = |(member, answer): (&Member, Option<(Incarnation, NodeStatus)>)| {
             answer.filter(|(answered, _)| *answered == member.incarnation).map(|(_, own)| own)
         };
         let answers = asked().zip(answers).map(of_member);
         let describe = |(member, answer): (&Member, Option<NodeStatus>)| match answer {
             None => down(member),
-            Some(own) if era.shed_at(&member.address).is_some() => {
+            Some(own) if topology.shed_at(&member.address).is_some() => {
                 NodeStatus { shed: true, measurements: own.measurements, ..down(member) }
             }
             Some(own) => own,
         };
         let mut nodes = Vec::from_iter(asked().zip(answers).map(describe));
-        for (node, member) in nodes.iter_mut().zip(&era.members) {
-            node.draining = era.draining.contains(&member.address);
+        for (node, member) in nodes.iter_mut().zip(&topology.members) {
+            node.draining = topology.draining.contains(&member.address);
         }
-        nodes.extend(era.absent.iter().filter(|member| era.shed_at(&member.address).is_none()).map(down));
+        nodes.extend(topology.absent.iter().filter(|member| topology.shed_at(&member.address).is_none()).map(down));
         // A worker that is stuck must not keep the operator from seeing that.
         let hot_keys = tokio::time::timeout(STATUS_TIMEOUT, self.hot_keys()).await.unwrap_or_default();
         Status { nodes, hot_keys: hot_keys.into_values().collect(), ..outline }
@@ -359,13 +359,13 @@ pub(crate) fn relation_names(catalog: &Catalog) -> BTreeMap<ArrangementId, &str>
 }
 
 /// The views that a row may be making fail, each with its latest committed time.
-fn views_with_errors(desk: &Desk) -> Vec<(ArrangementId, Reader, Time)> {
+fn views_with_errors(worker_state: &WorkerState) -> Vec<(ArrangementId, Reader, Time)> {
     let view = |id| {
-        let reader = desk.worker.reader(id)?;
-        let time = reader.frontier.min(desk.committed);
+        let reader = worker_state.worker.reader(id)?;
+        let time = reader.frontier.min(worker_state.committed);
         (reader.since <= time).then_some((id, reader, time))
     };
-    desk.worker.views_with_errors().into_iter().filter_map(view).collect()
+    worker_state.worker.views_with_errors().into_iter().filter_map(view).collect()
 }
 
 async fn with_errors_of_rows(mut status: WorkerStatus, views: Vec<(ArrangementId, Reader, Time)>) -> WorkerStatus {
@@ -382,7 +382,7 @@ async fn with_errors_of_rows(mut status: WorkerStatus, views: Vec<(ArrangementId
     status
 }
 
-fn worker_status(desk: &Desk, catalog: &Catalog) -> WorkerStatus {
+fn worker_status(worker_state: &WorkerState, catalog: &Catalog) -> WorkerStatus {
     let names = relation_names(catalog);
     let describe = |stats: dataflow::ArrangementStats| ArrangementStatus {
         id: stats.id.to_string(),
@@ -397,19 +397,19 @@ fn worker_status(desk: &Desk, catalog: &Catalog) -> WorkerStatus {
         built_share: stats.built_share,
         built_at: stats.built_at.0,
         hot_keys: stats.hot_keys,
-        frontier: desk.worker.frontier(stats.id).map(|time| time.0),
+        frontier: worker_state.worker.frontier(stats.id).map(|time| time.0),
         failure: stats.failure,
     };
-    let arrangements = Vec::from_iter(desk.worker.stats().into_iter().map(describe));
-    let (cpu_share, busy_share) = desk.effort.shares();
+    let arrangements = Vec::from_iter(worker_state.worker.stats().into_iter().map(describe));
+    let (cpu_share, busy_share) = worker_state.effort.shares();
     WorkerStatus {
         late: false,
         cpu_share,
         busy_share,
-        recomputations: desk.recomputations,
+        recomputations: worker_state.recomputations,
         stored_bytes: arrangements.iter().map(|arrangement| arrangement.stored_bytes).sum(),
         stored_updates: arrangements.iter().map(|arrangement| arrangement.stored_updates).sum(),
-        longest_step_ms: desk.longest_step.as_secs_f64() * 1e3,
+        longest_step_ms: worker_state.longest_step.as_secs_f64() * 1e3,
         live_bytes: arrangements.iter().map(|arrangement| arrangement.live_bytes).sum(),
         cpu_seconds: thread_cpu_time().as_secs_f64(),
         arrangements,

@@ -13,7 +13,7 @@ use dataflow::{ArrangementId, Event, Overflow, Plan, Reader, Recomputation, Shor
 use parking_lot::Mutex;
 use sql::RelationId;
 use tokio::sync::{Notify, oneshot};
-use trace::{Generation, Thrift, Time, Unreadable};
+use trace::{Generation, CompactionMode, Time, Unreadable};
 
 use crate::blame::Causes;
 use crate::growth::Growth;
@@ -22,10 +22,10 @@ use crate::system::{Effort, thread_cpu_time};
 
 /// What a worker's thread owns.
 #[derive(Default)]
-pub struct Desk {
+pub struct WorkerState {
     pub worker: Worker,
     pub generation: Generation,
-    /// Whether every worker has its tables in this generation. Until then some of this one's places may be missing.
+    /// Whether every worker has its tables in this generation. Until then some of this one's key hashes may be missing.
     pub loaded: bool,
     /// The last time that the worker was told is committed, and the plan at that time.
     pub committed: Time,
@@ -53,7 +53,7 @@ const WEIGHING_PERIOD: Duration = Duration::from_millis(500);
 /// keep only this share of the limit, which leaves most of the room for deletes.
 const MAX_OVERFLOW_PERCENT: usize = 4;
 
-type Job = Box<dyn FnOnce(&mut Desk) + Send>;
+type Job = Box<dyn FnOnce(&mut WorkerState) + Send>;
 
 /// The node's workers. Their queues are bounded by their senders, each of which waits for an answer or for a tick.
 pub struct Workers {
@@ -120,20 +120,20 @@ impl Workers {
             let weight = stored_bytes.clone();
             let mut weighed = Instant::now();
             let step_memory = memory.clone();
-            let before_step = move |desk: &mut Desk| {
+            let before_step = move |worker_state: &mut WorkerState| {
                 if weighed.elapsed() >= WEIGHING_PERIOD {
-                    weight.store(desk.worker.stats().iter().map(|it| it.spines.stored_bytes).sum(), Relaxed);
+                    weight.store(worker_state.worker.stats().iter().map(|it| it.spines.stored_bytes).sum(), Relaxed);
                     weighed = Instant::now();
                 }
-                desk.mind(&memory, &causes, &overflow_bytes, index);
-                published_bytes.store(growth.follow(&desk.worker, &memory), Relaxed);
+                worker_state.mind(&memory, &causes, &overflow_bytes, index);
+                published_bytes.store(growth.follow(&worker_state.worker, &memory), Relaxed);
             };
             let wake = Arc::<Wake>::default();
             let woken = wake.clone();
             let work = async move {
                 dataflow::observe_work(observer);
                 // Every worker knows the same, so the first speaks for the node.
-                let on_loaded = if index == 0 { Desk::log_recomputations } else { |_: &Desk| {} };
+                let on_loaded = if index == 0 { WorkerState::log_recomputations } else { |_: &WorkerState| {} };
                 run(queue, step_memory, &woken, &under_way, before_step, on_loaded, report).await;
             };
             let builder = thread::Builder::new().name(format!("worker {index}")).stack_size(sql::budget::STACK_BYTES);
@@ -181,24 +181,24 @@ impl Workers {
     }
 
     /// Runs `job` on a worker's thread, after all that was sent before it.
-    pub fn tell(&self, worker: usize, job: impl FnOnce(&mut Desk) + Send + 'static) {
+    pub fn tell(&self, worker: usize, job: impl FnOnce(&mut WorkerState) + Send + 'static) {
         let Handle { jobs, wake, .. } = &self.handles[worker];
         jobs.send(Box::new(job)).expect("a worker's thread lives as long as the process");
         wake.call();
     }
 
-    pub fn tell_all(&self, job: impl FnOnce(&mut Desk) + Clone + Send + 'static) {
+    pub fn tell_all(&self, job: impl FnOnce(&mut WorkerState) + Clone + Send + 'static) {
         (0..self.count()).for_each(|worker| self.tell(worker, job.clone()));
     }
 
     /// Sends `job` now, and returns its answer.
-    pub fn ask<T: Send + 'static, J: FnOnce(&mut Desk) -> T + Send + 'static>(
+    pub fn ask<T: Send + 'static, J: FnOnce(&mut WorkerState) -> T + Send + 'static>(
         &self,
         worker: usize,
         job: J,
     ) -> impl Future<Output = T> + use<T, J> {
         let (reply, answer) = oneshot::channel();
-        self.tell(worker, move |desk| _ = reply.send(job(desk)));
+        self.tell(worker, move |worker_state| _ = reply.send(job(worker_state)));
         async {
             match answer.await {
                 Ok(answer) => answer,
@@ -217,12 +217,12 @@ impl Workers {
         through: Time,
     ) -> impl Future<Output = Option<Reader>> + use<> {
         let (reply, answer) = oneshot::channel();
-        self.tell(worker, move |desk| desk.readers.push(WaitingReader { generation, arrangement, through, reply }));
+        self.tell(worker, move |worker_state| worker_state.readers.push(WaitingReader { generation, arrangement, through, reply }));
         async { answer.await.ok() }
     }
 }
 
-impl Desk {
+impl WorkerState {
     /// A view can grow by gigabytes within one round, so each worker looks at memory before every step. While the
     /// node is full, each also says in `overflow_bytes` what its views have gained.
     fn mind(&mut self, memory: &Memory, causes: &Causes, overflow_bytes: &[AtomicUsize], index: usize) {
@@ -233,9 +233,9 @@ impl Desk {
             self.overflow = Overflow::default();
         }
         if !is_full {
-            self.worker.set_thrift(if memory.is_past(Mark::Tidy) { Thrift::Memory } else { Thrift::Time });
+            self.worker.set_compaction_mode(if memory.is_past(Mark::Tidy) { CompactionMode::Memory } else { CompactionMode::Time });
         } else {
-            self.worker.set_thrift(Thrift::LastBytes);
+            self.worker.set_compaction_mode(CompactionMode::LastBytes);
             let (limit_bytes, workers) = (memory.limit_bytes() as usize, overflow_bytes.len());
             let is_acute = memory.is_past(Mark::Views);
             let shortage = Shortage { share_bytes: limit_bytes / workers, is_acute };
@@ -265,7 +265,7 @@ impl Desk {
     }
 
     /// Runs `work`. If that needs a chunk that is lost, the worker drops everything, and idles until the next generation.
-    fn unless_unreadable<T>(&mut self, work: impl FnOnce(&mut Desk) -> T) -> Option<T> {
+    fn unless_unreadable<T>(&mut self, work: impl FnOnce(&mut WorkerState) -> T) -> Option<T> {
         match catch_unwind(AssertUnwindSafe(|| work(self))) {
             Ok(outcome) => Some(outcome),
             Err(cause) if cause.is::<Unreadable>() => {
@@ -316,46 +316,46 @@ async fn run(
     memory: Arc<Memory>,
     wake: &Wake,
     under_way: &Mutex<Option<StepUnderWay>>,
-    mut before_step: impl FnMut(&mut Desk),
-    on_loaded: impl Fn(&Desk),
+    mut before_step: impl FnMut(&mut WorkerState),
+    on_loaded: impl Fn(&WorkerState),
     report: impl Fn(Generation, Event),
 ) {
     let _guard = AbortOnPanic;
     let _reuse = heap::BlockReuse::begin();
-    let mut tuning = Tuning { clock: thread_cpu_time, program: crate::copies::build_id(), ..Tuning::default() };
+    let mut tuning = Tuning { clock: thread_cpu_time, program: crate::replicas::build_id(), ..Tuning::default() };
     for updates in [&mut tuning.allowance_updates, &mut tuning.hot_updates, &mut tuning.pass_updates] {
         *updates = host::scaled(*updates as u64) as usize;
     }
     let mut worker = Worker::new(tuning);
     worker.limit_steps(memory.clone());
-    let mut desk = Desk { worker, ..Desk::default() };
+    let mut worker_state = WorkerState { worker, ..WorkerState::default() };
     loop {
         let (before, began) = (thread_cpu_time(), Instant::now());
         wake.is_pending.store(false, Relaxed);
         *under_way.lock() = Some(StepUnderWay { began, relation: None });
         loop {
             match queue.try_recv() {
-                Ok(job) => _ = desk.unless_unreadable(job),
+                Ok(job) => _ = worker_state.unless_unreadable(job),
                 Err(mpsc::TryRecvError::Empty) => break,
                 Err(mpsc::TryRecvError::Disconnected) => return,
             }
         }
-        desk.answer_readers();
-        before_step(&mut desk);
-        let step = desk.unless_unreadable(|desk| turns::in_turn(&memory, || desk.worker.step())).unwrap_or(Step::Idle);
+        worker_state.answer_readers();
+        before_step(&mut worker_state);
+        let step = worker_state.unless_unreadable(|worker_state| turns::in_turn(&memory, || worker_state.worker.step())).unwrap_or(Step::Idle);
         sql::under_way::set(None);
-        while let Some(event) = desk.worker.poll() {
+        while let Some(event) = worker_state.worker.poll() {
             if matches!(event, Event::Loaded) {
-                desk.loaded = true;
-                desk.recomputations += desk.worker.recomputations().len() as u64;
-                on_loaded(&desk);
+                worker_state.loaded = true;
+                worker_state.recomputations += worker_state.worker.recomputations().len() as u64;
+                on_loaded(&worker_state);
             }
-            report(desk.generation, event);
+            report(worker_state.generation, event);
         }
-        desk.answer_readers();
+        worker_state.answer_readers();
         let cpu = thread_cpu_time().saturating_sub(before);
-        desk.longest_step = desk.longest_step.max(cpu);
-        desk.effort.add(began, cpu);
+        worker_state.longest_step = worker_state.longest_step.max(cpu);
+        worker_state.effort.add(began, cpu);
         if step == Step::Idle {
             *under_way.lock() = None;
             heap::tidy_this_thread();

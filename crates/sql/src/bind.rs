@@ -44,8 +44,8 @@ pub use query::QueryClauses;
 pub use write::BoundWrite;
 
 use crate::budget::{self, too_complex};
+use crate::logical_plan::{Branch, Ids, Order, Tree};
 use crate::scalar::{Column, Scalar};
-use crate::tree::{Branch, Ids, Order, Tree};
 use crate::{Catalog, Error, RelationId, Result, SqlState, ast};
 use scope::Scope;
 

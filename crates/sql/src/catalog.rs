@@ -25,7 +25,7 @@ pub(crate) use relation::Rule;
 pub use relation::{Kind, Layout, Relation, RelationId};
 
 use crate::budget::{self, Planning};
-use crate::maintain::Offer;
+use crate::lowering::Offer;
 use crate::statement::relation_name;
 use crate::{Alter, Error, Result, SqlState, UserAction, UserChange, ast};
 

@@ -18,13 +18,13 @@ mod error;
 mod evaluator;
 mod identity;
 mod kernel;
-mod maintain;
+mod logical_plan;
+mod lowering;
 pub mod print;
 mod scalar;
 mod scan;
 mod session;
 mod statement;
-mod tree;
 mod types;
 pub mod under_way;
 

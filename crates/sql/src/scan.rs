@@ -17,8 +17,8 @@ use trace::Time;
 
 use crate::budget::{Planning, refusable};
 use crate::check::diff_field;
+use crate::logical_plan::with_used;
 use crate::scalar::{Column, Columns, Evaluator, Op, Scalar, build, schema_of};
-use crate::tree::with_used;
 use crate::{Catalog, Error, Kind, Layout, Relation, RelationId, Result, SqlState};
 
 /// With more keys than this, a scan reads everything.

@@ -33,9 +33,9 @@ use crate::bind::{Binder, Bound, BoundWrite, QueryClauses};
 use crate::budget::{self, Kept, Planning};
 use crate::identity::{check_unique, removal_of};
 use crate::kernel::{convert, text_bytes};
+use crate::logical_plan::{Counts, Origin, Tree};
 use crate::scalar::{Scalar, build};
 use crate::statement::write_in;
-use crate::tree::{Counts, Origin, Tree};
 use crate::types::TextType;
 use crate::{
     Catalog, Error, Kind, Moment, Relation, Result, Scan, Source, SqlState, Statement, Verb, Write, ast, types,

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use store::{Description, Entry, Page, Part, Result, SnapshotId, Store, TickRecord};
-use trace::{Generation, PlaceRange, PlaceSet, Time};
+use trace::{Generation, HashRange, HashRanges, Time};
 
 const GENERATION: Generation = Generation(1);
 const SHARDS: usize = 3;
@@ -30,7 +30,7 @@ fn main() -> std::result::Result<(), Box<dyn std::error::Error>> {
     let (writer, through) = (store.clone(), time);
     let snapshots = thread::spawn(move || {
         timed("three snapshots of 600 MB", || {
-            PlaceRange::ALL.split(SHARDS).try_for_each(|range| {
+            HashRange::ALL.split(SHARDS).try_for_each(|range| {
                 let since = BTreeMap::new();
                 let base = Description { id: SnapshotId(0), range, parent: None, through, since, views: Bytes::new() };
                 let mut snapshot = writer.begin_snapshot(base)?;
@@ -47,7 +47,7 @@ fn main() -> std::result::Result<(), Box<dyn std::error::Error>> {
     tick("ticks of 1 MB afterwards", &store, &mut time, &batch, |ticks| ticks < 300)?;
     let store = timed("open", || Store::open(directory.path()))?;
     store.enter(GENERATION.next(), time, &Default::default(), |_| time)?;
-    let shard = PlaceRange::ALL.split(SHARDS).next().ok_or("no shard")?;
+    let shard = HashRange::ALL.split(SHARDS).next().ok_or("no shard")?;
     let read = || store.read(GENERATION, shard, Time::MIN, time)?.collect::<Result<Vec<Entry>>>();
     drop(timed("load one shard into fresh memory", read)?);
     timed("scrub", || store.scrub(u64::MAX))?;
@@ -65,11 +65,10 @@ fn timed<T>(name: &str, work: impl FnOnce() -> T) -> T {
 fn tick(name: &str, store: &Store, time: &mut Time, batch: &[Bytes], goes_on: impl Fn(usize) -> bool) -> Result<()> {
     let mut waits = Vec::new();
     while waits.is_empty() || goes_on(waits.len()) {
-        let parts =
-            PlaceRange::ALL.split(SHARDS).map(|range| Part { range, spine: 1, batch: batch.to_vec() }).collect();
+        let parts = HashRange::ALL.split(SHARDS).map(|range| Part { range, spine: 1, batch: batch.to_vec() }).collect();
         let previous = std::mem::replace(time, Time(time.0 + 1));
         let started = Instant::now();
-        store.append(&TickRecord { generation: GENERATION, previous, time: *time, held: PlaceSet::all(), parts })?;
+        store.append(&TickRecord { generation: GENERATION, previous, time: *time, held: HashRanges::all(), parts })?;
         waits.push(started.elapsed());
         thread::sleep(TICK_PAUSE);
     }

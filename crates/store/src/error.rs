@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::{fmt, io};
 
-use trace::{Generation, PlaceSet, Time};
+use trace::{Generation, HashRanges, Time};
 
 use crate::Gap;
 
@@ -68,12 +68,12 @@ pub(crate) fn during<'a>(action: &'static str, path: &'a Path) -> impl FnOnce(io
     move |source| Error::Io { action, path: path.to_owned(), source }
 }
 
-/// Something that a file should hold and doesn't: at most `places`, at the times in (`after`, `through`].
+/// Something that a file should hold and doesn't: at most `key_hashes`, at the times in (`after`, `through`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Damage {
     pub path: PathBuf,
     pub harm: Harm,
-    pub places: PlaceSet,
+    pub key_hashes: HashRanges,
     pub after: Time,
     pub through: Time,
 }
@@ -88,11 +88,16 @@ pub enum Harm {
 
 impl fmt::Display for Damage {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { path, places, after, through, .. } = self;
+        let Self { path, key_hashes, after, through, .. } = self;
         match self.harm {
             Harm::TornTail => write!(f, "{} ends in an incomplete record, after time {after}", path.display()),
             Harm::Corrupt => {
-                write!(f, "{} is damaged in places {:?}, times {after} to {through}", path.display(), places.ranges())
+                write!(
+                    f,
+                    "{} is damaged in places {:?}, times {after} to {through}",
+                    path.display(),
+                    key_hashes.ranges()
+                )
             }
         }
     }

@@ -174,7 +174,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_folder_is_open_in_one_place_at_a_time() {
+    fn a_folder_is_open_in_one_key_hash_at_a_time() {
         let root = tempfile::tempdir().unwrap();
         let path = root.path().join("a/b");
         let folder = Folder::open(&path).unwrap();

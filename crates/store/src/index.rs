@@ -1,6 +1,6 @@
 //! What each file is good for, in memory. No I/O happens here.
 //!
-//! The readable spans of different files never overlap: a snapshot takes over its places and times from
+//! The readable spans of different files never overlap: a snapshot takes over its key hashes and times from
 //! every other file. A file goes when nothing is left of its spans. Damage does not take from those
 //! spans, so what is left of a damaged file stays until its data is safe elsewhere.
 
@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use trace::{Generation, Lineage, PlaceRange, PlaceSet, Stamp, Time};
+use trace::{Generation, HashRange, HashRanges, Lineage, Stamp, Time};
 
 use crate::cover::{Holding, cut};
 use crate::error::{Damage, Error, Harm, Result};
@@ -164,7 +164,8 @@ impl Index {
         let pairs = segments().zip(segments().skip(1)).filter(|(a, b)| a.origin.generation == b.origin.generation);
         let breaks = pairs.filter_map(|(earlier, later)| {
             let (after, through) = (earlier.spans.through(), later.spans.iter().map(|span| span.after).min()?);
-            (after < through).then(|| earlier.damage(Harm::Corrupt, Span::new(earlier.spans.places(), after, through)))
+            (after < through)
+                .then(|| earlier.damage(Harm::Corrupt, Span::new(earlier.spans.key_hashes(), after, through)))
         });
         breaks.collect()
     }
@@ -174,10 +175,10 @@ impl Index {
         self.files.entry(number).and_modify(|listing| listing.bytes = bytes);
     }
 
-    /// The snapshots that have some of the same places and times as `snapshot`, and other times too.
+    /// The snapshots that have some of the same key hashes and times as `snapshot`, and other times too.
     pub fn wider_than<'a>(&'a self, snapshot: &Listing) -> impl Iterator<Item = &'a Listing> + use<'a> {
         let (after, through) = snapshot.times();
-        let own = Span::new(snapshot.spans.places(), after, through);
+        let own = Span::new(snapshot.spans.key_hashes(), after, through);
         let is_wider = move |other: &Listing| other.times().0 < after || other.times().1 > through;
         self.of_kind(Kind::Snapshot).filter(move |other| is_wider(other) && !other.readable.within(&own).is_empty())
     }
@@ -186,19 +187,19 @@ impl Index {
     pub fn add_snapshot(&mut self, mut snapshot: Listing) {
         let (after, through) = snapshot.times();
         for wider in self.wider_than(&snapshot) {
-            snapshot.release(&Span::new(wider.readable.places(), after, through));
+            snapshot.release(&Span::new(wider.readable.key_hashes(), after, through));
         }
-        let taken = Span::new(snapshot.readable.places(), after, through);
+        let taken = Span::new(snapshot.readable.key_hashes(), after, through);
         for other in self.files.values_mut() {
             other.release(&taken);
         }
         self.files.insert(snapshot.file.number, snapshot);
     }
 
-    /// Lists a pending snapshot, in place of any other of its places and checkpoint.
+    /// Lists a pending snapshot, in place of any other of its key hashes and checkpoint.
     pub fn add_pending(&mut self, snapshot: Listing) {
         let through = snapshot.times().1;
-        let taken = Span::new(snapshot.spans.places(), Time::MIN, through);
+        let taken = Span::new(snapshot.spans.key_hashes(), Time::MIN, through);
         for other in self.pending.values_mut().filter(|other| other.times().1 == through) {
             other.release(&taken);
         }
@@ -206,7 +207,7 @@ impl Index {
     }
 
     /// The latest base that has all of `range`, and the increments that follow it without a break.
-    pub fn chain(&self, range: PlaceRange) -> Vec<&Listing> {
+    pub fn chain(&self, range: HashRange) -> Vec<&Listing> {
         let whole = self.of_kind(Kind::Snapshot).filter(|snapshot| snapshot.readable.covers(range));
         let by_parent = whole.filter_map(|it| Some((it.contents.as_ref()?.description.parent, it)));
         let mut by_parent = BTreeMap::from_iter(by_parent);
@@ -240,7 +241,7 @@ impl Index {
     /// Takes damage out of the holdings, and reports it unless that is no news.
     pub fn lose(&mut self, number: u64, lost: Span) {
         if let Some(pending) = self.pending.get_mut(&number) {
-            return pending.release(&Span::new(PlaceRange::ALL, Time::MIN, Time::MAX));
+            return pending.release(&Span::new(HashRange::ALL, Time::MIN, Time::MAX));
         }
         let Some(listing) = self.files.get_mut(&number) else { return };
         if !listing.readable.within(&lost).is_empty() {
@@ -256,7 +257,7 @@ impl Index {
         let Some(mut listing) = self.files.remove(&listed.file.number) else { return };
         match listing.kind {
             Kind::Segment => {
-                let read = Span::new(PlaceRange::ALL, Time::MIN, listed.spans.through());
+                let read = Span::new(HashRange::ALL, Time::MIN, listed.spans.through());
                 let mut sound = listing.spans.within(&read);
                 losses.iter().for_each(|lost| sound.remove(lost));
                 listing.readable.remove(&read);
@@ -267,7 +268,7 @@ impl Index {
                 assert!(losses.is_empty(), "a snapshot counts only as a whole");
                 // Narrower ones may have taken some of its times meanwhile, and now give them back.
                 let (after, through) = listing.times();
-                let spans = Spans::from(Span::new(listing.spans.places(), after, through));
+                let spans = Spans::from(Span::new(listing.spans.key_hashes(), after, through));
                 self.add_snapshot(Listing { readable: spans.clone(), spans, is_damaged: false, ..listing });
             }
         }
@@ -300,10 +301,10 @@ impl Index {
         let mut spans: Vec<_> =
             self.files.values().flat_map(|listing| listing.readable.iter().map(|span| (listing.kind, span))).collect();
         spans.sort_by_key(|(_, span)| span.after);
-        let mut alike: BTreeMap<_, Vec<PlaceRange>> = BTreeMap::new();
-        for range in cut(PlaceRange::ALL, spans.iter().flat_map(|(_, span)| span.places.ranges()).copied()) {
+        let mut alike: BTreeMap<_, Vec<HashRange>> = BTreeMap::new();
+        for range in cut(HashRange::ALL, spans.iter().flat_map(|(_, span)| span.key_hashes.ranges()).copied()) {
             let mut runs: Vec<(Time, Time, Time)> = Vec::new();
-            for (kind, span) in spans.iter().filter(|(_, span)| span.places.covers(range)) {
+            for (kind, span) in spans.iter().filter(|(_, span)| span.key_hashes.covers(range)) {
                 match (runs.last_mut(), kind) {
                     (Some((_, through, snapshot)), Kind::Snapshot)
                         if (*through, *snapshot) == (span.after, span.after) =>
@@ -319,7 +320,12 @@ impl Index {
             runs.into_iter().for_each(|run| alike.entry(run).or_default().push(range));
         }
         let holdings = alike.into_iter().flat_map(|((after, through, snapshot), ranges)| {
-            Vec::from(PlaceSet::from(ranges)).into_iter().map(move |range| Holding { range, after, through, snapshot })
+            Vec::from(HashRanges::from(ranges)).into_iter().map(move |range| Holding {
+                range,
+                after,
+                through,
+                snapshot,
+            })
         });
         holdings.collect()
     }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use trace::{Generation, PlaceRange, PlaceSet, Stamp, Time};
+use trace::{Generation, HashRange, HashRanges, Stamp, Time};
 
 use crate::disk::{self, Hint};
 use crate::error::{Damage, Harm, Result};
@@ -29,15 +29,15 @@ pub struct TickRecord {
     /// The tick before this one, or the generation's start.
     pub previous: Time,
     pub time: Time,
-    /// The places for which `parts` are all of this tick's updates.
-    pub held: PlaceSet,
+    /// The key hashes for which `parts` are all of this tick's updates.
+    pub held: HashRanges,
     pub parts: Vec<Part>,
 }
 
 /// One sorted batch of one spine, all within `range`. Damage to its bytes costs only that range.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Part {
-    pub range: PlaceRange,
+    pub range: HashRange,
     /// Which of which table's spines. The store only gives the number back.
     pub spine: u64,
     pub batch: Vec<Bytes>,
@@ -48,13 +48,13 @@ pub(crate) struct TickHead {
     origin: Origin,
     pub previous: Time,
     pub time: Time,
-    held: PlaceSet,
+    held: HashRanges,
     parts: Vec<PartHead>,
 }
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct PartHead {
-    pub range: PlaceRange,
+    pub range: HashRange,
     pub spine: u64,
     chunks: usize,
 }
@@ -122,10 +122,10 @@ pub(crate) fn survey(file: Arc<RecordFile>, reports: &mut Vec<Damage>) -> Result
         last = Some(record);
     }
     if offset < source.bytes {
-        reports.push(listing.damage(Harm::TornTail, Span::new(PlaceSet::all(), time_of(&last), Time::MAX)));
+        reports.push(listing.damage(Harm::TornTail, Span::new(HashRanges::all(), time_of(&last), Time::MAX)));
     } else if let Some(record) = last {
         let torn = record.parts().filter(|(_, chunks)| chunks.iter().any(|&chunk| source.chunk(chunk).is_none()));
-        let torn: PlaceSet = torn.map(|(part, _)| part.range).collect();
+        let torn: HashRanges = torn.map(|(part, _)| part.range).collect();
         if !torn.is_empty() {
             let lost = Span::new(torn, record.head.previous, record.head.time);
             listing.readable.remove(&lost);

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use trace::{PlaceRange, PlaceSet, Time};
+use trace::{HashRange, HashRanges, Time};
 
 use crate::Store;
 use crate::disk::Hint;
@@ -27,11 +27,11 @@ const PREFETCH_BYTES: u64 = 16 << 20;
 /// One step of a read of the tables. Snapshots come first, then ticks in order.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Entry {
-    /// The chunks that follow are a snapshot of `places`, in which each spine has its history from `since`.
-    Snapshot { places: PlaceSet, since: BTreeMap<u64, Time>, through: Time },
+    /// The chunks that follow are a snapshot of `key_hashes`, in which each spine has its history from `since`.
+    Snapshot { key_hashes: HashRanges, since: BTreeMap<u64, Time>, through: Time },
     /// The next chunks of a sorted batch, which goes on until an entry says `last`. The chunks may
-    /// reach beyond `places`, and **only the updates within `places` belong to the read**.
-    Chunks { spine: u64, places: PlaceSet, chunks: Vec<Bytes>, last: bool },
+    /// reach beyond `key_hashes`, and **only the updates within `key_hashes` belong to the read**.
+    Chunks { spine: u64, key_hashes: HashRanges, chunks: Vec<Bytes>, last: bool },
 }
 
 /// How far a scan has come. It is always between records.
@@ -45,7 +45,7 @@ pub(crate) struct Position {
 /// Chunks whose head has been read.
 struct Run {
     spine: u64,
-    places: PlaceSet,
+    key_hashes: HashRanges,
     chunks: VecDeque<Extent>,
     last: bool,
     /// What is lost if one of them is damaged.
@@ -78,7 +78,7 @@ impl Scan {
             kind: listing.kind,
             synced_bytes: listing.bytes,
             wanted,
-            whole: Span::new(listing.spans.places(), Time::MIN, listing.spans.through()),
+            whole: Span::new(listing.spans.key_hashes(), Time::MIN, listing.spans.through()),
             position,
             runs: VecDeque::new(),
             prefetched_bytes: position.offset,
@@ -90,7 +90,7 @@ impl Scan {
 
     /// A pass over every record, since what is not held now may be held again after a restart.
     pub fn of_all(listing: &Listing, position: Position) -> Self {
-        let everything = Span::new(PlaceRange::ALL, Time::MIN, Time::MAX);
+        let everything = Span::new(HashRange::ALL, Time::MIN, Time::MAX);
         Self { reads_views: true, ..Self::new(listing, everything.into(), position) }
     }
 
@@ -149,7 +149,7 @@ impl Scan {
             bytes += extent.bytes;
         }
         let last = run.last && run.chunks.is_empty();
-        let entry = Entry::Chunks { spine: run.spine, places: run.places.clone(), chunks, last };
+        let entry = Entry::Chunks { spine: run.spine, key_hashes: run.key_hashes.clone(), chunks, last };
         if !run.chunks.is_empty() {
             self.runs.push_front(run);
         }
@@ -165,14 +165,14 @@ impl Scan {
         self.skip_to(previous)?;
         self.position = Position { offset: record.end, time };
         self.ended = time >= self.wanted.through();
-        let wanted = self.wanted.places_at(time);
+        let wanted = self.wanted.key_hashes_at(time);
         for (part, chunks) in record.parts().filter(|(part, _)| wanted.overlaps(part.range)) {
             if let Some((first, last)) = chunks.first().zip(chunks.last()) {
                 source.hint(Hint::Prefetch, first.offset..last.offset + last.bytes);
             }
             self.runs.push_back(Run {
                 spine: part.spine,
-                places: wanted.intersection(&part.range.into()),
+                key_hashes: wanted.intersection(&part.range.into()),
                 chunks: chunks.iter().copied().collect(),
                 last: true,
                 stake: Span::new(part.range, previous, time),
@@ -187,7 +187,7 @@ impl Scan {
         if after >= time {
             return Ok(());
         }
-        let skipped = Span::new(PlaceRange::ALL, after, time);
+        let skipped = Span::new(HashRange::ALL, after, time);
         if self.wanted.within(&skipped).is_empty() { Ok(()) } else { Err(skipped) }
     }
 
@@ -203,16 +203,16 @@ impl Scan {
             return Err(self.whole.clone());
         };
         self.position.offset = record.end;
-        let places = self.wanted.places();
+        let key_hashes = self.wanted.key_hashes();
         match record.head {
             SnapshotHead::Begin { description: Description { since, through, .. }, .. } => {
-                return Ok(Some(Entry::Snapshot { places, since, through }));
+                return Ok(Some(Entry::Snapshot { key_hashes, since, through }));
             }
             SnapshotHead::Page { spine, .. } if spine & VIEW_SPINE_BIT != 0 && !self.reads_views => {}
             SnapshotHead::Page { spine, last, .. } => {
                 self.runs.push_back(Run {
                     spine,
-                    places,
+                    key_hashes,
                     chunks: record.chunks.into(),
                     last,
                     stake: self.whole.clone(),

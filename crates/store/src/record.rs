@@ -7,7 +7,7 @@
 //! A reader can hop from head to head without touching the chunks, and verifies each chunk by itself.
 //! The marker is drawn at random for each file, shared only by its copies, and kept in its name. A head's checksum covers
 //! its offset. So after damage the next record can be found again, and neither a user's data nor a block
-//! that landed in the wrong place can pass for one.
+//! that landed in the wrong key hash can pass for one.
 //!
 //! A large record's head ends in zeros, so that the record ends with a block and can go past the page cache.
 //! Earlier builds pass over the stamp as they do over those zeros, and their own records read as having none.

@@ -1,4 +1,4 @@
-//! Snapshots: what became of a range of places between two checkpoints.
+//! Snapshots: what became of a range of key hashes between two checkpoints.
 //!
 //! A *base* has everything through its checkpoint, and an *increment* has the changes since the snapshot before it. A
 //! base and the increments that follow it are a *chain*. Besides the tables, a snapshot may hold views. Those can be
@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use trace::{ChunkSummary, Generation, PlaceRange, Stamp, Time};
+use trace::{ChunkSummary, Generation, HashRange, Stamp, Time};
 
 use crate::error::{Damage, Harm, Result};
 use crate::index::{Kind, Listing, Origin};
@@ -43,7 +43,7 @@ pub struct SnapshotId(pub u64);
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Description {
     pub id: SnapshotId,
-    pub range: PlaceRange,
+    pub range: HashRange,
     /// For an increment, the snapshot that it follows, and that one's checkpoint.
     pub parent: Option<(SnapshotId, Time)>,
     pub through: Time,
@@ -151,7 +151,7 @@ pub(crate) fn survey(file: Arc<RecordFile>, reports: &mut Vec<Damage>) -> Result
     let mut source = file.open()?;
     let Some(mut contents) = source.record(0).and_then(Contents::begin) else {
         let listing = Listing { bytes: source.bytes, ..Listing::empty(file, Kind::Snapshot, Origin::default()) };
-        reports.push(listing.damage(Harm::Corrupt, Span::new(PlaceRange::ALL, Time::MIN, Time::MAX)));
+        reports.push(listing.damage(Harm::Corrupt, Span::new(HashRange::ALL, Time::MIN, Time::MAX)));
         return Ok(listing);
     };
     while !contents.is_whole && source.record(contents.end()).is_some_and(|record| contents.push(record)) {}

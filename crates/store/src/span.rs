@@ -1,34 +1,41 @@
-//! The algebra of what a file holds: rectangles of places and times.
+//! The algebra of what a file holds: rectangles of key hashes and times.
 
-use trace::{PlaceRange, PlaceSet, Time};
+use trace::{HashRange, HashRanges, Time};
 
 use crate::error::{Damage, Harm};
 use crate::record::RecordFile;
 
-/// The updates in `places` with times in (`after`, `through`].
+/// The updates in `key_hashes` with times in (`after`, `through`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Span {
-    pub places: PlaceSet,
+    pub key_hashes: HashRanges,
     pub after: Time,
     pub through: Time,
 }
 
 impl Span {
-    pub fn new(places: impl Into<PlaceSet>, after: Time, through: Time) -> Self {
-        Self { places: places.into(), after, through }
+    pub fn new(key_hashes: impl Into<HashRanges>, after: Time, through: Time) -> Self {
+        Self { key_hashes: key_hashes.into(), after, through }
     }
 
     pub fn damaged_in(self, file: &RecordFile) -> Damage {
-        Damage { path: file.path(), harm: Harm::Corrupt, places: self.places, after: self.after, through: self.through }
+        Damage {
+            path: file.path(),
+            harm: Harm::Corrupt,
+            key_hashes: self.key_hashes,
+            after: self.after,
+            through: self.through,
+        }
     }
 
     fn is_empty(&self) -> bool {
-        self.after >= self.through || self.places.is_empty()
+        self.after >= self.through || self.key_hashes.is_empty()
     }
 
     fn intersection(&self, other: &Self) -> Option<Self> {
         let (after, through) = (self.after.max(other.after), self.through.min(other.through));
-        let both = (after < through).then(|| Self::new(self.places.intersection(&other.places), after, through));
+        let both =
+            (after < through).then(|| Self::new(self.key_hashes.intersection(&other.key_hashes), after, through));
         both.filter(|both| !both.is_empty())
     }
 }
@@ -50,7 +57,9 @@ impl Spans {
     pub fn add(&mut self, span: Span) {
         match self.0.last_mut() {
             _ if span.is_empty() => {}
-            Some(last) if last.through == span.after && last.places == span.places => last.through = span.through,
+            Some(last) if last.through == span.after && last.key_hashes == span.key_hashes => {
+                last.through = span.through
+            }
             _ => self.0.push(span),
         }
     }
@@ -64,9 +73,9 @@ impl Spans {
                 self.add(span);
                 continue;
             };
-            self.add(Span::new(both.places.clone(), span.after, both.after));
-            self.add(Span::new(span.places.difference(&both.places), span.after, span.through));
-            self.add(Span::new(both.places, both.through, span.through));
+            self.add(Span::new(both.key_hashes.clone(), span.after, both.after));
+            self.add(Span::new(span.key_hashes.difference(&both.key_hashes), span.after, span.through));
+            self.add(Span::new(both.key_hashes, both.through, span.through));
         }
     }
 
@@ -74,20 +83,20 @@ impl Spans {
         Self(self.iter().filter_map(|span| span.intersection(bounds)).collect())
     }
 
-    /// The places held at any time.
-    pub fn places(&self) -> PlaceSet {
-        self.iter().flat_map(|span| span.places.ranges()).copied().collect()
+    /// The key hashes held at any time.
+    pub fn key_hashes(&self) -> HashRanges {
+        self.iter().flat_map(|span| span.key_hashes.ranges()).copied().collect()
     }
 
-    /// Whether each place of `range` is held at some time.
-    pub fn covers(&self, range: PlaceRange) -> bool {
-        self.iter().any(|span| span.places.overlaps(range)) && self.places().covers(range)
+    /// Whether each key hash of `range` is held at some time.
+    pub fn covers(&self, range: HashRange) -> bool {
+        self.iter().any(|span| span.key_hashes.overlaps(range)) && self.key_hashes().covers(range)
     }
 
-    /// The places held at `time`.
-    pub fn places_at(&self, time: Time) -> PlaceSet {
+    /// The key hashes held at `time`.
+    pub fn key_hashes_at(&self, time: Time) -> HashRanges {
         let current = self.iter().filter(|span| span.after < time && time <= span.through);
-        current.flat_map(|span| span.places.ranges()).copied().collect()
+        current.flat_map(|span| span.key_hashes.ranges()).copied().collect()
     }
 
     pub fn through(&self) -> Time {

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
-use trace::{Generation, Lineage, PlaceRange, PlaceSet, Stamp, Time};
+use trace::{Generation, HashRange, HashRanges, Lineage, Stamp, Time};
 
 use crate::chain::Snapshot;
 use crate::cover::{Gap, Holding};
@@ -122,8 +122,8 @@ impl Store {
                 // It is left as it is, since it may be readable another time.
                 Err(error) if error.blames_the_file() && !error.may_be_of_every_file() => {
                     tracing::warn!(%error);
-                    let (places, after, through) = (PlaceSet::all(), Time::MIN, Time::MAX);
-                    reports.push(Damage { path, harm: Harm::Corrupt, places, after, through });
+                    let (key_hashes, after, through) = (HashRanges::all(), Time::MIN, Time::MAX);
+                    reports.push(Damage { path, harm: Harm::Corrupt, key_hashes, after, through });
                 }
                 listing => listings.push(listing?),
             }
@@ -157,7 +157,7 @@ impl Store {
             } else {
                 if listing.spans.is_empty() {
                     // It no longer says what it is of, so it stays until everything has been saved afresh.
-                    listing.spans.add(Span::new(PlaceRange::ALL, Time::MIN, newest));
+                    listing.spans.add(Span::new(HashRange::ALL, Time::MIN, newest));
                 }
                 self.verify_wider_than(&listing)?;
                 self.0.index.lock().add_snapshot(listing);
@@ -209,7 +209,7 @@ impl Store {
             if listing.kind == Kind::Segment && listing.origin.generation < generation {
                 let end = ended_at(listing.origin.generation);
                 voided.extend((listing.spans.through() > end).then(|| (listing.file.clone(), end)));
-                listing.release(&Span::new(PlaceRange::ALL, end, Time::MAX));
+                listing.release(&Span::new(HashRange::ALL, end, Time::MAX));
             }
         }
         let logged = index.of_kind(Kind::Segment).map(|segment| segment.readable.through());
@@ -286,12 +286,12 @@ impl Store {
 
     /// The updates in `range` with times in (`after`, `through`], where `through` had committed by
     /// `generation`. Snapshots and `forget` don't disturb a read that has begun.
-    pub fn read(&self, generation: Generation, range: PlaceRange, after: Time, through: Time) -> Result<Entries> {
+    pub fn read(&self, generation: Generation, range: HashRange, after: Time, through: Time) -> Result<Entries> {
         let index = self.0.index.lock();
         index.require(generation)?;
         let holdings = index.holdings();
         let enough = holdings.iter().filter(|holding| holding.can_cut_at(after) && holding.can_cut_at(through));
-        let missing = PlaceSet::from(range).difference(&enough.map(|holding| holding.range).collect());
+        let missing = HashRanges::from(range).difference(&enough.map(|holding| holding.range).collect());
         if let Some(&range) = missing.ranges().first().filter(|_| after < through) {
             return Err(Gap { range, after, through }.into());
         }
@@ -354,27 +354,27 @@ impl Store {
     }
 
     /// The base that has all of `range`, and the increments that follow it without a break. Damaged ones are left out.
-    pub fn chain(&self, range: PlaceRange) -> Vec<Snapshot> {
+    pub fn chain(&self, range: HashRange) -> Vec<Snapshot> {
         self.0.index.lock().chain(range).into_iter().filter_map(|listing| Snapshot::of(self, listing)).collect()
     }
 
     /// The pending snapshot of all of `range` for the checkpoint `through`.
-    pub fn pending(&self, range: PlaceRange, through: Time) -> Option<Snapshot> {
+    pub fn pending(&self, range: HashRange, through: Time) -> Option<Snapshot> {
         let index = self.0.index.lock();
-        let is_it = |listing: &&Listing| listing.spans.through() == through && listing.spans.places().covers(range);
+        let is_it = |listing: &&Listing| listing.spans.through() == through && listing.spans.key_hashes().covers(range);
         Snapshot::of(self, index.pending.values().rfind(is_it)?)
     }
 
-    /// Gives up the pending snapshots of `places`.
-    pub fn discard_pending(&self, places: &PlaceSet) {
-        let everything = Span::new(places.clone(), Time::MIN, Time::MAX);
+    /// Gives up the pending snapshots of `key_hashes`.
+    pub fn discard_pending(&self, key_hashes: &HashRanges) {
+        let everything = Span::new(key_hashes.clone(), Time::MIN, Time::MAX);
         self.change(|index| index.pending.values_mut().for_each(|listing| listing.release(&everything)));
     }
 
-    /// Gives up all that is held of `places`, unless the store has left `generation`, which made them
+    /// Gives up all that is held of `key_hashes`, unless the store has left `generation`, which made them
     /// needless. What shares a file with other data is back after a restart.
-    pub fn forget(&self, generation: Generation, places: &PlaceSet) {
-        let everything = Span::new(places.clone(), Time::MIN, Time::MAX);
+    pub fn forget(&self, generation: Generation, key_hashes: &HashRanges) {
+        let everything = Span::new(key_hashes.clone(), Time::MIN, Time::MAX);
         self.change(|index| {
             if index.is_in(generation) {
                 let listings = index.files.values_mut().chain(index.pending.values_mut());

@@ -1,13 +1,13 @@
 //! A batch: an immutable list of chunks whose updates are sorted and consolidated.
 //!
-//! The order is (place, key, hash of the value, value, time). So a range of places is a slice, a key's updates are
+//! The order is (key hash, key, hash of the value, value, time). So a range of key hashes is a slice, a key's updates are
 //! together, and so are a row's, by rising time. Values are *not* in SQL's order. A row appears once at each time and
 //! never with count zero, except that a count too large for 64 bits stays spread over several updates: nothing is
 //! lost, and reading that row fails with [`Error::Overflow`] until enough of it is retracted.
 
 use crate::hash::Row;
 use crate::run::Run;
-use crate::{Chunk, Cursor, Error, Merge, PlaceRange, Read, Result, Schema, Snapshot, Time, Updates, sort};
+use crate::{Chunk, Cursor, Error, HashRange, Merge, Read, Result, Schema, Snapshot, Time, Updates, sort};
 use bytes::Bytes;
 
 /// Sorted, consolidated updates. Cheap to clone.
@@ -52,7 +52,7 @@ impl Batch {
             let (last, first, time) = (before.row(before.len() - 1), after.row(0), schema.time_lane());
             last.compare(&first, schema).then(last.word(time).cmp(&first.word(time))).is_le()
         };
-        if chunks.iter().any(|chunk| chunk.places().width() == 0) || !chunks.is_sorted_by(in_order) {
+        if chunks.iter().any(|chunk| chunk.key_hashes().width() == 0) || !chunks.is_sorted_by(in_order) {
             return Err(Error::Damaged("it is out of order"));
         }
         Ok(Self::of(schema, chunks))
@@ -61,7 +61,7 @@ impl Batch {
     /// Like [`Batch::from_chunks`], but goes only by their summaries, so that none is loaded.
     pub fn from_stored(schema: &Schema, chunks: Vec<Chunk>) -> Result<Self> {
         let is_of_schema = |chunk: &Chunk| chunk.schema().fingerprint() == schema.fingerprint();
-        let in_order = |before: &Chunk, after: &Chunk| before.places().last <= after.places().first;
+        let in_order = |before: &Chunk, after: &Chunk| before.key_hashes().last <= after.key_hashes().first;
         if !chunks.iter().all(is_of_schema) || !chunks.is_sorted_by(in_order) {
             return Err(Error::Damaged("it is out of order, or has other columns than expected"));
         }
@@ -120,7 +120,7 @@ impl Batch {
     }
 
     /// The updates in `range`. Only the chunks that it cuts are packed anew.
-    pub fn slice(&self, range: PlaceRange) -> Self {
+    pub fn slice(&self, range: HashRange) -> Self {
         Self::of(&self.schema, self.run.within(range, &Read::all()).to_chunks())
     }
 
@@ -143,7 +143,7 @@ impl Batch {
     }
 
     /// One batch for each of `parts` destinations. `routes` are sorted, disjoint ranges, each with its part.
-    pub fn split(&self, routes: impl IntoIterator<Item = (PlaceRange, usize)>, parts: usize) -> Vec<Self> {
+    pub fn split(&self, routes: impl IntoIterator<Item = (HashRange, usize)>, parts: usize) -> Vec<Self> {
         let mut routes = Vec::from_iter(routes);
         routes.dedup_by(|(next, next_part), (kept, part)| {
             let joins = part == next_part && kept.last.checked_add(1) == Some(next.first);

@@ -3,8 +3,8 @@
 use crate::chunk;
 use crate::rows::Rows;
 use crate::schema::Lane;
+use crate::sort_buffer::SortBuffer;
 use crate::tails::tail_bytes;
-use crate::window::Window;
 use crate::{Chunk, Schema};
 use std::ops::Range;
 
@@ -31,7 +31,7 @@ impl Builder {
     }
 
     /// Takes the rows of `window` at `order`, and adds any chunks that they fill to `chunks`.
-    pub fn push(&mut self, schema: &Schema, window: &Window, mut order: &[u32], chunks: &mut Vec<Chunk>) {
+    pub fn push(&mut self, schema: &Schema, window: &SortBuffer, mut order: &[u32], chunks: &mut Vec<Chunk>) {
         while !order.is_empty() {
             let (now, later) = order.split_at(self.room_for(schema, &window.rows, order));
             self.rows.gather(schema, &window.rows, &window.varying, now);

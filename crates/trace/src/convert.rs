@@ -1,4 +1,4 @@
-//! Turns Arrow arrays into lanes and back. This is the only place that knows the column types.
+//! Turns Arrow arrays into lanes and back. This is the only key hash that knows the column types.
 //!
 //! Equal values give equal words: there is one NaN and one zero, and a NULL's other lanes are 0. Wide numbers are cut
 //! into signed 64-bit digits, so that small ones of either sign leave the upper lanes constant. A string is two words
@@ -43,18 +43,18 @@ pub(crate) fn import_keys(schema: &Schema, keys: &[ArrayRef], len: usize) -> Res
     Ok(rows)
 }
 
-/// A hash of each of `rows` rows of any columns: the place that they would have as a key.
+/// A hash of each of `rows` rows of any columns: the key hash that they would have as a key.
 pub fn hash_rows(columns: &[ArrayRef], rows: usize) -> Result<Vec<u64>> {
     let key = columns.iter().map(|array| Column::new(stored_type(array.data_type()), array.is_nullable()));
-    Schema::new(key.collect(), Vec::new())?.places(columns, rows)
+    Schema::new(key.collect(), Vec::new())?.key_hashes(columns, rows)
 }
 
 impl Schema {
-    /// The place of each of `rows` keys. It depends only on their values and types, and is part of the stored format.
-    pub fn places(&self, keys: &[ArrayRef], rows: usize) -> Result<Vec<u64>> {
-        let mut places = Vec::new();
-        hash::places(self, &import_keys(self, keys, rows)?, &mut places);
-        Ok(places)
+    /// The key hash of each of `rows` keys. It depends only on their values and types, and is part of the stored format.
+    pub fn key_hashes(&self, keys: &[ArrayRef], rows: usize) -> Result<Vec<u64>> {
+        let mut key_hashes = Vec::new();
+        hash::key_hashes(self, &import_keys(self, keys, rows)?, &mut key_hashes);
+        Ok(key_hashes)
     }
 }
 

@@ -1,9 +1,9 @@
-//! The hashes that place and order rows. They are part of the stored format.
+//! The hashes that key hash and order rows. They are part of the stored format.
 //!
-//! Rows are ordered by (place, key, hash of the value, value, time). Two numbers then settle almost every comparison,
+//! Rows are ordered by (key hash, key, hash of the value, value, time). Two numbers then settle almost every comparison,
 //! whatever the columns are, and the lanes are consulted only to tell equal rows from colliding ones.
 //!
-//! Each step is one-to-one in the state and in the word. So keys that differ in just one word never share a place.
+//! Each step is one-to-one in the state and in the word. So keys that differ in just one word never share a key hash.
 
 use crate::Schema;
 use crate::rows::Rows;
@@ -20,7 +20,7 @@ fn step(state: u64, word: u64) -> u64 {
     mixed ^ mixed >> 32
 }
 
-/// Leaves the state alone unless the column is NULL, so that a place doesn't depend on nullability.
+/// Leaves the state alone unless the column is NULL, so that a key hash doesn't depend on nullability.
 #[inline(always)]
 fn step_null(state: u64, is_null: u64) -> u64 {
     state ^ is_null.wrapping_neg() & NULL_WORD
@@ -37,21 +37,21 @@ fn finish(state: u64) -> u64 {
     mixed ^ mixed >> 32
 }
 
-/// Moves a place so that pieces `0..2^k` are evenly spaced.
+/// Moves a key hash so that salts `0..2^k` are evenly spaced.
 #[inline(always)]
-pub(crate) fn offset_by_piece(place: u64, piece: u64) -> u64 {
-    place.wrapping_add(piece.reverse_bits())
+pub(crate) fn offset_by_salt(key_hash: u64, salt: u64) -> u64 {
+    key_hash.wrapping_add(salt.reverse_bits())
 }
 
-/// The key's lanes that are hashed, and the piece's lane if there is one.
-fn place_lanes(schema: &Schema) -> (Range<usize>, Option<usize>) {
-    let hashed = schema.key_lanes().end - usize::from(schema.has_piece());
-    (0..hashed, schema.has_piece().then_some(hashed))
+/// The key's lanes that are hashed, and the salt's lane if there is one.
+fn key_hash_lanes(schema: &Schema) -> (Range<usize>, Option<usize>) {
+    let hashed = schema.key_lanes().end - usize::from(schema.has_salt());
+    (0..hashed, schema.has_salt().then_some(hashed))
 }
 
-/// Whether keys with the same place are sure to be equal. A NULL has the place of one word, which narrow types can't
+/// Whether keys with the same key hash are sure to be equal. A NULL has the key hash of one word, which narrow types can't
 /// be.
-pub(crate) fn places_tell_keys_apart(schema: &Schema) -> bool {
+pub(crate) fn key_hashes_tell_keys_apart(schema: &Schema) -> bool {
     use arrow::datatypes::DataType::{Boolean, Date32, Int16, Int32};
     match schema.lanes()[schema.key_lanes()] {
         [] | [Lane::Word] => true,
@@ -60,9 +60,9 @@ pub(crate) fn places_tell_keys_apart(schema: &Schema) -> bool {
     }
 }
 
-/// Whether only an equal key can have the place of one of `keys`.
-pub(crate) fn places_identify(schema: &Schema, keys: &Rows) -> bool {
-    places_tell_keys_apart(schema)
+/// Whether only an equal key can have the key hash of one of `keys`.
+pub(crate) fn key_hashes_identify(schema: &Schema, keys: &Rows) -> bool {
+    key_hashes_tell_keys_apart(schema)
         || schema.lanes()[schema.key_lanes()] == [Lane::Null, Lane::Word]
             && keys.constant(0) == Some(0)
             && !keys.lane(1).contains(&NULL_WORD)
@@ -87,9 +87,9 @@ pub(crate) trait Row: Copy {
     }
 
     #[inline(always)]
-    fn place(&self, schema: &Schema) -> u64 {
-        let (hashed, piece) = place_lanes(schema);
-        offset_by_piece(self.hash(schema, hashed), piece.map_or(0, |lane| self.word(lane)))
+    fn key_hash(&self, schema: &Schema) -> u64 {
+        let (hashed, salt) = key_hash_lanes(schema);
+        offset_by_salt(self.hash(schema, hashed), salt.map_or(0, |lane| self.word(lane)))
     }
 
     #[inline]
@@ -114,19 +114,19 @@ pub(crate) trait Row: Copy {
     /// The order of two rows in a batch, times aside.
     fn compare(&self, other: &impl Row, schema: &Schema) -> Ordering {
         let values = schema.value_lanes();
-        (self.place(schema).cmp(&other.place(schema)))
+        (self.key_hash(schema).cmp(&other.key_hash(schema)))
             .then_with(|| self.compare_lanes(other, schema, schema.key_lanes()))
             .then_with(|| (self.hash(schema, values.clone()) >> 32).cmp(&(other.hash(schema, values.clone()) >> 32)))
             .then_with(|| self.compare_lanes(other, schema, values))
     }
 }
 
-/// Sets `places` to [`Row::place`] of each row.
-pub(crate) fn places(schema: &Schema, rows: &Rows, places: &mut Vec<u64>) {
-    let (hashed, piece) = place_lanes(schema);
-    hashes(schema, hashed, rows, places);
-    if let Some(lane) = piece {
-        offset_by_pieces(places, rows.lane(lane));
+/// Sets `key_hashes` to [`Row::key_hash`] of each row.
+pub(crate) fn key_hashes(schema: &Schema, rows: &Rows, key_hashes: &mut Vec<u64>) {
+    let (hashed, salt) = key_hash_lanes(schema);
+    hashes(schema, hashed, rows, key_hashes);
+    if let Some(lane) = salt {
+        offset_by_salts(key_hashes, rows.lane(lane));
     }
 }
 
@@ -176,9 +176,9 @@ vectorised! {
         }
     }
 
-    fn offset_by_pieces(places: &mut [u64], pieces: &[u64]) {
-        for (place, &piece) in places.iter_mut().zip(pieces) {
-            *place = offset_by_piece(*place, piece);
+    fn offset_by_salts(key_hashes: &mut [u64], salts: &[u64]) {
+        for (key_hash, &salt) in key_hashes.iter_mut().zip(salts) {
+            *key_hash = offset_by_salt(*key_hash, salt);
         }
     }
 }

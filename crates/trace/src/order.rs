@@ -1,6 +1,6 @@
 //! Puts rows nearly in order by sorting or merging one packed word for each, without touching their lanes.
 //!
-//! A word holds the leading bits of a row's place (counted from the least place present), the leading bits of its
+//! A word holds the leading bits of a row's key hash (counted from the least key hash present), the leading bits of its
 //! value's hash, and its index. Rows whose words agree in the first part, or in the first two, may still be out of
 //! order among themselves; the caller checks for that, and it is rare. Whatever the input, the result is a permutation.
 
@@ -22,7 +22,7 @@ pub(crate) struct Order {
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Fields {
     hash: u32,
-    place: u32,
+    key_hash: u32,
     end: u32,
 }
 
@@ -34,8 +34,8 @@ impl Fields {
 
     /// Whether two rows may have the same key.
     #[inline(always)]
-    pub fn share_place(self, a: u64, b: u64) -> bool {
-        (a ^ b) >> self.place == 0
+    pub fn share_key_hash(self, a: u64, b: u64) -> bool {
+        (a ^ b) >> self.key_hash == 0
     }
 
     /// Whether two rows may be equal, times aside.
@@ -46,19 +46,26 @@ impl Fields {
 }
 
 impl Order {
-    /// Makes a word for each row, from its place and the upper half of its hash. Without hashes, places get all the
+    /// Makes a word for each row, from its key hash and the upper half of its hash. Without hashes, key hashes get all the
     /// bits.
-    pub fn pack(&mut self, places: &[u64], hashes: Option<&[u64]>) {
-        let (least, greatest) = bounds(places);
+    pub fn pack(&mut self, key_hashes: &[u64], hashes: Option<&[u64]>) {
+        let (least, greatest) = bounds(key_hashes);
         let spread_bits = 64 - greatest.wrapping_sub(least).leading_zeros();
-        let row_bits = usize::BITS - places.len().leading_zeros();
+        let row_bits = usize::BITS - key_hashes.len().leading_zeros();
         let free_bits = 63 - row_bits;
-        let place_bits = spread_bits.min(if hashes.is_some() { free_bits / 2 + 3 } else { free_bits });
-        let hash_bits = if hashes.is_some() { (free_bits - place_bits).min(32) } else { 0 };
-        self.fields = Fields { hash: row_bits, place: row_bits + hash_bits, end: row_bits + hash_bits + place_bits };
-        self.words.resize(places.len(), 0);
-        self.spare.resize(places.len(), 0);
-        pack(self.fields, (least, spread_bits - place_bits), places, hashes.unwrap_or(places), &mut self.words);
+        let key_hash_bits = spread_bits.min(if hashes.is_some() { free_bits / 2 + 3 } else { free_bits });
+        let hash_bits = if hashes.is_some() { (free_bits - key_hash_bits).min(32) } else { 0 };
+        self.fields =
+            Fields { hash: row_bits, key_hash: row_bits + hash_bits, end: row_bits + hash_bits + key_hash_bits };
+        self.words.resize(key_hashes.len(), 0);
+        self.spare.resize(key_hashes.len(), 0);
+        pack(
+            self.fields,
+            (least, spread_bits - key_hash_bits),
+            key_hashes,
+            hashes.unwrap_or(key_hashes),
+            &mut self.words,
+        );
     }
 
     /// Sorts the words. Places and hashes are uniform, so three counting passes over their leading bits leave almost
@@ -70,7 +77,7 @@ impl Order {
         }
         let digit_bits = (words.len().ilog2() + 6).div_ceil(2).min(DIGIT_BITS);
         let leading = fields.end.saturating_sub(2 * digit_bits).max(fields.hash);
-        let of_hash = fields.place.min(leading).saturating_sub(digit_bits).max(fields.hash);
+        let of_hash = fields.key_hash.min(leading).saturating_sub(digit_bits).max(fields.hash);
         let (shifts, mask) = ([of_hash, leading, leading + digit_bits], (1 << digit_bits) - 1);
         let mut counts = [[0u32; 1 << DIGIT_BITS]; 3];
         count_digits(words, shifts, mask, &mut counts);
@@ -107,11 +114,11 @@ vectorised! {
         (least, greatest)
     }
 
-    fn pack(fields: Fields, scale: (u64, u32), places: &[u64], hashes: &[u64], words: &mut [u64]) {
-        let ((least, dropped_bits), hash_bits) = (scale, fields.place - fields.hash);
-        for (row, (word, (place, hash))) in words.iter_mut().zip(places.iter().zip(hashes)).enumerate() {
-            let (place, hash) = (place.wrapping_sub(least) >> dropped_bits, hash >> 32 >> (32 - hash_bits));
-            *word = place << fields.place | hash << fields.hash | row as u64;
+    fn pack(fields: Fields, scale: (u64, u32), key_hashes: &[u64], hashes: &[u64], words: &mut [u64]) {
+        let ((least, dropped_bits), hash_bits) = (scale, fields.key_hash - fields.hash);
+        for (row, (word, (key_hash, hash))) in words.iter_mut().zip(key_hashes.iter().zip(hashes)).enumerate() {
+            let (key_hash, hash) = (key_hash.wrapping_sub(least) >> dropped_bits, hash >> 32 >> (32 - hash_bits));
+            *word = key_hash << fields.key_hash | hash << fields.hash | row as u64;
         }
     }
 }

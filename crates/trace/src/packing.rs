@@ -262,7 +262,7 @@ vectorised! {
 
     fn unpack(packing: Packing, blocks: &[Block], range: Range<usize>, out: &mut [u64]) {
         let (first, unwanted) = (range.start / GROUP, range.start % GROUP);
-        // Readers go on to the next range of the same length, and its blocks are in too many places to be guessed.
+        // Readers go on to the next range of the same length, and its blocks are in too many key hashes to be guessed.
         let ahead_bytes = (range.len() * usize::from(packing.bits) / 8).clamp(4 * BLOCK_BYTES, 16 * BLOCK_BYTES);
         let mut groups = Groups::from(packing, blocks, first, ahead_bytes);
         let mut head = [0; 2 * GROUP];

@@ -1,8 +1,8 @@
-//! What a reader asks for: which times, which places and which columns.
+//! What a reader asks for: which times, which key hashes and which columns.
 
-use crate::{Chunk, PlaceSet, Time};
+use crate::{Chunk, HashRanges, Time};
 
-/// Selects updates by time and place, moves their times forward, and picks their columns.
+/// Selects updates by time and key hash, moves their times forward, and picks their columns.
 ///
 /// The answer is exact as long as the spine's `since` is no later than the earliest time that the read tells apart:
 /// the time of [`Read::contents`], the `after` of changes, the `since` of [`Read::history`].
@@ -14,7 +14,7 @@ pub struct Read {
     pub through: Time,
     /// Earlier times are given as this one.
     pub floor: Time,
-    pub places: PlaceSet,
+    pub key_hashes: HashRanges,
     /// The columns to give, or all. Rows are consolidated before columns are dropped.
     pub columns: Option<Vec<usize>>,
     /// Whether a count that overflows is given as several updates, and not as an error.
@@ -35,7 +35,7 @@ impl Read {
             after: None,
             through,
             floor: since,
-            places: PlaceSet::all(),
+            key_hashes: HashRanges::all(),
             columns: None,
             splits_counts: false,
             skips_cancelling: false,
@@ -57,9 +57,9 @@ impl Read {
         Self::history(Time::MIN, Time::MAX)
     }
 
-    /// The same read, of `places` only.
-    pub fn within(self, places: impl Into<PlaceSet>) -> Self {
-        Self { places: places.into(), ..self }
+    /// The same read, of `key_hashes` only.
+    pub fn within(self, key_hashes: impl Into<HashRanges>) -> Self {
+        Self { key_hashes: key_hashes.into(), ..self }
     }
 
     /// The same read, giving only `columns` (counted over key then value), in that order.

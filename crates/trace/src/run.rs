@@ -6,7 +6,7 @@ use crate::chunk::gallop;
 use crate::hash::Row;
 use crate::rows::Rows;
 use crate::scratch::Scratch;
-use crate::{Chunk, PlaceRange, Read, Schema, Time};
+use crate::{Chunk, HashRange, Read, Schema, Time};
 use std::collections::VecDeque;
 use std::ops::{Add, Range};
 use std::sync::Arc;
@@ -21,7 +21,7 @@ pub(crate) struct Tally {
     pub repeats: usize,
     /// Chunks that may hold a count that overflows.
     pub overflowing: usize,
-    /// Chunks that hold just one place.
+    /// Chunks that hold just one key hash.
     pub filled: usize,
     /// Chunks that came from a file.
     pub stored: usize,
@@ -37,7 +37,7 @@ impl Tally {
             repeats: chunk.repeats(),
             overflowing: chunk.may_overflow().into(),
             stored: chunk.was_stored().into(),
-            filled: (chunk.places().width() == 1).into(),
+            filled: (chunk.key_hashes().width() == 1).into(),
         }
     }
 
@@ -123,11 +123,11 @@ impl Run {
     }
 
     /// The part of the run in `range`, less any chunks that hold no time of `read`.
-    pub fn within(&self, range: PlaceRange, read: &Read) -> Self {
-        let first = self.chunks.partition_point(|chunk| chunk.places().last < range.first);
+    pub fn within(&self, range: HashRange, read: &Read) -> Self {
+        let first = self.chunks.partition_point(|chunk| chunk.key_hashes().last < range.first);
         let (mut chunks, mut skipped, mut trimmed) = (Vec::new(), 0, 0);
         for (index, chunk) in (first..).zip(self.chunks.range(first..)) {
-            if chunk.places().first > range.last {
+            if chunk.key_hashes().first > range.last {
                 break;
             }
             let (own, asked) = (self.rows_of(index), chunk.rows_in(range));
@@ -141,7 +141,7 @@ impl Run {
         Self { skipped, trimmed, ..Self::new(chunks) }
     }
 
-    /// The updates whose key is that of `key`. The run must hold one place only, so that it is in order of key.
+    /// The updates whose key is that of `key`. The run must hold one key hash only, so that it is in order of key.
     pub fn with_key(&self, key: &impl Row) -> Self {
         let Some(schema) = self.chunks.front().map(Chunk::schema) else { return self.clone() };
         let order = |offset| self.row(offset).compare_lanes(key, schema, schema.key_lanes());
@@ -181,10 +181,10 @@ impl Run {
         self.chunks[chunk].row(row)
     }
 
-    /// The place of [`Run::row`].
-    pub fn place_at(&self, offset: usize) -> u64 {
+    /// The key hash of [`Run::row`].
+    pub fn key_hash_at(&self, offset: usize) -> u64 {
         let (chunk, row) = self.locate(offset);
-        self.chunks[chunk].place_at(row)
+        self.chunks[chunk].key_hash_at(row)
     }
 
     /// The chunk that has the update at `offset`, and its row there.
@@ -210,13 +210,13 @@ impl Run {
         count.max(1).min(most)
     }
 
-    /// The number of updates at places up to `place`. It stops counting once that is more than `most`.
-    pub fn count_through_place(&self, place: u64, most: usize) -> usize {
+    /// The number of updates at key hashes up to `key_hash`. It stops counting once that is more than `most`.
+    pub fn count_through_key_hash(&self, key_hash: u64, most: usize) -> usize {
         let mut count = 0;
         for (index, chunk) in self.chunks.iter().enumerate() {
             let own = self.rows_of(index);
-            count += chunk.rows_through(place).clamp(own.start, own.end) - own.start;
-            if chunk.places().last > place || count > most {
+            count += chunk.rows_through(key_hash).clamp(own.start, own.end) - own.start;
+            if chunk.key_hashes().last > key_hash || count > most {
                 break;
             }
         }

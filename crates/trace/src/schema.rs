@@ -72,7 +72,7 @@ pub struct Schema(Arc<Layout>);
 struct Layout {
     columns: Vec<Column>,
     key_columns: usize,
-    has_piece: bool,
+    has_salt: bool,
     lanes: Vec<Lane>,
     /// Each column's first lane, and then the time's.
     first_lanes: Vec<usize>,
@@ -86,19 +86,19 @@ impl Schema {
         Self::lay_out(key, value, false)
     }
 
-    /// A schema in which a hot key can be spread. After `key` it has one more key column, the *piece*: an Int32 that
-    /// is never NULL. Piece 0 has the place that `key` alone would have, and pieces `0..2^k` of one key are evenly
-    /// spaced over all places. While every piece is 0 the column takes no space.
-    pub fn with_piece(mut key: Vec<Column>, value: Vec<Column>) -> Result<Self> {
+    /// A schema in which a hot key can be spread. After `key` it has one more key column, the *salt*: an Int32 that
+    /// is never NULL. Salt 0 has the key hash that `key` alone would have, and salts `0..2^k` of one key are evenly
+    /// spaced over all key hashes. While every salt is 0 the column takes no space.
+    pub fn with_salt(mut key: Vec<Column>, value: Vec<Column>) -> Result<Self> {
         key.push(Column::new(DataType::Int32, false));
         Self::lay_out(key, value, true)
     }
 
-    fn lay_out(key: Vec<Column>, value: Vec<Column>, has_piece: bool) -> Result<Self> {
+    fn lay_out(key: Vec<Column>, value: Vec<Column>, has_salt: bool) -> Result<Self> {
         let key_columns = key.len();
         let columns = [key, value].concat();
         let (mut lanes, mut first_lanes) = (Vec::new(), vec![0]);
-        let mut codes = vec![u8::from(has_piece)];
+        let mut codes = vec![u8::from(has_salt)];
         for (index, Column { data_type, nullable }) in columns.iter().enumerate() {
             let (code, own) = lanes_of(data_type).ok_or_else(|| Error::UnsupportedType(data_type.clone()))?;
             codes.extend([code, u8::from(*nullable), u8::from(index < key_columns)]);
@@ -109,7 +109,7 @@ impl Schema {
         lanes.extend([Lane::Word; 2]);
         let fingerprint = xxhash_rust::xxh3::xxh3_64(&codes) as u32;
         let chunk_rows = (MAX_UNPACKED_WORDS / lanes.len()).clamp(1, crate::chunk::MAX_ROWS);
-        Ok(Self(Arc::new(Layout { columns, key_columns, has_piece, lanes, first_lanes, fingerprint, chunk_rows })))
+        Ok(Self(Arc::new(Layout { columns, key_columns, has_salt, lanes, first_lanes, fingerprint, chunk_rows })))
     }
 
     /// The key's columns, then the value's.
@@ -117,7 +117,7 @@ impl Schema {
         &self.0.columns
     }
 
-    /// The key's columns, with the piece if there is one.
+    /// The key's columns, with the salt if there is one.
     pub fn key(&self) -> &[Column] {
         &self.0.columns[..self.0.key_columns]
     }
@@ -127,14 +127,14 @@ impl Schema {
         &self.0.columns[self.0.key_columns..]
     }
 
-    /// The place of one piece of the key whose own place is `home`.
-    pub fn piece_place(home: u64, piece: u32) -> u64 {
-        crate::hash::offset_by_piece(home, piece.into())
+    /// The key hash of one salt of the key whose own key hash is `home`.
+    pub fn salted_hash(home: u64, salt: u32) -> u64 {
+        crate::hash::offset_by_salt(home, salt.into())
     }
 
-    /// Whether the last key column is a piece; see [`Schema::with_piece`].
-    pub fn has_piece(&self) -> bool {
-        self.0.has_piece
+    /// Whether the last key column is a salt; see [`Schema::with_salt`].
+    pub fn has_salt(&self) -> bool {
+        self.0.has_salt
     }
 
     #[inline]
@@ -181,7 +181,7 @@ impl Schema {
 
 impl std::hash::Hash for Schema {
     fn hash<H: std::hash::Hasher>(&self, state: &mut H) {
-        (self.key(), self.value(), self.has_piece()).hash(state);
+        (self.key(), self.value(), self.has_salt()).hash(state);
     }
 }
 

@@ -4,7 +4,7 @@
 
 use crate::Schema;
 use crate::builder::Builder;
-use crate::window::Window;
+use crate::sort_buffer::SortBuffer;
 use std::cell::Cell;
 
 const KEPT_BYTES: usize = 16 << 20;
@@ -13,7 +13,7 @@ const KEPT_TEXT_BYTES: usize = 4 << 20;
 
 #[derive(Default)]
 pub(crate) struct Scratch {
-    pub window: Window,
+    pub window: SortBuffer,
     pub builder: Builder,
 }
 

@@ -5,7 +5,7 @@
 
 use crate::run::Run;
 use crate::sweep::Sweep;
-use crate::{Batch, Chunk, Fuel, PlaceRange, Probe, Read, Result, Schema, Time, Updates};
+use crate::{Batch, Chunk, Fuel, HashRange, Probe, Read, Result, Schema, Time, Updates};
 use arrow::array::ArrayRef;
 use std::collections::VecDeque;
 
@@ -48,7 +48,7 @@ impl Snapshot {
     }
 
     /// The stored batches, not consolidated with each other, cut to `range` and to times up to `through`.
-    pub fn batches(&self, range: PlaceRange, through: Time) -> Vec<Batch> {
+    pub fn batches(&self, range: HashRange, through: Time) -> Vec<Batch> {
         let read = Read::history(Time::MIN, through);
         let batches = self.runs_for(&read).into_iter().map(|run| {
             let run = run.within(range, &read);
@@ -66,41 +66,41 @@ impl Snapshot {
     /// About how many stored updates `read` would go through, found without reading any.
     pub fn stored_updates(&self, read: &Read) -> usize {
         let runs = self.runs.iter().filter(|run| run.concerns(read));
-        match read.places.ranges() {
-            [PlaceRange::ALL] => runs.map(Run::len).sum(),
+        match read.key_hashes.ranges() {
+            [HashRange::ALL] => runs.map(Run::len).sum(),
             ranges => runs.flat_map(|run| ranges.iter().map(|&range| run.within(range, read).len())).sum(),
         }
     }
 
     /// About how many bytes of `range` are in batches that have updates later than `after`. No chunk is loaded.
-    pub fn bytes_within(&self, range: PlaceRange, after: Option<Time>) -> usize {
+    pub fn bytes_within(&self, range: HashRange, after: Option<Time>) -> usize {
         let share = |chunk: &Chunk| {
-            let common = chunk.places().intersection(range)?;
-            Some((chunk.size_bytes() as u128 * common.width() / chunk.places().width()) as usize)
+            let common = chunk.key_hashes().intersection(range)?;
+            Some((chunk.size_bytes() as u128 * common.width() / chunk.key_hashes().width()) as usize)
         };
         let bytes = |run: &Run| {
-            let first = run.chunks().partition_point(|chunk| chunk.places().last < range.first);
+            let first = run.chunks().partition_point(|chunk| chunk.key_hashes().last < range.first);
             run.chunks().range(first..).map_while(share).sum::<usize>()
         };
         self.runs.iter().filter(|run| Some(run.max_time) > after).map(bytes).sum()
     }
 
-    /// The chunks that one place fills by itself, in the batches that `read` would go through. Heavy keys show in
+    /// The chunks that one key hash fills by itself, in the batches that `read` would go through. Heavy keys show in
     /// these, and a spine without any costs nothing to ask.
     pub fn filled_chunks(&self, read: &Read) -> impl Iterator<Item = &Chunk> {
         let runs = self.runs.iter().filter(move |run| run.tally.filled > 0 && run.concerns(read));
-        runs.flat_map(Run::chunks).filter(|chunk| chunk.places().width() == 1)
+        runs.flat_map(Run::chunks).filter(|chunk| chunk.key_hashes().width() == 1)
     }
 
     /// The updates that `read` asks for.
     pub fn read(&self, read: Read) -> Cursor {
         let runs = self.runs_for(&read);
-        let sweeps = read.places.ranges().iter().map(|&range| Sweep::within(&runs, range, &read));
+        let sweeps = read.key_hashes.ranges().iter().map(|&range| Sweep::within(&runs, range, &read));
         Cursor { schema: self.schema.clone(), sweeps: sweeps.filter(|sweep| !sweep.is_done()).collect(), read }
     }
 
     /// The updates in `range` at the times that `read` asks for, as the chunks of one batch.
-    pub fn compact(&self, range: PlaceRange, read: Read) -> Compaction {
+    pub fn compact(&self, range: HashRange, read: Read) -> Compaction {
         let sweep = Sweep::within(&self.runs_for(&read), range, &read);
         Compaction { schema: self.schema.clone(), read, sweep }
     }
@@ -135,7 +135,7 @@ pub(crate) fn chunks_through(schema: &Schema, run: Run, through: Time) -> Vec<Ch
 pub struct Cursor {
     schema: Schema,
     read: Read,
-    /// One for each range of places, and none is done.
+    /// One for each range of key hashes, and none is done.
     sweeps: VecDeque<Sweep>,
 }
 

@@ -13,7 +13,7 @@ use dataflow::{ArrangementStats, Event, Routes, SpineId, Step, Worker, WorkerId}
 use harness::{Input, Meter, Params, Share, Usage};
 use job::Job;
 use larchmont::workload::Format;
-use trace::{Batch, PlaceRange, Time};
+use trace::{Batch, HashRange, Time};
 
 #[global_allocator]
 static ALLOCATOR: heap::Allocator = heap::Allocator;
@@ -99,7 +99,7 @@ impl Driver<'_> {
     }
 
     /// Enters a generation in which some places have a new owner, which gets their tables through `saved`.
-    fn rebuild(&mut self, me: WorkerId, exchange: LocalExchange, moved: PlaceRange, shared: &Shared) {
+    fn rebuild(&mut self, me: WorkerId, exchange: LocalExchange, moved: HashRange, shared: &Shared) {
         let plan = shared.job.catalog.plan();
         let image = self.worker.image(self.time).expect("its tables are loaded");
         for (spine, chunks) in image.plan_snapshot(moved, None).batches {
@@ -112,7 +112,7 @@ impl Driver<'_> {
         let kept = before
             .ranges()
             .iter()
-            .map(|&(range, owner)| (PlaceRange::new(range.first.max(moved.last + 1), range.last), owner));
+            .map(|&(range, owner)| (HashRange::new(range.first.max(moved.last + 1), range.last), owner));
         let routes = Routes::new(kept.chain([(moved, WorkerId(1))])).expect("the first worker keeps some places");
         self.worker.enter(routes, me, Box::new(exchange), self.time, plan);
         for (table, batch, since) in shared.saved.lock().expect("no worker panics").iter() {
@@ -176,7 +176,7 @@ fn main() -> ExitCode {
         let usage = driver.run(share, meter);
         shared.barrier.wait();
         if let Some(percent) = args.move_percent {
-            driver.rebuild(WorkerId(me), next, PlaceRange::new(0, (u64::MAX / 100).saturating_mul(percent)), &shared);
+            driver.rebuild(WorkerId(me), next, HashRange::new(0, (u64::MAX / 100).saturating_mul(percent)), &shared);
         }
         if args.stats {
             let _one_at_a_time = std::io::stderr().lock();

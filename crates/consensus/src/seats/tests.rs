@@ -7,11 +7,11 @@ fn nodes(machines: &str) -> Vec<Node> {
     machines.chars().zip(0..).map(node).collect()
 }
 
-fn founded(machines: &str) -> Seats {
-    Seats::founding(&Address::new("node", 0), nodes(machines))
+fn founded(machines: &str) -> VoterSet {
+    VoterSet::founding(&Address::new("node", 0), nodes(machines))
 }
 
-fn seated_machines(seats: &Seats) -> String {
+fn seated_machines(seats: &VoterSet) -> String {
     seats.0.values().map(|seat| &*seat.machine).collect()
 }
 
@@ -45,7 +45,7 @@ fn while_the_voters_change_a_quorum_of_the_new_is_not_enough() {
 #[test]
 fn voters_change_only_through_both_sets_never_lose_their_quorum_and_come_to_rest_where_they_are_wanted() {
     let leader = Address::new("node", 0);
-    let sets = |seats: &Seats| seats.voter_sets().map(|set| Vec::from_iter(set.map(|(node, _)| node.clone())));
+    let sets = |seats: &VoterSet| seats.voter_sets().map(|set| Vec::from_iter(set.map(|(node, _)| node.clone())));
     for seed in 0..500 {
         let rng = &mut StdRng::seed_from_u64(seed);
         let machines: String = (0..rng.random_range(1..12)).map(|_| rng.random_range('a'..'k')).collect();

@@ -133,7 +133,7 @@ fn a_leader_that_leaves_hands_over_and_gives_up_its_seat_but_not_its_log() {
 }
 
 #[test]
-fn a_leader_hands_over_to_the_heir_that_it_names() {
+fn a_leader_hands_over_to_the_successor_that_it_names() {
     let mut cluster = Cluster::running("abc");
     for pick in [0, 1, 1, 0] {
         cluster.settle();

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use tokio::runtime::Runtime;
 
 /// Long enough for a loaded machine. Only a failing test waits this long.
-const PATIENCE: Duration = Duration::from_secs(30);
+const TIME_LIMIT: Duration = Duration::from_secs(30);
 /// Long enough for several elections, for showing that none leads anywhere.
 pub const A_WHILE: Duration = Duration::from_secs(5);
 
@@ -198,7 +198,7 @@ impl Cluster {
     }
 
     pub fn block_on<T>(&self, node: usize, work: impl Future<Output = T>) -> Option<T> {
-        self.processes[&node].runtime.block_on(async { tokio::time::timeout(PATIENCE, work).await.ok() })
+        self.processes[&node].runtime.block_on(async { tokio::time::timeout(TIME_LIMIT, work).await.ok() })
     }
 
     fn standings(&self) -> Vec<(Node, Standing)> {
@@ -221,7 +221,7 @@ impl Cluster {
                 return found;
             }
             let statuses = || self.up().into_iter().map(|node| format!("\n{node}: {:?}", self.status(node)));
-            assert!(started.elapsed() < PATIENCE, "no {what}:{}", statuses().collect::<String>());
+            assert!(started.elapsed() < TIME_LIMIT, "no {what}:{}", statuses().collect::<String>());
             sleep(Duration::from_millis(5));
         }
     }
@@ -273,7 +273,7 @@ impl Cluster {
     pub fn write_among(&mut self, nodes: &[usize], count: usize) {
         let (goal, started) = (self.confirmed.len() + count, Instant::now());
         loop {
-            assert!(started.elapsed() < PATIENCE, "no term lasts");
+            assert!(started.elapsed() < TIME_LIMIT, "no term lasts");
             let (leader, term) = self.leader_among(nodes);
             let log = self.log(leader).clone();
             let numbers = self.proposed..self.proposed + (goal - self.confirmed.len()) as u64;

@@ -243,7 +243,7 @@ impl World {
         Some(())
     }
 
-    /// As in `Seats::next`: the voters stay as they are until the leader has confirmed an entry with them.
+    /// As in `VoterSet::next`: the voters stay as they are until the leader has confirmed an entry with them.
     fn write(&mut self, setup: &Setup, leader: usize, toggled: u16) -> Option<()> {
         let Node { ballot, last, .. } = self.nodes[leader];
         let parent = usize::from(last?);

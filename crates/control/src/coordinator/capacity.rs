@@ -8,18 +8,18 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use exchange::Address;
-use trace::PlaceSet;
+use trace::HashRanges;
 
 use super::{Coordinator, Phase};
 use crate::ledger::Draft;
 use crate::message::Status;
 use crate::placement::{self, Site};
-use crate::{Era, Measurements, Member, NodeId, Shard};
+use crate::{Measurements, Member, NodeId, Shard, Topology};
 
 const MIB: u64 = 1 << 20;
 /// Once members have loaded their shards, it takes this long for the coordinator to hear how large those are.
 const MEASURING_TIME: Duration = Duration::from_secs(2);
-/// A little more than an heir of one failure owns. That is common, and loading from others' disks would make its start slow.
+/// A little more than a new owner of one failure owns. That is common, and loading from others' disks would make its start slow.
 const MAX_SHARES_AT_START: f64 = 1.6;
 const ALL_PLACES: f64 = (1_u128 << 64) as f64;
 
@@ -28,23 +28,24 @@ impl Coordinator {
     pub(super) fn objection_to_drain(
         &self,
         now: Duration,
-        era: &Era,
+        topology: &Topology,
         leaving: &Address,
         passed_over: &BTreeSet<Address>,
     ) -> Option<String> {
-        era.node_at(leaving)?;
-        let draining = BTreeSet::from_iter(era.draining.iter().chain(&self.drains).chain([leaving]).cloned());
-        let site = Site { draining: &draining, ..Site::of(era, passed_over) };
-        let planned = placement::repair(era, &site, &PlaceSet::default());
+        topology.node_at(leaving)?;
+        let draining = BTreeSet::from_iter(topology.draining.iter().chain(&self.drains).chain([leaving]).cloned());
+        let site = Site { draining: &draining, ..Site::of(topology, passed_over) };
+        let planned = placement::repair(topology, &site, &HashRanges::default());
 
-        let (owned, saved) = (shares(era, &era.shards, owner), shares(era, &era.shards, whole_copies));
-        let stored_bytes = self.total_bytes(now, era, &owned, |it| it.stored_bytes);
-        let file_bytes = self.total_bytes(now, era, &saved, |it| it.disk.used_bytes);
-        let will_own = shares(era, &planned, |it| vec![it.goal.as_ref().map_or(it.owner, |goal| goal.owner).node]);
+        let (owned, saved) =
+            (shares(topology, &topology.shards, owner), shares(topology, &topology.shards, in_sync_replicas));
+        let stored_bytes = self.total_bytes(now, topology, &owned, |it| it.stored_bytes);
+        let file_bytes = self.total_bytes(now, topology, &saved, |it| it.disk.used_bytes);
+        let will_own = shares(topology, &planned, |it| vec![it.goal.as_ref().map_or(it.owner, |goal| goal.owner).node]);
         // Old copies stay until all the new ones are whole.
-        let will_save = shares(era, &planned, |it| Vec::from_iter(it.copies.iter().map(|copy| copy.node)));
+        let will_save = shares(topology, &planned, |it| Vec::from_iter(it.copies.iter().map(|copy| copy.node)));
 
-        era.members.iter().enumerate().find_map(|(node, member)| {
+        topology.members.iter().enumerate().find_map(|(node, member)| {
             let disk = self.measured(now, member)?.disk;
             let disk_bytes = disk.used_bytes.saturating_add(disk.spare_bytes);
             let memory_bytes = self.roster.answer(&member.address)?.capacity_bytes;
@@ -66,14 +67,19 @@ impl Coordinator {
     }
 
     /// Takes out of `nodes` the newcomers that could not hold their shares, the smallest first.
-    pub(super) fn take_too_small<'a>(&self, now: Duration, era: &Era, nodes: &mut Vec<&'a Status>) -> Vec<&'a Status> {
+    pub(super) fn take_too_small<'a>(
+        &self,
+        now: Duration,
+        topology: &Topology,
+        nodes: &mut Vec<&'a Status>,
+    ) -> Vec<&'a Status> {
         let mut too_small = Vec::new();
         loop {
             let newcomers = nodes.iter().copied().filter(|it| !self.roster.is_member(&it.member));
             let Some(smallest) = newcomers.min_by_key(|it| capacity_a_worker(it)) else { return too_small };
-            let workers = staying_workers(era, nodes.iter().map(|it| &it.member));
-            if !self.awaits_sizes(now, era, smallest)
-                && self.excessive_share_bytes(now, era, smallest, workers).is_none()
+            let workers = staying_workers(topology, nodes.iter().map(|it| &it.member));
+            if !self.awaits_sizes(now, topology, smallest)
+                && self.excessive_share_bytes(now, topology, smallest, workers).is_none()
             {
                 return too_small;
             }
@@ -84,9 +90,9 @@ impl Coordinator {
 
     /// Why a node that is left out could not hold its share, if it could not.
     pub(super) fn objection_to_join(&self, now: Duration, address: &Address) -> Option<String> {
-        let (era, node) = (self.ledger.era.as_ref()?, self.roster.answer(address)?);
-        let workers = staying_workers(era, era.members.iter().chain([&node.member]));
-        let needed = self.excessive_share_bytes(now, era, node, workers)?.div_ceil(MIB);
+        let (topology, node) = (self.ledger.topology.as_ref()?, self.roster.answer(address)?);
+        let workers = staying_workers(topology, topology.members.iter().chain([&node.member]));
+        let needed = self.excessive_share_bytes(now, topology, node, workers)?.div_ceil(MIB);
         Some(format!(
             "this node is left out, because it would hold about {needed} MiB in memory, and has room for {}; restart it \
              with more --memory or fewer --workers",
@@ -98,7 +104,7 @@ impl Coordinator {
     ///
     /// Such a node has yet to take what serving needs, so shards that only just load would take it past its limit. All that
     /// is known of their size is that of its files.
-    pub(super) fn overload_at_start(&self, old: &Era, draft: &Draft) -> PlaceSet {
+    pub(super) fn overload_at_start(&self, old: &Topology, draft: &Draft) -> HashRanges {
         let staying = draft.members.iter().filter(|it| !draft.draining.contains(&it.address));
         let workers: f64 = staying.map(|it| f64::from(it.workers)).sum();
         let mut owned = vec![0; draft.members.len()];
@@ -114,36 +120,37 @@ impl Coordinator {
     }
 
     /// A node whose workers have as much memory as some member's can only help, however full the cluster is.
-    fn is_small_newcomer(&self, era: &Era, node: &Status) -> bool {
-        let mut members = era.members.iter().filter_map(|member| self.roster.answer(&member.address));
-        era.node_at(&node.member.address).is_none()
+    fn is_small_newcomer(&self, topology: &Topology, node: &Status) -> bool {
+        let mut members = topology.members.iter().filter_map(|member| self.roster.answer(&member.address));
+        topology.node_at(&node.member.address).is_none()
             && members.all(|member| capacity_a_worker(member) > capacity_a_worker(node))
     }
 
     /// Members that are loading their shards seem to store little. Only a node that has had its share before is let in
     /// on those figures.
-    fn awaits_sizes(&self, now: Duration, era: &Era, node: &Status) -> bool {
+    fn awaits_sizes(&self, now: Duration, topology: &Topology, node: &Status) -> bool {
         let ready_at = if let Phase::Running(run) = &self.phase { run.ready_at() } else { None };
-        let is_returning = era.absent.iter().any(|absent| absent.address == node.member.address);
-        ready_at.is_none_or(|at| now < at + MEASURING_TIME) && !is_returning && self.is_small_newcomer(era, node)
+        let is_returning = topology.absent.iter().any(|absent| absent.address == node.member.address);
+        ready_at.is_none_or(|at| now < at + MEASURING_TIME) && !is_returning && self.is_small_newcomer(topology, node)
     }
 
     /// The share of a newcomer in a cluster of so many `workers`, if that is too much for it.
-    fn excessive_share_bytes(&self, now: Duration, era: &Era, node: &Status, workers: u64) -> Option<u64> {
-        if !self.is_small_newcomer(era, node) {
+    fn excessive_share_bytes(&self, now: Duration, topology: &Topology, node: &Status, workers: u64) -> Option<u64> {
+        if !self.is_small_newcomer(topology, node) {
             return None;
         }
-        let stored_bytes = self.total_bytes(now, era, &shares(era, &era.shards, owner), |it| it.stored_bytes);
+        let stored_bytes =
+            self.total_bytes(now, topology, &shares(topology, &topology.shards, owner), |it| it.stored_bytes);
         let share_bytes = (stored_bytes * f64::from(node.member.workers) / workers.max(1) as f64) as u64;
         (share_bytes > node.capacity_bytes).then_some(share_bytes)
     }
 
     /// What all places would take, going by the `bytes` that members use for their `shares`.
-    fn total_bytes(&self, now: Duration, era: &Era, shares: &[u128], bytes: fn(&Measurements) -> u64) -> f64 {
+    fn total_bytes(&self, now: Duration, topology: &Topology, shares: &[u128], bytes: fn(&Measurements) -> u64) -> f64 {
         let estimate = |(member, share): (&Member, &u128)| {
             Some(bytes(&self.measured(now, member).filter(|_| *share > 0)?) as f64 * ALL_PLACES / *share as f64)
         };
-        let mut estimates = Vec::from_iter(era.members.iter().zip(shares).filter_map(estimate));
+        let mut estimates = Vec::from_iter(topology.members.iter().zip(shares).filter_map(estimate));
         estimates.sort_by(f64::total_cmp);
         estimates.get(estimates.len().saturating_sub(1) / 2).copied().unwrap_or(0.0)
     }
@@ -156,8 +163,8 @@ impl Coordinator {
 }
 
 /// For each member, the number of places in those `shards` of which it is among the `holders`.
-fn shares(era: &Era, shards: &[Shard], holders: fn(&Shard) -> Vec<NodeId>) -> Vec<u128> {
-    let mut shares = vec![0; era.members.len()];
+fn shares(topology: &Topology, shards: &[Shard], holders: fn(&Shard) -> Vec<NodeId>) -> Vec<u128> {
+    let mut shares = vec![0; topology.members.len()];
     for shard in shards {
         holders(shard).into_iter().for_each(|node| shares[node.index()] += shard.range.width());
     }
@@ -168,7 +175,7 @@ fn owner(shard: &Shard) -> Vec<NodeId> {
     vec![shard.owner.node]
 }
 
-fn whole_copies(shard: &Shard) -> Vec<NodeId> {
+fn in_sync_replicas(shard: &Shard) -> Vec<NodeId> {
     Vec::from_iter(shard.copies.iter().filter(|copy| copy.whole).map(|copy| copy.node))
 }
 
@@ -176,6 +183,6 @@ fn capacity_a_worker(node: &Status) -> u64 {
     node.capacity_bytes / u64::from(node.member.workers.max(1))
 }
 
-fn staying_workers<'a>(era: &Era, nodes: impl Iterator<Item = &'a Member>) -> u64 {
-    nodes.filter(|node| !era.draining.contains(&node.address)).map(|node| u64::from(node.workers)).sum()
+fn staying_workers<'a>(topology: &Topology, nodes: impl Iterator<Item = &'a Member>) -> u64 {
+    nodes.filter(|node| !topology.draining.contains(&node.address)).map(|node| u64::from(node.workers)).sum()
 }

@@ -9,15 +9,15 @@ use std::time::Duration;
 use exchange::Address;
 
 use super::{Coordinator, Phase};
-use crate::era::{can_save, machines};
 use crate::ledger::Draft;
 use crate::placement::{self, Site};
-use crate::{Edit, Era, Member, NodeId, Shed};
+use crate::topology::{can_save, machines};
+use crate::{Edit, Member, NodeId, Shed, Topology};
 
 const LONGEST_REST: Duration = Duration::from_secs(20);
 /// A checkpoint is fresh for this long after it is saved.
 const FRESH: Duration = Duration::from_millis(500);
-const MOST_ABSENT: usize = 256;
+const MAX_ABSENT: usize = 256;
 
 /// Decides when moving shards switch owners. They all do at once, just after a checkpoint, so that their new owners have
 /// next to nothing to recompute.
@@ -37,12 +37,12 @@ impl Moves {
         self.fresh_until = now + FRESH;
     }
 
-    pub fn wants_checkpoint(&self, now: Duration, era: &Era) -> bool {
-        now >= self.not_before.max(self.fresh_until) && placement::can_switch(era)
+    pub fn wants_checkpoint(&self, now: Duration, topology: &Topology) -> bool {
+        now >= self.not_before.max(self.fresh_until) && placement::can_switch(topology)
     }
 
-    pub fn is_due(&self, now: Duration, era: &Era) -> bool {
-        (self.not_before..self.fresh_until).contains(&now) && placement::can_switch(era)
+    pub fn is_due(&self, now: Duration, topology: &Topology) -> bool {
+        (self.not_before..self.fresh_until).contains(&now) && placement::can_switch(topology)
     }
 }
 
@@ -55,7 +55,7 @@ impl Coordinator {
     }
 
     /// After a failure no move is made, so that recovery is as short as it can be.
-    pub(super) fn draft_next(&self, now: Duration, old: &Era, members: Vec<Member>, failed: bool) -> Draft {
+    pub(super) fn draft_next(&self, now: Duration, old: &Topology, members: Vec<Member>, failed: bool) -> Draft {
         let is_gone = |old: &&Member| !members.iter().any(|member| member.address == old.address);
         let (drained, evicted): (Vec<_>, Vec<_>) =
             old.members.iter().filter(is_gone).partition(|it| self.has_left(old, it));
@@ -99,29 +99,31 @@ impl Coordinator {
     ///
     /// Each node says for how long it refuses copies. It is tried again only once the moves that went round it are over,
     /// or if they are stuck themselves, so that a try undoes no work.
-    pub(super) fn to_pass_over(&self, now: Duration, era: &Era) -> Option<BTreeSet<Address>> {
+    pub(super) fn to_pass_over(&self, now: Duration, topology: &Topology) -> Option<BTreeSet<Address>> {
         let passed_over = &*self.ledger.passed_over;
         let refuses = |address: &&Address| {
             let measured = self.stragglers.recent_measurements(now, address);
-            measured.map_or(passed_over.contains(address), |it| it.refuses_copies)
+            measured.map_or(passed_over.contains(address), |it| it.refuses_replicas)
         };
-        let refusing = BTreeSet::from_iter(era.members.iter().map(|member| &member.address).filter(refuses).cloned());
+        let refusing =
+            BTreeSet::from_iter(topology.members.iter().map(|member| &member.address).filter(refuses).cloned());
         let all = &refusing | passed_over;
         if all.is_empty() || now < self.moves.not_before {
             return None;
         }
-        let helps = |nodes| placement::can_stand_in(era, &Site::of(era, nodes));
+        let helps = |nodes| placement::can_stand_in(topology, &Site::of(topology, nodes));
         let next = if helps(&all) {
             all
-        } else if refusing != all && (era.shards_moving() == 0 || helps(&refusing)) {
+        } else if refusing != all && (topology.shards_moving() == 0 || helps(&refusing)) {
             refusing
         } else {
             return None;
         };
         // A drain that is under way was allowed on the assumption that those nodes take their shares.
-        let leaving = era.draining.iter().find(|address| era.node_at(address).is_some());
+        let leaving = topology.draining.iter().find(|address| topology.node_at(address).is_some());
         let is_stricter = !next.is_subset(passed_over);
-        (!is_stricter || leaving.and_then(|it| self.objection_to_drain(now, era, it, &next)).is_none()).then_some(next)
+        (!is_stricter || leaving.and_then(|it| self.objection_to_drain(now, topology, it, &next)).is_none())
+            .then_some(next)
     }
 
     fn site<'a>(&self, draft: &'a Draft) -> Site<'a> {
@@ -131,8 +133,8 @@ impl Coordinator {
     }
 
     /// Whether shards that don't fit in their owner's memory have somewhere better to go.
-    pub(super) fn can_relieve(&self, era: &Era) -> bool {
-        placement::can_relieve(era, &self.concerns.stall.unloadable())
+    pub(super) fn can_relieve(&self, topology: &Topology) -> bool {
+        placement::can_relieve(topology, &self.concerns.stall.unloadable())
     }
 
     /// A `DROP` that waits for a tick, while ticks wait for shards that don't fit. It takes effect between generations.
@@ -142,7 +144,7 @@ impl Coordinator {
     }
 
     fn draft_members(&self, members: Vec<Member>, mut absent: Vec<Member>) -> Draft {
-        absent.drain(..absent.len().saturating_sub(MOST_ABSENT));
+        absent.drain(..absent.len().saturating_sub(MAX_ABSENT));
         // The most that any node asks for, so that one mistaken flag never makes the others drop their copies.
         let usual = machines(members.iter().chain(&absent)).clamp(2, 3) as u32;
         let copies = members.iter().chain(&absent).map(|node| node.copies.unwrap_or(usual)).max().unwrap_or(usual);
@@ -166,7 +168,7 @@ impl Coordinator {
         }
     }
 
-    fn cause(&self, old: &Era, draft: &Draft) -> String {
+    fn cause(&self, old: &Topology, draft: &Draft) -> String {
         let evicted = old.members.iter().find(|member| draft.absent.contains(member)).map(|member| &member.address);
         let new = draft.members.iter().find(|member| !self.roster.is_member(member)).map(|member| &member.address);
         let name = |node: &NodeId| &old.member(*node).address;
@@ -195,7 +197,7 @@ impl Coordinator {
 }
 
 /// Whether nothing has changed that placement depends on. A node that has only restarted keeps its shards.
-fn is_same_site(old: &Era, new: &Draft) -> bool {
+fn is_same_site(old: &Topology, new: &Draft) -> bool {
     let seat = |member: &Member| (member.address.clone(), member.machine.clone(), member.workers);
     old.members.iter().map(seat).eq(new.members.iter().map(seat))
         && old.draining == new.draining

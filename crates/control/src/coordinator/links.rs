@@ -17,7 +17,7 @@ use exchange::Address;
 use trace::Generation;
 
 use super::roster::{Health, Roster};
-use crate::{Era, Incarnation, Member, NodeId};
+use crate::{Incarnation, Member, NodeId, Topology};
 
 /// A link that breaks twice within this time is not going to mend by itself.
 const MEMORY: Duration = Duration::from_secs(60);
@@ -55,36 +55,37 @@ impl Links {
     }
 
     /// The members that `member` should ping.
-    pub fn to_survey(&self, era: &Era, member: &Member) -> Vec<NodeId> {
-        if era.members.len() <= MAX_FULL_SURVEY {
-            return era.nodes().filter(|node| era.member(*node) != member).collect();
+    pub fn to_survey(&self, topology: &Topology, member: &Member) -> Vec<NodeId> {
+        if topology.members.len() <= MAX_FULL_SURVEY {
+            return topology.nodes().filter(|node| topology.member(*node) != member).collect();
         }
         let Some(machines) = self.suspects.get(&member.machine) else { return Vec::new() };
-        era.nodes().filter(|node| machines.contains_key(&era.member(*node).machine)).collect()
+        topology.nodes().filter(|node| machines.contains_key(&topology.member(*node).machine)).collect()
     }
 
     /// The members that have some other to ping.
-    pub fn surveyed(&self, era: &Era) -> Vec<NodeId> {
-        let is_full = era.members.len() <= MAX_FULL_SURVEY;
-        era.nodes().filter(|node| is_full || self.suspects.contains_key(&era.member(*node).machine)).collect()
+    pub fn surveyed(&self, topology: &Topology) -> Vec<NodeId> {
+        let is_full = topology.members.len() <= MAX_FULL_SURVEY;
+        topology.nodes().filter(|node| is_full || self.suspects.contains_key(&topology.member(*node).machine)).collect()
     }
 
     /// Once all have had time and have said whom they reach, takes two that miss each other for a broken link.
-    pub fn survey(&mut self, now: Duration, era: &Era, roster: &Roster) {
-        let surveyed = self.surveyed(era);
+    pub fn survey(&mut self, now: Duration, topology: &Topology, roster: &Roster) {
+        let surveyed = self.surveyed(topology);
         // A node that was paused has had no time to answer anyone.
-        let is_dead = |node: &NodeId| roster.health(now, &era.member(*node).address) == Health::Dead;
+        let is_dead = |node: &NodeId| roster.health(now, &topology.member(*node).address) == Health::Dead;
         self.survey_since.take_if(|_| surveyed.iter().any(is_dead));
         let due = *self.survey_since.get_or_insert(now) + roster.time_to_reach(now);
         let reached =
-            |node: NodeId| Some((node, BTreeSet::from_iter(&roster.answer_since(due, era.member(node))?.reached)));
+            |node: NodeId| Some((node, BTreeSet::from_iter(&roster.answer_since(due, topology.member(node))?.reached)));
         let Some(reached) = surveyed.into_iter().map(reached).collect::<Option<BTreeMap<_, _>>>() else { return };
-        let misses = |from, to| reached.get(&from).is_some_and(|peers| !peers.contains(&era.member(to).address));
+        let misses = |from, to| reached.get(&from).is_some_and(|peers| !peers.contains(&topology.member(to).address));
         for &a in reached.keys() {
-            for b in self.to_survey(era, era.member(a)).into_iter().filter(|&b| misses(a, b) && misses(b, a)) {
-                let ends = ends(era.member(a), era.member(b));
+            for b in self.to_survey(topology, topology.member(a)).into_iter().filter(|&b| misses(a, b) && misses(b, a))
+            {
+                let ends = ends(topology.member(a), topology.member(b));
                 self.broken.insert((a, b));
-                self.breaks.entry(ends).or_insert((era.generation, now)).1 = now;
+                self.breaks.entry(ends).or_insert((topology.generation, now)).1 = now;
                 self.cut.insert(ends);
             }
         }
@@ -95,15 +96,15 @@ impl Links {
     pub fn culprits(
         &mut self,
         now: Duration,
-        era: &Era,
+        topology: &Topology,
         is_alive: impl Fn(&Member) -> bool,
     ) -> Vec<(Address, Vec<Address>)> {
         self.breaks.retain(|_, (_, at)| now < *at + MEMORY);
         self.cut.retain(|ends| self.breaks.contains_key(ends));
-        let address = |node: NodeId| era.member(node).address.clone();
+        let address = |node: NodeId| topology.member(node).address.clone();
         let mut peers = BTreeMap::<NodeId, BTreeSet<NodeId>>::new();
         for &(a, b) in &self.broken {
-            let [one, other] = [era.member(a), era.member(b)];
+            let [one, other] = [topology.member(a), topology.member(b)];
             if a == b || !is_alive(one) || !is_alive(other) {
                 continue;
             }
@@ -112,9 +113,9 @@ impl Links {
                 self.suspects.entry(other.machine.clone()).or_default().insert(one.machine.clone(), now);
             }
             let ends = ends(one, other);
-            let (first_generation, last_at) = self.breaks.entry(ends).or_insert((era.generation, now));
+            let (first_generation, last_at) = self.breaks.entry(ends).or_insert((topology.generation, now));
             *last_at = now;
-            if *first_generation != era.generation || self.cut.contains(&ends) {
+            if *first_generation != topology.generation || self.cut.contains(&ends) {
                 self.cut.insert(ends);
                 peers.entry(a).or_default().insert(b);
                 peers.entry(b).or_default().insert(a);
@@ -122,7 +123,7 @@ impl Links {
         }
 
         let mut culprits = Vec::new();
-        let blame = |(node, peers): &(&NodeId, &BTreeSet<_>)| (peers.len(), address(**node) != era.coordinator);
+        let blame = |(node, peers): &(&NodeId, &BTreeSet<_>)| (peers.len(), address(**node) != topology.coordinator);
         while let Some((&culprit, _)) = peers.iter().max_by_key(blame) {
             culprits.push((address(culprit), peers.remove(&culprit).into_iter().flatten().map(address).collect()));
             peers.retain(|_, others| {
@@ -143,8 +144,8 @@ impl Links {
     }
 
     /// Whether some link among `members` keeps breaking, and has done so in this generation.
-    pub fn is_any_cut_among(&self, era: &Era, members: &[Member]) -> bool {
-        let mut broken = self.broken.iter().map(|(a, b)| [era.member(*a), era.member(*b)]);
+    pub fn is_any_cut_among(&self, topology: &Topology, members: &[Member]) -> bool {
+        let mut broken = self.broken.iter().map(|(a, b)| [topology.member(*a), topology.member(*b)]);
         broken.any(|[a, b]| self.is_cut(a, b) && members.contains(a) && members.contains(b))
     }
 }

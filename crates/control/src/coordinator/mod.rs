@@ -28,7 +28,7 @@ use trace::Generation;
 use crate::clock::{Awake, BEAT, Every, HEARTBEAT, Now, SILENCE};
 use crate::ledger::{Command, Ledger};
 use crate::message::{Drain, Message, Notice, Request, Status, ToCoordinator, ToMember};
-use crate::{Era, Member, NodeId, Remedy, Trouble, tree};
+use crate::{Member, NodeId, Remedy, Topology, Trouble, tree};
 use clocks::Clocks;
 use draft::Moves;
 use review::Concerns;
@@ -36,7 +36,7 @@ use roster::{Health, Offence, Roster};
 use run::Run;
 use stall::HUNG_SYNC;
 use stragglers::{Progress, Stragglers};
-use turns::Heir;
+use turns::Successor;
 pub(crate) use turns::Turns;
 
 /// How often the voters' clocks are read.
@@ -134,10 +134,11 @@ impl Coordinator {
     /// `ledger` must hold everything that earlier leaders logged. The last was silent for `predecessor_silence`.
     pub fn new(settings: Settings, ledger: Ledger, turns: Turns, predecessor_silence: Duration) -> Self {
         let mut concerns = Concerns::default();
-        concerns.links.are_unknown = ledger.era.as_ref().is_some_and(|era| era.start == ledger.committed);
+        concerns.links.are_unknown =
+            ledger.topology.as_ref().is_some_and(|topology| topology.start == ledger.committed);
         Self {
             settings,
-            roster: Roster::new(ledger.era.as_deref(), predecessor_silence),
+            roster: Roster::new(ledger.topology.as_deref(), predecessor_silence),
             turns,
             ledger,
             awake: Awake::default(),
@@ -196,7 +197,7 @@ impl Coordinator {
 
     fn run_in(&mut self, generation: Generation) -> Option<&mut Run> {
         match &mut self.phase {
-            Phase::Running(run) if run.era().generation == generation => Some(run),
+            Phase::Running(run) if run.topology().generation == generation => Some(run),
             _ => None,
         }
     }
@@ -208,14 +209,14 @@ impl Coordinator {
     }
 
     fn watch_stragglers(&mut self, now: Now, awake: Duration) {
-        let Some(era) = &self.ledger.era else { return };
+        let Some(topology) = &self.ledger.topology else { return };
         let progress = match &self.phase {
             Phase::Running(_) if self.concerns.stall.lacks_data() => Progress::Blocked,
             Phase::Running(run) if run.is_ready() => Progress::Ticking,
             Phase::Running(_) => Progress::Recovering,
             Phase::Gathering | Phase::Beginning => Progress::Blocked,
         };
-        self.stragglers.watch(awake, now.uptime, era, progress);
+        self.stragglers.watch(awake, now.uptime, topology, progress);
         if let Phase::Running(run) = &mut self.phase {
             run.report_stragglers(self.stragglers.reported());
         }
@@ -226,17 +227,17 @@ impl Coordinator {
             self.clocks.voters().iter().for_each(|voter| self.roster.probe(awake, voter, out));
         }
         if let Phase::Running(run) = &mut self.phase {
-            let era = run.era().clone();
-            run.wants_checkpoint = self.moves.wants_checkpoint(awake, &era);
+            let topology = run.topology().clone();
+            run.wants_checkpoint = self.moves.wants_checkpoint(awake, &topology);
             for node in run.silent_children(awake, SILENCE) {
-                suspects(&era, node).for_each(|address| self.roster.probe_silent(awake, address, out));
+                suspects(&topology, node).for_each(|address| self.roster.probe_silent(awake, address, out));
             }
-            self.concerns.stall.watch(awake, run.awaited(), &era, &mut self.roster, out);
+            self.concerns.stall.watch(awake, run.awaited(), &topology, &mut self.roster, out);
         }
-        if let Some(era) = self.era_to_survey().cloned() {
-            self.concerns.links.survey(awake, &era, &self.roster);
-            if self.survey.due(awake, self.roster.patience() / 3) {
-                for member in self.concerns.links.surveyed(&era).into_iter().map(|node| era.member(node)) {
+        if let Some(topology) = self.topology_to_survey().cloned() {
+            self.concerns.links.survey(awake, &topology, &self.roster);
+            if self.survey.due(awake, self.roster.time_limit() / 3) {
+                for member in self.concerns.links.surveyed(&topology).into_iter().map(|node| topology.member(node)) {
                     out.push(self.notice_for(awake, member));
                     self.roster.probe(awake, &member.address, out);
                 }
@@ -273,22 +274,23 @@ impl Coordinator {
     fn make_way<'a>(&self, awake: Duration, voters: impl Iterator<Item = &'a Address>, sought: &[Address]) -> Action {
         let well = self.roster.present(awake).filter(|it| !self.roster.is_unwell(awake, it));
         let well = Vec::from_iter(well.map(|it| it.member.clone()));
-        let could_load =
-            |era: &Era| era.members.iter().all(|it| well.contains(it)) && self.may_have_everything(era, &well);
-        let worth_keeping = self.ledger.era.as_deref().filter(|era| could_load(era));
-        let heir = |address| {
-            let reached = self.roster.answer(address).into_iter().flat_map(|status| &status.reached);
-            let keeps_members = worth_keeping.is_some_and(|era| era.node_at(address).is_some());
-            Heir { address, keeps_members, reaches: reached.filter(|node| sought.contains(node)).count() }
+        let could_load = |topology: &Topology| {
+            topology.members.iter().all(|it| well.contains(it)) && self.may_have_everything(topology, &well)
         };
-        let (heir, turns) = self.turns.pass(self.ledger.committed, awake, voters.map(heir));
-        Action::ResignTo(heir, turns)
+        let worth_keeping = self.ledger.topology.as_deref().filter(|topology| could_load(topology));
+        let successor = |address| {
+            let reached = self.roster.answer(address).into_iter().flat_map(|status| &status.reached);
+            let keeps_members = worth_keeping.is_some_and(|topology| topology.node_at(address).is_some());
+            Successor { address, keeps_members, reaches: reached.filter(|node| sought.contains(node)).count() }
+        };
+        let (successor, turns) = self.turns.pass(self.ledger.committed, awake, voters.map(successor));
+        Action::ResignTo(successor, turns)
     }
 
-    /// The current era, while its members should ping each other.
-    fn era_to_survey(&self) -> Option<&Arc<Era>> {
+    /// The current topology, while its members should ping each other.
+    fn topology_to_survey(&self) -> Option<&Arc<Topology>> {
         let Phase::Running(run) = &self.phase else { return None };
-        (!run.has_committed() && self.concerns.links.wants_survey()).then(|| run.era())
+        (!run.has_committed() && self.concerns.links.wants_survey()).then(|| run.topology())
     }
 
     /// While the cluster waits for nodes, their data, a disk that hangs or a cut link: some that this node can't reach.
@@ -299,12 +301,15 @@ impl Coordinator {
 
     fn sought_if(&self, awake: Duration, log_waits: bool) -> Vec<Address> {
         let Concerns { blocked, stall, links, .. } = &self.concerns;
-        let is_split = self.ledger.era.as_ref().is_some_and(|era| links.is_any_cut_among(era, &era.members));
+        let is_split =
+            self.ledger.topology.as_ref().is_some_and(|topology| links.is_any_cut_among(topology, &topology.members));
         let waits = blocked.is_some() || stall.lacks_data() || stall.awaits_hung_disk() || is_split || log_waits;
         let is_hasty = self.turns.is_hasty(self.ledger.committed, awake);
         let missed = if is_hasty { self.missed_sources(awake) } else { BTreeSet::new() };
-        let era = self.ledger.era.iter().filter(|_| waits || !missed.is_empty());
-        let nodes = era.flat_map(|era| era.members.iter().chain(era.absent.iter().rev())).map(|node| &node.address);
+        let topology = self.ledger.topology.iter().filter(|_| waits || !missed.is_empty());
+        let nodes = topology
+            .flat_map(|topology| topology.members.iter().chain(topology.absent.iter().rev()))
+            .map(|node| &node.address);
         let nodes = nodes.filter(|node| waits || missed.contains(node));
         nodes.filter(|node| self.roster.health(awake, node) == Health::Dead).take(MAX_SOUGHT).cloned().collect()
     }
@@ -324,9 +329,11 @@ impl Coordinator {
                 let Some(run) = self.run_in(up.generation) else { return };
                 let measured = std::mem::take(&mut up.measured);
                 run.hear(awake, up);
-                let Some(era) = &self.ledger.era else { return };
-                for (node, measurements) in measured.into_iter().filter(|(node, _)| node.index() < era.members.len()) {
-                    self.stragglers.hear(awake, era.member(node), measurements);
+                let Some(topology) = &self.ledger.topology else { return };
+                for (node, measurements) in
+                    measured.into_iter().filter(|(node, _)| node.index() < topology.members.len())
+                {
+                    self.stragglers.hear(awake, topology.member(node), measurements);
                 }
             }
             ToCoordinator::Hello(member) => {
@@ -336,7 +343,7 @@ impl Coordinator {
             ToCoordinator::Answer { asked, status } => {
                 self.clocks.sample(now, &status.member.address, status.wall);
                 let address = status.member.address.clone();
-                if self.ledger.era.as_ref().is_some_and(|era| era.shed_at(&address).is_some()) {
+                if self.ledger.topology.as_ref().is_some_and(|topology| topology.shed_at(&address).is_some()) {
                     self.stragglers.hear(awake, &status.member, status.measurements);
                 }
                 self.roster.answered(awake, asked, status);
@@ -358,23 +365,23 @@ impl Coordinator {
         out: &mut Vec<Action>,
     ) {
         let Some(run) = self.run_in(generation) else { return };
-        let era = run.era().clone();
-        let Some(sender) = era.members.get(from.index()).map(|member| &member.address) else { return };
+        let topology = run.topology().clone();
+        let Some(sender) = topology.members.get(from.index()).map(|member| &member.address) else { return };
         match request {
-            Request::Orders { first, orders } => run.take_orders(from, first, orders),
+            Request::Broadcasts { first, broadcasts } => run.take_broadcasts(from, first, broadcasts),
             Request::Catalog { call, catalog } => run.take_change(from, call, catalog),
-            Request::CopyReports(copy_reports) => run.take_copy_reports(from, copy_reports),
+            Request::ReplicaReports(replica_reports) => run.take_replica_reports(from, replica_reports),
             Request::Silent(nodes) => {
-                for node in nodes.into_iter().filter(|node| node.index() < era.members.len()) {
-                    suspects(&era, node).for_each(|address| self.roster.probe_silent(awake, address, out));
+                for node in nodes.into_iter().filter(|node| node.index() < topology.members.len()) {
+                    suspects(&topology, node).for_each(|address| self.roster.probe_silent(awake, address, out));
                 }
             }
             Request::Drain(Drain { address, is_forced }) => {
-                let is_new = era.awaits_drain(&address) && !self.drains.contains(&address);
-                if !is_new || !era.can_spare(&address, &self.drains) {
+                let is_new = topology.awaits_drain(&address) && !self.drains.contains(&address);
+                if !is_new || !topology.can_spare(&address, &self.drains) {
                     return;
                 }
-                let objection = self.objection_to_drain(awake, &era, &address, &self.ledger.passed_over);
+                let objection = self.objection_to_drain(awake, &topology, &address, &self.ledger.passed_over);
                 if let Some(reason) = objection.filter(|_| !is_forced) {
                     let refusal = ToMember::DrainRefused { address, reason };
                     return out.push(Action::Send(sender.clone(), Message::Member(refusal)));
@@ -382,9 +389,9 @@ impl Coordinator {
                 self.drains.insert(address);
             }
             Request::Trouble(Trouble::Link { peer }) => {
-                let Some(peer) = era.node_at(&peer) else { return };
+                let Some(peer) = topology.node_at(&peer) else { return };
                 if self.concerns.links.broken.insert((from, peer)) {
-                    suspects(&era, peer).for_each(|address| self.roster.probe(awake, address, out));
+                    suspects(&topology, peer).for_each(|address| self.roster.probe(awake, address, out));
                     self.review_soon(out);
                 }
             }
@@ -400,8 +407,8 @@ impl Coordinator {
 
     fn decided(&mut self, now: Now, awake: Duration, ledger: Ledger, out: &mut Vec<Action>) {
         let last = std::mem::replace(&mut self.ledger, ledger);
-        let Some(era) = self.ledger.era.clone() else { return };
-        if era.generation == last.generation() {
+        let Some(topology) = self.ledger.topology.clone() else { return };
+        if topology.generation == last.generation() {
             if let Phase::Running(run) = &mut self.phase {
                 if let Some(latency) = run.decided(awake, &self.ledger) {
                     self.stragglers.committed(now.uptime, latency);
@@ -415,20 +422,20 @@ impl Coordinator {
             }
             return;
         }
-        self.roster.begin(awake, &era);
+        self.roster.begin(awake, &topology);
         self.concerns.begin(awake);
-        self.stragglers.begin(awake, &era);
-        self.phase = Phase::Running(Box::new(Run::new(era.clone(), awake)));
-        let is_gone = |member: &&Member| era.node_at(&member.address).is_none();
-        let last = last.era.as_deref();
+        self.stragglers.begin(awake, &topology);
+        self.phase = Phase::Running(Box::new(Run::new(topology.clone(), awake)));
+        let is_gone = |member: &&Member| topology.node_at(&member.address).is_none();
+        let last = last.topology.as_deref();
         out.extend(
             last.iter().flat_map(|last| &last.members).filter(is_gone).map(|member| self.notice_for(awake, member)),
         );
-        out.push(Action::Seat(standings(&era, last, self.clocks.voters())));
+        out.push(Action::Seat(standings(&topology, last, self.clocks.voters())));
         // What made this node a bad member, a slow disk for one, makes it a bad leader too.
         let me = &self.settings.address;
         let was_member = last.is_some_and(|last| last.node_at(me).is_some() && last.coordinator == *me);
-        if (was_member && era.node_at(me).is_none()) || era.shed_at(me).is_some() {
+        if (was_member && topology.node_at(me).is_none()) || topology.shed_at(me).is_some() {
             out.push(Action::Resign);
         }
     }
@@ -436,12 +443,13 @@ impl Coordinator {
     /// Tells a node why it sees no ticks.
     fn notice_for(&self, awake: Duration, member: &Member) -> Action {
         let generation = self.ledger.generation();
-        let excluded = self.ledger.era.is_some() && !self.roster.is_member(member);
+        let excluded = self.ledger.topology.is_some() && !self.roster.is_member(member);
         // Whatever reason it is given, a node that was cut off gets back in only by reaching its peers.
         let (because, must_reach) =
             if excluded { self.roster.explain_absence(&member.address) } else { Default::default() };
         let mut notice = Notice { generation, excluded, must_reach, ..Notice::default() };
-        let shed = self.ledger.era.as_ref().and_then(|era| era.shed.iter().find(|shed| shed.member == *member));
+        let shed =
+            self.ledger.topology.as_ref().and_then(|topology| topology.shed.iter().find(|shed| shed.member == *member));
         if self.ledger.drained.contains(&member.incarnation) {
             notice.drained = true;
             notice.reason = "this node has been drained; stop it, or restart it to join again".into();
@@ -463,9 +471,9 @@ impl Coordinator {
         } else {
             notice.reason = "a new generation is being formed".into();
         }
-        if let Some(era) = self.era_to_survey().filter(|_| !excluded) {
-            let peers = self.concerns.links.to_survey(era, member);
-            notice.must_reach.extend(peers.into_iter().map(|peer| era.member(peer).address.clone()));
+        if let Some(topology) = self.topology_to_survey().filter(|_| !excluded) {
+            let peers = self.concerns.links.to_survey(topology, member);
+            notice.must_reach.extend(peers.into_iter().map(|peer| topology.member(peer).address.clone()));
         }
         if self.clocks.voters().contains(&member.address) {
             notice.must_reach.extend(self.sought(awake));
@@ -475,18 +483,18 @@ impl Coordinator {
 }
 
 /// A node, and its children too: a dead relay can't say that they are silent.
-fn suspects(era: &Era, node: NodeId) -> impl Iterator<Item = &Address> {
-    tree::children(era, Some(node)).chain([node]).map(|node| &era.member(node).address)
+fn suspects(topology: &Topology, node: NodeId) -> impl Iterator<Item = &Address> {
+    tree::children(topology, Some(node)).chain([node]).map(|node| &topology.member(node).address)
 }
 
-/// The log hears of the nodes that only the `last` era knew, and of `voters` that none does, so that it unseats them.
-fn standings(era: &Era, last: Option<&Era>, voters: &[Address]) -> Vec<(Node, Standing)> {
-    let present = |address| if era.draining.contains(address) { Standing::Leaving } else { Standing::Up };
+/// The log hears of the nodes that only the `last` topology knew, and of `voters` that none does, so that it unseats them.
+fn standings(topology: &Topology, last: Option<&Topology>, voters: &[Address]) -> Vec<(Node, Standing)> {
+    let present = |address| if topology.draining.contains(address) { Standing::Leaving } else { Standing::Up };
     let known = last.into_iter().flat_map(|last| last.members.iter().chain(&last.absent));
     let known = known
         .map(|member| (member, Standing::Leaving))
-        .chain(era.absent.iter().map(|member| (member, Standing::Evicted)))
-        .chain(era.members.iter().map(|member| (member, present(&member.address))))
+        .chain(topology.absent.iter().map(|member| (member, Standing::Evicted)))
+        .chain(topology.members.iter().map(|member| (member, present(&member.address))))
         .map(|(member, standing)| (&member.address, (&*member.machine, standing)));
     let latest = BTreeMap::from_iter(voters.iter().map(|voter| (voter, ("", Standing::Leaving))).chain(known));
     let node = |address: &Address, machine: &str| Node { address: address.clone(), machine: machine.to_owned() };

@@ -9,22 +9,22 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use exchange::Address;
-use trace::PlaceRange;
+use trace::HashRange;
 
 use super::connected::{self, AtStake, Nodes};
 use super::links::Links;
 use super::roster::{GOOD_STANDING, Health, Offence};
 use super::stall::{HUNG_SYNC, Stall};
 use super::{Action, Coordinator, Phase};
-use crate::era::can_save;
 use crate::ledger::{Command, Draft};
 use crate::message::Status;
-use crate::{Era, Incarnation, Member, NodeId, Shard};
+use crate::topology::can_save;
+use crate::{Incarnation, Member, NodeId, Shard, Topology};
 
 /// When most nodes have just started, the others get this long after the last arrival before they are evicted.
 const COLD_WAIT: Duration = Duration::from_secs(8);
 /// How long to wait for a shard's whole copies, before trying to piece it together from other holders.
-const WHOLE_COPY_WAIT: Duration = Duration::from_secs(5);
+const IN_SYNC_REPLICA_WAIT: Duration = Duration::from_secs(5);
 /// Nodes tend to arrive together, and should join in one generation.
 const ARRIVAL_WAIT: Duration = Duration::from_millis(300);
 /// The least time between two generations that only try again. It doubles while the trouble lasts.
@@ -51,7 +51,7 @@ pub(super) struct Concerns {
 /// Why no generation can start.
 pub(super) struct Blocked {
     pub reason: String,
-    pub missing: Vec<PlaceRange>,
+    pub missing: Vec<HashRange>,
 }
 
 impl Concerns {
@@ -88,9 +88,9 @@ impl Coordinator {
         if matches!(self.phase, Phase::Beginning) {
             return;
         }
-        let drafted = match self.ledger.era.clone() {
+        let drafted = match self.ledger.topology.clone() {
             None => self.review_founding(now),
-            Some(era) => self.review_era(now, &era),
+            Some(topology) => self.review_topology(now, &topology),
         };
         self.concerns.blocked = None;
         match drafted {
@@ -134,34 +134,34 @@ impl Coordinator {
         )))
     }
 
-    fn review_era(&mut self, now: Duration, era: &Era) -> Result<Option<Draft>, Blocked> {
+    fn review_topology(&mut self, now: Duration, topology: &Topology) -> Result<Option<Draft>, Blocked> {
         self.check_not_behind(now)?;
-        let members = self.choose_members(now, era);
+        let members = self.choose_members(now, topology);
         let gathering = matches!(self.phase, Phase::Gathering);
         let retry = self.concerns.want_retry(now);
-        let sets_aside = !self.roster.views_to_set_aside().is_subset(&era.set_aside);
-        let is_stuck = retry || sets_aside || self.can_relieve(era) || self.removal_for_room().is_some();
-        let failed = gathering || is_stuck || self.has_lost_member(now, era, &members);
-        if !failed && !self.has_plans(now, era, &members) {
+        let sets_aside = !self.roster.views_to_set_aside().is_subset(&topology.set_aside);
+        let is_stuck = retry || sets_aside || self.can_relieve(topology) || self.removal_for_room().is_some();
+        let failed = gathering || is_stuck || self.has_lost_member(now, topology, &members);
+        if !failed && !self.has_plans(now, topology, &members) {
             self.concerns.wanted_since = None;
             return Ok(None);
         }
 
         // Failures come together, a machine's nodes for one, and should be dealt with in one generation.
         let wanted_for = now - *self.concerns.wanted_since.get_or_insert(now);
-        if self.with_health(now, era, Health::Doubtful).next().is_some() && wanted_for < self.roster.patience() {
+        if self.with_health(now, topology, Health::Doubtful).next().is_some() && wanted_for < self.roster.time_limit() {
             return Ok(None);
         }
-        if self.awaits_preparation(now, era, &members, wanted_for) {
+        if self.awaits_preparation(now, topology, &members, wanted_for) {
             return Ok(None);
         }
-        self.blame_links(now, era);
-        let wanted = self.choose_members(now, era);
-        if self.concerns.stall.lacks_data() && wanted_for >= WHOLE_COPY_WAIT {
-            self.concerns.lacking.insert(era.members.iter().map(|member| member.incarnation).collect());
+        self.blame_links(now, topology);
+        let wanted = self.choose_members(now, topology);
+        if self.concerns.stall.lacks_data() && wanted_for >= IN_SYNC_REPLICA_WAIT {
+            self.concerns.lacking.insert(topology.members.iter().map(|member| member.incarnation).collect());
         }
-        let connected = self.choose_connected(now, era, &wanted);
-        if !failed && connected.as_ref() == Some(&era.members) {
+        let connected = self.choose_connected(now, topology, &wanted);
+        if !failed && connected.as_ref() == Some(&topology.members) {
             return Ok(None);
         }
         if connected.is_none() {
@@ -169,20 +169,20 @@ impl Coordinator {
         }
         let members = connected.unwrap_or_else(|| wanted.clone());
         if gathering {
-            self.check_cold_start(now, era, &members)?;
+            self.check_cold_start(now, topology, &members)?;
         }
         // Those that had everything at the last commit still do, whatever the generations since then list.
         // Nor does waiting bring a node that is here already, and is left out for a cut.
-        let is_cut_down = members != wanted && self.concerns.links.is_any_cut_among(era, &wanted);
+        let is_cut_down = members != wanted && self.concerns.links.is_any_cut_among(topology, &wanted);
         let need_not_wait =
-            self.ledger.before_stall().is_some() && (is_cut_down || self.may_have_everything(era, &members));
-        check_data(era, &members, if need_not_wait { WHOLE_COPY_WAIT } else { wanted_for })?;
-        check_machines(era, &members)?;
+            self.ledger.before_stall().is_some() && (is_cut_down || self.may_have_everything(topology, &members));
+        check_data(topology, &members, if need_not_wait { IN_SYNC_REPLICA_WAIT } else { wanted_for })?;
+        check_machines(topology, &members)?;
 
-        for dead in self.with_health(now, era, Health::Dead).collect::<Vec<_>>() {
+        for dead in self.with_health(now, topology, Health::Dead).collect::<Vec<_>>() {
             self.roster.ban(now, &dead.address, Offence::Died);
         }
-        for left_out in wanted.iter().filter(|it| members.binary_search_by_key(&order(it), order).is_err()) {
+        for left_out in wanted.iter().filter(|it| members.binary_search_by_key(&broadcast(it), broadcast).is_err()) {
             let peers = members.iter().filter(|member| self.concerns.links.is_cut(member, left_out));
             let peers = Vec::from_iter(peers.map(|it| it.address.clone()));
             // One that has no cut was left out for being unwell, which keeps it out too.
@@ -190,29 +190,37 @@ impl Coordinator {
                 self.roster.ban(now, &left_out.address, Offence::CutOffFrom(peers));
             }
         }
-        if retry && members == era.members {
+        if retry && members == topology.members {
             self.concerns.retried(now);
         }
-        Ok(Some(self.draft_next(now, era, members, failed)))
+        Ok(Some(self.draft_next(now, topology, members, failed)))
     }
 
-    fn with_health<'a>(&self, now: Duration, era: &'a Era, health: Health) -> impl Iterator<Item = &'a Member> {
-        era.members.iter().filter(move |member| self.roster.health(now, &member.address) == health)
+    fn with_health<'a>(
+        &self,
+        now: Duration,
+        topology: &'a Topology,
+        health: Health,
+    ) -> impl Iterator<Item = &'a Member> {
+        topology.members.iter().filter(move |member| self.roster.health(now, &member.address) == health)
     }
 
     /// Whether a process that the generation waits for is not among `members`. One that is only leaving, having
     /// drained, still does its part.
-    fn has_lost_member(&self, now: Duration, era: &Era, members: &[Member]) -> bool {
+    fn has_lost_member(&self, now: Duration, topology: &Topology, members: &[Member]) -> bool {
         let is_sound = |member: &Member| {
             self.roster.present(now).any(|it| it.member == *member && !self.roster.is_banned(now, it))
         };
-        era.members.iter().any(|it| !(includes(members, it) || (has_drained(era, &it.address) && is_sound(it))))
+        topology
+            .members
+            .iter()
+            .any(|it| !(includes(members, it) || (has_drained(topology, &it.address) && is_sound(it))))
     }
 
     /// Whether there is a change to make that no failure forces.
-    fn has_plans(&self, now: Duration, era: &Era, members: &[Member]) -> bool {
+    fn has_plans(&self, now: Duration, topology: &Topology, members: &[Member]) -> bool {
         let committing = matches!(&self.phase, Phase::Running(run) if run.has_committed());
-        if members != era.members {
+        if members != topology.members {
             let settled = now >= self.roster.last_arrival + ARRIVAL_WAIT;
             // A disk that hangs never says that it lacks data.
             let brings_data = || {
@@ -221,40 +229,44 @@ impl Coordinator {
             };
             return settled && (committing || self.concerns.stall.lacks_data() || brings_data());
         }
-        committing && (!self.drains.is_empty() || self.moves.is_due(now, era) || self.to_pass_over(now, era).is_some())
+        committing
+            && (!self.drains.is_empty()
+                || self.moves.is_due(now, topology)
+                || self.to_pass_over(now, topology).is_some())
     }
 
     /// Nodes that have yet to plan the catalog are left out, unless the cluster would wait for some of them anyway.
-    fn choose_members(&self, now: Duration, era: &Era) -> Vec<Member> {
-        let is_cold_start = 2 * self.restarted(now, era).count() > era.members.len();
-        let prepared = self.choose_among(now, era, |node| self.is_prepared(node));
+    fn choose_members(&self, now: Duration, topology: &Topology) -> Vec<Member> {
+        let is_cold_start = 2 * self.restarted(now, topology).count() > topology.members.len();
+        let prepared = self.choose_among(now, topology, |node| self.is_prepared(node));
         let must_wait = is_cold_start || prepared.iter().any(|node| !self.is_prepared(node));
-        let chosen = if must_wait { self.choose_among(now, era, |_| true) } else { prepared };
+        let chosen = if must_wait { self.choose_among(now, topology, |_| true) } else { prepared };
         sorted(chosen.into_iter().map(|status| &status.member))
     }
 
     /// The nodes that are present, `eligible` and welcome, and those others that the cluster can't do without.
-    fn choose_among(&self, now: Duration, era: &Era, eligible: impl Fn(&Status) -> bool) -> Vec<&Status> {
+    fn choose_among(&self, now: Duration, topology: &Topology, eligible: impl Fn(&Status) -> bool) -> Vec<&Status> {
         let is_kept_out = |it: &Status| self.roster.is_banned(now, it) || self.stragglers.keeps_out(&it.member);
-        let is_welcome = |it: &&Status| eligible(it) && !is_kept_out(it) && !self.has_left(era, &it.member);
+        let is_welcome = |it: &&Status| eligible(it) && !is_kept_out(it) && !self.has_left(topology, &it.member);
         let (mut welcome, mut unwelcome): (Vec<_>, Vec<_>) = self.roster.present(now).partition(is_welcome);
         // A cluster that has stopped for lack of memory takes whatever it can get.
         if !self.concerns.stall.lacks_memory() {
-            unwelcome.extend(self.take_too_small(now, era, &mut welcome));
+            unwelcome.extend(self.take_too_small(now, topology, &mut welcome));
         }
-        let intact = welcome.iter().filter(|it| self.roster.is_member(&it.member)).count() == era.members.len();
+        let intact = welcome.iter().filter(|it| self.roster.is_member(&it.member)).count() == topology.members.len();
         if unwelcome.is_empty() || (intact && !self.concerns.stall.lacks_data()) {
             return welcome;
         }
         let present = welcome.iter().map(|it| &it.member.address).collect();
-        let stranded = Vec::from_iter(era.shards.iter().filter(|shard| !has_whole_copy(era, shard, &present)));
-        let mut former = BTreeSet::from_iter(era.shards.iter().flat_map(|shard| &shard.former));
+        let stranded =
+            Vec::from_iter(topology.shards.iter().filter(|shard| !has_in_sync_replica(topology, shard, &present)));
+        let mut former = BTreeSet::from_iter(topology.shards.iter().flat_map(|shard| &shard.former));
         // One that has been called back is listed as a copy again, but as whole only once it has said so.
         former.extend(self.ledger.before_stall().into_iter().flat_map(|last| stranded_sources(last, &present)));
         let worth = |nodes: &[&Status]| {
             let present = nodes.iter().map(|it| &it.member.address).collect();
-            let whole = stranded.iter().filter(|shard| has_whole_copy(era, shard, &present)).count();
-            (whole, can_save(nodes.iter().map(|it| &it.member), era.copies))
+            let whole = stranded.iter().filter(|shard| has_in_sync_replica(topology, shard, &present)).count();
+            (whole, can_save(nodes.iter().map(|it| &it.member), topology.copies))
         };
         let is_needed = |node: &Status, others: &[&Status]| {
             let without = worth(others);
@@ -281,17 +293,17 @@ impl Coordinator {
     }
 
     /// A drained process may have been called back since, because the cluster could not do without it.
-    pub(super) fn has_left(&self, era: &Era, node: &Member) -> bool {
-        self.ledger.drained.contains(&node.incarnation) || has_drained(era, &node.address)
+    pub(super) fn has_left(&self, topology: &Topology, node: &Member) -> bool {
+        self.ledger.drained.contains(&node.incarnation) || has_drained(topology, &node.address)
     }
 
     /// Bans a node at one end of each link that keeps breaking.
-    fn blame_links(&mut self, now: Duration, era: &Era) {
+    fn blame_links(&mut self, now: Duration, topology: &Topology) {
         let is_alive = |member: &Member| {
             let has_restarted = self.roster.answer(&member.address).is_some_and(|status| status.member != *member);
             !has_restarted && self.roster.health(now, &member.address) == Health::Alive
         };
-        for (culprit, peers) in self.concerns.links.culprits(now, era, is_alive) {
+        for (culprit, peers) in self.concerns.links.culprits(now, topology, is_alive) {
             self.roster.ban(now, &culprit, Offence::CutOffFrom(peers));
         }
     }
@@ -299,7 +311,7 @@ impl Coordinator {
     /// If the `wanted` members include both ends of a link that keeps breaking, or a disk that hangs, no tick could commit.
     /// This calls back former holders of shards, and returns the best set with no such link that may hold every shard. What
     /// a former holder has shows only in a generation, so a set that has lacked data makes way for the next best.
-    fn choose_connected(&self, now: Duration, era: &Era, wanted: &[Member]) -> Option<Vec<Member>> {
+    fn choose_connected(&self, now: Duration, topology: &Topology, wanted: &[Member]) -> Option<Vec<Member>> {
         let Concerns { links, stall, .. } = &self.concerns;
         let is_unwell = |node: &Status| self.roster.is_unwell(now, node);
         // The lead may pass on before any one coordinator has waited in vain for a disk that hangs.
@@ -312,11 +324,11 @@ impl Coordinator {
         let is_called_back = |node: &Status| !self.roster.is_member(&node.member) && self.roster.is_banned(now, node);
         let any_wanted =
             |is: &dyn Fn(&Status) -> bool| self.roster.present(now).any(|it| is(it) && includes(wanted, &it.member));
-        let may_be_cut = stall.lacks_data() || links.is_any_cut_among(era, wanted) || any_wanted(&is_called_back);
+        let may_be_cut = stall.lacks_data() || links.is_any_cut_among(topology, wanted) || any_wanted(&is_called_back);
         if !may_be_cut && !any_wanted(&may_hang) {
             return None;
         }
-        let former = BTreeSet::from_iter(era.shards.iter().flat_map(|shard| &shard.former));
+        let former = BTreeSet::from_iter(topology.shards.iter().flat_map(|shard| &shard.former));
         let is_candidate = |node: &&Status| includes(wanted, &node.member) || former.contains(&node.member.address);
         let candidates = Vec::from_iter(self.roster.present(now).filter(is_candidate));
         // Nodes that are unwell are the last resort, but their memory is as good as any.
@@ -324,34 +336,36 @@ impl Coordinator {
             let may_serve =
                 |node: &&Status| !is_unwell(node) && (is_candidate(node) || self.roster.is_member(&node.member));
             let well = Vec::from_iter(self.roster.present(now).filter(may_serve));
-            let best = self.search(now, era, &well, &self.cuts_among(&well));
+            let best = self.search(now, topology, &well, &self.cuts_among(&well));
             // Once waiting has failed they get a full try in any case, since they may have a shard in pieces.
             let is_worth_a_try =
-                |it: &Vec<_>| stall.is_hopeless() || *it == era.members || self.may_have_everything(era, it);
+                |it: &Vec<_>| stall.is_hopeless() || *it == topology.members || self.may_have_everything(topology, it);
             if let Some(members) = best.filter(is_worth_a_try) {
                 return Some(members);
             }
         }
         let cuts = self.cuts_among(&candidates);
-        (may_be_cut && !cuts.iter().all(Nodes::is_empty)).then(|| self.search(now, era, &candidates, &cuts)).flatten()
+        (may_be_cut && !cuts.iter().all(Nodes::is_empty))
+            .then(|| self.search(now, topology, &candidates, &cuts))
+            .flatten()
     }
 
     /// Whether `members` have every shard as it was at the last commit. If that is not known, only a try can tell.
-    pub(super) fn may_have_everything(&self, era: &Era, members: &[Member]) -> bool {
+    pub(super) fn may_have_everything(&self, topology: &Topology, members: &[Member]) -> bool {
         let Some(last) = &self.ledger.last_committed else { return true };
         let present = members.iter().map(|member| &member.address).collect();
-        era.shards.iter().all(|shard| has_whole_copy(era, shard, &present))
+        topology.shards.iter().all(|shard| has_in_sync_replica(topology, shard, &present))
             || last.shards.iter().all(|shard| sources(last, shard).any(|node| present.contains(node)))
     }
 
     /// Until a generation commits: the nodes that at the last commit had the shards which none of its well members had.
     pub(super) fn missed_sources(&self, now: Duration) -> BTreeSet<&Address> {
-        let Some((era, last)) = self.ledger.era.as_deref().zip(self.ledger.before_stall()) else {
+        let Some((topology, last)) = self.ledger.topology.as_deref().zip(self.ledger.before_stall()) else {
             return BTreeSet::new();
         };
         let is_well = |it: &&Status| self.roster.is_member(&it.member) && !self.roster.is_unwell(now, it);
         let well = self.roster.present(now).filter(is_well).map(|it| &it.member.address).collect();
-        if era.shards.iter().all(|shard| has_whole_copy(era, shard, &well)) {
+        if topology.shards.iter().all(|shard| has_in_sync_replica(topology, shard, &well)) {
             return BTreeSet::new();
         }
         stranded_sources(last, &well).collect()
@@ -371,7 +385,13 @@ impl Coordinator {
     }
 
     /// The best untried set of `candidates` with none of the `cuts`, that may hold every shard.
-    fn search(&self, now: Duration, era: &Era, candidates: &[&Status], cuts: &[Nodes]) -> Option<Vec<Member>> {
+    fn search(
+        &self,
+        now: Duration,
+        topology: &Topology,
+        candidates: &[&Status],
+        cuts: &[Nodes],
+    ) -> Option<Vec<Member>> {
         let (last_committed, lacking) = (&self.ledger.last_committed, &self.concerns.lacking);
         let positions = BTreeMap::from_iter(candidates.iter().map(|node| &node.member.address).zip(0..));
         let among =
@@ -379,15 +399,16 @@ impl Coordinator {
         let at_commit =
             last_committed.iter().flat_map(|last| last.shards.iter().map(|it| among(&mut sources(last, it))));
         let at_commit = AtStake::new(cuts, at_commit);
-        let whole = AtStake::new(cuts, era.shards.iter().map(|shard| among(&mut whole_copies(era, shard))));
-        let held = AtStake::new(cuts, era.shards.iter().map(|shard| among(&mut holders(era, shard))));
+        let whole =
+            AtStake::new(cuts, topology.shards.iter().map(|shard| among(&mut in_sync_replicas(topology, shard))));
+        let held = AtStake::new(cuts, topology.shards.iter().map(|shard| among(&mut holders(topology, shard))));
         let is_well = Vec::from_iter(candidates.iter().map(|node| !self.roster.is_unwell(now, node)));
 
         let members = |nodes: &Nodes| Vec::from_iter(nodes.iter().map(|at| &candidates[*at].member));
         let score = |nodes: &Nodes| {
             let well = nodes.iter().filter(|at| is_well[**at]).count();
             let score = (Reverse(at_commit.lost(nodes)), Reverse(whole.lost(nodes)), well);
-            (held.lost(nodes) == 0 && can_save(members(nodes), era.copies)).then_some(score)
+            (held.lost(nodes) == 0 && can_save(members(nodes), topology.copies)).then_some(score)
         };
         let is_untried = |nodes: &Nodes| !lacking.contains(&members(nodes).iter().map(|it| it.incarnation).collect());
         let step_size = 1 + candidates.len() + at_commit.len() + whole.len() + held.len();
@@ -395,11 +416,15 @@ impl Coordinator {
     }
 
     /// After a power cut nodes come back one by one, and evicting the slower ones would move their data for nothing.
-    fn check_cold_start(&self, now: Duration, era: &Era, members: &[Member]) -> Result<(), Blocked> {
+    fn check_cold_start(&self, now: Duration, topology: &Topology, members: &[Member]) -> Result<(), Blocked> {
         let fresh = self.roster.present(now).filter(|status| status.entered.is_none()).count();
-        let away = era.members.iter().filter(|member| self.roster.health(now, &member.address) == Health::Dead).count();
+        let away =
+            topology.members.iter().filter(|member| self.roster.health(now, &member.address) == Health::Dead).count();
         if away > 0 && 2 * fresh > members.len() && now < self.roster.last_arrival + COLD_WAIT {
-            return Err(blocked(format!("{away} of the cluster's {} nodes have not started yet", era.members.len())));
+            return Err(blocked(format!(
+                "{away} of the cluster's {} nodes have not started yet",
+                topology.members.len()
+            )));
         }
         Ok(())
     }
@@ -409,64 +434,67 @@ fn blocked(reason: String) -> Blocked {
     Blocked { reason, missing: Vec::new() }
 }
 
-fn order(member: &Member) -> (&str, &Address) {
+fn broadcast(member: &Member) -> (&str, &Address) {
     (&member.machine, &member.address)
 }
 
 /// `members` must be sorted.
 fn includes(members: &[Member], node: &Member) -> bool {
-    members.binary_search_by_key(&order(node), order).is_ok_and(|at| members[at] == *node)
+    members.binary_search_by_key(&broadcast(node), broadcast).is_ok_and(|at| members[at] == *node)
 }
 
 fn sorted<'a>(nodes: impl Iterator<Item = &'a Member>) -> Vec<Member> {
     let mut members: Vec<_> = nodes.cloned().collect();
-    members.sort_by(|a, b| order(a).cmp(&order(b)));
+    members.sort_by(|a, b| broadcast(a).cmp(&broadcast(b)));
     members
 }
 
 /// Whether a draining member holds nothing that is still needed.
-fn has_drained(era: &Era, address: &Address) -> bool {
-    let can_spare =
-        |node| era.kept_by(node).all(|it| it.copy_on(node).is_none() && it.copies.iter().all(|copy| copy.whole));
-    era.draining.contains(address) && era.node_at(address).is_some_and(can_spare)
+fn has_drained(topology: &Topology, address: &Address) -> bool {
+    let can_spare = |node| {
+        topology.kept_by(node).all(|it| it.replica_on(node).is_none() && it.copies.iter().all(|copy| copy.whole))
+    };
+    topology.draining.contains(address) && topology.node_at(address).is_some_and(can_spare)
 }
 
 /// The nodes that may have some of a shard.
-fn holders<'a>(era: &'a Era, shard: &'a Shard) -> impl Iterator<Item = &'a Address> {
-    shard.copies.iter().map(|copy| &era.member(copy.node).address).chain(&shard.former)
+fn holders<'a>(topology: &'a Topology, shard: &'a Shard) -> impl Iterator<Item = &'a Address> {
+    shard.copies.iter().map(|copy| &topology.member(copy.node).address).chain(&shard.former)
 }
 
-fn whole_copies<'a>(era: &'a Era, shard: &'a Shard) -> impl Iterator<Item = &'a Address> {
-    shard.copies.iter().filter(|copy| copy.whole).map(|copy| &era.member(copy.node).address)
+fn in_sync_replicas<'a>(topology: &'a Topology, shard: &'a Shard) -> impl Iterator<Item = &'a Address> {
+    shard.copies.iter().filter(|copy| copy.whole).map(|copy| &topology.member(copy.node).address)
 }
 
-/// The nodes that had all of a shard when `era` committed. Before any copy is filled, that is its owner.
-fn sources<'a>(era: &'a Era, shard: &'a Shard) -> impl Iterator<Item = &'a Address> {
+/// The nodes that had all of a shard when `topology` committed. Before any copy is filled, that is its owner.
+fn sources<'a>(topology: &'a Topology, shard: &'a Shard) -> impl Iterator<Item = &'a Address> {
     let is_unfilled = shard.copies.iter().all(|copy| !copy.whole);
-    whole_copies(era, shard).chain(is_unfilled.then(|| &era.member(shard.owner.node).address))
+    in_sync_replicas(topology, shard).chain(is_unfilled.then(|| &topology.member(shard.owner.node).address))
 }
 
 /// The [`sources`] of the shards that have none among those `present`.
-fn stranded_sources<'a>(era: &'a Era, present: &BTreeSet<&Address>) -> impl Iterator<Item = &'a Address> {
-    let stranded = era.shards.iter().filter(move |shard| !sources(era, shard).any(|node| present.contains(node)));
-    stranded.flat_map(|shard| sources(era, shard))
+fn stranded_sources<'a>(topology: &'a Topology, present: &BTreeSet<&Address>) -> impl Iterator<Item = &'a Address> {
+    let stranded =
+        topology.shards.iter().filter(move |shard| !sources(topology, shard).any(|node| present.contains(node)));
+    stranded.flat_map(|shard| sources(topology, shard))
 }
 
-fn has_whole_copy(era: &Era, shard: &Shard, present: &BTreeSet<&Address>) -> bool {
-    whole_copies(era, shard).any(|address| present.contains(address))
+fn has_in_sync_replica(topology: &Topology, shard: &Shard, present: &BTreeSet<&Address>) -> bool {
+    in_sync_replicas(topology, shard).any(|address| present.contains(address))
 }
 
 /// A shard whose whole copies are all away is waited for. After a while it is enough that some node holds part of
 /// it, since its new owner may be able to piece it together, and will say so if it can't.
-fn check_data(era: &Era, members: &[Member], waited: Duration) -> Result<(), Blocked> {
+fn check_data(topology: &Topology, members: &[Member], waited: Duration) -> Result<(), Blocked> {
     let present: BTreeSet<_> = members.iter().map(|member| &member.address).collect();
     let must_wait = |shard: &&Shard| {
-        let may_come = waited < WHOLE_COPY_WAIT && shard.copies.iter().any(|copy| copy.whole);
-        may_come || !holders(era, shard).any(|address| present.contains(address))
+        let may_come = waited < IN_SYNC_REPLICA_WAIT && shard.copies.iter().any(|copy| copy.whole);
+        may_come || !holders(topology, shard).any(|address| present.contains(address))
     };
-    let stranded: Vec<_> = era.shards.iter().filter(|shard| !has_whole_copy(era, shard, &present)).collect();
+    let stranded: Vec<_> =
+        topology.shards.iter().filter(|shard| !has_in_sync_replica(topology, shard, &present)).collect();
     let Some(example) = stranded.iter().copied().find(must_wait) else { return Ok(()) };
-    let away = holders(era, example).filter(|address| !present.contains(address));
+    let away = holders(topology, example).filter(|address| !present.contains(address));
     let away: Vec<_> = away.map(|address| address.to_string()).collect();
     Err(Blocked {
         reason: format!(
@@ -480,8 +508,8 @@ fn check_data(era: &Era, members: &[Member], waited: Duration) -> Result<(), Blo
 }
 
 /// Even empty ticks must not commit on one disk: were it lost, no other could show that it has missed nothing.
-fn check_machines(era: &Era, members: &[Member]) -> Result<(), Blocked> {
-    if era.writable && !can_save(members, era.copies) {
+fn check_machines(topology: &Topology, members: &[Member]) -> Result<(), Blocked> {
+    if topology.writable && !can_save(members, topology.copies) {
         return Err(blocked("only one machine is within reach, and saving anything takes two; start another".into()));
     }
     Ok(())

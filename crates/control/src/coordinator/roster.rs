@@ -13,9 +13,9 @@ use consensus::lateness::Lateness;
 use exchange::Address;
 
 use super::Action;
-use crate::clock::{Every, HEARTBEAT, SILENCE, min_silence_of_dead, patience};
+use crate::clock::{Every, HEARTBEAT, SILENCE, min_silence_of_dead, time_limit};
 use crate::message::Status;
-use crate::{Era, Member};
+use crate::{Member, Topology};
 
 /// A member that has caused no trouble for this long is forgiven.
 pub(super) const GOOD_STANDING: Duration = Duration::from_secs(30);
@@ -45,7 +45,7 @@ pub(super) enum Offence {
 
 pub(super) struct Roster {
     contacts: BTreeMap<Address, Contact>,
-    patience: Duration,
+    time_limit: Duration,
     min_silence_of_dead: Duration,
     lateness: Lateness,
     /// When a process was last heard from for the first time.
@@ -54,7 +54,7 @@ pub(super) struct Roster {
 
 #[derive(Default)]
 struct Contact {
-    /// As the current era lists it.
+    /// As the current topology lists it.
     member: Option<Member>,
     admitted: Duration,
     answer: Option<(Duration, Status)>,
@@ -70,11 +70,11 @@ struct Contact {
 }
 
 impl Roster {
-    /// Every member of `era` is doubtful until it has answered. Its coordinator has been silent for a while already.
-    pub fn new(era: Option<&Era>, predecessor_silence: Duration) -> Self {
-        let members = era.map_or(&[][..], |era| &era.members);
+    /// Every member of `topology` is doubtful until it has answered. Its coordinator has been silent for a while already.
+    pub fn new(topology: Option<&Topology>, predecessor_silence: Duration) -> Self {
+        let members = topology.map_or(&[][..], |topology| &topology.members);
         let contact = |member: &Member| {
-            let led = era.is_some_and(|era| era.coordinator == member.address);
+            let led = topology.is_some_and(|topology| topology.coordinator == member.address);
             let head_start = if led { predecessor_silence.min(MAX_HEAD_START) } else { Duration::ZERO };
             let doubtful = Contact { unanswered_since: Some(Duration::ZERO), head_start, ..Contact::default() };
             (member.address.clone(), Contact { member: Some(member.clone()), ..doubtful })
@@ -82,15 +82,15 @@ impl Roster {
         let contacts = members.iter().map(contact).collect();
         Self {
             contacts,
-            patience: patience(members.len()),
+            time_limit: time_limit(members.len()),
             min_silence_of_dead: min_silence_of_dead(members.len()),
             lateness: Lateness::default(),
             last_arrival: Duration::ZERO,
         }
     }
 
-    pub fn patience(&self) -> Duration {
-        self.patience
+    pub fn time_limit(&self) -> Duration {
+        self.time_limit
     }
 
     fn silence_of_dead(&self, now: Duration) -> Duration {
@@ -100,7 +100,7 @@ impl Roster {
     /// Within this time a node that is told to ping a living one can connect to it and have its answer, even if
     /// either pauses for nearly long enough to be taken for dead.
     pub fn time_to_reach(&self, now: Duration) -> Duration {
-        self.patience + self.min_silence_of_dead + self.silence_of_dead(now)
+        self.time_limit + self.min_silence_of_dead + self.silence_of_dead(now)
     }
 
     /// If this process is starved, so probably are others.
@@ -108,10 +108,10 @@ impl Roster {
         self.lateness.observe(now, delay);
     }
 
-    pub fn begin(&mut self, now: Duration, era: &Era) {
-        self.min_silence_of_dead = min_silence_of_dead(era.members.len());
-        self.patience = patience(era.members.len());
-        let mut members: BTreeMap<_, _> = era.members.iter().map(|member| (&member.address, member)).collect();
+    pub fn begin(&mut self, now: Duration, topology: &Topology) {
+        self.min_silence_of_dead = min_silence_of_dead(topology.members.len());
+        self.time_limit = time_limit(topology.members.len());
+        let mut members: BTreeMap<_, _> = topology.members.iter().map(|member| (&member.address, member)).collect();
         for (address, contact) in &mut self.contacts {
             let member = members.remove(address).cloned();
             if member.is_some() && contact.member.is_none() {
@@ -122,7 +122,7 @@ impl Roster {
         }
     }
 
-    /// Whether the current era lists this very process.
+    /// Whether the current topology lists this very process.
     pub fn is_member(&self, member: &Member) -> bool {
         self.contacts.get(&member.address).is_some_and(|contact| contact.member.as_ref() == Some(member))
     }
@@ -182,7 +182,7 @@ impl Roster {
         let silence_of_dead = self.silence_of_dead(now);
         for (address, contact) in &mut self.contacts {
             // A member that is taken for dead but could not be evicted may come back without saying so.
-            let period = if contact.health(now, silence_of_dead) == Health::Dead { self.patience } else { HEARTBEAT };
+            let period = if contact.health(now, silence_of_dead) == Health::Dead { self.time_limit } else { HEARTBEAT };
             if contact.member.is_some() && contact.unanswered_since.is_some() && contact.probe_again.due(now, period) {
                 out.push(Action::Probe { to: address.clone(), asked: now });
             }
@@ -209,7 +209,7 @@ impl Roster {
         let silence_of_dead = self.silence_of_dead(now);
         self.contacts.values().filter_map(move |contact| {
             let (at, status) = contact.answer.as_ref()?;
-            let is_recent = contact.member.is_some() || now < *at + self.patience;
+            let is_recent = contact.member.is_some() || now < *at + self.time_limit;
             (is_recent && contact.health(now, silence_of_dead) != Health::Dead).then_some(status)
         })
     }

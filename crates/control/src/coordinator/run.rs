@@ -13,13 +13,13 @@ use trace::Time;
 use super::Action;
 use super::pace::Pace;
 use crate::clock::{Every, HEARTBEAT, OVERDUE_TICK};
-use crate::ledger::{Command, CopyReport, Ledger};
+use crate::ledger::{Command, Ledger, ReplicaReport};
 use crate::message::{CallId, Change, Message, Tally, Tick, ToMember, Up};
 use crate::tree::{Children, Feed};
-use crate::{Commit, Edit, Era, NodeId, Open, Order, Straggler, Vote};
+use crate::{BroadcastCommand, Commit, Edit, NodeId, Open, Straggler, Topology, Vote};
 
-const MOST_OPEN_TICKS: usize = 2;
-const MOST_ORDERS_A_TICK: usize = 16_384;
+const MAX_OPEN_TICKS: usize = 2;
+const MAX_BROADCASTS_A_TICK: usize = 16_384;
 
 pub(super) struct Run {
     feed: Feed,
@@ -39,11 +39,11 @@ pub(super) struct Run {
     /// The latest ticks, each with the uptime at its opening. Unlike `opened_at`, that counts this process's pauses.
     latest_ticks: VecDeque<(Time, Duration)>,
     proposing: bool,
-    orders: Vec<Order>,
+    broadcasts: Vec<BroadcastCommand>,
     /// For each member, the number of its next order.
-    orders_taken: Vec<u64>,
+    broadcasts_taken: Vec<u64>,
     change: Option<Change>,
-    copy_reports: BTreeMap<(NodeId, usize), bool>,
+    replica_reports: BTreeMap<(NodeId, usize), bool>,
     /// Whether former holders have had the chance to be forgotten. Later revisions give it again anyway.
     released: bool,
     revise: Every,
@@ -55,17 +55,17 @@ pub(super) struct Run {
 /// The oldest step that some member has not finished.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) struct Awaited {
-    /// The tick, or the era's start while members recover.
+    /// The tick, or the topology's start while members recover.
     pub time: Time,
     pub since: Duration,
 }
 
 impl Run {
-    pub fn new(era: Arc<Era>, now: Duration) -> Self {
+    pub fn new(topology: Arc<Topology>, now: Duration) -> Self {
         Self {
-            children: Children::new(&era, None, now),
+            children: Children::new(&topology, None, now),
             tally: Tally::default(),
-            workers: era.members.iter().map(|member| u64::from(member.workers)).sum(),
+            workers: topology.members.iter().map(|member| u64::from(member.workers)).sum(),
             began: now,
             ready_at: None,
             pace: Pace::default(),
@@ -74,20 +74,20 @@ impl Run {
             committed_opened_at: None,
             latest_ticks: VecDeque::new(),
             proposing: false,
-            orders: Vec::new(),
-            orders_taken: vec![0; era.members.len()],
+            broadcasts: Vec::new(),
+            broadcasts_taken: vec![0; topology.members.len()],
             change: None,
-            copy_reports: BTreeMap::new(),
-            released: era.shards.iter().all(|shard| shard.former.is_empty()),
+            replica_reports: BTreeMap::new(),
+            released: topology.shards.iter().all(|shard| shard.former.is_empty()),
             revise: Every::default(),
             confirming: false,
             wants_checkpoint: false,
-            feed: Feed::new(era),
+            feed: Feed::new(topology),
         }
     }
 
-    pub fn era(&self) -> &Arc<Era> {
-        &self.feed.era
+    pub fn topology(&self) -> &Arc<Topology> {
+        &self.feed.topology
     }
 
     pub fn has_committed(&self) -> bool {
@@ -113,7 +113,7 @@ impl Run {
 
     pub fn awaited(&self) -> Option<Awaited> {
         if !self.is_ready() {
-            return Some(Awaited { time: self.era().start, since: self.began });
+            return Some(Awaited { time: self.topology().start, since: self.began });
         }
         let mut open = self.feed.ticks.iter().zip(&self.opened_at);
         let (tick, since) = open.find(|(tick, _)| Some(tick.open.time) > self.tally.voted)?;
@@ -134,11 +134,12 @@ impl Run {
         self.tally = self.children.tally(Tally { voted: Some(self.feed.known().opened), ..Tally::default() });
     }
 
-    pub fn take_orders(&mut self, from: NodeId, first: u64, orders: Vec<Bytes>) {
-        let taken = &mut self.orders_taken[from.index()];
+    pub fn take_broadcasts(&mut self, from: NodeId, first: u64, broadcasts: Vec<Bytes>) {
+        let taken = &mut self.broadcasts_taken[from.index()];
         let Some(repeated) = taken.checked_sub(first) else { return };
-        for bytes in orders.into_iter().skip(repeated as usize).take(MOST_ORDERS_A_TICK - self.orders.len()) {
-            self.orders.push(Order { from, bytes });
+        for bytes in broadcasts.into_iter().skip(repeated as usize).take(MAX_BROADCASTS_A_TICK - self.broadcasts.len())
+        {
+            self.broadcasts.push(BroadcastCommand { from, bytes });
             *taken += 1;
         }
     }
@@ -155,19 +156,19 @@ impl Run {
     /// A change that only removes entries, and waits for the generation's first tick.
     pub fn waiting_removal(&self) -> Option<&Edit> {
         let edit = &self.change.as_ref().filter(|_| !self.is_ready())?.catalog;
-        (edit.version == self.era().catalog.version + 1 && edit.only_removes()).then_some(edit)
+        (edit.version == self.topology().catalog.version + 1 && edit.only_removes()).then_some(edit)
     }
 
-    pub fn take_copy_reports(&mut self, from: NodeId, copy_reports: Vec<CopyReport>) {
-        for copy_report in copy_reports {
-            let copy = self.feed.era.shards.get(copy_report.shard).and_then(|shard| shard.copy_on(from));
-            if copy.is_some_and(|copy| copy.whole != copy_report.whole) {
-                self.copy_reports.insert((from, copy_report.shard), copy_report.whole);
+    pub fn take_replica_reports(&mut self, from: NodeId, replica_reports: Vec<ReplicaReport>) {
+        for replica_report in replica_reports {
+            let copy = self.feed.topology.shards.get(replica_report.shard).and_then(|shard| shard.replica_on(from));
+            if copy.is_some_and(|copy| copy.whole != replica_report.whole) {
+                self.replica_reports.insert((from, replica_report.shard), replica_report.whole);
             }
         }
     }
 
-    /// Every time announced so far was announced by this coordinator, or is at most the era's start. Members hold
+    /// Every time announced so far was announced by this coordinator, or is at most the topology's start. Members hold
     /// back an answer that names an open tick, until that has committed. One is named if it is overdue or changes the
     /// catalog, since whoever asked for that may have given up, and be reading to find out.
     pub fn confirmed(&mut self, uptime: Duration) {
@@ -181,7 +182,7 @@ impl Run {
     /// If ticks have committed, says how long ago the newest of them was opened.
     pub fn decided(&mut self, now: Duration, ledger: &Ledger) -> Option<Duration> {
         self.proposing = false;
-        self.feed.era = ledger.era.clone().unwrap_or_else(|| self.era().clone());
+        self.feed.topology = ledger.topology.clone().unwrap_or_else(|| self.topology().clone());
         self.feed.ticks.retain(|tick| tick.open.time > ledger.committed);
         let opened = Vec::from_iter(self.opened_at.drain(..self.opened_at.len() - self.feed.ticks.len()));
         let first = opened.first()?;
@@ -233,7 +234,7 @@ impl Run {
         if self.has_committed() && self.change.is_none() && !self.confirming && self.children.want_read() {
             self.confirming = true;
             self.children.forward_reads();
-            out.push(Action::Confirm(self.era().generation));
+            out.push(Action::Confirm(self.topology().generation));
         }
     }
 
@@ -245,14 +246,15 @@ impl Run {
     fn revision(&mut self, now: Duration) -> Option<Command> {
         // Before all are ready, a copy that is thought to be whole may be on a disk that has come back empty.
         let release = self.has_committed();
-        let wanted = !self.copy_reports.is_empty() || (release && !self.released);
+        let wanted = !self.replica_reports.is_empty() || (release && !self.released);
         if !wanted || !self.revise.due(now, HEARTBEAT) {
             return None;
         }
         self.released |= release;
-        let copy_reports = std::mem::take(&mut self.copy_reports).into_iter();
-        let copy_reports = copy_reports.map(|((node, shard), whole)| (node, CopyReport { shard, whole })).collect();
-        Some(Command::Revise { generation: self.era().generation, copy_reports, release })
+        let replica_reports = std::mem::take(&mut self.replica_reports).into_iter();
+        let replica_reports =
+            replica_reports.map(|((node, shard), whole)| (node, ReplicaReport { shard, whole })).collect();
+        Some(Command::Revise { generation: self.topology().generation, replica_reports, release })
     }
 
     fn commit(&self, ledger: &Ledger) -> Option<Command> {
@@ -264,7 +266,7 @@ impl Run {
         }
         let change = tick.change.as_ref().filter(|_| self.tally.struck != Some(tick.open.time));
         Some(Command::Commit {
-            generation: self.era().generation,
+            generation: self.topology().generation,
             previous: ledger.committed,
             time: tick.open.time,
             gap: self.committed_opened_at.map_or(Duration::ZERO, |last| *opened - last),
@@ -277,10 +279,10 @@ impl Run {
     fn next_open(&mut self) -> Option<Duration> {
         let ticks = &self.feed.ticks;
         let woken = self.tally.wake_after >= Some(self.feed.known().opened);
-        if woken || !self.orders.is_empty() || self.change.is_some() {
+        if woken || !self.broadcasts.is_empty() || self.change.is_some() {
             self.pace.want(ticks.is_empty());
         }
-        let has_room = ticks.len() < MOST_OPEN_TICKS && ticks.iter().all(|tick| tick.change.is_none());
+        let has_room = ticks.len() < MAX_OPEN_TICKS && ticks.iter().all(|tick| tick.change.is_none());
         self.pace
             .next_open(ticks.is_empty(), self.tally.vote.backlog, self.workers)
             .filter(|_| self.ready_at.is_some() && has_room)
@@ -288,7 +290,8 @@ impl Run {
 
     fn open(&mut self, now: Duration, uptime: Duration, wall: Time) {
         let previous = self.feed.known().opened;
-        let open = Open { time: wall.max(Time(previous.0 + 1)), previous, orders: std::mem::take(&mut self.orders) };
+        let open =
+            Open { time: wall.max(Time(previous.0 + 1)), previous, broadcasts: std::mem::take(&mut self.broadcasts) };
         self.latest_ticks.retain(|(time, _)| self.feed.ticks.iter().any(|tick| tick.open.time == *time));
         self.latest_ticks.push_back((open.time, uptime));
         self.feed.ticks.push_back(Tick { open, change: self.change.take() });

@@ -9,14 +9,14 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use exchange::Address;
-use trace::{Generation, PlaceRange, PlaceSet, Time};
+use trace::{Generation, HashRange, HashRanges, Time};
 
 use super::Action;
 use super::roster::{Offence, Roster};
 use super::run::Awaited;
 use crate::clock::Every;
 use crate::message::Status;
-use crate::{Era, NodeId};
+use crate::{NodeId, Topology};
 
 struct Limits {
     minority: Duration,
@@ -35,7 +35,7 @@ pub(super) const HUNG_SYNC: Duration = Duration::from_secs(10);
 const MISSING_LIFE: Duration = Duration::from_secs(2);
 /// A node that keeps nobody waiting for this long is cleared of all blame.
 const FORGIVENESS: Duration = Duration::from_secs(30);
-const MOST_NAMED: usize = 4;
+const MAX_NAMED: usize = 4;
 
 #[derive(Default)]
 pub(super) struct Stall {
@@ -52,9 +52,9 @@ pub(super) struct Stall {
     /// When a disk was last seen to hang. It may be only slow, so a tick that finishes soon after does not end that row.
     hung_at: Option<Duration>,
     /// What each node has said that it lacks, and when.
-    missing: BTreeMap<NodeId, (Duration, Vec<PlaceRange>)>,
+    missing: BTreeMap<NodeId, (Duration, Vec<HashRange>)>,
     /// Likewise, what each has no memory for.
-    too_large: BTreeMap<Address, (Duration, Vec<PlaceRange>)>,
+    too_large: BTreeMap<Address, (Duration, Vec<HashRange>)>,
 }
 
 impl Stall {
@@ -63,16 +63,16 @@ impl Stall {
         *self = Self { given_up, blamed, hung_at: self.hung_at, ..Self::default() };
     }
 
-    pub fn missing(&mut self, now: Duration, from: NodeId, ranges: Vec<PlaceRange>) {
+    pub fn missing(&mut self, now: Duration, from: NodeId, ranges: Vec<HashRange>) {
         self.missing.insert(from, (now, ranges));
     }
 
-    pub fn too_large(&mut self, now: Duration, from: &Address, ranges: Vec<PlaceRange>) {
+    pub fn too_large(&mut self, now: Duration, from: &Address, ranges: Vec<HashRange>) {
         self.too_large.insert(from.clone(), (now, ranges));
     }
 
-    /// The places whose owners have no memory for them.
-    pub fn unloadable(&self) -> PlaceSet {
+    /// The key hashes whose owners have no memory for them.
+    pub fn unloadable(&self) -> HashRanges {
         self.too_large.values().flat_map(|(_, ranges)| ranges.iter().copied()).collect()
     }
 
@@ -99,42 +99,42 @@ impl Stall {
         &mut self,
         now: Duration,
         awaited: Option<Awaited>,
-        era: &Era,
+        topology: &Topology,
         roster: &mut Roster,
         out: &mut Vec<Action>,
     ) {
-        let recovering = awaited.is_some_and(|awaited| awaited.time == era.start);
+        let recovering = awaited.is_some_and(|awaited| awaited.time == topology.start);
         self.missing.retain(|_, (at, _)| recovering && now < *at + MISSING_LIFE);
         self.too_large.retain(|_, (at, _)| recovering && now < *at + MISSING_LIFE);
         if awaited.is_none() && self.hung_at.is_none_or(|at| now >= at + FORGIVENESS) {
             self.given_up = 0;
         }
-        if !self.roll_call.due(now, roster.patience() / 2) {
+        if !self.roll_call.due(now, roster.time_limit() / 2) {
             return;
         }
         let asked_about = self.asked_about.take();
-        self.laggards = asked_about.map(|time| laggards(time, era, roster)).unwrap_or_default();
-        self.blame(now, limits(recovering).minority, era, roster);
+        self.laggards = asked_about.map(|time| laggards(time, topology, roster)).unwrap_or_default();
+        self.blame(now, limits(recovering).minority, topology, roster);
 
         let Some(overdue) = awaited.filter(|awaited| now >= awaited.since + OVERDUE) else {
             return (self.hopeless, self.awaits_hung_disk) = (false, false);
         };
         self.asked_about = Some(overdue.time);
-        era.members.iter().for_each(|member| roster.probe(now, &member.address, out));
+        topology.members.iter().for_each(|member| roster.probe(now, &member.address, out));
         let doubling = 1 << self.given_up.min(5);
-        let has_hung = have_few_hung(HUNG_SYNC, era, roster);
+        let has_hung = have_few_hung(HUNG_SYNC, topology, roster);
         self.hung_at = has_hung.then_some(now).or(self.hung_at);
         self.awaits_hung_disk = self.given_up > 0 && has_hung;
-        let has_hung_throughout = have_few_hung(HUNG_SYNC * doubling, era, roster);
+        let has_hung_throughout = have_few_hung(HUNG_SYNC * doubling, topology, roster);
         let limit = if has_hung_throughout { HUNG_SYNC } else { limits(recovering).everybody } * doubling;
         self.hopeless = now >= overdue.since + limit && !self.lacks_data();
     }
 
     /// Blames the laggards if they are a minority.
-    fn blame(&mut self, now: Duration, limit: Duration, era: &Era, roster: &mut Roster) {
-        let are_at_fault = self.laggards.len() <= era.members.len() / 2 && !self.lacks_data();
+    fn blame(&mut self, now: Duration, limit: Duration, topology: &Topology, roster: &mut Roster) {
+        let are_at_fault = self.laggards.len() <= topology.members.len() / 2 && !self.lacks_data();
         let suspects = if are_at_fault { &self.laggards[..] } else { &[] };
-        let period = roster.patience() / 2;
+        let period = roster.time_limit() / 2;
         for (_, share) in self.blamed.iter_mut().filter(|(address, _)| !suspects.contains(address)) {
             *share -= period.div_duration_f64(FORGIVENESS);
         }
@@ -148,9 +148,9 @@ impl Stall {
     }
 
     /// What the generation is waiting for, and which shards are missing.
-    pub fn explain(&self, generation: Generation) -> (String, Vec<PlaceRange>) {
-        let named: Vec<_> = self.laggards.iter().take(MOST_NAMED).map(Address::to_string).collect();
-        let missing: PlaceSet = self.missing.values().flat_map(|(_, ranges)| ranges.iter().copied()).collect();
+    pub fn explain(&self, generation: Generation) -> (String, Vec<HashRange>) {
+        let named: Vec<_> = self.laggards.iter().take(MAX_NAMED).map(Address::to_string).collect();
+        let missing: HashRanges = self.missing.values().flat_map(|(_, ranges)| ranges.iter().copied()).collect();
         if let Some((node, _)) = self.too_large.iter().find(|(_, (_, ranges))| !ranges.is_empty()) {
             let advice = "start any nodes that are down, add a node, restart it with more --memory, or DROP a table \
                           or a view, outside a transaction";
@@ -170,15 +170,15 @@ impl Stall {
 }
 
 /// The members that, by their answers to the last roll call, had not finished the step at `time`.
-fn laggards(time: Time, era: &Era, roster: &Roster) -> Vec<Address> {
-    let is_behind = |it: &Status| it.entered != Some(era.generation) || it.voted < Some(time);
-    let addresses = era.members.iter().map(|member| &member.address);
+fn laggards(time: Time, topology: &Topology, roster: &Roster) -> Vec<Address> {
+    let is_behind = |it: &Status| it.entered != Some(topology.generation) || it.voted < Some(time);
+    let addresses = topology.members.iter().map(|member| &member.address);
     addresses.filter(|it| roster.answer(it).is_none_or(is_behind)).cloned().collect()
 }
 
 /// Whether some members, but at most half, say that a sync has taken this `long`.
-fn have_few_hung(long: Duration, era: &Era, roster: &Roster) -> bool {
-    let answers = era.members.iter().filter_map(|member| roster.answer(&member.address));
+fn have_few_hung(long: Duration, topology: &Topology, roster: &Roster) -> bool {
+    let answers = topology.members.iter().filter_map(|member| roster.answer(&member.address));
     let hung = answers.filter(|it| Duration::from_millis(it.measurements.sync_ms.into()) >= long).count();
-    (1..=era.members.len() / 2).contains(&hung)
+    (1..=topology.members.len() / 2).contains(&hung)
 }

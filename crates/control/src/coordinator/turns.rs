@@ -19,7 +19,7 @@ const FULL_TRY: Duration = Duration::from_secs(120);
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Turns {
     /// The voters that this node has seen lead, or has offered the lead. The latest is last.
-    order: Vec<Address>,
+    broadcast: Vec<Address>,
     /// The last commit, if this node's last turn since then ended in favour of a member.
     favoured_member_after: Option<Time>,
     /// A commit, how often this node has passed the lead on since, and the longest of its full tries since.
@@ -27,7 +27,7 @@ pub(crate) struct Turns {
 }
 
 /// A voter that is fit to lead.
-pub(super) struct Heir<'a> {
+pub(super) struct Successor<'a> {
     pub address: &'a Address,
     /// Whether it is a member, and the members could load what they lack.
     pub keeps_members: bool,
@@ -43,8 +43,8 @@ impl Turns {
     }
 
     pub fn note(&mut self, leader: &Address) {
-        self.order.retain(|it| it != leader);
-        self.order.push(leader.clone());
+        self.broadcast.retain(|it| it != leader);
+        self.broadcast.push(leader.clone());
     }
 
     /// Whether to resign on the mere chance that another voter does better, in a term that has `lasted` so long.
@@ -64,20 +64,21 @@ impl Turns {
         &self,
         committed: Time,
         lasted: Duration,
-        heirs: impl Iterator<Item = Heir<'a>>,
+        successors: impl Iterator<Item = Successor<'a>>,
     ) -> (Option<Address>, Self) {
         let (count, longest) = self.passed_since(committed);
         let may_favour = self.favoured_member_after != Some(committed);
-        let is_favoured = |heir: &Heir| may_favour && heir.keeps_members;
-        let last_turn = |heir: &Heir| self.order.iter().position(|it| it == heir.address);
-        let heir = heirs.min_by_key(|heir| (!is_favoured(heir), last_turn(heir), Reverse(heir.reaches)));
+        let is_favoured = |successor: &Successor| may_favour && successor.keeps_members;
+        let last_turn = |successor: &Successor| self.broadcast.iter().position(|it| it == successor.address);
+        let successor = successors
+            .min_by_key(|successor| (!is_favoured(successor), last_turn(successor), Reverse(successor.reaches)));
         let mut next = Self {
-            order: self.order.clone(),
-            favoured_member_after: heir.as_ref().is_some_and(is_favoured).then_some(committed),
+            broadcast: self.broadcast.clone(),
+            favoured_member_after: successor.as_ref().is_some_and(is_favoured).then_some(committed),
             passed: (committed, count + 1, if count < HASTY_TURNS { longest } else { longest.max(lasted) }),
         };
-        heir.iter().for_each(|heir| next.note(heir.address));
-        (heir.map(|heir| heir.address.clone()), next)
+        successor.iter().for_each(|successor| next.note(successor.address));
+        (successor.map(|successor| successor.address.clone()), next)
     }
 }
 
@@ -101,11 +102,13 @@ mod tests {
             for _ in 0..25 {
                 waiting.remove(&leader);
                 peers(leader).into_iter().for_each(|peer| turns[peer].note(&voters[leader]));
-                let heir = |at: usize| Heir { address: &voters[at], keeps_members: members >> at & 1 == 1, reaches: 0 };
-                let (heir, next) = turns[leader].pass(Time(1), Duration::ZERO, peers(leader).into_iter().map(heir));
-                let Some(heir) = heir.filter(|_| !waiting.is_empty()) else { break };
+                let successor =
+                    |at: usize| Successor { address: &voters[at], keeps_members: members >> at & 1 == 1, reaches: 0 };
+                let (successor, next) =
+                    turns[leader].pass(Time(1), Duration::ZERO, peers(leader).into_iter().map(successor));
+                let Some(successor) = successor.filter(|_| !waiting.is_empty()) else { break };
                 turns[leader] = next;
-                leader = usize::from(heir.port());
+                leader = usize::from(successor.port());
             }
             assert!(waiting.is_empty(), "{waiting:?} never led, with links {links:?} and members {members:05b}");
         }

@@ -11,9 +11,9 @@ use trace::{Generation, Time};
 
 use super::Action;
 use crate::message::{CallId, Drain, Request};
-use crate::{Attachment, Edit, EditedEntries, Era, Error, Lease};
+use crate::{Attachment, Edit, EditedEntries, Error, Lease, Topology};
 
-const MOST_CALLS: usize = 1 << 16;
+const MAX_CALLS: usize = 1 << 16;
 
 #[derive(Debug)]
 pub(crate) enum Call {
@@ -50,8 +50,15 @@ struct Change {
 }
 
 impl Calls {
-    pub fn add(&mut self, deadline: Duration, id: CallId, call: Call, era: Option<&Era>, out: &mut Vec<Action>) {
-        if self.reads.len() + self.changes.len() + self.drains.len() >= MOST_CALLS {
+    pub fn add(
+        &mut self,
+        deadline: Duration,
+        id: CallId,
+        call: Call,
+        topology: Option<&Topology>,
+        out: &mut Vec<Action>,
+    ) {
+        if self.reads.len() + self.changes.len() + self.drains.len() >= MAX_CALLS {
             return out.push(Action::Answer(id, Err(Error::Unavailable("too many requests are waiting".into()))));
         }
         match call {
@@ -60,9 +67,9 @@ impl Calls {
                 let catalog = Edit { version: expected_version.saturating_add(1), entries };
                 self.changes.insert(id, Change { deadline, catalog, lease, attachment, sent: false, opened: None });
                 self.catalog_is(self.catalog_version, out);
-                era.into_iter().for_each(|era| self.end_leases_before(era.generation, out));
+                topology.into_iter().for_each(|topology| self.end_leases_before(topology.generation, out));
             }
-            Call::Drain(drain) => match check_drain(era, &drain.address) {
+            Call::Drain(drain) => match check_drain(topology, &drain.address) {
                 Ok(true) => drop(self.drains.insert(id, (deadline, drain))),
                 answer => out.push(Action::Answer(id, answer.map(|_| Time::MIN))),
             },
@@ -90,23 +97,24 @@ impl Calls {
         self.changes.remove(&change);
     }
 
-    /// Answers what a new era settles.
-    pub fn enter(&mut self, era: &Era, out: &mut Vec<Action>) {
+    /// Answers what a new topology settles.
+    pub fn enter(&mut self, topology: &Topology, out: &mut Vec<Action>) {
         self.changes.retain(|id, change| {
             let was_sent = std::mem::take(&mut change.sent);
-            let by_tick = change.opened.take().filter(|(generation, time)| *time <= era.ended_at(*generation));
+            let by_tick = change.opened.take().filter(|(generation, time)| *time <= topology.ended_at(*generation));
             // A removal needs no tick while recovery lacks memory. An equal one from another node counts as this one.
-            let is_removed = was_sent && change.attachment.is_none() && era.catalog.reflects_removal(&change.catalog);
-            let committed = by_tick.map(|(_, time)| time).or(is_removed.then_some(era.start));
+            let is_removed =
+                was_sent && change.attachment.is_none() && topology.catalog.reflects_removal(&change.catalog);
+            let committed = by_tick.map(|(_, time)| time).or(is_removed.then_some(topology.start));
             out.extend(committed.map(|time| Action::Answer(*id, Ok(time))));
             committed.is_none()
         });
-        self.catalog_is(era.catalog.version, out);
-        self.end_leases_before(era.generation, out);
-        let decided = self.drains.extract_if(.., |_, (_, drain)| !era.awaits_drain(&drain.address));
+        self.catalog_is(topology.catalog.version, out);
+        self.end_leases_before(topology.generation, out);
+        let decided = self.drains.extract_if(.., |_, (_, drain)| !topology.awaits_drain(&drain.address));
         out.extend(decided.map(|(id, _)| Action::Answer(id, Ok(Time::MIN))));
         self.drains.retain(|id, (_, drain)| {
-            let Err(refusal) = check_drain(Some(era), &drain.address) else { return true };
+            let Err(refusal) = check_drain(Some(topology), &drain.address) else { return true };
             out.push(Action::Answer(*id, Err(refusal)));
             false
         });
@@ -185,13 +193,13 @@ impl Calls {
 }
 
 /// Whether there is anything to ask the coordinator for.
-fn check_drain(era: Option<&Era>, address: &Address) -> Result<bool, Error> {
-    let era = era.ok_or_else(|| Error::Unavailable("this node has not joined the cluster yet".into()))?;
-    if !era.members.iter().chain(&era.absent).any(|member| member.address == *address) {
+fn check_drain(topology: Option<&Topology>, address: &Address) -> Result<bool, Error> {
+    let topology = topology.ok_or_else(|| Error::Unavailable("this node has not joined the cluster yet".into()))?;
+    if !topology.members.iter().chain(&topology.absent).any(|member| member.address == *address) {
         return Err(Error::Refused(format!("{address} is not a node of this cluster; the status lists them")));
     }
-    if !era.can_spare(address, &BTreeSet::new()) {
+    if !topology.can_spare(address, &BTreeSet::new()) {
         return Err(Error::Refused(format!("without {address} there are too few machines; add one first")));
     }
-    Ok(era.awaits_drain(address))
+    Ok(topology.awaits_drain(address))
 }

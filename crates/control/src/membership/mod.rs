@@ -1,6 +1,6 @@
 //! A node's side of the protocol, as a state machine with no I/O or clock of its own.
 //!
-//! It enters only an era that names this very process, and that is later than all it has witnessed. It gives the
+//! It enters only a topology that names this very process, and that is later than all it has witnessed. It gives the
 //! node each tick once and in order, and passes on a vote only in the generation that it was cast in. Every call
 //! is answered within [`CALL_LIMIT`].
 
@@ -14,12 +14,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use exchange::Address;
-use trace::{Generation, PlaceRange, Time};
+use trace::{Generation, HashRange, Time};
 
-use crate::clock::{Awake, Every, HEARTBEAT, Now, patience};
+use crate::clock::{Awake, Every, HEARTBEAT, Now, time_limit};
 use crate::message::{CallId, CatalogAt, Down, Message, Notice, Status, ToCoordinator, ToMember};
 use crate::{
-    Catalog, Directive, Era, Error, Measurements, Member, Outlook, Preparation, Space, Trouble, Vote, Witnessed,
+    Catalog, Directive, Error, Measurements, Member, Outlook, Preparation, Space, Topology, Trouble, Vote, Witnessed,
 };
 pub(crate) use calls::Call;
 use calls::Calls;
@@ -52,10 +52,10 @@ pub(crate) enum Report {
     Ready,
     Vote(Time, Vote),
     Strike(Time),
-    /// Give one only if [`Membership::check_order`] allows it.
-    Order(Bytes),
+    /// Give one only if [`Membership::check_broadcast`] allows it.
+    BroadcastCommand(Bytes),
     Copy {
-        range: PlaceRange,
+        range: HashRange,
         whole: bool,
     },
     Trouble(Trouble),
@@ -77,8 +77,8 @@ pub(crate) struct Membership {
     capacity_bytes: u64,
     witnessed: Witnessed,
     awake: Awake,
-    /// The last era entered. It outlives `part`, for the sake of the outlook.
-    era: Option<Arc<Era>>,
+    /// The last topology entered. It outlives `part`, for the sake of the outlook.
+    topology: Option<Arc<Topology>>,
     part: Option<Part>,
     /// The last that the node was given, with the edits that have committed since.
     catalog: Catalog,
@@ -107,7 +107,7 @@ impl Membership {
             capacity_bytes,
             witnessed,
             awake: Awake::default(),
-            era: None,
+            topology: None,
             part: None,
             catalog: Catalog::default(),
             committed_at: None,
@@ -146,9 +146,11 @@ impl Membership {
                 self.measurements = Measurements { round_trip_ms: self.round_trips.typical_ms(), ..measurements };
                 self.part.iter_mut().for_each(|part| part.take_measurements(self.measurements));
             }
-            Event::Call(id, call) => self.calls.add(now.uptime + CALL_LIMIT, id, call, self.era.as_deref(), &mut out),
+            Event::Call(id, call) => {
+                self.calls.add(now.uptime + CALL_LIMIT, id, call, self.topology.as_deref(), &mut out)
+            }
             Event::Report(generation, report) => {
-                if let Some(part) = self.part.as_mut().filter(|part| part.era().generation == generation) {
+                if let Some(part) = self.part.as_mut().filter(|part| part.topology().generation == generation) {
                     part.report(report, &mut self.calls, &mut out);
                 }
             }
@@ -165,10 +167,10 @@ impl Membership {
     }
 
     /// Whether an order for `generation` would be taken.
-    pub fn check_order(&self, generation: Generation) -> Result<(), Error> {
-        match self.part.as_ref().filter(|part| part.era().generation == generation) {
+    pub fn check_broadcast(&self, generation: Generation) -> Result<(), Error> {
+        match self.part.as_ref().filter(|part| part.topology().generation == generation) {
             None => Err(Error::Unavailable(format!("generation {generation} is over"))),
-            Some(part) if part.orders_are_full() => Err(Error::Unavailable("too many orders are waiting".into())),
+            Some(part) if part.broadcasts_are_full() => Err(Error::Unavailable("too many orders are waiting".into())),
             Some(_) => Ok(()),
         }
     }
@@ -180,7 +182,7 @@ impl Membership {
             ready,
             incarnation: self.me.incarnation,
             time: self.witnessed.time,
-            era: self.era.clone(),
+            topology: self.topology.clone(),
             voters: Vec::new(),
             waiting: (!ready).then(|| self.why_waiting(now)),
             missing: notice.map(|notice| notice.missing.clone()).unwrap_or_default(),
@@ -196,7 +198,7 @@ impl Membership {
     }
 
     fn measure_distance(&mut self, now: Now) -> Option<Action> {
-        let peer = self.round_trips.next_peer(&self.me, self.era.as_ref()?)?;
+        let peer = self.round_trips.next_peer(&self.me, self.topology.as_ref()?)?;
         Some(self.ping(now, peer))
     }
 
@@ -216,14 +218,14 @@ impl Membership {
         match (self.recent_notice(now), &self.part) {
             (Some(notice), _) => notice.reason.clone(),
             (None, Some(part)) if self.committed_at.is_none() => {
-                format!("generation {} is starting", part.era().generation)
+                format!("generation {} is starting", part.topology().generation)
             }
             (None, _) => "this node can't reach a coordinator".into(),
         }
     }
 
     fn part_in(&mut self, generation: Generation) -> Option<&mut Part> {
-        self.part.as_mut().filter(|part| part.era().generation == generation)
+        self.part.as_mut().filter(|part| part.topology().generation == generation)
     }
 
     fn status(&self, now: Now) -> Status {
@@ -231,7 +233,7 @@ impl Membership {
             member: self.me.clone(),
             wall: now.wall,
             witnessed: self.witnessed,
-            entered: self.era.as_ref().map(|era| era.generation),
+            entered: self.topology.as_ref().map(|topology| topology.generation),
             voted: self.part.as_ref().and_then(Part::voted),
             measurements: self.measurements,
             capacity_bytes: self.capacity_bytes,
@@ -248,10 +250,11 @@ impl Membership {
             self.calls.expire(now.uptime, &reason, out);
         }
         self.reached.retain(|_, at| now.uptime < *at + STALE);
-        let nodes = self.era.as_ref().map_or(0, |era| era.members.len());
+        let nodes = self.topology.as_ref().map_or(0, |topology| topology.members.len());
         // Until a coordinator has answered there is nobody to overwhelm, and joining should be quick.
-        let period = if self.era.is_none() && self.notice.is_none() { Duration::ZERO } else { patience(nodes) / 3 };
-        let settling = self.part.as_ref().is_some_and(|part| part.age(awake) < patience(nodes) / 2);
+        let period =
+            if self.topology.is_none() && self.notice.is_none() { Duration::ZERO } else { time_limit(nodes) / 3 };
+        let settling = self.part.as_ref().is_some_and(|part| part.age(awake) < time_limit(nodes) / 2);
         if !self.is_ready(now) && !settling && self.hello.due(awake, period) {
             out.push(Action::Hello(self.me.clone()));
         }
@@ -286,7 +289,7 @@ impl Membership {
     }
 
     fn take_notice(&mut self, now: Now, notice: Notice, out: &mut Vec<Action>) {
-        if notice.excluded && self.part.take_if(|part| part.era().generation < notice.generation).is_some() {
+        if notice.excluded && self.part.take_if(|part| part.topology().generation < notice.generation).is_some() {
             self.committed_at = None;
             let drained = notice.drained || notice.shed;
             out.push(Action::Direct(Directive::Excluded { reason: notice.reason.clone(), drained }));
@@ -297,7 +300,8 @@ impl Membership {
 
     /// Takes one catalog at a time, and none that is older than what the node has.
     fn prepare(&mut self, at: CatalogAt, preparation: Preparation, out: &mut Vec<Action>) {
-        let is_new = at > self.prepared && self.era.as_ref().is_none_or(|era| era.generation < at.generation);
+        let is_new =
+            at > self.prepared && self.topology.as_ref().is_none_or(|topology| topology.generation < at.generation);
         if is_new && self.part.is_none() && self.preparing == self.prepared {
             self.preparing = at;
             self.catalog = preparation.catalog.clone();
@@ -306,23 +310,27 @@ impl Membership {
     }
 
     fn down(&mut self, now: Now, awake: Duration, mut down: Down, out: &mut Vec<Action>) {
-        if let Some(era) = down.era.as_mut().filter(|era| era.evaluator_changed != down.evaluator_changed) {
-            Arc::make_mut(era).evaluator_changed = down.evaluator_changed;
-        }
-        if let Some((era, lineage)) = down.era.as_mut().zip(down.lineage.take())
-            && era.lineage != lineage
+        if let Some(topology) =
+            down.topology.as_mut().filter(|topology| topology.evaluator_changed != down.evaluator_changed)
         {
-            Arc::make_mut(era).lineage = lineage;
+            Arc::make_mut(topology).evaluator_changed = down.evaluator_changed;
         }
-        match down.era.take() {
-            Some(era) if !down.omits_catalog => self.enter(awake, era, out),
-            Some(mut era) if era.catalog.version == self.catalog.version => {
-                Arc::make_mut(&mut era).catalog = self.catalog.clone();
-                self.enter(awake, era, out);
+        if let Some((topology, lineage)) = down.topology.as_mut().zip(down.lineage.take())
+            && topology.lineage != lineage
+        {
+            Arc::make_mut(topology).lineage = lineage;
+        }
+        match down.topology.take() {
+            Some(topology) if !down.omits_catalog => self.enter(awake, topology, out),
+            Some(mut topology) if topology.catalog.version == self.catalog.version => {
+                Arc::make_mut(&mut topology).catalog = self.catalog.clone();
+                self.enter(awake, topology, out);
             }
             _ => {}
         }
-        let Some(part) = self.part.as_mut().filter(|part| part.era().generation == down.generation) else { return };
+        let Some(part) = self.part.as_mut().filter(|part| part.topology().generation == down.generation) else {
+            return;
+        };
         let before = part.known();
         part.hear_parent(awake, down, &mut self.catalog, &mut self.calls, out);
         let after = part.known();
@@ -332,33 +340,33 @@ impl Membership {
             (self.committed_at, self.notice) = (Some(now.uptime), None);
         }
         if after.revision > before.revision {
-            self.era = Some(part.era().clone());
+            self.topology = Some(part.topology().clone());
         }
     }
 
-    fn enter(&mut self, awake: Duration, era: Arc<Era>, out: &mut Vec<Action>) {
-        if era.generation <= self.witnessed.generation || !era.is_well_formed() {
+    fn enter(&mut self, awake: Duration, topology: Arc<Topology>, out: &mut Vec<Action>) {
+        if topology.generation <= self.witnessed.generation || !topology.is_well_formed() {
             return;
         }
         let Witnessed { generation, time } = self.witnessed;
-        let end = era.ended_at(generation);
+        let end = topology.ended_at(generation);
         if end < time {
             return out.push(Action::Fork(format!(
                 "this node saw time {time} committed in generation {generation}, but the coordinator says that it ended at {end}"
             )));
         }
         // That generation went on without this node, so this one is over, and its catalog may be out of date.
-        if era.generation <= self.preparing.generation {
+        if topology.generation <= self.preparing.generation {
             return;
         }
-        let Some(me) = era.nodes().find(|node| *era.member(*node) == self.me) else { return };
-        self.witnessed = Witnessed { generation: era.generation, time: era.start };
+        let Some(me) = topology.nodes().find(|node| *topology.member(*node) == self.me) else { return };
+        self.witnessed = Witnessed { generation: topology.generation, time: topology.start };
         (self.committed_at, self.notice) = (None, None);
         self.reached.clear();
-        self.catalog = era.catalog.clone();
-        self.part = Some(Part::new(era.clone(), me, awake));
-        self.era = Some(era.clone());
-        out.push(Action::Direct(Directive::Enter(era.clone())));
-        self.calls.enter(&era, out);
+        self.catalog = topology.catalog.clone();
+        self.part = Some(Part::new(topology.clone(), me, awake));
+        self.topology = Some(topology.clone());
+        out.push(Action::Direct(Directive::Enter(topology.clone())));
+        self.calls.enter(&topology, out);
     }
 }

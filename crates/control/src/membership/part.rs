@@ -9,13 +9,13 @@ use trace::Time;
 
 use super::calls::Calls;
 use super::{Action, Report};
-use crate::clock::{BEAT, SILENCE, patience};
-use crate::ledger::CopyReport;
+use crate::clock::{BEAT, SILENCE, time_limit};
+use crate::ledger::ReplicaReport;
 use crate::message::{Down, Known, Message, Request, Tally, Tick, ToCoordinator, ToMember, Up};
 use crate::tree::{self, Children, Feed};
-use crate::{Catalog, Commit, Directive, Era, Measurements, NodeId, Straggler, Trouble, Vote};
+use crate::{Catalog, Commit, Directive, Measurements, NodeId, Straggler, Topology, Trouble, Vote};
 
-const MOST_ORDERS: usize = 4096;
+const MAX_BROADCASTS: usize = 4096;
 /// Orders that so many ticks have passed over, for so long, are not reaching the coordinator.
 const MAX_PASSED_OVER: (u32, Duration) = (8, Duration::from_secs(5));
 
@@ -36,12 +36,12 @@ pub(super) struct Part {
     read_ticket: u64,
     read_in_flight: bool,
     /// The orders that no tick has shown yet.
-    orders: VecDeque<Bytes>,
-    orders_shown: u64,
+    broadcasts: VecDeque<Bytes>,
+    broadcasts_shown: u64,
     /// How many ticks in a row have shown none of the waiting orders, and when the first of those came.
     passed_over: Option<(u32, Duration)>,
     /// The node's last word on each of its copies that it has spoken of.
-    copy_reports: BTreeMap<usize, bool>,
+    replica_reports: BTreeMap<usize, bool>,
     /// The latest trouble of each kind.
     troubles: Vec<Trouble>,
     /// They go up with whatever is sent next.
@@ -49,11 +49,11 @@ pub(super) struct Part {
 }
 
 impl Part {
-    pub fn new(era: Arc<Era>, me: NodeId, now: Duration) -> Self {
+    pub fn new(topology: Arc<Topology>, me: NodeId, now: Duration) -> Self {
         Self {
             me,
-            children: Children::new(&era, Some(me), now),
-            feed: Feed::new(era),
+            children: Children::new(&topology, Some(me), now),
+            feed: Feed::new(topology),
             entered: now,
             parent_heard: now,
             voted: None,
@@ -63,17 +63,17 @@ impl Part {
             sent_up_at: now,
             read_ticket: 0,
             read_in_flight: false,
-            orders: VecDeque::new(),
-            orders_shown: 0,
+            broadcasts: VecDeque::new(),
+            broadcasts_shown: 0,
             passed_over: None,
-            copy_reports: BTreeMap::new(),
+            replica_reports: BTreeMap::new(),
             troubles: Vec::new(),
             measured: BTreeMap::new(),
         }
     }
 
-    pub fn era(&self) -> &Arc<Era> {
-        &self.feed.era
+    pub fn topology(&self) -> &Arc<Topology> {
+        &self.feed.topology
     }
 
     pub fn known(&self) -> Known {
@@ -84,31 +84,36 @@ impl Part {
         now - self.entered
     }
 
-    pub fn orders_are_full(&self) -> bool {
-        self.orders.len() >= MOST_ORDERS
+    pub fn broadcasts_are_full(&self) -> bool {
+        self.broadcasts.len() >= MAX_BROADCASTS
     }
 
-    /// A node is not ready until the era admits the copies that it came back without. Otherwise their former
+    /// A node is not ready until the topology admits the copies that it came back without. Otherwise their former
     /// holders could be told to forget.
     pub fn voted(&self) -> Option<Time> {
-        let starting = self.known().opened == self.era().start;
-        self.voted.filter(|_| !starting || self.unheard_claims().all(|copy_report| copy_report.whole))
+        let starting = self.known().opened == self.topology().start;
+        self.voted.filter(|_| !starting || self.unheard_claims().all(|replica_report| replica_report.whole))
     }
 
-    fn unheard_claims(&self) -> impl Iterator<Item = CopyReport> {
-        let copy_reports = self.copy_reports.iter().map(|(shard, whole)| CopyReport { shard: *shard, whole: *whole });
-        copy_reports.filter(|copy_report| {
-            self.era().shards[copy_report.shard].copy_on(self.me).is_some_and(|it| it.whole != copy_report.whole)
+    fn unheard_claims(&self) -> impl Iterator<Item = ReplicaReport> {
+        let replica_reports =
+            self.replica_reports.iter().map(|(shard, whole)| ReplicaReport { shard: *shard, whole: *whole });
+        replica_reports.filter(|replica_report| {
+            self.topology().shards[replica_report.shard]
+                .replica_on(self.me)
+                .is_some_and(|it| it.whole != replica_report.whole)
         })
     }
 
     pub fn report(&mut self, report: Report, calls: &mut Calls, out: &mut Vec<Action>) {
         match report {
             Report::Ready => {
-                self.voted = self.voted.or(Some(self.era().start));
+                self.voted = self.voted.or(Some(self.topology().start));
                 self.troubles.retain(|trouble| !matches!(trouble, Trouble::Missing { .. } | Trouble::TooLarge { .. }));
-                let copy_reports: Vec<_> = self.unheard_claims().collect();
-                out.extend((!copy_reports.is_empty()).then(|| self.request(Request::CopyReports(copy_reports))));
+                let replica_reports: Vec<_> = self.unheard_claims().collect();
+                out.extend(
+                    (!replica_reports.is_empty()).then(|| self.request(Request::ReplicaReports(replica_reports))),
+                );
             }
             Report::Vote(time, vote) if self.voted < Some(time) && time <= self.known().opened => {
                 self.voted = Some(time);
@@ -117,19 +122,19 @@ impl Part {
             Report::Vote(..) => {}
             Report::Strike(time) => {
                 self.struck = self.struck.max(Some(time));
-                calls.strike(self.era().generation, time, out);
+                calls.strike(self.topology().generation, time, out);
             }
-            Report::Order(bytes) => {
-                let first = self.orders_shown + self.orders.len() as u64;
-                self.orders.push_back(bytes.clone());
-                out.push(self.request(Request::Orders { first, orders: vec![bytes] }));
+            Report::BroadcastCommand(bytes) => {
+                let first = self.broadcasts_shown + self.broadcasts.len() as u64;
+                self.broadcasts.push_back(bytes.clone());
+                out.push(self.request(Request::Broadcasts { first, broadcasts: vec![bytes] }));
             }
             Report::Copy { range, whole } => {
-                let shards = self.feed.era.shards.iter().enumerate().filter(|(_, shard)| {
+                let shards = self.feed.topology.shards.iter().enumerate().filter(|(_, shard)| {
                     let meant = if whole { range.covers(shard.range) } else { range.overlaps(shard.range) };
-                    meant && shard.copy_on(self.me).is_some()
+                    meant && shard.replica_on(self.me).is_some()
                 });
-                self.copy_reports.extend(shards.map(|(shard, _)| (shard, whole)));
+                self.replica_reports.extend(shards.map(|(shard, _)| (shard, whole)));
             }
             Report::Trouble(trouble) => self.complain(trouble, out),
         }
@@ -150,12 +155,12 @@ impl Part {
     }
 
     fn request(&self, request: Request) -> Action {
-        let message = ToCoordinator::Request { generation: self.era().generation, from: self.me, request };
-        Action::Send(self.era().coordinator.clone(), Message::Coordinator(message))
+        let message = ToCoordinator::Request { generation: self.topology().generation, from: self.me, request };
+        Action::Send(self.topology().coordinator.clone(), Message::Coordinator(message))
     }
 
     pub fn hear_child(&mut self, now: Duration, mut up: Up) {
-        let members = self.era().members.len();
+        let members = self.topology().members.len();
         self.measured.extend(up.measured.drain(..).filter(|(node, _)| node.index() < members));
         self.children.hear(now, up);
     }
@@ -172,9 +177,9 @@ impl Part {
         if let Some(stragglers) = down.stragglers {
             self.feed.stragglers = stragglers;
         }
-        if let Some(marks) = down.marks.filter(|marks| marks.revision > self.era().revision) {
-            marks.apply(Arc::make_mut(&mut self.feed.era));
-            out.push(Action::Direct(Directive::Revise(self.era().clone())));
+        if let Some(marks) = down.marks.filter(|marks| marks.revision > self.topology().revision) {
+            marks.apply(Arc::make_mut(&mut self.feed.topology));
+            out.push(Action::Direct(Directive::Revise(self.topology().clone())));
         }
         if let Some(commit) = down.commit {
             self.commit(commit, catalog, calls, out);
@@ -192,14 +197,20 @@ impl Part {
     }
 
     fn open(&mut self, now: Duration, tick: Tick, calls: &mut Calls, out: &mut Vec<Action>) {
-        let shown = tick.open.orders.iter().filter(|order| order.from == self.me).count().min(self.orders.len());
-        self.orders.drain(..shown);
-        self.orders_shown += shown as u64;
+        let shown = tick
+            .open
+            .broadcasts
+            .iter()
+            .filter(|broadcast| broadcast.from == self.me)
+            .count()
+            .min(self.broadcasts.len());
+        self.broadcasts.drain(..shown);
+        self.broadcasts_shown += shown as u64;
         let (ticks, since) = self.passed_over.unwrap_or((0, now));
-        self.passed_over = (shown == 0 && !self.orders.is_empty()).then_some((ticks + 1, since));
+        self.passed_over = (shown == 0 && !self.broadcasts.is_empty()).then_some((ticks + 1, since));
         let mut attachment = None;
         if let Some(change) = tick.change.as_ref().filter(|change| change.from == self.me) {
-            if calls.accept_tick(change.call, self.era().generation, tick.open.time, out) {
+            if calls.accept_tick(change.call, self.topology().generation, tick.open.time, out) {
                 attachment = calls.attachment(change.call);
             } else {
                 self.struck = Some(tick.open.time);
@@ -212,7 +223,7 @@ impl Part {
     fn commit(&mut self, commit: Commit, committed: &mut Catalog, calls: &mut Calls, out: &mut Vec<Action>) {
         while let Some(tick) = self.feed.ticks.pop_front_if(|tick| tick.open.time <= commit.time) {
             // A commit that is only implied by a later one must not run ahead to that one's `since`.
-            let last_since = self.feed.commit.as_ref().map_or(self.era().since, |last| last.since);
+            let last_since = self.feed.commit.as_ref().map_or(self.topology().since, |last| last.since);
             let since = if tick.open.time == commit.time { commit.since } else { last_since };
             let commit = Commit { time: tick.open.time, since, catalog: None, ..commit.clone() };
             let catalog =
@@ -242,7 +253,7 @@ impl Part {
         if !is_unheard {
             self.send_up(now, has_input, heartbeat, out);
         }
-        let has_ticked = self.known().opened > self.era().start;
+        let has_ticked = self.known().opened > self.topology().start;
         out.extend(calls.requests(heartbeat, has_ticked).into_iter().map(|request| self.request(request)));
         if heartbeat {
             self.repeat_requests(out);
@@ -268,22 +279,28 @@ impl Part {
         }
         self.sent_up_at = now;
         let measured = Vec::from_iter(std::mem::take(&mut self.measured));
-        let era = self.era();
-        let up =
-            Up { generation: era.generation, from: self.me, known, tally, read_ticket: self.read_ticket, measured };
-        out.push(match tree::parent(era, self.me) {
-            Some(parent) => Action::Send(era.member(parent).address.clone(), Message::Member(ToMember::Up(up))),
-            None => Action::Send(era.coordinator.clone(), Message::Coordinator(ToCoordinator::Up(up))),
+        let topology = self.topology();
+        let up = Up {
+            generation: topology.generation,
+            from: self.me,
+            known,
+            tally,
+            read_ticket: self.read_ticket,
+            measured,
+        };
+        out.push(match tree::parent(topology, self.me) {
+            Some(parent) => Action::Send(topology.member(parent).address.clone(), Message::Member(ToMember::Up(up))),
+            None => Action::Send(topology.coordinator.clone(), Message::Coordinator(ToCoordinator::Up(up))),
         });
     }
 
     fn repeat_requests(&self, out: &mut Vec<Action>) {
-        if !self.orders.is_empty() {
-            let orders = self.orders.iter().cloned().collect();
-            out.push(self.request(Request::Orders { first: self.orders_shown, orders }));
+        if !self.broadcasts.is_empty() {
+            let broadcasts = self.broadcasts.iter().cloned().collect();
+            out.push(self.request(Request::Broadcasts { first: self.broadcasts_shown, broadcasts }));
         }
-        let copy_reports: Vec<_> = self.unheard_claims().collect();
-        out.extend((!copy_reports.is_empty()).then(|| self.request(Request::CopyReports(copy_reports))));
+        let replica_reports: Vec<_> = self.unheard_claims().collect();
+        out.extend((!replica_reports.is_empty()).then(|| self.request(Request::ReplicaReports(replica_reports))));
         out.extend(self.troubles.iter().map(|trouble| self.request(Request::Trouble(trouble.clone()))));
     }
 
@@ -291,13 +308,13 @@ impl Part {
     /// fault.
     fn watch_neighbours(&mut self, now: Duration, out: &mut Vec<Action>) {
         let silent_for = |limit| {
-            let parent = tree::parent(self.era(), self.me).filter(|_| now > self.parent_heard + limit);
+            let parent = tree::parent(self.topology(), self.me).filter(|_| now > self.parent_heard + limit);
             self.children.silent(now, limit).chain(parent).collect::<Vec<_>>()
         };
-        let (silent, lost) = (silent_for(SILENCE), silent_for(2 * patience(self.era().members.len())));
+        let (silent, lost) = (silent_for(SILENCE), silent_for(2 * time_limit(self.topology().members.len())));
         out.extend((!silent.is_empty()).then(|| self.request(Request::Silent(silent))));
         for peer in lost {
-            let peer = self.era().member(peer).address.clone();
+            let peer = self.topology().member(peer).address.clone();
             out.push(self.request(Request::Trouble(Trouble::Link { peer })));
         }
     }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use exchange::Address;
 
-use crate::{Era, Member};
+use crate::{Member, Topology};
 
 /// They are evenly spaced among the members, so that they are on different machines where there are enough.
 const PEERS: usize = 3;
@@ -22,12 +22,13 @@ pub(super) struct RoundTrips {
 }
 
 impl RoundTrips {
-    /// Whom to ping now. `era` is the last that `me` entered.
-    pub fn next_peer<'a>(&mut self, me: &Member, era: &'a Era) -> Option<&'a Address> {
+    /// Whom to ping now. `topology` is the last that `me` entered.
+    pub fn next_peer<'a>(&mut self, me: &Member, topology: &'a Topology) -> Option<&'a Address> {
         self.turn = self.turn % PEERS + 1;
-        let count = era.members.len();
-        let own = era.members.partition_point(|member| (&member.machine, &member.address) < (&me.machine, &me.address));
-        let peer = &era.members[(own + (self.turn * count).div_ceil(PEERS + 1)) % count];
+        let count = topology.members.len();
+        let own =
+            topology.members.partition_point(|member| (&member.machine, &member.address) < (&me.machine, &me.address));
+        let peer = &topology.members[(own + (self.turn * count).div_ceil(PEERS + 1)) % count];
         (peer.machine != me.machine).then_some(&peer.address)
     }
 

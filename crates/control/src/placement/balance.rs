@@ -1,4 +1,4 @@
-//! Evens out how much of the space of places each worker owns, moving few shards.
+//! Evens out how much of the space of key hashes each worker owns, moving few shards.
 //!
 //! Workers give up their most isolated shards first, and the shards that move are dealt out in order. So a worker's
 //! shards tend to be contiguous, and a node that returns gets back the range that it left.
@@ -6,13 +6,13 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use trace::PlaceRange;
+use trace::HashRange;
 
 use super::{Site, min_shards_a_worker};
 use crate::{NodeId, Owner};
 
 /// A range's width, coarse enough that ranges which were cut to be equal are.
-fn weight(range: PlaceRange) -> u64 {
+fn weight(range: HashRange) -> u64 {
     ((range.width() + (1 << 23)) >> 24) as u64
 }
 
@@ -42,7 +42,7 @@ impl Loads {
         self.staying.keys().copied()
     }
 
-    pub fn add(&mut self, owner: Owner, range: PlaceRange) {
+    pub fn add(&mut self, owner: Owner, range: HashRange) {
         if let Some(load) = self.staying.get_mut(&owner).or(self.draining.get_mut(&owner)) {
             *load += weight(range);
         }
@@ -58,7 +58,7 @@ impl Loads {
     }
 
     fn fair_share(&self) -> u64 {
-        weight(PlaceRange::ALL) / self.staying.len() as u64
+        weight(HashRange::ALL) / self.staying.len() as u64
     }
 
     /// Whether things are uneven enough to be worth moving data for, though nobody has joined or is leaving.
@@ -67,20 +67,20 @@ impl Loads {
     }
 
     /// Whether shares would be more even if `owner` gave as much as `range` to the worker that has least.
-    pub fn gains_by_giving(&self, owner: Owner, range: PlaceRange) -> bool {
+    pub fn gains_by_giving(&self, owner: Owner, range: HashRange) -> bool {
         let least = self.staying[&self.extremes().0];
         // One that is draining should own nothing.
         self.staying.get(&owner).is_none_or(|load| is_worth_moving(load - least, weight(range)))
     }
 
     /// Into how many pieces a shard must be cut for shares to come out nearly equal.
-    pub fn pieces_for(&self, range: PlaceRange) -> usize {
+    pub fn pieces_for(&self, range: HashRange) -> usize {
         let widest = self.fair_share() / min_shards_a_worker() as u64 * 21 / 20;
         weight(range).div_ceil(widest).next_power_of_two() as usize
     }
 
     /// The owner that each shard should have, given the one that it has. The loads must be those of `shards`.
-    pub fn balance(mut self, shards: &[(PlaceRange, Owner)]) -> Vec<Owner> {
+    pub fn balance(mut self, shards: &[(HashRange, Owner)]) -> Vec<Owner> {
         let mut spare = most_isolated_last(shards);
         let mut moves = Vec::new();
         for owner in self.draining.keys().copied().collect::<Vec<_>>() {
@@ -103,11 +103,11 @@ impl Loads {
         }
 
         // Among shards of one width it makes no difference to the loads who gets which.
-        let mut by_place = moves.clone();
-        by_place.sort_by_key(|(shard, _)| (weight(shards[*shard].0), *shard));
+        let mut by_key_hash = moves.clone();
+        by_key_hash.sort_by_key(|(shard, _)| (weight(shards[*shard].0), *shard));
         moves.sort_by_key(|(shard, to)| (weight(shards[*shard].0), *to));
         let mut owners: Vec<_> = shards.iter().map(|(_, owner)| *owner).collect();
-        by_place.into_iter().zip(moves).for_each(|((shard, _), (_, to))| owners[shard] = to);
+        by_key_hash.into_iter().zip(moves).for_each(|((shard, _), (_, to))| owners[shard] = to);
         owners
     }
 
@@ -120,7 +120,7 @@ impl Loads {
 }
 
 /// Each worker's shards, with those of its longest contiguous run first.
-fn most_isolated_last(shards: &[(PlaceRange, Owner)]) -> BTreeMap<Owner, Vec<usize>> {
+fn most_isolated_last(shards: &[(HashRange, Owner)]) -> BTreeMap<Owner, Vec<usize>> {
     let runs = shards.chunk_by(|a, b| a.1 == b.1).flat_map(|run| std::iter::repeat_n(run.len(), run.len()));
     let mut order: Vec<_> = runs.map(Reverse).zip(0..).collect();
     order.sort();

@@ -14,9 +14,9 @@ mod tests;
 use std::collections::{BTreeMap, BTreeSet};
 
 use exchange::Address;
-use trace::{PlaceRange, PlaceSet};
+use trace::{HashRange, HashRanges};
 
-use crate::{Era, Goal, Member, NodeId, Owner, Shard, ShardCopy};
+use crate::{Goal, Member, NodeId, Owner, Replica, Shard, Topology};
 use balance::Loads;
 use neighbours::Ring;
 pub(crate) use stand_ins::can_stand_in;
@@ -43,10 +43,16 @@ pub(crate) struct Site<'a> {
 }
 
 impl<'a> Site<'a> {
-    /// That of `era`, were these members `passed_over`.
-    pub fn of(era: &'a Era, passed_over: &'a BTreeSet<Address>) -> Self {
+    /// That of `topology`, were these members `passed_over`.
+    pub fn of(topology: &'a Topology, passed_over: &'a BTreeSet<Address>) -> Self {
         let is_uneven = !passed_over.is_empty();
-        Self { members: &era.members, draining: &era.draining, copies: era.copies, passed_over, is_uneven }
+        Self {
+            members: &topology.members,
+            draining: &topology.draining,
+            copies: topology.copies,
+            passed_over,
+            is_uneven,
+        }
     }
 }
 
@@ -59,24 +65,20 @@ pub(crate) fn found(site: &Site) -> Vec<Shard> {
     let mut sets: Vec<_> = owners.iter().map(|owner| vec![owner.node]).collect();
     ring.complete(&mut sets, ring.copies_now());
     let shard = |((range, owner), set): ((_, _), Vec<_>)| {
-        let copies = set.into_iter().map(|node| ShardCopy { node, whole: true }).collect();
+        let copies = set.into_iter().map(|node| Replica { node, whole: true }).collect();
         Shard { range, owner, copies, former: Vec::new(), goal: None }
     };
-    PlaceRange::ALL.split(owners.len()).zip(owners).zip(sets).map(shard).collect()
+    HashRange::ALL.split(owners.len()).zip(owners).zip(sets).map(shard).collect()
 }
 
 /// The shards of `old` after a change of members. Each must have a copy or a former holder among them.
 /// Those in `unloadable` did not fit their owners, and are given out again.
-pub(crate) fn repair(old: &Era, site: &Site, unloadable: &PlaceSet) -> Vec<Shard> {
+pub(crate) fn repair(old: &Topology, site: &Site, unloadable: &HashRanges) -> Vec<Shard> {
     let ring = Ring::new(site);
     let ids: BTreeMap<_, _> = site.members.iter().zip(0..).map(|(member, id)| (&member.address, NodeId(id))).collect();
     let renamed: Vec<_> = old.members.iter().map(|member| ids.get(&member.address).copied()).collect();
     let holders = |shard: &Shard| Holders {
-        copies: shard
-            .copies
-            .iter()
-            .filter_map(|it| Some(ShardCopy { node: renamed[it.node.index()]?, ..*it }))
-            .collect(),
+        copies: shard.copies.iter().filter_map(|it| Some(Replica { node: renamed[it.node.index()]?, ..*it })).collect(),
         former: shard.former.iter().filter_map(|address| ids.get(address).copied()).collect(),
     };
     let holders: Vec<_> = old.shards.iter().map(holders).collect();
@@ -93,10 +95,10 @@ pub(crate) fn repair(old: &Era, site: &Site, unloadable: &PlaceSet) -> Vec<Shard
         let mut former = was.former.clone();
         former.extend(was.copies.iter().map(|copy| old.member(copy.node).address.clone()));
         // An owner that is not whole must not displace its stand-in. The goal drops that when it is no longer needed.
-        if site.is_uneven && !held.copy_on(owner.node).whole {
+        if site.is_uneven && !held.replica_on(owner.node).whole {
             set.extend(Vec::from_iter(held.with(true).into_iter().filter(|node| !set.contains(node))));
         }
-        let copies = set.into_iter().map(|node| held.copy_on(node)).collect();
+        let copies = set.into_iter().map(|node| held.replica_on(node)).collect();
         shards.push((Shard { range: was.range, owner, copies, former, goal: None }, held));
     }
     let grown = site.members.iter().zip(0..).any(|(_, id)| !renamed.contains(&Some(NodeId(id))));
@@ -109,13 +111,13 @@ pub(crate) fn repair(old: &Era, site: &Site, unloadable: &PlaceSet) -> Vec<Shard
 
 /// Whether [`repair`] would give some of the `unloadable` shards to a worker that owns much less than their owner does.
 /// It never holds again right after that repair, so a cluster that is simply too small starts no generation.
-pub(crate) fn can_relieve(era: &Era, unloadable: &PlaceSet) -> bool {
+pub(crate) fn can_relieve(topology: &Topology, unloadable: &HashRanges) -> bool {
     if unloadable.is_empty() {
         return false;
     }
-    let mut loads = Loads::new(&Site::of(era, &BTreeSet::new()));
-    era.shards.iter().for_each(|shard| loads.add(shard.owner, shard.range));
-    let unloadable = Vec::from_iter(era.shards.iter().filter(|shard| unloadable.overlaps(shard.range)));
+    let mut loads = Loads::new(&Site::of(topology, &BTreeSet::new()));
+    topology.shards.iter().for_each(|shard| loads.add(shard.owner, shard.range));
+    let unloadable = Vec::from_iter(topology.shards.iter().filter(|shard| unloadable.overlaps(shard.range)));
     let Some(widest) = unloadable.iter().map(|shard| shard.range).max_by_key(|range| range.width()) else {
         return false;
     };
@@ -123,19 +125,19 @@ pub(crate) fn can_relieve(era: &Era, unloadable: &PlaceSet) -> bool {
 }
 
 /// Whether some shards are moving, and every copy that they need is whole.
-pub(crate) fn can_switch(era: &Era) -> bool {
-    era.shards.iter().any(|shard| shard.goal.is_some())
-        && era.shards.iter().all(|shard| shard.goal.is_none() || is_filled(era, shard))
+pub(crate) fn can_switch(topology: &Topology) -> bool {
+    topology.shards.iter().any(|shard| shard.goal.is_some())
+        && topology.shards.iter().all(|shard| shard.goal.is_none() || is_filled(topology, shard))
 }
 
 /// Switches filled shards to their goals.
-pub(crate) fn switch(era: &Era) -> Vec<Shard> {
-    let mut shards = era.shards.clone();
-    for shard in shards.iter_mut().filter(|shard| is_filled(era, shard)) {
+pub(crate) fn switch(topology: &Topology) -> Vec<Shard> {
+    let mut shards = topology.shards.clone();
+    for shard in shards.iter_mut().filter(|shard| is_filled(topology, shard)) {
         if let Some(goal) = shard.goal.take() {
             shard.owner = goal.owner;
             let dropped = shard.copies.extract_if(.., |copy| !goal.copies.contains(&copy.node));
-            shard.former.extend(dropped.map(|copy| era.member(copy.node).address.clone()));
+            shard.former.extend(dropped.map(|copy| topology.member(copy.node).address.clone()));
         }
     }
     shards
@@ -148,14 +150,14 @@ pub(crate) fn hand_over_early(shard: &mut Shard) {
     shard.goal = (shard.copies.len() > goal.copies.len()).then_some(goal);
 }
 
-fn is_filled(era: &Era, shard: &Shard) -> bool {
-    let is_whole = |node: &NodeId| shard.copy_on(*node).is_some_and(|copy| copy.whole);
-    shard.goal.as_ref().is_some_and(|goal| stand_ins::awaited(era, goal).iter().all(is_whole))
+fn is_filled(topology: &Topology, shard: &Shard) -> bool {
+    let is_whole = |node: &NodeId| shard.replica_on(*node).is_some_and(|copy| copy.whole);
+    shard.goal.as_ref().is_some_and(|goal| stand_ins::awaited(topology, goal).iter().all(is_whole))
 }
 
 /// Who among the new members holds some of a shard.
 struct Holders {
-    copies: Vec<ShardCopy>,
+    copies: Vec<Replica>,
     former: Vec<NodeId>,
 }
 
@@ -170,25 +172,25 @@ impl Holders {
     }
 
     /// For becoming the owner. A former holder has the old data, which is most of it.
-    fn heirs(&self) -> Vec<NodeId> {
+    fn new_owners(&self) -> Vec<NodeId> {
         [self.with(true), self.former.clone(), self.with(false)]
             .into_iter()
             .find(|it| !it.is_empty())
             .unwrap_or_default()
     }
 
-    fn copy_on(&self, node: NodeId) -> ShardCopy {
-        ShardCopy { node, whole: self.copies.contains(&ShardCopy { node, whole: true }) }
+    fn replica_on(&self, node: NodeId) -> Replica {
+        Replica { node, whole: self.copies.contains(&Replica { node, whole: true }) }
     }
 }
 
-/// Keeps each owner that is still there, and gives the other shards to the least loaded of their heirs.
+/// Keeps each owner that is still there, and gives the other shards to the least loaded of their new owners.
 fn take_over(
-    old: &Era,
+    old: &Topology,
     site: &Site,
     renamed: &[Option<NodeId>],
     holders: &[Holders],
-    unloadable: &PlaceSet,
+    unloadable: &HashRanges,
     loads: &mut Loads,
 ) -> Vec<Owner> {
     let mut survivor = |shard: &Shard| {
@@ -202,10 +204,10 @@ fn take_over(
         survivor.unwrap_or_else(|| {
             // Any node can load a shard from others' disks, and memory matters more than time here.
             let anyone = || held.best_first().chain((0..site.members.len() as u32).map(NodeId)).collect();
-            let heirs = if unloadable.overlaps(shard.range) { anyone() } else { held.heirs() };
-            let heir = loads.least_loaded_of(&heirs);
-            loads.add(heir, shard.range);
-            heir
+            let new_owners = if unloadable.overlaps(shard.range) { anyone() } else { held.new_owners() };
+            let new_owner = loads.least_loaded_of(&new_owners);
+            loads.add(new_owner, shard.range);
+            new_owner
         })
     };
     old.shards.iter().zip(survivors).zip(holders).map(owner).collect()
@@ -234,12 +236,12 @@ fn set_goals<'a>(
     let mut sets = ring.ideal(owners.iter().map(|owner| owner.node).zip(split.iter().map(holding)).collect());
     let mut uses = BTreeMap::new();
     for ((shard, holders), set) in as_held.iter().zip(split.iter().map(holding)).zip(&mut sets) {
-        stand_ins::amend_copies(site, shard, set, &holders, ring.neighbours(set[0]), &mut uses);
+        stand_ins::amend_replicas(site, shard, set, &holders, ring.neighbours(set[0]), &mut uses);
     }
     for (((shard, held), owner), copies) in split.iter_mut().zip(owners).zip(sets) {
-        let lacking: Vec<_> = copies.iter().copied().filter(|node| shard.copy_on(*node).is_none()).collect();
+        let lacking: Vec<_> = copies.iter().copied().filter(|node| shard.replica_on(*node).is_none()).collect();
         if owner != shard.owner || !lacking.is_empty() || copies.len() != shard.copies.len() {
-            shard.copies.extend(lacking.into_iter().map(|node| held.copy_on(node)));
+            shard.copies.extend(lacking.into_iter().map(|node| held.replica_on(node)));
             shard.goal = Some(Goal { owner, copies });
         }
     }

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::Site;
 use crate::NodeId;
 
-const MOST_NEIGHBOURS: usize = 8;
+const MAX_NEIGHBOURS: usize = 8;
 
 /// For an owner and a node, how many of that owner's shards the node copies.
 type Uses = BTreeMap<(NodeId, NodeId), usize>;
@@ -32,18 +32,18 @@ impl Ring {
         }
         ring.sort();
         let stays = |node: &NodeId| !site.draining.contains(&site.members[node.index()].address);
-        let copies_on = |nodes: &mut dyn Iterator<Item = NodeId>| {
+        let replicas_on = |nodes: &mut dyn Iterator<Item = NodeId>| {
             nodes.map(|node| machines[node.index()]).collect::<BTreeSet<_>>().len().min(site.copies as usize)
         };
-        let copies_now = copies_on(&mut ring.iter().map(|(_, node)| *node));
-        let copies_after_drains = copies_on(&mut ring.iter().map(|(_, node)| *node).filter(stays));
+        let copies_now = replicas_on(&mut ring.iter().map(|(_, node)| *node));
+        let copies_after_drains = replicas_on(&mut ring.iter().map(|(_, node)| *node).filter(stays));
 
         let mut neighbours = vec![Vec::new(); ring.len()];
         for (position, (_, node)) in ring.iter().enumerate() {
             let (chosen, own) = (&mut neighbours[node.index()], machines[node.index()]);
             let mut reached = BTreeSet::from([own]);
             for next in ring[position..].iter().chain(&ring[..position]).map(|(_, next)| *next).filter(stays) {
-                let has_room = chosen.len() < MOST_NEIGHBOURS;
+                let has_room = chosen.len() < MAX_NEIGHBOURS;
                 if !has_room && reached.len() >= copies_now {
                     break;
                 }

@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 
 use super::Site;
 use super::balance::Loads;
-use crate::era::machines;
-use crate::{Era, Goal, NodeId, Owner, Shard};
+use crate::topology::machines;
+use crate::{Goal, NodeId, Owner, Shard, Topology};
 
 impl Site<'_> {
     fn stays(&self, node: NodeId) -> bool {
@@ -18,7 +18,7 @@ impl Site<'_> {
     /// Whether `node` is passed over, and has no whole copy of `shard`.
     fn is_stuck(&self, shard: &Shard, node: NodeId) -> bool {
         self.passed_over.contains(&self.members[node.index()].address)
-            && !shard.copy_on(node).is_some_and(|copy| copy.whole)
+            && !shard.replica_on(node).is_some_and(|copy| copy.whole)
     }
 
     /// Whether a copy on `node` would add a machine to `set`, and one that is wanted.
@@ -35,19 +35,19 @@ impl Site<'_> {
 }
 
 /// The copies that must be whole before the switch to `goal`: all but that of an owner which has a stand-in.
-pub(super) fn awaited(era: &Era, goal: &Goal) -> Vec<NodeId> {
-    let machines = |nodes: &[NodeId]| machines(nodes.iter().map(|node| era.member(*node)));
+pub(super) fn awaited(topology: &Topology, goal: &Goal) -> Vec<NodeId> {
+    let machines = |nodes: &[NodeId]| machines(nodes.iter().map(|node| topology.member(*node)));
     let others = Vec::from_iter(goal.copies.iter().copied().filter(|node| *node != goal.owner.node));
-    let has_stand_in = machines(&others) >= machines(&goal.copies).min(era.copies as usize);
+    let has_stand_in = machines(&others) >= machines(&goal.copies).min(topology.copies as usize);
     if has_stand_in { others } else { goal.copies.clone() }
 }
 
 /// Whether a shard waits for a node that `site` passes over, though another could stand in. It never holds right after a
 /// [`super::repair`] for that site.
-pub(crate) fn can_stand_in(era: &Era, site: &Site) -> bool {
-    era.shards.iter().any(|shard| {
+pub(crate) fn can_stand_in(topology: &Topology, site: &Site) -> bool {
+    topology.shards.iter().any(|shard| {
         let present = || shard.copies.iter().map(|copy| copy.node).collect();
-        let planned = shard.goal.as_ref().map_or_else(present, |goal| awaited(era, goal));
+        let planned = shard.goal.as_ref().map_or_else(present, |goal| awaited(topology, goal));
         let (stuck, sound): (Vec<_>, Vec<_>) = planned.into_iter().partition(|node| site.is_stuck(shard, *node));
         !stuck.is_empty() && site.stand_ins(shard, &sound).next().is_some()
     })
@@ -68,9 +68,9 @@ pub(super) fn amend_owners(site: &Site, shards: &[Shard], owners: &mut [Owner]) 
         loads.add(*owner, shard.range);
     }
     for (shard, owner) in homeless {
-        let heirs = Vec::from_iter(site.stand_ins(shard, &[]));
-        if !heirs.is_empty() {
-            *owner = loads.least_loaded_of(&heirs);
+        let new_owners = Vec::from_iter(site.stand_ins(shard, &[]));
+        if !new_owners.is_empty() {
+            *owner = loads.least_loaded_of(&new_owners);
         }
         loads.add(*owner, shard.range);
     }
@@ -78,7 +78,7 @@ pub(super) fn amend_owners(site: &Site, shards: &[Shard], owners: &mut [Owner]) 
 
 /// Replaces the stuck nodes in `set`: with the first of `holders` that will do, or else with one of the owner's `neighbours`,
 /// or with any node. The owner, which comes first, stays beside its stand-in. `uses` counts how often each has stood in.
-pub(super) fn amend_copies(
+pub(super) fn amend_replicas(
     site: &Site,
     shard: &Shard,
     set: &mut Vec<NodeId>,

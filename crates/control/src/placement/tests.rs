@@ -22,10 +22,10 @@ fn members(numbers: impl IntoIterator<Item = u16>, a_machine: u16, workers: u32)
     numbers.into_iter().map(member).collect()
 }
 
-fn era(members: Vec<Member>, copies: u32, place: impl FnOnce(&Site) -> Vec<Shard>) -> Era {
+fn topology(members: Vec<Member>, copies: u32, key_hash: impl FnOnce(&Site) -> Vec<Shard>) -> Topology {
     let draining = BTreeSet::new();
     let shards =
-        place(&Site { members: &members, draining: &draining, copies, passed_over: &draining, is_uneven: false });
+        key_hash(&Site { members: &members, draining: &draining, copies, passed_over: &draining, is_uneven: false });
     let draft = Draft {
         set_aside: Default::default(),
         generation: Generation(1),
@@ -46,34 +46,38 @@ fn era(members: Vec<Member>, copies: u32, place: impl FnOnce(&Site) -> Vec<Shard
     };
     let mut ledger = Ledger::default();
     ledger.apply(Command::Begin(Box::new(draft))).unwrap();
-    Arc::unwrap_or_clone(ledger.era.unwrap())
+    Arc::unwrap_or_clone(ledger.topology.unwrap())
 }
 
-/// The era after a change of members, once every copy has been filled and every move made.
-fn settle(old: &Era, members: Vec<Member>) -> Era {
-    let mut era = era(members, old.copies, |site| repair(old, site, &Default::default()));
-    era.shards.iter_mut().flat_map(|shard| &mut shard.copies).for_each(|copy| copy.whole = true);
-    era.shards = switch(&era);
-    era.shards.iter_mut().for_each(|shard| shard.former.clear());
-    era
+/// The topology after a change of members, once every copy has been filled and every move made.
+fn settle(old: &Topology, members: Vec<Member>) -> Topology {
+    let mut topology = topology(members, old.copies, |site| repair(old, site, &Default::default()));
+    topology.shards.iter_mut().flat_map(|shard| &mut shard.copies).for_each(|copy| copy.whole = true);
+    topology.shards = switch(&topology);
+    topology.shards.iter_mut().for_each(|shard| shard.former.clear());
+    topology
 }
 
 /// The most that a worker owns, as a multiple of the mean.
-fn worst_load(era: &Era) -> f64 {
+fn worst_load(topology: &Topology) -> f64 {
     let mut widths = BTreeMap::<Owner, u128>::new();
-    era.shards.iter().for_each(|shard| *widths.entry(shard.owner).or_default() += shard.range.width());
-    let workers: u32 = era.members.iter().map(|member| member.workers).sum();
-    *widths.values().max().unwrap() as f64 * f64::from(workers) / PlaceRange::ALL.width() as f64
+    topology.shards.iter().for_each(|shard| *widths.entry(shard.owner).or_default() += shard.range.width());
+    let workers: u32 = topology.members.iter().map(|member| member.workers).sum();
+    *widths.values().max().unwrap() as f64 * f64::from(workers) / HashRange::ALL.width() as f64
 }
 
-fn owners(era: &Era) -> Vec<(PlaceRange, u16, u32)> {
-    era.shards.iter().map(|it| (it.range, era.member(it.owner.node).address.port(), it.owner.worker)).collect()
+fn owners(topology: &Topology) -> Vec<(HashRange, u16, u32)> {
+    topology
+        .shards
+        .iter()
+        .map(|it| (it.range, topology.member(it.owner.node).address.port(), it.owner.worker))
+        .collect()
 }
 
 /// The most nodes that back one node.
-fn widest_neighbourhood(era: &Era) -> usize {
+fn widest_neighbourhood(topology: &Topology) -> usize {
     let mut backers = BTreeMap::<NodeId, BTreeSet<NodeId>>::new();
-    for shard in &era.shards {
+    for shard in &topology.shards {
         backers.entry(shard.owner.node).or_default().extend(shard.copies.iter().map(|copy| copy.node));
     }
     backers.values().map(|nodes| nodes.len() - 1).max().unwrap()
@@ -82,22 +86,22 @@ fn widest_neighbourhood(era: &Era) -> usize {
 #[test]
 fn a_dead_nodes_shards_go_in_nearly_equal_shares_to_whole_copies() {
     for (nodes, copies) in [(3, 3), (4, 2), (4, 3), (8, 2), (8, 3), (128, 2), (128, 3)] {
-        let before = era(members(0..nodes, 1, 1), copies, found);
-        let after = era(members((0..nodes).filter(|node| *node != 1), 1, 1), copies, |site| {
+        let before = topology(members(0..nodes, 1, 1), copies, found);
+        let after = topology(members((0..nodes).filter(|node| *node != 1), 1, 1), copies, |site| {
             repair(&before, site, &Default::default())
         });
-        let heirs = f64::from(nodes - 1).min(8.0);
+        let new_owners = f64::from(nodes - 1).min(8.0);
         let load = worst_load(&after) * f64::from(nodes) / f64::from(nodes - 1);
-        println!("{nodes} nodes, {copies} copies: the busiest heir owns {load:.3} of what it did");
-        assert!(load <= 1.0 + 1.5 / heirs + 1e-6, "{nodes} nodes, {copies} copies: {load}");
-        assert!(after.shards.iter().all(|shard| shard.copy_on(shard.owner.node).unwrap().whole));
+        println!("{nodes} nodes, {copies} copies: the busiest new_owner owns {load:.3} of what it did");
+        assert!(load <= 1.0 + 1.5 / new_owners + 1e-6, "{nodes} nodes, {copies} copies: {load}");
+        assert!(after.shards.iter().all(|shard| shard.replica_on(shard.owner.node).unwrap().whole));
     }
 }
 
 #[test]
 fn a_node_that_returns_gets_back_the_ranges_that_it_left() {
     for workers in [1, 4] {
-        let before = era(members(0..20, 1, workers), 2, found);
+        let before = topology(members(0..20, 1, workers), 2, found);
         let without = settle(&before, members((0..20).filter(|node| *node != 7), 1, workers));
         let after = settle(&without, members(0..20, 1, workers));
         let moved = owners(&after).into_iter().zip(owners(&before)).filter(|(now, then)| now != then).count();
@@ -112,11 +116,11 @@ fn nodes_that_return_or_join_get_their_share_of_the_copies() {
     {
         let all = || members(0..nodes, 1, workers);
         let fewer = || members(away..nodes, 1, workers);
-        for without in [settle(&era(all(), copies, found), fewer()), era(fewer(), copies, found)] {
+        for without in [settle(&topology(all(), copies, found), fewer()), topology(fewer(), copies, found)] {
             let after = settle(&without, all());
             let share = |node| {
                 let width = after.kept_by(node).map(|shard| shard.range.width()).sum::<u128>();
-                width as f64 * f64::from(nodes) / f64::from(copies) / PlaceRange::ALL.width() as f64
+                width as f64 * f64::from(nodes) / f64::from(copies) / HashRange::ALL.width() as f64
             };
             let shares = Vec::from_iter(after.nodes().map(share));
             println!("{away} of {nodes} nodes with {copies} copies: {shares:.2?}");
@@ -127,8 +131,8 @@ fn nodes_that_return_or_join_get_their_share_of_the_copies() {
 
 #[test]
 fn adding_a_node_moves_only_its_share() {
-    let before = era(members(0..128, 1, 1), 3, found);
-    let moving = era(members(0..129, 1, 1), 3, |site| repair(&before, site, &Default::default()));
+    let before = topology(members(0..128, 1, 1), 3, found);
+    let moving = topology(members(0..129, 1, 1), 3, |site| repair(&before, site, &Default::default()));
     let copied = moving.shards.iter().flat_map(|shard| &shard.copies).filter(|copy| !copy.whole).count();
     let moved = owners(&settle(&before, members(0..129, 1, 1))).into_iter().zip(owners(&before));
     let moved = moved.filter(|(now, then)| now != then).count();
@@ -138,8 +142,8 @@ fn adding_a_node_moves_only_its_share() {
 
 #[test]
 fn shards_switch_only_once_their_copies_are_filled_and_then_all_at_once() {
-    let before = era(members(0..4, 1, 1), 3, found);
-    let mut moving = era(members(0..8, 1, 1), 3, |site| repair(&before, site, &Default::default()));
+    let before = topology(members(0..4, 1, 1), 3, found);
+    let mut moving = topology(members(0..8, 1, 1), 3, |site| repair(&before, site, &Default::default()));
     assert!(!can_switch(&moving));
     moving.shards.iter_mut().flat_map(|shard| &mut shard.copies).for_each(|copy| copy.whole = true);
     let switched = switch(&moving);
@@ -159,20 +163,20 @@ proptest! {
         changes in prop::collection::vec((0..40_u16, 1..12_u16), 1..5),
     ) {
         let mut nodes: BTreeSet<_> = (0..founders * a_machine).collect();
-        let mut era = era(members(nodes.clone(), a_machine, workers), copies, found);
+        let mut topology = topology(members(nodes.clone(), a_machine, workers), copies, found);
         for (lost, added) in changes {
             nodes.remove(&lost);
             let next = nodes.last().unwrap() + 2;
             nodes.extend(next..next + added);
-            era = settle(&era, members(nodes.clone(), a_machine, workers));
-            let machines = crate::era::machines(&era.members).min(copies as usize);
-            for shard in &era.shards {
-                prop_assert_eq!(crate::era::machines(shard.copies.iter().map(|it| era.member(it.node))), machines);
+            topology = settle(&topology, members(nodes.clone(), a_machine, workers));
+            let machines = crate::topology::machines(&topology.members).min(copies as usize);
+            for shard in &topology.shards {
+                prop_assert_eq!(crate::topology::machines(shard.copies.iter().map(|it| topology.member(it.node))), machines);
                 prop_assert_eq!(shard.copies.len(), machines);
             }
-            prop_assert!(era.is_well_formed());
-            prop_assert!(worst_load(&era) < 1.14, "{}", worst_load(&era));
-            prop_assert!(widest_neighbourhood(&era) <= 9);
+            prop_assert!(topology.is_well_formed());
+            prop_assert!(worst_load(&topology) < 1.14, "{}", worst_load(&topology));
+            prop_assert!(widest_neighbourhood(&topology) <= 9);
         }
     }
 
@@ -183,19 +187,19 @@ proptest! {
         copies in 1..4_u32,
         rounds in prop::collection::vec((any::<u16>(), any::<u16>(), any::<u64>()), 1..5),
     ) {
-        let mut era = era(members(0..nodes, a_machine, 1), copies, found);
-        let whole = |era: &Era, shard: &Shard| {
-            let whole = shard.copies.iter().filter(|copy| copy.whole).map(|copy| era.member(copy.node));
-            crate::era::machines(whole).min(copies as usize)
+        let mut topology = topology(members(0..nodes, a_machine, 1), copies, found);
+        let whole = |topology: &Topology, shard: &Shard| {
+            let whole = shard.copies.iter().filter(|copy| copy.whole).map(|copy| topology.member(copy.node));
+            crate::topology::machines(whole).min(copies as usize)
         };
         for (passed_over, leaving, seed) in rounds {
             let mut rng = SmallRng::seed_from_u64(seed);
-            era.shards.iter_mut().flat_map(|shard| &mut shard.copies).for_each(|it| it.whole = rng.random_bool(0.7));
-            let addresses = || era.members.iter().map(|member| member.address.clone());
+            topology.shards.iter_mut().flat_map(|shard| &mut shard.copies).for_each(|it| it.whole = rng.random_bool(0.7));
+            let addresses = || topology.members.iter().map(|member| member.address.clone());
             let passed_over = BTreeSet::from_iter(addresses().filter(|it| passed_over >> it.port() & 1 == 1));
-            era.draining = addresses().filter(|it| it.port() == leaving % (2 * nodes)).collect();
-            let site = Site { is_uneven: true, ..Site::of(&era, &passed_over) };
-            let next = Era { shards: repair(&era, &site, &Default::default()), ..era.clone() };
+            topology.draining = addresses().filter(|it| it.port() == leaving % (2 * nodes)).collect();
+            let site = Site { is_uneven: true, ..Site::of(&topology, &passed_over) };
+            let next = Topology { shards: repair(&topology, &site, &Default::default()), ..topology.clone() };
             prop_assert!(next.is_well_formed() && !can_stand_in(&next, &site));
             // An earlier build keeps only the goal's copies at the switch.
             let mut goals = next.shards.iter().filter_map(|shard| shard.goal.as_ref());
@@ -204,12 +208,12 @@ proptest! {
             switched.shards.iter_mut().flat_map(|shard| &mut shard.copies).for_each(|copy| copy.whole = true);
             switched.shards = switch(&switched);
             prop_assert!(switched.is_well_formed());
-            let staying = crate::era::machines(era.members.iter().filter(|it| !era.draining.contains(&it.address)));
+            let staying = crate::topology::machines(topology.members.iter().filter(|it| !topology.draining.contains(&it.address)));
             for (shard, switched) in next.shards.iter().zip(&switched.shards) {
-                prop_assert!(whole(&next, shard) >= whole(&era, era.shard_at(shard.range.first)));
+                prop_assert!(whole(&next, shard) >= whole(&topology, topology.shard_at(shard.range.first)));
                 prop_assert!(whole(&next, switched) >= staying.min(copies as usize));
             }
-            era = next;
+            topology = next;
         }
     }
 }
@@ -217,19 +221,22 @@ proptest! {
 #[test]
 fn shards_that_do_not_fit_go_once_to_a_member_that_has_just_returned() {
     for (nodes, copies) in [(3, 3), (5, 2), (12, 3)] {
-        let founded = era(members(0..nodes, 1, 1), copies, found);
+        let founded = topology(members(0..nodes, 1, 1), copies, found);
         let without_first = settle(&founded, members(1..nodes, 1, 1));
-        let returned = era(members(0..nodes, 1, 1), copies, |site| repair(&without_first, site, &Default::default()));
-        let owned_by = |era: &Era, node| {
-            PlaceSet::from_iter(era.shards.iter().filter(|shard| shard.owner.node == node).map(|shard| shard.range))
+        let returned =
+            topology(members(0..nodes, 1, 1), copies, |site| repair(&without_first, site, &Default::default()));
+        let owned_by = |topology: &Topology, node| {
+            HashRanges::from_iter(
+                topology.shards.iter().filter(|shard| shard.owner.node == node).map(|shard| shard.range),
+            )
         };
         assert!(owned_by(&returned, NodeId(0)).is_empty());
 
         let unloadable = owned_by(&returned, NodeId(1));
         assert!(can_relieve(&returned, &unloadable));
-        let relieved = era(members(0..nodes, 1, 1), copies, |site| repair(&returned, site, &unloadable));
+        let relieved = topology(members(0..nodes, 1, 1), copies, |site| repair(&returned, site, &unloadable));
         assert!(!owned_by(&relieved, NodeId(0)).is_empty());
         assert!(!can_relieve(&relieved, &unloadable));
-        assert!(!can_relieve(&founded, &PlaceRange::ALL.into()));
+        assert!(!can_relieve(&founded, &HashRange::ALL.into()));
     }
 }

@@ -4,7 +4,7 @@ use super::tests::{settled, shape};
 use super::{Checked, HostId, Shape, World, host_at, ms};
 use crate::membership::Call;
 use crate::message::Drain;
-use crate::{Attachment, Era, Measurements, Shard, Space};
+use crate::{Attachment, Measurements, Shard, Space, Topology};
 
 const MIB: u64 = 1 << 20;
 
@@ -17,14 +17,15 @@ impl World {
         ((u128::from(self.data_bytes) * shard.range.width()) >> 64) as u64
     }
 
-    pub(super) fn owned_bytes(&self, era: &Era, host: HostId) -> u64 {
-        let is_owned = |shard: &&Shard| self.data_bytes > 0 && host_at(&era.member(shard.owner.node).address) == host;
-        era.shards.iter().filter(is_owned).map(|shard| self.shard_bytes(shard)).sum()
+    pub(super) fn owned_bytes(&self, topology: &Topology, host: HostId) -> u64 {
+        let is_owned =
+            |shard: &&Shard| self.data_bytes > 0 && host_at(&topology.member(shard.owner.node).address) == host;
+        topology.shards.iter().filter(is_owned).map(|shard| self.shard_bytes(shard)).sum()
     }
 
-    pub(super) fn can_load(&self, era: &Era, host: HostId) -> bool {
-        let lacks_room = |(place, roomy): (u64, HostId)| host != roomy && owner_of(era, place) == host;
-        self.owned_bytes(era, host) <= self.max_loaded_bytes && !self.hot_key.is_some_and(lacks_room)
+    pub(super) fn can_load(&self, topology: &Topology, host: HostId) -> bool {
+        let lacks_room = |(key_hash, roomy): (u64, HostId)| host != roomy && owner_of(topology, key_hash) == host;
+        self.owned_bytes(topology, host) <= self.max_loaded_bytes && !self.hot_key.is_some_and(lacks_room)
     }
 
     fn change_entry(&mut self, host: HostId, name: &str, bytes: Option<&'static str>) {
@@ -34,20 +35,22 @@ impl World {
     }
 
     pub(super) fn with_sizes(&self, host: HostId, measurements: Measurements) -> Measurements {
-        let Some(era) = self.log.ledger.era.as_ref().filter(|_| self.data_bytes > 0) else { return measurements };
-        let is_host = |node| host_at(&era.member(node).address) == host;
+        let Some(topology) = self.log.ledger.topology.as_ref().filter(|_| self.data_bytes > 0) else {
+            return measurements;
+        };
+        let is_host = |node| host_at(&topology.member(node).address) == host;
         let has_loaded = self.hosts[host].process.as_ref().is_some_and(|process| process.work.has_loaded);
-        let stored_bytes = if has_loaded { self.owned_bytes(era, host) } else { 0 };
-        let saved = era.shards.iter().filter(|shard| shard.copies.iter().any(|it| it.whole && is_host(it.node)));
+        let stored_bytes = if has_loaded { self.owned_bytes(topology, host) } else { 0 };
+        let saved = topology.shards.iter().filter(|shard| shard.copies.iter().any(|it| it.whole && is_host(it.node)));
         let used_bytes = saved.map(|shard| self.shard_bytes(shard)).sum();
         let disk = Space { used_bytes, spare_bytes: self.hosts[host].disk_bytes.saturating_sub(used_bytes) };
         Measurements { stored_bytes, disk, ..measurements }
     }
 }
 
-fn owner_of(era: &Era, place: u64) -> HostId {
-    let shard = &era.shards[era.shards.partition_point(|it| it.range.last < place)];
-    host_at(&era.member(shard.owner.node).address)
+fn owner_of(topology: &Topology, key_hash: u64) -> HostId {
+    let shard = &topology.shards[topology.shards.partition_point(|it| it.range.last < key_hash)];
+    host_at(&topology.member(shard.owner.node).address)
 }
 
 /// A cluster with two copies of 600 MiB, and one node to spare. Each has so much room.
@@ -60,7 +63,7 @@ pub(super) fn filled(nodes: usize, memory_mib: u64, disk_mib: u64) -> World {
     world.data_bytes = 600 * MIB;
     world.crash(|host| host < nodes, true, ms(100));
     world.run_for(ms(30_000)).unwrap();
-    assert_eq!((world.era().members.len(), world.era().shards_moving()), (nodes, 0));
+    assert_eq!((world.topology().members.len(), world.topology().shards_moving()), (nodes, 0));
     world
 }
 
@@ -69,7 +72,7 @@ fn of_drains_that_start_together_as_many_are_done_as_fit_in_memory() {
     let mut world = filled(6, 170, 10_000);
     (2..6).for_each(|leaving| world.drain(0, leaving, false).unwrap());
     world.run_for(ms(30_000)).unwrap();
-    assert_eq!(world.era().members.len(), 4);
+    assert_eq!(world.topology().members.len(), 4);
     let refusals = &world.history.refused_drains;
     assert!(refusals.len() == 2 && refusals.iter().all(|reason| reason.contains("in memory")), "{refusals:?}");
 }
@@ -80,7 +83,7 @@ fn a_drain_that_does_not_fit_on_the_disks_is_refused_unless_it_is_forced() {
     let mut members_after = |leaving, is_forced| {
         world.drain(0, leaving, is_forced).unwrap();
         world.run_for(ms(30_000)).unwrap();
-        world.era().members.len()
+        world.topology().members.len()
     };
     assert_eq!([members_after(3, false), members_after(2, false), members_after(2, true)], [3, 3, 2]);
     assert!(matches!(&world.history.refused_drains[..], [reason] if reason.contains("on its disk")));
@@ -139,7 +142,7 @@ fn a_removal_takes_effect_while_shards_do_not_fit_and_no_other_change_does() {
 
     world.change_entry(1, "table", None);
     assert_eq!(world.count_during(ms(2_000)), (1, 0));
-    assert_eq!(Vec::from_iter(world.era().catalog.changes_since(&before)), [("table", None)]);
+    assert_eq!(Vec::from_iter(world.topology().catalog.changes_since(&before)), [("table", None)]);
     assert!(!world.history.has_calls());
     world.data_bytes = 0;
     world.time_until(|world| world.outlook(0).ready);
@@ -165,7 +168,7 @@ fn a_new_node_takes_shards_that_do_not_fit_even_if_it_is_smaller_than_the_others
 }
 
 /// Has the first of three nodes inherit every shard, and then starts them together. Returns once they have a generation.
-fn start_with_one_heir(world: &mut World, memory_mib: u64) {
+fn start_with_one_successor(world: &mut World, memory_mib: u64) {
     world.crash(|host| host == 2, true, ms(1_000_000));
     world.run_for(ms(30_000)).unwrap();
     world.start(2);
@@ -173,20 +176,20 @@ fn start_with_one_heir(world: &mut World, memory_mib: u64) {
     world.run_for(ms(300)).unwrap();
     world.crash(|host| host == 1, true, ms(1_000_000));
     world.time_until(|world| !world.is_member(1));
-    assert!(world.owned_bytes(world.era(), 0) > 590 * MIB);
+    assert!(world.owned_bytes(world.topology(), 0) > 590 * MIB);
 
-    let before = world.era().generation;
+    let before = world.topology().generation;
     world.max_loaded_bytes = memory_mib * MIB;
     world.crash(|host| host < 3, true, ms(1_000_000));
     world.run_for(ms(1_000)).unwrap();
     (0..3).for_each(|host| world.start(host));
-    world.time_until(|world| world.era().generation > before);
+    world.time_until(|world| world.topology().generation > before);
 }
 
 fn most_mib_owned_at_a_cold_start(memory_mib: u64) -> u64 {
     let mut world = filled(3, memory_mib, 10_000);
-    start_with_one_heir(&mut world, memory_mib);
-    let most_bytes = (0..3).map(|host| world.owned_bytes(world.era(), host)).max().unwrap();
+    start_with_one_successor(&mut world, memory_mib);
+    let most_bytes = (0..3).map(|host| world.owned_bytes(world.topology(), host)).max().unwrap();
     world.time_until(|world| world.outlook(0).ready);
     most_bytes.div_ceil(MIB)
 }
@@ -202,12 +205,12 @@ fn a_cold_start_leaves_a_hot_key_with_the_only_node_that_has_room_for_it() {
     // With ample memory the shards move only after the start.
     for (memory_mib, shard) in [10_000, 550].into_iter().flat_map(|mib| (0..8).map(move |shard| (mib, shard))) {
         let mut world = filled(3, memory_mib, 10_000);
-        let place = world.era().shards[shard].range.first;
-        assert_eq!(owner_of(world.era(), place), 0);
-        world.hot_key = Some((place, 0));
-        start_with_one_heir(&mut world, memory_mib);
+        let key_hash = world.topology().shards[shard].range.first;
+        assert_eq!(owner_of(world.topology(), key_hash), 0);
+        world.hot_key = Some((key_hash, 0));
+        start_with_one_successor(&mut world, memory_mib);
         world.run_for(ms(60_000)).unwrap();
         assert!(world.outlook(0).ready, "{memory_mib} MiB, shard {shard}: {:?}", world.outlook(0).waiting);
-        assert_eq!(world.era().shards_moving(), 0);
+        assert_eq!(world.topology().shards_moving(), 0);
     }
 }

@@ -1,9 +1,9 @@
 //! A model of a node's disk: which stretches of which ticks it has synced, without the rows.
 
 use store::Holding;
-use trace::{Generation, PlaceRange, PlaceSet, Time};
+use trace::{Generation, HashRange, HashRanges, Time};
 
-use crate::{Era, Witnessed};
+use crate::{Topology, Witnessed};
 
 #[derive(Clone, Default)]
 pub(super) struct Disk {
@@ -27,27 +27,27 @@ impl std::fmt::Debug for Disk {
 }
 
 impl Disk {
-    pub fn stretches(&self, range: PlaceRange) -> impl Iterator<Item = &Stretch> {
+    pub fn stretches(&self, range: HashRange) -> impl Iterator<Item = &Stretch> {
         self.stretches.iter().filter(move |stretch| stretch.holding.range.overlaps(range))
     }
 
-    pub fn holdings(&self, range: PlaceRange) -> Vec<Holding> {
+    pub fn holdings(&self, range: HashRange) -> Vec<Holding> {
         self.stretches(range).map(|stretch| stretch.holding).collect()
     }
 
-    pub fn is_whole(&self, range: PlaceRange, through: Time) -> bool {
+    pub fn is_whole(&self, range: HashRange, through: Time) -> bool {
         store::cover(range, through, &[self.holdings(range)]).is_ok()
     }
 
     /// Voids what was logged after the end of its generation.
-    pub fn void(&mut self, era: &Era) {
+    pub fn void(&mut self, topology: &Topology) {
         self.stretches.retain_mut(|Stretch { generation, holding }| {
-            holding.through = holding.through.min(era.ended_at(*generation));
+            holding.through = holding.through.min(topology.ended_at(*generation));
             holding.after < holding.through
         });
     }
 
-    pub fn append(&mut self, generation: Generation, held: &PlaceSet, previous: Time, time: Time) {
+    pub fn append(&mut self, generation: Generation, held: &HashRanges, previous: Time, time: Time) {
         let mut continued = false;
         for Stretch { holding, .. } in self.stretches.iter_mut().filter(|it| it.generation == generation) {
             if holding.through == previous && holding.snapshot == Time::MIN {
@@ -59,12 +59,12 @@ impl Disk {
         self.stretches.extend(new.map(|range| Stretch { generation, holding: holding(*range) }));
     }
 
-    pub fn snapshot(&mut self, generation: Generation, range: PlaceRange, through: Time) {
+    pub fn snapshot(&mut self, generation: Generation, range: HashRange, through: Time) {
         let holding = Holding { range, after: Time::MIN, through, snapshot: through };
         self.stretches.extend((through > Time::MIN).then_some(Stretch { generation, holding }));
     }
 
-    pub fn retain(&mut self, kept: &PlaceSet) {
+    pub fn retain(&mut self, kept: &HashRanges) {
         for Stretch { generation, holding } in std::mem::take(&mut self.stretches) {
             let parts = kept.ranges().iter().filter_map(|range| range.intersection(holding.range));
             self.stretches.extend(parts.map(|range| Stretch { generation, holding: Holding { range, ..holding } }));

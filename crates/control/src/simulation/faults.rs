@@ -149,8 +149,8 @@ impl World {
             Fault::Mend(from, to) => drop(self.cuts.remove(&(from, to))),
             Fault::SwapDisk(host, disk) if self.may_spoil_disk(host) => self.swap_disk(host, *disk)?,
             Fault::Damage(host) if self.is_running(host) && self.may_spoil_disk(host) => {
-                let place = self.rng.random();
-                self.damage(host, place)?;
+                let key_hash = self.rng.random();
+                self.damage(host, key_hash)?;
             }
             Fault::SwapDisk(..) | Fault::Damage(_) => {}
             Fault::SlowDisk(host, takes) => self.hosts[host].sync_takes = takes,
@@ -184,8 +184,12 @@ impl World {
 
     /// Three whole copies survive that. The model's log has only three voters, so at most one of them is hit.
     fn destroy_two_disks(&mut self, first: HostId, second: HostId) -> Checked {
-        let has_three =
-            self.log.ledger.era.as_ref().is_some_and(|era| era.copies == 3 && era.shards_short_of_copies() == 0);
+        let has_three = self
+            .log
+            .ledger
+            .topology
+            .as_ref()
+            .is_some_and(|topology| topology.copies == 3 && topology.shards_short_of_copies() == 0);
         if has_three && self.unrepaired().is_none() && !self.log.voters.contains(&second) {
             self.note(format_args!("the disks of {first} and {second} are destroyed"));
             self.history.bad_disks = [first, second].into();
@@ -220,9 +224,9 @@ impl World {
 
     /// What keeps the cluster from being whole and at rest, if anything.
     pub(super) fn unrepaired(&self) -> Option<String> {
-        let Some(era) = &self.log.ledger.era else { return Some("there is no generation".into()) };
+        let Some(topology) = &self.log.ledger.topology else { return Some("there is no generation".into()) };
         for (id, host) in self.hosts.iter().enumerate() {
-            let is_member = era.node_at(&host.address).is_some();
+            let is_member = topology.node_at(&host.address).is_some();
             let Some(process) = &host.process else {
                 if is_member {
                     return Some(format!("{} is a member, but down", host.address));
@@ -230,19 +234,19 @@ impl World {
                 continue;
             };
             let view = process.membership.outlook(self.clocks(id));
-            let is_working = view.ready && process.work.is_sound_in(era.generation);
+            let is_working = view.ready && process.work.is_sound_in(topology.generation);
             if !is_working && !self.log.ledger.drained.contains(&process.incarnation) {
                 return Some(format!("{} is not ready: {:?}", host.address, view.waiting));
             }
         }
         let unsettled = |shard: &&crate::Shard| {
             let has_all = shard.copies.iter().all(|copy| copy.whole);
-            shard.goal.is_some() || !has_all || (!shard.former.is_empty() && era.may_release(shard))
+            shard.goal.is_some() || !has_all || (!shard.former.is_empty() && topology.may_release(shard))
         };
-        let absent = era.absent.iter().find(|member| self.history.bad_disks.contains(&host_at(&member.address)));
-        (era.shards.iter().find(unsettled).map(|shard| format!("{shard:?} has not settled")))
+        let absent = topology.absent.iter().find(|member| self.history.bad_disks.contains(&host_at(&member.address)));
+        (topology.shards.iter().find(unsettled).map(|shard| format!("{shard:?} has not settled")))
             .or(absent.map(|member| format!("{} is absent", member.address)))
-            .or(era.draining.first().map(|address| format!("{address} is draining")))
+            .or(topology.draining.first().map(|address| format!("{address} is draining")))
             .or(self.log.suspect.first().map(|voter| format!("voter {voter} has not caught up")))
     }
 
@@ -254,10 +258,10 @@ impl World {
                 (self.unrepaired().is_none(), self.log.ledger.generation(), self.history.shown);
             self.run_for(ms(if was_whole { 3000 } else { 250 }))?;
             let is_steady = self.log.ledger.generation() == generation && self.history.shown > shown;
-            if let Some(era) =
-                self.log.ledger.era.as_ref().filter(|_| was_whole && is_steady && self.unrepaired().is_none())
+            if let Some(topology) =
+                self.log.ledger.topology.as_ref().filter(|_| was_whole && is_steady && self.unrepaired().is_none())
             {
-                return self.check_copies(era);
+                return self.check_replicas(topology);
             }
         }
         Err(format!("no repair by {:.0?}: {}", self.now, self.unrepaired().unwrap_or("ticks are not steady".into())))

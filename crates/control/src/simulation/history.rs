@@ -8,13 +8,13 @@ use bytes::Bytes;
 use exchange::Address;
 use rand::Rng;
 use store::{Extract, Holding};
-use trace::{Generation, PlaceRange, PlaceSet, Time};
+use trace::{Generation, HashRange, HashRanges, Time};
 
 use super::{Checked, EPOCH_MS, HostId, World, host_at};
 use crate::ledger::Command;
 use crate::membership::Call;
 use crate::message::CallId;
-use crate::{Directive, EditedEntries, Era, Error, Lease, Member, Open};
+use crate::{Directive, EditedEntries, Error, Lease, Member, Open, Topology};
 
 #[derive(Default)]
 pub(super) struct History {
@@ -32,11 +32,11 @@ pub(super) struct History {
     /// Hosts whose disk has lost something since the cluster was last whole.
     pub bad_disks: BTreeSet<HostId>,
     absent: Vec<Member>,
-    /// For each node that is passed over, the places that it has owned meanwhile without a whole copy.
-    unsaved: BTreeMap<Address, PlaceSet>,
+    /// For each node that is passed over, the key hashes that it has owned meanwhile without a whole copy.
+    unsaved: BTreeMap<Address, HashRanges>,
     names: u64,
     /// For each host and generation, the orders that no tick has shown yet.
-    orders: BTreeMap<(HostId, Generation), Vec<Bytes>>,
+    broadcasts: BTreeMap<(HostId, Generation), Vec<Bytes>>,
     calls: BTreeMap<CallId, Asked>,
     catalogs: BTreeMap<EditedEntries, Time>,
     refused_catalogs: BTreeSet<EditedEntries>,
@@ -69,9 +69,9 @@ impl History {
         self.names.to_string().into()
     }
 
-    pub fn new_order(&mut self, host: HostId, generation: Generation) -> Bytes {
+    pub fn new_broadcast(&mut self, host: HostId, generation: Generation) -> Bytes {
         let name = self.new_name();
-        self.orders.entry((host, generation)).or_default().push(name.clone());
+        self.broadcasts.entry((host, generation)).or_default().push(name.clone());
         name
     }
 
@@ -114,22 +114,22 @@ impl World {
                 if let Command::RemoveAndBegin(edit, _) = command {
                     history.catalogs.insert(edit.entries.clone(), last);
                 }
-                let era = self.log.ledger.era.clone().expect("a generation has just begun");
-                let follows = era.generation.0 == history.ends.len() as u64 + 1 && era.start == last;
+                let topology = self.log.ledger.topology.clone().expect("a generation has just begun");
+                let follows = topology.generation.0 == history.ends.len() as u64 + 1 && topology.start == last;
                 require(follows, || {
-                    format!("generation {} starts at {}, and undoes commits", era.generation, era.start)
+                    format!("generation {} starts at {}, and undoes commits", topology.generation, topology.start)
                 })?;
                 history.ends.push(last);
                 for member in draft.absent.iter().filter(|it| !history.absent.contains(it)) {
                     *history.evictions.entry(host_at(&member.address)).or_default() += 1;
                 }
                 history.absent = draft.absent.clone();
-                let members: Vec<_> = era.members.iter().map(|member| host_at(&member.address)).collect();
+                let members: Vec<_> = topology.members.iter().map(|member| host_at(&member.address)).collect();
                 self.note(format_args!(
                     "generation {} of {members:?} under {}: {}",
-                    era.generation, era.coordinator, draft.cause
+                    topology.generation, topology.coordinator, draft.cause
                 ));
-                self.history.check_placement(&era, &self.log.ledger.passed_over)
+                self.history.check_placement(&topology, &self.log.ledger.passed_over)
             }
             Command::Commit { generation, time, catalog, .. } => {
                 let mut tick = *time;
@@ -161,12 +161,14 @@ impl World {
                 require(preparation.catalog.version >= planned, || "the catalog went back".into())
             }
             (Directive::Prepare(_), Some(_)) => Err("told to prepare within a generation".into()),
-            (Directive::Enter(era), _) => {
-                let earlier = (1..era.generation.0).map(Generation);
-                require(earlier.clone().all(|it| era.ended_at(it) == self.history.end_of(it)), || "wrong ends".into())?;
-                require(era.catalog.version >= planned, || "the catalog went back".into())?;
-                require(era.since >= since, || "since went back".into())?;
-                self.show(era.start)
+            (Directive::Enter(topology), _) => {
+                let earlier = (1..topology.generation.0).map(Generation);
+                require(earlier.clone().all(|it| topology.ended_at(it) == self.history.end_of(it)), || {
+                    "wrong ends".into()
+                })?;
+                require(topology.catalog.version >= planned, || "the catalog went back".into())?;
+                require(topology.since >= since, || "since went back".into())?;
+                self.show(topology.start)
             }
             (Directive::Open(open, _), Some(generation)) => {
                 let in_turn = open.previous == work.opened && open.time > open.previous && work.uncommitted.len() < 2;
@@ -193,24 +195,30 @@ impl World {
         self.history.opened.insert((generation, open.time), open.clone());
         let ahead_ms = open.time.0.saturating_sub(EPOCH_MS + self.now.as_millis() as u64);
         require(ahead_ms < 1000, || format!("one clock dragged the time {ahead_ms} ms ahead"))?;
-        let Some(era) = self.log.ledger.era.as_ref().filter(|era| era.generation == generation) else { return Ok(()) };
-        for order in &open.orders {
-            let waiting =
-                self.history.orders.entry((host_at(&era.member(order.from).address), generation)).or_default();
-            require(waiting.first() == Some(&order.bytes), || "an order was repeated, skipped or late".into())?;
+        let Some(topology) = self.log.ledger.topology.as_ref().filter(|topology| topology.generation == generation)
+        else {
+            return Ok(());
+        };
+        for broadcast in &open.broadcasts {
+            let waiting = self
+                .history
+                .broadcasts
+                .entry((host_at(&topology.member(broadcast.from).address), generation))
+                .or_default();
+            require(waiting.first() == Some(&broadcast.bytes), || "an order was repeated, skipped or late".into())?;
             waiting.remove(0);
         }
         Ok(())
     }
 
-    /// When a time is first shown, a place drawn at random must survive a power cut and the loss of any one machine.
+    /// When a time is first shown, a key hash drawn at random must survive a power cut and the loss of any one machine.
     fn show(&mut self, time: Time) -> Checked {
         if time <= self.history.shown {
             return Ok(());
         }
         self.history.shown = time;
-        let place = self.rng.random();
-        let range = PlaceRange::new(place, place);
+        let key_hash = self.rng.random();
+        let range = HashRange::new(key_hash, key_hash);
         let saved: Vec<_> = (0..self.hosts.len()).map(|host| self.committed_holdings(host, range)).collect();
         let mut machines: BTreeSet<_> =
             self.hosts.iter().zip(&saved).filter(|it| !it.1.is_empty()).map(|it| Some(it.0.machine)).collect();
@@ -225,7 +233,7 @@ impl World {
         Ok(())
     }
 
-    fn committed_holdings(&self, host: HostId, range: PlaceRange) -> Vec<Holding> {
+    fn committed_holdings(&self, host: HostId, range: HashRange) -> Vec<Holding> {
         let stretches = self.hosts[host].disk.stretches(range);
         let cut = stretches
             .map(|it| Holding { through: it.holding.through.min(self.history.end_of(it.generation)), ..it.holding });
@@ -272,7 +280,7 @@ impl World {
 
     /// A shard is taken from a living owner that has room only for a whole copy. Its former holders are let go only if its
     /// copies really are whole, as far as the processes that run on them could know.
-    pub(super) fn check_handover(&self, before: &Era, after: &Era) -> Checked {
+    pub(super) fn check_handover(&self, before: &Topology, after: &Topology) -> Checked {
         for shard in &after.shards {
             let was = &before.shards[before.shards.partition_point(|it| it.range.last < shard.range.first)];
             let last_owner = &before.member(was.owner.node).address;
@@ -281,7 +289,7 @@ impl World {
                 && after.node_at(last_owner).is_some()
                 && could_keep()
             {
-                let is_whole = shard.copy_on(shard.owner.node).is_some_and(|copy| copy.whole);
+                let is_whole = shard.replica_on(shard.owner.node).is_some_and(|copy| copy.whole);
                 require(is_whole, || format!("{} moved before it was filled", shard.range))?;
             }
             let released = before.generation == after.generation && !was.former.is_empty() && shard.former.is_empty();
@@ -300,9 +308,9 @@ impl World {
     }
 
     /// Once the cluster is at rest, a copy that counts as whole must be so.
-    pub(super) fn check_copies(&self, era: &Era) -> Checked {
-        for shard in &era.shards {
-            for address in shard.copies.iter().map(|copy| &era.member(copy.node).address) {
+    pub(super) fn check_replicas(&self, topology: &Topology) -> Checked {
+        for shard in &topology.shards {
+            for address in shard.copies.iter().map(|copy| &topology.member(copy.node).address) {
                 let is_whole = self.hosts[host_at(address)].disk.is_whole(shard.range, self.history.shown);
                 require(is_whole, || format!("the copy of {} on {address} counts as whole, but is not", shard.range))?;
             }
@@ -316,21 +324,23 @@ impl World {
 }
 
 impl History {
-    fn check_placement(&mut self, era: &Era, passed_over: &BTreeSet<Address>) -> Checked {
-        require(era.is_well_formed(), || "the shards don't cover every place once".into())?;
+    fn check_placement(&mut self, topology: &Topology, passed_over: &BTreeSet<Address>) -> Checked {
+        require(topology.is_well_formed(), || "the shards don't cover every place once".into())?;
         self.unsaved.retain(|address, _| passed_over.contains(address));
-        let wanted = crate::era::machines(era.members.iter().filter(|it| !era.draining.contains(&it.address)));
-        for shard in &era.shards {
-            let machines = crate::era::machines(shard.copies.iter().map(|copy| era.member(copy.node)));
-            require(machines >= wanted.min(era.copies as usize), || format!("{shard:?} has too few copies"))?;
-            let (owner, address) = (shard.owner.node, &era.member(shard.owner.node).address);
-            if passed_over.contains(address) && shard.copy_on(owner).is_some_and(|copy| !copy.whole) {
+        let wanted =
+            crate::topology::machines(topology.members.iter().filter(|it| !topology.draining.contains(&it.address)));
+        for shard in &topology.shards {
+            let machines = crate::topology::machines(shard.copies.iter().map(|copy| topology.member(copy.node)));
+            require(machines >= wanted.min(topology.copies as usize), || format!("{shard:?} has too few copies"))?;
+            let (owner, address) = (shard.owner.node, &topology.member(shard.owner.node).address);
+            if passed_over.contains(address) && shard.replica_on(owner).is_some_and(|copy| !copy.whole) {
                 self.unsaved.entry(address.clone()).or_default().insert(shard.range);
             }
             // The stand-in for an owner's disk may be on the same machine, and that disk may have been mended since.
-            let has_stand_in = self.unsaved.get(address).is_some_and(|places| places.covers(shard.range));
+            let has_stand_in = self.unsaved.get(address).is_some_and(|key_hashes| key_hashes.covers(shard.range));
             let others = Vec::from_iter(shard.copies.iter().filter(|copy| !has_stand_in || copy.node != owner));
-            let are_apart = crate::era::machines(others.iter().map(|copy| era.member(copy.node))) == others.len();
+            let are_apart =
+                crate::topology::machines(others.iter().map(|copy| topology.member(copy.node))) == others.len();
             require(shard.goal.is_some() || are_apart, || format!("{shard:?} is twice on a machine"))?;
         }
         Ok(())

@@ -24,7 +24,7 @@ pub(super) struct Log {
     pub ledger: Ledger,
     term: u64,
     /// The voter to which the leader has handed over. It stands first.
-    pub heir: Option<HostId>,
+    pub successor: Option<HostId>,
     entries: Vec<Command>,
     /// The current leader's proposals that have not reached a majority.
     proposed: VecDeque<Command>,
@@ -73,9 +73,9 @@ impl World {
         self.after(ms(1), Event::Log(Step::Confirm(term, generation)));
     }
 
-    pub(super) fn resign_to(&mut self, host: HostId, term: u64, heir: Option<HostId>) {
-        if term == self.log.term && heir.is_some_and(|heir| self.linked(host, heir)) {
-            self.log.heir = heir;
+    pub(super) fn resign_to(&mut self, host: HostId, term: u64, successor: Option<HostId>) {
+        if term == self.log.term && successor.is_some_and(|successor| self.linked(host, successor)) {
+            self.log.successor = successor;
         }
         self.after(ms(1), Event::Log(Step::Resign(host, term)));
     }
@@ -150,12 +150,12 @@ impl World {
     }
 
     fn append(&mut self, leader: HostId, command: Command) -> Checked<Option<Ledger>> {
-        let before = self.log.ledger.era.clone();
+        let before = self.log.ledger.topology.clone();
         let reply = self.log.ledger.apply(command.clone()).map(|_| self.log.ledger.clone());
         if reply.is_some() {
             self.check_applied(&command)?;
             if let Some((before, after)) =
-                before.zip(self.log.ledger.era.as_ref()).filter(|(before, after)| !Arc::ptr_eq(before, after))
+                before.zip(self.log.ledger.topology.as_ref()).filter(|(before, after)| !Arc::ptr_eq(before, after))
             {
                 self.check_handover(&before, after)?;
             }
@@ -172,7 +172,7 @@ impl World {
         let Some(&host) = self.log.voters.choose(&mut self.rng).filter(|_| self.log.leaderless >= 8) else {
             return Ok(());
         };
-        let host = self.log.heir.take().unwrap_or(host);
+        let host = self.log.successor.take().unwrap_or(host);
         let Some(majority) = self.majority_around(host) else { return Ok(()) };
         let longest = majority.iter().map(|voter| self.hosts[*voter].disk.log_length).max().unwrap_or(0);
         if longest < self.log.entries.len() {

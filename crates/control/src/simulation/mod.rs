@@ -54,7 +54,7 @@ enum Bug {
     UnconfirmedRead,
     /// A node forgets a shard as soon as it is no longer a copy.
     ForgetfulFormerHolder,
-    /// A node does not check its disk against the era.
+    /// A node does not check its disk against the topology.
     UncheckedDisk,
     /// Ticks follow the coordinator's own clock.
     OneClock,
@@ -102,7 +102,7 @@ struct Process {
     coordinator: Option<(u64, Coordinator)>,
     turns: Turns,
     work: node::Work,
-    refuses_copies_until: Duration,
+    refuses_replicas_until: Duration,
 }
 
 #[allow(clippy::large_enum_variant, reason = "most events are messages")]
@@ -135,7 +135,7 @@ struct World {
     /// Whether copies are filled only in a generation that has committed a tick.
     filling_needs_ticks: bool,
     /// Whether a node that enters a generation says which of its filling copies its disk already has whole.
-    finds_whole_copies: bool,
+    finds_in_sync_replicas: bool,
     rng: SmallRng,
     now: Duration,
     events: BTreeMap<(Duration, u64), Event>,
@@ -150,7 +150,7 @@ struct World {
     sent_large_catalog: BTreeSet<HostId>,
     /// The size of one copy of all shards.
     data_bytes: u64,
-    /// A place with a hot key, which only this host has the memory to own.
+    /// A key hash with a hot key, which only this host has the memory to own.
     hot_key: Option<(u64, HostId)>,
     /// An owner of more than this stops its recovery.
     max_loaded_bytes: u64,
@@ -193,7 +193,7 @@ impl World {
             link_report_takes: Duration::ZERO,
             large_edit_takes: Duration::ZERO,
             filling_needs_ticks: false,
-            finds_whole_copies: false,
+            finds_in_sync_replicas: false,
             rng: SmallRng::seed_from_u64(seed),
             now: Duration::ZERO,
             events: BTreeMap::new(),
@@ -262,7 +262,7 @@ impl World {
                 coordinator: None,
                 turns: Turns::default(),
                 work,
-                refuses_copies_until: Duration::ZERO,
+                refuses_replicas_until: Duration::ZERO,
             });
             let delay = self.up_to(BEAT);
             self.after_on(delay, id, Local::Beat);
@@ -391,9 +391,9 @@ impl World {
                 }
                 coordinator::Action::Seat(_) => {}
                 coordinator::Action::Resign => self.after(ms(1), Event::Log(log::Step::Resign(host, term))),
-                coordinator::Action::ResignTo(heir, turns) => {
+                coordinator::Action::ResignTo(successor, turns) => {
                     self.hosts[host].process.as_mut().expect("it has a coordinator").turns = turns;
-                    self.resign_to(host, term, heir.as_ref().map(host_at));
+                    self.resign_to(host, term, successor.as_ref().map(host_at));
                 }
             }
         }

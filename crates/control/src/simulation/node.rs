@@ -8,18 +8,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rand::Rng;
-use trace::{Generation, PlaceRange, PlaceSet, Time};
+use trace::{Generation, HashRange, HashRanges, Time};
 
 use super::{Bug, Checked, HostId, Local, World, host_at, ms};
 use crate::membership::{Call, Event, Report};
-use crate::{Directive, Era, NodeId, Open, Shard, Trouble, Vote};
+use crate::{Directive, NodeId, Open, Shard, Topology, Trouble, Vote};
 
 #[derive(Default)]
 pub(super) struct Work {
-    era: Option<(Arc<Era>, NodeId)>,
-    held: PlaceSet,
+    topology: Option<(Arc<Topology>, NodeId)>,
+    held: HashRanges,
     /// The shards in memory, which are up to date through `opened`.
-    loaded: PlaceSet,
+    loaded: HashRanges,
     /// The generation whose ticks `opened` is among.
     opened_in: Generation,
     pub opened: Time,
@@ -43,13 +43,13 @@ pub(super) enum Step {
     Fill,
 }
 
-fn places<'a>(shards: impl Iterator<Item = &'a Shard>) -> PlaceSet {
+fn key_hashes<'a>(shards: impl Iterator<Item = &'a Shard>) -> HashRanges {
     shards.map(|shard| shard.range).collect()
 }
 
 impl Work {
     fn is_in(&self, generation: Generation) -> bool {
-        self.era.as_ref().is_some_and(|(era, _)| era.generation == generation)
+        self.topology.as_ref().is_some_and(|(topology, _)| topology.generation == generation)
     }
 
     pub fn is_sound_in(&self, generation: Generation) -> bool {
@@ -57,7 +57,7 @@ impl Work {
     }
 
     pub fn generation(&self) -> Option<Generation> {
-        self.era.as_ref().map(|(era, _)| era.generation)
+        self.topology.as_ref().map(|(topology, _)| topology.generation)
     }
 }
 
@@ -77,8 +77,8 @@ impl World {
         self.after_on(delay, host, Local::Work(generation, step));
     }
 
-    fn report(&mut self, host: HostId, era: &Era, report: Report) -> Checked {
-        self.tell(host, Event::Report(era.generation, report))
+    fn report(&mut self, host: HostId, topology: &Topology, report: Report) -> Checked {
+        self.tell(host, Event::Report(topology.generation, report))
     }
 
     pub(super) fn follow(&mut self, host: HostId, directive: Directive) -> Checked {
@@ -89,8 +89,8 @@ impl World {
                 let delay = self.plan(host, preparation.catalog.version);
                 self.after_on(delay, host, Local::Prepared);
             }
-            Directive::Enter(era) => self.enter(host, era),
-            Directive::Revise(era) => self.revise(host, era),
+            Directive::Enter(topology) => self.enter(host, topology),
+            Directive::Revise(topology) => self.revise(host, topology),
             Directive::Open(open, _) => {
                 let generation = work.opened_in;
                 work.opened = open.time;
@@ -105,7 +105,7 @@ impl World {
                 work.uncommitted.pop_front();
                 work.catalog_version = commit.catalog.map_or(work.catalog_version, |catalog| catalog.version);
             }
-            Directive::Excluded { .. } => work.era = None,
+            Directive::Excluded { .. } => work.topology = None,
         }
         Ok(())
     }
@@ -116,60 +116,62 @@ impl World {
         if planned == 0 && version > 0 { self.planning_takes } else { Duration::ZERO }
     }
 
-    fn enter(&mut self, host: HostId, era: Arc<Era>) {
-        let planning = self.plan(host, era.catalog.version);
-        let me = era.node_at(&self.hosts[host].address).expect("an era is entered only by its members");
+    fn enter(&mut self, host: HostId, topology: Arc<Topology>) {
+        let planning = self.plan(host, topology.catalog.version);
+        let me = topology.node_at(&self.hosts[host].address).expect("an era is entered only by its members");
         let last = std::mem::take(self.work(host));
-        let missed_nothing = era.ended_at(last.opened_in) == era.start;
-        let owned = places(era.shards.iter().filter(|shard| shard.owner.node == me));
+        let missed_nothing = topology.ended_at(last.opened_in) == topology.start;
+        let owned = key_hashes(topology.shards.iter().filter(|shard| shard.owner.node == me));
         *self.work(host) = Work {
-            era: Some((era.clone(), me)),
-            held: places(era.shards.iter().filter(|shard| shard.copy_on(me).is_some())),
-            loaded: if missed_nothing { last.loaded.intersection(&owned) } else { PlaceSet::empty() },
-            opened_in: era.generation,
-            opened: era.start,
-            committed: era.start,
-            since: era.since,
-            catalog_version: era.catalog.version,
+            topology: Some((topology.clone(), me)),
+            held: key_hashes(topology.shards.iter().filter(|shard| shard.replica_on(me).is_some())),
+            loaded: if missed_nothing { last.loaded.intersection(&owned) } else { HashRanges::empty() },
+            opened_in: topology.generation,
+            opened: topology.start,
+            committed: topology.start,
+            since: topology.since,
+            catalog_version: topology.catalog.version,
             ..Work::default()
         };
         if !self.has(Bug::UnfencedRecords) {
-            self.hosts[host].disk.void(&era);
+            self.hosts[host].disk.void(&topology);
         }
-        self.hosts[host].disk.witnessed = crate::Witnessed { generation: era.generation, time: era.start };
+        self.hosts[host].disk.witnessed = crate::Witnessed { generation: topology.generation, time: topology.start };
         let loading = if self.work(host).loaded == owned { Duration::ZERO } else { self.loading_takes };
         let delay = self.hosts[host].sync_takes + planning + loading + self.up_to(ms(300));
-        self.after_on(delay, host, Local::Work(era.generation, Step::Recover));
-        self.revise(host, era);
+        self.after_on(delay, host, Local::Work(topology.generation, Step::Recover));
+        self.revise(host, topology);
     }
 
-    fn revise(&mut self, host: HostId, era: Arc<Era>) {
+    fn revise(&mut self, host: HostId, topology: Arc<Topology>) {
         let forgetful = self.has(Bug::ForgetfulFormerHolder);
         let work = self.work(host);
-        let Some((known, me)) = &mut work.era else { return };
-        *known = era.clone();
-        let kept = if forgetful { work.held.clone() } else { places(era.kept_by(*me)) };
+        let Some((known, me)) = &mut work.topology else { return };
+        *known = topology.clone();
+        let kept = if forgetful { work.held.clone() } else { key_hashes(topology.kept_by(*me)) };
         if !std::mem::replace(&mut work.is_filling, true) {
-            self.soon(3000, host, era.generation, Step::Fill);
+            self.soon(3000, host, topology.generation, Step::Fill);
         }
         self.hosts[host].disk.retain(&kept);
     }
 
     pub(super) fn step_work(&mut self, host: HostId, generation: Generation, step: Step) -> Checked {
-        let Some((era, me)) = self.work(host).era.clone().filter(|(era, _)| era.generation == generation) else {
+        let Some((topology, me)) =
+            self.work(host).topology.clone().filter(|(topology, _)| topology.generation == generation)
+        else {
             return Ok(());
         };
         match step {
-            Step::Recover => self.recover(host, &era, me),
-            Step::Round => self.round(host, &era),
-            Step::Synced => self.synced(host, &era),
-            Step::Fill => self.fill(host, &era, me),
+            Step::Recover => self.recover(host, &topology, me),
+            Step::Round => self.round(host, &topology),
+            Step::Synced => self.synced(host, &topology),
+            Step::Fill => self.fill(host, &topology, me),
         }
     }
 
     /// Whether every member can be reached and is `far_enough`. Reports a link that has broken.
-    fn meet(&mut self, host: HostId, era: &Era, far_enough: impl Fn(&Work) -> bool) -> Checked<bool> {
-        let peers = || era.members.iter().map(|member| host_at(&member.address));
+    fn meet(&mut self, host: HostId, topology: &Topology, far_enough: impl Fn(&Work) -> bool) -> Checked<bool> {
+        let peers = || topology.members.iter().map(|member| host_at(&member.address));
         let is_reset = |peer: HostId| self.hosts[peer].process.is_none() && self.hosts[peer].refuses;
         let broken = peers().find(|peer| is_reset(*peer) || self.cuts.contains(&(host, *peer)));
         let (now, takes) = (self.now, self.link_report_takes);
@@ -177,51 +179,55 @@ impl World {
         if let Some(peer) = broken.filter(|_| self.rng.random_bool(0.3))
             && !std::mem::replace(&mut self.work(host).spoiled, true)
         {
-            self.report(host, era, Report::Trouble(Trouble::Link { peer: self.hosts[peer].address.clone() }))?;
+            self.report(host, topology, Report::Trouble(Trouble::Link { peer: self.hosts[peer].address.clone() }))?;
         }
-        Ok(peers().all(|peer| self.peer(host, peer, era.generation).is_some_and(|it| !it.spoiled && far_enough(it))))
+        Ok(peers()
+            .all(|peer| self.peer(host, peer, topology.generation).is_some_and(|it| !it.spoiled && far_enough(it))))
     }
 
-    fn recover(&mut self, host: HostId, era: &Era, me: NodeId) -> Checked {
-        if !self.work(host).has_loaded && !self.can_load(era, host) {
-            let ranges = era.shards.iter().filter(|shard| shard.owner.node == me).map(|shard| shard.range).collect();
-            self.report(host, era, Report::Trouble(Trouble::TooLarge { ranges }))?;
+    fn recover(&mut self, host: HostId, topology: &Topology, me: NodeId) -> Checked {
+        if !self.work(host).has_loaded && !self.can_load(topology, host) {
+            let ranges =
+                topology.shards.iter().filter(|shard| shard.owner.node == me).map(|shard| shard.range).collect();
+            self.report(host, topology, Report::Trouble(Trouble::TooLarge { ranges }))?;
         } else if !self.work(host).has_loaded {
-            let believed_whole = |shard: &&Shard| shard.copy_on(me).is_some_and(|copy| copy.whole);
-            for shard in era.shards.iter().filter(believed_whole) {
-                if !self.hosts[host].disk.is_whole(shard.range, era.start) && !self.has(Bug::UncheckedDisk) {
-                    self.report(host, era, Report::Copy { range: shard.range, whole: false })?;
+            let believed_whole = |shard: &&Shard| shard.replica_on(me).is_some_and(|copy| copy.whole);
+            for shard in topology.shards.iter().filter(believed_whole) {
+                if !self.hosts[host].disk.is_whole(shard.range, topology.start) && !self.has(Bug::UncheckedDisk) {
+                    self.report(host, topology, Report::Copy { range: shard.range, whole: false })?;
                 }
             }
-            for shard in era.shards.iter().filter(|shard| shard.copy_on(me).is_some_and(|copy| !copy.whole)) {
-                if self.finds_whole_copies && self.hosts[host].disk.is_whole(shard.range, era.start) {
-                    self.report(host, era, Report::Copy { range: shard.range, whole: true })?;
+            for shard in topology.shards.iter().filter(|shard| shard.replica_on(me).is_some_and(|copy| !copy.whole)) {
+                if self.finds_in_sync_replicas && self.hosts[host].disk.is_whole(shard.range, topology.start) {
+                    self.report(host, topology, Report::Copy { range: shard.range, whole: true })?;
                 }
             }
             let mut ranges = Vec::new();
-            for shard in era.shards.iter().filter(|shard| shard.owner.node == me) {
-                if !self.work(host).loaded.covers(shard.range) && !self.load(host, era, shard)? {
+            for shard in topology.shards.iter().filter(|shard| shard.owner.node == me) {
+                if !self.work(host).loaded.covers(shard.range) && !self.load(host, topology, shard)? {
                     ranges.push(shard.range);
                 }
             }
             self.work(host).has_loaded = ranges.is_empty();
             if !ranges.is_empty() {
-                self.report(host, era, Report::Trouble(Trouble::Missing { ranges }))?;
+                self.report(host, topology, Report::Trouble(Trouble::Missing { ranges }))?;
             }
         }
-        if self.meet(host, era, |peer| peer.has_loaded)? {
-            return self.report(host, era, Report::Ready);
+        if self.meet(host, topology, |peer| peer.has_loaded)? {
+            return self.report(host, topology, Report::Ready);
         }
         let most_ms = if self.work(host).has_loaded { 200 } else { 1000 };
-        self.soon(most_ms, host, era.generation, Step::Recover);
+        self.soon(most_ms, host, topology.generation, Step::Recover);
         Ok(())
     }
 
-    fn load(&mut self, host: HostId, era: &Era, shard: &Shard) -> Checked<bool> {
-        let holders = shard.copies.iter().map(|copy| &era.member(copy.node).address).chain(&shard.former).map(host_at);
-        let sources: Vec<_> = holders.filter(|holder| self.peer(host, *holder, era.generation).is_some()).collect();
+    fn load(&mut self, host: HostId, topology: &Topology, shard: &Shard) -> Checked<bool> {
+        let holders =
+            shard.copies.iter().map(|copy| &topology.member(copy.node).address).chain(&shard.former).map(host_at);
+        let sources: Vec<_> =
+            holders.filter(|holder| self.peer(host, *holder, topology.generation).is_some()).collect();
         let holdings: Vec<_> = sources.iter().map(|source| self.hosts[*source].disk.holdings(shard.range)).collect();
-        let Ok(extracts) = store::cover(shard.range, era.start, &holdings) else { return Ok(false) };
+        let Ok(extracts) = store::cover(shard.range, topology.start, &holdings) else { return Ok(false) };
         for extract in extracts {
             self.check_extract(sources[extract.source], extract)?;
         }
@@ -229,65 +235,66 @@ impl World {
         Ok(true)
     }
 
-    fn round(&mut self, host: HostId, era: &Era) -> Checked {
+    fn round(&mut self, host: HostId, topology: &Topology) -> Checked {
         let Some(time) = self.work(host).unvoted.front().map(|open| open.time) else { return Ok(()) };
-        if !self.meet(host, era, |peer| peer.opened >= time)? {
-            self.soon(150, host, era.generation, Step::Round);
+        if !self.meet(host, topology, |peer| peer.opened >= time)? {
+            self.soon(150, host, topology.generation, Step::Round);
             return Ok(());
         }
         let delay = self.hosts[host].sync_takes + self.hosts[host].machine_state.round_takes() + self.up_to(ms(10));
-        self.after_on(delay, host, Local::Work(era.generation, Step::Synced));
+        self.after_on(delay, host, Local::Work(topology.generation, Step::Synced));
         if self.has(Bug::VoteBeforeSync) {
-            self.report(host, era, Report::Vote(time, Vote::default()))?;
+            self.report(host, topology, Report::Vote(time, Vote::default()))?;
         }
         Ok(())
     }
 
     /// Until now a loss of power would have taken the record with it.
-    fn synced(&mut self, host: HostId, era: &Era) -> Checked {
+    fn synced(&mut self, host: HostId, topology: &Topology) -> Checked {
         let work = self.work(host);
         let Some(open) = work.unvoted.pop_front() else { return Ok(()) };
         let (held, more) = (work.held.clone(), !work.unvoted.is_empty());
-        self.hosts[host].disk.append(era.generation, &held, open.previous, open.time);
+        self.hosts[host].disk.append(topology.generation, &held, open.previous, open.time);
         if more {
-            self.soon(5, host, era.generation, Step::Round);
+            self.soon(5, host, topology.generation, Step::Round);
         }
         let vote = Vote { updates: self.rng.random_range(0..5000), ..Vote::default() };
-        self.report(host, era, Report::Vote(open.time, vote))
+        self.report(host, topology, Report::Vote(open.time, vote))
     }
 
     /// Pulls snapshots of some filling copies from their owners.
-    fn fill(&mut self, host: HostId, era: &Era, me: NodeId) -> Checked {
-        let filling: Vec<_> = era.shards.iter().filter(|it| it.copy_on(me).is_some_and(|copy| !copy.whole)).collect();
+    fn fill(&mut self, host: HostId, topology: &Topology, me: NodeId) -> Checked {
+        let filling: Vec<_> =
+            topology.shards.iter().filter(|it| it.replica_on(me).is_some_and(|copy| !copy.whole)).collect();
         self.work(host).is_filling = !filling.is_empty();
         if !filling.is_empty() {
-            self.soon(2000, host, era.generation, Step::Fill);
+            self.soon(2000, host, topology.generation, Step::Fill);
         }
         let through = self.work(host).committed;
-        if self.filling_needs_ticks && through == era.start {
+        if self.filling_needs_ticks && through == topology.start {
             return Ok(());
         }
         if self.hosts[host].fails_snapshots && !filling.is_empty() {
             let process = self.hosts[host].process.as_mut().expect("only a running host fills");
-            process.refuses_copies_until = self.now + super::refusals::REFUSAL;
+            process.refuses_replicas_until = self.now + super::refusals::REFUSAL;
             return Ok(());
         }
         for shard in filling {
-            let owner = self.peer(host, host_at(&era.member(shard.owner.node).address), era.generation);
+            let owner = self.peer(host, host_at(&topology.member(shard.owner.node).address), topology.generation);
             if owner.is_some_and(|it| it.loaded.covers(shard.range) && it.committed >= through)
                 && self.rng.random_bool(0.8)
             {
-                self.hosts[host].disk.snapshot(era.generation, shard.range, through);
-                self.report(host, era, Report::Copy { range: shard.range, whole: true })?;
+                self.hosts[host].disk.snapshot(topology.generation, shard.range, through);
+                self.report(host, topology, Report::Copy { range: shard.range, whole: true })?;
             }
         }
         Ok(())
     }
 
     /// A block goes bad, and the scrub finds it at once.
-    pub(super) fn damage(&mut self, host: HostId, place: u64) -> Checked {
-        let range = PlaceRange::new(place, place.saturating_add(1 << 60));
-        self.hosts[host].disk.retain(&PlaceSet::from(range).complement());
+    pub(super) fn damage(&mut self, host: HostId, key_hash: u64) -> Checked {
+        let range = HashRange::new(key_hash, key_hash.saturating_add(1 << 60));
+        self.hosts[host].disk.retain(&HashRanges::from(range).complement());
         let Some(generation) = self.hosts[host].process.as_ref().and_then(|it| it.work.generation()) else {
             return Ok(());
         };
@@ -306,8 +313,8 @@ impl World {
             15..30 => self.call(host, Call::ReadTime),
             30..35 => {
                 let Some(generation) = self.work(host).generation() else { return Ok(()) };
-                let bytes = self.history.new_order(host, generation);
-                self.tell(host, Event::Report(generation, Report::Order(bytes)))
+                let bytes = self.history.new_broadcast(host, generation);
+                self.tell(host, Event::Report(generation, Report::BroadcastCommand(bytes)))
             }
             35..37 => {
                 let expected_version = self.work(host).catalog_version;

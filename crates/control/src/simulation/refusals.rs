@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use rand::Rng;
-use trace::PlaceRange;
+use trace::HashRange;
 
 use super::tests::{settled, shape};
 use super::{Checked, HostId, Shape, World, host_at, ms};
-use crate::era::machines;
+use crate::topology::machines;
 
 /// For how long a node refuses copies after it has failed to fill one.
 pub(super) const REFUSAL: Duration = Duration::from_secs(30);
@@ -15,39 +15,39 @@ const FOR_EVER: Duration = Duration::from_secs(100_000);
 
 impl World {
     fn is_at_rest(&self) -> bool {
-        let era = self.era();
-        era.shards_short_of_copies() == 0 && era.shards_moving() == 0 && era.draining.is_empty()
+        let topology = self.topology();
+        topology.shards_short_of_copies() == 0 && topology.shards_moving() == 0 && topology.draining.is_empty()
     }
 
-    /// As a share of all places.
+    /// As a share of all key hashes.
     fn owned_by(&self, host: HostId) -> f64 {
-        let era = self.era();
-        let owned = era.shards.iter().filter(|shard| host_at(&era.member(shard.owner.node).address) == host);
-        owned.map(|shard| shard.range.width()).sum::<u128>() as f64 / PlaceRange::ALL.width() as f64
+        let topology = self.topology();
+        let owned = topology.shards.iter().filter(|shard| host_at(&topology.member(shard.owner.node).address) == host);
+        owned.map(|shard| shard.range.width()).sum::<u128>() as f64 / HashRange::ALL.width() as f64
     }
 
-    fn whole_copies_on(&self, host: HostId) -> Vec<PlaceRange> {
-        let node = self.era().node_at(&self.hosts[host].address).unwrap();
-        let whole = self.era().shards.iter().filter(|shard| shard.copy_on(node).is_some_and(|copy| copy.whole));
+    fn in_sync_replicas_on(&self, host: HostId) -> Vec<HashRange> {
+        let node = self.topology().node_at(&self.hosts[host].address).unwrap();
+        let whole = self.topology().shards.iter().filter(|shard| shard.replica_on(node).is_some_and(|copy| copy.whole));
         whole.map(|shard| shard.range).collect()
     }
 
     /// Runs for `duration`, in which no shard may be short of copies. Says how many generations began.
     fn stay_whole_for(&mut self, duration: Duration) -> u64 {
-        let (end, first) = (self.now + duration, self.era().generation);
+        let (end, first) = (self.now + duration, self.topology().generation);
         while self.now < end {
             self.run_for(ms(50)).unwrap();
-            assert_eq!(self.era().shards_short_of_copies(), 0);
+            assert_eq!(self.topology().shards_short_of_copies(), 0);
         }
-        self.era().generation.0 - first.0
+        self.topology().generation.0 - first.0
     }
 
     /// Whether the cluster is at rest, or lacks the sound machines for that.
     fn has_done_what_it_can(&self) -> bool {
-        let Some(era) = &self.log.ledger.era else { return false };
-        let staying = era.members.iter().filter(|member| !era.draining.contains(&member.address));
+        let Some(topology) = &self.log.ledger.topology else { return false };
+        let staying = topology.members.iter().filter(|member| !topology.draining.contains(&member.address));
         let sound = staying.filter(|member| !self.hosts[host_at(&member.address)].fails_snapshots);
-        self.is_at_rest() || machines(sound) < era.copies as usize
+        self.is_at_rest() || machines(sound) < topology.copies as usize
     }
 
     fn run_until(&mut self, what: &str, is_done: impl Fn(&World) -> bool) -> Checked {
@@ -68,9 +68,9 @@ fn lost_copies_are_made_on_other_disks_and_the_faulty_one_keeps_its_own() {
     world.hosts[2].fails_snapshots = true;
     world.crash(|host| host == 3, true, FOR_EVER);
     world.time_until(|world| !world.is_member(3));
-    let before = world.whole_copies_on(2).len();
+    let before = world.in_sync_replicas_on(2).len();
     world.time_until(World::is_at_rest);
-    assert!(world.whole_copies_on(2).len() >= before * 3 / 4 && world.owned_by(2) >= 0.25);
+    assert!(world.in_sync_replicas_on(2).len() >= before * 3 / 4 && world.owned_by(2) >= 0.25);
     // Each try takes a generation to begin, one to give up, and one to switch.
     assert!(world.stay_whole_for(10 * REFUSAL) <= 30);
 }
@@ -103,7 +103,7 @@ fn an_owner_that_cannot_fill_its_own_copy_has_a_stand_in_until_it_can() {
     world.start(3);
     world.time_until(|world| !world.is_at_rest());
     world.time_until(World::is_at_rest);
-    assert!(world.owned_by(3) > 0.2 && world.whole_copies_on(3).is_empty());
+    assert!(world.owned_by(3) > 0.2 && world.in_sync_replicas_on(3).is_empty());
     assert_eq!(world.stay_whole_for(3 * REFUSAL), 0);
 
     // A new process does not know that its disk is faulty.
@@ -113,7 +113,7 @@ fn an_owner_that_cannot_fill_its_own_copy_has_a_stand_in_until_it_can() {
     world.stay_whole_for(2 * REFUSAL);
     world.hosts[3].fails_snapshots = false;
     world.stay_whole_for(2 * REFUSAL);
-    assert!(world.era().shards.iter().all(|shard| shard.copies.len() == 2));
+    assert!(world.topology().shards.iter().all(|shard| shard.copies.len() == 2));
 }
 
 #[test]
@@ -134,7 +134,7 @@ fn a_drain_does_not_go_round_a_faulty_disk_if_the_others_lack_the_memory() {
     world.time_until(|world| world.is_member(4));
     world.drain(0, 3, false).unwrap();
     world.drain(0, 1, false).unwrap();
-    world.time_until(|world| world.era().draining.len() == 2);
+    world.time_until(|world| world.topology().draining.len() == 2);
     world.hosts[4].fails_snapshots = true;
     world.run_for(3 * REFUSAL).unwrap();
     assert!(world.is_member(1) && world.is_member(3));

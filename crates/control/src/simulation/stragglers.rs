@@ -59,7 +59,7 @@ impl World {
         let now = self.now;
         let started = now - self.clocks(host).uptime;
         let sync_ms = self.hosts[host].sync_takes.as_millis() as u32;
-        let refuses_copies = self.hosts[host].process.as_ref().is_some_and(|it| now < it.refuses_copies_until);
+        let refuses_replicas = self.hosts[host].process.as_ref().is_some_and(|it| now < it.refuses_replicas_until);
         let machine = &mut self.hosts[host].machine_state;
         machine.beats.retain(|beat| *beat >= started);
         machine.beats.push_back(now);
@@ -80,7 +80,7 @@ impl World {
             cores_idle_percent: if machine.rivals > 0 { 0 } else { 100 - machine.running_percent },
             sync_ms,
             memory: machine.memory,
-            refuses_copies,
+            refuses_replicas,
             ..Measurements::default()
         };
         self.tell(host, membership::Event::Measured(self.with_sizes(host, measurements)))
@@ -193,21 +193,21 @@ fn a_new_coordinator_leaves_the_last_disk_to_come_out_of_a_shared_stall_alone() 
     let mut world = settled(shape(3));
     world.run_for(ms(30_000)).unwrap();
     let last = world.log.leader.unwrap();
-    let heir = (last + 1) % 3;
+    let successor = (last + 1) % 3;
     for step in 1..=16 {
         world.hosts.iter_mut().for_each(|host| host.sync_takes = ms(500 * step));
         world.run_for(ms(500)).unwrap();
     }
     // Such a stall can depose the leader of the real log, but not that of the model.
     world.hosts[last].process.as_mut().unwrap().coordinator = None;
-    world.log.heir = Some(heir);
+    world.log.successor = Some(successor);
     (0..3).filter(|host| *host != last).for_each(|host| world.hosts[host].sync_takes = ms(3));
-    world.time_until(|world| world.log.leader == Some(heir));
+    world.time_until(|world| world.log.leader == Some(successor));
     assert!(world.history.evictions.is_empty(), "{:?} before the election", world.history.evictions);
     world.run_for(ms(500)).unwrap();
     world.heal();
     world.run_for(ms(2_000)).unwrap();
-    let shed = world.era().shed.clone();
+    let shed = world.topology().shed.clone();
     world.await_repair(ms(20_000)).unwrap();
     assert!(world.is_member(last), "it did not return");
     if !world.history.evictions.is_empty() {
@@ -285,7 +285,7 @@ fn a_straggler_that_the_cluster_needs_stays_and_is_named() {
     let short_of_memory = |world: &mut World| (0..5).for_each(|host| world.machine(host).memory.spare_bytes = GIB / 8);
     let among_many = |world: &mut World| [3, 5, 6].into_iter().for_each(|host| world.afflict(host, Trouble::SlowDisk));
     let cases = [
-        (3, &(|_: &mut World| {}) as &dyn Fn(&mut World), Remedy::KeptForCopies),
+        (3, &(|_: &mut World| {}) as &dyn Fn(&mut World), Remedy::KeptForReplicas),
         (5, &short_of_memory, Remedy::KeptForSpace),
         (8, &among_many, Remedy::KeptAmongMany),
     ];
@@ -344,7 +344,7 @@ fn the_nodes_of_a_slow_machine_are_shed_in_one_generation() {
     let mut world = loaded(Shape { nodes_a_machine: 4, fan_out: 4, ..shape(24) });
     (20..24).for_each(|host| world.afflict(host, Trouble::Distant));
     assert_eq!(world.count_during(ms(60_000)).0, 1);
-    assert_eq!(world.era().shed.len(), 4);
+    assert_eq!(world.topology().shed.len(), 4);
 }
 
 #[test]

@@ -12,7 +12,7 @@ use super::{Bug, HostId, Shape, World, host_at, ms};
 use crate::coordinator::Turns;
 use crate::membership::{Action, Call, Event, Membership, Report};
 use crate::message::{CallId, Down, Marks, Message, Read, Request, ToCoordinator, ToMember};
-use crate::{Edit, Era, Lease, NodeId, Outlook, Witnessed};
+use crate::{Edit, Lease, NodeId, Outlook, Topology, Witnessed};
 
 const FOR_EVER: Duration = Duration::from_secs(100_000);
 
@@ -81,8 +81,8 @@ pub(super) fn settled(shape: Shape) -> World {
 }
 
 impl World {
-    pub(super) fn era(&self) -> &Era {
-        self.log.ledger.era.as_ref().unwrap()
+    pub(super) fn topology(&self) -> &Topology {
+        self.log.ledger.topology.as_ref().unwrap()
     }
 
     pub(super) fn outlook(&self, host: HostId) -> Outlook {
@@ -90,7 +90,7 @@ impl World {
     }
 
     pub(super) fn is_member(&self, host: HostId) -> bool {
-        self.era().node_at(&self.hosts[host].address).is_some()
+        self.topology().node_at(&self.hosts[host].address).is_some()
     }
 
     pub(super) fn time_until(&mut self, done: impl Fn(&World) -> bool) -> Duration {
@@ -104,9 +104,9 @@ impl World {
 
     /// How many generations start and how many ticks commit during `duration`.
     pub(super) fn count_during(&mut self, duration: Duration) -> (u64, usize) {
-        let (generation, ticks) = (self.era().generation, self.history.ticks());
+        let (generation, ticks) = (self.topology().generation, self.history.ticks());
         self.run_for(duration).unwrap();
-        (self.era().generation.0 - generation.0, self.history.ticks() - ticks)
+        (self.topology().generation.0 - generation.0, self.history.ticks() - ticks)
     }
 }
 
@@ -120,7 +120,7 @@ fn any_dead_machine_is_evicted_alone_in_about_a_second_and_a_killed_process_soon
             let took = world.time_until(|world| !world.is_member(victim));
             println!("refuses {refuses}, node {victim}, election {election:?}: {took:?}");
             assert!(took <= limit + election, "node {victim} took {took:?}");
-            assert_eq!((world.era().generation.0, world.era().members.len()), (2, 7));
+            assert_eq!((world.topology().generation.0, world.topology().members.len()), (2, 7));
         }
     }
 }
@@ -209,7 +209,7 @@ fn a_link_that_stays_broken_costs_one_node_and_then_no_more_generations() {
         world.cut(|from, to| (from, to) == (a, b), ms(200_000));
         world.run_for(ms(20_000)).unwrap();
         let (generations, ticks) = world.count_during(ms(170_000));
-        assert_eq!((world.era().members.len(), generations), (4, 0), "link {a} to {b}");
+        assert_eq!((world.topology().members.len(), generations), (4, 0), "link {a} to {b}");
         assert!(ticks > 600);
         world.await_repair(ms(40_000)).unwrap();
     }
@@ -254,11 +254,15 @@ fn a_cut_between_two_machines_of_many_nodes_costs_one_of_them_and_two_generation
         world.await_repair(ms(30_000)).unwrap();
         // As in the engine, where it takes several attempts to dial.
         world.link_report_takes = ms(7_000);
-        let generation = world.era().generation;
+        let generation = world.topology().generation;
         world.cut(|from, to| [from.min(to) / 4, from.max(to) / 4] == [3, 4], FOR_EVER);
         world.run_for(ms(14_000)).unwrap();
         assert!(world.count_during(ms(1_000)).1 > 0, "seed {seed}");
-        assert_eq!((world.era().generation.0 - generation.0, world.era().members.len()), (2, nodes - 4), "seed {seed}");
+        assert_eq!(
+            (world.topology().generation.0 - generation.0, world.topology().members.len()),
+            (2, nodes - 4),
+            "seed {seed}"
+        );
     }
 }
 
@@ -267,9 +271,9 @@ fn a_link_that_breaks_once_costs_no_node() {
     for seed in 0..10 {
         let mut world = World::new(seed, Shape { nodes_a_machine: 2, fan_out: 16, ..shape(10) }, None);
         world.await_repair(ms(30_000)).unwrap();
-        let generation = world.era().generation;
+        let generation = world.topology().generation;
         world.cut(|from, to| [from.min(to) / 2, from.max(to) / 2] == [3, 4], FOR_EVER);
-        world.time_until(|world| world.era().generation > generation);
+        world.time_until(|world| world.topology().generation > generation);
         world.heal();
         // One node enters the generation so slowly that the pings have their full time.
         world.hosts[6].sync_takes = ms(5_000);
@@ -292,11 +296,12 @@ fn cut_at_random_but(world: &mut World, spared: Option<HostId>, hung: Option<Hos
     let pairs = others.iter().flat_map(|&a| others.iter().filter(move |b| a < **b).map(move |&b| [a, b]));
     let cuts = Vec::from_iter(pairs.filter(|_| world.rng.random_bool(0.35)));
     world.cut(|from, to| cuts.contains(&[from.min(to), from.max(to)]), FOR_EVER);
-    let era = world.era();
+    let topology = world.topology();
     (0..1u32 << nodes).any(|set| {
         let has = |host: HostId| set >> host & 1 == 1 && Some(host) != hung;
-        let has_copy = |shard: &crate::Shard| shard.copies.iter().any(|it| has(host_at(&era.member(it.node).address)));
-        !cuts.iter().any(|[a, b]| has(*a) && has(*b)) && era.shards.iter().all(has_copy)
+        let has_replica =
+            |shard: &crate::Shard| shard.copies.iter().any(|it| has(host_at(&topology.member(it.node).address)));
+        !cuts.iter().any(|[a, b]| has(*a) && has(*b)) && topology.shards.iter().all(has_replica)
     })
 }
 
@@ -498,7 +503,7 @@ fn a_coordinator_whose_members_load_in_vain_makes_way_though_its_hasty_turns_are
     let mut world = World::new(109_876, Shape { fan_out: 16, ..shape(6) }, None);
     world.log.voters = Vec::from_iter(0..6);
     world.await_repair(ms(30_000)).unwrap();
-    (world.filling_needs_ticks, world.finds_whole_copies, world.loading_takes) = (true, true, ms(10_000));
+    (world.filling_needs_ticks, world.finds_in_sync_replicas, world.loading_takes) = (true, true, ms(10_000));
     // Nodes 0, 2, 3 and 5 could go on, but node 4 reaches neither 2 nor 3.
     world.cut(|from, to| [[1, 3], [2, 4], [3, 4], [1, 5]].contains(&[from.min(to), from.max(to)]), FOR_EVER);
     world.run_for(ms(500)).unwrap();
@@ -506,7 +511,7 @@ fn a_coordinator_whose_members_load_in_vain_makes_way_though_its_hasty_turns_are
     for process in world.hosts.iter_mut().filter_map(|host| host.process.as_mut()) {
         (process.turns, process.coordinator) = (turns.clone(), None);
     }
-    world.log.heir = Some(4);
+    world.log.successor = Some(4);
     assert!(commits_within(&mut world, 300), "{}", world.story.join("\n"));
 }
 
@@ -516,7 +521,7 @@ fn a_coordinator_does_not_resign_for_nodes_that_only_a_voter_with_a_hung_disk_re
         let mut world = World::new(seed, Shape { fan_out: 16, ..shape(5) }, None);
         world.log.voters = Vec::from_iter(0..5);
         world.await_repair(ms(30_000)).unwrap();
-        (world.filling_needs_ticks, world.finds_whole_copies) = (true, true);
+        (world.filling_needs_ticks, world.finds_in_sync_replicas) = (true, true);
         let bridge = (world.log.leader.unwrap() + 1) % 5;
         let half = |host: HostId| (host + 5 - bridge) % 5 > 2;
         world.cut(|from, to| from != bridge && to != bridge && half(from) != half(to), FOR_EVER);
@@ -532,17 +537,17 @@ fn the_lead_crosses_a_bridge_whose_disk_is_slow() {
     let mut world = World::new(0, Shape { copies: 2, fan_out: 16, ..shape(5) }, None);
     world.log.voters = Vec::from_iter(0..5);
     world.await_repair(ms(30_000)).unwrap();
-    (world.filling_needs_ticks, world.finds_whole_copies) = (true, true);
+    (world.filling_needs_ticks, world.finds_in_sync_replicas) = (true, true);
     // Nodes 0 and 1 are cut off in turn, which leaves every copy on 2, 3 and 4.
     for gone in 0..2 {
         world.cut(|from, to| from != to && (from == gone || to == gone), FOR_EVER);
         world.run_for(ms(120_000)).unwrap();
     }
-    assert!(world.era().members.len() == 3 && commits_within(&mut world, 1), "{}", world.story.join("\n"));
+    assert!(world.topology().members.len() == 3 && commits_within(&mut world, 1), "{}", world.story.join("\n"));
     // They come back, but reach those three only through node 2, and one of them wins an election.
     world.inflict(Fault::SlowDisk(2, ms(1_000))).unwrap();
     world.cuts.retain(|(from, to)| *from.max(to) > 2);
-    world.log.heir = Some(0);
+    world.log.successor = Some(0);
     let leader = world.log.leader.unwrap();
     world.hosts[leader].process.as_mut().unwrap().coordinator = None;
     world.time_until(|world| world.log.leader == Some(0));
@@ -566,7 +571,7 @@ fn four_nodes_go_on_after_two_cuts_that_share_no_node() {
         let mut world = World::new(seed, Shape { fan_out: 16, copies: 2, ..shape(4) }, None);
         world.log.voters = Vec::from_iter(0..4);
         world.await_repair(ms(30_000)).unwrap();
-        (world.filling_needs_ticks, world.finds_whole_copies, world.link_report_takes) = (true, true, ms(7_000));
+        (world.filling_needs_ticks, world.finds_in_sync_replicas, world.link_report_takes) = (true, true, ms(7_000));
         let leader = world.log.leader.unwrap();
         let others = Vec::from_iter((0..4).filter(|it| *it != leader));
         let cuts = [[leader, others[0]], [others[1], others[2]]];
@@ -592,7 +597,7 @@ fn a_coordinator_that_reaches_only_the_two_ends_of_a_cut_makes_way() {
         world.inflict(Fault::SlowDisk(4, ms(1_000))).unwrap();
         world.cut(|from, to| [[0, 1], [1, 3], [0, 4], [2, 4]].contains(&[from.min(to), from.max(to)]), FOR_EVER);
         world.run_for(ms(10_000)).unwrap();
-        world.log.heir = Some(4);
+        world.log.successor = Some(4);
         let leader = world.log.leader.unwrap();
         world.hosts[leader].process.as_mut().unwrap().coordinator = None;
         world.time_until(|world| world.log.leader == Some(4));
@@ -657,7 +662,7 @@ fn with_one_end_of_a_cut_left_out(seed: u64, copies: u32) -> (World, HostId) {
     world.filling_needs_ticks = true;
     let ends = Vec::from_iter((0..3).filter(|host| Some(*host) != world.log.leader));
     world.cut(|from, to| ends.contains(&from) && ends.contains(&to), FOR_EVER);
-    world.time_until(|world| world.era().members.len() == 2);
+    world.time_until(|world| world.topology().members.len() == 2);
     let kept = ends.into_iter().find(|end| world.is_member(*end)).unwrap();
     (world, kept)
 }
@@ -759,7 +764,7 @@ fn a_node_whose_disk_holds_up_everybodys_recovery_is_singled_out() {
     let mut world = settled(shape(5));
     world.inflict(Fault::SlowDisk(4, FOR_EVER)).unwrap();
     world.crash(|host| host == 3, true, FOR_EVER);
-    assert!(world.time_until(|world| world.era().members.len() == 3 && world.outlook(0).ready) < ms(30_000));
+    assert!(world.time_until(|world| world.topology().members.len() == 3 && world.outlook(0).ready) < ms(30_000));
 }
 
 #[test]
@@ -798,7 +803,7 @@ fn a_node_that_is_killed_every_four_seconds_is_let_in_each_time() {
 }
 
 #[test]
-fn a_node_that_is_killed_every_three_seconds_costs_no_other_its_place_and_ticks_go_on() {
+fn a_node_that_is_killed_every_three_seconds_costs_no_other_its_key_hash_and_ticks_go_on() {
     let mut world = settled(shape(5));
     for _ in 0..100 {
         world.crash(|host| host == 4, true, ms(1000));
@@ -822,20 +827,20 @@ fn a_node_that_is_cut_off_says_so() {
 #[test]
 fn a_cold_start_waits_for_slow_nodes_and_moves_nothing() {
     let mut world = settled(shape(8));
-    let before = world.era().shards.clone();
+    let before = world.topology().shards.clone();
     for host in 0..8 {
         world.crash(|it| it == host, true, ms(1000 + 2000 * host as u64));
     }
     world.run_for(ms(1)).unwrap();
     world.await_repair(ms(30_000)).unwrap();
-    assert_eq!((world.era().generation.0, &world.era().shards), (2, &before));
+    assert_eq!((world.topology().generation.0, &world.topology().shards), (2, &before));
 }
 
 #[test]
 fn with_every_copy_of_a_shard_away_the_cluster_names_it_and_waits() {
     let mut world = settled(Shape { copies: 2, ..shape(6) });
-    let is_away = |node: NodeId| [4, 5].contains(&host_at(&world.era().member(node).address));
-    let stranded = world.era().shards.iter().filter(|shard| shard.copies.iter().all(|copy| is_away(copy.node)));
+    let is_away = |node: NodeId| [4, 5].contains(&host_at(&world.topology().member(node).address));
+    let stranded = world.topology().shards.iter().filter(|shard| shard.copies.iter().all(|copy| is_away(copy.node)));
     let stranded: Vec<_> = stranded.map(|shard| shard.range).collect();
     world.crash(|host| host >= 4, false, ms(60_000));
     assert_eq!(world.count_during(ms(50_000)).0, 0);
@@ -844,19 +849,19 @@ fn with_every_copy_of_a_shard_away_the_cluster_names_it_and_waits() {
 }
 
 #[test]
-fn a_node_that_lacks_a_copy_is_not_ready_until_the_era_says_so() {
+fn a_node_that_lacks_a_copy_is_not_ready_until_the_topology_says_so() {
     let world = settled(shape(3));
-    let (mut era, now) = (world.era().clone(), world.clocks(0));
-    let (generation, range) = (era.generation, era.shards[0].range);
-    let mut node = Membership::new(era.members[1].clone(), u64::MAX, Witnessed::default());
+    let (mut topology, now) = (world.topology().clone(), world.clocks(0));
+    let (generation, range) = (topology.generation, topology.shards[0].range);
+    let mut node = Membership::new(topology.members[1].clone(), u64::MAX, Witnessed::default());
     let mut says_ready = |event| {
         let is_ready = |action: &Action| matches!(action, Action::Send(_, Message::Coordinator(ToCoordinator::Up(up))) if up.tally.voted.is_some());
         node.on(now, event).iter().any(is_ready)
     };
-    let down = |era, marks| {
+    let down = |topology, marks| {
         Event::Message(ToMember::Down(Down {
             generation,
-            era,
+            topology,
             marks,
             commit: None,
             ticks: Vec::new(),
@@ -867,29 +872,29 @@ fn a_node_that_lacks_a_copy_is_not_ready_until_the_era_says_so() {
             lineage: Default::default(),
         }))
     };
-    assert!(!says_ready(down(Some(era.clone().into()), None)));
+    assert!(!says_ready(down(Some(topology.clone().into()), None)));
     assert!(!says_ready(Event::Report(generation, Report::Copy { range, whole: false })));
     assert!(!says_ready(Event::Report(generation, Report::Ready)));
 
-    era.revision += 1;
-    era.shards[0].copies.iter_mut().for_each(|copy| copy.whole = copy.node != NodeId(1));
-    assert!(says_ready(down(None, Some(Marks::of(&era)))));
+    topology.revision += 1;
+    topology.shards[0].copies.iter_mut().for_each(|copy| copy.whole = copy.node != NodeId(1));
+    assert!(says_ready(down(None, Some(Marks::of(&topology)))));
 }
 
 #[test]
 fn a_node_reports_a_fork_and_enters_nothing_if_its_last_generation_ended_before_a_commit_that_it_saw() {
     let world = settled(shape(3));
-    let mut era = world.era().clone();
-    let seen = Witnessed { generation: era.generation, time: trace::Time(50) };
+    let mut topology = world.topology().clone();
+    let seen = Witnessed { generation: topology.generation, time: trace::Time(50) };
     // The other history has since gone past both that generation and that time.
-    era.ends.push(era.generation, trace::Time(40));
-    era.ends.push(era.generation.next(), trace::Time(60));
-    era.generation = era.generation.next().next();
-    era.start = trace::Time(60);
-    let mut node = Membership::new(era.members[1].clone(), u64::MAX, seen);
+    topology.ends.push(topology.generation, trace::Time(40));
+    topology.ends.push(topology.generation.next(), trace::Time(60));
+    topology.generation = topology.generation.next().next();
+    topology.start = trace::Time(60);
+    let mut node = Membership::new(topology.members[1].clone(), u64::MAX, seen);
     let down = Down {
-        generation: era.generation,
-        era: Some(era.into()),
+        generation: topology.generation,
+        topology: Some(topology.into()),
         marks: None,
         commit: None,
         ticks: Vec::new(),
@@ -907,12 +912,12 @@ fn a_node_reports_a_fork_and_enters_nothing_if_its_last_generation_ended_before_
 #[test]
 fn a_member_whose_order_is_passed_over_by_tick_after_tick_falls_silent_so_that_it_is_probed() {
     let world = settled(shape(8));
-    let (era, mut now) = (world.era().clone(), world.clocks(7));
-    let (generation, start) = (era.generation, era.start);
-    let mut node = Membership::new(era.members[7].clone(), u64::MAX, Witnessed::default());
+    let (topology, mut now) = (world.topology().clone(), world.clocks(7));
+    let (generation, start) = (topology.generation, topology.start);
+    let mut node = Membership::new(topology.members[7].clone(), u64::MAX, Witnessed::default());
     let mut down = Down {
         generation,
-        era: Some(era.into()),
+        topology: Some(topology.into()),
         marks: None,
         commit: None,
         ticks: Vec::new(),
@@ -923,11 +928,11 @@ fn a_member_whose_order_is_passed_over_by_tick_after_tick_falls_silent_so_that_i
         lineage: Default::default(),
     };
     node.on(now, Event::Message(ToMember::Down(down.clone())));
-    node.on(now, Event::Report(generation, Report::Order("lock".into())));
+    node.on(now, Event::Report(generation, Report::BroadcastCommand("lock".into())));
     let speaks_after_tick = |tick: u64| {
         now.uptime += ms(200);
         let [previous, time] = [tick, tick + 1].map(|ticks| trace::Time(start.0 + ticks));
-        let open = crate::Open { time, previous, orders: Vec::new() };
+        let open = crate::Open { time, previous, broadcasts: Vec::new() };
         down.ticks = vec![crate::message::Tick { open, change: None }];
         node.on(now, Event::Message(ToMember::Down(down.clone())));
         node.on(now, Event::Beat).iter().any(|it| matches!(it, Action::Send(_, Message::Member(ToMember::Up(_)))))
@@ -945,7 +950,7 @@ fn since_trails_by_three_seconds_and_stands_still_for_fifteen_after_a_failure() 
     world.crash(|host| host == 3, false, FOR_EVER);
     world.run_for(ms(100)).unwrap();
     let since = world.log.ledger.retention.since();
-    world.time_until(|world| world.log.ledger.committed > world.era().start && !world.is_member(3));
+    world.time_until(|world| world.log.ledger.committed > world.topology().start && !world.is_member(3));
     assert!(world.time_until(|world| world.log.ledger.retention.since() > since) >= ms(15_000));
 }
 
@@ -954,8 +959,8 @@ fn a_drained_node_hands_over_its_shards_and_stays_out() {
     let mut world = settled(shape(5));
     world.drain(4, 4, false).unwrap();
     world.time_until(|world| !world.is_member(4));
-    assert_eq!((world.count_during(ms(30_000)).0, world.era().shards_short_of_copies()), (0, 0));
-    assert!(world.era().absent.is_empty() && world.outlook(4).waiting.unwrap().contains("drained"));
+    assert_eq!((world.count_during(ms(30_000)).0, world.topology().shards_short_of_copies()), (0, 0));
+    assert!(world.topology().absent.is_empty() && world.outlook(4).waiting.unwrap().contains("drained"));
 }
 
 #[test]
@@ -964,7 +969,7 @@ fn a_node_that_is_drained_while_it_is_paused_stays_out_until_it_is_restarted() {
     world.inflict(Fault::Pause(4, ms(8_000))).unwrap();
     world.time_until(|world| !world.is_member(4));
     world.drain(0, 4, false).unwrap();
-    world.time_until(|world| world.era().absent.is_empty());
+    world.time_until(|world| world.topology().absent.is_empty());
     world.run_for(ms(40_000)).unwrap();
     assert!(!world.is_member(4) && world.outlook(4).waiting.unwrap().contains("drained"));
     world.crash(|host| host == 4, true, ms(100));
@@ -979,7 +984,7 @@ fn of_two_drains_that_together_would_leave_one_machine_one_is_done() {
     }
     let generations = world.count_during(ms(30_000)).0;
     assert!(generations <= 5, "{generations} generations");
-    assert_eq!(world.era().members.len(), 2);
+    assert_eq!(world.topology().members.len(), 2);
 }
 
 #[test]
@@ -1020,7 +1025,7 @@ fn a_change_that_reaches_the_coordinator_after_its_caller_has_given_up_takes_no_
     let version = world.log.ledger.catalog.version;
     let catalog = Edit { version: version + 1, entries: vec![("entry".into(), Some(world.history.new_name()))] };
     let request = Request::Catalog { call: CallId(u64::MAX), catalog };
-    let late = ToCoordinator::Request { generation: world.era().generation, from: NodeId(0), request };
+    let late = ToCoordinator::Request { generation: world.topology().generation, from: NodeId(0), request };
     world.send(0, world.log.leader.unwrap(), Message::Coordinator(late));
     world.run_for(ms(2_000)).unwrap();
     assert_eq!(world.log.ledger.catalog.version, version, "the change took effect");
@@ -1033,7 +1038,7 @@ fn a_change_to_the_catalog_takes_effect_only_within_its_lease() {
     let mut world = settled(Shape { fan_out: 2, ..shape(5) });
     world.clients_in = u32::MAX;
     world.run_for(ms(2_000)).unwrap();
-    let (generation, host) = (world.era().generation, host_at(&world.era().members[4].address));
+    let (generation, host) = (world.topology().generation, host_at(&world.topology().members[4].address));
     let expected_version = world.log.ledger.catalog.version;
     for (lease, edits) in [
         (Lease { generation, end: world.log.ledger.committed }, 0),
@@ -1062,10 +1067,10 @@ fn among_a_thousand_nodes_none_hears_from_all_in_a_tick_and_a_machine_is_evicted
     assert!(busiest < 100 * ticks as u64);
 
     world.crash(|host| host / 8 == 3, false, FOR_EVER);
-    let took = world.time_until(|world| world.era().generation.0 == 2);
-    let bytes = postcard::to_stdvec(world.era()).unwrap().len();
+    let took = world.time_until(|world| world.topology().generation.0 == 2);
+    let bytes = postcard::to_stdvec(world.topology()).unwrap().len();
     println!("evicted after {took:?}, by an era of {bytes} bytes");
-    assert!(world.era().members.len() == 992 && took < ms(5000) && bytes < 400_000);
+    assert!(world.topology().members.len() == 992 && took < ms(5000) && bytes < 400_000);
 }
 
 #[test]
@@ -1083,14 +1088,14 @@ fn a_large_catalog_is_sent_only_to_the_nodes_that_lack_it() {
     world.crash(|host| host == 7, true, ms(3_000));
     world.run_for(ms(10)).unwrap();
     world.await_repair(ms(30_000)).unwrap();
-    assert!(world.era().generation.0 >= 3);
+    assert!(world.topology().generation.0 >= 3);
     assert_eq!(Vec::from_iter(&world.sent_large_catalog), [&7]);
-    assert!((0..8).all(|host| world.outlook(host).era.unwrap().catalog == world.log.ledger.catalog));
+    assert!((0..8).all(|host| world.outlook(host).topology.unwrap().catalog == world.log.ledger.catalog));
 
     world.crash(|_| true, true, ms(1_000));
     world.run_for(ms(10)).unwrap();
     world.await_repair(ms(30_000)).unwrap();
-    assert!((0..8).all(|host| world.outlook(host).era.unwrap().catalog == world.log.ledger.catalog));
+    assert!((0..8).all(|host| world.outlook(host).topology.unwrap().catalog == world.log.ledger.catalog));
 }
 
 #[test]

@@ -22,14 +22,14 @@ const STORED_SHARE: usize = 64;
 const MIN_HOT_BYTES: usize = 4 << 20;
 /// With fewer rows than this it would not be divided evenly, however wide they are.
 const MIN_WIDE_UPDATES: usize = 16;
-/// Like `STORED_SHARE`, for its recent updates, and for both once spells are scarce.
+/// Like `STORED_SHARE`, for its recent updates, and for both once splits are scarce.
 const RECENT_SHARE: usize = 8;
 /// It is gathered once it would fall short of that by this factor, so that it doesn't go to and fro.
 const COOL_FACTOR: usize = 4;
 /// A key that is in this many of a sample's portions is taken to be all over the input.
 const SCATTERED_PORTIONS: usize = 8;
 /// Rarer keys can't be told from noise, however many workers there are.
-const LEAST_SAMPLED_UPDATES: usize = 64;
+const MIN_SAMPLED_UPDATES: usize = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 enum Measure {
@@ -82,9 +82,9 @@ impl Weights {
         self
     }
 
-    /// Weighs this worker's pieces of the key that is spread from `home`, which may have to move.
+    /// Weighs this worker's salts of the key that is spread from `home`, which may have to move.
     pub fn add_spread_key(&mut self, rows: &Rows, home: u64) {
-        self.moved_bytes.insert(home, rows.piece_bytes(home).sum());
+        self.moved_bytes.insert(home, rows.salt_bytes(home).sum());
     }
 
     /// The most bytes that one worker would have to move of the key at `home`.
@@ -98,7 +98,7 @@ impl Weights {
         let keys =
             self.keys.iter().filter(|&(&(measure, _), &updates)| updates >= measure.threshold(load(measure), hot));
         let wide_keys = self.wide_keys.iter().filter(|&(_, &bytes)| bytes >= hot_bytes(self.load_bytes, hot));
-        keys.map(|(&(_, place), _)| place).chain(wide_keys.map(|(&place, _)| place)).collect()
+        keys.map(|(&(_, key_hash), _)| key_hash).chain(wide_keys.map(|(&key_hash, _)| key_hash)).collect()
     }
 }
 
@@ -125,17 +125,17 @@ pub(crate) fn weigh(rows: &Rows, load_bytes: usize, time: Time, least_updates: u
         weights.loads.insert(measure, load);
         let mut keys = BTreeMap::<u64, (usize, Time, Time)>::new();
         for chunk in rows.home.filled_chunks(&read) {
-            let (updates, first, last) = keys.entry(chunk.places().first).or_insert((0, Time::MAX, Time::MIN));
+            let (updates, first, last) = keys.entry(chunk.key_hashes().first).or_insert((0, Time::MAX, Time::MIN));
             (*updates, *first, *last) =
                 (*updates + chunk.len(), chunk.min_time().min(*first), chunk.max_time().max(*last));
         }
-        keys.retain(|&place, &mut (updates, first, last)| {
+        keys.retain(|&key_hash, &mut (updates, first, last)| {
             updates >= least_updates.max(measure.threshold(load, &rows.hot))
                 && (measure == Measure::Stored || last.0.saturating_sub(first.0) >= LASTING_MS)
-                && !rows.hot.at(place).iter().any(|spell| spell.is_current())
+                && !rows.hot.at(key_hash).iter().any(|split| split.is_current())
         });
         let heaviest = keys.into_iter().max_by_key(|&(_, (updates, ..))| updates);
-        weights.keys.extend(heaviest.map(|(place, (updates, ..))| ((measure, place), updates)));
+        weights.keys.extend(heaviest.map(|(key_hash, (updates, ..))| ((measure, key_hash), updates)));
     }
     weigh_bytes(rows, load_bytes, &mut weights);
     weights
@@ -149,18 +149,18 @@ fn weigh_bytes(rows: &Rows, load_bytes: usize, weights: &mut Weights) {
     weights.load_bytes = load_bytes;
     let mut keys = BTreeMap::<u64, (usize, usize)>::new();
     for chunk in rows.home.filled_chunks(&Read::all()) {
-        let (updates, bytes) = keys.entry(chunk.places().first).or_default();
+        let (updates, bytes) = keys.entry(chunk.key_hashes().first).or_default();
         *updates += chunk.len();
         *bytes += chunk.size_bytes();
     }
-    let sizes = keys.iter().filter(|&(&place, &(updates, bytes))| {
+    let sizes = keys.iter().filter(|&(&key_hash, &(updates, bytes))| {
         updates >= MIN_WIDE_UPDATES
             && bytes >= hot_bytes(load_bytes, &rows.hot)
-            && !rows.hot.at(place).iter().any(|spell| spell.is_current())
+            && !rows.hot.at(key_hash).iter().any(|split| split.is_current())
     });
-    weights.wide_keys.extend(sizes.map(|(&place, &(_, bytes))| (place, bytes)).max_by_key(|&(_, bytes)| bytes));
-    for &place in weights.keys.keys().map(|(_, place)| place).chain(weights.wide_keys.keys()) {
-        weights.moved_bytes.extend(keys.get(&place).map(|&(_, bytes)| (place, bytes)));
+    weights.wide_keys.extend(sizes.map(|(&key_hash, &(_, bytes))| (key_hash, bytes)).max_by_key(|&(_, bytes)| bytes));
+    for &key_hash in weights.keys.keys().map(|(_, key_hash)| key_hash).chain(weights.wide_keys.keys()) {
+        weights.moved_bytes.extend(keys.get(&key_hash).map(|&(_, bytes)| (key_hash, bytes)));
     }
 }
 
@@ -171,8 +171,8 @@ pub(crate) fn is_warm(rows: &Rows, load_bytes: usize, time: Time, least_updates:
         (least_updates.max(measure.threshold(load(rows, &read), &rows.hot)), read)
     });
     move |home| {
-        let pieces = rows.hot.at(home).last().map_or(0, |spell| spell.pieces() as usize);
-        let spread_bytes = || rows.piece_bytes(home).next().unwrap_or(0) * pieces;
+        let salts = rows.hot.at(home).last().map_or(0, |split| split.salts() as usize);
+        let spread_bytes = || rows.salt_bytes(home).next().unwrap_or(0) * salts;
         thresholds.iter().any(|(threshold, read)| rows.spread_updates(home, read) * COOL_FACTOR >= *threshold)
             || spread_bytes() * COOL_FACTOR >= hot_bytes(load_bytes, &rows.hot)
     }
@@ -192,10 +192,10 @@ impl Sample {
     }
 
     pub fn add(&mut self, schema: &Schema, rows: &Updates) -> Result<()> {
-        let mut places = schema.places(&rows.columns[..schema.key().len()], rows.len())?;
-        places.sort_unstable();
+        let mut key_hashes = schema.key_hashes(&rows.columns[..schema.key().len()], rows.len())?;
+        key_hashes.sort_unstable();
         // Most keys are rare, and are not worth an entry.
-        for same in places.chunk_by(u64::eq).filter(|same| same.len() > 1 || rows.len() < LEAST_SAMPLED_UPDATES) {
+        for same in key_hashes.chunk_by(u64::eq).filter(|same| same.len() > 1 || rows.len() < MIN_SAMPLED_UPDATES) {
             let (updates, portions) = self.keys.entry(same[0]).or_default();
             (*updates, *portions) = (*updates + same.len(), *portions + 1);
         }
@@ -208,14 +208,16 @@ impl Sample {
         let whole = |updates: usize| (updates as f64 / share) as usize;
         let threshold = least_updates.max(whole(total) / STORED_SHARE);
         let is_hot = |&(_, (updates, portions)): &(u64, (usize, usize))| {
-            let is_scattered = portions >= SCATTERED_PORTIONS && updates >= LEAST_SAMPLED_UPDATES;
+            let is_scattered = portions >= SCATTERED_PORTIONS && updates >= MIN_SAMPLED_UPDATES;
             let fills_the_sample = updates >= least_updates && 2 * updates >= total;
             fills_the_sample || threshold <= if is_scattered { whole(updates) * workers as usize } else { updates }
         };
-        let is_still_hot = |place: &u64| {
-            self.keys.get(place).is_some_and(|(updates, _)| updates.saturating_mul(workers as usize) >= least_updates)
+        let is_still_hot = |key_hash: &u64| {
+            self.keys
+                .get(key_hash)
+                .is_some_and(|(updates, _)| updates.saturating_mul(workers as usize) >= least_updates)
         };
         let inherited = Vec::from_iter(self.inherited.iter().copied().filter(is_still_hot));
-        self.keys.into_iter().filter(is_hot).map(|(place, _)| place).chain(inherited).collect()
+        self.keys.into_iter().filter(is_hot).map(|(key_hash, _)| key_hash).chain(inherited).collect()
     }
 }

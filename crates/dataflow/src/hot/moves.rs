@@ -1,20 +1,20 @@
-//! Computes the updates that put rows where their keys' spells say.
+//! Computes the updates that put rows where their keys' splits say.
 //!
-//! This is a join of rows with spells, and has a join's two terms: the span's new updates meet every
+//! This is a join of rows with splits, and has a join's two terms: the span's new updates meet every
 //! start and end up to its upper time, and the rows from before it meet those within it.
 
 use std::sync::Arc;
 
 use arrow::array::{BinaryArray, BooleanArray, Int32Array, StringArray, UInt32Array};
 use arrow::datatypes::DataType;
-use trace::{PlaceSet, Read, Schema, Time, Times, Updates};
+use trace::{HashRanges, Read, Schema, Time, Times, Updates};
 
 use super::{HotKeys, Rows, only};
 use crate::fault::Result;
 use crate::linear::hash_rows;
 use crate::span::Span;
 
-/// Guests are copied about this many at a time.
+/// Broadcast rows are copied about this many at a time.
 const COPIED_UPDATES: usize = 16_384;
 
 /// One input row, arriving somewhere or leaving it.
@@ -23,33 +23,33 @@ struct Stay {
     row: u32,
     time: Time,
     leaves: bool,
-    /// Of its key, if the stay is in a piece.
-    pieces: u32,
+    /// Of its key, if the stay is in a salt.
+    salts: u32,
 }
 
-/// Where `rows` go: at home, and in pieces. Those that are not `new` are already where they belonged at
+/// Where `rows` go: at home, and in salts. Those that are not `new` are already where they belonged at
 /// their own time.
 fn stays(schema: &Schema, hot: &HotKeys, rows: &Updates, new: bool, upper: Time) -> Result<(Vec<Stay>, Vec<Stay>)> {
     let (mut home, mut spread) = (Vec::with_capacity(rows.len()), Vec::new());
-    for (row, place) in (0..).zip(schema.places(&rows.columns[..schema.key().len()], rows.len())?) {
+    for (row, key_hash) in (0..).zip(schema.key_hashes(&rows.columns[..schema.key().len()], rows.len())?) {
         let time = rows.times.get(row as usize);
         let mut starts_at_home = new;
-        for spell in hot.at(place).iter().filter(|spell| time < spell.until && spell.from <= upper) {
-            let stay = |time, leaves| Stay { row, time, leaves, pieces: spell.pieces() };
-            if time < spell.from {
-                home.push(stay(spell.from, true));
-                spread.push(stay(spell.from, false));
+        for split in hot.at(key_hash).iter().filter(|split| time < split.until && split.from <= upper) {
+            let stay = |time, leaves| Stay { row, time, leaves, salts: split.salts() };
+            if time < split.from {
+                home.push(stay(split.from, true));
+                spread.push(stay(split.from, false));
             } else if new {
                 starts_at_home = false;
                 spread.push(stay(time, false));
             }
-            if spell.until <= upper {
-                spread.push(stay(spell.until, true));
-                home.push(stay(spell.until, false));
+            if split.until <= upper {
+                spread.push(stay(split.until, true));
+                home.push(stay(split.until, false));
             }
         }
         if starts_at_home {
-            home.push(Stay { row, time, leaves: false, pieces: 0 });
+            home.push(Stay { row, time, leaves: false, salts: 0 });
         }
     }
     Ok((home, spread))
@@ -86,11 +86,11 @@ fn negatable(rows: Updates) -> trace::Result<Updates> {
 fn place(schema: &Schema, hot: &HotKeys, rows: &Updates, new: bool, span: Span) -> Result<[Updates; 2]> {
     let (home, spread) = stays(schema, hot, rows, new, span.upper)?;
     let keys = schema.key().len();
-    let mut in_pieces = updates_for(&spread, rows, span)?;
-    let hashes = hash_rows(&in_pieces.columns[keys..], spread.len())?;
-    let pieces = spread.iter().zip(hashes).map(|(stay, hash)| (hash as u32 & (stay.pieces - 1)).cast_signed());
-    in_pieces.columns.insert(keys, Arc::new(Int32Array::from_iter_values(pieces)));
-    Ok([updates_for(&home, rows, span)?, in_pieces])
+    let mut salted = updates_for(&spread, rows, span)?;
+    let hashes = hash_rows(&salted.columns[keys..], spread.len())?;
+    let salts = spread.iter().zip(hashes).map(|(stay, hash)| (hash as u32 & (stay.salts - 1)).cast_signed());
+    salted.columns.insert(keys, Arc::new(Int32Array::from_iter_values(salts)));
+    Ok([updates_for(&home, rows, span)?, salted])
 }
 
 /// Divides an arrangement's new updates between its home spine and its spread spine.
@@ -98,31 +98,31 @@ pub(crate) fn place_new(schema: &Schema, hot: &HotKeys, rows: &Updates, span: Sp
     place(schema, hot, rows, true, span)
 }
 
-/// The rows at `places` from before the span, of the keys that `hot` starts or stops spreading within it.
+/// The rows at `key_hashes` from before the span, of the keys that `hot` starts or stops spreading within it.
 fn moving(
     rows: &Rows,
     hot: &HotKeys,
     span: Span,
-    places: PlaceSet,
+    key_hashes: HashRanges,
 ) -> impl Iterator<Item = trace::Result<Updates>> + use<> {
     let moving = span.before().map(|before| {
-        let spells = hot.spells.iter().filter(|spell| spell.moves_in(before.through, span.upper));
+        let splits = hot.splits.iter().filter(|split| split.moves_in(before.through, span.upper));
         rows.read_keys(
-            &PlaceSet::from_iter(spells.map(|spell| only(spell.place))),
-            Read { splits_counts: true, places, ..before },
+            &HashRanges::from_iter(splits.map(|split| only(split.key_hash))),
+            Read { splits_counts: true, key_hashes, ..before },
         )
     });
     moving.into_iter().flatten().map(|rows| negatable(rows?))
 }
 
-/// The updates to an arrangement's home and spread spines that move its older rows at `places`.
+/// The updates to an arrangement's home and spread spines that move its older rows at `key_hashes`.
 pub(crate) fn own_moves(
     rows: &Rows,
     span: Span,
-    places: PlaceSet,
+    key_hashes: HashRanges,
 ) -> impl Iterator<Item = Result<[Updates; 2]>> + use<> {
     let (schema, hot) = (rows.home.schema().clone(), rows.hot.clone());
-    moving(rows, &hot, span, places).map(move |old| place(&schema, &hot, &old?, false, span))
+    moving(rows, &hot, span, key_hashes).map(move |old| place(&schema, &hot, &old?, false, span))
 }
 
 /// The same updates, with empty texts and bytes in `columns`. Values of other types are short.
@@ -138,9 +138,9 @@ fn without_texts(mut rows: Updates, columns: &[usize]) -> Updates {
     rows
 }
 
-/// The updates that keep a copy of `rows` in every piece of the keys that another arrangement spreads.
+/// The updates that keep a copy of `rows` in every salt of the keys that another arrangement spreads.
 /// Texts in the `unused` columns are left out.
-pub(crate) fn guests(
+pub(crate) fn broadcast_rows(
     rows: &Rows,
     unused: Vec<usize>,
     hosts: Arc<HotKeys>,
@@ -149,7 +149,7 @@ pub(crate) fn guests(
     let schema = rows.home.schema().clone();
     let keys = schema.key().len();
     let new = rows.read_keys(&hosts.homes(), span.changes()).map(|rows| (rows, true));
-    let all = new.chain(moving(rows, &hosts, span, PlaceSet::all()).map(|rows| (rows, false)));
+    let all = new.chain(moving(rows, &hosts, span, HashRanges::all()).map(|rows| (rows, false)));
     all.flat_map(move |(rows, new)| -> Box<dyn Iterator<Item = Result<Updates>> + Send> {
         let rows = rows.map(|rows| without_texts(rows, &unused));
         let found =
@@ -158,15 +158,13 @@ pub(crate) fn guests(
             Ok(found) => found,
             Err(fault) => return Box::new(std::iter::once(Err(fault))),
         };
-        let step = COPIED_UPDATES / stays.iter().map(|stay| stay.pieces as usize).max().unwrap_or(1);
+        let step = COPIED_UPDATES / stays.iter().map(|stay| stay.salts as usize).max().unwrap_or(1);
         Box::new((0..stays.len()).step_by(step).map(move |first| {
-            let copies = stays[first..]
-                .iter()
-                .take(step)
-                .flat_map(|&stay| (0..stay.pieces as i32).map(move |piece| (stay, piece)));
-            let (copies, pieces): (Vec<Stay>, Vec<i32>) = copies.unzip();
+            let copies =
+                stays[first..].iter().take(step).flat_map(|&stay| (0..stay.salts as i32).map(move |salt| (stay, salt)));
+            let (copies, salts): (Vec<Stay>, Vec<i32>) = copies.unzip();
             let mut copies = updates_for(&copies, &rows, span)?;
-            copies.columns.insert(keys, Arc::new(Int32Array::from(pieces)));
+            copies.columns.insert(keys, Arc::new(Int32Array::from(salts)));
             Ok(copies)
         }))
     })

@@ -1,6 +1,6 @@
-//! A table's spells, as rows that are saved with it.
+//! A table's splits, as rows that are saved with it.
 //!
-//! A spell is a row that is inserted when it starts and retracted when it ends. So it commits in the tick that moves
+//! A split is a row that is inserted when it starts and retracted when it ends. So it commits in the tick that moves
 //! its key's rows, on as many copies, and is forgotten when that time is. The rows have no key: one worker has all.
 
 use std::collections::BTreeMap;
@@ -10,25 +10,25 @@ use arrow::array::{ArrayRef, AsArray, UInt64Array};
 use arrow::datatypes::{DataType, UInt64Type};
 use trace::{Column, Read, Schema, Snapshot, Time, Updates};
 
-use super::{HotKeys, Spell};
+use super::{HotKeys, Split};
 use crate::fault::Result;
 
-/// A spell's place, start and number of pieces.
+/// A split's key hash, start and number of salts.
 pub(crate) fn schema() -> Schema {
     Schema::new(Vec::new(), vec![Column::new(DataType::UInt64, false); 3]).expect("numbers can be stored")
 }
 
-/// The updates for the spells that start or end at `time`.
+/// The updates for the splits that start or end at `time`.
 pub(crate) fn changes(hot: &HotKeys, time: Time) -> Updates {
-    let spells = Vec::from_iter(hot.spells.iter().filter(|spell| spell.from == time || spell.until == time));
+    let splits = Vec::from_iter(hot.splits.iter().filter(|split| split.from == time || split.until == time));
     let column =
-        |of: fn(&Spell) -> u64| -> ArrayRef { Arc::new(UInt64Array::from_iter_values(spells.iter().copied().map(of))) };
+        |of: fn(&Split) -> u64| -> ArrayRef { Arc::new(UInt64Array::from_iter_values(splits.iter().copied().map(of))) };
     let columns =
-        vec![column(|spell| spell.place), column(|spell| spell.from.0), column(|spell| spell.piece_bits.into())];
-    Updates::new(columns, time, Vec::from_iter(spells.iter().map(|spell| if spell.from == time { 1 } else { -1 })))
+        vec![column(|split| split.key_hash), column(|split| split.from.0), column(|split| split.salt_bits.into())];
+    Updates::new(columns, time, Vec::from_iter(splits.iter().map(|split| if split.from == time { 1 } else { -1 })))
 }
 
-/// The spells that decide where rows are from the record's `since` to `time`.
+/// The splits that decide where rows are from the record's `since` to `time`.
 pub(crate) fn read(record: &Snapshot, time: Time) -> Result<HotKeys> {
     let mut ends = BTreeMap::new();
     for updates in record.read(Read::history(record.since().min(time), time)) {
@@ -41,7 +41,11 @@ pub(crate) fn read(record: &Snapshot, time: Time) -> Result<HotKeys> {
             }
         }
     }
-    let spell =
-        |([place, from, bits], until): ([u64; 3], _)| Spell { place, from: Time(from), until, piece_bits: bits as u8 };
-    Ok(HotKeys { spells: ends.into_iter().map(spell).collect() })
+    let split = |([key_hash, from, bits], until): ([u64; 3], _)| Split {
+        key_hash,
+        from: Time(from),
+        until,
+        salt_bits: bits as u8,
+    };
+    Ok(HotKeys { splits: ends.into_iter().map(split).collect() })
 }

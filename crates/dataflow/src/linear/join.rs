@@ -33,7 +33,7 @@ enum Found {
 
 /// What is wanted of a join.
 pub(super) struct Join<'a> {
-    /// Of the key, left values and right values. A piece is matched as part of the key, but is not among these.
+    /// Of the key, left values and right values. A salt is matched as part of the key, but is not among these.
     pub needed: &'a [bool],
     pub filters: &'a SideFilters,
     pub clock: Clock,
@@ -77,8 +77,8 @@ impl Join<'_> {
                 Found::Probed(probed_columns.len() - 1)
             }
         };
-        let piece = changed.schema().has_piece().then(|| keys - 1);
-        let shown = (0..).filter(|&column| Some(column) != piece).zip(self.needed);
+        let salt = changed.schema().has_salt().then(|| keys - 1);
+        let shown = (0..).filter(|&column| Some(column) != salt).zip(self.needed);
         let layout = shown.map(|(column, needed)| needed.then(|| find(column))).collect();
         let SideFilters { key, left, right } = self.filters.clone();
         let (changed_filter, probed_filter) = if changed_is_left { (left, right) } else { (right, left) };

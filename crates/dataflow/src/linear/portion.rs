@@ -1,6 +1,6 @@
 //! Some thousands of updates on their way through a branch.
 //!
-//! Filters and joins only note which rows a column has. Its values are gathered when a step first
+//! Filters and joins only stage summary which rows a column has. Its values are gathered when a step first
 //! reads them, so a column is never built for rows that a filter drops.
 
 use std::ops::Range;
@@ -8,7 +8,7 @@ use std::ops::Range;
 use arrow::array::{Array, ArrayRef, BooleanArray, UInt32Array};
 use arrow::buffer::{BooleanBuffer, ScalarBuffer};
 use arrow::compute::take;
-use trace::{Column, PlaceSet, Schema, Time, Times, Updates};
+use trace::{Column, HashRanges, Schema, Time, Times, Updates};
 
 use crate::fault::{Fault, Result};
 use crate::sorter::{VALUE_BYTES, column_text_bytes, text_offsets};
@@ -106,10 +106,10 @@ impl Portion {
         }
     }
 
-    /// Keeps the rows whose place as rows of `schema` is `wanted`.
-    pub fn keep_places(&mut self, schema: &Schema, wanted: &PlaceSet) -> Result<()> {
+    /// Keeps the rows whose key hash as rows of `schema` is `wanted`.
+    pub fn keep_key_hashes(&mut self, schema: &Schema, wanted: &HashRanges) -> Result<()> {
         let keys = (0..schema.key().len()).map(|column| self.column(column)).collect::<Result<Vec<_>>>()?;
-        self.filter(&in_places(schema, &keys, self.len(), wanted)?);
+        self.filter(&in_key_hashes(schema, &keys, self.len(), wanted)?);
         Ok(())
     }
 
@@ -155,14 +155,19 @@ impl Portion {
     }
 }
 
-/// Which of `rows` keys have a place that is `wanted`.
-pub(crate) fn in_places(schema: &Schema, keys: &[ArrayRef], rows: usize, wanted: &PlaceSet) -> Result<BooleanArray> {
-    let places = schema.places(keys, rows)?;
+/// Which of `rows` keys have a key hash that is `wanted`.
+pub(crate) fn in_key_hashes(
+    schema: &Schema,
+    keys: &[ArrayRef],
+    rows: usize,
+    wanted: &HashRanges,
+) -> Result<BooleanArray> {
+    let key_hashes = schema.key_hashes(keys, rows)?;
     let keep = match wanted.ranges() {
         &[only] => {
-            BooleanBuffer::collect_bool(rows, |row| places[row].wrapping_sub(only.first) <= only.last - only.first)
+            BooleanBuffer::collect_bool(rows, |row| key_hashes[row].wrapping_sub(only.first) <= only.last - only.first)
         }
-        _ => BooleanBuffer::collect_bool(rows, |row| wanted.contains(places[row])),
+        _ => BooleanBuffer::collect_bool(rows, |row| wanted.contains(key_hashes[row])),
     };
     Ok(BooleanArray::new(keep, None))
 }

@@ -7,21 +7,21 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, AsArray, BooleanArray, Int32Array, Int64Array, RecordBatch};
 use arrow::compute::filter;
 use arrow::datatypes::Int64Type;
-use trace::{Batch, PlaceRange, PlaceSet, Read, Snapshot, Time, Times, Updates};
+use trace::{Batch, HashRange, HashRanges, Read, Snapshot, Time, Times, Updates};
 
 use super::join::Join;
 use super::pace::Clock;
-use super::portion::{Portion, in_places};
+use super::portion::{Portion, in_key_hashes};
 use super::side_filter::SideFilters;
 use crate::fault::{Fault, Result};
 use crate::hot::{HotKeys, Rows};
 use crate::plan::ArrangementId;
 use crate::schedule::{BUCKETS, KEY_COLUMNS, SLOT_MS};
-use crate::shards::{Part, Shards, Shelf};
+use crate::shards::{Arrangements, Part, Shards};
 use crate::span::Span;
 
-/// Over a longer gap between ticks, a schedule is scanned instead of probed.
-const MOST_PROBED_SLOTS: i64 = 256;
+/// Over a longer backfill between ticks, a schedule is scanned instead of probed.
+const MAX_PROBED_SLOTS: i64 = 256;
 
 /// A portion may be empty: it stands for work that gave nothing.
 pub(crate) type Portions = Box<dyn Iterator<Item = Result<Portion>> + Send>;
@@ -43,41 +43,41 @@ pub(crate) struct Context<'a> {
     pub id: ArrangementId,
     pub own: &'a Shards,
     pub span: Span,
-    pub shelf: &'a Shelf,
-    /// The spells that the round goes by, of the arrangements that have any.
+    pub arrangements: &'a Arrangements,
+    /// The splits that the round goes by, of the arrangements that have any.
     pub hot: &'a BTreeMap<ArrangementId, Arc<HotKeys>>,
     /// Constants come from the first worker alone.
     pub is_first_worker: bool,
-    /// In a rebuild of some places only, those places.
-    pub wanted: Option<&'a PlaceSet>,
-    /// In a pass, the only places that this worker reads.
-    pub share: Option<&'a PlaceSet>,
+    /// In a rebuild of some key hashes only, those key hashes.
+    pub wanted: Option<&'a HashRanges>,
+    /// In a pass, the only key hashes that this worker reads.
+    pub share: Option<&'a HashRanges>,
     pub clock: Clock,
     /// Whether to leave out the inputs' rows that are at home, for a sample of their hot keys.
-    pub only_pieces: bool,
+    pub only_salts: bool,
     /// The input that this worker has sorted for each table, if that is to be read in place of its own shards' changes.
     pub admitted: Option<&'a BTreeMap<ArrangementId, Vec<Batch>>>,
 }
 
 impl Context<'_> {
     fn shards(&self, id: ArrangementId) -> Result<&Shards> {
-        self.shelf.get(id).ok_or_else(|| Fault(format!("{id} was dropped")))
+        self.arrangements.get(id).ok_or_else(|| Fault(format!("{id} was dropped")))
     }
 
     pub fn rows(&self, id: ArrangementId) -> Result<Rows> {
-        let mut rows = self.shelf.rows(self.shards(id)?, self.hot.get(&id).cloned().unwrap_or_default());
-        if self.only_pieces {
+        let mut rows = self.arrangements.rows(self.shards(id)?, self.hot.get(&id).cloned().unwrap_or_default());
+        if self.only_salts {
             rows.home = Snapshot::of(rows.home.schema(), []);
         }
         Ok(rows)
     }
 
-    /// What is read of an input: its updates in the span, at the places that are this worker's to read.
+    /// What is read of an input: its updates in the span, at the key hashes that are this worker's to read.
     fn changes(&self) -> Read {
         self.share.map_or_else(|| self.span.changes(), |share| self.span.changes().within(share.clone()))
     }
 
-    /// Whether this worker gives the constants now. In passes, they go with the first place.
+    /// Whether this worker gives the constants now. In passes, they go with the first key hash.
     fn has_constants(&self) -> bool {
         self.span.lower.is_none() && self.share.map_or(self.is_first_worker, |share| share.contains(0))
     }
@@ -91,7 +91,7 @@ impl Context<'_> {
         spine.each_run(&self.changes())
     }
 
-    /// Rows at home meet rows at home, and each side's pieces meet their guests.
+    /// Rows at home meet rows at home, and each side's salts meet their broadcast rows.
     fn join(
         &self,
         left: ArrangementId,
@@ -99,20 +99,22 @@ impl Context<'_> {
         needed: &[bool],
         filters: &SideFilters,
     ) -> Result<Portions> {
-        let guests = |sides| {
-            let mut all = self.own.program.guests.iter();
-            let guests = all.find(|guests| (guests.host, guests.guest, guests.host_is_left) == sides)?;
-            Some(self.own.probed(guests.part))
+        let broadcast_rows = |sides| {
+            let mut all = self.own.program.broadcast_rows.iter();
+            let broadcast_rows = all.find(|broadcast_rows| {
+                (broadcast_rows.host, broadcast_rows.broadcast_row, broadcast_rows.host_is_left) == sides
+            })?;
+            Some(self.own.probed(broadcast_rows.part))
         };
         let home = |id| self.shards(id).map(|shards| shards.probed(Part::ROWS));
-        let pieces = |id| {
+        let salts = |id| {
             let is_spread = self.hot.get(&id).is_some_and(|hot| !hot.is_empty());
-            self.shelf.get(id).filter(|_| is_spread).map(|shards| shards.probed(Part::SPREAD))
+            self.arrangements.get(id).filter(|_| is_spread).map(|shards| shards.probed(Part::SPREAD))
         };
-        let left_pieces = pieces(left).and_then(|pieces| Some((pieces, guests((left, right, true))?)));
-        let right_pieces = pieces(right).and_then(|pieces| Some((guests((right, left, false))?, pieces)));
-        let homes = (!self.only_pieces).then_some((home(left)?, home(right)?));
-        let pairs = homes.into_iter().chain(left_pieces).chain(right_pieces);
+        let left_salts = salts(left).and_then(|salts| Some((salts, broadcast_rows((left, right, true))?)));
+        let right_salts = salts(right).and_then(|salts| Some((broadcast_rows((right, left, false))?, salts)));
+        let homes = (!self.only_salts).then_some((home(left)?, home(right)?));
+        let pairs = homes.into_iter().chain(left_salts).chain(right_salts);
         let join = Join { needed, filters, clock: self.clock };
         let terms = |(left, right)| join.changes(&left, &right, self.span, self.changes(), |side| self.parts(side));
         let terms = Vec::from_iter(pairs.flat_map(terms));
@@ -161,7 +163,7 @@ fn due(
     changes: Read,
 ) -> Result<impl Iterator<Item = Result<Updates>> + use<>> {
     let columns: Vec<usize> = iter::once(0).chain(columns.iter().map(|c| c + 1)).map(|c| c + KEY_COLUMNS).collect();
-    let before = span.before().map(|before| before.within(changes.places.clone()));
+    let before = span.before().map(|before| before.within(changes.key_hashes.clone()));
     let new = schedule.read(changes.project(columns.clone())).map(move |new| fire(new?, None, span));
     let old = before.map(|before| falling_due(schedule, before.project(columns), span.upper)).transpose()?;
     Ok(new.chain(old.into_iter().flatten().map(move |old| fire(old?, span.lower, span))))
@@ -172,28 +174,28 @@ type Entries = Box<dyn Iterator<Item = trace::Result<Updates>> + Send>;
 /// At least the entries that `before` reads which fall due between its time and `upper`.
 fn falling_due(schedule: &Snapshot, before: Read, upper: Time) -> Result<Entries> {
     let slots = milliseconds(before.through) / SLOT_MS..milliseconds(upper) / SLOT_MS + 1;
-    if slots.end - slots.start > MOST_PROBED_SLOTS {
+    if slots.end - slots.start > MAX_PROBED_SLOTS {
         return Ok(Box::new(schedule.read(before)));
     }
     let keys = slots.flat_map(|slot| (0..BUCKETS).map(move |bucket| (slot, bucket.cast_signed())));
     let (slots, buckets): (Vec<i64>, Vec<i32>) = keys.unzip();
     let rows = slots.len();
     let keys: [ArrayRef; 2] = [Arc::new(Int64Array::from(slots)), Arc::new(Int32Array::from(buckets))];
-    let (keys, rows) = keys_within(schedule, keys, rows, &before.places)?;
+    let (keys, rows) = keys_within(schedule, keys, rows, &before.key_hashes)?;
     Ok(Box::new(schedule.probe(&keys, rows, before)?.map(|matches| Ok(matches?.updates))))
 }
 
-/// Those of `rows` keys of a spine that lie at `places`, and how many they are.
+/// Those of `rows` keys of a spine that lie at `key_hashes`, and how many they are.
 fn keys_within(
     spine: &Snapshot,
     keys: [ArrayRef; 2],
     rows: usize,
-    places: &PlaceSet,
+    key_hashes: &HashRanges,
 ) -> Result<(Vec<ArrayRef>, usize)> {
-    if places.covers(PlaceRange::ALL) {
+    if key_hashes.covers(HashRange::ALL) {
         return Ok((keys.into(), rows));
     }
-    let kept = in_places(spine.schema(), &keys, rows, places)?;
+    let kept = in_key_hashes(spine.schema(), &keys, rows, key_hashes)?;
     Ok((keys.iter().map(|key| filter(key, &kept)).collect::<Result<_, _>>()?, kept.true_count()))
 }
 

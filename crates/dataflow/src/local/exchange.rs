@@ -81,11 +81,11 @@ impl Exchange for LocalExchange {
         });
     }
 
-    fn finish(&mut self, stream: Stream, note: Bytes) {
+    fn finish(&mut self, stream: Stream, stage_summary: Bytes) {
         let neighbours = (0..self.digit(stream.hop).1).map(|digit| self.neighbour(stream.hop, digit));
         for to in neighbours.filter(|&to| to != self.me) {
             self.with_inbox(stream, to, |inbox| {
-                inbox.queue.push_back((self.me, Received::Note(note.clone())));
+                inbox.queue.push_back((self.me, Received::StageSummary(stage_summary.clone())));
                 inbox.finished += 1;
             });
         }

@@ -14,7 +14,7 @@ use super::portions::{GATHERED_BYTES, Portions, Position};
 use super::prefix_sums::PrefixSums;
 use super::task::Meter;
 use crate::fault::Result;
-use crate::plan::{MOST_CONCATENATED_BYTES, Order};
+use crate::plan::{MAX_CONCATENATED_BYTES, Order};
 use crate::span::Span;
 
 pub(super) async fn reduce(order: &[Order], mut histories: Histories, span: Span, out: &mut Outputs) -> Result<()> {
@@ -87,7 +87,7 @@ impl Weights {
     async fn join(&self, rows: &[Row], replay: &Replay, portions: &Portions, meter: &mut Meter) -> Joined {
         let bytes = self.bytes.before(rows.len()).try_into().unwrap_or(i64::MAX);
         let first = rows.get(self.texts.next_nonzero(0)).and_then(|&row| parts(portions, row));
-        let Some([first_delimiter, _]) = first.filter(|_| bytes <= MOST_CONCATENATED_BYTES) else {
+        let Some([first_delimiter, _]) = first.filter(|_| bytes <= MAX_CONCATENATED_BYTES) else {
             return Joined { bytes, text: None };
         };
         let mut joined = String::with_capacity(bytes as usize);

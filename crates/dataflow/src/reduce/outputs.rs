@@ -7,19 +7,19 @@ use trace::{Batch, Chunk, Schema, Updates};
 
 use super::task::Meter;
 use crate::fault::Result;
-use crate::round::Pile;
+use crate::round::MergeBuffer;
 use crate::sorter::{Sorter, size_bytes};
 
 /// What is on its way to one spine.
 pub(super) struct Output {
     pending: Sorter,
     in_order: Vec<Chunk>,
-    out_of_order: Pile,
+    out_of_order: MergeBuffer,
 }
 
 impl Output {
     pub fn new(schema: &Schema) -> Output {
-        Output { pending: Sorter::new(schema), in_order: Vec::new(), out_of_order: Pile::new(schema) }
+        Output { pending: Sorter::new(schema), in_order: Vec::new(), out_of_order: MergeBuffer::new(schema) }
     }
 
     /// Takes updates of any keys that have not been finished.

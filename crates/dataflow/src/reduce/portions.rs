@@ -116,7 +116,7 @@ impl SortKeys {
         let bytes = self.0.get(at.portion as usize).map_or(&[][..], |keys| keys.row(at.update as usize).data());
         let head = match bytes.first_chunk() {
             Some(&head) => u64::from_be_bytes(head),
-            None => bytes.iter().zip((0..8).rev()).map(|(&byte, place)| u64::from(byte) << (8 * place)).sum(),
+            None => bytes.iter().zip((0..8).rev()).map(|(&byte, key_hash)| u64::from(byte) << (8 * key_hash)).sum(),
         };
         SortKey { head, tail: bytes.get(8..).unwrap_or_default() }
     }

@@ -2,7 +2,7 @@
 //!
 //! Each write carries its producer's name and its position to the key's owner. The greatest wins, so
 //! the outcome does not depend on which worker admitted what, or on the order of arrival. Many writes under a long
-//! name carry an alias, and the name travels once, in the stage's note.
+//! name carry an alias, and the name travels once, in the stage's stage summary.
 
 use std::collections::BTreeMap;
 use std::ops::Range;

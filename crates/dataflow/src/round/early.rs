@@ -2,45 +2,45 @@
 //!
 //! An index, or the partial sums of a table without upserts, is a linear function of the input, so it makes no difference
 //! which worker applies it to a row. What arrives is kept aside until the view's own stage. It is used there only if every
-//! worker has derived its part, which stage zero's note says. Otherwise that stage derives the view as it does any other.
+//! worker has derived its part, which stage zero's stage summary says. Otherwise that stage derives the view as it does any other.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use super::stage::Landing;
-use super::{Entry, Job, Links, Note, Round};
+use super::{Entry, Job, Links, Round, StageSummary};
 use crate::linear::Context;
 use crate::plan::ArrangementId;
-use crate::shards::{Shelf, Standing};
+use crate::shards::{Arrangements, ViewState};
 
 impl Round {
     /// The jobs of the views that this worker can derive from `entry`. They are members for stage zero alone.
     pub(super) fn early_jobs(
         &mut self,
         entry: &Entry,
-        note: &mut Note,
-        shelf: &Shelf,
+        stage_summary: &mut StageSummary,
+        arrangements: &Arrangements,
         links: &Links,
     ) -> VecDeque<(ArrangementId, Job)> {
         let mut jobs = VecDeque::new();
-        for (id, view) in shelf.iter().filter(|(_, view)| view.program.follows_input) {
+        for (id, view) in arrangements.iter().filter(|(_, view)| view.program.follows_input) {
             let sorted = |&table: &ArrangementId| {
-                entry.sorted(table).filter(|_| shelf[table].hot.is_empty()).map(|batches| (table, batches))
+                entry.sorted(table).filter(|_| arrangements[table].hot.is_empty()).map(|batches| (table, batches))
             };
-            let may_derive = entry.derives_views && view.standing == Standing::Live && view.fault.is_none();
+            let may_derive = entry.derives_views && view.view_state == ViewState::Live && view.fault.is_none();
             let admitted: Option<BTreeMap<_, _>> = view.program.inputs.iter().map(sorted).collect();
             let Some(admitted) = admitted.filter(|_| may_derive) else {
-                note.underived.insert(id);
+                stage_summary.underived.insert(id);
                 continue;
             };
-            self.members.add(id, shelf);
+            self.members.add(id, arrangements);
             if admitted.values().all(Vec::is_empty) && !self.members.changed.contains(&id) {
                 continue;
             }
             let context =
-                self.context(id, shelf, links).map(|context| Context { admitted: Some(&admitted), ..context });
+                self.context(id, arrangements, links).map(|context| Context { admitted: Some(&admitted), ..context });
             match context.and_then(|context| Job::derive(&context).ok()) {
                 Some(job) => jobs.push_back((id, job)),
-                None => drop(note.underived.insert(id)),
+                None => drop(stage_summary.underived.insert(id)),
             }
         }
         jobs
@@ -48,11 +48,12 @@ impl Round {
 
     /// Leaves only the tables in stage zero's `landing`, and among the members.
     pub(super) fn set_early_views_aside(&mut self, landing: &mut Landing) {
-        let Note { underived, left, .. } = &landing.note;
+        let StageSummary { underived, left, .. } = &landing.stage_summary;
         let views = self.members.all.extract_if(.., |_, member| !member.program.is_table()).map(|(id, _)| id);
         self.members.derived_early = views.filter(|id| !underived.contains(id) && !left.contains(id)).collect();
-        let piles = landing.piles.extract_if(.., |(id, _), _| !self.members.all.contains_key(id));
-        self.early_piles = piles.filter(|((id, _), _)| self.members.derived_early.contains(id)).collect();
+        let merge_buffers = landing.merge_buffers.extract_if(.., |(id, _), _| !self.members.all.contains_key(id));
+        self.early_merge_buffers =
+            merge_buffers.filter(|((id, _), _)| self.members.derived_early.contains(id)).collect();
         self.allowance.limit(None);
     }
 }

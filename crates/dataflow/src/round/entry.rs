@@ -13,7 +13,7 @@ use crate::linear::Context;
 use crate::plan::{ArrangementId, Origin, Plan};
 use crate::reduce::Aliases;
 use crate::routes::WorkerId;
-use crate::shards::Shelf;
+use crate::shards::Arrangements;
 use crate::sorter::text_bytes;
 use crate::worker::Input;
 
@@ -44,10 +44,11 @@ impl Entry {
         entry
     }
 
-    /// Does a step of sorting, unless there is none left. `shelf` must have the tick's plan.
-    pub fn prepare(&mut self, shelf: &Shelf) -> Result<bool> {
+    /// Does a step of sorting, unless there is none left. `arrangements` must have the tick's plan.
+    pub fn prepare(&mut self, arrangements: &Arrangements) -> Result<bool> {
         for (&id, inputs) in &self.inputs {
-            let Some(table) = shelf.get(id).filter(|table| table.program.is_table() && table.hot.is_empty()) else {
+            let Some(table) = arrangements.get(id).filter(|table| table.program.is_table() && table.hot.is_empty())
+            else {
                 continue;
             };
             let begin = || Job::admit_unspread(&table.program, inputs.clone(), self.aliases.clone(), self.time);

@@ -4,13 +4,13 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use trace::{Batch, PlaceSet, Read, Schema, Time, Updates};
+use trace::{Batch, HashRanges, Read, Schema, Time, Updates};
 
 use super::allowance::TIME_PER_UPDATE;
 use crate::fault::Result;
 use crate::hot::{self, HotKeys, Sample};
-use crate::linear::{Clock, Context, Outcome, Portion, in_places};
-use crate::program::{Guests, Program};
+use crate::linear::{Clock, Context, Outcome, Portion, in_key_hashes};
+use crate::program::{BroadcastRows, Program};
 use crate::reduce::{Aliases, Combiner, Method, last_writes, ordered_writes, overflow_errors};
 use crate::shards::{Part, Shards};
 use crate::sorter::{Sorter, slices};
@@ -20,12 +20,12 @@ use crate::worker::Input;
 /// The rows that one step reads.
 const STEP_UPDATES: usize = 32_000;
 /// What a portion counts for at least, since even an empty one took work.
-const LEAST_PORTION_UPDATES: usize = 1_000;
+const MIN_PORTION_UPDATES: usize = 1_000;
 /// Large rows count as one for each so many bytes, since their owners must receive, merge and reduce all of those. The
 /// base allowance is then 32 MB.
 const BYTES_PER_UPDATE: usize = 64;
 const SAMPLED_PORTIONS: usize = 64;
-/// A presorted batch is sent in pieces of about this size, as if it had been sorted a step at a time.
+/// A presorted batch is sent in salts of about this size, as if it had been sorted a step at a time.
 const PIECE_BYTES: usize = 2 << 20;
 
 /// What one portion of a source gave.
@@ -48,8 +48,8 @@ pub(super) struct Job {
     presorted: VecDeque<(Batch, Time)>,
     /// The producers that its upserts name by an alias.
     aliases: Aliases,
-    /// In a rebuild, the only places for which updates are wanted.
-    pub wanted: Option<PlaceSet>,
+    /// In a rebuild, the only key hashes for which updates are wanted.
+    pub wanted: Option<HashRanges>,
     /// What it has cost, with each portion counted as some work, each step as at least its time, and each batch as at
     /// least its bytes.
     pub read_updates: usize,
@@ -95,7 +95,7 @@ impl Job {
         let (program, span) = (&context.own.program, context.span);
         let (time, placing) = (span.upper, Placing::of(context));
         let presorted = presorted(&inputs);
-        // The rows of a hot key go to its pieces, so an order that was made without them is of no use.
+        // The rows of a hot key go to its salts, so an order that was made without them is of no use.
         let (resorted, presorted) =
             if placing.hot.is_some() { (presorted, Vec::new()) } else { (Vec::new(), presorted) };
         let resorted = resorted.into_iter().flat_map(|batch| batch.read(Read { splits_counts: true, ..Read::all() }));
@@ -105,19 +105,19 @@ impl Job {
         });
         let record =
             context.hot.get(&context.id).filter(|_| context.is_first_worker).map(|hot| {
-                Ok(Yield { read_updates: 0, outputs: vec![(Part::SPELLS, hot::record::changes(hot, time))] })
+                Ok(Yield { read_updates: 0, outputs: vec![(Part::SPLITS, hot::record::changes(hot, time))] })
             });
         Job {
-            presorted: pieces(presorted, time),
+            presorted: salts(presorted, time),
             aliases,
             ..Job::new(program, slices.chain(moves(context)).chain(record))
         }
     }
 
-    /// What [`Job::admit`] gives for a table that has no spells, which can be made before its tick begins.
+    /// What [`Job::admit`] gives for a table that has no splits, which can be made before its tick begins.
     pub fn admit_unspread(program: &Arc<Program>, inputs: Vec<Input>, aliases: Aliases, time: Time) -> Job {
         let whole = |slice: Updates| Ok(Yield { read_updates: slice.len(), outputs: vec![(Part::ROWS, slice)] });
-        let presorted = pieces(presorted(&inputs), time);
+        let presorted = salts(presorted(&inputs), time);
         Job { presorted, aliases, ..Job::new(program, unsorted(program, inputs, time).map(whole)) }
     }
 
@@ -137,7 +137,7 @@ impl Job {
         let mut job = Job::new(program, sources.into_iter().flatten().chain(moves(context)));
         job.clock = context.clock;
         job.is_in_pass = context.share.is_some();
-        let inputs = program.inputs.iter().filter_map(|&input| context.shelf.get(input));
+        let inputs = program.inputs.iter().filter_map(|&input| context.arrangements.get(input));
         job.input_rows = span.lower.is_none().then(|| inputs.map(Shards::live_rows).sum());
         if let Some(Method::Accumulate(sums)) = &program.method {
             job.combiner = Some(Combiner::new(sums.clone(), span)?);
@@ -151,14 +151,14 @@ impl Job {
         let key =
             |shards: &Shards| Vec::from_iter(shards.schema(Part::ROWS).key().iter().map(|key| key.data_type.clone()));
         let inputs = context.own.program.inputs.iter();
-        let alike =
-            inputs.filter(|&&input| context.shelf.get(input).is_some_and(|input| key(input) == key(context.own)));
+        let alike = inputs
+            .filter(|&&input| context.arrangements.get(input).is_some_and(|input| key(input) == key(context.own)));
         let inherited = alike.filter_map(|input| context.hot.get(input)).flat_map(|hot| hot.current()).collect();
-        // Pieces are read last, so a sample of the whole would miss them.
+        // Salts are read last, so a sample of the whole would miss them.
         let job = Job::derive(&Context { hot: &BTreeMap::new(), ..*context })?;
-        let pieces = (!context.hot.is_empty()).then(|| Job::derive(&Context { only_pieces: true, ..*context }));
-        let pieces = pieces.transpose()?.and_then(|pieces| pieces.yields);
-        let samples = [job.yields, pieces].into_iter().flatten().flat_map(|yields| yields.take(SAMPLED_PORTIONS));
+        let salts = (!context.hot.is_empty()).then(|| Job::derive(&Context { only_salts: true, ..*context }));
+        let salts = salts.transpose()?.and_then(|salts| salts.yields);
+        let samples = [job.yields, salts].into_iter().flatten().flat_map(|yields| yields.take(SAMPLED_PORTIONS));
         let yields = Some(Box::new(samples) as Yields);
         Ok(Job { yields, sample: Some(Sample::new(inherited)), ..job })
     }
@@ -182,14 +182,16 @@ impl Job {
         Job { ready: batches.map(|batch| (Part::ROWS, batch)).collect(), ..Job::idle(program) }
     }
 
-    /// Keeps the guests of an arrangement's joins up to date.
+    /// Keeps the broadcast rows of an arrangement's joins up to date.
     pub fn host(context: &Context) -> Result<Job> {
         let mut sources = Vec::new();
-        for &Guests { host, guest, host_is_left, part, ref unused } in &context.own.program.guests {
+        for &BroadcastRows { host, broadcast_row, host_is_left, part, ref unused } in
+            &context.own.program.broadcast_rows
+        {
             let Some(hosts) = context.hot.get(&host) else { continue };
-            let mut rows = context.rows(guest)?;
+            let mut rows = context.rows(broadcast_row)?;
             rows.spread.take_if(|_| !host_is_left);
-            let copies = hot::guests(&rows, unused.clone(), hosts.clone(), context.span);
+            let copies = hot::broadcast_rows(&rows, unused.clone(), hosts.clone(), context.span);
             sources.push(copies.map(move |copies| {
                 copies.map(|copies| Yield { read_updates: copies.len(), outputs: vec![(part, copies)] })
             }));
@@ -234,8 +236,8 @@ impl Job {
 
     /// Gives one batch, or else reads some thousands of rows.
     pub fn step(&mut self) -> Result<Option<(Part, Batch)>> {
-        if let Some((piece, time)) = self.presorted.pop_front() {
-            return Ok(Some((Part::ROWS, piece.at_time(time))));
+        if let Some((salt, time)) = self.presorted.pop_front() {
+            return Ok(Some((Part::ROWS, salt.at_time(time))));
         }
         self.ready.pop_front().map_or_else(|| self.work(), |ready| Ok(Some(ready)))
     }
@@ -261,7 +263,7 @@ impl Job {
                 partials.into_iter().for_each(|partials| self.queue(Part::ROWS, partials));
                 break;
             };
-            step_updates += next.read_updates.max(LEAST_PORTION_UPDATES);
+            step_updates += next.read_updates.max(MIN_PORTION_UPDATES);
             self.rows_in += next.read_updates;
             next.outputs.into_iter().try_for_each(|(part, updates)| self.take(part, updates))?;
             timed_updates = (self.clock)().saturating_sub(began).div_duration_f64(TIME_PER_UPDATE) as usize;
@@ -279,8 +281,12 @@ impl Job {
         }
         if let Some(wanted) = &self.wanted {
             let schema = &self.program.parts[part.index()];
-            updates =
-                updates.filter(&in_places(schema, &updates.columns[..schema.key().len()], updates.len(), wanted)?)?;
+            updates = updates.filter(&in_key_hashes(
+                schema,
+                &updates.columns[..schema.key().len()],
+                updates.len(),
+                wanted,
+            )?)?;
         }
         match &mut self.combiner {
             _ if updates.is_empty() => {}
@@ -315,8 +321,8 @@ fn presorted(inputs: &[Input]) -> Vec<Batch> {
     inputs.iter().filter_map(|input| input.presorted.clone()).collect()
 }
 
-/// The pieces of `batches`, each with the `time` that it is to be given.
-fn pieces(batches: Vec<Batch>, time: Time) -> VecDeque<(Batch, Time)> {
+/// The salts of `batches`, each with the `time` that it is to be given.
+fn salts(batches: Vec<Batch>, time: Time) -> VecDeque<(Batch, Time)> {
     batches.iter().flat_map(|batch| batch.pieces(PIECE_BYTES)).map(|piece| (piece, time)).collect()
 }
 
@@ -325,7 +331,7 @@ struct Placing {
     schema: Schema,
     span: Span,
     hot: Option<Arc<HotKeys>>,
-    wanted: Option<PlaceSet>,
+    wanted: Option<HashRanges>,
 }
 
 impl Placing {
@@ -337,7 +343,7 @@ impl Placing {
     fn place_portion(&self, mut rows: Portion) -> Result<Vec<(Part, Updates)>> {
         if let (None, Some(wanted)) = (&self.hot, &self.wanted) {
             // Now, so that the other columns are built only for the rows that stay.
-            rows.keep_places(&self.schema, wanted)?;
+            rows.keep_key_hashes(&self.schema, wanted)?;
         }
         self.place(rows.into_updates()?)
     }
@@ -350,11 +356,11 @@ impl Placing {
     }
 }
 
-/// Moves the older rows of the keys whose spells start or end.
+/// Moves the older rows of the keys whose splits start or end.
 fn moves(context: &Context) -> impl Iterator<Item = Result<Yield>> + Send + use<> {
-    let rows = context.hot.get(&context.id).map(|hot| context.shelf.rows(context.own, hot.clone()));
-    let places = context.share.cloned().unwrap_or_else(PlaceSet::all);
-    let moves = rows.map(|rows| hot::own_moves(&rows, context.span, places)).into_iter().flatten();
+    let rows = context.hot.get(&context.id).map(|hot| context.arrangements.rows(context.own, hot.clone()));
+    let key_hashes = context.share.cloned().unwrap_or_else(HashRanges::all);
+    let moves = rows.map(|rows| hot::own_moves(&rows, context.span, key_hashes)).into_iter().flatten();
     moves.map(|moves| moves.map(|moves| Yield { read_updates: moves[0].len(), outputs: placed(moves) }))
 }
 

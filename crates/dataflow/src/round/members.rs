@@ -1,7 +1,7 @@
 //! The arrangements that a round is advancing.
 //!
-//! Members leave only on a note, so all workers have the same ones and run the same stages. A worker
-//! whose own shards of a member are gone or faulty goes on relaying for it, and says so in its next note.
+//! Members leave only on a stage summary, so all workers have the same ones and run the same stages. A worker
+//! whose own shards of a member are gone or faulty goes on relaying for it, and says so in its next stage summary.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -9,14 +9,14 @@ use std::sync::Arc;
 use trace::Time;
 
 use super::passes::Passes;
+use crate::backfills::{Backfills, Reach};
 use crate::exchange::RoundId;
 use crate::fault::Result;
-use crate::gaps::{Gaps, Reach};
 use crate::hot::HotKeys;
 use crate::memory;
 use crate::plan::ArrangementId;
 use crate::program::Program;
-use crate::shards::{Incarnation, Shards, Shelf, Standing};
+use crate::shards::{Arrangements, Incarnation, Shards, ViewState};
 use crate::span::Span;
 
 pub(crate) struct Member {
@@ -38,7 +38,7 @@ pub(crate) struct Members {
     pub changed: BTreeSet<ArrangementId>,
     /// The views whose changes have come with the tables' in stage zero, and only wait to be landed.
     pub derived_early: BTreeSet<ArrangementId>,
-    /// The spells that the round goes by. Later ticks may decide others meanwhile.
+    /// The splits that the round goes by. Later ticks may decide others meanwhile.
     pub hot: BTreeMap<ArrangementId, Arc<HotKeys>>,
     /// In the background, unless its one member has nothing to catch up on.
     pub passes: Option<Passes>,
@@ -57,43 +57,43 @@ impl Members {
         }
     }
 
-    /// Adds an arrangement, once all is decided about its inputs and its spells.
-    pub fn add(&mut self, id: ArrangementId, shelf: &Shelf) {
-        let Shards { program, incarnation, standing, frontier, gaps, hot, .. } = &shelf[id];
-        if !gaps.is_empty() {
+    /// Adds an arrangement, once all is decided about its inputs and its splits.
+    pub fn add(&mut self, id: ArrangementId, arrangements: &Arrangements) {
+        let Shards { program, incarnation, view_state, frontier, backfills, hot, .. } = &arrangements[id];
+        if !backfills.is_empty() {
             assert!(self.all.is_empty() && *frontier == Some(self.upper), "{id} must be rebuilt before it advances");
-            self.passes = Passes::new(gaps.clone(), self.upper, program);
+            self.passes = Passes::new(backfills.clone(), self.upper, program);
         } else if matches!(self.round, RoundId::Background { .. }) {
-            let gaps = Gaps::everywhere(frontier.map_or(Reach::Nothing, Reach::Through), self.upper);
-            self.passes = Passes::new(gaps, self.upper, program);
+            let backfills = Backfills::everywhere(frontier.map_or(Reach::Nothing, Reach::Through), self.upper);
+            self.passes = Passes::new(backfills, self.upper, program);
         }
         let member = Member {
             program: program.clone(),
             incarnation: *incarnation,
-            behind: *standing != Standing::Live,
+            behind: *view_state != ViewState::Live,
             sampled: frontier.is_none() && program.may_spread,
             lacks_input: false,
         };
         self.all.insert(id, member);
-        let spread = program.inputs.iter().chain([&id]).filter(|id| !shelf[**id].hot.is_empty());
-        self.hot.extend(spread.map(|id| (*id, shelf[*id].hot.clone())));
+        let spread = program.inputs.iter().chain([&id]).filter(|id| !arrangements[**id].hot.is_empty());
+        self.hot.extend(spread.map(|id| (*id, arrangements[*id].hot.clone())));
         if matches!(self.round, RoundId::Tick(_)) && hot.moves_at(self.upper) {
             self.changed.insert(id);
         }
     }
 
     /// Chooses this worker's share of the pass that begins, if the round has passes.
-    pub fn begin_pass(&mut self, shelf: &Shelf, budget_updates: usize) {
-        let view = self.all.keys().next().and_then(|&id| self.shards(id, shelf));
+    pub fn begin_pass(&mut self, arrangements: &Arrangements, budget_updates: usize) {
+        let view = self.all.keys().next().and_then(|&id| self.shards(id, arrangements));
         if let Some((passes, view)) = self.passes.as_mut().zip(view) {
-            passes.begin(view, shelf, budget_updates);
+            passes.begin(view, arrangements, budget_updates);
         }
     }
 
     /// Ends a pass, and says whether another follows.
-    pub fn end_pass(&mut self, shelf: &mut Shelf) -> bool {
+    pub fn end_pass(&mut self, arrangements: &mut Arrangements) -> bool {
         let Some(&id) = self.all.keys().next() else { return false };
-        let view = self.shards(id, shelf).is_some().then(|| &mut shelf[id]);
+        let view = self.shards(id, arrangements).is_some().then(|| &mut arrangements[id]);
         let member = self.all.get_mut(&id).expect("it is the first");
         member.sampled = false;
         if let RoundId::Background { pass, .. } = &mut self.round {
@@ -103,10 +103,10 @@ impl Members {
     }
 
     /// Takes in what came of the rounds that this one has waited for: the keys that their samples found, or their failure.
-    pub fn follow_inputs(&mut self, shelf: &Shelf) {
+    pub fn follow_inputs(&mut self, arrangements: &Arrangements) {
         for member in self.all.values_mut() {
             for &id in &member.program.inputs {
-                match shelf.get(id).filter(|input| input.is_complete_through(self.upper)) {
+                match arrangements.get(id).filter(|input| input.is_complete_through(self.upper)) {
                     Some(input) => self.hot.extend((!input.hot.is_empty()).then(|| (id, input.hot.clone()))),
                     None => member.lacks_input = true,
                 }
@@ -115,11 +115,11 @@ impl Members {
     }
 
     /// Removes those that `left`, and all downstream of them.
-    pub fn remove(&mut self, mut left: BTreeSet<ArrangementId>, shelf: &mut Shelf) {
+    pub fn remove(&mut self, mut left: BTreeSet<ArrangementId>, arrangements: &mut Arrangements) {
         while !left.is_empty() {
             for id in &left {
-                if self.shards(*id, shelf).is_some() {
-                    shelf[*id].rewind();
+                if self.shards(*id, arrangements).is_some() {
+                    arrangements[*id].rewind();
                 }
                 self.all.remove(id);
             }
@@ -129,19 +129,19 @@ impl Members {
     }
 
     /// Spreads a key that a sample found, from the beginning of time.
-    pub fn spread(&mut self, id: ArrangementId, place: u64, workers: u32, shelf: &mut Shelf) {
+    pub fn spread(&mut self, id: ArrangementId, key_hash: u64, workers: u32, arrangements: &mut Arrangements) {
         if self.all.get(&id).is_some_and(|member| member.sampled) && workers > 1 {
-            Arc::make_mut(self.hot.entry(id).or_default()).start(place, Time::MIN, workers);
-            if self.shards(id, shelf).is_some() {
-                shelf[id].hot = self.hot[&id].clone();
+            Arc::make_mut(self.hot.entry(id).or_default()).start(key_hash, Time::MIN, workers);
+            if self.shards(id, arrangements).is_some() {
+                arrangements[id].hot = self.hot[&id].clone();
             }
         }
     }
 
     /// A member's shards, if this worker can still advance them.
-    pub fn shards<'a>(&self, id: ArrangementId, shelf: &'a Shelf) -> Option<&'a Shards> {
+    pub fn shards<'a>(&self, id: ArrangementId, arrangements: &'a Arrangements) -> Option<&'a Shards> {
         let member = self.all.get(&id).filter(|member| !member.lacks_input)?;
-        shelf.get(id).filter(|shards| shards.incarnation == member.incarnation && shards.fault.is_none())
+        arrangements.get(id).filter(|shards| shards.incarnation == member.incarnation && shards.fault.is_none())
     }
 
     pub fn is_behind(&self, id: ArrangementId) -> bool {
@@ -149,8 +149,8 @@ impl Members {
     }
 
     /// The times over which a member advances, if this worker can still advance it.
-    pub fn span(&self, id: ArrangementId, shelf: &Shelf) -> Option<Span> {
-        let shards = self.shards(id, shelf)?;
+    pub fn span(&self, id: ArrangementId, arrangements: &Arrangements) -> Option<Span> {
+        let shards = self.shards(id, arrangements)?;
         let pass = self.passes.as_ref().map(|passes| &passes.current);
         let upper = pass.map_or(self.upper, |pass| pass.upper);
         let lower = pass.map_or(shards.frontier, |pass| pass.from.complete_through());
@@ -161,7 +161,7 @@ impl Members {
                 .program
                 .inputs
                 .iter()
-                .filter_map(|input| shelf.get(*input))
+                .filter_map(|input| arrangements.get(*input))
                 .map(Shards::since)
                 .fold(shards.since(), Time::max),
         };
@@ -174,22 +174,27 @@ impl Members {
         &self,
         id: ArrangementId,
         step: impl FnOnce() -> Result<T>,
-        shelf: &mut Shelf,
+        arrangements: &mut Arrangements,
     ) -> Result<Option<T>> {
-        let is_view = self.shards(id, shelf).is_some_and(|shards| !shards.program.is_table());
-        let outcome = match &shelf.step_memory {
+        let is_view = self.shards(id, arrangements).is_some_and(|shards| !shards.program.is_table());
+        let outcome = match &arrangements.step_memory {
             Some(memory) if is_view => memory::within(memory, id, step),
             _ => step(),
         };
-        self.contain(id, outcome, shelf)
+        self.contain(id, outcome, arrangements)
     }
 
     /// Confines a view's fault to that view. A table's is passed on.
-    pub fn contain<T>(&self, id: ArrangementId, outcome: Result<T>, shelf: &mut Shelf) -> Result<Option<T>> {
+    pub fn contain<T>(
+        &self,
+        id: ArrangementId,
+        outcome: Result<T>,
+        arrangements: &mut Arrangements,
+    ) -> Result<Option<T>> {
         match outcome {
             Err(fault) if !self.all.get(&id).is_some_and(|member| member.program.is_table()) => {
-                if self.shards(id, shelf).is_some() {
-                    shelf[id].fault = Some(fault);
+                if self.shards(id, arrangements).is_some() {
+                    arrangements[id].fault = Some(fault);
                 }
                 Ok(None)
             }

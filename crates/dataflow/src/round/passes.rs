@@ -1,13 +1,13 @@
-//! Takes a background round through the passes that close its view's gaps.
+//! Takes a background round through the passes that close its view's backfills.
 //!
-//! Which pass comes next follows from the gaps and the notes alone, so all workers run the same ones. How much a worker
-//! covers in a pass is its own choice, which it makes from what its last pass cost and tells in its notes.
+//! Which pass comes next follows from the backfills and the stage summaries alone, so all workers run the same ones. How much a worker
+//! covers in a pass is its own choice, which it makes from what its last pass cost and tells in its stage summaries.
 
-use trace::{PlaceSet, Read, Time};
+use trace::{HashRanges, Read, Time};
 
-use crate::gaps::{Gaps, Pass, Work};
+use crate::backfills::{Backfills, Pass, Work};
 use crate::program::Program;
-use crate::shards::{Shards, Shelf};
+use crate::shards::{Arrangements, Shards};
 
 /// Nothing is known of what a row costs before the first scan, so that takes this much less than a pass's budget. It is
 /// about a hundred rows, or half a second if each takes milliseconds.
@@ -21,29 +21,29 @@ const MAX_GROWTH: u128 = 16;
 const MIN_GROWTH_DIVISOR: u128 = 16;
 
 pub(crate) struct Passes {
-    gaps: Gaps,
+    backfills: Backfills,
     frontier: Time,
     pub current: Pass,
-    /// The places that this worker covers in the current pass.
-    pub share: Option<PlaceSet>,
-    /// Those that all workers cover, as far as their notes have told.
-    pub covered: PlaceSet,
+    /// The key hashes that this worker covers in the current pass.
+    pub share: Option<HashRanges>,
+    /// Those that all workers cover, as far as their stage summaries have told.
+    pub covered: HashRanges,
     /// What the view had cost on this worker when the current pass began.
     work_updates: u64,
-    /// How many places it has covered in earlier passes of the same kind and times.
+    /// How many key hashes it has covered in earlier passes of the same kind and times.
     earlier_width: u128,
 }
 
 impl Passes {
     /// `None` if there are no gaps.
-    pub fn new(gaps: Gaps, frontier: Time, program: &Program) -> Option<Passes> {
-        let current = gaps.next_pass(frontier, program)?;
+    pub fn new(backfills: Backfills, frontier: Time, program: &Program) -> Option<Passes> {
+        let current = backfills.next_pass(frontier, program)?;
         Some(Passes {
-            gaps,
+            backfills,
             frontier,
             current,
             share: None,
-            covered: PlaceSet::empty(),
+            covered: HashRanges::empty(),
             work_updates: 0,
             earlier_width: 0,
         })
@@ -55,21 +55,21 @@ impl Passes {
     }
 
     /// Chooses this worker's share of the current pass, to cost about `budget_updates`.
-    pub fn begin(&mut self, view: &Shards, shelf: &Shelf, budget_updates: usize) {
+    pub fn begin(&mut self, view: &Shards, arrangements: &Arrangements, budget_updates: usize) {
         let last_width = self.share.take().map_or(0, |share| share.width());
         let last_cost = view.work_updates - std::mem::replace(&mut self.work_updates, view.work_updates);
         let (open, min_width) = match &self.current.work {
             Work::Scan { unscanned, .. } => {
-                let inputs = view.program.inputs.iter().filter_map(|input| shelf.get(*input));
+                let inputs = view.program.inputs.iter().filter_map(|input| arrangements.get(*input));
                 let changes =
                     Read { after: self.current.from.complete_through(), ..Read::contents(self.current.upper) };
                 let spines = inputs.flat_map(Shards::spines);
                 let updates = spines.map(|(_, spine)| spine.snapshot().stored_updates(&changes)).sum();
-                let min_width = width_of(budget_updates / FIRST_SCAN_DIVISOR, updates, &shelf.owned);
-                (unscanned.intersection(&shelf.owned), min_width)
+                let min_width = width_of(budget_updates / FIRST_SCAN_DIVISOR, updates, &arrangements.owned);
+                (unscanned.intersection(&arrangements.owned), min_width)
             }
             Work::Reduce => {
-                let open = self.current.places.intersection(&shelf.owned);
+                let open = self.current.key_hashes.intersection(&arrangements.owned);
                 let min_width = width_of(budget_updates / FIRST_REDUCTION_DIVISOR, view.staged_updates(), &open);
                 (open, min_width)
             }
@@ -87,11 +87,11 @@ impl Passes {
     /// Ends the current pass, in the `view` too if this worker still has it. Says whether another follows.
     pub fn end(&mut self, view: Option<&mut Shards>, program: &Program) -> bool {
         let covered = std::mem::take(&mut self.covered);
-        self.gaps.end_pass(&self.current, &covered, self.frontier, program);
+        self.backfills.end_pass(&self.current, &covered, self.frontier, program);
         if let Some(view) = view {
-            view.end_pass(&self.current, &covered, self.gaps.clone(), self.frontier);
+            view.end_pass(&self.current, &covered, self.backfills.clone(), self.frontier);
         }
-        let Some(next) = self.gaps.next_pass(self.frontier, program) else { return false };
+        let Some(next) = self.backfills.next_pass(self.frontier, program) else { return false };
         let kind = |pass: &Pass| (pass.work == Work::Reduce, pass.upper);
         if kind(&next) != kind(&self.current) {
             self.share = None;
@@ -102,7 +102,7 @@ impl Passes {
     }
 }
 
-/// How much of `places`, over which `all_updates` are spread, has about so many `updates`, and at least one.
-fn width_of(updates: usize, all_updates: usize, places: &PlaceSet) -> u128 {
-    (places.width() * updates.max(1) as u128).div_ceil(all_updates.max(1) as u128)
+/// How much of `key_hashes`, over which `all_updates` are spread, has about so many `updates`, and at least one.
+fn width_of(updates: usize, all_updates: usize, key_hashes: &HashRanges) -> u128 {
+    (key_hashes.width() * updates.max(1) as u128).div_ceil(all_updates.max(1) as u128)
 }

@@ -1,17 +1,17 @@
-//! One stage's all-to-all: takes batches to the owners of their places, and notes to everyone.
+//! One stage's all-to-all: takes batches to the owners of their key hashes, and stage summaries to everyone.
 //!
 //! Each hop holds a bounded number of bytes. A full hop stops the one before it, and the last hop
 //! always takes what comes, so waiting only ever points forward and can't deadlock. A relay merges
 //! what it has when that is enough for a frame, or when no more can come.
 //!
-//! A local stage's shuffle has no hops. Its rows arrive at once, and its errors and its note wait for a later one.
+//! A local stage's shuffle has no hops. Its rows arrive at once, and its errors and its stage summary wait for a later one.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use trace::{Batch, PlaceRange, PlaceSet, Schema, Time};
+use trace::{Batch, HashRange, HashRanges, Schema, Time};
 
-use super::note::Note;
+use super::stage_summary::StageSummary;
 use crate::exchange::{Exchange, Frame, Received, RoundId, Stream};
 use crate::fault::{Fault, Result};
 use crate::plan::ArrangementId;
@@ -29,20 +29,20 @@ const RECEIVED_BYTES_A_STEP: usize = 4 << 20;
 /// The spine that a batch is for.
 pub(super) type Target = (ArrangementId, Part);
 
-/// A worker's exchange, and where it sends each place in each hop.
+/// A worker's exchange, and where it sends each key hash in each hop.
 pub(crate) struct Links {
     pub me: WorkerId,
-    /// How many workers own places.
+    /// How many workers own key hashes.
     pub workers: u32,
-    owned: PlaceSet,
+    owned: HashRanges,
     exchange: Box<dyn Exchange>,
     next: Vec<Next>,
 }
 
 struct Next {
     neighbours: Vec<WorkerId>,
-    /// Every range of places, with its neighbour's position.
-    routes: Vec<(PlaceRange, usize)>,
+    /// Every range of key hashes, with its neighbour's position.
+    routes: Vec<(HashRange, usize)>,
 }
 
 impl Links {
@@ -57,7 +57,7 @@ impl Links {
         Links { me, workers, owned: routes.owned(me), next: (0..exchange.hops().max(1)).map(hop).collect(), exchange }
     }
 
-    /// How many of a batch's updates are at this worker's places.
+    /// How many of a batch's updates are at this worker's key hashes.
     fn owned_updates(&self, batch: &Batch) -> usize {
         self.owned.ranges().iter().map(|&range| batch.slice(range).len()).sum()
     }
@@ -86,10 +86,10 @@ pub(super) struct Shuffle {
     stage: u16,
     programs: BTreeMap<ArrangementId, Arc<Program>>,
     hops: Vec<Hop>,
-    /// This worker's note, with those that have come. It must not be changed after `close`.
-    pub note: Note,
+    /// This worker's stage summary, with those that have come. It must not be changed after `close`.
+    pub stage_summary: StageSummary,
     closed: bool,
-    /// The batches whose places this worker owns.
+    /// The batches whose key hashes this worker owns.
     pub arrived: Vec<(Target, Batch)>,
     /// If it is local, the errors that it was given.
     pub unsent: Vec<(Target, Batch)>,
@@ -101,22 +101,22 @@ impl Shuffle {
         round: RoundId,
         stage: u16,
         programs: BTreeMap<ArrangementId, Arc<Program>>,
-        note: Note,
+        stage_summary: StageSummary,
         links: &Links,
     ) -> Shuffle {
         let hops = links.next.iter().map(|_| Hop::default()).collect();
-        Shuffle { round, stage, programs, hops, note, closed: false, arrived: Vec::new(), unsent: Vec::new() }
+        Shuffle { round, stage, programs, hops, stage_summary, closed: false, arrived: Vec::new(), unsent: Vec::new() }
     }
 
     /// One that sends nothing and waits for nobody.
-    pub fn local(round: RoundId, stage: u16, note: Note) -> Shuffle {
+    pub fn local(round: RoundId, stage: u16, stage_summary: StageSummary) -> Shuffle {
         let programs = BTreeMap::new();
         Shuffle {
             round,
             stage,
             programs,
             hops: Vec::new(),
-            note,
+            stage_summary,
             closed: false,
             arrived: Vec::new(),
             unsent: Vec::new(),
@@ -135,7 +135,7 @@ impl Shuffle {
         if batch.is_empty() {
             return;
         }
-        self.note.changed.insert(target.0);
+        self.stage_summary.changed.insert(target.0);
         if !self.is_local() {
             self.route(0, target, &batch, links);
         } else if target.1 == Part::ERRORS {
@@ -151,7 +151,7 @@ impl Shuffle {
         self.closed = true;
     }
 
-    /// Whether everything has been sent and has arrived, and the note is everyone's.
+    /// Whether everything has been sent and has arrived, and the stage summary is everyone's.
     pub fn is_done(&self) -> bool {
         self.closed && self.hops.iter().all(|hop| hop.sent_all && hop.received_all)
     }
@@ -166,7 +166,7 @@ impl Shuffle {
             moved |= hop.send(stream, links.exchange.as_mut());
             complete &= hop.relayed.is_empty();
             if complete && !hop.sent_all && hop.waiting.is_empty() {
-                links.exchange.finish(stream, self.note.encode());
+                links.exchange.finish(stream, self.stage_summary.encode());
                 (hop.sent_all, moved) = (true, true);
             }
             moved |= self.receive(stream, links)?;
@@ -220,7 +220,9 @@ impl Shuffle {
                     let batch = Batch::decode(self.schema(target)?, frame.chunks)?;
                     self.take_in(hop, target, batch);
                 }
-                Received::Note(note) => self.note.merge(Note::decode(&note)?),
+                Received::StageSummary(stage_summary) => {
+                    self.stage_summary.merge(StageSummary::decode(&stage_summary)?)
+                }
                 Received::Done => self.hops[hop].received_all = true,
                 Received::Pending => break,
             }

@@ -1,24 +1,24 @@
 //! One stage on one worker: runs its jobs into a shuffle, then lands what arrived in the spines.
 //!
-//! Nothing lands until every worker's note has come, so an arrangement that any of them gave up on is
-//! left as it was on all. A local stage lands at once, and is undone if a later note says so.
+//! Nothing lands until every worker's stage summary has come, so an arrangement that any of them gave up on is
+//! left as it was on all. A local stage lands at once, and is undone if a later stage summary says so.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use trace::Batch;
 
 use super::job::Job;
-use super::note::Note;
+use super::merge_buffer::MergeBuffer;
 use super::passes::Passes;
-use super::pile::Pile;
 use super::shuffle::{Links, Shuffle, Target};
+use super::stage_summary::StageSummary;
 use super::{Allowance, Members, Progress};
 use crate::fault::Result;
 use crate::observer;
 use crate::plan::ArrangementId;
 use crate::reduce::{Method, Reduction};
 use crate::saved::SpineId;
-use crate::shards::{Part, Shards, Shelf};
+use crate::shards::{Arrangements, Part, Shards};
 use crate::worker::Tuning;
 
 /// Once slow views have together had half an allowance in a stage, each further one gets this much less.
@@ -31,13 +31,13 @@ pub(super) struct Sending {
     /// What the jobs that have ended cost for their time alone.
     slow_updates: usize,
     shuffle: Shuffle,
-    pub piles: BTreeMap<Target, Pile>,
+    pub merge_buffers: BTreeMap<Target, MergeBuffer>,
 }
 
 /// The second half.
 pub(super) struct Landing {
-    pub note: Note,
-    pub piles: BTreeMap<Target, Pile>,
+    pub stage_summary: StageSummary,
+    pub merge_buffers: BTreeMap<Target, MergeBuffer>,
     reduction: Option<(ArrangementId, Reduction)>,
     /// The arrangements whose reducers were given up for overrunning the allowance. They must leave in the next stage.
     pub overran: BTreeSet<ArrangementId>,
@@ -55,7 +55,7 @@ pub(super) struct Unsent {
 
 impl Sending {
     pub fn new(jobs: VecDeque<(ArrangementId, Job)>, tuning: Tuning, shuffle: Shuffle) -> Sending {
-        Sending { jobs, tuning, slow_updates: 0, shuffle, piles: BTreeMap::new() }
+        Sending { jobs, tuning, slow_updates: 0, shuffle, merge_buffers: BTreeMap::new() }
     }
 
     pub fn has_jobs(&self) -> bool {
@@ -65,8 +65,8 @@ impl Sending {
     /// Once a local stage is done: what it has to tell.
     pub fn take_unsent(&mut self, landing: &mut Landing) -> Option<Unsent> {
         self.shuffle.is_local().then(|| {
-            let left = std::mem::take(&mut landing.note).left;
-            landing.piles.retain(|(id, _), _| !left.contains(id));
+            let left = std::mem::take(&mut landing.stage_summary).left;
+            landing.merge_buffers.retain(|(id, _), _| !left.contains(id));
             Unsent { left, errors: std::mem::take(&mut self.shuffle.unsent) }
         })
     }
@@ -76,24 +76,31 @@ impl Sending {
         may_compute: bool,
         members: &Members,
         allowance: &mut Allowance,
-        shelf: &mut Shelf,
+        arrangements: &mut Arrangements,
         links: &mut Links,
     ) -> Result<Progress<Landing>> {
-        let mut moved = self.merge(members, shelf)?;
+        let mut moved = self.merge(members, arrangements)?;
         if !moved && may_compute && self.shuffle.has_room() {
-            moved = self.produce(members, allowance, shelf, links)?;
+            moved = self.produce(members, allowance, arrangements, links)?;
         }
         if self.jobs.is_empty() {
             self.shuffle.close();
         }
         moved |= self.shuffle.pump(links)?;
         for (target, batch) in self.shuffle.arrived.drain(..) {
-            self.piles.entry(target).or_insert_with(|| Pile::new(batch.schema())).push(batch);
+            self.merge_buffers.entry(target).or_insert_with(|| MergeBuffer::new(batch.schema())).push(batch);
         }
-        self.piles.retain(|(id, _), _| members.shards(*id, shelf).is_some());
+        self.merge_buffers.retain(|(id, _), _| members.shards(*id, arrangements).is_some());
         Ok(if self.shuffle.is_done() {
-            let (note, piles) = (std::mem::take(&mut self.shuffle.note), std::mem::take(&mut self.piles));
-            Progress::Done(Landing { note, piles, reduction: None, overran: BTreeSet::new(), tables: Vec::new() })
+            let (stage_summary, merge_buffers) =
+                (std::mem::take(&mut self.shuffle.stage_summary), std::mem::take(&mut self.merge_buffers));
+            Progress::Done(Landing {
+                stage_summary,
+                merge_buffers,
+                reduction: None,
+                overran: BTreeSet::new(),
+                tables: Vec::new(),
+            })
         } else if moved {
             Progress::Moved
         } else {
@@ -102,9 +109,13 @@ impl Sending {
     }
 
     /// Does a step of merging what has arrived, and says whether there was any.
-    fn merge(&mut self, members: &Members, shelf: &mut Shelf) -> Result<bool> {
-        let Some((&(id, _), pile)) = self.piles.iter_mut().find(|(_, pile)| pile.has_work()) else { return Ok(false) };
-        members.attempt(id, || Ok(pile.work()), shelf)?;
+    fn merge(&mut self, members: &Members, arrangements: &mut Arrangements) -> Result<bool> {
+        let Some((&(id, _), merge_buffer)) =
+            self.merge_buffers.iter_mut().find(|(_, merge_buffer)| merge_buffer.has_work())
+        else {
+            return Ok(false);
+        };
+        members.attempt(id, || Ok(merge_buffer.work()), arrangements)?;
         Ok(true)
     }
 
@@ -112,7 +123,7 @@ impl Sending {
         &mut self,
         members: &Members,
         allowance: &mut Allowance,
-        shelf: &mut Shelf,
+        arrangements: &mut Arrangements,
         links: &Links,
     ) -> Result<bool> {
         let Some((id, job)) = self.jobs.front_mut() else { return Ok(false) };
@@ -126,23 +137,23 @@ impl Sending {
         };
         let is_allowed =
             |view: &Shards| view.program.is_table() || allowance.updates(members.is_behind(id)).is_some_and(fits);
-        let going = members.shards(id, shelf).is_some_and(is_allowed);
+        let going = members.shards(id, arrangements).is_some_and(is_allowed);
         let cost_before = job.read_updates;
-        match going.then(|| members.attempt(id, || job.step(), shelf)).transpose()?.flatten() {
+        match going.then(|| members.attempt(id, || job.step(), arrangements)).transpose()?.flatten() {
             Some(sorted) => {
-                shelf[id].work_updates += (job.read_updates - cost_before) as u64;
+                arrangements[id].work_updates += (job.read_updates - cost_before) as u64;
                 if let Some((part, batch)) = sorted {
-                    shelf[id].computed_updates += batch.len() as u64;
+                    arrangements[id].computed_updates += batch.len() as u64;
                     self.shuffle.push((id, part), batch, links);
                 }
                 if job.is_done() {
                     let hot = job.hot_keys(links.workers, self.tuning.hot_updates);
-                    self.shuffle.note.hot.extend(hot.into_iter().map(|place| (id, place)));
+                    self.shuffle.stage_summary.hot.extend(hot.into_iter().map(|key_hash| (id, key_hash)));
                     self.end_job();
                 }
             }
             None => {
-                self.shuffle.note.left.insert(id);
+                self.shuffle.stage_summary.left.insert(id);
                 self.end_job();
             }
         }
@@ -156,27 +167,35 @@ impl Sending {
 
 impl Landing {
     /// Does a step of merging or reducing, and says whether there was any.
-    pub fn step(&mut self, members: &Members, allowance: &mut Allowance, shelf: &mut Shelf) -> Result<bool> {
+    pub fn step(
+        &mut self,
+        members: &Members,
+        allowance: &mut Allowance,
+        arrangements: &mut Arrangements,
+    ) -> Result<bool> {
         if let Some((id, reduction)) = self.reduction.take() {
-            if members.shards(id, shelf).is_some() {
+            if members.shards(id, arrangements).is_some() {
                 observer::turn_to(id);
-                self.reduce(id, reduction, members, allowance, shelf)?;
+                self.reduce(id, reduction, members, allowance, arrangements)?;
             }
             return Ok(true);
         }
-        let Some((target @ (id, part), mut pile)) = self.piles.pop_first() else { return Ok(false) };
-        let Some(span) = members.span(id, shelf) else { return Ok(true) };
+        let Some((target @ (id, part), mut merge_buffer)) = self.merge_buffers.pop_first() else { return Ok(false) };
+        let Some(span) = members.span(id, arrangements) else { return Ok(true) };
         allowance.turn_to(members.is_behind(id));
         let is_staging = members.passes.as_ref().is_some_and(Passes::is_staging);
-        let staged = shelf[id].program.staged.filter(|_| is_staging && part == Part::ROWS);
-        let Some(closed) = members.attempt(id, || Ok(pile.close()), shelf)? else { return Ok(true) };
-        match (closed, shelf[id].program.method.clone()) {
-            (Some(batch), _) if staged.is_some() => self.land((id, staged.unwrap_or(part)), batch, shelf),
+        let staged = arrangements[id].program.staged.filter(|_| is_staging && part == Part::ROWS);
+        let Some(closed) = members.attempt(id, || Ok(merge_buffer.close()), arrangements)? else { return Ok(true) };
+        match (closed, arrangements[id].program.method.clone()) {
+            (Some(batch), _) if staged.is_some() => self.land((id, staged.unwrap_or(part)), batch, arrangements),
             (Some(batch), Some(method)) if part == Part::ROWS => {
-                self.reduction = Some((id, Reduction::new(&method, batch, span, &self.note.aliases, &mut shelf[id])));
+                self.reduction = Some((
+                    id,
+                    Reduction::new(&method, batch, span, &self.stage_summary.aliases, &mut arrangements[id]),
+                ));
             }
-            (Some(batch), _) => self.land(target, batch, shelf),
-            (None, _) => drop(self.piles.insert(target, pile)),
+            (Some(batch), _) => self.land(target, batch, arrangements),
+            (None, _) => drop(self.merge_buffers.insert(target, merge_buffer)),
         }
         Ok(true)
     }
@@ -187,15 +206,17 @@ impl Landing {
         mut reduction: Reduction,
         members: &Members,
         allowance: &mut Allowance,
-        shelf: &mut Shelf,
+        arrangements: &mut Arrangements,
     ) -> Result<()> {
         allowance.turn_to(members.is_behind(id));
         let cost_before = reduction.read_updates();
-        let outcome = members.attempt(id, || reduction.step(), shelf)?;
-        shelf[id].work_updates += (reduction.read_updates() - cost_before) as u64;
-        let may_overrun = shelf[id].program.method.as_ref().is_some_and(Method::is_unbounded);
+        let outcome = members.attempt(id, || reduction.step(), arrangements)?;
+        arrangements[id].work_updates += (reduction.read_updates() - cost_before) as u64;
+        let may_overrun = arrangements[id].program.method.as_ref().is_some_and(Method::is_unbounded);
         match outcome {
-            Some(Some(batches)) => batches.into_iter().for_each(|(part, batch)| self.land((id, part), batch, shelf)),
+            Some(Some(batches)) => {
+                batches.into_iter().for_each(|(part, batch)| self.land((id, part), batch, arrangements))
+            }
             Some(None) if may_overrun && Some(reduction.read_updates()) > allowance.updates(members.is_behind(id)) => {
                 self.overran.insert(id);
             }
@@ -210,10 +231,10 @@ impl Landing {
         self.reduction.as_ref().map(|(id, reduction)| (*id, reduction.size_bytes()))
     }
 
-    fn land(&mut self, (id, part): Target, batch: Batch, shelf: &mut Shelf) {
-        if shelf[id].program.is_table() && !batch.is_empty() {
+    fn land(&mut self, (id, part): Target, batch: Batch, arrangements: &mut Arrangements) {
+        if arrangements[id].program.is_table() && !batch.is_empty() {
             self.tables.push((SpineId::new(id, part), batch.clone()));
         }
-        shelf[id].push(part, batch);
+        arrangements[id].push(part, batch);
     }
 }

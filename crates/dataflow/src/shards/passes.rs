@@ -1,13 +1,13 @@
-//! What passes do to a view's spines. Between passes those hold exactly what the view's gaps say.
+//! What passes do to a view's spines. Between passes those hold exactly what the view's backfills say.
 
-use trace::{PlaceSet, Spine, Time};
+use trace::{HashRanges, Spine, Time};
 
 use super::{FUEL_PER_UPDATE, Part, Shards};
-use crate::gaps::{Gaps, Pass, Work};
+use crate::backfills::{Backfills, Pass, Work};
 
 impl Shards {
-    /// Takes in what a pass has made, in which the workers `covered` some places, and which leaves `gaps`.
-    pub fn end_pass(&mut self, pass: &Pass, covered: &PlaceSet, gaps: Gaps, frontier: Time) {
+    /// Takes in what a pass has made, in which the workers `covered` some key hashes, and which leaves `backfills`.
+    pub fn end_pass(&mut self, pass: &Pass, covered: &HashRanges, backfills: Backfills, frontier: Time) {
         let owed = if pass.from.complete_through().is_some() { &mut self.owed } else { &mut self.owed_by_build };
         owed.0 += self.pending.iter().map(|(_, batch)| batch.len() * FUEL_PER_UPDATE).sum::<usize>();
         std::mem::take(&mut self.pending).into_iter().for_each(|(part, batch)| self.push_merged(part, batch));
@@ -18,7 +18,7 @@ impl Shards {
             self.built_at = frontier;
         }
         self.frontier = Some(frontier);
-        self.gaps = gaps;
+        self.backfills = backfills;
     }
 
     pub fn staged_updates(&self) -> usize {
@@ -33,21 +33,25 @@ impl Shards {
     /// That, and what it holds of scans that are part of the way through.
     pub fn unfinished_bytes(&self) -> usize {
         let mut bytes = self.pending_bytes();
-        for (places, after) in self.gaps.scans() {
+        for (key_hashes, after) in self.backfills.scans() {
             for spine in self.spines.iter().map(Spine::snapshot) {
-                bytes += places.ranges().iter().map(|&range| spine.bytes_within(range, after)).sum::<usize>();
+                bytes += key_hashes.ranges().iter().map(|&range| spine.bytes_within(range, after)).sum::<usize>();
             }
         }
         bytes
     }
 
-    /// Discards what is later than `after` at some places.
-    pub fn pop_within(&mut self, places: &PlaceSet, after: Time) {
+    /// Discards what is later than `after` at some key hashes.
+    pub fn pop_within(&mut self, key_hashes: &HashRanges, after: Time) {
         self.note_change(Part::ERRORS);
         for spine in &mut self.spines {
             let snapshot = spine.snapshot();
-            spine.retain(&places.complement());
-            places.ranges().iter().flat_map(|&range| snapshot.batches(range, after)).for_each(|it| spine.inherit(it));
+            spine.retain(&key_hashes.complement());
+            key_hashes
+                .ranges()
+                .iter()
+                .flat_map(|&range| snapshot.batches(range, after))
+                .for_each(|it| spine.inherit(it));
         }
     }
 }

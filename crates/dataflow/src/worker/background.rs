@@ -1,4 +1,4 @@
-//! The rounds that build views, rebuild their missing places and catch them up, outside the tick.
+//! The rounds that build views, rebuild their missing key hashes and catch them up, outside the tick.
 //!
 //! Each view has a round of its own, so one that is slow holds up only those that read it. All workers schedule the
 //! same rounds under the same numbers, and each starts one once it has finished those of the view's inputs.
@@ -18,7 +18,7 @@ use crate::fault::Result;
 use crate::linear::Clock;
 use crate::plan::ArrangementId;
 use crate::round::{Links, Progress, Round};
-use crate::shards::{Shelf, Standing};
+use crate::shards::{Arrangements, ViewState};
 
 /// Each round that computes holds a sorter and its unsent frames, some 10 MB. It takes this many slow views at once to
 /// hold up another.
@@ -74,9 +74,11 @@ impl Background {
     }
 
     /// When each round began that is part of the way through its passes, and whether it is a build.
-    pub fn unfinished(&self, shelf: &Shelf) -> impl Iterator<Item = (Time, bool)> {
-        let gaps = |task: &Task| shelf.get(task.view).map(|view| &view.gaps).filter(|gaps| !gaps.is_empty());
-        self.tasks.iter().filter_map(move |task| Some((task.began, gaps(task)?.is_building())))
+    pub fn unfinished(&self, arrangements: &Arrangements) -> impl Iterator<Item = (Time, bool)> {
+        let backfills = |task: &Task| {
+            arrangements.get(task.view).map(|view| &view.backfills).filter(|backfills| !backfills.is_empty())
+        };
+        self.tasks.iter().filter_map(move |task| Some((task.began, backfills(task)?.is_building())))
     }
 
     /// Whether a round that the generation began with is unfinished.
@@ -85,27 +87,34 @@ impl Background {
     }
 
     /// Schedules the rounds that a generation begins with.
-    pub fn rebuild(&mut self, start: Time, tuning: Tuning, shelf: &mut Shelf) {
+    pub fn rebuild(&mut self, start: Time, tuning: Tuning, arrangements: &mut Arrangements) {
         self.start = start;
-        self.schedule(start, &BTreeSet::new(), tuning, shelf);
+        self.schedule(start, &BTreeSet::new(), tuning, arrangements);
         self.tasks.iter_mut().for_each(|task| task.round.is_rebuild = true);
     }
 
     /// Schedules a round to `now` for each waiting view whose inputs get there, unless some worker is still `busy` with
-    /// its last. A view that has gaps first has those closed, as far as its other places reach.
-    pub fn schedule(&mut self, now: Time, busy: &BTreeSet<ArrangementId>, tuning: Tuning, shelf: &mut Shelf) {
+    /// its last. A view that has backfills first has those closed, as far as its other key hashes reach.
+    pub fn schedule(
+        &mut self,
+        now: Time,
+        busy: &BTreeSet<ArrangementId>,
+        tuning: Tuning,
+        arrangements: &mut Arrangements,
+    ) {
         let mut scheduled = BTreeMap::<ArrangementId, (u64, Time)>::new();
-        for view in shelf.order() {
-            let shards = &shelf[view];
-            if shards.standing != Standing::Waiting || busy.contains(&view) {
+        for view in arrangements.order() {
+            let shards = &arrangements[view];
+            if shards.view_state != ViewState::Waiting || busy.contains(&view) {
                 continue;
             }
             let inputs = &shards.program.inputs;
             let reaches_now = |input: &ArrangementId| {
-                shelf[*input].standing == Standing::Live || scheduled.get(input).is_some_and(|(_, upper)| *upper == now)
+                arrangements[*input].view_state == ViewState::Live
+                    || scheduled.get(input).is_some_and(|(_, upper)| *upper == now)
             };
             let upper = match shards.frontier {
-                Some(frontier) if !shards.gaps.is_empty() => frontier,
+                Some(frontier) if !shards.backfills.is_empty() => frontier,
                 _ if inputs.iter().all(reaches_now) => now,
                 _ => continue,
             };
@@ -114,9 +123,9 @@ impl Background {
             let number = self.scheduled;
             self.scheduled += 1;
             scheduled.insert(view, (number, upper));
-            shelf[view].standing = Standing::Background { since };
+            arrangements[view].view_state = ViewState::Background { since };
             let mut round = Round::new(RoundId::Background { number, pass: 0 }, upper, tuning);
-            round.members.add(view, shelf);
+            round.members.add(view, arrangements);
             self.tasks.push(Task { number, began: now, view, round, awaited, is_slow: false });
         }
     }
@@ -136,7 +145,13 @@ impl Background {
     }
 
     /// Does a step of the next round that can move, and says whether there was one.
-    pub fn step(&mut self, clock: Clock, is_tick_open: bool, shelf: &mut Shelf, links: &mut Links) -> Result<bool> {
+    pub fn step(
+        &mut self,
+        clock: Clock,
+        is_tick_open: bool,
+        arrangements: &mut Arrangements,
+        links: &mut Links,
+    ) -> Result<bool> {
         let mut with_jobs = (0..self.tasks.len()).filter(|&position| self.tasks[position].round.has_jobs());
         let first_held_back = with_jobs.nth(MAX_COMPUTING_ROUNDS).unwrap_or(usize::MAX);
         let has_time = !is_tick_open || self.long_steps_time < MAX_LONG_STEPS_TIME;
@@ -149,7 +164,7 @@ impl Background {
             let may_compute =
                 has_time && position < first_held_back && (!*is_slow || self.slow_resume_at <= self.ticks);
             let began = (may_compute && round.has_jobs()).then(clock);
-            let progress = round.step(may_compute, shelf, links)?;
+            let progress = round.step(may_compute, arrangements, links)?;
             let took = began.map_or(Duration::ZERO, |began| clock().saturating_sub(began));
             if is_tick_open && took > LONG_STEP {
                 self.long_steps_time += took;
@@ -161,20 +176,20 @@ impl Background {
             match progress {
                 Progress::Blocked => continue,
                 Progress::Moved => self.turn = position + 1,
-                Progress::Done(_) => self.finish(position, shelf),
+                Progress::Done(_) => self.finish(position, arrangements),
             }
             return Ok(true);
         }
         Ok(false)
     }
 
-    fn finish(&mut self, position: usize, shelf: &Shelf) {
+    fn finish(&mut self, position: usize, arrangements: &Arrangements) {
         let finished = self.tasks.remove(position).number;
         self.turn = position;
         for task in self.tasks.iter_mut().filter(|task| task.awaited.contains(&finished)) {
             task.awaited.retain(|round| *round != finished);
             if task.awaited.is_empty() {
-                task.round.members.follow_inputs(shelf);
+                task.round.members.follow_inputs(arrangements);
             }
         }
     }

@@ -5,7 +5,7 @@
 
 use trace::Batch;
 
-use crate::round::Note;
+use crate::round::StageSummary;
 use crate::saved::SpineId;
 
 /// Deriving views from so many updates takes a few milliseconds, which is less than an exchange among many machines.
@@ -26,14 +26,15 @@ impl Evenness {
         !self.was_uneven
     }
 
-    pub fn write(&self, note: &mut Note) {
-        note.was_input_uneven = self.was_uneven_here;
+    pub fn write(&self, stage_summary: &mut StageSummary) {
+        stage_summary.was_input_uneven = self.was_uneven_here;
     }
 
-    /// Learns from a tick's first note, and from what the tick added to this worker's shards of `tables`.
-    pub fn hear(&mut self, note: &Note, tables: &[(SpineId, Batch)]) {
+    /// Learns from a tick's first stage summary, and from what the tick added to this worker's shards of `tables`.
+    pub fn hear(&mut self, stage_summary: &StageSummary, tables: &[(SpineId, Batch)]) {
         let owned_updates: usize = tables.iter().map(|(_, batch)| batch.len()).sum();
-        self.was_uneven_here = note.input_updates > SMALL_INPUT_UPDATES + MAX_ADMITTED_PER_OWNED * owned_updates;
-        self.was_uneven = note.was_input_uneven;
+        self.was_uneven_here =
+            stage_summary.input_updates > SMALL_INPUT_UPDATES + MAX_ADMITTED_PER_OWNED * owned_updates;
+        self.was_uneven = stage_summary.was_input_uneven;
     }
 }

@@ -7,13 +7,13 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use trace::{Compaction, PlaceRange, PlaceSet, Read, Snapshot, Thrift, Time};
+use trace::{Compaction, CompactionMode, HashRange, HashRanges, Read, Snapshot, Time};
 
 use super::layout::{Fallback, Layout};
 use super::{Tuning, Worker};
 use crate::plan::ArrangementId;
 use crate::saved::SpineId;
-use crate::shards::{Part, Shards, Shelf};
+use crate::shards::{Arrangements, Part, Shards};
 
 /// Set in the number of a view's spine in a snapshot, and in no [`SpineId`].
 const VIEW_BIT: u64 = 1 << 63;
@@ -32,19 +32,20 @@ pub(super) struct CheckpointHold {
 }
 
 impl CheckpointHold {
-    pub fn time(&mut self, shelf: &Shelf, thrift: Thrift, tuning: Tuning) -> Time {
-        let is_short = thrift == Thrift::LastBytes;
-        if self.saved.take_if(|&mut saved| is_short || is_too_costly(saved, shelf, tuning)).is_some() {
+    pub fn time(&mut self, arrangements: &Arrangements, compaction_mode: CompactionMode, tuning: Tuning) -> Time {
+        let is_short = compaction_mode == CompactionMode::LastBytes;
+        if self.saved.take_if(|&mut saved| is_short || is_too_costly(saved, arrangements, tuning)).is_some() {
             self.lost = Some(if is_short { Fallback::MemoryShort } else { Fallback::HistoryTooLong });
         }
         self.saved.or(self.target).unwrap_or(Time::MAX)
     }
 }
 
-fn is_too_costly(saved: Time, shelf: &Shelf, tuning: Tuning) -> bool {
-    let spines = || shelf.iter().flat_map(|(_, shards)| shards.spines());
+fn is_too_costly(saved: Time, arrangements: &Arrangements, tuning: Tuning) -> bool {
+    let spines = || arrangements.iter().flat_map(|(_, shards)| shards.spines());
     // A build's batches have recent times and old ones together, and would count in full.
-    let older = shelf.iter().filter(|(_, shards)| shards.built_at <= saved).flat_map(|(_, shards)| shards.spines());
+    let older =
+        arrangements.iter().filter(|(_, shards)| shards.built_at <= saved).flat_map(|(_, shards)| shards.spines());
     let held_bytes: usize = older.map(|(_, spine)| spine.bytes_after(saved)).sum();
     let live_bytes: usize = spines().map(|(_, spine)| spine.stats().live_bytes).sum();
     // A count with no columns, such as that of the ticks, grows even while all is idle and no checkpoint falls due. Its
@@ -92,7 +93,7 @@ impl SavedViews {
 pub struct Image {
     through: Time,
     /// Those of which it has every row of every table.
-    places: PlaceSet,
+    key_hashes: HashRanges,
     arrangements: Vec<ArrangementImage>,
 }
 
@@ -138,7 +139,7 @@ impl Worker {
         }
         if target > saved && self.hold.target != Some(target) {
             // A run with times on both sides would be read for this increment, and again for the next.
-            self.shelf.order().into_iter().for_each(|id| self.shelf[id].set_boundary(target));
+            self.arrangements.order().into_iter().for_each(|id| self.arrangements[id].set_boundary(target));
         }
         self.hold.target = (target > saved).then_some(target);
     }
@@ -150,14 +151,14 @@ impl Worker {
             return None;
         }
         let mut arrangements = BTreeMap::new();
-        let needed = self.shelf.needed_since(Time::MAX, through, &self.trailing.times(through));
-        for id in self.shelf.order() {
-            let shards = &self.shelf[id];
+        let needed = self.arrangements.needed_since(Time::MAX, through, &self.lagging.times(through));
+        for id in self.arrangements.order() {
+            let shards = &self.arrangements[id];
             let is_readable = |time| {
                 shards.has_history_from(time)
                     && shards.program.inputs.iter().all(|input| arrangements.contains_key(input))
             };
-            let layout = match (shards.program.is_table(), Layout::of(shards, through, &self.shelf)) {
+            let layout = match (shards.program.is_table(), Layout::of(shards, through, &self.arrangements)) {
                 (true, _) if is_readable(through) && shards.is_complete_through(through) => None,
                 (true, _) => return None,
                 (false, Some(layout)) if is_readable(layout.earliest()) => Some(layout),
@@ -165,7 +166,7 @@ impl Worker {
             };
             arrangements.insert(id, ArrangementImage::of(id, shards, layout, needed[&id]));
         }
-        Some(Image { through, places: self.loaded.clone(), arrangements: arrangements.into_values().collect() })
+        Some(Image { through, key_hashes: self.loaded.clone(), arrangements: arrangements.into_values().collect() })
     }
 }
 
@@ -189,7 +190,7 @@ impl ArrangementImage {
     /// A spine's updates later than `after`, as three batches: those that no reader tells apart, the rest as far as the range
     /// is complete, and any beyond that. The first is by far the largest, has only one time, and is passed over by those
     /// who read recent changes.
-    fn batches(&self, spine: &SpineImage, range: PlaceRange, after: Option<Time>, through: Time) -> [Compaction; 3] {
+    fn batches(&self, spine: &SpineImage, range: HashRange, after: Option<Time>, through: Time) -> [Compaction; 3] {
         let through = self.layout.as_ref().map_or(through, |layout| layout.frontier);
         let complete = self.layout.as_ref().and_then(|layout| layout.complete_through(range)).unwrap_or(through);
         let floor = self.since.max(spine.snapshot.since()).max(after.unwrap_or(Time::MIN));
@@ -201,8 +202,8 @@ impl ArrangementImage {
 
 impl Image {
     /// Whether it has all of `range`. A snapshot replaces older ones, so one that lacked rows would lose them for good.
-    pub fn covers(&self, range: PlaceRange) -> bool {
-        self.places.covers(range)
+    pub fn covers(&self, range: HashRange) -> bool {
+        self.key_hashes.covers(range)
     }
 
     /// For a disk that has no room for them.
@@ -216,12 +217,12 @@ impl Image {
     }
 
     /// The arrangements that may have updates in `range` later than `after`.
-    pub fn changed(&self, range: PlaceRange, after: Time) -> impl Iterator<Item = ArrangementId> {
+    pub fn changed(&self, range: HashRange, after: Time) -> impl Iterator<Item = ArrangementId> {
         let has_changed = move |spine: &SpineImage| spine.snapshot.bytes_within(range, Some(after)) > 0;
         self.arrangements.iter().filter(move |it| it.spines.iter().any(has_changed)).map(|it| it.id)
     }
 
-    pub fn size(&self, range: PlaceRange, after: Time) -> ShardSize {
+    pub fn size(&self, range: HashRange, after: Time) -> ShardSize {
         let mut size = ShardSize::default();
         for arrangement in &self.arrangements {
             for SpineImage { snapshot, live_share, .. } in &arrangement.spines {
@@ -235,7 +236,7 @@ impl Image {
     }
 
     /// A base for `range`, or an increment on a `parent`: the snapshot of an earlier checkpoint that has those views.
-    pub fn plan_snapshot(&self, range: PlaceRange, parent: Option<(Time, &SavedViews)>) -> SnapshotPlan {
+    pub fn plan_snapshot(&self, range: HashRange, parent: Option<(Time, &SavedViews)>) -> SnapshotPlan {
         assert!(self.covers(range), "{range} would be saved without its rows");
         assert!(parent.is_none_or(|(after, _)| self.can_follow(after)), "the tables' changes are no longer known");
         let in_parent = parent.iter().flat_map(|(_, views)| &views.0);
@@ -275,8 +276,8 @@ mod tests {
 
     #[test]
     fn a_worker_that_has_thrown_its_rows_away_has_nothing_to_save() {
-        let mut worker = Worker { is_settled: true, loaded: PlaceSet::all(), ..Worker::default() };
-        assert!(worker.image(Time::MIN).is_some_and(|image| image.covers(PlaceRange::ALL)));
+        let mut worker = Worker { is_settled: true, loaded: HashRanges::all(), ..Worker::default() };
+        assert!(worker.image(Time::MIN).is_some_and(|image| image.covers(HashRange::ALL)));
         worker.clear();
         assert!(worker.image(Time::MIN).is_none());
     }

@@ -12,22 +12,22 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use trace::{PlaceRange, PlaceSet, Time};
+use trace::{HashRange, HashRanges, Time};
 
-use crate::gaps::Gaps;
+use crate::backfills::Backfills;
 use crate::hot::HotKeys;
-use crate::shards::{Shards, Shelf};
+use crate::shards::{Arrangements, Shards};
 
 /// All that decides what a view's spines hold, besides the committed tables. It identifies a build by its content, so
 /// it can be kept with a shard's spines, and compared with any other whatever generations lie between them.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Layout {
-    /// The committed time through which the spines are complete, except in the gaps.
+    /// The committed time through which the spines are complete, except in the backfills.
     pub frontier: Time,
-    pub gaps: Gaps,
+    pub backfills: Backfills,
     /// The view's own hot keys, up to the frontier.
     pub hot: HotKeys,
-    /// Those of each input. They decide where its guests lie, and which rows a scan of some places has met.
+    /// Those of each input. They decide where its broadcast rows lie, and which rows a scan of some key hashes has met.
     inputs: Vec<HotKeys>,
     /// The program that computed it, unless several had a part.
     program: Option<u64>,
@@ -35,21 +35,27 @@ pub(crate) struct Layout {
 
 impl Layout {
     /// That of a view's spines when they are cut at the committed time `start`, unless they are of no use.
-    pub fn of(view: &Shards, start: Time, shelf: &Shelf) -> Option<Layout> {
+    pub fn of(view: &Shards, start: Time, arrangements: &Arrangements) -> Option<Layout> {
         let frontier = view.frontier.filter(|_| view.fault.is_none())?.min(start);
         let hot = view.hot.between(Time::MIN, frontier);
-        let inputs = input_keys(view, frontier, shelf);
-        Some(Layout { frontier, gaps: view.gaps.cut(frontier), hot, inputs, program: shelf.common_program })
+        let inputs = input_keys(view, frontier, arrangements);
+        Some(Layout {
+            frontier,
+            backfills: view.backfills.cut(frontier),
+            hot,
+            inputs,
+            program: arrangements.common_program,
+        })
     }
 
     /// The time from which the inputs' history is needed to go on.
     pub fn earliest(&self) -> Time {
-        self.gaps.earliest(self.frontier)
+        self.backfills.earliest(self.frontier)
     }
 
     /// The time through which all of `range` is complete.
-    pub fn complete_through(&self, range: PlaceRange) -> Option<Time> {
-        self.gaps.reaches(&range.into(), self.frontier).iter().map(|(reach, _)| reach.complete_through()).min()?
+    pub fn complete_through(&self, range: HashRange) -> Option<Time> {
+        self.backfills.reaches(&range.into(), self.frontier).iter().map(|(reach, _)| reach.complete_through()).min()?
     }
 
     /// Whether it laid the view out as `other` did, as far as both go. Both must have forgotten the same.
@@ -59,21 +65,21 @@ impl Layout {
     }
 
     /// Whether the view's inputs, which are settled and readable from `since`, are still those that it was made from.
-    fn fits_inputs(&self, view: &Shards, since: Time, shelf: &Shelf) -> bool {
+    fn fits_inputs(&self, view: &Shards, since: Time, arrangements: &Arrangements) -> bool {
         let recent = |mut all: Vec<HotKeys>| {
             all.iter_mut().for_each(|keys| keys.forget(since));
             all
         };
-        view.program.inputs.iter().all(|input| shelf[*input].frontier >= Some(self.frontier))
-            && recent(self.inputs.clone()) == recent(input_keys(view, self.frontier, shelf))
+        view.program.inputs.iter().all(|input| arrangements[*input].frontier >= Some(self.frontier))
+            && recent(self.inputs.clone()) == recent(input_keys(view, self.frontier, arrangements))
     }
 }
 
-fn input_keys(view: &Shards, through: Time, shelf: &Shelf) -> Vec<HotKeys> {
-    view.program.inputs.iter().map(|input| shelf[*input].hot.between(Time::MIN, through)).collect()
+fn input_keys(view: &Shards, through: Time, arrangements: &Arrangements) -> Vec<HotKeys> {
+    view.program.inputs.iter().map(|input| arrangements[*input].hot.between(Time::MIN, through)).collect()
 }
 
-/// Why some places of a view are computed from its inputs' rows. Where there are several reasons, the last is given.
+/// Why some key hashes of a view are computed from its inputs' rows. Where there are several reasons, the last is given.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Fallback {
     NotSaved,
@@ -99,13 +105,13 @@ impl fmt::Display for Fallback {
     }
 }
 
-/// What workers have of one view: the places of each layout.
+/// What workers have of one view: the key hashes of each layout.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Holdings {
     /// What they have kept in memory.
-    pub kept: BTreeMap<Layout, PlaceSet>,
-    /// What they have of the other places, from snapshots.
-    pub offered: BTreeMap<Layout, PlaceSet>,
+    pub kept: BTreeMap<Layout, HashRanges>,
+    /// What they have of the other key hashes, from snapshots.
+    pub offered: BTreeMap<Layout, HashRanges>,
     /// The latest time before which one of them has merged any of its spines. A reducer's state keeps the least history.
     pub state_since: Time,
 }
@@ -114,18 +120,18 @@ pub(crate) struct Holdings {
 pub(super) struct Assembly {
     /// `None` if nothing is of use.
     pub layout: Option<Layout>,
-    /// The places that have updates beyond what the layout says, each with the time after which those are.
-    pub cuts: Vec<(PlaceSet, Time)>,
-    /// Why the places that hold nothing do, if there are any.
+    /// The key hashes that have updates beyond what the layout says, each with the time after which those are.
+    pub cuts: Vec<(HashRanges, Time)>,
+    /// Why the key hashes that hold nothing do, if there are any.
     pub fallback: Fallback,
 }
 
 impl Holdings {
     pub fn merge(mut self, other: Holdings) -> Holdings {
         for (own, other) in [(&mut self.kept, other.kept), (&mut self.offered, other.offered)] {
-            for (layout, places) in other {
+            for (layout, key_hashes) in other {
                 let known = own.entry(layout).or_default();
-                *known = known.union(&places);
+                *known = known.union(&key_hashes);
             }
         }
         Holdings { state_since: self.state_since.max(other.state_since), ..self }
@@ -133,18 +139,18 @@ impl Holdings {
 
     /// Puts together all that fits what is kept, or else the latest snapshots. Every worker has the view's own history
     /// from `own_since`, and that of its inputs too from `since`.
-    pub(super) fn assemble(self, view: &Shards, own_since: Time, since: Time, shelf: &Shelf) -> Assembly {
+    pub(super) fn assemble(self, view: &Shards, own_since: Time, since: Time, arrangements: &Arrangements) -> Assembly {
         let mut fallback = Fallback::NotSaved;
         let earliest_usable = since.max(self.state_since);
         let mut furthest: Option<Layout> = None;
         let mut parts = Vec::new();
-        for (mut layout, places) in self.kept.into_iter().rev().chain(self.offered.into_iter().rev()) {
+        for (mut layout, key_hashes) in self.kept.into_iter().rev().chain(self.offered.into_iter().rev()) {
             layout.hot.forget(own_since);
-            let misfit = if shelf.common_program.is_some() && layout.program != shelf.common_program {
+            let misfit = if arrangements.common_program.is_some() && layout.program != arrangements.common_program {
                 Some(Fallback::OtherProgram)
             } else if layout.frontier < earliest_usable {
                 Some(Fallback::HistoryMerged)
-            } else if !layout.fits_inputs(view, since, shelf) {
+            } else if !layout.fits_inputs(view, since, arrangements) {
                 Some(Fallback::InputRecomputed)
             } else {
                 furthest.as_ref().filter(|it| !it.agrees_with(&layout)).map(|_| Fallback::LayoutsDiffer)
@@ -153,10 +159,10 @@ impl Holdings {
                 fallback = fallback.max(misfit);
                 continue;
             }
-            for (reach, places) in layout.gaps.reaches(&places, layout.frontier) {
+            for (reach, key_hashes) in layout.backfills.reaches(&key_hashes, layout.frontier) {
                 match reach.needs_history_from() {
                     Some(time) if time < earliest_usable => fallback = fallback.max(Fallback::HistoryMerged),
-                    Some(_) => parts.push((reach, places)),
+                    Some(_) => parts.push((reach, key_hashes)),
                     None => {}
                 }
             }
@@ -167,7 +173,7 @@ impl Holdings {
         let Some(furthest) = furthest.filter(|_| !parts.is_empty()) else {
             return Assembly { layout: None, cuts: Vec::new(), fallback };
         };
-        let (gaps, cuts) = Gaps::of(parts, furthest.frontier);
-        Assembly { layout: Some(Layout { gaps, ..furthest }), cuts, fallback }
+        let (backfills, cuts) = Backfills::of(parts, furthest.frontier);
+        Assembly { layout: Some(Layout { backfills, ..furthest }), cuts, fallback }
     }
 }

@@ -1,28 +1,28 @@
 //! Decides, in a generation's first exchange, what the workers' state is still good for.
 //!
 //! Workers come to a generation with different pasts: one was in the last, one missed it, one has nothing. Each says
-//! what it has of every view, in memory and in snapshots, and all put that together alike (`layout`). Every place keeps
+//! what it has of every view, in memory and in snapshots, and all put that together alike (`layout`). Every key hash keeps
 //! what it has reached, so a round that some had finished and others had not loses nothing. A table's hot keys have one
 //! source, the record that is saved with it.
 //!
-//! Nothing that a worker remembers outlives this exchange unless the merged note confirms it, so all leave it with the
-//! same hot keys, frontiers and standings.
+//! Nothing that a worker remembers outlives this exchange unless the merged stage summary confirms it, so all leave it with the
+//! same hot keys, frontiers and view states.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use trace::{Batch, PlaceSet, Time};
+use trace::{Batch, HashRanges, Time};
 
+use super::lagging::LaggingHolds;
 use super::layout::{Assembly, Fallback, Holdings, Layout};
-use super::trailing::TrailingHolds;
+use crate::backfills::Reach;
 use crate::fault::Result;
-use crate::gaps::Reach;
 use crate::hot;
 use crate::plan::ArrangementId;
-use crate::round::Note;
-use crate::shards::{Part, Shards, Shelf, Standing};
+use crate::round::StageSummary;
+use crate::shards::{Arrangements, Part, Shards, ViewState};
 
-/// A view of which a generation must compute some places from its inputs' rows.
+/// A view of which a generation must compute some key hashes from its inputs' rows.
 #[derive(Clone, Copy, Debug)]
 pub struct Recomputation {
     pub view: ArrangementId,
@@ -31,47 +31,49 @@ pub struct Recomputation {
     pub built_share: f64,
 }
 
-/// Some places of a view that come from snapshots. They stay out of its spines until their layout is agreed.
+/// Some key hashes of a view that come from snapshots. They stay out of its spines until their layout is agreed.
 pub(super) struct Offer {
     pub layout: Layout,
     pub since: Time,
-    pub places: PlaceSet,
+    pub key_hashes: HashRanges,
     pub batches: Vec<(Part, Batch)>,
 }
 
 /// What one worker brings to a generation's first exchange.
 #[derive(Default)]
 pub(super) struct Recovery {
-    /// For each view of which it has kept some places: their layout, and which they are.
-    kept: BTreeMap<ArrangementId, (Layout, PlaceSet)>,
+    /// For each view of which it has kept some key hashes: their layout, and which they are.
+    kept: BTreeMap<ArrangementId, (Layout, HashRanges)>,
     offers: BTreeMap<ArrangementId, Vec<Offer>>,
-    /// Whether any of its tables' places came from memory, with the `since` that readers hold.
+    /// Whether any of its tables' key hashes came from memory, with the `since` that readers hold.
     knows_holds: bool,
 }
 
 impl Recovery {
-    /// Takes the views back to the committed time `start`, and to what they have of the places `kept`.
-    pub fn begin(start: Time, kept: &PlaceSet, shelf: &mut Shelf) -> Recovery {
+    /// Takes the views back to the committed time `start`, and to what they have of the key hashes `kept`.
+    pub fn begin(start: Time, kept: &HashRanges, arrangements: &mut Arrangements) -> Recovery {
         let mut recovery = Recovery { knows_holds: !kept.is_empty(), ..Recovery::default() };
-        for id in views(shelf) {
-            let places = kept.difference(&shelf[id].gaps.lost());
-            let has_inputs = inputs_are_built(id, shelf);
-            shelf[id].failure = None;
-            match Layout::of(&shelf[id], start, shelf).filter(|_| has_inputs && !places.is_empty()) {
+        for id in views(arrangements) {
+            let key_hashes = kept.difference(&arrangements[id].backfills.lost());
+            let has_inputs = inputs_are_built(id, arrangements);
+            arrangements[id].failure = None;
+            match Layout::of(&arrangements[id], start, arrangements).filter(|_| has_inputs && !key_hashes.is_empty()) {
                 Some(layout) => {
-                    shelf[id].cut(layout.frontier, &places);
-                    shelf[id].gaps.set(&places.complement(), Reach::Nothing, layout.frontier);
-                    recovery.kept.insert(id, (layout, places));
+                    arrangements[id].cut(layout.frontier, &key_hashes);
+                    arrangements[id].backfills.set(&key_hashes.complement(), Reach::Nothing, layout.frontier);
+                    recovery.kept.insert(id, (layout, key_hashes));
                 }
-                None => shelf.reset(id),
+                None => arrangements.reset(id),
             }
         }
         recovery
     }
 
-    /// The worker's places that it has not kept of a view.
-    pub fn lacking(&self, view: ArrangementId, shelf: &Shelf) -> PlaceSet {
-        self.kept.get(&view).map_or_else(|| PlaceSet::clone(&shelf.owned), |(_, kept)| shelf.owned.difference(kept))
+    /// The worker's key hashes that it has not kept of a view.
+    pub fn lacking(&self, view: ArrangementId, arrangements: &Arrangements) -> HashRanges {
+        self.kept
+            .get(&view)
+            .map_or_else(|| HashRanges::clone(&arrangements.owned), |(_, kept)| arrangements.owned.difference(kept))
     }
 
     pub fn offer(&mut self, view: ArrangementId, offer: Offer) {
@@ -84,107 +86,116 @@ impl Recovery {
         self.offers.iter().map(|(id, offers)| (*id, earliest(offers))).filter(|(_, time)| *time < since).collect()
     }
 
-    /// Puts what this worker has in the first note. `since` is how far back it would have history if it knew no better,
+    /// Puts what this worker has in the first stage summary. `since` is how far back it would have history if it knew no better,
     /// and but for the readers' `held` times.
     pub fn write(
         &self,
-        note: &mut Note,
+        stage_summary: &mut StageSummary,
         start: Time,
         since: Time,
         mut held: BTreeMap<ArrangementId, Time>,
-        shelf: &Shelf,
+        arrangements: &Arrangements,
     ) -> Result<()> {
-        let trailing = self.offered_before(since);
-        for (&id, &time) in &trailing {
+        let lagging = self.offered_before(since);
+        for (&id, &time) in &lagging {
             held.entry(id).and_modify(|other| *other = time.min(*other)).or_insert(time);
         }
-        note.kept_since = match self.knows_holds {
-            true => shelf.iter().map(|(id, shards)| (id, shards.since())).collect(),
-            false => shelf.needed_since(start, since, &held),
+        stage_summary.kept_since = match self.knows_holds {
+            true => arrangements.iter().map(|(id, shards)| (id, shards.since())).collect(),
+            false => arrangements.needed_since(start, since, &held),
         };
         // Which checkpoint they are of is not known here, so they count as one at the start.
-        let mut holds = TrailingHolds(std::mem::take(&mut note.saved_times));
-        trailing.into_iter().for_each(|(id, time)| holds.add(start, id, time));
-        note.saved_times = holds.0;
-        for (id, shards) in shelf.iter() {
+        let mut holds = LaggingHolds(std::mem::take(&mut stage_summary.saved_times));
+        lagging.into_iter().for_each(|(id, time)| holds.add(start, id, time));
+        stage_summary.saved_times = holds.0;
+        for (id, shards) in arrangements.iter() {
             let offers = self.offers.get(&id).map_or(&[][..], Vec::as_slice);
-            note.latest_since.insert(id, offers.iter().map(|offer| offer.since).fold(shards.since(), Time::max));
+            stage_summary
+                .latest_since
+                .insert(id, offers.iter().map(|offer| offer.since).fold(shards.since(), Time::max));
             if !shards.program.is_table() {
                 let kept = self.kept.get(&id).cloned().into_iter().collect();
-                let offered = offers.iter().map(|offer| (offer.layout.clone(), offer.places.clone())).collect();
+                let offered = offers.iter().map(|offer| (offer.layout.clone(), offer.key_hashes.clone())).collect();
                 let state_since = shards.spines().map(|(_, spine)| spine.since()).fold(Time::MIN, Time::max);
-                note.holdings.insert(id, Holdings { kept, offered, state_since });
+                stage_summary.holdings.insert(id, Holdings { kept, offered, state_since });
             } else if shards.program.may_spread {
-                // The record is at one place, so only its owner has anything to say.
-                let spells = hot::record::read(&shards.snapshot(Part::SPELLS), start)?;
-                note.spells.extend((!spells.is_empty()).then_some((id, spells)));
+                // The record is at one key hash, so only its owner has anything to say.
+                let splits = hot::record::read(&shards.snapshot(Part::SPLITS), start)?;
+                stage_summary.splits.extend((!splits.is_empty()).then_some((id, splits)));
             }
         }
         Ok(())
     }
 
-    /// Gives every arrangement the hot keys, the frontier and the standing that follow from the merged note.
-    pub fn settle(mut self, mut note: Note, start: Time, shelf: &mut Shelf) -> Vec<Recomputation> {
+    /// Gives every arrangement the hot keys, the frontier and the view state that follow from the merged stage summary.
+    pub fn settle(
+        mut self,
+        mut stage_summary: StageSummary,
+        start: Time,
+        arrangements: &mut Arrangements,
+    ) -> Vec<Recomputation> {
         let mut recomputations = Vec::new();
-        shelf.common_program = note.programs.first().copied().filter(|_| note.programs.len() == 1);
+        arrangements.common_program =
+            stage_summary.programs.first().copied().filter(|_| stage_summary.programs.len() == 1);
         // For each arrangement, the time from which every worker can read it and all that it is made from.
         let mut readable = BTreeMap::new();
-        for id in shelf.order() {
-            let [wanted, latest] =
-                [&note.kept_since, &note.latest_since].map(|times| times.get(&id).copied().unwrap_or(Time::MIN));
-            let program = shelf[id].program.clone();
+        for id in arrangements.order() {
+            let [wanted, latest] = [&stage_summary.kept_since, &stage_summary.latest_since]
+                .map(|times| times.get(&id).copied().unwrap_or(Time::MIN));
+            let program = arrangements[id].program.clone();
             if program.is_table() {
-                shelf[id].set_since(wanted);
+                arrangements[id].set_since(wanted);
                 if program.may_spread {
-                    // The record forgets spells along with its history, so no worker may keep the table for longer.
-                    shelf[id].set_since(latest);
-                    shelf[id].hot = Arc::new(note.spells.remove(&id).unwrap_or_default());
+                    // The record forgets splits along with its history, so no worker may keep the table for longer.
+                    arrangements[id].set_since(latest);
+                    arrangements[id].hot = Arc::new(stage_summary.splits.remove(&id).unwrap_or_default());
                 }
                 readable.insert(id, latest.max(wanted));
                 continue;
             }
             let since = program.inputs.iter().map(|input| readable[input]).fold(latest, Time::max);
             readable.insert(id, since);
-            let holdings = note.holdings.remove(&id).unwrap_or_default();
-            let Assembly { layout, cuts, fallback } = holdings.assemble(&shelf[id], latest, since, shelf);
-            if layout.as_ref().is_none_or(|layout| !layout.gaps.lost().is_empty()) {
-                let why = note.history_lost.filter(|_| fallback == Fallback::HistoryMerged).unwrap_or(fallback);
-                let built_share = layout.as_ref().map_or(0.0, |layout| layout.gaps.built_share());
+            let holdings = stage_summary.holdings.remove(&id).unwrap_or_default();
+            let Assembly { layout, cuts, fallback } = holdings.assemble(&arrangements[id], latest, since, arrangements);
+            if layout.as_ref().is_none_or(|layout| !layout.backfills.lost().is_empty()) {
+                let why =
+                    stage_summary.history_lost.filter(|_| fallback == Fallback::HistoryMerged).unwrap_or(fallback);
+                let built_share = layout.as_ref().map_or(0.0, |layout| layout.backfills.built_share());
                 recomputations.push(Recomputation { view: id, why, built_share });
             }
             match layout {
                 Some(layout) => {
-                    keep(&mut shelf[id], layout, self.offers.remove(&id).unwrap_or_default(), start);
-                    cuts.iter().for_each(|(places, after)| shelf[id].pop_within(places, *after));
-                    shelf[id].set_since(latest);
+                    keep(&mut arrangements[id], layout, self.offers.remove(&id).unwrap_or_default(), start);
+                    cuts.iter().for_each(|(key_hashes, after)| arrangements[id].pop_within(key_hashes, *after));
+                    arrangements[id].set_since(latest);
                 }
                 None => {
-                    shelf.reset(id);
-                    shelf[id].set_since(wanted);
+                    arrangements.reset(id);
+                    arrangements[id].set_since(wanted);
                 }
             }
-            let is_current = shelf[id].is_complete_through(start)
-                && program.inputs.iter().all(|input| shelf[*input].standing == Standing::Live);
-            shelf[id].standing = if is_current { Standing::Live } else { Standing::Waiting };
+            let is_current = arrangements[id].is_complete_through(start)
+                && program.inputs.iter().all(|input| arrangements[*input].view_state == ViewState::Live);
+            arrangements[id].view_state = if is_current { ViewState::Live } else { ViewState::Waiting };
         }
         recomputations
     }
 }
 
 /// Every view, after all that it reads.
-fn views(shelf: &Shelf) -> Vec<ArrangementId> {
-    shelf.order().into_iter().filter(|id| !shelf[*id].program.is_table()).collect()
+fn views(arrangements: &Arrangements) -> Vec<ArrangementId> {
+    arrangements.order().into_iter().filter(|id| !arrangements[*id].program.is_table()).collect()
 }
 
-/// A view's guests lie where its inputs' hot keys say, so it is of no use once an input has been emptied.
-fn inputs_are_built(view: ArrangementId, shelf: &Shelf) -> bool {
-    shelf[view].program.inputs.iter().all(|input| shelf[*input].frontier.is_some())
+/// A view's broadcast rows lie where its inputs' hot keys say, so it is of no use once an input has been emptied.
+fn inputs_are_built(view: ArrangementId, arrangements: &Arrangements) -> bool {
+    arrangements[view].program.inputs.iter().all(|input| arrangements[*input].frontier.is_some())
 }
 
-/// Gives a view the agreed `layout`, and those of its own places and of the `offers` that are part of that.
+/// Gives a view the agreed `layout`, and those of its own key hashes and of the `offers` that are part of that.
 fn keep(view: &mut Shards, layout: Layout, offers: Vec<Offer>, start: Time) {
-    let lost = layout.gaps.lost();
-    for offer in offers.into_iter().filter(|offer| !offer.places.difference(&lost).is_empty()) {
+    let lost = layout.backfills.lost();
+    for offer in offers.into_iter().filter(|offer| !offer.key_hashes.difference(&lost).is_empty()) {
         offer.batches.into_iter().for_each(|(part, batch)| view.inherit(part, batch));
     }
     if !lost.is_empty() {
@@ -193,5 +204,5 @@ fn keep(view: &mut Shards, layout: Layout, offers: Vec<Offer>, start: Time) {
     }
     view.frontier = Some(layout.frontier);
     view.hot = Arc::new(layout.hot);
-    view.gaps = layout.gaps;
+    view.backfills = layout.backfills;
 }

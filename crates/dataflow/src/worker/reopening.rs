@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 
 use trace::Time;
 
-use super::{Event, Worker, standings};
+use super::{Event, Worker, view_states};
 use crate::fault::Result;
 use crate::plan::ArrangementId;
 use crate::round::{Links, Progress, Round};
@@ -70,17 +70,17 @@ impl Worker {
             return Ok(None);
         };
         let Reopening { round, previous, phase, withheld, .. } = reopening;
-        let shelf = &mut self.shelf;
+        let arrangements = &mut self.arrangements;
         if *phase == Phase::Unasked {
-            round.reopen(*previous, shelf, &rounds.links);
+            round.reopen(*previous, arrangements, &rounds.links);
             *phase = Phase::Telling;
         }
-        match round.step(true, shelf, &mut rounds.links)? {
+        match round.step(true, arrangements, &mut rounds.links)? {
             Progress::Blocked => return Ok(Some(false)),
             Progress::Moved => {}
             Progress::Done(_) if *phase == Phase::Telling => {
-                standings::leave_tick(round, shelf);
-                rounds.background.schedule(self.time, &rounds.in_background, self.tuning, shelf);
+                view_states::leave_tick(round, arrangements);
+                rounds.background.schedule(self.time, &rounds.in_background, self.tuning, arrangements);
                 rounds.background.end_tick(self.time, round.allowance.longest_step);
                 round.await_all(&rounds.links);
                 *phase = Phase::Confirming;

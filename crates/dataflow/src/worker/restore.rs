@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use trace::{Batch, Chunk, ChunkLoader, ChunkSource, ChunkSummary, PlaceRange, PlaceSet, Schema, Time};
+use trace::{Batch, Chunk, ChunkLoader, ChunkSource, ChunkSummary, HashRange, HashRanges, Schema, Time};
 
 use super::Worker;
 use super::image::{SavedView, SavedViews};
@@ -32,7 +32,7 @@ pub struct StoredBatch {
 /// What goes into one arrangement, from snapshots that agree on its layout.
 #[derive(Default)]
 struct Gathered {
-    places: PlaceSet,
+    key_hashes: HashRanges,
     since: Time,
     /// By the snapshots' checkpoint, the part, and whether there is more than one time. Different shards' batches of one
     /// kind are laid end to end, so that a spine gets no more runs for taking over many shards than for one.
@@ -43,7 +43,10 @@ impl Gathered {
     fn add(&mut self, through: Time, part: Part, batch: Batch) {
         let Some(first) = batch.chunks().first() else { return };
         let runs = self.runs.entry((through, part, batch.min_time() < batch.max_time())).or_default();
-        match runs.iter_mut().find(|run| run.last().is_some_and(|last| last.places().last < first.places().first)) {
+        match runs
+            .iter_mut()
+            .find(|run| run.last().is_some_and(|last| last.key_hashes().last < first.key_hashes().first))
+        {
             Some(run) => run.extend_from_slice(batch.chunks()),
             None => runs.push(batch.chunks().to_vec()),
         }
@@ -57,27 +60,27 @@ impl Gathered {
 }
 
 impl Worker {
-    /// The places for which some table or view could use snapshots, until `rebuild` is called.
-    pub fn restorable(&self) -> PlaceSet {
-        let views = self.shelf.iter().filter(|(_, shards)| !shards.program.is_table());
-        let lacking = views.map(|(id, _)| self.recovery.lacking(id, &self.shelf));
+    /// The key hashes for which some table or view could use snapshots, until `rebuild` is called.
+    pub fn restorable(&self) -> HashRanges {
+        let views = self.arrangements.iter().filter(|(_, shards)| !shards.program.is_table());
+        let lacking = views.map(|(id, _)| self.recovery.lacking(id, &self.arrangements));
         lacking.fold(self.missing(), |all, lacking| all.union(&lacking)).difference(&self.restored)
     }
 
-    /// Takes what it lacks of some shards, in order of place, each from a base and the increments that follow it. If
+    /// Takes what it lacks of some shards, in order of key hash, each from a base and the increments that follow it. If
     /// it fails, it has taken nothing.
     ///
     /// Gives the means to load the chunks ahead of need, those that are likeliest to be needed first.
-    pub fn restore(&mut self, shards: Vec<(PlaceRange, Vec<StoredSnapshot>)>) -> trace::Result<Vec<ChunkLoader>> {
-        let places = PlaceSet::from_iter(shards.iter().map(|(range, _)| *range));
+    pub fn restore(&mut self, shards: Vec<(HashRange, Vec<StoredSnapshot>)>) -> trace::Result<Vec<ChunkLoader>> {
+        let key_hashes = HashRanges::from_iter(shards.iter().map(|(range, _)| *range));
         let mut gathered = BTreeMap::new();
         for (range, chain) in shards {
             self.gather(range, chain, &mut gathered)?;
         }
-        self.restored = self.restored.union(&places);
+        self.restored = self.restored.union(&key_hashes);
         let mut chunks = Vec::new();
         for ((id, layout), gathered) in gathered {
-            let places = gathered.places.clone();
+            let key_hashes = gathered.key_hashes.clone();
             let own_since = gathered.since;
             let batches = gathered.into_batches();
             // Views are probed, and most tables are not. Recent batches are small, and merge soon.
@@ -88,11 +91,11 @@ impl Worker {
                     if host::is_planted(host::Bug::StaleViews) {
                         layout.frontier = self.time;
                     }
-                    self.recovery.offer(id, Offer { layout, since: own_since, places, batches });
+                    self.recovery.offer(id, Offer { layout, since: own_since, key_hashes, batches });
                 }
                 None => {
-                    batches.into_iter().for_each(|(part, batch)| self.shelf[id].inherit(part, batch));
-                    self.shelf[id].set_since(own_since.min(self.time));
+                    batches.into_iter().for_each(|(part, batch)| self.arrangements[id].inherit(part, batch));
+                    self.arrangements[id].set_since(own_since.min(self.time));
                 }
             }
         }
@@ -102,7 +105,7 @@ impl Worker {
 
     fn gather(
         &self,
-        range: PlaceRange,
+        range: HashRange,
         chain: Vec<StoredSnapshot>,
         gathered: &mut BTreeMap<(ArrangementId, Option<Layout>), Gathered>,
     ) -> trace::Result<()> {
@@ -110,9 +113,11 @@ impl Worker {
         // For each arrangement that is taken, its layout if it is a view, and the first snapshot that counts.
         let mut taken = BTreeMap::new();
         for (view, first) in whole_views(&chain) {
-            if self.shelf.get(view.id).is_some() && self.recovery.lacking(view.id, &self.shelf).covers(range) {
+            if self.arrangements.get(view.id).is_some()
+                && self.recovery.lacking(view.id, &self.arrangements).covers(range)
+            {
                 let into = gathered.entry((view.id, Some(view.layout.clone()))).or_default();
-                into.places.insert(range);
+                into.key_hashes.insert(range);
                 into.since = into.since.max(view.since);
                 taken.insert(view.id, (Some(view.layout), first));
             }
@@ -128,7 +133,7 @@ impl Worker {
             for StoredBatch { spine, chunks } in batches {
                 let Some((id, part)) = views.spine(spine) else { continue };
                 let Some((layout, _)) = taken.get(&id).filter(|(_, first)| *first <= position) else { continue };
-                let schema = self.shelf[id].program.parts.get(part.index());
+                let schema = self.arrangements[id].program.parts.get(part.index());
                 let batch = open(schema.ok_or(trace::Error::Damaged("it is of no spine"))?, chunks)?;
                 let complete = views.0.iter().find(|view| view.id == id).and_then(|view| view.complete_through);
                 if position < last && complete.is_some_and(|complete| batch.min_time() > complete) {

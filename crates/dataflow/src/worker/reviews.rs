@@ -1,7 +1,7 @@
-//! Starts and ends the spells of hot keys, between two ticks.
+//! Starts and ends the splits of hot keys, between two ticks.
 //!
-//! Each worker puts what it sees in a tick's first note, and all act on the merged note before the next tick, whose
-//! input is then the first to be placed anew. Only arrangements that are in the tick are reviewed, so a spell never
+//! Each worker puts what it sees in a tick's first stage summary, and all act on the merged stage summary before the next tick, whose
+//! input is then the first to be placed anew. Only arrangements that are in the tick are reviewed, so a split never
 //! starts or ends at a time already computed.
 //!
 //! A key moves in one tick, so it is spread only if every node has the memory for that. Otherwise it stays where it is,
@@ -15,8 +15,8 @@ use trace::Time;
 use super::Tuning;
 use crate::hot;
 use crate::plan::ArrangementId;
-use crate::round::Note;
-use crate::shards::{Shards, Shelf, Standing};
+use crate::round::StageSummary;
+use crate::shards::{Arrangements, Shards, ViewState};
 
 /// Spread keys are weighed at one review in this many.
 const REVIEWS_PER_COOLING: u64 = 100;
@@ -28,7 +28,7 @@ const MOVING_COPIES: usize = 4;
 #[derive(Clone, Copy)]
 pub(super) struct Review {
     time: Time,
-    /// If spread keys are weighed: the time before which their spells must have started.
+    /// If spread keys are weighed: the time before which their splits must have started.
     cooling: Option<Time>,
     workers: u32,
 }
@@ -42,51 +42,63 @@ impl Review {
         passes(period_ms).then_some(Review { time, cooling, workers })
     }
 
-    pub fn write(self, note: &mut Note, tuning: Tuning, spare_bytes: Option<usize>, shelf: &Shelf) {
-        note.spare_bytes = spare_bytes;
-        for (id, shards) in shelf.iter().filter(|(_, shards)| is_reviewed(shards)) {
-            let rows = shelf.rows(shards, shards.hot.clone());
+    pub fn write(
+        self,
+        stage_summary: &mut StageSummary,
+        tuning: Tuning,
+        spare_bytes: Option<usize>,
+        arrangements: &Arrangements,
+    ) {
+        stage_summary.spare_bytes = spare_bytes;
+        for (id, shards) in arrangements.iter().filter(|(_, shards)| is_reviewed(shards)) {
+            let rows = arrangements.rows(shards, shards.hot.clone());
             let load_bytes = shards.stats().stored_bytes;
             if self.workers > 1 {
                 let mut weights = hot::weigh(&rows, load_bytes, self.time, tuning.hot_updates);
                 if let Some(home) = self.cooling.and_then(|_| shards.hot.outgrown(self.workers)) {
                     weights.add_spread_key(&rows, home);
                 }
-                note.weights.extend((weights != Default::default()).then_some((id, weights)));
+                stage_summary.weights.extend((weights != Default::default()).then_some((id, weights)));
             }
             if self.cooling.is_some() && !shards.hot.is_empty() {
                 let is_warm = hot::is_warm(&rows, load_bytes, self.time, tuning.hot_updates);
-                note.warm.extend(shards.hot.current().filter(|&home| is_warm(home)).map(|home| (id, home)));
-                note.kept_since.insert(id, shards.since());
+                stage_summary.warm.extend(shards.hot.current().filter(|&home| is_warm(home)).map(|home| (id, home)));
+                stage_summary.kept_since.insert(id, shards.since());
             }
         }
     }
 
-    /// Starts and ends spells at `time`, which is that of the tick after the one that brought `note`. The views
+    /// Starts and ends splits at `time`, which is that of the tick after the one that brought `stage_summary`. The views
     /// that `left_late` count as in the tick, since other workers may have acted before they knew.
-    pub fn act(self, note: &Note, time: Time, left_late: &BTreeSet<ArrangementId>, shelf: &mut Shelf) {
-        let mut spare_bytes = note.spare_bytes.unwrap_or(usize::MAX);
+    pub fn act(
+        self,
+        stage_summary: &StageSummary,
+        time: Time,
+        left_late: &BTreeSet<ArrangementId>,
+        arrangements: &mut Arrangements,
+    ) {
+        let mut spare_bytes = stage_summary.spare_bytes.unwrap_or(usize::MAX);
         let mut fits = |id, home| {
-            let moved_bytes = note.weights.get(&id).map_or(0, |weights| weights.moved_bytes(home));
+            let moved_bytes = stage_summary.weights.get(&id).map_or(0, |weights| weights.moved_bytes(home));
             spare_bytes.checked_sub(moved_bytes * MOVING_COPIES).map(|left| spare_bytes = left).is_some()
         };
-        for id in shelf.order() {
-            let shards = &mut shelf[id];
+        for id in arrangements.order() {
+            let shards = &mut arrangements[id];
             if !(is_reviewed(shards) || shards.program.may_spread && left_late.contains(&id)) {
                 continue;
             }
-            if let Some((settled, &since)) = self.cooling.zip(note.kept_since.get(&id)) {
+            if let Some((settled, &since)) = self.cooling.zip(stage_summary.kept_since.get(&id)) {
                 let hot = Arc::make_mut(&mut shards.hot);
                 let outgrown = hot.outgrown(self.workers);
                 hot.forget(since);
-                hot.cool(time, settled, |place| note.warm.contains(&(id, place)));
+                hot.cool(time, settled, |key_hash| stage_summary.warm.contains(&(id, key_hash)));
                 if let Some(home) = outgrown.filter(|&home| fits(id, home)) {
                     hot.widen(home, time, self.workers);
                 }
             }
-            for place in note.weights.get(&id).map(|weights| weights.hot(&shards.hot)).unwrap_or_default() {
-                if fits(id, place) {
-                    Arc::make_mut(&mut shards.hot).start(place, time, self.workers);
+            for key_hash in stage_summary.weights.get(&id).map(|weights| weights.hot(&shards.hot)).unwrap_or_default() {
+                if fits(id, key_hash) {
+                    Arc::make_mut(&mut shards.hot).start(key_hash, time, self.workers);
                 }
             }
         }
@@ -94,5 +106,5 @@ impl Review {
 }
 
 fn is_reviewed(shards: &Shards) -> bool {
-    shards.program.may_spread && shards.standing == Standing::Live
+    shards.program.may_spread && shards.view_state == ViewState::Live
 }

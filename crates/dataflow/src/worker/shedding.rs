@@ -12,14 +12,14 @@ use trace::{Batch, Time};
 
 use crate::fault::{Fault, OUT_OF_MEMORY};
 use crate::plan::{ArrangementId, Plan};
-use crate::round::{Note, Round};
+use crate::round::{Round, StageSummary};
 use crate::saved::SpineId;
-use crate::shards::{Shards, Shelf, Standing};
+use crate::shards::{Arrangements, Shards, ViewState};
 
 /// With no sign that it would now fit, a view is tried again after this long.
 const RETRY_MS: u64 = 300_000;
 /// Less than this, freed on one worker, is no such sign.
-const LEAST_RELIEF_BYTES: usize = 1 << 20;
+const MIN_RELIEF_BYTES: usize = 1 << 20;
 /// A huge row's retraction is one, however much else there is. It goes on being one for this long, since the row and its
 /// retraction both take room until they are merged.
 const MERGING_MS: u64 = 10_000;
@@ -43,7 +43,7 @@ pub(super) fn shed<'a>(
     shortage: Shortage,
     view_of: impl Fn(ArrangementId) -> Option<u64>,
     rounds: impl Iterator<Item = &'a Round>,
-    shelf: &mut Shelf,
+    arrangements: &mut Arrangements,
 ) -> bool {
     let (mut unfinished, mut rebuilding) = (BTreeMap::<ArrangementId, usize>::new(), false);
     for round in rounds {
@@ -51,24 +51,26 @@ pub(super) fn shed<'a>(
         round.unfinished_bytes().into_iter().for_each(|(id, bytes)| *unfinished.entry(id).or_default() += bytes);
     }
     let in_rounds = |id| unfinished.get(&id).copied().unwrap_or(0);
-    let sizes = Vec::from_iter(shelf.iter().map(|(id, shards)| (id, shards.stats().live_bytes + in_rounds(id))));
-    shelf.iter().for_each(|(id, shards)| *unfinished.entry(id).or_default() += shards.unfinished_bytes());
+    let sizes = Vec::from_iter(arrangements.iter().map(|(id, shards)| (id, shards.stats().live_bytes + in_rounds(id))));
+    arrangements.iter().for_each(|(id, shards)| *unfinished.entry(id).or_default() += shards.unfinished_bytes());
     let unfinished = |id| unfinished[&id];
     let all_bytes: usize = sizes.iter().map(|(_, bytes)| bytes).sum();
-    let (tables, views): (Vec<_>, Vec<_>) = sizes.into_iter().partition(|(id, _)| shelf[*id].program.is_table());
+    let (tables, views): (Vec<_>, Vec<_>) = sizes.into_iter().partition(|(id, _)| arrangements[*id].program.is_table());
     let table_bytes: usize = tables.iter().map(|(_, bytes)| bytes).sum();
 
     let Shortage { share_bytes, is_acute } = shortage;
     let exploded_bytes = (all_bytes / 2).max(3 * table_bytes).max(share_bytes / 8);
     let acute_bytes = share_bytes / 64;
-    let is_new = |id: ArrangementId| (shelf[id].frontier.is_none() || shelf[id].gaps.is_building()) && !rebuilding;
+    let is_new = |id: ArrangementId| {
+        (arrangements[id].frontier.is_none() || arrangements[id].backfills.is_building()) && !rebuilding
+    };
     let fault = |what: String, bytes: usize| {
         let taken = bytes.div_ceil(1 << 20);
         Some(Fault(format!("{OUT_OF_MEMORY}{what} had taken {taken} of one worker's {} MiB", share_bytes >> 20)))
     };
-    let table_rows: usize = tables.iter().map(|(id, _)| rows(*id, shelf)).sum();
+    let table_rows: usize = tables.iter().map(|(id, _)| rows(*id, arrangements)).sum();
     let grows_with_tables = |id: ArrangementId, bytes: usize| {
-        let own_rows = rows(id, shelf);
+        let own_rows = rows(id, arrangements);
         let is_ordinary = own_rows <= MAX_ROWS_A_TABLE_ROW * table_rows && bytes <= MAX_ORDINARY_ROW_BYTES * own_rows;
         is_ordinary && !is_acute && !is_new(id)
     };
@@ -76,10 +78,10 @@ pub(super) fn shed<'a>(
         let allowed_bytes = if is_acute { Some(acute_bytes) } else { is_new(id).then_some(share_bytes / 16) };
         let has_exploded = bytes > exploded_bytes && !grows_with_tables(id, bytes);
         let is_over = has_exploded || allowed_bytes.is_some_and(|allowed| unfinished(id) > allowed);
-        shelf[id].fault.is_none() && is_over
+        arrangements[id].fault.is_none() && is_over
     };
     if let Some((id, bytes)) = views.iter().copied().filter(is_to_blame).max_by_key(|(_, bytes)| *bytes) {
-        shelf[id].fault = fault(id.to_string(), bytes);
+        arrangements[id].fault = fault(id.to_string(), bytes);
         return true;
     }
 
@@ -92,7 +94,7 @@ pub(super) fn shed<'a>(
         whole.bytes += bytes;
         whole.unfinished_bytes += unfinished(id);
         whole.is_new |= is_new(id);
-        whole.has_fault |= shelf[id].fault.is_some();
+        whole.has_fault |= arrangements[id].fault.is_some();
     }
     let is_to_blame = |whole: &WholeView| {
         let has_exploded = whole.bytes > exploded_bytes && (whole.is_new || is_acute);
@@ -102,9 +104,9 @@ pub(super) fn shed<'a>(
     let Some(whole) = wholes.into_values().filter(is_to_blame).max_by_key(|whole| whole.bytes) else { return false };
     for &id in &whole.arrangements {
         // The others are emptied because their inputs are.
-        let is_first = !shelf[id].program.inputs.iter().any(|input| whole.arrangements.contains(input));
+        let is_first = !arrangements[id].program.inputs.iter().any(|input| whole.arrangements.contains(input));
         if is_first || unfinished(id) > 0 {
-            shelf[id].fault = fault(format!("{id}, with the rest of its view,"), whole.bytes);
+            arrangements[id].fault = fault(format!("{id}, with the rest of its view,"), whole.bytes);
         }
     }
     true
@@ -133,10 +135,10 @@ impl Overflow {
         max_bytes: usize,
         is_acute: bool,
         rounds: impl Iterator<Item = &'a Round>,
-        shelf: &mut Shelf,
+        arrangements: &mut Arrangements,
     ) -> bool {
         // What each will take once its rounds have ended and its garbage is gone.
-        let sound = shelf.iter().filter(|(_, it)| !it.program.is_table() && it.fault.is_none());
+        let sound = arrangements.iter().filter(|(_, it)| !it.program.is_table() && it.fault.is_none());
         let mut kept = BTreeMap::from_iter(sound.map(|(id, it)| (id, it.stats().live_bytes + it.pending_bytes())));
         let mut is_at_work = false;
         for round in rounds {
@@ -151,7 +153,7 @@ impl Overflow {
         self.gained_bytes = gains.iter().map(|(bytes, _)| bytes).sum();
 
         let is_lost = |shards: &Shards| shards.fault.as_ref().is_some_and(|Fault(why)| why.starts_with(OUT_OF_MEMORY));
-        self.is_limited |= is_acute || shelf.iter().any(|(_, shards)| is_lost(shards));
+        self.is_limited |= is_acute || arrangements.iter().any(|(_, shards)| is_lost(shards));
         let is_too_much = self.is_limited && self.gained_bytes > max_bytes;
         if is_too_much {
             let taken = self.gained_bytes.div_ceil(1 << 20);
@@ -160,13 +162,13 @@ impl Overflow {
                 && let Some((bytes, id)) = gains.pop()
             {
                 let why = format!("{id} was among the indexes and views that took {taken} MiB more on a full node");
-                shelf[id].fault = Some(Fault(format!("{OUT_OF_MEMORY}{why}")));
+                arrangements[id].fault = Some(Fault(format!("{OUT_OF_MEMORY}{why}")));
                 self.gained_bytes -= bytes;
             }
         }
         // Gains that have fitted are not to blame for a later shortage.
-        let is_settled = |shards: &Shards| matches!(shards.standing, Standing::Live | Standing::Failed { .. });
-        if !is_acute && !is_at_work && shelf.iter().all(|(_, shards)| is_settled(shards)) {
+        let is_settled = |shards: &Shards| matches!(shards.view_state, ViewState::Live | ViewState::Failed { .. });
+        if !is_acute && !is_at_work && arrangements.iter().all(|(_, shards)| is_settled(shards)) {
             *self = Overflow::default();
         }
         is_too_much
@@ -202,7 +204,7 @@ struct Attempt {
 }
 
 impl Shed {
-    /// Takes note of what the tick at `time` does to the tables.
+    /// Takes stage summary of what the tick at `time` does to the tables.
     pub fn see(&mut self, time: Time, tables: &[(SpineId, Batch)]) {
         let relieved = tables.iter().filter(|(_, batch)| batch.retracts_huge_row());
         self.huge_retractions.extend(relieved.map(|(spine, _)| (spine.table(), time)));
@@ -210,68 +212,76 @@ impl Shed {
 
     /// Names the views that might fit now: one of their tables has shrunk or lost a huge row here, or else all that the
     /// worker holds has shrunk.
-    pub fn write(&mut self, note: &mut Note, time: Time, shelf: &Shelf) {
-        self.huge_retractions.retain(|table, _| shelf.get(*table).is_some());
-        self.attempts.retain(|id, _| shelf.get(*id).is_some_and(|view| view.failure.is_some()));
+    pub fn write(&mut self, stage_summary: &mut StageSummary, time: Time, arrangements: &Arrangements) {
+        self.huge_retractions.retain(|table, _| arrangements.get(*table).is_some());
+        self.attempts.retain(|id, _| arrangements.get(*id).is_some_and(|view| view.failure.is_some()));
         let has_shrunk = |was: usize, is: usize| is < was - was / 8;
-        for (id, then) in self.attempts.iter().filter(|(id, then)| then.not_before <= time && has_failed(**id, shelf)) {
-            let fewer_rows = then.table_rows.iter().any(|(table, was)| has_shrunk(*was, rows(*table, shelf)));
+        for (id, then) in
+            self.attempts.iter().filter(|(id, then)| then.not_before <= time && has_failed(**id, arrangements))
+        {
+            let fewer_rows = then.table_rows.iter().any(|(table, was)| has_shrunk(*was, rows(*table, arrangements)));
             let mut retractions = then.table_rows.iter().filter_map(|(table, _)| self.huge_retractions.get(table));
             let is_relieved = retractions.any(|at| at.0.saturating_add(MERGING_MS) > then.tried.0);
-            if fewer_rows || is_relieved || has_shrunk(then.live_bytes, live_bytes(shelf) + LEAST_RELIEF_BYTES) {
-                note.might_fit.insert(*id);
+            if fewer_rows || is_relieved || has_shrunk(then.live_bytes, live_bytes(arrangements) + MIN_RELIEF_BYTES) {
+                stage_summary.might_fit.insert(*id);
             }
         }
     }
 
-    /// Puts off, or brings forward, the next attempts. Comes once the tick after `previous` has taken in the note's
+    /// Puts off, or brings forward, the next attempts. Comes once the tick after `previous` has taken in the stage summary's
     /// faults.
-    pub fn hear(&mut self, note: &Note, previous: Time, plan: &Plan, shelf: &mut Shelf) {
-        for id in shelf.order() {
-            if has_failed(id, shelf) {
+    pub fn hear(&mut self, stage_summary: &StageSummary, previous: Time, plan: &Plan, arrangements: &mut Arrangements) {
+        for id in arrangements.order() {
+            if has_failed(id, arrangements) {
                 // Reads of these times fail anyway.
-                shelf[id].set_since(previous);
+                arrangements[id].set_since(previous);
             }
         }
         for (&id, attempt) in &mut self.attempts {
-            if has_failed(id, shelf) && note.might_fit.contains(&id) {
-                shelf[id].standing = Standing::Failed { retry: previous };
+            if has_failed(id, arrangements) && stage_summary.might_fit.contains(&id) {
+                arrangements[id].view_state = ViewState::Failed { retry: previous };
                 attempt.tried = previous;
-                attempt.table_rows.iter_mut().for_each(|(table, was)| *was = rows(*table, shelf));
+                attempt.table_rows.iter_mut().for_each(|(table, was)| *was = rows(*table, arrangements));
             }
         }
-        for (&id, _) in note.faults.iter().filter(|(_, why)| why.starts_with(OUT_OF_MEMORY)) {
-            let Some(Standing::Failed { retry }) = shelf.get_mut(id).map(|view| &mut view.standing) else { continue };
+        for (&id, _) in stage_summary.faults.iter().filter(|(_, why)| why.starts_with(OUT_OF_MEMORY)) {
+            let Some(ViewState::Failed { retry }) = arrangements.get_mut(id).map(|view| &mut view.view_state) else {
+                continue;
+            };
             let not_before = std::mem::replace(retry, Time(previous.0.saturating_add(RETRY_MS)));
             // What counts is the rows that the attempt began with, some of which may have been retracted since.
             let last = self.attempts.remove(&id);
             let tried = last.as_ref().map_or(Time::MIN, |last| last.tried);
             let table_rows = match last {
-                Some(last) => last.table_rows.iter().map(|&(id, was)| (id, was.max(rows(id, shelf)))).collect(),
+                Some(last) => last.table_rows.iter().map(|&(id, was)| (id, was.max(rows(id, arrangements)))).collect(),
                 None => {
-                    let is_table = |id: &ArrangementId| shelf.get(*id).is_some_and(|it| it.program.is_table());
-                    plan.upstream(id).into_iter().filter(is_table).map(|id| (id, insertions(id, shelf))).collect()
+                    let is_table = |id: &ArrangementId| arrangements.get(*id).is_some_and(|it| it.program.is_table());
+                    plan.upstream(id)
+                        .into_iter()
+                        .filter(is_table)
+                        .map(|id| (id, insertions(id, arrangements)))
+                        .collect()
                 }
             };
-            self.attempts.insert(id, Attempt { not_before, tried, live_bytes: live_bytes(shelf), table_rows });
+            self.attempts.insert(id, Attempt { not_before, tried, live_bytes: live_bytes(arrangements), table_rows });
         }
     }
 }
 
-fn has_failed(view: ArrangementId, shelf: &Shelf) -> bool {
-    shelf.get(view).is_some_and(|view| matches!(view.standing, Standing::Failed { .. }))
+fn has_failed(view: ArrangementId, arrangements: &Arrangements) -> bool {
+    arrangements.get(view).is_some_and(|view| matches!(view.view_state, ViewState::Failed { .. }))
 }
 
-fn live_bytes(shelf: &Shelf) -> usize {
-    shelf.iter().map(|(_, shards)| shards.stats().live_bytes).sum()
+fn live_bytes(arrangements: &Arrangements) -> usize {
+    arrangements.iter().map(|(_, shards)| shards.stats().live_bytes).sum()
 }
 
-fn rows(table: ArrangementId, shelf: &Shelf) -> usize {
-    shelf.get(table).map_or(0, Shards::live_rows)
+fn rows(table: ArrangementId, arrangements: &Arrangements) -> usize {
+    arrangements.get(table).map_or(0, Shards::live_rows)
 }
 
 /// A table's rows here, and those whose retractions have yet to meet them.
-fn insertions(table: ArrangementId, shelf: &Shelf) -> usize {
-    let stats = shelf.get(table).map(|table| table.stats()).unwrap_or_default();
+fn insertions(table: ArrangementId, arrangements: &Arrangements) -> usize {
+    let stats = arrangements.get(table).map(|table| table.stats()).unwrap_or_default();
     stats.stored_updates.saturating_sub(stats.negative_updates)
 }

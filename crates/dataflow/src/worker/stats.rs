@@ -4,7 +4,7 @@ use trace::{SpineStats, Time};
 
 use super::Worker;
 use crate::plan::ArrangementId;
-use crate::shards::Standing;
+use crate::shards::ViewState;
 
 /// One worker's figures for one arrangement.
 #[derive(Clone, Debug)]
@@ -13,8 +13,8 @@ pub struct ArrangementStats {
     /// Its rows, its error rows and its reducer's state together.
     pub spines: SpineStats,
     /// Whether it is being built or caught up outside the tick.
-    pub trailing: bool,
-    /// Whether some of its places are being brought up to date from an earlier time, and none computed from nothing.
+    pub lagging: bool,
+    /// Whether some of its key hashes are being brought up to date from an earlier time, and none computed from nothing.
     pub is_from_snapshots: bool,
     /// The last time through which any of it was computed from nothing, as far as this worker knows.
     pub built_at: Time,
@@ -32,18 +32,18 @@ pub struct ArrangementStats {
 
 impl Worker {
     pub fn stats(&self) -> Vec<ArrangementStats> {
-        let failures = self.shelf.failures();
-        let stats = self.shelf.iter().map(|(id, shards)| ArrangementStats {
+        let failures = self.arrangements.failures();
+        let stats = self.arrangements.iter().map(|(id, shards)| ArrangementStats {
             id,
             spines: shards.stats(),
-            trailing: shards.standing != Standing::Live,
-            is_from_snapshots: !shards.gaps.is_empty() && !shards.gaps.is_building(),
+            lagging: shards.view_state != ViewState::Live,
+            is_from_snapshots: !shards.backfills.is_empty() && !shards.backfills.is_building(),
             built_at: shards.built_at,
             hot_keys: shards.hot.current().count(),
             failure: failures.get(&id).map(|why| why.to_string()),
             computed_updates: shards.computed_updates,
             work_updates: shards.work_updates,
-            built_share: shards.frontier.map_or(0.0, |_| shards.gaps.built_share()),
+            built_share: shards.frontier.map_or(0.0, |_| shards.backfills.built_share()),
         });
         stats.collect()
     }

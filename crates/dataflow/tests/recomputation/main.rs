@@ -13,7 +13,7 @@ use views::{KEY_KEEPING_VIEWS, VIEWS, View};
 #[global_allocator]
 static ALLOCATOR: heap::Allocator = heap::Allocator;
 
-/// A view that reads three pieces in one tick trails.
+/// A view that reads three pieces in one tick lags.
 fn tight() -> Tuning {
     Tuning { allowance_updates: 2_500, ..Tuning::default() }
 }
@@ -60,13 +60,13 @@ fn views_created_and_dropped_under_load_are_right() {
 }
 
 #[test]
-fn views_that_trail_and_rejoin_are_right() {
-    assert!(run(Weather { failures: false, absences: false, new_views: false, tuning: tight() }).trailing > 0);
+fn views_that_lag_and_rejoin_are_right() {
+    assert!(run(Weather { failures: false, absences: false, new_views: false, tuning: tight() }).lagging > 0);
 }
 
 #[test]
 fn views_are_right_when_all_of_that_happens_at_once() {
-    assert!(run(Weather { failures: true, absences: false, new_views: true, tuning: tight() }).trailing > 0);
+    assert!(run(Weather { failures: true, absences: false, new_views: true, tuning: tight() }).lagging > 0);
 }
 
 /// Almost any key that fills a batch is spread, and is soon gathered again.
@@ -81,7 +81,7 @@ fn views_are_right_while_keys_are_spread_and_gathered() {
 }
 
 #[test]
-fn hot_keys_stay_right_through_failures_new_views_and_trailing() {
+fn hot_keys_stay_right_through_failures_new_views_and_lagging() {
     for allowance_updates in [4_500, 500_000] {
         let tuning = feverish(Tuning { allowance_updates, ..Tuning::default() });
         let seen = run(Weather { failures: true, absences: false, new_views: true, tuning });
@@ -98,10 +98,10 @@ fn hot_keys_stay_right_when_workers_return_and_rebuilds_are_cut_short() {
 }
 
 #[test]
-fn new_and_trailing_views_stay_right_when_workers_return_and_rebuilds_are_cut_short() {
+fn new_and_lagging_views_stay_right_when_workers_return_and_rebuilds_are_cut_short() {
     let tuning = feverish(Tuning { allowance_updates: 4_500, ..Tuning::default() });
     let seen = run(Weather { failures: true, absences: true, new_views: true, tuning });
-    assert!(seen.returns > 0 && seen.cut_rebuilds > 0 && seen.commits_in_rebuilds > 0 && seen.trailing > 0);
+    assert!(seen.returns > 0 && seen.cut_rebuilds > 0 && seen.commits_in_rebuilds > 0 && seen.lagging > 0);
 }
 
 #[test]

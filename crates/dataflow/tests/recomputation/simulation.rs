@@ -13,14 +13,14 @@ use arrow::datatypes::Int64Type;
 use dataflow::local::LocalExchange;
 use dataflow::{ArrangementId, Event, Input, Plan, Reader, Routes, SpineId, Step, Tuning, Worker, WorkerId};
 use rand::prelude::*;
-use trace::{Batch, PlaceRange, Read, Time, Updates};
+use trace::{Batch, HashRange, Read, Time, Updates};
 
 pub use storms::{Outcome, Storm};
 
 use crate::views::{BOUNDS, Bag, FACTS, LATEST, Row, View, World, bag, tables};
 
 const SHAPES: &[&[u32]] = &[&[1], &[2], &[3], &[4], &[2, 2], &[3, 2], &[2, 1, 2], &[2, 2, 2]];
-/// How far `since` trails the committed time.
+/// How far `since` lags the committed time.
 const HISTORY_MS: u64 = 400;
 const SHARDS: usize = 12;
 
@@ -39,7 +39,7 @@ pub struct Weather {
 pub struct Seen {
     pub answers: usize,
     pub errors: usize,
-    pub trailing: usize,
+    pub lagging: usize,
     pub increments: usize,
     /// Views that a worker took from snapshots, and brought up to date.
     pub restored_views: u64,
@@ -220,7 +220,7 @@ impl<'a> Simulation<'a> {
             worker.set_checkpoints(self.disks.saved, self.disks.target);
             worker.commit(time, since, &BTreeMap::new());
         }
-        self.seen.trailing += self.workers[0].stats().iter().filter(|stats| stats.trailing).count();
+        self.seen.lagging += self.workers[0].stats().iter().filter(|stats| stats.lagging).count();
         if self.weather.new_views && self.uncommitted.is_empty() && self.random.random_bool(0.7) {
             self.replan();
             self.workers.iter_mut().for_each(|worker| worker.set_plan(self.plan.clone()));
@@ -267,7 +267,7 @@ impl<'a> Simulation<'a> {
                 false => self.random.random_range(0..count),
             };
         }
-        let shards = PlaceRange::ALL.split(SHARDS).zip(self.owners.map(WorkerId));
+        let shards = HashRange::ALL.split(SHARDS).zip(self.owners.map(WorkerId));
         let routes = Routes::new(shards).unwrap();
         let start = self.time();
         for ((me, exchange), worker) in (0..).zip(exchanges).zip(&mut self.workers) {
@@ -375,7 +375,7 @@ impl<'a> Simulation<'a> {
         true
     }
 
-    /// A key's rows are at its place unless every worker says that it is hot, and lookups find them all.
+    /// A key's rows are at its key hash unless every worker says that it is hot, and lookups find them all.
     fn check_lookup(&mut self, readers: &[Reader], id: ArrangementId, time: Time, all: &Bag) {
         let schema = &self.plan.arrangement(id).unwrap().schema;
         let Some(row) = all.keys().choose(&mut self.random) else { return };
@@ -390,7 +390,7 @@ impl<'a> Simulation<'a> {
             found.iter().sum::<usize>(),
             all.keys().filter(|other| other[..key.len()] == row[..key.len()]).count()
         );
-        assert!(found.len() == 1 || hot.homes().contains(schema.places(&key, 1).unwrap()[0]));
+        assert!(found.len() == 1 || hot.homes().contains(schema.key_hashes(&key, 1).unwrap()[0]));
         self.seen.spread += usize::from(found.len() > 1);
         self.seen.spread_in_tables += usize::from(found.len() > 1 && id == FACTS);
         self.seen.gathered += usize::from(readers[0].hot_keys(self.since(), time).homes() != hot.homes());

@@ -12,7 +12,7 @@ use tokio::net::TcpStream;
 use tokio::time::timeout;
 
 /// Longer than a node waits for a failure to be handled.
-const PATIENCE: Duration = Duration::from_secs(20);
+const TIME_LIMIT: Duration = Duration::from_secs(20);
 /// How a TLS port's answer to plain text begins.
 const TLS_ALERT: &[u8] = &[21, 3];
 const NAMING: &str = "A node is named by its first port, the one for Postgres, as in 127.0.0.1:7400";
@@ -34,8 +34,8 @@ pub async fn is_ready(address: &str, login: Option<&Login>) -> bool {
 
 async fn text(address: &str, login: Option<&Login>, path: &str, body: Option<&Value>) -> Result<String> {
     let target = http_port_of(address).with_context(|| format!("\"{address}\" is not a node's name. {NAMING}"))?;
-    let response = timeout(PATIENCE, send(address, &target, login, request(&target, login, path, body))).await;
-    let response = response.map_err(|_| anyhow!("node {address} did not answer in {PATIENCE:?}; ask another"))??;
+    let response = timeout(TIME_LIMIT, send(address, &target, login, request(&target, login, path, body))).await;
+    let response = response.map_err(|_| anyhow!("node {address} did not answer in {TIME_LIMIT:?}; ask another"))??;
     if response.starts_with(TLS_ALERT) {
         bail!("node {address} speaks TLS; give --credentials");
     }

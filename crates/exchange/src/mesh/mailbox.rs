@@ -63,9 +63,9 @@ impl Mailbox {
         })
     }
 
-    pub fn put_end(&self, stream: Stream, from: WorkerId, note: Bytes) -> Option<()> {
+    pub fn put_end(&self, stream: Stream, from: WorkerId, stage_summary: Bytes) -> Option<()> {
         self.put(stream, from, |inbox| {
-            inbox.waiting.extend((!note.is_empty()).then_some((from, Received::Note(note))));
+            inbox.waiting.extend((!stage_summary.is_empty()).then_some((from, Received::StageSummary(stage_summary))));
             inbox.ended.push(from);
             self.is_complete(stream, inbox)
         })
@@ -98,7 +98,7 @@ impl Mailbox {
                 let is_due = *owed_bytes >= CREDIT_BYTES / 2 && !inbox.ended.contains(&from);
                 (Received::Frame(frame), is_due.then(|| Refund { to: from, bytes: std::mem::take(owed_bytes) }))
             }
-            Some((_, note)) => (note, None),
+            Some((_, stage_summary)) => (stage_summary, None),
             None if self.is_complete(stream, inbox) => {
                 inboxes.remove(&stream);
                 (Received::Done, None)

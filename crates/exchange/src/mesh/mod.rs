@@ -7,9 +7,9 @@
 //! Links can't deadlock, because reading never waits for a worker. What a worker has not yet taken
 //! is bounded by credit, which is kept apart for each stream and each pair of workers.
 
+mod channel;
 mod mailbox;
 mod port;
-mod post;
 
 use std::collections::{BTreeSet, HashMap};
 use std::io;
@@ -26,10 +26,10 @@ use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 use trace::{Generation, Time};
 
+pub use self::channel::Channel;
+use self::channel::ChannelState;
 use self::mailbox::Mailbox;
 pub use self::port::Port;
-pub use self::post::Post;
-use self::post::PostOffice;
 use crate::connection::{Connection, Hello, Purpose};
 use crate::outbox::Outbox;
 use crate::wire::{Message, Reader};
@@ -58,7 +58,7 @@ enum Head {
         arrangement: ArrangementId,
         part: u8,
     },
-    /// For all of `from`'s neighbours on the receiving node. Its one part is the note.
+    /// For all of `from`'s neighbours on the receiving node. Its one part is the stage summary.
     End {
         stream: Stream,
         from: WorkerId,
@@ -95,7 +95,7 @@ struct Shared {
     finished: Mutex<HashMap<Stream, usize>>,
     /// The time of the latest tick that some worker is known to have reopened.
     last_reopened: AtomicU64,
-    post: PostOffice,
+    channel: ChannelState,
     broken: watch::Sender<Option<(Address, Error)>>,
     closed: CancellationToken,
 }
@@ -136,13 +136,13 @@ impl Mesh {
                 shared.welcome(connection);
             }
         };
-        network.lobby().enter(generation, Box::new(host));
+        network.pending_connections().enter(generation, Box::new(host));
         let ports = shared.local_workers().map(|worker| Port::new(shared.clone(), shape, WorkerId(worker))).collect();
         (Self(shared), ports)
     }
 
-    pub fn post(&self) -> Post {
-        Post(self.0.clone())
+    pub fn channel(&self) -> Channel {
+        Channel(self.0.clone())
     }
 
     /// Waits for a link to break, and gives the first that did. A peer that moves on to a later
@@ -206,7 +206,7 @@ impl Shared {
             listeners,
             finished: Mutex::default(),
             last_reopened: AtomicU64::new(Time::MIN.0),
-            post: PostOffice::new(),
+            channel: ChannelState::new(),
             broken: watch::Sender::new(None),
             closed: CancellationToken::new(),
         }
@@ -258,7 +258,7 @@ impl Shared {
     fn welcome(self: &Arc<Self>, connection: Connection) {
         let Some(node) = self.nodes.iter().position(|(address, _)| *address == connection.peer.address) else { return };
         match connection.peer.purpose {
-            Purpose::Post(_) => self.spawn(node, |shared| post::collect(shared, node, connection)),
+            Purpose::Channel(_) => self.spawn(node, |shared| channel::collect(shared, node, connection)),
             _ if self.awaited.lock().remove(&node) => {
                 self.spawn(node, |shared| async move { shared.carry(node, connection).await });
             }
@@ -308,9 +308,9 @@ impl Shared {
                 self.mailboxes[local].put_frame(stream, from, Frame { arrangement, part, chunks: parts })?;
             }
             Head::End { stream, from } => {
-                let note = parts.pop()?;
+                let stage_summary = parts.pop()?;
                 for &local in self.listeners.get(&(stream.hop, from))? {
-                    self.mailboxes[local].put_end(stream, from, note.clone())?;
+                    self.mailboxes[local].put_end(stream, from, stage_summary.clone())?;
                 }
             }
             Head::Credit { stream, from, to, bytes } => self.mailbox(to)?.put_credit(stream, from, bytes),

@@ -101,14 +101,14 @@ impl Exchange for Port {
         }
     }
 
-    fn finish(&mut self, stream: Stream, note: Bytes) {
+    fn finish(&mut self, stream: Stream, stage_summary: Bytes) {
         self.mailbox().finish_sending(stream);
         let end = || Head::End { stream, from: self.me };
         for node in &self.hops[usize::from(stream.hop)].nodes {
-            self.shared.links[node].push(Message::new(&end(), vec![note.clone()]));
+            self.shared.links[node].push(Message::new(&end(), vec![stage_summary.clone()]));
         }
         // There need be no neighbour on this node.
-        let _ = self.shared.deliver(end(), vec![note]);
+        let _ = self.shared.deliver(end(), vec![stage_summary]);
         if self.is_last_to_finish(stream) {
             self.shared.links.values().for_each(Outbox::flush);
         }

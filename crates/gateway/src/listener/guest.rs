@@ -141,12 +141,12 @@ pub(super) struct Watched {
     _file: OwnedSemaphorePermit,
     guest: Arc<Guest>,
     allowance_bytes: usize,
-    patience: Patience,
+    time_limit: TimeLimit,
 }
 
 impl Watched {
     pub fn new(stream: TcpStream, file: OwnedSemaphorePermit, guest: Arc<Guest>, allowance_bytes: usize) -> Self {
-        Self { stream, _file: file, guest, allowance_bytes, patience: Patience::default() }
+        Self { stream, _file: file, guest, allowance_bytes, time_limit: TimeLimit::default() }
     }
 
     /// Fails if the guest is ousted. Also has the task woken when its standing changes.
@@ -161,9 +161,9 @@ impl Watched {
 
 /// How long a stranger that is no longer read from is kept, in case what it has sent signs it in.
 #[derive(Default)]
-pub(super) struct Patience(Option<Pin<Box<Sleep>>>);
+pub(super) struct TimeLimit(Option<Pin<Box<Sleep>>>);
 
-impl Patience {
+impl TimeLimit {
     pub fn poll_end(&mut self, context: &mut Context) -> Poll<io::Result<()>> {
         let sleep = self.0.get_or_insert_with(|| Box::pin(tokio::time::sleep(GREETING_TIME)));
         sleep.as_mut().poll(context).map(|()| Err(io::ErrorKind::TimedOut.into()))
@@ -174,7 +174,7 @@ impl AsyncRead for Watched {
     fn poll_read(mut self: Pin<&mut Self>, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
         self.check(context)?;
         if self.allowance_bytes == 0 && self.guest.is_stranger() {
-            return self.patience.poll_end(context);
+            return self.time_limit.poll_end(context);
         }
         let before = buffer.filled().len();
         ready!(Pin::new(&mut self.stream).poll_read(context, buffer))?;

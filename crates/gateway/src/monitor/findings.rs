@@ -19,7 +19,7 @@ const FULL_SHARE: f64 = 0.9;
 const SLOW_SYNC_MS: f64 = 100.0;
 const MEMORY_SHARE: f64 = 0.7;
 /// Below this, a worker's unmerged updates are not worth a word.
-const LEAST_BACKLOG_BYTES: u64 = 64 << 20;
+const MIN_BACKLOG_BYTES: u64 = 64 << 20;
 const NAMES_LISTED: usize = 3;
 
 #[derive(Debug, Serialize)]
@@ -212,7 +212,7 @@ fn memory(survey: &Survey) -> Option<Finding> {
 fn merging(survey: &Survey) -> Option<Finding> {
     let excess_bytes = |worker: &&Worker| worker.stored_bytes.saturating_sub(3 * worker.live_bytes);
     let worker =
-        survey.workers.iter().max_by_key(excess_bytes).filter(|most| excess_bytes(most) > LEAST_BACKLOG_BYTES)?;
+        survey.workers.iter().max_by_key(excess_bytes).filter(|most| excess_bytes(most) > MIN_BACKLOG_BYTES)?;
     let times = worker.stored_bytes as f64 / worker.live_bytes.max(1) as f64;
     let detail =
         format!("{} stores {times:.1} times what is live. A slow reader may be holding an old time.", name(worker));

@@ -27,8 +27,8 @@ use crate::Gateway;
 use crate::access::Caller;
 use crate::transaction::{Transaction, must_be_alone};
 
-const MOST_STATEMENTS: usize = 10_000;
-const MOST_PORTALS: usize = 256;
+const MAX_STATEMENTS: usize = 10_000;
+const MAX_PORTALS: usize = 256;
 /// How much a connection's named statements may take before they count against the memory for queries.
 const FREE_KEPT_BYTES: usize = 256 << 10;
 /// About what a suspended query keeps in small pieces. Each portal but a connection's first two is charged that.
@@ -226,8 +226,8 @@ impl Connection {
             self.statements.remove(&name);
         } else if self.statements.contains_key(&name) {
             return Err(Error::new(DUPLICATE_STATEMENT, format!("prepared statement \"{name}\" already exists")));
-        } else if self.statements.len() >= MOST_STATEMENTS {
-            return Err(too_many(MOST_STATEMENTS, "prepared statements"));
+        } else if self.statements.len() >= MAX_STATEMENTS {
+            return Err(too_many(MAX_STATEMENTS, "prepared statements"));
         }
         let kept_bytes = self.statements.values().map(|parsed| parsed.size_bytes).sum::<usize>();
         let memory = self.gateway.memory_for(text)?;
@@ -292,8 +292,8 @@ impl Connection {
     }
 
     pub fn open_portal(&mut self, name: String, mut portal: Portal) -> Result<()> {
-        if self.portals.len() >= MOST_PORTALS && !self.portals.contains_key(&name) {
-            return Err(too_many(MOST_PORTALS, "portals and cursors"));
+        if self.portals.len() >= MAX_PORTALS && !self.portals.contains_key(&name) {
+            return Err(too_many(MAX_PORTALS, "portals and cursors"));
         }
         if self.portals.len() >= FREE_PORTALS {
             let bytes = portal._memory.take().map_or(0, |parameters| parameters.size());

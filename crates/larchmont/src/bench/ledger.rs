@@ -13,7 +13,7 @@ use client::Failure;
 
 const POLL: Duration = Duration::from_millis(10);
 const INTERRUPTION_SHOWN_MS: u64 = 3_000;
-const MOST_KINDS_OF_INTERRUPTION: usize = 50;
+const MAX_KINDS_OF_INTERRUPTION: usize = 50;
 
 /// What a run is doing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -162,7 +162,7 @@ impl Ledger {
         self.write_this_second(|second| second.refusals += u64::from(matches!(failure, Failure::Refused(_))));
         self.write(|record| {
             let mut kind = failure.to_string();
-            if record.interruptions.len() >= MOST_KINDS_OF_INTERRUPTION && !record.interruptions.contains_key(&kind) {
+            if record.interruptions.len() >= MAX_KINDS_OF_INTERRUPTION && !record.interruptions.contains_key(&kind) {
                 kind = "others".to_owned();
             }
             *record.interruptions.entry(kind).or_default() += 1;

@@ -21,7 +21,7 @@ const POLL: Duration = Duration::from_millis(250);
 /// Long enough for every machine to learn that all have arrived. To look, it asks every node.
 const NOTICE_MS: u64 = 2_000;
 const NOTICE_MS_A_WORKER: u64 = 20;
-const PATIENCE_MS: u64 = 3_600_000;
+const TIME_LIMIT_MS: u64 = 3_600_000;
 
 /// What all load machines agree on when they part.
 pub struct Outcome {
@@ -60,7 +60,7 @@ pub async fn attend(cluster: &Cluster, ledger: &Ledger, meeting: u8) -> Result<O
     }
     let mut client = cluster.client(settings.machine as usize);
     let mut trouble = String::new();
-    while ledger.now_ms() < mine.at_ms + PATIENCE_MS {
+    while ledger.now_ms() < mine.at_ms + TIME_LIMIT_MS {
         match arrivals(&mut client, meeting, settings.machine, mine).await {
             Ok(arrivals) if arrivals.len() == settings.machines as usize => {
                 let later =

@@ -21,7 +21,7 @@ pub use verdict::Verdict;
 const P99_FRESHNESS_MS: u64 = 2_000;
 pub const WORST_FRESHNESS_MS: u64 = 5_000;
 /// A short trial can be fresh while its backlog grows. It fails if freshness worsens by more than this.
-const MOST_DRIFT_MS: i64 = 500;
+const MAX_DRIFT_MS: i64 = 500;
 const MINUTE_MS: u64 = 60_000;
 
 #[derive(Clone, Debug, Serialize)]
@@ -140,7 +140,7 @@ impl Report {
 
 impl PhaseReport {
     pub fn is_sustained(&self) -> bool {
-        self.fresh && self.drift_ms <= MOST_DRIFT_MS
+        self.fresh && self.drift_ms <= MAX_DRIFT_MS
     }
 
     /// The offered rate if the cluster stayed fresh under it, and otherwise what the cluster took.

@@ -9,8 +9,8 @@ use super::report::{PhaseReport, WORST_FRESHNESS_MS};
 use super::{Phase, Rate, Report, Run};
 use crate::workload::Mix;
 
-const MOST_BURST_SECONDS: u64 = 15;
-const MOST_TRIALS: usize = 8;
+const MAX_BURST_SECONDS: u64 = 15;
+const MAX_TRIALS: usize = 8;
 /// The search ends when a rate that failed is within this factor of one that passed.
 const PRECISION: f64 = 1.06;
 
@@ -18,9 +18,9 @@ impl Run {
     /// Runs trials of `seconds` each. It judges them alone, so there must be one load machine.
     pub async fn search(&mut self, mix: Mix, seconds: u64) -> Result<()> {
         self.ledger.write(|record| record.searched = true);
-        let burst = self.trial(Phase { mix, seconds: seconds.min(MOST_BURST_SECONDS), rate: Rate::Max }).await?;
+        let burst = self.trial(Phase { mix, seconds: seconds.min(MAX_BURST_SECONDS), rate: Rate::Max }).await?;
         let mut bracket = Bracket { guess: burst.acknowledged_per_s as f64, passed: None, failed: None };
-        for _ in 0..MOST_TRIALS {
+        for _ in 0..MAX_TRIALS {
             let Some(rate) = bracket.next() else { break };
             let passed = self.trial(Phase { mix, seconds, rate: Rate::PerSecond(rate as u64) }).await?.is_sustained();
             *(if passed { &mut bracket.passed } else { &mut bracket.failed }) = Some(rate);
@@ -63,7 +63,7 @@ mod tests {
     fn the_search_ends_just_below_the_limit_even_from_a_poor_guess() {
         for limit in [400e3, 700e3, 950e3, 1_300e3] {
             let mut bracket = Bracket { guess: 1e6, passed: None, failed: None };
-            for _ in 0..MOST_TRIALS {
+            for _ in 0..MAX_TRIALS {
                 let Some(rate) = bracket.next() else { break };
                 *(if rate <= limit { &mut bracket.passed } else { &mut bracket.failed }) = Some(rate);
             }

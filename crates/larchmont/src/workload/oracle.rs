@@ -63,10 +63,10 @@ impl Sum for Answers {
 pub struct Etas(Vec<i64>);
 
 impl Etas {
-    const MOST_ROUTES: usize = 1 << 28;
+    const MAX_ROUTES: usize = 1 << 28;
 
     pub fn insert(&mut self, route_id: i64, eta: i64) -> Result<()> {
-        let index = usize::try_from(route_id).ok().filter(|&index| index < Self::MOST_ROUTES);
+        let index = usize::try_from(route_id).ok().filter(|&index| index < Self::MAX_ROUTES);
         let index = index.with_context(|| format!("Larchmont has no route {route_id}"))?;
         self.0.resize(self.0.len().max(index + 1), NULL);
         self.0[index] = eta;

@@ -15,7 +15,7 @@ pub enum Polled {
     Changed(Changed),
     /// Too much for one answer, or among rows that move: fetch it as a stream.
     Many,
-    /// One of its keys is spread: fetch it as a stream, and from now on poll every place.
+    /// One of its keys is spread: fetch it as a stream, and from now on poll every key hash.
     Spread,
     Failed(Error),
 }

@@ -1,4 +1,4 @@
-//! Answers a poll: the net changes of this node's places, for many subscribers at once.
+//! Answers a poll: the net changes of this node's key hashes, for many subscribers at once.
 //!
 //! Each ask has an answer of its own, so one that fails, or has too many rows, costs the others nothing.
 
@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use sql::budget::{self, Budget};
 use sql::{Catalog, Result, Scan, SqlState};
 use tokio::time::timeout;
-use trace::{PlaceRange, PlaceSet, Read, Time, Updates};
+use trace::{HashRange, HashRanges, Read, Time, Updates};
 
 use super::Serving;
 use super::bundle::{Changed, Polled};
@@ -66,16 +66,16 @@ impl Scans {
 }
 
 impl Serving {
-    /// Answers a poll from `owned`, which are all of this node's places.
+    /// Answers a poll from `owned`, which are all of this node's key hashes.
     pub(super) async fn changes_here(
         &self,
         subject: Subject,
-        owned: PlaceSet,
+        owned: HashRanges,
         through: Time,
         asks: Vec<Ask>,
     ) -> Answers {
-        let errors = PlaceRange::new(dataflow::error_place(), dataflow::error_place());
-        let wanted = PlaceSet::from_iter(asks.iter().flat_map(|ask| ask.places.ranges()).copied().chain([errors]));
+        let errors = HashRange::new(dataflow::error_key_hash(), dataflow::error_key_hash());
+        let wanted = HashRanges::from_iter(asks.iter().flat_map(|ask| ask.key_hashes.ranges()).copied().chain([errors]));
         let wanted = wanted.intersection(&owned);
         let Ok(readers) = timeout(SILENCE, self.readers(&subject, &wanted, through)).await else { return Ok(None) };
         let readers = readers?;
@@ -141,12 +141,12 @@ impl Selection<'_> {
     }
 }
 
-/// A poll goes only to the `places` that it names, and its answers are not added up across owners.
-fn can_poll(readers: &[(Reader, PlaceSet)], scan: &Scan, places: &PlaceSet, span: Span) -> Result<(), Polled> {
+/// A poll goes only to the `key_hashes` that it names, and its answers are not added up across owners.
+fn can_poll(readers: &[(Reader, HashRanges)], scan: &Scan, key_hashes: &HashRanges, span: Span) -> Result<(), Polled> {
     check_history(readers, span.oldest()).map_err(Polled::Failed)?;
     let Some((reader, _)) = readers.first() else { return Ok(()) };
     match span.hot_keys(reader, scan).map_err(Polled::Failed)? {
-        hot if !hot.is_empty() && !places.covers(PlaceRange::ALL) => Err(Polled::Spread),
+        hot if !hot.is_empty() && !key_hashes.covers(HashRange::ALL) => Err(Polled::Spread),
         hot if hot.moves_in(span.oldest(), span.through) => Err(Polled::Many),
         _ => Ok(()),
     }
@@ -154,16 +154,16 @@ fn can_poll(readers: &[(Reader, PlaceSet)], scan: &Scan, places: &PlaceSet, span
 
 /// Answers each scan, decoding the changes once for all that stand at the same time.
 fn changes_for_all(
-    readers: &[(Reader, PlaceSet)],
+    readers: &[(Reader, HashRanges)],
     scans: &[(Arc<Scan>, Ask)],
     through: Time,
     room_bytes: usize,
 ) -> Result<Vec<Polled>> {
     let room_bytes = Cell::new(room_bytes);
-    let mut selections = Vec::from_iter(scans.iter().map(|(scan, Ask { after, places, .. })| Selection {
+    let mut selections = Vec::from_iter(scans.iter().map(|(scan, Ask { after, key_hashes, .. })| Selection {
         scan,
         after: *after,
-        rows: can_poll(readers, scan, places, Span::changes(*after, through)).map(|()| Changed::default()),
+        rows: can_poll(readers, scan, key_hashes, Span::changes(*after, through)).map(|()| Changed::default()),
         time_left: MAX_SCAN_TIME,
         room_bytes: &room_bytes,
     }));
@@ -184,7 +184,7 @@ fn changes_for_all(
         let columns = BTreeSet::from_iter(group.iter().flat_map(|selection| selection.scan.columns()).copied());
         let columns = Vec::from_iter(columns);
         let read = Read::net_changes(after, through).project(columns.clone());
-        let mut cursor = readers.iter().flat_map(|(reader, places)| reader.read(read.clone().within(places.clone())));
+        let mut cursor = readers.iter().flat_map(|(reader, key_hashes)| reader.read(read.clone().within(key_hashes.clone())));
         let needles = Vec::from_iter(group.iter().map(|selection| Needle::of(selection.scan)));
         let mut sieve = Sieve::new(needles.iter().flatten().copied());
         while group.iter().any(|selection| selection.rows.is_ok())

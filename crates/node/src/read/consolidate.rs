@@ -11,7 +11,7 @@ use arrow::array::{AsArray, Int64Array, RecordBatch};
 use arrow::datatypes::{Int64Type, SchemaRef};
 use futures::{StreamExt, TryStreamExt};
 use sql::{Error, Result, SignedStream, SqlState};
-use trace::{Batch, Column, Fuel, PlaceRange, Read, Schema, Spine, Thrift, Time, Updates};
+use trace::{Batch, Column, Fuel, HashRange, Read, Schema, Spine, CompactionMode, Time, Updates};
 
 use crate::core::blocking;
 use crate::errors::from_trace;
@@ -29,7 +29,7 @@ pub fn consolidate(
 ) -> SignedStream {
     let consolidated = async_stream::try_stream! {
         let mut first = Some(rows);
-        let mut next_hashes = Some(PlaceRange::ALL);
+        let mut next_hashes = Some(HashRange::ALL);
         while let Some(hashes) = next_hashes {
             let mut rows = if let Some(rows) = first.take() { rows } else { again() };
             let mut tally = Tally::within(schema.clone(), hashes)?;
@@ -50,11 +50,11 @@ pub struct Tally {
     schema: SchemaRef,
     spine: Spine,
     /// The hashes of the rows that it adds up. Other rows are left out.
-    hashes: PlaceRange,
+    hashes: HashRange,
 }
 
 impl Tally {
-    pub fn within(schema: SchemaRef, hashes: PlaceRange) -> Result<Self> {
+    pub fn within(schema: SchemaRef, hashes: HashRange) -> Result<Self> {
         let fields = &schema.fields()[..schema.fields().len() - 1];
         let key = fields.iter().map(|field| Column::new(field.data_type().clone(), true));
         Ok(Self { spine: Spine::new(&Schema::new(key.collect(), Vec::new()).map_err(from_trace)?), schema, hashes })
@@ -66,7 +66,7 @@ impl Tally {
         if !self.is_full(memory) {
             return blocking(move || self.push(&rows)).await;
         }
-        if self.hashes.width() * MAX_PASSES <= PlaceRange::ALL.width() {
+        if self.hashes.width() * MAX_PASSES <= HashRange::ALL.width() {
             return Err(too_many());
         }
         self.hashes = self.hashes.split(2).next().expect("a range has a first half");
@@ -78,9 +78,9 @@ impl Tally {
     }
 
     /// As many hashes again, after its own, unless there are none. Rows are as dense there, so they should fit too.
-    pub fn next_hashes(&self) -> Option<PlaceRange> {
+    pub fn next_hashes(&self) -> Option<HashRange> {
         let first = self.hashes.last.checked_add(1)?;
-        Some(PlaceRange::new(first, first.saturating_add(self.hashes.last - self.hashes.first)))
+        Some(HashRange::new(first, first.saturating_add(self.hashes.last - self.hashes.first)))
     }
 
     fn is_full(&self, memory: &Memory) -> bool {
@@ -94,7 +94,7 @@ impl Tally {
         let batch = Batch::sort(self.spine.schema(), &[updates]).map_err(from_trace)?;
         self.spine.push(batch.slice(self.hashes));
         self.spine.commit(Time::MIN);
-        while self.spine.merge(Fuel(rows.num_rows().max(1)), Thrift::Time) {}
+        while self.spine.merge(Fuel(rows.num_rows().max(1)), CompactionMode::Time) {}
         Ok(self)
     }
 
@@ -144,7 +144,7 @@ mod tests {
         let hundreds = |count: i64, diff| (0..count).map(move |n| signed(100 * n..100 * n + 100, diff));
         let mut left = Vec::<i64>::new();
         let mut passes = 0;
-        let mut hashes = Some(PlaceRange::ALL);
+        let mut hashes = Some(HashRange::ALL);
         while let Some(within) = hashes {
             let mut tally = Tally::within(signed(0..0, 1).schema(), within).unwrap();
             for rows in hundreds(300, -1).chain(hundreds(301, 1)) {

@@ -16,18 +16,18 @@ use dataflow::ArrangementId;
 use parking_lot::Mutex;
 use sql::Result;
 use tokio::sync::oneshot;
-use trace::{PlaceSet, Time};
+use trace::{HashRanges, Time};
 
 use super::Serving;
 use super::bundle::{Changed, Polled};
 use super::protocol::{Ask, Poll, Subject};
 use super::relay::FAN_OUT;
-use crate::core::{Progress, Tenure};
+use crate::core::{Progress, LocalTopology};
 use crate::errors::{UNAVAILABLE, unavailable};
-use crate::patience::{self, Wait};
+use crate::time_limit::{self, Wait};
 
 /// Ticks that follow each other faster than this are shown as one.
-const LEAST_SPACING: Duration = Duration::from_millis(20);
+const MIN_SPACING: Duration = Duration::from_millis(20);
 /// How long the subscribers that a poll has served are given to come back, so that they don't miss the next.
 const RETURN_TIME: Duration = Duration::from_millis(5);
 const PERIOD_MS_A_MEMBER: u64 = 2;
@@ -45,7 +45,7 @@ pub struct Interest {
     pub arrangement: ArrangementId,
     pub name: String,
     pub scan: Bytes,
-    pub places: PlaceSet,
+    pub key_hashes: HashRanges,
 }
 
 struct Ticket {
@@ -64,7 +64,7 @@ pub struct News {
 
 impl Serving {
     /// Waits for a committed time later than `after`, and returns what has changed by then. Once one of the
-    /// subscriber's keys is spread, its interest is in every place.
+    /// subscriber's keys is spread, its interest is in every key hash.
     pub(super) async fn news(self: &Arc<Self>, interest: &mut Arc<Interest>, after: Time) -> Result<News> {
         let (reply, news) = oneshot::channel();
         let feed = || {
@@ -83,7 +83,7 @@ impl Serving {
             (through, Polled::Changed(changed)) => Ok(News { through, rows: Some(changed) }),
             (through, Polled::Many) => Ok(News { through, rows: None }),
             (through, Polled::Spread) => {
-                Arc::make_mut(interest).places = PlaceSet::all();
+                Arc::make_mut(interest).key_hashes = HashRanges::all();
                 Ok(News { through, rows: None })
             }
             (_, Polled::Failed(error)) => Err(error),
@@ -110,7 +110,7 @@ impl Serving {
                 }
                 Vec::from_iter(waiting.extract_if(.., |ticket| ticket.after < through))
             };
-            let spacing = tokio::time::sleep(LEAST_SPACING);
+            let spacing = tokio::time::sleep(MIN_SPACING);
             let answers = if tickets.is_empty() {
                 Vec::new()
             } else if upcoming.is_some() {
@@ -136,15 +136,15 @@ impl Serving {
 
     /// Polls for a tick that is open in `progress`, and gives the answers once it has committed, if they still hold.
     async fn poll_early(&self, progress: &Progress, tickets: &[Ticket], through: Time) -> Option<Vec<Polled>> {
-        let tenure = progress.tenure.as_ref()?;
-        let generation = tenure.era.generation;
-        let poll = poll_for(tickets, tenure, progress.catalog_version, through);
+        let local_topology = progress.local_topology.as_ref()?;
+        let generation = local_topology.topology.generation;
+        let poll = poll_for(tickets, local_topology, progress.catalog_version, through);
         let answers = tokio::select! {
-            answers = self.poll(tenure, &poll) => answers.ok()??,
+            answers = self.poll(local_topology, &poll) => answers.ok()??,
             () = self.left(generation) => return None,
         };
         let is_current =
-            |progress: &Progress| progress.tenure.as_ref().is_some_and(|it| it.era.generation == generation);
+            |progress: &Progress| progress.local_topology.as_ref().is_some_and(|it| it.topology.generation == generation);
         let settled = self.core.until(|progress| progress.committed >= through || !is_current(progress)).await;
         (is_current(&settled) && settled.last_reopened < through).then_some(answers)
     }
@@ -157,14 +157,14 @@ impl Serving {
         heard: &mut Option<Instant>,
     ) -> Result<Vec<Polled>> {
         let began = tickets.iter().map(|ticket| ticket.began).fold(Instant::now(), Instant::min);
-        let mut tenure = self.core.serving().await?;
+        let mut local_topology = self.core.serving().await?;
         while !tickets.iter().all(|ticket| ticket.reply.is_closed()) {
-            let (generation, catalog_version) = (tenure.era.generation, self.core.progress.borrow().catalog_version);
-            let poll = poll_for(tickets, &tenure, catalog_version, through);
+            let (generation, catalog_version) = (local_topology.topology.generation, self.core.progress.borrow().catalog_version);
+            let poll = poll_for(tickets, &local_topology, catalog_version, through);
             let silent_since = heard.map_or(began, |heard| heard.max(began));
             let answers = tokio::select! {
-                error = patience::too_late(silent_since) => return Err(error),
-                answers = self.poll(&tenure, &poll) => answers,
+                error = time_limit::too_late(silent_since) => return Err(error),
+                answers = self.poll(&local_topology, &poll) => answers,
                 () = self.left(generation) => Err(unavailable("nodes have joined or left")),
             };
             if answers.is_ok() {
@@ -174,7 +174,7 @@ impl Serving {
                 Ok(Some(answers)) => return Ok(answers),
                 Ok(None) => {}
                 Err(error) if error.sqlstate != UNAVAILABLE => return Err(error),
-                Err(_) => tenure = self.core.serving_again(silent_since).await?,
+                Err(_) => local_topology = self.core.serving_again(silent_since).await?,
             }
         }
         Ok(Vec::new())
@@ -182,16 +182,16 @@ impl Serving {
 }
 
 /// `tickets` are for one arrangement, and there is at least one.
-fn poll_for(tickets: &[Ticket], tenure: &Tenure, catalog_version: u64, through: Time) -> Poll {
+fn poll_for(tickets: &[Ticket], local_topology: &LocalTopology, catalog_version: u64, through: Time) -> Poll {
     let Interest { arrangement, name, .. } = &*tickets[0].interest;
     let ask = |Ticket { interest, after, .. }: &Ticket| Ask {
         scan: interest.scan.clone(),
-        places: interest.places.clone(),
+        key_hashes: interest.key_hashes.clone(),
         after: *after,
     };
-    let generation = tenure.era.generation;
+    let generation = local_topology.topology.generation;
     let subject = Subject { generation, catalog_version, arrangement: *arrangement, name: name.clone() };
-    Poll { subject, members: 0..tenure.era.members.len(), through, asks: tickets.iter().map(ask).collect() }
+    Poll { subject, members: 0..local_topology.topology.members.len(), through, asks: tickets.iter().map(ask).collect() }
 }
 
 /// Whether subscribers are shown the tick at `time`. In a large cluster a poll costs much, so they are shown only the

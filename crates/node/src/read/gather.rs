@@ -1,6 +1,6 @@
-//! Gathers one answer from the owners of its places.
+//! Gathers one answer from the owners of its key hashes.
 //!
-//! Each place is delivered exactly once. If an owner fails before it has delivered a row, its places are asked of
+//! Each key hash is delivered exactly once. If an owner fails before it has delivered a row, its key hashes are asked of
 //! whoever owns them next. If it fails later the whole answer fails, so a short answer never looks complete.
 //!
 //! A view that is computed again may spread other keys than before, so rows from before and after can't be put together.
@@ -10,14 +10,14 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use control::{Era, Trouble};
+use control::{Topology, Trouble};
 use dataflow::{ArrangementId, HotKeys, Origin};
 use exchange::{Address, STREAM_CREDIT_BYTES};
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use sql::budget::Kept;
 use sql::{Relation, Result, Scan, SignedStream, SqlState};
-use trace::{Generation, PlaceRange, PlaceSet, Time};
+use trace::{Generation, HashRange, HashRanges, Time};
 
 use super::Serving;
 use super::consolidate::Tally;
@@ -26,8 +26,8 @@ use super::protocol::{FETCH, Fetch, Rows, Span, Subject, Want, homes};
 use super::ticks;
 use crate::errors::{OUT_OF_RANGE, UNAVAILABLE, dropped, unavailable};
 use crate::memory::Mark;
-use crate::patience;
-use crate::workers::Desk;
+use crate::time_limit;
+use crate::workers::WorkerState;
 use crate::write::saved::{self, Saved};
 
 /// An owner speaks every second, even if it has nothing to say.
@@ -77,13 +77,13 @@ struct Question {
     want: Want,
 }
 
-/// `places`, by the node that owns them.
-fn by_owner(era: &Era, places: &PlaceSet) -> Vec<(Address, PlaceSet)> {
-    let mut owned = BTreeMap::<_, PlaceSet>::new();
-    for shard in places.ranges().iter().flat_map(|range| era.shards_in(*range)) {
+/// `key_hashes`, by the node that owns them.
+fn by_owner(topology: &Topology, key_hashes: &HashRanges) -> Vec<(Address, HashRanges)> {
+    let mut owned = BTreeMap::<_, HashRanges>::new();
+    for shard in key_hashes.ranges().iter().flat_map(|range| topology.shards_in(*range)) {
         owned.entry(shard.owner.node).or_default().insert(shard.range);
     }
-    owned.into_iter().map(|(node, owned)| (era.member(node).address.clone(), owned.intersection(places))).collect()
+    owned.into_iter().map(|(node, owned)| (topology.member(node).address.clone(), owned.intersection(key_hashes))).collect()
 }
 
 /// Whether a read through an index may have failed only because the index is gone, has less history than its relation, or
@@ -92,8 +92,8 @@ pub(super) fn may_be_the_index(error: &sql::Error) -> bool {
     [SqlState::UNDEFINED_TABLE, OUT_OF_RANGE, SqlState::OUT_OF_MEMORY].contains(&error.sqlstate)
 }
 
-fn only(place: u64) -> PlaceSet {
-    PlaceRange::new(place, place).into()
+fn only(key_hash: u64) -> HashRanges {
+    HashRange::new(key_hash, key_hash).into()
 }
 
 /// The same `answers`, but rows are held back until they are all in, or many, or `is_due`. If an owner has other hot keys
@@ -133,8 +133,8 @@ fn first_rows_held(
 }
 
 impl Serving {
-    /// The places at which `scan` can find rows, unless one of its keys is hot.
-    pub(super) fn places_of(&self, scan: &Scan) -> Result<PlaceSet> {
+    /// The key hashes at which `scan` can find rows, unless one of its keys is hot.
+    pub(super) fn key_hashes_of(&self, scan: &Scan) -> Result<HashRanges> {
         let plan = self.core.progress.borrow().catalog.plan();
         homes(&plan.arrangement(scan.arrangement()).ok_or_else(|| dropped(&scan.relation().name))?.schema, scan)
     }
@@ -142,7 +142,7 @@ impl Serving {
     /// Completes when this node is no longer in `generation`.
     pub(super) async fn left(&self, generation: Generation) {
         self.core
-            .until(|progress| progress.tenure.as_ref().is_none_or(|tenure| tenure.era.generation != generation))
+            .until(|progress| progress.local_topology.as_ref().is_none_or(|local_topology| local_topology.topology.generation != generation))
             .await;
     }
 
@@ -155,7 +155,7 @@ impl Serving {
     /// Completes a while after it is first awaited. After a new generation it never does, as views may be computed again.
     fn first_rows_are_due(self: &Arc<Self>) -> impl Future<Output = ()> + use<> {
         let core = self.core.clone();
-        let generation = move || core.progress.borrow().tenure.as_ref().map(|tenure| tenure.era.generation);
+        let generation = move || core.progress.borrow().local_topology.as_ref().map(|local_topology| local_topology.topology.generation);
         let asked_in = generation();
         async move {
             tokio::time::sleep(FIRST_ROWS_WAIT).await;
@@ -203,15 +203,15 @@ impl Serving {
         rows.boxed()
     }
 
-    /// Completes if an index is not built, or stays short of `through` for long. Any worker knows that of all its places.
+    /// Completes if an index is not built, or stays short of `through` for long. Any worker knows that of all its key hashes.
     async fn until_index_is_late(&self, index: ArrangementId, through: Time) {
         let began = Instant::now();
         loop {
             tokio::time::sleep(INDEX_CHECK_SPACING).await;
             let has_waited = began.elapsed() >= MAX_TRAILING_INDEX_WAIT;
-            let is_late = move |desk: &mut Desk| {
-                let is_short = desk.worker.frontier(index).is_none_or(|frontier| has_waited && frontier < through);
-                desk.loaded && desk.committed >= through && is_short
+            let is_late = move |worker_state: &mut WorkerState| {
+                let is_short = worker_state.worker.frontier(index).is_none_or(|frontier| has_waited && frontier < through);
+                worker_state.loaded && worker_state.committed >= through && is_short
             };
             if self.workers.ask(0, is_late).await {
                 return;
@@ -222,15 +222,15 @@ impl Serving {
     /// Whether one of this node's workers has let go of an arrangement's `time`. A hold could then save nothing, and
     /// would only keep all later history, so the owners must be asked before one is taken.
     pub(super) async fn seems_gone(&self, arrangement: ArrangementId, time: Time) -> Result<bool> {
-        let is_gone = move |desk: &mut Desk| desk.worker.reader(arrangement).is_some_and(|reader| time < reader.since);
+        let is_gone = move |worker_state: &mut WorkerState| worker_state.worker.reader(arrangement).is_some_and(|reader| time < reader.since);
         self.core.patiently(self.workers.ask(0, is_gone)).await
     }
 
-    /// Fails unless the owners of its places could give the changes of `scan` over `span`.
+    /// Fails unless the owners of its key hashes could give the changes of `scan` over `span`.
     pub(super) async fn check_readable(self: &Arc<Self>, scan: &Scan, span: Span) -> Result<()> {
         let (arrangement, name) = (scan.arrangement(), scan.relation().name.clone());
         let question = Question { arrangement, name, span, want: Want::NoErrors };
-        self.clone().ask_owners(question, self.places_of(scan)?).try_collect::<Vec<_>>().await.map(drop)
+        self.clone().ask_owners(question, self.key_hashes_of(scan)?).try_collect::<Vec<_>>().await.map(drop)
     }
 
     fn gather_as_planned(self: &Arc<Self>, scan: Arc<Scan>, span: Span) -> SignedStream {
@@ -240,15 +240,15 @@ impl Serving {
             let question = |span, want| Question { arrangement, name: name.clone(), span, want };
             if !scan.fallible().is_empty() {
                 let errors = question(Span::contents(span.through), Want::NoErrors);
-                serving.clone().ask_owners(errors, only(dataflow::error_place())).try_collect::<Vec<_>>().await?;
+                serving.clone().ask_owners(errors, only(dataflow::error_key_hash())).try_collect::<Vec<_>>().await?;
             }
             // Most scans meet no hot key, so that is tried first. All owners agree, and say so before any row.
             let (mut hot, mut delivered, mut fresh_starts) = (HotKeys::default(), false, 0);
             // A row that moves comes from two owners. If there are too many to add up at once, it takes several passes.
-            let mut hashes = PlaceRange::ALL;
+            let mut hashes = HashRange::ALL;
             let mut starting = None;
             let mut in_flight = InFlight::default();
-            let members = serving.core.progress.borrow().tenure.as_ref().map_or(1, |tenure| tenure.era.members.len());
+            let members = serving.core.progress.borrow().local_topology.as_ref().map_or(1, |local_topology| local_topology.topology.members.len());
             if scan.keys().is_none() {
                 let memory = &serving.memory;
                 let room_bytes = || memory.bytes_at(Mark::Statements).saturating_sub(memory.used_bytes());
@@ -256,9 +256,9 @@ impl Serving {
                 memory.wait_for(STEP_BYTES, Mark::Reads, "this read").await?;
             }
             'ask: loop {
-                let places = if hot.is_empty() { serving.places_of(&scan)? } else { PlaceSet::all() };
+                let key_hashes = if hot.is_empty() { serving.key_hashes_of(&scan)? } else { HashRanges::all() };
                 let want = Want::Scan(scan.encode()?.into(), hot.clone());
-                let mut answers = serving.clone().ask_until_answered(question(span, want), places);
+                let mut answers = serving.clone().ask_until_answered(question(span, want), key_hashes);
                 if serving.may_be_laid_out_anew(arrangement) {
                     answers = first_rows_held(answers, serving.first_rows_are_due());
                 }
@@ -305,7 +305,7 @@ impl Serving {
         let span = Span::contents(self.core.latest().await?.committed);
         let (arrangement, name) = (layout.arrangement, relation.name.clone());
         let question = Question { arrangement, name, span, want: Want::Complete };
-        let mut built = std::pin::pin!(self.clone().ask_owners(question, PlaceSet::all()).try_collect::<Vec<_>>());
+        let mut built = std::pin::pin!(self.clone().ask_owners(question, HashRanges::all()).try_collect::<Vec<_>>());
         // A view joins the tick only in a tick, and an idle cluster has few of those.
         let mut wait = FIRST_WAKE_AFTER;
         loop {
@@ -323,7 +323,7 @@ impl Serving {
         let _hold = self.holds.hold(Some(saved::TABLE), span.through);
         let want = Want::Saved(producer.to_owned());
         let question = Question { arrangement: saved::TABLE, name: "producers".into(), span, want };
-        let answers = self.clone().ask_owners(question, only(saved::place(producer))).try_collect::<Vec<_>>().await?;
+        let answers = self.clone().ask_owners(question, only(saved::key_hash(producer))).try_collect::<Vec<_>>().await?;
         Ok(answers
             .into_iter()
             .flat_map(|rows| if let Rows::Saved(saved) = rows { saved } else { Vec::new() })
@@ -334,7 +334,7 @@ impl Serving {
     pub(crate) async fn last_numbers(self: &Arc<Self>, time: Time) -> Result<BTreeMap<String, u64>> {
         let (span, want) = (Span::contents(time), Want::LastNumbers);
         let question = Question { arrangement: saved::TABLE, name: "producers".into(), span, want };
-        let answers = self.clone().ask_owners(question, PlaceSet::all()).try_collect::<Vec<_>>().await?;
+        let answers = self.clone().ask_owners(question, HashRanges::all()).try_collect::<Vec<_>>().await?;
         let numbers = |rows| if let Rows::LastNumbers(numbers) = rows { numbers } else { Vec::new() };
         Ok(answers.into_iter().flat_map(numbers).collect())
     }
@@ -343,14 +343,14 @@ impl Serving {
     pub(super) async fn tick_at(self: &Arc<Self>, time: Time) -> Result<Time> {
         let (span, want) = (Span::contents(time), Want::Tick);
         let question = Question { arrangement: ticks::TABLE, name: "ticks".into(), span, want };
-        match self.clone().ask_owners(question, ticks::place().into()).try_next().await? {
+        match self.clone().ask_owners(question, ticks::key_hash().into()).try_next().await? {
             Some(Rows::Tick(tick)) => Ok(tick),
             _ => Err(sql::Error::internal("an owner did not say when the last tick was")),
         }
     }
 
-    fn ask_owners(self: Arc<Self>, question: Question, places: PlaceSet) -> BoxStream<'static, Result<Rows>> {
-        self.clone().patiently_each(self.ask_until_answered(question, places))
+    fn ask_owners(self: Arc<Self>, question: Question, key_hashes: HashRanges) -> BoxStream<'static, Result<Rows>> {
+        self.clone().patiently_each(self.ask_until_answered(question, key_hashes))
     }
 
     /// The wait for each answer is part of the caller's request, however often the question must be put again.
@@ -369,25 +369,25 @@ impl Serving {
     fn ask_until_answered(
         self: Arc<Self>,
         question: Question,
-        mut places: PlaceSet,
+        mut key_hashes: HashRanges,
     ) -> BoxStream<'static, Result<Rows>> {
         let answers = async_stream::try_stream! {
             let (mut failing_since, mut earlier) = (None, None);
-            while !places.is_empty() {
-                let era = match failing_since {
-                    Some(since) => self.core.serving_again(since).await?.era,
-                    None => self.core.serving().await?.era,
+            while !key_hashes.is_empty() {
+                let topology = match failing_since {
+                    Some(since) => self.core.serving_again(since).await?.topology,
+                    None => self.core.serving().await?.topology,
                 };
-                let earlier = *earlier.get_or_insert_with(patience::waited);
-                let owners = by_owner(&era, &std::mem::take(&mut places));
-                let (generation, since) = (era.generation, failing_since);
-                let ask = |(owner, places)| self.clone().ask_owner(generation, owner, places, question.clone(), since);
+                let earlier = *earlier.get_or_insert_with(time_limit::waited);
+                let owners = by_owner(&topology, &std::mem::take(&mut key_hashes));
+                let (generation, since) = (topology.generation, failing_since);
+                let ask = |(owner, key_hashes)| self.clone().ask_owner(generation, owner, key_hashes, question.clone(), since);
                 let mut answers = stream::iter(owners).flat_map_unordered(OWNERS_AT_ONCE, ask);
                 while let Some(answer) = answers.next().await {
                     match answer? {
                         Answer::Rows(rows) => yield rows,
-                        Answer::AskAgain { places: unanswered, last_heard, heard } => {
-                            places = places.union(&unanswered);
+                        Answer::AskAgain { key_hashes: unanswered, last_heard, heard } => {
+                            key_hashes = key_hashes.union(&unanswered);
                             let since = last_heard.checked_sub(earlier).unwrap_or(last_heard);
                             failing_since = failing_since.filter(|_| !heard).or(Some(since));
                         }
@@ -402,14 +402,14 @@ impl Serving {
         self: Arc<Self>,
         generation: Generation,
         owner: Address,
-        places: PlaceSet,
+        key_hashes: HashRanges,
         Question { arrangement, name, span, want }: Question,
         failing_since: Option<Instant>,
     ) -> BoxStream<'static, Result<Answer>> {
         let answers = async_stream::stream! {
             let catalog_version = self.core.progress.borrow().catalog_version;
             let subject = Subject { generation, catalog_version, arrangement, name };
-            let fetch = Fetch { subject, places: places.clone(), span, want };
+            let fetch = Fetch { subject, key_hashes: key_hashes.clone(), span, want };
             let (mut delivered, mut heard, mut last_heard) = (false, false, Instant::now());
             let mut items = self.network.stream(&owner, FETCH, &fetch, OWNER_TIMEOUT);
             let began = failing_since.unwrap_or(last_heard);
@@ -428,7 +428,7 @@ impl Serving {
                     // The wait may have run out only because the reader was not listening.
                     biased;
                     item = items.next() => item,
-                    error = patience::too_late(failing_since.unwrap_or(last_heard)), if !heard => break error,
+                    error = time_limit::too_late(failing_since.unwrap_or(last_heard)), if !heard => break error,
                     () = self.left(generation), if !delivered => break unavailable("nodes have joined or left"),
                 };
                 match item.map(|item| item.map_err(|error| link_failed(&error)).flatten()).transpose() {
@@ -443,7 +443,7 @@ impl Serving {
                 }
             };
             let may_ask_again = !delivered && failure.sqlstate == UNAVAILABLE;
-            yield if may_ask_again { Ok(Answer::AskAgain { places, last_heard, heard }) } else { Err(failure) };
+            yield if may_ask_again { Ok(Answer::AskAgain { key_hashes, last_heard, heard }) } else { Err(failure) };
         };
         answers.boxed()
     }
@@ -453,7 +453,7 @@ enum Answer {
     Rows(Rows),
     /// The owner failed before it gave a row. `heard` says whether it spoke at all.
     AskAgain {
-        places: PlaceSet,
+        key_hashes: HashRanges,
         last_heard: Instant,
         heard: bool,
     },

@@ -14,7 +14,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
-use control::{Era, Resource, Room};
+use control::{Topology, Resource, Headroom};
 use dataflow::{ArrangementId, ArrangementStats, Plan};
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -123,15 +123,15 @@ impl Lease {
 }
 
 /// The holds with which the last generation ended, of which some may be for subscribers that have yet to resume.
-pub(crate) fn inherited_holds(era: &Era) -> BTreeMap<ArrangementId, Time> {
+pub(crate) fn inherited_holds(topology: &Topology) -> BTreeMap<ArrangementId, Time> {
     // This also keeps a series of failures from holding one time for ever.
-    let oldest_resumable = Time(era.start.0.saturating_sub((RESUME_WINDOW + MAX_RESUMABLE_LAG).as_millis() as u64));
-    let holds = era.holds.iter().filter(|(what, _)| **what != EVERYTHING);
+    let oldest_resumable = Time(topology.start.0.saturating_sub((RESUME_WINDOW + MAX_RESUMABLE_LAG).as_millis() as u64));
+    let holds = topology.holds.iter().filter(|(what, _)| **what != EVERYTHING);
     holds.map(|(what, time)| (ArrangementId(*what), oldest_resumable.max(*time))).collect()
 }
 
-fn lease_for(room: Room) -> Duration {
-    if [Room::NONE_YET, Room::Full(Resource::Memory)].contains(&room) { SHORT_LEASE } else { LEASE }
+fn lease_for(room: Headroom) -> Duration {
+    if [Headroom::NONE_YET, Headroom::Full(Resource::Memory)].contains(&room) { SHORT_LEASE } else { LEASE }
 }
 
 fn current_lease(progress: &Progress) -> Duration {
@@ -161,16 +161,16 @@ impl Serving {
     /// The oldest time held of each thing, for a vote.
     pub(crate) fn held_times(&self) -> control::Holds {
         let now = Instant::now();
-        let (committed, era, plan, length) = {
+        let (committed, topology, plan, length) = {
             let progress = self.core.progress.borrow();
-            let era = progress.tenure.as_ref().map(|tenure| tenure.era.clone());
-            (progress.committed, era, progress.catalog.plan(), current_lease(&progress))
+            let topology = progress.local_topology.as_ref().map(|local_topology| local_topology.topology.clone());
+            (progress.committed, topology, progress.catalog.plan(), current_lease(&progress))
         };
         self.holds.note_commit(now, committed);
         let mut oldest = self.holds.oldest(now, length, &plan);
-        if let Some(era) = era {
-            let age = self.holds.age_of(era.generation, now);
-            for (ArrangementId(what), held) in inherited_holds(&era) {
+        if let Some(topology) = topology {
+            let age = self.holds.age_of(topology.generation, now);
+            for (ArrangementId(what), held) in inherited_holds(&topology) {
                 if age < RESUME_WINDOW.min(self.holds.lease_of(what, length)) {
                     hold_back(&mut oldest, what, held);
                 }
@@ -198,7 +198,7 @@ impl Serving {
     pub(super) async fn weigh_histories(self: Arc<Self>) {
         loop {
             let plan = self.core.until(|progress| current_lease(progress) < LEASE).await.catalog.plan();
-            let ask = |worker| self.workers.ask(worker, |desk| desk.worker.stats());
+            let ask = |worker| self.workers.ask(worker, |worker_state| worker_state.worker.stats());
             // A worker that meets damage never answers.
             let stats = tokio::time::timeout(LEASE, join_all((0..self.workers.count()).map(ask))).await;
             let max_bytes = (self.memory.limit_bytes() / LIGHT_HISTORY_SHARE) as usize;
@@ -435,8 +435,8 @@ mod tests {
 
     #[test]
     fn a_full_disk_leaves_a_subscriber_its_whole_window() {
-        assert!(lease_for(Room::Full(Resource::Disk)) >= RESUME_WINDOW);
-        assert_eq!(lease_for(Room::Full(Resource::Memory)), SHORT_LEASE);
+        assert!(lease_for(Headroom::Full(Resource::Disk)) >= RESUME_WINDOW);
+        assert_eq!(lease_for(Headroom::Full(Resource::Memory)), SHORT_LEASE);
     }
 
     #[test]

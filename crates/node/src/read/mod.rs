@@ -1,6 +1,6 @@
 //! The way out: reads of one committed time, and subscriptions to every later one.
 //!
-//! A reader's node asks the owners of the places that it needs. An owner answers only once the arrangement is
+//! A reader's node asks the owners of the key hashes that it needs. An owner answers only once the arrangement is
 //! complete through the time asked for, and only if its history still reaches back to it. Committed times are final,
 //! so an answer is right whichever generation gives it.
 

@@ -1,4 +1,4 @@
-//! Answers reads of the places that this node owns.
+//! Answers reads of the key hashes that this node owns.
 //!
 //! A worker only hands over an immutable picture of its spine. Rows are read and filtered on other threads, a few
 //! milliseconds at a time and only as fast as the asker takes them.
@@ -16,13 +16,13 @@ use sql::budget::{Budget, Kept, refusable};
 use sql::{Error, Result, Scan};
 use tokio::sync::mpsc;
 use tokio::time::timeout;
-use trace::{PlaceSet, Time, Unreadable, Updates};
+use trace::{HashRanges, Time, Unreadable, Updates};
 
 use super::Serving;
 use super::bundle::Bundle;
 use super::protocol::{FETCH, Fetch, POLL, Packed, Rows, Span, Subject, Want};
 use super::ticks;
-use crate::core::{Tenure, blocking};
+use crate::core::{LocalTopology, blocking};
 use crate::errors::{OUT_OF_RANGE, dropped, from_trace, restore_unfinished, too_old, unavailable};
 use crate::memory::{LONGEST_WAIT, Mark, WAIT_STEP};
 use crate::write::saved;
@@ -48,33 +48,33 @@ pub fn serve(serving: &Arc<Serving>) {
 }
 
 impl Serving {
-    /// This node's tenure, once it has come as far as the asker.
-    pub(super) async fn caught_up_with(&self, subject: &Subject) -> Result<Tenure> {
+    /// This node's local topology, once it has come as far as the asker.
+    pub(super) async fn caught_up_with(&self, subject: &Subject) -> Result<LocalTopology> {
         let caught_up = self.core.until(|progress| {
             let knows_catalog = progress.catalog_version >= subject.catalog_version;
-            progress.tenure.as_ref().is_none_or(|tenure| tenure.era.generation >= subject.generation && knows_catalog)
+            progress.local_topology.as_ref().is_none_or(|local_topology| local_topology.topology.generation >= subject.generation && knows_catalog)
         });
-        caught_up.await.tenure.ok_or_else(|| unavailable("the node that was asked is not a member"))
+        caught_up.await.local_topology.ok_or_else(|| unavailable("the node that was asked is not a member"))
     }
 
     /// Each worker's part of `wanted`, once it is complete through `through`.
     pub(super) async fn readers(
         &self,
         subject: &Subject,
-        wanted: &PlaceSet,
+        wanted: &HashRanges,
         through: Time,
-    ) -> Result<Vec<(Reader, PlaceSet)>> {
+    ) -> Result<Vec<(Reader, HashRanges)>> {
         let moved = || unavailable("the shard has moved");
-        let tenure = self.caught_up_with(subject).await?;
-        let mut places = BTreeMap::<usize, PlaceSet>::new();
-        for shard in wanted.ranges().iter().flat_map(|range| tenure.era.shards_in(*range)) {
-            if shard.owner.node != tenure.me {
+        let local_topology = self.caught_up_with(subject).await?;
+        let mut key_hashes = BTreeMap::<usize, HashRanges>::new();
+        for shard in wanted.ranges().iter().flat_map(|range| local_topology.topology.shards_in(*range)) {
+            if shard.owner.node != local_topology.me {
                 return Err(moved());
             }
-            places.entry(shard.owner.worker as usize).or_default().insert(shard.range);
+            key_hashes.entry(shard.owner.worker as usize).or_default().insert(shard.range);
         }
-        let reader = |(worker, owned): (usize, PlaceSet)| {
-            let reader = self.workers.reader(worker, tenure.era.generation, subject.arrangement, through);
+        let reader = |(worker, owned): (usize, HashRanges)| {
+            let reader = self.workers.reader(worker, local_topology.topology.generation, subject.arrangement, through);
             async move { Ok((reader.await.ok_or_else(moved)?, owned.intersection(wanted))) }
         };
         let gone = self.core.until(|progress| {
@@ -82,15 +82,15 @@ impl Serving {
                 && progress.catalog.plan().arrangement(subject.arrangement).is_none()
         });
         tokio::select! {
-            readers = futures::future::try_join_all(places.into_iter().map(reader)) => readers,
+            readers = futures::future::try_join_all(key_hashes.into_iter().map(reader)) => readers,
             _ = gone => Err(dropped(&subject.name)),
         }
     }
 
     fn answer_fetch(self: Arc<Self>, fetch: Fetch) -> impl Stream<Item = Result<Option<Rows>>> {
-        let Fetch { subject, places, span, want } = fetch;
+        let Fetch { subject, key_hashes, span, want } = fetch;
         let answer = async_stream::try_stream! {
-            let mut readers = pin!(self.readers(&subject, &places, span.through));
+            let mut readers = pin!(self.readers(&subject, &key_hashes, span.through));
             let readers = loop {
                 match timeout(SILENCE, &mut readers).await {
                     Ok(readers) => break readers?,
@@ -118,10 +118,10 @@ impl Serving {
                     }
                 }
                 Want::LastNumbers => {
-                    for (reader, places) in readers {
+                    for (reader, key_hashes) in readers {
                         let read = move || {
                             let records = saved::summarize(&reader, span.through).map_err(from_trace)?.into_iter();
-                            let owned = records.filter(|(producer, _)| places.contains(saved::place(producer)));
+                            let owned = records.filter(|(producer, _)| key_hashes.contains(saved::key_hash(producer)));
                             let number = |(producer, record): (String, saved::Summary)| match record.is_being_restored {
                                 true => Err(restore_unfinished(&producer)),
                                 false => Ok((producer, record.last_seq)),
@@ -157,12 +157,12 @@ impl Serving {
     }
 }
 
-pub(super) fn check_history(readers: &[(Reader, PlaceSet)], oldest: Time) -> Result<()> {
+pub(super) fn check_history(readers: &[(Reader, HashRanges)], oldest: Time) -> Result<()> {
     let since = readers.iter().map(|(reader, _)| reader.since).max().unwrap_or(Time::MIN);
     if oldest < since { Err(too_old(oldest, since)) } else { Ok(()) }
 }
 
-pub(super) fn check_errors(readers: &[(Reader, PlaceSet)], view: &str, time: Time) -> Result<()> {
+pub(super) fn check_errors(readers: &[(Reader, HashRanges)], view: &str, time: Time) -> Result<()> {
     let error = readers.iter().find_map(|(reader, _)| reader.error_at(time));
     error.map_or(Ok(()), |text| Err(Error::from_error_row(view, &text)))
 }
@@ -170,10 +170,10 @@ pub(super) fn check_errors(readers: &[(Reader, PlaceSet)], view: &str, time: Tim
 type Cursor = Box<dyn Iterator<Item = trace::Result<Updates>> + Send>;
 
 /// The updates that `scan` may select, in the columns that it needs.
-pub(super) fn cursor(readers: &[(Reader, PlaceSet)], scan: &Scan, span: Span) -> Result<Cursor> {
+pub(super) fn cursor(readers: &[(Reader, HashRanges)], scan: &Scan, span: Span) -> Result<Cursor> {
     let mut cursors = Vec::<Cursor>::new();
-    for (reader, places) in readers {
-        let read = span.read().within(places.clone()).project(scan.columns());
+    for (reader, key_hashes) in readers {
+        let read = span.read().within(key_hashes.clone()).project(scan.columns());
         cursors.push(match scan.keys() {
             Some(keys) => {
                 let probe = reader.probe(keys, keys.first().map_or(1, |key| key.len()), read);
@@ -225,7 +225,7 @@ impl Serving {
         self: Arc<Self>,
         scan: Arc<Scan>,
         span: Span,
-        readers: Vec<(Reader, PlaceSet)>,
+        readers: Vec<(Reader, HashRanges)>,
         budget: Budget,
     ) -> impl Stream<Item = Result<Option<Packed>>> {
         let (sender, mut steps) = mpsc::channel(1);
@@ -234,7 +234,7 @@ impl Serving {
             drop(readers);
             let mut memory = Kept::default();
             while let Some(mut cursor) = remaining {
-                let place = self.wait_for_asker(&sender, scan.arrangement(), span.through).await?;
+                let key_hash = self.wait_for_asker(&sender, scan.arrangement(), span.through).await?;
                 if scan.keys().is_none() {
                     self.memory.wait_for(STEP_BYTES, Mark::Reads, "this read").await?;
                 }
@@ -250,7 +250,7 @@ impl Serving {
                 }
                 // One step waits here while the last is on its way.
                 keep(&mut memory, 2 * bytes).await?;
-                place.send(rows);
+                key_hash.send(rows);
             }
             Ok::<_, Error>(())
         });
@@ -271,8 +271,8 @@ impl Serving {
     ) -> Result<mpsc::Permit<'a, T>> {
         let stalled = Instant::now();
         while self.may_yet_be_read(arrangement, time, stalled.elapsed()) && !sender.is_closed() {
-            if let Ok(Ok(place)) = timeout(SILENCE, sender.reserve()).await {
-                return Ok(place);
+            if let Ok(Ok(key_hash)) = timeout(SILENCE, sender.reserve()).await {
+                return Ok(key_hash);
             }
         }
         Err(Error::new(OUT_OF_RANGE, "the answer was not read for a long while, so the rest of it was let go"))

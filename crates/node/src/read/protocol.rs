@@ -11,7 +11,7 @@ use dataflow::{ArrangementId, HotKeys, Reader};
 use exchange::{Call, Streaming};
 use serde::{Deserialize, Serialize};
 use sql::{Error, Result, Scan};
-use trace::{Generation, PlaceRange, PlaceSet, Read, Schema, Time};
+use trace::{Generation, HashRange, HashRanges, Read, Schema, Time};
 
 use super::bundle::Bundle;
 use crate::errors::from_trace;
@@ -44,7 +44,7 @@ impl Span {
         self.after.unwrap_or(self.through)
     }
 
-    /// The spells during this span of the keys that `scan` can find.
+    /// The splits during this span of the keys that `scan` can find.
     pub fn hot_keys(self, reader: &Reader, scan: &Scan) -> Result<HotKeys> {
         let hot = reader.hot_keys(self.oldest(), self.through);
         Ok(if hot.is_empty() { hot } else { hot.among(&homes(reader.schema(), scan)?) })
@@ -55,11 +55,11 @@ impl Span {
     }
 }
 
-/// The places of the keys that `scan` can find in an arrangement of `schema`.
-pub fn homes(schema: &Schema, scan: &Scan) -> Result<PlaceSet> {
-    let Some(keys) = scan.keys() else { return Ok(PlaceSet::all()) };
-    let places = schema.places(keys, keys.first().map_or(1, |key| key.len())).map_err(from_trace)?;
-    Ok(places.into_iter().map(|place| PlaceRange::new(place, place)).collect())
+/// The key hashes of the keys that `scan` can find in an arrangement of `schema`.
+pub fn homes(schema: &Schema, scan: &Scan) -> Result<HashRanges> {
+    let Some(keys) = scan.keys() else { return Ok(HashRanges::all()) };
+    let key_hashes = schema.key_hashes(keys, keys.first().map_or(1, |key| key.len())).map_err(from_trace)?;
+    Ok(key_hashes.into_iter().map(|key_hash| HashRange::new(key_hash, key_hash)).collect())
 }
 
 /// An arrangement, as the asker knows it.
@@ -78,7 +78,7 @@ pub struct Subject {
 pub struct Fetch {
     pub subject: Subject,
     /// What the asker believes the other node to own.
-    pub places: PlaceSet,
+    pub key_hashes: HashRanges,
     pub span: Span,
     pub want: Want,
 }
@@ -124,7 +124,7 @@ pub struct Poll {
 pub struct Ask {
     pub scan: Bytes,
     /// Where the scan can find rows.
-    pub places: PlaceSet,
+    pub key_hashes: HashRanges,
     pub after: Time,
 }
 

@@ -20,12 +20,12 @@ use super::Serving;
 use super::bundle::{Bundle, Changed, Polled};
 use super::gather::OWNER_TIMEOUT;
 use super::protocol::{Ask, POLL, POLL_BYTES, Poll};
-use crate::core::Tenure;
+use crate::core::LocalTopology;
 use crate::errors::unavailable;
 
 /// The most nodes that one node polls at one level.
 pub const FAN_OUT: usize = 16;
-const MOST_NODES_A_RELAY: usize = 4;
+const MAX_NODES_A_RELAY: usize = 4;
 /// How long a relay waits for more polls like the first. Nodes hear of a commit at slightly different moments.
 const COMPANY: Duration = Duration::from_millis(25);
 
@@ -49,23 +49,23 @@ fn groups(members: Range<usize>) -> impl Iterator<Item = Range<usize>> {
 
 /// Which of so many members passes on this node's polls. Where nodes share machines, only some of each machine's do:
 /// the machines still work alike, and more polls go on as one.
-fn relay_among(members: usize, tenure: &Tenure) -> usize {
-    let stride = tenure.nodes_on_machine.min(MOST_NODES_A_RELAY).min(members);
-    tenure.me.index() / stride % (members / stride) * stride
+fn relay_among(members: usize, local_topology: &LocalTopology) -> usize {
+    let stride = local_topology.nodes_on_machine.min(MAX_NODES_A_RELAY).min(members);
+    local_topology.me.index() / stride % (members / stride) * stride
 }
 
 impl Serving {
     /// Answers a poll: as the owner if it is for this node alone, and otherwise as a relay.
     pub(super) async fn answer_poll(self: Arc<Self>, poll: Poll) -> Answers {
         let Poll { subject, members, through, asks } = poll;
-        let tenure = self.caught_up_with(&subject).await?;
-        if tenure.era.generation != subject.generation
-            || tenure.era.members.get(members.clone()).is_none_or(<[_]>::is_empty)
+        let local_topology = self.caught_up_with(&subject).await?;
+        if local_topology.topology.generation != subject.generation
+            || local_topology.topology.members.get(members.clone()).is_none_or(<[_]>::is_empty)
         {
             return Err(unavailable("nodes have joined or left"));
         }
         if members.len() == 1 {
-            return self.changes_here(subject, tenure.owned_by(members), through, asks).await;
+            return self.changes_here(subject, local_topology.owned_by(members), through, asks).await;
         }
         let (reply, answers) = oneshot::channel();
         let alike = (subject.generation, subject.arrangement, through, members.clone());
@@ -79,7 +79,7 @@ impl Serving {
             tokio::time::sleep(COMPANY).await;
             let waiting = self.relay.0.lock().remove(&alike).unwrap_or_default();
             let asks = waiting.iter().flat_map(|(asks, _)| asks).cloned().collect();
-            let mut all = self.poll(&tenure, &Poll { subject, members, through, asks }).await;
+            let mut all = self.poll(&local_topology, &Poll { subject, members, through, asks }).await;
             for (asks, reply) in waiting.into_iter().rev() {
                 let own = |all: &mut Option<Vec<Polled>>| all.as_mut().map(|all| all.split_off(all.len() - asks.len()));
                 _ = reply.send(all.as_mut().map(own).map_err(|error| error.clone()));
@@ -89,19 +89,19 @@ impl Serving {
     }
 
     /// Polls those of the members that own what is asked for, and the one that owns the error rows.
-    pub(super) fn poll<'a>(&'a self, tenure: &'a Tenure, poll: &'a Poll) -> BoxFuture<'a, Answers> {
+    pub(super) fn poll<'a>(&'a self, local_topology: &'a LocalTopology, poll: &'a Poll) -> BoxFuture<'a, Answers> {
         let poll_group = move |members: Range<usize>| {
-            let owned = tenure.owned_by(members.clone());
+            let owned = local_topology.owned_by(members.clone());
             let mut alike = HashMap::<Ask, Vec<usize>>::new();
             for (position, ask) in poll.asks.iter().enumerate() {
-                if ask.places.ranges().iter().any(|range| owned.overlaps(*range)) {
+                if ask.key_hashes.ranges().iter().any(|range| owned.overlaps(*range)) {
                     alike.entry(ask.clone()).or_default().push(position);
                 }
             }
             let (asks, positions): (Vec<_>, Vec<_>) = alike.into_iter().unzip();
-            let relay = &tenure.era.members[members.start + relay_among(members.len(), tenure)].address;
+            let relay = &local_topology.topology.members[members.start + relay_among(members.len(), local_topology)].address;
             let part = Poll { subject: poll.subject.clone(), members, through: poll.through, asks };
-            let wanted = !positions.is_empty() || owned.contains(dataflow::error_place());
+            let wanted = !positions.is_empty() || owned.contains(dataflow::error_key_hash());
             let answers = wanted.then(|| self.network.call(relay, POLL, &part, OWNER_TIMEOUT))?;
             Some(async move {
                 match answers.await.map_err(unavailable)??.map(Bundle::open).transpose()? {

@@ -95,7 +95,7 @@ fn prefix_bit(hash: u64) -> (usize, u64) {
 fn hashes(values: ArrayRef) -> Option<Vec<u64>> {
     let schema = Schema::new(vec![Column::new(values.data_type().clone(), true)], Vec::new()).ok()?;
     let len = values.len();
-    schema.places(&[values], len).ok()
+    schema.key_hashes(&[values], len).ok()
 }
 
 #[cfg(test)]

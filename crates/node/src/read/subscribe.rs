@@ -27,7 +27,7 @@ use super::protocol::Span;
 use super::stalls::{must_give_way, pieces, unless_stalled};
 use crate::core::Progress;
 use crate::errors::other_evaluator;
-use crate::patience;
+use crate::time_limit;
 
 /// A subscriber is owed a time each second. An index that takes longer is being built, or has fallen behind.
 const MAX_INDEX_WAIT: Duration = Duration::from_secs(1);
@@ -93,13 +93,13 @@ impl Drop for Subscription {
 impl Serving {
     pub(crate) async fn subscribe(self: &Arc<Self>, request: Subscribe) -> Result<BoxStream<'static, Result<Change>>> {
         let Subscribe { scan, named, start, contact } = request;
-        let Progress { committed: latest, catalog, tenure, .. } = self.core.latest().await?;
+        let Progress { committed: latest, catalog, local_topology, .. } = self.core.latest().await?;
         let asked = match start {
             Start::Snapshot | Start::Now => latest,
             Start::After(time) => super::complete(time, latest)?,
         };
         catalog.check_existed(&named, asked)?;
-        let evaluator_changed = tenure.map_or(latest, |tenure| tenure.era.evaluator_changed);
+        let evaluator_changed = local_topology.map_or(latest, |local_topology| local_topology.topology.evaluator_changed);
         if matches!(start, Start::After(_)) && asked <= evaluator_changed && !scan.evaluates_nothing() {
             return Err(other_evaluator(asked));
         }
@@ -128,7 +128,7 @@ impl Route {
             arrangement: scan.arrangement(),
             name: scan.relation().name.clone(),
             scan: scan.encode()?.into(),
-            places: serving.places_of(&scan)?,
+            key_hashes: serving.key_hashes_of(&scan)?,
         };
         Ok(Self { scan, interest: Arc::new(interest) })
     }
@@ -159,7 +159,7 @@ impl Subscription {
                         yield change?;
                     }
                     // Not sooner: the wait for the first time counts with the waits to subscribe.
-                    patience::next_request();
+                    time_limit::next_request();
                 }
                 hold.advance(position);
                 let (through, changed) = hold.during(self.next_stretch(position)).await?;

@@ -6,7 +6,7 @@
 use std::sync::LazyLock;
 
 use dataflow::{ArrangementId, Input, Plan, Reader};
-use trace::{PlaceRange, Read, Schema, Time, Updates};
+use trace::{HashRange, Read, Schema, Time, Updates};
 
 pub const TABLE: ArrangementId = ArrangementId(2);
 
@@ -29,9 +29,9 @@ pub fn input(previous: Time, time: Time) -> Input {
 }
 
 /// Where the row is.
-pub fn place() -> PlaceRange {
-    static PLACE: LazyLock<u64> = LazyLock::new(|| schema().places(&[], 1).expect("an empty key fits one")[0]);
-    PlaceRange::new(*PLACE, *PLACE)
+pub fn key_hash() -> HashRange {
+    static KEY_HASH: LazyLock<u64> = LazyLock::new(|| schema().key_hashes(&[], 1).expect("an empty key fits one")[0]);
+    HashRange::new(*KEY_HASH, *KEY_HASH)
 }
 
 /// The last tick at or before `time`.

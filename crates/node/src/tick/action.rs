@@ -13,7 +13,7 @@ use sql::{Catalog, RelationId};
 use trace::{Batch, Generation, Time};
 
 use super::Report;
-use crate::core::{Progress, Tenure};
+use crate::core::{Progress, LocalTopology};
 use crate::history::Timing;
 use crate::workers::StepUnderWay;
 use crate::write::{Quota, Sealed};
@@ -49,14 +49,14 @@ pub enum Action {
     SetDrained(bool),
     /// Move the workers into a generation, and start its links and tasks.
     Enter {
-        tenure: Tenure,
+        local_topology: LocalTopology,
         plan: Arc<Plan>,
         missed_ticks: bool,
     },
     /// Acknowledge the writes of ticks up to `ended`, and queue the others for the new generation.
     Readmit {
         ended: Time,
-        tenure: Tenure,
+        local_topology: LocalTopology,
         missed_ticks: bool,
     },
     /// Tell the coordinator that the generation's ticks may begin.

@@ -8,7 +8,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use control::{Attachment, Checkpoints, Commit, Directive, Era, Open, Preparation, Room, RoundCost, Trouble};
+use control::{Attachment, Checkpoints, Commit, Directive, Topology, Open, Preparation, Headroom, RoundCost, Trouble};
 use dataflow::{ArrangementId, Plan, SpineId};
 use exchange::Address;
 use sql::Catalog;
@@ -19,7 +19,7 @@ use super::intake::Intake;
 use super::recover::Readiness;
 use super::{Report, oldest_readable};
 use crate::blame::Causes;
-use crate::core::{Progress, Tenure};
+use crate::core::{Progress, LocalTopology};
 use crate::history::Timing;
 use crate::read::{self, ticks};
 use crate::workers::StepUnderWay;
@@ -32,7 +32,7 @@ const LOOKS_UNTIL_STUCK: u32 = 100;
 
 /// The part of the driver's state that ends with a generation.
 struct Run {
-    tenure: Tenure,
+    local_topology: LocalTopology,
     readiness: Readiness,
     entered: Instant,
     has_reported_lost_chunks: bool,
@@ -62,7 +62,7 @@ struct OpenTick {
 /// What goes on once a question is answered.
 enum Suspended {
     Prepare,
-    Enter(Arc<Era>),
+    Enter(Arc<Topology>),
     Open { previous: Time, time: Time, has_attachment: bool },
     Commit(Commit),
 }
@@ -118,8 +118,8 @@ impl Driver {
             (None, Event::DiskFull) => {
                 // The writes that a full disk failed must not fill it again before a vote has said so.
                 let pressure = &mut self.progress.pressure;
-                pressure.inserts = pressure.inserts.min(Room::NONE_YET);
-                pressure.deletes = pressure.deletes.min(Room::NONE_YET);
+                pressure.inserts = pressure.inserts.min(Headroom::NONE_YET);
+                pressure.deletes = pressure.deletes.min(Headroom::NONE_YET);
             }
             (Some(Suspended::Open { previous, time, has_attachment }), Event::Sealed(sealed)) => {
                 if has_attachment && !sealed.has_attachment {
@@ -139,16 +139,16 @@ impl Driver {
                 self.set_aside = set_aside;
                 self.ask_for_plan(catalog, Suspended::Prepare);
             }
-            Directive::Enter(era) => {
+            Directive::Enter(topology) => {
                 self.leave(false);
-                if era.catalog.version == self.saved_catalog.version && era.set_aside == self.set_aside {
-                    return self.enter(now, era);
+                if topology.catalog.version == self.saved_catalog.version && topology.set_aside == self.set_aside {
+                    return self.enter(now, topology);
                 }
-                self.set_aside = era.set_aside.clone();
-                self.ask_for_plan(era.catalog.clone(), Suspended::Enter(era));
+                self.set_aside = topology.set_aside.clone();
+                self.ask_for_plan(topology.catalog.clone(), Suspended::Enter(topology));
             }
-            Directive::Revise(era) => {
-                self.progress.tenure.iter_mut().for_each(|tenure| tenure.era = era.clone());
+            Directive::Revise(topology) => {
+                self.progress.local_topology.iter_mut().for_each(|local_topology| local_topology.topology = topology.clone());
                 self.publish();
             }
             Directive::Open(tick, attachment) => self.ask_for_input(tick, attachment),
@@ -167,7 +167,7 @@ impl Driver {
     fn leave(&mut self, is_drained: bool) {
         self.run = None;
         self.actions.push(Action::Leave);
-        self.progress.tenure = None;
+        self.progress.local_topology = None;
         self.progress.ticking = false;
         self.progress.upcoming = None;
         self.publish();
@@ -186,7 +186,7 @@ impl Driver {
         self.catalog = catalog;
         match then {
             Suspended::Prepare => self.actions.push(Action::Prepare(self.plan.clone())),
-            Suspended::Enter(era) => self.enter(now, era),
+            Suspended::Enter(topology) => self.enter(now, topology),
             Suspended::Commit(commit) => {
                 self.actions.push(Action::SetPlan(self.plan.clone()));
                 self.show(now, &commit);
@@ -195,20 +195,20 @@ impl Driver {
         }
     }
 
-    fn enter(&mut self, now: Instant, era: Arc<Era>) {
-        let Some(me) = era.node_at(&self.address) else {
+    fn enter(&mut self, now: Instant, topology: Arc<Topology>) {
+        let Some(me) = topology.node_at(&self.address) else {
             return self.actions.push(Action::Fail(sql::Error::internal("told to enter as no member")));
         };
-        let ended = self.generation.replace(era.generation).map(|last| era.ended_at(last));
-        let missed_ticks = ended != Some(era.start);
-        let tenure = Tenure::new(era, me);
-        self.actions.push(Action::Enter { tenure: tenure.clone(), plan: self.plan.clone(), missed_ticks });
+        let ended = self.generation.replace(topology.generation).map(|last| topology.ended_at(last));
+        let missed_ticks = ended != Some(topology.start);
+        let local_topology = LocalTopology::new(topology, me);
+        self.actions.push(Action::Enter { local_topology: local_topology.clone(), plan: self.plan.clone(), missed_ticks });
 
-        self.progress.tenure = Some(tenure.clone());
-        self.publish_commit(tenure.era.start, tenure.era.checkpoints);
-        self.actions.push(Action::Readmit { ended: ended.unwrap_or(Time::MIN), tenure: tenure.clone(), missed_ticks });
+        self.progress.local_topology = Some(local_topology.clone());
+        self.publish_commit(local_topology.topology.start, local_topology.topology.checkpoints);
+        self.actions.push(Action::Readmit { ended: ended.unwrap_or(Time::MIN), local_topology: local_topology.clone(), missed_ticks });
         self.run = Some(Run {
-            tenure,
+            local_topology,
             readiness: Readiness::default(),
             entered: now,
             has_reported_lost_chunks: false,
@@ -229,10 +229,10 @@ impl Driver {
 
     fn ask_for_input(&mut self, tick: Open, attachment: Option<Attachment>) {
         let Some(run) = &self.run else { return };
-        let copies = run.tenure.era.copies;
+        let copies = run.local_topology.topology.copies;
         let quota =
             Quota { updates: self.intake.limit(), pressure: self.progress.pressure, workers: self.workers, copies };
-        let writable = run.tenure.era.writable;
+        let writable = run.local_topology.topology.writable;
         self.suspended =
             Some(Suspended::Open { previous: tick.previous, time: tick.time, has_attachment: attachment.is_some() });
         self.actions.push(Action::Seal { tick, attachment, quota, catalog: self.catalog.clone(), writable });
@@ -241,7 +241,7 @@ impl Driver {
     fn open(&mut self, now: Instant, previous: Time, time: Time, sealed: Sealed) {
         let run = self.run.as_mut().expect("input is asked for only within a generation");
         let Sealed { mut inputs, updates, backlog, waited, .. } = sealed;
-        if run.tenure.era.shards_in(ticks::place()).iter().any(|shard| shard.owner.node == run.tenure.me) {
+        if run.local_topology.topology.shards_in(ticks::key_hash()).iter().any(|shard| shard.owner.node == run.local_topology.me) {
             inputs.push(ticks::input(previous, time));
         }
         self.actions.push(Action::Compute { time, shares: self.intake.share(inputs) });
@@ -286,12 +286,12 @@ impl Driver {
         let &Commit { time, checkpoints, pressure, demand, .. } = commit;
         let run = self.run.as_mut().expect("a tick commits within a generation");
         let tick = run.open.pop_front().expect("the committed tick is still open");
-        if read::is_shown(tick.previous, time, run.tenure.era.members.len(), now - self.shown_at) {
+        if read::is_shown(tick.previous, time, run.local_topology.topology.members.len(), now - self.shown_at) {
             self.progress.shown = time;
             self.shown_at = now;
         }
-        let had_no_room = self.progress.pressure.inserts == Room::NONE_YET;
-        let writes_stand_still = pressure.inserts == Room::NONE_YET;
+        let had_no_room = self.progress.pressure.inserts == Headroom::NONE_YET;
+        let writes_stand_still = pressure.inserts == Headroom::NONE_YET;
         self.progress.pressure = pressure;
         self.progress.last_reopened = commit.last_reopened;
         self.progress.upcoming = self.upcoming(now);
@@ -304,7 +304,7 @@ impl Driver {
     }
 
     fn hear(&mut self, now: Instant, generation: Generation, report: Report) {
-        let Some(run) = self.run.as_mut().filter(|run| run.tenure.era.generation == generation) else { return };
+        let Some(run) = self.run.as_mut().filter(|run| run.local_topology.topology.generation == generation) else { return };
         match report {
             Report::Trouble(trouble) => self.actions.push(Action::Trouble(generation, trouble)),
             Report::Worker(dataflow::Event::Failed { why }) => self.report_unfit(why),
@@ -358,7 +358,7 @@ impl Driver {
     /// The first open tick that subscribers will be shown, once it has its tables. That is when all nodes poll for it.
     fn upcoming(&self, now: Instant) -> Option<Time> {
         let run = self.run.as_ref()?;
-        let members = run.tenure.era.members.len();
+        let members = run.local_topology.topology.members.len();
         let mut with_tables = run.open.iter().filter(|tick| tick.workers_with_tables == self.workers);
         let next = with_tables.find(|tick| read::is_shown(tick.previous, tick.time, members, now - self.shown_at))?;
         Some(next.time)
@@ -366,7 +366,7 @@ impl Driver {
 
     fn vote(&mut self, now: Instant) {
         let Some(run) = &mut self.run else { return };
-        let generation = run.tenure.era.generation;
+        let generation = run.local_topology.topology.generation;
         let unvoted = run.open.iter_mut().filter(|tick| !tick.voted);
         for tick in unvoted.take_while(|tick| tick.synced && tick.workers_done == self.workers) {
             tick.voted = true;
@@ -381,13 +381,13 @@ impl Driver {
     fn announce_if_ready(&mut self, now: Instant) {
         let Some(run) = &mut self.run else { return };
         if run.readiness.becomes_ready(self.workers, now) {
-            self.actions.push(Action::Ready(run.tenure.era.generation));
+            self.actions.push(Action::Ready(run.local_topology.topology.generation));
         }
     }
 
     fn report_unfit(&mut self, reason: String) {
         let Some(run) = &self.run else { return };
-        self.actions.push(Action::Trouble(run.tenure.era.generation, Trouble::Unfit { reason }));
+        self.actions.push(Action::Trouble(run.local_topology.topology.generation, Trouble::Unfit { reason }));
     }
 
     fn watch(&mut self, now: Instant, step: Option<StepUnderWay>, have_lost_chunks: bool) {

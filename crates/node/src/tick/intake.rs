@@ -18,10 +18,10 @@ const LONG_ROUND: Duration = Duration::from_secs(1);
 const MIN_TIMES_SMALLEST: u32 = 2;
 /// The cost of the smallest ticks is averaged over about this many, so that one costly tick changes little.
 const SMALLEST_TICKS_AVERAGED: u32 = 8;
-const LEAST_UPDATES_A_WORKER: usize = 10_000;
-const MOST_UPDATES_A_WORKER: usize = 1_000_000;
+const MIN_UPDATES_A_WORKER: usize = 10_000;
+const MAX_UPDATES_A_WORKER: usize = 1_000_000;
 /// Less than this is not worth a second worker's fixed costs.
-const LEAST_SHARE: usize = 4096;
+const MIN_SHARE: usize = 4096;
 
 pub struct Intake {
     workers: usize,
@@ -34,7 +34,7 @@ pub struct Intake {
 
 impl Intake {
     pub fn new(workers: usize) -> Self {
-        Self { workers, limit: 5 * LEAST_UPDATES_A_WORKER * workers, smallest_cpu: Duration::ZERO, first: 0 }
+        Self { workers, limit: 5 * MIN_UPDATES_A_WORKER * workers, smallest_cpu: Duration::ZERO, first: 0 }
     }
 
     /// The updates at which a tick is full.
@@ -45,7 +45,7 @@ impl Intake {
     /// Learns from a tick to which this node gave `updates`. One that was cheap says nothing unless it left a `backlog`.
     pub fn observe(&mut self, updates: usize, backlog: bool, cost: RoundCost) {
         // The write that reaches the limit goes in whole, so a tick at the floor is somewhat above it.
-        if cost.updates <= 2 * LEAST_UPDATES_A_WORKER as u64 {
+        if cost.updates <= 2 * MIN_UPDATES_A_WORKER as u64 {
             self.smallest_cpu =
                 (self.smallest_cpu * (SMALLEST_TICKS_AVERAGED - 1) + cost.cpu) / SMALLEST_TICKS_AVERAGED;
         }
@@ -64,13 +64,13 @@ impl Intake {
             limit
         };
         self.limit =
-            (wanted as usize).clamp(LEAST_UPDATES_A_WORKER * self.workers, MOST_UPDATES_A_WORKER * self.workers);
+            (wanted as usize).clamp(MIN_UPDATES_A_WORKER * self.workers, MAX_UPDATES_A_WORKER * self.workers);
     }
 
     /// Cuts a tick's input into one share for each worker, without copying rows.
     pub fn share(&mut self, inputs: Vec<Input>) -> Vec<Vec<Input>> {
         let total = inputs.iter().map(|input| input.updates.len()).sum::<usize>();
-        let share = total.div_ceil(self.workers).max(LEAST_SHARE);
+        let share = total.div_ceil(self.workers).max(MIN_SHARE);
         let mut shares = vec![Vec::new(); self.workers];
         let mut dealt = 0;
         for input in inputs {

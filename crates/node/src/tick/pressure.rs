@@ -8,7 +8,7 @@
 
 use std::time::{Duration, Instant};
 
-use control::{Pressure, Resource, Room};
+use control::{Pressure, Resource, Headroom};
 use trace::Time;
 
 use crate::memory::Mark;
@@ -56,11 +56,11 @@ struct Level {
 }
 
 impl Valve {
-    fn turn(&mut self, level: Level, workers: usize) -> Room {
+    fn turn(&mut self, level: Level, workers: usize) -> Headroom {
         let Level { resource, room_bytes, enough_bytes, spares_small_writes, now, committed, settled } = level;
         if spares_small_writes {
             *self = Valve::Open;
-            return Room::BytesAWorker(room_bytes.div_ceil(workers as u64)).max(Room::SMALL_WRITES);
+            return Headroom::BytesAWorker(room_bytes.div_ceil(workers as u64)).max(Headroom::SMALL_WRITES);
         }
         let least_wait = if resource == Resource::Disk { SNAPSHOT_WAIT } else { Duration::ZERO };
         *self = match *self {
@@ -74,9 +74,9 @@ impl Valve {
             unchanged => unchanged,
         };
         match self {
-            Valve::Open => Room::BytesAWorker(room_bytes.div_ceil(workers as u64)),
-            Valve::Shut(..) => Room::NONE_YET,
-            Valve::Refusing(_) => Room::Full(resource),
+            Valve::Open => Headroom::BytesAWorker(room_bytes.div_ceil(workers as u64)),
+            Valve::Shut(..) => Headroom::NONE_YET,
+            Valve::Refusing(_) => Headroom::Full(resource),
         }
     }
 }
@@ -170,7 +170,7 @@ mod tests {
     use super::*;
 
     /// The room that one valve gives, at each second and with each amount left. `since` trails by 5 s.
-    fn rooms(levels: &[(u64, u64)]) -> Vec<Room> {
+    fn rooms(levels: &[(u64, u64)]) -> Vec<Headroom> {
         let (mut valve, start) = (Valve::default(), Instant::now());
         let level = |&(second, room_bytes): &(u64, u64)| Level {
             resource: Resource::Memory,
@@ -186,7 +186,7 @@ mod tests {
 
     #[test]
     fn writes_that_cancel_are_held_back_and_never_refused() {
-        let (open, shut) = (Room::BytesAWorker, Room::NONE_YET);
+        let (open, shut) = (Headroom::BytesAWorker, Headroom::NONE_YET);
         let levels = [(0, 50), (1, 0), (3, 4), (5, 30), (6, 0), (10, 9), (11, 10)];
         assert_eq!(rooms(&levels), [open(50), shut, shut, open(30), shut, shut, open(10)]);
     }
@@ -204,12 +204,12 @@ mod tests {
         };
         let mut valve = Valve::default();
         let rooms = [level(0, true), level(0, false), level(0, true), level(4, false)].map(|at| valve.turn(at, 1));
-        assert_eq!(rooms, [Room::SMALL_WRITES, Room::NONE_YET, Room::SMALL_WRITES, Room::BytesAWorker(4)]);
+        assert_eq!(rooms, [Headroom::SMALL_WRITES, Headroom::NONE_YET, Headroom::SMALL_WRITES, Headroom::BytesAWorker(4)]);
     }
 
     #[test]
     fn writes_are_refused_once_waiting_has_not_helped_and_until_there_is_room_again() {
-        let (open, shut, full) = (Room::BytesAWorker, Room::NONE_YET, Room::Full(Resource::Memory));
+        let (open, shut, full) = (Headroom::BytesAWorker, Headroom::NONE_YET, Headroom::Full(Resource::Memory));
         assert_eq!(rooms(&[(0, 0), (4, 2), (5, 2), (6, 15), (7, 20)]), [shut, shut, full, full, open(20)]);
         assert_eq!(rooms(&[(0, 0), (5, 2), (40, 9), (41, 15)]), [shut, full, full, open(15)]);
     }

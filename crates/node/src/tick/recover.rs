@@ -1,6 +1,6 @@
 //! Brings a node into a generation. A new cluster, a restart, a failover and a planned move are all this procedure.
 //!
-//! The workers discard what is uncommitted and say which of their places are missing. Those are restored from this
+//! The workers discard what is uncommitted and say which of their key hashes are missing. Those are restored from this
 //! node's snapshots, or else loaded from any disks, and what follows from them is recomputed in the background. A later
 //! generation may cut in at any point.
 
@@ -10,14 +10,14 @@ use std::time::{Duration, Instant};
 
 use control::Trouble;
 use dataflow::{Plan, Routes, WorkerId};
-use exchange::{Mesh, Post};
+use exchange::{Mesh, Channel};
 use sql::{Error, Result};
 use tokio::task::JoinSet;
-use trace::{PlaceSet, Time};
+use trace::{HashRanges, Time};
 
 use super::{Report, Reports};
-use crate::copies;
-use crate::core::Tenure;
+use crate::replicas;
+use crate::core::LocalTopology;
 use crate::start::Parts;
 
 /// Once the tables are loaded, ticks wait this long for the views. A rebuild that ends in time has the workers to itself
@@ -57,33 +57,33 @@ impl Readiness {
 /// without this node, or it has lost chunks, nothing that the workers have is of use.
 pub fn begin(
     parts: &Arc<Parts>,
-    tenure: &Tenure,
+    local_topology: &LocalTopology,
     plan: &Arc<Plan>,
     missed_ticks: bool,
     reports: &Reports,
     tasks: &mut JoinSet<()>,
-) -> Result<Post> {
-    let (era, generation) = (&tenure.era, tenure.era.generation);
-    let (routes, first_worker) = routes(tenure)?;
+) -> Result<Channel> {
+    let (topology, generation) = (&local_topology.topology, local_topology.topology.generation);
+    let (routes, first_worker) = routes(local_topology)?;
     let member = |member: &control::Member| exchange::Member {
         address: member.address.clone(),
         machine: member.machine.clone(),
         workers: member.workers,
     };
-    let members = Vec::from_iter(era.members.iter().map(member));
+    let members = Vec::from_iter(topology.members.iter().map(member));
     let (mesh, exchanges) = Mesh::start(&parts.network, generation, &members, parts.workers.waker());
 
     let must_clear = parts.workers.have_lost_chunks.swap(false, Relaxed) || missed_ticks;
     for (worker, exchange) in exchanges.into_iter().enumerate() {
-        let (routes, plan, start) = (routes.clone(), plan.clone(), era.start);
-        let ends = Vec::from_iter(era.ends.times());
-        parts.workers.tell(worker, move |desk| {
+        let (routes, plan, start) = (routes.clone(), plan.clone(), topology.start);
+        let ends = Vec::from_iter(topology.ends.times());
+        parts.workers.tell(worker, move |worker_state| {
             if must_clear {
-                desk.worker.clear();
+                worker_state.worker.clear();
             }
-            desk.worker.recall_ticks(&ends);
-            desk.worker.enter(routes, WorkerId(first_worker + worker as u32), Box::new(exchange), start, plan.clone());
-            (desk.generation, desk.loaded, desk.committed, desk.plan) = (generation, false, start, plan);
+            worker_state.worker.recall_ticks(&ends);
+            worker_state.worker.enter(routes, WorkerId(first_worker + worker as u32), Box::new(exchange), start, plan.clone());
+            (worker_state.generation, worker_state.loaded, worker_state.committed, worker_state.plan) = (generation, false, start, plan);
         });
     }
 
@@ -91,8 +91,8 @@ pub fn begin(
         let reports = reports.clone();
         move |trouble| _ = reports.send((generation, Report::Trouble(trouble)))
     };
-    let post = mesh.post();
-    tasks.spawn(recover(parts.clone(), tenure.clone(), plan.clone(), trouble.clone()));
+    let channel = mesh.channel();
+    tasks.spawn(recover(parts.clone(), local_topology.clone(), plan.clone(), trouble.clone()));
     tasks.spawn(async move {
         let (peer, error) = mesh.broken().await;
         // A peer that has entered the next generation first closes its links too.
@@ -102,33 +102,33 @@ pub fn begin(
         std::future::pending::<()>().await;
         drop(mesh);
     });
-    Ok(post)
+    Ok(channel)
 }
 
-/// The era's routes, and the id of this node's first worker.
-fn routes(Tenure { era, me, .. }: &Tenure) -> Result<(Routes, u32)> {
-    let firsts = era.members.iter().scan(0, |next, member| Some(std::mem::replace(next, *next + member.workers)));
+/// The topology's routes, and the id of this node's first worker.
+fn routes(LocalTopology { topology, me, .. }: &LocalTopology) -> Result<(Routes, u32)> {
+    let firsts = topology.members.iter().scan(0, |next, member| Some(std::mem::replace(next, *next + member.workers)));
     let firsts = Vec::from_iter(firsts);
     let owner = |shard: &control::Shard| (shard.range, WorkerId(firsts[shard.owner.node.index()] + shard.owner.worker));
-    let routes = Routes::new(era.shards.iter().map(owner));
+    let routes = Routes::new(topology.shards.iter().map(owner));
     Ok((routes.ok_or_else(|| Error::internal("the shards don't cover every place once"))?, firsts[me.index()]))
 }
 
-async fn recover(parts: Arc<Parts>, tenure: Tenure, plan: Arc<Plan>, trouble: impl Fn(Trouble) + Sync) {
-    if let Err(error) = copies::enter(&parts.replication, &tenure).await {
+async fn recover(parts: Arc<Parts>, local_topology: LocalTopology, plan: Arc<Plan>, trouble: impl Fn(Trouble) + Sync) {
+    if let Err(error) = replicas::enter(&parts.replication, &local_topology).await {
         return trouble(Trouble::Unfit { reason: error.to_string() });
     }
-    let missing = copies::restore(&parts.replication, &tenure, &plan).await;
+    let missing = replicas::restore(&parts.replication, &local_topology, &plan).await;
     // History since the checkpoint is of use only if all the worker's views may have come from it.
-    let held = if missing.iter().all(PlaceSet::is_empty) { tenure.era.checkpoints.saved } else { Time::MAX };
-    copies::load(&parts.replication, &tenure, &plan, missing, &trouble).await;
-    let generation = tenure.era.generation;
-    let since = super::oldest_readable(tenure.era.since, &tenure.era.holds).min(held);
-    let holds = crate::read::inherited_holds(&tenure.era);
-    parts.workers.tell_all(move |desk| {
-        if desk.generation == generation {
-            desk.worker.rebuild_holding(since, holds);
+    let held = if missing.iter().all(HashRanges::is_empty) { local_topology.topology.checkpoints.saved } else { Time::MAX };
+    replicas::load(&parts.replication, &local_topology, &plan, missing, &trouble).await;
+    let generation = local_topology.topology.generation;
+    let since = super::oldest_readable(local_topology.topology.since, &local_topology.topology.holds).min(held);
+    let holds = crate::read::inherited_holds(&local_topology.topology);
+    parts.workers.tell_all(move |worker_state| {
+        if worker_state.generation == generation {
+            worker_state.worker.rebuild_holding(since, holds);
         }
     });
-    copies::keep(parts.replication.clone(), generation).await;
+    replicas::keep(parts.replication.clone(), generation).await;
 }

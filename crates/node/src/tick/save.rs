@@ -1,6 +1,6 @@
 //! Saves a tick's table batches on every copy.
 //!
-//! In every tick a node sends exactly one letter to each node that copies any of its shards, itself included, and
+//! In every tick a node sends exactly one channel message to each node that copies any of its shards, itself included, and
 //! gets exactly one from each node whose shards it copies. So it knows when it has all of the tick, and appends that
 //! as one record, with one sync. It does so even if the tick is empty: a log without a gap is what makes a copy whole.
 
@@ -10,19 +10,19 @@ use std::sync::Arc;
 use bytes::Bytes;
 use control::Trouble;
 use dataflow::SpineId;
-use exchange::Post;
+use exchange::Channel;
 use serde::{Deserialize, Serialize};
 use store::{Part, TickRecord};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::task::JoinSet;
-use trace::{Batch, PlaceRange, PlaceSet, Time};
+use trace::{Batch, HashRange, HashRanges, Time};
 
 use super::{Report, Reports};
-use crate::copies::{Replication, pages};
-use crate::core::{Tenure, blocking};
+use crate::replicas::{Replication, pages};
+use crate::core::{LocalTopology, blocking};
 
-/// A link carries only messages of bounded size, so a longer letter goes in several.
-const SHEET_BYTES: usize = 64 << 20;
+/// A link carries only messages of bounded size, so a longer channel message goes in several.
+const PACKET_BYTES: usize = 64 << 20;
 
 /// One generation's saving. Its queues hold only ticks that are open.
 pub struct Saver {
@@ -33,17 +33,17 @@ pub struct Saver {
 impl Saver {
     pub fn start(
         replication: &Arc<Replication>,
-        tenure: &Tenure,
-        post: Post,
+        local_topology: &LocalTopology,
+        channel: Channel,
         reports: &Reports,
         tasks: &mut JoinSet<()>,
     ) -> Self {
         let ((to_send, unsent), (to_log, unlogged)) = (unbounded_channel(), unbounded_channel());
-        tasks.spawn(send_letters(tenure.clone(), post.clone(), unsent));
-        let (replication, tenure, reports) = (replication.clone(), tenure.clone(), reports.clone());
+        tasks.spawn(send_channel_messages(local_topology.clone(), channel.clone(), unsent));
+        let (replication, local_topology, reports) = (replication.clone(), local_topology.clone(), reports.clone());
         tasks.spawn(async move {
-            if let Err(reason) = log_ticks(&replication, &tenure, &post, unlogged, &reports).await {
-                _ = reports.send((tenure.era.generation, Report::Trouble(Trouble::Unfit { reason })));
+            if let Err(reason) = log_ticks(&replication, &local_topology, &channel, unlogged, &reports).await {
+                _ = reports.send((local_topology.topology.generation, Report::Trouble(Trouble::Unfit { reason })));
             }
         });
         Self { to_send, to_log }
@@ -56,48 +56,48 @@ impl Saver {
     }
 }
 
-async fn send_letters(tenure: Tenure, post: Post, mut ticks: UnboundedReceiver<(Time, Vec<(SpineId, Batch)>)>) {
-    let owned = tenure.era.shards.iter().filter(|shard| shard.owner.node == tenure.me);
+async fn send_channel_messages(local_topology: LocalTopology, channel: Channel, mut ticks: UnboundedReceiver<(Time, Vec<(SpineId, Batch)>)>) {
+    let owned = local_topology.topology.shards.iter().filter(|shard| shard.owner.node == local_topology.me);
     let copies = |shard: &control::Shard| Vec::from_iter(shard.copies.iter().map(|copy| copy.node.index()));
     let owned = Arc::new(Vec::from_iter(owned.map(|shard| (shard.range, copies(shard)))));
     while let Some((time, tables)) = ticks.recv().await {
-        let letters = if tables.is_empty() {
+        let channel_messages = if tables.is_empty() {
             address(&owned, &tables)
         } else {
             let owned = owned.clone();
             blocking(move || address(&owned, &tables)).await
         };
-        for (node, parts) in letters {
-            for (sheet, _) in pages(fold(time, parts), SHEET_BYTES) {
-                post.room(node).await;
-                post.send(node, sheet);
+        for (node, parts) in channel_messages {
+            for (packet, _) in pages(fold(time, parts), PACKET_BYTES) {
+                channel.room(node).await;
+                channel.send(node, packet);
             }
         }
     }
 }
 
 /// Cuts batches at the shards' bounds, and gives every node that copies a shard its parts.
-fn address(owned: &[(PlaceRange, Vec<usize>)], tables: &[(SpineId, Batch)]) -> BTreeMap<usize, Vec<Part>> {
-    let mut letters = BTreeMap::<usize, Vec<Part>>::new();
+fn address(owned: &[(HashRange, Vec<usize>)], tables: &[(SpineId, Batch)]) -> BTreeMap<usize, Vec<Part>> {
+    let mut channel_messages = BTreeMap::<usize, Vec<Part>>::new();
     for (range, copies) in owned {
         let slices = tables.iter().map(|(spine, batch)| (spine.0, batch.slice(*range)));
         let slices = slices.filter(|(_, slice)| !slice.is_empty());
         let parts = Vec::from_iter(slices.map(|(spine, slice)| Part { range: *range, spine, batch: slice.to_bytes() }));
-        copies.iter().for_each(|node| letters.entry(*node).or_default().extend(parts.iter().cloned()));
+        copies.iter().for_each(|node| channel_messages.entry(*node).or_default().extend(parts.iter().cloned()));
     }
-    letters
+    channel_messages
 }
 
 async fn log_ticks(
     replication: &Arc<Replication>,
-    tenure: &Tenure,
-    post: &Post,
+    local_topology: &LocalTopology,
+    channel: &Channel,
     mut ticks: UnboundedReceiver<(Time, Time)>,
     reports: &Reports,
 ) -> Result<(), String> {
-    let generation = tenure.era.generation;
-    let copied = || tenure.era.shards.iter().filter(|shard| shard.copy_on(tenure.me).is_some());
-    let held = PlaceSet::from_iter(copied().map(|shard| shard.range));
+    let generation = local_topology.topology.generation;
+    let copied = || local_topology.topology.shards.iter().filter(|shard| shard.replica_on(local_topology.me).is_some());
+    let held = HashRanges::from_iter(copied().map(|shard| shard.range));
     let owners = BTreeSet::from_iter(copied().map(|shard| shard.owner.node.index()));
     // An owner may be one tick ahead of another.
     let mut early = BTreeMap::<usize, VecDeque<Bytes>>::new();
@@ -109,8 +109,8 @@ async fn log_ticks(
                 if let Some(parts) = unfold(time, early.entry(*owner).or_default())? {
                     break parts;
                 }
-                let Some((sender, sheet)) = post.receive().await else { return Ok(()) };
-                early.entry(sender).or_default().extend(sheet);
+                let Some((sender, packet)) = channel.receive().await else { return Ok(()) };
+                early.entry(sender).or_default().extend(packet);
             });
         }
         let record = TickRecord { generation, previous, time, held: held.clone(), parts };
@@ -120,12 +120,12 @@ async fn log_ticks(
     Ok(())
 }
 
-/// A letter's first piece. The rest are the parts' chunks, which are never copied.
+/// A channel message's first piece. The rest are the parts' chunks, which are never copied.
 #[derive(Serialize, Deserialize)]
 struct Contents {
     time: Time,
     /// Each part's range, spine and number of chunks.
-    parts: Vec<(PlaceRange, u64, usize)>,
+    parts: Vec<(HashRange, u64, usize)>,
 }
 
 fn fold(time: Time, parts: Vec<Part>) -> Vec<Bytes> {
@@ -135,7 +135,7 @@ fn fold(time: Time, parts: Vec<Part>) -> Vec<Bytes> {
     std::iter::once(contents.into()).chain(parts.into_iter().flat_map(|part| part.batch)).collect()
 }
 
-/// Takes the next letter off the `pieces` that have come from one owner, once all of it is there.
+/// Takes the next channel message off the `pieces` that have come from one owner, once all of it is there.
 fn unfold(time: Time, pieces: &mut VecDeque<Bytes>) -> Result<Option<Vec<Part>>, String> {
     let Some(first) = pieces.front() else { return Ok(None) };
     let contents = postcard::from_bytes::<Contents>(first).ok().filter(|contents| contents.time == time);
@@ -153,13 +153,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_letter_of_several_sheets_is_taken_whole_and_leaves_the_next_one() {
-        let chunk = Bytes::from(vec![0; SHEET_BYTES / 2]);
-        let part = |chunks| Part { range: PlaceRange::ALL, spine: 7, batch: vec![chunk.clone(); chunks] };
+    fn a_channel_message_of_several_packets_is_taken_whole_and_leaves_the_next_one() {
+        let chunk = Bytes::from(vec![0; PACKET_BYTES / 2]);
+        let part = |chunks| Part { range: HashRange::ALL, spine: 7, batch: vec![chunk.clone(); chunks] };
         let mut pieces = VecDeque::new();
-        for (sheet, _) in pages(fold(Time(1), vec![part(3), part(2)]), SHEET_BYTES) {
-            assert!(unfold(Time(1), &mut pieces).unwrap().is_none() && sheet.len() <= 3);
-            pieces.extend(sheet);
+        for (packet, _) in pages(fold(Time(1), vec![part(3), part(2)]), PACKET_BYTES) {
+            assert!(unfold(Time(1), &mut pieces).unwrap().is_none() && packet.len() <= 3);
+            pieces.extend(packet);
         }
         pieces.extend(fold(Time(2), Vec::new()));
         let parts = unfold(Time(1), &mut pieces).unwrap().unwrap();

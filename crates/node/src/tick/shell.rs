@@ -18,7 +18,7 @@ use super::pressure::Gauge;
 use super::save::Saver;
 use super::{Report, Reports, recover};
 use crate::blame;
-use crate::core::{Tenure, blocking};
+use crate::core::{LocalTopology, blocking};
 use crate::start::Parts;
 
 pub struct Shell {
@@ -101,11 +101,11 @@ impl Shell {
                 self.running = None;
             }
             Action::SetDrained(is) => _ = core.drained.send_if_modified(|was| std::mem::replace(was, is) != is),
-            Action::Enter { tenure, plan, missed_ticks } => self.enter(&tenure, &plan, missed_ticks)?,
-            Action::Readmit { ended, tenure, missed_ticks } => {
+            Action::Enter { local_topology, plan, missed_ticks } => self.enter(&local_topology, &plan, missed_ticks)?,
+            Action::Readmit { ended, local_topology, missed_ticks } => {
                 let mut admission = ingest.admission.lock();
                 admission.commit(ended);
-                admission.enter(tenure.era.generation, tenure.me, missed_ticks);
+                admission.enter(local_topology.topology.generation, local_topology.me, missed_ticks);
             }
             Action::Ready(generation) => {
                 core.control.ready(generation);
@@ -120,7 +120,7 @@ impl Shell {
             Action::Strike(generation, time) => core.control.strike(generation, time),
             Action::Compute { time, shares } => {
                 for (worker, inputs) in shares.into_iter().enumerate() {
-                    workers.tell(worker, move |desk| desk.worker.open(time, inputs));
+                    workers.tell(worker, move |worker_state| worker_state.worker.open(time, inputs));
                 }
             }
             Action::Save { previous, time, tables } => {
@@ -143,15 +143,15 @@ impl Shell {
                 self.gauge.since = since;
                 let holds = Arc::new(holds);
                 serving.note_kept(readable, Arc::clone(&holds));
-                workers.tell_all(move |desk| {
-                    desk.worker.set_checkpoints(checkpoints.saved, checkpoints.target);
-                    desk.worker.commit(time, readable, &holds);
-                    desk.committed = time;
+                workers.tell_all(move |worker_state| {
+                    worker_state.worker.set_checkpoints(checkpoints.saved, checkpoints.target);
+                    worker_state.worker.commit(time, readable, &holds);
+                    worker_state.committed = time;
                 });
             }
-            Action::SetPlan(plan) => workers.tell_all(move |desk| {
-                desk.worker.set_plan(plan.clone());
-                desk.plan = plan;
+            Action::SetPlan(plan) => workers.tell_all(move |worker_state| {
+                worker_state.worker.set_plan(plan.clone());
+                worker_state.plan = plan;
             }),
             Action::Publish(progress) => core.progress.send_modify(|published| {
                 // Another task may have found that the node can't go on, which is final.
@@ -202,23 +202,23 @@ impl Shell {
         let began = Instant::now();
         let compile = |worker| {
             let plan = plan.clone();
-            self.parts.workers.ask(worker, move |desk| desk.worker.compile(&plan))
+            self.parts.workers.ask(worker, move |worker_state| worker_state.worker.compile(&plan))
         };
         join_all((0..self.parts.workers.count()).map(compile)).await;
         tracing::info!(compiling = ?began.elapsed(), "planned the catalog");
         self.parts.core.control.prepared();
     }
 
-    fn enter(&mut self, tenure: &Tenure, plan: &Arc<Plan>, missed_ticks: bool) -> Result<()> {
-        let era = &tenure.era;
-        let (members, moving) = (era.members.len(), era.shards_moving());
-        tracing::info!(generation = %era.generation, start = %era.start, members, moving, "entering");
-        self.parts.history.lock().enter(era);
-        self.parts.replication.enter(era.checkpoints);
+    fn enter(&mut self, local_topology: &LocalTopology, plan: &Arc<Plan>, missed_ticks: bool) -> Result<()> {
+        let topology = &local_topology.topology;
+        let (members, moving) = (topology.members.len(), topology.shards_moving());
+        tracing::info!(generation = %topology.generation, start = %topology.start, members, moving, "entering");
+        self.parts.history.lock().enter(topology);
+        self.parts.replication.enter(topology.checkpoints);
         let mut tasks = JoinSet::new();
-        let post = recover::begin(&self.parts, tenure, plan, missed_ticks, &self.reports, &mut tasks)?;
-        let saver = Saver::start(&self.parts.replication, tenure, post, &self.reports, &mut tasks);
-        self.running = Some(Running { generation: era.generation, saver, tasks });
+        let channel = recover::begin(&self.parts, local_topology, plan, missed_ticks, &self.reports, &mut tasks)?;
+        let saver = Saver::start(&self.parts.replication, local_topology, channel, &self.reports, &mut tasks);
+        self.running = Some(Running { generation: topology.generation, saver, tasks });
         Ok(())
     }
 

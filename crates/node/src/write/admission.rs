@@ -13,7 +13,7 @@ use std::collections::{HashMap, VecDeque};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
-use control::{Attachment, Lease, NodeId, OVERDUE_TICK, Open, Pressure, Room};
+use control::{Attachment, Lease, NodeId, OVERDUE_TICK, Open, Pressure, Headroom};
 use dataflow::{ArrangementId, Input};
 use sql::{Catalog, Error, Relation, RelationId, Result};
 use tokio::sync::oneshot;
@@ -22,7 +22,7 @@ use trace::{Batch, Generation, Time, Updates};
 use super::Permission;
 use super::budget::Reservation;
 use super::locks::{Locks, Ticket};
-use super::orders::{Asked, Claim, Number, Order, Purpose};
+use super::broadcasts::{Asked, Claim, Number, BroadcastCommand, Purpose};
 use super::saved::{self, Saved};
 use crate::errors::{
     SUPERSEDED, deadlock, dropped, full, lock_lost, needs_lock, outcome_unknown, too_large_for_disk, unavailable,
@@ -31,7 +31,7 @@ use crate::errors::{
 /// A tick takes at most this share of the room that is left. Three ticks are sealed before the first is seen to have
 /// taken any, and on its way a row is held several times over.
 const TICKS_TO_FILL: u64 = 12;
-const LEAST_TICK_BYTES_A_WORKER: u64 = 64 << 10;
+const MIN_TICK_BYTES_A_WORKER: u64 = 64 << 10;
 /// How long a write to several tables waits for all of them to be free at once. Most locks are gone far sooner, and
 /// then the write has held nobody up with a lock of its own.
 const MAX_WAIT_FOR_SEVERAL_TABLES: Duration = Duration::from_secs(1);
@@ -115,14 +115,14 @@ impl Quota {
             (false, inserts) => self.fits_disks(bytes, inserts),
         };
         match if write.inserts { self.pressure.inserts } else { self.pressure.deletes } {
-            Room::Full(resource) => Err(full(resource, write.inserts)),
-            Room::NONE_YET => Ok(0),
+            Headroom::Full(resource) => Err(full(resource, write.inserts)),
+            Headroom::NONE_YET => Ok(0),
             _ if !fits(size_bytes) && (!write.is_small || write.arrived.elapsed() >= MAX_WAIT_FOR_DISK) => {
                 Err(too_large_for_disk(size_bytes))
             }
             _ if !fits(size_bytes + open_bytes) => Ok(0),
-            Room::BytesAWorker(room) => {
-                Ok((room / TICKS_TO_FILL).max(LEAST_TICK_BYTES_A_WORKER).saturating_mul(self.workers as u64))
+            Headroom::BytesAWorker(room) => {
+                Ok((room / TICKS_TO_FILL).max(MIN_TICK_BYTES_A_WORKER).saturating_mul(self.workers as u64))
             }
         }
     }
@@ -161,7 +161,7 @@ pub struct Admission {
     /// The name under which this node's statements take their turn among producers. No producer has it.
     statement_author: Arc<str>,
     /// The generation that the open ticks belong to, and this node's place in it.
-    tenure: Option<(Generation, NodeId)>,
+    local_topology: Option<(Generation, NodeId)>,
     waiting: VecDeque<Write>,
     open: VecDeque<OpenTick>,
     attached: HashMap<Attachment, Write>,
@@ -176,7 +176,7 @@ impl Admission {
     pub fn new(node: &str) -> Self {
         Self {
             statement_author: format!("\0{node}").into(),
-            tenure: None,
+            local_topology: None,
             waiting: VecDeque::new(),
             open: VecDeque::new(),
             attached: HashMap::new(),
@@ -229,7 +229,7 @@ impl Admission {
     /// Prepares for an order. The receiver hears once it is granted in a tick that commits, and fails if the
     /// generation ends first.
     pub fn ask(&mut self, asked: Asked) -> Option<(Number, oneshot::Receiver<Result<()>>)> {
-        let (generation, _) = self.tenure?;
+        let (generation, _) = self.local_topology?;
         let (grant, granted) = oneshot::channel();
         self.next_number += 1;
         self.asked.insert(self.next_number, (asked, grant));
@@ -246,7 +246,7 @@ impl Admission {
         for write in self.open.drain(..).flat_map(|tick| tick.writes).rev() {
             self.waiting.push_front(write);
         }
-        self.tenure = Some((generation, me));
+        self.local_topology = Some((generation, me));
         self.locks = Locks::default();
         self.asked.clear();
         if missed_ticks {
@@ -266,9 +266,9 @@ impl Admission {
         catalog: &Catalog,
         writable: bool,
     ) -> Sealed {
-        let Some((_, me)) = self.tenure else { return Sealed::default() };
+        let Some((_, me)) = self.local_topology else { return Sealed::default() };
         self.locks.expire(tick.time);
-        let mut granted = self.follow(&tick.orders, me);
+        let mut granted = self.follow(&tick.broadcasts, me);
 
         let (mut sealed, mut writes, mut held_back) = (Sealed::default(), Vec::new(), Vec::new());
         let earlier_bytes: u64 = self.open.iter().flat_map(|tick| &tick.writes).map(|it| it.size_bytes as u64).sum();
@@ -355,11 +355,11 @@ impl Admission {
     }
 
     /// Returns the grants of this node's claims.
-    fn follow(&mut self, orders: &[control::Order], me: NodeId) -> Vec<oneshot::Sender<Result<()>>> {
+    fn follow(&mut self, broadcasts: &[control::BroadcastCommand], me: NodeId) -> Vec<oneshot::Sender<Result<()>>> {
         let mut granted = Vec::new();
-        for control::Order { from, bytes } in orders {
+        for control::BroadcastCommand { from, bytes } in broadcasts {
             match postcard::from_bytes(bytes) {
-                Ok(Order::Claim { number, producer, purpose }) => {
+                Ok(BroadcastCommand::Claim { number, producer, purpose }) => {
                     if let Some(older) = self.claims.remove(producer.as_str()).and_then(|claim| claim.upgrade()) {
                         older.end(match purpose {
                             Purpose::TakeOver => {
@@ -375,7 +375,7 @@ impl Admission {
                         granted.push(grant);
                     }
                 }
-                Ok(Order::Lock { number, tables, holds }) => {
+                Ok(BroadcastCommand::Lock { number, tables, holds }) => {
                     let ticket = |number| Ticket { node: *from, number };
                     if self.locks.request(ticket(number), tables, holds.into_iter().map(ticket).collect()).is_err()
                         && *from == me
@@ -384,7 +384,7 @@ impl Admission {
                         _ = grant.send(Err(deadlock()));
                     }
                 }
-                Ok(Order::Unlock { number }) => {
+                Ok(BroadcastCommand::Unlock { number }) => {
                     self.locks.release(Ticket { node: *from, number });
                     if *from == me {
                         self.asked.remove(&number);
@@ -415,8 +415,8 @@ impl Admission {
     }
 
     fn ticket_if_held(&self, lock: Number) -> Result<Ticket> {
-        let tenure = self.tenure.filter(|(generation, _)| *generation == lock.generation);
-        let ticket = tenure.map(|(_, node)| Ticket { node, number: lock.number });
+        let local_topology = self.local_topology.filter(|(generation, _)| *generation == lock.generation);
+        let ticket = local_topology.map(|(_, node)| Ticket { node, number: lock.number });
         ticket.filter(|ticket| self.locks.is_held(*ticket)).ok_or_else(lock_lost)
     }
 
@@ -479,7 +479,7 @@ mod tests {
                 reply: oneshot::channel().0,
                 reservation: None,
             };
-            let pressure = Pressure { deletes: Room::BytesAWorker(1 << 20), spare_disk_bytes, ..Pressure::default() };
+            let pressure = Pressure { deletes: Headroom::BytesAWorker(1 << 20), spare_disk_bytes, ..Pressure::default() };
             Quota { updates: 1, pressure, workers: 1, copies: 1 }.bytes_for(&write, 0).ok()
         };
         assert_eq!(bytes_for(Duration::ZERO, 2 << 20), Some(0));

@@ -47,7 +47,7 @@ impl Ingest {
     }
 
     async fn records_of(&self, workers: &Workers, worker: usize) -> Result<BTreeMap<String, saved::Summary>> {
-        let generation = self.core.serving().await?.era.generation;
+        let generation = self.core.serving().await?.topology.generation;
         let time = self.core.progress.borrow().committed;
         let reader = workers.reader(worker, generation, saved::TABLE, time).await;
         let reader = reader.ok_or_else(|| unavailable("the generation has ended"))?;

@@ -5,7 +5,7 @@ mod budget;
 mod content;
 mod idle;
 mod locks;
-mod orders;
+mod broadcasts;
 mod presort;
 mod producer;
 mod room;
@@ -24,14 +24,14 @@ use trace::Time;
 use admission::{Admission, Author, Part, Write};
 pub(crate) use admission::{Quota, Sealed};
 use budget::Budget;
-use orders::{Asked, Number, Order};
+use broadcasts::{Asked, Number, BroadcastCommand};
 pub use producer::{Ack, Producer, Receipt, SHARED_PRODUCER_PREFIX};
 pub(crate) use statement::AttachedWrite;
 pub use statement::Lock;
 
 use crate::core::Core;
 use crate::memory::Memory;
-use crate::patience::Wait;
+use crate::time_limit::Wait;
 use crate::read::Serving;
 
 /// Enough for two full ticks that are open and one that is filling.
@@ -148,10 +148,10 @@ impl Ingest {
 
     /// Has every member see an order, and waits until what it asks for is granted and committed. Returns `None` if
     /// the generation ended first, and with it the order.
-    async fn ask(&self, asked: Asked, order: impl FnOnce(Number) -> Order) -> Result<Option<()>> {
+    async fn ask(&self, asked: Asked, broadcast: impl FnOnce(Number) -> BroadcastCommand) -> Result<Option<()>> {
         self.core.serving().await?;
         let Some((number, granted)) = self.admission.lock().ask(asked) else { return Ok(None) };
-        if self.core.control.order(number.generation, order(number).encode()).is_err() {
+        if self.core.control.broadcast(number.generation, broadcast(number).encode()).is_err() {
             self.admission.lock().forget(number);
             self.core.pause().await;
             return Ok(None);

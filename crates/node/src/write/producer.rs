@@ -18,7 +18,7 @@ use trace::Time;
 
 use super::Ingest;
 use super::admission::Author;
-use super::orders::{Asked, Claim, Number, Order, Purpose};
+use super::broadcasts::{Asked, Claim, Number, BroadcastCommand, Purpose};
 use super::saved::{REMEMBERED, RESTORING_HASH, Saved, UNKNOWN_HASH};
 use super::{Permission, content};
 use crate::core::in_place;
@@ -81,8 +81,8 @@ impl Producer {
         let claimed = async {
             let claim = loop {
                 let claim = Claim::new(name);
-                let order = |number: Number| Order::Claim { number: number.number, producer: name.into(), purpose };
-                if ingest.ask(Asked::Claim(claim.clone()), order).await?.is_some() {
+                let broadcast = |number: Number| BroadcastCommand::Claim { number: number.number, producer: name.into(), purpose };
+                if ingest.ask(Asked::Claim(claim.clone()), broadcast).await?.is_some() {
                     break claim;
                 }
             };

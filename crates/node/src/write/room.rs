@@ -5,7 +5,7 @@
 use std::time::Instant;
 
 use arrow::array::{ArrayRef, AsArray};
-use control::Room;
+use control::Headroom;
 use sql::{Error, Kind, Result, SqlState};
 
 use super::Ingest;
@@ -33,8 +33,8 @@ impl Ingest {
         let needed_bytes = size_bytes / 100 * PERCENT_ON_OWNER + huge_row_bytes;
         let mut deadline = Instant::now() + LONGEST_WAIT;
         while inserts && !self.has_room_everywhere(needed_bytes) {
-            if self.core.progress.borrow().pressure.inserts == Room::NONE_YET {
-                self.core.patiently(self.core.until(|progress| progress.pressure.inserts != Room::NONE_YET)).await?;
+            if self.core.progress.borrow().pressure.inserts == Headroom::NONE_YET {
+                self.core.patiently(self.core.until(|progress| progress.pressure.inserts != Headroom::NONE_YET)).await?;
                 deadline = Instant::now() + LONGEST_WAIT;
             } else if Instant::now() >= deadline {
                 let message = format!("a node has no room for a write of {} MiB", size_bytes.div_ceil(1 << 20));
@@ -64,9 +64,9 @@ impl Ingest {
     fn has_room_everywhere(&self, needed_bytes: usize) -> bool {
         match self.core.progress.borrow().pressure.inserts {
             // Admission refuses it, and says what is full.
-            Room::Full(_) => true,
-            Room::NONE_YET | Room::SMALL_WRITES => false,
-            Room::BytesAWorker(room) => {
+            Headroom::Full(_) => true,
+            Headroom::NONE_YET | Headroom::SMALL_WRITES => false,
+            Headroom::BytesAWorker(room) => {
                 let overdraft_bytes = self.memory.limit_bytes() / 100 * OVERDRAFT_PERCENT;
                 let room_bytes = room.saturating_mul(self.workers as u64).saturating_add(overdraft_bytes);
                 needed_bytes as u64 <= room_bytes

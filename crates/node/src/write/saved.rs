@@ -72,8 +72,8 @@ fn key(producer: &str) -> [ArrayRef; 1] {
 }
 
 /// Where a producer's rows are.
-pub fn place(producer: &str) -> u64 {
-    schema().places(&key(producer), 1).expect("the key fits the schema")[0]
+pub fn key_hash(producer: &str) -> u64 {
+    schema().key_hashes(&key(producer), 1).expect("the key fits the schema")[0]
 }
 
 /// A producer's saved batches as of `time`, in order, and then its mark if it has one.

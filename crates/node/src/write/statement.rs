@@ -4,7 +4,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use arrow::array::RecordBatch;
-use control::{Attachment, Lease, Room};
+use control::{Attachment, Lease, Headroom};
 use sql::{Catalog, Relation, RelationId, Result};
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
@@ -14,7 +14,7 @@ use super::Ingest;
 use super::Permission;
 use super::admission::Author;
 use super::locks::LEASE_MS;
-use super::orders::{Asked, Number, Order};
+use super::broadcasts::{Asked, Number, BroadcastCommand};
 use crate::core::Progress;
 use crate::errors::{lock_lost, outcome_unknown};
 
@@ -61,7 +61,7 @@ impl AttachedWrite<'_> {
         }
         let room = |it: &Progress| if self.inserts { it.pressure.inserts } else { it.pressure.deletes };
         let core = &self.ingest.core;
-        core.patiently(core.until(|progress| room(progress) != Room::NONE_YET)).await.map(drop)
+        core.patiently(core.until(|progress| room(progress) != Headroom::NONE_YET)).await.map(drop)
     }
 
     pub fn count_as_acknowledged(self) {
@@ -81,7 +81,7 @@ impl Drop for AttachedWrite<'_> {
 impl Ingest {
     fn unlock(&self, Number { generation, number }: Number) {
         // If this fails, the generation is over and its locks with it; at worst the lease runs out.
-        _ = self.core.control.order(generation, Order::Unlock { number }.encode());
+        _ = self.core.control.broadcast(generation, BroadcastCommand::Unlock { number }.encode());
     }
 
     pub(crate) async fn write(
@@ -114,17 +114,17 @@ impl Ingest {
             loop {
                 // Made before the wait, so that a caller who gives up also withdraws the request.
                 let mut lock = None;
-                let order = |number: Number| {
+                let broadcast = |number: Number| {
                     lock =
                         Some(Lock { ingest: self.clone(), number, expiry: JoinSet::new(), is_pinned: Arc::default() });
                     let held = held.iter().map(|lock| lock.number).filter(|held| held.generation == number.generation);
-                    Order::Lock {
+                    BroadcastCommand::Lock {
                         number: number.number,
                         tables: tables.clone(),
                         holds: held.map(|held| held.number).collect(),
                     }
                 };
-                if let Some(((), mut lock)) = self.ask(Asked::Lock, order).await?.zip(lock) {
+                if let Some(((), mut lock)) = self.ask(Asked::Lock, broadcast).await?.zip(lock) {
                     let (ingest, number) = (self.clone(), lock.number);
                     let is_pinned = lock.is_pinned.clone();
                     lock.expiry.spawn(async move {

@@ -12,8 +12,8 @@ use super::function::{arguments, borrowed, no_function};
 use super::select::sort_keys;
 use super::{Binder, refuse, syntax};
 use crate::kernel::{Arithmetic, FLOAT_PIECES, Kernel, PACKED, Spread};
+use crate::logical_plan::{Aggregate, Aggregator, Direction, with_used};
 use crate::scalar::{Columns, Scalar, build};
-use crate::tree::{Aggregate, Aggregator, Direction, with_used};
 use crate::types::{Digits, INTERVAL, MAX_DIGITS};
 use crate::{Error, Result, SqlState, ast};
 

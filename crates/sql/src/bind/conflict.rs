@@ -8,9 +8,9 @@ use super::scope::{Scope, name_all};
 use super::select::Selection;
 use super::{Binder, Bound};
 use crate::kernel::{Kernel, Limit};
+use crate::logical_plan::{Aggregator, Direction, JoinKind, Order, Tree, Window, WindowFunction};
 use crate::scalar::{Column, Op, Scalar, build};
 use crate::statement::identifier;
-use crate::tree::{Aggregator, Direction, JoinKind, Order, Tree, Window, WindowFunction};
 use crate::{Error, Kind, Relation, Result, SqlState, ast};
 
 impl Binder<'_> {

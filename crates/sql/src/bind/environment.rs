@@ -15,9 +15,9 @@ use datafusion::logical_expr::expr_rewriter::FunctionRewrite;
 use datafusion::logical_expr::{Expr, ExprSchemable, Operator, ScalarUDF, WindowFrameBound, cast};
 
 use super::{Binder, Bound, too_complex};
+use crate::logical_plan::Origin;
 use crate::scalar::{Column, Op, Scalar, build, builtin};
 use crate::statement::identifier;
-use crate::tree::Origin;
 use crate::types::{self, Declared};
 use crate::{Catalog, Error, Result, ast};
 

@@ -9,8 +9,8 @@ use datafusion::logical_expr::{Operator, WindowFrame, WindowFrameBound, WindowFr
 
 use super::{Binder, refuse};
 use crate::kernel::{Arithmetic, MICROS_PER_DAY};
+use crate::logical_plan::Direction;
 use crate::scalar::{Evaluator, Scalar, build};
-use crate::tree::Direction;
 use crate::types::{self, Digits, INTERVAL, MAX_DIGITS};
 use crate::{Error, Result, SqlState, ast};
 

@@ -8,9 +8,9 @@ use datafusion::logical_expr::Operator;
 use super::call::function_name;
 use super::scope::{Name, Scope, find, name_all, no_column};
 use super::{Binder, Bound, check_size, column_name, last_name, refuse, refuse_foreign};
+use crate::logical_plan::{Dependent, JoinKind, Order, Origin, Tree, definitions};
 use crate::scalar::{Column, Scalar, build};
 use crate::statement::relation_name;
-use crate::tree::{Dependent, JoinKind, Order, Origin, Tree, definitions};
 use crate::{Error, Kind, Relation, Result, SqlState, ast};
 
 /// Planning a join takes time that is cubic in its inputs.

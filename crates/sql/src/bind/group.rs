@@ -10,9 +10,9 @@ use super::select::without_parentheses;
 use super::subquery::Subquery;
 use super::{Binder, check_size, refuse};
 use crate::kernel::PACKED;
+use crate::logical_plan::{Aggregate, Aggregator, Branch, Origin, Tree};
 use crate::scalar::{Column, Columns, Op, Scalar, build};
 use crate::statement::identifier;
-use crate::tree::{Aggregate, Aggregator, Branch, Origin, Tree};
 use crate::types::INTERVAL;
 use crate::{Error, Kind, Result, SqlState, ast};
 

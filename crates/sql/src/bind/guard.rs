@@ -8,8 +8,8 @@
 
 use datafusion::logical_expr::Operator;
 
+use crate::logical_plan::Tree;
 use crate::scalar::{Columns, Op, Scalar, build};
-use crate::tree::Tree;
 
 /// Works out which rows evaluate one of `columns`.
 pub struct Reach<'a> {

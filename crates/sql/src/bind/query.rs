@@ -8,8 +8,8 @@ use datafusion::logical_expr::Operator;
 use super::scope::Scope;
 use super::select::Selection;
 use super::{Binder, Bound, check_size, refuse, refuse_foreign, syntax};
+use crate::logical_plan::{Aggregate, Aggregator, Branch, Direction, Order, Top, Tree, definitions, with_used};
 use crate::scalar::{Column, Scalar, build};
-use crate::tree::{Aggregate, Aggregator, Branch, Direction, Order, Top, Tree, definitions, with_used};
 use crate::{Error, Result, SqlState, ast, types};
 
 /// A query's body, and what is written around it.

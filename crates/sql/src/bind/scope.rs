@@ -3,9 +3,9 @@
 use super::subquery::Subquery;
 use super::window::Windowed;
 use super::{Binder, Bound, alias_name, refuse_foreign, syntax};
+use crate::logical_plan::{Aggregate, Order};
 use crate::scalar::{Column, Columns, Scalar};
 use crate::statement::identifier;
-use crate::tree::{Aggregate, Order};
 use crate::{Error, Result, SqlState, ast};
 
 #[derive(Clone, Debug)]

@@ -8,9 +8,9 @@ use super::naming::output_name;
 use super::scope::{Grouping, Scope, name_all, table_name};
 use super::subquery::take_dependents;
 use super::{Binder, Bound, alias_name, refuse, refuse_foreign, syntax};
+use crate::logical_plan::{Direction, JoinKind, Order, Tree};
 use crate::scalar::{Column, Columns, Scalar, build};
 use crate::statement::identifier;
-use crate::tree::{Direction, JoinKind, Order, Tree};
 use crate::{Error, Result, SqlState, ast};
 
 /// As in PostgreSQL, whose protocol counts columns in 16 bits.

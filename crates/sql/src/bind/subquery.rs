@@ -8,8 +8,8 @@ use datafusion::logical_expr::Operator;
 use super::guard::{self, Reach};
 use super::operator::{comparison, operands};
 use super::{Binder, check_size, syntax};
+use crate::logical_plan::{Branch, Dependent, JoinKind, Tree};
 use crate::scalar::{Column, Columns, Scalar, build};
-use crate::tree::{Branch, Dependent, JoinKind, Tree};
 use crate::{Error, Result, ast};
 
 /// A guard that tests an earlier subquery copies all that is joined so far, so a chain of them doubles the tree each

@@ -11,8 +11,8 @@ use super::function::{arguments, no_function};
 use super::scope::{Scope, name_all};
 use super::{Binder, Bound, refuse};
 use crate::kernel::Arithmetic::{Add, Multiply, Subtract};
+use crate::logical_plan::{Branch, Direction, JoinKind, Origin, Tree};
 use crate::scalar::{Scalar, build};
-use crate::tree::{Branch, Direction, JoinKind, Origin, Tree};
 use crate::types::{self, INTERVAL};
 use crate::{Error, Kind, Result, SqlState, ast};
 

@@ -12,9 +12,9 @@ use super::call::CallClauses;
 use super::function::{arguments, no_function};
 use super::select::sort_keys;
 use super::{Binder, refuse};
+use crate::logical_plan::{Aggregator, Direction, Order, Top, Tree, Window, WindowFunction};
 use crate::scalar::{Column, Evaluator, Scalar, build};
 use crate::statement::identifier;
-use crate::tree::{Aggregator, Direction, Order, Top, Tree, Window, WindowFunction};
 use crate::{Error, Result, SqlState, ast, types};
 
 /// A window function whose column expressions use, and which is not computed yet.

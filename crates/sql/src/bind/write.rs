@@ -9,9 +9,9 @@ use super::query::{QueryClauses, rows_of};
 use super::scope::{Scope, name_all};
 use super::select::Selection;
 use super::{Binder, Bound, alias_name, column_name, last_name, refuse, refuse_foreign, syntax};
+use crate::logical_plan::{Branch, Dependent, JoinKind, Top, Tree};
 use crate::scalar::{Column, Scalar, build};
 use crate::statement::{identifier, relation_name};
-use crate::tree::{Branch, Dependent, JoinKind, Top, Tree};
 use crate::{DIFF, Error, Relation, Result, SqlState, ast, types};
 
 pub struct BoundWrite {

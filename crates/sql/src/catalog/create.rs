@@ -11,7 +11,7 @@ use dataflow::ArrangementId;
 use super::options::Options;
 use super::{Catalog, Kind, Layout, Relation, RelationId, Rule};
 use crate::bind::{Binder, refuse};
-use crate::maintain::{Maintainer, Offer};
+use crate::lowering::{Maintainer, Offer};
 use crate::scalar::Scalar;
 use crate::statement::{identifier, printable, relation_name};
 use crate::types::{self, Declared, INTERVAL};

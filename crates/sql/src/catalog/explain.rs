@@ -9,8 +9,8 @@ use datafusion::execution::SessionStateBuilder;
 use super::{Catalog, Kind, Relation};
 use crate::bind::{Binder, Bound};
 use crate::budget::{self, Planning};
+use crate::logical_plan::{self, Tree};
 use crate::scalar::{build, listed};
-use crate::tree::{self, Tree};
 use crate::{Error, Result, Scan, Statement, types};
 
 /// What the running cluster has to say of some arrangements.
@@ -50,7 +50,7 @@ impl Catalog {
         let any_time = build::instant(trace::Time(0));
         for operator in bound.tree.operators() {
             if let Tree::Filter { input, predicates } = operator
-                && let Tree::Get { origin: tree::Origin::Relation(relation), columns } = &**input
+                && let Tree::Get { origin: logical_plan::Origin::Relation(relation), columns } = &**input
                 && let predicates = Vec::from_iter(predicates.iter().map(|predicate| predicate.at_time(&any_time)))
                 && let scan = Scan::of(self, relation, columns, &predicates, Vec::new())?
                 && let Some(keys) = scan.keys()
@@ -59,7 +59,7 @@ impl Catalog {
                 let of_index = remarks.get(&scan.arrangement()).filter(|_| scan.through().id != relation.id);
                 lines.extend(of_index.map(|remark| format!("  {remark}")));
             }
-            if let Tree::Get { origin: tree::Origin::Relation(relation), .. } = operator
+            if let Tree::Get { origin: logical_plan::Origin::Relation(relation), .. } = operator
                 && read.iter().all(|other| other.id != relation.id)
             {
                 read.push(relation);

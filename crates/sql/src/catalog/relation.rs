@@ -6,7 +6,7 @@ use arrow::datatypes::SchemaRef;
 use dataflow::{ArrangementId, Plan};
 use serde::{Deserialize, Serialize};
 
-use crate::maintain::Offer;
+use crate::lowering::Offer;
 use crate::scalar::Scalar;
 use crate::types::TextType;
 use crate::{Error, Result, SqlState, Statement, ast, parse};

@@ -35,7 +35,7 @@ impl Limit {
         let ends = [arrow::compute::min(amounts), arrow::compute::max(amounts)];
         let is_within = |amount: i64| match self {
             Self::SubqueryRows | Self::RowsOfKey => amount <= 1,
-            Self::TextBytes => amount <= dataflow::MOST_CONCATENATED_BYTES,
+            Self::TextBytes => amount <= dataflow::MAX_CONCATENATED_BYTES,
             Self::Year => !amounts.iter().any(|year| year == Some(0)),
             Self::Clock(most) => (0..=most.into()).contains(&amount),
             Self::Calendar => civil(amount).is_ok(),

@@ -11,7 +11,7 @@ use arrow::datatypes::DataType;
 use crate::{Error, Result, SqlState, budget};
 
 /// How much longer than the text that it is given a function may make one value.
-const MOST_GROWTH_BYTES: usize = 16 << 20;
+const MAX_GROWTH_BYTES: usize = 16 << 20;
 /// For one call on one batch in a view: two of the longest values that a function can make, and a little.
 pub const VIEW_BYTES: usize = 34 << 20;
 /// Arrow's offsets reach 2 GiB.
@@ -75,7 +75,7 @@ impl Room {
 
     /// As [`Self::take`], for `bytes` more of a value that was made from `given_bytes` and has `made_bytes` so far.
     pub(super) fn grow(&mut self, given_bytes: usize, made_bytes: usize, bytes: usize) -> Result<()> {
-        if made_bytes.saturating_add(bytes) > given_bytes + MOST_GROWTH_BYTES {
+        if made_bytes.saturating_add(bytes) > given_bytes + MAX_GROWTH_BYTES {
             let message = "requested length too large: a function may make a text at most 16 MiB longer";
             return Err(Error::new(SqlState::LIMIT_EXCEEDED, message));
         }

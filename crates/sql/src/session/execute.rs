@@ -25,9 +25,11 @@ use super::{float_sum, self_sorting};
 use crate::bind::Bound;
 use crate::kernel::decimal::scale_of;
 use crate::kernel::{Arithmetic, Function, Kernel, Room};
+use crate::logical_plan::{
+    self, Aggregate, Aggregator, Branch, Direction, Join, JoinKey, JoinKind, Order, Origin, Top, Tree,
+};
+use crate::logical_plan::{Counts, Ids, Window, WindowFunction, with_used};
 use crate::scalar::{Column, Columns, Scalar, batch_of, build, schema_of};
-use crate::tree::{self, Aggregate, Aggregator, Branch, Direction, Join, JoinKey, JoinKind, Order, Origin, Top, Tree};
-use crate::tree::{Counts, Ids, Window, WindowFunction, with_used};
 use crate::{Catalog, Error, Relation, Result, Scan, Source, SqlState, budget};
 
 /// DataFusion takes up to exponential time to plan, and can't be interrupted. So it is given this many operators at a time.
@@ -208,7 +210,7 @@ impl<'a> Executor<'a> {
             Tree::Union { columns, branches } => {
                 let kept = &(needed & &columns.iter().cloned().collect());
                 let mut branch = |Branch { tree, columns: own }: &Branch| {
-                    self.lower(&tree.clone().map(tree::definitions(columns, own)), kept).map(Arc::new)
+                    self.lower(&tree.clone().map(logical_plan::definitions(columns, own)), kept).map(Arc::new)
                 };
                 match &branches.iter().map(&mut branch).collect::<Result<Vec<_>>>()?[..] {
                     [only] => only.as_ref().clone(),
@@ -394,7 +396,7 @@ impl<'a> Executor<'a> {
             (Tree::Top { input, top }, [columns, &[rank]].concat())
         };
         let ((left, left_columns), (right, right_columns)) = (numbered(first, columns), numbered(second, &copies));
-        left.join(JoinKind::Anti, right, tree::same(&left_columns, &right_columns))
+        left.join(JoinKind::Anti, right, logical_plan::same(&left_columns, &right_columns))
     }
 
     fn staged(&self, plan: LogicalPlan) -> Result<LogicalPlan> {

@@ -12,7 +12,7 @@ use dataflow::Origin;
 use futures::TryStreamExt;
 
 use crate::bind::Bound;
-use crate::tree::Counts;
+use crate::logical_plan::Counts;
 use crate::{Catalog, Kind, Relation, Result, Scan, Source};
 
 /// Scans that all give no row, unless a negative count matters to the answer. They read no more than its own scans.

@@ -5,14 +5,14 @@ use std::ops::RangeInclusive;
 use std::path::Path;
 
 use tempfile::{TempDir, tempdir};
-use trace::{Generation, Lineage, PlaceRange, PlaceSet, Stamp, Time};
+use trace::{Generation, HashRange, HashRanges, Lineage, Stamp, Time};
 
 use super::{description, edit, files, page, with_failing_reads, with_failure};
 use crate::{Entry, Error, Harm, Page, Part, Snapshot, SnapshotWriter, Store, TickRecord, VIEW_SPINE_BIT};
 
-const LEFT: PlaceRange = PlaceRange::new(0, 99);
-const RIGHT: PlaceRange = PlaceRange::new(100, u64::MAX);
-const ALL: PlaceRange = PlaceRange::ALL;
+const LEFT: HashRange = HashRange::new(0, 99);
+const RIGHT: HashRange = HashRange::new(100, u64::MAX);
+const ALL: HashRange = HashRange::ALL;
 const FIRST: Generation = Generation(1);
 
 fn open(directory: &TempDir) -> Store {
@@ -24,7 +24,7 @@ fn open(directory: &TempDir) -> Store {
 fn tick(time: u64) -> TickRecord {
     let part = |range, name| Part { range, spine: 1, batch: vec![format!("<{name} {time}>").into()] };
     let parts = vec![part(LEFT, "left"), part(RIGHT, "right")];
-    TickRecord { generation: FIRST, previous: Time(time - 1), time: Time(time), held: PlaceSet::all(), parts }
+    TickRecord { generation: FIRST, previous: Time(time - 1), time: Time(time), held: HashRanges::all(), parts }
 }
 
 fn append(store: &Store, times: RangeInclusive<u64>) {
@@ -37,19 +37,19 @@ fn five_ticks() -> TempDir {
     directory
 }
 
-fn begin_snapshot(store: &Store, range: PlaceRange, after: u64, through: u64) -> SnapshotWriter {
+fn begin_snapshot(store: &Store, range: HashRange, after: u64, through: u64) -> SnapshotWriter {
     let mut writer = store.begin_snapshot(description(range, Time(after), Time(through))).unwrap();
     writer.write(page(1, vec!["<snapshot>".into()])).unwrap();
     writer.write(page(VIEW_SPINE_BIT, vec!["<view>".into()])).unwrap();
     writer
 }
 
-fn save_base(store: &Store, range: PlaceRange, through: u64) {
+fn save_base(store: &Store, range: HashRange, through: u64) {
     begin_snapshot(store, range, 0, through).finish().unwrap();
     store.promote(Time(through)).unwrap();
 }
 
-fn holdings(store: &Store) -> Vec<(PlaceRange, u64, u64)> {
+fn holdings(store: &Store) -> Vec<(HashRange, u64, u64)> {
     let mut all: Vec<_> = store.holdings(FIRST).unwrap().iter().map(|h| (h.range, h.after.0, h.through.0)).collect();
     all.sort();
     all
@@ -96,7 +96,7 @@ fn a_disk_that_has_refused_a_write_for_lack_of_room_counts_as_full() {
     assert!(with_failure(Some(0), || store.append(&tick(3))).0.unwrap_err().is_disk_full());
     assert_eq!(store.usage().unwrap().spare_bytes(), 0, "a quota is not seen");
     let log_bytes = store.usage().unwrap().log_bytes;
-    store.forget(FIRST, &PlaceSet::all());
+    store.forget(FIRST, &HashRanges::all());
     assert!((log_bytes..1 << 20).contains(&store.usage().unwrap().free_bytes));
 }
 
@@ -151,7 +151,7 @@ fn a_file_that_cannot_be_opened_leaves_the_holdings_and_is_not_deleted() {
             assert!(matches!(entries.next(), Some(Err(Error::Damaged(_)))));
         }
         for store in [store, open(&directory)] {
-            store.forget(FIRST, &PlaceSet::empty());
+            store.forget(FIRST, &HashRanges::empty());
             assert_eq!((holdings(&store), harms(&store)), (vec![(ALL, 5, 7)], vec![Harm::Corrupt]));
         }
         fs::remove_file(&path).unwrap();
@@ -247,7 +247,7 @@ fn a_damaged_snapshot_costs_its_range_and_stays_on_disk_until_it_is_replaced() {
         flip(&damaged, "<snapshot>", before);
         let store = open(&directory);
         store.scrub(u64::MAX).unwrap();
-        store.forget(FIRST, &PlaceSet::empty());
+        store.forget(FIRST, &HashRanges::empty());
         assert!(holdings(&store).is_empty() && harms(&store) == [Harm::Corrupt] && damaged.exists());
         save_base(&store, LEFT, 5);
         assert!(holdings(&store) == [(LEFT, 0, 5)] && !damaged.exists());
@@ -276,7 +276,7 @@ fn a_read_outlives_the_snapshot_that_trims_its_log() {
     assert_eq!(files(directory.path()).len(), 1);
     assert!(matches!(store.read(FIRST, RIGHT, Time(3), Time(5)), Err(Error::Missing(_))));
     let first = store.read(FIRST, RIGHT, Time::MIN, Time(5)).unwrap().next().unwrap().unwrap();
-    assert_eq!(first, Entry::Snapshot { places: RIGHT.into(), since: [(1, Time(2))].into(), through: Time(5) });
+    assert_eq!(first, Entry::Snapshot { key_hashes: RIGHT.into(), since: [(1, Time(2))].into(), through: Time(5) });
 }
 
 #[test]
@@ -286,7 +286,7 @@ fn a_store_refuses_a_generation_that_knows_less_than_it_does_and_cuts_nothing() 
     store.enter(Generation(3), Time(5), &Default::default(), |_| Time(5)).unwrap();
     assert!(matches!(store.append(&tick(6)), Err(Error::Refused { .. })));
     store.append(&TickRecord { generation: Generation(3), ..tick(6) }).unwrap();
-    store.forget(FIRST, &PlaceSet::all());
+    store.forget(FIRST, &HashRanges::all());
     let store = Store::open(directory.path()).unwrap();
     assert_eq!(store.witnessed(), (Generation(3), Time(5)));
     for (generation, start) in [(2, 5), (4, 4), (5, 9)] {
@@ -318,7 +318,7 @@ fn scrubbing_reading_and_snapshots_beside_the_appends_find_no_damage() {
     assert_eq!(harms(&store), []);
 }
 
-fn chain(store: &Store, range: PlaceRange) -> Vec<u64> {
+fn chain(store: &Store, range: HashRange) -> Vec<u64> {
     store.chain(range).iter().map(|snapshot| snapshot.description().through.0).collect()
 }
 
@@ -394,7 +394,7 @@ fn a_copy_is_the_same_file_and_counts_only_with_every_section_in_order() {
     let (_, calls) = with_failure(None, || copy(&[0, 1, 2]).unwrap());
     let [first, second] = directories.each_ref().map(|it| fs::read(&files(it.path())[0]).unwrap());
     assert!(first == second && store.pending(ALL, Time(5)).is_some());
-    store.discard_pending(&PlaceSet::all());
+    store.discard_pending(&HashRanges::all());
     for failing in 0..calls {
         assert!(with_failure(Some(failing), || copy(&[0, 1, 2])).0.is_err());
         assert!(store.pending(ALL, Time(5)).is_none() && files(directories[1].path()).is_empty());
@@ -435,7 +435,7 @@ fn reads_that_fail_at_a_start_stop_it_and_cost_no_file() {
         let before = files(directory.path());
         if let Ok(store) = with_failing_reads(sound, || Store::open(directory.path())) {
             store.enter(FIRST, Time::MIN, &Default::default(), |_| Time::MIN).unwrap();
-            store.forget(FIRST, &PlaceSet::empty());
+            store.forget(FIRST, &HashRanges::empty());
             assert_eq!(holdings(&store), [(ALL, 0, 5)], "{sound}");
         }
         assert_eq!(files(directory.path()), before, "{sound}");
@@ -756,7 +756,7 @@ fn a_foreign_base_costs_no_file_before_it_is_recognised() {
     run_in(&own, &[(0, 7)], 3, "log");
     run_in(&other, &[(0, 8)], 5, "snapshot");
     let foreign = smuggle(&other, "snapshot", &own);
-    Store::open(own.path().join("tables")).unwrap().discard_pending(&PlaceSet::all());
+    Store::open(own.path().join("tables")).unwrap().discard_pending(&HashRanges::all());
     fs::remove_file(foreign).unwrap();
     assert_eq!(holdings(&start_in(&own, &[(0, 7), (3, 9)]).unwrap()), [(ALL, 0, 3)]);
 }

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use bytes::Bytes;
-use trace::{PlaceRange, Time};
+use trace::{HashRange, Time};
 
 use crate::{Description, Page, SnapshotId};
 
@@ -47,7 +47,7 @@ fn with_failure<T>(failing: Option<u32>, work: impl FnOnce() -> T) -> (T, u32) {
 }
 
 /// A base if `after` is the beginning of time. Its id is its checkpoint.
-fn description(range: PlaceRange, after: Time, through: Time) -> Description {
+fn description(range: HashRange, after: Time, through: Time) -> Description {
     let parent = (after > Time::MIN).then_some((SnapshotId(after.0), after));
     let since = [(1, Time(2))].into();
     Description { id: SnapshotId(through.0), range, parent, through, since, views: Bytes::new() }

@@ -11,20 +11,20 @@ use std::path::PathBuf;
 use bytes::Bytes;
 use proptest::prelude::*;
 use proptest::sample::Index;
-use trace::{Generation, PlaceRange, PlaceSet, Time};
+use trace::{Generation, HashRange, HashRanges, Time};
 
 use super::{description, edit, files, page, with_failure};
 use crate::{Entry, Error, Part, Store, TickRecord, cover};
 
-/// The places are cut into this many. A chunk's first byte says which of them it is in.
+/// The key hashes are cut into this many. A chunk's first byte says which of them it is in.
 const UNITS: u8 = 4;
 
-fn range(units: Range<u8>) -> PlaceRange {
-    let all: Vec<_> = PlaceRange::ALL.split(UNITS.into()).collect();
-    PlaceRange::new(all[usize::from(units.start)].first, all[usize::from(units.end) - 1].last)
+fn range(units: Range<u8>) -> HashRange {
+    let all: Vec<_> = HashRange::ALL.split(UNITS.into()).collect();
+    HashRange::new(all[usize::from(units.start)].first, all[usize::from(units.end) - 1].last)
 }
 
-fn unit(unit: u8) -> PlaceRange {
+fn unit(unit: u8) -> HashRange {
     range(unit..unit + 1)
 }
 
@@ -276,18 +276,18 @@ impl World {
         }
     }
 
-    fn truth(&self, range: PlaceRange, after: Time, through: Time) -> Vec<Bytes> {
+    fn truth(&self, range: HashRange, after: Time, through: Time) -> Vec<Bytes> {
         let ticks = self.ticks.iter().filter(|&(&time, _)| after < time && time <= through);
         let chunks = ticks.flat_map(|(_, chunks)| chunks).filter(|chunk| range.covers(unit(chunk[0])));
         BTreeSet::from_iter(chunks.cloned()).into_iter().collect()
     }
 
-    fn check_read(&self, range: PlaceRange, after: Time, through: Time) -> crate::Result<()> {
+    fn check_read(&self, range: HashRange, after: Time, through: Time) -> crate::Result<()> {
         let (mut found, mut in_batch) = (Vec::new(), false);
         for entry in self.store.read(self.generation(), range, after, through)? {
-            if let Entry::Chunks { places, chunks, last, .. } = entry? {
-                assert!(places.difference(&PlaceSet::from(range)).is_empty());
-                found.extend(chunks.into_iter().filter(|chunk| places.covers(unit(chunk[0]))));
+            if let Entry::Chunks { key_hashes, chunks, last, .. } = entry? {
+                assert!(key_hashes.difference(&HashRanges::from(range)).is_empty());
+                found.extend(chunks.into_iter().filter(|chunk| key_hashes.covers(unit(chunk[0]))));
                 in_batch = !last;
             }
         }
@@ -304,7 +304,7 @@ impl World {
         let whole = holdings.iter().map(|h| (h.range, h.after, h.through.min(self.committed)));
         let logs =
             holdings.iter().map(|h| (h.range, Time(h.after.max(h.snapshot).0 + 1), h.through.min(self.committed)));
-        let covered = cover(PlaceRange::ALL, self.committed, &[&holdings]).unwrap_or_default();
+        let covered = cover(HashRange::ALL, self.committed, &[&holdings]).unwrap_or_default();
         let reads = whole.chain(logs).chain(covered.iter().map(|piece| (piece.range, piece.after, piece.through)));
         for (range, after, through) in reads {
             if let Err(error) = self.check_read(range, after, through) {

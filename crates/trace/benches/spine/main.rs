@@ -7,7 +7,7 @@ use clap::{Parser, ValueEnum};
 use meter::timed;
 use parcels::{BY_ROUTE, Parcels, Stream, project};
 use std::time::Duration;
-use trace::{Batch, Fuel, PlaceRange, Read, Schema, Spine, SpineStats, Thrift, Time, Updates};
+use trace::{Batch, CompactionMode, Fuel, HashRange, Read, Schema, Spine, SpineStats, Time, Updates};
 
 const TABLE: [usize; 8] = [0, 1, 2, 3, 4, 5, 6, 7];
 const FUEL: Fuel = Fuel(50_000);
@@ -40,7 +40,7 @@ struct Options {
     /// Keys that each tick looks up in the table. The index is asked for a thousandth of a tick.
     #[arg(long, default_value_t = 100)]
     probes: usize,
-    /// Spines for each arrangement, each with a range of places.
+    /// Spines for each arrangement, each with a range of key hashes.
     #[arg(long, default_value_t = 1)]
     spines: usize,
     /// Text, decimals and NULLs instead of integers only.
@@ -83,7 +83,7 @@ fn steps(name: &str, options: &Options, parcels: Parcels, columns: &[usize], can
     let (before, bytes_before) = (spine.stats(), meter::restart_peak());
     let (mut steps, mut has_more) = (Vec::new(), true);
     while has_more {
-        has_more = timed(steps.push_mut(Duration::ZERO), || spine.merge(FUEL, Thrift::Time));
+        has_more = timed(steps.push_mut(Duration::ZERO), || spine.merge(FUEL, CompactionMode::Time));
     }
     steps.sort();
     println!(
@@ -141,7 +141,7 @@ impl Arrangement {
         let (spines, spent) = (&mut self.spines, &mut self.spent);
         let batches = timed(&mut spent.sorting, || {
             let batch = Batch::sort(&self.schema, &[project(updates, self.columns)]).unwrap();
-            batch.split(PlaceRange::ALL.split(spines.len()).zip(0..), spines.len())
+            batch.split(HashRange::ALL.split(spines.len()).zip(0..), spines.len())
         });
         let sum =
             |spines: &[Spine], of: fn(SpineStats) -> usize| spines.iter().map(|spine| of(spine.stats())).sum::<usize>();
@@ -153,17 +153,17 @@ impl Arrangement {
             for spine in spines.iter_mut() {
                 spine.commit(time);
                 spine.set_since(since);
-                while spine.merge(FUEL, Thrift::Time) {}
+                while spine.merge(FUEL, CompactionMode::Time) {}
             }
         });
         spent.merged_updates += (sum(spines, |stats| stats.merged_updates as usize) - merged_before) as u64;
     }
 
-    /// Looks up `keys` of `updates`, each in the spine that has its place.
+    /// Looks up `keys` of `updates`, each in the spine that has its key hash.
     fn probe(&mut self, updates: &Updates, keys: usize, time: Time) {
         let column = [updates.columns[self.columns[0]].slice(0, keys)];
         timed(&mut self.spent.probing, || {
-            for (spine, range) in self.spines.iter().zip(PlaceRange::ALL.split(self.spines.len())) {
+            for (spine, range) in self.spines.iter().zip(HashRange::ALL.split(self.spines.len())) {
                 let matches = spine.snapshot().probe(&column, keys, Read::contents(time).within(range)).unwrap();
                 matches.for_each(|matches| drop(matches.unwrap()));
             }

@@ -11,14 +11,14 @@
 //!       for each of the same: its dictionary if it has codes, its packed words, and after a tail lane's words its bytes
 //! ```
 //!
-//! Bounds of place and time are worked out from the lanes, so they can't disagree with them.
+//! Bounds of key hash and time are worked out from the lanes, so they can't disagree with them.
 
 use super::{Chunk, ChunkSummary, Layer, PackedLane, Shared, Trie};
 use crate::packing::{GROUP, Packing};
 use crate::rows::{Rows, count_nonzero};
 use crate::schema::Lane;
 use crate::tails::tail_bytes;
-use crate::{Error, PlaceRange, Result, Schema, Time};
+use crate::{Error, HashRange, Result, Schema, Time};
 use bytes::{Buf, BufMut, Bytes};
 use std::borrow::Cow;
 use std::sync::Arc;
@@ -216,7 +216,7 @@ pub(super) fn parse(schema: &Schema, bytes: Bytes) -> Result<Chunk> {
     let negatives = fold(words(schema.diff_lane()), len, 0, add_negatives);
     let Packing { base, bits, shift, is_coded } = lanes[schema.diff_lane()].packing;
     let summary = ChunkSummary {
-        places: PlaceRange::ALL,
+        key_hashes: HashRange::ALL,
         min_time,
         max_time,
         updates: len as u16,
@@ -228,9 +228,9 @@ pub(super) fn parse(schema: &Schema, bytes: Bytes) -> Result<Chunk> {
     };
     let trie = Trie { bytes, lanes, entries }.into();
     let shared = Shared { schema: schema.clone(), summary, trie, was_stored: false, source: None.into() };
-    let mut chunk = Chunk { places: PlaceRange::ALL, shared: Arc::new(shared) };
-    chunk.places = PlaceRange::new(chunk.key_place(0), chunk.key_place(keys - 1));
-    Arc::get_mut(&mut chunk.shared).expect("it has no clone yet").summary.places = chunk.places;
+    let mut chunk = Chunk { key_hashes: HashRange::ALL, shared: Arc::new(shared) };
+    chunk.key_hashes = HashRange::new(chunk.key_key_hash(0), chunk.key_key_hash(keys - 1));
+    Arc::get_mut(&mut chunk.shared).expect("it has no clone yet").summary.key_hashes = chunk.key_hashes;
     Ok(chunk)
 }
 

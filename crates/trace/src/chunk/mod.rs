@@ -19,7 +19,7 @@ use crate::hash::Row;
 use crate::packing::{Packing, prefetch};
 use crate::schema::Lane;
 use crate::scratch::Scratch;
-use crate::{PlaceRange, Read, Result, Schema, Time, Updates, cancel, convert};
+use crate::{HashRange, Read, Result, Schema, Time, Updates, cancel, convert};
 use bytes::Bytes;
 use std::fmt;
 use std::ops::Range;
@@ -32,7 +32,7 @@ const HUGE_ROW_BYTES: usize = 2 * crate::builder::CHUNK_BYTES;
 #[derive(Clone)]
 pub struct Chunk {
     // Kept outside the pointer, so that a search through a batch's chunks touches nothing else.
-    places: PlaceRange,
+    key_hashes: HashRange,
     shared: Arc<Shared>,
 }
 
@@ -117,9 +117,9 @@ impl Chunk {
         Arc::strong_count(&self.shared) > 1
     }
 
-    /// The places of the first and the last update.
-    pub fn places(&self) -> PlaceRange {
-        self.places
+    /// The key hashes of the first and the last update.
+    pub fn key_hashes(&self) -> HashRange {
+        self.key_hashes
     }
 
     /// The earliest update's time.
@@ -201,26 +201,26 @@ impl Chunk {
         (Time(self.word(schema.time_lane(), row)), self.word(schema.diff_lane(), row).cast_signed())
     }
 
-    /// The updates whose places are in `range`.
-    pub(crate) fn rows_in(&self, range: PlaceRange) -> Range<usize> {
-        if range.covers(self.places) { 0..self.len() } else { self.key_rows(self.keys_in(range)) }
+    /// The updates whose key hashes are in `range`.
+    pub(crate) fn rows_in(&self, range: HashRange) -> Range<usize> {
+        if range.covers(self.key_hashes) { 0..self.len() } else { self.key_rows(self.keys_in(range)) }
     }
 
-    /// The number of updates at places up to `place`.
-    pub(crate) fn rows_through(&self, place: u64) -> usize {
-        place.checked_add(1).map_or(self.len(), |beyond| self.first_row(Layer::Keys, self.first_key_from(beyond)))
+    /// The number of updates at key hashes up to `key_hash`.
+    pub(crate) fn rows_through(&self, key_hash: u64) -> usize {
+        key_hash.checked_add(1).map_or(self.len(), |beyond| self.first_row(Layer::Keys, self.first_key_from(beyond)))
     }
 
-    pub(crate) fn place_at(&self, row: usize) -> u64 {
-        self.known_key_place(self.entry_of(Layer::Keys, row, row * self.keys() / self.len()))
+    pub(crate) fn key_hash_at(&self, row: usize) -> u64 {
+        self.known_key_key_hash(self.entry_of(Layer::Keys, row, row * self.keys() / self.len()))
     }
 
-    /// The entries of the key layer whose places are in `range`.
-    pub(crate) fn keys_in(&self, range: PlaceRange) -> Range<usize> {
+    /// The entries of the key layer whose key hashes are in `range`.
+    pub(crate) fn keys_in(&self, range: HashRange) -> Range<usize> {
         let start = self.first_key_from(range.first);
         let end = match range.last.checked_add(1) {
-            Some(beyond) if beyond <= self.places.last => {
-                gallop(start..self.keys(), start, |key| self.key_place(key) < beyond)
+            Some(beyond) if beyond <= self.key_hashes.last => {
+                gallop(start..self.keys(), start, |key| self.key_key_hash(key) < beyond)
             }
             _ => self.keys(),
         };
@@ -245,34 +245,36 @@ impl Chunk {
     }
 
     #[inline(always)]
-    pub(crate) fn key_place(&self, key: usize) -> u64 {
-        Entries { chunk: self, entries: [key, 0, 0] }.place(self.schema())
+    pub(crate) fn key_key_hash(&self, key: usize) -> u64 {
+        Entries { chunk: self, entries: [key, 0, 0] }.key_hash(self.schema())
     }
 
     /// The same without hashing the last key, which may be huge, and which a merge looks at for each of its windows.
     #[inline]
-    fn known_key_place(&self, key: usize) -> u64 {
-        if key + 1 == self.keys() { self.places.last } else { self.key_place(key) }
+    fn known_key_key_hash(&self, key: usize) -> u64 {
+        if key + 1 == self.keys() { self.key_hashes.last } else { self.key_key_hash(key) }
     }
 
-    /// The first entry of the key layer whose place is at least `place`.
-    fn first_key_from(&self, place: u64) -> usize {
-        let PlaceRange { first, last } = self.places;
-        if place <= first || place > last {
-            return if place <= first { 0 } else { self.keys() };
+    /// The first entry of the key layer whose key hash is at least `key_hash`.
+    fn first_key_from(&self, key_hash: u64) -> usize {
+        let HashRange { first, last } = self.key_hashes;
+        if key_hash <= first || key_hash > last {
+            return if key_hash <= first { 0 } else { self.keys() };
         }
         // Places are uniform, so their spacing says where to look, and then by how much that was off.
-        let (guess, keys_per_place) = self.guess_key(place);
-        let off_by = place.wrapping_sub(self.known_key_place(guess)) as i64 as f64 * keys_per_place;
-        gallop(0..self.keys(), guess.saturating_add_signed(off_by as isize), |key| self.known_key_place(key) < place)
+        let (guess, keys_per_key_hash) = self.guess_key(key_hash);
+        let off_by = key_hash.wrapping_sub(self.known_key_key_hash(guess)) as i64 as f64 * keys_per_key_hash;
+        gallop(0..self.keys(), guess.saturating_add_signed(off_by as isize), |key| {
+            self.known_key_key_hash(key) < key_hash
+        })
     }
 
-    /// The entry of the key layer that `place` would have if places were evenly spaced, and that spacing.
+    /// The entry of the key layer that `key_hash` would have if key hashes were evenly spaced, and that spacing.
     #[inline]
-    pub(crate) fn guess_key(&self, place: u64) -> (usize, f64) {
-        let keys_per_place = self.keys() as f64 / self.places.last.wrapping_sub(self.places.first) as f64;
-        let guess = place.saturating_sub(self.places.first) as f64 * keys_per_place;
-        ((guess as usize).min(self.keys() - 1), keys_per_place)
+    pub(crate) fn guess_key(&self, key_hash: u64) -> (usize, f64) {
+        let keys_per_key_hash = self.keys() as f64 / self.key_hashes.last.wrapping_sub(self.key_hashes.first) as f64;
+        let guess = key_hash.saturating_sub(self.key_hashes.first) as f64 * keys_per_key_hash;
+        ((guess as usize).min(self.keys() - 1), keys_per_key_hash)
     }
 
     /// Asks for the chunk's header, from which [`Chunk::prefetch_lanes`] learns what to ask for.
@@ -369,7 +371,14 @@ impl Chunk {
 
 impl fmt::Debug for Chunk {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "Chunk({} updates in {}, times {} to {})", self.len(), self.places, self.min_time(), self.max_time())
+        write!(
+            f,
+            "Chunk({} updates in {}, times {} to {})",
+            self.len(),
+            self.key_hashes,
+            self.min_time(),
+            self.max_time()
+        )
     }
 }
 

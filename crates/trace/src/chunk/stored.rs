@@ -5,7 +5,7 @@
 //! until the source has given them. They are never believed unless they are whole and match the summary.
 
 use super::{Chunk, Shared, Trie, format};
-use crate::{Error, PlaceRange, Result, Schema, Time};
+use crate::{Error, HashRange, Result, Schema, Time};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::sync::{Arc, Mutex, OnceLock, PoisonError, Weak};
@@ -13,7 +13,7 @@ use std::sync::{Arc, Mutex, OnceLock, PoisonError, Weak};
 /// What is known of a chunk without its bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ChunkSummary {
-    pub(super) places: PlaceRange,
+    pub(super) key_hashes: HashRange,
     pub(super) min_time: Time,
     pub(super) max_time: Time,
     pub(super) updates: u16,
@@ -26,9 +26,9 @@ pub struct ChunkSummary {
 }
 
 impl ChunkSummary {
-    /// The places of the first and the last update.
-    pub fn places(&self) -> PlaceRange {
-        self.places
+    /// The key hashes of the first and the last update.
+    pub fn key_hashes(&self) -> HashRange {
+        self.key_hashes
     }
 }
 
@@ -55,13 +55,17 @@ pub struct ChunkLoader(Weak<Shared>);
 impl Chunk {
     /// A chunk whose bytes are read from `source` when they are first needed.
     pub fn stored(schema: &Schema, summary: ChunkSummary, source: Box<dyn ChunkSource>) -> Result<Self> {
-        let ChunkSummary { places, updates, negatives, repeats, .. } = summary;
-        if places.width() == 0 || usize::from(updates) > format::MAX_ROWS || negatives > updates || repeats >= updates {
+        let ChunkSummary { key_hashes, updates, negatives, repeats, .. } = summary;
+        if key_hashes.width() == 0
+            || usize::from(updates) > format::MAX_ROWS
+            || negatives > updates
+            || repeats >= updates
+        {
             return Err(Error::Damaged("its summary is impossible"));
         }
         let source = Mutex::new(Some(source));
         let shared = Shared { schema: schema.clone(), summary, trie: OnceLock::new(), was_stored: true, source };
-        Ok(Self { places, shared: Arc::new(shared) })
+        Ok(Self { key_hashes, shared: Arc::new(shared) })
     }
 
     pub fn summary(&self) -> ChunkSummary {

@@ -1,7 +1,7 @@
-//! Finds which keys of a run's chunks have given places.
+//! Finds which keys of a run's chunks have given key hashes.
 //!
-//! Places are not stored, so each that is looked at is hashed from its key. A chunk that is asked for many places has all its
-//! keys hashed at once. In any other, each place is searched for by interpolation.
+//! Places are not stored, so each that is looked at is hashed from its key. A chunk that is asked for many key hashes has all its
+//! keys hashed at once. In any other, each key hash is searched for by interpolation.
 //!
 //! One search is a chain of cache misses and of branches that can't be predicted. So both ways advance many searches by one
 //! step at a time, without branches, and the processor overlaps them.
@@ -10,7 +10,7 @@ use super::count_below;
 use crate::chunk::gallop;
 use crate::rows::Rows;
 use crate::run::Run;
-use crate::{Chunk, PlaceRange, hash};
+use crate::{Chunk, HashRange, hash};
 use std::hint::select_unpredictable;
 use std::ops::Range;
 
@@ -18,30 +18,30 @@ use std::ops::Range;
 const KEYS_PER_SEARCH: usize = 48;
 /// The same for keys with long strings, which are hashed one by one either way.
 const LONG_KEYS_PER_SEARCH: usize = 12;
-/// Uniform places take four or five steps. Any others are bisected after this many.
+/// Uniform key hashes take four or five steps. Any others are bisected after this many.
 const MAX_INTERPOLATIONS: usize = 8;
 /// So many needles are looked for only in the part of the haystack that they span, which is found first.
 const NEEDLES_A_SPAN: usize = 64;
 /// So many bisections fit the registers.
 const NEEDLES_AT_ONCE: usize = 8;
 
-/// A chunk, by its index in its run, and which of the wanted places lie within its bounds.
+/// A chunk, by its index in its run, and which of the wanted key hashes lie within its bounds.
 pub(super) type Asked = (usize, Range<usize>);
 
 /// Buffers for searching chunks.
 #[derive(Default)]
 pub(super) struct Finder {
     keys: Rows,
-    places: Vec<u64>,
+    key_hashes: Vec<u64>,
     positions: Vec<u32>,
-    /// The index of a wanted place, and that of its first key.
+    /// The index of a wanted key hash, and that of its first key.
     matches: Vec<(u32, u32)>,
     /// Those of the chunks that are searched, in order. The first `taken` have been given out.
     searches: Vec<Interpolation>,
     taken: usize,
 }
 
-/// The search for one place in one chunk. Either `low` and `high` are one key, which has the place, or the place is strictly
+/// The search for one key hash in one chunk. Either `low` and `high` are one key, which has the key hash, or the key hash is strictly
 /// between theirs.
 #[derive(Clone, Copy)]
 struct Interpolation {
@@ -50,18 +50,18 @@ struct Interpolation {
     high: u16,
     /// The key between them that is looked at next.
     next: u16,
-    low_place: u64,
-    high_place: u64,
-    place: u64,
+    low_key_hash: u64,
+    high_key_hash: u64,
+    key_hash: u64,
 }
 
 impl Interpolation {
-    fn begin(index: usize, chunk: &Chunk, place: u64) -> Self {
-        let PlaceRange { first, last } = chunk.places();
+    fn begin(index: usize, chunk: &Chunk, key_hash: u64) -> Self {
+        let HashRange { first, last } = chunk.key_hashes();
         let last_key = (chunk.keys() - 1) as u16;
-        let high = if place == first { 0 } else { last_key };
-        let low = if place == last { high } else { 0 };
-        Self { chunk: index as u32, low, high, next: low, low_place: first, high_place: last, place }
+        let high = if key_hash == first { 0 } else { last_key };
+        let low = if key_hash == last { high } else { 0 };
+        Self { chunk: index as u32, low, high, next: low, low_key_hash: first, high_key_hash: last, key_hash }
     }
 
     fn is_open(&self) -> bool {
@@ -72,8 +72,8 @@ impl Interpolation {
     #[inline(always)]
     fn aim(&mut self, chunk: &Chunk, bisects: bool) {
         // Halved, they convert to floats as signed numbers do, which is much faster.
-        let above_low = |place: u64| (place.wrapping_sub(self.low_place) >> 1) as i64 as f32;
-        let share = if bisects { 0.5 } else { above_low(self.place) / above_low(self.high_place) };
+        let above_low = |key_hash: u64| (key_hash.wrapping_sub(self.low_key_hash) >> 1) as i64 as f32;
+        let share = if bisects { 0.5 } else { above_low(self.key_hash) / above_low(self.high_key_hash) };
         let between = self.high - self.low - 1;
         self.next = self.low + 1 + ((share * f32::from(between)) as u16).min(between - 1);
         chunk.prefetch_key(self.next.into());
@@ -82,20 +82,20 @@ impl Interpolation {
     /// Moves `low`, `high` or both to `next`.
     #[inline(always)]
     fn narrow(&mut self, chunk: &Chunk) {
-        let place = chunk.key_place(self.next.into());
-        self.low = select_unpredictable(place <= self.place, self.next, self.low);
-        self.low_place = select_unpredictable(place <= self.place, place, self.low_place);
-        self.high = select_unpredictable(place >= self.place, self.next, self.high);
-        self.high_place = select_unpredictable(place >= self.place, place, self.high_place);
+        let key_hash = chunk.key_key_hash(self.next.into());
+        self.low = select_unpredictable(key_hash <= self.key_hash, self.next, self.low);
+        self.low_key_hash = select_unpredictable(key_hash <= self.key_hash, key_hash, self.low_key_hash);
+        self.high = select_unpredictable(key_hash >= self.key_hash, self.next, self.high);
+        self.high_key_hash = select_unpredictable(key_hash >= self.key_hash, key_hash, self.high_key_hash);
     }
 
-    /// Once it is not open, the keys that have the place.
+    /// Once it is not open, the keys that have the key hash.
     #[inline]
     fn keys(&self, chunk: &Chunk) -> Option<Range<usize>> {
         let key = usize::from(self.low);
         (self.low == self.high).then(|| {
-            let start = gallop(0..key, key, |other| chunk.key_place(other) < self.place);
-            start..gallop(key + 1..chunk.keys(), key, |other| chunk.key_place(other) <= self.place)
+            let start = gallop(0..key, key, |other| chunk.key_key_hash(other) < self.key_hash);
+            start..gallop(key + 1..chunk.keys(), key, |other| chunk.key_key_hash(other) <= self.key_hash)
         })
     }
 }
@@ -112,7 +112,7 @@ impl Finder {
             if is_worth_hashing(chunk, wanted) {
                 chunk.prefetch_key(0);
             } else {
-                self.searches.extend(wanted.iter().map(|&place| Interpolation::begin(*index, chunk, place)));
+                self.searches.extend(wanted.iter().map(|&key_hash| Interpolation::begin(*index, chunk, key_hash)));
             }
         }
         let open = &mut self.positions;
@@ -147,31 +147,31 @@ impl Finder {
             return;
         }
         let first_key = self.hash_keys(chunk, wanted);
-        self.match_places(wanted);
+        self.match_key_hashes(wanted);
         for (at, key) in self.matches.iter().map(|&(at, key)| (at as usize, key as usize)) {
-            let rest = &self.places[key..];
+            let rest = &self.key_hashes[key..];
             let count = wanted[at].checked_add(1).map_or(rest.len(), |beyond| count_below(rest, beyond));
             found(at, chunk.key_rows(first_key + key..first_key + key + count));
         }
     }
 
-    /// Sets `places` to those of some keys that take in all of `wanted`, and returns the first of these keys.
+    /// Sets `key_hashes` to those of some keys that take in all of `wanted`, and returns the first of these keys.
     fn hash_keys(&mut self, chunk: &Chunk, wanted: &[u64]) -> usize {
-        let span = PlaceRange::new(wanted[0], wanted[wanted.len() - 1]);
+        let span = HashRange::new(wanted[0], wanted[wanted.len() - 1]);
         // Finding where the span starts and ends takes two searches by themselves.
         let is_worth_cutting = chunk.keys() - spanned_keys(chunk, wanted) > 8 * keys_per_search(chunk);
         let keys = if is_worth_cutting { chunk.keys_in(span) } else { 0..chunk.keys() };
         self.keys.reset(chunk.schema().key_lanes().len());
         chunk.unpack_keys(keys.clone(), &mut self.keys);
-        hash::places(chunk.schema(), &self.keys, &mut self.places);
+        hash::key_hashes(chunk.schema(), &self.keys, &mut self.key_hashes);
         keys.start
     }
 
-    /// Works out `matches`, by looking for the fewer places among the more.
-    fn match_places(&mut self, wanted: &[u64]) {
-        let Self { places, positions, matches, .. } = self;
-        let seeks_wanted = wanted.len() <= places.len();
-        let (needles, haystack) = if seeks_wanted { (wanted, &places[..]) } else { (&places[..], wanted) };
+    /// Works out `matches`, by looking for the fewer key hashes among the more.
+    fn match_key_hashes(&mut self, wanted: &[u64]) {
+        let Self { key_hashes, positions, matches, .. } = self;
+        let seeks_wanted = wanted.len() <= key_hashes.len();
+        let (needles, haystack) = if seeks_wanted { (wanted, &key_hashes[..]) } else { (&key_hashes[..], wanted) };
         locate(needles, haystack, positions);
         matches.resize(needles.len(), (0, 0));
         let mut count = 0;

@@ -1,6 +1,6 @@
 //! Finds the updates under given keys, for joins, reductions and lookups.
 //!
-//! Updates are fetched by place and consolidated a window at a time, and only then matched to keys by their lanes, so
+//! Updates are fetched by key hash and consolidated a window at a time, and only then matched to keys by their lanes, so
 //! colliding keys are told apart. Each item is bounded, however many updates a key has or however often it is asked
 //! for.
 
@@ -11,8 +11,8 @@ mod search;
 use crate::chunk::gallop;
 use crate::run::Run;
 use crate::scratch::Scratch;
+use crate::sort_buffer::SortBuffer;
 use crate::sweep::Sweep;
-use crate::window::Window;
 use crate::{Read, Result, Schema, Time, Updates, convert};
 use arrow::array::{ArrayRef, UInt32Array, make_array};
 use arrow::buffer::NullBuffer;
@@ -40,7 +40,7 @@ pub struct Probe {
     latest_after: Option<Time>,
     keys: Keys,
     search: Search,
-    /// The rest of a place that holds more than a window. None is done.
+    /// The rest of a key hash that holds more than a window. None is done.
     sweeps: VecDeque<Sweep>,
     pairing: Option<Pairing>,
     skipped_updates: usize,
@@ -49,7 +49,7 @@ pub struct Probe {
 impl Probe {
     pub(crate) fn new(schema: &Schema, runs: Vec<Run>, keys: &[ArrayRef], rows: usize, read: Read) -> Result<Self> {
         let (keys, possible) = without_impossible_nulls(schema, keys, rows)?;
-        let keys = Keys::new(schema, convert::import_keys(schema, &keys, rows)?, possible.as_ref(), &read.places);
+        let keys = Keys::new(schema, convert::import_keys(schema, &keys, rows)?, possible.as_ref(), &read.key_hashes);
         let search = Search::new(runs, &keys);
         Ok(Self {
             schema: schema.clone(),
@@ -73,7 +73,7 @@ impl Probe {
         std::mem::take(&mut self.skipped_updates)
     }
 
-    fn next_window(&mut self, window: &mut Window) -> Result<Pairing> {
+    fn next_window(&mut self, window: &mut SortBuffer) -> Result<Pairing> {
         let (schema, read) = (&self.schema, &self.read);
         if self.sweeps.is_empty() {
             self.search.look_further(schema, read, &self.keys, self.latest_after);
@@ -137,7 +137,7 @@ impl Iterator for Probe {
 }
 
 /// Takes the key away from all rows but those that were inserted at their key's latest time.
-fn keep_latest(schema: &Schema, window: &Window, keys: &mut [u32]) {
+fn keep_latest(schema: &Schema, window: &SortBuffer, keys: &mut [u32]) {
     let (times, diffs) = (window.rows.lane(schema.time_lane()), window.rows.lane(schema.diff_lane()));
     let first = keys.iter().copied().min().unwrap_or(NO_KEY);
     let slots = keys.iter().map(|key| key.wrapping_add(1)).max().unwrap_or(0).saturating_sub(first) as usize;

@@ -1,4 +1,4 @@
-//! Finds where runs hold given places, and unpacks just those updates.
+//! Finds where runs hold given key hashes, and unpacks just those updates.
 
 use super::find::{Asked, Finder};
 use super::keys::Keys;
@@ -6,18 +6,18 @@ use crate::builder::CHUNK_BYTES;
 use crate::chunk::gallop;
 use crate::rows::Rows;
 use crate::run::Run;
+use crate::sort_buffer::SortBuffer;
 use crate::sweep::{Sweep, WINDOW_ROWS};
-use crate::window::Window;
-use crate::{PlaceRange, Read, Schema, Time};
+use crate::{HashRange, Read, Schema, Time};
 use std::collections::VecDeque;
 use std::ops::Range;
 
-/// How many places are looked for at a time.
+/// How many key hashes are looked for at a time.
 const STRETCH: usize = 4096;
-/// Sweeping this many updates costs about as much as seeking one key among those that share its place.
+/// Sweeping this many updates costs about as much as seeking one key among those that share its key hash.
 const UPDATES_PER_SEEK: usize = 256;
 
-/// Some updates of one chunk that have one of the wanted places.
+/// Some updates of one chunk that have one of the wanted key hashes.
 #[derive(Clone, Copy)]
 struct Hit {
     wanted: u32,
@@ -35,7 +35,7 @@ impl Hit {
 pub(super) struct Search {
     /// Each run, by rising latest time, and its hits that have not been fetched.
     runs: Vec<(Run, VecDeque<Hit>)>,
-    /// Distinct places, in order.
+    /// Distinct key hashes, in order.
     wanted: Vec<u64>,
     /// How many of `wanted` have been fetched.
     fetched: usize,
@@ -48,7 +48,7 @@ impl Search {
     pub fn new(mut runs: Vec<Run>, keys: &Keys) -> Self {
         runs.sort_by_key(|run| (run.max_time, run.min_time));
         let runs = runs.into_iter().map(|run| (run, VecDeque::new())).collect();
-        let mut wanted = keys.places.clone();
+        let mut wanted = keys.key_hashes.clone();
         wanted.dedup();
         Self { runs, wanted, fetched: 0, weights: Vec::new(), finder: Finder::default() }
     }
@@ -57,7 +57,7 @@ impl Search {
         self.fetched == self.wanted.len() || self.runs.is_empty()
     }
 
-    /// Finds the hits of the next places, once those found before have all been fetched. A key that has an update
+    /// Finds the hits of the next key hashes, once those found before have all been fetched. A key that has an update
     /// later than `latest_after` is not looked for in runs that are wholly earlier than that update.
     pub fn look_further(&mut self, schema: &Schema, read: &Read, keys: &Keys, latest_after: Option<Time>) {
         if self.fetched < self.weights.len() {
@@ -65,32 +65,32 @@ impl Search {
         }
         let stretch = self.fetched..self.wanted.len().min(self.fetched + STRETCH);
         self.weights.resize(stretch.end, 0);
-        // Unless keys collide, they are numbered as the wanted places are.
-        let latest_after = latest_after.filter(|_| keys.places.len() == self.wanted.len());
+        // Unless keys collide, they are numbered as the wanted key hashes are.
+        let latest_after = latest_after.filter(|_| keys.key_hashes.len() == self.wanted.len());
         let mut known_from = vec![Time::MIN; stretch.len()];
-        let (mut open, mut places) = (Vec::from_iter(stretch.clone()), self.wanted[stretch.clone()].to_vec());
+        let (mut open, mut key_hashes) = (Vec::from_iter(stretch.clone()), self.wanted[stretch.clone()].to_vec());
         for (run, hits) in self.runs.iter_mut().rev() {
             if latest_after.is_some() {
                 let mut kept = 0;
                 for at in 0..open.len() {
-                    (open[kept], places[kept]) = (open[at], places[at]);
+                    (open[kept], key_hashes[kept]) = (open[at], key_hashes[at]);
                     kept += usize::from(known_from[open[kept] - stretch.start] <= run.max_time);
                 }
                 open.truncate(kept);
-                places.truncate(kept);
+                key_hashes.truncate(kept);
             }
-            let mut chunks = Vec::from_iter(chunks_asked(run, &places));
+            let mut chunks = Vec::from_iter(chunks_asked(run, &key_hashes));
             chunks.iter().for_each(|(index, _)| run.chunks()[*index].prefetch_header());
             chunks.iter().for_each(|(index, _)| run.chunks()[*index].prefetch_lanes());
             chunks.retain(|&(index, _)| read.overlaps(run.chunks()[index].min_time(), run.chunks()[index].max_time()));
-            self.finder.search(run, &chunks, &places);
+            self.finder.search(run, &chunks, &key_hashes);
             for (index, asked) in chunks {
                 let (chunk, own) = (&run.chunks()[index], run.rows_of(index));
                 let weight = (WINDOW_ROWS * chunk.unshared_bytes() / CHUNK_BYTES / chunk.len()).max(1);
                 let huge_end = chunk.ends_with_huge_row().then_some(chunk.len());
                 let tells =
                     latest_after.is_some_and(|since| since < chunk.min_time() && chunk.max_time() <= read.through);
-                self.finder.find(chunk, &places[asked.clone()], |at, rows| {
+                self.finder.find(chunk, &key_hashes[asked.clone()], |at, rows| {
                     let (wanted, start, end) =
                         (open[asked.start + at], rows.start.max(own.start), rows.end.min(own.end));
                     if start < end {
@@ -112,14 +112,14 @@ impl Search {
         }
     }
 
-    /// Moves the updates of the next places to `window`. If the very next has too many, returns sweeps over them.
-    pub fn fetch(&mut self, read: &Read, keys: &Keys, window: &mut Window) -> VecDeque<Sweep> {
+    /// Moves the updates of the next key hashes to `window`. If the very next has too many, returns sweeps over them.
+    pub fn fetch(&mut self, read: &Read, keys: &Keys, window: &mut SortBuffer) -> VecDeque<Sweep> {
         let mut weight = 0;
         let fitting = self.weights[self.fetched..].iter().take_while(|&&next| {
             weight += next;
             weight <= WINDOW_ROWS
         });
-        let (fitting, place) = (fitting.count(), self.wanted[self.fetched]);
+        let (fitting, key_hash) = (fitting.count(), self.wanted[self.fetched]);
         self.fetched += fitting.max(1);
         for (run, hits) in self.runs.iter_mut().filter(|_| fitting > 0) {
             let count = hits.partition_point(|hit| (hit.wanted as usize) < self.fetched);
@@ -135,13 +135,14 @@ impl Search {
             }
             hits.drain(..count);
         }
-        if fitting > 0 { VecDeque::new() } else { self.sweeps_at(place, read, keys) }
+        if fitting > 0 { VecDeque::new() } else { self.sweeps_at(key_hash, read, keys) }
     }
 
-    /// Sweeps, none of them done, over the updates at `place`. If few keys are wanted, they pass over all other keys.
-    fn sweeps_at(&self, place: u64, read: &Read, keys: &Keys) -> VecDeque<Sweep> {
-        let runs = Vec::from_iter(self.runs.iter().map(|(run, _)| run.within(PlaceRange::new(place, place), read)));
-        let wanted = keys.at_place(place);
+    /// Sweeps, none of them done, over the updates at `key_hash`. If few keys are wanted, they pass over all other keys.
+    fn sweeps_at(&self, key_hash: u64, read: &Read, keys: &Keys) -> VecDeque<Sweep> {
+        let runs =
+            Vec::from_iter(self.runs.iter().map(|(run, _)| run.within(HashRange::new(key_hash, key_hash), read)));
+        let wanted = keys.at_key_hash(key_hash);
         let mut sweeps = if wanted.len() * UPDATES_PER_SEEK < runs.iter().map(Run::len).sum() {
             wanted.map(|key| Sweep::new(runs.iter().map(|run| run.with_key(&keys.row(key))))).collect()
         } else {
@@ -152,19 +153,19 @@ impl Search {
     }
 }
 
-/// Each chunk of `run` whose bounds take in some of `places`, and which of `places` those are.
-fn chunks_asked(run: &Run, places: &[u64]) -> impl Iterator<Item = Asked> {
+/// Each chunk of `run` whose bounds take in some of `key_hashes`, and which of `key_hashes` those are.
+fn chunks_asked(run: &Run, key_hashes: &[u64]) -> impl Iterator<Item = Asked> {
     let (chunks, mut index, mut next) = (run.chunks(), 0, 0);
     let bounded = std::iter::from_fn(move || {
-        let place = *places.get(next)?;
-        let guess = ((u128::from(place) * chunks.len() as u128) >> 64) as usize;
-        index = 1 + gallop(index..chunks.len(), guess, |index| chunks[index].places().last < place);
-        let bounds = chunks.get(index - 1)?.places();
-        next = gallop(next..places.len(), next, |next| places[next] < bounds.first);
-        let end = gallop(next..places.len(), next, |end| places[end] <= bounds.last);
+        let key_hash = *key_hashes.get(next)?;
+        let guess = ((u128::from(key_hash) * chunks.len() as u128) >> 64) as usize;
+        index = 1 + gallop(index..chunks.len(), guess, |index| chunks[index].key_hashes().last < key_hash);
+        let bounds = chunks.get(index - 1)?.key_hashes();
+        next = gallop(next..key_hashes.len(), next, |next| key_hashes[next] < bounds.first);
+        let end = gallop(next..key_hashes.len(), next, |end| key_hashes[end] <= bounds.last);
         let asked = next..end;
-        // Only the last of these places can go on in the next chunk.
-        next = if end > next && places[end - 1] == bounds.last { end - 1 } else { end };
+        // Only the last of these key hashes can go on in the next chunk.
+        next = if end > next && key_hashes[end - 1] == bounds.last { end - 1 } else { end };
         Some((index - 1, asked))
     });
     bounded.filter(|(_, asked)| !asked.is_empty())

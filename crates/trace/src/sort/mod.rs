@@ -1,6 +1,6 @@
 //! Sorts updates without leaving the cache.
 //!
-//! Input is taken a block at a time. Each block is grouped into buckets by place and packed small. Then a few buckets
+//! Input is taken a block at a time. Each block is grouped into buckets by key hash and packed small. Then a few buckets
 //! at a time are unpacked from all blocks into one window, and sorted there. Input that fits one window skips the
 //! blocks.
 
@@ -30,8 +30,8 @@ pub(crate) fn sort(schema: &Schema, parts: &[Updates]) -> Result<Vec<Vec<Chunk>>
             scratch.builder.flush(schema, &mut chunks);
             return Ok(vec![chunks]);
         }
-        let last_places = last_places(schema, parts)?;
-        blocks.last_places = last_places;
+        let last_key_hashes = last_key_hashes(schema, parts)?;
+        blocks.last_key_hashes = last_key_hashes;
         let blocks_a_piece = len.div_ceil(chunk_rows).div_ceil(len.div_ceil(MAX_BLOCKS * chunk_rows));
         for part in parts {
             let mut start = 0;
@@ -43,7 +43,7 @@ pub(crate) fn sort(schema: &Schema, parts: &[Updates]) -> Result<Vec<Vec<Chunk>>
                     blocks.add(schema, scratch);
                 }
                 if blocks.blocks.len() >= blocks_a_piece || blocks.size_bytes >= MAX_BLOCKS_BYTES {
-                    let next = Blocks { last_places, ..Blocks::default() };
+                    let next = Blocks { last_key_hashes, ..Blocks::default() };
                     pieces.push(std::mem::replace(&mut blocks, next).sort(schema, scratch));
                 }
             }
@@ -54,12 +54,12 @@ pub(crate) fn sort(schema: &Schema, parts: &[Updates]) -> Result<Vec<Vec<Chunk>>
     })
 }
 
-/// The least and the greatest place of the last few rows. If input is in order, its first block shows only one end.
-fn last_places(schema: &Schema, parts: &[Updates]) -> Result<(u64, u64)> {
+/// The least and the greatest key hash of the last few rows. If input is in order, its first block shows only one end.
+fn last_key_hashes(schema: &Schema, parts: &[Updates]) -> Result<(u64, u64)> {
     let last = parts.iter().rfind(|part| !part.is_empty()).expect("there are rows");
     let last = last.slice(last.len().saturating_sub(16), last.len().min(16));
     let keys = &last.columns[..schema.key().len().min(last.columns.len())];
-    Ok(order::bounds(&schema.places(keys, last.len())?))
+    Ok(order::bounds(&schema.key_hashes(keys, last.len())?))
 }
 
 fn sort_window(schema: &Schema, Scratch { window, builder }: &mut Scratch, chunks: &mut Vec<Chunk>) {
@@ -73,11 +73,11 @@ struct Blocks {
     /// Rows that are ordered only by bucket, and where each bucket starts.
     blocks: Vec<(Block, [u16; BUCKETS + 1])>,
     size_bytes: usize,
-    last_places: (u64, u64),
-    /// The least of those places and the first block's, and the bits that their spread has beyond a bucket's number.
+    last_key_hashes: (u64, u64),
+    /// The least of those key hashes and the first block's, and the bits that their spread has beyond a bucket's number.
     scale: Option<(u64, u32)>,
     // Buffers.
-    places: Vec<u64>,
+    key_hashes: Vec<u64>,
     buckets: Vec<u8>,
     kept: Vec<u32>,
 }
@@ -89,14 +89,14 @@ impl Blocks {
         if len == 0 {
             return;
         }
-        hash::places(schema, &window.rows, &mut self.places);
+        hash::key_hashes(schema, &window.rows, &mut self.key_hashes);
         let (least, shift) = *self.scale.get_or_insert_with(|| {
-            let (least, greatest) = order::bounds(&self.places);
-            let (least, greatest) = (least.min(self.last_places.0), greatest.max(self.last_places.1));
+            let (least, greatest) = order::bounds(&self.key_hashes);
+            let (least, greatest) = (least.min(self.last_key_hashes.0), greatest.max(self.last_key_hashes.1));
             (least, ((greatest - least) / BUCKETS as u64).checked_ilog2().map_or(0, |bits| bits + 1))
         });
         self.buckets.resize(len, 0);
-        find_buckets(&self.places, least, shift, &mut self.buckets);
+        find_buckets(&self.key_hashes, least, shift, &mut self.buckets);
         // A view's updates come in the order of its input, where the two halves of a correction are neighbours.
         if !cancel::list_uncancelled(schema, &window.rows, 0..schema.diff_lane(), &mut self.kept) {
             self.kept.clear();
@@ -113,7 +113,7 @@ impl Blocks {
             order[usize::from(*next)] = row;
             *next += 1;
         }
-        let block = Block::new(schema, &window.rows, order, &mut self.places);
+        let block = Block::new(schema, &window.rows, order, &mut self.key_hashes);
         self.size_bytes += block.size_bytes();
         self.blocks.push((block, starts));
         window.reset(schema);
@@ -139,9 +139,9 @@ impl Blocks {
 }
 
 vectorised! {
-    fn find_buckets(places: &[u64], least: u64, shift: u32, buckets: &mut [u8]) {
-        for (bucket, place) in buckets.iter_mut().zip(places) {
-            *bucket = (place.saturating_sub(least) >> shift).min(BUCKETS as u64 - 1) as u8;
+    fn find_buckets(key_hashes: &[u64], least: u64, shift: u32, buckets: &mut [u8]) {
+        for (bucket, key_hash) in buckets.iter_mut().zip(key_hashes) {
+            *bucket = (key_hash.saturating_sub(least) >> shift).min(BUCKETS as u64 - 1) as u8;
         }
     }
 }

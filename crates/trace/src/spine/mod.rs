@@ -8,10 +8,10 @@ mod policy;
 
 use crate::run::{Run, Tally};
 use crate::snapshot::chunks_through;
-use crate::{Batch, Fuel, Merge, PlaceSet, Read, Schema, Snapshot, Time};
+use crate::{Batch, Fuel, HashRanges, Merge, Read, Schema, Snapshot, Time};
 use garbage::Garbage;
 use policy::Choice;
-pub use policy::Thrift;
+pub use policy::CompactionMode;
 
 /// A merge with less than this left never waits for a reader.
 const SMALL_MERGE_BYTES: usize = 1 << 20;
@@ -48,8 +48,8 @@ struct Merging {
 }
 
 impl Merging {
-    fn may_go(&self, thrift: Thrift) -> bool {
-        thrift != Thrift::LastBytes || self.merge.shared_bytes() < SMALL_MERGE_BYTES
+    fn may_go(&self, compaction_mode: CompactionMode) -> bool {
+        compaction_mode != CompactionMode::LastBytes || self.merge.shared_bytes() < SMALL_MERGE_BYTES
     }
 }
 
@@ -155,13 +155,13 @@ impl Spine {
     /// Does a step of the merging that keeps batches few and garbage bounded, and returns whether there is more. Once
     /// input has stopped for a few seconds of `since`, that is everything that can be gained. The step goes to the
     /// merge that is nearest its end, so that small batches don't pile up behind a large merge.
-    pub fn merge(&mut self, fuel: Fuel, thrift: Thrift) -> bool {
-        while let Some(Choice { mut batches, settles }) = policy::choose(self, thrift) {
+    pub fn merge(&mut self, fuel: Fuel, compaction_mode: CompactionMode) -> bool {
+        while let Some(Choice { mut batches, settles }) = policy::choose(self, compaction_mode) {
             batches.sort_unstable();
             let runs = Vec::from_iter(batches.iter().rev().map(|&index| self.batches.swap_remove(index).run));
             self.merges.push(Merging { merge: Merge::of_runs(&self.schema, runs, self.floor()), settles });
         }
-        let going = (0..self.merges.len()).filter(|&index| self.merges[index].may_go(thrift));
+        let going = (0..self.merges.len()).filter(|&index| self.merges[index].may_go(compaction_mode));
         let Some(index) = going.min_by_key(|&index| self.merges[index].merge.updates_left()) else {
             return false;
         };
@@ -177,17 +177,17 @@ impl Spine {
             self.store(merge.merged().clone(), settles);
             self.inherited_runs = self.inherited_runs.min(self.runs().count().saturating_sub(policy::CROWD));
         }
-        self.has_work(thrift)
+        self.has_work(compaction_mode)
     }
 
     /// Whether merging is so far behind that it should come before new input.
     pub fn is_behind(&self) -> bool {
-        policy::is_behind(self) && self.has_work(Thrift::Time)
+        policy::is_behind(self) && self.has_work(CompactionMode::Time)
     }
 
-    /// Discards all updates outside `places`.
-    pub fn retain(&mut self, places: &PlaceSet) {
-        let (outside, all) = (places.complement(), Read::all());
+    /// Discards all updates outside `key_hashes`.
+    pub fn retain(&mut self, key_hashes: &HashRanges) {
+        let (outside, all) = (key_hashes.complement(), Read::all());
         let is_cut = |run: &Run| outside.ranges().iter().any(|&range| !run.within(range, &all).is_empty());
         if !self.runs().any(is_cut) {
             return;
@@ -195,7 +195,7 @@ impl Spine {
         self.abandon_merges();
         self.settled = Tally::default();
         for Stored { run, .. } in std::mem::take(&mut self.batches) {
-            let kept = Vec::from_iter(places.ranges().iter().map(|&range| run.within(range, &all)));
+            let kept = Vec::from_iter(key_hashes.ranges().iter().map(|&range| run.within(range, &all)));
             self.store(Run::new(Run::concatenate(&self.schema, &kept)), false);
         }
     }
@@ -246,7 +246,8 @@ impl Spine {
         }
     }
 
-    fn has_work(&self, thrift: Thrift) -> bool {
-        self.merges.iter().any(|merging| merging.may_go(thrift)) || policy::choose(self, thrift).is_some()
+    fn has_work(&self, compaction_mode: CompactionMode) -> bool {
+        self.merges.iter().any(|merging| merging.may_go(compaction_mode))
+            || policy::choose(self, compaction_mode).is_some()
     }
 }

@@ -40,7 +40,7 @@ const PRESSED_GARBAGE_PERCENT: usize = 12;
 
 /// What merging should save.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Thrift {
+pub enum CompactionMode {
     #[default]
     Time,
     /// Several times the work is spent to leave little garbage.
@@ -56,13 +56,13 @@ pub(super) struct Choice {
     pub settles: bool,
 }
 
-pub(super) fn choose(spine: &Spine, thrift: Thrift) -> Option<Choice> {
+pub(super) fn choose(spine: &Spine, compaction_mode: CompactionMode) -> Option<Choice> {
     let run = |index: usize| &spine.batches[index].run;
     let mut committed =
         Vec::from_iter((0..spine.batches.len()).filter(|&index| Some(run(index).max_time) <= spine.committed));
     committed.sort_by_key(|&index| run(index).len());
     let (old, mut young): (Vec<_>, Vec<_>) = committed.iter().partition(|&&index| run(index).max_time <= spine.floor());
-    if old.len() <= MAX_INPUTS && should_settle(spine, &old, thrift) {
+    if old.len() <= MAX_INPUTS && should_settle(spine, &old, compaction_mode) {
         return Some(Choice { batches: old, settles: true });
     }
     let mut early = Vec::new();
@@ -89,7 +89,7 @@ fn similar(sizes: impl ExactSizeIterator<Item = usize>) -> Option<usize> {
     chosen.or(is_crowded.then_some(FAN_IN))
 }
 
-fn should_settle(spine: &Spine, old: &[usize], thrift: Thrift) -> bool {
+fn should_settle(spine: &Spine, old: &[usize], compaction_mode: CompactionMode) -> bool {
     let Some(largest) = old.last().map(|&index| &spine.batches[index]) else { return false };
     // A merge of old batches that is under way holds updates that these may cancel with.
     let is_merging_old =
@@ -102,9 +102,9 @@ fn should_settle(spine: &Spine, old: &[usize], thrift: Thrift) -> bool {
     let most_bytes = old.iter().map(|&index| spine.batches[index].run.tally.bytes).max().unwrap_or(0);
     // Insertions of rows that are there already are garbage too, and no chunk can tell.
     let grown = Garbage { updates: tally.updates - largest.run.tally.updates, bytes: tally.bytes - most_bytes };
-    let is_worth_it = match thrift {
-        Thrift::Time => garbage.exceeds(GARBAGE_PERCENT, tally) || grown.exceeds(GROWN_PERCENT, tally),
-        Thrift::Memory | Thrift::LastBytes => {
+    let is_worth_it = match compaction_mode {
+        CompactionMode::Time => garbage.exceeds(GARBAGE_PERCENT, tally) || grown.exceeds(GROWN_PERCENT, tally),
+        CompactionMode::Memory | CompactionMode::LastBytes => {
             garbage.exceeds(PRESSED_GARBAGE_PERCENT, tally) || grown.exceeds(PRESSED_GARBAGE_PERCENT, tally)
         }
     };

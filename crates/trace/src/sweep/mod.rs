@@ -12,8 +12,8 @@ use crate::chunk::MAX_ROWS;
 use crate::hash::Row;
 use crate::run::Run;
 use crate::scratch::Scratch;
-use crate::window::Window;
-use crate::{Chunk, Fuel, PlaceRange, Read, Result, Schema, Updates};
+use crate::sort_buffer::SortBuffer;
+use crate::{Chunk, Fuel, HashRange, Read, Result, Schema, Updates};
 use history::RowHistory;
 
 /// About how many updates a window takes. Their lanes should fit the second-level cache twice over.
@@ -54,7 +54,7 @@ impl Sweep {
     }
 
     /// A sweep over what `runs` hold in `range` for `read`.
-    pub fn within(runs: &[Run], range: PlaceRange, read: &Read) -> Self {
+    pub fn within(runs: &[Run], range: HashRange, read: &Read) -> Self {
         Self::new(runs.iter().map(|run| run.within(range, read)))
     }
 
@@ -67,7 +67,7 @@ impl Sweep {
     }
 
     /// Moves the next updates to `window`, and consolidates them. Returns how many it took from the runs.
-    pub fn fill(&mut self, schema: &Schema, read: &Read, window: &mut Window) -> usize {
+    pub fn fill(&mut self, schema: &Schema, read: &Read, window: &mut SortBuffer) -> usize {
         window.reset(schema);
         let taken = match self.history.take().map_or_else(|| self.plan_window(schema), Next::History) {
             Next::Rows(counts) => {
@@ -154,13 +154,13 @@ impl Sweep {
         let is_cut_short =
             |&index: &usize| quotas[index] < self.runs[index].len() || has_huge_row(&self.runs[index], quotas[index]);
         let cut_short = || (0..self.runs.len()).filter(is_cut_short);
-        let ends = cut_short().map(|index| (self.runs[index].place_at(quotas[index] - 1), index));
-        let Some((place, mut limiting)) = ends.min() else {
+        let ends = cut_short().map(|index| (self.runs[index].key_hash_at(quotas[index] - 1), index));
+        let Some((key_hash, mut limiting)) = ends.min() else {
             return Next::Rows(self.runs.iter().map(Run::len).collect());
         };
-        // Ending with a whole key needs only places, which are cheap. Rows are compared if that would take too much.
+        // Ending with a whole key needs only key hashes, which are cheap. Rows are compared if that would take too much.
         let most = quotas.iter().sum::<usize>() * 5 / 4;
-        let mut counts = Vec::from_iter(self.runs.iter().map(|run| run.count_through_place(place, most)));
+        let mut counts = Vec::from_iter(self.runs.iter().map(|run| run.count_through_key_hash(key_hash, most)));
         let is_affordable = |(run, &count): (&Run, &usize)| {
             count == 0 || !has_huge_row(run, count) && run.count_in_bytes(count, 2 * CHUNK_BYTES) >= count
         };
@@ -195,9 +195,11 @@ impl Sweep {
 
     /// The run whose first chunk ends before any other's starts.
     fn leader(&self) -> Option<usize> {
-        let places = |index: usize| self.runs[index].chunks()[0].places();
-        let leader = (0..self.runs.len()).min_by_key(|&index| places(index).first)?;
-        (0..self.runs.len()).all(|other| other == leader || places(leader).last < places(other).first).then_some(leader)
+        let key_hashes = |index: usize| self.runs[index].chunks()[0].key_hashes();
+        let leader = (0..self.runs.len()).min_by_key(|&index| key_hashes(index).first)?;
+        (0..self.runs.len())
+            .all(|other| other == leader || key_hashes(leader).last < key_hashes(other).first)
+            .then_some(leader)
     }
 
     /// Removes the next chunk if consolidating could not change it.
@@ -211,7 +213,7 @@ impl Sweep {
         let run = &mut self.runs[leader];
         let chunk = &run.chunks()[0];
         let is_large = chunk.len() >= MAX_ROWS / 4 || chunk.size_bytes() >= CHUNK_BYTES / 4;
-        let stands_alone = run.chunks().get(1).is_none_or(|next| chunk.places().last < next.places().first);
+        let stands_alone = run.chunks().get(1).is_none_or(|next| chunk.key_hashes().last < next.key_hashes().first);
         if !(is_large && stands_alone && run.rows_of(0).len() == chunk.len() && read.keeps(chunk)) {
             return None;
         }

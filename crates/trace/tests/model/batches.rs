@@ -53,10 +53,10 @@ proptest! {
         let batches = parts.map(|part| Batch::sort(&schema, &[part]).unwrap());
         assert!(stored(&Batch::merge(&schema, &batches)) == map);
 
-        let routes = Vec::from_iter(PlaceRange::ALL.split(20).map(|range| (range, source.rng.random_range(0..3))));
+        let routes = Vec::from_iter(HashRange::ALL.split(20).map(|range| (range, source.rng.random_range(0..3))));
         for (part, batch) in sorted.split(routes.iter().copied(), 3).iter().enumerate() {
-            let places = PlaceSet::from_iter(routes.iter().filter(|route| route.1 == part).map(|route| route.0));
-            assert!(stored(batch) == expected(&map, &Read::all().within(places)));
+            let key_hashes = HashRanges::from_iter(routes.iter().filter(|route| route.1 == part).map(|route| route.0));
+            assert!(stored(batch) == expected(&map, &Read::all().within(key_hashes)));
         }
         let in_range = expected(&map, &Read::all().within(routes[7].0));
         assert!(stored(&sorted.slice(routes[7].0)) == in_range);
@@ -128,11 +128,11 @@ fn one_key_among_many_that_collide_is_found_without_reading_the_others() {
 }
 
 #[test]
-fn a_null_key_stays_apart_from_the_number_that_has_its_place() {
+fn a_null_key_stays_apart_from_the_number_that_has_its_key_hash() {
     let schema = Schema::new(vec![Column::new(DataType::UInt64, true)], vec![]).unwrap();
     let both: ArrayRef = Arc::new(UInt64Array::from(vec![None, Some(0xa409_3822_299f_31d1)]));
-    let places = schema.places(std::slice::from_ref(&both), 2).unwrap();
-    assert_eq!(places[0], places[1]);
+    let key_hashes = schema.key_hashes(std::slice::from_ref(&both), 2).unwrap();
+    assert_eq!(key_hashes[0], key_hashes[1]);
     let batch = Batch::sort(&schema, &[Updates::new(vec![both.clone()], Time(1), vec![1, 2])]).unwrap();
     for (row, count) in [(0, 1), (1, 2)] {
         let found = Snapshot::of(&schema, [batch.clone()]).probe(&[both.slice(row, 1)], 1, Read::all()).unwrap();

@@ -1,7 +1,7 @@
 //! Does everything with bytes that may be damaged. The fuzz target and the tests share this.
 
 use arrow::datatypes::{DataType, IntervalUnit};
-use trace::{Batch, Chunk, Column, PlaceRange, Read, Schema, Snapshot, Time};
+use trace::{Batch, Chunk, Column, HashRange, Read, Schema, Snapshot, Time};
 
 /// Schemas that between them have every kind of lane in every layer.
 pub fn schemas() -> [Schema; 4] {
@@ -11,7 +11,7 @@ pub fn schemas() -> [Schema; 4] {
     [
         Schema::new(columns(&[DataType::Int64], false), columns(&[DataType::Int16], false)),
         Schema::new(columns(&[DataType::Utf8], true), columns(&[DataType::Binary, DataType::Float64], true)),
-        Schema::with_piece(columns(&[DataType::Decimal128(38, 2)], false), Vec::new()),
+        Schema::with_salt(columns(&[DataType::Decimal128(38, 2)], false), Vec::new()),
         Schema::new(Vec::new(), columns(&wide, true)),
     ]
     .map(|schema| schema.expect("the types are supported"))
@@ -24,11 +24,11 @@ pub fn exercise(schema: &Schema, mut bytes: Vec<u8>) -> bool {
         *sum = crc_fast::crc32_iscsi(rest).to_le_bytes();
     }
     let Ok(chunk) = Chunk::decode(schema, bytes.into()) else { return false };
-    let middle = PlaceRange::new(1 << 62, 3 << 62);
+    let middle = HashRange::new(1 << 62, 3 << 62);
     let updates = chunk.updates(None);
     let Ok(batch) = Batch::from_chunks(schema, vec![chunk]) else { return true };
     drop(batch.slice(middle));
-    let mut batches = batch.split(PlaceRange::ALL.split(4).zip([0, 1, 0, 1]), 2);
+    let mut batches = batch.split(HashRange::ALL.split(4).zip([0, 1, 0, 1]), 2);
     batches.push(batch);
     drop(Batch::merge(schema, &batches));
     let snapshot = Snapshot::of(schema, batches);

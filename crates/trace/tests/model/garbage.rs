@@ -31,7 +31,7 @@ impl Table {
         self.given.extend(at(Time(1)));
         self.spine.commit(self.now);
         self.spine.set_since(self.now);
-        while self.spine.merge(Fuel(50_000), Thrift::Time) {}
+        while self.spine.merge(Fuel(50_000), CompactionMode::Time) {}
     }
 
     fn trickle(&mut self, seconds: u64) {

@@ -50,7 +50,7 @@ fn check(parts: &[Updates], last: u64) {
     assert_is_read_a_little_at_a_time(&spine.snapshot(), &map, last);
     spine.commit(Time(last));
     let mut steps = 0;
-    while spine.merge(Fuel(1), Thrift::Time) {
+    while spine.merge(Fuel(1), CompactionMode::Time) {
         steps += 1;
         if steps % 8 == 0 {
             assert!(observed(&schema(), spine.snapshot().read(Read::all())) == map);

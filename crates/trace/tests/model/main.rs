@@ -4,7 +4,7 @@ mod batches;
 mod damage;
 mod garbage;
 mod huge_rows;
-mod places;
+mod key_hashes;
 mod projections;
 mod reference;
 mod searches;

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use trace::{Column, Read, Schema, Time, Times, Updates};
 
-/// A row's place, and its key and value in Arrow's row format.
+/// A row's key hash, and its key and value in Arrow's row format.
 pub type Row = (u64, Vec<u8>, Vec<u8>);
 pub type Map = BTreeMap<(Row, Time), i64>;
 
@@ -45,7 +45,7 @@ impl Source {
             Vec::from_iter((0..rng.random_range(0..=most)).map(|_| column(&mut rng)))
         };
         let (key, value) = (columns(2), columns(3));
-        let schema = if seed.is_multiple_of(5) { Schema::with_piece(key, value) } else { Schema::new(key, value) };
+        let schema = if seed.is_multiple_of(5) { Schema::with_salt(key, value) } else { Schema::new(key, value) };
         let distinct = *[3, 200, 20_000].choose(&mut rng).unwrap();
         Self::of(schema.unwrap(), rng, distinct)
     }
@@ -124,10 +124,10 @@ pub fn encode(columns: &[ArrayRef], len: usize) -> Vec<Vec<u8>> {
 
 pub fn list(schema: &Schema, updates: &Updates) -> Vec<((Row, Time), i64)> {
     let (key, value) = updates.columns.split_at(schema.key().len());
-    let places = schema.places(key, updates.len()).unwrap();
-    let rows = places.into_iter().zip(encode(key, updates.len())).zip(encode(value, updates.len()));
+    let key_hashes = schema.key_hashes(key, updates.len()).unwrap();
+    let rows = key_hashes.into_iter().zip(encode(key, updates.len())).zip(encode(value, updates.len()));
     rows.enumerate()
-        .map(|(i, ((place, key), value))| (((place, key, value), updates.times.get(i)), updates.diffs[i]))
+        .map(|(i, ((key_hash, key), value))| (((key_hash, key, value), updates.times.get(i)), updates.diffs[i]))
         .collect()
 }
 
@@ -137,8 +137,8 @@ pub fn add(map: &mut Map, updates: impl IntoIterator<Item = ((Row, Time), i64)>)
 }
 
 pub fn expected(map: &Map, read: &Read) -> Map {
-    let is_asked = |place: u64, time: Time| {
-        read.after.is_none_or(|after| after < time) && time <= read.through && read.places.contains(place)
+    let is_asked = |key_hash: u64, time: Time| {
+        read.after.is_none_or(|after| after < time) && time <= read.through && read.key_hashes.contains(key_hash)
     };
     let asked = map.iter().filter(|((row, time), _)| is_asked(row.0, *time));
     let mut answer = Map::new();
@@ -146,7 +146,7 @@ pub fn expected(map: &Map, read: &Read) -> Map {
     answer
 }
 
-/// What a cursor gives, which must be consolidated, by place, with each key together and each row's times rising.
+/// What a cursor gives, which must be consolidated, by key hash, with each key together and each row's times rising.
 pub fn observed(schema: &Schema, items: impl Iterator<Item = trace::Result<Updates>>) -> Map {
     let all = Vec::from_iter(items.flat_map(|updates| list(schema, &updates.unwrap())));
     assert!(all.is_sorted_by_key(|((row, _), _)| row.0), "places are out of order");

@@ -1,4 +1,4 @@
-//! Probes for few keys and for many, in batches whose places are far from even.
+//! Probes for few keys and for many, in batches whose key hashes are far from even.
 
 use arrow::array::*;
 use arrow::datatypes::{DataType, Int64Type};
@@ -8,16 +8,16 @@ use std::sync::Arc;
 use trace::*;
 
 #[test]
-fn a_probe_finds_every_row_of_its_keys_however_sparse_they_are_and_however_their_places_bunch() {
+fn a_probe_finds_every_row_of_its_keys_however_sparse_they_are_and_however_their_key_hashes_bunch() {
     let number = Column::new(DataType::Int64, false);
     let schema = Schema::new(vec![number.clone()], vec![number]).unwrap();
     let array = |numbers: &[i64]| Arc::new(Int64Array::from(numbers.to_vec())) as ArrayRef;
     let mut rng = StdRng::seed_from_u64(1);
     let all = Vec::from_iter(0..100_000);
-    let places = schema.places(&[array(&all)], all.len()).unwrap();
+    let key_hashes = schema.key_hashes(&[array(&all)], all.len()).unwrap();
     for (is_bunched, most_rows) in [(false, 1), (true, 1), (false, 3), (true, 12)] {
         let is_stored = |key: &&i64| {
-            **key % 3 > 0 && (!is_bunched || (places[**key as usize] >> 58).is_multiple_of(8) || **key % 500 == 1)
+            **key % 3 > 0 && (!is_bunched || (key_hashes[**key as usize] >> 58).is_multiple_of(8) || **key % 500 == 1)
         };
         let rows_of =
             BTreeMap::from_iter(all.iter().filter(is_stored).map(|&key| (key, rng.random_range(1..=most_rows))));

@@ -40,8 +40,8 @@ impl Pair {
                 self.spine.set_since(Time(self.since));
                 self.spine.set_boundary(Time(self.since.midpoint(self.now)));
             }
-            12..15 => drop(self.spine.merge(Fuel(rng.random_range(0..6000)), Thrift::Time)),
-            15..18 => drop(self.spine.merge(Fuel(rng.random_range(0..6000)), Thrift::Memory)),
+            12..15 => drop(self.spine.merge(Fuel(rng.random_range(0..6000)), CompactionMode::Time)),
+            15..18 => drop(self.spine.merge(Fuel(rng.random_range(0..6000)), CompactionMode::Memory)),
             18 => {
                 self.now = rng.random_range(self.since..=self.now);
                 self.committed = self.committed.min(self.now);
@@ -49,7 +49,7 @@ impl Pair {
                 self.map.retain(|(_, time), _| time.0 <= self.now);
             }
             _ => {
-                let kept = some_places(rng).complement();
+                let kept = some_key_hashes(rng).complement();
                 self.spine.retain(&kept);
                 self.map.retain(|(row, _), _| kept.contains(row.0));
             }
@@ -74,7 +74,7 @@ impl Pair {
             Read::net_changes(early, late),
         ];
         let read = reads.choose(rng).unwrap().clone();
-        if rng.random() { read } else { read.within(some_places(rng)) }
+        if rng.random() { read } else { read.within(some_key_hashes(rng)) }
     }
 
     fn check(&mut self) {
@@ -82,10 +82,10 @@ impl Pair {
         let answer = expected(&self.map, &read);
         assert!(observed(&schema, snapshot.read(read.clone())) == answer, "{read:?} of {schema:?}");
 
-        let saved = read.places.ranges().iter().flat_map(|&range| snapshot.batches(range, read.through));
+        let saved = read.key_hashes.ranges().iter().flat_map(|&range| snapshot.batches(range, read.through));
         let loaded = Snapshot::of(&schema, saved.map(|batch| Batch::decode(&schema, batch.to_bytes()).unwrap()));
         assert!(
-            observed(&schema, loaded.read(Read { through: Time::MAX, places: PlaceSet::all(), ..read.clone() }))
+            observed(&schema, loaded.read(Read { through: Time::MAX, key_hashes: HashRanges::all(), ..read.clone() }))
                 == answer
         );
 
@@ -111,8 +111,8 @@ impl Pair {
     }
 }
 
-fn some_places(rng: &mut StdRng) -> PlaceSet {
-    PlaceRange::ALL.split(rng.random_range(1..12)).filter(|_| rng.random_ratio(1, 3)).collect()
+fn some_key_hashes(rng: &mut StdRng) -> HashRanges {
+    HashRange::ALL.split(rng.random_range(1..12)).filter(|_| rng.random_ratio(1, 3)).collect()
 }
 
 proptest! {
@@ -154,7 +154,7 @@ fn where_rows_are_only_replaced_the_latest_update_tells_what_a_key_holds() {
             spine.push(Batch::sort(&schema, &[Updates::new(columns, Time(time as u64), diffs)]).unwrap());
             spine.commit(Time(time as u64));
             spine.set_since(Time((time as u64).saturating_sub(rng.random_range(10..60))));
-            spine.merge(Fuel(4000), Thrift::Time);
+            spine.merge(Fuel(4000), CompactionMode::Time);
 
             let at = rng.random_range(spine.since().0..time as u64 + 9).min(time as u64);
             let probe =
@@ -186,7 +186,7 @@ pub fn numbers(ids: Range<i64>, key: fn(i64) -> i64, time: u64, diff: i64) -> Ba
 fn settle(spine: &mut Spine, time: u64) -> usize {
     spine.commit(Time(time));
     spine.set_since(Time(time));
-    (0..10_000).find(|_| !spine.merge(Fuel(10_000), Thrift::Time)).expect("merging comes to an end")
+    (0..10_000).find(|_| !spine.merge(Fuel(10_000), CompactionMode::Time)).expect("merging comes to an end")
 }
 
 #[test]
@@ -200,7 +200,7 @@ fn a_merge_paused_inside_a_hot_key_reads_the_same_as_its_inputs() {
     spine.commit(Time(2));
     spine.set_since(Time(2));
     let (read, mut merged) = (Read::contents(Time(2)), 0);
-    while spine.merge(Fuel(1), Thrift::Time) {
+    while spine.merge(Fuel(1), CompactionMode::Time) {
         let step = spine.stats().merged_updates - merged;
         assert!(step < 5000, "one step read {step} updates");
         merged += step;
@@ -216,7 +216,7 @@ fn inherited_batches_never_put_a_spine_behind_and_are_no_excuse_once_they_are_me
     (1..1000).for_each(|time| spine.inherit(tick(time)));
     spine.commit(Time(2000));
     assert!(!spine.is_behind());
-    while spine.merge(Fuel(5000), Thrift::Time) {
+    while spine.merge(Fuel(5000), CompactionMode::Time) {
         assert!(!spine.is_behind());
     }
     (1000..1100).for_each(|time| spine.push(tick(time)));
@@ -229,7 +229,7 @@ fn a_merge_frees_its_inputs_as_it_goes() {
     (0..8).for_each(|part| spine.push(numbers(part * 100_000..(part + 1) * 100_000, |id| id, 1, 1)));
     spine.commit(Time(1));
     let before = spine.stats().stored_bytes;
-    while spine.merge(Fuel(10_000), Thrift::Time) {
+    while spine.merge(Fuel(10_000), CompactionMode::Time) {
         assert!(spine.stats().stored_bytes < before * 13 / 10);
     }
     assert_eq!(spine.stats().batches, 1);
@@ -261,7 +261,10 @@ fn a_quiet_spine_ends_with_its_live_rows_only_and_then_rests() {
     settle(&mut spine, 5000);
     let stats = spine.stats();
     assert_eq!((stats.batches, stats.stored_updates, stats.negative_rows), (1, 9998, 3));
-    assert_eq!((settle(&mut spine, 100_000), spine.merge(Fuel(1), Thrift::Memory), spine.stats()), (0, false, stats));
+    assert_eq!(
+        (settle(&mut spine, 100_000), spine.merge(Fuel(1), CompactionMode::Memory), spine.stats()),
+        (0, false, stats)
+    );
 }
 
 #[test]
@@ -272,10 +275,10 @@ fn with_no_memory_to_spare_a_large_merge_waits_for_a_reader_of_its_inputs() {
     spine.commit(Time(2));
     spine.set_since(Time(2));
     let reader = spine.snapshot().read(Read::contents(Time(2)));
-    while spine.merge(Fuel(50_000), Thrift::LastBytes) {}
+    while spine.merge(Fuel(50_000), CompactionMode::LastBytes) {}
     assert_eq!(spine.stats().stored_updates, 900_000);
     drop(reader);
-    while spine.merge(Fuel(50_000), Thrift::LastBytes) {}
+    while spine.merge(Fuel(50_000), CompactionMode::LastBytes) {}
     assert_eq!(spine.stats().stored_updates, 100_000);
 }
 
@@ -322,7 +325,7 @@ fn batches_before_a_boundary_merge_with_each_other_and_not_with_later_ones() {
         spine.push(numbers(1000 * tick..1000 * (tick + 1), |id| id, 1000 + tick as u64, 1));
     }
     spine.commit(Time(1020));
-    while spine.merge(Fuel(50_000), Thrift::Time) {}
+    while spine.merge(Fuel(50_000), CompactionMode::Time) {}
     assert_eq!(spine.stats().batches, 2);
     assert_eq!(spine.snapshot().stored_updates(&Read::changes(Time(1010), Time::MAX)), 10_000);
 }

@@ -1,31 +1,36 @@
 //! Says whether the cluster can do without some members that are only slow.
 //!
 //! Shedding never costs a shard more than one of its whole copies, which the node that is shed still holds meanwhile.
-//! It leaves enough machines for all the copies, and room on each heir for what it inherits.
+//! It leaves enough machines for all the copies, and room on each new owner for what it inherits.
 
 use std::collections::BTreeSet;
 
-use crate::era::machines;
-use crate::{Era, Measurements, NodeId, Remedy, Shard, Space};
+use crate::topology::machines;
+use crate::{Measurements, NodeId, Remedy, Shard, Space, Topology};
 
 /// Shards are not shared out exactly evenly, and are held twice for a moment as they are merged.
 const MARGIN: f64 = 1.25;
 
 /// Why the members in `leaving` must stay, if they must. `measured` is by [`NodeId`].
-pub(super) fn objection(era: &Era, leaving: &BTreeSet<NodeId>, measured: &[Option<Measurements>]) -> Option<Remedy> {
-    let stays = |node: &NodeId| !leaving.contains(node) && !era.draining.contains(&era.member(*node).address);
-    let copies = era.copies as usize;
-    let keeps_copies = |shard: &Shard| {
+pub(super) fn objection(
+    topology: &Topology,
+    leaving: &BTreeSet<NodeId>,
+    measured: &[Option<Measurements>],
+) -> Option<Remedy> {
+    let stays = |node: &NodeId| !leaving.contains(node) && !topology.draining.contains(&topology.member(*node).address);
+    let copies = topology.copies as usize;
+    let keeps_replicas = |shard: &Shard| {
         let is_touched = shard.copies.iter().any(|copy| copy.whole && leaving.contains(&copy.node));
-        !is_touched || machines(heirs(shard, leaving).map(|node| era.member(node))) >= (copies - 1).max(1)
+        !is_touched || machines(new_owners(shard, leaving).map(|node| topology.member(node))) >= (copies - 1).max(1)
     };
-    if machines(era.nodes().filter(stays).map(|node| era.member(node))) < copies || !era.shards.iter().all(keeps_copies)
+    if machines(topology.nodes().filter(stays).map(|node| topology.member(node))) < copies
+        || !topology.shards.iter().all(keeps_replicas)
     {
-        return Some(Remedy::KeptForCopies);
+        return Some(Remedy::KeptForReplicas);
     }
     let fits = |space: fn(&Measurements) -> Space| {
         let spaces = Vec::from_iter(measured.iter().map(|node| node.as_ref().map(space)));
-        fits_on_heirs(era, leaving, &spaces)
+        fits_on_new_owners(topology, leaving, &spaces)
     };
     (is_any_full(measured) || !fits(|node| node.memory) || !fits(|node| node.disk)).then_some(Remedy::KeptForSpace)
 }
@@ -36,21 +41,22 @@ pub(super) fn is_any_full(measured: &[Option<Measurements>]) -> bool {
     spaces.any(|space| space.used_bytes > 0 && space.spare_bytes == 0)
 }
 
-fn heirs<'a>(shard: &'a Shard, leaving: &'a BTreeSet<NodeId>) -> impl Iterator<Item = NodeId> + 'a {
+fn new_owners<'a>(shard: &'a Shard, leaving: &'a BTreeSet<NodeId>) -> impl Iterator<Item = NodeId> + 'a {
     shard.copies.iter().filter(|copy| copy.whole && !leaving.contains(&copy.node)).map(|copy| copy.node)
 }
 
-/// Takes all that a node uses to be for the shards that it owns, and each shard to be split among its heirs.
-fn fits_on_heirs(era: &Era, leaving: &BTreeSet<NodeId>, spaces: &[Option<Space>]) -> bool {
+/// Takes all that a node uses to be for the shards that it owns, and each shard to be split among its new owners.
+fn fits_on_new_owners(topology: &Topology, leaving: &BTreeSet<NodeId>, spaces: &[Option<Space>]) -> bool {
     let width = |shard: &Shard| (shard.range.last - shard.range.first) as f64 + 1.0;
     let mut inherited_bytes = vec![0.0; spaces.len()];
     for node in leaving {
-        let owned = Vec::from_iter(era.shards.iter().filter(|shard| shard.owner.node == *node));
+        let owned = Vec::from_iter(topology.shards.iter().filter(|shard| shard.owner.node == *node));
         let used_bytes = spaces[node.index()].map_or(0, |space| space.used_bytes) as f64;
         let owned_width: f64 = owned.iter().copied().map(width).sum();
         for shard in owned {
-            let bytes_an_heir = used_bytes * width(shard) / owned_width / heirs(shard, leaving).count() as f64;
-            heirs(shard, leaving).for_each(|heir| inherited_bytes[heir.index()] += bytes_an_heir);
+            let bytes_per_new_owner =
+                used_bytes * width(shard) / owned_width / new_owners(shard, leaving).count() as f64;
+            new_owners(shard, leaving).for_each(|new_owner| inherited_bytes[new_owner.index()] += bytes_per_new_owner);
         }
     }
     let has_room =

@@ -6,7 +6,7 @@
 //! has as good as failed is left out regardless, as a dead node would be.
 //!
 //! A node that is shed goes on measuring itself, and returns after a *probation* in which it was well throughout. That
-//! doubles each time. The era records who is shed, so a new coordinator keeps them out too.
+//! doubles each time. The topology records who is shed, so a new coordinator keeps them out too.
 
 mod diagnosis;
 mod headroom;
@@ -16,9 +16,9 @@ use std::time::Duration;
 
 use exchange::Address;
 
-use crate::era::machines;
 use crate::measurements::WINDOW;
-use crate::{Era, Measurements, Member, NodeId, Remedy, Shed, Slowness, Straggler};
+use crate::topology::machines;
+use crate::{Measurements, Member, NodeId, Remedy, Shed, Slowness, Straggler, Topology};
 
 /// Ticks are late when the newest committed one was opened this long ago. An idle cluster's are 250 ms apart.
 const LATE: Duration = Duration::from_millis(400);
@@ -28,7 +28,7 @@ const BLAME_TO_SHED_S: f64 = 3.0;
 const BLAME_TO_EVICT_S: f64 = 6.0;
 /// Long enough for a stall every ten seconds to add up.
 const BLAME_HALF_LIFE: Duration = Duration::from_secs(20);
-/// Recovery loads the heirs' disks, so a failing one is given over three times as long then.
+/// Recovery loads the successors' disks, so a failing one is given over three times as long then.
 const BLAME_RATE_IN_RECOVERY: f64 = 0.4;
 /// Where every machine is saturated, a figure must stand out for about four times as long to mean as much.
 const BLAME_RATE_IF_SATURATED: f64 = 0.3;
@@ -99,17 +99,17 @@ impl Record {
 }
 
 impl Stragglers {
-    pub fn begin(&mut self, now: Duration, era: &Era) {
+    pub fn begin(&mut self, now: Duration, topology: &Topology) {
         self.generation_began = now;
         self.fresh_as_of = None;
         self.late_until = Duration::ZERO;
         self.to_shed.clear();
         self.reported.clear();
-        self.on_probation = Vec::from_iter(era.shed.iter().map(|shed| shed.member.clone()));
-        let known = BTreeSet::from_iter(era.members.iter().chain(&era.absent).map(|member| &member.address));
+        self.on_probation = Vec::from_iter(topology.shed.iter().map(|shed| shed.member.clone()));
+        let known = BTreeSet::from_iter(topology.members.iter().chain(&topology.absent).map(|member| &member.address));
         self.nodes.retain(|address, _| known.contains(address));
         for (address, record) in &mut self.nodes {
-            if era.shed_at(address).is_some() {
+            if topology.shed_at(address).is_some() {
                 record.blame_s = 0.0;
                 record.unwell_at.get_or_insert(now);
             } else {
@@ -155,11 +155,11 @@ impl Stragglers {
     }
 
     /// Decides afresh who is to be shed, and who may return.
-    pub fn watch(&mut self, now: Duration, uptime: Duration, era: &Era, progress: Progress) {
+    pub fn watch(&mut self, now: Duration, uptime: Duration, topology: &Topology, progress: Progress) {
         let elapsed = now - self.last_watch.replace(now).unwrap_or(now);
         self.note_lateness(uptime);
         let recent = |member: &Member| self.recent_measurements(now, &member.address);
-        let measured = Vec::from_iter(era.members.iter().map(recent));
+        let measured = Vec::from_iter(topology.members.iter().map(recent));
         let median = diagnosis::median(&Vec::from_iter(measured.iter().flatten().copied()));
         // Among a few, a median means nothing.
         let is_known = 2 * measured.iter().flatten().count() > measured.len();
@@ -168,9 +168,9 @@ impl Stragglers {
         self.nodes.values_mut().for_each(|record| record.blame_s *= fading);
         let rate_while_late = if diagnosis::is_saturated(&median) { BLAME_RATE_IF_SATURATED } else { 1.0 };
         let mut slow = BTreeSet::new();
-        for (node, own) in era.nodes().zip(&measured).filter(|_| is_known) {
+        for (node, own) in topology.nodes().zip(&measured).filter(|_| is_known) {
             let Some(own) = own else { continue };
-            let record = self.nodes.entry(era.member(node).address.clone()).or_default();
+            let record = self.nodes.entry(topology.member(node).address.clone()).or_default();
             if own.has_failing_disk() && !diagnosis::has_slow_disk(own, &median) {
                 record.failed_with_others_at = Some(now);
             }
@@ -195,23 +195,30 @@ impl Stragglers {
             record.slowness = Some(slowness);
             slow.insert(node);
         }
-        self.judge(now, era, &slow, &measured);
-        self.review_probations(now, era, &median, &measured);
+        self.judge(now, topology, &slow, &measured);
+        self.review_probations(now, topology, &median, &measured);
     }
 
     /// Chooses among the members that are `slow` at this moment.
-    fn judge(&mut self, now: Duration, era: &Era, slow: &BTreeSet<NodeId>, measured: &[Option<Measurements>]) {
+    fn judge(
+        &mut self,
+        now: Duration,
+        topology: &Topology,
+        slow: &BTreeSet<NodeId>,
+        measured: &[Option<Measurements>],
+    ) {
         self.to_shed.clear();
         self.reported.clear();
-        let with_record = |node: NodeId| Some((node, self.nodes.get(&era.member(node).address)?));
-        let mut suspects = Vec::from_iter(era.nodes().filter_map(with_record));
+        let with_record = |node: NodeId| Some((node, self.nodes.get(&topology.member(node).address)?));
+        let mut suspects = Vec::from_iter(topology.nodes().filter_map(with_record));
         let worst_s = suspects.iter().map(|(_, record)| record.blame_s).fold(0.0, f64::max);
         suspects.retain(|(_, record)| record.blame_s >= BLAME_TO_REPORT_S.max(SUSPECT_SHARE * worst_s));
         suspects.sort_by(|(_, one), (_, other)| other.blame_s.total_cmp(&one.blame_s));
 
         let is_alive = |shed: &&Shed| self.nodes.get(&shed.member.address).is_some_and(|it| it.recent(now).is_some());
-        let already_shed = era.shed.iter().filter(is_alive).count();
-        let are_few = already_shed + suspects.len() <= (already_shed + era.members.len()).div_ceil(NODES_FOR_ONE_SHED);
+        let already_shed = topology.shed.iter().filter(is_alive).count();
+        let are_few =
+            already_shed + suspects.len() <= (already_shed + topology.members.len()).div_ceil(NODES_FOR_ONE_SHED);
         let is_due = suspects.iter().any(|(node, record)| slow.contains(node) && record.blame_s >= BLAME_TO_SHED_S);
         let mut leaving = BTreeSet::new();
         for (node, record) in suspects.into_iter().filter(|(node, _)| slow.contains(node)) {
@@ -229,25 +236,31 @@ impl Stragglers {
                 // A machine's nodes are slow together, so those that are nearly due go in the same generation.
                 Some(Remedy::Watched)
             } else {
-                headroom::objection(era, &leaving, measured)
+                headroom::objection(topology, &leaving, measured)
             };
-            let member = era.member(node);
+            let member = topology.member(node);
             if objection.is_some() {
                 leaving.remove(&node);
             } else {
                 self.to_shed.push(Shed { member: member.clone(), slowness, probation_s });
             }
-            // One that is to be shed is reported by the era once it is. Until then the cluster can't do without it.
-            let remedy = objection.unwrap_or(Remedy::KeptForCopies);
+            // One that is to be shed is reported by the topology once it is. Until then the cluster can't do without it.
+            let remedy = objection.unwrap_or(Remedy::KeptForReplicas);
             self.reported.push(Straggler { address: member.address.clone(), slowness, remedy });
         }
         self.reported.truncate(MAX_REPORTED);
     }
 
-    fn review_probations(&mut self, now: Duration, era: &Era, median: &Measurements, members: &[Option<Measurements>]) {
-        let is_needed = || machines(&era.members) < era.copies as usize || headroom::is_any_full(members);
+    fn review_probations(
+        &mut self,
+        now: Duration,
+        topology: &Topology,
+        median: &Measurements,
+        members: &[Option<Measurements>],
+    ) {
+        let is_needed = || machines(&topology.members) < topology.copies as usize || headroom::is_any_full(members);
         self.on_probation.clear();
-        for shed in &era.shed {
+        for shed in &topology.shed {
             let record = self.nodes.entry(shed.member.address.clone()).or_default();
             record.last_shed = Some((shed.probation_s, now));
             let own = record.recent(now);

@@ -1,11 +1,11 @@
-//! Chains of snapshots that workers make at checkpoints, and that heirs take shards over from.
+//! Chains of snapshots that workers make at checkpoints, and that new owners take shards over from.
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use dataflow::{SavedViews, SpineId, StoredBatch, StoredSnapshot};
 use rand::prelude::*;
-use trace::{Batch, Chunk, ChunkSource, PlaceRange, Time};
+use trace::{Batch, Chunk, ChunkSource, HashRange, Time};
 
 use super::{SHARDS, Simulation};
 
@@ -54,8 +54,8 @@ impl Snapshot {
     }
 }
 
-fn ranges() -> impl Iterator<Item = (usize, PlaceRange)> {
-    PlaceRange::ALL.split(SHARDS).enumerate()
+fn ranges() -> impl Iterator<Item = (usize, HashRange)> {
+    HashRange::ALL.split(SHARDS).enumerate()
 }
 
 fn end_of(chain: &[Snapshot]) -> Time {

@@ -2,7 +2,7 @@
 
 use dataflow::local::LocalExchange;
 use dataflow::{Routes, Step, WorkerId};
-use trace::{PlaceRange, Time};
+use trace::{HashRange, Time};
 
 use super::{SHARDS, Seen, Simulation, Weather};
 
@@ -82,7 +82,7 @@ impl Simulation<'_> {
     /// Begins a generation in which every worker has its usual shards, and steps until the tables are loaded.
     fn enter_unmoved(&mut self) {
         self.owners = std::array::from_fn(|shard| shard as u32 % WORKERS);
-        let routes = Routes::new(PlaceRange::ALL.split(SHARDS).zip(self.owners.map(WorkerId))).unwrap();
+        let routes = Routes::new(HashRange::ALL.split(SHARDS).zip(self.owners.map(WorkerId))).unwrap();
         let start = self.time();
         for ((me, exchange), worker) in (0..).zip(LocalExchange::connect(&[WORKERS], 1 << 20)).zip(&mut self.workers) {
             worker.enter(routes.clone(), WorkerId(me), Box::new(exchange), start, self.plan.clone());

@@ -1,0 +1,276 @@
+//! An owner's part in a checkpoint: it writes a snapshot of each of its shards to its own disk.
+//!
+//! The worker only lends an image of its spines. They are merged and written on other threads, a shard at a time.
+
+use std::collections::BTreeMap;
+use std::hash::{BuildHasher, RandomState};
+use std::io::Read;
+use std::sync::{Arc, LazyLock};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use control::{Checkpoints, Resource, Shard};
+use dataflow::{Image, SavedViews, SnapshotPlan};
+use futures::future::join_all;
+use store::{Description, Page, Snapshot, SnapshotId, SnapshotWriter, VIEW_SPINE_BIT};
+use trace::{Chunk, Compaction, HashRange, Time};
+
+use super::schedule::{self, OwnedShard};
+use super::supply::pages;
+use super::{NetSize, NoRoom, Replication};
+use crate::core::{LocalTopology, blocking};
+use crate::memory::{Mark, turns};
+use crate::read::ticks;
+
+/// Views that are being taken over would be saved as of the last checkpoint, so snapshots wait for them, but not for a
+/// slow one. It counts from the generation's start, which leaves time for a checkpoint between failures a few seconds apart.
+const MAX_TAKEOVER_WAIT: Duration = Duration::from_secs(1);
+const TAKEOVER_POLL: Duration = Duration::from_millis(50);
+/// A section ends only with a page, so pages are a small part of one.
+const PAGE_BYTES: usize = 256 << 10;
+/// For each worker. It is as much as a checkpoint's increments, and replicas are seldom a whole checkpoint behind.
+const MAX_UNSENT_BYTES: usize = 64 << 20;
+/// On a small node they take only a few percent of the limit.
+const MEMORY_BYTES_AN_UNSENT_BYTE: usize = 32;
+
+/// Names this very program. Another may evaluate some function differently, and its retractions would then never cancel
+/// the rows that this one made. The first call reads the program's file.
+pub fn build_id() -> u64 {
+    static ID: LazyLock<u64> = LazyLock::new(|| hash_program().unwrap_or_else(|_| random()));
+    host::simulator().map_or_else(|| *ID, host::Simulator::build_id)
+}
+
+fn hash_program() -> std::io::Result<u64> {
+    // The first is the running program even if its file has been replaced.
+    let mut file = std::fs::File::open("/proc/self/exe").or_else(|_| std::fs::File::open(std::env::current_exe()?))?;
+    let mut hasher = xxhash_rust::xxh3::Xxh3::new();
+    let mut buffer = vec![0; 256 << 10];
+    loop {
+        match file.read(&mut buffer)? {
+            0 => return Ok(hasher.digest()),
+            bytes => hasher.update(&buffer[..bytes]),
+        }
+    }
+}
+
+fn random() -> u64 {
+    RandomState::new().hash_one(())
+}
+
+/// The views of a snapshot, or none if another program computed them.
+pub(super) fn views_of(snapshot: &Snapshot) -> SavedViews {
+    match postcard::take_from_bytes::<u64>(&snapshot.description().views) {
+        Ok((build, views)) if build == build_id() => postcard::from_bytes(views).unwrap_or_default(),
+        _ => SavedViews::default(),
+    }
+}
+
+pub(super) fn is_of_another_build(snapshot: &Snapshot) -> bool {
+    postcard::take_from_bytes::<u64>(&snapshot.description().views).is_ok_and(|(build, _)| build != build_id())
+}
+
+/// Whether some worker's shards call for a checkpoint, `age` after the last.
+pub async fn is_due(core: &Replication, local_topology: &LocalTopology, checkpoints: Checkpoints, age: Duration) -> bool {
+    let ask = async |worker: usize| {
+        !checkpoints.is_tables_only && core.workers.ask(worker, |worker_state| worker_state.worker.wants_checkpoint()).await
+            || schedule::worker_is_due(&weigh_owned(core, local_topology, worker, checkpoints).await, age, is_thrifty(core))
+    };
+    join_all((0..core.workers.count()).map(ask)).await.contains(&true)
+}
+
+/// Waits while a worker's views are being taken over, but only until the generation is `max_age` old.
+pub(super) async fn give_way_to_takeover(core: &Replication, worker: usize, max_age: Duration) {
+    let deadline = core.keeping.lock().entered + max_age;
+    while Instant::now() < deadline && core.workers.ask(worker, |worker_state| worker_state.worker.is_taking_over()).await {
+        tokio::time::sleep(TAKEOVER_POLL).await;
+    }
+}
+
+/// Writes whichever snapshots of the target this node's shards lack. One that fails is left out.
+pub async fn save_owned(core: &Arc<Replication>, local_topology: &LocalTopology, checkpoints: Checkpoints) {
+    let save_all = async |worker: usize| {
+        give_way_to_takeover(core, worker, MAX_TAKEOVER_WAIT).await;
+        let bases = schedule::choose_bases(&weigh_owned(core, local_topology, worker, checkpoints).await, is_thrifty(core));
+        for shard in owned(local_topology, worker) {
+            let range = shard.range;
+            if core.store.pending(range, checkpoints.target).is_none()
+                && let Err(error) = save(core, shard, checkpoints, bases.contains(&range)).await
+            {
+                tracing::warn!(%range, error = format!("{error:#}"), "a shard is left out of this checkpoint");
+                core.keeping.lock().refusal.note(Instant::now(), range, &error);
+            }
+        }
+    };
+    join_all((0..core.workers.count()).map(save_all)).await;
+}
+
+fn owned(LocalTopology { topology, me, .. }: &LocalTopology, worker: usize) -> Vec<&Shard> {
+    let owner = control::Owner { node: *me, worker: worker as u32 };
+    topology.shards.iter().filter(|shard| shard.owner == owner).collect()
+}
+
+fn is_thrifty(core: &Replication) -> bool {
+    let is_short = core.disk.lock().is_short();
+    is_short || core.progress.borrow().pressure.inserts.full() == Some(Resource::Disk)
+}
+
+/// Gives nothing if the worker's tables can't be read.
+async fn weigh_owned(core: &Replication, local_topology: &LocalTopology, worker: usize, checkpoints: Checkpoints) -> Vec<OwnedShard> {
+    let Some(mut image) = core.workers.ask(worker, |worker_state| worker_state.worker.image(worker_state.committed)).await else {
+        return Vec::new();
+    };
+    if checkpoints.is_tables_only {
+        image.drop_views();
+    }
+    let needing_bases = core.keeping.lock().needing_bases.clone();
+    let store = core.store.clone();
+    let ranges = Vec::from_iter(owned(local_topology, worker).iter().map(|shard| shard.range));
+    let weigh_one = move |range| {
+        let shard = weigh(&image, range, &store.chain(range), checkpoints.saved);
+        OwnedShard { is_saved: shard.is_saved && !needing_bases.overlaps(range), ..shard }
+    };
+    blocking(move || ranges.into_iter().map(weigh_one).collect()).await
+}
+
+fn weigh(image: &Image, range: HashRange, chain: &[Snapshot], saved: Time) -> OwnedShard {
+    // A shard that has been split needs snapshots of its own.
+    let is_saved = chain.iter().all(|snapshot| snapshot.description().range == range) && super::end_of(chain) == saved;
+    let chain_bytes = chain.iter().map(Snapshot::size_bytes).sum();
+    let has_changed = image.changed(range, saved).any(|id| id != ticks::TABLE);
+    OwnedShard { range, size: image.size(range, saved), chain_bytes, chain_length: chain.len(), is_saved, has_changed }
+}
+
+async fn save(core: &Arc<Replication>, shard: &Shard, checkpoints: Checkpoints, as_base: bool) -> Result<()> {
+    let range = shard.range;
+    let worker = shard.owner.worker as usize;
+    let replicas = shard.copies.iter().filter(|copy| copy.node != shard.owner.node).count();
+    let Checkpoints { saved, target, is_tables_only } = checkpoints;
+    let image = core.workers.ask(worker, move |worker_state| worker_state.worker.image(target)).await;
+    let mut image = image.context("its tables can no longer be read at that time")?;
+    ensure!(image.covers(range), "its worker no longer has it");
+    if is_tables_only {
+        image.drop_views();
+    }
+    let store = core.store.clone();
+    let begin = move || {
+        let chain = store.chain(range);
+        let shard = weigh(&image, range, &chain, saved);
+        let parent = chain.last().filter(|_| !as_base && shard.is_saved && image.can_follow(saved));
+        let bytes = if parent.is_some() { shard.size.increment_bytes } else { shard.size.base_bytes };
+        let is_base = parent.is_none();
+        // With views, the pages are weighed as they come, which tells whether it is the views that don't fit.
+        ensure!(!is_tables_only || store.usage()?.fits_snapshot(bytes, is_base), NoRoom("the disk is full"));
+        let parent_views = parent.map(views_of);
+        let SnapshotPlan { since, views, batches } =
+            image.plan_snapshot(range, parent_views.as_ref().map(|views| (saved, views)));
+        let parent = parent.map(|parent| (parent.description().id, saved));
+        let description = describe(range, parent, target, since, &views)?;
+        let id = description.id;
+        let writer = store.begin_snapshot(description)?;
+        Ok(Saving { id, is_base, net_size: NetSize::beside(&chain), replicas, writer, pager: Pager::new(batches) })
+    };
+    let mut saving = blocking(begin).await?;
+    // In steps, so that it stops with the generation.
+    while !saving.pager.is_done() {
+        core.give_way_to_ticks().await;
+        let core = core.clone();
+        saving = blocking(move || turns::in_turn(&core.memory, || saving.step(&core)).map(|()| saving)).await?;
+    }
+    blocking(move || saving.writer.finish()).await?;
+    if as_base {
+        let needing_bases = &mut core.keeping.lock().needing_bases;
+        *needing_bases = needing_bases.difference(&range.into());
+    }
+    Ok(())
+}
+
+/// Of a new snapshot, whose views this program has computed.
+pub(super) fn describe(
+    range: HashRange,
+    parent: Option<(SnapshotId, Time)>,
+    through: Time,
+    since: BTreeMap<u64, Time>,
+    views: &SavedViews,
+) -> Result<Description> {
+    let views = postcard::to_stdvec(&(build_id(), views))?.into();
+    Ok(Description { id: SnapshotId(random()), range, parent, through, since, views })
+}
+
+pub(super) fn size_bytes(page: &Page) -> u64 {
+    page.chunks.iter().map(|chunk| chunk.len() as u64).sum()
+}
+
+/// Computes a snapshot's pages.
+pub(super) struct Pager {
+    /// The last is the one that is being computed.
+    batches: Vec<(u64, Compaction)>,
+    has_open_batch: bool,
+}
+
+impl Pager {
+    pub fn new(batches: Vec<(u64, Compaction)>) -> Self {
+        Self { batches, has_open_batch: false }
+    }
+
+    pub fn is_done(&self) -> bool {
+        self.batches.is_empty()
+    }
+
+    /// The next few megabytes. Their chunks, if there are any, are all of the last page's spine.
+    pub fn step(&mut self) -> Vec<Page> {
+        let mut made = Vec::new();
+        while let Some((spine, batch)) = self.batches.last_mut() {
+            let spine = *spine;
+            if let Some(all) = batch.next() {
+                let mut summaries = all.iter().map(Chunk::summary);
+                for (chunks, _) in pages(all.iter().map(Chunk::as_bytes).collect(), PAGE_BYTES) {
+                    let summaries = summaries.by_ref().take(chunks.len()).collect();
+                    made.push(Page { spine, chunks, summaries, last: false });
+                    self.has_open_batch = true;
+                }
+                break;
+            }
+            self.batches.pop();
+            if std::mem::take(&mut self.has_open_batch) {
+                made.push(Page { spine, chunks: Vec::new(), summaries: Vec::new(), last: true });
+            }
+        }
+        made
+    }
+}
+
+/// A snapshot that is being computed and written.
+struct Saving {
+    id: SnapshotId,
+    is_base: bool,
+    net_size: NetSize,
+    /// How many others will fetch it.
+    replicas: usize,
+    writer: SnapshotWriter,
+    pager: Pager,
+}
+
+impl Saving {
+    /// Writes the next few megabytes.
+    fn step(&mut self, core: &Replication) -> Result<()> {
+        let pages = self.pager.step();
+        if let Some(last) = pages.last().filter(|page| !page.chunks.is_empty()) {
+            let bytes = pages.iter().map(size_bytes).sum();
+            super::require_room(core, self.is_base, last.spine & VIEW_SPINE_BIT != 0, bytes)?;
+            self.net_size.add(core, self.is_base, bytes)?;
+        }
+        pages.into_iter().try_for_each(|page| self.write_page(core, page))
+    }
+
+    fn write_page(&mut self, core: &Replication, page: Page) -> Result<()> {
+        let Some(section) = self.writer.write(page)? else { return Ok(()) };
+        let is_plentiful = core.memory.has_room(section.bytes.len(), Mark::GiveBack);
+        let share_bytes = core.memory.limit_bytes() as usize / MEMORY_BYTES_AN_UNSENT_BYTE;
+        let max_bytes = share_bytes.min(MAX_UNSENT_BYTES * core.workers.count());
+        let unsent = &mut core.keeping.lock().unsent;
+        if is_plentiful && unsent.size_bytes() < max_bytes {
+            unsent.keep(self.id, section, self.replicas);
+        }
+        Ok(())
+    }
+}

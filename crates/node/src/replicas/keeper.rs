@@ -1,0 +1,255 @@
+//! Keeps this node's replicas whole and small, in the background.
+//!
+//! This node logs every tick of its replicas, so any later snapshot joins up with its log. A replica that lacks something
+//! therefore copies its owner's chain, and asks for a checkpoint if that is not enough. If the owner can't write its snapshot
+//! for that, the replica is filled from its memory. The store frees what a snapshot replaces only once that is synced, so a
+//! replica that is whole never stops being so.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use control::{CheckpointVote, Checkpoints, Shard};
+use futures::{StreamExt, stream};
+use trace::{Generation, HashRanges, Time};
+
+use super::Replication;
+use super::mirror::{self, Wanted};
+use super::refusal::Refusal;
+use super::unsent::UnsentSections;
+use super::{SHARDS_AT_ONCE_A_WORKER, checkpoint, end_of, promote, report_replicas, schedule, unstored, wholeness};
+use crate::core::{Progress, LocalTopology, blocking};
+
+const PERIOD: Duration = Duration::from_millis(500);
+/// New replicas are filled once the views are fresh again, or after this long. Filling takes tens of seconds anyway.
+const MAX_REPAIR_DELAY: Duration = Duration::from_secs(3);
+const SCRUB_BYTES_A_PERIOD: u64 = 2 << 20;
+/// The least time from the start of one pass of the scrub to the start of the next.
+const SCRUB_SPACING: Duration = Duration::from_secs(10);
+/// A disk that had no room for views is spared them for this long. Each new try may cost a checkpoint's writing.
+const CROWDED_PERIOD: Duration = Duration::from_secs(300);
+
+/// How far this node is with checkpoints.
+pub struct Keeping {
+    pub vote: CheckpointVote,
+    /// The last target for which it has written its own shards' snapshots, or given up on them.
+    pub(super) written: Time,
+    /// When it entered its generation.
+    pub(super) entered: Instant,
+    /// When it last turned to a new target, and how much it had logged by then.
+    last_target: (Instant, u64),
+    /// When its disk last had no room for views.
+    crowded_at: Option<Instant>,
+    /// Its own shards whose chains some replica can't join, since it has a later base by another owner.
+    pub(super) needing_bases: HashRanges,
+    /// Of the checkpoint that is being taken.
+    pub(super) unsent: UnsentSections,
+    pub(super) refusal: Refusal,
+}
+
+impl Default for Keeping {
+    fn default() -> Self {
+        Self {
+            vote: CheckpointVote::default(),
+            written: Time::MIN,
+            entered: Instant::now(),
+            last_target: (Instant::now(), 0),
+            crowded_at: None,
+            needing_bases: HashRanges::empty(),
+            unsent: UnsentSections::default(),
+            refusal: Refusal::default(),
+        }
+    }
+}
+
+impl Keeping {
+    /// Shards may have changed owners, so a checkpoint that is under way is gone through again.
+    pub fn enter(&mut self, checkpoints: Checkpoints) {
+        self.vote = CheckpointVote { done: Some(checkpoints.saved), wanted_after: None, ..self.vote };
+        self.written = checkpoints.saved;
+        self.entered = Instant::now();
+        self.unsent = UnsentSections::default();
+    }
+
+    /// Has the next checkpoints leave the views out.
+    pub(super) fn note_crowding(&mut self) {
+        self.crowded_at = Some(Instant::now());
+        self.vote.is_crowded = true;
+    }
+
+    /// Says whether the disk still counts as crowded.
+    fn review_crowding(&mut self, usage: store::Usage) -> bool {
+        if !usage.fits_views(0) {
+            self.note_crowding();
+        }
+        self.vote.is_crowded = self.crowded_at.is_some_and(|at| at.elapsed() < CROWDED_PERIOD);
+        self.vote.is_crowded
+    }
+}
+
+/// Runs until it is dropped, at the end of `generation`.
+pub async fn keep(core: Arc<Replication>, generation: Generation) {
+    tokio::join!(take_checkpoints(&core, generation), repair(&core, generation), scrub(&core));
+}
+
+/// Waits until `generation` has committed a tick and `holds` is true. Never returns if the generation is over.
+///
+/// Ticks have begun only if every shard has been loaded. Until then, what looks spare may be the only copy.
+async fn committing(
+    core: &Replication,
+    generation: Generation,
+    holds: impl Fn(&Progress) -> bool,
+) -> (LocalTopology, Progress) {
+    let has_committed = |progress: &Progress| {
+        let topology = progress.local_topology.as_ref().map(|local_topology| &local_topology.topology);
+        topology.is_some_and(|topology| topology.generation == generation && progress.committed > topology.start)
+    };
+    let progress = core.until(|progress| has_committed(progress) && holds(progress)).await;
+    (progress.local_topology.clone().expect("it was waited for"), progress)
+}
+
+/// The shards of which this node is a replica and not the owner.
+fn mirrored(LocalTopology { topology, me, .. }: &LocalTopology) -> Vec<Shard> {
+    topology.shards.iter().filter(|shard| shard.replica_on(*me).is_some() && shard.owner.node != *me).cloned().collect()
+}
+
+/// Each owner writes its shards in order of key hash, and all owners at once. A replica that fetches them in the same order
+/// never waits for one while another is ready, and finds them still in memory.
+fn in_order_of_writing(local_topology: &LocalTopology, mut shards: Vec<Shard>) -> Vec<Shard> {
+    shards.sort_by_cached_key(|shard| {
+        let earlier = local_topology.topology.shards.iter().take_while(|other| other.range != shard.range);
+        earlier.filter(|other| other.owner == shard.owner).count()
+    });
+    shards
+}
+
+async fn take_checkpoints(core: &Arc<Replication>, generation: Generation) {
+    loop {
+        let done = core.keeping.lock().vote.done;
+        let is_new = |it: &Progress| Some(it.checkpoints.target) > done && it.checkpoints.target <= it.committed;
+        let (local_topology, Progress { checkpoints, .. }) = committing(core, generation, is_new).await;
+        let began = Instant::now();
+        core.keeping.lock().last_target = (began, core.store.logged_bytes());
+        promote(core, checkpoints.saved).await;
+        let write = async {
+            checkpoint::save_owned(core, &local_topology, checkpoints).await;
+            core.keeping.lock().written = checkpoints.target;
+        };
+        let mirrored = in_order_of_writing(&local_topology, mirrored(&local_topology));
+        let copy = |shard| copy_for_checkpoint(core, &local_topology, shard, checkpoints.target);
+        let copies = stream::iter(Vec::from_iter(mirrored.iter().map(copy)));
+        tokio::join!(write, copies.buffer_unordered(SHARDS_AT_ONCE_A_WORKER * core.workers.count()).count());
+        tracing::debug!(time = %checkpoints.target, took = ?began.elapsed(), "done with a checkpoint");
+        core.keeping.lock().vote.done = Some(checkpoints.target);
+        core.control.wake();
+
+        let (_, progress) = committing(core, generation, |it| it.checkpoints.saved >= checkpoints.target).await;
+        core.keeping.lock().unsent = UnsentSections::default();
+        promote(core, progress.checkpoints.saved).await;
+    }
+}
+
+async fn copy_for_checkpoint(core: &Replication, local_topology: &LocalTopology, shard: &Shard, target: Time) {
+    fetch(core, local_topology, shard, Wanted::Pending(target)).await;
+    let is_lacking = || {
+        let committed = core.progress.borrow().committed;
+        wholeness(core, &local_topology.topology, committed).is_ok_and(|is_whole| !is_whole(shard.range))
+    };
+    if core.store.pending(shard.range, target).is_none()
+        && is_lacking()
+        && let Err(error) = unstored::fetch(core, &local_topology.topology, shard, target).await
+    {
+        tracing::warn!(range = %shard.range, error = format!("{error:#}"), "a shard was not copied from memory");
+        core.keeping.lock().refusal.note(Instant::now(), shard.range, &error);
+    }
+}
+
+async fn fetch(core: &Replication, local_topology: &LocalTopology, shard: &Shard, wanted: Wanted) {
+    if let Err(error) = mirror::fetch(core, &local_topology.topology, shard.owner.node, shard, wanted).await {
+        tracing::warn!(range = %shard.range, error = format!("{error:#}"), "a snapshot was not copied");
+        core.keeping.lock().refusal.note(Instant::now(), shard.range, &error);
+    }
+}
+
+async fn repair(core: &Replication, generation: Generation) {
+    tokio::join!(
+        async {
+            checkpoint::give_way_to_takeover(core, 0, MAX_REPAIR_DELAY).await;
+            loop {
+                catch_up(core, generation).await;
+                tokio::time::sleep(PERIOD).await;
+            }
+        },
+        async {
+            loop {
+                if let Err(error) = review(core, generation).await {
+                    tracing::warn!(%error, "the disk can't be weighed");
+                }
+                tokio::time::sleep(PERIOD).await;
+            }
+        }
+    );
+}
+
+/// Copies the snapshots that this node's replicas lack, up to the last checkpoint.
+async fn catch_up(core: &Replication, generation: Generation) {
+    let (local_topology, _) = committing(core, generation, |_| true).await;
+    for shard in mirrored(&local_topology) {
+        let saved = core.progress.borrow().checkpoints.saved;
+        if core.store.pending(shard.range, saved).is_none() && end_of(&core.store.chain(shard.range)) < saved {
+            let started = Instant::now();
+            fetch(core, &local_topology, &shard, Wanted::Chain).await;
+            let saved = core.progress.borrow().checkpoints.saved;
+            promote(core, saved).await;
+            // It rests for as long as it works, which leaves the ticks their share of the disk and the network.
+            tokio::time::sleep(started.elapsed()).await;
+        }
+    }
+}
+
+/// Frees what is no longer needed, tells the coordinator which replicas are whole, and asks for a checkpoint if one is due.
+async fn review(core: &Replication, generation: Generation) -> store::Result<()> {
+    let (local_topology, Progress { committed, checkpoints, .. }) = committing(core, generation, |_| true).await;
+    let store = core.store.clone();
+    let kept = HashRanges::from_iter(local_topology.topology.kept_by(local_topology.me).map(|shard| shard.range));
+    blocking(move || store.forget(generation, &kept.complement())).await;
+    promote(core, checkpoints.saved).await;
+    let lacking = report_replicas(core, &local_topology, committed)?;
+    core.control.set_refuses_replicas(core.keeping.lock().refusal.review(Instant::now(), &lacking));
+
+    let usage = core.store.usage()?;
+    let is_crowded = core.keeping.lock().review_crowding(usage);
+    let (since, logged_before) = core.keeping.lock().last_target;
+    if checkpoints.is_under_way() || since.elapsed() < PERIOD {
+        return Ok(());
+    }
+    let is_saved = |range| end_of(&core.store.chain(range)) == checkpoints.saved;
+    let is_due = (!lacking.is_empty() && lacking.into_iter().all(is_saved))
+        || schedule::log_is_due(core.store.logged_bytes() - logged_before, usage)
+        || (is_crowded && !checkpoints.is_tables_only)
+        || checkpoint::is_due(core, &local_topology, checkpoints, since.elapsed()).await;
+    if is_due {
+        core.keeping.lock().vote.wanted_after = Some(checkpoints.saved);
+        core.control.wake();
+    }
+    Ok(())
+}
+
+/// Reads all that the disk holds, over and over. What is damaged leaves the holdings, and is then filled again.
+async fn scrub(core: &Arc<Replication>) {
+    let mut pass_began = Instant::now();
+    loop {
+        tokio::time::sleep(PERIOD).await;
+        let store = core.store.clone();
+        match blocking(move || store.scrub(SCRUB_BYTES_A_PERIOD)).await {
+            Ok(false) => continue,
+            Ok(true) => {}
+            Err(error) => tracing::warn!(%error, "the scrub can't go on, and will try again"),
+        }
+        let owner = core.clone();
+        if let Err(error) = blocking(move || owner.folder.scrub()).await {
+            tracing::warn!(%error, "the folder's identity can't be checked or mended");
+        }
+        tokio::time::sleep_until((pass_began + SCRUB_SPACING).into()).await;
+        pass_began = Instant::now();
+    }
+}

@@ -1,0 +1,205 @@
+//! Copies snapshots from a shard's owner to its other replicas, byte for byte.
+//!
+//! A replica says which snapshots it has, and is sent the rest. So one remedy serves a routine checkpoint, a replica that
+//! is new, one that is damaged, and one that was away. Only a file that arrives whole is kept.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use bytes::Bytes;
+use control::{Topology, NodeId, Shard};
+use exchange::{Streaming, WithBytes};
+use futures::{Stream, StreamExt};
+use serde::{Deserialize, Serialize};
+use store::{Snapshot, SnapshotId};
+use trace::{Generation, HashRange, Time};
+
+use super::supply::TIMEOUT;
+use super::{NetSize, NoRoom, Replication, end_of};
+use crate::core::blocking;
+
+const SNAPSHOTS: Streaming<Request, WithBytes<Result<Item, String>>> = Streaming::new("node.snapshot");
+/// How often an owner looks whether a snapshot is written, and says that it is still at it.
+const POLL: Duration = Duration::from_millis(10);
+const KEEP_ALIVE: Duration = Duration::from_secs(1);
+/// A disk that takes longer to enter its first generation has probably been refused.
+const MAX_ENTRY_WAIT: Duration = Duration::from_secs(1);
+
+#[derive(Serialize, Deserialize)]
+struct Request {
+    generation: Generation,
+    range: HashRange,
+    wanted: Wanted,
+    has: Vec<SnapshotId>,
+    /// The checkpoint of the replica's base.
+    base: Time,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum Wanted {
+    /// The source's chain.
+    Chain,
+    /// Its snapshot for the checkpoint that is being taken, if that is a base or follows one that the replica has.
+    Pending(Time),
+}
+
+#[derive(Serialize, Deserialize)]
+enum Item {
+    Waiting,
+    Begin(SnapshotId),
+    /// Its bytes come with it.
+    Section {
+        is_base: bool,
+        has_views: bool,
+    },
+    End,
+}
+
+pub fn serve(core: &Arc<Replication>) {
+    let owner = core.clone();
+    core.network.serve_stream(SNAPSHOTS, move |_, request| supply(owner.clone(), request));
+}
+
+/// Fetches what is `wanted` of a shard from the node `source`, and leaves it pending.
+pub async fn fetch(core: &Replication, topology: &Topology, source: NodeId, shard: &Shard, wanted: Wanted) -> Result<()> {
+    let mut has = core.store.chain(shard.range);
+    let base = base_of(&has);
+    let mut room = ReplicaHeadroom::new(core, topology, shard);
+    if let Wanted::Pending(target) = wanted {
+        has.extend(core.store.pending(shard.range, target));
+    }
+    let has = has.iter().map(|snapshot| snapshot.description().id).collect();
+    let request = Request { generation: topology.generation, range: shard.range, wanted, has, base };
+    let mut items = core.network.stream(&topology.member(source).address, SNAPSHOTS, &request, TIMEOUT)?;
+    let mut writer = None;
+    while let Some(item) = items.next().await {
+        let store = core.store.clone();
+        let WithBytes(item, section) = item?;
+        writer = match (item.map_err(|why| anyhow!(why))?, writer) {
+            (Item::Waiting, None) => None,
+            (Item::Begin(id), None) => Some(blocking(move || store.begin_copy(id)).await?),
+            (Item::Section { is_base, has_views }, Some(mut writer)) => {
+                room.take(core, is_base, has_views, section.len() as u64)?;
+                Some(blocking(move || writer.copy(section).map(|()| writer)).await?)
+            }
+            (Item::End, Some(writer)) => blocking(move || writer.finish_copy().map(|()| None)).await?,
+            _ => bail!("its parts are out of order"),
+        };
+    }
+    writer.is_none().then_some(()).context("it was cut short")
+}
+
+/// Keeps what is copied of one shard out of the room that the disk needs for other things.
+pub(super) struct ReplicaHeadroom {
+    net_size: NetSize,
+    is_new_copy: bool,
+}
+
+impl ReplicaHeadroom {
+    pub fn new(core: &Replication, topology: &Topology, shard: &Shard) -> Self {
+        let is_moving_or_moved = shard.goal.is_some() || !shard.former.is_empty();
+        let me = topology.node_at(core.network.address()).filter(|me| *me != shard.owner.node);
+        let is_new_copy = is_moving_or_moved && me.and_then(|me| shard.replica_on(me)).is_some_and(|copy| !copy.whole);
+        Self { net_size: NetSize::beside(&core.store.chain(shard.range)), is_new_copy }
+    }
+
+    /// Fails unless the disk can take `bytes` more of a snapshot.
+    pub fn take(&mut self, core: &Replication, is_base: bool, has_views: bool, bytes: u64) -> Result<()> {
+        super::require_room(core, is_base, has_views, bytes)?;
+        self.net_size.add(core, is_base, bytes)?;
+        let fits = !self.is_new_copy || core.store.usage()?.fits_new_copy(bytes, is_base);
+        ensure!(fits, NoRoom("the disk has no room for a new copy; delete rows, drop a table, or add nodes"));
+        Ok(())
+    }
+}
+
+fn base_of(chain: &[Snapshot]) -> Time {
+    chain.first().map_or(Time::MIN, |base| base.description().through)
+}
+
+/// After a cold start a new owner may ask before this node has checked its files against the cluster's history.
+async fn wait_for_entry(core: &Replication) -> Result<(), String> {
+    let asked = Instant::now();
+    while !core.store.has_entered() {
+        if asked.elapsed() >= MAX_ENTRY_WAIT {
+            return Err("its disk has not entered a generation".into());
+        }
+        tokio::time::sleep(POLL).await;
+    }
+    Ok(())
+}
+
+fn supply(core: Arc<Replication>, request: Request) -> impl Stream<Item = WithBytes<Result<Item, String>>> {
+    let Request { generation, range, wanted, has, base } = request;
+    let items = async_stream::try_stream! {
+        wait_for_entry(&core).await?;
+        let mut snapshots = match wanted {
+            Wanted::Chain => {
+                let chain = core.store.chain(range);
+                if base > base_of(&chain) {
+                    // The replica's store would keep its own base in place of these, and it would ask again and again.
+                    core.keeping.lock().needing_bases.insert(range);
+                }
+                if base > end_of(&chain) { Vec::new() } else { chain }
+            }
+            Wanted::Pending(target) => {
+                let mut last_word = Instant::now();
+                while !is_written_or_given_up(&core, generation, range, target)? {
+                    tokio::time::sleep(POLL).await;
+                    if last_word.elapsed() >= KEEP_ALIVE {
+                        last_word = Instant::now();
+                        yield (Item::Waiting, Bytes::new());
+                    }
+                }
+                let follows = |it: &Snapshot| it.description().parent.is_none_or(|(parent, _)| has.contains(&parent));
+                Vec::from_iter(core.store.pending(range, target).filter(follows))
+            }
+        };
+        snapshots.retain(|snapshot| !has.contains(&snapshot.description().id));
+        for snapshot in snapshots {
+            yield (Item::Begin(snapshot.description().id), Bytes::new());
+            let is_base = snapshot.description().parent.is_none();
+            for position in 0..snapshot.section_count() {
+                core.give_way_to_ticks().await;
+                let has_views = snapshot.section_has_views(position);
+                let snapshot = snapshot.clone();
+                let unsent = core.keeping.lock().unsent.take(snapshot.description().id, position);
+                let section = match unsent {
+                    Some(section) => Ok(section),
+                    None => blocking(move || snapshot.read_section(position)).await,
+                };
+                yield (Item::Section { is_base, has_views }, section.map_err(|error| error.to_string())?);
+            }
+            yield (Item::End, Bytes::new());
+        }
+    };
+    let with_bytes = |item| match item {
+        Ok((item, bytes)) => WithBytes(Ok(item), bytes),
+        Err(why) => WithBytes(Err(why), Bytes::new()),
+    };
+    items.map(with_bytes).boxed()
+}
+
+fn is_written_or_given_up(
+    core: &Replication,
+    generation: Generation,
+    range: HashRange,
+    target: Time,
+) -> Result<bool, String> {
+    let is_current = core.progress.borrow().local_topology.as_ref().is_some_and(|local_topology| local_topology.topology.generation == generation);
+    if !is_current {
+        return Err(format!("its owner is not in generation {generation}"));
+    }
+    Ok(core.store.pending(range, target).is_some() || core.keeping.lock().written >= target)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_encoding_is_that_of_the_samples() {
+        samples::Samples::default().of::<Request>("request").of::<Item>("item").assert_unchanged("mirror");
+    }
+}

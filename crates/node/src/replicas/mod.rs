@@ -1,0 +1,153 @@
+//! The replicas on this node's disk: taking shards over from them, and keeping them whole and small.
+//!
+//! A replica is a chain of snapshots, which has the shard's tables and views as of the last checkpoint, and the log of
+//! its tables since then.
+//!
+//! | Module | Does |
+//! | --- | --- |
+//! | `checkpoint`, `schedule` | an owner writes the next snapshot of each of its shards, when `schedule` says |
+//! | `mirror` | every other replica copies the snapshots that it lacks from the owner's disk |
+//! | `unsent` | spares the disk those reads, where memory allows |
+//! | `unstored` | a replica that is not whole is filled from the owner's memory, if the owner can't write a snapshot |
+//! | `refusal` | a node whose disk keeps failing to save a new copy asks that another take it |
+//! | `restore` | a new owner opens its own replica, without reading the snapshots |
+//! | `load` | one that has no snapshots to open reads the tables from whatever disks have them |
+//! | `keeper` | runs the first two, and the scrub |
+
+mod checkpoint;
+mod keeper;
+mod load;
+mod mirror;
+mod refusal;
+mod replication;
+mod restore;
+mod schedule;
+mod supply;
+mod unsent;
+mod unstored;
+
+use std::sync::Arc;
+
+use control::Topology;
+use store::{Holding, cover};
+use trace::{HashRange, Time};
+
+pub use checkpoint::build_id;
+pub use keeper::keep;
+pub use load::load;
+pub use replication::Replication;
+pub use restore::restore;
+pub use supply::pages;
+
+use crate::core::{LocalTopology, blocking};
+
+const SHARDS_AT_ONCE_A_WORKER: usize = 2;
+/// More than a disk can take between two weighings. With this much room, it is not weighed again for each page.
+const AMPLE_BYTES: u64 = 4 << 30;
+
+/// This node's own disk can't take a snapshot.
+#[derive(Debug)]
+struct NoRoom(&'static str);
+
+impl std::fmt::Display for NoRoom {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str(self.0)
+    }
+}
+
+impl std::error::Error for NoRoom {}
+
+fn serve(core: &Arc<Replication>) {
+    supply::serve(core);
+    mirror::serve(core);
+    unstored::serve(core);
+}
+
+/// Voids the ticks that never committed, and tells the coordinator where the disk has less than it believes.
+pub async fn enter(core: &Replication, local_topology: &LocalTopology) -> store::Result<()> {
+    let (store, topology): (_, Arc<Topology>) = (core.store.clone(), local_topology.topology.clone());
+    blocking(move || store.enter(topology.generation, topology.start, &topology.lineage, |generation| topology.ended_at(generation)))
+        .await?;
+    promote(core, local_topology.topology.checkpoints.saved).await;
+    report_replicas(core, local_topology, local_topology.topology.start).map(drop)
+}
+
+/// Lets the snapshots of checkpoints up to `saved` replace the log. Until that succeeds, the log is still there.
+async fn promote(core: &Replication, saved: Time) {
+    let store = core.store.clone();
+    if let Err(error) = blocking(move || store.promote(saved)).await {
+        tracing::warn!(%error, "snapshots stay pending, and will be tried again");
+    }
+}
+
+/// Fails unless the disk can take `bytes` more of a snapshot. Views can be computed again, so they never take
+/// the room that is kept for writes.
+fn require_room(core: &Replication, is_base: bool, has_views: bool, bytes: u64) -> anyhow::Result<()> {
+    let last_usage = *core.disk.lock();
+    if last_usage.fits_views(bytes + AMPLE_BYTES) && last_usage.fits(bytes) {
+        return Ok(());
+    }
+    let usage = core.store.usage()?;
+    if has_views && !usage.fits_views(bytes) {
+        core.keeping.lock().note_crowding();
+        anyhow::bail!("the disk has no room for views, so the next checkpoints save only the tables");
+    }
+    anyhow::ensure!(usage.fits_snapshot(bytes, is_base), NoRoom("the disk is full"));
+    Ok(())
+}
+
+/// Keeps one snapshot out of the room that the ballast has left for deletes, unless it is tiny or replaces more than it takes.
+struct NetSize {
+    /// What it replaces, if it is a base.
+    chain_bytes: u64,
+    written_bytes: u64,
+}
+
+impl NetSize {
+    /// The log goes only once every shard has a snapshot, so those of shards that have hardly changed must be written.
+    const LEEWAY_BYTES: u64 = 64 << 10;
+
+    fn beside(chain: &[store::Snapshot]) -> Self {
+        Self { chain_bytes: chain.iter().map(store::Snapshot::size_bytes).sum(), written_bytes: 0 }
+    }
+
+    fn add(&mut self, core: &Replication, is_base: bool, bytes: u64) -> anyhow::Result<()> {
+        self.written_bytes += bytes;
+        let is_cheap = self.written_bytes <= Self::LEEWAY_BYTES + if is_base { self.chain_bytes } else { 0 };
+        let fits = is_cheap || core.last_room_bytes().is_none() || !core.store.usage()?.crowds_out_deletes(bytes);
+        anyhow::ensure!(fits, NoRoom("the disk is full"));
+        Ok(())
+    }
+}
+
+/// The checkpoint that a chain of snapshots reaches.
+fn end_of(chain: &[store::Snapshot]) -> Time {
+    chain.last().map_or(Time::MIN, |last| last.description().through)
+}
+
+/// Tells of any range whether this node's disk has all of it through `time`.
+fn wholeness(core: &Replication, topology: &Topology, time: Time) -> store::Result<impl Fn(HashRange) -> bool + use<>> {
+    // A snapshot may have come from an owner that heard of a commit sooner than this node did.
+    let time = time.max(core.store.witnessed().1);
+    let holdings: [Vec<Holding>; 1] = [core.store.holdings(topology.generation)?];
+    Ok(move |range| cover(range, time, &holdings).is_ok())
+}
+
+/// Compares each of this node's copies with what the topology says of it. Returns those that are not whole through `time`.
+fn report_replicas(core: &Replication, LocalTopology { topology, me, .. }: &LocalTopology, time: Time) -> store::Result<Vec<HashRange>> {
+    for damage in core.store.take_damage() {
+        tracing::warn!(%damage, "the disk holds less than was written to it");
+    }
+    let is_whole = wholeness(core, topology, time)?;
+    let mut lacking = Vec::new();
+    for (range, copy) in topology.shards.iter().filter_map(|shard| Some((shard.range, shard.replica_on(*me)?))) {
+        let whole = is_whole(range);
+        match (copy.whole, whole) {
+            (true, false) => core.control.replica_lost(topology.generation, range),
+            (false, true) => core.control.replica_in_sync(topology.generation, range),
+            _ => {}
+        }
+        lacking.extend((!whole).then_some(range));
+    }
+    Ok(lacking)
+}

@@ -1,0 +1,225 @@
+//! Takes shards over from this node's own replicas, at a cost that does not follow their size.
+//!
+//! A replica that is behind first gets what it lacks from the others, which costs less than computing the views again.
+//! Only the log since the last checkpoint is read. The snapshots' chunks go to the workers unread, and are then loaded in
+//! the background, or by whoever needs one first. Their memory counts from the start. If one turns out to be damaged, the
+//! node throws away all that its workers have, and says that it is unfit. From then on it reads snapshots first, since
+//! each further piece of damage would cost another generation.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use bytes::Bytes;
+use control::Shard;
+use dataflow::{Plan, StoredBatch, StoredSnapshot};
+use futures::future::join_all;
+use futures::{StreamExt, stream};
+use store::{Snapshot, StoredChunk};
+use trace::{ChunkLoader, ChunkSource, HashRange, HashRanges, Time};
+
+use super::Replication;
+use super::checkpoint::{is_of_another_build, views_of};
+use super::load::{Tables, read_log};
+use super::mirror::{self, Wanted};
+use super::{SHARDS_AT_ONCE_A_WORKER, end_of, promote};
+use crate::core::{LocalTopology, blocking};
+use crate::memory::{Mark, Memory, Reservation};
+
+/// The disk is asked for this many chunks, some megabytes, ahead of the one that is being loaded.
+const CHUNKS_AHEAD: usize = 64;
+/// Loading all the chunks takes a core for seconds. The views need that core first, and read only a few of the chunks.
+const WARM_UP_DELAY: Duration = Duration::from_secs(3);
+/// Loading looks for room again after this long.
+const WARM_UP_PAUSE: Duration = Duration::from_secs(1);
+/// Other nodes give their logs only once they too have entered the generation, which takes them a moment.
+const LOG_ATTEMPTS: usize = 3;
+const LOG_RETRY: Duration = Duration::from_millis(30);
+
+/// Gives each worker what it lacks of its shards. Returns, for each, the key hashes whose tables it still lacks.
+pub async fn restore(core: &Arc<Replication>, local_topology: &LocalTopology, plan: &Arc<Plan>) -> Vec<HashRanges> {
+    join_all((0..core.workers.count()).map(|worker| restore_worker(core, local_topology, plan, worker))).await
+}
+
+async fn restore_worker(core: &Arc<Replication>, local_topology: &LocalTopology, plan: &Arc<Plan>, worker: usize) -> HashRanges {
+    let LocalTopology { topology, .. } = local_topology;
+    let (missing, wanted) = core.workers.ask(worker, |worker_state| (worker_state.worker.missing(), worker_state.worker.restorable())).await;
+    let shards = Vec::from_iter(topology.shards.iter().filter(|shard| wanted.covers(shard.range)).cloned());
+    // Another owner may have written these, and laid the views out differently.
+    let store = core.store.clone();
+    blocking(move || store.discard_pending(&wanted)).await;
+
+    let open = |shard: Shard| {
+        let needs_tables = missing.covers(shard.range);
+        open(core, local_topology, plan, shard, needs_tables)
+    };
+    let opened = stream::iter(shards).map(open).buffered(SHARDS_AT_ONCE_A_WORKER).collect::<Vec<_>>().await;
+    let (shards, logs): (Vec<_>, Vec<_>) = opened.into_iter().flatten().unzip();
+    let key_hashes = HashRanges::from_iter(shards.iter().map(|(range, _)| *range));
+    let generation = topology.generation;
+    let restored = core.workers.ask(worker, move |worker_state| {
+        if worker_state.generation != generation {
+            return Ok(Vec::new());
+        }
+        let loaders = worker_state.worker.restore(shards)?;
+        // A view that trails may need all the history that the snapshots have.
+        logs.into_iter().flatten().for_each(|log| log.load_into(&mut worker_state.worker, Time::MIN));
+        Ok::<_, trace::Error>(loaders)
+    });
+    match restored.await {
+        Ok(loaders) => {
+            // The chunks outlive the generation, and so does this.
+            tokio::spawn(warm_up(core.memory.clone(), loaders));
+            missing.difference(&key_hashes)
+        }
+        Err(error) => {
+            tracing::warn!(%error, "snapshots can't be opened, so the tables are read and the views computed");
+            missing
+        }
+    }
+}
+
+/// A shard's snapshots, and if it `needs_tables` the log after them, unless they are not all there or don't fit in memory.
+async fn open(
+    core: &Arc<Replication>,
+    local_topology: &LocalTopology,
+    plan: &Arc<Plan>,
+    shard: Shard,
+    needs_tables: bool,
+) -> Option<((HashRange, Vec<StoredSnapshot>), Option<Tables>)> {
+    let range = shard.range;
+    if core.workers.have_met_damage.load(Relaxed) {
+        let chain = core.store.chain(range);
+        blocking(move || chain.iter().for_each(verify)).await;
+    }
+    if needs_tables {
+        catch_up(core, local_topology, &shard).await;
+    }
+    let chain = core.store.chain(range);
+    let through = end_of(&chain);
+    let saved = local_topology.topology.checkpoints.saved;
+    if through < saved {
+        tracing::info!(%range, %through, %saved, "a shard's snapshots here do not reach the last checkpoint");
+    }
+    if is_of_another_build(chain.last()?) {
+        tracing::info!(%range, "a shard's views were saved by another build, and are not used");
+    }
+    if !core.memory.has_room(chain.iter().map(Snapshot::size_bytes).sum::<u64>() as usize, Mark::Inserts) {
+        tracing::info!(%range, "a shard's snapshots don't fit in memory as they are, so only its tables are read");
+        return None;
+    }
+    let owner = core.clone();
+    let snapshots = blocking(move || chain.iter().map(|snapshot| unread(&owner, snapshot)).collect()).await;
+    if !needs_tables {
+        return Some(((range, snapshots), None));
+    }
+    for _ in 0..LOG_ATTEMPTS {
+        if let Ok(log) = read_log(core, local_topology, plan, &shard, through).await {
+            return Some(((range, snapshots), Some(log)));
+        }
+        tokio::time::sleep(LOG_RETRY).await;
+    }
+    tracing::info!(%range, "the log after a shard's snapshots can't be had yet, so only its tables are read");
+    None
+}
+
+/// Reads it all. If it is damaged, that takes it out of its chain.
+fn verify(snapshot: &Snapshot) {
+    _ = (0..snapshot.section_count()).try_for_each(|position| snapshot.read_section(position).map(drop));
+}
+
+/// Brings this node's chain of `shard` up to the last checkpoint, if another replica has one that reaches it.
+async fn catch_up(core: &Replication, LocalTopology { topology, me, .. }: &LocalTopology, shard: &Shard) {
+    let saved = topology.checkpoints.saved;
+    let mut others = Vec::from_iter(shard.copies.iter().filter(|copy| copy.node != *me).copied());
+    others.sort_by_key(|copy| !copy.whole);
+    for source in others {
+        if end_of(&core.store.chain(shard.range)) >= saved {
+            return;
+        }
+        if let Err(error) = mirror::fetch(core, topology, source.node, shard, Wanted::Chain).await {
+            tracing::debug!(range = %shard.range, error = format!("{error:#}"), "an heir's snapshots were not copied");
+        }
+        promote(core, saved).await;
+    }
+}
+
+fn unread(core: &Arc<Replication>, snapshot: &Snapshot) -> StoredSnapshot {
+    let source = |chunk: StoredChunk| -> Box<dyn ChunkSource> {
+        let _memory = core.memory.reserve(chunk.size_bytes());
+        Box::new(UnreadChunk { core: core.clone(), chunk, _memory })
+    };
+    let batch = |store::StoredBatch { spine, chunks }| StoredBatch {
+        spine,
+        chunks: chunks.into_iter().map(|(summary, chunk)| (summary, source(chunk))).collect(),
+    };
+    let store::Description { through, since, .. } = snapshot.description();
+    let batches = snapshot.batches().map(batch).collect();
+    StoredSnapshot { through: *through, since: since.clone(), views: views_of(snapshot), batches }
+}
+
+struct UnreadChunk {
+    core: Arc<Replication>,
+    chunk: StoredChunk,
+    _memory: Reservation,
+}
+
+impl ChunkSource for UnreadChunk {
+    fn read(&self) -> Option<Bytes> {
+        // It has been reserved, so the step that needs it is not charged. A block that was refused would pass for damage.
+        heap::uncounted(|| self.chunk.read())
+    }
+
+    fn prefetch(&self) {
+        self.chunk.prefetch();
+    }
+
+    fn report_unreadable(&self) {
+        self.chunk.report_damage();
+        self.core.workers.have_met_damage.store(true, Relaxed);
+        self.core.workers.have_lost_chunks.store(true, Relaxed);
+    }
+}
+
+async fn warm_up(memory: Arc<Memory>, mut loaders: Vec<ChunkLoader>) {
+    tokio::time::sleep(WARM_UP_DELAY).await;
+    loop {
+        let memory = memory.clone();
+        loaders = blocking(move || load_while_there_is_room(&memory, loaders)).await;
+        if loaders.is_empty() {
+            return;
+        }
+        tokio::time::sleep(WARM_UP_PAUSE).await;
+    }
+}
+
+/// Gives back those that have to wait. Their room was reserved, but a node that has since begun to serve may have used it.
+fn load_while_there_is_room(memory: &Memory, mut loaders: Vec<ChunkLoader>) -> Vec<ChunkLoader> {
+    loaders.iter().take(CHUNKS_AHEAD).for_each(ChunkLoader::prefetch);
+    for (position, loader) in loaders.iter().enumerate() {
+        if memory.is_resident_past(Mark::Reads) {
+            return loaders.split_off(position);
+        }
+        loaders.get(position + CHUNKS_AHEAD).into_iter().for_each(ChunkLoader::prefetch);
+        loader.load();
+    }
+    Vec::new()
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use arrow::array::Int64Array;
+    use arrow::datatypes::DataType;
+    use trace::{Batch, Column, Schema, Updates};
+
+    use super::*;
+
+    #[test]
+    fn chunks_are_not_loaded_ahead_of_need_into_a_node_that_is_at_its_limit() {
+        let schema = Schema::new(vec![Column::new(DataType::Int64, false)], Vec::new()).unwrap();
+        let row = Updates::new(vec![Arc::new(Int64Array::from(vec![1]))], Time::MIN, vec![1]);
+        let batch = Batch::sort(&schema, &[row]).unwrap();
+        let left = |limit_bytes| load_while_there_is_room(&Memory::new(limit_bytes), vec![batch.chunks()[0].loader()]);
+        assert_eq!((left(1 << 20).len(), left(1 << 40).len()), (1, 0));
+    }
+}

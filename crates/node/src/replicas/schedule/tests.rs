@@ -1,0 +1,123 @@
+//! The schedule, followed on a real store, whose files are weighed.
+
+use bytes::Bytes;
+use store::{Description, Page, Part, SnapshotId, Store, TickRecord, cover};
+use tempfile::{TempDir, tempdir};
+use trace::{Generation, HashRanges, Time};
+
+use super::*;
+
+const MIB: u64 = 1 << 20;
+const FIRST: Generation = Generation(1);
+
+/// Ticks of a second, each of which changes a little of four shards, with checkpoints whenever they are due.
+struct Churn {
+    directory: TempDir,
+    store: Store,
+    time: Time,
+    saved: Time,
+    logged_bytes_when_saved: u64,
+    /// Of each shard.
+    unsaved_bytes: u64,
+    base_bytes: u64,
+    increment_bytes: u64,
+}
+
+impl Churn {
+    fn new() -> Self {
+        let directory = tempdir().unwrap();
+        let store = Store::open(directory.path()).unwrap();
+        store.enter(FIRST, Time::MIN, &Default::default(), |_| Time::MIN).unwrap();
+        let time = Time::MIN;
+        Self {
+            directory,
+            store,
+            time,
+            saved: time,
+            logged_bytes_when_saved: 0,
+            unsaved_bytes: 0,
+            base_bytes: 0,
+            increment_bytes: 0,
+        }
+    }
+
+    /// Returns the most that the disk held.
+    fn run(&mut self, ticks: u64, part_bytes: u64, shard_bytes: u64) -> u64 {
+        let mut peak_bytes = 0;
+        for _ in 0..ticks {
+            self.tick(part_bytes);
+            let shards = Vec::from_iter(HashRange::ALL.split(4).map(|range| self.weigh(range, shard_bytes)));
+            let age = Duration::from_millis(self.time.0 - self.saved.0);
+            let usage = Usage { free_bytes: u64::MAX, ..self.store.usage().unwrap() };
+            let logged_bytes = self.store.logged_bytes() - self.logged_bytes_when_saved;
+            if worker_is_due(&shards, age, false) || log_is_due(logged_bytes, usage) {
+                self.write_snapshots(&shards);
+                peak_bytes = peak_bytes.max(self.disk_bytes());
+                self.store.promote(self.saved).unwrap();
+            }
+            peak_bytes = peak_bytes.max(self.disk_bytes());
+        }
+        peak_bytes
+    }
+
+    fn tick(&mut self, part_bytes: u64) {
+        let previous = self.time;
+        self.time = Time(previous.0 + 1000);
+        self.unsaved_bytes += part_bytes;
+        let part = |range| Part { range, spine: 1, batch: vec![vec![1; part_bytes as usize].into()] };
+        let parts = HashRange::ALL.split(4).map(part).collect();
+        self.store
+            .append(&TickRecord { generation: FIRST, previous, time: self.time, held: HashRanges::all(), parts })
+            .unwrap();
+    }
+
+    fn weigh(&self, range: HashRange, base_bytes: u64) -> OwnedShard {
+        let chain = self.store.chain(range);
+        OwnedShard {
+            range,
+            size: ShardSize { base_bytes, increment_bytes: self.unsaved_bytes },
+            chain_bytes: chain.iter().map(|snapshot| snapshot.size_bytes()).sum(),
+            chain_length: chain.len(),
+            is_saved: !chain.is_empty(),
+            has_changed: self.unsaved_bytes > 0,
+        }
+    }
+
+    fn write_snapshots(&mut self, shards: &[OwnedShard]) {
+        let bases = choose_bases(shards, false);
+        for (position, &OwnedShard { range, size, .. }) in shards.iter().enumerate() {
+            let last = self.store.chain(range).pop().filter(|_| !bases.contains(&range));
+            let parent = last.map(|snapshot| (snapshot.description().id, self.saved));
+            let bytes = if parent.is_some() { size.increment_bytes } else { size.base_bytes };
+            *(if parent.is_some() { &mut self.increment_bytes } else { &mut self.base_bytes }) += bytes;
+            let id = SnapshotId(self.time.0 + position as u64);
+            let description =
+                Description { id, range, parent, through: self.time, since: [].into(), views: Bytes::new() };
+            let mut writer = self.store.begin_snapshot(description).unwrap();
+            let chunks = vec![Bytes::from(vec![2; bytes as usize / 16]); 16];
+            writer.write(Page { spine: 1, chunks, summaries: Vec::new(), last: true }).unwrap();
+            writer.finish().unwrap();
+        }
+        self.saved = self.time;
+        self.logged_bytes_when_saved = self.store.logged_bytes();
+        self.unsaved_bytes = 0;
+    }
+
+    fn disk_bytes(&self) -> u64 {
+        let files = std::fs::read_dir(self.directory.path()).unwrap();
+        files.filter_map(|file| file.ok()?.metadata().ok()).map(|file| file.len()).sum()
+    }
+}
+
+#[test]
+fn the_disk_stays_within_three_times_the_live_data_as_it_churns_and_after_it_shrinks() {
+    let mut churn = Churn::new();
+    assert!(churn.run(200, MIB / 4, 12 * MIB) <= 3 * 48 * MIB + 32 * MIB);
+    assert!(churn.base_bytes <= 200 * MIB, "no more is written to bases than to the log: {}", churn.base_bytes / MIB);
+    assert!(churn.increment_bytes <= 200 * MIB, "nor to increments");
+    churn.run(30, 0, MIB);
+    let written_bytes = churn.base_bytes + churn.increment_bytes;
+    assert!(churn.run(30, 0, MIB) <= 3 * 4 * MIB + 32 * MIB);
+    assert_eq!(churn.base_bytes + churn.increment_bytes, written_bytes, "a quiet store is left alone");
+    cover(HashRange::ALL, churn.time, &[churn.store.holdings(FIRST).unwrap()]).unwrap();
+}

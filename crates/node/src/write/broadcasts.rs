@@ -1,0 +1,88 @@
+//! What a node can ask every member to see at the start of one tick: a producer's claim, or a lock.
+//!
+//! An order belongs to its generation. It is granted once its tick commits, and otherwise must be given again.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use sql::{Error, RelationId, Result};
+use tokio::sync::watch;
+use trace::Generation;
+
+/// The right of one stream to write as a producer.
+pub struct Claim {
+    pub producer: Arc<str>,
+    /// Why the stream is over, once it is.
+    pub ended: watch::Sender<Option<Error>>,
+}
+
+impl Claim {
+    pub fn new(producer: &str) -> Arc<Self> {
+        Arc::new(Self { producer: producer.into(), ended: watch::Sender::new(None) })
+    }
+
+    pub fn check(&self) -> Result<()> {
+        self.ended.borrow().clone().map_or(Ok(()), Err)
+    }
+
+    pub fn end(&self, why: Error) {
+        self.ended.send_modify(|ended| _ = ended.get_or_insert(why));
+    }
+}
+
+/// What a claim is for, which decides what the producer's older streams are told.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Purpose {
+    /// They must not come back.
+    TakeOver,
+    /// They may start again at once.
+    Trim,
+}
+
+/// Names something that this node asked for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Number {
+    pub generation: Generation,
+    pub number: u64,
+}
+
+/// What every member sees at the start of a tick.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum BroadcastCommand {
+    Claim {
+        number: u64,
+        producer: String,
+        purpose: Purpose,
+    },
+    /// `holds` are the numbers of the locks that the same transaction has.
+    Lock {
+        number: u64,
+        tables: Vec<RelationId>,
+        holds: Vec<u64>,
+    },
+    Unlock {
+        number: u64,
+    },
+}
+
+impl BroadcastCommand {
+    pub fn encode(&self) -> Bytes {
+        postcard::to_stdvec(self).expect("an order is plain data").into()
+    }
+}
+
+pub enum Asked {
+    Claim(Arc<Claim>),
+    Lock,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_encoding_is_that_of_the_samples() {
+        samples::Samples::default().of::<BroadcastCommand>("order").assert_unchanged("orders");
+    }
+}

@@ -1,0 +1,153 @@
+//! Lowers a tree to the arrangements that keep its rows up to date.
+//!
+//! The result depends only on the tree and on the [`Offer`]s given, so every node derives the same arrangements. The
+//! work that they do for a change follows the size of the change and of its effect. What can't be maintained is
+//! refused.
+
+mod clock;
+mod join;
+mod range;
+mod reduce;
+mod rows;
+mod sharing;
+mod temporal;
+mod threshold;
+mod window;
+
+use dataflow::{Flow, Origin as Stored, Plan, PlanError, Reducer};
+use datafusion::common::ScalarValue;
+
+pub use sharing::Offer;
+
+use crate::bind::Bound;
+use crate::logical_plan::{Branch, Ids, Origin, Tree, with_used};
+use crate::scalar::{Column, Columns, Scalar, batch_of};
+use crate::{Error, Kind, Layout, Result, SqlState};
+use rows::Rows;
+
+pub struct Maintainer<'a> {
+    plan: &'a mut Plan,
+    /// Arrangements that a join may use in place of a new one, the preferred first.
+    offers: &'a [Offer],
+    /// The positions of the offers that were used.
+    pub accepted: Vec<usize>,
+    /// What the view has arranged for its joins, and later views may use.
+    pub made: Vec<Offer>,
+    ids: Ids,
+}
+
+impl<'a> Maintainer<'a> {
+    pub fn new(plan: &'a mut Plan, offers: &'a [Offer]) -> Self {
+        Self { plan, offers, accepted: Vec::new(), made: Vec::new(), ids: Ids::apart() }
+    }
+
+    /// Arranges a view's rows, by the outputs `key` if it is given.
+    pub fn view(&mut self, bound: &Bound, key: Option<Vec<usize>>) -> Result<Layout> {
+        if bound.tree.all_scalars().any(Scalar::is_volatile) {
+            return Err(unmaintainable("random(), which is not deterministic,"));
+        }
+        let columns = bound.columns();
+        let rows = self.lower(&bound.tree, &columns.iter().cloned().collect())?;
+        let outputs: Vec<_> = columns.iter().map(|column| rows.resolve(&column.scalar())).collect();
+        let natural = rows.key_among(&columns);
+        if let (Some(id), Some(natural), None) = (rows.stored, &natural, &key)
+            && let Some(positions) =
+                outputs.iter().map(|output| Some(output.as_column()?.id)).collect::<Option<Vec<_>>>()
+            && rows.filters.is_empty()
+            && rows.unique
+            && matches!(self.plan.arrangement(id).map(|stored| &stored.origin), Some(Stored::Derived { .. }))
+        {
+            return Ok(Layout::new(self.plan, id, positions, natural.clone()));
+        }
+        // Rows that keep the key they were computed under stay on their worker. A whole row is never a hot key.
+        let key = key.or(natural.filter(|key| !key.is_empty())).unwrap_or_else(|| (0..columns.len()).collect());
+        let order = Layout::order(&key, columns.len());
+        let flow = rows.flow(&Vec::from_iter(order.iter().map(|&index| columns[index].scalar())))?;
+        let id = self.plan.derive(flow, key.len(), None)?;
+        Ok(Layout::new(self.plan, id, Layout::positions(&order), key))
+    }
+
+    /// The rows of `tree`, with at least those of its columns that are `needed`.
+    fn lower(&mut self, tree: &Tree, needed: &Columns) -> Result<Rows> {
+        match tree {
+            Tree::Get { origin: Origin::Relation(relation), columns } => {
+                let layout = relation.stored()?;
+                Ok(Rows::stored(self.plan, layout.arrangement)?
+                    .naming(columns.iter().zip(layout.columns.iter().copied())))
+            }
+            Tree::Get { origin: Origin::Unsigned(relation), columns } => {
+                let signed = Tree::Get { origin: Origin::Relation(relation.clone()), columns: columns.clone() };
+                let rows = self.lower(&signed, needed)?;
+                let stored = self.plan.arrangement(relation.stored()?.arrangement).map(|stored| &stored.origin);
+                if relation.kind != Kind::Table && matches!(stored, Some(Stored::Derived { reducer: Some(_), .. })) {
+                    return Ok(rows);
+                }
+                self.without_signs(&rows, columns)
+            }
+            Tree::Get { .. } => Err(unmaintainable("negative_rows()")),
+            Tree::Rows { columns, rows } => Ok(Rows::of(constant(columns, rows)?, columns).single_if(rows.len() == 1)),
+            Tree::Map { input, computed } => {
+                let wanted = computed.iter().filter(|(column, _)| needed.contains(column));
+                let (columns, mut scalars): (Vec<_>, Vec<_>) = wanted.cloned().unzip();
+                let rows = self.lower(input, &with_used(needed, &scalars))?;
+                Ok(self.without_now(rows, &mut scalars, needed)?.define(columns.into_iter().zip(scalars)))
+            }
+            Tree::Filter { input, predicates } => {
+                let rows = self.lower(input, &with_used(needed, predicates))?;
+                self.filter(rows, predicates, needed)
+            }
+            Tree::Join(join) => self.join(join, needed),
+            Tree::Reduce { input, keys, aggregates } => self.reduce(input, keys, aggregates, needed),
+            Tree::Union { columns, branches } => {
+                let kept: Vec<_> = (0..columns.len()).filter(|&index| needed.contains(&columns[index])).collect();
+                let flows = branches.iter().map(|branch| self.branch(branch, &kept)).collect::<Result<_>>()?;
+                Ok(Rows::of(Flow::union(flows)?, kept.iter().map(|&index| &columns[index])))
+            }
+            Tree::Except { columns, branches } => {
+                let all: Vec<_> = (0..columns.len()).collect();
+                let flows = vec![self.branch(&branches[0], &all)?, self.branch(&branches[1], &all)?.negate()];
+                let id = self.plan.derive(Flow::union(flows)?, columns.len(), Some(Reducer::Positive))?;
+                Ok(Rows::stored(self.plan, id)?.naming(columns.iter().zip(0..)))
+            }
+            Tree::Top { input, top } if top.drops_signs => {
+                let columns = &needed.iter().chain(&top.partition).cloned().collect::<Columns>() & &input.columns();
+                let rows = self.lower(input, &columns)?;
+                self.without_signs(&rows, &Vec::from_iter(columns))
+            }
+            Tree::Top { input, top } if top.is_fence() => self.lower(input, needed),
+            Tree::Top { input, top } => self.top(input, top, &(needed | &top.kept)),
+            Tree::Window { .. } => self.windows(tree, needed),
+        }
+    }
+
+    /// The `columns` of `rows`, with the absolute values of their counts.
+    fn without_signs(&mut self, rows: &Rows, columns: &[Column]) -> Result<Rows> {
+        let all = rows.flow_of(columns)?;
+        let owed = self.plan.derive(all.clone().negate(), columns.len(), Some(Reducer::Positive))?;
+        let owed = Rows::stored(self.plan, owed)?.naming(columns.iter().zip(0..)).flow_of(columns)?;
+        Ok(Rows::of(Flow::union(vec![all, owed.clone(), owed])?, columns))
+    }
+
+    /// The columns of a branch that are at the positions `kept`.
+    fn branch(&mut self, branch: &Branch, kept: &[usize]) -> Result<Flow> {
+        let columns: Vec<_> = kept.iter().map(|&index| branch.columns[index].clone()).collect();
+        self.lower(&branch.tree, &columns.iter().cloned().collect())?.flow_of(&columns)
+    }
+}
+
+fn constant(columns: &[Column], rows: &[Vec<ScalarValue>]) -> Result<Flow> {
+    batch_of(columns, rows).map(Flow::constant)
+}
+
+fn unmaintainable(construct: impl std::fmt::Display) -> Error {
+    Error::new(SqlState::FEATURE_NOT_SUPPORTED, format!("{construct} is not supported in a materialized view"))
+}
+
+impl From<PlanError> for Error {
+    fn from(error: PlanError) -> Self {
+        match error {
+            PlanError::TooHeavy => crate::budget::too_complex().with_detail("Its plan is too large."),
+            PlanError::Invalid(_) => Self::new(SqlState::FEATURE_NOT_SUPPORTED, error.to_string()),
+        }
+    }
+}

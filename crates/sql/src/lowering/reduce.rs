@@ -1,0 +1,211 @@
+//! Groups, and the first rows of each partition.
+//!
+//! Counts and sums are accumulated. Extremes and top rows need a group's rows again whenever it changes, so a group is
+//! first cut into buckets by a hash, and the winners of 256 buckets meet at the next level. A change then reads a few
+//! hundred rows, even in a group of millions.
+
+use arrow::datatypes::DataType;
+use dataflow::{Extreme, Flow, Reducer};
+use datafusion::common::ScalarValue;
+
+use super::join::scalars;
+use super::rows::Rows;
+use super::{Maintainer, constant, unmaintainable};
+use crate::Result;
+use crate::kernel::{Arithmetic, Kernel, Limit};
+use crate::logical_plan::{Aggregate, Aggregator, Direction, JoinKey, Top, Tree, with_used};
+use crate::scalar::{Column, Columns, Scalar, build};
+
+/// How many buckets a group has at each level below the last. Each divides the one before.
+const LEVELS: [i32; 2] = [1 << 16, 1 << 8];
+
+pub type Wanted<'a> = &'a (Column, Aggregate);
+
+impl Maintainer<'_> {
+    pub(super) fn reduce(
+        &mut self,
+        input: &Tree,
+        keys: &[(Column, Scalar)],
+        aggregates: &[(Column, Aggregate)],
+        needed: &Columns,
+    ) -> Result<Rows> {
+        let aggregates: Vec<Wanted> = aggregates.iter().filter(|(column, _)| needed.contains(column)).collect();
+        if let Some((_, other)) = aggregates.iter().find(|(_, each)| each.function.name() == "array_agg") {
+            return Err(unmaintainable(format!("the aggregate {}()", other.function.name())));
+        }
+        let (columns, keys): (Vec<_>, Vec<_>) = keys.iter().cloned().unzip();
+        let mut used = Vec::from_iter(keys.iter().chain(aggregates.iter().flat_map(|(_, each)| &each.args)).cloned());
+        let rows = self.lower(input, &with_used(&Columns::new(), &used))?;
+        let rows = self.without_now(rows, &mut used, &Columns::new())?;
+        let (mut used, mut settled) = (used.into_iter(), Vec::from_iter(aggregates.into_iter().cloned()));
+        let keys = Vec::from_iter(used.by_ref().take(keys.len()));
+        settled.iter_mut().flat_map(|(_, each)| &mut each.args).zip(used).for_each(|(arg, value)| *arg = value);
+        let aggregates = Vec::from_iter(&settled);
+        if aggregates.is_empty() && !keys.is_empty() {
+            return Ok(self.distinct(&rows, &keys)?.0.naming(columns.iter().zip(0..)));
+        }
+        let mut groups = self.aggregate(&rows, &keys, &aggregates)?.naming(columns.iter().zip(0..));
+        if keys.is_empty() {
+            groups = or_empty_group(&groups, &aggregates)?;
+        }
+        Ok(groups)
+    }
+
+    /// Each kind of aggregate is reduced apart, and the results are joined on the keys, which come first.
+    pub(super) fn aggregate(&mut self, rows: &Rows, keys: &[Scalar], aggregates: &[Wanted]) -> Result<Rows> {
+        let is_extreme = |(_, each): &Wanted| matches!(each.function, Aggregator::Min | Aggregator::Max);
+        let (extremes, mut rest): (Vec<Wanted>, Vec<Wanted>) = aggregates.iter().partition(|each| is_extreme(each));
+        let texts = Vec::from_iter(rest.extract_if(.., |(_, each)| matches!(each.function, Aggregator::Other(..))));
+        let (mut distinct, plain): (Vec<Wanted>, Vec<Wanted>) = rest.into_iter().partition(|(_, each)| each.distinct);
+        // This part is always there, since its count decides whether a group has a row.
+        let mut parts = vec![self.accumulate(rows, keys, &plain)?];
+        if !extremes.is_empty() {
+            parts.push(self.extremes(rows, keys, &extremes)?);
+        }
+        for wanted in texts {
+            parts.push(self.concatenate(rows, keys, wanted)?);
+        }
+        while let Some(args) = distinct.first().map(|(_, each)| each.args.clone()) {
+            let (values, columns) = self.distinct(rows, &[keys, &args].concat())?;
+            let (own_keys, own_args) = columns.split_at(keys.len());
+            let alike = distinct.extract_if(.., |(_, each)| each.args == args);
+            let alike = Vec::from_iter(
+                alike.map(|(column, each)| (column.clone(), Aggregate::of(each.function.clone(), scalars(own_args)))),
+            );
+            parts.push(self.accumulate(&values, &scalars(own_keys), &Vec::from_iter(&alike))?);
+        }
+        let results: Columns = aggregates.iter().map(|(column, _)| column.clone()).collect();
+        let mut groups = parts.remove(0);
+        for part in parts {
+            let mut names = || Vec::from_iter(keys.iter().map(|key| self.scratch(&key.data_type())));
+            let (left, right) = (names(), names());
+            let on = left.iter().zip(&right).map(|(a, b)| JoinKey {
+                left: a.scalar(),
+                right: b.scalar(),
+                nulls_match: true,
+            });
+            let (first, second) = (groups.naming(left.iter().zip(0..)), part.naming(right.iter().zip(0..)));
+            groups = self.equijoin(first, second, &Vec::from_iter(on), &results)?;
+        }
+        Ok(groups)
+    }
+
+    fn accumulate(&mut self, rows: &Rows, keys: &[Scalar], aggregates: &[Wanted]) -> Result<Rows> {
+        let sums = aggregates.iter().filter(|(_, each)| each.function == Aggregator::Sum);
+        let mut summed = Vec::from_iter(sums.map(|(column, each)| (each.args[0].clone(), column.data_type.clone())));
+        let find = |summed: &[(Scalar, DataType)], value: &Scalar| summed.iter().position(|(each, _)| each == value);
+        let presence = |value: &Scalar| build::cast(build::not(build::is_null(value.clone())), &DataType::Int32);
+        for value in aggregates.iter().flat_map(|(_, each)| &each.args) {
+            let resolved = rows.resolve(value);
+            if (rows.is_nullable(&resolved) || resolved.can_fail()) && find(&summed, value).is_none() {
+                summed.push((presence(value), DataType::Int64));
+            }
+        }
+        let (values, types): (Vec<_>, Vec<_>) = summed.iter().cloned().unzip();
+        let flow = rows.flow(&[keys, &values].concat())?;
+        let nullable = Vec::from_iter(flow.columns().fields()[keys.len()..].iter().map(|field| field.is_nullable()));
+        let id = self.plan.derive(flow, keys.len(), Some(Reducer::Accumulate(types)))?;
+
+        // After the keys comes the count, and then each sum, with its own count if it may have passed over NULLs.
+        let count = keys.len();
+        let sum = |index: usize| count + 1 + index + nullable[..index].iter().filter(|&&nullable| nullable).count();
+        let position = |Aggregate { function, args, .. }: &Aggregate| {
+            let Some(value) = args.first() else { return count };
+            match (function, find(&summed, value), find(&summed, &presence(value))) {
+                (Aggregator::Sum, Some(index), _) | (_, None, Some(index)) => sum(index),
+                (_, Some(index), _) if nullable[index] => sum(index) + 1,
+                _ => count,
+            }
+        };
+        Ok(Rows::stored(self.plan, id)?.naming(aggregates.iter().map(|(column, each)| (column, position(each)))))
+    }
+
+    fn extremes(&mut self, rows: &Rows, keys: &[Scalar], aggregates: &[Wanted]) -> Result<Rows> {
+        let values = Vec::from_iter(aggregates.iter().map(|(_, each)| each.args[0].clone()));
+        let extreme = |(index, (_, each)): (usize, &Wanted)| {
+            if each.function == Aggregator::Min { Extreme::Min(index) } else { Extreme::Max(index) }
+        };
+        let reducer = Reducer::Extremes(aggregates.iter().enumerate().map(extreme).collect());
+        let winners = self.winners(rows.flow(&[keys, &values].concat())?, keys.len(), &reducer)?;
+        let id = self.plan.derive(winners, keys.len(), Some(reducer))?;
+        Ok(Rows::stored(self.plan, id)?.naming(aggregates.iter().map(|(column, _)| column).zip(keys.len()..)))
+    }
+
+    /// `string_agg`. A change reads all of its group, and so does whoever reads the new text.
+    fn concatenate(&mut self, rows: &Rows, keys: &[Scalar], (column, aggregate): Wanted) -> Result<Rows> {
+        let (all, mut order) = ([keys, &aggregate.args].concat(), Vec::new());
+        if let Aggregator::Other(_, directions) = &aggregate.function {
+            let by = |(way, column): (&Direction, usize)| dataflow::Order {
+                column,
+                descending: way.descending,
+                nulls_first: way.nulls_first,
+            };
+            order.extend(directions.iter().zip(2..).map(by));
+        }
+        let flow = if aggregate.distinct { self.distinct(rows, &all)?.0.base } else { rows.flow(&all)? };
+        let id = self.plan.derive(flow, keys.len(), Some(Reducer::Concatenate(order)))?;
+        let mut texts = Rows::stored(self.plan, id)?;
+        let checked = vec![texts.at(keys.len() + 1), texts.at(keys.len())];
+        texts.defined.insert(column.clone(), build::kernel(Kernel::Within(Limit::TextBytes), checked, DataType::Utf8));
+        Ok(texts)
+    }
+
+    /// Thins out each key's rows by applying `reducer`, which must keep their columns, to ever fewer buckets of them.
+    fn winners(&mut self, flow: Flow, keys: usize, reducer: &Reducer) -> Result<Flow> {
+        let width = flow.columns().fields().len();
+        let mut rows = Rows::of(flow.bucket((keys..width).collect(), LEVELS[0].unsigned_abs())?, []);
+        let (mut bucket, mut values) = (width, keys..width);
+        for buckets in LEVELS {
+            let coarser = build::arithmetic(rows.at(bucket), Arithmetic::Remainder, build::literal(buckets))?;
+            let outputs = (0..keys).map(|key| rows.at(key)).chain([coarser]).chain(values.map(|value| rows.at(value)));
+            let id =
+                self.plan.derive(rows.flow_resolved(&Vec::from_iter(outputs))?, keys + 1, Some(reducer.clone()))?;
+            (rows, bucket, values) = (Rows::stored(self.plan, id)?, keys, keys + 1..width + 1);
+        }
+        Ok(rows.base.project((0..keys).chain(values))?)
+    }
+
+    pub(super) fn top(&mut self, input: &Tree, top: &Top, needed: &Columns) -> Result<Rows> {
+        let mut values: Vec<Column> = Vec::new();
+        for column in top.order.iter().map(|(column, _)| column).chain(needed.intersection(&input.columns())) {
+            if !values.contains(column) && !top.partition.contains(column) {
+                values.push(column.clone());
+            }
+        }
+        let order = top.order.iter().filter_map(|(column, direction)| {
+            let column = values.iter().position(|value| value == column)?;
+            Some(dataflow::Order { column, descending: direction.descending, nulls_first: direction.nulls_first })
+        });
+        let rank = top.rank.as_ref().filter(|rank| needed.contains(rank));
+        let Top { ranking, offset, limit, .. } = *top;
+        let last = dataflow::Top { order: order.collect(), ranking, offset, limit, with_rank: rank.is_some() };
+
+        let (columns, keys) = ([&top.partition[..], &values].concat(), top.partition.len());
+        let mut flow = self.lower(input, &columns.iter().cloned().collect())?.flow_of(&columns)?;
+        if let Some(limit) = limit {
+            let reach = dataflow::Top {
+                offset: 0,
+                limit: Some(offset.saturating_add(limit)),
+                with_rank: false,
+                ..last.clone()
+            };
+            flow = self.winners(flow, keys, &Reducer::Top(reach))?;
+        }
+        let id = self.plan.derive(flow, keys, Some(Reducer::Top(last)))?;
+        let single = keys == 0 && limit == Some(1) && ranking == dataflow::Ranking::RowNumber;
+        Ok(Rows::stored(self.plan, id)?.naming(columns.iter().chain(rank).zip(0..)).single_if(single))
+    }
+}
+
+/// Without `GROUP BY` there is a row even for no input. It is always added, and taken away while there is a group.
+fn or_empty_group(group: &Rows, aggregates: &[Wanted]) -> Result<Rows> {
+    let columns = Vec::from_iter(aggregates.iter().map(|(column, _)| column.clone()));
+    let of_nothing = |(column, each): &Wanted| match each.function {
+        Aggregator::Count => Ok(ScalarValue::from(0_i64)),
+        _ => ScalarValue::try_from(&column.data_type),
+    };
+    let empty = aggregates.iter().map(of_nothing).collect::<Result<Vec<_>, _>>()?;
+    let displaced = group.flow(&Vec::from_iter(empty.iter().cloned().map(Scalar::Literal)))?.negate();
+    let flows = vec![group.flow_of(&columns)?, constant(&columns, &[empty])?, displaced];
+    Ok(Rows::of(Flow::union(flows)?, &columns).single_if(true))
+}
