@@ -6,8 +6,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use repr::Time;
 use serde::{Deserialize, Serialize};
-use trace::Time;
 
 /// A smaller catalog holds up what is behind it for at most a twentieth of a second at 10 Mbit/s.
 const MIN_LARGE_BYTES: usize = 64 << 10;

@@ -4,8 +4,8 @@
 //! next is on all of them. A checkpoint that has begun is never abandoned, whatever generations come between, and a node
 //! that can't do its part says that it is done all the same. Nothing's safety depends on a checkpoint.
 
+use repr::Time;
 use serde::{Deserialize, Serialize};
-use trace::Time;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Checkpoints {

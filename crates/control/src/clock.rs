@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use trace::Time;
+use repr::Time;
 
 /// Once a member has had a tick open for this long, no read that begins is answered until that tick has committed or
 /// is discarded. So a read settles the outcome of any write in it.

@@ -6,10 +6,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use consensus::Log;
 use exchange::{Address, ClusterId, Network};
+use repr::{Generation, HashRange, Time};
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
-use trace::{Generation, HashRange, Time};
 
 use crate::coordinator::Settings;
 use crate::ledger::Ledger;
@@ -138,7 +138,7 @@ impl Control {
             incarnation: Incarnation(rand::random()),
         };
         let (directives, received) = mpsc::channel(MAX_DIRECTIVES);
-        let (evaluator, stamp) = (network.evaluator(), trace::Stamp(member.incarnation.0));
+        let (evaluator, stamp) = (network.evaluator(), repr::Stamp(member.incarnation.0));
         let shell = Shell::new(log, network, Membership::new(member, config.capacity_bytes, witnessed), directives);
         let settings =
             Settings { address: config.address, expect: expect.unwrap_or(1), fan_out: FAN_OUT, evaluator, stamp };

@@ -9,8 +9,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use exchange::Address;
+use repr::{Generation, Lineage, Stamp, Time};
 use serde::{Deserialize, Deserializer, Serialize};
-use trace::{Generation, Lineage, Stamp, Time};
 
 use crate::retention::Retention;
 use crate::{Catalog, Checkpoints, Edit, Holds, Incarnation, Member, NodeId, Shard, Shed, Topology};

@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use exchange::Address;
+use repr::{Generation, HashRange, Time};
 use serde::{Deserialize, Serialize};
-use trace::{Generation, HashRange, Time};
 
 use crate::ledger::ReplicaReport;
 use crate::{
@@ -78,7 +78,7 @@ pub(crate) struct Down {
     /// That of `topology`, whose encoding leaves it out.
     pub evaluator_changed: Time,
     /// Likewise. It is there if `topology` is.
-    pub lineage: Option<Arc<trace::Lineage>>,
+    pub lineage: Option<Arc<repr::Lineage>>,
     pub marks: Option<Marks>,
     /// The latest commit, which implies the earlier ones. Its catalog came with the tick, and is left out.
     pub commit: Option<Commit>,

@@ -8,8 +8,8 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use repr::Time;
 use serde::{Deserialize, Serialize};
-use trace::Time;
 
 /// A subscriber may be 2 s behind and still resume.
 const LAG: Duration = Duration::from_secs(3);

@@ -13,10 +13,10 @@ use std::time::{Duration, Instant, SystemTime};
 use consensus::{Log, Machine, Term};
 use exchange::{Address, Call, Network, Notice};
 use parking_lot::Mutex;
+use repr::{Generation, Time};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::MissedTickBehavior;
-use trace::{Generation, Time};
 
 use crate::clock::{BEAT, HEARTBEAT, Now};
 use crate::coordinator::{self, Coordinator, Settings, Turns};

@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use exchange::Address;
+use repr::{Generation, HashRange, Time};
 use serde::{Deserialize, Serialize};
-use trace::{Generation, HashRange, Time};
 
 use crate::{Catalog, CheckpointVote, Checkpoints, Edit, Holds, NodeId, Topology};
 

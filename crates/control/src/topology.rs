@@ -8,8 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use exchange::Address;
+use repr::{Generation, HashRange, Lineage, Time};
 use serde::{Deserialize, Serialize};
-use trace::{Generation, HashRange, Lineage, Time};
 
 use crate::{Catalog, Checkpoints, Slowness};
 

@@ -140,7 +140,7 @@ impl Children {
         self.0.iter_mut().for_each(|child| child.read_forwarded = child.read_asked);
     }
 
-    pub fn answer_reads(&mut self, time: trace::Time) {
+    pub fn answer_reads(&mut self, time: repr::Time) {
         for child in self.0.iter_mut().filter(|child| child.read_forwarded > child.read.ticket) {
             child.read = Read { ticket: child.read_forwarded, time };
             child.read_sent = false;

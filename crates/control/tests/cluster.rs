@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 
 use control::{Config, Control, Directive, Error, Topology, Vote, Witnessed};
 use exchange::{Address, Network, NetworkConfig};
+use repr::Time;
 use tokio::sync::{mpsc, watch};
-use trace::Time;
 
 struct Node {
     control: Control,

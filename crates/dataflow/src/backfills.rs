@@ -13,8 +13,8 @@
 
 use std::collections::BTreeMap;
 
+use repr::{HashRange, HashRanges, Time};
 use serde::{Deserialize, Serialize};
-use trace::{HashRange, HashRanges, Time};
 
 use crate::program::Program;
 use crate::reader::error_key_hash;

@@ -1,10 +1,7 @@
 //! Failures that can't be pinned on one row, such as a count that overflows.
 
 use arrow::error::ArrowError;
-use datafusion::error::DataFusionError;
-
-/// How the failure of a view that has outgrown its node begins.
-pub const OUT_OF_MEMORY: &str = "out of memory: ";
+use datafusion_common::DataFusionError;
 
 /// Fails one view, which is later built afresh, or for a table or a frame fails the generation.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

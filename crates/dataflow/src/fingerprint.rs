@@ -7,13 +7,14 @@ use std::fmt::Write;
 use std::sync::Arc;
 
 use arrow::datatypes::Schema;
-use datafusion::common::ScalarValue;
-use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::error::DataFusionError;
-use datafusion::physical_expr::expressions::{Column, Literal};
+use datafusion_common::DataFusionError;
+use datafusion_common::ScalarValue;
+use datafusion_common::tree_node::{Transformed, TreeNode};
+use datafusion_physical_expr::expressions::{Column, Literal};
+use repr::ArrangementId;
 
 use crate::flow::{Expression, Flow, Operator};
-use crate::plan::{ArrangementId, Plan, PlanError, Reducer};
+use crate::plan::{Plan, PlanError, Reducer};
 
 /// Set in every derived arrangement's id, and in no table's.
 const DERIVED_BIT: u64 = 1 << 63;

@@ -8,10 +8,11 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
-use datafusion::physical_expr::PhysicalExpr;
-use datafusion::physical_expr::expressions::Column;
+use datafusion_physical_expr::PhysicalExpr;
+use datafusion_physical_expr::expressions::Column;
+use repr::ArrangementId;
 
-use crate::plan::{ArrangementId, Plan, PlanError};
+use crate::plan::{Plan, PlanError};
 
 /// A step, or a leaf, takes about as much as so many of its columns.
 const STEP_WEIGHT: usize = 8;

@@ -20,8 +20,9 @@ pub(crate) use detect::{RECENT_MS, Sample, Weights, is_warm, weigh};
 pub(crate) use moves::{broadcast_rows, own_moves, place_new};
 pub(crate) use rows::Rows;
 
+use repr::{HashRange, HashRanges, Time};
 use serde::{Deserialize, Serialize};
-use trace::{HashRange, HashRanges, Schema, Time};
+use trace::Schema;
 
 /// Bounds the splits of one arrangement, and so the stage summaries that carry them.
 const MAX_SPLITS: usize = 2048;

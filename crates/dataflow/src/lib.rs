@@ -13,7 +13,6 @@
 //! ```
 
 mod backfills;
-mod exchange;
 mod fault;
 mod fingerprint;
 mod flow;
@@ -37,20 +36,16 @@ mod sorter;
 mod span;
 mod worker;
 
-pub use exchange::{Exchange, Frame, Received, RoundId, Stream};
-pub use fault::OUT_OF_MEMORY;
 pub use flow::{Expression, Flow, Side};
 pub use hot::HotKeys;
 pub use linear::{Clock, count_work, is_overdue, panic_is_contained};
 pub use memory::{StepMemory, refused_steps};
 pub use observer::observe_work;
-pub use plan::{
-    Arrangement, ArrangementId, Extreme, MAX_CONCATENATED_BYTES, Order, Origin, Plan, PlanError, Ranking, Reducer, Top,
-};
+pub use plan::{Arrangement, Extreme, MAX_CONCATENATED_BYTES, Order, Origin, Plan, PlanError, Ranking, Reducer, Top};
 pub use presort::Presort;
 pub use reader::{HotKey, Reader, error_key_hash};
 pub use reduce::Exact;
-pub use routes::{Routes, WorkerId};
+pub use routes::Routes;
 pub use saved::SpineId;
 pub use worker::{
     ArrangementStats, Event, Fallback, Image, Input, Overflow, Recomputation, SavedViews, ShardSize, Shortage,

@@ -20,12 +20,12 @@ pub(crate) use source::{Context, Source};
 use std::sync::Arc;
 
 use arrow::array::{AsArray, Int32Array};
-use datafusion::physical_expr::expressions::Column;
+use datafusion_physical_expr::expressions::Column;
+use repr::ArrangementId;
 use trace::Updates;
 
 use crate::fault::{Fault, Result};
 use crate::flow::{Flow, Operator};
-use crate::plan::ArrangementId;
 use crate::reader::error_rows;
 use crate::sorter::column_text_bytes;
 use expression::Evaluator;

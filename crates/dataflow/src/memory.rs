@@ -7,8 +7,9 @@
 use std::cell::{Cell, RefCell};
 use std::sync::Arc;
 
-use crate::fault::{Fault, OUT_OF_MEMORY, Result};
-use crate::plan::ArrangementId;
+use repr::{ArrangementId, OUT_OF_MEMORY_MARK};
+
+use crate::fault::{Fault, Result};
 
 /// A step may hold this much without asking, so that a view of a few changes goes on in a full node.
 const FREE_BYTES: usize = 256 << 10;
@@ -93,7 +94,7 @@ pub(crate) fn within<T>(
         (_, Some(bytes)) => format!("{} MiB", bytes.div_ceil(1 << 20)),
         (Err(heap::Refused), None) => "a block".to_owned(),
     };
-    Err(Fault(format!("{OUT_OF_MEMORY}{view} needed {what} for one step, which its node could not spare")))
+    Err(Fault(format!("{OUT_OF_MEMORY_MARK}{view} needed {what} for one step, which its node could not spare")))
 }
 
 /// How many steps this thread has been refused. What an expression keeps from one step to the next may have been left

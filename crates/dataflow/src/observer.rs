@@ -2,7 +2,7 @@
 
 use std::cell::OnceCell;
 
-use crate::plan::ArrangementId;
+use repr::ArrangementId;
 
 type Observer = Box<dyn Fn(ArrangementId)>;
 

@@ -4,12 +4,11 @@
 //! and its stage is later than that of everything it reads.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fmt;
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
-use datafusion::error::DataFusionError;
-use serde::{Deserialize, Serialize};
+use datafusion_common::DataFusionError;
+use repr::ArrangementId;
 use trace::{Column, Schema};
 
 use crate::fingerprint;
@@ -23,16 +22,6 @@ const ARRANGEMENT_WEIGHT: usize = 50;
 /// The longest text that [`Reducer::Concatenate`] makes.
 pub const MAX_CONCATENATED_BYTES: i64 = 16 << 20;
 
-/// A table's catalog id, or a hash of a derived arrangement's definition with the top bit set.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct ArrangementId(pub u64);
-
-impl fmt::Display for ArrangementId {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "#{:x}", self.0)
-    }
-}
-
 /// Why something can't be added to a plan.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum PlanError {
@@ -41,6 +30,15 @@ pub enum PlanError {
     /// It would pass [`Plan::limit_weight`].
     #[error("its plan is too large")]
     TooHeavy,
+}
+
+impl From<PlanError> for repr::Error {
+    fn from(error: PlanError) -> Self {
+        match error {
+            PlanError::TooHeavy => Self::too_complex().with_detail("Its plan is too large."),
+            PlanError::Invalid(_) => Self::new(repr::SqlState::FEATURE_NOT_SUPPORTED, error.to_string()),
+        }
+    }
 }
 
 impl PlanError {

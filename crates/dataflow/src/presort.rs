@@ -1,8 +1,9 @@
 //! Sorts a table's input away from its workers, in bounded steps.
 
-use trace::{Batch, Time, Updates};
+use repr::{ArrangementId, Time};
+use trace::{Batch, Updates};
 
-use crate::plan::{ArrangementId, Origin, Plan};
+use crate::plan::{Origin, Plan};
 use crate::round::MergeBuffer;
 use crate::sorter::{Sorter, slices};
 

@@ -9,7 +9,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use arrow::array::ArrayRef;
-use trace::{HashRange, Matches, Read, Snapshot, Spine, Time};
+use repr::{HashRange, Time};
+use trace::{Matches, Read, Snapshot, Spine};
 
 /// Every spine keeps a few seconds for subscribers, which a probe can afford.
 const MIN_LONG_HISTORY_MS: u64 = 10_000;

@@ -2,12 +2,13 @@
 
 use std::sync::Arc;
 
+use repr::ArrangementId;
 use trace::Schema;
 
 use crate::fault::Result;
 use crate::hot;
 use crate::linear::{Branch, Source};
-use crate::plan::{Arrangement, ArrangementId, Origin, Plan, Reducer};
+use crate::plan::{Arrangement, Origin, Plan, Reducer};
 use crate::reader::error_schema;
 use crate::reduce::{Method, Sums, ordered_schema};
 use crate::shards::Part;

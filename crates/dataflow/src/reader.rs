@@ -8,7 +8,8 @@ use std::sync::{Arc, OnceLock};
 
 use arrow::array::{ArrayRef, AsArray, Int32Array, StringArray};
 use arrow::datatypes::DataType;
-use trace::{Column, HashRange, Read, Schema, Snapshot, Time, Updates};
+use repr::{HashRange, Time};
+use trace::{Column, Read, Schema, Snapshot, Updates};
 
 use crate::fault::Result;
 use crate::hot::{HotKeys, Rows};

@@ -24,18 +24,16 @@ use allowance::Allowance;
 pub(crate) use entry::Entry;
 use members::Members;
 pub(crate) use merge_buffer::MergeBuffer;
+use repr::{ArrangementId, HashRanges, RoundId, Time, WorkerId};
 pub(crate) use shuffle::Links;
 pub(crate) use stage_summary::StageSummary;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use trace::{Batch, HashRanges, Time};
+use trace::Batch;
 
-use crate::exchange::RoundId;
 use crate::fault::Result;
 use crate::linear::Context;
-use crate::plan::ArrangementId;
-use crate::routes::WorkerId;
 use crate::saved::SpineId;
 use crate::shards::{Arrangements, ViewState};
 use crate::worker::Tuning;

@@ -2,12 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use serde::{Deserialize, Serialize};
-use trace::{HashRange, HashRanges};
-
-/// A worker's number in one generation. The numbers are dense, from zero.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct WorkerId(pub u32);
+use repr::{HashRange, HashRanges, WorkerId};
 
 /// The placement that all arrangements share during one generation.
 #[derive(Clone, Debug, PartialEq, Eq)]

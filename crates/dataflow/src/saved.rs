@@ -2,11 +2,12 @@
 //!
 //! Each is a spine of plain updates in order of key hash, so logs, copies and snapshots need not tell them apart.
 
+use repr::ArrangementId;
 use serde::{Deserialize, Serialize};
 use trace::Schema;
 
 use crate::hot;
-use crate::plan::{ArrangementId, Origin, Plan};
+use crate::plan::{Origin, Plan};
 use crate::program::salted;
 use crate::shards::Part;
 

@@ -7,8 +7,8 @@
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
-use datafusion::logical_expr::Operator::{Divide, Lt};
-use datafusion::physical_expr::expressions::{BinaryExpr, is_not_null, lit};
+use datafusion_expr_common::operator::Operator::{Divide, Lt};
+use datafusion_physical_expr::expressions::{BinaryExpr, is_not_null, lit};
 
 use crate::flow::Flow;
 use crate::plan::PlanError;

@@ -9,13 +9,14 @@ mod pauses;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use trace::{Batch, CompactionMode, Fuel, HashRanges, Schema, Snapshot, Spine, SpineStats, Time};
+use repr::{ArrangementId, HashRanges, Time};
+use trace::{Batch, CompactionMode, Fuel, Schema, Snapshot, Spine, SpineStats};
 
 use crate::backfills::Backfills;
 use crate::fault::{Fault, Result};
 use crate::hot::{HotKeys, RECENT_MS, Rows};
 use crate::memory::StepMemory;
-use crate::plan::{ArrangementId, Plan};
+use crate::plan::Plan;
 use crate::probed::{ProbeCache, Probed};
 use crate::program::Program;
 use crate::reader::{Errors, LatestError};

@@ -3,7 +3,8 @@
 //! Every operator is written against a span, so a tick, a catch-up, a new view and a rebuild are one
 //! procedure.
 
-use trace::{Read, Time};
+use repr::Time;
+use trace::Read;
 
 /// The times in `(lower, upper]`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -21,17 +21,17 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use trace::{Batch, CompactionMode, HashRanges, Time, Updates};
+use repr::{ArrangementId, Exchange, HashRanges, RoundId, Time, WorkerId};
+use trace::{Batch, CompactionMode, Updates};
 
-use crate::exchange::{Exchange, RoundId};
 use crate::fault::{Fault, Result};
 use crate::fingerprint;
 use crate::linear::Clock;
 use crate::memory::StepMemory;
-use crate::plan::{ArrangementId, Plan};
+use crate::plan::Plan;
 use crate::reader::Reader;
 use crate::round::{Entry, Links, Milestone, Progress, Round, StageSummary};
-use crate::routes::{Routes, WorkerId};
+use crate::routes::Routes;
 use crate::saved::SpineId;
 use crate::shards::{Arrangements, Shards};
 use background::Background;

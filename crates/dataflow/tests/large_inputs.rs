@@ -6,8 +6,9 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, AsArray, Int64Array};
 use arrow::datatypes::{DataType, Int64Type};
 use dataflow::local::LocalCluster;
-use dataflow::{ArrangementId, Input, Plan, Presort};
-use trace::{Column, Schema, Time, Updates};
+use dataflow::{Input, Plan, Presort};
+use repr::{ArrangementId, Time};
+use trace::{Column, Schema, Updates};
 
 const TABLE: ArrangementId = ArrangementId(1);
 

@@ -8,16 +8,14 @@ use arrow::array::{ArrayRef, AsArray, Decimal128Array, Float64Array, Int64Array,
 use arrow::datatypes::{DataType, Decimal128Type, Decimal256Type, Float64Type, Int64Type, i256};
 use bytes::Bytes;
 use dataflow::local::{LocalCluster, LocalExchange};
-use dataflow::{
-    ArrangementId, Event, Exchange, Extreme, Flow, Frame, Input, Plan, Ranking, Received, Reducer, Routes, Shortage,
-    Step, Stream, Top, Tuning, Worker, WorkerId,
-};
+use dataflow::{Event, Extreme, Flow, Input, Plan, Ranking, Reducer, Routes, Shortage, Step, Top, Tuning, Worker};
 use datafusion::common::ScalarValue;
 use datafusion::functions::string::repeat;
 use datafusion::logical_expr::Operator;
 use datafusion::physical_expr::ScalarFunctionExpr;
 use datafusion::physical_expr::expressions::{BinaryExpr, is_null, lit, not};
-use trace::{Column, Read, Schema, Time, Updates};
+use repr::{ArrangementId, Exchange, Frame, Received, Stream, Time, WorkerId};
+use trace::{Column, Read, Schema, Updates};
 
 const LEFT: ArrangementId = ArrangementId(1);
 const RIGHT: ArrangementId = ArrangementId(2);

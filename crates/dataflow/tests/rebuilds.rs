@@ -7,12 +7,13 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, Int64Array, StringArray};
 use arrow::datatypes::DataType;
 use dataflow::local::LocalExchange;
-use dataflow::{ArrangementId, Event, Input, Plan, Reducer, Routes, SpineId, Step, Worker, WorkerId};
+use dataflow::{Event, Input, Plan, Reducer, Routes, SpineId, Step, Worker};
 use datafusion::logical_expr::Operator;
 use datafusion::physical_expr::expressions::{BinaryExpr, lit};
 use rand::distr::{Alphanumeric, SampleString};
 use rand::prelude::*;
-use trace::{Batch, Column, Read, Schema, Time, Updates};
+use repr::{ArrangementId, Time, WorkerId};
+use trace::{Batch, Column, Read, Schema, Updates};
 
 const TABLE: ArrangementId = ArrangementId(1);
 const WORKERS: u32 = 4;

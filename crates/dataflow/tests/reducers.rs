@@ -8,9 +8,10 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, AsArray, Int64Array, StringArray};
 use arrow::datatypes::{DataType, Int64Type};
 use dataflow::local::LocalExchange;
-use dataflow::{ArrangementId, Input, Order, Plan, Ranking, Reducer, Routes, Step, Top, Worker, WorkerId};
+use dataflow::{Input, Order, Plan, Ranking, Reducer, Routes, Step, Top, Worker};
 use rand::prelude::*;
-use trace::{Column, Read, Schema, Time, Updates};
+use repr::{ArrangementId, Time, WorkerId};
+use trace::{Column, Read, Schema, Updates};
 
 const TABLE: ArrangementId = ArrangementId(1);
 const TICKS: u64 = 25;

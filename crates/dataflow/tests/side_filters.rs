@@ -6,10 +6,11 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, AsArray, Int64Array};
 use arrow::datatypes::{DataType, Int64Type};
 use dataflow::local::LocalCluster;
-use dataflow::{ArrangementId, Expression, Flow, Input, Plan};
+use dataflow::{Expression, Flow, Input, Plan};
 use datafusion::logical_expr::Operator;
 use datafusion::physical_expr::expressions::{BinaryExpr, lit};
-use trace::{Column, Schema, Time, Updates};
+use repr::{ArrangementId, Time};
+use trace::{Column, Schema, Updates};
 
 const LEFT: ArrangementId = ArrangementId(1);
 const RIGHT: ArrangementId = ArrangementId(2);

@@ -12,15 +12,16 @@ use arrow::array::{ArrayRef, AsArray, Int64Array, StringArray};
 use arrow::datatypes::{DataType, Int64Type};
 use dataflow::local::LocalExchange;
 use dataflow::{
-    ArrangementId, Event, Expression, Flow, Input, Order, Overflow, Plan, Ranking, Reducer, Routes, Shortage, Step,
-    StepMemory, Top, Tuning, Worker, WorkerId,
+    Event, Expression, Flow, Input, Order, Overflow, Plan, Ranking, Reducer, Routes, Shortage, Step, StepMemory, Top,
+    Tuning, Worker,
 };
 use datafusion::common::exec_err;
 use datafusion::functions::string::repeat;
 use datafusion::logical_expr::{ColumnarValue, ScalarUDF, Volatility, create_udf};
 use datafusion::physical_expr::ScalarFunctionExpr;
 use datafusion::physical_expr::expressions::lit;
-use trace::{Column, Read, Schema, Time, Updates};
+use repr::{ArrangementId, Time, WorkerId};
+use trace::{Column, Read, Schema, Updates};
 
 #[global_allocator]
 static ALLOCATOR: heap::Allocator = heap::Allocator;
@@ -284,7 +285,7 @@ fn a_view_is_blamed_for_the_memory_that_its_reducer_holds() {
     while !cluster.workers[0].shed(shortage, |_| None) {
         assert_eq!(cluster.step(), (1, 0), "the tick ended before the view was blamed");
     }
-    assert!(cluster.read(ranks).unwrap_err().starts_with(dataflow::OUT_OF_MEMORY));
+    assert!(cluster.read(ranks).unwrap_err().starts_with(repr::OUT_OF_MEMORY_MARK));
 }
 
 #[test]
@@ -383,7 +384,7 @@ fn a_view_is_blamed_for_many_small_arrangements_together() {
     assert!(!cluster.workers[0].shed(shortage, |id| Some(id.0)));
     assert!(cluster.workers[0].shed(shortage, |id| Some(u64::from(id == other))));
     cluster.tick(Vec::new());
-    assert!(cluster.read(levels[49]).unwrap_err().starts_with(dataflow::OUT_OF_MEMORY));
+    assert!(cluster.read(levels[49]).unwrap_err().starts_with(repr::OUT_OF_MEMORY_MARK));
     assert_eq!(cluster.read(other).unwrap().len(), 10_000);
     let stats = cluster.workers[0].stats();
     assert!(stats.iter().all(|stats| !levels.contains(&stats.id) || stats.spines.stored_updates == 0));
@@ -455,7 +456,7 @@ fn a_view_that_is_refused_memory_at_any_point_fails_alone_and_is_right_once_it_i
             break;
         }
         cluster.tick(Vec::new());
-        assert!(cluster.read(distinct).unwrap_err().starts_with(dataflow::OUT_OF_MEMORY), "after {grants}");
+        assert!(cluster.read(distinct).unwrap_err().starts_with(repr::OUT_OF_MEMORY_MARK), "after {grants}");
         cluster.tick(rows(LEFT, integers([LENGTHS[0]]), -1));
         cluster.time.0 += 600_000;
         cluster.catch_up();
@@ -508,7 +509,7 @@ fn a_view_that_has_been_built_again_can_be_read_though_it_lags_in_every_tick() {
         assert!(cluster.step().0 > 0);
     }
     write(&mut cluster);
-    assert!(cluster.read(slow).unwrap_err().starts_with(dataflow::OUT_OF_MEMORY));
+    assert!(cluster.read(slow).unwrap_err().starts_with(repr::OUT_OF_MEMORY_MARK));
 
     cluster.time.0 += 600_000;
     for count in 4..8 {

@@ -10,9 +10,8 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use dataflow::{ArrangementId, Exchange, Frame, Received, RoundId, Stream, WorkerId};
 use exchange::{Member, Mesh, Network, NetworkConfig, Port, Shape};
-use trace::{Generation, Time};
+use repr::{ArrangementId, Exchange, Frame, Generation, Received, RoundId, Stream, Time, WorkerId};
 
 const WARM_UP_STAGES: usize = 20;
 const TIMED_STAGES: usize = 100;

@@ -10,6 +10,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use repr::Generation;
 use rustls::pki_types::ServerName;
 use serde::{Deserialize, Serialize};
 use socket2::{SockRef, TcpKeepalive};
@@ -17,7 +18,6 @@ use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
 use tokio::time::timeout;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
-use trace::Generation;
 
 use crate::address::PEER_PORT_OFFSET;
 use crate::names::Names;
@@ -25,7 +25,7 @@ use crate::outbox::Writer;
 use crate::wire::{Message, Reader};
 use crate::{Address, Error};
 
-const PROTOCOL_VERSION: u32 = 7;
+const PROTOCOL_VERSION: u32 = 8;
 const MAX_HELLO_BYTES: usize = 4 << 10;
 const LISTEN_BACKLOG: u32 = 4096;
 const PIPE_BYTES: usize = 256 << 10;

@@ -4,7 +4,7 @@
 //! frames stay with the sender's credit and TCP. One made for an earlier generation is closed.
 
 use parking_lot::Mutex;
-use trace::Generation;
+use repr::Generation;
 
 use crate::connection::Connection;
 

@@ -10,7 +10,7 @@
 
 use std::ops::Range;
 
-use dataflow::WorkerId;
+use repr::WorkerId;
 
 use crate::Member;
 

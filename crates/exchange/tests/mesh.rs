@@ -5,12 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use dataflow::{ArrangementId, Exchange, Frame, Received, RoundId, Stream, WorkerId};
 use exchange::{Member, Mesh, Network, NetworkConfig, Port, Shape};
 use futures::future::{join_all, try_join_all};
+use repr::{ArrangementId, Exchange, Frame, Generation, Received, RoundId, Stream, Time, WorkerId};
 use tokio::sync::Notify;
 use tokio::time::timeout;
-use trace::{Generation, Time};
 
 const TIME_LIMIT: Duration = Duration::from_secs(50);
 

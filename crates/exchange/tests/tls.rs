@@ -6,9 +6,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use exchange::{Call, Error, Member, Mesh, Network, NetworkConfig, Tls};
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, IsCa, KeyPair};
+use repr::Generation;
 use rustls::server::WebPkiClientVerifier;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
-use trace::Generation;
 
 const ECHO: Call<Bytes, Bytes> = Call::bulk("echo");
 

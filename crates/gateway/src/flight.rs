@@ -2,6 +2,7 @@
 //!
 //! Every error's message starts with its status's name, since some clients raise one exception for several statuses.
 
+mod dispatch;
 mod flight_sql;
 mod get;
 mod inbox;
@@ -14,12 +15,10 @@ use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
 
-use arrow_flight::flight_service_server::{FlightService, FlightServiceServer};
-use arrow_flight::{
-    Action, ActionType, Criteria, Empty, FlightData, FlightDescriptor, FlightInfo, HandshakeRequest, HandshakeResponse,
-    PollInfo, PutResult, SchemaResult, Ticket,
-};
+use arrow_flight::flight_service_server::FlightServiceServer;
+use arrow_flight::{Action, FlightData, FlightDescriptor, FlightInfo, PutResult, Ticket};
 use axum::http;
+use dispatch::{Dispatch, unimplemented_call};
 use flight_sql::Call;
 use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt, TryStreamExt};
@@ -27,13 +26,13 @@ use inbox::{Inbox, Room};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::json;
+use session::Frontend;
+use session::access::{Caller, NOT_AUTHENTICATED, Purpose};
 use sql::{Error, Result, Rights, SqlState};
 use tonic::body::Body;
 use tonic::{Code, Request, Response, Status, Streaming};
 use tower::ServiceExt;
 
-use crate::Gateway;
-use crate::access::{Caller, NOT_AUTHENTICATED, Purpose};
 use crate::listener::{Guest, Socket};
 
 /// What a stream may send ahead of being read, which is also its most for each round trip.
@@ -55,7 +54,7 @@ type Answer<T> = std::result::Result<Response<T>, Status>;
 type Answers<T> = BoxStream<'static, std::result::Result<T, Status>>;
 
 struct Service {
-    gateway: Arc<Gateway>,
+    frontend: Arc<Frontend>,
     room: Room,
     /// For the parameters of users who may only read, who must not be able to hold up a write.
     readers_room: Room,
@@ -63,20 +62,20 @@ struct Service {
     numbers_turn: tokio::sync::Mutex<()>,
 }
 
-pub async fn serve(gateway: Arc<Gateway>, sockets: BoxStream<'static, Socket>) -> io::Result<()> {
-    let memory = gateway.node.memory();
+pub async fn serve(frontend: Arc<Frontend>, sockets: BoxStream<'static, Socket>) -> io::Result<()> {
+    let memory = frontend.node.memory();
     let window_bytes = memory.limit_bytes() / STREAM_WINDOWS_IN_MEMORY;
     let window_bytes = window_bytes.clamp(MIN_STREAM_WINDOW_BYTES, MAX_STREAM_WINDOW_BYTES);
     let lane_bytes = INBOX_BYTES.min(memory.limit_bytes() / 16) as usize;
     let [room, readers_room] = [lane_bytes, lane_bytes.min(flight_sql::MAX_PARAMETER_BYTES)]
         .map(|lane_bytes| Room::new(lane_bytes, window_bytes as usize, memory.clone()));
-    let server = FlightServiceServer::new(Service {
-        gateway: gateway.clone(),
+    let server = FlightServiceServer::new(Dispatch::new(Service {
+        frontend: frontend.clone(),
         room,
         readers_room,
         numbers_turn: Default::default(),
-    });
-    let service = tower::service_fn(move |request| admit(gateway.clone(), server.clone(), request));
+    }));
+    let service = tower::service_fn(move |request| admit(frontend.clone(), server.clone(), request));
     tonic::transport::Server::builder()
         .initial_stream_window_size(window_bytes as u32)
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
@@ -91,13 +90,13 @@ pub async fn serve(gateway: Arc<Gateway>, sockets: BoxStream<'static, Socket>) -
 
 /// Comes before any of a call is read, so that a stranger can't make the node hold a message.
 async fn admit(
-    gateway: Arc<Gateway>,
-    server: FlightServiceServer<Service>,
+    frontend: Arc<Frontend>,
+    server: FlightServiceServer<Dispatch>,
     mut request: http::Request<Body>,
 ) -> std::result::Result<http::Response<Body>, Infallible> {
     let authorization = request.headers().get(http::header::AUTHORIZATION).map(|value| value.as_bytes());
     let guest = request.extensions().get::<Arc<Guest>>().expect("every socket has a guest");
-    match gateway.access.admit(guest, authorization, Purpose::Data).await {
+    match frontend.access.admit(guest.as_ref(), authorization, Purpose::Data).await {
         Ok(caller) => {
             request.extensions_mut().insert(caller);
             server.oneshot(inbox::divert(request)).await
@@ -110,64 +109,21 @@ impl Service {
     /// The user that [`admit`] found, if it has `rights`.
     fn caller(&self, extensions: &tonic::Extensions, rights: Rights) -> std::result::Result<Caller, Status> {
         let caller = extensions.get::<Caller>().ok_or_else(|| status(Error::internal("a call was not admitted")))?;
-        self.gateway.access.require(caller, rights).map(|()| caller.clone()).map_err(status)
+        self.frontend.access.require(caller, rights).map(|()| caller.clone()).map_err(status)
     }
 
     fn call(&self, extensions: &tonic::Extensions) -> std::result::Result<Call, Status> {
-        Ok(Call::new(self.gateway.clone(), self.caller(extensions, Rights::Read)?))
+        Ok(Call::new(self.frontend.clone(), self.caller(extensions, Rights::Read)?))
     }
 
     fn room_for(&self, caller: &Caller) -> Room {
-        let may_write = self.gateway.access.require(caller, Rights::Write).is_ok();
+        let may_write = self.frontend.access.require(caller, Rights::Write).is_ok();
         let (room, rights) = if may_write { (&self.room, Rights::Write) } else { (&self.readers_room, Rights::Read) };
-        let (gateway, caller) = (self.gateway.clone(), caller.clone());
-        room.of_user(&caller.name).while_allowed(move || gateway.access.require(&caller, rights))
+        let (frontend, caller) = (self.frontend.clone(), caller.clone());
+        room.of_user(&caller.name).while_allowed(move || frontend.access.require(&caller, rights))
     }
 
-    async fn act(&self, caller: &Caller, action: Action) -> Result<serde_json::Value> {
-        #[derive(Deserialize)]
-        struct Producer {
-            producer: String,
-        }
-        let has_rows = action.r#type == "restore producers";
-        if has_rows || action.r#type == "reserve producers" {
-            let _turn = self.numbers_turn.lock().await;
-            return numbers::restore(&self.gateway, caller, &action.body, has_rows).await;
-        }
-        if action.r#type != "producer" {
-            return Err(invalid(format!(
-                "there is no action \"{}\"; there are \"producer\" and \"evicted\"",
-                action.r#type
-            )));
-        }
-        let Producer { producer } = from_json("the action's body", &action.body)?;
-        Ok(match node::request(self.gateway.node.last_saved(&caller.producer(&producer)?)).await? {
-            Some((seq, time)) => json!({ "seq": seq, "time": time.0 }),
-            None => json!({ "seq": 0 }),
-        })
-    }
-}
-
-#[tonic::async_trait]
-impl FlightService for Service {
-    type HandshakeStream = Answers<HandshakeResponse>;
-    type ListFlightsStream = Answers<FlightInfo>;
-    type DoGetStream = Answers<FlightData>;
-    type DoPutStream = Answers<PutResult>;
-    type DoExchangeStream = Answers<FlightData>;
-    type DoActionStream = Answers<arrow_flight::Result>;
-    type ListActionsStream = Answers<ActionType>;
-
-    async fn handshake(&self, request: Request<Streaming<HandshakeRequest>>) -> Answer<Self::HandshakeStream> {
-        let basic = request.metadata().get("authorization").and_then(|value| value.to_str().ok()?.split_once(' '));
-        let mut response = Response::new(stream::iter([Ok(HandshakeResponse::default())]).boxed());
-        if let Ok(bearer) = format!("Bearer {}", basic.map_or("anyone", |(_, token)| token)).parse() {
-            response.metadata_mut().insert("authorization", bearer);
-        }
-        Ok(response)
-    }
-
-    async fn do_put(&self, request: Request<Streaming<FlightData>>) -> Answer<Self::DoPutStream> {
+    async fn do_put(&self, request: Request<Streaming<FlightData>>) -> Answer<Answers<PutResult>> {
         let call = self.call(request.extensions())?;
         let mut input = Inbox::of(request.extensions(), self.room_for(&call.caller));
         answers(async_stream::try_stream! {
@@ -175,8 +131,8 @@ impl FlightService for Service {
             match first.flight_descriptor.as_ref().and_then(|descriptor| flight_sql::command(&descriptor.cmd)) {
                 Some(command) => yield call.put(command, first, input).await?,
                 None => {
-                    call.gateway.access.require(&call.caller, Rights::Write)?;
-                    for await acknowledgement in put::acknowledgements(call.gateway, call.caller, first, input) {
+                    call.frontend.access.require(&call.caller, Rights::Write)?;
+                    for await acknowledgement in put::acknowledgements(call.frontend, call.caller, first, input) {
                         yield acknowledgement?;
                     }
                 }
@@ -184,50 +140,36 @@ impl FlightService for Service {
         })
     }
 
-    async fn do_get(&self, request: Request<Ticket>) -> Answer<Self::DoGetStream> {
+    async fn do_get(&self, request: Request<Ticket>) -> Answer<Answers<FlightData>> {
         let (call, ticket) = (self.call(request.extensions())?, &request.get_ref().ticket);
         let answer = match flight_sql::command(ticket) {
             Some(command) => call.get(command).await,
             None => {
                 let guest = request.extensions().get::<Arc<Guest>>().expect("every socket has a guest");
-                get::answer(call.gateway, call.caller, guest.contact.clone(), ticket)
+                get::answer(call.frontend, call.caller, guest.contact.clone(), ticket)
             }
         };
         answers(answer.map_err(status)?)
     }
 
-    async fn do_action(&self, request: Request<Action>) -> Answer<Self::DoActionStream> {
+    async fn do_action(&self, request: Request<Action>) -> Answer<Answers<arrow_flight::Result>> {
         if let Some(command) = flight_sql::command(&request.get_ref().body) {
             let body = self.call(request.extensions())?.act(command).await.map_err(status)?;
             return answers(stream::iter(body.map(|body| Ok(arrow_flight::Result::new(body)))));
         }
         if request.get_ref().r#type == "evicted" {
-            let body = json!({ "evicted": self.gateway.node.evicted() });
+            let body = json!({ "evicted": self.frontend.node.evicted() });
             return answers(stream::iter([Ok(arrow_flight::Result::new(body.to_string()))]));
         }
         if request.get_ref().r#type == "dump producers" {
             self.caller(request.extensions(), Rights::Read)?;
             let _turn = self.numbers_turn.lock().await;
-            let numbers = numbers::dump(&self.gateway, &request.get_ref().body).await.map_err(status)?;
+            let numbers = numbers::dump(&self.frontend, &request.get_ref().body).await.map_err(status)?;
             return answers(stream::iter(numbers.map(|number| Ok(arrow_flight::Result::new(number.to_string())))));
         }
         let caller = self.caller(request.extensions(), Rights::Write)?;
         let body = self.act(&caller, request.into_inner()).await.map_err(status)?;
         answers(stream::iter([Ok(arrow_flight::Result::new(body.to_string()))]))
-    }
-
-    async fn list_actions(&self, _: Request<Empty>) -> Answer<Self::ListActionsStream> {
-        let actions = [
-            ("producer", "The number and time of the last saved batch of {\"producer\": name}"),
-            ("evicted", "The nodes that the cluster goes on without"),
-        ];
-        answers(stream::iter(
-            actions.map(|(name, what)| Ok(ActionType { r#type: name.into(), description: what.into() })),
-        ))
-    }
-
-    async fn list_flights(&self, _: Request<Criteria>) -> Answer<Self::ListFlightsStream> {
-        unimplemented_call("ListFlights")
     }
 
     async fn get_flight_info(&self, request: Request<FlightDescriptor>) -> Answer<FlightInfo> {
@@ -238,25 +180,32 @@ impl FlightService for Service {
         Ok(Response::new(info.with_descriptor(request.into_inner())))
     }
 
-    async fn poll_flight_info(&self, _: Request<FlightDescriptor>) -> Answer<PollInfo> {
-        unimplemented_call("PollFlightInfo")
-    }
-
-    async fn get_schema(&self, _: Request<FlightDescriptor>) -> Answer<SchemaResult> {
-        unimplemented_call("GetSchema")
-    }
-
-    async fn do_exchange(&self, _: Request<Streaming<FlightData>>) -> Answer<Self::DoExchangeStream> {
-        unimplemented_call("DoExchange")
+    async fn act(&self, caller: &Caller, action: Action) -> Result<serde_json::Value> {
+        #[derive(Deserialize)]
+        struct Producer {
+            producer: String,
+        }
+        let has_rows = action.r#type == "restore producers";
+        if has_rows || action.r#type == "reserve producers" {
+            let _turn = self.numbers_turn.lock().await;
+            return numbers::restore(&self.frontend, caller, &action.body, has_rows).await;
+        }
+        if action.r#type != "producer" {
+            return Err(invalid(format!(
+                "there is no action \"{}\"; there are \"producer\" and \"evicted\"",
+                action.r#type
+            )));
+        }
+        let Producer { producer } = from_json("the action's body", &action.body)?;
+        Ok(match node::request(self.frontend.node.last_saved(&caller.producer(&producer)?)).await? {
+            Some((seq, time)) => json!({ "seq": seq, "time": time.0 }),
+            None => json!({ "seq": 0 }),
+        })
     }
 }
 
 fn answers<T>(stream: impl Stream<Item = Result<T>> + Send + 'static) -> Answer<Answers<T>> {
     Ok(Response::new(stream.map_err(status).boxed()))
-}
-
-fn unimplemented_call<T>(name: &str) -> Answer<T> {
-    Err(Status::unimplemented(format!("UNIMPLEMENTED: {name} is not served; use DoPut, DoGet or DoAction")))
 }
 
 fn from_json<T: DeserializeOwned>(what: &str, bytes: &[u8]) -> Result<T> {

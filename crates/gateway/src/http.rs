@@ -25,11 +25,11 @@ use futures::stream::{self, BoxStream};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use serde_json::json;
+use session::Frontend;
+use session::access::{Caller, NOT_AUTHENTICATED, Purpose};
 use sql::{Error, Result, Rights, SqlState};
 use tower::Layer;
 
-use crate::Gateway;
-use crate::access::{Caller, NOT_AUTHENTICATED, Purpose};
 use crate::listener::{GREETING_TIME, Guest, Socket};
 use crate::postgres::{self, Reply};
 
@@ -50,11 +50,11 @@ struct Statements {
 }
 
 pub async fn serve(
-    gateway: Arc<Gateway>,
+    frontend: Arc<Frontend>,
     mut sockets: BoxStream<'static, Socket>,
     local_host: Option<String>,
 ) -> io::Result<()> {
-    let admitting = |purpose| middleware::from_fn_with_state((gateway.clone(), purpose), admit);
+    let admitting = |purpose| middleware::from_fn_with_state((frontend.clone(), purpose), admit);
     let acting = Router::new().route("/sql", post(run_sql)).route("/drain", post(drain));
     let watching = console::routes().route("/status", get(status)).route("/metrics", get(metrics));
     let router = (acting.route_layer(admitting(Purpose::Data)))
@@ -63,7 +63,7 @@ pub async fn serve(
         .route("/health", get(async || "alive\n"))
         .route("/ready", get(ready))
         .layer(DefaultBodyLimit::max(BODY_LIMIT_BYTES))
-        .with_state(gateway);
+        .with_state(frontend);
     let mut http = hyper::server::conn::http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(GREETING_TIME).max_buf_size(HEAD_LIMIT_BYTES);
     while let Some(socket) = sockets.next().await {
@@ -74,13 +74,13 @@ pub async fn serve(
 }
 
 async fn admit(
-    State((gateway, purpose)): State<(Arc<Gateway>, Purpose)>,
+    State((frontend, purpose)): State<(Arc<Frontend>, Purpose)>,
     Extension(guest): Extension<Arc<Guest>>,
     mut request: Request,
     next: Next,
 ) -> Response {
     let authorization = request.headers().get(header::AUTHORIZATION).map(|value| value.as_bytes());
-    match gateway.access.admit(&guest, authorization, purpose).await {
+    match frontend.access.admit(guest.as_ref(), authorization, purpose).await {
         Ok(caller) => {
             request.extensions_mut().insert(caller);
             next.run(request).await
@@ -123,12 +123,12 @@ fn status_code(error: &Error) -> StatusCode {
 
 /// Answers with a line of JSON for each [`Reply`], and one for an error. An error that comes first also sets the status.
 async fn run_sql(
-    State(gateway): State<Arc<Gateway>>,
+    State(frontend): State<Arc<Frontend>>,
     Extension(caller): Extension<Caller>,
     Extension(guest): Extension<Arc<Guest>>,
     Json(Statements { sql }): Json<Statements>,
 ) -> Response {
-    let mut replies = postgres::ask(gateway, caller, guest, sql).boxed().fuse();
+    let mut replies = postgres::ask(frontend, caller, guest, sql).boxed().fuse();
     let first = replies.next().await;
     let code = first.as_ref().and_then(|first| first.as_ref().err()).map_or(StatusCode::OK, status_code);
     let lines = stream::iter(first).chain(replies).map(line).ready_chunks(REPLIES_A_WRITE);
@@ -145,32 +145,36 @@ fn line(reply: Result<Reply>) -> String {
 }
 
 async fn drain(
-    State(gateway): State<Arc<Gateway>>,
+    State(frontend): State<Arc<Frontend>>,
     Extension(caller): Extension<Caller>,
     Json(Drain { node, force }): Json<Drain>,
 ) -> Response {
     let decided = async {
-        gateway.access.require(&caller, Rights::Administer)?;
+        frontend.access.require(&caller, Rights::Administer)?;
         let address = node.parse().map_err(|why| Error::new(SqlState::INVALID_PARAMETER_VALUE, format!("{why}")))?;
-        gateway
+        frontend
             .node
             .drain(address, force)
             .await
             .inspect(|()| tracing::info!(by = &*caller.name, node, "draining a node"))
     };
-    let answer = |()| Json(json!({ "draining": node, "generation": gateway.node.outline().generation }));
+    let answer = |()| Json(json!({ "draining": node, "generation": frontend.node.outline().generation }));
     decided.await.map(answer).map_or_else(refusal, IntoResponse::into_response)
 }
 
-async fn status(State(gateway): State<Arc<Gateway>>) -> Json<node::Status> {
-    Json(gateway.node.status().await)
+async fn status(State(frontend): State<Arc<Frontend>>) -> Json<node::Status> {
+    Json(frontend.node.status().await)
 }
 
-async fn metrics(State(gateway): State<Arc<Gateway>>) -> impl IntoResponse {
+async fn metrics(State(frontend): State<Arc<Frontend>>) -> impl IntoResponse {
     let content_type = [(header::CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")];
-    (content_type, metrics::render(&gateway).await)
+    (content_type, metrics::render(&frontend).await)
 }
 
-async fn ready(State(gateway): State<Arc<Gateway>>) -> (StatusCode, &'static str) {
-    if gateway.node.is_ready() { (StatusCode::OK, "ready\n") } else { (StatusCode::SERVICE_UNAVAILABLE, "not ready\n") }
+async fn ready(State(frontend): State<Arc<Frontend>>) -> (StatusCode, &'static str) {
+    if frontend.node.is_ready() {
+        (StatusCode::OK, "ready\n")
+    } else {
+        (StatusCode::SERVICE_UNAVAILABLE, "not ready\n")
+    }
 }

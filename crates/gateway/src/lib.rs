@@ -1,34 +1,25 @@
 //! A node's three ports for clients: Postgres, Arrow Flight and HTTP.
 //!
-//! All three check rights through [`access`], so a user may do the same on each. Nothing here keeps data: a request is
+//! All three check rights through [`session::access`], so a user may do the same on each. Nothing here keeps data: a request is
 //! turned into calls on the [`Node`], and every answer is streamed at the pace that its client reads.
 
-mod access;
-mod alter;
 mod credentials;
 mod flight;
 mod http;
-mod introspection;
 mod lanes;
 mod listener;
-mod memory;
-mod monitor;
 mod postgres;
-mod replaced;
-mod staged;
-mod transaction;
 
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub use access::ADMINISTRATOR;
 pub use credentials::{Credentials, NODE_NAME};
-use datafusion::execution::memory_pool::{MemoryConsumer, MemoryPool, MemoryReservation};
 use listener::Listener;
 use node::{Address, Node};
+pub use session::access::ADMINISTRATOR;
+use session::{Frontend, staged};
 use tokio::runtime::Handle;
-use tokio_util::task::AbortOnDropHandle;
 
 /// Values as PostgreSQL writes and reads them, for programs that keep them in files.
 pub mod text {
@@ -76,18 +67,6 @@ pub struct Ports {
     local_host: Option<String>,
 }
 
-/// What every connection shares.
-struct Gateway {
-    node: Node,
-    access: access::Access,
-    monitor: monitor::Monitor,
-    stagings: staged::Stagings,
-    session: sql::Session,
-    memory: Arc<dyn MemoryPool>,
-    limits: Limits,
-    sql_runtime: Handle,
-}
-
 impl Ports {
     /// Listens on `host`, at the ports of the node named `address`.
     pub async fn bind(host: &str, address: &Address, config: Config) -> io::Result<Self> {
@@ -108,64 +87,13 @@ impl Ports {
             [&mut self.postgres, &mut self.flight, &mut self.http].into_iter().for_each(|port| port.guard(&node));
         }
         let tls = |protocol| credentials.as_ref().map(|credentials| credentials.acceptor(protocol));
-        let memory: Arc<dyn MemoryPool> = Arc::new(memory::Pool::new(node.clone()));
-        sql::budget::share(memory.clone(), sql_runtime.metrics().num_workers());
-        let access = access::Access::new(node.clone(), credentials.as_ref());
-        let session = sql::Session::default();
-        let (monitor, local_host) = (monitor::Monitor::new(node.clone()), self.local_host);
-        let stagings = staged::Stagings::default();
-        let gateway = Arc::new(Gateway { node, access, monitor, stagings, session, memory, limits, sql_runtime });
+        let administrator = credentials.as_ref().map(|credentials| credentials.administrator.clone());
+        let frontend = Arc::new(Frontend::new(node, administrator, limits.query_time, sql_runtime));
         tokio::select! {
-            never = postgres::serve(gateway.clone(), self.postgres, tls("postgresql")) => match never {},
-            never = staged::sweep(gateway.clone()) => match never {},
-            outcome = flight::serve(gateway.clone(), self.flight.sockets(tls("h2"))) => outcome,
-            outcome = http::serve(gateway, self.http.sockets(tls("http/1.1")), local_host) => outcome,
+            never = postgres::serve(frontend.clone(), self.postgres, limits.connections, tls("postgresql")) => match never {},
+            never = staged::sweep(frontend.clone()) => match never {},
+            outcome = flight::serve(frontend.clone(), self.flight.sockets(tls("h2"))) => outcome,
+            outcome = http::serve(frontend, self.http.sockets(tls("http/1.1")), self.local_host) => outcome,
         }
     }
-}
-
-impl Gateway {
-    /// Runs `work` where SQL is run, within a budget that ends at the limit on a query's time. Dropping the future stops it.
-    fn spawn_sql<T: Send + 'static, F: Future<Output = sql::Result<T>> + Send + 'static>(
-        &self,
-        work: F,
-    ) -> impl Future<Output = sql::Result<T>> + use<T, F> {
-        let (budget, stop) = sql::budget::Budget::until_dropped();
-        let task = self.sql_runtime.spawn(budget.for_at_most(self.limits.query_time).govern(work));
-        let task = AbortOnDropHandle::new(task);
-        async move {
-            let _stop = stop;
-            task.await.map_err(sql::Error::internal)?
-        }
-    }
-
-    /// Sets aside what parsing and planning `text` will take. Short statements are free, so that a way out always is.
-    fn memory_for(&self, text: &str) -> sql::Result<MemoryReservation> {
-        const FREE_BYTES: usize = 2 << 10;
-        const BYTES_PER_SEPARATOR: usize = 1000;
-        const COPIES_OF_TEXT: usize = 8;
-        if text.len() <= FREE_BYTES {
-            return self.charge(0);
-        }
-        let unquoted = text.split('\'').step_by(2).flat_map(str::bytes);
-        let separators = unquoted.filter(|byte| !byte.is_ascii_alphanumeric()).count();
-        self.charge(separators * BYTES_PER_SEPARATOR + text.len() * COPIES_OF_TEXT)
-    }
-
-    fn charge(&self, bytes: usize) -> sql::Result<MemoryReservation> {
-        let reservation = MemoryConsumer::new("statement").register(&self.memory);
-        if bytes > 0 {
-            reservation.try_grow(bytes).map_err(|_| {
-                sql::Error::new(sql::SqlState::OUT_OF_MEMORY, "the statement is too long for this node's memory")
-                    .with_hint("Send many rows with COPY or through Flight, and close statements that are not needed.")
-            })?;
-        }
-        Ok(reservation)
-    }
-}
-
-/// The error of a statement that ran past `limit`.
-fn timed_out(limit: Duration) -> sql::Error {
-    sql::Error::new(sql::SqlState::QUERY_CANCELED, "canceling statement due to statement timeout")
-        .with_detail(format!("The limit is {limit:?}."))
 }

@@ -20,6 +20,7 @@ use futures::stream::{self, BoxStream, StreamExt};
 pub use guest::Guest;
 use guest::{TimeLimit, Watched};
 use node::Node;
+use session::access::Client;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite, DuplexStream, ReadBuf};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};

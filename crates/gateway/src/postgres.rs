@@ -1,7 +1,7 @@
 //! The Postgres port.
 //!
 //! [`startup`] lets a client in. Its [`connection`] then turns the simple and extended protocols into statements,
-//! [`execute`] runs each within a [`transaction`](crate::transaction), and [`rows`] streams what they answer.
+//! [`execute`] runs each within a [`transaction`](session::transaction), and [`rows`] streams what they answer.
 
 mod alter;
 mod connection;
@@ -24,11 +24,10 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 pub use inner_client::{Reply, ask};
-pub use settings::SERVER_VERSION;
+use session::Frontend;
 use tokio::sync::Semaphore;
 use tokio_rustls::TlsAcceptor;
 
-use crate::Gateway;
 use crate::lanes::Lanes;
 use crate::listener::Listener;
 
@@ -37,20 +36,27 @@ pub const SPARE_CONNECTIONS: usize = 64;
 
 /// What the port's connections share.
 struct Port {
-    gateway: Arc<Gateway>,
+    frontend: Arc<Frontend>,
     tls: Option<TlsAcceptor>,
+    max_connections: usize,
     places: Semaphore,
     /// For all long messages that are arriving, and not yet charged for.
     lanes: Lanes,
     cancellers: interrupt::Cancellers,
 }
 
-pub async fn serve(gateway: Arc<Gateway>, mut listener: Listener, tls: Option<TlsAcceptor>) -> Infallible {
-    let places = Semaphore::new(gateway.limits.connections);
-    let lanes = Lanes::new(gateway.node.memory().limit_bytes() as usize / 8);
-    let port = Arc::new(Port { gateway, tls, places, lanes, cancellers: interrupt::Cancellers::default() });
+pub async fn serve(
+    frontend: Arc<Frontend>,
+    mut listener: Listener,
+    max_connections: usize,
+    tls: Option<TlsAcceptor>,
+) -> Infallible {
+    let places = Semaphore::new(max_connections);
+    let lanes = Lanes::new(frontend.node.memory().limit_bytes() as usize / 8);
+    let port =
+        Arc::new(Port { frontend, tls, max_connections, places, lanes, cancellers: interrupt::Cancellers::default() });
     loop {
         let socket = listener.accept().await;
-        port.gateway.sql_runtime.spawn(node::request(startup::serve(port.clone(), socket)));
+        port.frontend.sql_runtime.spawn(node::request(startup::serve(port.clone(), socket)));
     }
 }

@@ -12,9 +12,9 @@ use std::path::Path;
 use std::sync::OnceLock;
 use std::time::{Duration, SystemTime};
 
-use dataflow::ArrangementId;
 use parking_lot::RwLock;
-use sql::{Catalog, RelationId};
+use repr::{ArrangementId, RelationId};
+use sql::Catalog;
 
 const FILE_NAME: &str = "blamed-views";
 /// A record is a relation's id and the time in seconds, as little-endian words.

@@ -6,14 +6,14 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use control::{Checkpoints, Control, Topology, NodeId, Pressure, Headroom};
+use control::{Checkpoints, Control, Headroom, NodeId, Pressure, Topology};
 use parking_lot::Mutex;
+use repr::{HashRanges, Time};
 use sql::{Catalog, Result};
 use tokio::sync::watch;
-use trace::{HashRanges, Time};
 
+use crate::deadline::Pulse;
 use crate::errors::{from_control, unavailable};
-use crate::time_limit::Pulse;
 
 const OUTLOOK_PERIOD: Duration = Duration::from_millis(200);
 
@@ -64,7 +64,8 @@ impl LocalTopology {
     pub fn new(topology: Arc<Topology>, me: NodeId) -> Self {
         let mut owned = vec![Vec::new(); topology.members.len()];
         topology.shards.iter().for_each(|shard| owned[shard.owner.node.index()].push(shard.range));
-        let nodes_on_machine = topology.members.iter().filter(|member| member.machine == topology.member(me).machine).count();
+        let nodes_on_machine =
+            topology.members.iter().filter(|member| member.machine == topology.member(me).machine).count();
         Self { topology, me, nodes_on_machine, owned: owned.into_iter().map(HashRanges::from).collect() }
     }
 

@@ -3,8 +3,8 @@
 use std::fmt::Display;
 
 use control::Resource;
+use repr::Time;
 use sql::{Error, SqlState};
-use trace::Time;
 
 /// A failure is being handled. A statement that fails so took no effect; a producer's batch is in doubt.
 pub const UNAVAILABLE: SqlState = SqlState::CANNOT_CONNECT_NOW;

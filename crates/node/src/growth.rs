@@ -6,7 +6,8 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use dataflow::{ArrangementId, Worker};
+use dataflow::Worker;
+use repr::ArrangementId;
 
 use crate::memory::{Mark, Memory};
 

@@ -111,7 +111,8 @@ impl History {
     pub fn enter(&mut self, topology: &Topology) {
         self.generation_updates = 0;
         // Only an eviction's cause names an absent node. Their number also grows for a node that was itself away.
-        let lost_a_node = topology.absent.iter().any(|member| topology.cause.starts_with(&format!("{} ", member.address)));
+        let lost_a_node =
+            topology.absent.iter().any(|member| topology.cause.starts_with(&format!("{} ", member.address)));
         let severity = if lost_a_node { Severity::Critical } else { Severity::Notice };
         self.note(severity, format!("Generation {}: {}", topology.generation, topology.cause));
     }

@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use arrow::util::display::{ArrayFormatter, FormatOptions};
-use dataflow::{ArrangementId, Reader};
+use dataflow::Reader;
+use repr::ArrangementId;
 use serde::{Deserialize, Serialize};
 
 use crate::core::blocking;
@@ -48,10 +49,9 @@ impl Parts {
     pub(crate) async fn hot_keys(&self) -> BTreeMap<ArrangementId, HotKeysStatus> {
         let (catalog, worker) = {
             let progress = self.core.progress.borrow();
-            let own = progress
-                .local_topology
-                .as_ref()
-                .and_then(|local_topology| local_topology.topology.shards.iter().find(|s| s.owner.node == local_topology.me));
+            let own = progress.local_topology.as_ref().and_then(|local_topology| {
+                local_topology.topology.shards.iter().find(|s| s.owner.node == local_topology.me)
+            });
             (progress.catalog.clone(), own.map_or(0, |shard| shard.owner.worker as usize))
         };
         let spread = self.workers.ask(worker, |worker_state| spread(worker_state)).await;

@@ -5,15 +5,15 @@
 //! cluster waits through a failure for under 15 s, and then fails with [`UNAVAILABLE`].
 
 mod blame;
-mod replicas;
 mod core;
+mod deadline;
 mod errors;
 mod growth;
 mod history;
 mod hot_keys;
 mod memory;
-mod time_limit;
 mod read;
+mod replicas;
 mod start;
 mod status;
 mod system;
@@ -32,15 +32,15 @@ use sql::{Altered, Catalog, Relation, Result};
 
 pub use crate::core::in_place;
 pub use dataflow::panic_is_contained;
+pub use deadline::{next_request, request, streamed_request};
 pub use errors::{NEEDS_LOCK, OUT_OF_RANGE, OUT_OF_SEQUENCE, SUPERSEDED, UNAVAILABLE};
 pub use exchange::{Address, Tls};
 pub use history::{Event, Sample, Severity};
 pub use hot_keys::{HotKeyStatus, HotKeysStatus};
 pub use memory::{Mark, Memory};
-pub use time_limit::{next_request, request, streamed_request};
 pub use read::{Change, Contact, Reading, Start, Subscribe};
+pub use repr::Time;
 pub use status::{ArrangementStatus, NodeStatus, Status, WorkerStatus};
-pub use trace::Time;
 pub use write::{Ack, Lock, Permission, Producer, Receipt, SHARED_PRODUCER_PREFIX};
 
 use crate::core::Progress;
@@ -229,7 +229,7 @@ impl Node {
     }
 
     /// Whether a transaction's lock holds back writes to `table`.
-    pub fn is_locked(&self, table: sql::RelationId) -> bool {
+    pub fn is_locked(&self, table: repr::RelationId) -> bool {
         self.0.ingest.admission.lock().is_locked(table)
     }
 
@@ -297,7 +297,12 @@ impl Node {
     /// Those of the members, in the same order on each. There are none while this node is in no generation.
     pub fn member_incarnations(&self) -> Vec<u64> {
         let progress = self.0.core.progress.borrow();
-        progress.local_topology.iter().flat_map(|local_topology| &local_topology.topology.members).map(|member| member.incarnation.0).collect()
+        progress
+            .local_topology
+            .iter()
+            .flat_map(|local_topology| &local_topology.topology.members)
+            .map(|member| member.incarnation.0)
+            .collect()
     }
 
     /// The nodes that this node's latest generation goes on without. It answers at once, even during a recovery.

@@ -10,16 +10,16 @@ use sql::{Error, Result, SqlState};
 use store::{Folder, Store};
 use tokio::sync::mpsc;
 
-use crate::replicas::Replication;
 use crate::core::{Core, blocking};
 use crate::history::History;
 use crate::memory::Memory;
 use crate::read::Serving;
+use crate::replicas::Replication;
 use crate::status::Meters;
 use crate::tick::{Report, Shell};
 use crate::workers::Workers;
 use crate::write::Ingest;
-use crate::{Config, blame, copies, history, status, system};
+use crate::{Config, blame, history, replicas, status, system};
 
 const SYSTEM_ERROR: SqlState = SqlState::new(b"58000");
 

@@ -5,14 +5,14 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use control::{Topology, Incarnation, Measurements, Member, NodeId, Outlook, Remedy, Shard, Straggler};
-use dataflow::{ArrangementId, Reader};
+use control::{Incarnation, Measurements, Member, NodeId, Outlook, Remedy, Shard, Straggler, Topology};
+use dataflow::Reader;
 use exchange::{Call, Survey, Traffic};
 use futures::future::join_all;
 use parking_lot::Mutex;
+use repr::{ArrangementId, Time};
 use serde::{Deserialize, Serialize};
 use sql::{Catalog, Relation};
-use trace::Time;
 
 use crate::core::{Progress, blocking};
 use crate::hot_keys::HotKeysStatus;
@@ -232,7 +232,9 @@ impl Parts {
         let Meters { answers, late, .. } = &self.meters;
         if !late.lock().contains(&worker) {
             let catalog = self.core.progress.borrow().catalog.clone();
-            let answer = self.workers.ask(worker, move |worker_state| (worker_status(worker_state, &catalog), views_with_errors(worker_state)));
+            let answer = self.workers.ask(worker, move |worker_state| {
+                (worker_status(worker_state, &catalog), views_with_errors(worker_state))
+            });
             if let Ok((status, views)) = tokio::time::timeout(MAX_WORKER_WAIT, answer).await {
                 let status = with_errors_of_rows(status, views).await;
                 answers.lock().insert(worker, status.clone());
@@ -300,8 +302,9 @@ impl Parts {
         let is_replaced = |node: NodeId| {
             answers[node.index()].as_ref().is_some_and(|(answered, _)| *answered != topology.member(node).incarnation)
         };
-        let is_short =
-            |shard: &&Shard| topology.is_short_of_copies(shard) || shard.copies.iter().any(|copy| is_replaced(copy.node));
+        let is_short = |shard: &&Shard| {
+            topology.is_short_of_copies(shard) || shard.copies.iter().any(|copy| is_replaced(copy.node))
+        };
         if topology.nodes().any(is_replaced) {
             outline.shards_short_of_copies = topology.shards.iter().filter(is_short).count();
         }
@@ -393,7 +396,7 @@ fn worker_status(worker_state: &WorkerState, catalog: &Catalog) -> WorkerStatus 
         negative_updates: stats.spines.negative_updates as u64,
         negative_rows: stats.spines.negative_rows as u64,
         batches: stats.spines.batches,
-        trailing: stats.trailing,
+        trailing: stats.lagging,
         built_share: stats.built_share,
         built_at: stats.built_at.0,
         hot_keys: stats.hot_keys,

@@ -9,11 +9,11 @@ use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use dataflow::{ArrangementId, Event, Overflow, Plan, Reader, Recomputation, Shortage, Step, Tuning, Worker};
+use dataflow::{Event, Overflow, Plan, Reader, Recomputation, Shortage, Step, Tuning, Worker};
 use parking_lot::Mutex;
-use sql::RelationId;
+use repr::{ArrangementId, Generation, RelationId, Time};
 use tokio::sync::{Notify, oneshot};
-use trace::{Generation, CompactionMode, Time, Unreadable};
+use trace::{CompactionMode, Unreadable};
 
 use crate::blame::Causes;
 use crate::growth::Growth;
@@ -217,7 +217,9 @@ impl Workers {
         through: Time,
     ) -> impl Future<Output = Option<Reader>> + use<> {
         let (reply, answer) = oneshot::channel();
-        self.tell(worker, move |worker_state| worker_state.readers.push(WaitingReader { generation, arrangement, through, reply }));
+        self.tell(worker, move |worker_state| {
+            worker_state.readers.push(WaitingReader { generation, arrangement, through, reply })
+        });
         async { answer.await.ok() }
     }
 }
@@ -233,7 +235,11 @@ impl WorkerState {
             self.overflow = Overflow::default();
         }
         if !is_full {
-            self.worker.set_compaction_mode(if memory.is_past(Mark::Tidy) { CompactionMode::Memory } else { CompactionMode::Time });
+            self.worker.set_compaction_mode(if memory.is_past(Mark::Tidy) {
+                CompactionMode::Memory
+            } else {
+                CompactionMode::Time
+            });
         } else {
             self.worker.set_compaction_mode(CompactionMode::LastBytes);
             let (limit_bytes, workers) = (memory.limit_bytes() as usize, overflow_bytes.len());
@@ -342,7 +348,9 @@ async fn run(
         }
         worker_state.answer_readers();
         before_step(&mut worker_state);
-        let step = worker_state.unless_unreadable(|worker_state| turns::in_turn(&memory, || worker_state.worker.step())).unwrap_or(Step::Idle);
+        let step = worker_state
+            .unless_unreadable(|worker_state| turns::in_turn(&memory, || worker_state.worker.step()))
+            .unwrap_or(Step::Idle);
         sql::under_way::set(None);
         while let Some(event) = worker_state.worker.poll() {
             if matches!(event, Event::Loaded) {

@@ -37,16 +37,16 @@ use std::sync::Arc;
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use datafusion::common::ScalarValue;
 use datafusion::execution::SessionState;
-use trace::Time;
+use repr::{RelationId, Time};
 
 pub use environment::{Environment, OwnRules};
 pub use query::QueryClauses;
 pub use write::BoundWrite;
 
-use crate::budget::{self, too_complex};
+use crate::budget::{self};
 use crate::logical_plan::{Branch, Ids, Order, Tree};
 use crate::scalar::{Column, Scalar};
-use crate::{Catalog, Error, RelationId, Result, SqlState, ast};
+use crate::{Catalog, Error, Result, SqlState, ast};
 use scope::Scope;
 
 /// Bounds on what one statement may ask of the planner's stack and memory.
@@ -144,7 +144,7 @@ impl<'a> Binder<'a> {
     fn nested<T>(&mut self, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
         budget::step();
         if self.depth >= MAX_DEPTH || self.ids.used() > MAX_COLUMNS {
-            return Err(too_complex());
+            return Err(Error::too_complex());
         }
         self.depth += 1;
         let bound = bind(self);
@@ -164,7 +164,7 @@ impl<'a> Binder<'a> {
 
     fn within_limits(&self, scalar: Scalar) -> Result<Scalar> {
         let Extent { calls, depth } = self.extent(&scalar);
-        if calls > MAX_EXTENT.calls || depth > MAX_EXTENT.depth { Err(too_complex()) } else { Ok(scalar) }
+        if calls > MAX_EXTENT.calls || depth > MAX_EXTENT.depth { Err(Error::too_complex()) } else { Ok(scalar) }
     }
 
     /// A column that holds `scalar`: its own if it is one of `available`, or else a new one, defined in `computed`.
@@ -206,7 +206,7 @@ impl Bound {
 
 /// Some constructs copy the tree below them, so that a short statement could make a huge one.
 fn check_size(tree: &Tree) -> Result<()> {
-    if tree.operators().len() > MAX_OPERATORS { Err(too_complex()) } else { Ok(()) }
+    if tree.operators().len() > MAX_OPERATORS { Err(Error::too_complex()) } else { Ok(()) }
 }
 
 fn syntax(message: impl Into<String>) -> Error {

@@ -26,7 +26,7 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 
 pub use memory::{Kept, RUNNING_WORK, measured, received, refusable};
 pub(crate) use memory::{metered, metered_rows};
-pub use planning::{Planning, STACK_BYTES, after_slow_step, step, too_complex};
+pub use planning::{Planning, STACK_BYTES, after_slow_step, step};
 pub(crate) use planning::{give_up, is_replaying, steps_taken};
 
 use crate::{Error, Result, SqlState};

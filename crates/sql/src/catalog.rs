@@ -17,12 +17,12 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::Arc;
 
 use dataflow::Plan;
+use repr::{RelationId, Time};
 use serde::{Deserialize, Serialize};
-use trace::Time;
 
 pub use deferred::{Applied, Change, Created, Deferred, Staging};
 pub(crate) use relation::Rule;
-pub use relation::{Kind, Layout, Relation, RelationId};
+pub use relation::{Kind, Layout, Relation};
 
 use crate::budget::{self, Planning};
 use crate::lowering::Offer;

@@ -18,9 +18,10 @@ use arrow::datatypes::{
 };
 use arrow::util::display::array_value_to_string;
 use datafusion::common::ScalarValue;
+use repr::Time;
 pub use row_size::MAX_ROW_BYTES;
 pub use size::spelled_out_bytes;
-use trace::{Time, Updates};
+use trace::Updates;
 
 use crate::kernel::{STRICT, convert, storable};
 use crate::scalar::{Evaluator, Scalar, build};

@@ -6,15 +6,14 @@
 //! means the same in a view as in a one-off `SELECT`:
 //!
 //! ```text
-//! text ─▶ statement ─▶ bind ─▶ tree ─┬─▶ maintain ─▶ arrangements, for the workers
-//!                                    └─▶ session  ─▶ scans, and a plan for DataFusion
+//! text ─▶ statement ─▶ bind ─▶ logical_plan ─┬─▶ lowering ─▶ arrangements, for the workers
+//!                                            └─▶ session  ─▶ scans, and a plan for DataFusion
 //! ```
 
 mod bind;
 pub mod budget;
 mod catalog;
 mod check;
-mod error;
 mod evaluator;
 mod identity;
 mod kernel;
@@ -27,17 +26,18 @@ mod session;
 mod statement;
 mod types;
 pub mod under_way;
+pub mod visit;
 
 pub use bind::{Environment, OwnRules};
 pub use catalog::{
-    Altered, Applied, Catalog, Change, Created, Deferred, Kind, Layout, Relation, RelationId, Rights, Staging, User,
+    Altered, Applied, Catalog, Change, Created, Deferred, Kind, Layout, Relation, Rights, Staging, User,
 };
 pub use check::spelled_out_bytes;
 pub use check::{MAX_ROW_BYTES, can_be_stored, require_whole_microseconds};
-pub use error::{Error, Result, SqlState};
 pub use evaluator::evaluator_id;
 pub use identity::Identity;
 pub use kernel::{Syntax, convert, text_bytes};
+pub use repr::{Error, Result, SqlState};
 pub use scan::{Scan, SignedStream, Source};
 pub use session::{Changes, Prepared, RowStream, Session, answer};
 pub use statement::{Alter, CopyFrom, CopyOptions, CopyTo, Moment, Query, Statement, Subscribe, Verb, Write, parse};

@@ -14,7 +14,7 @@ mod temporal;
 mod threshold;
 mod window;
 
-use dataflow::{Flow, Origin as Stored, Plan, PlanError, Reducer};
+use dataflow::{Flow, Origin as Stored, Plan, Reducer};
 use datafusion::common::ScalarValue;
 
 pub use sharing::Offer;
@@ -141,13 +141,4 @@ fn constant(columns: &[Column], rows: &[Vec<ScalarValue>]) -> Result<Flow> {
 
 fn unmaintainable(construct: impl std::fmt::Display) -> Error {
     Error::new(SqlState::FEATURE_NOT_SUPPORTED, format!("{construct} is not supported in a materialized view"))
-}
-
-impl From<PlanError> for Error {
-    fn from(error: PlanError) -> Self {
-        match error {
-            PlanError::TooHeavy => crate::budget::too_complex().with_detail("Its plan is too large."),
-            PlanError::Invalid(_) => Self::new(SqlState::FEATURE_NOT_SUPPORTED, error.to_string()),
-        }
-    }
 }

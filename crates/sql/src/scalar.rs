@@ -123,7 +123,7 @@ impl Scalar {
         let depth = 1 + args.iter().map(|arg| size(arg).0).max().unwrap_or(0);
         let parts = args.iter().map(|arg| size(arg).1).fold(1, u32::saturating_add);
         if depth > MAX_DEPTH || parts > MAX_PARTS {
-            budget::give_up(budget::too_complex());
+            budget::give_up(crate::Error::too_complex());
         }
         Self::Call(Arc::new(Call { depth, parts, op, args, data_type }))
     }

@@ -8,18 +8,17 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch};
 use arrow::compute::filter_record_batch;
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
-use dataflow::ArrangementId;
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::Operator;
 use futures::stream::BoxStream;
+use repr::{ArrangementId, RelationId, Time};
 use serde::{Deserialize, Serialize};
-use trace::Time;
 
 use crate::budget::{Planning, refusable};
 use crate::check::diff_field;
 use crate::logical_plan::with_used;
 use crate::scalar::{Column, Columns, Evaluator, Op, Scalar, build, schema_of};
-use crate::{Catalog, Error, Kind, Layout, Relation, RelationId, Result, SqlState};
+use crate::{Catalog, Error, Kind, Layout, Relation, Result, SqlState};
 
 /// With more keys than this, a scan reads everything.
 const MAX_KEYS: usize = 100_000;

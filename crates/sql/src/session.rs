@@ -27,7 +27,7 @@ use datafusion::logical_expr::LogicalPlan;
 use datafusion::prelude::SessionConfig;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryFutureExt, TryStreamExt};
-use trace::Time;
+use repr::Time;
 
 use crate::bind::{Binder, Bound, BoundWrite, QueryClauses};
 use crate::budget::{self, Kept, Planning};

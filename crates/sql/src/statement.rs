@@ -17,8 +17,8 @@ use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::Parser;
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 pub use producer::DropProducer;
+use repr::Time;
 pub use spelling::{printable, quote_identifier, quote_literal, with_name};
-use trace::Time;
 pub use user::{Password, UserAction, UserChange};
 
 use crate::budget::{self, Planning};

@@ -2,7 +2,7 @@
 
 use std::cell::Cell;
 
-use crate::RelationId;
+use repr::RelationId;
 
 thread_local! {
     // It is constant and has no destructor, so a signal handler may read it.

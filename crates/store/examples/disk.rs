@@ -9,8 +9,8 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use repr::{Generation, HashRange, HashRanges, Time};
 use store::{Description, Entry, Page, Part, Result, SnapshotId, Store, TickRecord};
-use trace::{Generation, HashRange, HashRanges, Time};
 
 const GENERATION: Generation = Generation(1);
 const SHARDS: usize = 3;

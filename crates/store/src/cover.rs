@@ -5,8 +5,8 @@
 
 use std::collections::BTreeSet;
 
+use repr::{HashRange, Time};
 use serde::{Deserialize, Serialize};
-use trace::{HashRange, Time};
 
 /// A store has every update in `range` with a time in (`after`, `through`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

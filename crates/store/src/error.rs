@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::{fmt, io};
 
-use trace::{Generation, HashRanges, Time};
+use repr::{Generation, HashRanges, Time};
 
 use crate::Gap;
 

@@ -7,8 +7,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use repr::{Generation, HashRange, HashRanges, Lineage, Stamp, Time};
 use serde::{Deserialize, Serialize};
-use trace::{Generation, HashRange, HashRanges, Lineage, Stamp, Time};
 
 use crate::cover::{Holding, cut};
 use crate::error::{Damage, Error, Harm, Result};

@@ -9,8 +9,8 @@ use std::fs::File;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use repr::{Generation, HashRange, HashRanges, Stamp, Time};
 use serde::{Deserialize, Serialize};
-use trace::{Generation, HashRange, HashRanges, Stamp, Time};
 
 use crate::disk::{self, Hint};
 use crate::error::{Damage, Harm, Result};

@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use repr::{HashRange, HashRanges, Time};
 use serde::{Deserialize, Serialize};
-use trace::{HashRange, HashRanges, Time};
 
 use crate::Store;
 use crate::disk::Hint;

@@ -23,9 +23,9 @@ use std::sync::atomic::{AtomicBool, AtomicI32, Ordering};
 use bytes::{Buf, BufMut, Bytes};
 use crc_fast::crc32_iscsi as checksum;
 use parking_lot::RwLock;
+use repr::Stamp;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use trace::Stamp;
 
 use crate::disk::{self, Hint};
 use crate::error::{Result, during};

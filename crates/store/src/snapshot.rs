@@ -13,8 +13,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use repr::{Generation, HashRange, Stamp, Time};
 use serde::{Deserialize, Serialize};
-use trace::{ChunkSummary, Generation, HashRange, Stamp, Time};
+use trace::ChunkSummary;
 
 use crate::error::{Damage, Harm, Result};
 use crate::index::{Kind, Listing, Origin};

@@ -1,6 +1,6 @@
 //! The algebra of what a file holds: rectangles of key hashes and times.
 
-use trace::{HashRange, HashRanges, Time};
+use repr::{HashRange, HashRanges, Time};
 
 use crate::error::{Damage, Harm};
 use crate::record::RecordFile;

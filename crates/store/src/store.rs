@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
-use trace::{Generation, HashRange, HashRanges, Lineage, Stamp, Time};
+use repr::{Generation, HashRange, HashRanges, Lineage, Stamp, Time};
 
 use crate::chain::Snapshot;
 use crate::cover::{Gap, Holding};

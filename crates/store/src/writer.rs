@@ -8,7 +8,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use trace::Stamp;
+use repr::Stamp;
 
 use crate::Store;
 use crate::disk::{self, Hint};

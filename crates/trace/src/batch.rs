@@ -7,8 +7,9 @@
 
 use crate::hash::Row;
 use crate::run::Run;
-use crate::{Chunk, Cursor, Error, HashRange, Merge, Read, Result, Schema, Snapshot, Time, Updates, sort};
+use crate::{Chunk, Cursor, Error, Merge, Read, Result, Schema, Snapshot, Updates, sort};
 use bytes::Bytes;
+use repr::{HashRange, Time};
 
 /// Sorted, consolidated updates. Cheap to clone.
 #[derive(Clone, Debug)]

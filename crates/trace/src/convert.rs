@@ -237,7 +237,7 @@ pub(crate) fn export(
     };
     let reader = Reader { rows, order, first: schema.time_lane(), nulls: None };
     let times = match rows.lane(schema.time_lane()).first() {
-        Some(&time) if !rows.varies(schema.time_lane()) => Times::One(crate::Time(time)),
+        Some(&time) if !rows.varies(schema.time_lane()) => Times::One(repr::Time(time)),
         _ => Times::Each(reader.values(0, |[time]| time)),
     };
     Ok(Updates { columns, times, diffs: reader.values(1, |[diff]| diff as i64) })

@@ -3,9 +3,11 @@
 //! Between steps, `merged` holds exactly the updates before some row and time, and the sweep holds the rest. A reader therefore
 //! sees each update once, and consumed chunks are freed at once. Fuel counts input, and a step may end inside a key.
 
+use repr::Time;
+
 use crate::run::Run;
 use crate::sweep::Sweep;
-use crate::{Batch, Read, Schema, Time};
+use crate::{Batch, Read, Schema};
 
 /// An amount of merging, in input updates. 50,000 is about a millisecond.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

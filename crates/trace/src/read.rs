@@ -1,6 +1,8 @@
 //! What a reader asks for: which times, which key hashes and which columns.
 
-use crate::{Chunk, HashRanges, Time};
+use repr::{HashRanges, Time};
+
+use crate::Chunk;
 
 /// Selects updates by time and key hash, moves their times forward, and picks their columns.
 ///

@@ -2,11 +2,13 @@
 //!
 //! Clones share the list of chunks until one of them moves on. A run lets go of each chunk as it leaves it.
 
+use repr::{HashRange, Time};
+
 use crate::chunk::gallop;
 use crate::hash::Row;
 use crate::rows::Rows;
 use crate::scratch::Scratch;
-use crate::{Chunk, HashRange, Read, Schema, Time};
+use crate::{Chunk, Read, Schema};
 use std::collections::VecDeque;
 use std::ops::{Add, Range};
 use std::sync::Arc;

@@ -5,8 +5,9 @@
 
 use crate::run::Run;
 use crate::sweep::Sweep;
-use crate::{Batch, Chunk, Fuel, HashRange, Probe, Read, Result, Schema, Time, Updates};
+use crate::{Batch, Chunk, Fuel, Probe, Read, Result, Schema, Updates};
 use arrow::array::ArrayRef;
+use repr::{HashRange, Time};
 use std::collections::VecDeque;
 
 /// A spine's updates at one moment. Cheap to take and to clone.

@@ -6,12 +6,14 @@
 //!
 //! Hashes only propose which rows are equal. Their lanes decide, so a collision costs time and nothing else.
 
+use repr::Time;
+
 use crate::hash::{self, Row};
 use crate::order::{Fields, Order};
 use crate::rows::{Rows, count_nonzero, gather};
 use crate::schema::Lane;
 use crate::tails::tail_bytes;
-use crate::{Error, Read, Result, Schema, Time, Updates, convert};
+use crate::{Error, Read, Result, Schema, Updates, convert};
 use std::ops::Range;
 
 #[derive(Default)]

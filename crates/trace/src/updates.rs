@@ -1,9 +1,10 @@
 //! Updates in their flat form, one Arrow array a column, which is what operators work on.
 
-use crate::{Error, Result, Time};
+use crate::{Error, Result};
 use arrow::array::{Array, ArrayRef, BooleanArray, UInt32Array};
 use arrow::buffer::ScalarBuffer;
 use arrow::compute::{FilterBuilder, concat, take};
+use repr::Time;
 
 /// When some updates happen.
 #[derive(Clone, Debug, PartialEq)]

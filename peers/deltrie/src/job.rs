@@ -3,8 +3,9 @@
 use arrow::array::RecordBatch;
 use dataflow::{Input, Worker};
 use larchmont::workload::{self, Answers, Batch, Format, Relation};
+use repr::Time;
 use sql::{Catalog, Statement};
-use trace::{Read, Time};
+use trace::Read;
 
 pub struct Job {
     pub catalog: Catalog,

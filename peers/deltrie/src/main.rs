@@ -9,11 +9,12 @@ use std::time::{Duration, Instant};
 
 use clap::Parser;
 use dataflow::local::LocalExchange;
-use dataflow::{ArrangementStats, Event, Routes, SpineId, Step, Worker, WorkerId};
+use dataflow::{ArrangementStats, Event, Routes, SpineId, Step, Worker};
 use harness::{Input, Meter, Params, Share, Usage};
 use job::Job;
 use larchmont::workload::Format;
-use trace::{Batch, HashRange, Time};
+use repr::{HashRange, Time, WorkerId};
+use trace::Batch;
 
 #[global_allocator]
 static ALLOCATOR: heap::Allocator = heap::Allocator;
@@ -128,7 +129,7 @@ impl Driver<'_> {
     }
 
     fn is_trailing(&self) -> bool {
-        self.worker.stats().iter().any(|stats| stats.trailing)
+        self.worker.stats().iter().any(|stats| stats.lagging)
     }
 
     fn catch_up(&mut self) {

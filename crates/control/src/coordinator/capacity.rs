@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use exchange::Address;
-use trace::HashRanges;
+use repr::HashRanges;
 
 use super::{Coordinator, Phase};
 use crate::ledger::Draft;

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use exchange::Address;
-use trace::Time;
+use repr::Time;
 
 use crate::clock::Now;
 

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use exchange::Address;
-use trace::Generation;
+use repr::Generation;
 
 use super::roster::{Health, Roster};
 use crate::{Incarnation, Member, NodeId, Topology};

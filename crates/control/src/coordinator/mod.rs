@@ -23,7 +23,7 @@ use std::time::Duration;
 
 use consensus::{Node, Standing};
 use exchange::Address;
-use trace::Generation;
+use repr::Generation;
 
 use crate::clock::{Awake, BEAT, Every, HEARTBEAT, Now, SILENCE};
 use crate::ledger::{Command, Ledger};
@@ -54,7 +54,7 @@ pub(crate) struct Settings {
     pub expect: usize,
     pub fan_out: u32,
     pub evaluator: u64,
-    pub stamp: trace::Stamp,
+    pub stamp: repr::Stamp,
 }
 
 #[derive(Debug)]

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use exchange::Address;
-use trace::HashRange;
+use repr::HashRange;
 
 use super::connected::{self, AtStake, Nodes};
 use super::links::Links;

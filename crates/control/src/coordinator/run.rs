@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use trace::Time;
+use repr::Time;
 
 use super::Action;
 use super::pace::Pace;

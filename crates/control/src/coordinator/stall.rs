@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use exchange::Address;
-use trace::{Generation, HashRange, HashRanges, Time};
+use repr::{Generation, HashRange, HashRanges, Time};
 
 use super::Action;
 use super::roster::{Offence, Roster};

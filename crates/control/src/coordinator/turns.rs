@@ -8,7 +8,7 @@ use std::cmp::Reverse;
 use std::time::Duration;
 
 use exchange::Address;
-use trace::Time;
+use repr::Time;
 
 /// For how many turns since the last commit a node resigns without giving its members a full try.
 const HASTY_TURNS: u32 = 2;

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use exchange::Address;
-use trace::{Generation, Time};
+use repr::{Generation, Time};
 
 use super::Action;
 use crate::message::{CallId, Drain, Request};

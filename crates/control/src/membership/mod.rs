@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use exchange::Address;
-use trace::{Generation, HashRange, Time};
+use repr::{Generation, HashRange, Time};
 
 use crate::clock::{Awake, Every, HEARTBEAT, Now, time_limit};
 use crate::message::{CallId, CatalogAt, Down, Message, Notice, Status, ToCoordinator, ToMember};

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use trace::Time;
+use repr::Time;
 
 use super::calls::Calls;
 use super::{Action, Report};

@@ -6,7 +6,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use trace::HashRange;
+use repr::HashRange;
 
 use super::{Site, min_shards_a_worker};
 use crate::{NodeId, Owner};

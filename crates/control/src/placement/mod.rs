@@ -14,7 +14,7 @@ mod tests;
 use std::collections::{BTreeMap, BTreeSet};
 
 use exchange::Address;
-use trace::{HashRange, HashRanges};
+use repr::{HashRange, HashRanges};
 
 use crate::{Goal, Member, NodeId, Owner, Replica, Shard, Topology};
 use balance::Loads;

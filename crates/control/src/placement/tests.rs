@@ -4,7 +4,7 @@ use consensus::Machine;
 use proptest::prelude::*;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use trace::Generation;
+use repr::Generation;
 
 use super::*;
 use crate::Incarnation;
@@ -41,7 +41,7 @@ fn topology(members: Vec<Member>, copies: u32, key_hash: impl FnOnce(&Site) -> V
         copies,
         writable: true,
         evaluator: 0,
-        stamp: trace::Stamp::NONE,
+        stamp: repr::Stamp::NONE,
         passed_over: BTreeSet::new(),
     };
     let mut ledger = Ledger::default();

@@ -1,7 +1,7 @@
 //! A model of a node's disk: which stretches of which ticks it has synced, without the rows.
 
+use repr::{Generation, HashRange, HashRanges, Time};
 use store::Holding;
-use trace::{Generation, HashRange, HashRanges, Time};
 
 use crate::{Topology, Witnessed};
 

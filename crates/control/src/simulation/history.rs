@@ -7,8 +7,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use exchange::Address;
 use rand::Rng;
+use repr::{Generation, HashRange, HashRanges, Time};
 use store::{Extract, Holding};
-use trace::{Generation, HashRange, HashRanges, Time};
 
 use super::{Checked, EPOCH_MS, HostId, World, host_at};
 use crate::ledger::Command;

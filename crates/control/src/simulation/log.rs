@@ -9,7 +9,7 @@ use std::sync::Arc;
 use consensus::Machine;
 use rand::Rng;
 use rand::seq::IndexedRandom;
-use trace::Generation;
+use repr::Generation;
 
 use super::{Bug, Checked, Event, HostId, Local, World, ms};
 use crate::coordinator::{self, Coordinator, Settings};
@@ -207,7 +207,7 @@ impl World {
         }
         let voters = if self.has(Bug::OneClock) { vec![host] } else { self.log.voters.clone() };
         let voters = voters.into_iter().map(|voter| self.hosts[voter].address.clone()).collect();
-        let stamp = trace::Stamp(self.log.term);
+        let stamp = repr::Stamp(self.log.term);
         let settings = Settings { address, expect: shape.nodes, fan_out: shape.fan_out, evaluator: 0, stamp };
         if let Some(process) = &mut self.hosts[host].process {
             let coordinator = Coordinator::new(settings, self.log.ledger.clone(), process.turns.clone(), ms(800));

@@ -20,7 +20,7 @@ use std::time::Duration;
 use exchange::Address;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use trace::{Generation, Time};
+use repr::{Generation, Time};
 
 use crate::clock::{BEAT, Now};
 use crate::coordinator::{self, Coordinator, Turns};

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rand::Rng;
-use trace::{Generation, HashRange, HashRanges, Time};
+use repr::{Generation, HashRange, HashRanges, Time};
 
 use super::{Bug, Checked, HostId, Local, World, host_at, ms};
 use crate::membership::{Call, Event, Report};

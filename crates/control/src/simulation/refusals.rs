@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rand::Rng;
-use trace::HashRange;
+use repr::HashRange;
 
 use super::tests::{settled, shape};
 use super::{Checked, HostId, Shape, World, host_at, ms};

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use rand::Rng;
-use trace::{Generation, Time};
+use repr::{Generation, Time};
 
 use super::faults::{Fault, run};
 use super::{Bug, HostId, Shape, World, host_at, ms};
@@ -885,12 +885,12 @@ fn a_node_that_lacks_a_copy_is_not_ready_until_the_topology_says_so() {
 fn a_node_reports_a_fork_and_enters_nothing_if_its_last_generation_ended_before_a_commit_that_it_saw() {
     let world = settled(shape(3));
     let mut topology = world.topology().clone();
-    let seen = Witnessed { generation: topology.generation, time: trace::Time(50) };
+    let seen = Witnessed { generation: topology.generation, time: repr::Time(50) };
     // The other history has since gone past both that generation and that time.
-    topology.ends.push(topology.generation, trace::Time(40));
-    topology.ends.push(topology.generation.next(), trace::Time(60));
+    topology.ends.push(topology.generation, repr::Time(40));
+    topology.ends.push(topology.generation.next(), repr::Time(60));
     topology.generation = topology.generation.next().next();
-    topology.start = trace::Time(60);
+    topology.start = repr::Time(60);
     let mut node = Membership::new(topology.members[1].clone(), u64::MAX, seen);
     let down = Down {
         generation: topology.generation,
@@ -931,7 +931,7 @@ fn a_member_whose_order_is_passed_over_by_tick_after_tick_falls_silent_so_that_i
     node.on(now, Event::Report(generation, Report::BroadcastCommand("lock".into())));
     let speaks_after_tick = |tick: u64| {
         now.uptime += ms(200);
-        let [previous, time] = [tick, tick + 1].map(|ticks| trace::Time(start.0 + ticks));
+        let [previous, time] = [tick, tick + 1].map(|ticks| repr::Time(start.0 + ticks));
         let open = crate::Open { time, previous, broadcasts: Vec::new() };
         down.ticks = vec![crate::message::Tick { open, change: None }];
         node.on(now, Event::Message(ToMember::Down(down.clone())));

@@ -6,8 +6,9 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
+use repr::Time;
 use serde::{Deserialize, Serialize};
-use trace::{Read, Schema, Snapshot, Time, Updates};
+use trace::{Read, Schema, Snapshot, Updates};
 
 use super::{HotKeys, Rows};
 use crate::fault::Result;

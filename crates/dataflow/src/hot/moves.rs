@@ -7,7 +7,8 @@ use std::sync::Arc;
 
 use arrow::array::{BinaryArray, BooleanArray, Int32Array, StringArray, UInt32Array};
 use arrow::datatypes::DataType;
-use trace::{HashRanges, Read, Schema, Time, Times, Updates};
+use repr::{HashRanges, Time};
+use trace::{Read, Schema, Times, Updates};
 
 use super::{HotKeys, Rows, only};
 use crate::fault::Result;

@@ -8,7 +8,8 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, UInt64Array};
 use arrow::datatypes::{DataType, UInt64Type};
-use trace::{Column, Read, Schema, Snapshot, Time, Updates};
+use repr::Time;
+use trace::{Column, Read, Schema, Snapshot, Updates};
 
 use super::{HotKeys, Split};
 use crate::fault::Result;

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, BooleanArray, Int32Array, UInt32Array};
 use arrow::compute::take;
-use trace::{Batch, HashRanges, Read, Snapshot, Time, Updates};
+use repr::{HashRanges, Time};
+use trace::{Batch, Read, Snapshot, Updates};
 
 use super::{HotKeys, Split};
 

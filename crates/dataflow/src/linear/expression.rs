@@ -11,9 +11,9 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, RecordBatch, RecordBatchOptions, new_empty_array};
 use arrow::compute::concat;
 use arrow::datatypes::{DataType, Schema, SchemaRef};
-use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::logical_expr::ColumnarValue;
-use datafusion::physical_expr::expressions::Column;
+use datafusion_common::tree_node::{Transformed, TreeNode};
+use datafusion_expr_common::columnar_value::ColumnarValue;
+use datafusion_physical_expr::expressions::Column;
 use trace::Updates;
 
 use super::pace::{Slice, is_overworked, is_past_deadline};

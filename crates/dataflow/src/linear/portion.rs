@@ -8,7 +8,8 @@ use std::ops::Range;
 use arrow::array::{Array, ArrayRef, BooleanArray, UInt32Array};
 use arrow::buffer::{BooleanBuffer, ScalarBuffer};
 use arrow::compute::take;
-use trace::{Column, HashRanges, Schema, Time, Times, Updates};
+use repr::{HashRanges, Time};
+use trace::{Column, Schema, Times, Updates};
 
 use crate::fault::{Fault, Result};
 use crate::sorter::{VALUE_BYTES, column_text_bytes, text_offsets};

@@ -8,7 +8,8 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use arrow::array::UInt32Array;
-use trace::{Cursor, Matches, Time, Times, Updates};
+use repr::Time;
+use trace::{Cursor, Matches, Times, Updates};
 
 use crate::fault::Result;
 use crate::reduce::runs;

@@ -7,7 +7,8 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, AsArray, BooleanArray, Int32Array, Int64Array, RecordBatch};
 use arrow::compute::filter;
 use arrow::datatypes::Int64Type;
-use trace::{Batch, HashRange, HashRanges, Read, Snapshot, Time, Times, Updates};
+use repr::{ArrangementId, HashRange, HashRanges, Time};
+use trace::{Batch, Read, Snapshot, Times, Updates};
 
 use super::join::Join;
 use super::pace::Clock;
@@ -15,7 +16,6 @@ use super::portion::{Portion, in_key_hashes};
 use super::side_filter::SideFilters;
 use crate::fault::{Fault, Result};
 use crate::hot::{HotKeys, Rows};
-use crate::plan::ArrangementId;
 use crate::schedule::{BUCKETS, KEY_COLUMNS, SLOT_MS};
 use crate::shards::{Arrangements, Part, Shards};
 use crate::span::Span;

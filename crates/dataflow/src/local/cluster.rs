@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use trace::{Read, Time, Updates};
+use repr::{ArrangementId, Time, WorkerId};
+use trace::{Read, Updates};
 
 use super::LocalExchange;
-use crate::{ArrangementId, Event, Input, Plan, Routes, Step, Worker, WorkerId};
+use crate::{Event, Input, Plan, Routes, Step, Worker};
 
 const CREDIT_BYTES: usize = 1 << 20;
 

@@ -5,10 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use trace::Time;
-
-use crate::exchange::{Exchange, Frame, Received, Stream};
-use crate::routes::WorkerId;
+use repr::{Exchange, Frame, Received, Stream, Time, WorkerId};
 
 /// What has been sent to one worker in one stream.
 #[derive(Default)]

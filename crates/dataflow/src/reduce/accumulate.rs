@@ -11,7 +11,8 @@ use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::datatypes::{
     ArrowPrimitiveType, DataType, Decimal128Type, Decimal256Type, DecimalType, Float64Type, Int64Type,
 };
-use trace::{Column, Schema, Snapshot, Time, Times, Updates};
+use repr::Time;
+use trace::{Column, Schema, Snapshot, Times, Updates};
 
 use super::Reduced;
 use super::exact::Exact;

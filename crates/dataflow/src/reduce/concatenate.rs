@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, Int64Builder, StringBuilder};
-use trace::Time;
+use repr::Time;
 
 use super::history::{Chosen, Histories, Replay, Row};
 use super::outputs::Outputs;

@@ -129,7 +129,7 @@ struct Winners {
 }
 
 impl Winners {
-    fn push(&mut self, key: Position, best: &[Best], time: trace::Time, diff: i64) {
+    fn push(&mut self, key: Position, best: &[Best], time: repr::Time, diff: i64) {
         self.chosen.push(key, time, diff);
         self.values.iter_mut().zip(best).for_each(|(values, &(_, position))| values.push(position));
     }

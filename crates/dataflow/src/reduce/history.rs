@@ -9,7 +9,8 @@ use std::collections::BinaryHeap;
 use std::ops::Range;
 
 use arrow::array::ArrayRef;
-use trace::{Time, Times, Updates};
+use repr::Time;
+use trace::{Times, Updates};
 
 use super::keys::{Whole, continues, runs};
 use super::portions::{Portions, Position};

@@ -5,7 +5,8 @@ use std::ops::Range;
 use arrow::array::{Array, ArrayRef, UInt32Array};
 use arrow::compute::{SortOptions, interleave};
 use arrow::row::{RowConverter, Rows, SortField};
-use trace::{Time, Updates};
+use repr::Time;
+use trace::Updates;
 
 use super::keys::take_all;
 use super::task::Meter;

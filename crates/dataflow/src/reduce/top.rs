@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::Int64Array;
-use trace::Time;
+use repr::Time;
 
 use super::history::{Change, Chosen, Histories, ROWS_AT_ONCE, Replay, Row};
 use super::outputs::Outputs;

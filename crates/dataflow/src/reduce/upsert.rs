@@ -10,13 +10,13 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, StringArray, UInt32Array, UInt64Array};
 use arrow::datatypes::{DataType, UInt64Type};
+use repr::WorkerId;
 use serde::{Deserialize, Serialize};
 use trace::{Batch, Column, Read, Schema, Snapshot, Updates};
 
 use super::Reduced;
 use super::keys::{Groups, WholeKeys};
 use crate::fault::Result;
-use crate::routes::WorkerId;
 use crate::span::Span;
 use crate::worker::Input;
 

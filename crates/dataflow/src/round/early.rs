@@ -6,10 +6,11 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use repr::ArrangementId;
+
 use super::stage::Landing;
 use super::{Entry, Job, Links, Round, StageSummary};
 use crate::linear::Context;
-use crate::plan::ArrangementId;
 use crate::shards::{Arrangements, ViewState};
 
 impl Round {

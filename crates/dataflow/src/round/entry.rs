@@ -5,14 +5,14 @@
 
 use std::collections::BTreeMap;
 
-use trace::{Batch, Time};
+use repr::{ArrangementId, Time, WorkerId};
+use trace::Batch;
 
 use super::job::Job;
 use crate::fault::Result;
 use crate::linear::Context;
-use crate::plan::{ArrangementId, Origin, Plan};
+use crate::plan::{Origin, Plan};
 use crate::reduce::Aliases;
-use crate::routes::WorkerId;
 use crate::shards::Arrangements;
 use crate::sorter::text_bytes;
 use crate::worker::Input;

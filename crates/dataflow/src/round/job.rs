@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use trace::{Batch, HashRanges, Read, Schema, Time, Updates};
+use repr::{HashRanges, Time};
+use trace::{Batch, Read, Schema, Updates};
 
 use super::allowance::TIME_PER_UPDATE;
 use crate::fault::Result;

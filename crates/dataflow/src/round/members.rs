@@ -6,15 +6,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use trace::Time;
+use repr::{ArrangementId, RoundId, Time};
 
 use super::passes::Passes;
 use crate::backfills::{Backfills, Reach};
-use crate::exchange::RoundId;
 use crate::fault::Result;
 use crate::hot::HotKeys;
 use crate::memory;
-use crate::plan::ArrangementId;
 use crate::program::Program;
 use crate::shards::{Arrangements, Incarnation, Shards, ViewState};
 use crate::span::Span;

@@ -3,7 +3,8 @@
 //! Which pass comes next follows from the backfills and the stage summaries alone, so all workers run the same ones. How much a worker
 //! covers in a pass is its own choice, which it makes from what its last pass cost and tells in its stage summaries.
 
-use trace::{HashRanges, Read, Time};
+use repr::{HashRanges, Time};
+use trace::Read;
 
 use crate::backfills::{Backfills, Pass, Work};
 use crate::program::Program;

@@ -9,14 +9,13 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use trace::{Batch, HashRange, HashRanges, Schema, Time};
+use repr::{ArrangementId, Exchange, Frame, HashRange, HashRanges, Received, RoundId, Stream, Time, WorkerId};
+use trace::{Batch, Schema};
 
 use super::stage_summary::StageSummary;
-use crate::exchange::{Exchange, Frame, Received, RoundId, Stream};
 use crate::fault::{Fault, Result};
-use crate::plan::ArrangementId;
 use crate::program::Program;
-use crate::routes::{Routes, WorkerId};
+use crate::routes::Routes;
 use crate::shards::Part;
 
 /// A hop with this much waiting for credit takes no more.

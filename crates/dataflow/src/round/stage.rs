@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use repr::ArrangementId;
 use trace::Batch;
 
 use super::job::Job;
@@ -15,7 +16,6 @@ use super::stage_summary::StageSummary;
 use super::{Allowance, Members, Progress};
 use crate::fault::Result;
 use crate::observer;
-use crate::plan::ArrangementId;
 use crate::reduce::{Method, Reduction};
 use crate::saved::SpineId;
 use crate::shards::{Arrangements, Part, Shards};

@@ -6,14 +6,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
+use repr::{ArrangementId, HashRanges, Time, WorkerId};
 use serde::{Deserialize, Serialize};
-use trace::{HashRanges, Time};
 
 use crate::fault::{Fault, Result};
 use crate::hot::{HotKeys, Weights};
-use crate::plan::{ArrangementId, Plan};
+use crate::plan::Plan;
 use crate::reduce::Aliases;
-use crate::routes::WorkerId;
 use crate::worker::{Fallback, Holdings, SavedTimes};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -3,12 +3,13 @@
 //! A member's stage tasks follow from the plan and from stage summaries alone, so all workers find the same stages
 //! empty, and skip them.
 
+use repr::ArrangementId;
+
 use super::job::Job;
 use super::members::{Member, Members};
 use crate::backfills::{Reach, Work};
 use crate::fault::Result;
 use crate::linear::Context;
-use crate::plan::ArrangementId;
 use crate::reader::error_key_hash;
 use crate::reduce::Method;
 use crate::shards::Part;

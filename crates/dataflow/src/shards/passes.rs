@@ -1,6 +1,7 @@
 //! What passes do to a view's spines. Between passes those hold exactly what the view's backfills say.
 
-use trace::{HashRanges, Spine, Time};
+use repr::{HashRanges, Time};
+use trace::Spine;
 
 use super::{FUEL_PER_UPDATE, Part, Shards};
 use crate::backfills::{Backfills, Pass, Work};

@@ -6,7 +6,7 @@
 
 use std::collections::VecDeque;
 
-use trace::Time;
+use repr::Time;
 
 /// Ticks that are closer together are not remembered, and every time is taken to be this long after a tick.
 const MIN_PAUSE_MS: u64 = 2_000;

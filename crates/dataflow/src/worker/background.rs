@@ -10,13 +10,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use trace::Time;
+use repr::{ArrangementId, RoundId, Time};
 
 use super::Tuning;
-use crate::exchange::RoundId;
 use crate::fault::Result;
 use crate::linear::Clock;
-use crate::plan::ArrangementId;
 use crate::round::{Links, Progress, Round};
 use crate::shards::{Arrangements, ViewState};
 

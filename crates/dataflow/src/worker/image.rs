@@ -6,12 +6,12 @@
 
 use std::collections::BTreeMap;
 
+use repr::{ArrangementId, HashRange, HashRanges, Time};
 use serde::{Deserialize, Serialize};
-use trace::{Compaction, CompactionMode, HashRange, HashRanges, Read, Snapshot, Time};
+use trace::{Compaction, CompactionMode, Read, Snapshot};
 
 use super::layout::{Fallback, Layout};
 use super::{Tuning, Worker};
-use crate::plan::ArrangementId;
 use crate::saved::SpineId;
 use crate::shards::{Arrangements, Part, Shards};
 

@@ -5,10 +5,9 @@
 
 use std::collections::BTreeMap;
 
-use trace::Time;
+use repr::{ArrangementId, Time};
 
 use super::{Rounds, Worker};
-use crate::plan::ArrangementId;
 use crate::shards::Arrangements;
 
 /// A build is saved each time it has run for this fraction longer. So failures at any interval leave most of its work

@@ -11,8 +11,8 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
+use repr::{HashRange, HashRanges, Time};
 use serde::{Deserialize, Serialize};
-use trace::{HashRange, HashRanges, Time};
 
 use crate::backfills::Backfills;
 use crate::hot::HotKeys;

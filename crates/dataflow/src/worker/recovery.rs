@@ -11,14 +11,14 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use trace::{Batch, HashRanges, Time};
+use repr::{ArrangementId, HashRanges, Time};
+use trace::Batch;
 
 use super::lagging::LaggingHolds;
 use super::layout::{Assembly, Fallback, Holdings, Layout};
 use crate::backfills::Reach;
 use crate::fault::Result;
 use crate::hot;
-use crate::plan::ArrangementId;
 use crate::round::StageSummary;
 use crate::shards::{Arrangements, Part, Shards, ViewState};
 

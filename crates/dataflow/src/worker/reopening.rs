@@ -7,11 +7,10 @@
 
 use std::collections::BTreeSet;
 
-use trace::Time;
+use repr::{ArrangementId, Time};
 
 use super::{Event, Worker, view_states};
 use crate::fault::Result;
-use crate::plan::ArrangementId;
 use crate::round::{Links, Progress, Round};
 
 /// A tick that has ended on this worker, kept until the next one's first stage is over.

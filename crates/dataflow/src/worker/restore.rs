@@ -6,13 +6,13 @@
 
 use std::collections::BTreeMap;
 
-use trace::{Batch, Chunk, ChunkLoader, ChunkSource, ChunkSummary, HashRange, HashRanges, Schema, Time};
+use repr::{ArrangementId, HashRange, HashRanges, Time};
+use trace::{Batch, Chunk, ChunkLoader, ChunkSource, ChunkSummary, Schema};
 
 use super::Worker;
 use super::image::{SavedView, SavedViews};
 use super::layout::Layout;
 use super::recovery::Offer;
-use crate::plan::ArrangementId;
 use crate::saved::SpineId;
 use crate::shards::Part;
 

@@ -10,11 +10,10 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use trace::Time;
+use repr::{ArrangementId, Time};
 
 use super::Tuning;
 use crate::hot;
-use crate::plan::ArrangementId;
 use crate::round::StageSummary;
 use crate::shards::{Arrangements, Shards, ViewState};
 

@@ -8,10 +8,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use trace::{Batch, Time};
+use repr::{ArrangementId, OUT_OF_MEMORY_MARK, Time};
+use trace::Batch;
 
-use crate::fault::{Fault, OUT_OF_MEMORY};
-use crate::plan::{ArrangementId, Plan};
+use crate::fault::Fault;
+use crate::plan::Plan;
 use crate::round::{Round, StageSummary};
 use crate::saved::SpineId;
 use crate::shards::{Arrangements, Shards, ViewState};
@@ -66,7 +67,7 @@ pub(super) fn shed<'a>(
     };
     let fault = |what: String, bytes: usize| {
         let taken = bytes.div_ceil(1 << 20);
-        Some(Fault(format!("{OUT_OF_MEMORY}{what} had taken {taken} of one worker's {} MiB", share_bytes >> 20)))
+        Some(Fault(format!("{OUT_OF_MEMORY_MARK}{what} had taken {taken} of one worker's {} MiB", share_bytes >> 20)))
     };
     let table_rows: usize = tables.iter().map(|(id, _)| rows(*id, arrangements)).sum();
     let grows_with_tables = |id: ArrangementId, bytes: usize| {
@@ -152,7 +153,8 @@ impl Overflow {
         let mut gains = Vec::from_iter(kept.into_iter().map(gain));
         self.gained_bytes = gains.iter().map(|(bytes, _)| bytes).sum();
 
-        let is_lost = |shards: &Shards| shards.fault.as_ref().is_some_and(|Fault(why)| why.starts_with(OUT_OF_MEMORY));
+        let is_lost =
+            |shards: &Shards| shards.fault.as_ref().is_some_and(|Fault(why)| why.starts_with(OUT_OF_MEMORY_MARK));
         self.is_limited |= is_acute || arrangements.iter().any(|(_, shards)| is_lost(shards));
         let is_too_much = self.is_limited && self.gained_bytes > max_bytes;
         if is_too_much {
@@ -162,7 +164,7 @@ impl Overflow {
                 && let Some((bytes, id)) = gains.pop()
             {
                 let why = format!("{id} was among the indexes and views that took {taken} MiB more on a full node");
-                arrangements[id].fault = Some(Fault(format!("{OUT_OF_MEMORY}{why}")));
+                arrangements[id].fault = Some(Fault(format!("{OUT_OF_MEMORY_MARK}{why}")));
                 self.gained_bytes -= bytes;
             }
         }
@@ -244,7 +246,7 @@ impl Shed {
                 attempt.table_rows.iter_mut().for_each(|(table, was)| *was = rows(*table, arrangements));
             }
         }
-        for (&id, _) in stage_summary.faults.iter().filter(|(_, why)| why.starts_with(OUT_OF_MEMORY)) {
+        for (&id, _) in stage_summary.faults.iter().filter(|(_, why)| why.starts_with(OUT_OF_MEMORY_MARK)) {
             let Some(ViewState::Failed { retry }) = arrangements.get_mut(id).map(|view| &mut view.view_state) else {
                 continue;
             };

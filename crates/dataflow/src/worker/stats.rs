@@ -1,9 +1,9 @@
 //! What a worker says about its arrangements. Asking reads no rows.
 
-use trace::{SpineStats, Time};
+use repr::{ArrangementId, Time};
+use trace::SpineStats;
 
 use super::Worker;
-use crate::plan::ArrangementId;
 use crate::shards::ViewState;
 
 /// One worker's figures for one arrangement.

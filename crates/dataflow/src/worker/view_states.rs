@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use trace::Time;
+use repr::Time;
 
 use crate::round::{Round, StageSummary};
 use crate::shards::{Arrangements, ViewState};

@@ -8,9 +8,10 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, AsArray, Int64Array};
 use arrow::datatypes::Int64Type;
 use dataflow::local::LocalExchange;
-use dataflow::{ArrangementId, Event, Input, Plan, Routes, SpineId, Step, Worker, WorkerId};
+use dataflow::{Event, Input, Plan, Routes, SpineId, Step, Worker};
 use rand::prelude::*;
-use trace::{Batch, Read, Time, Updates};
+use repr::{ArrangementId, Time, WorkerId};
+use trace::{Batch, Read, Updates};
 
 use crate::views::{BOUNDS, Bag, FACTS, LATEST, Row, VIEWS, View, World, bag, tables};
 

@@ -11,9 +11,10 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, AsArray, Int64Array};
 use arrow::datatypes::Int64Type;
 use dataflow::local::LocalExchange;
-use dataflow::{ArrangementId, Event, Input, Plan, Reader, Routes, SpineId, Step, Tuning, Worker, WorkerId};
+use dataflow::{Event, Input, Plan, Reader, Routes, SpineId, Step, Tuning, Worker};
 use rand::prelude::*;
-use trace::{Batch, HashRange, Read, Time, Updates};
+use repr::{ArrangementId, HashRange, Time, WorkerId};
+use trace::{Batch, Read, Updates};
 
 pub use storms::{Outcome, Storm};
 

@@ -5,9 +5,10 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Int64Array, RecordBatch};
 use arrow::datatypes::DataType;
-use dataflow::{ArrangementId, Expression, Extreme, Flow, Order, Plan, PlanError, Ranking, Reducer, Top};
+use dataflow::{Expression, Extreme, Flow, Order, Plan, PlanError, Ranking, Reducer, Top};
 use datafusion::logical_expr::Operator;
 use datafusion::physical_expr::expressions::{BinaryExpr, Column};
+use repr::ArrangementId;
 use trace::Schema;
 
 pub type Row = Vec<Option<i64>>;

@@ -7,8 +7,8 @@
 use std::collections::{HashMap, VecDeque};
 
 use bytes::Bytes;
-use dataflow::{Frame, Received, Stream, WorkerId};
 use parking_lot::Mutex;
+use repr::{Frame, Received, Stream, WorkerId};
 
 /// What one worker may have in flight to another in one stream, give or take a frame. Credit goes
 /// back half at a time, so a stage that sends less than that costs no packets for it.

@@ -19,12 +19,11 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use dataflow::{ArrangementId, Frame, Stream, WorkerId};
 use parking_lot::Mutex;
+use repr::{ArrangementId, Frame, Generation, Stream, Time, WorkerId};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
-use trace::{Generation, Time};
 
 pub use self::channel::Channel;
 use self::channel::ChannelState;

@@ -11,8 +11,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
-use dataflow::{Exchange, Frame, Received, Stream, WorkerId};
-use trace::Time;
+use repr::{Exchange, Frame, Received, Stream, Time, WorkerId};
 
 use super::mailbox::{Mailbox, Refund};
 use super::{Head, Shared, node_of};

@@ -21,13 +21,13 @@ use datafusion::common::ScalarValue;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use prost::Message;
+use session::access::Caller;
+use session::{Frontend, timed_out};
 use sql::{Error, Result, Statement};
 
 use super::inbox::Inbox;
 use super::ipc::{self, Decoder, Encoder};
 use super::{get, invalid};
-use crate::access::Caller;
-use crate::{Gateway, timed_out};
 
 /// A query's parameters come back in its ticket, and a call other than `DoPut` takes no more than this.
 pub const MAX_PARAMETER_BYTES: usize = 4 << 20;
@@ -68,7 +68,7 @@ impl Handle {
 /// One call's user, and what it runs on.
 #[derive(Clone)]
 pub struct Call {
-    pub gateway: Arc<Gateway>,
+    pub frontend: Arc<Frontend>,
     pub caller: Caller,
     /// Held while the call does what has an effect.
     uninterrupted: Arc<tokio::sync::Mutex<()>>,
@@ -81,13 +81,13 @@ pub fn command(bytes: &[u8]) -> Option<Command> {
 }
 
 impl Call {
-    pub fn new(gateway: Arc<Gateway>, caller: Caller) -> Self {
-        Self { gateway, caller, uninterrupted: Arc::default() }
+    pub fn new(frontend: Arc<Frontend>, caller: Caller) -> Self {
+        Self { frontend, caller, uninterrupted: Arc::default() }
     }
 
     /// Runs `work` where SQL is run, for as long as a query may take.
     async fn in_time<T: Send + 'static>(&self, work: impl Future<Output = Result<T>> + Send + 'static) -> Result<T> {
-        let (limit, uninterrupted) = (self.gateway.limits.query_time, self.uninterrupted.clone());
+        let (limit, uninterrupted) = (self.frontend.query_time, self.uninterrupted.clone());
         let limited = async move {
             tokio::select! {
                 biased;
@@ -95,7 +95,7 @@ impl Call {
                 _ = tokio::time::sleep(limit).then(|()| uninterrupted.lock()) => Err(timed_out(limit)),
             }
         };
-        self.gateway.spawn_sql(node::request(limited)).await
+        self.frontend.spawn_sql(node::request(limited)).await
     }
 
     /// The time limit waits for `work`, so that the client learns its outcome.
@@ -109,18 +109,18 @@ impl Call {
         let handle = match command {
             Command::CommandStatementQuery(statement) => Handle::unbound(statement.query),
             Command::CommandPreparedStatementQuery(prepared) => Handle::of(prepared.prepared_statement_handle)?,
-            other => return flight_info(&listing::of(&self.gateway, other.clone()).await?.schema(), other.into_any()),
+            other => return flight_info(&listing::of(&self.frontend, other.clone()).await?.schema(), other.into_any()),
         };
         let call = self.clone();
         self.in_time(async move {
-            let (_memory, values) = (call.gateway.memory_for(&handle.text)?, handle.values()?);
+            let (_memory, values) = (call.frontend.memory_for(&handle.text)?, handle.values()?);
             let statement = only_statement(&handle.text)?;
             if !matches!(statement, Statement::Query(_)) {
                 call.change(&statement, stream::iter([Ok(values)])).await?;
                 return Ok(FlightInfo::new().try_with_schema(&Schema::empty())?);
             }
             let plan =
-                call.gateway.session.prepare(&call.gateway.node.catalog().await?, &statement, &types(&values))?;
+                call.frontend.session.prepare(&call.frontend.node.catalog().await?, &statement, &types(&values))?;
             let ticket = CommandPreparedStatementQuery { prepared_statement_handle: handle.encode_to_vec().into() };
             flight_info(&plan.schema_for(&values)?, ticket.as_any())
         })
@@ -132,9 +132,9 @@ impl Call {
         if let Command::CommandPreparedStatementQuery(prepared) = command {
             let handle = Handle::of(prepared.prepared_statement_handle)?;
             let values = handle.values()?;
-            return Ok(get::query(self.gateway, self.caller, handle.text, values, None).boxed());
+            return Ok(get::query(self.frontend, self.caller, handle.text, values, None).boxed());
         }
-        Ok(stream::iter(messages(&listing::of(&self.gateway, command).await?)?).map(Ok).boxed())
+        Ok(stream::iter(messages(&listing::of(&self.frontend, command).await?)?).map(Ok).boxed())
     }
 
     /// `DoAction`. Closing a prepared statement has nothing to do.
@@ -144,12 +144,12 @@ impl Call {
             Command::ActionClosePreparedStatementRequest(_) => return Ok(None),
             other => return Err(unsupported(&other)),
         };
-        let gateway = self.gateway.clone();
+        let frontend = self.frontend.clone();
         self.in_time(async move {
-            let _memory = gateway.memory_for(&text)?;
+            let _memory = frontend.memory_for(&text)?;
             let mut prepared = ActionCreatePreparedStatementResult::default();
             if let statement @ (Statement::Query(_) | Statement::Write(_)) = only_statement(&text)? {
-                let plan = gateway.session.prepare(&gateway.node.catalog().await?, &statement, &[])?;
+                let plan = frontend.session.prepare(&frontend.node.catalog().await?, &statement, &[])?;
                 let field = |(number, kind): (u32, &DataType)| Field::new(format!("${number}"), kind.clone(), true);
                 let parameters = Schema::new(Vec::from_iter((1..).zip(plan.parameter_types()).map(field)));
                 (prepared.dataset_schema, prepared.parameter_schema) =
@@ -183,7 +183,7 @@ impl Call {
                 }
                 other => return Err(unsupported(&other)),
             };
-            let _memory = call.gateway.memory_for(&text)?;
+            let _memory = call.frontend.memory_for(&text)?;
             let has_values = |batch: &Result<RecordBatch>| !matches!(batch, Ok(batch) if batch.num_columns() == 0);
             let uses = text.matches('$').count();
             let each_row = |batch: Result<RecordBatch>| {
@@ -191,7 +191,7 @@ impl Call {
                 // Each use of a parameter becomes a literal of its own.
                 let copies = uses.saturating_sub(batch.num_columns()) + 1;
                 let largest_row_bytes = parameter_bytes(&batch).saturating_mul(copies);
-                let memory = call.gateway.charge(largest_row_bytes.min(isize::MAX as usize))?;
+                let memory = call.frontend.charge(largest_row_bytes.min(isize::MAX as usize))?;
                 Ok::<_, Error>(stream::iter((0..batch.num_rows()).map(move |row| {
                     let _held = &memory;
                     row_of(&batch, row)

@@ -10,15 +10,15 @@ use futures::stream::BoxStream;
 use futures::{Stream, StreamExt, TryFutureExt};
 use node::{Contact, Start, Time};
 use serde::Deserialize;
+use session::access::Caller;
+use session::replaced::{self, READ_ATTEMPTS};
+use session::{Frontend, timed_out};
 use sql::{Catalog, Error, Prepared, Result, Rights, Session, Source, SqlState, Statement};
 use tokio::sync::mpsc;
 
 use super::flight_sql::types;
 use super::ipc::Encoder;
 use super::{from_json, invalid};
-use crate::access::Caller;
-use crate::replaced::{self, READ_ATTEMPTS};
-use crate::{Gateway, timed_out};
 
 /// A misspelt time must not pass for none.
 #[derive(Deserialize)]
@@ -32,19 +32,19 @@ struct Ticket {
 }
 
 pub fn answer(
-    gateway: Arc<Gateway>,
+    frontend: Arc<Frontend>,
     caller: Caller,
     contact: Contact,
     ticket: &[u8],
 ) -> Result<BoxStream<'static, Result<FlightData>>> {
     match from_json("the ticket", ticket)? {
         Ticket { sql: Some(text), as_of, subscribe: None, after: None, .. } => {
-            Ok(query(gateway, caller, text, Vec::new(), as_of.map(Time)).boxed())
+            Ok(query(frontend, caller, text, Vec::new(), as_of.map(Time)).boxed())
         }
         Ticket { subscribe: Some(text), after, snapshot, sql: None, as_of: None } => {
             let fresh = if snapshot == Some(false) { Start::Now } else { Start::Snapshot };
             let start = after.map_or(fresh, |time| Start::After(Time(time)));
-            Ok(node::streamed_request(subscription(gateway, caller, contact, text, start)).boxed())
+            Ok(node::streamed_request(subscription(frontend, caller, contact, text, start)).boxed())
         }
         _ => {
             Err(invalid(r#"a ticket has "sql" and perhaps "as_of", or "subscribe" and perhaps "after" or "snapshot""#))
@@ -53,16 +53,16 @@ pub fn answer(
 }
 
 pub fn query(
-    gateway: Arc<Gateway>,
+    frontend: Arc<Frontend>,
     caller: Caller,
     text: String,
     parameters: Vec<ScalarValue>,
     as_of: Option<Time>,
 ) -> impl Stream<Item = Result<FlightData>> {
     let (sender, mut messages) = mpsc::channel(1);
-    let task = gateway.clone().spawn_sql(async move {
-        let limit = gateway.limits.query_time;
-        let sending = node::request(send_rows(&gateway, &caller, &text, &parameters, as_of, sender));
+    let task = frontend.clone().spawn_sql(async move {
+        let limit = frontend.query_time;
+        let sending = node::request(send_rows(&frontend, &caller, &text, &parameters, as_of, sender));
         tokio::time::timeout(limit, sending).await.map_err(|_| timed_out(limit))?
     });
     async_stream::try_stream! {
@@ -74,14 +74,14 @@ pub fn query(
 }
 
 async fn send_rows(
-    gateway: &Gateway,
+    frontend: &Frontend,
     caller: &Caller,
     text: &str,
     parameters: &[ScalarValue],
     as_of: Option<Time>,
     sender: mpsc::Sender<FlightData>,
 ) -> Result<()> {
-    let _memory = gateway.memory_for(text)?;
+    let _memory = frontend.memory_for(text)?;
     let query = only_select(text)?;
     let as_of = match (as_of, query.as_of.map(|moment| moment.time(parameters)).transpose()?) {
         (Some(ticket), Some(query)) if ticket != query => return Err(invalid("as_of and AS OF name different times")),
@@ -89,10 +89,10 @@ async fn send_rows(
     };
     let (query, mut attempt) = (Statement::Query(query), 1);
     let (prepared, time, mut rows) = loop {
-        let reading = gateway.node.read(as_of).await?;
-        let prepared = Arc::new(gateway.session.prepare(reading.catalog(), &query, &types(parameters))?);
+        let reading = frontend.node.read(as_of).await?;
+        let prepared = Arc::new(frontend.session.prepare(reading.catalog(), &query, &types(parameters))?);
         let time = reading.time();
-        let rows = replaced::answer(&gateway.node, &prepared, prepared.query(Some(reading), parameters));
+        let rows = replaced::answer(&frontend.node, &prepared, prepared.query(Some(reading), parameters));
         match rows.and_then(replaced::begun).await {
             Err(error) if error.sqlstate == SqlState::SERIALIZATION_FAILURE && attempt < READ_ATTEMPTS => attempt += 1,
             rows => break (prepared, time, rows?),
@@ -104,7 +104,7 @@ async fn send_rows(
         Encoder::new(&prepared.schema_for(parameters)?.as_ref().clone().with_metadata(metadata));
     sender.send(schema).await.ok();
     while let Some(batch) = rows.next().await.transpose()? {
-        gateway.access.require(caller, Rights::Read)?;
+        frontend.access.require(caller, Rights::Read)?;
         for message in encoder.encode(&batch, |_| String::new())? {
             sender.send(message).await.ok();
         }
@@ -113,26 +113,26 @@ async fn send_rows(
 }
 
 fn subscription(
-    gateway: Arc<Gateway>,
+    frontend: Arc<Frontend>,
     caller: Caller,
     contact: Contact,
     text: String,
     start: Start,
 ) -> impl Stream<Item = Result<FlightData>> {
     async_stream::try_stream! {
-        let _memory = gateway.memory_for(&text)?;
-        let (catalog, session) = (gateway.node.catalog().await?, gateway.session.clone());
-        let planning = gateway.spawn_sql(async move {
+        let _memory = frontend.memory_for(&text)?;
+        let (catalog, session) = (frontend.node.catalog().await?, frontend.session.clone());
+        let planning = frontend.spawn_sql(async move {
             let plan = plan_subscription(&session, &catalog, &text)?;
             let scan = Arc::new(plan.subscription(&[])?);
             Ok(node::Subscribe { scan, named: plan.named().to_vec(), start, contact })
         });
         let request = planning.await?;
         let (mut encoder, schema) = Encoder::new(&request.scan.schema());
-        let mut changes = gateway.node.subscribe(request).await?;
+        let mut changes = frontend.node.subscribe(request).await?;
         yield schema;
         while let Some(change) = changes.next().await.transpose()? {
-            gateway.access.require(&caller, Rights::Read)?;
+            frontend.access.require(&caller, Rights::Read)?;
             let metadata = |last| format!(r#"{{"time": {}, "complete": {}}}"#, change.time.0, change.complete && last);
             for message in encoder.encode(&change.rows, metadata)? {
                 yield message;

@@ -8,24 +8,25 @@ use futures::future::try_join_all;
 use node::Time;
 use serde::Deserialize;
 use serde_json::{Value, json};
+use session::Frontend;
+use session::access::Caller;
 use sql::{Error, Result, Rights};
 
 use super::{from_json, invalid};
-use crate::access::Caller;
-use crate::{Gateway, MAX_PRODUCERS_A_CALL};
+use crate::MAX_PRODUCERS_A_CALL;
 
 /// What a map takes for an entry, beside the name's own bytes.
 const ENTRY_BYTES: usize = 96;
 
 /// One answer for each producer. They count as memory for queries until the client has read them.
-pub async fn dump(gateway: &Gateway, body: &[u8]) -> Result<impl Iterator<Item = Value> + use<>> {
+pub async fn dump(frontend: &Frontend, body: &[u8]) -> Result<impl Iterator<Item = Value> + use<>> {
     #[derive(Deserialize)]
     struct Body {
         as_of: u64,
     }
     let Body { as_of } = from_json("the action's body", body)?;
-    let numbers = gateway.node.last_numbers(Time(as_of)).await?;
-    let memory = gateway.charge(numbers.keys().map(|name| name.len() + ENTRY_BYTES).sum()).map_err(|error| {
+    let numbers = frontend.node.last_numbers(Time(as_of)).await?;
+    let memory = frontend.charge(numbers.keys().map(|name| name.len() + ENTRY_BYTES).sum()).map_err(|error| {
         Error::new(error.sqlstate, "this node has no memory to spare for the producers' numbers")
             .with_hint("Try again.")
     })?;
@@ -37,16 +38,16 @@ pub async fn dump(gateway: &Gateway, body: &[u8]) -> Result<impl Iterator<Item =
 
 /// Holds producers back, or with `has_rows` lets them go on. One that has no number gets the one that is given, and one
 /// that is given 0 is left as it is. Gives each one's last number afterwards, and whether that is from a restore.
-pub async fn restore(gateway: &Gateway, caller: &Caller, body: &[u8], has_rows: bool) -> Result<Value> {
+pub async fn restore(frontend: &Frontend, caller: &Caller, body: &[u8], has_rows: bool) -> Result<Value> {
     let numbers: BTreeMap<String, u64> = from_json("the action's body", body)?;
     if numbers.len() > MAX_PRODUCERS_A_CALL || numbers.values().any(|seq| *seq > i64::MAX as u64) {
         return Err(invalid(format!("a call restores up to {MAX_PRODUCERS_A_CALL} numbers, each below 2^63")));
     }
     if !numbers.keys().all(|name| caller.has_producer(name)) {
-        gateway.access.require(caller, Rights::Administer)?;
+        frontend.access.require(caller, Rights::Administer)?;
     }
     let restore = async |(name, seq): (String, u64)| {
-        let node = &gateway.node;
+        let node = &frontend.node;
         // A claim would end the stream of a producer that is at work.
         let goes_on =
             async || Result::<_>::Ok(node.last_number(&name).await?.is_some() && !node.is_being_restored(&name).await?);

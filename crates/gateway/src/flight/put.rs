@@ -9,6 +9,8 @@ use arrow_flight::{FlightData, PutResult};
 use futures::{FutureExt, Stream};
 use node::{Ack, Receipt};
 use serde::Deserialize;
+use session::access::Caller;
+use session::{Frontend, introspection};
 use sql::{Error, Result, Rights, SqlState};
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
@@ -16,8 +18,6 @@ use tokio_util::task::AbortOnDropHandle;
 use super::inbox::Inbox;
 use super::ipc::{Decoder, too_large};
 use super::{from_json, invalid};
-use crate::access::Caller;
-use crate::{Gateway, introspection};
 
 /// How far a producer may be ahead of its acknowledgements.
 const BATCHES_AHEAD: usize = 1024;
@@ -38,7 +38,7 @@ struct Numbered {
 }
 
 pub fn acknowledgements(
-    gateway: Arc<Gateway>,
+    frontend: Arc<Frontend>,
     caller: Caller,
     first: FlightData,
     input: Inbox,
@@ -46,7 +46,7 @@ pub fn acknowledgements(
     let (receipts, mut unanswered) = mpsc::channel(BATCHES_AHEAD - 1);
     let reader = AbortOnDropHandle::new(tokio::spawn(async move {
         let mut producer = None;
-        let reading = read(&gateway, &caller, first, input, &mut producer, &receipts);
+        let reading = read(&frontend, &caller, first, input, &mut producer, &receipts);
         if let Err(error) = node::request(reading).await {
             receipts.send(std::future::ready(Err(error)).boxed()).await.ok();
         }
@@ -64,7 +64,7 @@ pub fn acknowledgements(
 }
 
 async fn read(
-    gateway: &Gateway,
+    frontend: &Frontend,
     caller: &Caller,
     first: FlightData,
     mut input: Inbox,
@@ -76,22 +76,22 @@ async fn read(
             .with_hint("ADBC sends none for data without batches. To ingest no rows, give it one empty RecordBatch.")
     })?;
     let command: Command = from_json("the descriptor's command", &descriptor.cmd)?;
-    let table = gateway.node.catalog().await?.table(&command.table)?.clone();
+    let table = frontend.node.catalog().await?.table(&command.table)?.clone();
     if command.oid.is_some_and(|oid| oid != introspection::oid(&table)) {
         let message = format!("relation \"{}\" has been dropped, and another has its name", table.name);
         return Err(Error::new(SqlState::UNDEFINED_TABLE, message));
     }
     let producer =
-        producer.insert(gateway.node.producer(&caller.producer(&command.producer)?, caller.permission()).await?);
+        producer.insert(frontend.node.producer(&caller.producer(&command.producer)?, caller.permission()).await?);
     let (mut decoder, mut ended) = (Decoder::default(), producer.ended());
-    let node = gateway.node.clone();
+    let node = frontend.node.clone();
     let table_id = table.id;
     input.watch_lock(move || node.is_locked(table_id));
 
     let mut message = Some(first);
     while let Some(data) = message {
         if let Some(batch) = input.decode(&mut decoder, &data).await? {
-            gateway.access.require(caller, Rights::Write)?;
+            frontend.access.require(caller, Rights::Write)?;
             let Numbered { seq } = from_json("a batch's metadata, such as {\"seq\": 1},", &data.app_metadata)?;
             let batch_bytes = data.data_body.len().max(batch.num_rows() * batch.num_columns());
             drop(data);

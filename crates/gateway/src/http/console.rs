@@ -11,9 +11,8 @@ use axum::routing::get;
 use axum::{Extension, Json, Router};
 use serde::Deserialize;
 use serde_json::json;
-
-use crate::Gateway;
-use crate::access::Caller;
+use session::Frontend;
+use session::access::Caller;
 
 const POLICY: &str = "default-src 'self'; frame-ancestors 'none'; base-uri 'none'; form-action 'none'";
 const SCRIPT: &str = "text/javascript; charset=utf-8";
@@ -39,7 +38,7 @@ struct Known {
     survey: Option<u64>,
 }
 
-pub fn routes() -> Router<Arc<Gateway>> {
+pub fn routes() -> Router<Arc<Frontend>> {
     FILES.iter().fold(Router::new().route("/console/facts", get(facts)), |router, &(path, content_type, text)| {
         let headers = [
             (header::CONTENT_TYPE, content_type),
@@ -52,11 +51,11 @@ pub fn routes() -> Router<Arc<Gateway>> {
 }
 
 async fn facts(
-    State(gateway): State<Arc<Gateway>>,
+    State(frontend): State<Arc<Frontend>>,
     Extension(caller): Extension<Caller>,
     Query(known): Query<Known>,
 ) -> impl IntoResponse {
-    let facts = gateway.monitor.facts().await;
+    let facts = frontend.monitor.facts().await;
     let last_known = facts.samples.iter().rposition(|sample| Some(sample.time) == known.sample);
     let facts = json!({
         "user": &*caller.name,

@@ -7,8 +7,7 @@ use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, text};
 use prometheus_client::metrics::MetricType::{self, Counter, Gauge};
 use prometheus_client::registry::Registry;
-
-use crate::Gateway;
+use session::Frontend;
 
 /// A name, its type, its help, and how to read it.
 type Metric<T> = (&'static str, MetricType, &'static str, fn(&T) -> f64);
@@ -87,11 +86,11 @@ struct Scrape {
     refused_sign_ins: u64,
 }
 
-pub async fn render(gateway: &Gateway) -> String {
-    let (cluster, node) = (gateway.node.outline(), gateway.node.own_status().await);
+pub async fn render(frontend: &Frontend) -> String {
+    let (cluster, node) = (frontend.node.outline(), frontend.node.own_status().await);
     let mut registry = Registry::with_prefix("deltrie");
-    let recent = gateway.node.samples().into_iter().rev().take(RECENT_SAMPLES).collect();
-    let (query_memory_bytes, refused_sign_ins) = (gateway.memory.reserved(), gateway.access.refusals());
+    let recent = frontend.node.samples().into_iter().rev().take(RECENT_SAMPLES).collect();
+    let (query_memory_bytes, refused_sign_ins) = (frontend.memory.reserved(), frontend.access.refusals());
     registry.register_collector(Box::new(Scrape { cluster, node, recent, query_memory_bytes, refused_sign_ins }));
     let mut page = String::new();
     text::encode(&mut page, &registry).expect("a string takes what is written");

@@ -11,13 +11,13 @@ use std::task::{Context, Poll, ready};
 
 use futures::task::AtomicWaker;
 use parking_lot::Mutex;
+use session::access::{Caller, Client};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, Sleep};
 
 use super::GREETING_TIME;
-use crate::access::Caller;
 
 /// How many calls a stranger may start at once. More are read once one of them has signed in.
 const MAX_STRANGER_CALLS: usize = 16;
@@ -70,10 +70,6 @@ impl Guest {
         })
     }
 
-    pub fn is_stranger(&self) -> bool {
-        self.standing.lock().caller.is_none()
-    }
-
     /// Whether the client has closed its end, for a task that is too busy to read. The socket must still be open.
     pub fn has_left(&self) -> bool {
         #[cfg(target_os = "linux")]
@@ -83,21 +79,6 @@ impl Guest {
         let mut asked = libc::pollfd { fd: self.socket, events: CLOSED, revents: 0 };
         // SAFETY: it reads and writes only `asked`, and does not wait.
         unsafe { libc::poll(&raw mut asked, 1, 0) > 0 }
-    }
-
-    /// Says that `caller` has signed in on this connection.
-    pub fn recognise(&self, caller: &Caller) {
-        let mut standing = self.standing.lock();
-        standing.place_among_strangers = None;
-        if standing.caller.replace(caller.clone()).is_none() {
-            self.waker.wake();
-        }
-    }
-
-    /// Says that a call has failed to sign in.
-    pub fn turn_down(&self) {
-        self.standing.lock().was_turned_down = true;
-        self.waker.wake();
     }
 
     /// For a protocol in which a few bytes start a call, and many calls run at once.
@@ -131,6 +112,33 @@ impl Guest {
         standing.place_among_strangers = None;
         self.waker.wake();
         standing.place.take()
+    }
+}
+
+impl Client for Guest {
+    fn protocol(&self) -> &'static str {
+        self.protocol
+    }
+
+    fn address(&self) -> SocketAddr {
+        self.client
+    }
+
+    fn is_stranger(&self) -> bool {
+        self.standing.lock().caller.is_none()
+    }
+
+    fn recognise(&self, caller: &Caller) {
+        let mut standing = self.standing.lock();
+        standing.place_among_strangers = None;
+        if standing.caller.replace(caller.clone()).is_none() {
+            self.waker.wake();
+        }
+    }
+
+    fn turn_down(&self) {
+        self.standing.lock().was_turned_down = true;
+        self.waker.wake();
     }
 }
 

@@ -25,7 +25,7 @@ impl Connection {
         if is_last && !self.transaction.is_explicit() && !self.transaction.has_changes() {
             return self.change_at_once(&change).await;
         }
-        let latest = self.interrupt.guard(&mut self.wire, self.gateway.node.catalog()).await?;
+        let latest = self.interrupt.guard(&mut self.wire, self.frontend.node.catalog()).await?;
         self.require(change.rights(&self.caller.name))?;
         let notices = self.transaction.defer(&latest, &change)?;
         notices.iter().for_each(|notice| self.wire.put_notice("NOTICE", notice));
@@ -35,12 +35,12 @@ impl Connection {
     async fn change_at_once(&mut self, change: &Change) -> Result<()> {
         // Its locks, if it has any, are let go of before the build.
         self.transaction.commit().await?;
-        let Altered { catalog, created, notices } = self.gateway.alter(&self.caller, change).await?;
+        let Altered { catalog, created, notices } = self.frontend.alter(&self.caller, change).await?;
         self.stay_signed_in(change.new_verifier(&self.caller.name));
         notices.iter().for_each(|notice| self.wire.put_notice("NOTICE", notice));
         let Some(relation) = created.and_then(|id| catalog?.by_id(id).cloned()) else { return Ok(()) };
         let waited = self.wait_for(&relation).await;
-        self.gateway.settle_build(&relation, &[], waited).await
+        self.frontend.settle_build(&relation, &[], waited).await
     }
 
     pub async fn commit_if_implicit(&mut self) -> Result<()> {
@@ -63,7 +63,7 @@ impl Connection {
         }
         for relation in &created {
             let waited = self.wait_for(relation).await;
-            self.gateway.settle_build(relation, &created, waited).await?;
+            self.frontend.settle_build(relation, &created, waited).await?;
         }
         Ok(())
     }
@@ -92,7 +92,7 @@ impl Connection {
     }
 
     async fn wait_for(&mut self, relation: &Arc<Relation>) -> Result<()> {
-        self.interrupt.watch(build(&self.gateway.node, relation, &mut self.wire)).await
+        self.interrupt.watch(build(&self.frontend.node, relation, &mut self.wire)).await
     }
 }
 

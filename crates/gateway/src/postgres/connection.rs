@@ -13,6 +13,9 @@ use pgwire::messages::data::{NoData, ParameterDescription};
 use pgwire::messages::extendedquery::{BindComplete, CloseComplete, ParseComplete, PortalSuspended};
 use pgwire::messages::response::{CommandComplete, EmptyQueryResponse, ReadyForQuery, TransactionStatus};
 use pgwire::messages::startup::ParameterStatus;
+use session::Frontend;
+use session::access::Caller;
+use session::transaction::{Transaction, must_be_alone};
 use sql::{Error, Result, SqlState};
 
 use super::execute::Outcome;
@@ -23,9 +26,6 @@ use super::settings::Settings;
 use super::statement::Parsed;
 use super::value::{decode_parameter, decoding_bytes};
 use super::wire::{Bind, CONNECTION_FAILURE, Formats, Request, Subject, Wire, utf8, violation};
-use crate::Gateway;
-use crate::access::Caller;
-use crate::transaction::{Transaction, must_be_alone};
 
 const MAX_STATEMENTS: usize = 10_000;
 const MAX_PORTALS: usize = 256;
@@ -42,7 +42,7 @@ const NO_SUCH_PORTAL: SqlState = SqlState::new(b"34000");
 const DUPLICATE_STATEMENT: SqlState = SqlState::new(b"42P05");
 
 pub struct Connection {
-    pub gateway: Arc<Gateway>,
+    pub frontend: Arc<Frontend>,
     pub caller: Caller,
     pub wire: Wire,
     pub settings: Settings,
@@ -71,10 +71,10 @@ pub enum Progress {
 }
 
 impl Connection {
-    pub fn new(gateway: Arc<Gateway>, caller: Caller, wire: Wire, settings: Settings, interrupt: Interrupt) -> Self {
-        let transaction = Transaction::new(&gateway, caller.clone()).while_wanted(interrupt.is_wanted());
+    pub fn new(frontend: Arc<Frontend>, caller: Caller, wire: Wire, settings: Settings, interrupt: Interrupt) -> Self {
+        let transaction = Transaction::new(&frontend, caller.clone()).while_wanted(interrupt.is_wanted());
         let (statements, portals) = (HashMap::new(), HashMap::new());
-        Self { gateway, caller, wire, settings, interrupt, transaction, statements, portals }
+        Self { frontend, caller, wire, settings, interrupt, transaction, statements, portals }
     }
 
     /// Returns when the client says goodbye, or with what ended the connection.
@@ -166,7 +166,7 @@ impl Connection {
             let rows = self.insert_in_pieces(pieces).await?;
             return self.complete(format!("INSERT 0 {rows}"), true).await;
         }
-        let _memory = self.gateway.memory_for(text)?;
+        let _memory = self.frontend.memory_for(text)?;
         self.wire.end_turn();
         let statements = self.parse_in_time(text)?;
         if statements.len() > 1 && statements.iter().any(|it| matches!(it, sql::Statement::DropProducer(_))) {
@@ -230,7 +230,7 @@ impl Connection {
             return Err(too_many(MAX_STATEMENTS, "prepared statements"));
         }
         let kept_bytes = self.statements.values().map(|parsed| parsed.size_bytes).sum::<usize>();
-        let memory = self.gateway.memory_for(text)?;
+        let memory = self.frontend.memory_for(text)?;
         let (statements, syntax_bytes) = sql::budget::measured(|| self.parse_in_time(text));
         let mut statements = statements?;
         if statements.len() > 1 {
@@ -245,7 +245,7 @@ impl Connection {
         parsed.size_bytes = syntax_bytes + parsed.plan_bytes();
         drop(memory);
         let is_free = parsed.size_bytes + if name.is_empty() { 0 } else { kept_bytes } <= FREE_KEPT_BYTES;
-        parsed.memory = (!is_free).then(|| self.gateway.charge(parsed.size_bytes)).transpose()?;
+        parsed.memory = (!is_free).then(|| self.frontend.charge(parsed.size_bytes)).transpose()?;
         self.statements.insert(name, Arc::new(parsed));
         self.wire.put(ParseComplete::new());
         Ok(())
@@ -267,7 +267,7 @@ impl Connection {
         };
         let bytes: usize = bind.parameters.iter().enumerate().map(bytes_of).sum();
         let is_free = bind.portal.is_empty() && bytes <= FREE_PARAMETER_BYTES;
-        let _memory = (!is_free).then(|| self.gateway.charge(bytes)).transpose()?;
+        let _memory = (!is_free).then(|| self.frontend.charge(bytes)).transpose()?;
         let parameters = bind.parameters.into_iter().zip(&parsed.parameter_types).enumerate();
         let parameters = parameters
             .map(|(index, (bytes, postgres))| match bytes {
@@ -297,7 +297,7 @@ impl Connection {
         }
         if self.portals.len() >= FREE_PORTALS {
             let bytes = portal._memory.take().map_or(0, |parameters| parameters.size());
-            portal._memory = Some(self.gateway.charge(bytes + PORTAL_BYTES)?);
+            portal._memory = Some(self.frontend.charge(bytes + PORTAL_BYTES)?);
         }
         self.portals.insert(name, portal);
         Ok(())

@@ -12,6 +12,9 @@ use futures::StreamExt;
 use futures::stream::BoxStream;
 use node::{Reading, Start};
 use pgwire::messages::copy::{CopyDone, CopyInResponse, CopyOutResponse};
+use session::introspection::{self, Context};
+use session::replaced;
+use session::transaction::{kept_bytes, out_of_memory, refuse_provisional};
 use sql::{CopyFrom, CopyTo, Error, Prepared, Relation, Result, Rights, Source, SqlState, Statement};
 
 use super::connection::{Connection, Portal, Progress};
@@ -19,9 +22,6 @@ use super::copy::{Dialect, Reader};
 use super::rows::{Layout, Rows, subscription_schema};
 use super::statement::Parsed;
 use super::wire::{Request, violation};
-use crate::introspection::{self, Context};
-use crate::replaced;
-use crate::transaction::{kept_bytes, out_of_memory, refuse_provisional};
 
 /// How often a lone `UPDATE` or `DELETE` is tried, if failures keep taking its lock away.
 const ATTEMPTS: usize = 3;
@@ -45,7 +45,7 @@ pub enum Outcome {
 impl Connection {
     /// Starts the clock. An endless statement has only the limit that its connection chose.
     pub fn begin_statement(&mut self, endless: bool) -> Result<()> {
-        let limits = [self.settings.limit("statement_timeout"), (!endless).then_some(self.gateway.limits.query_time)];
+        let limits = [self.settings.limit("statement_timeout"), (!endless).then_some(self.frontend.query_time)];
         self.interrupt.start_clock(limits.into_iter().flatten().min());
         self.transaction.start(self.default_mode());
         self.transaction.check_alive()?;
@@ -53,7 +53,7 @@ impl Connection {
     }
 
     pub fn require(&self, rights: Rights) -> Result<()> {
-        self.gateway.access.require(&self.caller, rights)
+        self.frontend.access.require(&self.caller, rights)
     }
 
     /// Finds the types of a statement's parameters and answer, without running it.
@@ -116,7 +116,7 @@ impl Connection {
                 let lines = if self.transaction.has_deferred() {
                     self.transaction.catalog().await?.explain(subject, &Default::default())?
                 } else {
-                    self.gateway.node.explain(subject).await?
+                    self.frontend.node.explain(subject).await?
                 };
                 self.require(Rights::Read)?;
                 Rows::text("EXPLAIN", vec![(PLAN_COLUMN.to_owned(), lines)]).map(Outcome::Rows)
@@ -131,7 +131,7 @@ impl Connection {
 
     /// Asks the cluster only if the statement makes no sense with the catalog at hand.
     async fn plan(&mut self, parsed: &Parsed, subject: &Statement) -> Result<Arc<Prepared>> {
-        let (node, session) = (&self.gateway.node, &self.gateway.session);
+        let (node, session) = (&self.frontend.node, &self.frontend.session);
         if let Ok(plan) = parsed.plan(session, &self.transaction.preview(&node.known_catalog())?, subject) {
             return Ok(plan);
         }
@@ -147,17 +147,17 @@ impl Connection {
     /// What to answer from, if `subject` asks about the catalog or the connection and not about data.
     async fn introspection<'a>(&mut self, subject: &'a Statement) -> Result<Option<(Context, &'a sql::ast::Query)>> {
         let Statement::Query(sql::Query { query, as_of }) = subject else { return Ok(None) };
-        let (gateway, mut facts) = (&self.gateway, None);
-        let catalog = match introspection::subject(query, &*self.transaction.preview(&gateway.node.known_catalog())?) {
+        let (frontend, mut facts) = (&self.frontend, None);
+        let catalog = match introspection::subject(query, &*self.transaction.preview(&frontend.node.known_catalog())?) {
             introspection::Subject::Data => return Ok(None),
             _ if as_of.is_some() => {
                 return Err(Error::unsupported("AS OF, in a query about the catalog or the connection,"));
             }
-            introspection::Subject::Connection => gateway.node.known_catalog(),
-            introspection::Subject::Catalog => self.interrupt.guard(&mut self.wire, gateway.node.catalog()).await?,
+            introspection::Subject::Connection => frontend.node.known_catalog(),
+            introspection::Subject::Catalog => self.interrupt.guard(&mut self.wire, frontend.node.catalog()).await?,
             introspection::Subject::System => {
-                facts = Some(gateway.monitor.facts().await);
-                gateway.node.known_catalog()
+                facts = Some(frontend.monitor.facts().await);
+                frontend.node.known_catalog()
             }
         };
         self.require(Rights::Read)?;
@@ -168,8 +168,13 @@ impl Connection {
         }
         let settings = self.settings.all().chain(self.transaction_settings());
         let settings = settings.map(|(name, value)| (name, value.to_owned())).collect();
-        let context =
-            Context { catalog, facts, user: self.caller.name.clone(), settings, session: self.gateway.session.clone() };
+        let context = Context {
+            catalog,
+            facts,
+            user: self.caller.name.clone(),
+            settings,
+            session: self.frontend.session.clone(),
+        };
         Ok(Some((context, query)))
     }
 
@@ -178,7 +183,7 @@ impl Connection {
         let reading = self.interrupt.guard(&mut self.wire, self.transaction.reading()).await?;
         self.require(Rights::Read)?;
         let plan =
-            self.transaction.plan_at(&reading, |catalog| parsed.plan(&self.gateway.session, catalog, subject))?;
+            self.transaction.plan_at(&reading, |catalog| parsed.plan(&self.frontend.session, catalog, subject))?;
         let source = self.transaction.source(reading, &plan)?;
         Ok((plan, source))
     }
@@ -218,11 +223,11 @@ impl Connection {
                 return self.subscribe(parsed, subject, parameters, after.map_or(Start::Snapshot, Start::After)).await;
             }
             Statement::Query(sql::Query { as_of: Some(moment), .. }) => {
-                let reading = self.gateway.node.read(Some(moment.time(parameters)?));
+                let reading = self.frontend.node.read(Some(moment.time(parameters)?));
                 let reading: Arc<Reading> = self.interrupt.guard(&mut self.wire, reading).await?;
                 self.require(Rights::Read)?;
                 let plan =
-                    parsed.plan(&self.gateway.session, &self.transaction.preview(reading.catalog())?, subject)?;
+                    parsed.plan(&self.frontend.session, &self.transaction.preview(reading.catalog())?, subject)?;
                 refuse_provisional(plan.named().iter())?;
                 (plan, Some(reading as _))
             }
@@ -234,16 +239,16 @@ impl Connection {
                 plan => (plan, None),
             },
         };
-        let rows = replaced::answer(&self.gateway.node, &plan, plan.query_in_any_scale(source, parameters));
+        let rows = replaced::answer(&self.frontend.node, &plan, plan.query_in_any_scale(source, parameters));
         let rows = self.interrupt.guard(&mut self.wire, rows).await?;
         Ok(Rows::new(plan.schema(), self.while_allowed(rows)))
     }
 
     /// Ends `answer` with an error once its user may no longer read.
     fn while_allowed<T: 'static>(&self, answer: BoxStream<'static, Result<T>>) -> BoxStream<'static, Result<T>> {
-        let gateway = self.gateway.clone();
+        let frontend = self.frontend.clone();
         let caller = self.caller.clone();
-        answer.map(move |item| gateway.access.require(&caller, Rights::Read).and(item)).boxed()
+        answer.map(move |item| frontend.access.require(&caller, Rights::Read).and(item)).boxed()
     }
 
     async fn subscribe(
@@ -266,7 +271,7 @@ impl Connection {
         let (scan, columns) = (Arc::new(plan.subscription(values)?), plan.schema_for(values)?);
         // In this protocol a client says nothing while it receives, so there is never any contact.
         let request = node::Subscribe { scan, named: plan.named().to_vec(), start, contact: node::Contact::default() };
-        let changes = self.gateway.node.subscribe(request);
+        let changes = self.frontend.node.subscribe(request);
         let changes = self.interrupt.guard(&mut self.wire, changes).await?;
         Ok(Rows::subscription(&columns, self.while_allowed(changes)))
     }
@@ -275,7 +280,7 @@ impl Connection {
         self.begin_statement(rights == Rights::Administer)?;
         if self.require(rights).is_err() {
             // They may have just been granted through another node.
-            self.interrupt.guard(&mut self.wire, self.gateway.node.catalog()).await?;
+            self.interrupt.guard(&mut self.wire, self.frontend.node.catalog()).await?;
             self.require(rights)?;
         }
         self.transaction.check_writable()?;
@@ -309,7 +314,7 @@ impl Connection {
     async fn insert_each(&mut self, pieces: impl Iterator<Item = String>) -> Result<u64> {
         let mut rows = 0;
         for piece in pieces {
-            let _memory = self.gateway.memory_for(&piece)?;
+            let _memory = self.frontend.memory_for(&piece)?;
             for statement in sql::parse(&piece)? {
                 rows += self.write(&Parsed::new(None, &[]), &statement, &[]).await?.0;
             }
@@ -356,15 +361,18 @@ impl Connection {
         if parsed.schema.is_some() {
             parsed.check_unchanged(&plan.schema())?;
         }
-        let (gateway, caller, schema) = (&self.gateway, &self.caller, plan.schema());
+        let (frontend, caller, schema) = (&self.frontend, &self.caller, plan.schema());
         let plan_again = |catalog: &_| {
-            gateway.access.require(caller, Rights::Write).and_then(|()| parsed.plan(&gateway.session, catalog, subject))
+            frontend
+                .access
+                .require(caller, Rights::Write)
+                .and_then(|()| parsed.plan(&frontend.session, catalog, subject))
         };
         let change = self.transaction.change(plan, plan_again, parameters);
         let (rows, returned) = self.interrupt.guard(&mut self.wire, change).await?;
         // The answer waits here for as long as its client takes to read it.
         let bytes: usize = returned.iter().map(kept_bytes).sum();
-        let memory = self.gateway.charge(bytes.saturating_sub(FREE_RETURNED_BYTES)).map_err(|_| out_of_memory())?;
+        let memory = self.frontend.charge(bytes.saturating_sub(FREE_RETURNED_BYTES)).map_err(|_| out_of_memory())?;
         let returned = futures::stream::iter(returned).map(move |batch| {
             let _held = &memory;
             Ok(batch)
@@ -391,14 +399,14 @@ impl Connection {
     async fn copy_from(&mut self, copy: &CopyFrom) -> Result<String> {
         self.begin_change(Rights::Write).await?;
         let dialect = Dialect::new(&copy.options)?;
-        let latest = self.interrupt.guard(&mut self.wire, self.gateway.node.catalog()).await?;
+        let latest = self.interrupt.guard(&mut self.wire, self.frontend.node.catalog()).await?;
         let table = self.transaction.preview(&latest)?.table(&copy.table)?.clone();
         self.require(Rights::Write)?;
         let now = self.interrupt.guard(&mut self.wire, self.transaction.time_for(&table)).await?;
         let (format, fields) = (dialect.format(), copied_fields(&table, &copy.columns)?);
         self.wire.put(CopyInResponse::new(format as i8, fields.len() as i16, vec![format as i16; fields.len()]));
         let (mut reader, mut ended) = (Reader::new(dialect, &fields), false);
-        let memory = self.gateway.charge(0)?;
+        let memory = self.frontend.charge(0)?;
         while !ended {
             match self.interrupt.watch(self.wire.frame()).await?.decode()? {
                 Request::CopyData(bytes) => reader.push(&bytes),

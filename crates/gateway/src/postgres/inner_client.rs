@@ -8,14 +8,14 @@ use bytes::BufMut;
 use futures::Stream;
 use pgwire::api::Type;
 use serde::Serialize;
+use session::Frontend;
+use session::access::Caller;
 use sql::{Error, Result, SqlState};
 
 use super::connection::Connection;
 use super::interrupt::Cancellers;
 use super::settings::Settings;
 use super::wire::{Fields, Wire};
-use crate::Gateway;
-use crate::access::Caller;
 use crate::listener::{Guest, Socket};
 
 const PIPE_BYTES: usize = 64 << 10;
@@ -39,7 +39,7 @@ pub struct Column {
 
 /// Runs the statements in `text` until one fails, or the stream is dropped. A transaction left open is rolled back.
 pub fn ask(
-    gateway: Arc<Gateway>,
+    frontend: Arc<Frontend>,
     caller: Caller,
     guest: Arc<Guest>,
     text: String,
@@ -50,10 +50,10 @@ pub fn ask(
         wire
     });
     // The conversation ends when its client does, and is never cut off inside a commit.
-    gateway.sql_runtime.clone().spawn(async move {
+    frontend.sql_runtime.clone().spawn(async move {
         let cancellers = Cancellers::default();
         let (_key, interrupt) = cancellers.register();
-        Connection::new(gateway, caller, server, Settings::default(), interrupt).run().await.ok();
+        Connection::new(frontend, caller, server, Settings::default(), interrupt).run().await.ok();
     });
     async_stream::try_stream! {
         if text.contains('\0') {

@@ -8,13 +8,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use session::timed_out;
 use sql::budget::Budget;
 use sql::{Error, Result, SqlState};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
 use super::wire::{CONNECTION_FAILURE, Wire};
-use crate::timed_out;
 
 /// The connections that a request to cancel may name.
 #[derive(Default)]

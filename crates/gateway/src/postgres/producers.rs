@@ -2,10 +2,10 @@
 //!
 //! Nothing else ever forgets a producer's last number: if age did, a batch that is sent again would take effect twice.
 
+use session::access::Caller;
 use sql::{DropProducer, Error, Result, Rights, SqlState};
 
 use super::connection::Connection;
-use crate::access::Caller;
 
 const UNDEFINED_OBJECT: SqlState = SqlState::new(b"42704");
 
@@ -19,7 +19,7 @@ impl Connection {
         self.transaction.refuse_in_block("DROP PRODUCER")?;
         self.transaction.let_go();
         let producer = Caller::producer_of(user, name)?;
-        let node = self.gateway.node.clone();
+        let node = self.frontend.node.clone();
         let last_number = self.interrupt.guard(&mut self.wire, node.last_number(&producer)).await?;
         self.require(needed)?;
         if last_number.is_none() {

@@ -16,7 +16,7 @@ use sql::{Error, Result, RowStream, Verb};
 
 use super::copy::Dialect;
 use super::interrupt::Interrupt;
-use super::value::{self, Column};
+use super::value::Column;
 use super::wire::{Formats, Wire};
 
 pub struct Rows {
@@ -75,7 +75,7 @@ impl Rows {
 
     /// The same rows, once the first has come.
     pub async fn begun(self) -> Result<Self> {
-        Ok(Self { batches: crate::replaced::begun(self.batches.into_inner()).await?.fuse(), ..self })
+        Ok(Self { batches: session::replaced::begun(self.batches.into_inner()).await?.fuse(), ..self })
     }
 
     /// The same rows, as what a write returns.
@@ -170,8 +170,9 @@ fn change_batches(schema: &SchemaRef, change: &Change) -> Vec<Result<RecordBatch
 
 pub fn describe(schema: &Schema, formats: &Formats) -> RowDescription {
     let field = |(index, field): (usize, &Arc<Field>)| {
-        let postgres = value::postgres_type(field.data_type());
-        let (size, modifier) = (value::size_bytes(&postgres), value::modifier(field.data_type()));
+        let postgres = session::pg_types::postgres_type(field.data_type());
+        let (size, modifier) =
+            (session::pg_types::size_bytes(&postgres), session::pg_types::modifier(field.data_type()));
         let name = field.name().replace('\0', "");
         FieldDescription::new(name, 0, 0, postgres.oid(), size, modifier, formats.of(index) as i16)
     };

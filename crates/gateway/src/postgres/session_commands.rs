@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::{DataType, SchemaRef};
 use datafusion::common::ScalarValue;
+use session::transaction::{Isolation, Mode};
 use sql::ast::{self, Statement as Ast, TransactionAccessMode, TransactionIsolationLevel, TransactionMode};
 use sql::{Error, Result, SqlState, Statement, identifier};
 
@@ -13,7 +14,6 @@ use super::rows::Rows;
 use super::settings::Settings;
 use super::statement::Parsed;
 use super::wire::{Formats, kept_name};
-use crate::transaction::{Isolation, Mode};
 
 const DEFAULT_ISOLATION: &str = "default_transaction_isolation";
 const DEFAULT_READ_ONLY: &str = "default_transaction_read_only";

@@ -3,12 +3,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use session::SERVER_VERSION;
 use sql::{Error, Result, SqlState};
 
 use super::session_commands::isolation_named;
-
-/// The release whose catalog and protocol are followed.
-pub const SERVER_VERSION: &str = "15.0";
 
 const UNDEFINED_OBJECT: SqlState = SqlState::new(b"42704");
 

@@ -9,13 +9,13 @@ use bytes::Bytes;
 use node::Mark;
 use pgwire::api::auth::sasl::scram::ScramServerAuth;
 use pgwire::messages::startup::{Authentication, BackendKeyData, NegotiateProtocolVersion, ParameterStatus, SecretKey};
+use session::access::{Caller, Client, Purpose};
 use sql::{Error, Result, SqlState};
 
 use super::Port;
 use super::connection::Connection;
 use super::settings::{Settings, on_or_off};
 use super::wire::{Fields, Greeting, Request, Wire, violation};
-use crate::access::{Caller, Purpose};
 use crate::listener::{GREETING_TIME, Socket};
 
 const MESSAGE_LIMIT_BYTES: usize = 512 << 20;
@@ -37,11 +37,12 @@ pub async fn serve(port: Arc<Port>, socket: Socket) {
     };
     wire.guest().recognise(&caller);
     let Ok(_place) = port.places.try_acquire() else {
-        let message = format!("too many connections: this node allows {}", port.gateway.limits.connections);
+        let message = format!("too many connections: this node allows {}", port.max_connections);
         return refuse(wire, Error::new(TOO_MANY_CONNECTIONS, message)).await;
     };
-    let open_connections = port.gateway.limits.connections - port.places.available_permits();
-    if open_connections > ASSURED_CONNECTIONS && !port.gateway.node.memory().claim(CONNECTION_BYTES, Mark::Statements) {
+    let open_connections = port.max_connections - port.places.available_permits();
+    if open_connections > ASSURED_CONNECTIONS && !port.frontend.node.memory().claim(CONNECTION_BYTES, Mark::Statements)
+    {
         let message = "too many connections: this node has no memory for another";
         return refuse(wire, Error::new(TOO_MANY_CONNECTIONS, message)).await;
     }
@@ -61,7 +62,7 @@ pub async fn serve(port: Arc<Port>, socket: Socket) {
         wire.put(ParameterStatus::new(name.into(), value.into()));
     }
     wire.put(BackendKeyData::new(key.id, SecretKey::I32(key.secret)));
-    let mut connection = Connection::new(port.gateway.clone(), caller, wire, settings, interrupt);
+    let mut connection = Connection::new(port.frontend.clone(), caller, wire, settings, interrupt);
     if let Err(error) = connection.run().await {
         tokio::time::timeout(GREETING_TIME, refuse(connection.wire, error)).await.ok();
     }
@@ -106,7 +107,7 @@ async fn admit(port: &Port, socket: Socket) -> Option<(Wire, Caller, Parameters)
 }
 
 async fn authenticate(port: &Port, wire: &mut Wire, name: &str) -> Result<Caller> {
-    let access = &port.gateway.access;
+    let access = &port.frontend.access;
     if let Some(anyone) = access.anyone() {
         return Ok(anyone);
     }
@@ -117,7 +118,7 @@ async fn authenticate(port: &Port, wire: &mut Wire, name: &str) -> Result<Caller
         return Err(violation(format!("the only way to give a password is {MECHANISM}")));
     }
     let (verifier, guest) = (access.verifier(name, Purpose::Data).await?, wire.guest());
-    let (caller, wrong) = (Caller::new(name, &verifier), |_| access.refuse(&guest, name));
+    let (caller, wrong) = (Caller::new(name, &verifier), |_| access.refuse(guest.as_ref(), name));
     let (challenge, scram) =
         ScramServerAuth::new().on_client_first_message(&first, verifier.for_scram()).map_err(wrong)?;
     wire.put(Authentication::SASLContinue(challenge.into()));

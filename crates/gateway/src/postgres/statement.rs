@@ -7,9 +7,9 @@ use arrow::datatypes::{DataType, FieldRef, Schema, SchemaRef};
 use datafusion::execution::memory_pool::MemoryReservation;
 use parking_lot::Mutex;
 use pgwire::api::Type;
+use session::pg_types::{arrow_type, postgres_type, text_type};
 use sql::{Catalog, Error, Prepared, Result, Session, Statement};
 
-use super::value::{arrow_type, postgres_type, text_type};
 use super::wire::Format;
 
 pub struct Parsed {

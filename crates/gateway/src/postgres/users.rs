@@ -1,9 +1,9 @@
 //! The statements that change users. Like any change to the catalog, they wait for their transaction's commit.
 
+use session::access::{ADMINISTRATOR, Client, Verifier};
 use sql::{Change, Error, Result, SqlState, UserAction, UserChange};
 
 use super::connection::Connection;
-use crate::access::{ADMINISTRATOR, Verifier};
 
 impl Connection {
     /// `is_last` says that an implicit transaction ends with this statement.

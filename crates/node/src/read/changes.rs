@@ -11,10 +11,11 @@ use arrow::array::ArrayRef;
 use bytes::Bytes;
 use dataflow::Reader;
 use parking_lot::Mutex;
+use repr::{HashRange, HashRanges, Time};
 use sql::budget::{self, Budget};
 use sql::{Catalog, Result, Scan, SqlState};
 use tokio::time::timeout;
-use trace::{HashRange, HashRanges, Read, Time, Updates};
+use trace::{Read, Updates};
 
 use super::Serving;
 use super::bundle::{Changed, Polled};
@@ -75,7 +76,8 @@ impl Serving {
         asks: Vec<Ask>,
     ) -> Answers {
         let errors = HashRange::new(dataflow::error_key_hash(), dataflow::error_key_hash());
-        let wanted = HashRanges::from_iter(asks.iter().flat_map(|ask| ask.key_hashes.ranges()).copied().chain([errors]));
+        let wanted =
+            HashRanges::from_iter(asks.iter().flat_map(|ask| ask.key_hashes.ranges()).copied().chain([errors]));
         let wanted = wanted.intersection(&owned);
         let Ok(readers) = timeout(SILENCE, self.readers(&subject, &wanted, through)).await else { return Ok(None) };
         let readers = readers?;
@@ -184,7 +186,8 @@ fn changes_for_all(
         let columns = BTreeSet::from_iter(group.iter().flat_map(|selection| selection.scan.columns()).copied());
         let columns = Vec::from_iter(columns);
         let read = Read::net_changes(after, through).project(columns.clone());
-        let mut cursor = readers.iter().flat_map(|(reader, key_hashes)| reader.read(read.clone().within(key_hashes.clone())));
+        let mut cursor =
+            readers.iter().flat_map(|(reader, key_hashes)| reader.read(read.clone().within(key_hashes.clone())));
         let needles = Vec::from_iter(group.iter().map(|selection| Needle::of(selection.scan)));
         let mut sieve = Sieve::new(needles.iter().flatten().copied());
         while group.iter().any(|selection| selection.rows.is_ok())

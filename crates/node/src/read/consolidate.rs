@@ -10,8 +10,9 @@ use std::sync::Arc;
 use arrow::array::{AsArray, Int64Array, RecordBatch};
 use arrow::datatypes::{Int64Type, SchemaRef};
 use futures::{StreamExt, TryStreamExt};
+use repr::{HashRange, Time};
 use sql::{Error, Result, SignedStream, SqlState};
-use trace::{Batch, Column, Fuel, HashRange, Read, Schema, Spine, CompactionMode, Time, Updates};
+use trace::{Batch, Column, CompactionMode, Fuel, Read, Schema, Spine, Updates};
 
 use crate::core::blocking;
 use crate::errors::from_trace;

@@ -12,19 +12,18 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use dataflow::ArrangementId;
 use parking_lot::Mutex;
+use repr::{ArrangementId, HashRanges, Time};
 use sql::Result;
 use tokio::sync::oneshot;
-use trace::{HashRanges, Time};
 
 use super::Serving;
 use super::bundle::{Changed, Polled};
 use super::protocol::{Ask, Poll, Subject};
 use super::relay::FAN_OUT;
-use crate::core::{Progress, LocalTopology};
+use crate::core::{LocalTopology, Progress};
+use crate::deadline::{self, Wait};
 use crate::errors::{UNAVAILABLE, unavailable};
-use crate::time_limit::{self, Wait};
 
 /// Ticks that follow each other faster than this are shown as one.
 const MIN_SPACING: Duration = Duration::from_millis(20);
@@ -143,8 +142,9 @@ impl Serving {
             answers = self.poll(local_topology, &poll) => answers.ok()??,
             () = self.left(generation) => return None,
         };
-        let is_current =
-            |progress: &Progress| progress.local_topology.as_ref().is_some_and(|it| it.topology.generation == generation);
+        let is_current = |progress: &Progress| {
+            progress.local_topology.as_ref().is_some_and(|it| it.topology.generation == generation)
+        };
         let settled = self.core.until(|progress| progress.committed >= through || !is_current(progress)).await;
         (is_current(&settled) && settled.last_reopened < through).then_some(answers)
     }
@@ -159,11 +159,12 @@ impl Serving {
         let began = tickets.iter().map(|ticket| ticket.began).fold(Instant::now(), Instant::min);
         let mut local_topology = self.core.serving().await?;
         while !tickets.iter().all(|ticket| ticket.reply.is_closed()) {
-            let (generation, catalog_version) = (local_topology.topology.generation, self.core.progress.borrow().catalog_version);
+            let (generation, catalog_version) =
+                (local_topology.topology.generation, self.core.progress.borrow().catalog_version);
             let poll = poll_for(tickets, &local_topology, catalog_version, through);
             let silent_since = heard.map_or(began, |heard| heard.max(began));
             let answers = tokio::select! {
-                error = time_limit::too_late(silent_since) => return Err(error),
+                error = deadline::too_late(silent_since) => return Err(error),
                 answers = self.poll(&local_topology, &poll) => answers,
                 () = self.left(generation) => Err(unavailable("nodes have joined or left")),
             };
@@ -191,7 +192,12 @@ fn poll_for(tickets: &[Ticket], local_topology: &LocalTopology, catalog_version:
     };
     let generation = local_topology.topology.generation;
     let subject = Subject { generation, catalog_version, arrangement: *arrangement, name: name.clone() };
-    Poll { subject, members: 0..local_topology.topology.members.len(), through, asks: tickets.iter().map(ask).collect() }
+    Poll {
+        subject,
+        members: 0..local_topology.topology.members.len(),
+        through,
+        asks: tickets.iter().map(ask).collect(),
+    }
 }
 
 /// Whether subscribers are shown the tick at `time`. In a large cluster a poll costs much, so they are shown only the

@@ -11,22 +11,22 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use control::{Topology, Trouble};
-use dataflow::{ArrangementId, HotKeys, Origin};
+use dataflow::{HotKeys, Origin};
 use exchange::{Address, STREAM_CREDIT_BYTES};
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
+use repr::{ArrangementId, Generation, HashRange, HashRanges, Time};
 use sql::budget::Kept;
 use sql::{Relation, Result, Scan, SignedStream, SqlState};
-use trace::{Generation, HashRange, HashRanges, Time};
 
 use super::Serving;
 use super::consolidate::Tally;
 use super::owner::{STEP_BYTES, keep};
 use super::protocol::{FETCH, Fetch, Rows, Span, Subject, Want, homes};
 use super::ticks;
+use crate::deadline;
 use crate::errors::{OUT_OF_RANGE, UNAVAILABLE, dropped, unavailable};
 use crate::memory::Mark;
-use crate::time_limit;
 use crate::workers::WorkerState;
 use crate::write::saved::{self, Saved};
 
@@ -83,7 +83,10 @@ fn by_owner(topology: &Topology, key_hashes: &HashRanges) -> Vec<(Address, HashR
     for shard in key_hashes.ranges().iter().flat_map(|range| topology.shards_in(*range)) {
         owned.entry(shard.owner.node).or_default().insert(shard.range);
     }
-    owned.into_iter().map(|(node, owned)| (topology.member(node).address.clone(), owned.intersection(key_hashes))).collect()
+    owned
+        .into_iter()
+        .map(|(node, owned)| (topology.member(node).address.clone(), owned.intersection(key_hashes)))
+        .collect()
 }
 
 /// Whether a read through an index may have failed only because the index is gone, has less history than its relation, or
@@ -142,7 +145,12 @@ impl Serving {
     /// Completes when this node is no longer in `generation`.
     pub(super) async fn left(&self, generation: Generation) {
         self.core
-            .until(|progress| progress.local_topology.as_ref().is_none_or(|local_topology| local_topology.topology.generation != generation))
+            .until(|progress| {
+                progress
+                    .local_topology
+                    .as_ref()
+                    .is_none_or(|local_topology| local_topology.topology.generation != generation)
+            })
             .await;
     }
 
@@ -155,7 +163,9 @@ impl Serving {
     /// Completes a while after it is first awaited. After a new generation it never does, as views may be computed again.
     fn first_rows_are_due(self: &Arc<Self>) -> impl Future<Output = ()> + use<> {
         let core = self.core.clone();
-        let generation = move || core.progress.borrow().local_topology.as_ref().map(|local_topology| local_topology.topology.generation);
+        let generation = move || {
+            core.progress.borrow().local_topology.as_ref().map(|local_topology| local_topology.topology.generation)
+        };
         let asked_in = generation();
         async move {
             tokio::time::sleep(FIRST_ROWS_WAIT).await;
@@ -210,7 +220,8 @@ impl Serving {
             tokio::time::sleep(INDEX_CHECK_SPACING).await;
             let has_waited = began.elapsed() >= MAX_TRAILING_INDEX_WAIT;
             let is_late = move |worker_state: &mut WorkerState| {
-                let is_short = worker_state.worker.frontier(index).is_none_or(|frontier| has_waited && frontier < through);
+                let is_short =
+                    worker_state.worker.frontier(index).is_none_or(|frontier| has_waited && frontier < through);
                 worker_state.loaded && worker_state.committed >= through && is_short
             };
             if self.workers.ask(0, is_late).await {
@@ -222,7 +233,9 @@ impl Serving {
     /// Whether one of this node's workers has let go of an arrangement's `time`. A hold could then save nothing, and
     /// would only keep all later history, so the owners must be asked before one is taken.
     pub(super) async fn seems_gone(&self, arrangement: ArrangementId, time: Time) -> Result<bool> {
-        let is_gone = move |worker_state: &mut WorkerState| worker_state.worker.reader(arrangement).is_some_and(|reader| time < reader.since);
+        let is_gone = move |worker_state: &mut WorkerState| {
+            worker_state.worker.reader(arrangement).is_some_and(|reader| time < reader.since)
+        };
         self.core.patiently(self.workers.ask(0, is_gone)).await
     }
 
@@ -323,7 +336,8 @@ impl Serving {
         let _hold = self.holds.hold(Some(saved::TABLE), span.through);
         let want = Want::Saved(producer.to_owned());
         let question = Question { arrangement: saved::TABLE, name: "producers".into(), span, want };
-        let answers = self.clone().ask_owners(question, only(saved::key_hash(producer))).try_collect::<Vec<_>>().await?;
+        let answers =
+            self.clone().ask_owners(question, only(saved::key_hash(producer))).try_collect::<Vec<_>>().await?;
         Ok(answers
             .into_iter()
             .flat_map(|rows| if let Rows::Saved(saved) = rows { saved } else { Vec::new() })
@@ -378,7 +392,7 @@ impl Serving {
                     Some(since) => self.core.serving_again(since).await?.topology,
                     None => self.core.serving().await?.topology,
                 };
-                let earlier = *earlier.get_or_insert_with(time_limit::waited);
+                let earlier = *earlier.get_or_insert_with(deadline::waited);
                 let owners = by_owner(&topology, &std::mem::take(&mut key_hashes));
                 let (generation, since) = (topology.generation, failing_since);
                 let ask = |(owner, key_hashes)| self.clone().ask_owner(generation, owner, key_hashes, question.clone(), since);
@@ -428,7 +442,7 @@ impl Serving {
                     // The wait may have run out only because the reader was not listening.
                     biased;
                     item = items.next() => item,
-                    error = time_limit::too_late(failing_since.unwrap_or(last_heard)), if !heard => break error,
+                    error = deadline::too_late(failing_since.unwrap_or(last_heard)), if !heard => break error,
                     () = self.left(generation), if !delivered => break unavailable("nodes have joined or left"),
                 };
                 match item.map(|item| item.map_err(|error| link_failed(&error)).flatten()).transpose() {

@@ -14,11 +14,11 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
-use control::{Topology, Resource, Headroom};
-use dataflow::{ArrangementId, ArrangementStats, Plan};
+use control::{Headroom, Resource, Topology};
+use dataflow::{ArrangementStats, Plan};
 use futures::future::join_all;
 use parking_lot::Mutex;
-use trace::{Generation, Time};
+use repr::{ArrangementId, Generation, Time};
 
 use super::Serving;
 use crate::core::Progress;
@@ -125,7 +125,8 @@ impl Lease {
 /// The holds with which the last generation ended, of which some may be for subscribers that have yet to resume.
 pub(crate) fn inherited_holds(topology: &Topology) -> BTreeMap<ArrangementId, Time> {
     // This also keeps a series of failures from holding one time for ever.
-    let oldest_resumable = Time(topology.start.0.saturating_sub((RESUME_WINDOW + MAX_RESUMABLE_LAG).as_millis() as u64));
+    let oldest_resumable =
+        Time(topology.start.0.saturating_sub((RESUME_WINDOW + MAX_RESUMABLE_LAG).as_millis() as u64));
     let holds = topology.holds.iter().filter(|(what, _)| **what != EVERYTHING);
     holds.map(|(what, time)| (ArrangementId(*what), oldest_resumable.max(*time))).collect()
 }

@@ -24,9 +24,9 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use exchange::Network;
 use futures::StreamExt;
+use repr::Time;
 use sql::{Catalog, Error, Result, Scan, SignedStream, Source};
 use tokio::sync::Semaphore;
-use trace::Time;
 
 pub(crate) use feed::is_shown;
 pub use holds::Contact;

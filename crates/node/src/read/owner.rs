@@ -10,13 +10,14 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use dataflow::{ArrangementId, Reader};
+use dataflow::Reader;
 use futures::{FutureExt, Stream, StreamExt};
+use repr::{ArrangementId, HashRanges, Time};
 use sql::budget::{Budget, Kept, refusable};
 use sql::{Error, Result, Scan};
 use tokio::sync::mpsc;
 use tokio::time::timeout;
-use trace::{HashRanges, Time, Unreadable, Updates};
+use trace::{Unreadable, Updates};
 
 use super::Serving;
 use super::bundle::Bundle;
@@ -52,7 +53,10 @@ impl Serving {
     pub(super) async fn caught_up_with(&self, subject: &Subject) -> Result<LocalTopology> {
         let caught_up = self.core.until(|progress| {
             let knows_catalog = progress.catalog_version >= subject.catalog_version;
-            progress.local_topology.as_ref().is_none_or(|local_topology| local_topology.topology.generation >= subject.generation && knows_catalog)
+            progress
+                .local_topology
+                .as_ref()
+                .is_none_or(|local_topology| local_topology.topology.generation >= subject.generation && knows_catalog)
         });
         caught_up.await.local_topology.ok_or_else(|| unavailable("the node that was asked is not a member"))
     }

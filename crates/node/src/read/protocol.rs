@@ -7,11 +7,12 @@ use arrow::buffer::Buffer;
 use arrow::ipc::reader::StreamDecoder;
 use arrow::ipc::writer::StreamWriter;
 use bytes::Bytes;
-use dataflow::{ArrangementId, HotKeys, Reader};
+use dataflow::{HotKeys, Reader};
 use exchange::{Call, Streaming};
+use repr::{ArrangementId, Generation, HashRange, HashRanges, Time};
 use serde::{Deserialize, Serialize};
 use sql::{Error, Result, Scan};
-use trace::{Generation, HashRange, HashRanges, Read, Schema, Time};
+use trace::{Read, Schema};
 
 use super::bundle::Bundle;
 use crate::errors::from_trace;

@@ -9,12 +9,11 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use dataflow::ArrangementId;
 use futures::future::{BoxFuture, try_join_all};
 use parking_lot::Mutex;
+use repr::{ArrangementId, Generation, Time};
 use sql::{Error, Result};
 use tokio::sync::oneshot;
-use trace::{Generation, Time};
 
 use super::Serving;
 use super::bundle::{Bundle, Changed, Polled};
@@ -99,7 +98,8 @@ impl Serving {
                 }
             }
             let (asks, positions): (Vec<_>, Vec<_>) = alike.into_iter().unzip();
-            let relay = &local_topology.topology.members[members.start + relay_among(members.len(), local_topology)].address;
+            let relay =
+                &local_topology.topology.members[members.start + relay_among(members.len(), local_topology)].address;
             let part = Poll { subject: poll.subject.clone(), members, through: poll.through, asks };
             let wanted = !positions.is_empty() || owned.contains(dataflow::error_key_hash());
             let answers = wanted.then(|| self.network.call(relay, POLL, &part, OWNER_TIMEOUT))?;

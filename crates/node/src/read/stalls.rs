@@ -99,7 +99,7 @@ fn let_go() -> Error {
 mod tests {
     use arrow::array::{ArrayRef, AsArray, Int64Array};
     use arrow::datatypes::Int64Type;
-    use trace::Time;
+    use repr::Time;
 
     use super::*;
 

@@ -13,8 +13,8 @@ use std::time::Duration;
 use arrow::array::RecordBatch;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryStreamExt};
+use repr::Time;
 use sql::{Relation, Result, Scan, SignedStream, SqlState};
-use trace::Time;
 
 use super::Serving;
 use super::bundle::Changed;
@@ -26,8 +26,8 @@ use super::owner::STEP_BYTES;
 use super::protocol::Span;
 use super::stalls::{must_give_way, pieces, unless_stalled};
 use crate::core::Progress;
+use crate::deadline;
 use crate::errors::other_evaluator;
-use crate::time_limit;
 
 /// A subscriber is owed a time each second. An index that takes longer is being built, or has fallen behind.
 const MAX_INDEX_WAIT: Duration = Duration::from_secs(1);
@@ -99,7 +99,8 @@ impl Serving {
             Start::After(time) => super::complete(time, latest)?,
         };
         catalog.check_existed(&named, asked)?;
-        let evaluator_changed = local_topology.map_or(latest, |local_topology| local_topology.topology.evaluator_changed);
+        let evaluator_changed =
+            local_topology.map_or(latest, |local_topology| local_topology.topology.evaluator_changed);
         if matches!(start, Start::After(_)) && asked <= evaluator_changed && !scan.evaluates_nothing() {
             return Err(other_evaluator(asked));
         }
@@ -159,7 +160,7 @@ impl Subscription {
                         yield change?;
                     }
                     // Not sooner: the wait for the first time counts with the waits to subscribe.
-                    time_limit::next_request();
+                    deadline::next_request();
                 }
                 hold.advance(position);
                 let (through, changed) = hold.during(self.next_stretch(position)).await?;

@@ -5,8 +5,9 @@
 
 use std::sync::LazyLock;
 
-use dataflow::{ArrangementId, Input, Plan, Reader};
-use trace::{HashRange, Read, Schema, Time, Updates};
+use dataflow::{Input, Plan, Reader};
+use repr::{ArrangementId, HashRange, Time};
+use trace::{Read, Schema, Updates};
 
 pub const TABLE: ArrangementId = ArrangementId(2);
 

@@ -12,8 +12,9 @@ use anyhow::{Context, Result, ensure};
 use control::{Checkpoints, Resource, Shard};
 use dataflow::{Image, SavedViews, SnapshotPlan};
 use futures::future::join_all;
+use repr::{HashRange, Time};
 use store::{Description, Page, Snapshot, SnapshotId, SnapshotWriter, VIEW_SPINE_BIT};
-use trace::{Chunk, Compaction, HashRange, Time};
+use trace::{Chunk, Compaction};
 
 use super::schedule::{self, OwnedShard};
 use super::supply::pages;
@@ -70,10 +71,20 @@ pub(super) fn is_of_another_build(snapshot: &Snapshot) -> bool {
 }
 
 /// Whether some worker's shards call for a checkpoint, `age` after the last.
-pub async fn is_due(core: &Replication, local_topology: &LocalTopology, checkpoints: Checkpoints, age: Duration) -> bool {
+pub async fn is_due(
+    core: &Replication,
+    local_topology: &LocalTopology,
+    checkpoints: Checkpoints,
+    age: Duration,
+) -> bool {
     let ask = async |worker: usize| {
-        !checkpoints.is_tables_only && core.workers.ask(worker, |worker_state| worker_state.worker.wants_checkpoint()).await
-            || schedule::worker_is_due(&weigh_owned(core, local_topology, worker, checkpoints).await, age, is_thrifty(core))
+        !checkpoints.is_tables_only
+            && core.workers.ask(worker, |worker_state| worker_state.worker.wants_checkpoint()).await
+            || schedule::worker_is_due(
+                &weigh_owned(core, local_topology, worker, checkpoints).await,
+                age,
+                is_thrifty(core),
+            )
     };
     join_all((0..core.workers.count()).map(ask)).await.contains(&true)
 }
@@ -81,7 +92,9 @@ pub async fn is_due(core: &Replication, local_topology: &LocalTopology, checkpoi
 /// Waits while a worker's views are being taken over, but only until the generation is `max_age` old.
 pub(super) async fn give_way_to_takeover(core: &Replication, worker: usize, max_age: Duration) {
     let deadline = core.keeping.lock().entered + max_age;
-    while Instant::now() < deadline && core.workers.ask(worker, |worker_state| worker_state.worker.is_taking_over()).await {
+    while Instant::now() < deadline
+        && core.workers.ask(worker, |worker_state| worker_state.worker.is_taking_over()).await
+    {
         tokio::time::sleep(TAKEOVER_POLL).await;
     }
 }
@@ -90,7 +103,8 @@ pub(super) async fn give_way_to_takeover(core: &Replication, worker: usize, max_
 pub async fn save_owned(core: &Arc<Replication>, local_topology: &LocalTopology, checkpoints: Checkpoints) {
     let save_all = async |worker: usize| {
         give_way_to_takeover(core, worker, MAX_TAKEOVER_WAIT).await;
-        let bases = schedule::choose_bases(&weigh_owned(core, local_topology, worker, checkpoints).await, is_thrifty(core));
+        let bases =
+            schedule::choose_bases(&weigh_owned(core, local_topology, worker, checkpoints).await, is_thrifty(core));
         for shard in owned(local_topology, worker) {
             let range = shard.range;
             if core.store.pending(range, checkpoints.target).is_none()
@@ -115,8 +129,15 @@ fn is_thrifty(core: &Replication) -> bool {
 }
 
 /// Gives nothing if the worker's tables can't be read.
-async fn weigh_owned(core: &Replication, local_topology: &LocalTopology, worker: usize, checkpoints: Checkpoints) -> Vec<OwnedShard> {
-    let Some(mut image) = core.workers.ask(worker, |worker_state| worker_state.worker.image(worker_state.committed)).await else {
+async fn weigh_owned(
+    core: &Replication,
+    local_topology: &LocalTopology,
+    worker: usize,
+    checkpoints: Checkpoints,
+) -> Vec<OwnedShard> {
+    let Some(mut image) =
+        core.workers.ask(worker, |worker_state| worker_state.worker.image(worker_state.committed)).await
+    else {
         return Vec::new();
     };
     if checkpoints.is_tables_only {

@@ -10,14 +10,14 @@ use std::time::{Duration, Instant};
 
 use control::{CheckpointVote, Checkpoints, Shard};
 use futures::{StreamExt, stream};
-use trace::{Generation, HashRanges, Time};
+use repr::{Generation, HashRanges, Time};
 
 use super::Replication;
 use super::mirror::{self, Wanted};
 use super::refusal::Refusal;
 use super::unsent::UnsentSections;
 use super::{SHARDS_AT_ONCE_A_WORKER, checkpoint, end_of, promote, report_replicas, schedule, unstored, wholeness};
-use crate::core::{Progress, LocalTopology, blocking};
+use crate::core::{LocalTopology, Progress, blocking};
 
 const PERIOD: Duration = Duration::from_millis(500);
 /// New replicas are filled once the views are fresh again, or after this long. Filling takes tens of seconds anyway.

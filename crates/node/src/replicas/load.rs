@@ -9,14 +9,15 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use control::{Topology, Shard, Trouble};
+use control::{Shard, Topology, Trouble};
 use dataflow::{Plan, SpineId, Worker};
 use exchange::Address;
 use futures::future::join_all;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
+use repr::{Generation, HashRange, HashRanges, Time};
 use store::{Entry, Extract, cover};
-use trace::{Batch, Generation, HashRange, HashRanges, Time};
+use trace::Batch;
 
 use super::Replication;
 use super::SHARDS_AT_ONCE_A_WORKER;
@@ -40,7 +41,11 @@ pub async fn load(
     trouble: &(impl Fn(Trouble) + Sync),
 ) {
     let mut wanted = Vec::new();
-    for shard in local_topology.topology.shards.iter().filter(|shard| shard.owner.node == local_topology.me && local_topology.topology.start > Time::MIN)
+    for shard in local_topology
+        .topology
+        .shards
+        .iter()
+        .filter(|shard| shard.owner.node == local_topology.me && local_topology.topology.start > Time::MIN)
     {
         let key_hashes = missing[shard.owner.worker as usize].intersection(&shard.range.into());
         wanted.extend(key_hashes.ranges().iter().map(|range| (shard.clone(), *range)));

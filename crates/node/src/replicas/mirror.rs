@@ -8,12 +8,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::Bytes;
-use control::{Topology, NodeId, Shard};
+use control::{NodeId, Shard, Topology};
 use exchange::{Streaming, WithBytes};
 use futures::{Stream, StreamExt};
+use repr::{Generation, HashRange, Time};
 use serde::{Deserialize, Serialize};
 use store::{Snapshot, SnapshotId};
-use trace::{Generation, HashRange, Time};
 
 use super::supply::TIMEOUT;
 use super::{NetSize, NoRoom, Replication, end_of};
@@ -62,7 +62,13 @@ pub fn serve(core: &Arc<Replication>) {
 }
 
 /// Fetches what is `wanted` of a shard from the node `source`, and leaves it pending.
-pub async fn fetch(core: &Replication, topology: &Topology, source: NodeId, shard: &Shard, wanted: Wanted) -> Result<()> {
+pub async fn fetch(
+    core: &Replication,
+    topology: &Topology,
+    source: NodeId,
+    shard: &Shard,
+    wanted: Wanted,
+) -> Result<()> {
     let mut has = core.store.chain(shard.range);
     let base = base_of(&has);
     let mut room = ReplicaHeadroom::new(core, topology, shard);
@@ -187,7 +193,12 @@ fn is_written_or_given_up(
     range: HashRange,
     target: Time,
 ) -> Result<bool, String> {
-    let is_current = core.progress.borrow().local_topology.as_ref().is_some_and(|local_topology| local_topology.topology.generation == generation);
+    let is_current = core
+        .progress
+        .borrow()
+        .local_topology
+        .as_ref()
+        .is_some_and(|local_topology| local_topology.topology.generation == generation);
     if !is_current {
         return Err(format!("its owner is not in generation {generation}"));
     }

@@ -29,8 +29,8 @@ mod unstored;
 use std::sync::Arc;
 
 use control::Topology;
+use repr::{HashRange, Time};
 use store::{Holding, cover};
-use trace::{HashRange, Time};
 
 pub use checkpoint::build_id;
 pub use keeper::keep;
@@ -66,8 +66,10 @@ fn serve(core: &Arc<Replication>) {
 /// Voids the ticks that never committed, and tells the coordinator where the disk has less than it believes.
 pub async fn enter(core: &Replication, local_topology: &LocalTopology) -> store::Result<()> {
     let (store, topology): (_, Arc<Topology>) = (core.store.clone(), local_topology.topology.clone());
-    blocking(move || store.enter(topology.generation, topology.start, &topology.lineage, |generation| topology.ended_at(generation)))
-        .await?;
+    blocking(move || {
+        store.enter(topology.generation, topology.start, &topology.lineage, |generation| topology.ended_at(generation))
+    })
+    .await?;
     promote(core, local_topology.topology.checkpoints.saved).await;
     report_replicas(core, local_topology, local_topology.topology.start).map(drop)
 }
@@ -134,7 +136,11 @@ fn wholeness(core: &Replication, topology: &Topology, time: Time) -> store::Resu
 }
 
 /// Compares each of this node's copies with what the topology says of it. Returns those that are not whole through `time`.
-fn report_replicas(core: &Replication, LocalTopology { topology, me, .. }: &LocalTopology, time: Time) -> store::Result<Vec<HashRange>> {
+fn report_replicas(
+    core: &Replication,
+    LocalTopology { topology, me, .. }: &LocalTopology,
+    time: Time,
+) -> store::Result<Vec<HashRange>> {
     for damage in core.store.take_damage() {
         tracing::warn!(%damage, "the disk holds less than was written to it");
     }

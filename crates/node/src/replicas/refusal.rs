@@ -5,7 +5,7 @@
 
 use std::time::{Duration, Instant};
 
-use trace::HashRange;
+use repr::HashRange;
 
 /// A disk that fails for less than this is waited for.
 const TIME_LIMIT: Duration = Duration::from_secs(5);

@@ -15,8 +15,9 @@ use control::Shard;
 use dataflow::{Plan, StoredBatch, StoredSnapshot};
 use futures::future::join_all;
 use futures::{StreamExt, stream};
+use repr::{HashRange, HashRanges, Time};
 use store::{Snapshot, StoredChunk};
-use trace::{ChunkLoader, ChunkSource, HashRange, HashRanges, Time};
+use trace::{ChunkLoader, ChunkSource};
 
 use super::Replication;
 use super::checkpoint::{is_of_another_build, views_of};
@@ -41,9 +42,17 @@ pub async fn restore(core: &Arc<Replication>, local_topology: &LocalTopology, pl
     join_all((0..core.workers.count()).map(|worker| restore_worker(core, local_topology, plan, worker))).await
 }
 
-async fn restore_worker(core: &Arc<Replication>, local_topology: &LocalTopology, plan: &Arc<Plan>, worker: usize) -> HashRanges {
+async fn restore_worker(
+    core: &Arc<Replication>,
+    local_topology: &LocalTopology,
+    plan: &Arc<Plan>,
+    worker: usize,
+) -> HashRanges {
     let LocalTopology { topology, .. } = local_topology;
-    let (missing, wanted) = core.workers.ask(worker, |worker_state| (worker_state.worker.missing(), worker_state.worker.restorable())).await;
+    let (missing, wanted) = core
+        .workers
+        .ask(worker, |worker_state| (worker_state.worker.missing(), worker_state.worker.restorable()))
+        .await;
     let shards = Vec::from_iter(topology.shards.iter().filter(|shard| wanted.covers(shard.range)).cloned());
     // Another owner may have written these, and laid the views out differently.
     let store = core.store.clone();

@@ -7,8 +7,8 @@
 use std::time::Duration;
 
 use dataflow::ShardSize;
+use repr::HashRange;
 use store::Usage;
-use trace::HashRange;
 
 /// About two million updates and what follows from them, which a worker recomputes in half a second.
 const MAX_UNSAVED_BYTES: u64 = 64 << 20;

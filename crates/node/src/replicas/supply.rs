@@ -5,8 +5,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use exchange::{Call, Streaming};
 use futures::{Stream, StreamExt};
+use repr::Generation;
 use store::{Entry, Extract, Holding};
-use trace::Generation;
 
 use super::Replication;
 use crate::core::blocking;

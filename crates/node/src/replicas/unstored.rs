@@ -8,13 +8,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use control::{Topology, Shard};
+use control::{Shard, Topology};
 use dataflow::{SavedViews, SnapshotPlan};
 use exchange::Streaming;
 use futures::{Stream, StreamExt};
+use repr::{Generation, HashRange, Time};
 use serde::{Deserialize, Serialize};
 use store::Page;
-use trace::{Generation, HashRange, Time};
 
 use super::Replication;
 use super::checkpoint::{Pager, describe, size_bytes};
@@ -104,16 +104,26 @@ fn supply(core: Arc<Replication>, request: Request) -> impl Stream<Item = Result
 /// Gives `None` unless this node has given up on the snapshot. If it has one, the replica is filled from its chain.
 async fn plan(core: &Replication, request: Request) -> Result<Option<SnapshotPlan>, String> {
     let Request { generation, range, target } = request;
-    let local_topology = core.progress.borrow().local_topology.clone().filter(|local_topology| local_topology.topology.generation == generation);
+    let local_topology = core
+        .progress
+        .borrow()
+        .local_topology
+        .clone()
+        .filter(|local_topology| local_topology.topology.generation == generation);
     let local_topology = local_topology.ok_or_else(|| format!("its owner is not in generation {generation}"))?;
-    let shard = local_topology.topology.shards.iter().find(|shard| shard.range == range && shard.owner.node == local_topology.me);
+    let shard = local_topology
+        .topology
+        .shards
+        .iter()
+        .find(|shard| shard.range == range && shard.owner.node == local_topology.me);
     let worker = shard.ok_or("the node that was asked is not its owner")?.owner.worker as usize;
     let has_tried = core.keeping.lock().written >= target;
     if !has_tried || core.store.pending(range, target).is_some() {
         return Ok(None);
     }
-    let image =
-        core.workers.ask(worker, move |worker_state| worker_state.worker.image(target).filter(|_| worker_state.generation == generation));
+    let image = core.workers.ask(worker, move |worker_state| {
+        worker_state.worker.image(target).filter(|_| worker_state.generation == generation)
+    });
     let image = image.await.filter(|image| image.covers(range));
     let mut image = image.ok_or("its tables can no longer be read at that time")?;
     // Later checkpoints will leave this one behind, and its views would then be of no use.

@@ -8,12 +8,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use control::{Attachment, Checkpoints, Demand, Directive, Open, RoundCost, Trouble};
-use dataflow::{ArrangementId, Input, Plan, SpineId};
-use sql::{Catalog, RelationId};
-use trace::{Batch, Generation, Time};
+use dataflow::{Input, Plan, SpineId};
+use repr::{ArrangementId, Generation, RelationId, Time};
+use sql::Catalog;
+use trace::Batch;
 
 use super::Report;
-use crate::core::{Progress, LocalTopology};
+use crate::core::{LocalTopology, Progress};
 use crate::history::Timing;
 use crate::workers::StepUnderWay;
 use crate::write::{Quota, Sealed};

@@ -8,18 +8,19 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use control::{Attachment, Checkpoints, Commit, Directive, Topology, Open, Preparation, Headroom, RoundCost, Trouble};
-use dataflow::{ArrangementId, Plan, SpineId};
+use control::{Attachment, Checkpoints, Commit, Directive, Headroom, Open, Preparation, RoundCost, Topology, Trouble};
+use dataflow::{Plan, SpineId};
 use exchange::Address;
+use repr::{ArrangementId, Generation, Time};
 use sql::Catalog;
-use trace::{Batch, Generation, Time};
+use trace::Batch;
 
 use super::action::{Action, Event};
 use super::intake::Intake;
 use super::recover::Readiness;
 use super::{Report, oldest_readable};
 use crate::blame::Causes;
-use crate::core::{Progress, LocalTopology};
+use crate::core::{LocalTopology, Progress};
 use crate::history::Timing;
 use crate::read::{self, ticks};
 use crate::workers::StepUnderWay;
@@ -148,7 +149,10 @@ impl Driver {
                 self.ask_for_plan(topology.catalog.clone(), Suspended::Enter(topology));
             }
             Directive::Revise(topology) => {
-                self.progress.local_topology.iter_mut().for_each(|local_topology| local_topology.topology = topology.clone());
+                self.progress
+                    .local_topology
+                    .iter_mut()
+                    .for_each(|local_topology| local_topology.topology = topology.clone());
                 self.publish();
             }
             Directive::Open(tick, attachment) => self.ask_for_input(tick, attachment),
@@ -202,11 +206,19 @@ impl Driver {
         let ended = self.generation.replace(topology.generation).map(|last| topology.ended_at(last));
         let missed_ticks = ended != Some(topology.start);
         let local_topology = LocalTopology::new(topology, me);
-        self.actions.push(Action::Enter { local_topology: local_topology.clone(), plan: self.plan.clone(), missed_ticks });
+        self.actions.push(Action::Enter {
+            local_topology: local_topology.clone(),
+            plan: self.plan.clone(),
+            missed_ticks,
+        });
 
         self.progress.local_topology = Some(local_topology.clone());
         self.publish_commit(local_topology.topology.start, local_topology.topology.checkpoints);
-        self.actions.push(Action::Readmit { ended: ended.unwrap_or(Time::MIN), local_topology: local_topology.clone(), missed_ticks });
+        self.actions.push(Action::Readmit {
+            ended: ended.unwrap_or(Time::MIN),
+            local_topology: local_topology.clone(),
+            missed_ticks,
+        });
         self.run = Some(Run {
             local_topology,
             readiness: Readiness::default(),
@@ -241,7 +253,13 @@ impl Driver {
     fn open(&mut self, now: Instant, previous: Time, time: Time, sealed: Sealed) {
         let run = self.run.as_mut().expect("input is asked for only within a generation");
         let Sealed { mut inputs, updates, backlog, waited, .. } = sealed;
-        if run.local_topology.topology.shards_in(ticks::key_hash()).iter().any(|shard| shard.owner.node == run.local_topology.me) {
+        if run
+            .local_topology
+            .topology
+            .shards_in(ticks::key_hash())
+            .iter()
+            .any(|shard| shard.owner.node == run.local_topology.me)
+        {
             inputs.push(ticks::input(previous, time));
         }
         self.actions.push(Action::Compute { time, shares: self.intake.share(inputs) });
@@ -304,7 +322,9 @@ impl Driver {
     }
 
     fn hear(&mut self, now: Instant, generation: Generation, report: Report) {
-        let Some(run) = self.run.as_mut().filter(|run| run.local_topology.topology.generation == generation) else { return };
+        let Some(run) = self.run.as_mut().filter(|run| run.local_topology.topology.generation == generation) else {
+            return;
+        };
         match report {
             Report::Trouble(trouble) => self.actions.push(Action::Trouble(generation, trouble)),
             Report::Worker(dataflow::Event::Failed { why }) => self.report_unfit(why),

@@ -63,8 +63,7 @@ impl Intake {
         } else {
             limit
         };
-        self.limit =
-            (wanted as usize).clamp(MIN_UPDATES_A_WORKER * self.workers, MAX_UPDATES_A_WORKER * self.workers);
+        self.limit = (wanted as usize).clamp(MIN_UPDATES_A_WORKER * self.workers, MAX_UPDATES_A_WORKER * self.workers);
     }
 
     /// Cuts a tick's input into one share for each worker, without copying rows.
@@ -96,8 +95,9 @@ impl Intake {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use dataflow::ArrangementId;
-    use trace::{Time, Updates};
+    use repr::ArrangementId;
+    use repr::Time;
+    use trace::Updates;
 
     #[test]
     fn every_row_goes_to_one_worker_and_keeps_its_position() {

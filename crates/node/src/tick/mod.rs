@@ -15,8 +15,8 @@ mod save;
 mod shell;
 
 use control::Trouble;
+use repr::{Generation, Time};
 use tokio::sync::mpsc;
-use trace::{Generation, Time};
 
 pub use shell::Shell;
 

@@ -8,8 +8,8 @@
 
 use std::time::{Duration, Instant};
 
-use control::{Pressure, Resource, Headroom};
-use trace::Time;
+use control::{Headroom, Pressure, Resource};
+use repr::Time;
 
 use crate::memory::Mark;
 use crate::start::Parts;
@@ -204,7 +204,10 @@ mod tests {
         };
         let mut valve = Valve::default();
         let rooms = [level(0, true), level(0, false), level(0, true), level(4, false)].map(|at| valve.turn(at, 1));
-        assert_eq!(rooms, [Headroom::SMALL_WRITES, Headroom::NONE_YET, Headroom::SMALL_WRITES, Headroom::BytesAWorker(4)]);
+        assert_eq!(
+            rooms,
+            [Headroom::SMALL_WRITES, Headroom::NONE_YET, Headroom::SMALL_WRITES, Headroom::BytesAWorker(4)]
+        );
     }
 
     #[test]

@@ -9,15 +9,15 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use control::Trouble;
-use dataflow::{Plan, Routes, WorkerId};
-use exchange::{Mesh, Channel};
+use dataflow::{Plan, Routes};
+use exchange::{Channel, Mesh};
+use repr::{HashRanges, Time, WorkerId};
 use sql::{Error, Result};
 use tokio::task::JoinSet;
-use trace::{HashRanges, Time};
 
 use super::{Report, Reports};
-use crate::replicas;
 use crate::core::LocalTopology;
+use crate::replicas;
 use crate::start::Parts;
 
 /// Once the tables are loaded, ticks wait this long for the views. A rebuild that ends in time has the workers to itself
@@ -82,8 +82,15 @@ pub fn begin(
                 worker_state.worker.clear();
             }
             worker_state.worker.recall_ticks(&ends);
-            worker_state.worker.enter(routes, WorkerId(first_worker + worker as u32), Box::new(exchange), start, plan.clone());
-            (worker_state.generation, worker_state.loaded, worker_state.committed, worker_state.plan) = (generation, false, start, plan);
+            worker_state.worker.enter(
+                routes,
+                WorkerId(first_worker + worker as u32),
+                Box::new(exchange),
+                start,
+                plan.clone(),
+            );
+            (worker_state.generation, worker_state.loaded, worker_state.committed, worker_state.plan) =
+                (generation, false, start, plan);
         });
     }
 
@@ -120,7 +127,8 @@ async fn recover(parts: Arc<Parts>, local_topology: LocalTopology, plan: Arc<Pla
     }
     let missing = replicas::restore(&parts.replication, &local_topology, &plan).await;
     // History since the checkpoint is of use only if all the worker's views may have come from it.
-    let held = if missing.iter().all(HashRanges::is_empty) { local_topology.topology.checkpoints.saved } else { Time::MAX };
+    let held =
+        if missing.iter().all(HashRanges::is_empty) { local_topology.topology.checkpoints.saved } else { Time::MAX };
     replicas::load(&parts.replication, &local_topology, &plan, missing, &trouble).await;
     let generation = local_topology.topology.generation;
     let since = super::oldest_readable(local_topology.topology.since, &local_topology.topology.holds).min(held);

@@ -11,15 +11,16 @@ use bytes::Bytes;
 use control::Trouble;
 use dataflow::SpineId;
 use exchange::Channel;
+use repr::{HashRange, HashRanges, Time};
 use serde::{Deserialize, Serialize};
 use store::{Part, TickRecord};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::task::JoinSet;
-use trace::{Batch, HashRange, HashRanges, Time};
+use trace::Batch;
 
 use super::{Report, Reports};
-use crate::replicas::{Replication, pages};
 use crate::core::{LocalTopology, blocking};
+use crate::replicas::{Replication, pages};
 
 /// A link carries only messages of bounded size, so a longer channel message goes in several.
 const PACKET_BYTES: usize = 64 << 20;
@@ -56,7 +57,11 @@ impl Saver {
     }
 }
 
-async fn send_channel_messages(local_topology: LocalTopology, channel: Channel, mut ticks: UnboundedReceiver<(Time, Vec<(SpineId, Batch)>)>) {
+async fn send_channel_messages(
+    local_topology: LocalTopology,
+    channel: Channel,
+    mut ticks: UnboundedReceiver<(Time, Vec<(SpineId, Batch)>)>,
+) {
     let owned = local_topology.topology.shards.iter().filter(|shard| shard.owner.node == local_topology.me);
     let copies = |shard: &control::Shard| Vec::from_iter(shard.copies.iter().map(|copy| copy.node.index()));
     let owned = Arc::new(Vec::from_iter(owned.map(|shard| (shard.range, copies(shard)))));

@@ -7,10 +7,11 @@ use std::time::Instant;
 use control::{Directive, Trouble, Vote};
 use dataflow::Plan;
 use futures::future::join_all;
+use repr::Generation;
 use sql::{Catalog, Result};
 use tokio::sync::mpsc;
 use tokio::task::{JoinError, JoinSet};
-use trace::{Generation, Unreadable};
+use trace::Unreadable;
 
 use super::action::{Action, Event};
 use super::driver::{Driver, WATCH_PERIOD};

@@ -13,16 +13,17 @@ use std::collections::{HashMap, VecDeque};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
-use control::{Attachment, Lease, NodeId, OVERDUE_TICK, Open, Pressure, Headroom};
-use dataflow::{ArrangementId, Input};
-use sql::{Catalog, Error, Relation, RelationId, Result};
+use control::{Attachment, Headroom, Lease, NodeId, OVERDUE_TICK, Open, Pressure};
+use dataflow::Input;
+use repr::{ArrangementId, Generation, RelationId, Time};
+use sql::{Catalog, Error, Relation, Result};
 use tokio::sync::oneshot;
-use trace::{Batch, Generation, Time, Updates};
+use trace::{Batch, Updates};
 
 use super::Permission;
+use super::broadcasts::{Asked, BroadcastCommand, Claim, Number, Purpose};
 use super::budget::Reservation;
 use super::locks::{Locks, Ticket};
-use super::broadcasts::{Asked, Claim, Number, BroadcastCommand, Purpose};
 use super::saved::{self, Saved};
 use crate::errors::{
     SUPERSEDED, deadlock, dropped, full, lock_lost, needs_lock, outcome_unknown, too_large_for_disk, unavailable,
@@ -479,7 +480,8 @@ mod tests {
                 reply: oneshot::channel().0,
                 reservation: None,
             };
-            let pressure = Pressure { deletes: Headroom::BytesAWorker(1 << 20), spare_disk_bytes, ..Pressure::default() };
+            let pressure =
+                Pressure { deletes: Headroom::BytesAWorker(1 << 20), spare_disk_bytes, ..Pressure::default() };
             Quota { updates: 1, pressure, workers: 1, copies: 1 }.bytes_for(&write, 0).ok()
         };
         assert_eq!(bytes_for(Duration::ZERO, 2 << 20), Some(0));

@@ -5,10 +5,10 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use repr::{Generation, RelationId};
 use serde::{Deserialize, Serialize};
-use sql::{Error, RelationId, Result};
+use sql::{Error, Result};
 use tokio::sync::watch;
-use trace::Generation;
 
 /// The right of one stream to write as a producer.
 pub struct Claim {

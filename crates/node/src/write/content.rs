@@ -10,7 +10,7 @@
 use arrow::array::{Array, ArrayData, AsArray, RecordBatch};
 use arrow::datatypes::DataType;
 use crc_fast::{CrcAlgorithm, Digest};
-use sql::RelationId;
+use repr::RelationId;
 
 /// Hashes a signed batch, whose columns already have their table's types.
 pub fn hash(table: RelationId, signed: &RecordBatch) -> u64 {

@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use repr::Time;
 use sql::Result;
-use trace::Time;
 
 use super::{Ingest, Producer, SHARED_PRODUCER_PREFIX, saved};
 use crate::core::blocking;

@@ -10,8 +10,7 @@
 use std::collections::BTreeSet;
 
 use control::NodeId;
-use sql::RelationId;
-use trace::Time;
+use repr::{RelationId, Time};
 
 /// How long a lock lasts, so that an idle transaction can't stop a table's producers for ever.
 pub const LEASE_MS: u64 = 20_000;

@@ -1,11 +1,11 @@
 //! The way in: producers' batches and statements' changes, from their arrival to their acknowledgement.
 
 mod admission;
+mod broadcasts;
 mod budget;
 mod content;
 mod idle;
 mod locks;
-mod broadcasts;
 mod presort;
 mod producer;
 mod room;
@@ -17,21 +17,21 @@ use std::time::Instant;
 
 use arrow::array::RecordBatch;
 use parking_lot::Mutex;
+use repr::Time;
 use sql::{Catalog, Relation, Result};
 use tokio::sync::{Semaphore, oneshot};
-use trace::Time;
 
 use admission::{Admission, Author, Part, Write};
 pub(crate) use admission::{Quota, Sealed};
+use broadcasts::{Asked, BroadcastCommand, Number};
 use budget::Budget;
-use broadcasts::{Asked, Number, BroadcastCommand};
 pub use producer::{Ack, Producer, Receipt, SHARED_PRODUCER_PREFIX};
 pub(crate) use statement::AttachedWrite;
 pub use statement::Lock;
 
 use crate::core::Core;
+use crate::deadline::Wait;
 use crate::memory::Memory;
-use crate::time_limit::Wait;
 use crate::read::Serving;
 
 /// Enough for two full ticks that are open and one that is filling.

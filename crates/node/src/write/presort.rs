@@ -4,9 +4,9 @@
 //! values, of which a batch of booleans can hold five hundred million. Delivering costs only their packed bytes.
 
 use arrow::array::RecordBatch;
-use dataflow::{ArrangementId, Presort};
+use dataflow::Presort;
+use repr::{ArrangementId, Time};
 use sql::{Error, Result};
-use trace::Time;
 
 use super::Ingest;
 use super::admission::Part;

@@ -13,12 +13,12 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use futures::future::{BoxFuture, Shared};
 use futures::{FutureExt, TryFutureExt};
+use repr::Time;
 use sql::{Catalog, Error, Relation, Result, SqlState};
-use trace::Time;
 
 use super::Ingest;
 use super::admission::Author;
-use super::broadcasts::{Asked, Claim, Number, BroadcastCommand, Purpose};
+use super::broadcasts::{Asked, BroadcastCommand, Claim, Number, Purpose};
 use super::saved::{REMEMBERED, RESTORING_HASH, Saved, UNKNOWN_HASH};
 use super::{Permission, content};
 use crate::core::in_place;
@@ -81,7 +81,8 @@ impl Producer {
         let claimed = async {
             let claim = loop {
                 let claim = Claim::new(name);
-                let broadcast = |number: Number| BroadcastCommand::Claim { number: number.number, producer: name.into(), purpose };
+                let broadcast =
+                    |number: Number| BroadcastCommand::Claim { number: number.number, producer: name.into(), purpose };
                 if ingest.ask(Asked::Claim(claim.clone()), broadcast).await?.is_some() {
                     break claim;
                 }

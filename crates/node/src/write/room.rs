@@ -34,7 +34,9 @@ impl Ingest {
         let mut deadline = Instant::now() + LONGEST_WAIT;
         while inserts && !self.has_room_everywhere(needed_bytes) {
             if self.core.progress.borrow().pressure.inserts == Headroom::NONE_YET {
-                self.core.patiently(self.core.until(|progress| progress.pressure.inserts != Headroom::NONE_YET)).await?;
+                self.core
+                    .patiently(self.core.until(|progress| progress.pressure.inserts != Headroom::NONE_YET))
+                    .await?;
                 deadline = Instant::now() + LONGEST_WAIT;
             } else if Instant::now() >= deadline {
                 let message = format!("a node has no room for a write of {} MiB", size_bytes.div_ceil(1 << 20));

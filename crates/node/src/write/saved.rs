@@ -8,9 +8,10 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, StringArray, UInt64Array};
 use arrow::datatypes::{DataType, UInt64Type};
-use dataflow::{ArrangementId, Input, Plan, Reader};
+use dataflow::{Input, Plan, Reader};
+use repr::{ArrangementId, Time};
 use serde::{Deserialize, Serialize};
-use trace::{Column, Read, Schema, Time, Updates};
+use trace::{Column, Read, Schema, Updates};
 
 pub const TABLE: ArrangementId = ArrangementId(1);
 /// How many of a producer's batches are remembered, and how many it may have unanswered.

@@ -4,17 +4,17 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use arrow::array::RecordBatch;
-use control::{Attachment, Lease, Headroom};
-use sql::{Catalog, Relation, RelationId, Result};
+use control::{Attachment, Headroom, Lease};
+use repr::{RelationId, Time};
+use sql::{Catalog, Relation, Result};
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
-use trace::Time;
 
 use super::Ingest;
 use super::Permission;
 use super::admission::Author;
+use super::broadcasts::{Asked, BroadcastCommand, Number};
 use super::locks::LEASE_MS;
-use super::broadcasts::{Asked, Number, BroadcastCommand};
 use crate::core::Progress;
 use crate::errors::{lock_lost, outcome_unknown};
 

@@ -14,7 +14,7 @@ use datafusion::common::{DFSchema, ScalarValue};
 use datafusion::logical_expr::expr_rewriter::FunctionRewrite;
 use datafusion::logical_expr::{Expr, ExprSchemable, Operator, ScalarUDF, WindowFrameBound, cast};
 
-use super::{Binder, Bound, too_complex};
+use super::{Binder, Bound};
 use crate::logical_plan::Origin;
 use crate::scalar::{Column, Op, Scalar, build, builtin};
 use crate::statement::identifier;
@@ -90,7 +90,11 @@ impl FunctionRewrite for OwnRules {
         let mut parts = 0;
         ours.apply(|_| {
             parts += 1;
-            if parts > MAX_REWRITTEN_PARTS { Err(too_complex().raise()) } else { Ok(TreeNodeRecursion::Continue) }
+            if parts > MAX_REWRITTEN_PARTS {
+                Err(Error::too_complex().raise())
+            } else {
+                Ok(TreeNodeRecursion::Continue)
+            }
         })?;
         Ok(Transformed::yes(ours))
     }

@@ -212,7 +212,7 @@ impl Binder<'_> {
 fn spelling(key: Option<&ast::Expr>) -> String {
     let column = ast::Expr::Identifier("column".into());
     let mut key = key.unwrap_or(&column).clone();
-    _ = ast::visit_expressions_mut(&mut key, |part| {
+    _ = crate::visit::visit_expressions_mut(&mut key, |part| {
         match part {
             ast::Expr::Nested(inner) => *part = std::mem::replace(inner, column.clone()),
             ast::Expr::Identifier(_) | ast::Expr::CompoundIdentifier(_) => part.clone_from(&column),

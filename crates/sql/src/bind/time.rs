@@ -119,7 +119,7 @@ impl Binder<'_> {
                     return Ok(Some(build::cast(value, &other)));
                 }
                 if zone.as_literal().is_some() {
-                    let some_time = build::instant(trace::Time(0));
+                    let some_time = build::instant(repr::Time(0));
                     Evaluator::constant(&build::kernel(Kernel::AtZone, vec![zone.clone(), some_time], TIMESTAMP))?;
                 }
                 build::kernel(Kernel::AtZone, vec![zone, value], other)

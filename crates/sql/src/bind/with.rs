@@ -44,7 +44,7 @@ impl Binder<'_> {
                 if used.0.len() == 1 && undefined.contains(&last_name(used)) { Break(()) } else { Continue(()) }
             };
             refuse(&[
-                (*recursive && ast::visit_relations(query, look_ahead).is_break(), "WITH RECURSIVE"),
+                (*recursive && crate::visit::visit_relations(query, look_ahead).is_break(), "WITH RECURSIVE"),
                 (from.is_some(), "FROM after a WITH query"),
             ])?;
             let Bound { mut tree, outputs, order } = self.query(query)?;

@@ -9,7 +9,7 @@ use std::cell::Cell;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::time::Duration;
 
-use crate::{Error, Result, SqlState};
+use crate::{Error, Result};
 
 /// Planning may use this much stack, and starts with half as much again for the libraries that it calls.
 const MAX_STACK_BYTES: usize = 8 << 20;
@@ -108,15 +108,15 @@ impl Progress {
     fn check(mut self) -> Result<()> {
         let stack_bytes = self.stack_left_bytes.saturating_sub(stack_left());
         if stack_bytes > MAX_STACK_BYTES {
-            return Err(too_complex().with_detail("It is nested too deeply."));
+            return Err(Error::too_complex().with_detail("It is nested too deeply."));
         }
         super::memory::claim(stack_bytes)?;
         STEPS.set(STEPS.get().wrapping_add(1));
         if heap::thread_bytes().wrapping_sub(self.base_bytes) > self.planning.max_bytes() {
-            return Err(too_complex().with_detail("Its plan is too large."));
+            return Err(Error::too_complex().with_detail("Its plan is too large."));
         }
         if self.planning == Planning::Definition && STEPS.get() > MAX_DEFINITION_STEPS {
-            return Err(too_complex().with_detail("Its plan is too large."));
+            return Err(Error::too_complex().with_detail("Its plan is too large."));
         }
         if !WAS_SLOW.take() && !STEPS.get().is_multiple_of(STEPS_PER_CHECK) {
             return Ok(());
@@ -125,7 +125,9 @@ impl Progress {
         let began = *self.began.get_or_insert(now);
         PROGRESS.set(Some(self));
         if now - began > self.planning.max_cpu_time() {
-            return Err(too_complex().with_detail(format!("Planning may take {:?}.", self.planning.max_cpu_time())));
+            return Err(
+                Error::too_complex().with_detail(format!("Planning may take {:?}.", self.planning.max_cpu_time()))
+            );
         }
         super::check()
     }
@@ -139,11 +141,6 @@ pub fn after_slow_step() {
 /// Ends the enclosing [`Planning::run`] with `error`. It is no panic, and no hook sees it.
 pub(crate) fn give_up(error: Error) -> ! {
     resume_unwind(Box::new(error))
-}
-
-/// The error of a statement whose plan would be too large.
-pub fn too_complex() -> Error {
-    Error::new(SqlState::LIMIT_EXCEEDED, "the statement is too complex").with_hint("Split it into several views.")
 }
 
 fn stack_left() -> usize {

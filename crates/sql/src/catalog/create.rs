@@ -6,10 +6,10 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, Schema};
-use dataflow::ArrangementId;
+use repr::{ArrangementId, RelationId};
 
 use super::options::Options;
-use super::{Catalog, Kind, Layout, Relation, RelationId, Rule};
+use super::{Catalog, Kind, Layout, Relation, Rule};
 use crate::bind::{Binder, refuse};
 use crate::lowering::{Maintainer, Offer};
 use crate::scalar::Scalar;

@@ -9,9 +9,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use repr::RelationId;
 use serde::{Deserialize, Serialize};
 
-use super::{Altered, Catalog, Definition, Kind, Relation, RelationId, Rights};
+use super::{Altered, Catalog, Definition, Kind, Relation, Rights};
 use crate::{Alter, Error, Result, SqlState, UserAction, UserChange, ast, budget};
 
 /// Enough to drop all that a catalog can hold, and create it again.

@@ -6,11 +6,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use repr::{RelationId, Time};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use trace::Time;
 
-use super::{Catalog, Definition, RelationId, User};
+use super::{Catalog, Definition, User};
 use crate::{Error, Result, SqlState};
 
 const NEXT_ID: &str = "next id";

@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use dataflow::{ArrangementId, Origin};
+use dataflow::Origin;
 use datafusion::execution::SessionStateBuilder;
+use repr::ArrangementId;
 
 use super::{Catalog, Kind, Relation};
 use crate::bind::{Binder, Bound};
@@ -47,7 +48,7 @@ impl Catalog {
     fn explain_query(&self, bound: &Bound, remarks: &Remarks) -> Result<Vec<String>> {
         let (mut lines, mut read) = (bound.tree.lines(), Vec::<&Arc<Relation>>::new());
         // The time decides which keys are looked up, but not whether any are.
-        let any_time = build::instant(trace::Time(0));
+        let any_time = build::instant(repr::Time(0));
         for operator in bound.tree.operators() {
             if let Tree::Filter { input, predicates } = operator
                 && let Tree::Get { origin: logical_plan::Origin::Relation(relation), columns } = &**input
@@ -97,7 +98,7 @@ impl Catalog {
         let arrangement = self.plan.arrangement(id)?;
         let how = match &arrangement.origin {
             Origin::Table | Origin::Upsert => {
-                return Some(format!("  {id} table {}", self.by_id(super::RelationId(id.0))?.name));
+                return Some(format!("  {id} table {}", self.by_id(repr::RelationId(id.0))?.name));
             }
             derived => derived.noun(),
         };

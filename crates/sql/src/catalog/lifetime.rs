@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use trace::Time;
+use repr::Time;
 
 use super::{Catalog, Relation};
 use crate::{Error, Result, SqlState};

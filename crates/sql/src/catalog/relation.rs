@@ -3,29 +3,14 @@
 use std::time::Duration;
 
 use arrow::datatypes::SchemaRef;
-use dataflow::{ArrangementId, Plan};
+use dataflow::Plan;
+use repr::{ArrangementId, RelationId};
 use serde::{Deserialize, Serialize};
 
 use crate::lowering::Offer;
 use crate::scalar::Scalar;
 use crate::types::TextType;
 use crate::{Error, Result, SqlState, Statement, ast, parse};
-
-/// Never reused. A table's id is also its arrangement's.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct RelationId(pub u64);
-
-impl RelationId {
-    /// Lower ids are left to the tables that nodes keep for themselves.
-    pub const FIRST: Self = Self(16);
-    /// The upper half of the ids that a plan takes for tables, which no cluster lives to reach.
-    pub(super) const FIRST_PROVISIONAL: Self = Self(1 << 55);
-
-    /// Whether it stands for what a transaction will create at its commit.
-    pub fn is_provisional(self) -> bool {
-        self >= Self::FIRST_PROVISIONAL
-    }
-}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Kind {

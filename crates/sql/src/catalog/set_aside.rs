@@ -5,7 +5,9 @@
 
 use std::sync::Arc;
 
-use super::{Catalog, Definition, Kind, RelationId};
+use repr::RelationId;
+
+use super::{Catalog, Definition, Kind};
 use crate::budget::Planning;
 use crate::{Error, Result, SqlState, under_way};
 

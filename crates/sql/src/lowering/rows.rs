@@ -7,7 +7,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use arrow::datatypes::{Field, Schema};
-use dataflow::{ArrangementId, Expression, Flow, Origin, Plan, Reducer};
+use dataflow::{Expression, Flow, Origin, Plan, Reducer};
+use repr::ArrangementId;
 
 use super::unmaintainable;
 use crate::Result;

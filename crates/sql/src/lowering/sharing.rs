@@ -5,7 +5,8 @@
 //! So one view pays for no more than it uses, and any number of views on one key keep at most two copies.
 //! The filters that an arrangement lacks go above the join, which applies them to its rows before it pairs them.
 
-use dataflow::{ArrangementId, Plan};
+use dataflow::Plan;
+use repr::ArrangementId;
 use serde::{Deserialize, Serialize};
 
 use super::Maintainer;

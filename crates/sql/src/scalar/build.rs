@@ -214,6 +214,6 @@ pub fn tick_of(now: Scalar) -> Scalar {
 }
 
 /// `now()` at a known time.
-pub fn instant(time: trace::Time) -> Scalar {
+pub fn instant(time: repr::Time) -> Scalar {
     literal(ScalarValue::TimestampMicrosecond(Some((time.0 as i64).saturating_mul(1000)), Some("UTC".into())))
 }

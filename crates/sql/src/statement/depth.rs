@@ -32,9 +32,9 @@ const EXPRESSIONS_PER_STEP: usize = 1_024;
 const FEW_EXPRESSIONS: usize = 3;
 
 /// Gives up planning if the expressions of `tree` are too deep. After an error the parser would try another reading.
-pub fn check_tree(tree: &impl ast::Visit) {
+pub fn check_tree(tree: &impl crate::visit::Syntax) {
     let mut measure = Measure::default();
-    if tree.visit(&mut measure).is_break() {
+    if crate::visit::visit(tree, &mut measure).is_break() {
         budget::give_up(too_long());
     }
     if measure.visited > FEW_EXPRESSIONS {

@@ -37,9 +37,9 @@ pub fn with_name(statement: &str, name: &str) -> String {
 }
 
 /// A copy of `part` that is only good for printing. The parser's own printer does not escape all quotes in texts.
-pub fn printable<T: Clone + ast::VisitMut>(part: &T) -> T {
+pub fn printable<T: Clone + crate::visit::Syntax>(part: &T) -> T {
     let mut copy = part.clone();
-    _ = ast::visit_expressions_mut(&mut copy, |expression| {
+    _ = crate::visit::visit_expressions_mut(&mut copy, |expression| {
         if let ast::Expr::Value(literal) = expression
             && let ast::Value::SingleQuotedString(text) = &literal.value
         {

@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use arrow::array::{Int32Array, RecordBatch};
-use dataflow::ArrangementId;
-use sql::{Catalog, Change, Deferred, RelationId, Rights, SqlState, Statement, User};
+use repr::{ArrangementId, RelationId};
+use sql::{Catalog, Change, Deferred, Rights, SqlState, Statement, User};
 
 use crate::engine::Engine;
 
@@ -93,7 +93,7 @@ fn follow(
     entries: &[(String, Option<bytes::Bytes>)],
     blamed: &[RelationId],
 ) -> sql::Result<Catalog> {
-    let entries = entries.iter().map(|(name, bytes)| (&**name, bytes.as_deref().map(|bytes| (trace::Time(1), bytes))));
+    let entries = entries.iter().map(|(name, bytes)| (&**name, bytes.as_deref().map(|bytes| (repr::Time(1), bytes))));
     catalog.with_entries(entries, |id| blamed.contains(&id))
 }
 

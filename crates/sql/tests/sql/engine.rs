@@ -5,12 +5,13 @@ use std::sync::Arc;
 
 use arrow::array::{Array, RecordBatch};
 use arrow::util::display::{ArrayFormatter, FormatOptions};
+use dataflow::Input;
 use dataflow::local::LocalCluster;
-use dataflow::{ArrangementId, Input};
 use datafusion::common::ScalarValue;
 use futures::{StreamExt, TryStreamExt, stream};
+use repr::{ArrangementId, Time};
 use sql::{Catalog, Error, Prepared, Result, Scan, Session, SignedStream, Source, Statement};
-use trace::{Time, Updates};
+use trace::Updates;
 
 /// 2030-01-01 00:00:00 UTC.
 pub const START: Time = Time(1_893_456_000_000);

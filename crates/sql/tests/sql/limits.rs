@@ -3,9 +3,9 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
+use repr::Time;
 use sql::budget::Budget;
 use sql::{Catalog, Error, SqlState, Statement};
-use trace::Time;
 
 use crate::engine::Engine;
 

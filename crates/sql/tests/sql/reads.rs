@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use arrow::datatypes::DataType;
 use datafusion::common::ScalarValue;
+use repr::Time;
 use sql::{Moment, Statement};
-use trace::Time;
 
 use crate::engine::Engine;
 

@@ -1,6 +1,6 @@
 //! Views that change with time alone. Each must equal its query, in which `now()` is a plain value.
 
-use trace::Time;
+use repr::Time;
 
 use crate::engine::{Engine, START};
 

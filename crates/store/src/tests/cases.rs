@@ -4,8 +4,8 @@ use std::fs;
 use std::ops::RangeInclusive;
 use std::path::Path;
 
+use repr::{Generation, HashRange, HashRanges, Lineage, Stamp, Time};
 use tempfile::{TempDir, tempdir};
-use trace::{Generation, HashRange, HashRanges, Lineage, Stamp, Time};
 
 use super::{description, edit, files, page, with_failing_reads, with_failure};
 use crate::{Entry, Error, Harm, Page, Part, Snapshot, SnapshotWriter, Store, TickRecord, VIEW_SPINE_BIT};

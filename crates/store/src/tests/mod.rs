@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use bytes::Bytes;
-use trace::{HashRange, Time};
+use repr::{HashRange, Time};
 
 use crate::{Description, Page, SnapshotId};
 

@@ -11,7 +11,7 @@ use std::path::PathBuf;
 use bytes::Bytes;
 use proptest::prelude::*;
 use proptest::sample::Index;
-use trace::{Generation, HashRange, HashRanges, Time};
+use repr::{Generation, HashRange, HashRanges, Time};
 
 use super::{description, edit, files, page, with_failure};
 use crate::{Entry, Error, Part, Store, TickRecord, cover};

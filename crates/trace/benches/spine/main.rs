@@ -6,8 +6,9 @@ mod parcels;
 use clap::{Parser, ValueEnum};
 use meter::timed;
 use parcels::{BY_ROUTE, Parcels, Stream, project};
+use repr::{HashRange, Time};
 use std::time::Duration;
-use trace::{Batch, CompactionMode, Fuel, HashRange, Read, Schema, Spine, SpineStats, Time, Updates};
+use trace::{Batch, CompactionMode, Fuel, Read, Schema, Spine, SpineStats, Updates};
 
 const TABLE: [usize; 8] = [0, 1, 2, 3, 4, 5, 6, 7];
 const FUEL: Fuel = Fuel(50_000);

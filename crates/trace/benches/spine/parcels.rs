@@ -3,8 +3,9 @@
 use arrow::array::*;
 use arrow::datatypes::*;
 use rand::prelude::*;
+use repr::Time;
 use std::sync::Arc;
-use trace::{Column, Schema, Time, Updates};
+use trace::{Column, Schema, Updates};
 
 /// One update: a parcel's id, its version, and a count.
 pub type Change = (u64, u8, i64);

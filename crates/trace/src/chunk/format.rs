@@ -18,8 +18,9 @@ use crate::packing::{GROUP, Packing};
 use crate::rows::{Rows, count_nonzero};
 use crate::schema::Lane;
 use crate::tails::tail_bytes;
-use crate::{Error, HashRange, Result, Schema, Time};
+use crate::{Error, Result, Schema};
 use bytes::{Buf, BufMut, Bytes};
+use repr::{HashRange, Time};
 use std::borrow::Cow;
 use std::sync::Arc;
 

@@ -5,8 +5,9 @@
 //! until the source has given them. They are never believed unless they are whole and match the summary.
 
 use super::{Chunk, Shared, Trie, format};
-use crate::{Error, HashRange, Result, Schema, Time};
+use crate::{Error, Result, Schema};
 use bytes::Bytes;
+use repr::{HashRange, Time};
 use serde::{Deserialize, Serialize};
 use std::sync::{Arc, Mutex, OnceLock, PoisonError, Weak};
 

@@ -6,11 +6,13 @@
 //! One search is a chain of cache misses and of branches that can't be predicted. So both ways advance many searches by one
 //! step at a time, without branches, and the processor overlaps them.
 
+use repr::HashRange;
+
 use super::count_below;
 use crate::chunk::gallop;
 use crate::rows::Rows;
 use crate::run::Run;
-use crate::{Chunk, HashRange, hash};
+use crate::{Chunk, hash};
 use std::hint::select_unpredictable;
 use std::ops::Range;
 

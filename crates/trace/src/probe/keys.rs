@@ -1,12 +1,13 @@
 //! The keys that a probe asks for: each once, in batch order, with the probing rows that have it.
 
+use crate::Schema;
 use crate::chunk::gallop;
 use crate::hash::{self, Row};
 use crate::order::Order;
 use crate::rows::Rows;
 use crate::sort_buffer::SortBuffer;
-use crate::{HashRange, HashRanges, Schema};
 use arrow::buffer::NullBuffer;
+use repr::{HashRange, HashRanges};
 use std::ops::Range;
 
 /// What [`Keys::of_rows`] gives for an update that only shares a key hash with a key.

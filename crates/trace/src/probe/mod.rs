@@ -13,10 +13,11 @@ use crate::run::Run;
 use crate::scratch::Scratch;
 use crate::sort_buffer::SortBuffer;
 use crate::sweep::Sweep;
-use crate::{Read, Result, Schema, Time, Updates, convert};
+use crate::{Read, Result, Schema, Updates, convert};
 use arrow::array::{ArrayRef, UInt32Array, make_array};
 use arrow::buffer::NullBuffer;
 use keys::{Keys, NO_KEY};
+use repr::Time;
 use search::Search;
 use std::collections::VecDeque;
 

@@ -1,5 +1,7 @@
 //! Finds where runs hold given key hashes, and unpacks just those updates.
 
+use repr::{HashRange, Time};
+
 use super::find::{Asked, Finder};
 use super::keys::Keys;
 use crate::builder::CHUNK_BYTES;
@@ -8,7 +10,7 @@ use crate::rows::Rows;
 use crate::run::Run;
 use crate::sort_buffer::SortBuffer;
 use crate::sweep::{Sweep, WINDOW_ROWS};
-use crate::{HashRange, Read, Schema, Time};
+use crate::{Read, Schema};
 use std::collections::VecDeque;
 use std::ops::Range;
 

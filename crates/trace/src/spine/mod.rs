@@ -8,10 +8,11 @@ mod policy;
 
 use crate::run::{Run, Tally};
 use crate::snapshot::chunks_through;
-use crate::{Batch, Fuel, HashRanges, Merge, Read, Schema, Snapshot, Time};
+use crate::{Batch, Fuel, Merge, Read, Schema, Snapshot};
 use garbage::Garbage;
 use policy::Choice;
 pub use policy::CompactionMode;
+use repr::{HashRanges, Time};
 
 /// A merge with less than this left never waits for a reader.
 const SMALL_MERGE_BYTES: usize = 1 << 20;

@@ -13,8 +13,9 @@
 //!
 //! Each merge leaves fewer batches or a settled one, so without new input or a later `since` merging comes to an end.
 
+use repr::Time;
+
 use super::{Garbage, Spine};
-use crate::Time;
 use crate::run::Tally;
 use crate::sweep::BYTES_PER_FUEL;
 

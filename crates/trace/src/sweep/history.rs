@@ -4,11 +4,13 @@
 //! row is copied only for sums that are not zero, and for about a chunk's worth of those at once. A time is taken from
 //! all runs or from none, so what is left in the runs never has to be added to what was given.
 
+use repr::Time;
+
 use super::WINDOW_ROWS;
 use crate::builder::CHUNK_BYTES;
 use crate::rows::Rows;
 use crate::run::Run;
-use crate::{Chunk, Read, Time};
+use crate::{Chunk, Read};
 
 #[derive(Debug)]
 pub(super) struct RowHistory {

@@ -13,8 +13,9 @@ use crate::hash::Row;
 use crate::run::Run;
 use crate::scratch::Scratch;
 use crate::sort_buffer::SortBuffer;
-use crate::{Chunk, Fuel, HashRange, Read, Result, Schema, Updates};
+use crate::{Chunk, Fuel, Read, Result, Schema, Updates};
 use history::RowHistory;
+use repr::HashRange;
 
 /// About how many updates a window takes. Their lanes should fit the second-level cache twice over.
 pub(crate) const WINDOW_ROWS: usize = 3072;

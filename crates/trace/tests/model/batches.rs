@@ -7,6 +7,7 @@ use arrow::datatypes::DataType;
 use proptest::proptest;
 use proptest::test_runner::{Config, RngSeed};
 use rand::prelude::*;
+use repr::{HashRange, HashRanges, Time};
 use std::sync::Arc;
 use trace::*;
 

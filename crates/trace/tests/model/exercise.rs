@@ -1,7 +1,8 @@
 //! Does everything with bytes that may be damaged. The fuzz target and the tests share this.
 
 use arrow::datatypes::{DataType, IntervalUnit};
-use trace::{Batch, Chunk, Column, HashRange, Read, Schema, Snapshot, Time};
+use repr::{HashRange, Time};
+use trace::{Batch, Chunk, Column, Read, Schema, Snapshot};
 
 /// Schemas that between them have every kind of lane in every layer.
 pub fn schemas() -> [Schema; 4] {

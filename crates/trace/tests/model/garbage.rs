@@ -2,6 +2,7 @@
 
 use arrow::array::{ArrayRef, Int64Array, StringArray};
 use arrow::datatypes::DataType;
+use repr::Time;
 use std::ops::Range;
 use std::sync::Arc;
 use trace::*;

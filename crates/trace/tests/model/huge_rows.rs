@@ -4,6 +4,7 @@ use crate::reference::*;
 use arrow::array::*;
 use arrow::datatypes::DataType;
 use rand::prelude::*;
+use repr::Time;
 use std::sync::Arc;
 use trace::*;
 

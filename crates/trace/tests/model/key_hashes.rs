@@ -3,6 +3,7 @@
 use arrow::array::*;
 use arrow::datatypes::{DataType, Int32Type};
 use proptest::prelude::*;
+use repr::{HashRange, HashRanges};
 use std::sync::Arc;
 use trace::*;
 

@@ -6,6 +6,7 @@ use arrow::datatypes::DataType;
 use proptest::proptest;
 use proptest::test_runner::{Config, RngSeed};
 use rand::prelude::*;
+use repr::Time;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use trace::*;

@@ -5,9 +5,10 @@ use arrow::compute::take;
 use arrow::datatypes::*;
 use arrow::row::{RowConverter, SortField};
 use rand::prelude::*;
+use repr::Time;
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use trace::{Column, Read, Schema, Time, Times, Updates};
+use trace::{Column, Read, Schema, Times, Updates};
 
 /// A row's key hash, and its key and value in Arrow's row format.
 pub type Row = (u64, Vec<u8>, Vec<u8>);

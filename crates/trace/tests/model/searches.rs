@@ -3,6 +3,7 @@
 use arrow::array::*;
 use arrow::datatypes::{DataType, Int64Type};
 use rand::prelude::*;
+use repr::Time;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use trace::*;

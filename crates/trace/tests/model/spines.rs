@@ -6,6 +6,7 @@ use arrow::datatypes::{DataType, Int64Type};
 use proptest::proptest;
 use proptest::test_runner::{Config, RngSeed};
 use rand::prelude::*;
+use repr::{HashRange, HashRanges, Time};
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;

@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use dataflow::{SavedViews, SpineId, StoredBatch, StoredSnapshot};
 use rand::prelude::*;
-use trace::{Batch, Chunk, ChunkSource, HashRange, Time};
+use repr::{HashRange, Time};
+use trace::{Batch, Chunk, ChunkSource};
 
 use super::{SHARDS, Simulation};
 

@@ -59,7 +59,7 @@ impl Simulation<'_> {
     }
 
     fn check_all(&mut self) {
-        let times = Vec::from_iter(self.committed.iter().rev().take(2).map(|world| trace::Time(world.now as u64)));
+        let times = Vec::from_iter(self.committed.iter().rev().take(2).map(|world| repr::Time(world.now as u64)));
         for view in self.views.clone().into_keys() {
             times.iter().for_each(|&time| _ = self.check(view, time));
         }

@@ -1,8 +1,8 @@
 //! Workers that lose everything in turn, far more often than their views take to build.
 
 use dataflow::local::LocalExchange;
-use dataflow::{Routes, Step, WorkerId};
-use trace::{HashRange, Time};
+use dataflow::{Routes, Step};
+use repr::{HashRange, Time, WorkerId};
 
 use super::{SHARDS, Seen, Simulation, Weather};
 

@@ -8,11 +8,11 @@ use arrow_flight::sql::{CommandStatementIngest, TableExistsOption, TableNotExist
 use datafusion::common::ScalarValue;
 use futures::stream::BoxStream;
 use futures::{Stream, TryStreamExt};
+use session::pg_types::postgres_type;
+use session::transaction::Transaction;
 use sql::{Altered, Change, Error, Result, Rights, SqlState, Statement};
 
 use super::{Call, listing, only_statement, types};
-use crate::postgres::value::postgres_type;
-use crate::transaction::Transaction;
 
 impl Call {
     /// Runs a write once for each row of `parameters`, or a `CREATE` or a `DROP`. Returns how many rows changed.
@@ -22,12 +22,12 @@ impl Call {
         mut parameters: impl Stream<Item = Result<Vec<ScalarValue>>> + Unpin,
     ) -> Result<u64> {
         let Statement::Write(_) = statement else { return self.to_its_end(self.alter(statement)).await.map(|()| 0) };
-        self.gateway.access.require(&self.caller, Rights::Write)?;
-        let (mut transaction, mut rows) = (Transaction::new(&self.gateway, self.caller.clone()), 0);
+        self.frontend.access.require(&self.caller, Rights::Write)?;
+        let (mut transaction, mut rows) = (Transaction::new(&self.frontend, self.caller.clone()), 0);
         while let Some(values) = parameters.try_next().await? {
             let plan_for = |catalog: &_| {
-                self.gateway.access.require(&self.caller, Rights::Write)?;
-                self.gateway.session.prepare(catalog, statement, &types(&values)).map(Arc::new)
+                self.frontend.access.require(&self.caller, Rights::Write)?;
+                self.frontend.session.prepare(catalog, statement, &types(&values)).map(Arc::new)
             };
             let plan = plan_for(&transaction.catalog().await?)?;
             if !plan.schema().fields().is_empty() {
@@ -43,11 +43,13 @@ impl Call {
             let hint = "It runs SELECT, INSERT, UPDATE, DELETE, CREATE and DROP. The rest go to the Postgres port.";
             return Err(Error::unsupported("this statement, in Flight SQL,").with_hint(hint));
         };
-        self.gateway.access.require(&self.caller, Rights::Administer)?;
+        self.frontend.access.require(&self.caller, Rights::Administer)?;
         let Altered { catalog, created, .. } =
-            self.gateway.alter(&self.caller, &Change::Relation(alter.clone())).await?;
+            self.frontend.alter(&self.caller, &Change::Relation(alter.clone())).await?;
         match created.and_then(|id| catalog?.by_id(id).cloned()) {
-            Some(relation) => self.gateway.settle_build(&relation, &[], self.gateway.node.built(&relation).await).await,
+            Some(relation) => {
+                self.frontend.settle_build(&relation, &[], self.frontend.node.built(&relation).await).await
+            }
             None => Ok(()),
         }
     }
@@ -57,12 +59,12 @@ impl Call {
         ingest: CommandStatementIngest,
         mut batches: BoxStream<'static, Result<RecordBatch>>,
     ) -> Result<u64> {
-        self.gateway.access.require(&self.caller, Rights::Write)?;
+        self.frontend.access.require(&self.caller, Rights::Write)?;
         let (name, options) = (&ingest.table, ingest.table_definition_options.unwrap_or_default());
         refuse_other("catalog", ingest.catalog.as_deref(), listing::CATALOG)?;
         refuse_other("schema", ingest.schema.as_deref(), listing::SCHEMA)?;
         let mut batch = batches.try_next().await?;
-        let catalog = self.gateway.node.catalog().await?;
+        let catalog = self.frontend.node.catalog().await?;
         let may_append = options.if_exists() == TableExistsOption::Append;
         let creation = match (catalog.relation(name).is_ok(), &batch) {
             _ if ingest.temporary => return Err(Error::unsupported("a temporary table")),
@@ -71,14 +73,14 @@ impl Call {
             }
             (true, _) if !may_append => return Err(already_exists(name)),
             (false, Some(first)) if options.if_not_exist() == TableNotExistOption::Create => {
-                self.gateway.access.require(&self.caller, Rights::Administer)?;
+                self.frontend.access.require(&self.caller, Rights::Administer)?;
                 Some(only_statement(&create_table(name, &first.schema()))?)
             }
             _ => None,
         };
         // A new table appears only with all its rows. To drop it after a failure instead would take along whatever
         // others had written to it.
-        let (mut transaction, mut rows) = (Transaction::new(&self.gateway, self.caller.clone()), 0);
+        let (mut transaction, mut rows) = (Transaction::new(&self.frontend, self.caller.clone()), 0);
         if let Some(Statement::Alter(create)) = &creation {
             transaction.defer(&catalog, &Change::Relation(create.clone()))?;
         }
@@ -86,11 +88,11 @@ impl Call {
         let now = transaction.time_for(&table).await?;
         while let Some(some) = batch {
             rows += some.num_rows() as u64;
-            self.gateway.access.require(&self.caller, Rights::Write)?;
+            self.frontend.access.require(&self.caller, Rights::Write)?;
             transaction.insert(&table, &some, now)?;
             batch = batches.try_next().await?;
         }
-        let node = self.gateway.node.clone();
+        let node = self.frontend.node.clone();
         let finish = async move {
             let written = transaction.written();
             match transaction.commit().await {
@@ -108,7 +110,7 @@ impl Call {
             }
         };
         // In a task of its own, so that a client that leaves does not leave a staged table behind.
-        let finish = async { self.gateway.sql_runtime.spawn(node::request(finish)).await.map_err(Error::internal)? };
+        let finish = async { self.frontend.sql_runtime.spawn(node::request(finish)).await.map_err(Error::internal)? };
         self.to_its_end(finish).await.map(|()| rows)
     }
 }

@@ -3,15 +3,14 @@
 use arrow::array::RecordBatch;
 use arrow_flight::sql::metadata::SqlInfoDataBuilder;
 use arrow_flight::sql::{Command, SqlInfo, SqlSupportedTransaction};
+use session::Frontend;
 use sql::{Error, Kind, Result};
-
-use crate::Gateway;
 
 pub const CATALOG: &str = "deltrie";
 pub const SCHEMA: &str = "public";
 const KINDS: [&str; 3] = ["TABLE", "VIEW", "MATERIALIZED VIEW"];
 
-pub async fn of(gateway: &Gateway, command: Command) -> Result<RecordBatch> {
+pub async fn of(frontend: &Frontend, command: Command) -> Result<RecordBatch> {
     let listing = match command {
         Command::CommandGetSqlInfo(request) => {
             let mut facts = SqlInfoDataBuilder::new();
@@ -37,7 +36,7 @@ pub async fn of(gateway: &Gateway, command: Command) -> Result<RecordBatch> {
         }
         Command::CommandGetTables(request) => {
             let mut rows = request.into_builder();
-            for relation in gateway.node.catalog().await?.relations() {
+            for relation in frontend.node.catalog().await?.relations() {
                 let kind = match relation.kind {
                     Kind::Table | Kind::UpsertTable => KINDS[0],
                     Kind::View => KINDS[1],

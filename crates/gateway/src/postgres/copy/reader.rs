@@ -9,10 +9,11 @@ use arrow::datatypes::{DataType, Field};
 use bytes::{Buf, Bytes, BytesMut};
 use datafusion::common::ScalarValue;
 use pgwire::api::Type;
+use session::pg_types::postgres_type;
 use sql::{Error, Result, SqlState};
 
 use super::{Dialect, ESCAPES, SIGNATURE, Syntax};
-use crate::postgres::value::{decode_binary, postgres_type};
+use crate::postgres::value::decode_binary;
 use crate::postgres::wire::{Fields, utf8};
 
 const BAD_FORMAT: SqlState = SqlState::new(b"22P04");

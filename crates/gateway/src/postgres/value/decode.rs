@@ -4,9 +4,10 @@ use arrow::datatypes::{DataType, IntervalMonthDayNano};
 use bytes::Bytes;
 use datafusion::common::ScalarValue;
 use pgwire::api::Type;
+use session::pg_types::item_type;
 use sql::{Error, Result, SqlState};
 
-use super::{EPOCH_DAYS, EPOCH_MICROS, item_type, numeric};
+use super::{EPOCH_DAYS, EPOCH_MICROS, numeric};
 use crate::postgres::wire::{Fields, Format, utf8};
 
 const INVALID_BINARY: SqlState = SqlState::new(b"22P03");

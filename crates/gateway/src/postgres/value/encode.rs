@@ -8,9 +8,10 @@ use arrow::datatypes::DataType;
 use arrow::util::display::{ArrayFormatter, FormatOptions};
 use bytes::{BufMut, BytesMut};
 use pgwire::api::Type;
+use session::pg_types::{arrow_type, item_type, postgres_type};
 use sql::{Result, print};
 
-use super::{EPOCH_DAYS, EPOCH_MICROS, arrow_type, item_type, numeric, postgres_type};
+use super::{EPOCH_DAYS, EPOCH_MICROS, numeric};
 use crate::postgres::wire::{Format, with_length};
 
 pub struct Column {

@@ -1,9 +1,9 @@
 //! The schedule, followed on a real store, whose files are weighed.
 
 use bytes::Bytes;
+use repr::{Generation, HashRanges, Time};
 use store::{Description, Page, Part, SnapshotId, Store, TickRecord, cover};
 use tempfile::{TempDir, tempdir};
-use trace::{Generation, HashRanges, Time};
 
 use super::*;
 

@@ -109,8 +109,9 @@ impl Plan {
 /// `pg_depend` tells which relations a view reads, but not which of their columns.
 fn refuse_columns_of_rules(query: &ast::Query) -> Result<()> {
     let stop_if = |found| if found { ControlFlow::Break(()) } else { ControlFlow::Continue(()) };
-    let rules = ast::visit_relations(query, |name| stop_if(parts(name).last().is_some_and(|it| it == "pg_rewrite")));
-    let columns = ast::visit_expressions(query, |part| stop_if(rewrite::column_name(part) == "refobjsubid"));
+    let rules =
+        sql::visit::visit_relations(query, |name| stop_if(parts(name).last().is_some_and(|it| it == "pg_rewrite")));
+    let columns = sql::visit::visit_expressions(query, |part| stop_if(rewrite::column_name(part) == "refobjsubid"));
     if rules.is_break() && columns.is_break() {
         return Err(limits::unsupported("refobjsubid beside pg_rewrite").with_hint("Ask for whole relations."));
     }
@@ -134,7 +135,7 @@ impl Source for Moment {
 fn for_engine(query: &ast::Query) -> Result<Box<ast::Query>> {
     let call = rewrite::parse("current_schema()")?;
     let mut query = Box::new(query.clone());
-    _ = ast::visit_expressions_mut(&mut query, |expression| {
+    _ = sql::visit::visit_expressions_mut(&mut query, |expression| {
         if matches!(expression, ast::Expr::Identifier(_)) && rewrite::function_name(expression).is_some() {
             expression.clone_from(&call);
         }
@@ -151,7 +152,7 @@ fn for_engine(query: &ast::Query) -> Result<Box<ast::Query>> {
 /// Those of the relations that `query` names which exist here.
 async fn tables_in(query: &ast::Query, state: &SessionState) -> BTreeMap<Vec<String>, Arc<dyn TableProvider>> {
     let mut names = BTreeMap::new();
-    _ = ast::visit_relations(query, |name| {
+    _ = sql::visit::visit_relations(query, |name| {
         names.entry(parts(name)).or_insert_with(|| name.clone());
         ControlFlow::<()>::Continue(())
     });

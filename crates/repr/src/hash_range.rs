@@ -69,7 +69,7 @@ impl fmt::Debug for HashRange {
 
 /// Any set of key hashes.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-#[serde(from = "Vec<PlaceRange>", into = "Vec<PlaceRange>")]
+#[serde(from = "Vec<HashRange>", into = "Vec<HashRange>")]
 pub struct HashRanges(Vec<HashRange>);
 
 impl HashRanges {

@@ -11,7 +11,7 @@ use node::Node;
 use parking_lot::Mutex;
 use sql::Staging;
 
-use crate::Gateway;
+use crate::Frontend;
 
 const SWEEP_PERIOD: Duration = Duration::from_secs(1);
 
@@ -42,9 +42,9 @@ impl Stagings {
     }
 }
 
-pub async fn sweep(gateway: Arc<Gateway>) -> Infallible {
-    let node = &gateway.node;
-    let unstage = |catalog: &sql::Catalog| catalog.unstage(|staging| gateway.stagings.should_drop(node, staging));
+pub async fn sweep(frontend: Arc<Frontend>) -> Infallible {
+    let node = &frontend.node;
+    let unstage = |catalog: &sql::Catalog| catalog.unstage(|staging| frontend.stagings.should_drop(node, staging));
     loop {
         tokio::time::sleep(SWEEP_PERIOD).await;
         if unstage(&node.known_catalog()).catalog.is_some()

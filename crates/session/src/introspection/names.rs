@@ -10,7 +10,7 @@ use std::ops::ControlFlow;
 use arrow::datatypes::{FieldRef, SchemaRef};
 use sql::ast::{
     self, BinaryOperator, Expr, Ident, JoinConstraint, JoinOperator, Query, Select, SelectItem,
-    SelectItemQualifiedWildcardKind, SetExpr, TableFactor, VisitMut, VisitorMut,
+    SelectItemQualifiedWildcardKind, SetExpr, TableFactor, VisitorMut,
 };
 use sql::{Error, Result, budget, identifier};
 
@@ -85,7 +85,7 @@ struct Scopes {
 pub fn shown(query: &Query, tables: BTreeMap<Vec<String>, SchemaRef>) -> Result<Query> {
     let (mut query, mut scopes) = (query.clone(), Scopes { tables, ..Scopes::default() });
     scopes.convert_query(&mut query, Form::Name)?;
-    query.visit(&mut scopes).break_value().or(scopes.refusal).map_or(Ok(query), Err)
+    sql::visit::visit_mut(&mut query, &mut scopes).break_value().or(scopes.refusal).map_or(Ok(query), Err)
 }
 
 pub fn is_cast_to_reference(value: &Expr) -> bool {
@@ -254,7 +254,7 @@ impl Scopes {
                 for item in &select.projection {
                     budget::step();
                     if outputs.columns.len() > MAX_COLUMNS {
-                        self.refusal = Some(budget::too_complex());
+                        self.refusal = Some(Error::too_complex());
                         break;
                     }
                     match item {
@@ -410,7 +410,7 @@ impl Scopes {
         for item in &select.projection {
             items.extend(self.spelled_out(item, select, form)?);
             if items.len() > MAX_COLUMNS {
-                return Err(budget::too_complex());
+                return Err(Error::too_complex());
             }
         }
         select.projection = items;

@@ -9,12 +9,12 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use node::Lock;
 use parking_lot::Mutex;
+use repr::RelationId;
 use sql::{
-    Altered, Applied, Catalog, Change, Created, Deferred, Error, Kind, Relation, RelationId, Result, Rights, SqlState,
-    Staging, ast,
+    Altered, Applied, Catalog, Change, Created, Deferred, Error, Kind, Relation, Result, Rights, SqlState, Staging, ast,
 };
 
-use crate::Gateway;
+use crate::Frontend;
 use crate::access::Caller;
 
 /// Writes its lines when it is dropped.
@@ -34,9 +34,9 @@ impl Drop for Log<'_> {
     }
 }
 
-impl Gateway {
+impl Frontend {
     /// Makes one change, without waiting for what it creates to be built.
-    pub(crate) async fn alter(&self, caller: &Caller, change: &Change) -> Result<Altered> {
+    pub async fn alter(&self, caller: &Caller, change: &Change) -> Result<Altered> {
         let apply = |catalog: &Catalog| {
             let altered = change.apply(catalog)?;
             let created = altered.created.and_then(|id| altered.catalog.as_ref()?.by_id(id));
@@ -48,7 +48,7 @@ impl Gateway {
     }
 
     /// Stages the `wanted` among a transaction's new tables.
-    pub(crate) async fn stage(
+    pub async fn stage(
         &self,
         caller: &Caller,
         deferred: &Deferred,
@@ -67,7 +67,7 @@ impl Gateway {
     }
 
     /// Makes all of a transaction's changes and `writes` at one time and under its `locks`, though the client has left or cancelled.
-    pub(crate) async fn alter_all(
+    pub async fn alter_all(
         &self,
         caller: &Caller,
         deferred: &Deferred,
@@ -116,12 +116,7 @@ impl Gateway {
 
     /// What a `CREATE` comes to, once the wait for its relation has ended in `waited`. If the relation is dropped
     /// again, so are the views and indexes in `along`.
-    pub(crate) async fn settle_build(
-        &self,
-        relation: &Relation,
-        along: &[Arc<Relation>],
-        waited: Result<()>,
-    ) -> Result<()> {
+    pub async fn settle_build(&self, relation: &Relation, along: &[Arc<Relation>], waited: Result<()>) -> Result<()> {
         let Err(error) = waited else { return Ok(()) };
         if !needs_build(relation.kind) {
             return Ok(());

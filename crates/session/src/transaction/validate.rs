@@ -13,7 +13,8 @@ use datafusion::execution::memory_pool::MemoryReservation;
 use futures::{StreamExt, TryStreamExt, stream};
 use node::Reading;
 use parking_lot::Mutex;
-use sql::{Error, Identity, Kind, Relation, RelationId, Result, Scan, Source, SqlState};
+use repr::RelationId;
+use sql::{Error, Identity, Kind, Relation, Result, Scan, Source, SqlState};
 
 use super::overlay::diffs;
 

@@ -2,11 +2,11 @@
 //!
 //! An [`Error`] survives a trip through DataFusion, and through the text of a view's error row, with its code intact.
 
+#[cfg(feature = "datafusion")]
+mod datafusion;
+
 use std::fmt;
 
-use arrow::error::ArrowError;
-use datafusion::common::{DataFusionError, SchemaError};
-use datafusion::sql::sqlparser::parser::ParserError;
 use serde::{Deserialize, Serialize};
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -77,6 +77,8 @@ pub struct Error {
     pub hint: Option<String>,
 }
 
+/// How the failure of a view that has outgrown its node begins.
+pub const OUT_OF_MEMORY_MARK: &str = "out of memory: ";
 const CODE_MARK: &str = "SQLSTATE ";
 /// What Arrow and DataFusion put before the text of an error that passes through them, from the outside in.
 const WRAPPERS: [&str; 3] = ["Arrow error: ", "External error: ", "Execution error: "];
@@ -89,6 +91,10 @@ impl Error {
     /// Refuses `construct` by name.
     pub fn unsupported(construct: impl fmt::Display) -> Self {
         Self::new(SqlState::FEATURE_NOT_SUPPORTED, format!("{construct} is not supported"))
+    }
+
+    pub fn too_complex() -> Self {
+        Self::new(SqlState::LIMIT_EXCEEDED, "the statement is too complex").with_hint("Split it into several views.")
     }
 
     pub fn internal(message: impl fmt::Display) -> Self {
@@ -105,7 +111,7 @@ impl Error {
 
     /// The error that a read of `view` gives while it has an error row with this text.
     pub fn from_error_row(view: &str, text: &str) -> Self {
-        if let Some(taken) = text.strip_prefix(dataflow::OUT_OF_MEMORY) {
+        if let Some(taken) = text.strip_prefix(OUT_OF_MEMORY_MARK) {
             return Self::new(SqlState::OUT_OF_MEMORY, format!("\"{view}\" has outgrown a node's memory"))
                 .with_detail(format!("Arrangement {taken}, and was emptied. Tables and other views are unharmed."))
                 .with_hint("It is built again once its tables shrink. Or drop it, or give the nodes more --memory.");
@@ -113,11 +119,6 @@ impl Error {
         Self::from_text(text)
             .with_detail(format!("A row makes an expression of view \"{view}\" fail."))
             .with_hint("Retract or correct that row, and the view can be read again.")
-    }
-
-    /// This error as an expression raises it. Only text reaches an error row, so the code goes in the text.
-    pub(crate) fn raise(self) -> DataFusionError {
-        DataFusionError::Execution(format!("{CODE_MARK}{}: {}", self.sqlstate.as_str(), self.message))
     }
 
     fn from_text(text: &str) -> Self {
@@ -129,81 +130,5 @@ impl Error {
             None if text.contains("overflow") => Self::new(SqlState::NUMERIC_OUT_OF_RANGE, text),
             None => Self::new(SqlState::DATA_EXCEPTION, text),
         }
-    }
-
-    fn from_planner(message: &str) -> Self {
-        let says = |words| message.contains(words);
-        let sqlstate = if says("must appear in the GROUP BY") || says("Aggregate functions are not allowed") {
-            SqlState::GROUPING_ERROR
-        } else if says("Invalid function") || says("No function matches") {
-            SqlState::UNDEFINED_FUNCTION
-        } else if says("coerce") {
-            SqlState::DATATYPE_MISMATCH
-        } else {
-            SqlState::SYNTAX_ERROR
-        };
-        Self::new(sqlstate, message)
-    }
-}
-
-impl From<DataFusionError> for Error {
-    fn from(error: DataFusionError) -> Self {
-        match error.find_root() {
-            DataFusionError::External(inner) => inner.downcast_ref().cloned().unwrap_or_else(|| Self::internal(inner)),
-            DataFusionError::ArrowError(inner, _) => inner.as_ref().into(),
-            DataFusionError::SQL(inner, _) => inner.as_ref().clone().into(),
-            DataFusionError::NotImplemented(what) => Self::new(SqlState::FEATURE_NOT_SUPPORTED, what),
-            DataFusionError::Plan(message) => Self::from_planner(message),
-            DataFusionError::SchemaError(inner, _) => match inner.as_ref() {
-                SchemaError::FieldNotFound { field, .. } => {
-                    Self::new(SqlState::UNDEFINED_COLUMN, format!("column \"{}\" does not exist", field.flat_name()))
-                        .with_detail(inner.to_string())
-                }
-                _ => Self::new(SqlState::AMBIGUOUS_COLUMN, inner.to_string()),
-            },
-            DataFusionError::Execution(text) => Self::from_text(text),
-            DataFusionError::ResourcesExhausted(detail) => {
-                Self::new(SqlState::OUT_OF_MEMORY, "the query needs more memory than this node can spare")
-                    .with_detail(detail)
-                    .with_hint("Filter it further, or keep its answer in a materialized view.")
-            }
-            other => Self::internal(other.strip_backtrace()),
-        }
-    }
-}
-
-impl From<&ArrowError> for Error {
-    fn from(error: &ArrowError) -> Self {
-        match error {
-            ArrowError::DivideByZero => Self::new(SqlState::DIVISION_BY_ZERO, "division by zero"),
-            ArrowError::ArithmeticOverflow(text) => Self::new(SqlState::NUMERIC_OUT_OF_RANGE, text),
-            ArrowError::CastError(text) | ArrowError::ParseError(text) => Self::new(SqlState::INVALID_TEXT, text),
-            other => Self::from_text(&other.to_string()),
-        }
-    }
-}
-
-impl From<ArrowError> for Error {
-    fn from(error: ArrowError) -> Self {
-        (&error).into()
-    }
-}
-
-impl From<ParserError> for Error {
-    fn from(error: ParserError) -> Self {
-        match error {
-            ParserError::TokenizerError(text) | ParserError::ParserError(text) => {
-                Self::new(SqlState::SYNTAX_ERROR, format!("syntax error: {text}"))
-            }
-            ParserError::RecursionLimitExceeded => {
-                Self::new(SqlState::LIMIT_EXCEEDED, "the statement is nested too deeply")
-            }
-        }
-    }
-}
-
-impl From<Error> for DataFusionError {
-    fn from(error: Error) -> Self {
-        Self::External(Box::new(error))
     }
 }

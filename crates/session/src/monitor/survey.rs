@@ -150,7 +150,7 @@ fn arrangements(catalog: &Catalog) -> Vec<Arrangement> {
     }
     let mut planned = Vec::from_iter(plan.arrangements());
     planned.sort_by_key(|(_, arrangement)| arrangement.stage);
-    let describe = |(id, arrangement): (dataflow::ArrangementId, &dataflow::Arrangement)| Arrangement {
+    let describe = |(id, arrangement): (repr::ArrangementId, &dataflow::Arrangement)| Arrangement {
         id: id.to_string(),
         kind: arrangement.origin.noun(),
         inputs: arrangement.inputs().iter().map(ToString::to_string).collect(),

@@ -6,10 +6,8 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use trace::Time;
 
-use crate::plan::ArrangementId;
-use crate::routes::WorkerId;
+use crate::{ArrangementId, Time, WorkerId};
 
 /// Names one pass over the plan. A worker runs any number of background rounds beside its tick.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -26,12 +26,13 @@ use datafusion::execution::runtime_env::RuntimeEnvBuilder;
 use datafusion::execution::{FunctionRegistry, SessionState, SessionStateBuilder};
 use datafusion::prelude::{SessionConfig, SessionContext};
 use datafusion_pg_catalog::pg_catalog::context::EmptyContextProvider;
-use sql::ast::{self, visit_expressions, visit_relations};
+use sql::ast;
 use sql::budget::{Kept, measured, refusable};
+use sql::visit::{visit_expressions, visit_relations};
 use sql::{Catalog, Error, Result, identifier};
 
 use crate::monitor::Facts;
-pub(crate) use tables::oid;
+pub use tables::oid;
 
 const DATABASE: &str = "deltrie";
 

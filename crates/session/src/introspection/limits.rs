@@ -18,7 +18,7 @@ use datafusion::logical_expr::{
     BinaryExpr, ColumnarValue, Expr, ExprSchemable, LogicalPlan, Operator, ReturnFieldArgs, ScalarFunctionArgs,
     ScalarUDF, ScalarUDFImpl, Signature, TypeSignature, Volatility, binary_expr, cast, create_udf, lit,
 };
-use sql::budget::{self, too_complex};
+use sql::budget::{self};
 use sql::{Error, Result, SqlState, Syntax, ast};
 
 use super::rewrite::function_name;
@@ -62,11 +62,11 @@ const REWRITTEN: [&str; 4] = ["coalesce", "now", "current_date", "get_field"];
 /// Refuses a query that is too large to be handed to DataFusion.
 pub fn check_query(query: &ast::Query) -> Result<()> {
     let mut seen = Expressions::default();
-    _ = ast::Visit::visit(query, &mut seen);
+    _ = sql::visit::visit(query, &mut seen);
     if seen.count > MAX_EXPRESSIONS || seen.nesting > MAX_NESTING {
-        return Err(too_complex());
+        return Err(Error::too_complex());
     }
-    let unbounded = ast::visit_expressions(query, |expression| {
+    let unbounded = sql::visit::visit_expressions(query, |expression| {
         let name = function_name(expression).unwrap_or_default();
         match expression {
             _ if UNBOUNDED.contains(&&*name) || name.starts_with("regexp_") => ControlFlow::Break(format!("{name}()")),
@@ -84,13 +84,13 @@ pub fn check_query(query: &ast::Query) -> Result<()> {
         return Err(unsupported(&construct));
     }
     let mut uses = HashMap::<Vec<String>, usize>::new();
-    _ = ast::visit_relations(query, |name| {
+    _ = sql::visit::visit_relations(query, |name| {
         *uses.entry(parts(name)).or_default() += 1;
         ControlFlow::<()>::Continue(())
     });
     let copies = uses.iter().filter(|(name, _)| name.len() == 1).map(|(_, uses)| *uses).fold(1, usize::saturating_mul);
     if uses.values().sum::<usize>() > MAX_RELATIONS || copies > MAX_COPIES {
-        return Err(too_complex());
+        return Err(Error::too_complex());
     }
     Ok(())
 }
@@ -157,7 +157,7 @@ impl Size {
         self.operators += 1;
         self.parts += plan.schema().fields().len();
         if self.operators > MAX_OPERATORS || self.parts > MAX_PLAN_PARTS {
-            return Err(too_complex());
+            return Err(Error::too_complex());
         }
         let mut below = HashMap::<&str, usize>::new();
         for input in plan.inputs() {
@@ -172,7 +172,7 @@ impl Size {
             sizes.push(size);
         }
         if self.parts > MAX_PLAN_PARTS {
-            return Err(too_complex());
+            return Err(Error::too_complex());
         }
         let fields = plan.schema().fields().iter();
         let largest = below.values().copied().max().unwrap_or(1);

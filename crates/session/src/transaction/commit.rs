@@ -64,12 +64,12 @@ impl Transaction {
 
     async fn save_and_alter(&self, state: &mut State, mut writes: Writes) -> Result<Created> {
         // Once this is dropped, the tables that are still staged are swept up.
-        let staging = self.gateway.stagings.begin(&self.node);
+        let staging = self.frontend.stagings.begin(&self.node);
         let staged = self.stage(state, &mut writes, *staging).await?;
-        match self.gateway.alter_all(&self.caller, &state.deferred, &staged, &writes, &state.locks).await {
+        match self.frontend.alter_all(&self.caller, &state.deferred, &staged, &writes, &state.locks).await {
             Err(error) if error.sqlstate == node::NEEDS_LOCK => {
                 self.lock_written(state, &writes).await?;
-                self.gateway.alter_all(&self.caller, &state.deferred, &staged, &writes, &state.locks).await
+                self.frontend.alter_all(&self.caller, &state.deferred, &staged, &writes, &state.locks).await
             }
             outcome => outcome,
         }
@@ -81,7 +81,7 @@ impl Transaction {
         if wanted.is_empty() {
             return Ok(Created::new());
         }
-        let staged = match self.gateway.stage(&self.caller, &state.deferred, &wanted, staging).await {
+        let staged = match self.frontend.stage(&self.caller, &state.deferred, &wanted, staging).await {
             Err(error) if error.sqlstate == SqlState::OUTCOME_UNKNOWN => return Err(interrupted(&error)),
             outcome => outcome?,
         };

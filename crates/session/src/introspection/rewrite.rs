@@ -13,11 +13,11 @@ use arrow::datatypes::DataType;
 use datafusion::common::ScalarValue;
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::Parser;
-use sql::ast::{self, BinaryOperator, Expr, Ident, Query, SelectItem, SetExpr, TableFactor, VisitMut, VisitorMut};
+use sql::ast::{self, BinaryOperator, Expr, Ident, Query, SelectItem, SetExpr, TableFactor, VisitorMut};
 use sql::{Error, Result, identifier};
 
 use super::{functions, limits, parts};
-use crate::postgres::value::postgres_type;
+use crate::pg_types::postgres_type;
 
 pub const ALWAYS_EMPTY: [&str; 24] = [
     "pg_auth_members",
@@ -82,18 +82,18 @@ pub fn for_datafusion(
         Rewriter { declared, parameters, parameter_count: 0, queries: 0, renames_vector: false },
     );
     if let ControlFlow::Break(error) =
-        ast::visit_expressions_mut(&mut query, |expression| flow(rewriter.bind(expression)))
+        sql::visit::visit_expressions_mut(&mut query, |expression| flow(rewriter.bind(expression)))
     {
         return Err(error);
     }
-    let has_subscripts = ast::visit_expressions(&query, |expression| {
+    let has_subscripts = sql::visit::visit_expressions(&query, |expression| {
         let name = function_name(expression).unwrap_or_default();
         let has_one = matches!(expression, Expr::CompoundFieldAccess { .. })
             || ["array_lower", "array_upper", "array_position", "array_positions", "generate_subscripts"]
                 .contains(&&*name);
         if has_one { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
     });
-    match query.visit(&mut rewriter) {
+    match sql::visit::visit_mut(&mut query, &mut rewriter) {
         ControlFlow::Break(error) => Err(error),
         _ if rewriter.renames_vector && has_subscripts.is_break() => {
             Err(limits::unsupported("a subscript beside an array that starts at 0 and is renamed"))
@@ -153,7 +153,7 @@ impl VisitorMut for Rewriter<'_> {
         // A subquery that stands for a value is copied, with all those within it.
         self.queries += 1;
         if self.queries > limits::MAX_OPERATORS {
-            return ControlFlow::Break(sql::budget::too_complex());
+            return ControlFlow::Break(Error::too_complex());
         }
         if is_empty(&query.body) {
             query.order_by = None;
@@ -366,7 +366,7 @@ fn has_aggregate(value: &Expr) -> bool {
             if is_aggregate && self.depth == 0 { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
         }
     }
-    ast::Visit::visit(value, &mut Search { depth: 0 }).is_break()
+    sql::visit::visit(value, &mut Search { depth: 0 }).is_break()
 }
 
 /// The same value in other words, if DataFusion needs them.
@@ -591,7 +591,7 @@ fn argument(list: &ast::FunctionArgumentList, index: usize) -> Option<&Expr> {
 pub fn fill(template: impl AsRef<str>, parts: &[&Expr]) -> Result<Expr> {
     let mut filled = parse(template)?;
     // This visits an expression after what is inside it, and so never looks into a part.
-    _ = ast::visit_expressions_mut(&mut filled, |expression| {
+    _ = sql::visit::visit_expressions_mut(&mut filled, |expression| {
         if let Expr::Value(ast::ValueWithSpan { value: ast::Value::Placeholder(name), .. }) = expression
             && let Some((_, &part)) = (1..).zip(parts).find(|(number, _)| *name == format!("${number}"))
         {

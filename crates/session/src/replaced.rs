@@ -9,7 +9,8 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use node::Node;
-use sql::{Catalog, Error, Prepared, Relation, RelationId, Result, RowStream, SqlState};
+use repr::RelationId;
+use sql::{Catalog, Error, Prepared, Relation, Result, RowStream, SqlState};
 
 /// How often such a query is started.
 pub const READ_ATTEMPTS: usize = 5;

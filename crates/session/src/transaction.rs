@@ -21,9 +21,10 @@ use arrow::array::{Array, RecordBatch};
 use datafusion::common::ScalarValue;
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use node::{Lock, Node, Reading, Time};
-use sql::{Catalog, Change, Deferred, Error, Prepared, Relation, RelationId, Result, Source, SqlState};
+use repr::RelationId;
+use sql::{Catalog, Change, Deferred, Error, Prepared, Relation, Result, Source, SqlState};
 
-use crate::Gateway;
+use crate::Frontend;
 use crate::access::Caller;
 use crate::replaced::{self, Used};
 use overlay::Overlay;
@@ -70,7 +71,7 @@ pub struct Mode {
 }
 
 pub struct Transaction {
-    gateway: Arc<Gateway>,
+    frontend: Arc<Frontend>,
     node: Node,
     /// Fails once the statement now running has been cancelled, or has timed out.
     is_wanted: Box<dyn Fn() -> Result<()> + Send + Sync>,
@@ -122,11 +123,11 @@ struct Savepoint {
 }
 
 impl Transaction {
-    pub fn new(gateway: &Arc<Gateway>, caller: Caller) -> Self {
-        let memory = MemoryConsumer::new("transaction").register(&gateway.memory);
+    pub fn new(frontend: &Arc<Frontend>, caller: Caller) -> Self {
+        let memory = MemoryConsumer::new("transaction").register(&frontend.memory);
         Self {
-            gateway: gateway.clone(),
-            node: gateway.node.clone(),
+            frontend: frontend.clone(),
+            node: frontend.node.clone(),
             is_wanted: Box::new(|| Ok(())),
             caller,
             memory,

@@ -16,7 +16,7 @@ use sql::{Error, Rights, SqlState};
 
 use super::Context;
 use super::tables::{BUILT_IN, Class, SYSTEM_OIDS, classes, users};
-use crate::postgres::SERVER_VERSION;
+use crate::SERVER_VERSION;
 
 /// Those that need nothing of the cluster.
 pub const ABOUT_CONNECTION: [&str; 8] = [

@@ -6,6 +6,7 @@
 
 use std::collections::HashMap;
 use std::fmt;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -20,9 +21,6 @@ use sql::{Catalog, Error, Result, Rights, SqlState};
 use subtle::ConstantTimeEq;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
-use crate::Credentials;
-use crate::listener::Guest;
-
 /// The user that always exists and may do everything. Its password comes with the cluster's credentials.
 pub const ADMINISTRATOR: &str = "deltrie";
 
@@ -33,6 +31,18 @@ const MAX_WAITING_STRANGERS: usize = 16_384;
 /// How long a request that only watches the node waits for the cluster's latest list of users.
 const WATCHERS_TIME_LIMIT: Duration = Duration::from_secs(1);
 const REFUSAL_LOG_SPACING: Duration = Duration::from_secs(1);
+
+/// The connection on which a user signs in.
+pub trait Client: Sync {
+    fn protocol(&self) -> &'static str;
+    fn address(&self) -> SocketAddr;
+    /// Whether nobody has signed in on it yet.
+    fn is_stranger(&self) -> bool;
+    /// Says that `caller` has signed in.
+    fn recognise(&self, caller: &Caller);
+    /// Says that a call has failed to sign in.
+    fn turn_down(&self);
+}
 
 pub struct Access {
     node: Node,
@@ -75,10 +85,10 @@ pub struct Verifier {
 }
 
 impl Access {
-    pub fn new(node: Node, credentials: Option<&Credentials>) -> Self {
+    pub fn new(node: Node, administrator: Option<Verifier>) -> Self {
         Self {
             node,
-            administrator: credentials.map(|credentials| credentials.administrator.clone()),
+            administrator,
             queue: Queue::new(MAX_WAITING_STRANGERS),
             hashing: Semaphore::new(1),
             refusals: AtomicU64::new(0),
@@ -119,21 +129,21 @@ impl Access {
     }
 
     /// Checks the `authorization` header of an HTTP or Flight request. Every user may read.
-    pub async fn admit(&self, guest: &Guest, header: Option<&[u8]>, purpose: Purpose) -> Result<Caller> {
+    pub async fn admit(&self, client: &dyn Client, header: Option<&[u8]>, purpose: Purpose) -> Result<Caller> {
         let caller = match self.anyone() {
             Some(anyone) => anyone,
-            None => self.sign_in(guest, header, purpose).await.inspect_err(|_| guest.turn_down())?,
+            None => self.sign_in(client, header, purpose).await.inspect_err(|_| client.turn_down())?,
         };
-        guest.recognise(&caller);
+        client.recognise(&caller);
         Ok(caller)
     }
 
-    async fn sign_in(&self, guest: &Guest, header: Option<&[u8]>, purpose: Purpose) -> Result<Caller> {
+    async fn sign_in(&self, client: &dyn Client, header: Option<&[u8]>, purpose: Purpose) -> Result<Caller> {
         let (name, password) = header.and_then(parse_authorization).ok_or_else(|| {
             Error::new(NOT_AUTHENTICATED, "this node needs a user and a password, in a Basic authorization header")
         })?;
         let is_proven = |verifier: &Verifier| self.queue.is_proven(&name, &password, verifier);
-        let _waiting = match guest.is_stranger() {
+        let _waiting = match client.is_stranger() {
             true => self.queue.join(&name, &password, &self.verifier_in(&self.node.known_catalog(), &name))?,
             false => None,
         };
@@ -148,7 +158,7 @@ impl Access {
         }
         // Not on a thread of its own, which would go on hashing after its client had left and its turn had passed.
         if !tokio::task::block_in_place(|| verifier.matches(&password)) {
-            return Err(self.refuse(guest, &name));
+            return Err(self.refuse(client, &name));
         }
         self.queue.prove(name, &password, &verifier);
         drop(turn);
@@ -156,13 +166,13 @@ impl Access {
     }
 
     /// Counts a wrong password. The log names only users that exist, since people type passwords into the wrong box.
-    pub fn refuse(&self, guest: &Guest, name: &str) -> Error {
+    pub fn refuse(&self, client: &dyn Client, name: &str) -> Error {
         let refusals = self.refusals.fetch_add(1, Relaxed) + 1;
         let mut logged = self.refusal_logged.lock();
         if logged.is_none_or(|at| at.elapsed() >= REFUSAL_LOG_SPACING) {
             *logged = Some(Instant::now());
             let user = Some(name).filter(|_| name == ADMINISTRATOR || self.node.known_catalog().user(name).is_some());
-            tracing::warn!(protocol = guest.protocol, client = %guest.client, user, refusals, "refused a sign-in");
+            tracing::warn!(protocol = client.protocol(), client = %client.address(), user, refusals, "refused a sign-in");
         }
         Error::new(NOT_AUTHENTICATED, format!("password authentication failed for user \"{name}\""))
     }

@@ -13,8 +13,8 @@ use pgwire::api::Type;
 use sql::{Catalog, Kind, Relation, Result, Rights, TextType};
 
 use super::{Context, rewrite, system};
-use crate::ADMINISTRATOR;
-use crate::postgres::value::{modifier, postgres_type, size_bytes};
+use crate::access::ADMINISTRATOR;
+use crate::pg_types::{modifier, postgres_type, size_bytes};
 
 /// Lower ones belong to what PostgreSQL ships with.
 const FIRST_OID: i32 = 16_384;

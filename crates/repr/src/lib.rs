@@ -1,0 +1,15 @@
+//! The ids, times and errors that every other crate shares.
+//!
+//! It is below all of them, and small, so that the crates that never see a row build without Arrow or DataFusion.
+
+mod error;
+mod exchange;
+mod hash_range;
+mod ids;
+mod time;
+
+pub use error::{Error, OUT_OF_MEMORY_MARK, Result, SqlState};
+pub use exchange::{Exchange, Frame, Received, RoundId, Stream};
+pub use hash_range::{HashRange, HashRanges};
+pub use ids::{ArrangementId, RelationId, WorkerId};
+pub use time::{Generation, Lineage, Stamp, Time};
