@@ -19,7 +19,7 @@ window stuck below one large segment, behind a queue of cancelled handovers, wou
 
 A second reading ruled out two more. A lost wake-up of the writer can't last, since every request tries the socket itself. No frame is left half
 read or half written, since reads are cancelled only with their connection, and what is unwritten belongs to the link and not to a request.
-It did find [one way to this very symptom](bug-new-a-link-outlived-its-task.md), a panic of the link's task, which is now mended. But a panic
+It did find [one way to this very symptom](bugs/bug-new-a-link-outlived-its-task.md), a panic of the link's task, which is now mended. But a panic
 would have been logged, so it does not explain this case.
 
 ## Options

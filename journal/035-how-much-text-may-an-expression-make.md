@@ -37,8 +37,8 @@ On 54b7ceb its eleven greedy statements are refused, and the node's peak was 353
 a modest query that makes text, where before it would have gone on growing.
 
 A join or a window that repeats a value of megabytes is still not counted, nor is a query of `pg_catalog`. A view's expressions
-can still pass a small `--memory`. The allocator has since come to count all of these, for [statements](bug-new-hostile-statements-passed-the-memory-limit.md)
-and for [views](bug-new-a-view-of-huge-texts-passes-the-memory-limit.md).
+can still pass a small `--memory`. The allocator has since come to count all of these, for [statements](bugs/bug-new-hostile-statements-passed-the-memory-limit.md)
+and for [views](bugs/bug-new-a-view-of-huge-texts-passes-the-memory-limit.md).
 
 ## What we guessed wrong
 

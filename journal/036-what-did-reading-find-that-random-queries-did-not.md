@@ -55,4 +55,4 @@ says nothing of whatever has no one right answer, such as `random()`, or is not 
 ## Left open at the time
 
 A query that read no table and called `version()` or `current_user` was answered by DataFusion's rules, so integers wrapped in it.
-That has [since been fixed](bug-040k-integers-wrapped-beside-the-catalog.md).
+That has [since been fixed](bugs/bug-040k-integers-wrapped-beside-the-catalog.md).

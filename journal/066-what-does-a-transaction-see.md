@@ -23,7 +23,7 @@ The second for tables, and the first for views, with an error that names the vie
 query wants one column: a negative count must cancel against its own row before anything is projected.
 
 Changes to the catalog take effect at once, with a notice. Refusing them in a transaction would be cleaner, and would
-break pandas and every driver in its default mode. (They have since come to [wait for the commit](bug-new-rollback-does-not-undo-a-create.md).)
+break pandas and every driver in its default mode. (They have since come to [wait for the commit](bugs/bug-new-rollback-does-not-undo-a-create.md).)
 
 ## The cost
 

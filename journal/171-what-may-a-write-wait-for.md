@@ -18,4 +18,4 @@ request that was waiting for it. Every node has the same table of locks, so each
 closes it fails with SQLSTATE 40P01. A holder's request passes the queue.
 
 **Left as it is.** A held-back producer keeps its turn for reading one large message, so enough of them can delay other tables'
-large batches until the lock ends. That has [since been fixed](bug-new-large-batches-waited-behind-another-tables-lock.md).
+large batches until the lock ends. That has [since been fixed](bugs/bug-new-large-batches-waited-behind-another-tables-lock.md).

@@ -23,4 +23,4 @@ only shards that name it are used.
 ## The cost
 
 A rolling upgrade ends with one more computation of every view. While it lasted, a view that used a changed function could have rows of both builds,
-so builds that may evaluate differently are now [not mixed at all](bug-new-builds-that-evaluate-differently-are-not-told-apart.md).
+so builds that may evaluate differently are now [not mixed at all](bugs/bug-new-builds-that-evaluate-differently-are-not-told-apart.md).

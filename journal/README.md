@@ -138,415 +138,415 @@ wrong. An entry describes the commit that it names, and is not kept up to date.
 
 ## Bugs
 
-One file for each: how it showed, its cause, its fix and its test. Those that are still open are the README's
-[known issues](../README.md#known-issues).
+One file for each: how it showed, its cause, its fix and its test. Those that are still open are the
+[known issues](../docs/known-issues.md).
 
 **Found at f0d07c3**, under the numbers that [the list of promises](../audit/PROMISES.md) uses
 
-- [0](bug-000-old-disks-lost-acknowledged-writes.md) Disks that went back in time lost acknowledged writes
-- [1](bug-001-a-deep-plan-killed-every-node.md) A deep plan overflowed the stack of every node, at every start
-- [2a](bug-002a-a-slow-view-got-workers-evicted-in-turn.md) A slow expression got workers evicted in turn, and its view could not be dropped
-- [2b](bug-002b-a-restart-waited-for-every-view.md) After a restart, all writes waited for the slowest view
-- [4](bug-004-each-catalog-change-logged-the-whole-catalog.md) Each change of the catalog logged all of it
-- [5](bug-005-two-uses-of-a-with-query-disagreed.md) Two uses of one WITH query disagreed
-- [6](bug-006-a-commit-waited-behind-the-producer-that-it-blocked.md) A COMMIT waited behind the producer that its lock blocked
-- [7](bug-007-a-timeout-did-not-stop-the-work.md) A timeout stopped the waiting, and not the work
-- [8a](bug-008a-a-new-relation-passed-for-the-dropped-one.md) A new relation passed for the dropped one of its name
-- [8c](bug-008c-a-batch-for-a-new-table-was-taken-for-a-duplicate.md) A batch for a new table was acknowledged as a duplicate, and dropped
-- [9](bug-009-isolation-levels-were-not-kept.md) REPEATABLE READ lost updates, and reads did not repeat
-- [10](bug-010-an-array-parameter-lost-its-type.md) An array parameter lost its type
-- [11](bug-011-equal-values-were-two-keys.md) Equal values were two keys
-- [12](bug-012-window-frames-had-the-wrong-rows.md) Window frames had the wrong rows
-- [13a](bug-013a-one-row-in-a-join-passed-the-memory-limit.md) One long row in a join passed the memory limit
-- [13b](bug-013b-a-small-batch-grew-past-the-memory-limit.md) A batch of no bytes grew past the memory limit
-- [14](bug-014-a-dump-failed-on-an-interval.md) A dump in Parquet failed on an interval
-- [15](bug-015-a-dropped-user-went-on-writing.md) A user went on writing after losing the right
-- [16](bug-016-a-transaction-failed-on-a-row-that-it-had-deleted.md) A transaction failed on a row that it had deleted
-- [17](bug-017-a-subquery-lost-its-order.md) An ordered subquery lost its order
-- [17](bug-017-case-did-not-skip-a-subquery.md) CASE did not keep a subquery from being evaluated
-- [17](bug-017-intervals-and-dates-were-misread.md) Intervals and dates were misread
-- [17](bug-017-literals-got-the-wrong-type.md) Literals got the wrong type, or lost digits
-- [17](bug-017-operators-and-odd-aggregates-were-misbound.md) Some operators and aggregates were misread
-- [18](bug-018-one-pattern-passed-the-memory-limit.md) One pattern passed the memory limit and the timeout
-- [20](bug-020-workers-disagreed-about-a-hot-key.md) After a failure, workers disagreed about a hot key
-- [21](bug-021-a-long-history-kept-a-cluster-from-recovering.md) A top-ten view with a long history kept a healthy cluster from recovering
-- [23](bug-023-garbage-stayed-under-a-trickle-of-writes.md) Garbage stayed for as long as writes trickled in
-- [24](bug-024-a-subscriber-could-not-resume-after-a-silent-cut.md) A subscriber could not resume after a silent cut
-- [25a](bug-025a-spreading-a-key-ended-its-subscribers.md) Spreading a hot key ended its subscribers
-- [25b](bug-025b-spreading-a-key-passed-the-memory-limit.md) Spreading a hot key passed the memory limit
-- [25c](bug-025c-a-view-of-one-row-was-taken-for-hot.md) A view of one row was taken for hot, and ran out of memory
-- [26](bug-026-keys-with-one-hash-stalled-every-table.md) Keys with one hash stalled every table
-- [27](bug-027-an-index-showed-through-to-subscribers.md) An index that came or went showed through to subscribers
-- [28a](bug-028a-a-restore-succeeded-and-restored-nothing.md) A restore reported success and restored nothing
-- [28b](bug-028b-stored-values-could-not-be-read-from-their-text.md) Some stored values could not be read back from their text
-- [29](bug-029-a-view-went-on-failing-without-its-bad-rows.md) A view went on failing after its bad rows were gone
-- [30](bug-030-an-equal-batch-was-refused.md) An equal batch was refused as other content
-- [31](bug-031-a-compressed-batch-lied-about-its-size.md) A compressed batch lied about its size
-- [32](bug-032-a-write-inside-with-was-never-made.md) A write inside WITH was acknowledged and never made
-- [33](bug-033-an-ambiguous-column-deleted-every-row.md) An ambiguous column deleted every row
-- [34](bug-034-a-sort-key-in-parentheses-meant-something-else.md) A sort key in parentheses meant something else
-- [35](bug-035-a-comparison-with-a-negative-number-needed-a-space.md) A comparison with a negative number needed a space
-- [36](bug-036-a-restore-failed-on-an-index-that-was-named-for-us.md) A restore failed on an index whose name had been made up
-- [37](bug-037-a-dump-failed-on-a-name-with-two-quotes.md) A dump failed on a name with two quotes in a row
-- [38](bug-038-a-dump-spelled-out-each-count.md) A dump spelled out a row as often as its count
-- [39](bug-039-a-row-could-be-dumped-and-not-loaded.md) A row could be written and dumped, but not loaded
-- [40k](bug-040k-integers-wrapped-beside-the-catalog.md) Integers wrapped in a query that touched the catalog
-- [40n](bug-040n-an-update-swallowed-a-row.md) An UPDATE that moved a row onto another's key swallowed that row
-- [42b](bug-042b-a-readers-statement-passed-the-limits.md) A reader's statement killed a node, or took it past its memory
-- [43](bug-043-a-large-delete-waited-behind-small-inserts.md) A large DELETE waited behind small inserts
-- [50a](bug-050a-status-took-an-empty-node-for-the-member.md) The status took a process on an empty disk for the member that it replaced
-- [50b](bug-050b-a-drained-node-came-back.md) A node that was paused during its drain came back and took data
-- [50c](bug-050c-two-drains-called-each-other-off.md) Two drains at once called each other off without end
-- [51b](bug-051b-empty-seeds-founded-in-silence.md) Empty seeds founded a new cluster, and turned the old data away in silence
-- [51c](bug-051c-containers-counted-as-machines.md) Containers on one host counted as machines
-- [52](bug-052-results-depended-on-the-processor.md) A view kept rows after its shard moved to another kind of processor
-- [53b](bug-053b-repair-took-the-room-for-deletes.md) Repair took the room that is kept for deletes
-- [54a](bug-054a-a-drain-that-did-not-fit-was-started.md) A drain that did not fit was started
-- [54b](bug-054b-a-recovery-that-did-not-fit-stopped-drop.md) A recovery that did not fit stopped DROP
-- [54e](bug-054e-ended-subscriptions-kept-their-scans.md) Subscriptions that had ended filled memory for good
-- [56b](bug-056b-a-full-disk-cut-the-time-to-resume.md) A full disk cut the time to resume to three seconds
-- [57a](bug-057a-a-damaged-dump-was-restored.md) A damaged dump was restored as if it were whole
-- [57b](bug-057b-a-restore-went-ahead-over-other-rows.md) A restore went ahead over other rows
-- [57c](bug-057c-a-restore-forgot-the-producers.md) A restore forgot the producers' numbers
-- [57d](bug-057d-a-long-file-was-taken-for-loaded.md) A long file that differed early was taken for loaded
-- [58a](bug-058a-rollback-did-not-bring-back-a-dropped-table.md) ROLLBACK did not bring back a dropped table
-- [58b](bug-058b-an-error-hid-that-earlier-statements-had-committed.md) An error hid that earlier statements had been committed
-- [58c](bug-058c-a-query-passed-over-negative-rows.md) A query differed from its view while a count was negative
-- [58d](bug-058d-truncate-left-negative-rows.md) A truncated table swallowed a later insert
-- [58e](bug-058e-alike-grouping-keys-were-one.md) Grouping keys that compute the same were one key
-- [58e](bug-058e-patterns-and-char-differed-silently.md) Patterns and `CHAR(n)` differed from PostgreSQL with no error
-- [59](bug-059-monitoring-missed-a-failing-row.md) Monitoring said that all was well while a row made a view fail
-- [60](bug-060-a-link-never-checked-who-answered.md) A link never checked who answered
-- [61](bug-061-password-null-was-a-password.md) PASSWORD NULL set the password "null"
-- [62a](bug-062a-empty-calls-filled-a-node.md) A stranger filled a node's memory with empty calls
-- [62b](bug-062b-strangers-together-had-no-limit.md) Strangers together could take the memory for writes
-- [63a](bug-063a-passwords-stalled-the-cluster.md) Strangers' passwords stalled the whole cluster
-- [63b](bug-063b-a-full-queue-shut-out-proven-passwords.md) A full queue shut out passwords that had been right
-- [64](bug-064-a-parameter-became-sql.md) A parameter became SQL in a query about the catalog
-- [65](bug-065-open-parentheses-overflowed-the-stack.md) Parentheses that never closed overflowed the stack
-- [66a](bug-066a-announced-messages-stalled-producers.md) A reader stalled producers with five bytes a call
-- [66b](bug-066b-a-long-subscription-kept-its-turn.md) A long subscription stopped all long statements
-- [67](bug-067-the-data-folder-was-open-to-all.md) Every local user could read the salted passwords
-- [68a](bug-068a-a-dropped-user-committed-its-transaction.md) A dropped user committed its transaction
-- [68b](bug-068b-a-dropped-user-kept-its-places.md) A dropped user kept the administrator out
-- [69a](bug-069a-strangers-used-up-the-files.md) Idle strangers used up a node's open files
-- [69b](bug-069b-a-restore-obeyed-its-dump.md) A restore obeyed whatever its dump said
-- [69c](bug-069c-a-drop-left-no-line-in-the-log.md) A DROP left no line in the log
-- [69d](bug-069d-another-site-could-read-the-status.md) Another site could read the status of a node on loopback
-- [69e](bug-069e-a-restarted-node-refused-its-monitor.md) A restarted node called its monitor's password wrong
-- [71](bug-071-a-log-that-could-not-be-read-was-taken-for-empty.md) A voter that could not read its log took it for empty
-- [72](bug-072-a-failed-read-counted-as-damage-for-good.md) A read that failed once counted as damage for good
-- [73](bug-073-writes-went-to-a-deleted-file.md) Writes went to a deleted file after repair
-- [74](bug-074-damage-to-the-consensus-log-was-never-repaired.md) Damage to the consensus log was never repaired
-- [75](bug-075-more-copies-than-voters.md) More copies were promised than there were voters
-- [77a](bug-077a-a-write-larger-than-the-disk-failed-every-node.md) A write that was larger than the free disk failed every node
-- [77c](bug-077c-a-coordinators-hung-disk-stopped-writes-for-20-s.md) A coordinator's hung disk stopped writes for over 20 s
-- [81](bug-081-a-coordinator-that-was-cut-off-kept-the-lead.md) A coordinator that could not reach two nodes stopped everybody
-- [82](bug-082-the-end-of-a-link-that-was-blamed-could-not-be-spared.md) The end of a broken link that was blamed could not be spared
-- [83a](bug-083a-a-living-voter-was-unseated-first.md) A living voter was unseated before the dead one
-- [84a](bug-084a-a-cut-that-no-tick-crossed.md) A cut that no tick crossed was never handled
-- [84b](bug-084b-orders-never-reached-the-coordinator.md) A node that heard ticks but could not reach the coordinator waited for ever
-- [85](bug-085-a-clock-in-1970-refused-the-certificates.md) A clock that started again from 1970 refused the cluster's certificates
-- [86a](bug-086a-some-of-the-seeds-founded-a-cluster.md) Some of the seeds founded a second cluster
-- [86b](bug-086b-an-empty-seed-founded-beside-the-cluster.md) A lone seed on an empty disk founded a cluster beside the running one
-- [87](bug-087-a-new-cluster-joined-the-old-one.md) A new cluster on a drained seed's address was the old cluster
-- [88](bug-088-a-node-joined-with-too-little-memory.md) A node that joined with too little memory stopped the cluster
-- [90a](bug-090a-each-node-drew-its-own-plan.md) Each node drew its own plan for a view
-- [90b](bug-090b-a-disputed-view-could-not-be-dropped.md) A view that nodes planned differently could not be dropped
-- [91](bug-091-false-beliefs-about-constants.md) Groups came out in pieces, and a distinct count of no rows was one
-- [92](bug-092-a-limit-that-was-no-literal-was-one.md) A LIMIT or OFFSET that was not a literal was 1
-- [93a](bug-093a-an-empty-array-had-one-item.md) '{}' was an array of one text
-- [93b](bug-093b-a-window-was-compared-before-it-was-computed.md) A window function was compared with a subquery before it was computed
-- [93c](bug-093c-unnest-did-not-see-its-neighbours.md) unnest had no scope of its own
-- [93e](bug-093e-a-key-lost-its-inner-subquery.md) A key with a subquery before IN was an internal error
-- [94a](bug-094a-a-distinct-aggregate-had-no-order.md) A DISTINCT aggregate came in a hash table's order
-- [94b](bug-094b-a-distinct-aggregate-came-out-backwards.md) A DISTINCT aggregate came out backwards
-- [95a](bug-095a-a-column-called-interval-dropped-out.md) A column called interval dropped out of a sum
-- [95b](bug-095b-a-continued-text-was-cut-short.md) A text that went on in the next line was cut short
-- [95c](bug-095c-clauses-after-parentheses-were-nested.md) Clauses after a query in parentheses were applied to its result
-- [95d](bug-095d-with-recursive-read-a-table.md) WITH RECURSIVE read a table in place of a later query
-- [95e](bug-095e-trim-forgot-its-side.md) trim with a comma forgot its side
-- [95f](bug-095f-a-table-named-again-lost-every-row.md) A table that was named again in USING lost every row
-- [97a](bug-097a-cet-had-summer-time.md) `CET` had summer time
-- [97b](bug-097b-an-hour-that-comes-twice.md) The hour before the clocks go back was cut to the next
-- [97c](bug-097c-seconds-of-mixed-signs.md) The seconds of an interval of mixed signs were wrong
-- [97d](bug-097d-a-time-with-no-type-was-given-a-zone.md) A time with no type was given a zone
-- [97e](bug-097e-fm-reached-past-a-blank.md) `FM` reached past a blank
-- [97f](bug-097f-a-range-frame-ended-too-soon.md) A `RANGE` frame missed peers in later batches
-- [98a](bug-098a-a-parameter-was-rounded-as-a-float.md) A parameter was rounded as a float
-- [98b](bug-098b-a-cast-dropped-digits.md) A cast of text to `NUMERIC` dropped digits
-- [98c](bug-098c-an-answer-with-a-decimal-parameter-was-rounded.md) An answer with a decimal parameter was rounded
-- [98d](bug-098d-a-null-array-had-one-item.md) A NULL array had one item
-- [98e](bug-098e-an-array-parameter-kept-its-blank-space.md) An array parameter kept its blank space
-- [98f](bug-098f-a-logarithm-was-not-whole.md) The logarithm of a power of its base was not whole
-- [99c](bug-099c-a-constant-key-replaced-equal-literals.md) A constant key took the place of every equal literal
-- [99d](bug-099d-a-filter-missed-the-sort-key.md) A DISTINCT aggregate with an order and a filter failed
-- [100a](bug-100a-a-cancelled-create-dropped-what-others-used.md) A cancelled CREATE dropped a table that others had written to
-- [101](bug-101-a-write-with-returning-failed-and-took-effect.md) A write with RETURNING failed and took effect
-- [102](bug-102-a-write-in-doubt-took-effect-after-a-read.md) A write in doubt took effect after a read had shown that it did not
-- [103a](bug-103a-json-lines-changed-characters.md) A load changed characters in JSON lines
-- [103b](bug-103b-lines-that-end-in-returns.md) Lines that ended in carriage returns were taken for one line
-- [103c](bug-103c-a-load-was-known-for-each-user-apart.md) A load that another user ran again doubled its rows
-- [103e](bug-103e-many-tables-could-not-be-dumped.md) A cluster with many tables could not be dumped
-- [103f](bug-103f-int96-timestamps-wrapped.md) A load wrapped far timestamps of a Parquet file
-- [103g](bug-103g-parquet-intervals-lost-their-months.md) A load dropped the months of a Parquet interval
-- [103h](bug-103h-a-header-was-loaded-as-a-row.md) A header after a blank line was loaded as a row
-- [103i](bug-103i-a-restore-waited-for-ever.md) A restore waited for ever on a node that had stopped
-- [103j](bug-103j-a-dumps-folder-was-not-synced.md) A dump was reported before its folder was on disk
-- [104a](bug-104a-a-prepared-query-gave-values-under-the-wrong-names.md) A prepared query gave values under the wrong names
-- [104b](bug-104b-a-binary-parameter-of-an-unknown-type-was-stored-as-garbage.md) A binary parameter of an unknown type was stored as garbage
-- [104c](bug-104c-a-node-that-was-behind-answered-from-a-replaced-view.md) A node that was behind answered from a view that had been replaced
-- [105a](bug-105a-a-write-to-two-busy-tables-never-committed.md) A write to two busy tables never committed
-- [105b](bug-105b-transactions-that-locked-in-one-order-deadlocked.md) Transactions that locked in the same order deadlocked
-- [105d](bug-105d-a-write-that-waited-for-a-lock-ignored-its-timeout.md) A write that waited for a lock ignored its timeout
-- [106](bug-106-a-commit-succeeded-with-part-of-its-writes.md) A commit succeeded with part of its writes
-- [107a](bug-107a-a-setting-of-transactions-was-ignored.md) A setting of transactions was ignored
-- [108b](bug-108b-ingest-passed-over-its-schema.md) An ingest passed over its schema
-- [109](bug-109-intervals-kept-nanoseconds.md) An interval kept nanoseconds that nothing shows
-- [110](bug-110-a-join-paired-all-versions.md) A join that caught up paired every version with every other
-- [111](bug-111-a-large-view-of-sums-had-no-subscribers.md) A large view of sums could not be followed
-- [112](bug-112-lookups-waited-for-an-index.md) Lookups waited for an index that was not built
-- [113](bug-113-a-hold-went-with-its-node.md) The hold of a subscriber that had left went with its node
-- [114a](bug-114a-a-slow-subscriber-seemed-stalled.md) A subscriber that read steadily was taken for stalled
-- [114b](bug-114b-a-computing-query-seemed-stalled.md) A query that computed was taken for stalled
-- [114c](bug-114c-a-resting-cursor-lost-its-owners.md) A cursor that rested was told that a node was unreachable
-- [115](bug-115-hot-keys-copied-unused-texts.md) A hot key's pieces held copies of texts that no view used
-- [116](bug-116-a-growing-view-was-blamed.md) A view that merely grew with its table was emptied
-- [117a](bug-117a-a-view-failed-on-anothers-filter.md) A view failed on a row that only another view's filter failed on
-- [117b](bug-117b-a-trailing-view-read-a-failed-input.md) A trailing view was computed from an input that had failed
-- [118](bug-118-distinct-floats-were-summed-inexactly.md) A one-off sum of distinct floats lost terms
-- [119a](bug-119a-refused-readers-held-history.md) Readers that were refused stopped compaction
-- [119b](bug-119b-lookups-read-all-past-errors.md) Each lookup read the whole history of errors
-- [119c](bug-119c-stalled-subscribers-filled-a-node.md) Subscribers that had stopped reading filled their node
-- [119d](bug-119d-many-subscribers-passed-the-limit.md) One write to many subscribers took their node past its memory
-- [119e](bug-119e-a-view-of-the-clock-forgot-an-outage.md) A view of the clock forgot retained times in an outage
-- [120](bug-120-negative-rows-in-a-transaction.md) `negative_rows` showed what its transaction had deleted
-- [121](bug-121-a-number-in-a-range-of-dates-meant-seconds.md) A number in a RANGE of dates meant seconds
-- [123](bug-123-ingest-rounded-decimals.md) An ingest made a column that rounded its decimals
-- [125](bug-125-a-real-parameter-gained-digits.md) A REAL parameter gained digits
-- [126](bug-126-a-date-was-cut-at-a-blank.md) A date was cut at its first blank
-- [127](bug-127-to-regclass-gave-a-number.md) to_regclass gave a number in place of the name
+- [0](bugs/bug-000-old-disks-lost-acknowledged-writes.md) Disks that went back in time lost acknowledged writes
+- [1](bugs/bug-001-a-deep-plan-killed-every-node.md) A deep plan overflowed the stack of every node, at every start
+- [2a](bugs/bug-002a-a-slow-view-got-workers-evicted-in-turn.md) A slow expression got workers evicted in turn, and its view could not be dropped
+- [2b](bugs/bug-002b-a-restart-waited-for-every-view.md) After a restart, all writes waited for the slowest view
+- [4](bugs/bug-004-each-catalog-change-logged-the-whole-catalog.md) Each change of the catalog logged all of it
+- [5](bugs/bug-005-two-uses-of-a-with-query-disagreed.md) Two uses of one WITH query disagreed
+- [6](bugs/bug-006-a-commit-waited-behind-the-producer-that-it-blocked.md) A COMMIT waited behind the producer that its lock blocked
+- [7](bugs/bug-007-a-timeout-did-not-stop-the-work.md) A timeout stopped the waiting, and not the work
+- [8a](bugs/bug-008a-a-new-relation-passed-for-the-dropped-one.md) A new relation passed for the dropped one of its name
+- [8c](bugs/bug-008c-a-batch-for-a-new-table-was-taken-for-a-duplicate.md) A batch for a new table was acknowledged as a duplicate, and dropped
+- [9](bugs/bug-009-isolation-levels-were-not-kept.md) REPEATABLE READ lost updates, and reads did not repeat
+- [10](bugs/bug-010-an-array-parameter-lost-its-type.md) An array parameter lost its type
+- [11](bugs/bug-011-equal-values-were-two-keys.md) Equal values were two keys
+- [12](bugs/bug-012-window-frames-had-the-wrong-rows.md) Window frames had the wrong rows
+- [13a](bugs/bug-013a-one-row-in-a-join-passed-the-memory-limit.md) One long row in a join passed the memory limit
+- [13b](bugs/bug-013b-a-small-batch-grew-past-the-memory-limit.md) A batch of no bytes grew past the memory limit
+- [14](bugs/bug-014-a-dump-failed-on-an-interval.md) A dump in Parquet failed on an interval
+- [15](bugs/bug-015-a-dropped-user-went-on-writing.md) A user went on writing after losing the right
+- [16](bugs/bug-016-a-transaction-failed-on-a-row-that-it-had-deleted.md) A transaction failed on a row that it had deleted
+- [17](bugs/bug-017-a-subquery-lost-its-order.md) An ordered subquery lost its order
+- [17](bugs/bug-017-case-did-not-skip-a-subquery.md) CASE did not keep a subquery from being evaluated
+- [17](bugs/bug-017-intervals-and-dates-were-misread.md) Intervals and dates were misread
+- [17](bugs/bug-017-literals-got-the-wrong-type.md) Literals got the wrong type, or lost digits
+- [17](bugs/bug-017-operators-and-odd-aggregates-were-misbound.md) Some operators and aggregates were misread
+- [18](bugs/bug-018-one-pattern-passed-the-memory-limit.md) One pattern passed the memory limit and the timeout
+- [20](bugs/bug-020-workers-disagreed-about-a-hot-key.md) After a failure, workers disagreed about a hot key
+- [21](bugs/bug-021-a-long-history-kept-a-cluster-from-recovering.md) A top-ten view with a long history kept a healthy cluster from recovering
+- [23](bugs/bug-023-garbage-stayed-under-a-trickle-of-writes.md) Garbage stayed for as long as writes trickled in
+- [24](bugs/bug-024-a-subscriber-could-not-resume-after-a-silent-cut.md) A subscriber could not resume after a silent cut
+- [25a](bugs/bug-025a-spreading-a-key-ended-its-subscribers.md) Spreading a hot key ended its subscribers
+- [25b](bugs/bug-025b-spreading-a-key-passed-the-memory-limit.md) Spreading a hot key passed the memory limit
+- [25c](bugs/bug-025c-a-view-of-one-row-was-taken-for-hot.md) A view of one row was taken for hot, and ran out of memory
+- [26](bugs/bug-026-keys-with-one-hash-stalled-every-table.md) Keys with one hash stalled every table
+- [27](bugs/bug-027-an-index-showed-through-to-subscribers.md) An index that came or went showed through to subscribers
+- [28a](bugs/bug-028a-a-restore-succeeded-and-restored-nothing.md) A restore reported success and restored nothing
+- [28b](bugs/bug-028b-stored-values-could-not-be-read-from-their-text.md) Some stored values could not be read back from their text
+- [29](bugs/bug-029-a-view-went-on-failing-without-its-bad-rows.md) A view went on failing after its bad rows were gone
+- [30](bugs/bug-030-an-equal-batch-was-refused.md) An equal batch was refused as other content
+- [31](bugs/bug-031-a-compressed-batch-lied-about-its-size.md) A compressed batch lied about its size
+- [32](bugs/bug-032-a-write-inside-with-was-never-made.md) A write inside WITH was acknowledged and never made
+- [33](bugs/bug-033-an-ambiguous-column-deleted-every-row.md) An ambiguous column deleted every row
+- [34](bugs/bug-034-a-sort-key-in-parentheses-meant-something-else.md) A sort key in parentheses meant something else
+- [35](bugs/bug-035-a-comparison-with-a-negative-number-needed-a-space.md) A comparison with a negative number needed a space
+- [36](bugs/bug-036-a-restore-failed-on-an-index-that-was-named-for-us.md) A restore failed on an index whose name had been made up
+- [37](bugs/bug-037-a-dump-failed-on-a-name-with-two-quotes.md) A dump failed on a name with two quotes in a row
+- [38](bugs/bug-038-a-dump-spelled-out-each-count.md) A dump spelled out a row as often as its count
+- [39](bugs/bug-039-a-row-could-be-dumped-and-not-loaded.md) A row could be written and dumped, but not loaded
+- [40k](bugs/bug-040k-integers-wrapped-beside-the-catalog.md) Integers wrapped in a query that touched the catalog
+- [40n](bugs/bug-040n-an-update-swallowed-a-row.md) An UPDATE that moved a row onto another's key swallowed that row
+- [42b](bugs/bug-042b-a-readers-statement-passed-the-limits.md) A reader's statement killed a node, or took it past its memory
+- [43](bugs/bug-043-a-large-delete-waited-behind-small-inserts.md) A large DELETE waited behind small inserts
+- [50a](bugs/bug-050a-status-took-an-empty-node-for-the-member.md) The status took a process on an empty disk for the member that it replaced
+- [50b](bugs/bug-050b-a-drained-node-came-back.md) A node that was paused during its drain came back and took data
+- [50c](bugs/bug-050c-two-drains-called-each-other-off.md) Two drains at once called each other off without end
+- [51b](bugs/bug-051b-empty-seeds-founded-in-silence.md) Empty seeds founded a new cluster, and turned the old data away in silence
+- [51c](bugs/bug-051c-containers-counted-as-machines.md) Containers on one host counted as machines
+- [52](bugs/bug-052-results-depended-on-the-processor.md) A view kept rows after its shard moved to another kind of processor
+- [53b](bugs/bug-053b-repair-took-the-room-for-deletes.md) Repair took the room that is kept for deletes
+- [54a](bugs/bug-054a-a-drain-that-did-not-fit-was-started.md) A drain that did not fit was started
+- [54b](bugs/bug-054b-a-recovery-that-did-not-fit-stopped-drop.md) A recovery that did not fit stopped DROP
+- [54e](bugs/bug-054e-ended-subscriptions-kept-their-scans.md) Subscriptions that had ended filled memory for good
+- [56b](bugs/bug-056b-a-full-disk-cut-the-time-to-resume.md) A full disk cut the time to resume to three seconds
+- [57a](bugs/bug-057a-a-damaged-dump-was-restored.md) A damaged dump was restored as if it were whole
+- [57b](bugs/bug-057b-a-restore-went-ahead-over-other-rows.md) A restore went ahead over other rows
+- [57c](bugs/bug-057c-a-restore-forgot-the-producers.md) A restore forgot the producers' numbers
+- [57d](bugs/bug-057d-a-long-file-was-taken-for-loaded.md) A long file that differed early was taken for loaded
+- [58a](bugs/bug-058a-rollback-did-not-bring-back-a-dropped-table.md) ROLLBACK did not bring back a dropped table
+- [58b](bugs/bug-058b-an-error-hid-that-earlier-statements-had-committed.md) An error hid that earlier statements had been committed
+- [58c](bugs/bug-058c-a-query-passed-over-negative-rows.md) A query differed from its view while a count was negative
+- [58d](bugs/bug-058d-truncate-left-negative-rows.md) A truncated table swallowed a later insert
+- [58e](bugs/bug-058e-alike-grouping-keys-were-one.md) Grouping keys that compute the same were one key
+- [58e](bugs/bug-058e-patterns-and-char-differed-silently.md) Patterns and `CHAR(n)` differed from PostgreSQL with no error
+- [59](bugs/bug-059-monitoring-missed-a-failing-row.md) Monitoring said that all was well while a row made a view fail
+- [60](bugs/bug-060-a-link-never-checked-who-answered.md) A link never checked who answered
+- [61](bugs/bug-061-password-null-was-a-password.md) PASSWORD NULL set the password "null"
+- [62a](bugs/bug-062a-empty-calls-filled-a-node.md) A stranger filled a node's memory with empty calls
+- [62b](bugs/bug-062b-strangers-together-had-no-limit.md) Strangers together could take the memory for writes
+- [63a](bugs/bug-063a-passwords-stalled-the-cluster.md) Strangers' passwords stalled the whole cluster
+- [63b](bugs/bug-063b-a-full-queue-shut-out-proven-passwords.md) A full queue shut out passwords that had been right
+- [64](bugs/bug-064-a-parameter-became-sql.md) A parameter became SQL in a query about the catalog
+- [65](bugs/bug-065-open-parentheses-overflowed-the-stack.md) Parentheses that never closed overflowed the stack
+- [66a](bugs/bug-066a-announced-messages-stalled-producers.md) A reader stalled producers with five bytes a call
+- [66b](bugs/bug-066b-a-long-subscription-kept-its-turn.md) A long subscription stopped all long statements
+- [67](bugs/bug-067-the-data-folder-was-open-to-all.md) Every local user could read the salted passwords
+- [68a](bugs/bug-068a-a-dropped-user-committed-its-transaction.md) A dropped user committed its transaction
+- [68b](bugs/bug-068b-a-dropped-user-kept-its-places.md) A dropped user kept the administrator out
+- [69a](bugs/bug-069a-strangers-used-up-the-files.md) Idle strangers used up a node's open files
+- [69b](bugs/bug-069b-a-restore-obeyed-its-dump.md) A restore obeyed whatever its dump said
+- [69c](bugs/bug-069c-a-drop-left-no-line-in-the-log.md) A DROP left no line in the log
+- [69d](bugs/bug-069d-another-site-could-read-the-status.md) Another site could read the status of a node on loopback
+- [69e](bugs/bug-069e-a-restarted-node-refused-its-monitor.md) A restarted node called its monitor's password wrong
+- [71](bugs/bug-071-a-log-that-could-not-be-read-was-taken-for-empty.md) A voter that could not read its log took it for empty
+- [72](bugs/bug-072-a-failed-read-counted-as-damage-for-good.md) A read that failed once counted as damage for good
+- [73](bugs/bug-073-writes-went-to-a-deleted-file.md) Writes went to a deleted file after repair
+- [74](bugs/bug-074-damage-to-the-consensus-log-was-never-repaired.md) Damage to the consensus log was never repaired
+- [75](bugs/bug-075-more-copies-than-voters.md) More copies were promised than there were voters
+- [77a](bugs/bug-077a-a-write-larger-than-the-disk-failed-every-node.md) A write that was larger than the free disk failed every node
+- [77c](bugs/bug-077c-a-coordinators-hung-disk-stopped-writes-for-20-s.md) A coordinator's hung disk stopped writes for over 20 s
+- [81](bugs/bug-081-a-coordinator-that-was-cut-off-kept-the-lead.md) A coordinator that could not reach two nodes stopped everybody
+- [82](bugs/bug-082-the-end-of-a-link-that-was-blamed-could-not-be-spared.md) The end of a broken link that was blamed could not be spared
+- [83a](bugs/bug-083a-a-living-voter-was-unseated-first.md) A living voter was unseated before the dead one
+- [84a](bugs/bug-084a-a-cut-that-no-tick-crossed.md) A cut that no tick crossed was never handled
+- [84b](bugs/bug-084b-orders-never-reached-the-coordinator.md) A node that heard ticks but could not reach the coordinator waited for ever
+- [85](bugs/bug-085-a-clock-in-1970-refused-the-certificates.md) A clock that started again from 1970 refused the cluster's certificates
+- [86a](bugs/bug-086a-some-of-the-seeds-founded-a-cluster.md) Some of the seeds founded a second cluster
+- [86b](bugs/bug-086b-an-empty-seed-founded-beside-the-cluster.md) A lone seed on an empty disk founded a cluster beside the running one
+- [87](bugs/bug-087-a-new-cluster-joined-the-old-one.md) A new cluster on a drained seed's address was the old cluster
+- [88](bugs/bug-088-a-node-joined-with-too-little-memory.md) A node that joined with too little memory stopped the cluster
+- [90a](bugs/bug-090a-each-node-drew-its-own-plan.md) Each node drew its own plan for a view
+- [90b](bugs/bug-090b-a-disputed-view-could-not-be-dropped.md) A view that nodes planned differently could not be dropped
+- [91](bugs/bug-091-false-beliefs-about-constants.md) Groups came out in pieces, and a distinct count of no rows was one
+- [92](bugs/bug-092-a-limit-that-was-no-literal-was-one.md) A LIMIT or OFFSET that was not a literal was 1
+- [93a](bugs/bug-093a-an-empty-array-had-one-item.md) '{}' was an array of one text
+- [93b](bugs/bug-093b-a-window-was-compared-before-it-was-computed.md) A window function was compared with a subquery before it was computed
+- [93c](bugs/bug-093c-unnest-did-not-see-its-neighbours.md) unnest had no scope of its own
+- [93e](bugs/bug-093e-a-key-lost-its-inner-subquery.md) A key with a subquery before IN was an internal error
+- [94a](bugs/bug-094a-a-distinct-aggregate-had-no-order.md) A DISTINCT aggregate came in a hash table's order
+- [94b](bugs/bug-094b-a-distinct-aggregate-came-out-backwards.md) A DISTINCT aggregate came out backwards
+- [95a](bugs/bug-095a-a-column-called-interval-dropped-out.md) A column called interval dropped out of a sum
+- [95b](bugs/bug-095b-a-continued-text-was-cut-short.md) A text that went on in the next line was cut short
+- [95c](bugs/bug-095c-clauses-after-parentheses-were-nested.md) Clauses after a query in parentheses were applied to its result
+- [95d](bugs/bug-095d-with-recursive-read-a-table.md) WITH RECURSIVE read a table in place of a later query
+- [95e](bugs/bug-095e-trim-forgot-its-side.md) trim with a comma forgot its side
+- [95f](bugs/bug-095f-a-table-named-again-lost-every-row.md) A table that was named again in USING lost every row
+- [97a](bugs/bug-097a-cet-had-summer-time.md) `CET` had summer time
+- [97b](bugs/bug-097b-an-hour-that-comes-twice.md) The hour before the clocks go back was cut to the next
+- [97c](bugs/bug-097c-seconds-of-mixed-signs.md) The seconds of an interval of mixed signs were wrong
+- [97d](bugs/bug-097d-a-time-with-no-type-was-given-a-zone.md) A time with no type was given a zone
+- [97e](bugs/bug-097e-fm-reached-past-a-blank.md) `FM` reached past a blank
+- [97f](bugs/bug-097f-a-range-frame-ended-too-soon.md) A `RANGE` frame missed peers in later batches
+- [98a](bugs/bug-098a-a-parameter-was-rounded-as-a-float.md) A parameter was rounded as a float
+- [98b](bugs/bug-098b-a-cast-dropped-digits.md) A cast of text to `NUMERIC` dropped digits
+- [98c](bugs/bug-098c-an-answer-with-a-decimal-parameter-was-rounded.md) An answer with a decimal parameter was rounded
+- [98d](bugs/bug-098d-a-null-array-had-one-item.md) A NULL array had one item
+- [98e](bugs/bug-098e-an-array-parameter-kept-its-blank-space.md) An array parameter kept its blank space
+- [98f](bugs/bug-098f-a-logarithm-was-not-whole.md) The logarithm of a power of its base was not whole
+- [99c](bugs/bug-099c-a-constant-key-replaced-equal-literals.md) A constant key took the place of every equal literal
+- [99d](bugs/bug-099d-a-filter-missed-the-sort-key.md) A DISTINCT aggregate with an order and a filter failed
+- [100a](bugs/bug-100a-a-cancelled-create-dropped-what-others-used.md) A cancelled CREATE dropped a table that others had written to
+- [101](bugs/bug-101-a-write-with-returning-failed-and-took-effect.md) A write with RETURNING failed and took effect
+- [102](bugs/bug-102-a-write-in-doubt-took-effect-after-a-read.md) A write in doubt took effect after a read had shown that it did not
+- [103a](bugs/bug-103a-json-lines-changed-characters.md) A load changed characters in JSON lines
+- [103b](bugs/bug-103b-lines-that-end-in-returns.md) Lines that ended in carriage returns were taken for one line
+- [103c](bugs/bug-103c-a-load-was-known-for-each-user-apart.md) A load that another user ran again doubled its rows
+- [103e](bugs/bug-103e-many-tables-could-not-be-dumped.md) A cluster with many tables could not be dumped
+- [103f](bugs/bug-103f-int96-timestamps-wrapped.md) A load wrapped far timestamps of a Parquet file
+- [103g](bugs/bug-103g-parquet-intervals-lost-their-months.md) A load dropped the months of a Parquet interval
+- [103h](bugs/bug-103h-a-header-was-loaded-as-a-row.md) A header after a blank line was loaded as a row
+- [103i](bugs/bug-103i-a-restore-waited-for-ever.md) A restore waited for ever on a node that had stopped
+- [103j](bugs/bug-103j-a-dumps-folder-was-not-synced.md) A dump was reported before its folder was on disk
+- [104a](bugs/bug-104a-a-prepared-query-gave-values-under-the-wrong-names.md) A prepared query gave values under the wrong names
+- [104b](bugs/bug-104b-a-binary-parameter-of-an-unknown-type-was-stored-as-garbage.md) A binary parameter of an unknown type was stored as garbage
+- [104c](bugs/bug-104c-a-node-that-was-behind-answered-from-a-replaced-view.md) A node that was behind answered from a view that had been replaced
+- [105a](bugs/bug-105a-a-write-to-two-busy-tables-never-committed.md) A write to two busy tables never committed
+- [105b](bugs/bug-105b-transactions-that-locked-in-one-order-deadlocked.md) Transactions that locked in the same order deadlocked
+- [105d](bugs/bug-105d-a-write-that-waited-for-a-lock-ignored-its-timeout.md) A write that waited for a lock ignored its timeout
+- [106](bugs/bug-106-a-commit-succeeded-with-part-of-its-writes.md) A commit succeeded with part of its writes
+- [107a](bugs/bug-107a-a-setting-of-transactions-was-ignored.md) A setting of transactions was ignored
+- [108b](bugs/bug-108b-ingest-passed-over-its-schema.md) An ingest passed over its schema
+- [109](bugs/bug-109-intervals-kept-nanoseconds.md) An interval kept nanoseconds that nothing shows
+- [110](bugs/bug-110-a-join-paired-all-versions.md) A join that caught up paired every version with every other
+- [111](bugs/bug-111-a-large-view-of-sums-had-no-subscribers.md) A large view of sums could not be followed
+- [112](bugs/bug-112-lookups-waited-for-an-index.md) Lookups waited for an index that was not built
+- [113](bugs/bug-113-a-hold-went-with-its-node.md) The hold of a subscriber that had left went with its node
+- [114a](bugs/bug-114a-a-slow-subscriber-seemed-stalled.md) A subscriber that read steadily was taken for stalled
+- [114b](bugs/bug-114b-a-computing-query-seemed-stalled.md) A query that computed was taken for stalled
+- [114c](bugs/bug-114c-a-resting-cursor-lost-its-owners.md) A cursor that rested was told that a node was unreachable
+- [115](bugs/bug-115-hot-keys-copied-unused-texts.md) A hot key's pieces held copies of texts that no view used
+- [116](bugs/bug-116-a-growing-view-was-blamed.md) A view that merely grew with its table was emptied
+- [117a](bugs/bug-117a-a-view-failed-on-anothers-filter.md) A view failed on a row that only another view's filter failed on
+- [117b](bugs/bug-117b-a-trailing-view-read-a-failed-input.md) A trailing view was computed from an input that had failed
+- [118](bugs/bug-118-distinct-floats-were-summed-inexactly.md) A one-off sum of distinct floats lost terms
+- [119a](bugs/bug-119a-refused-readers-held-history.md) Readers that were refused stopped compaction
+- [119b](bugs/bug-119b-lookups-read-all-past-errors.md) Each lookup read the whole history of errors
+- [119c](bugs/bug-119c-stalled-subscribers-filled-a-node.md) Subscribers that had stopped reading filled their node
+- [119d](bugs/bug-119d-many-subscribers-passed-the-limit.md) One write to many subscribers took their node past its memory
+- [119e](bugs/bug-119e-a-view-of-the-clock-forgot-an-outage.md) A view of the clock forgot retained times in an outage
+- [120](bugs/bug-120-negative-rows-in-a-transaction.md) `negative_rows` showed what its transaction had deleted
+- [121](bugs/bug-121-a-number-in-a-range-of-dates-meant-seconds.md) A number in a RANGE of dates meant seconds
+- [123](bugs/bug-123-ingest-rounded-decimals.md) An ingest made a column that rounded its decimals
+- [125](bugs/bug-125-a-real-parameter-gained-digits.md) A REAL parameter gained digits
+- [126](bugs/bug-126-a-date-was-cut-at-a-blank.md) A date was cut at its first blank
+- [127](bugs/bug-127-to-regclass-gave-a-number.md) to_regclass gave a number in place of the name
 
 **Found later, or with no number**
 
-- [A bare FETCH was refused](bug-new-a-bare-fetch-was-refused.md)
-- [A cancelled build lost a view that its commit had replaced](bug-new-a-cancelled-build-lost-a-view-that-its-commit-had-replaced.md)
-- [A `CASE` before `IN` did not spare its subquery](bug-new-a-case-before-in-did-not-spare-its-subquery.md)
-- [A chain of snapshots was fetched again and again](bug-new-a-chain-of-snapshots-was-fetched-again-and-again.md)
-- [A `CHAR` literal was cut to one character](bug-new-a-char-literal-was-cut-to-one-character.md)
-- [A cluster waited for ever for data that its disks had between them](bug-new-a-cluster-waited-for-data-that-its-disks-had.md)
-- [A cold start gave a hot key to a node without room](bug-new-a-cold-start-gave-a-hot-key-to-a-node-without-room.md)
-- [A cold start left shards on nodes where they did not fit](bug-new-a-cold-start-left-shards-where-they-did-not-fit.md)
-- [A command crashed as it ended](bug-new-a-command-crashed-as-it-ended.md)
-- [A commit dropped a table after it had lost its lock](bug-new-a-commit-dropped-a-table-after-losing-its-lock.md)
-- [A commit dropped a table before the rows of its successor were saved](bug-new-a-commit-dropped-a-table-before-its-rows-were-saved.md)
-- [A commit of many views held up all writers](bug-new-a-commit-of-many-views-held-up-all-writers.md)
-- [A connection that asked only to read, or to be another user, could write](bug-new-a-connection-that-asked-for-less-could-write.md)
-- [A connection was answered by an old catalog](bug-new-a-connection-was-answered-by-an-old-catalog.md)
-- [A connection's date style and time zone were ignored](bug-new-a-connections-date-style-and-zone-were-ignored.md)
-- [A coordinator kept the lead between the two ends of a cut](bug-new-a-coordinator-kept-the-lead-between-the-ends-of-a-cut.md)
-- [A coordinator resigned before a long recovery could end](bug-new-a-coordinator-resigned-before-a-long-recovery-could-end.md)
-- [A coordinator that had resigned twice kept the lead](bug-new-a-coordinator-that-had-resigned-twice-kept-the-lead.md)
-- [A correlated subquery misses outer rows while a count is negative](bug-new-a-correlated-subquery-misses-negative-rows.md)
-- [A commit stopped between its writes and its changes to the catalog](bug-new-a-crash-left-a-staged-table.md)
-- [A cursor survived ROLLBACK TO](bug-new-a-cursor-survived-rollback-to.md)
-- [A cut between two machines of many nodes was handled a few nodes at a time](bug-new-a-cut-between-two-machines-is-handled-node-by-node.md)
-- [A damaged chunk broke the status, and was reported as a panic](bug-new-a-damaged-chunk-broke-the-status.md)
-- [A date style with the day first was accepted](bug-new-a-date-style-with-the-day-first-was-accepted.md)
-- [A date was read as an interval](bug-new-a-date-was-read-as-an-interval.md)
-- [A date with four fields was accepted](bug-new-a-date-with-four-fields-was-accepted.md)
-- [A `date64` before 1970 landed a day late](bug-new-a-date64-before-1970-landed-a-day-late.md)
-- [A default that was no longer accepted stopped the node](bug-new-a-default-that-was-no-longer-accepted-stopped-the-node.md)
-- [A delete was refused while snapshots filled the disk for a moment](bug-new-a-delete-was-refused-while-snapshots-filled-the-disk.md)
-- [A deleted log segment went on taking ticks](bug-new-a-deleted-log-segment-went-on-taking-ticks.md)
-- [A disk passes three times its live size under fast churn](bug-new-a-disk-passes-three-times-its-live-size.md)
-- [A disk quota is not seen](bug-new-a-disk-quota-is-not-seen.md)
-- [A drain waited for a node that couldn't save the only copy of a shard](bug-new-a-drain-waits-for-a-node-that-cannot-save-an-only-copy.md)
-- [A drain went by an old list of nodes](bug-new-a-drain-went-by-an-old-list-of-nodes.md)
-- [A change to the catalog that was in doubt took effect after a read had shown that it did not](bug-new-a-drop-in-doubt-took-effect-after-a-read.md)
-- [A dump left out the views that were set aside](bug-new-a-dump-left-out-views-that-were-set-aside.md)
-- [A dump of one table left out negative counts](bug-new-a-dump-of-one-table-left-out-negative-counts.md)
-- [A dump of one table replaced a pipe](bug-new-a-dump-replaced-a-pipe.md)
-- [A failed ingest left its table](bug-new-a-failed-ingest-left-its-table.md)
-- [A file of a clone, or a renamed one, was read as the node's own](bug-new-a-file-of-a-clone-was-read.md)
-- [A file of another cluster can pass for a node's own](bug-new-a-file-of-another-cluster-can-pass-for-a-nodes-own.md)
-- [A file that was copied in was read as the node's own](bug-new-a-file-that-was-copied-in-was-read.md)
-- [A file was passed over after its table was emptied](bug-new-a-file-was-passed-over-after-a-truncate.md)
-- [A file was taken for loaded after its table was restored to before it](bug-new-a-file-was-taken-for-loaded-after-a-restore.md)
-- [Filtering inside a join broke a view whose key could be NULL](bug-new-a-filter-inside-a-join-broke-a-view.md)
-- [A finished restore freed the producers that a later one held back](bug-new-a-finished-restore-freed-anothers-producers.md)
-- [A float was printed differently from PostgreSQL](bug-new-a-float-was-printed-differently.md)
-- [A follower never caught up on a slow link](bug-new-a-follower-never-caught-up-on-a-slow-link.md)
-- [A former administrator could write, though that was never granted](bug-new-a-former-administrator-kept-write.md)
-- [A full node refused an ordinary step of a view](bug-new-a-full-node-refused-an-ordinary-step-of-a-view.md)
-- [A password's hash became the password](bug-new-a-hash-became-the-password.md)
-- [A huge literal made exact numbers lose digits](bug-new-a-huge-literal-made-exact-numbers-lose-digits.md)
-- [A huge row in many indexes passed the memory limit](bug-new-a-huge-row-in-many-indexes-passes-the-memory-limit.md)
-- [A hung disk at the end of a cut that was kept stopped the cluster](bug-new-a-hung-disk-at-the-end-of-a-cut-that-was-kept.md)
-- [A hung disk kept a cut-off coordinator in the lead](bug-new-a-hung-disk-kept-a-cut-off-coordinator-in-the-lead.md)
-- [A hung disk stopped writes for nine seconds, and not six](bug-new-a-hung-disk-stopped-writes-for-nine-seconds.md)
-- [A hung disk that seemed to be needed stopped writes](bug-new-a-hung-disk-that-seemed-needed-stopped-writes.md)
-- [A hung disk was called back and evicted without end](bug-new-a-hung-disk-was-called-back-and-evicted-without-end.md)
-- [A large catalog caused a loop of evictions](bug-new-a-large-catalog-caused-a-loop-of-evictions.md)
-- [A large catalog stopped a cold start on slow links](bug-new-a-large-catalog-stops-a-cold-start-on-slow-links.md)
-- [A large decimal parameter was out of range](bug-new-a-large-decimal-parameter-was-out-of-range.md)
-- [A large edit of the catalog broke the links of the tree](bug-new-a-large-edit-broke-the-links-of-the-tree.md)
-- [A large row could never cross a slow link](bug-new-a-large-row-never-crossed-a-slow-link.md)
-- [A leader spun on a change of voters that Raft had refused](bug-new-a-leader-spun-on-a-refused-change.md)
-- [A node said that it led for a moment after its term had ended](bug-new-a-leader-still-led-after-its-term.md)
-- [A leader that was given fewer copies did not wait for the third voter](bug-new-a-leader-with-fewer-copies-skipped-the-third-voter.md)
-- [A `LIMIT` that was computed twice cancelled other rows](bug-new-a-limit-that-is-computed-twice-cancels-other-rows.md)
-- [A link outlived its task](bug-new-a-link-outlived-its-task.md)
-- [A load could not be run again if its table had DEFAULT now()](bug-new-a-load-could-not-be-run-again.md)
-- [A load went on into a new table of the same name](bug-new-a-load-went-on-into-a-new-table.md)
-- [A long chain of views held up every write](bug-new-a-long-chain-of-views-held-up-every-write.md)
-- [A long INSERT with UNION ALL doubled rows](bug-new-a-long-insert-with-a-union-doubled-rows.md)
-- [A name such as `and` or `union` hid a chain that overflowed the stack](bug-new-a-name-like-and-hid-a-deep-chain.md)
-- [A new coordinator started the search for members afresh](bug-new-a-new-coordinator-starts-the-search-for-members-afresh.md)
-- [A node once ended with nothing in its log](bug-new-a-node-once-ended-with-nothing-in-its-log.md)
-- [A node that lags is evicted after nine seconds, and not six](bug-new-a-node-that-lags-is-evicted-after-nine-seconds.md)
-- [A node that was both shed and cut off never returned](bug-new-a-node-that-was-both-shed-and-cut-off-never-returned.md)
-- [A node that had long been away never found its cluster](bug-new-a-node-that-was-long-away-never-found-its-cluster.md)
-- [A node with a full disk could not be drained](bug-new-a-node-with-a-full-disk-could-not-be-drained.md)
-- [A node that starts with every shard can pass its memory limit](bug-new-a-node-with-every-shard-can-pass-its-memory-limit.md)
-- [A parameter could not be a pattern with `ESCAPE`](bug-new-a-parameter-could-not-be-a-pattern-with-escape.md)
-- [A parameter took the type of a new table](bug-new-a-parameter-took-the-type-of-a-new-table.md)
-- [A portal saw changes that came after its `Bind`](bug-new-a-portal-saw-changes-after-its-bind.md)
-- [A prepared `FETCH` gave values under the wrong names](bug-new-a-prepared-fetch-gave-values-under-the-wrong-names.md)
-- [A read missed a table that was being replaced](bug-new-a-read-missed-a-table-that-was-being-replaced.md)
-- [A read was refused when its view was computed again](bug-new-a-read-was-refused-when-its-view-was-computed-again.md)
-- [A view that had been built again went on failing while it trailed](bug-new-a-rebuilt-view-that-trailed-went-on-failing.md)
-- [A refused BEGIN and a missing index differed from PostgreSQL](bug-new-a-refused-begin-and-a-missing-index-differed-from-postgresql.md)
-- [A refused restore moved producers forward](bug-new-a-refused-restore-moved-producers.md)
-- [A repeated key hid the next one in an aggregate's order](bug-new-a-repeated-key-hid-the-next-in-an-aggregates-order.md)
-- [One node's restart stalled all writes while it planned the catalog](bug-new-a-restart-stalled-writes-while-it-planned.md)
-- [A restore did not hold back a producer that the cluster knew already](bug-new-a-restore-does-not-hold-back-a-known-producer.md)
-- [A restore that was given up let producers skip batches](bug-new-a-restore-that-was-given-up-let-producers-skip.md)
-- [A connection that asked for a lesser role kept all its rights](bug-new-a-role-at-the-start-was-passed-over.md)
-- [A role without LOGIN could sign in](bug-new-a-role-without-login-could-sign-in.md)
-- [A rollback did not undo settings](bug-new-a-rollback-did-not-undo-settings.md)
-- [A scalar subquery turned infinity into the largest float](bug-new-a-scalar-subquery-turned-infinity-into-a-number.md)
-- [A second outage uses up a subscriber's time to resume, as promised](bug-new-a-second-outage-uses-up-the-time-to-resume.md)
-- [A shared join paired rows before it filtered them](bug-new-a-shared-join-paired-rows-before-filtering.md)
-- [A slow coordinator resigns though no other can be elected](bug-new-a-slow-coordinator-resigns-though-no-other-can-be-elected.md)
-- [A stall that all disks shared evicted one node](bug-new-a-stall-that-all-disks-shared-evicted-one-node.md)
-- [A subquery of two rows gave the greatest](bug-new-a-subquery-of-two-rows-gave-the-greatest.md)
-- [A subscriber waited out two outages](bug-new-a-subscriber-waited-out-two-outages.md)
-- [A stream that had been superseded named an old number](bug-new-a-superseded-stream-names-an-old-number.md)
-- [A test of a subquery went through all pairs of equal rows](bug-new-a-test-of-a-subquery-went-through-all-equal-pairs.md)
-- [A fault test waited for a move that was already over](bug-new-a-test-waited-for-a-move-that-was-over.md)
-- [A transaction went on with a table that another had replaced](bug-new-a-transaction-went-on-with-a-replaced-table.md)
-- [In some expressions, a `VARCHAR` beside a `CHAR(n)` kept or lost its last blanks wrongly](bug-new-a-varchar-beside-a-char-keeps-or-loses-blanks.md)
-- [A very slow disk cost a generation for each tick](bug-new-a-very-slow-disk-cost-a-generation-for-each-tick.md)
-- [A view that was larger than the disk stopped inserts](bug-new-a-view-larger-than-the-disk-stopped-inserts.md)
-- [A view that made huge texts passed the memory limit](bug-new-a-view-of-huge-texts-passes-the-memory-limit.md)
-- [A view that was read after a write broke ties otherwise](bug-new-a-view-read-after-a-write-broke-ties-otherwise.md)
-- [A view refused a nested comparison with now()](bug-new-a-view-refused-a-nested-comparison-with-now.md)
-- [A view refused months of now() as a date](bug-new-a-view-refuses-months-of-now-as-a-date.md)
-- [A view stayed empty after its huge row was deleted](bug-new-a-view-stayed-empty-after-its-huge-row-was-deleted.md)
-- [A view that was set aside during its build vanished](bug-new-a-view-that-was-set-aside-in-its-build-vanished.md)
-- [A view's columns were shown as not null](bug-new-a-views-columns-were-shown-as-not-null.md)
-- [A voter that had saved no charter named the wrong wait](bug-new-a-voter-without-a-charter-named-the-wrong-wait.md)
-- [A wait for a lock counted as an outage](bug-new-a-wait-for-a-lock-counted-as-an-outage.md)
-- [A worker that never woke stopped all writes](bug-new-a-worker-that-never-woke-stopped-all-writes.md)
-- [A write that was only on two lost disks of three was given up in silence](bug-new-a-write-on-two-lost-disks-of-three.md)
-- [A write that joins drew one random number for all rows](bug-new-a-write-that-joins-drew-one-random-number.md)
-- [Acknowledgements waited for seconds beside hostile users](bug-new-acknowledgements-waited-beside-hostile-users.md)
-- [An aggregate of an empty table of the catalog had no row](bug-new-an-aggregate-of-an-empty-catalog-table-had-no-row.md)
-- [An array of a subquery about the catalog was always empty](bug-new-an-array-of-a-subquery-was-empty.md)
-- [A worker that had met damage saved an empty snapshot over the good ones](bug-new-an-empty-snapshot-replaced-good-ones.md)
-- [An idle worker passed three times its live records](bug-new-an-idle-worker-passed-three-times-its-live-records.md)
-- [An index on a missing table was skipped](bug-new-an-index-on-a-missing-table-was-skipped.md)
-- [An ingest of an empty table is refused](bug-new-an-ingest-of-an-empty-table-is-refused.md)
-- [An ingest could not create a table from `float32`](bug-new-an-ingest-refused-narrow-floats.md)
-- [An interrupted restore held producers back for good](bug-new-an-interrupted-restore-held-producers-for-good.md)
-- [An interrupted `deltrie up` forgot its settings](bug-new-an-interrupted-up-forgot-its-settings.md)
-- [An interval lost its precision](bug-new-an-interval-lost-its-precision.md)
-- [A password of invisible characters was an empty one](bug-new-an-invisible-password-was-an-empty-one.md)
-- [A load could not be run again after a week](bug-new-an-old-load-could-not-be-run-again.md)
-- [An outage counts against an idle cursor](bug-new-an-outage-counts-against-an-idle-cursor.md)
-- [An outage of DNS stopped writes](bug-new-an-outage-of-dns-stopped-writes.md)
-- [An upgrade can cut a long answer short](bug-new-an-upgrade-can-cut-a-long-answer-short.md)
-- [AS OF read a table that its transaction had dropped](bug-new-as-of-read-a-table-that-its-transaction-had-dropped.md)
-- [Binary COPY ignored what followed its trailer](bug-new-binary-copy-ignored-what-followed-its-trailer.md)
-- [Builds that only evaluated differently were not told apart](bug-new-builds-that-evaluate-differently-are-not-told-apart.md)
-- [Catalog queries missed defaults, and followed DataFusion's rules](bug-new-catalog-queries-miss-defaults-and-misprint-arrays.md)
-- [Beside an array, catalog queries got wrong subqueries and joins](bug-new-catalog-queries-with-arrays-got-wrong-joins.md)
-- [Changes that waited for a commit took memory that was not counted](bug-new-changes-that-waited-for-a-commit-took-uncounted-memory.md)
-- [Closing a cursor that did not exist succeeded](bug-new-closing-an-unknown-cursor-succeeded.md)
-- [Copies waited for a disk that took no snapshots](bug-new-copies-wait-for-a-disk-that-takes-no-snapshots.md)
-- [COPY changed data that looked like its own syntax](bug-new-copy-changed-data-that-looked-like-its-own-syntax.md)
-- [COPY dropped lines that end in a carriage return](bug-new-copy-dropped-lines-that-end-in-a-carriage-return.md)
-- [`COPY` ignored its quote outside CSV](bug-new-copy-ignored-its-quote-outside-csv.md)
-- [`COPY` kept a backslash at the end of its data](bug-new-copy-kept-a-last-backslash.md)
-- [`COPY` took the last of two options](bug-new-copy-took-the-last-of-two-options.md)
-- [`current_setting` missed the transaction's mode](bug-new-current-setting-missed-the-transactions-mode.md)
-- [Decoy salts showed which users exist](bug-new-decoy-salts-showed-which-users-exist.md)
-- [Deletes are refused after another program has filled the disk](bug-new-deletes-are-refused-after-another-program-fills-the-disk.md)
-- [Deletes are refused while a repair does not fit](bug-new-deletes-are-refused-while-a-repair-does-not-fit.md)
-- [Deletes jammed a full disk](bug-new-deletes-jammed-a-full-disk.md)
-- [`DISCARD ALL` left a transaction open](bug-new-discard-all-left-a-transaction-open.md)
-- [DROP did not free a full disk](bug-new-drop-did-not-free-a-full-disk.md)
-- [Empty seeds founded a cluster while a node of another build was calling](bug-new-empty-seeds-ignored-a-node-of-another-build.md)
-- [Empty seeds that still have `--expect` found a new cluster](bug-new-empty-seeds-with-expect-found-a-new-cluster.md)
-- [EXPLAIN failed on a condition with now()](bug-new-explain-failed-on-a-condition-with-now.md)
-- [EXPLAIN of a chain of views could not be stopped](bug-new-explain-of-a-chain-of-views-could-not-be-stopped.md)
-- [Reads that failed at a start had sound log files deleted](bug-new-failed-reads-at-a-start-deleted-the-log.md)
-- [Five windows of months were too complex for a view](bug-new-five-windows-of-months-were-too-complex.md)
-- [Arrow's own client could not read the answers of Flight SQL](bug-new-flight-sql-answers-had-no-descriptor.md)
-- [Fourteen nested comparisons were refused as too complex](bug-new-fourteen-nested-comparisons-were-too-complex.md)
-- [Functions over one window saw tied rows in different orders](bug-new-functions-over-one-window-saw-ties-in-different-orders.md)
-- [Hostile statements passed the memory limit](bug-new-hostile-statements-passed-the-memory-limit.md)
-- [Huge texts passed the memory limit](bug-new-huge-texts-passed-the-memory-limit.md)
-- [`information_schema` listed materialized views, and no `NOT NULL` checks](bug-new-information-schema-listed-materialized-views.md)
-- [lag with a long default passed the memory limit](bug-new-lag-with-a-long-default-passed-the-memory-limit.md)
-- [Large batches waited behind another table's lock](bug-new-large-batches-waited-behind-another-tables-lock.md)
-- [Lazy patterns, and groups, took other text than in PostgreSQL](bug-new-lazy-patterns-and-groups-took-other-text.md)
-- [Leaders resigned after their own stalls](bug-new-leaders-resigned-after-their-own-stalls.md)
-- [Making credentials again could destroy good ones](bug-new-making-credentials-destroyed-good-ones.md)
-- [Malformed JSON was loaded](bug-new-malformed-json-was-loaded.md)
-- [Millions of upserts in one batch hold up all other writes](bug-new-millions-of-upserts-hold-up-other-writes.md)
-- [Nanoseconds were cut in silence](bug-new-nanoseconds-were-cut-in-silence.md)
-- [The example alerts paged nobody when all nodes were dead](bug-new-no-alert-when-all-nodes-are-dead.md)
-- [No write succeeds while all disks are very slow](bug-new-no-write-succeeds-while-all-disks-are-very-slow.md)
-- [`ON CONFLICT` after a `SELECT` without `FROM` was a syntax error](bug-new-on-conflict-after-a-bare-select-was-a-syntax-error.md)
-- [`ON CONFLICT` returned rows in another order](bug-new-on-conflict-returned-rows-in-another-order.md)
-- [`ONLY` was taken for a table](bug-new-only-was-taken-for-a-table.md)
-- [Parsing a chain overran its timeout](bug-new-parsing-a-chain-overran-its-timeout.md)
-- [Some patterns and functions differed from PostgreSQL's](bug-new-patterns-and-text-functions-differed-from-postgresql.md)
-- [power and exp gave no error outside their ranges](bug-new-power-and-exp-gave-no-error.md)
-- [READ ONLY outlived its savepoint](bug-new-read-only-outlived-its-savepoint.md)
-- [Readers of one past time stopped all compaction, for ever](bug-new-readers-in-turn-stopped-all-compaction.md)
-- [Records of producers piled up for ever](bug-new-records-of-producers-piled-up.md)
-- [Repair starved behind slow ticks](bug-new-repair-starved-behind-slow-ticks.md)
-- [ROLLBACK did not undo a CREATE](bug-new-rollback-does-not-undo-a-create.md)
-- [`SET SESSION CHARACTERISTICS` made a local setting last](bug-new-session-characteristics-made-a-local-setting-last.md)
-- [`/status` and `/metrics` waited for a busy worker](bug-new-status-and-metrics-wait-for-a-busy-worker.md)
-- [Tests took ports without looking](bug-new-tests-took-ports-without-looking.md)
-- [Text with a NUL was stored](bug-new-text-with-a-nul-was-stored.md)
-- [The audit ended before a slow client was served](bug-new-the-audit-ended-before-a-slow-client-was-served.md)
-- [The catalog misdescribed texts, users and tables](bug-new-the-catalog-misdescribed-texts-and-users.md)
-- [The catalog said that nothing depends on a table](bug-new-the-catalog-said-that-nothing-depends-on-a-table.md)
-- [The consensus log passed the memory limit](bug-new-the-consensus-log-passed-the-memory-limit.md)
-- [The demo offered the pid of a node that had died](bug-new-the-demo-offered-a-stale-pid.md)
-- [The lead circled after two cuts among four nodes](bug-new-the-lead-circles-after-two-cuts-among-four-nodes.md)
-- [The lead does not cross a slow bridge](bug-new-the-lead-does-not-cross-a-slow-bridge.md)
-- [The lead wanders after many cuts](bug-new-the-lead-wanders-after-many-cuts.md)
-- [The noise test no longer got past the peers' handshake](bug-new-the-noise-test-no-longer-reached-the-peers-port.md)
-- [The README's first command failed](bug-new-the-readmes-first-command-failed.md)
-- [After many cuts, the search for members missed nodes that could serve](bug-new-the-search-after-many-cuts-missed-nodes-that-could-serve.md)
-- [The search for members chose a disk that hangs](bug-new-the-search-for-members-chose-a-disk-that-hangs.md)
-- [The search for members stopped the coordinator of a large cluster](bug-new-the-search-for-members-stopped-a-large-coordinator.md)
-- [The simulation's last read can meet an eviction](bug-new-the-simulations-last-read-can-meet-an-eviction.md)
-- [The tables did not name their cluster](bug-new-the-tables-did-not-name-their-cluster.md)
-- [JDBC could not list user types, nor SQLAlchemy schemas](bug-new-two-drivers-could-not-list-types-or-schemas.md)
-- [Two dumps at once shared a folder](bug-new-two-dumps-shared-a-folder.md)
-- [Two transaction commands differed from PostgreSQL's](bug-new-two-transaction-commands-differ-from-postgresql.md)
-- [Rows of RETURNING that nobody read filled memory](bug-new-unread-returning-rows-filled-memory.md)
-- [`deltrie up` forgot its credentials](bug-new-up-forgot-its-credentials.md)
-- [Views are not always fresh at full size](bug-new-views-are-not-always-fresh-at-full-size.md)
-- [Views stay stale while failures come faster than they and their inputs catch up](bug-new-views-stay-stale-in-a-storm.md)
-- [Wide decimals were cut to integers](bug-new-wide-decimals-were-cut-to-integers.md)
-- [`width_bucket` compared quoted bounds as text](bug-new-width-bucket-compared-quoted-bounds-as-text.md)
-- [`width_bucket` refused arguments that were all quoted](bug-new-width-bucket-refused-all-quoted-arguments.md)
-- [`width_bucket` took bounds that make no buckets](bug-new-width-bucket-took-bounds-that-make-no-buckets.md)
+- [A bare FETCH was refused](bugs/bug-new-a-bare-fetch-was-refused.md)
+- [A cancelled build lost a view that its commit had replaced](bugs/bug-new-a-cancelled-build-lost-a-view-that-its-commit-had-replaced.md)
+- [A `CASE` before `IN` did not spare its subquery](bugs/bug-new-a-case-before-in-did-not-spare-its-subquery.md)
+- [A chain of snapshots was fetched again and again](bugs/bug-new-a-chain-of-snapshots-was-fetched-again-and-again.md)
+- [A `CHAR` literal was cut to one character](bugs/bug-new-a-char-literal-was-cut-to-one-character.md)
+- [A cluster waited for ever for data that its disks had between them](bugs/bug-new-a-cluster-waited-for-data-that-its-disks-had.md)
+- [A cold start gave a hot key to a node without room](bugs/bug-new-a-cold-start-gave-a-hot-key-to-a-node-without-room.md)
+- [A cold start left shards on nodes where they did not fit](bugs/bug-new-a-cold-start-left-shards-where-they-did-not-fit.md)
+- [A command crashed as it ended](bugs/bug-new-a-command-crashed-as-it-ended.md)
+- [A commit dropped a table after it had lost its lock](bugs/bug-new-a-commit-dropped-a-table-after-losing-its-lock.md)
+- [A commit dropped a table before the rows of its successor were saved](bugs/bug-new-a-commit-dropped-a-table-before-its-rows-were-saved.md)
+- [A commit of many views held up all writers](bugs/bug-new-a-commit-of-many-views-held-up-all-writers.md)
+- [A connection that asked only to read, or to be another user, could write](bugs/bug-new-a-connection-that-asked-for-less-could-write.md)
+- [A connection was answered by an old catalog](bugs/bug-new-a-connection-was-answered-by-an-old-catalog.md)
+- [A connection's date style and time zone were ignored](bugs/bug-new-a-connections-date-style-and-zone-were-ignored.md)
+- [A coordinator kept the lead between the two ends of a cut](bugs/bug-new-a-coordinator-kept-the-lead-between-the-ends-of-a-cut.md)
+- [A coordinator resigned before a long recovery could end](bugs/bug-new-a-coordinator-resigned-before-a-long-recovery-could-end.md)
+- [A coordinator that had resigned twice kept the lead](bugs/bug-new-a-coordinator-that-had-resigned-twice-kept-the-lead.md)
+- [A correlated subquery misses outer rows while a count is negative](bugs/bug-new-a-correlated-subquery-misses-negative-rows.md)
+- [A commit stopped between its writes and its changes to the catalog](bugs/bug-new-a-crash-left-a-staged-table.md)
+- [A cursor survived ROLLBACK TO](bugs/bug-new-a-cursor-survived-rollback-to.md)
+- [A cut between two machines of many nodes was handled a few nodes at a time](bugs/bug-new-a-cut-between-two-machines-is-handled-node-by-node.md)
+- [A damaged chunk broke the status, and was reported as a panic](bugs/bug-new-a-damaged-chunk-broke-the-status.md)
+- [A date style with the day first was accepted](bugs/bug-new-a-date-style-with-the-day-first-was-accepted.md)
+- [A date was read as an interval](bugs/bug-new-a-date-was-read-as-an-interval.md)
+- [A date with four fields was accepted](bugs/bug-new-a-date-with-four-fields-was-accepted.md)
+- [A `date64` before 1970 landed a day late](bugs/bug-new-a-date64-before-1970-landed-a-day-late.md)
+- [A default that was no longer accepted stopped the node](bugs/bug-new-a-default-that-was-no-longer-accepted-stopped-the-node.md)
+- [A delete was refused while snapshots filled the disk for a moment](bugs/bug-new-a-delete-was-refused-while-snapshots-filled-the-disk.md)
+- [A deleted log segment went on taking ticks](bugs/bug-new-a-deleted-log-segment-went-on-taking-ticks.md)
+- [A disk passes three times its live size under fast churn](bugs/bug-new-a-disk-passes-three-times-its-live-size.md)
+- [A disk quota is not seen](bugs/bug-new-a-disk-quota-is-not-seen.md)
+- [A drain waited for a node that couldn't save the only copy of a shard](bugs/bug-new-a-drain-waits-for-a-node-that-cannot-save-an-only-copy.md)
+- [A drain went by an old list of nodes](bugs/bug-new-a-drain-went-by-an-old-list-of-nodes.md)
+- [A change to the catalog that was in doubt took effect after a read had shown that it did not](bugs/bug-new-a-drop-in-doubt-took-effect-after-a-read.md)
+- [A dump left out the views that were set aside](bugs/bug-new-a-dump-left-out-views-that-were-set-aside.md)
+- [A dump of one table left out negative counts](bugs/bug-new-a-dump-of-one-table-left-out-negative-counts.md)
+- [A dump of one table replaced a pipe](bugs/bug-new-a-dump-replaced-a-pipe.md)
+- [A failed ingest left its table](bugs/bug-new-a-failed-ingest-left-its-table.md)
+- [A file of a clone, or a renamed one, was read as the node's own](bugs/bug-new-a-file-of-a-clone-was-read.md)
+- [A file of another cluster can pass for a node's own](bugs/bug-new-a-file-of-another-cluster-can-pass-for-a-nodes-own.md)
+- [A file that was copied in was read as the node's own](bugs/bug-new-a-file-that-was-copied-in-was-read.md)
+- [A file was passed over after its table was emptied](bugs/bug-new-a-file-was-passed-over-after-a-truncate.md)
+- [A file was taken for loaded after its table was restored to before it](bugs/bug-new-a-file-was-taken-for-loaded-after-a-restore.md)
+- [Filtering inside a join broke a view whose key could be NULL](bugs/bug-new-a-filter-inside-a-join-broke-a-view.md)
+- [A finished restore freed the producers that a later one held back](bugs/bug-new-a-finished-restore-freed-anothers-producers.md)
+- [A float was printed differently from PostgreSQL](bugs/bug-new-a-float-was-printed-differently.md)
+- [A follower never caught up on a slow link](bugs/bug-new-a-follower-never-caught-up-on-a-slow-link.md)
+- [A former administrator could write, though that was never granted](bugs/bug-new-a-former-administrator-kept-write.md)
+- [A full node refused an ordinary step of a view](bugs/bug-new-a-full-node-refused-an-ordinary-step-of-a-view.md)
+- [A password's hash became the password](bugs/bug-new-a-hash-became-the-password.md)
+- [A huge literal made exact numbers lose digits](bugs/bug-new-a-huge-literal-made-exact-numbers-lose-digits.md)
+- [A huge row in many indexes passed the memory limit](bugs/bug-new-a-huge-row-in-many-indexes-passes-the-memory-limit.md)
+- [A hung disk at the end of a cut that was kept stopped the cluster](bugs/bug-new-a-hung-disk-at-the-end-of-a-cut-that-was-kept.md)
+- [A hung disk kept a cut-off coordinator in the lead](bugs/bug-new-a-hung-disk-kept-a-cut-off-coordinator-in-the-lead.md)
+- [A hung disk stopped writes for nine seconds, and not six](bugs/bug-new-a-hung-disk-stopped-writes-for-nine-seconds.md)
+- [A hung disk that seemed to be needed stopped writes](bugs/bug-new-a-hung-disk-that-seemed-needed-stopped-writes.md)
+- [A hung disk was called back and evicted without end](bugs/bug-new-a-hung-disk-was-called-back-and-evicted-without-end.md)
+- [A large catalog caused a loop of evictions](bugs/bug-new-a-large-catalog-caused-a-loop-of-evictions.md)
+- [A large catalog stopped a cold start on slow links](bugs/bug-new-a-large-catalog-stops-a-cold-start-on-slow-links.md)
+- [A large decimal parameter was out of range](bugs/bug-new-a-large-decimal-parameter-was-out-of-range.md)
+- [A large edit of the catalog broke the links of the tree](bugs/bug-new-a-large-edit-broke-the-links-of-the-tree.md)
+- [A large row could never cross a slow link](bugs/bug-new-a-large-row-never-crossed-a-slow-link.md)
+- [A leader spun on a change of voters that Raft had refused](bugs/bug-new-a-leader-spun-on-a-refused-change.md)
+- [A node said that it led for a moment after its term had ended](bugs/bug-new-a-leader-still-led-after-its-term.md)
+- [A leader that was given fewer copies did not wait for the third voter](bugs/bug-new-a-leader-with-fewer-copies-skipped-the-third-voter.md)
+- [A `LIMIT` that was computed twice cancelled other rows](bugs/bug-new-a-limit-that-is-computed-twice-cancels-other-rows.md)
+- [A link outlived its task](bugs/bug-new-a-link-outlived-its-task.md)
+- [A load could not be run again if its table had DEFAULT now()](bugs/bug-new-a-load-could-not-be-run-again.md)
+- [A load went on into a new table of the same name](bugs/bug-new-a-load-went-on-into-a-new-table.md)
+- [A long chain of views held up every write](bugs/bug-new-a-long-chain-of-views-held-up-every-write.md)
+- [A long INSERT with UNION ALL doubled rows](bugs/bug-new-a-long-insert-with-a-union-doubled-rows.md)
+- [A name such as `and` or `union` hid a chain that overflowed the stack](bugs/bug-new-a-name-like-and-hid-a-deep-chain.md)
+- [A new coordinator started the search for members afresh](bugs/bug-new-a-new-coordinator-starts-the-search-for-members-afresh.md)
+- [A node once ended with nothing in its log](bugs/bug-new-a-node-once-ended-with-nothing-in-its-log.md)
+- [A node that lags is evicted after nine seconds, and not six](bugs/bug-new-a-node-that-lags-is-evicted-after-nine-seconds.md)
+- [A node that was both shed and cut off never returned](bugs/bug-new-a-node-that-was-both-shed-and-cut-off-never-returned.md)
+- [A node that had long been away never found its cluster](bugs/bug-new-a-node-that-was-long-away-never-found-its-cluster.md)
+- [A node with a full disk could not be drained](bugs/bug-new-a-node-with-a-full-disk-could-not-be-drained.md)
+- [A node that starts with every shard can pass its memory limit](bugs/bug-new-a-node-with-every-shard-can-pass-its-memory-limit.md)
+- [A parameter could not be a pattern with `ESCAPE`](bugs/bug-new-a-parameter-could-not-be-a-pattern-with-escape.md)
+- [A parameter took the type of a new table](bugs/bug-new-a-parameter-took-the-type-of-a-new-table.md)
+- [A portal saw changes that came after its `Bind`](bugs/bug-new-a-portal-saw-changes-after-its-bind.md)
+- [A prepared `FETCH` gave values under the wrong names](bugs/bug-new-a-prepared-fetch-gave-values-under-the-wrong-names.md)
+- [A read missed a table that was being replaced](bugs/bug-new-a-read-missed-a-table-that-was-being-replaced.md)
+- [A read was refused when its view was computed again](bugs/bug-new-a-read-was-refused-when-its-view-was-computed-again.md)
+- [A view that had been built again went on failing while it trailed](bugs/bug-new-a-rebuilt-view-that-trailed-went-on-failing.md)
+- [A refused BEGIN and a missing index differed from PostgreSQL](bugs/bug-new-a-refused-begin-and-a-missing-index-differed-from-postgresql.md)
+- [A refused restore moved producers forward](bugs/bug-new-a-refused-restore-moved-producers.md)
+- [A repeated key hid the next one in an aggregate's order](bugs/bug-new-a-repeated-key-hid-the-next-in-an-aggregates-order.md)
+- [One node's restart stalled all writes while it planned the catalog](bugs/bug-new-a-restart-stalled-writes-while-it-planned.md)
+- [A restore did not hold back a producer that the cluster knew already](bugs/bug-new-a-restore-does-not-hold-back-a-known-producer.md)
+- [A restore that was given up let producers skip batches](bugs/bug-new-a-restore-that-was-given-up-let-producers-skip.md)
+- [A connection that asked for a lesser role kept all its rights](bugs/bug-new-a-role-at-the-start-was-passed-over.md)
+- [A role without LOGIN could sign in](bugs/bug-new-a-role-without-login-could-sign-in.md)
+- [A rollback did not undo settings](bugs/bug-new-a-rollback-did-not-undo-settings.md)
+- [A scalar subquery turned infinity into the largest float](bugs/bug-new-a-scalar-subquery-turned-infinity-into-a-number.md)
+- [A second outage uses up a subscriber's time to resume, as promised](bugs/bug-new-a-second-outage-uses-up-the-time-to-resume.md)
+- [A shared join paired rows before it filtered them](bugs/bug-new-a-shared-join-paired-rows-before-filtering.md)
+- [A slow coordinator resigns though no other can be elected](bugs/bug-new-a-slow-coordinator-resigns-though-no-other-can-be-elected.md)
+- [A stall that all disks shared evicted one node](bugs/bug-new-a-stall-that-all-disks-shared-evicted-one-node.md)
+- [A subquery of two rows gave the greatest](bugs/bug-new-a-subquery-of-two-rows-gave-the-greatest.md)
+- [A subscriber waited out two outages](bugs/bug-new-a-subscriber-waited-out-two-outages.md)
+- [A stream that had been superseded named an old number](bugs/bug-new-a-superseded-stream-names-an-old-number.md)
+- [A test of a subquery went through all pairs of equal rows](bugs/bug-new-a-test-of-a-subquery-went-through-all-equal-pairs.md)
+- [A fault test waited for a move that was already over](bugs/bug-new-a-test-waited-for-a-move-that-was-over.md)
+- [A transaction went on with a table that another had replaced](bugs/bug-new-a-transaction-went-on-with-a-replaced-table.md)
+- [In some expressions, a `VARCHAR` beside a `CHAR(n)` kept or lost its last blanks wrongly](bugs/bug-new-a-varchar-beside-a-char-keeps-or-loses-blanks.md)
+- [A very slow disk cost a generation for each tick](bugs/bug-new-a-very-slow-disk-cost-a-generation-for-each-tick.md)
+- [A view that was larger than the disk stopped inserts](bugs/bug-new-a-view-larger-than-the-disk-stopped-inserts.md)
+- [A view that made huge texts passed the memory limit](bugs/bug-new-a-view-of-huge-texts-passes-the-memory-limit.md)
+- [A view that was read after a write broke ties otherwise](bugs/bug-new-a-view-read-after-a-write-broke-ties-otherwise.md)
+- [A view refused a nested comparison with now()](bugs/bug-new-a-view-refused-a-nested-comparison-with-now.md)
+- [A view refused months of now() as a date](bugs/bug-new-a-view-refuses-months-of-now-as-a-date.md)
+- [A view stayed empty after its huge row was deleted](bugs/bug-new-a-view-stayed-empty-after-its-huge-row-was-deleted.md)
+- [A view that was set aside during its build vanished](bugs/bug-new-a-view-that-was-set-aside-in-its-build-vanished.md)
+- [A view's columns were shown as not null](bugs/bug-new-a-views-columns-were-shown-as-not-null.md)
+- [A voter that had saved no charter named the wrong wait](bugs/bug-new-a-voter-without-a-charter-named-the-wrong-wait.md)
+- [A wait for a lock counted as an outage](bugs/bug-new-a-wait-for-a-lock-counted-as-an-outage.md)
+- [A worker that never woke stopped all writes](bugs/bug-new-a-worker-that-never-woke-stopped-all-writes.md)
+- [A write that was only on two lost disks of three was given up in silence](bugs/bug-new-a-write-on-two-lost-disks-of-three.md)
+- [A write that joins drew one random number for all rows](bugs/bug-new-a-write-that-joins-drew-one-random-number.md)
+- [Acknowledgements waited for seconds beside hostile users](bugs/bug-new-acknowledgements-waited-beside-hostile-users.md)
+- [An aggregate of an empty table of the catalog had no row](bugs/bug-new-an-aggregate-of-an-empty-catalog-table-had-no-row.md)
+- [An array of a subquery about the catalog was always empty](bugs/bug-new-an-array-of-a-subquery-was-empty.md)
+- [A worker that had met damage saved an empty snapshot over the good ones](bugs/bug-new-an-empty-snapshot-replaced-good-ones.md)
+- [An idle worker passed three times its live records](bugs/bug-new-an-idle-worker-passed-three-times-its-live-records.md)
+- [An index on a missing table was skipped](bugs/bug-new-an-index-on-a-missing-table-was-skipped.md)
+- [An ingest of an empty table is refused](bugs/bug-new-an-ingest-of-an-empty-table-is-refused.md)
+- [An ingest could not create a table from `float32`](bugs/bug-new-an-ingest-refused-narrow-floats.md)
+- [An interrupted restore held producers back for good](bugs/bug-new-an-interrupted-restore-held-producers-for-good.md)
+- [An interrupted `deltrie up` forgot its settings](bugs/bug-new-an-interrupted-up-forgot-its-settings.md)
+- [An interval lost its precision](bugs/bug-new-an-interval-lost-its-precision.md)
+- [A password of invisible characters was an empty one](bugs/bug-new-an-invisible-password-was-an-empty-one.md)
+- [A load could not be run again after a week](bugs/bug-new-an-old-load-could-not-be-run-again.md)
+- [An outage counts against an idle cursor](bugs/bug-new-an-outage-counts-against-an-idle-cursor.md)
+- [An outage of DNS stopped writes](bugs/bug-new-an-outage-of-dns-stopped-writes.md)
+- [An upgrade can cut a long answer short](bugs/bug-new-an-upgrade-can-cut-a-long-answer-short.md)
+- [AS OF read a table that its transaction had dropped](bugs/bug-new-as-of-read-a-table-that-its-transaction-had-dropped.md)
+- [Binary COPY ignored what followed its trailer](bugs/bug-new-binary-copy-ignored-what-followed-its-trailer.md)
+- [Builds that only evaluated differently were not told apart](bugs/bug-new-builds-that-evaluate-differently-are-not-told-apart.md)
+- [Catalog queries missed defaults, and followed DataFusion's rules](bugs/bug-new-catalog-queries-miss-defaults-and-misprint-arrays.md)
+- [Beside an array, catalog queries got wrong subqueries and joins](bugs/bug-new-catalog-queries-with-arrays-got-wrong-joins.md)
+- [Changes that waited for a commit took memory that was not counted](bugs/bug-new-changes-that-waited-for-a-commit-took-uncounted-memory.md)
+- [Closing a cursor that did not exist succeeded](bugs/bug-new-closing-an-unknown-cursor-succeeded.md)
+- [Copies waited for a disk that took no snapshots](bugs/bug-new-copies-wait-for-a-disk-that-takes-no-snapshots.md)
+- [COPY changed data that looked like its own syntax](bugs/bug-new-copy-changed-data-that-looked-like-its-own-syntax.md)
+- [COPY dropped lines that end in a carriage return](bugs/bug-new-copy-dropped-lines-that-end-in-a-carriage-return.md)
+- [`COPY` ignored its quote outside CSV](bugs/bug-new-copy-ignored-its-quote-outside-csv.md)
+- [`COPY` kept a backslash at the end of its data](bugs/bug-new-copy-kept-a-last-backslash.md)
+- [`COPY` took the last of two options](bugs/bug-new-copy-took-the-last-of-two-options.md)
+- [`current_setting` missed the transaction's mode](bugs/bug-new-current-setting-missed-the-transactions-mode.md)
+- [Decoy salts showed which users exist](bugs/bug-new-decoy-salts-showed-which-users-exist.md)
+- [Deletes are refused after another program has filled the disk](bugs/bug-new-deletes-are-refused-after-another-program-fills-the-disk.md)
+- [Deletes are refused while a repair does not fit](bugs/bug-new-deletes-are-refused-while-a-repair-does-not-fit.md)
+- [Deletes jammed a full disk](bugs/bug-new-deletes-jammed-a-full-disk.md)
+- [`DISCARD ALL` left a transaction open](bugs/bug-new-discard-all-left-a-transaction-open.md)
+- [DROP did not free a full disk](bugs/bug-new-drop-did-not-free-a-full-disk.md)
+- [Empty seeds founded a cluster while a node of another build was calling](bugs/bug-new-empty-seeds-ignored-a-node-of-another-build.md)
+- [Empty seeds that still have `--expect` found a new cluster](bugs/bug-new-empty-seeds-with-expect-found-a-new-cluster.md)
+- [EXPLAIN failed on a condition with now()](bugs/bug-new-explain-failed-on-a-condition-with-now.md)
+- [EXPLAIN of a chain of views could not be stopped](bugs/bug-new-explain-of-a-chain-of-views-could-not-be-stopped.md)
+- [Reads that failed at a start had sound log files deleted](bugs/bug-new-failed-reads-at-a-start-deleted-the-log.md)
+- [Five windows of months were too complex for a view](bugs/bug-new-five-windows-of-months-were-too-complex.md)
+- [Arrow's own client could not read the answers of Flight SQL](bugs/bug-new-flight-sql-answers-had-no-descriptor.md)
+- [Fourteen nested comparisons were refused as too complex](bugs/bug-new-fourteen-nested-comparisons-were-too-complex.md)
+- [Functions over one window saw tied rows in different orders](bugs/bug-new-functions-over-one-window-saw-ties-in-different-orders.md)
+- [Hostile statements passed the memory limit](bugs/bug-new-hostile-statements-passed-the-memory-limit.md)
+- [Huge texts passed the memory limit](bugs/bug-new-huge-texts-passed-the-memory-limit.md)
+- [`information_schema` listed materialized views, and no `NOT NULL` checks](bugs/bug-new-information-schema-listed-materialized-views.md)
+- [lag with a long default passed the memory limit](bugs/bug-new-lag-with-a-long-default-passed-the-memory-limit.md)
+- [Large batches waited behind another table's lock](bugs/bug-new-large-batches-waited-behind-another-tables-lock.md)
+- [Lazy patterns, and groups, took other text than in PostgreSQL](bugs/bug-new-lazy-patterns-and-groups-took-other-text.md)
+- [Leaders resigned after their own stalls](bugs/bug-new-leaders-resigned-after-their-own-stalls.md)
+- [Making credentials again could destroy good ones](bugs/bug-new-making-credentials-destroyed-good-ones.md)
+- [Malformed JSON was loaded](bugs/bug-new-malformed-json-was-loaded.md)
+- [Millions of upserts in one batch hold up all other writes](bugs/bug-new-millions-of-upserts-hold-up-other-writes.md)
+- [Nanoseconds were cut in silence](bugs/bug-new-nanoseconds-were-cut-in-silence.md)
+- [The example alerts paged nobody when all nodes were dead](bugs/bug-new-no-alert-when-all-nodes-are-dead.md)
+- [No write succeeds while all disks are very slow](bugs/bug-new-no-write-succeeds-while-all-disks-are-very-slow.md)
+- [`ON CONFLICT` after a `SELECT` without `FROM` was a syntax error](bugs/bug-new-on-conflict-after-a-bare-select-was-a-syntax-error.md)
+- [`ON CONFLICT` returned rows in another order](bugs/bug-new-on-conflict-returned-rows-in-another-order.md)
+- [`ONLY` was taken for a table](bugs/bug-new-only-was-taken-for-a-table.md)
+- [Parsing a chain overran its timeout](bugs/bug-new-parsing-a-chain-overran-its-timeout.md)
+- [Some patterns and functions differed from PostgreSQL's](bugs/bug-new-patterns-and-text-functions-differed-from-postgresql.md)
+- [power and exp gave no error outside their ranges](bugs/bug-new-power-and-exp-gave-no-error.md)
+- [READ ONLY outlived its savepoint](bugs/bug-new-read-only-outlived-its-savepoint.md)
+- [Readers of one past time stopped all compaction, for ever](bugs/bug-new-readers-in-turn-stopped-all-compaction.md)
+- [Records of producers piled up for ever](bugs/bug-new-records-of-producers-piled-up.md)
+- [Repair starved behind slow ticks](bugs/bug-new-repair-starved-behind-slow-ticks.md)
+- [ROLLBACK did not undo a CREATE](bugs/bug-new-rollback-does-not-undo-a-create.md)
+- [`SET SESSION CHARACTERISTICS` made a local setting last](bugs/bug-new-session-characteristics-made-a-local-setting-last.md)
+- [`/status` and `/metrics` waited for a busy worker](bugs/bug-new-status-and-metrics-wait-for-a-busy-worker.md)
+- [Tests took ports without looking](bugs/bug-new-tests-took-ports-without-looking.md)
+- [Text with a NUL was stored](bugs/bug-new-text-with-a-nul-was-stored.md)
+- [The audit ended before a slow client was served](bugs/bug-new-the-audit-ended-before-a-slow-client-was-served.md)
+- [The catalog misdescribed texts, users and tables](bugs/bug-new-the-catalog-misdescribed-texts-and-users.md)
+- [The catalog said that nothing depends on a table](bugs/bug-new-the-catalog-said-that-nothing-depends-on-a-table.md)
+- [The consensus log passed the memory limit](bugs/bug-new-the-consensus-log-passed-the-memory-limit.md)
+- [The demo offered the pid of a node that had died](bugs/bug-new-the-demo-offered-a-stale-pid.md)
+- [The lead circled after two cuts among four nodes](bugs/bug-new-the-lead-circles-after-two-cuts-among-four-nodes.md)
+- [The lead does not cross a slow bridge](bugs/bug-new-the-lead-does-not-cross-a-slow-bridge.md)
+- [The lead wanders after many cuts](bugs/bug-new-the-lead-wanders-after-many-cuts.md)
+- [The noise test no longer got past the peers' handshake](bugs/bug-new-the-noise-test-no-longer-reached-the-peers-port.md)
+- [The README's first command failed](bugs/bug-new-the-readmes-first-command-failed.md)
+- [After many cuts, the search for members missed nodes that could serve](bugs/bug-new-the-search-after-many-cuts-missed-nodes-that-could-serve.md)
+- [The search for members chose a disk that hangs](bugs/bug-new-the-search-for-members-chose-a-disk-that-hangs.md)
+- [The search for members stopped the coordinator of a large cluster](bugs/bug-new-the-search-for-members-stopped-a-large-coordinator.md)
+- [The simulation's last read can meet an eviction](bugs/bug-new-the-simulations-last-read-can-meet-an-eviction.md)
+- [The tables did not name their cluster](bugs/bug-new-the-tables-did-not-name-their-cluster.md)
+- [JDBC could not list user types, nor SQLAlchemy schemas](bugs/bug-new-two-drivers-could-not-list-types-or-schemas.md)
+- [Two dumps at once shared a folder](bugs/bug-new-two-dumps-shared-a-folder.md)
+- [Two transaction commands differed from PostgreSQL's](bugs/bug-new-two-transaction-commands-differ-from-postgresql.md)
+- [Rows of RETURNING that nobody read filled memory](bugs/bug-new-unread-returning-rows-filled-memory.md)
+- [`deltrie up` forgot its credentials](bugs/bug-new-up-forgot-its-credentials.md)
+- [Views are not always fresh at full size](bugs/bug-new-views-are-not-always-fresh-at-full-size.md)
+- [Views stay stale while failures come faster than they and their inputs catch up](bugs/bug-new-views-stay-stale-in-a-storm.md)
+- [Wide decimals were cut to integers](bugs/bug-new-wide-decimals-were-cut-to-integers.md)
+- [`width_bucket` compared quoted bounds as text](bugs/bug-new-width-bucket-compared-quoted-bounds-as-text.md)
+- [`width_bucket` refused arguments that were all quoted](bugs/bug-new-width-bucket-refused-all-quoted-arguments.md)
+- [`width_bucket` took bounds that make no buckets](bugs/bug-new-width-bucket-took-bounds-that-make-no-buckets.md)

@@ -1,11 +1,0 @@
-# A slow coordinator resigns though no other can be elected
-
-**Showed as:** Among three real nodes, each sync of the coordinator took 1 s, and the link between the other two was cut. No write was acknowledged in 90 s,
-now as at 1e53fc6. Writes went on within a second of mending both, and nothing was lost. It breaks P49 of [the promises](../audit/PROMISES.md).
-
-**Cause:** A coordinator whose syncs take over 750 ms resigns if the other voters are a majority. It does not ask whether they reach each other.
-Here they don't, so each election needs the slow node's vote. The logs show that none gave a coordinator. Why not was not traced.
-
-**Fix:** None yet, and none was tried. The coordinator could stay while the others can't reach each other, but an election for any other reason would meet the same trouble.
-
-**Test:** `tests/known_bugs/test_slow_bridge.py`, which is expected to fail. The coordinator's simulation goes on in this case, since its elections take no syncs.
