@@ -55,6 +55,22 @@ pub struct Catalog {
     plan: Arc<Plan>,
     /// In one transaction's preview: the tables that it has written, and the relations that are made from them.
     outdated: BTreeSet<RelationId>,
+    edition: Edition,
+}
+
+/// The rules by which a stored definition is read. When a default changes, older relations keep their meaning.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Edition {
+    /// That of entries that name none.
+    #[default]
+    First,
+    /// Has the safer defaults of `CHANGELOG.md`.
+    Second,
+}
+
+impl Edition {
+    /// That of new relations, and of one-off statements.
+    pub const CURRENT: Self = Self::Second;
 }
 
 /// All that is saved of a relation.
@@ -63,6 +79,8 @@ struct Definition {
     id: RelationId,
     name: String,
     sql: String,
+    #[serde(default)]
+    edition: Edition,
     accepted: Vec<Offer>,
     /// These two follow from `sql`, and are saved so that a relation can be dropped without being planned.
     kind: Kind,
@@ -92,6 +110,7 @@ impl Default for Catalog {
             users: BTreeMap::new(),
             plan: Arc::default(),
             outdated: BTreeSet::new(),
+            edition: Edition::CURRENT,
         }
     }
 }
@@ -125,6 +144,11 @@ pub enum Rights {
 }
 
 impl Catalog {
+    /// The rules that statements are bound by: the current ones, but while a stored definition is planned again.
+    pub fn edition(&self) -> Edition {
+        self.edition
+    }
+
     /// Every arrangement that a relation needs.
     pub fn plan(&self) -> Arc<Plan> {
         self.plan.clone()
@@ -200,6 +224,7 @@ impl Catalog {
         let weight = MAX_VIEW_WEIGHT - catalog.plan.weight_left().unwrap_or(MAX_VIEW_WEIGHT);
         let arrangements = catalog.plan.arrangements().count() - self.plan.arrangements().count();
         let mut definition = Definition {
+            edition: Edition::CURRENT,
             id,
             name,
             sql: relation.sql.clone(),

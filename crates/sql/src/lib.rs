@@ -30,7 +30,7 @@ pub mod visit;
 
 pub use bind::{Environment, OwnRules};
 pub use catalog::{
-    Altered, Applied, Catalog, Change, Created, Deferred, Kind, Layout, Relation, Rights, Staging, User,
+    Altered, Applied, Catalog, Change, Created, Deferred, Edition, Kind, Layout, Relation, Rights, Staging, User,
 };
 pub use check::spelled_out_bytes;
 pub use check::{MAX_ROW_BYTES, can_be_stored, require_whole_microseconds};

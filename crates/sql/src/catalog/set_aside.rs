@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use repr::RelationId;
 
-use super::{Catalog, Definition, Kind};
+use super::{Catalog, Definition, Edition, Kind};
 use crate::budget::Planning;
 use crate::{Error, Result, SqlState, under_way};
 
@@ -52,7 +52,9 @@ impl Catalog {
             return Ok(());
         }
         under_way::set(Some(*id));
+        self.edition = definition.edition;
         let planned = Planning::Replay.run(|| self.plan_relation(*id, name, sql, accepted));
+        self.edition = Edition::CURRENT;
         under_way::set(None);
         match planned {
             Ok((relation, _)) => _ = self.relations.insert(*id, Arc::new(relation)),
