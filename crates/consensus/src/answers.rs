@@ -22,7 +22,7 @@ pub(crate) struct VoterState {
     pub cold_since: Option<LoadId>,
     /// As it was configured. The most that any answer asks for applies, so one mistaken flag weakens nothing.
     pub bad_disks: usize,
-    /// Whether its log was found empty or damaged and is not yet refilled, unless it was started to found a cluster.
+    /// Whether its log was found empty or damaged and is not yet refilled, unless `deltrie init` has excused that.
     pub has_lost_log: bool,
 }
 

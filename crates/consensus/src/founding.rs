@@ -1,6 +1,6 @@
 //! When a node with an empty folder may found a cluster. No I/O and no clocks.
 //!
-//! Only the first seed in sorted order ever founds, so two nodes cannot do it at once. It needs `expect` nodes, and
+//! Only the first seed in sorted order ever founds, so several requests found one cluster. It needs `expect` nodes, and
 //! all the seeds, to say that their folders are empty, and it must have listened for a while without any sign of a
 //! cluster. Leaders, and members that know no leader, greet the seeds several times a second for just this reason: a
 //! cluster is not founded again even if it has outgrown `expect` and all its seeds come back empty.
@@ -27,11 +27,11 @@ pub enum Wait {
     Nodes(usize),
     #[error("the cluster that holds data to answer")]
     Cluster,
-    #[error("its cluster to answer; a new one is founded only by nodes that are started with --expect")]
-    NotAFounder,
+    #[error("its cluster to answer; a new one is founded only by `deltrie init`")]
+    Init,
     #[error(
-        "{0} to stop calling, whose cluster has other seeds, and this address among them. To join that cluster, start \
-         without --expect; to found another, take this address out of its --seeds"
+        "{0} to stop calling, whose cluster has other seeds, and this address among them. To join that cluster, give \
+         this node its --seeds; to found another, take this address out of its --seeds"
     )]
     OtherCluster(Address),
     #[error(

@@ -17,7 +17,7 @@ use tokio::time::Instant;
 
 use crate::{
     Error, Leader, Node, Standing,
-    folder::Charter,
+    folder::{Charter, LoadId},
     founding::{self, Applicant},
     log::Shared,
     seats::Seating,
@@ -38,7 +38,7 @@ const MEMORY: Duration = Duration::from_secs(5);
 const SEEDS_GREETED: usize = 5;
 /// Greetings a round, when all of a cluster's nodes are searching at once. Each sends at least one.
 const SEARCH_GREETINGS: usize = 200;
-/// Paces the greetings of a node that was not told how many nodes to expect.
+/// Paces the greetings of a node that has not heard of more nodes than this.
 const USUAL_NODES: usize = 32;
 const MAX_APPLICANTS: usize = 100_000;
 
@@ -50,7 +50,8 @@ pub(crate) struct Greeting {
     /// The first few of the sender's.
     seeds: Vec<Address>,
     has_empty_folder: bool,
-    may_found: bool,
+    /// How many nodes the cluster has, as far as the sender knows.
+    nodes: usize,
     confirmed: Option<Seating>,
     /// With the time since it last vouched for itself.
     leader: Option<(Leader, Duration)>,
@@ -71,7 +72,11 @@ pub(crate) struct Heard {
     leader: Option<(Leader, Instant)>,
     applicants: BTreeMap<Address, (Applicant, Instant)>,
     pub presence: Presence,
-    /// VoterSet that include this node, and are later than any that it knows to be confirmed.
+    /// A reading of the disk whose log does not count as lost: it is a new cluster's, or its loss has been accepted.
+    pub excused: Option<LoadId>,
+    /// How many nodes there are, by the latest news of a leader, or of the founder's applicants.
+    nodes: usize,
+    /// A seating that includes this node, and is later than any that it knows to be confirmed.
     invitation: Option<(ClusterId, Seating, Instant)>,
     sign_of_cluster: Option<Instant>,
     /// A caller from a cluster that this node, with its empty folder, was not meant to join.
@@ -100,6 +105,8 @@ impl Heard {
             leader: None,
             applicants: BTreeMap::new(),
             presence: Presence::new(),
+            excused: None,
+            nodes: 0,
             invitation: None,
             sign_of_cluster: None,
             stranger: None,
@@ -142,15 +149,24 @@ impl Heard {
         (at.elapsed() < 3 * fresh).then(|| (leader.clone(), at.elapsed()))
     }
 
-    /// The nodes to found a cluster with, or nothing if this node's folder is not empty.
+    /// Whether this node belongs, or has belonged, to a cluster that got further than its founding.
+    pub(crate) fn knows_of_cluster(&self) -> bool {
+        self.used || self.cluster.is_some()
+    }
+
+    /// The seed that would found a cluster, as far as this node knows.
+    pub(crate) fn founder(&self) -> Option<Address> {
+        self.applicants.values().map(|(applicant, _)| &applicant.first_seed).chain(self.seeds.first()).min().cloned()
+    }
+
+    /// The nodes to found a cluster with, if `expect` are asked for. It is nothing if this node's folder is not empty.
     pub(crate) fn founders(
         &mut self,
         me: &Node,
         expect: Option<usize>,
         since_other_build_called: Option<Duration>,
     ) -> Option<Result<Vec<Node>, founding::Wait>> {
-        let first_seed = self.seeds.first().filter(|_| !self.used && self.cluster.is_none())?.clone();
-        let Some(expect) = expect else { return Some(Err(founding::Wait::NotAFounder)) };
+        let first_seed = self.seeds.first().filter(|_| !self.knows_of_cluster())?.clone();
         if let Some((stranger, _)) = self.stranger.as_ref().filter(|(_, at)| at.elapsed() < MEMORY) {
             return Some(Err(founding::Wait::OtherCluster(stranger.clone())));
         }
@@ -158,10 +174,15 @@ impl Heard {
             return Some(Err(founding::Wait::OtherBuild));
         }
         self.applicants.retain(|_, (_, at)| at.elapsed() < MEMORY);
+        let Some(expect) = expect else { return Some(Err(founding::Wait::Init)) };
         let others = self.applicants.iter().map(|(address, (applicant, _))| (address.clone(), applicant.clone()));
         let myself = (me.address.clone(), Applicant { machine: me.machine.clone(), first_seed });
         let may_exist = self.started.elapsed() < LISTEN || self.sign_of_cluster.is_some_and(|at| at.elapsed() < MEMORY);
         Some(founding::founders(&me.address, &self.seeds, expect, &others.chain([myself]).collect(), may_exist))
+    }
+
+    fn nodes_to_pace_for(&self) -> usize {
+        self.nodes.clamp(USUAL_NODES, MAX_APPLICANTS)
     }
 
     fn first_seeds(&self) -> &[Address] {
@@ -185,27 +206,24 @@ impl Shared {
         joined.or(contents.last().and(contents.cluster))
     }
 
-    fn nodes_expected(&self) -> usize {
-        self.config.expect.unwrap_or(USUAL_NODES).max(1)
-    }
-
     /// How long news of the leader lasts. A new coordinator calls on its members, so they seldom need any.
     fn fresh(&self, heard: &Heard) -> Duration {
         let is_seated = heard.confirmed.as_ref().is_some_and(|seating| seating.seats.role(self.me()).is_some());
-        if is_seated { LEADER_FRESH } else { LEADER_FRESH * (self.nodes_expected() / QUESTIONS).max(1) as u32 }
+        if is_seated { LEADER_FRESH } else { LEADER_FRESH * (heard.nodes_to_pace_for() / QUESTIONS).max(1) as u32 }
     }
 
     pub(crate) fn greeting(&self) -> Greeting {
         let cluster = self.cluster();
         let logged = self.contents.lock().seating();
         let report = self.report();
+        let nodes_led = Some(self.nodes.lock().1.len()).filter(|nodes| *nodes > 0);
         let heard = self.heard.lock();
         Greeting {
             from: self.config.me.clone(),
             cluster,
             seeds: heard.first_seeds().to_vec(),
             has_empty_folder: cluster.is_none() && !heard.used,
-            may_found: self.config.expect.is_some(),
+            nodes: nodes_led.unwrap_or(heard.nodes),
             confirmed: heard.confirmed.clone(),
             leader: heard.leader(self.fresh(&heard)),
             logged,
@@ -221,9 +239,10 @@ impl Shared {
         heard.applicants.remove(from);
         let Some(cluster) = greeting.cluster else {
             match greeting.seeds.first().filter(|_| greeting.has_empty_folder).cloned() {
-                Some(first_seed) if greeting.may_found && mine.is_none() && heard.applicants.len() < MAX_APPLICANTS => {
+                Some(first_seed) if mine.is_none() && heard.applicants.len() < MAX_APPLICANTS => {
                     let applicant = Applicant { machine: greeting.from.machine.clone(), first_seed };
                     heard.applicants.insert(from.clone(), (applicant, now));
+                    heard.nodes = heard.nodes.max(greeting.nodes).max(heard.applicants.len());
                 }
                 Some(_) => {}
                 None => heard.sign_of_cluster = Some(now),
@@ -234,9 +253,9 @@ impl Shared {
             return;
         }
         // A cluster greets its seeds even once they are drained, when their addresses may have gone to a new cluster.
-        let is_founding = mine.is_none() && !heard.used && self.config.expect.is_some();
+        let is_new = mine.is_none() && !heard.used;
         let has_seat = greeting.logged.iter().chain(&greeting.confirmed).any(|it| it.seats.role(self.me()).is_some());
-        if is_founding && !has_seat && !heard.seeds.contains(from) && heard.first_seeds() != greeting.seeds {
+        if is_new && !has_seat && !heard.seeds.contains(from) && heard.first_seeds() != greeting.seeds {
             heard.stranger = Some((from.clone(), now));
             return;
         }
@@ -254,6 +273,9 @@ impl Shared {
             heard.presence.note(from, greeting.report.clone());
         }
         if let Some((leader, age)) = &greeting.leader {
+            if heard.leader.as_ref().is_none_or(|(_, since)| *age < since.elapsed()) {
+                heard.nodes = greeting.nodes;
+            }
             heard.note_leader(leader.clone(), *age);
         }
         drop(heard);
@@ -337,7 +359,7 @@ impl Shared {
             Some(age) if age < fresh => BTreeSet::new(),
             Some(age) if age < 2 * fresh => in_turn(seated.iter().collect(), 1),
             _ => {
-                let count = (SEARCH_GREETINGS / self.nodes_expected()).clamp(1, 2 * SEEDS_GREETED);
+                let count = (SEARCH_GREETINGS / heard.nodes_to_pace_for()).clamp(1, 2 * SEEDS_GREETED);
                 let mut targets = in_turn(seated.iter().chain(&heard.seeds).collect(), count);
                 targets.extend(heard.seeds.first().filter(|_| heard.cluster.is_none()).cloned());
                 targets.extend(seated.iter().filter(|_| is_seated).cloned());

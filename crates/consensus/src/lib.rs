@@ -8,7 +8,7 @@
 //! shown nothing less. If more disks go bad than was allowed for, a node that is told to discard a confirmed entry
 //! stops with [`Error::Fork`].
 //!
-//! [`quorum`], [`seats`] and [`founding`] decide, without I/O. `gossip`, `voter`, `wire` and `leader` act on them.
+//! [`quorum`], [`seats`] and [`founding`] decide, without I/O. `gossip`, `init`, `voter`, `wire` and `leader` act on them.
 //! `succession` chooses when to replace a leader.
 
 mod answers;
@@ -17,6 +17,7 @@ mod folder;
 pub mod founding;
 mod frames;
 mod gossip;
+mod init;
 pub mod lateness;
 mod leader;
 mod log;
@@ -34,6 +35,7 @@ use std::{path::PathBuf, time::Duration};
 
 use exchange::Address;
 pub use exchange::ClusterId;
+pub use init::{Init, InitStage};
 pub use log::Log;
 pub use raft::{Ballot, Position, Vote};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -53,9 +55,6 @@ pub struct Config {
     pub dir: PathBuf,
     pub me: Node,
     pub seeds: Vec<Address>,
-    /// How many nodes with empty folders, this one included, it takes to found a cluster. Without it, this node takes
-    /// part in no founding, and the cluster waits if most of its voters have lost their logs.
-    pub expect: Option<usize>,
     /// How many machines' disks may be old, empty or damaged at once.
     pub bad_disks: usize,
     /// Whether a log that is read back undamaged is taken to be complete, so that this node starts warm.
@@ -105,6 +104,8 @@ pub struct Status {
     pub seats: seats::VoterSet,
     /// Whether this node is a voter that does not yet count towards a warm majority.
     pub is_cold_voter: bool,
+    /// How many nodes the cluster was to be founded with, if this process had a part in that, and otherwise zero.
+    pub founders: usize,
     /// What keeps a cluster from being founded or a leader from being elected, in words for an operator.
     pub waiting_for: Option<String>,
     /// While no leader is known: why some node that might know one can't be spoken to.
@@ -119,9 +120,9 @@ pub enum Error {
     #[error("this node no longer leads the cluster; ask the new leader")]
     TermEnded,
     #[error(
-        "{dir} belongs to another cluster than the seed {seed} does. If the seeds came back empty and founded a new one, \
-         this folder has the old cluster's data: keep it, stop the seeds, set their folders aside, and start all \
-         without --expect. Otherwise check --dir and --seeds"
+        "{dir} belongs to another cluster than the seed {seed} does. If the seeds came back empty and a new one was \
+         founded, this folder has the old cluster's data: keep it, stop the seeds, set their folders aside, and start all \
+         again, with no `deltrie init`. Otherwise check --dir and --seeds"
     )]
     OtherCluster { dir: PathBuf, seed: Address },
     #[error("{dir} belongs to {owner}, a node of this or another cluster; use that address, or an empty folder")]

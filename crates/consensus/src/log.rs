@@ -21,6 +21,7 @@ use crate::{
     disk,
     folder::{Charter, Contents, Folder},
     gossip::{self, GREET, Heard},
+    init::{self, INIT, Init, InitStage},
     leader::Office,
     raft::{self, Command, Position, Vote},
     replica::{self, State},
@@ -41,6 +42,8 @@ pub(crate) struct Shared {
     pub heard: Mutex<Heard>,
     /// Starts a round of greetings at once.
     pub news: Notify,
+    /// Tells a node that is standing by just now how many nodes to found a cluster with.
+    pub asked_to_found: watch::Sender<usize>,
     /// Empty on a node that has never had a seat.
     pub contents: Arc<Mutex<Contents>>,
     pub voter: Mutex<Option<Arc<Voter>>>,
@@ -99,11 +102,12 @@ impl Shared {
     }
 
     pub(crate) fn voter_state(&self) -> VoterState {
+        let excused = self.heard.lock().excused;
         let contents = self.contents.lock();
         VoterState {
             cold_since: (!contents.is_warm).then_some(contents.load),
             bad_disks: self.config.bad_disks,
-            has_lost_log: !contents.was_filled && self.config.expect.is_none(),
+            has_lost_log: !contents.was_filled && excused != Some(contents.load),
         }
     }
 
@@ -183,7 +187,7 @@ fn read_folder(config: &Config) -> Result<(Folder, Option<Charter>, Contents, He
 }
 
 impl<M: Machine> Log<M> {
-    /// Reads the folder and returns at once. Founding, joining and recovery go on in the background.
+    /// Reads the folder and returns at once. Joining and recovery go on in the background.
     pub async fn start(config: Config, network: Network) -> Result<Self, Error> {
         let reading = config.clone();
         let read = host::spawn_blocking(move || read_folder(&reading)).await;
@@ -197,6 +201,7 @@ impl<M: Machine> Log<M> {
             status: watch::Sender::default(),
             heard: Mutex::new(heard),
             news: Notify::new(),
+            asked_to_found: watch::Sender::default(),
             contents: Arc::new(Mutex::new(contents)),
             voter: Mutex::default(),
             leader_watch: Mutex::new(LeaderWatch::new()),
@@ -220,6 +225,11 @@ impl<M: Machine> Log<M> {
     pub fn last_known(&self) -> Result<M, Error> {
         let state = replica::confirmed_state(&self.shared.contents.lock());
         state.map_err(|error| Error::Folder { path: self.shared.config.dir.clone(), problem: error.to_string() })
+    }
+
+    /// Takes a founding, or the acceptance of a loss, one step further. Repeat it until there is a leader.
+    pub async fn init(&self, request: Init) -> InitStage {
+        self.shared.clone().init(request, init::MAX_HOPS).await
     }
 
     /// Waits until the node belongs to a cluster.
@@ -350,6 +360,8 @@ fn serve(shared: &Arc<Shared>) {
         greeted.hear(&greeting);
         std::future::ready(greeted.greeting())
     });
+    let asked = shared.clone();
+    shared.network.serve(INIT, move |_, (request, hops)| asked.clone().init(request, hops));
     let asked = shared.clone();
     shared.network.serve(RAFT, move |_, (cluster, request)| {
         let voter = asked.voter.lock().clone().filter(|voter| voter.cluster == cluster);

@@ -10,7 +10,7 @@ use openraft::async_runtime::WatchReceiver;
 use parking_lot::RwLock;
 use tokio::{
     sync::{Notify, watch},
-    time::sleep,
+    time::{sleep, timeout},
 };
 
 use crate::{
@@ -88,21 +88,24 @@ impl Shared {
     }
 }
 
+/// Waits a moment, and founds a cluster if that is asked for meanwhile and is allowed.
 async fn stand_by(shared: &Shared) {
-    let since_other_build_called = shared.network.since_other_build_called();
-    let founders = shared.heard.lock().founders(&shared.config.me, shared.config.expect, since_other_build_called);
-    match founders {
-        Some(Ok(nodes)) => {
-            tracing::info!(nodes = nodes.len(), "founding a cluster");
-            let seats = VoterSet::founding(shared.me(), nodes);
-            *shared.contents.lock() = Contents::founding(shared.me(), &seats).unwrap_or_default();
-            shared.news.notify_one();
-        }
-        waiting => {
-            let for_founders = waiting.and_then(Result::err).map(|wait| wait.to_string());
-            shared.wait_for(for_founders.or_else(|| shared.why_leaderless()));
-            sleep(POLL).await;
-        }
+    let founders = |expect| {
+        let since_other_build_called = shared.network.since_other_build_called();
+        shared.heard.lock().founders(&shared.config.me, expect, since_other_build_called)
+    };
+    let for_founders = founders(None).and_then(Result::err).map(|wait| wait.to_string());
+    shared.wait_for(for_founders.or_else(|| shared.why_leaderless()));
+    let mut asked = shared.asked_to_found.subscribe();
+    if timeout(POLL, asked.changed()).await.is_err() {
+        return;
+    }
+    let expect = *asked.borrow();
+    if let Some(Ok(nodes)) = founders(Some(expect)) {
+        tracing::info!(nodes = nodes.len(), "founding a cluster");
+        let seats = VoterSet::founding(shared.me(), nodes);
+        *shared.contents.lock() = Contents::founding(shared.me(), &seats).unwrap_or_default();
+        shared.news.notify_one();
     }
 }
 

@@ -1,4 +1,4 @@
-//! Why there is no leader, in words for an operator. Nothing else depends on it.
+//! Why there is no leader, in words for an operator. A loss of disks can be accepted only while it is the reason.
 //!
 //! Voters that know no leader greet each other several times a second, so each can tell who is missing from a quorum.
 //! Other nodes repeat what a voter tells them.
@@ -23,6 +23,7 @@ enum Wait {
     Voters(Vec<Address>),
     Log,
     LostLogs(Vec<Address>),
+    Founding,
 }
 
 impl fmt::Display for Wait {
@@ -33,13 +34,14 @@ impl fmt::Display for Wait {
                 [one] => write!(f, "the voter {one}: start it {ADVICE}"),
                 several => write!(f, "the voters {}: start each {ADVICE}", several.join(", ")),
             },
+            Self::Founding => write!(f, "`deltrie init` to finish founding the cluster"),
             Self::Log => {
                 write!(f, "a node that holds the cluster's log: those that answer have empty, damaged or old disks")
             }
             Self::LostLogs(voters) => write!(
                 f,
                 "the disks of {}, which came back empty or damaged and may have been the only ones with the last \
-                 writes. If they are gone for good, restart those nodes once with --expect to go on without such writes",
+                 writes. If they are gone for good, run `deltrie init` with --accept-loss to go on without such writes",
                 Vec::from_iter(voters.iter().map(Address::to_string)).join(", ")
             ),
         }
@@ -72,6 +74,10 @@ impl Presence {
         self.forget_absent();
     }
 
+    pub(crate) fn lacks_disks(&self) -> bool {
+        matches!(self.wait, Some(Wait::LostLogs(_)))
+    }
+
     fn forget_absent(&mut self) {
         self.reports.retain(|_, (_, at)| at.elapsed() < ABSENT_AFTER);
     }
@@ -98,6 +104,7 @@ impl Shared {
         let logged = self.contents.lock().seating();
         let mut heard = self.heard.lock();
         let seats = logged.filter(|logged| heard.is_later_than_charter(logged)).or(heard.confirmed.clone())?.seats;
+        let is_founding = !heard.knows_of_cluster();
         let presence = &mut heard.presence;
         presence.note(self.me(), own);
         if seats.voters().all(|voter| voter != self.me()) {
@@ -110,6 +117,7 @@ impl Shared {
         let lost = seats.voters().filter(|voter| report(voter).is_some_and(|report| report.state.has_lost_log));
         presence.wait = match (has_quorum && has_log, absent.is_empty()) {
             (true, _) => None,
+            (false, true) if is_founding => Some(Wait::Founding),
             (false, true) if has_log => Some(Wait::LostLogs(lost.cloned().collect())),
             (false, true) => Some(Wait::Log),
             (false, false) => Some(Wait::Voters(absent)),

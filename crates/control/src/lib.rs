@@ -35,6 +35,7 @@ mod topology;
 mod transfers;
 mod tree;
 
+pub use consensus::{Init, InitStage};
 pub use catalog::{Catalog, CatalogEntry, Edit, EditedEntries};
 pub use checkpoint::{CheckpointVote, Checkpoints};
 pub use clock::OVERDUE_TICK;

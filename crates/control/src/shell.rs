@@ -261,6 +261,7 @@ impl Shell {
         let (proposals, mut proposed) = mpsc::channel(MAX_PROPOSALS);
         let predecessor_silence = self.log.status().borrow().predecessor_silence;
         let turns = self.turns.lock().clone();
+        let settings = Settings { expect: self.log.status().borrow().founders, ..settings };
         let coordinator = Coordinator::new(settings, ledger.clone(), turns, predecessor_silence);
         self.state.lock().lead = Some(Lead { term, coordinator, proposals });
         self.tell_coordinator(term, coordinator::Event::Voters(self.voters()));

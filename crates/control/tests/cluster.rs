@@ -59,13 +59,19 @@ impl Node {
             workers: 2,
             capacity_bytes: 1 << 30,
             seeds: seeds.to_vec(),
-            expect: Some(seeds.len()),
             disk_never_goes_back: false,
             copies: None,
             witnessed: Witnessed::default(),
             cluster: None,
         };
         let (control, directives) = Control::start(config, network.clone()).await.unwrap();
+        let asked = control.clone();
+        let request = control::Init { expect: seeds.len(), accept_loss: false };
+        tokio::spawn(async move {
+            while asked.init(request).await != control::InitStage::Exists {
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
+        });
         let (sender, seen) = watch::channel(Seen::default());
         tokio::spawn(follow(control.clone(), address, directives, sender));
         Self { control, network, seen }

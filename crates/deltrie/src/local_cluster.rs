@@ -10,11 +10,13 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use gateway::Credentials;
+use node::{Init, InitStage};
 use tokio::process::{Child, ChildStdin, Command};
 
 use crate::cores::Cores;
 use crate::size::Size;
-use crate::{process, remote};
+use crate::output::remark;
+use crate::{init, process, remote};
 
 pub const USUAL_PORT: u16 = 7400;
 const PORTS_PER_NODE: usize = 4;
@@ -91,9 +93,12 @@ impl LocalCluster {
         Ok(Self { nodes: nodes.collect::<anyhow::Result<_>>()? })
     }
 
+    /// Founds the cluster if the folders are empty. It accepts no loss of disks.
     pub async fn wait_until_ready(&mut self, layout: &Layout) -> anyhow::Result<()> {
         let login = remote::administrator(layout.credentials.as_ref())?;
         let deadline = Instant::now() + TIME_LIMIT;
+        let request = Init { expect: layout.nodes, accept_loss: false };
+        let mut wait = init::Wait::default();
         let mut ready = 0;
         while let Some(node) = self.nodes.get(ready) {
             if remote::is_ready(&node.address, login.as_ref()).await {
@@ -101,6 +106,12 @@ impl LocalCluster {
                 continue;
             }
             ensure!(Instant::now() < deadline, "node {} is still not ready; see {}", node.address, node.log.display());
+            if let Ok(answer) = init::ask(&node.address, login.as_ref(), request).await
+                && let Some(reason) = wait.has_lasted(answer.why_not_ready())
+                && answer.stage == InitStage::LacksDisks
+            {
+                remark!("Node {} is not ready: {reason}", node.address);
+            }
             for node in &mut self.nodes {
                 if let Some(exit) = node.child.try_wait()? {
                     bail!(node.obituary(exit));
@@ -152,11 +163,11 @@ impl LocalNode {
         };
         command.arg("node").arg("--dir").arg(&dir);
         command.args(["--host", &Ipv4Addr::LOCALHOST.to_string(), "--port", &port(index).to_string()]);
-        command.args(["--seeds", &seeds.join(","), "--expect", &layout.nodes.to_string()]);
+        command.args(["--seeds", &seeds.join(",")]);
         command.args(["--machine", &machine, "--workers", &layout.workers.to_string()]);
         command.args(layout.copies.map(|copies| format!("--copies={copies}")));
         command.args(layout.memory.map(|memory| format!("--memory={}", memory.bytes)));
-        command.env_remove("DELTRIE_CREDENTIALS");
+        command.env_remove("DELTRIE_CREDENTIALS").env_remove("DELTRIE_EXPECT");
         command.envs(layout.credentials.iter().map(|dir| ("DELTRIE_CREDENTIALS", dir)));
         command.env(process::SUPERVISED, "1").stdin(Stdio::piped()).stdout(output.try_clone()?).stderr(output);
         let mut child = command.kill_on_drop(true).spawn().context("cannot start a node")?;

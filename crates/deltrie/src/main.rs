@@ -9,6 +9,7 @@ mod credentials;
 mod demo;
 mod drain;
 mod files;
+mod init;
 mod local_cluster;
 mod output;
 mod process;
@@ -44,6 +45,8 @@ enum Command {
     Up(up::Arguments),
     /// Run one node of a cluster
     Node(serve::Arguments),
+    /// Found a cluster, once its nodes are running
+    Init(init::Arguments),
     /// Show a cluster's state
     Status(status::Arguments),
     /// Move everything off a node, so that it can be stopped
@@ -64,6 +67,7 @@ impl Command {
             Self::Demo(arguments) => demo::run(arguments).await,
             Self::Up(arguments) => up::run(arguments).await,
             Self::Node(arguments) => serve::run(arguments).await,
+            Self::Init(arguments) => init::run(arguments).await,
             Self::Status(arguments) => status::run(arguments).await,
             Self::Drain(arguments) => drain::run(arguments).await,
             Self::Load(arguments) => files::load::run(arguments).await,

@@ -28,10 +28,9 @@ pub struct Arguments {
     /// Nodes through which to find the cluster; the same on every node
     #[arg(long, env = "DELTRIE_SEEDS", value_name = "H:P,...", value_delimiter = ',', required = true)]
     seeds: Vec<Address>,
-    /// For a cluster's first start only: found it, once this many nodes and all the seeds are there with this flag.
-    /// It also lets a cluster go on after most of its voters have lost their disks
-    #[arg(long, env = "DELTRIE_EXPECT", value_parser = clap::value_parser!(u16).range(1..))]
-    expect: Option<u16>,
+    /// Known only so that its refusal can name `deltrie init`
+    #[arg(long, env = "DELTRIE_EXPECT", hide = true)]
+    expect: Option<Option<String>>,
     /// Trust this disk after a restart, so that a majority of such nodes go on without the rest. Restoring it from a
     /// snapshot or a backup can then lose acknowledged writes
     #[arg(long, env = "DELTRIE_DISK_NEVER_GOES_BACK", value_parser = clap::builder::BoolishValueParser::new())]
@@ -79,6 +78,11 @@ impl Arguments {
 }
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
+    ensure!(
+        arguments.expect.is_none(),
+        "a node takes no --expect or DELTRIE_EXPECT. Start it without, and found a new cluster with \
+         `deltrie init --at H:P --expect N`"
+    );
     let stop = process::told_to_stop()?;
     start_log(arguments.log_json);
     process::abort_on_panic();
@@ -125,7 +129,6 @@ fn node_config(arguments: &Arguments, credentials: Option<&Credentials>) -> node
         dir: arguments.dir.clone(),
         address: Address::new(&arguments.host, arguments.port),
         seeds: arguments.seeds.clone(),
-        expect: arguments.expect.map(usize::from),
         disk_never_goes_back: arguments.disk_never_goes_back,
         machine: arguments.machine.clone().or_else(host_of_container).unwrap_or_else(host_name),
         workers: arguments.workers.map_or_else(process::cores, usize::from),

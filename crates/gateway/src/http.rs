@@ -55,7 +55,7 @@ pub async fn serve(
     local_host: Option<String>,
 ) -> io::Result<()> {
     let admitting = |purpose| middleware::from_fn_with_state((frontend.clone(), purpose), admit);
-    let acting = Router::new().route("/sql", post(run_sql)).route("/drain", post(drain));
+    let acting = Router::new().route("/sql", post(run_sql)).route("/drain", post(drain)).route("/init", post(init));
     let watching = console::routes().route("/status", get(status)).route("/metrics", get(metrics));
     let router = (acting.route_layer(admitting(Purpose::Data)))
         .merge(watching.route_layer(admitting(Purpose::Watching)))
@@ -160,6 +160,19 @@ async fn drain(
     };
     let answer = |()| Json(json!({ "draining": node, "generation": frontend.node.outline().generation }));
     decided.await.map(answer).map_or_else(refusal, IntoResponse::into_response)
+}
+
+async fn init(
+    State(frontend): State<Arc<Frontend>>,
+    Extension(caller): Extension<Caller>,
+    Json(request): Json<node::Init>,
+) -> Response {
+    if let Err(error) = frontend.access.require(&caller, Rights::Administer) {
+        return refusal(error);
+    }
+    let stage = frontend.node.init(request).await;
+    let status = frontend.node.outline();
+    Json(json!({ "stage": stage, "ready": status.ready, "waiting": status.waiting })).into_response()
 }
 
 async fn status(State(frontend): State<Arc<Frontend>>) -> Json<node::Status> {

@@ -31,6 +31,7 @@ use futures::stream::BoxStream;
 use sql::{Altered, Catalog, Relation, Result};
 
 pub use crate::core::in_place;
+pub use control::{Init, InitStage};
 pub use dataflow::panic_is_contained;
 pub use deadline::{next_request, request, streamed_request};
 pub use errors::{NEEDS_LOCK, OUT_OF_RANGE, OUT_OF_SEQUENCE, SUPERSEDED, UNAVAILABLE};
@@ -58,8 +59,6 @@ pub struct Config {
     /// The node's name, H:P.
     pub address: Address,
     pub seeds: Vec<Address>,
-    /// How many nodes a new cluster waits for. Without it, this node never founds one.
-    pub expect: Option<usize>,
     /// Whether this node's disk is trusted after a restart, unless it is found empty or damaged.
     pub disk_never_goes_back: bool,
     /// The failure domain.
@@ -269,6 +268,11 @@ impl Node {
     /// Follows a scan. Times with no changes are given too, several a second.
     pub async fn subscribe(&self, request: Subscribe) -> Result<BoxStream<'static, Result<Change>>> {
         self.0.serving.subscribe(request).await
+    }
+
+    /// Takes a founding, or the acceptance of a loss, one step further. Repeat it until the node is ready.
+    pub async fn init(&self, request: Init) -> InitStage {
+        self.0.core.control.init(request).await
     }
 
     /// Starts moving the shards off a node, so that it can leave. The others must have room, unless it `is_forced`.

@@ -113,7 +113,6 @@ fn control_config(config: &Config, memory: &Memory, folder: &Folder, store: &Sto
         workers: config.workers.max(1) as u32,
         capacity_bytes: memory.capacity_bytes(),
         seeds: config.seeds.clone(),
-        expect: config.expect,
         disk_never_goes_back: config.disk_never_goes_back,
         copies: config.copies,
         witnessed: Witnessed { generation, time },

@@ -9,7 +9,7 @@ use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use node::{Address, Node};
+use node::{Address, Init, Node};
 use tokio::runtime::Runtime;
 use tokio::task::JoinHandle;
 
@@ -22,6 +22,7 @@ pub const MEMORY_BYTES: u64 = 16 << 30;
 
 /// A process that has given up on its disk is started again after this long, as by a service manager.
 const RESTART_DELAY: Duration = Duration::from_secs(1);
+const INIT_POLL: Duration = Duration::from_millis(250);
 
 /// The cluster to simulate.
 #[derive(Clone, Copy, Debug)]
@@ -61,6 +62,14 @@ pub fn address_of(node: NodeId) -> Address {
 
 pub fn folder_of(node: NodeId) -> PathBuf {
     context::name_of(node).into()
+}
+
+/// An operator who runs `deltrie init` after every start. Within the fault budget, even that must lose nothing.
+async fn init(node: Node, request: Init) {
+    while !node.is_ready() {
+        node.init(request).await;
+        tokio::time::sleep(INIT_POLL).await;
+    }
 }
 
 impl World {
@@ -143,7 +152,6 @@ impl World {
             dir: folder_of(id),
             address: address_of(id),
             seeds: (0..self.shape.nodes).map(address_of).collect(),
-            expect: Some(self.shape.nodes),
             disk_never_goes_back: false,
             machine: format!("m{}", self.machine_of(id).start),
             workers: self.shape.workers,
@@ -157,9 +165,13 @@ impl World {
             tokio::runtime::Builder::new_current_thread().enable_all().build().expect("a runtime can be made");
         let node = Arc::<OnceLock<Node>>::default();
         let started = node.clone();
+        let request = Init { expect: self.shape.nodes, accept_loss: true };
         runtime.spawn(async move {
             let failure = match Node::start(config).await {
-                Ok(node) => started.get_or_init(|| node).failed().await,
+                Ok(node) => {
+ tokio::spawn(init(node.clone(), request));
+ started.get_or_init(|| node).failed().await
+}
                 Err(failure) => failure,
             };
             context::of(id, |it| {

@@ -1,6 +1,6 @@
 use std::thread::sleep;
 
-use consensus::Error;
+use consensus::{Error, Init, InitStage};
 
 use crate::harness::{A_WHILE, Cluster};
 
@@ -19,9 +19,27 @@ fn a_cluster_forms_only_once_the_expected_nodes_have_joined() {
     let mut cluster = Cluster::new("abcd");
     cluster.start(0..3);
     cluster.assert_nobody_leads_for_a_while();
-    assert_eq!(cluster.status(0).waiting_for.unwrap(), "1 more nodes to join");
+    let stage = cluster.block_on(2, cluster.log(2).init(Init { expect: 4, accept_loss: false }));
+    assert_eq!(stage, Some(InitStage::Unfounded("1 more nodes to join".into())));
     cluster.start([3]);
     cluster.write(1);
+}
+
+#[test]
+fn a_request_founds_nothing_once_it_has_ended_and_may_be_made_at_a_node_that_gets_no_vote() {
+    let mut cluster = Cluster::new("abca");
+    cluster.may_found = false;
+    cluster.start(0..3);
+    let request = cluster.init(0, true);
+    sleep(A_WHILE / 2);
+    request.abort();
+    cluster.block_on(0, request);
+    cluster.start([3]);
+    cluster.assert_nobody_leads_for_a_while();
+    assert!(!cluster.dir(0).join("log").exists());
+    cluster.init(3, false);
+    cluster.settle();
+    assert_eq!(cluster.voters(), [0, 1, 2]);
 }
 
 #[test]

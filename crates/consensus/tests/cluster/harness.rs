@@ -9,7 +9,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use consensus::{Config, Error, Log, Machine, Node, Standing, Status, Term, seats::Role};
+use consensus::{Config, Error, Init, Log, Machine, Node, Standing, Status, Term, seats::Role};
 use exchange::{Address, Network, NetworkConfig};
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Runtime;
@@ -32,6 +32,14 @@ impl Machine for Numbers {
     }
 }
 
+/// As `deltrie init` does, but without end.
+pub async fn keep_asking<M: Machine>(log: Log<M>, request: Init) {
+    loop {
+        log.init(request).await;
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+}
+
 struct Process {
     log: Log<Numbers>,
     network: Network,
@@ -46,6 +54,7 @@ pub struct Cluster {
     pub nodes: Vec<Node>,
     pub seeds: usize,
     pub expect: usize,
+    /// Whether nodes that start are asked, for as long as they run, to found a cluster and to accept any loss.
     pub may_found: bool,
     pub bad_disks: usize,
     pub disks_never_go_back: bool,
@@ -115,13 +124,15 @@ impl Cluster {
             dir: self.dir(node),
             me: self.nodes[node].clone(),
             seeds: self.nodes[..self.seeds].iter().map(|seed| seed.address.clone()).collect(),
-            expect: self.may_found.then_some(self.expect),
             bad_disks: self.bad_disks,
             disk_never_goes_back: self.disks_never_go_back,
             cluster: None,
         };
         let network = runtime.block_on(Network::bind(NetworkConfig::new(config.me.address.clone()))).unwrap();
         let log = runtime.block_on(Log::start(config, network.clone()))?;
+        if self.may_found {
+            runtime.spawn(keep_asking(log.clone(), Init { expect: self.expect, accept_loss: true }));
+        }
         self.processes.insert(node, Process { log, network, runtime });
         Ok(())
     }
@@ -315,14 +326,19 @@ impl Cluster {
     pub fn assert_waits_for_lost_disks(&mut self, lost: [usize; 2]) {
         let names_them = |node| {
             let said = self.status(node).waiting_for.unwrap_or_default();
-            said.contains("--expect") && lost.iter().all(|it| said.contains(&self.nodes[*it].address.to_string()))
+            said.contains("--accept-loss") && lost.iter().all(|it| said.contains(&self.nodes[*it].address.to_string()))
         };
         self.until("word of the lost disks", || self.all().all(names_them).then_some(()));
+        self.init(lost[0], false);
         self.assert_nobody_leads_for_a_while();
-        self.kill(lost);
-        self.may_found = true;
-        self.start(lost);
+        self.init(self.all().find(|node| !lost.contains(node)).unwrap(), true);
         self.write(1);
+    }
+
+    /// Asks one node until it is killed, or the result is aborted.
+    pub fn init(&self, node: usize, accept_loss: bool) -> tokio::task::JoinHandle<()> {
+        let request = Init { expect: self.expect, accept_loss };
+        self.processes[&node].runtime.spawn(keep_asking(self.log(node).clone(), request))
     }
 
     pub fn assert_nobody_leads_for_a_while(&self) {

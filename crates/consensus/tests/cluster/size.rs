@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use consensus::{Config, Log, Machine, Node};
+use consensus::{Config, Init, Log, Machine, Node};
 use exchange::{Network, NetworkConfig};
 use serde::{Deserialize, Serialize};
 
@@ -25,12 +25,12 @@ async fn a_few_large_commands_do_not_pile_up_in_the_log() {
         dir: dir.path().into(),
         me: Node { address: network.address().clone(), machine: "a".into() },
         seeds: Vec::new(),
-        expect: Some(1),
         bad_disks: 0,
         disk_never_goes_back: false,
         cluster: None,
     };
     let log = Log::<TotalBytes>::start(config, network).await.unwrap();
+    tokio::spawn(crate::harness::keep_asking(log.clone(), Init { expect: 1, accept_loss: false }));
     let term = log.status().wait_for(|status| status.leading.is_some()).await.unwrap().leading.unwrap();
     for _ in 0..100 {
         log.propose(term, &"x".repeat(1 << 20)).await.unwrap();

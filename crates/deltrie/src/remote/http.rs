@@ -3,7 +3,7 @@
 use std::io::{self, ErrorKind};
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Result, anyhow, bail, ensure};
 use client::Login;
 use gateway::{HTTP_PORT_OFFSET, NODE_NAME};
 use serde_json::Value;
@@ -33,12 +33,13 @@ pub async fn is_ready(address: &str, login: Option<&Login>) -> bool {
 }
 
 async fn text(address: &str, login: Option<&Login>, path: &str, body: Option<&Value>) -> Result<String> {
-    let target = http_port_of(address).with_context(|| format!("\"{address}\" is not a node's name. {NAMING}"))?;
+    let target = http_port_of(address).ok_or_else(|| Refused(format!("\"{address}\" is not a node's name. {NAMING}")))?;
     let response = timeout(TIME_LIMIT, send(address, &target, login, request(&target, login, path, body))).await;
     let response = response.map_err(|_| anyhow!("node {address} did not answer in {TIME_LIMIT:?}; ask another"))??;
     if response.starts_with(TLS_ALERT) {
-        bail!("node {address} speaks TLS; give --credentials");
+        bail!(Refused(format!("node {address} speaks TLS; give --credentials")));
     }
+    ensure!(!response.is_empty(), "{address} hung up, so it has just stopped, or is not a Deltrie node. {NAMING}");
     let response = String::from_utf8_lossy(&response);
     let (head, body) = response.split_once("\r\n\r\n").ok_or_else(|| stranger(address))?;
     let why = || format!("node {address} refused: {}", body.trim());
@@ -56,7 +57,7 @@ fn http_port_of(address: &str) -> Option<String> {
 }
 
 fn stranger(address: &str) -> anyhow::Error {
-    anyhow!("{address} is not a Deltrie node. {NAMING}")
+    Refused(format!("{address} is not a Deltrie node. {NAMING}")).into()
 }
 
 /// HTTP/1.0, so that the answer is not chunked and ends with the connection.
@@ -78,11 +79,17 @@ async fn send(address: &str, target: &str, login: Option<&Login>, request: Strin
     let response = match login {
         None => exchange(socket, request).await,
         Some(login) => {
-            let advice = || format!("{address} is not a node that was started with these --credentials");
-            exchange(login.secure(socket, NODE_NAME).await.with_context(advice)?, request).await
+            let secured = login.secure(socket, NODE_NAME).await;
+            exchange(secured.map_err(|error| failed_handshake(address, error))?, request).await
         }
     };
     response.map_err(|error| anyhow!("{address} hung up ({error}), so it has just stopped, or is no node. {NAMING}"))
+}
+
+/// Only what TLS itself objects to is final. The connection may also have broken because the node stopped.
+fn failed_handshake(address: &str, error: io::Error) -> anyhow::Error {
+    let why = format!("{address} is not a node that was started with these --credentials: {error}");
+    if error.kind() == ErrorKind::InvalidData { Refused(why).into() } else { anyhow!(why) }
 }
 
 async fn exchange(mut stream: impl AsyncRead + AsyncWrite + Unpin, request: String) -> io::Result<Vec<u8>> {
