@@ -3,7 +3,7 @@
 //! The first byte picks a schema. The rest is a chunk, whose checksum is put right before it is decoded.
 #![no_main]
 
-#[path = "../../crates/trace/tests/model/exercise.rs"]
+#[path = "../../../crates/trace/tests/model/exercise.rs"]
 mod exercise;
 
 use std::sync::LazyLock;
