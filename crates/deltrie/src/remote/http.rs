@@ -1,15 +1,21 @@
 //! One request to a node's HTTP port. A failure says which of the address, the node and the credentials to look at.
 
-use std::io::{self, ErrorKind};
+use std::io::ErrorKind;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
+use bytes::Bytes;
 use client::Login;
 use gateway::{HTTP_PORT_OFFSET, NODE_NAME};
+use http_body_util::BodyExt;
+use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HOST};
+use hyper::{Request, StatusCode};
+use hyper_util::rt::TokioIo;
 use serde_json::Value;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
+use tokio_util::io::InspectReader;
 
 /// Longer than a node waits for a failure to be handled.
 const TIME_LIMIT: Duration = Duration::from_secs(20);
@@ -34,18 +40,15 @@ pub async fn is_ready(address: &str, login: Option<&Login>) -> bool {
 
 async fn text(address: &str, login: Option<&Login>, path: &str, body: Option<&Value>) -> Result<String> {
     let target = http_port_of(address).with_context(|| format!("\"{address}\" is not a node's name. {NAMING}"))?;
-    let response = timeout(TIME_LIMIT, send(address, &target, login, request(&target, login, path, body))).await;
-    let response = response.map_err(|_| anyhow!("node {address} did not answer in {TIME_LIMIT:?}; ask another"))??;
-    if response.starts_with(TLS_ALERT) {
-        bail!("node {address} speaks TLS; give --credentials");
-    }
-    let response = String::from_utf8_lossy(&response);
-    let (head, body) = response.split_once("\r\n\r\n").ok_or_else(|| stranger(address))?;
+    let response = timeout(TIME_LIMIT, send(address, &target, login, request(&target, login, path, body)?)).await;
+    let (status, body) =
+        response.map_err(|_| anyhow!("node {address} did not answer in {TIME_LIMIT:?}; ask another"))??;
+    let body = String::from_utf8_lossy(&body);
     let why = || format!("node {address} refused: {}", body.trim());
-    match head.split(' ').nth(1) {
-        Some("200") => Ok(body.to_owned()),
-        Some("404") => Err(stranger(address)),
-        Some("503") => bail!(why()),
+    match status {
+        StatusCode::OK => Ok(body.into_owned()),
+        StatusCode::NOT_FOUND => Err(stranger(address)),
+        StatusCode::SERVICE_UNAVAILABLE => bail!(why()),
         _ => bail!(Refused(why())),
     }
 }
@@ -59,16 +62,21 @@ fn stranger(address: &str) -> anyhow::Error {
     anyhow!("{address} is not a Deltrie node. {NAMING}")
 }
 
-/// HTTP/1.0, so that the answer is not chunked and ends with the connection.
-fn request(target: &str, login: Option<&Login>, path: &str, body: Option<&Value>) -> String {
-    let (method, body) = body.map_or(("GET", String::new()), |body| ("POST", body.to_string()));
-    let mut lines = vec![format!("{method} {path} HTTP/1.0"), format!("Host: {target}")];
-    lines.extend(["Content-Type: application/json".into(), format!("Content-Length: {}", body.len())]);
-    lines.extend(login.map(|login| format!("Authorization: {}", login.authorization())));
-    format!("{}\r\n\r\n{body}", lines.join("\r\n"))
+fn request(target: &str, login: Option<&Login>, path: &str, body: Option<&Value>) -> Result<Request<String>> {
+    let request = if body.is_some() { Request::post(path) } else { Request::get(path) };
+    let mut request = request.header(HOST, target).header(CONTENT_TYPE, "application/json");
+    if let Some(login) = login {
+        request = request.header(AUTHORIZATION, login.authorization());
+    }
+    Ok(request.body(body.map(Value::to_string).unwrap_or_default())?)
 }
 
-async fn send(address: &str, target: &str, login: Option<&Login>, request: String) -> Result<Vec<u8>> {
+async fn send(
+    address: &str,
+    target: &str,
+    login: Option<&Login>,
+    request: Request<String>,
+) -> Result<(StatusCode, Bytes)> {
     let socket = TcpStream::connect(target).await.map_err(|error| match error.kind() {
         ErrorKind::ConnectionRefused => {
             anyhow!("no node is running at {address}, as nothing listens on {target}. Start it, or give another --at")
@@ -76,21 +84,35 @@ async fn send(address: &str, target: &str, login: Option<&Login>, request: Strin
         _ => anyhow!("cannot reach node {address}: {error}"),
     })?;
     let response = match login {
-        None => exchange(socket, request).await,
+        None => {
+            let mut speaks_tls = None;
+            let look = |bytes: &[u8]| _ = speaks_tls.get_or_insert(bytes.starts_with(TLS_ALERT));
+            let response = exchange(InspectReader::new(socket, look), request).await;
+            if speaks_tls == Some(true) {
+                bail!("node {address} speaks TLS; give --credentials");
+            }
+            response
+        }
         Some(login) => {
             let advice = || format!("{address} is not a node that was started with these --credentials");
             exchange(login.secure(socket, NODE_NAME).await.with_context(advice)?, request).await
         }
     };
-    response.map_err(|error| anyhow!("{address} hung up ({error}), so it has just stopped, or is no node. {NAMING}"))
+    response.map_err(|error| match error.is_parse() {
+        true => stranger(address),
+        false => anyhow!("{address} hung up ({error}), so it has just stopped, or is no node. {NAMING}"),
+    })
 }
 
-async fn exchange(mut stream: impl AsyncRead + AsyncWrite + Unpin, request: String) -> io::Result<Vec<u8>> {
-    stream.write_all(request.as_bytes()).await?;
-    let mut response = Vec::new();
-    match stream.read_to_end(&mut response).await {
-        // A port that hangs up on a request that it has not read resets the connection.
-        Err(error) if !response.starts_with(TLS_ALERT) => Err(error),
-        _ => Ok(response),
-    }
+async fn exchange(
+    stream: impl AsyncRead + AsyncWrite + Unpin,
+    request: Request<String>,
+) -> hyper::Result<(StatusCode, Bytes)> {
+    let (mut sender, connection) = hyper::client::conn::http1::handshake(TokioIo::new(stream)).await?;
+    // The connection ends when this drops its sender.
+    let answer = async move {
+        let response = sender.send_request(request).await?;
+        Ok((response.status(), response.collect().await?.to_bytes()))
+    };
+    tokio::join!(answer, connection).0
 }
