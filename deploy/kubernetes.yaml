@@ -4,12 +4,12 @@
 #   kubectl create namespace deltrie
 #   kubectl -n deltrie create secret generic deltrie-credentials --from-file=secrets/ca.pem \
 #       --from-file=secrets/node.pem --from-file=secrets/node.key --from-file=secrets/password.scram
-#   kubectl -n deltrie create configmap deltrie-first-start --from-literal=DELTRIE_EXPECT=3
 #   kubectl -n deltrie apply -f deploy/kubernetes.yaml
 #
-# Once the pods are ready, take away their right to found a cluster, so that pods which lose their volumes wait for the data:
+# Once the pods run, found the cluster. Do it by hand, so that pods which lose their volumes later wait for the data:
 #
-#   kubectl -n deltrie delete configmap deltrie-first-start
+#   kubectl -n deltrie port-forward deltrie-0 7402 &
+#   deltrie init --at 127.0.0.1:7400 --expect 3 --credentials secrets
 #
 # To grow, raise `replicas`. To shrink, first `deltrie drain` the pods with the highest numbers.
 # A rolling update restarts pods without draining them, so each pauses the cluster as a failure does. It stops at
@@ -75,8 +75,6 @@ spec:
         - name: deltrie
           image: deltrie
           args: [node]
-          envFrom:
-            - configMapRef: {name: deltrie-first-start, optional: true}
           env:
             - name: POD
               valueFrom:

@@ -42,7 +42,7 @@ def is_listening(port):
 
 
 def lone_node(dir, port, *flags):
-    return ["node", "--dir", dir, "--port", port, "--seeds", f"127.0.0.1:{port}", "--expect", 1, *flags]
+    return ["node", "--dir", dir, "--port", port, "--seeds", f"127.0.0.1:{port}", *flags]
 
 
 def test_up_stops_on_ctrl_c_and_brings_the_same_data_back(tmp_path, port):
@@ -98,7 +98,7 @@ def test_up_that_is_stopped_before_it_is_ready_remembers_its_settings(tmp_path, 
             # The command is frozen once it has started its last node, so it doesn't see them become ready.
             eventually((data / "node-3").exists)
             process.send_signal(signal.SIGSTOP)
-            eventually(lambda: Node(port, credentials=keys).status()["ready"])
+            assert deltrie("init", "--at", f"127.0.0.1:{port}", "--expect", 4, "--credentials", keys).returncode == 0
         finally:
             process.send_signal(ending)
             process.send_signal(signal.SIGCONT)
@@ -236,7 +236,7 @@ def test_a_node_serves_though_its_log_cannot_be_written(tmp_path, port):
     command = [BINARY, *map(str, lone_node(tmp_path / "node", port, "--workers", 1))]
     with closed_pipe() as output, subprocess.Popen(command, **output) as process:
         try:
-            eventually(lambda: process.poll() is not None or Node(port).status()["ready"])
+            assert deltrie("init", "--at", f"127.0.0.1:{port}", "--expect", 1).returncode == 0
             assert process.poll() is None
         finally:
             process.kill()

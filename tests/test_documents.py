@@ -139,8 +139,8 @@ def test_the_systemd_unit_starts_a_node_from_its_file_which_flags_and_the_enviro
     config.write_text(re.sub(r"db\d.example.com", node.host, text).replace("7400", str(node.port)))
     command = re.search("^ExecStart=(.*)", (ROOT / "deploy/deltrie.service").read_text(), re.M)[1]
     _, *arguments = command.replace("/etc/deltrie", str(tmp_path)).split()
-    with running([BINARY, *arguments, "--memory", "1GiB"], env=os.environ | {"DELTRIE_EXPECT": "1"}):
-        eventually(lambda: node.status()["ready"])
+    with running([BINARY, *arguments, "--memory", "1GiB"]):
+        assert deltrie("init", "--at", node.address, "--expect", 1, "--credentials", node.credentials).returncode == 0
         assert node.status()["nodes"][0]["memory_limit_bytes"] == 1 << 30
 
     config.write_text("DELTRIE_MEMROY=1GiB\n")
@@ -166,8 +166,9 @@ def test_the_stateful_set_gives_its_pods_what_they_need_to_form_a_cluster(tmp_pa
     with contextlib.ExitStack() as pods:
         for index, node in enumerate(nodes):
             environment = {each["name"]: local(each.get("value", f"given-{index}"), index) for each in container["env"]}
-            environment |= dict(re.findall(r"--from-literal=(\w+)=(\S+)", text))
             pods.enter_context(running([BINARY, *container["args"], "--port", str(node.port)], env=environment))
+        founding = re.search("^#   deltrie (init .*)", text, re.M)[1].replace("127.0.0.1:7400", nodes[0].address)
+        assert deltrie(*founding.split(), cwd=tmp_path).returncode == 0
         for node in nodes:
             for probe in ("livenessProbe", "readinessProbe"):
                 eventually(lambda: node.http(container[probe]["httpGet"]["path"], login=False) is not None)

@@ -43,16 +43,16 @@ def test_a_seed_may_be_given_by_another_name_than_its_own(start_cluster):
     cluster.restart_all()
 
 
-def test_empty_seeds_without_expect_found_nothing(start_cluster):
+def test_empty_seeds_without_init_found_nothing(start_cluster):
     cluster = start_cluster(nodes=2, workers=1)
     cluster[0].sql("CREATE TABLE t (a INTEGER); INSERT INTO t VALUES (1)")
     cluster[1].kill()
     cluster[0].wipe()
     for node in cluster.nodes:
-        set_flag(node, "--expect")
+        node.expect = None
     set_flag(cluster[0], "--seeds", cluster[0].address)
     cluster[0].start()
-    wait_for_reason(cluster[0], "--expect")
+    wait_for_reason(cluster[0], "deltrie init")
     cluster[1].start()
     assert cluster.wait_ready()[0].sql("SELECT * FROM t") == [(1,)]
 
@@ -84,7 +84,7 @@ def test_a_new_cluster_on_the_address_of_a_drained_seed_does_not_join_the_old_on
     set_flag(drained, "--seeds", f"{drained.address},{drained.host}:{drained.port + 4}")
     drained.start()
     wait_for_reason(drained, "other seeds")
-    set_flag(drained, "--expect")
+    set_flag(drained, "--seeds", ",".join(node.address for node in cluster.nodes))
     drained.restart()
     cluster.wait_whole()
 
@@ -98,13 +98,11 @@ def test_a_write_that_was_only_on_two_lost_disks_of_three_is_not_given_up_in_sil
     cluster[0].wipe()
     cluster[1].wipe()
     for node in cluster.nodes:
-        set_flag(node, "--expect")
+        node.expect = None
         node.start()
     for node in cluster.nodes:
         wait_for_reason(node, "the only ones with the last writes")
-    for node in cluster.nodes[:2]:
-        node.flags += ["--expect", 3]
-        node.restart()
+    assert deltrie("init", "--at", cluster[2].address, "--expect", 3, "--accept-loss").returncode == 0
     cluster.wait_ready()
 
 
@@ -125,7 +123,7 @@ def test_a_write_that_was_only_on_two_disks_that_went_back_is_not_given_up_in_si
         node.wipe()
         shutil.copytree(tmp_path / f"old-{node.port}", node.dir, dirs_exist_ok=True)
     for node in cluster.nodes:
-        set_flag(node, "--expect")
+        node.expect = None
         node.start()
     try:
         cluster.wait_ready()

@@ -6,7 +6,7 @@ they served an empty cluster.
 **Cause:** Their flags and disks are those of a first start, and the only node that knows better is out of reach. It is what
 remains of [51b](bug-051b-empty-seeds-founded-in-silence.md).
 
-**Fix:** None is possible while one command both founds a cluster and restarts a node. Each case has a twin in which the nodes must go on,
+**Fix:** [`deltrie init`](../340-who-may-found-a-cluster.md) replaces the flag. No fix is possible while one command both founds a cluster and restarts a node. Each case has a twin in which the nodes must go on,
 and in which they have the same disks and flags, and hear the same.
 
 - *All seeds are empty, and no other node calls.* The twin is a first start. Nodes that joined later are in no seed's flags, so the seeds
@@ -15,12 +15,10 @@ and in which they have the same disks and flags, and hear the same.
   That is within the budget of three copies, and the same commands must bring the cluster back. The third disk can't show that it is behind,
   since the others went on only after the last that it heard.
 
-Without `--expect` the nodes wait in both cases, so founding is in effect a command of its own for those who take the flag away. To make everybody
-wait would take a new flag, and the same command would then no longer found a cluster, or bring one back from two lost disks.
-
 What can be known is used. Nothing is founded while a node with data calls, [whatever its build](bug-new-empty-seeds-ignored-a-node-of-another-build.md).
 One that calls later keeps its folder, and the seeds name it. In the new cluster, an old producer is told of the gap in its numbers,
 and a reader of an old time is refused, since no relation existed then.
 
-**Test:** `tests/known_bugs/test_promises.py`, `test_empty_seeds_that_still_have_expect_do_not_serve_in_place_of_the_old_cluster`,
-which is expected to fail.
+**Test:** `tests/test_init.py`, `test_seeds_that_have_lost_their_disks_do_not_serve_in_place_of_the_old_cluster`.
+
+**Cost:** A first start takes one more command.

@@ -4,7 +4,9 @@ Any number can run at once, from any number of test processes. No node outlives 
 """
 
 import base64
+import contextlib
 import fcntl
+import http.client
 import json
 import os
 import random
@@ -14,6 +16,7 @@ import socket
 import ssl
 import subprocess
 import tempfile
+import threading
 import time
 import urllib.request
 from pathlib import Path
@@ -89,9 +92,13 @@ class Ports:
 
 
 class Node:
-    """The node at `port`. It needs `dir` and `flags` only if it is to be started from here, after `prefix`."""
+    """The node at `port`. It needs `dir` and `flags` only if it is to be started from here, after `prefix`.
 
-    def __init__(self, port, dir=None, flags=(), credentials=None, host=HOST, prefix=()):
+    While `expect` is set, each start is followed by what `deltrie init --expect EXPECT --accept-loss` does.
+    """
+
+    def __init__(self, port, dir=None, flags=(), credentials=None, host=HOST, prefix=(), expect=None):
+        self.expect = expect
         self.host, self.port, self.address, self.prefix = host, port, f"{host}:{port}", prefix
         self.dir, self.flags, self.credentials = dir, list(flags), credentials
         self.binary, self.process = BINARY, None
@@ -106,6 +113,15 @@ class Node:
             environment = os.environ | {"DELTRIE_SUPERVISED": "1"}
             command = [*self.prefix, self.binary, *self.arguments()]
             self.process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=log, stderr=log, env=environment)
+        if self.expect:
+            threading.Thread(target=self._init, args=(self.process, self.expect), daemon=True).start()
+
+    def _init(self, process, expect):
+        while self.process is process and process.poll() is None:
+            with contextlib.suppress(OSError, http.client.HTTPException):
+                if json.loads(self.http("/init", post={"expect": expect, "accept_loss": True}))["ready"]:
+                    return
+            time.sleep(0.1)
 
     def kill(self):
         if self.process:
@@ -197,15 +213,16 @@ class Node:
 class Cluster:
     """Starts `nodes` nodes, by default each its own machine. `flags` go to every node.
 
-    With a `Network`, each node has an address of its own in it.
+    With a `Network`, each node has an address of its own in it. Without `init`, founding it is left to the caller.
     """
 
-    def __init__(self, dir, nodes=3, workers=2, machines=None, flags=(), credentials=None, network=None):
+    def __init__(self, dir, nodes=3, workers=2, machines=None, flags=(), credentials=None, network=None, init=True):
+        self.expect = nodes if init else None
         self.dir, self.credentials, self.network, self.nodes = dir, credentials, network, []
         dir.mkdir(parents=True, exist_ok=True)
         self.ports = Ports(PORTS_PER_NODE * (nodes + 8))
         seeds = ",".join(f"{self._host(index)}:{self._port(index)}" for index in range(min(nodes, 5)))
-        self.flags = ["--seeds", seeds, "--expect", nodes, "--workers", workers, *flags]
+        self.flags = ["--seeds", seeds, "--workers", workers, *flags]
         for index in range(nodes):
             self.add_node(machine=f"m{index % (machines or nodes)}")
 
@@ -223,6 +240,7 @@ class Cluster:
         flags = [*self.flags, "--machine", machine or f"m{index}"]
         prefix = self.network.plug_in(index) if self.network else ()
         node = Node(self._port(index), self.dir / f"node-{index}", flags, self.credentials, self._host(index), prefix)
+        node.expect = self.expect
         self.nodes.append(node)
         node.start()
         return node

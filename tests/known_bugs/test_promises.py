@@ -14,26 +14,6 @@ pytestmark = known_issue
 TABLE = "CREATE TABLE t (s TEXT)"
 
 
-def test_empty_seeds_that_still_have_expect_do_not_serve_in_place_of_the_old_cluster(
-    start_cluster,
-):
-    cluster = start_cluster(nodes=2, workers=1)
-    seeds, old = list(cluster.nodes), cluster.add_node()
-    cluster.wait_settled()[0].sql(f"{TABLE}; INSERT INTO t VALUES ('a')")
-    old.kill()
-    for seed in seeds:
-        seed.wipe()
-    for seed in seeds:
-        seed.start()
-    try:
-        cluster.wait_ready(seconds=30)
-    except AssertionError:
-        return  # To wait for the node that has the data would be right.
-    if eventually(lambda: seeds[0].sql("SELECT count(*) FROM pg_tables")) == [(0,)]:
-        raise KnownIssue("the seeds serve an empty cluster")
-    assert seeds[0].sql("SELECT * FROM t") == [("a",)]
-
-
 def test_writes_go_on_while_every_sync_takes_three_seconds(start_cluster):
     cluster = start_cluster(workers=1)
     switches = [with_slow_disk_switch(node, seconds=3) for node in cluster.nodes]

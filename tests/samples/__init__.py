@@ -32,7 +32,7 @@ LATE_ROWS = """
 
 
 def lone_node(folder):
-    return Node(PORT, folder, ["--seeds", f"127.0.0.1:{PORT}", "--expect", 1, "--copies", 1, "--workers", 2])
+    return Node(PORT, folder, ["--seeds", f"127.0.0.1:{PORT}", "--copies", 1, "--workers", 2], expect=1)
 
 
 def format_of(folder):

@@ -39,10 +39,11 @@ pub struct Answer {
 
 impl Answer {
     pub fn why_not_ready(&self) -> String {
+        let waiting = self.waiting.as_deref().unwrap_or("shards are being loaded");
         match &self.stage {
             InitStage::Unfounded(what) => format!("the founding waits for {what}"),
             InitStage::Founding => "the first voters are electing a coordinator".into(),
-            _ => self.waiting.as_deref().unwrap_or("shards are being loaded").into(),
+            InitStage::Exists | InitStage::LacksDisks => format!("the cluster exists, but {waiting}"),
         }
     }
 }
@@ -75,7 +76,7 @@ pub async fn run(Arguments { expect, accept_loss, remote }: Arguments) -> anyhow
         let reason = answer.as_ref().map_or_else(|error| format!("{error:#}"), Answer::why_not_ready);
         if let Some(reason) = wait.has_lasted(reason) {
             let is_stuck = stage == Some(&InitStage::LacksDisks) && !accept_loss;
-            ensure!(!is_stuck, "the cluster already exists, so nothing was changed. It is not ready: {reason}");
+            ensure!(!is_stuck, "nothing was changed: {reason}");
             remark!("Still trying: {reason}");
         }
         tokio::time::sleep(POLL).await;
