@@ -79,7 +79,8 @@ impl Shared {
             return InitStage::Founding;
         }
         self.asked_to_found.send_replace(request.expect);
-        let wait = heard.founders(&self.config.me, Some(request.expect), since_other_build_called).and_then(Result::err);
+        let wait =
+            heard.founders(&self.config.me, Some(request.expect), since_other_build_called).and_then(Result::err);
         InitStage::Unfounded(wait.map_or_else(|| "the founder's disk".into(), |wait| wait.to_string()))
     }
 

@@ -120,7 +120,7 @@ impl Control {
         let Config { dir, seeds, disk_never_goes_back, cluster, .. } = config;
         // On two machines the default is one copy fewer, but their quorums are the same either way.
         let bad_disks = config.copies.unwrap_or(3).saturating_sub(1) as usize;
-        let log = consensus::Config { dir, me, seeds, expect, bad_disks, disk_never_goes_back, cluster };
+        let log = consensus::Config { dir, me, seeds, bad_disks, disk_never_goes_back, cluster };
         let log = Log::<Ledger>::start(log, network.clone()).await?;
         // The store knows only where generations began. A voter also knows how far the last one came.
         let known = log.last_known()?;
@@ -138,8 +138,7 @@ impl Control {
         let (directives, received) = mpsc::channel(MAX_DIRECTIVES);
         let (evaluator, stamp) = (network.evaluator(), repr::Stamp(member.incarnation.0));
         let shell = Shell::new(log, network, Membership::new(member, config.capacity_bytes, witnessed), directives);
-        let settings =
-            Settings { address: config.address, expect: 0, fan_out: FAN_OUT, evaluator, stamp };
+        let settings = Settings { address: config.address, expect: 0, fan_out: FAN_OUT, evaluator, stamp };
         let task = tokio::spawn(shell.clone().run(settings, scratch));
         Ok((Self { shell, task: Arc::new(AbortOnDropHandle::new(task)) }, received))
     }

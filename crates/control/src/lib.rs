@@ -35,10 +35,10 @@ mod topology;
 mod transfers;
 mod tree;
 
-pub use consensus::{Init, InitStage};
 pub use catalog::{Catalog, CatalogEntry, Edit, EditedEntries};
 pub use checkpoint::{CheckpointVote, Checkpoints};
 pub use clock::OVERDUE_TICK;
+pub use consensus::{Init, InitStage};
 pub use handle::{Config, Control, Error, Outlook, Witnessed};
 pub use measurements::{Measurements, Remedy, Slowness, Space, Straggler};
 pub use tick::{

@@ -14,8 +14,8 @@ use node::{Init, InitStage};
 use tokio::process::{Child, ChildStdin, Command};
 
 use crate::cores::Cores;
-use crate::size::Size;
 use crate::output::remark;
+use crate::size::Size;
 use crate::{init, process, remote};
 
 pub const USUAL_PORT: u16 = 7400;

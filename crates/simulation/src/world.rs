@@ -169,9 +169,9 @@ impl World {
         runtime.spawn(async move {
             let failure = match Node::start(config).await {
                 Ok(node) => {
- tokio::spawn(init(node.clone(), request));
- started.get_or_init(|| node).failed().await
-}
+                    tokio::spawn(init(node.clone(), request));
+                    started.get_or_init(|| node).failed().await
+                }
                 Err(failure) => failure,
             };
             context::of(id, |it| {

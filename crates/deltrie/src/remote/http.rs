@@ -39,7 +39,8 @@ pub async fn is_ready(address: &str, login: Option<&Login>) -> bool {
 }
 
 async fn text(address: &str, login: Option<&Login>, path: &str, body: Option<&Value>) -> Result<String> {
-    let target = http_port_of(address).ok_or_else(|| Refused(format!("\"{address}\" is not a node's name. {NAMING}")))?;
+    let target =
+        http_port_of(address).ok_or_else(|| Refused(format!("\"{address}\" is not a node's name. {NAMING}")))?;
     let response = timeout(TIME_LIMIT, send(address, &target, login, request(&target, login, path, body)?)).await;
     let (status, body) =
         response.map_err(|_| anyhow!("node {address} did not answer in {TIME_LIMIT:?}; ask another"))??;
