@@ -106,9 +106,10 @@ async fn send(
 }
 
 /// Only what TLS itself objects to is final. The connection may also have broken because the node stopped.
-fn failed_handshake(address: &str, error: io::Error) -> anyhow::Error {
+fn failed_handshake(address: &str, error: anyhow::Error) -> anyhow::Error {
     let why = format!("{address} is not a node that was started with these --credentials: {error}");
-    if error.kind() == ErrorKind::InvalidData { Refused(why).into() } else { anyhow!(why) }
+    let is_final = error.downcast_ref().is_some_and(|error: &io::Error| error.kind() == ErrorKind::InvalidData);
+    if is_final { Refused(why).into() } else { anyhow!(why) }
 }
 
 async fn exchange(
