@@ -12,7 +12,7 @@ use std::{
 use consensus::{Config, Error, Init, Log, Machine, Node, Standing, Status, Term, seats::Role};
 use exchange::{Address, Network, NetworkConfig};
 use serde::{Deserialize, Serialize};
-use tokio::runtime::Runtime;
+use tokio::{runtime::Runtime, task::JoinSet};
 
 /// Long enough for a loaded machine. Only a failing test waits this long.
 const TIME_LIMIT: Duration = Duration::from_secs(30);
@@ -56,6 +56,8 @@ pub struct Cluster {
     pub expect: usize,
     /// Whether nodes that start are asked, for as long as they run, to found a cluster and to accept any loss.
     pub may_found: bool,
+    /// Those requests. They reach all the voters, so a start without `may_found` ends them.
+    requests: JoinSet<()>,
     pub bad_disks: usize,
     pub disks_never_go_back: bool,
     processes: BTreeMap<usize, Process>,
@@ -86,6 +88,7 @@ impl Cluster {
             seeds: machines.len().min(3),
             expect: machines.len(),
             may_found: true,
+            requests: JoinSet::new(),
             bad_disks: 2,
             disks_never_go_back: false,
             processes: BTreeMap::new(),
@@ -131,7 +134,10 @@ impl Cluster {
         let network = runtime.block_on(Network::bind(NetworkConfig::new(config.me.address.clone()))).unwrap();
         let log = runtime.block_on(Log::start(config, network.clone()))?;
         if self.may_found {
-            runtime.spawn(keep_asking(log.clone(), Init { expect: self.expect, accept_loss: true }));
+            let request = Init { expect: self.expect, accept_loss: true };
+            self.requests.spawn_on(keep_asking(log.clone(), request), runtime.handle());
+        } else {
+            self.requests.abort_all();
         }
         self.processes.insert(node, Process { log, network, runtime });
         Ok(())
